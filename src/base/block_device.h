@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/types.h"
+
+namespace sidewinder {
+
+// A volume as a front end sees it. Belongs to one event loop.
+//
+// The caller validates guest input: ranges are non-empty, aligned to kSectorSize and inside GetSize(); reads
+// and writes are at most kMaxTransferSize. The caller also bounds its outstanding requests and bytes. A
+// callback may start requests, but must not destroy the device. Errors: ResourceExhausted (no space), Aborted
+// (detached or fenced), anything else (I/O error).
+class BlockDevice {
+ public:
+  static constexpr uint64_t kMaxTransferSize = 32 * kMiB;
+
+  virtual ~BlockDevice() = default;
+
+  // May grow between calls.
+  virtual uint64_t GetSize() const = 0;
+
+  virtual void Read(ByteRange range, ResultCallback<BufferList> callback) = 0;
+  // `data` must be a private copy of guest memory. Success means durable.
+  virtual void Write(uint64_t offset, Buffer data, StatusCallback callback) = 0;
+  // Serves discard too. Success means durable.
+  virtual void WriteZeroes(ByteRange range, StatusCallback callback) = 0;
+  // Returns the sorted, disjoint parts of `range` that may hold non-zero data.
+  virtual void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) = 0;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+
+#include "base/time.h"
+#include "base/types.h"
+
+namespace sidewinder {
+
+// The only source of time and randomness for decision logic. Implemented by the io_uring runtime and by the
+// simulator. Every method must be called on the loop's thread.
+class EventLoop {
+ public:
+  using TimerId = uint64_t;  // Never 0.
+
+  virtual ~EventLoop() = default;
+
+  // May be cached for one loop iteration. Always at least one hour after MonotonicTime{}.
+  virtual MonotonicTime GetTime() const = 0;
+  virtual uint64_t GenerateRandom() = 0;
+
+  // Runs `task` in FIFO order after the I/O events of this iteration, before the loop submits I/O or sleeps.
+  // This is the batching point.
+  virtual void Post(Task task) = 0;
+
+  // Runs `task` at or after `deadline`, and after the I/O events that were ready in that iteration.
+  virtual TimerId StartTimer(MonotonicTime deadline, Task task) = 0;
+  // Has no effect if the timer has fired.
+  virtual void CancelTimer(TimerId timer_id) = 0;
+};
+
+// A one-shot timer that is cancelled on destruction.
+class Timer {
+ public:
+  explicit Timer(EventLoop& loop) : loop_(loop) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { Cancel(); }
+
+  // Replaces a pending task. `task` may restart or destroy the timer.
+  void Start(Duration delay, Task task) {
+    Cancel();
+    task_ = std::move(task);
+    timer_id_ = loop_.StartTimer(loop_.GetTime() + delay, [this] {
+      timer_id_ = 0;
+      std::exchange(task_, nullptr)();
+    });
+  }
+
+  void Cancel() {
+    if (IsPending()) loop_.CancelTimer(std::exchange(timer_id_, 0));
+    task_ = nullptr;
+  }
+
+  bool IsPending() const { return timer_id_ != 0; }
+
+ private:
+  EventLoop& loop_;
+  EventLoop::TimerId timer_id_ = 0;
+  Task task_;
+};
+
+// Turns callbacks into no-ops once the scope is destroyed or reset. For callees that outlive their caller.
+class CallbackScope {
+ public:
+  CallbackScope() = default;
+  CallbackScope(const CallbackScope&) = delete;
+  CallbackScope& operator=(const CallbackScope&) = delete;
+
+  template <typename Function>
+  auto Bind(Function function) const {
+    return [token = std::weak_ptr(token_), function = std::move(function)](auto&&... arguments) mutable {
+      if (!token.expired()) function(std::forward<decltype(arguments)>(arguments)...);
+    };
+  }
+
+  void Reset() { token_ = std::make_shared<char>(); }
+
+ private:
+  std::shared_ptr<char> token_ = std::make_shared<char>();
+};
+
+}  // namespace sidewinder

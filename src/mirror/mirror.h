@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+
+#include "base/block_device.h"
+#include "base/event_loop.h"
+#include "base/network.h"
+#include "mirror/mirror_config.h"
+#include "mirror/mirror_status.h"
+#include "mirror/witnesses.h"
+
+namespace sidewinder {
+
+// Everything that a mirror does to the outside. The references must outlive the mirror.
+struct MirrorEnvironment {
+  EventLoop& loop;
+  Network& network;
+  StateFile& state_file;
+  ControlPlane& control_plane;
+  // Called synchronously at the moment of the event. Must not call or destroy the mirror.
+  absl::AnyInvocable<void(const MirrorEvent&)> handle_event;
+};
+
+// One attached volume: mirroring, stall detection, membership, reconciliation and resync.
+// Destroying a mirror is safe at any time outside its callbacks, and is equivalent to a crash of the daemon.
+class Mirror : public BlockDevice {
+ public:
+  // Restarts from the state file if it holds a state, and attaches otherwise. Of `layout`, the stored layout
+  // and the granted layout, the highest revision is used. Requests are accepted at once and wait until it
+  // serves.
+  static std::unique_ptr<Mirror> Create(const MirrorConfig& config, const pb::VolumeLayout& layout,
+                                        MirrorEnvironment environment);
+
+  // Applies a new size or replica list. Ignored unless the revision is higher.
+  virtual void UpdateLayout(const pb::VolumeLayout& layout) = 0;
+
+  // Refuses new requests, finishes the outstanding ones, erases the state and reports the detach, retrying
+  // until etcd has it. A mirror that is not serving stops without a report, which leaves the volume unclean.
+  virtual void Detach(StatusCallback callback) = 0;
+
+  // Compares the in-sync replicas as background traffic. FailedPrecondition if fewer than two are in sync or
+  // a scrub is running; Aborted if the in-sync set changes.
+  virtual void Scrub(ResultCallback<ScrubResult> callback) = 0;
+
+  virtual MirrorStatus GetStatus() const = 0;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "absl/status/status.h"
+#include "base/time.h"
+
+namespace sidewinder {
+
+enum class EjectionWitness { kStateFile, kEtcd };
+
+struct MirrorConfig {
+  // A replica that a write waits for is ejected after this long without progress on its disk.
+  Duration stall_timeout = 500ms;
+  // With progress, it is ejected once one write has waited this long and another replica keeps up.
+  Duration request_deadline = 1700ms;
+  // Interval between progress polls while a request is overdue.
+  Duration poll_interval = 25ms;
+  // An unavailable replica is ejected after this long even if no write waits for it.
+  Duration unavailable_timeout = 90s;
+  // kEtcd makes every commit wait for etcd, so declaring a server lost can never lose a write. It is off
+  // because an ejection then blocks while the control plane is down. Turn it on where a safe forced attach
+  // matters more than the 2 s bound. See journal/ejection-witness.md.
+  EjectionWitness ejection_witness = EjectionWitness::kStateFile;
+};
+
+// Refuses values that cannot meet the 2 s bound or that would eject a replica for a 300 ms pause.
+absl::Status ValidateMirrorConfig(const MirrorConfig& config);
+
+}  // namespace sidewinder

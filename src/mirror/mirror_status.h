@@ -1,0 +1,73 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace sidewinder {
+
+enum class VolumeState {
+  kOpening,    // Not serving yet; requests wait.
+  kHealthy,    // Every replica that the volume needs is in sync.
+  kDegraded,   // A replica is stale and not being resynced.
+  kResyncing,  // A stale replica is being resynced or is rejoining.
+  kStalled,    // No in-sync replica answers; requests wait.
+  kStopped,    // Detached or fenced; requests fail.
+};
+
+enum class ReplicaState { kInSync, kStale, kResyncing };
+
+struct ReplicaStatus {
+  ReplicaId replica_id = 0;
+  ReplicaState state = ReplicaState::kStale;
+  bool is_connected = false;
+  bool is_missing = false;      // Its server answers, and does not have it.
+  bool is_rolled_back = false;  // It lacks writes that it acknowledged.
+  uint64_t resync_remaining_bytes = 0;
+  uint64_t resync_copied_bytes = 0;  // Since it was last in sync.
+};
+
+// Totals since the mirror was created.
+struct MirrorCounters {
+  uint64_t read_count = 0;  // After splitting at kMaxDataLength.
+  uint64_t hedged_read_count = 0;
+  uint64_t repaired_read_count = 0;
+  uint64_t prepared_ejection_count = 0;
+  uint64_t resync_copied_bytes = 0;
+  uint64_t compared_bytes = 0;
+};
+
+struct MirrorStatus {
+  VolumeState state = VolumeState::kOpening;
+  std::string wait_reason;  // In kOpening and kStalled: which server is awaited, and why.
+  uint64_t generation = 0;
+  uint64_t ejection_count = 0;
+  uint64_t unreconciled_bytes = 0;  // In-sync replicas may differ here by unacknowledged writes.
+  uint64_t scrub_remaining_bytes = 0;
+  std::vector<ReplicaStatus> replicas;
+  MirrorCounters counters;
+};
+
+struct MirrorEvent {
+  enum class Kind {
+    kServing,  // The attach or restart has committed its record.
+    kEjected,  // Committed. `detail` holds the evidence.
+    kRetired,  // Dropped from the in-sync set at the end of a move.
+    kRejoined,
+    kRolledBack,
+    kFenced,  // Another owner exists; the mirror has stopped and erased its state.
+  };
+
+  Kind kind{};
+  ReplicaId replica_id = 0;  // 0 if the event concerns the whole volume.
+  std::string server;
+  std::string detail;
+};
+
+struct ScrubResult {
+  uint64_t compared_bytes = 0;
+  uint64_t mismatch_bytes = 0;
+};
+
+}  // namespace sidewinder

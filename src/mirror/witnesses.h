@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "base/types.h"
+#include "base/write_mark.h"
+#include "proto/volume.pb.h"
+
+// The two holders of a volume's membership record other than its replicas.
+namespace sidewinder {
+
+// One volume's memory-backed state file. It survives the daemon but not the machine. Each call is
+// synchronous, does not block, and is atomic against a kill of the process.
+class StateFile {
+ public:
+  virtual ~StateFile() = default;
+
+  // Returns nothing if the file is missing, corrupt or from another boot.
+  virtual std::optional<pb::MirrorState> LoadState() = 0;
+  virtual void StoreState(const pb::MirrorState& state) = 0;
+  // Removes the state and the marks.
+  virtual void EraseState() = 0;
+
+  // Returns WriteMark{} if no slot holds `replica_id`.
+  virtual WriteMark LoadMark(ReplicaId replica_id) = 0;
+  // Called for every acknowledgement, so it must cost only a few memory stores. `slot_index` <
+  // kMaxReplicaCount.
+  virtual void StoreMark(int slot_index, ReplicaId replica_id, WriteMark mark) = 0;
+};
+
+// One volume's record in etcd, reached through any controller. Each call is one attempt that ends within a
+// few seconds; the mirror retries. PermissionDenied is final: the volume is gone, has another owner or has a
+// higher generation. After any other error the outcome is unknown. Callbacks may outlive the mirror.
+class ControlPlane {
+ public:
+  virtual ~ControlPlane() = default;
+
+  // The attach transaction. A repeat with the same `session_id` returns the same grant.
+  virtual void AcquireVolume(uint64_t session_id, ResultCallback<pb::Grant> callback) = 0;
+  // A linearizable read for an owner that restarts. PermissionDenied also if `generation` has detached.
+  virtual void FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) = 0;
+  // Succeeds if etcd now holds `record`. Fails with FailedPrecondition if it holds a higher version of the
+  // same generation, or if `record` names a replica that is no longer in the layout.
+  virtual void ReportRecord(const pb::MembershipRecord& record, StatusCallback callback) = 0;
+  // Sets the clean flag, and stores `record` unless etcd holds a higher version; an equal version has newer
+  // marks.
+  virtual void ReportDetach(const pb::MembershipRecord& record, StatusCallback callback) = 0;
+};
+
+}  // namespace sidewinder

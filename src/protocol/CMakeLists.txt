@@ -1,0 +1,1 @@
+sidewinder_add_library(protocol DEPENDS sidewinder_base proto_data)

@@ -1,0 +1,90 @@
+#include "protocol/frame.h"
+
+#include <algorithm>
+#include <string_view>
+
+#include "fmt/format.h"
+
+namespace sidewinder {
+namespace {
+
+// Returns 0 for a type that has no range.
+uint64_t GetMaxRangeLength(FrameType type) {
+  switch (type) {
+    case FrameType::kRead:
+    case FrameType::kWrite:
+    case FrameType::kHash:
+      return kMaxDataLength;
+    case FrameType::kWriteZeroes:
+      return kMaxZeroLength;
+    case FrameType::kGetAllocation:
+      return kMaxVolumeSize;
+    default:
+      return 0;
+  }
+}
+
+absl::Status ValidateRequestRange(const FrameHeader& header) {
+  const uint64_t max_length = GetMaxRangeLength(header.type);
+  if (max_length == 0) return absl::OkStatus();
+  const uint64_t alignment = header.type == FrameType::kHash ? kBlockSize : kSectorSize;
+  if (header.length == 0 || header.length > max_length || !header.range().IsAligned(alignment) ||
+      !header.range().FitsIn(kMaxVolumeSize)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "frame offset={} length={} must be multiples of {}, with length in 1..{} and end at most {}",
+        header.offset, header.length, alignment, max_length, kMaxVolumeSize));
+  }
+  const uint64_t expected_size = header.type == FrameType::kWrite ? header.length : 0;
+  if (header.payload_size != expected_size) {
+    return absl::InvalidArgumentError(
+        fmt::format("frame payload_size={}, expected {}", header.payload_size, expected_size));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status ValidateFrameHeader(const FrameHeader& header) {
+  if (header.magic != kFrameMagic) {
+    return absl::InvalidArgumentError(
+        fmt::format("frame magic={:#x}, expected {:#x}", header.magic, kFrameMagic));
+  }
+  if (header.type < FrameType::kOpen || header.type > FrameType::kGetProgress ||
+      header.status > FrameStatus::kUnsupportedVersion ||
+      (header.flags & ~(kBackgroundFlag | kReplyFlag)) != 0) {
+    return absl::InvalidArgumentError(fmt::format("frame has an unknown type={}, status={} or flags={:#x}",
+                                                  static_cast<int>(header.type),
+                                                  static_cast<int>(header.status), header.flags));
+  }
+  const uint64_t max_payload_size = header.IsReply() ? kMaxReplyPayloadSize : kMaxDataLength;
+  if (header.payload_size > max_payload_size) {
+    return absl::InvalidArgumentError(
+        fmt::format("frame payload_size={} exceeds {}", header.payload_size, max_payload_size));
+  }
+  return header.IsReply() ? absl::OkStatus() : ValidateRequestRange(header);
+}
+
+absl::Status GetReplyStatus(const Frame& reply) {
+  if (reply.header.status == FrameStatus::kOk) return absl::OkStatus();
+  constexpr size_t kMaxMessageSize = 256;
+  const absl::string_view message(reinterpret_cast<const char*>(reply.payload.data()),
+                                  std::min(reply.payload.size(), kMaxMessageSize));
+  switch (reply.header.status) {
+    case FrameStatus::kNoSpace:
+      return absl::ResourceExhaustedError(message);
+    case FrameStatus::kFenced:
+      return absl::AbortedError("the replica has a newer stream");
+    case FrameStatus::kNotFound:
+      return absl::NotFoundError(message);
+    case FrameStatus::kUnavailable:
+      return absl::UnavailableError(message);
+    case FrameStatus::kInvalidRequest:
+      return absl::InvalidArgumentError(message);
+    case FrameStatus::kUnsupportedVersion:
+      return absl::UnimplementedError(message);
+    default:
+      return absl::InternalError(message);
+  }
+}
+
+}  // namespace sidewinder

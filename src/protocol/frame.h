@@ -1,0 +1,103 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+#include "base/buffer.h"
+#include "base/types.h"
+#include "base/write_mark.h"
+
+namespace sidewinder {
+
+inline constexpr uint32_t kFrameMagic = 0x52445753;  // "SWDR"
+inline constexpr uint32_t kProtocolVersion = 1;
+
+inline constexpr uint64_t kMaxDataLength = 256 * kKiB;  // kRead, kWrite and kHash.
+inline constexpr uint64_t kMaxZeroLength = kGiB;
+inline constexpr uint64_t kMaxReplyPayloadSize = 64 * kMiB;  // Fits the range list of the largest volume.
+inline constexpr size_t kBlockHashSize = 16;
+
+// A host has two connections per replica. The stream connection starts with kOpen and carries data. The
+// control connection carries only kStoreRecord and kGetProgress, which therefore never queue behind data.
+// Each request gets one reply with the same type and request_id, in any order unless stated here.
+enum class FrameType : uint8_t {
+  // OpenRequest -> OpenReply. Durably raises the fence and ends older streams: their queued requests are
+  // dropped
+  // and their connections closed. Answers once their disk operations have finished.
+  kOpen = 1,
+  // offset, length -> data.
+  kRead = 2,
+  // offset, length, sequence, data -> mark. Durable when acknowledged. Overlapping writes of a stream,
+  // background
+  // or not, are applied and answered in the order sent.
+  kWrite = 3,
+  // As kWrite, without a payload.
+  kWriteZeroes = 4,
+  // offset, length (multiples of kBlockSize), sequence (the hash seed) -> XXH3-128 of each block.
+  kHash = 5,
+  // offset, length -> RangeList of the parts that may hold non-zero data.
+  kGetAllocation = 6,
+  // ClearIntentRequest -> mark. The marks are durable before any region is cleared.
+  kClearIntent = 7,
+  // AcquireResyncRequest -> nothing. Answered when the disk admits this replica as a resync target. The
+  // admission
+  // lasts until kReleaseResync or the end of the stream.
+  kAcquireResync = 8,
+  // Also withdraws a waiting kAcquireResync, which is then answered first.
+  kReleaseResync = 9,
+  // StoreRecordRequest -> mark. Refused with kFenced unless the request names the replica's current stream.
+  kStoreRecord = 10,
+  // Nothing -> ProgressReply. Answered at once, without an open. Makes the server probe an idle disk.
+  kGetProgress = 11,
+};
+
+enum class FrameStatus : uint8_t {
+  kOk = 0,
+  kIoError = 1,
+  kNoSpace = 2,
+  // The replica has a higher fence, an equal fence of another session, or a later stream of this session.
+  kFenced = 3,
+  kNotFound = 4,     // The server has no such disk or replica.
+  kUnavailable = 5,  // The disk may exist but is not mounted yet.
+  kInvalidRequest = 6,
+  kUnsupportedVersion = 7,
+};
+
+// Resync, rebuild, reconciliation or scrub traffic: the server meters it. Valid on kRead to kHash.
+inline constexpr uint8_t kBackgroundFlag = 1;
+inline constexpr uint8_t kReplyFlag = 2;
+
+// The wire layout, little-endian. `payload_size` bytes follow. An error reply other than kFenced to a kOpen
+// may carry a text message as its payload.
+struct FrameHeader {
+  uint32_t magic = kFrameMagic;
+  FrameType type{};
+  FrameStatus status = FrameStatus::kOk;
+  uint8_t flags = 0;
+  uint8_t reserved = 0;
+  uint32_t payload_size = 0;
+  uint32_t request_id = 0;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  uint64_t sequence = 0;
+  WriteMark mark;
+
+  ByteRange range() const { return {offset, length}; }
+  bool IsBackground() const { return (flags & kBackgroundFlag) != 0; }
+  bool IsReply() const { return (flags & kReplyFlag) != 0; }
+  bool IsWrite() const { return type == FrameType::kWrite || type == FrameType::kWriteZeroes; }
+};
+static_assert(sizeof(FrameHeader) == 56 && std::endian::native == std::endian::little);
+
+struct Frame {
+  FrameHeader header;
+  Buffer payload;
+};
+
+// Checks everything that does not depend on state: magic, enumerators, alignment and size limits.
+absl::Status ValidateFrameHeader(const FrameHeader& header);
+
+// Maps a reply to the status that a BlockDevice reports.
+absl::Status GetReplyStatus(const Frame& reply);
+
+}  // namespace sidewinder

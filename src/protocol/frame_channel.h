@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+
+#include "base/network.h"
+#include "protocol/frame.h"
+
+namespace sidewinder {
+
+// Sends and receives validated frames on a connection. A handler may destroy the channel.
+class FrameChannel final : private Connection::Receiver {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    virtual void HandleFrame(Frame frame) = 0;
+    virtual void HandleSendProgress() {}
+    // The last call: the connection ended, or sent a malformed frame (InvalidArgument).
+    virtual void HandleClose(absl::Status reason) = 0;
+  };
+
+  FrameChannel(std::unique_ptr<Connection> connection, Handler& handler);
+  ~FrameChannel() override;
+
+  // Sets header.payload_size from `payload`.
+  void Send(FrameHeader header, Buffer payload = {});
+
+  Connection& connection() { return *connection_; }
+
+ private:
+  void HandleBytes(std::span<const uint8_t> bytes) override;
+  void HandleSendProgress() override;
+  void HandleClose(absl::Status reason) override;
+
+  // Moves bytes from `input` to the unfilled part of `output`. Returns true once `output` is full.
+  bool FillFrom(std::span<const uint8_t>& input, std::span<uint8_t> output);
+
+  std::unique_ptr<Connection> connection_;
+  Handler& handler_;
+  Frame frame_;
+  size_t filled_size_ = 0;
+  bool has_header_ = false;
+  // Shared with HandleBytes, which must stop if a handler destroys the channel.
+  std::shared_ptr<bool> is_open_ = std::make_shared<bool>(true);
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/write_mark.h"
+#include "disk/disk.h"
+
+namespace sidewinder {
+
+// Written once, when the disk is formatted.
+struct StoreIdentity {
+  DiskId disk_id = 0;
+  std::string server;  // The node that owns the disk.
+  uint64_t bandwidth_bytes_per_second = 0;
+};
+
+struct StoreUsage {
+  uint64_t capacity_bytes = 0;
+  uint64_t allocated_bytes = 0;
+};
+
+struct StoreWriteOptions {
+  uint64_t sequence = 0;  // The host's write sequence. Not unique, and it may decrease.
+  TrafficClass traffic_class = TrafficClass::kGuest;
+};
+
+enum class ProbeKind : uint8_t { kRead, kDurableWrite };
+
+// The thin replicas on one disk. Belongs to the disk's event loop. Knows nothing of streams, fences or
+// fairness.
+//
+// A replica is a sparse address space of kMaxVolumeSize bytes that starts as zeroes. Ranges are non-empty and
+// aligned to kSectorSize. Every mutation is durable when it succeeds, and costs one disk round.
+// Overlapping writes take effect and complete in call order, across crashes too; others are independent. A
+// read returns, per sector, the last write that completed before the call, or a later one. What a read
+// returns while no overlapping write is outstanding survives a crash, also just after a mount. Errors:
+// NotFound (replica), ResourceExhausted (no space; never for metadata), others (disk error). The store works
+// again once the disk does.
+class Store {
+ public:
+  static constexpr size_t kMaxMetadataSize = 1024;
+
+  virtual ~Store() = default;
+
+  virtual const StoreIdentity& GetIdentity() const = 0;
+  virtual StoreUsage GetUsage() const = 0;
+
+  // Covers every mutation that has completed. Every later mount of this disk covers it, whatever the crash; a
+  // mount of an older copy of the disk does not.
+  virtual WriteMark GetWriteMark() const = 0;
+  // See IsMarkCovered. At most 64 entries.
+  virtual std::vector<WriteMark> GetMountHistory() const = 0;
+
+  virtual std::vector<ReplicaId> ListReplicas() const = 0;
+  // Fails with AlreadyExists. `metadata` is opaque to the store.
+  virtual void CreateReplica(ReplicaId replica_id, std::string metadata, StatusCallback callback) = 0;
+  virtual void DeleteReplica(ReplicaId replica_id, StatusCallback callback) = 0;
+
+  // These four require that the replica exists. They reflect at least every completed mutation.
+  virtual const std::string& GetMetadata(ReplicaId replica_id) const = 0;
+  virtual uint64_t GetLastWriteSequence(ReplicaId replica_id) const = 0;  // The maximum stored.
+  // Sorted, disjoint ranges that contain every write since the last ClearIntent, torn writes included.
+  virtual std::vector<ByteRange> GetIntentRanges(ReplicaId replica_id) const = 0;
+  // The sorted, disjoint parts of `range` that may hold non-zero data.
+  virtual std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const = 0;
+
+  // Atomic. Calls for one replica take effect in call order. Does not queue behind data.
+  virtual void SetMetadata(ReplicaId replica_id, std::string metadata, StatusCallback callback) = 0;
+  // Clears the intent of each region, unless it has a write outstanding or was written in this mount with a
+  // sequence above `sequence`. A crash may undo the clear.
+  virtual void ClearIntent(ReplicaId replica_id, uint64_t sequence, StatusCallback callback) = 0;
+
+  // Reads and writes are at most 1 MiB; WriteZeroes has no limit and frees whole extents.
+  virtual void Read(ReplicaId replica_id, ByteRange range, TrafficClass traffic_class,
+                    ResultCallback<Buffer> callback) = 0;
+  virtual void Write(ReplicaId replica_id, uint64_t offset, Buffer data, StoreWriteOptions options,
+                     StatusCallback callback) = 0;
+  virtual void WriteZeroes(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
+                           StatusCallback callback) = 0;
+
+  // Sends one small operation on a reserved area straight to the disk. Probes do not wait for each other.
+  virtual void Probe(ProbeKind kind, StatusCallback callback) = 0;
+};
+
+// Fails with NotFound if the disk is blank, FailedPrecondition if it holds foreign data, an unknown format
+// version or the store of a server other than `server`, and DataLoss if it is corrupt; the disk is then
+// untouched. `loop` and `disk` must outlive the store, which is destroyed only together with the disk.
+void MountStore(EventLoop& loop, Disk& disk, std::string server,
+                ResultCallback<std::unique_ptr<Store>> callback);
+
+// Requires that MountStore reported a blank disk. After a crash the disk is blank or formatted.
+void FormatStore(EventLoop& loop, Disk& disk, StoreIdentity identity, StatusCallback callback);
+
+}  // namespace sidewinder
