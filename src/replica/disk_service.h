@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/network.h"
+#include "base/write_mark.h"
+#include "disk/disk.h"
+#include "proto/server.pb.h"
+#include "replica/disk_group.h"
+
+namespace sidewinder {
+
+struct DiskServiceOptions {
+  std::string server;  // The node name.
+  uint32_t disk_index = 0;
+  // 0 means the value stored on the disk, which is measured when a blank disk is formatted.
+  uint64_t bandwidth_bytes_per_second = 0;
+};
+
+// Serves the data protocol for the replicas of one disk. Belongs to the disk's event loop. Destroying it
+// is equivalent to a crash, and the disk must be destroyed with it.
+class DiskService {
+ public:
+  virtual ~DiskService() = default;
+
+  // 0 until the disk is mounted. Until then the asynchronous methods fail with Unavailable.
+  virtual DiskId GetDiskId() const = 0;
+  // Sets every field except `path`.
+  virtual pb::DiskReport GetReport() const = 0;
+  virtual std::vector<pb::StoredReplica> ListReplicas() const = 0;
+
+  // Takes a stream or control connection for `disk_id`. If that is not this disk's id, requests are answered
+  // with kUnavailable while some disk of the group is not mounted, and with kNotFound otherwise.
+  virtual void AcceptConnection(DiskId disk_id, std::unique_ptr<Connection> connection) = 0;
+
+  // Both are idempotent.
+  virtual void CreateReplica(ReplicaId replica_id, VolumeId volume_id, StatusCallback callback) = 0;
+  virtual void DeleteReplica(ReplicaId replica_id, StatusCallback callback) = 0;
+
+  // Checks the controller's latest mark of this disk. If the disk does not cover it, durably flags its
+  // replicas as rolled back, except those created or opened in this mount. Success means that the controller
+  // may replace `mark`.
+  virtual void CheckMark(WriteMark mark, StatusCallback callback) = 0;
+};
+
+// Starts to mount `disk`, and formats it if it is blank. `mount_callback` gets the result, with the errors of
+// MountStore. `loop`, `disk` and `group` must outlive the service.
+std::unique_ptr<DiskService> StartDiskService(EventLoop& loop, Disk& disk, DiskGroup& group,
+                                              DiskServiceOptions options, StatusCallback mount_callback);
+
+}  // namespace sidewinder
