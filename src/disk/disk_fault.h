@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <variant>
+
+#include "base/time.h"
+#include "base/types.h"
+
+namespace sidewinder {
+
+// Zeroing and flushing count as writes.
+enum class OperationFilter : uint8_t { kAll, kReads, kWrites };
+
+// Holds every matching operation until the fault ends, then releases them in random order.
+struct FreezeFault {
+  OperationFilter operations = OperationFilter::kAll;
+};
+
+// Adds a log-normal delay to each operation.
+struct SlowFault {
+  Duration median{};
+  Duration p99{};
+  std::optional<Duration> maximum;
+};
+
+// Serves one FIFO queue at a fixed rate. Copies share the queue, across threads too. A rate of 0 is
+// unlimited.
+struct LimitFault {
+  uint64_t operations_per_second = 0;
+  uint64_t bytes_per_second = 0;
+  std::shared_ptr<std::atomic<MonotonicTime>> queue_end_time = std::make_shared<std::atomic<MonotonicTime>>();
+};
+
+// Fails the drawn operations with EIO. They do not reach the medium.
+struct FailFault {
+  OperationFilter operations = OperationFilter::kAll;
+  double probability = 1.0;
+};
+
+// Holds the drawn operations until the fault ends.
+struct HangFault {
+  double probability = 0.0;
+};
+
+// An operation passes through the faults in this order.
+using DiskFault = std::variant<LimitFault, SlowFault, HangFault, FreezeFault, FailFault>;
+
+// Returns InvalidArgument, naming the parameter and its value, if a parameter is out of range.
+absl::Status ValidateFault(const DiskFault& fault);
+
+}  // namespace sidewinder

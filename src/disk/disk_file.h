@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/types.h"
+#include "runtime/file_descriptor.h"
+
+namespace sidewinder {
+
+// An open and exclusively locked block device or regular file.
+struct DiskFile {
+  std::filesystem::path path;
+  FileDescriptor descriptor;
+  uint64_t size = 0;
+  uint32_t sector_size = 0;
+  bool is_memory_backed = false;  // On tmpfs. Every other file uses O_DIRECT.
+};
+
+// Returns NotFound if `path` does not exist, and FailedPrecondition if it is locked or mounted. May block for
+// as long as the device does.
+absl::StatusOr<DiskFile> OpenDiskFile(const std::filesystem::path& path);
+
+// Durably creates a sparse file of `size` bytes. Has no effect if `path` exists. May block.
+absl::Status CreateSparseFile(const std::filesystem::path& path, uint64_t size);
+
+}  // namespace sidewinder

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/event_loop.h"
+#include "disk/disk.h"
+#include "disk/disk_fault.h"
+
+namespace sidewinder {
+
+// Freezes, slows or fails another disk on command, and counts its traffic. Deterministic for a deterministic
+// loop. With no fault set, an operation costs one counter update and one virtual call.
+class FaultInjectingDisk final : public Disk {
+ public:
+  FaultInjectingDisk(EventLoop& loop, std::unique_ptr<Disk> disk);
+
+  // Requires ValidateFault(fault) to succeed. Replaces a fault of the same kind; other kinds stack. Without
+  // `duration`, lasts until ClearFaults.
+  void SetFault(const DiskFault& fault, std::optional<Duration> duration = std::nullopt);
+  // Also releases every held or delayed operation.
+  void ClearFaults();
+
+  // Returns the bytes of the reads and writes that were passed to the underlying disk. Thread-safe.
+  uint64_t GetByteCount(TrafficClass traffic_class) const;
+
+  uint64_t GetSize() const override { return disk_->GetSize(); }
+  uint32_t GetSectorSize() const override { return disk_->GetSectorSize(); }
+  void Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) override;
+  void Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
+             StatusCallback callback) override;
+  void WriteZeroes(ByteRange range, TrafficClass traffic_class, StatusCallback callback) override;
+  void Flush(StatusCallback callback) override;
+
+ private:
+  struct Operation {
+    bool is_write = false;
+    uint64_t byte_count = 0;
+    // Passes the operation to the underlying disk if given OK, otherwise completes it with the error.
+    StatusCallback dispatch;
+  };
+
+  // An active fault and the operations that wait in it.
+  struct Stage {
+    Stage(EventLoop& loop, DiskFault fault)
+        : fault(std::move(fault)), release_timer(loop), expiry_timer(loop) {}
+
+    DiskFault fault;
+    std::multimap<MonotonicTime, Operation> operations;  // By release time.
+    Timer release_timer;
+    Timer expiry_timer;
+  };
+
+  // Runs `operation` through the stages whose index is at least `first_stage_index`.
+  void AdvanceOperation(Operation operation, size_t first_stage_index);
+  void ScheduleRelease(Stage& stage);
+  // Returns the operations that waited in the stage.
+  std::vector<Operation> RemoveStage(size_t stage_index);
+  void EndFault(size_t stage_index);
+  void CountBytes(TrafficClass traffic_class, uint64_t byte_count);
+
+  EventLoop& loop_;
+  const std::unique_ptr<Disk> disk_;
+  std::map<size_t, Stage> stages_;                      // By DiskFault::index().
+  std::array<std::atomic<uint64_t>, 3> byte_counts_{};  // By TrafficClass.
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder

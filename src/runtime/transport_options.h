@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/time.h"
+
+namespace sidewinder {
+
+// PEM files. They are read again when they change, so a renewed certificate needs no restart.
+struct TlsFilePaths {
+  std::filesystem::path ca_certificate;
+  std::filesystem::path certificate;
+  std::filesystem::path private_key;
+};
+
+struct TransportOptions {
+  std::optional<TlsFilePaths> tls;  // Plaintext if empty.
+  // Covers name resolution, the TCP and TLS handshakes, and the disk id.
+  Duration handshake_timeout = 10s;
+};
+
+}  // namespace sidewinder

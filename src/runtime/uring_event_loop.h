@@ -1,0 +1,79 @@
+#pragma once
+
+#include <memory>
+#include <random>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "runtime/task_inbox.h"
+
+struct io_uring;
+struct io_uring_sqe;
+
+namespace sidewinder {
+
+class DescriptorWatcher;
+class TimerQueue;
+
+// The event loop of the daemons. Each iteration submits and waits in one system call, then runs completions,
+// posted tasks, timers and output flushes. Destroy every object that uses the loop before the loop.
+class UringEventLoop final : public EventLoop {
+ public:
+  // One io_uring request. Must stay alive until HandleCompletion, which may destroy it.
+  class Operation {
+   public:
+    virtual ~Operation() = default;
+    // `result` is a negated errno on failure.
+    virtual void HandleCompletion(int result) = 0;
+  };
+
+  static absl::StatusOr<std::unique_ptr<UringEventLoop>> Create();
+  ~UringEventLoop() override;
+
+  // Returns at the end of the iteration that calls Stop. May be called again.
+  void Run();
+  void Stop() { is_stopping_ = true; }
+
+  // The only thread-safe method.
+  const std::shared_ptr<TaskInbox>& inbox() const { return inbox_; }
+
+  MonotonicTime GetTime() const override { return current_time_; }
+  uint64_t GenerateRandom() override { return random_engine_(); }
+  void Post(Task task) override { posted_tasks_.push_back(std::move(task)); }
+  TimerId StartTimer(MonotonicTime deadline, Task task) override;
+  void CancelTimer(TimerId timer_id) override;
+
+  // Runs `task` after the posted tasks and timers of this iteration, so that it sees all of their output.
+  void PostFlush(Task task) { flush_tasks_.push_back(std::move(task)); }
+
+  // Copies `entry` into the submission queue. A null `operation` discards the result.
+  void Submit(const io_uring_sqe& entry, Operation* operation);
+
+  // Changes the limit on this thread's kernel workers for blocking file operations by `worker_count_change`.
+  void AdjustWorkerLimit(int worker_count_change);
+
+ private:
+  UringEventLoop(std::unique_ptr<io_uring> ring, FileDescriptor wakeup_event);
+
+  void SubmitAndWait(Duration timeout);
+  Duration GetWaitTimeout() const;
+  void RunCompletions();
+  void RunPostedTasks();
+  void RunTasks(std::vector<Task>& tasks);
+  void DrainOperations();
+
+  std::unique_ptr<io_uring> ring_;
+  size_t operation_count_ = 0;
+  int worker_limit_ = 1;
+  MonotonicTime current_time_;
+  std::mt19937_64 random_engine_;
+  std::unique_ptr<TimerQueue> timers_;
+  std::vector<Task> posted_tasks_;
+  std::vector<Task> flush_tasks_;
+  std::vector<Task> running_tasks_;
+  std::shared_ptr<TaskInbox> inbox_;
+  std::unique_ptr<DescriptorWatcher> inbox_watcher_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace sidewinder
