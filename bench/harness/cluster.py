@@ -1,0 +1,138 @@
+"""A local cluster, driven only through the `sidewinder` command."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Callable, Collection, Optional, Sequence
+
+from .options import format_options
+from .paths import SIDEWINDER_EXECUTABLE
+from .polling import wait_until
+
+JsonObject = dict[str, Any]
+
+# Runs when its standard input closes, so the cluster is removed even if this process receives SIGKILL.
+CLEANUP_SCRIPT = 'read -r _; "$0" cluster down --cluster "$1"; rm -rf --one-file-system -- "$1"'
+
+
+class CommandError(Exception):
+    """A `sidewinder` command returned a non-zero exit status."""
+
+
+class Cluster:
+    """A cluster in a new directory below `parent_directory` (default: TMPDIR).
+
+    `up_options` are the options of `cluster up`, such as servers=2 or disks_per_server=24. As a context
+    manager, it calls start() and close().
+    """
+
+    def __init__(self, parent_directory: Optional[Path] = None, **up_options: object) -> None:
+        self.directory = Path(tempfile.mkdtemp(prefix="sw-", dir=parent_directory))
+        self._up_options = up_options
+        self._cleanup_process = subprocess.Popen(
+            ["sh", "-c", CLEANUP_SCRIPT, SIDEWINDER_EXECUTABLE, self.directory], start_new_session=True,
+            stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+    def __enter__(self) -> "Cluster":
+        self.start()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def start(self) -> None:
+        self.run("cluster", "up", *format_options(self._up_options), timeout=600)
+
+    def close(self) -> None:
+        """Stops every node and deletes the directory. Idempotent."""
+        if self._cleanup_process.returncode is None:
+            self._cleanup_process.communicate()
+
+    def run(self, *arguments: object, check: bool = True,
+            timeout: float = 120) -> "subprocess.CompletedProcess[str]":
+        """Runs `sidewinder ARGUMENTS` on this cluster. With `check`, a failure raises CommandError."""
+        words = [str(argument) for argument in arguments]
+        result = subprocess.run([str(SIDEWINDER_EXECUTABLE), *words], stdin=subprocess.DEVNULL,
+                                capture_output=True, text=True, timeout=timeout,
+                                env={**os.environ, "SIDEWINDER_CLUSTER": str(self.directory)})
+        if check and result.returncode != 0:
+            raise CommandError(f"`sidewinder {' '.join(words)}` returned {result.returncode}: "
+                               f"{result.stderr}")
+        return result
+
+    def run_json(self, *arguments: object, timeout: float = 120) -> Any:
+        return json.loads(self.run(*arguments, "--json", timeout=timeout).stdout)
+
+    def _list_by_name(self, *arguments: str) -> dict[str, JsonObject]:
+        return {row["name"]: row for row in self.run_json(*arguments)}
+
+    def list_nodes(self) -> dict[str, JsonObject]:
+        return self._list_by_name("cluster", "nodes")
+
+    def list_servers(self) -> dict[str, JsonObject]:
+        return self._list_by_name("server", "list")
+
+    def list_volumes(self) -> dict[str, JsonObject]:
+        return self._list_by_name("volume", "list")
+
+    def get_node_names(self, *roles: str) -> list[str]:
+        return [name for name, node in self.list_nodes().items() if node["role"] in roles]
+
+    def get_volume(self, name: str) -> JsonObject:
+        return dict(self.run_json("volume", "show", name))
+
+    def get_replica_states(self, name: str) -> dict[str, str]:
+        """Returns the replica states of volume `name` by server name."""
+        return {replica["server"]: replica["state"] for replica in self.get_volume(name)["replicas"]}
+
+    def create_volume(self, name: str, size: str = "50G", servers: Sequence[str] = ()) -> None:
+        options = format_options({"size": size, "servers": ",".join(servers) or None})
+        self.run("volume", "create", name, *options)
+
+    def attach_volume(self, name: str, host: str = "host0", takeover: bool = False) -> str:
+        """Returns the NBD URI."""
+        options = format_options({"host": host, "takeover": takeover})
+        return str(self.run_json("volume", "attach", name, *options)["nbd_uri"])
+
+    def create_attached_volumes(
+            self, count: int, size: Optional[str] = None,
+            get_servers: Callable[[int], Sequence[str]] = lambda index: ()) -> dict[str, str]:
+        """Creates vol0 to vol<count - 1>, attaches them to the hosts round-robin and returns URIs by name.
+
+        Without `size`, sizes range from 50G to 500G. `get_servers` maps a volume index to its two servers.
+        """
+        hosts = self.get_node_names("host")
+
+        def create_and_attach(index: int) -> tuple[str, str]:
+            name = f"vol{index}"
+            self.create_volume(name, size or f"{50 * (1 + index % 10)}G", get_servers(index))
+            return name, self.attach_volume(name, hosts[index % len(hosts)])
+
+        with ThreadPoolExecutor(max_workers=8) as executor:
+            uris = dict(executor.map(create_and_attach, range(count)))
+        self.wait_until_healthy(uris)
+        return uris
+
+    def wait_until_healthy(self, names: Optional[Collection[str]] = None, timeout: float = 120) -> None:
+        """Waits until the volumes in `names` (default: all) are healthy."""
+        def list_unhealthy() -> list[JsonObject]:
+            return [volume for name, volume in self.list_volumes().items()
+                    if (names is None or name in names) and volume["state"] != "healthy"]
+
+        try:
+            wait_until(lambda: not list_unhealthy(), "the volumes are healthy", timeout)
+        except TimeoutError as error:
+            unhealthy = list_unhealthy()
+            raise TimeoutError(f"{error}; {len(unhealthy)} are not, including {unhealthy[:3]}") from None
+
+    def save_logs(self, output_directory: Path) -> None:
+        """Copies each node's log files to `output_directory`/NODE/."""
+        for log_path in self.directory.glob("*/*.log"):
+            if log_path.is_file():
+                destination = output_directory / log_path.relative_to(self.directory)
+                destination.parent.mkdir(parents=True, exist_ok=True)
+                shutil.copyfile(log_path, destination)

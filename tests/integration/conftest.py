@@ -1,0 +1,60 @@
+"""Fixtures that start clusters, load and guests, and remove them after the test."""
+
+import re
+import shutil
+from contextlib import ExitStack
+
+import pytest
+
+from harness import BUILD_DIRECTORY, Cluster, Guest, Load
+
+CLUSTERS_KEY = pytest.StashKey[list]()
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """Saves the node logs of a failed test before its clusters are deleted."""
+    report = (yield).get_result()
+    if report.failed:
+        for index, cluster in enumerate(item.stash.get(CLUSTERS_KEY, [])):
+            log_directory = BUILD_DIRECTORY / "test-logs" / re.sub(r"\W", "_", f"{item.name}_{index}")
+            shutil.rmtree(log_directory, ignore_errors=True)
+            cluster.save_logs(log_directory)
+            report.sections.append(("node logs", str(log_directory)))
+
+
+@pytest.fixture
+def exit_stack():
+    with ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def start_cluster(request, exit_stack):
+    """Returns a function that takes the arguments of Cluster and returns it started."""
+    def start(**options):
+        cluster = Cluster(**options)
+        exit_stack.callback(cluster.close)
+        request.node.stash.setdefault(CLUSTERS_KEY, []).append(cluster)
+        cluster.start()
+        return cluster
+
+    return start
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """A running cluster with the default options."""
+    return start_cluster()
+
+
+@pytest.fixture
+def start_load(exit_stack):
+    """Returns a function that takes the arguments of Load."""
+    return lambda volumes, **options: exit_stack.enter_context(Load(volumes, **options))
+
+
+@pytest.fixture
+def start_guest(exit_stack):
+    """Returns a function that takes the arguments of Guest."""
+    return lambda qemu_arguments: exit_stack.enter_context(Guest(qemu_arguments))
