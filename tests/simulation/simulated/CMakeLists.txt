@@ -1,0 +1,1 @@
+sidewinder_add_library(simulated DEPENDS sidewinder_base)
