@@ -1,0 +1,63 @@
+#include "service/daemon.h"
+
+#include <grpc/support/log.h>
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "service/certificates.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr size_t kLogQueueLength = 2048;
+
+sigset_t GetTerminationSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  return signals;
+}
+
+void StartLogging(const NodeConfig& config) {
+  spdlog::init_thread_pool(kLogQueueLength, 1);
+  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(config.name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n: %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::from_str(config.log_level));
+  gpr_set_log_function([](gpr_log_func_args* entry) { spdlog::warn("gRPC: {}", entry->message); });
+}
+
+}  // namespace
+
+absl::Status InitializeDaemon(const NodeConfig& config) {
+  if (config.tls) {
+    const absl::Status status = VerifyCredentials(*config.tls, Identity{config.name, config.role});
+    if (!status.ok()) return status;
+  }
+  const sigset_t signals = GetTerminationSignals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+  StartLogging(config);
+  return RaiseOpenFileLimit();
+}
+
+void WaitForTerminationSignal() {
+  const sigset_t signals = GetTerminationSignals();
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  spdlog::info("stopping on signal {}", signal_number);
+}
+
+absl::Status RaiseOpenFileLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  if (setrlimit(RLIMIT_NOFILE, &limit) != 0) return absl::ErrnoToStatus(errno, "cannot raise RLIMIT_NOFILE");
+  return absl::OkStatus();
+}
+
+}  // namespace sidewinder

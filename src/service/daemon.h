@@ -1,0 +1,19 @@
+#pragma once
+
+#include "absl/status/status.h"
+#include "service/node_config.h"
+
+namespace sidewinder {
+
+// Prepares the process. Call it before starting any thread. It checks that the certificate is valid and names
+// this node, blocks SIGTERM and SIGINT, ignores SIGPIPE, raises the open file limit, and makes spdlog's
+// default logger asynchronous: when stderr blocks, it drops the oldest lines and never blocks the caller.
+absl::Status InitializeDaemon(const NodeConfig& config);
+
+// Returns after SIGTERM or SIGINT.
+void WaitForTerminationSignal();
+
+// Raises the soft limit on open files to the hard limit.
+absl::Status RaiseOpenFileLimit();
+
+}  // namespace sidewinder

@@ -1,0 +1,107 @@
+#include "service/failover_client.h"
+
+#include <fmt/format.h>
+#include <grpcpp/client_context.h>
+
+#include <random>
+
+#include "base/check.h"
+
+namespace sidewinder {
+namespace {
+
+// How long one server may take to connect before the next one is tried in parallel.
+constexpr Duration kConnectStagger = 150ms;
+
+grpc_connectivity_state WaitForConnectResult(grpc::Channel& channel) {
+  const auto deadline = std::chrono::system_clock::now() + kConnectStagger;
+  while (true) {
+    const grpc_connectivity_state state = channel.GetState(/*try_to_connect=*/true);
+    if (state == GRPC_CHANNEL_READY || state == GRPC_CHANNEL_TRANSIENT_FAILURE ||
+        !channel.WaitForStateChange(state, deadline)) {
+      return state;
+    }
+  }
+}
+
+// A server that shuts down cancels its calls.
+bool IsServerFailure(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsCancelled(status);
+}
+
+}  // namespace
+
+FailoverClient::FailoverClient(const RpcTransport& transport, const std::vector<std::string>& addresses,
+                               Role peer_role)
+    : addresses_(addresses), peer_role_(peer_role) {
+  SW_CHECK(!addresses.empty());
+  for (const std::string& address : addresses) {
+    channels_.push_back(transport.CreateChannel(address, GetRoleDnsName(peer_role)));
+  }
+  preferred_index_ = std::random_device()() % channels_.size();
+}
+
+absl::Status FailoverClient::RunAttempts(Duration timeout, const Attempt& attempt) {
+  std::vector<size_t> candidates;
+  for (size_t offset = 0, first = preferred_index_; offset < channels_.size(); ++offset) {
+    candidates.push_back((first + offset) % channels_.size());
+  }
+  absl::Status status;
+  while (!candidates.empty()) {
+    const std::optional<size_t> index = FindConnectedServer(candidates, timeout);
+    if (cancelled_) return absl::CancelledError("the client is stopping");
+    if (!index && !status.ok()) break;
+    if (!index) {
+      // gRPC reveals why a connection failed only through a call.
+      status = RunAttempt(candidates.front(), kConnectStagger, attempt);
+      if (!IsServerFailure(status)) return status;
+      return absl::UnavailableError(fmt::format("no {} is reachable at {} ({})", GetRoleName(peer_role_),
+                                                fmt::join(addresses_, ", "), std::string(status.message())));
+    }
+    status = RunAttempt(*index, timeout, attempt);
+    preferred_index_ = IsServerFailure(status) ? (*index + 1) % channels_.size() : *index;
+    if (!IsServerFailure(status)) break;
+    std::erase(candidates, *index);
+  }
+  return status;
+}
+
+void FailoverClient::CancelCalls() {
+  const std::lock_guard lock(mutex_);
+  cancelled_ = true;
+  for (grpc::ClientContext* context : active_contexts_) context->TryCancel();
+}
+
+std::optional<size_t> FailoverClient::FindConnectedServer(const std::vector<size_t>& candidates,
+                                                          Duration timeout) {
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout;
+  bool connecting = false;
+  do {
+    connecting = false;
+    for (const size_t index : candidates) {
+      const grpc_connectivity_state state = WaitForConnectResult(*channels_[index]);
+      if (state == GRPC_CHANNEL_READY) return index;
+      connecting |= state != GRPC_CHANNEL_TRANSIENT_FAILURE;
+    }
+  } while (connecting && !cancelled_ && std::chrono::steady_clock::now() < deadline);
+  // gRPC reconnects only while a thread waits in it, and a process without a server has no other such thread.
+  const auto poll_deadline = std::chrono::system_clock::now() + 20ms;
+  if (channels_[candidates.front()]->WaitForConnected(poll_deadline)) return candidates.front();
+  return std::nullopt;
+}
+
+absl::Status FailoverClient::RunAttempt(size_t index, Duration timeout, const Attempt& attempt) {
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + timeout);
+  {
+    const std::lock_guard lock(mutex_);
+    if (cancelled_) context.TryCancel();
+    active_contexts_.insert(&context);
+  }
+  const grpc::Status status = attempt(channels_[index], context);
+  const std::lock_guard lock(mutex_);
+  active_contexts_.erase(&context);
+  return FromGrpcStatus(status);
+}
+
+}  // namespace sidewinder

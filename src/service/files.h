@@ -1,0 +1,26 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+
+// Blocking access to small files. Never call these on a data-path thread.
+namespace sidewinder {
+
+struct FileOptions {
+  mode_t mode = 0644;
+  bool sync = false;  // Makes the content durable before it replaces the old file.
+};
+
+// Refuses a file larger than 16 MiB.
+absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path);
+
+// Readers see the old content or the new content, never a mix. The new file keeps the old file's owner.
+absl::Status ReplaceFile(const std::filesystem::path& path, std::string_view content,
+                         FileOptions options = {});
+
+}  // namespace sidewinder

@@ -1,0 +1,140 @@
+#include "service/rpc.h"
+
+#include <fmt/format.h>
+#include <grpcpp/grpcpp.h>
+#include <grpcpp/security/tls_credentials_options.h>
+
+#include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
+#include "base/types.h"
+#include "base/units.h"
+#include "service/address.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr int kCertificateReloadSeconds = 2;
+constexpr int kMaxMessageBytes = 256 * kMiB;
+constexpr int kKeepaliveMilliseconds = 10'000;
+
+void WatchCertificates(const std::shared_ptr<grpc::experimental::CertificateProviderInterface>& provider,
+                       grpc::experimental::TlsCredentialsOptions& options) {
+  options.set_certificate_provider(provider);
+  options.watch_root_certs();
+  options.watch_identity_key_cert_pairs();
+}
+
+std::string GetPeerProperty(const grpc::ServerContextBase& context, const std::string& name) {
+  const std::shared_ptr<const grpc::AuthContext> authentication = context.auth_context();
+  if (!authentication) return "";
+  const std::vector<grpc::string_ref> values = authentication->FindPropertyValues(name);
+  return values.empty() ? "" : std::string(values.front().data(), values.front().size());
+}
+
+bool IsPlaintext(const grpc::ServerContextBase& context) {
+  return GetPeerProperty(context, GRPC_TRANSPORT_SECURITY_TYPE_PROPERTY_NAME) == "insecure";
+}
+
+absl::Status MakePermissionError(const std::optional<Identity>& peer, const std::string& requirement) {
+  return absl::PermissionDeniedError(fmt::format(
+      "permission denied for {}; use a certificate for {}",
+      peer ? GetRoleName(peer->role) + " " + peer->name : "a caller without a role", requirement));
+}
+
+}  // namespace
+
+grpc::Status ToGrpcStatus(const absl::Status& status) {
+  return {static_cast<grpc::StatusCode>(status.code()), std::string(status.message())};
+}
+
+absl::Status FromGrpcStatus(const grpc::Status& status) {
+  return {static_cast<absl::StatusCode>(status.error_code()), status.error_message()};
+}
+
+RpcServer::RpcServer(std::unique_ptr<grpc::Server> server) : server_(std::move(server)) {}
+RpcServer::~RpcServer() { server_->Shutdown(std::chrono::system_clock::now()); }
+
+RpcTransport::RpcTransport(const std::optional<TlsConfig>& tls) {
+  if (!tls) {
+    channel_credentials_ = grpc::InsecureChannelCredentials();
+    server_credentials_ = grpc::InsecureServerCredentials();
+    return;
+  }
+  const auto provider = std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
+      tls->key_file, tls->certificate_file, tls->ca_file, kCertificateReloadSeconds);
+  grpc::experimental::TlsChannelCredentialsOptions channel_options;
+  WatchCertificates(provider, channel_options);
+  channel_credentials_ = grpc::experimental::TlsCredentials(channel_options);
+
+  grpc::experimental::TlsServerCredentialsOptions server_options(provider);
+  WatchCertificates(provider, server_options);
+  server_options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  server_credentials_ = grpc::experimental::TlsServerCredentials(server_options);
+}
+
+absl::StatusOr<std::unique_ptr<RpcServer>> RpcTransport::StartServer(
+    const std::string& listen_address, const std::vector<grpc::Service*>& services,
+    int max_thread_count) const {
+  grpc::ServerBuilder builder;
+  builder.AddListeningPort(listen_address, server_credentials_);
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS,
+                             kKeepaliveMilliseconds / 2);
+  builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  // Idle threads up to this count are reused. With gRPC's default of 2, most concurrent calls start a thread.
+  builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 8);
+  builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(max_thread_count));
+  for (grpc::Service* service : services) builder.RegisterService(service);
+  std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
+  if (!server) return MakeListenError(listen_address);
+  return std::make_unique<RpcServer>(std::move(server));
+}
+
+std::shared_ptr<grpc::Channel> RpcTransport::CreateChannel(const std::string& address,
+                                                           const std::string& peer_name) const {
+  grpc::ChannelArguments arguments;
+  arguments.SetSslTargetNameOverride(peer_name);
+  arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 800);
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 10'000);  // The timeout of one connection attempt.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveMilliseconds);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveMilliseconds);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);  // A new channel inherits no back-off.
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  return grpc::CreateCustomChannel("dns:///" + address, channel_credentials_, arguments);
+}
+
+std::optional<Identity> GetPeerIdentity(const grpc::ServerContextBase& context) {
+  const std::string name = GetPeerProperty(context, GRPC_X509_CN_PROPERTY_NAME);
+  if (!ValidateName("node", name).ok()) return std::nullopt;
+  const std::string subject = GetPeerProperty(context, GRPC_X509_SUBJECT_PROPERTY_NAME);
+  for (absl::string_view field : absl::StrSplit(subject, ',')) {
+    if (!absl::ConsumePrefix(&field, "OU=")) continue;
+    if (const std::optional<Role> role = ParseRole(std::string(field))) return Identity{name, *role};
+  }
+  return std::nullopt;
+}
+
+absl::Status RequireRole(const grpc::ServerContextBase& context, std::initializer_list<Role> roles) {
+  if (IsPlaintext(context)) return absl::OkStatus();
+  const std::optional<Identity> peer = GetPeerIdentity(context);
+  std::vector<std::string> role_names;
+  for (const Role role : roles) {
+    if (peer && peer->role == role) return absl::OkStatus();
+    role_names.push_back(GetRoleName(role));
+  }
+  return MakePermissionError(peer, fmt::format("the role {}", fmt::join(role_names, " or ")));
+}
+
+absl::Status RequireNode(const grpc::ServerContextBase& context, Role role, const std::string& name) {
+  if (IsPlaintext(context)) return absl::OkStatus();
+  const std::optional<Identity> peer = GetPeerIdentity(context);
+  if (peer == Identity{name, role}) return absl::OkStatus();
+  return MakePermissionError(peer, GetRoleName(role) + " " + name);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <grpcpp/support/status.h>
+
+#include <initializer_list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "service/identity.h"
+#include "service/node_config.h"
+
+namespace grpc {
+class Channel;
+class ChannelCredentials;
+class Server;
+class ServerContextBase;
+class ServerCredentials;
+class Service;
+}  // namespace grpc
+
+namespace sidewinder {
+
+// Both keep the code and the message.
+grpc::Status ToGrpcStatus(const absl::Status& status);
+absl::Status FromGrpcStatus(const grpc::Status& status);
+
+// A running gRPC server. The destructor cancels calls in progress and waits for their handlers to return.
+class RpcServer {
+ public:
+  explicit RpcServer(std::unique_ptr<grpc::Server> server);
+  ~RpcServer();
+
+ private:
+  std::unique_ptr<grpc::Server> server_;
+};
+
+// Creates gRPC servers and channels with mutual TLS, or in plaintext if `tls` is absent. New connections use
+// replaced certificate files within 2 s. Thread-safe and copyable; construct one per process.
+class RpcTransport {
+ public:
+  explicit RpcTransport(const std::optional<TlsConfig>& tls);
+
+  // `services` must outlive the result. Each synchronous call in progress takes one thread; calls beyond
+  // `max_thread_count` fail with ResourceExhausted.
+  absl::StatusOr<std::unique_ptr<RpcServer>> StartServer(const std::string& listen_address,
+                                                         const std::vector<grpc::Service*>& services,
+                                                         int max_thread_count = 512) const;
+
+  // Connects on first use and reconnects within 1 s. The peer's certificate must carry `peer_name`: a node
+  // name, or GetRoleDnsName(role) for any node of a role.
+  std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address,
+                                               const std::string& peer_name) const;
+
+ private:
+  std::shared_ptr<grpc::ChannelCredentials> channel_credentials_;
+  std::shared_ptr<grpc::ServerCredentials> server_credentials_;
+};
+
+// Returns what the caller's certificate states; nullopt in plaintext or if it names no role.
+std::optional<Identity> GetPeerIdentity(const grpc::ServerContextBase& context);
+
+// Both return PermissionDenied for any other caller. A plaintext server authorizes every caller.
+absl::Status RequireRole(const grpc::ServerContextBase& context, std::initializer_list<Role> roles);
+absl::Status RequireNode(const grpc::ServerContextBase& context, Role role, const std::string& name);
+
+}  // namespace sidewinder
