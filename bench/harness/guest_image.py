@@ -15,7 +15,7 @@ INITRAMFS_PATH = IMAGE_DIRECTORY / "initramfs.cpio"
 READY_MARKER = "guest-is-ready"
 
 # In dependency order.
-MODULES = ("virtio", "virtio_ring", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
+MODULES = ("virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
            "virtio_blk")
 INIT_SCRIPT = f"""#!/bin/busybox sh
 /bin/busybox --install -s /bin
