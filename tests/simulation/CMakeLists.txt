@@ -1,1 +1,2 @@
 add_subdirectory(simulated)
+add_subdirectory(checkers)

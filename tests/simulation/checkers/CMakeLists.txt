@@ -1,0 +1,1 @@
+sidewinder_add_library(checkers DEPENDS sidewinder_base)
