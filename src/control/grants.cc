@@ -1,0 +1,155 @@
+#include "control/grants.h"
+
+#include <fmt/format.h>
+
+#include "base/coverage.h"
+#include "base/status_macros.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+absl::Status MakeNotOwnerError(const pb::VolumeRecord& volume, const std::string& host) {
+  return absl::PermissionDeniedError(
+      fmt::format("host {} does not own volume {}", host, volume.layout().name()));
+}
+
+absl::Status CheckNotDetached(const pb::VolumeRecord& volume) {
+  if (!volume.clean()) return absl::OkStatus();
+  return absl::PermissionDeniedError(
+      fmt::format("generation={} of volume {} has detached", volume.generation(), volume.layout().name()));
+}
+
+// PermissionDenied stops the caller's mirror, so a grant that a restored record lacks gets Unavailable.
+absl::Status CheckGeneration(const pb::VolumeRecord& volume, const std::string& host, uint64_t generation) {
+  if (generation < volume.generation()) {
+    return absl::PermissionDeniedError(fmt::format("generation={} of volume {} is below the granted {}",
+                                                   generation, volume.layout().name(), volume.generation()));
+  }
+  if (generation > volume.generation() || volume.session().host().empty()) {
+    CountRareBranch("control.unknown_generation");
+    return absl::UnavailableError(
+        fmt::format("etcd holds no grant of generation={} of volume {}", generation, volume.layout().name()));
+  }
+  if (host != volume.owner_host() || host != volume.session().host()) return MakeNotOwnerError(volume, host);
+  return absl::OkStatus();
+}
+
+absl::Status CheckMembers(const pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
+  if (record.in_sync_replica_ids().empty()) return absl::InvalidArgumentError("in_sync_replica_ids is empty");
+  for (const ReplicaId replica_id : record.in_sync_replica_ids()) {
+    // An attach does not fence a lost replica, so it must never rejoin and become a survivor.
+    const bool rejoins_after_loss = ContainsId(volume.layout().lost_replica_ids(), replica_id) &&
+                                    !IsInSync(volume.membership(), replica_id);
+    if (FindReplica(volume, replica_id) == nullptr || rejoins_after_loss) {
+      CountRareBranch("control.removed_replica_reported");
+      return absl::FailedPreconditionError(
+          fmt::format("replica_id={:016x} of volume {} was removed or declared lost", replica_id,
+                      volume.layout().name()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ReplaceMembership(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
+  SW_RETURN_IF_ERROR(CheckMembers(volume, record));
+  const uint64_t ejection_count = std::max(volume.membership().ejection_count(), record.ejection_count());
+  *volume.mutable_membership() = record;
+  volume.mutable_membership()->set_ejection_count(ejection_count);
+  for (const ReplicaId replica_id : record.in_sync_replica_ids()) {
+    SetIdPresent(*volume.mutable_incomplete_replica_ids(), replica_id, false);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status StartSession(pb::VolumeRecord& volume, const pb::AcquireVolumeRequest& request) {
+  if (volume.session().host() == request.caller().host() &&
+      request.unix_microseconds() < volume.session().request_unix_microseconds()) {
+    CountRareBranch("control.delayed_acquire");
+    return absl::UnavailableError(fmt::format("unix_microseconds={} precedes the last granted request at {}",
+                                              request.unix_microseconds(),
+                                              volume.session().request_unix_microseconds()));
+  }
+  pb::VolumeRecord::Session& session = *volume.mutable_session();
+  session.set_host(request.caller().host());
+  session.set_session_id(request.session_id());
+  session.set_request_unix_microseconds(request.unix_microseconds());
+  session.set_previous_generation(volume.generation());
+  session.set_was_clean(volume.clean());
+  volume.set_clean(false);
+  volume.clear_status();
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<pb::Grant> GrantVolume(pb::VolumeRecord& volume, const pb::AcquireVolumeRequest& request,
+                                      uint64_t unix_milliseconds) {
+  const std::string& host = request.caller().host();
+  if (host.empty() || (host != volume.owner_host() && host != volume.standby_host())) {
+    return MakeNotOwnerError(volume, host);
+  }
+  if (host != volume.owner_host() || volume.transition() != pb::VolumeRecord::NONE) {
+    return absl::UnavailableError(fmt::format("volume {} is changing its owner", volume.layout().name()));
+  }
+  if (volume.session().host() == host && volume.session().session_id() == request.session_id()) {
+    CountRareBranch("control.repeated_acquire");
+    SW_RETURN_IF_ERROR(CheckNotDetached(volume));
+  } else {
+    SW_RETURN_IF_ERROR(StartSession(volume, request));
+    volume.set_generation(AdvanceCounter(volume.generation(), unix_milliseconds));
+  }
+  pb::Grant grant;
+  grant.set_generation(volume.generation());
+  grant.set_previous_generation(volume.session().previous_generation());
+  grant.set_clean(volume.session().was_clean());
+  *grant.mutable_record() = volume.membership();
+  *grant.mutable_layout() = volume.layout();
+  return grant;
+}
+
+void AddDiskMarks(pb::Grant& grant, const pb::ServerRecord& server) {
+  if (grant.clean()) return;
+  for (const auto& replica : grant.layout().replicas()) {
+    const auto disk_mark = std::ranges::find(server.marks(), replica.disk_id(), &pb::DiskMark::disk_id);
+    if (disk_mark == server.marks().end()) continue;
+    pb::ReplicaMark& replica_mark = *grant.mutable_record()->add_marks();
+    replica_mark.set_replica_id(replica.replica_id());
+    *replica_mark.mutable_mark() = disk_mark->mark();
+  }
+}
+
+absl::StatusOr<pb::MembershipRecord> FetchMembership(const pb::VolumeRecord& volume, const std::string& host,
+                                                     uint64_t generation) {
+  SW_RETURN_IF_ERROR(CheckGeneration(volume, host, generation));
+  SW_RETURN_IF_ERROR(CheckNotDetached(volume));
+  return volume.membership();
+}
+
+absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
+                             const pb::MembershipRecord& record) {
+  SW_RETURN_IF_ERROR(CheckGeneration(volume, host, record.generation()));
+  if (GetVersion(record) == GetVersion(volume.membership())) return absl::OkStatus();
+  SW_RETURN_IF_ERROR(CheckNotDetached(volume));
+  if (GetVersion(record) < GetVersion(volume.membership())) {
+    CountRareBranch("control.outdated_record");
+    return absl::FailedPreconditionError(
+        fmt::format("(incarnation={}, epoch={}) of volume {} is below the stored ({}, {})",
+                    record.incarnation(), record.epoch(), volume.layout().name(),
+                    volume.membership().incarnation(), volume.membership().epoch()));
+  }
+  return ReplaceMembership(volume, record);
+}
+
+absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host,
+                               const pb::MembershipRecord& record) {
+  SW_RETURN_IF_ERROR(CheckGeneration(volume, host, record.generation()));
+  if (volume.clean()) return absl::OkStatus();
+  if (GetVersion(record) >= GetVersion(volume.membership()))
+    SW_RETURN_IF_ERROR(ReplaceMembership(volume, record));
+  volume.set_clean(true);
+  volume.clear_status();
+  return absl::OkStatus();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,96 @@
+#include "control/layout_changes.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+
+void RaiseLayoutRevision(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+  volume.mutable_layout()->set_revision(AdvanceCounter(volume.layout().revision(), unix_milliseconds));
+}
+
+absl::Status GrowVolume(pb::VolumeRecord& volume, uint64_t size_bytes, uint64_t unix_milliseconds) {
+  SW_RETURN_IF_ERROR(ValidateVolumeSize(size_bytes));
+  if (size_bytes < volume.layout().size_bytes()) {
+    return absl::InvalidArgumentError(
+        fmt::format("size_bytes={} is below the current {}; volume {} cannot shrink", size_bytes,
+                    volume.layout().size_bytes(), volume.layout().name()));
+  }
+  if (size_bytes == volume.layout().size_bytes()) return absl::OkStatus();
+  volume.mutable_layout()->set_size_bytes(size_bytes);
+  RaiseLayoutRevision(volume, unix_milliseconds);
+  return absl::OkStatus();
+}
+
+absl::Status AddReplacement(pb::VolumeRecord& volume, ReplicaId old_replica_id,
+                            const pb::ReplicaLocation& replacement, uint64_t unix_milliseconds) {
+  if (FindReplica(volume, replacement.replica_id()) != nullptr) return absl::OkStatus();
+  const pb::ReplicaLocation* old_replica = FindReplica(volume, old_replica_id);
+  const bool is_needed = old_replica_id == 0 ? ListKeptReplicas(volume).size() < 2
+                                             : old_replica != nullptr && !old_replica->retiring();
+  if (!is_needed) {
+    return absl::FailedPreconditionError(fmt::format(
+        "replica_id={:016x} of volume {} already has a replacement", old_replica_id, volume.layout().name()));
+  }
+  if (volume.layout().replicas_size() >= kMaxReplicaCount) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} already has {} replicas; wait until its moves end", volume.layout().name(),
+                    kMaxReplicaCount));
+  }
+  for (auto& replica : *volume.mutable_layout()->mutable_replicas()) {
+    if (replica.replica_id() == old_replica_id) replica.set_retiring(true);
+  }
+  *volume.mutable_layout()->add_replicas() = replacement;
+  volume.add_incomplete_replica_ids(replacement.replica_id());
+  RaiseLayoutRevision(volume, unix_milliseconds);
+  return absl::OkStatus();
+}
+
+bool IsReplicaRemovable(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica) {
+  if (!replica.retiring() || IsInSync(volume.membership(), replica.replica_id())) return false;
+  const auto is_in_sync = [&](const auto* kept) { return IsInSync(volume.membership(), kept->replica_id()); };
+  return ContainsId(volume.incomplete_replica_ids(), replica.replica_id()) ||
+         std::ranges::count_if(ListKeptReplicas(volume), is_in_sync) >= 2;
+}
+
+std::vector<pb::Tombstone> RemoveRetiredReplicas(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+  std::vector<pb::Tombstone> tombstones;
+  auto& replicas = *volume.mutable_layout()->mutable_replicas();
+  for (auto replica = replicas.begin(); replica != replicas.end();) {
+    if (!IsReplicaRemovable(volume, *replica)) {
+      ++replica;
+      continue;
+    }
+    tombstones.push_back(MakeTombstone(volume.layout().volume_id(), *replica));
+    for (IdList* ids : {volume.mutable_incomplete_replica_ids(), volume.mutable_missing_replica_ids(),
+                        volume.mutable_layout()->mutable_lost_replica_ids()}) {
+      SetIdPresent(*ids, replica->replica_id(), false);
+    }
+    replica = replicas.erase(replica);
+  }
+  if (!tombstones.empty()) RaiseLayoutRevision(volume, unix_milliseconds);
+  return tombstones;
+}
+
+pb::Tombstone MakeTombstone(VolumeId volume_id, const pb::ReplicaLocation& replica) {
+  pb::Tombstone tombstone;
+  tombstone.set_volume_id(volume_id);
+  *tombstone.mutable_replica() = replica;
+  return tombstone;
+}
+
+bool MarkReplicaLost(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds) {
+  const IdList& lost_ids = volume.layout().lost_replica_ids();
+  if (ContainsId(lost_ids, replica_id)) return true;
+  const auto is_survivor = [&](ReplicaId other_id) {
+    return other_id != replica_id && !ContainsId(lost_ids, other_id);
+  };
+  if (std::ranges::none_of(volume.membership().in_sync_replica_ids(), is_survivor)) return false;
+  volume.mutable_layout()->add_lost_replica_ids(replica_id);
+  RaiseLayoutRevision(volume, unix_milliseconds);
+  return true;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "control/volume_record.h"
+
+// Transitions that change a volume's layout. Each change raises its revision; send the owner the result.
+namespace sidewinder {
+
+void RaiseLayoutRevision(pb::VolumeRecord& volume, uint64_t unix_milliseconds);
+
+// Refuses to shrink the volume.
+absl::Status GrowVolume(pb::VolumeRecord& volume, uint64_t size_bytes, uint64_t unix_milliseconds);
+
+// Adds `replacement`, which must already exist on its server, and marks `old_replica_id` as retiring.
+// `old_replica_id` is 0 for a volume that lacks a second replica. FailedPrecondition if that replica is gone
+// or already retiring, or if the layout is full.
+absl::Status AddReplacement(pb::VolumeRecord& volume, ReplicaId old_replica_id,
+                            const pb::ReplicaLocation& replacement, uint64_t unix_milliseconds);
+
+// True for a retiring replica outside the stored set, once the set has two replicas that are not retiring, or
+// at once if the replica never held a complete copy. A rejoin goes through etcd first, so it cannot race
+// this.
+bool IsReplicaRemovable(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica);
+
+// Removes those replicas. Store the returned tombstones in the same transaction.
+std::vector<pb::Tombstone> RemoveRetiredReplicas(pb::VolumeRecord& volume, uint64_t unix_milliseconds);
+
+pb::Tombstone MakeTombstone(VolumeId volume_id, const pb::ReplicaLocation& replica);
+
+// Lets an attach proceed without fencing `replica_id`. Returns false, and changes nothing, if the stored set
+// has no other replica that is not lost: the volume is then intact if that replica ever returns.
+bool MarkReplicaLost(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds);
+
+}  // namespace sidewinder

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "absl/container/inlined_vector.h"
+#include "control/topology.h"
+#include "proto/admin.pb.h"
+
+namespace sidewinder {
+
+struct ReplicaHealth {
+  bool IsInSync() const { return state == pb::admin::Replica::IN_SYNC; }
+  // It can serve reads and be the source of a resync now.
+  bool IsSource() const { return IsInSync() && condition == ReplicaCondition::kAvailable; }
+  bool IsReachable() const {
+    return condition == ReplicaCondition::kAvailable || condition == ReplicaCondition::kRolledBack;
+  }
+
+  const pb::ReplicaLocation* location = nullptr;
+  const pb::AttachmentStatus::Replica* report = nullptr;  // Never null; empty if the owner has sent none.
+  ReplicaCondition condition = ReplicaCondition::kAvailable;
+  pb::admin::Replica::State state = pb::admin::Replica::STALE;
+};
+
+// Points into the arguments of AssessVolume.
+struct VolumeHealth {
+  bool HasSource() const { return std::ranges::any_of(replicas, &ReplicaHealth::IsSource); }
+
+  pb::admin::Volume::State state = pb::admin::Volume::STALLED;
+  absl::InlinedVector<ReplicaHealth, kMaxReplicaCount> replicas;
+};
+
+// Combines what etcd, the servers and the owner say. A replica is in sync only if none of them denies it.
+// `live_status` is the owner's answer just now, or null to use its last stored report.
+VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topology,
+                          const pb::AttachmentStatus* live_status = nullptr);
+
+// Leaves `refreshed` unset.
+pb::admin::Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
+                                 const pb::AttachmentStatus* live_status = nullptr);
+
+}  // namespace sidewinder

@@ -1,0 +1,82 @@
+#include "control/volume_record.h"
+
+#include <fmt/format.h>
+
+namespace sidewinder {
+namespace {
+
+constexpr int kMaxRecentRequestCount = 8;
+
+}  // namespace
+
+void SetIdPresent(IdList& ids, uint64_t id, bool is_present) {
+  const auto position = std::find(ids.begin(), ids.end(), id);
+  if (is_present && position == ids.end()) {
+    ids.Add(id);
+  } else if (!is_present && position != ids.end()) {
+    ids.erase(position);
+  }
+}
+
+absl::Status ValidateVolumeSize(uint64_t size_bytes) {
+  if (size_bytes > 0 && size_bytes % kSectorSize == 0 && size_bytes <= kMaxVolumeSize)
+    return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("size_bytes={} must be a positive multiple of {} up to {} TiB", size_bytes, kSectorSize,
+                  kMaxVolumeSize / kTiB));
+}
+
+pb::VolumeRecord MakeVolumeRecord(const pb::VolumeLayout& layout, uint64_t unix_milliseconds) {
+  pb::VolumeRecord volume;
+  *volume.mutable_layout() = layout;
+  volume.mutable_layout()->set_revision(AdvanceCounter(0, unix_milliseconds));
+  for (const auto& replica : layout.replicas()) {
+    volume.mutable_membership()->add_in_sync_replica_ids(replica.replica_id());
+  }
+  volume.set_clean(true);
+  volume.set_created_unix_milliseconds(unix_milliseconds);
+  return volume;
+}
+
+const pb::ReplicaLocation* FindReplica(const pb::VolumeRecord& volume, ReplicaId replica_id) {
+  for (const auto& replica : volume.layout().replicas()) {
+    if (replica.replica_id() == replica_id) return &replica;
+  }
+  return nullptr;
+}
+
+std::vector<const pb::ReplicaLocation*> ListKeptReplicas(const pb::VolumeRecord& volume) {
+  std::vector<const pb::ReplicaLocation*> replicas;
+  for (const auto& replica : volume.layout().replicas()) {
+    if (!replica.retiring()) replicas.push_back(&replica);
+  }
+  return replicas;
+}
+
+bool HasRetiringReplica(const pb::VolumeRecord& volume) {
+  return std::ranges::any_of(volume.layout().replicas(), &pb::ReplicaLocation::retiring);
+}
+
+bool HasReplicaOn(const pb::VolumeRecord& volume, const std::string& server) {
+  return std::ranges::count(volume.layout().replicas(), server, &pb::ReplicaLocation::server) > 0;
+}
+
+std::string MakeReplicaLabel(const pb::VolumeLayout& layout, uint64_t restore_epoch) {
+  pb::ReplicaLabel label;
+  label.set_volume_name(layout.name());
+  label.set_size_bytes(layout.size_bytes());
+  label.set_restore_epoch(restore_epoch);
+  return label.SerializeAsString();
+}
+
+bool WasRequestApplied(const pb::VolumeRecord& volume, uint64_t request_id) {
+  return ContainsId(volume.recent_request_ids(), request_id);
+}
+
+void RememberRequest(pb::VolumeRecord& volume, uint64_t request_id) {
+  IdList& request_ids = *volume.mutable_recent_request_ids();
+  SetIdPresent(request_ids, request_id, request_id != 0);
+  if (request_ids.size() > kMaxRecentRequestCount) request_ids.erase(request_ids.begin());
+}
+
+}  // namespace sidewinder
