@@ -54,6 +54,9 @@ class FaultInjectingDisk final : public Disk {
     Timer expiry_timer;
   };
 
+  // Calls `forward` with `callback` once the operation has passed every fault.
+  template <typename Callback, typename Forward>
+  void StartOperation(bool is_write, uint64_t byte_count, Callback callback, Forward forward);
   // Runs `operation` through the stages whose index is at least `first_stage_index`.
   void AdvanceOperation(Operation operation, size_t first_stage_index);
   void ScheduleRelease(Stage& stage);

@@ -1,30 +1,58 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/network.h"
+#include "runtime/descriptor_watcher.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/send_queue.h"
+#include "runtime/tls_session.h"
 #include "runtime/uring_event_loop.h"
 
 namespace sidewinder {
 
-class TlsSession;
-
 // A connected socket that has finished its handshake and belongs to no loop. May move between threads.
 // Destroying it closes the connection.
-class EstablishedSocket {
+struct EstablishedSocket {
+  FileDescriptor descriptor;
+  std::unique_ptr<TlsSession> tls;  // Null for plaintext.
+};
+
+// A Connection over a stream socket. Transfers a bounded number of bytes per loop iteration, so that a busy
+// connection cannot starve others. Uses buffers shared by its thread, so that an idle one holds none.
+class SocketConnection : public Connection {
  public:
-  // `tls_session` is null for plaintext.
-  EstablishedSocket(FileDescriptor socket, std::unique_ptr<TlsSession> tls_session);
-  EstablishedSocket(EstablishedSocket&&) noexcept;
-  EstablishedSocket& operator=(EstablishedSocket&&) noexcept;
-  ~EstablishedSocket();
+  // Queues output until Establish.
+  explicit SocketConnection(UringEventLoop& loop) : loop_(loop) {}
+
+  void Establish(EstablishedSocket socket);
+  // Calls the receiver, which may destroy the connection.
+  void Close(absl::Status reason);
+
+  void SetReceiver(Receiver* receiver) final { receiver_ = receiver; }
+  void Send(Buffer buffer) final;
+  void SendCopy(std::span<const uint8_t> bytes) final;
+  size_t GetUnsentByteCount() const final { return send_queue_.GetByteCount() + unsent_ciphertext_.size(); }
+  void SetReceivePaused(bool paused) final;
 
  private:
-  friend class SocketConnection;
+  void Receive();
+  void ScheduleFlush();
+  void Flush();
+  absl::Status SendPlaintext();
+  absl::Status SendCiphertext();
 
-  FileDescriptor socket_;
-  std::unique_ptr<TlsSession> tls_session_;
+  UringEventLoop& loop_;
+  Receiver* receiver_ = nullptr;
+  EstablishedSocket socket_;
+  std::optional<DescriptorWatcher> read_watcher_;
+  std::optional<DescriptorWatcher> write_watcher_;
+  SendQueue send_queue_;
+  Buffer unsent_ciphertext_;
+  bool is_receive_paused_ = false;
+  bool is_flush_pending_ = false;  // Posted to the loop, or waiting for `write_watcher_`.
+  CallbackScope scope_;
 };
 
 // Both must be called on the thread of `loop`.

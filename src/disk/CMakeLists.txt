@@ -1,0 +1,1 @@
+sidewinder_add_library(disk DEPENDS sidewinder_runtime)

@@ -1,0 +1,204 @@
+#include "disk/file_disk.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <liburing.h>
+
+#include <deque>
+
+#include "base/check.h"
+
+namespace sidewinder {
+namespace {
+
+// Also the number of kernel workers that a blocked disk can occupy.
+constexpr int kMaxOperationsInFlight = 1024;
+constexpr uint64_t kMaxZeroBufferSize = kMiB;
+constexpr int kPunchHoleMode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+
+enum class Opcode : uint8_t { kRead, kWrite, kDurableWrite, kPunchHole, kFlush };
+constexpr const char* kOpcodeNames[] = {"read", "write", "durable write", "fallocate", "fdatasync"};
+
+// Runs the operations of one file. They keep it alive, since the kernel may finish them after the disk is
+// gone.
+class FileQueue : public std::enable_shared_from_this<FileQueue> {
+ public:
+  FileQueue(UringEventLoop& loop, DiskFile file) : loop_(loop), file_(std::move(file)) {
+    loop_.AdjustWorkerLimit(kMaxOperationsInFlight);
+  }
+  ~FileQueue() { loop_.AdjustWorkerLimit(-kMaxOperationsInFlight); }
+
+  const DiskFile& file() const { return file_; }
+
+  void StartOperation(Opcode opcode, ByteRange range, BufferList buffers, StatusCallback callback) {
+    SW_CHECK(range.FitsIn(file_.size) && range.IsAligned(file_.sector_size));
+    auto operation = std::make_unique<FileOperation>();
+    operation->queue = shared_from_this();
+    operation->opcode = opcode;
+    operation->range = range;
+    operation->buffers = std::move(buffers);
+    operation->callback = std::move(callback);
+    for (const Buffer& buffer : operation->buffers)
+      operation->vectors.push_back({buffer.data(), buffer.size()});
+    Submit(std::move(operation));
+  }
+
+  // Drops the operations that have not been submitted, and every callback.
+  void Close() {
+    is_closed_ = true;
+    waiting_operations_.clear();
+  }
+
+ private:
+  struct FileOperation final : UringEventLoop::Operation {
+    void HandleCompletion(int result) override {
+      queue->Complete(std::unique_ptr<FileOperation>(this), result);
+    }
+
+    // Removes the transferred prefix after a short read or write.
+    void Advance(size_t byte_count) {
+      range = {range.offset + byte_count, range.length - byte_count};
+      auto vector = vectors.begin();
+      for (; byte_count >= vector->iov_len; ++vector) byte_count -= vector->iov_len;
+      *vector = {static_cast<uint8_t*>(vector->iov_base) + byte_count, vector->iov_len - byte_count};
+      vectors.erase(vectors.begin(), vector);
+    }
+
+    std::shared_ptr<FileQueue> queue;
+    Opcode opcode{};
+    ByteRange range;
+    BufferList buffers;
+    absl::InlinedVector<iovec, 2> vectors;
+    StatusCallback callback;
+  };
+
+  void Submit(std::unique_ptr<FileOperation> operation) {
+    if (in_flight_count_ == kMaxOperationsInFlight)
+      return waiting_operations_.push_back(std::move(operation));
+    ++in_flight_count_;
+    if (file_.is_memory_backed) return SubmitToLoop(std::move(operation));
+    io_uring_sqe entry{};
+    PrepareEntry(*operation, entry);
+    loop_.Submit(entry, operation.release());
+  }
+
+  void PrepareEntry(const FileOperation& operation, io_uring_sqe& entry) const {
+    const int descriptor = file_.descriptor.get();
+    const auto [offset, length] = operation.range;
+    const auto& vectors = operation.vectors;
+    switch (operation.opcode) {
+      case Opcode::kRead:
+        return io_uring_prep_readv(&entry, descriptor, vectors.data(), vectors.size(), offset);
+      case Opcode::kWrite:
+        return io_uring_prep_writev(&entry, descriptor, vectors.data(), vectors.size(), offset);
+      case Opcode::kDurableWrite:
+        return io_uring_prep_writev2(&entry, descriptor, vectors.data(), vectors.size(), offset, RWF_DSYNC);
+      case Opcode::kPunchHole:
+        return io_uring_prep_fallocate(&entry, descriptor, kPunchHoleMode, offset, length);
+      case Opcode::kFlush:
+        return io_uring_prep_fsync(&entry, descriptor, IORING_FSYNC_DATASYNC);
+    }
+  }
+
+  // tmpfs has no device to wait for, but io_uring would hand each of its operations to a kernel worker.
+  void SubmitToLoop(std::unique_ptr<FileOperation> operation) {
+    loop_.Post([this, operation = std::move(operation)]() mutable {
+      const ssize_t result = ExecuteInMemory(*operation);
+      Complete(std::move(operation), result < 0 ? -errno : static_cast<int>(result));
+    });
+  }
+
+  ssize_t ExecuteInMemory(const FileOperation& operation) const {
+    const int descriptor = file_.descriptor.get();
+    const auto [offset, length] = operation.range;
+    if (operation.opcode == Opcode::kFlush) return 0;
+    if (operation.opcode == Opcode::kPunchHole) return fallocate(descriptor, kPunchHoleMode, offset, length);
+    const auto transfer = operation.opcode == Opcode::kRead ? preadv : pwritev;
+    return transfer(descriptor, operation.vectors.data(), static_cast<int>(operation.vectors.size()), offset);
+  }
+
+  void Complete(std::unique_ptr<FileOperation> operation, int result) {
+    --in_flight_count_;
+    if (is_closed_) return;
+    const bool is_short = !operation->vectors.empty() && std::cmp_less(result, operation->range.length);
+    if (is_short && result > 0) {
+      operation->Advance(result);
+      return Submit(std::move(operation));
+    }
+    if (!waiting_operations_.empty()) {
+      Submit(std::move(waiting_operations_.front()));
+      waiting_operations_.pop_front();
+    }
+    if (result >= 0 && !is_short) return operation->callback(absl::OkStatus());
+    operation->callback(absl::ErrnoToStatus(
+        result < 0 ? -result : EIO,
+        fmt::format("{} of path={} offset={} length={}", kOpcodeNames[static_cast<int>(operation->opcode)],
+                    file_.path.string(), operation->range.offset, operation->range.length)));
+  }
+
+  UringEventLoop& loop_;
+  const DiskFile file_;
+  int in_flight_count_ = 0;
+  std::deque<std::unique_ptr<FileOperation>> waiting_operations_;
+  bool is_closed_ = false;
+};
+
+class FileDisk final : public Disk {
+ public:
+  FileDisk(UringEventLoop& loop, DiskFile file)
+      : queue_(std::make_shared<FileQueue>(loop, std::move(file))) {}
+  ~FileDisk() override { queue_->Close(); }
+
+  uint64_t GetSize() const override { return queue_->file().size; }
+  uint32_t GetSectorSize() const override { return queue_->file().sector_size; }
+
+  void Read(ByteRange range, TrafficClass /*traffic_class*/, ResultCallback<Buffer> callback) override {
+    Buffer buffer = Buffer::Allocate(range.length);
+    queue_->StartOperation(Opcode::kRead, range, {buffer},
+                           [buffer, callback = std::move(callback)](const absl::Status& status) mutable {
+                             status.ok() ? callback(std::move(buffer)) : callback(status);
+                           });
+  }
+
+  void Write(uint64_t offset, BufferList data, Durability durability, TrafficClass /*traffic_class*/,
+             StatusCallback callback) override {
+    const ByteRange range{offset, GetTotalSize(data)};
+    queue_->StartOperation(durability == Durability::kDurable ? Opcode::kDurableWrite : Opcode::kWrite, range,
+                           std::move(data), std::move(callback));
+  }
+
+  void WriteZeroes(ByteRange range, TrafficClass /*traffic_class*/, StatusCallback callback) override {
+    queue_->StartOperation(Opcode::kPunchHole, range, {},
+                           [this, range, callback = std::move(callback)](const absl::Status& status) mutable {
+                             absl::IsUnimplemented(status) ? WriteZeroBuffers(range, std::move(callback))
+                                                           : callback(status);
+                           });
+  }
+
+  void Flush(StatusCallback callback) override {
+    queue_->StartOperation(Opcode::kFlush, {}, {}, std::move(callback));
+  }
+
+ private:
+  // For media that cannot deallocate. One write at a time, so that other operations are not starved.
+  void WriteZeroBuffers(ByteRange range, StatusCallback callback) {
+    const uint64_t length = std::min(range.length, kMaxZeroBufferSize);
+    const ByteRange remainder{range.offset + length, range.length - length};
+    queue_->StartOperation(
+        Opcode::kWrite, {range.offset, length}, {Buffer::AllocateZeroed(length)},
+        [this, remainder, callback = std::move(callback)](const absl::Status& status) mutable {
+          if (!status.ok() || remainder.length == 0) return callback(status);
+          WriteZeroBuffers(remainder, std::move(callback));
+        });
+  }
+
+  const std::shared_ptr<FileQueue> queue_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> CreateFileDisk(UringEventLoop& loop, DiskFile file) {
+  return std::make_unique<FileDisk>(loop, std::move(file));
+}
+
+}  // namespace sidewinder

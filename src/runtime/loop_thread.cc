@@ -1,0 +1,40 @@
+#include "runtime/loop_thread.h"
+
+#include <pthread.h>
+
+#include <csignal>
+
+namespace sidewinder {
+namespace {
+
+constexpr size_t kMaxThreadNameLength = 15;
+
+// OpenSSL writes handshake messages without MSG_NOSIGNAL.
+void BlockBrokenPipeSignal() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<LoopThread>> LoopThread::Start(const std::string& name) {
+  absl::StatusOr<std::unique_ptr<UringEventLoop>> loop = UringEventLoop::Create();
+  if (!loop.ok()) return loop.status();
+  return std::unique_ptr<LoopThread>(new LoopThread(*std::move(loop), name));
+}
+
+LoopThread::LoopThread(std::unique_ptr<UringEventLoop> loop, const std::string& name)
+    : loop_(*loop), inbox_(loop->inbox()), thread_([loop = std::move(loop), name] {
+        pthread_setname_np(pthread_self(), name.substr(0, kMaxThreadNameLength).c_str());
+        BlockBrokenPipeSignal();
+        loop->Run();
+      }) {}
+
+LoopThread::~LoopThread() {
+  Post([this] { loop_.Stop(); });
+  thread_.join();
+}
+
+}  // namespace sidewinder

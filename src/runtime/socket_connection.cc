@@ -1,0 +1,135 @@
+#include "runtime/socket_connection.h"
+
+#include <sys/socket.h>
+
+#include <array>
+
+#include "runtime/socket_error.h"
+
+namespace sidewinder {
+namespace {
+
+// Per direction and loop iteration. Fits the largest data frame with its header and TLS framing.
+constexpr size_t kMaxTransferSize = 272 * kKiB;
+constexpr size_t kMaxVectorCount = 1024;
+
+// Used only within one Receive or Flush. Pages become resident when first used.
+struct ScratchBuffers {
+  std::array<uint8_t, kMaxTransferSize> input;
+  std::array<uint8_t, kMaxTransferSize + TlsSession::kMaxExpansion> tls_output;
+  std::array<iovec, kMaxVectorCount> vectors;
+};
+
+ScratchBuffers& GetScratchBuffers() {
+  thread_local const auto buffers = std::make_unique_for_overwrite<ScratchBuffers>();
+  return *buffers;
+}
+
+// Returns the number of bytes sent, which is 0 if the socket is full.
+absl::StatusOr<size_t> SendVectors(const FileDescriptor& socket, std::span<iovec> vectors) {
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const ssize_t size = sendmsg(socket.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (size >= 0) return size;
+  if (errno == EAGAIN) return 0;
+  return CreateSocketError("send", errno);
+}
+
+}  // namespace
+
+void SocketConnection::Establish(EstablishedSocket socket) {
+  socket_ = std::move(socket);
+  read_watcher_.emplace(loop_, socket_.descriptor.get(), Readiness::kReadable, [this] { Receive(); });
+  write_watcher_.emplace(loop_, socket_.descriptor.get(), Readiness::kWritable, [this] { Flush(); });
+  read_watcher_->SetEnabled(!is_receive_paused_);
+  ScheduleFlush();
+}
+
+void SocketConnection::Close(absl::Status reason) {
+  scope_.Reset();
+  read_watcher_.reset();
+  write_watcher_.reset();
+  socket_ = {};
+  receiver_->HandleClose(std::move(reason));
+}
+
+void SocketConnection::Send(Buffer buffer) {
+  send_queue_.Append(std::move(buffer));
+  ScheduleFlush();
+}
+
+void SocketConnection::SendCopy(std::span<const uint8_t> bytes) {
+  send_queue_.AppendCopy(bytes);
+  ScheduleFlush();
+}
+
+void SocketConnection::SetReceivePaused(bool paused) {
+  is_receive_paused_ = paused;
+  if (read_watcher_) read_watcher_->SetEnabled(!paused);
+}
+
+void SocketConnection::Receive() {
+  ScratchBuffers& scratch = GetScratchBuffers();
+  const ssize_t size =
+      recv(socket_.descriptor.get(), scratch.input.data(), scratch.input.size(), MSG_DONTWAIT);
+  if (size < 0 && errno == EAGAIN) return;
+  if (size <= 0) return Close(size == 0 ? CreatePeerClosedError() : CreateSocketError("recv", errno));
+  const std::span<const uint8_t> bytes(scratch.input.data(), size);
+  if (!socket_.tls) return receiver_->HandleBytes(bytes);
+
+  const absl::StatusOr<std::span<uint8_t>> plaintext = socket_.tls->Decrypt(bytes, scratch.tls_output);
+  if (!plaintext.ok()) return Close(plaintext.status());
+  if (!plaintext->empty()) receiver_->HandleBytes(*plaintext);
+}
+
+void SocketConnection::ScheduleFlush() {
+  if (is_flush_pending_ || !socket_.descriptor.IsOpen() || GetUnsentByteCount() == 0) return;
+  is_flush_pending_ = true;
+  loop_.PostFlush(scope_.Bind([this] { Flush(); }));
+}
+
+void SocketConnection::Flush() {
+  const size_t previous_byte_count = GetUnsentByteCount();
+  if (absl::Status status = socket_.tls ? SendCiphertext() : SendPlaintext(); !status.ok())
+    return Close(std::move(status));
+  is_flush_pending_ = GetUnsentByteCount() > 0;
+  write_watcher_->SetEnabled(is_flush_pending_);
+  if (GetUnsentByteCount() < previous_byte_count) receiver_->HandleSendProgress();
+}
+
+absl::Status SocketConnection::SendPlaintext() {
+  const absl::StatusOr<size_t> sent_size =
+      SendVectors(socket_.descriptor, send_queue_.Gather(GetScratchBuffers().vectors, kMaxTransferSize));
+  if (sent_size.ok()) send_queue_.Consume(*sent_size);
+  return sent_size.status();
+}
+
+absl::Status SocketConnection::SendCiphertext() {
+  absl::StatusOr<std::span<uint8_t>> ciphertext = unsent_ciphertext_.span();
+  if (ciphertext->empty()) {
+    ScratchBuffers& scratch = GetScratchBuffers();
+    const std::span<iovec> plaintext = send_queue_.Gather(scratch.vectors, kMaxTransferSize);
+    ciphertext = socket_.tls->Encrypt(plaintext, scratch.tls_output);
+    if (!ciphertext.ok()) return ciphertext.status();
+    for (const iovec& vector : plaintext) send_queue_.Consume(vector.iov_len);
+  }
+  iovec vector{ciphertext->data(), ciphertext->size()};
+  const absl::StatusOr<size_t> sent_size = SendVectors(socket_.descriptor, {&vector, 1});
+  if (!sent_size.ok()) return sent_size.status();
+  const std::span<uint8_t> remainder = ciphertext->subspan(*sent_size);
+  unsent_ciphertext_ = unsent_ciphertext_.empty() || remainder.empty()
+                           ? Buffer::CopyFrom(remainder)
+                           : unsent_ciphertext_.Slice(*sent_size, remainder.size());
+  return absl::OkStatus();
+}
+
+std::unique_ptr<Connection> CreateSocketConnection(UringEventLoop& loop, EstablishedSocket socket) {
+  auto connection = std::make_unique<SocketConnection>(loop);
+  connection->Establish(std::move(socket));
+  return connection;
+}
+
+std::unique_ptr<Connection> CreateSocketConnection(UringEventLoop& loop, FileDescriptor socket) {
+  return CreateSocketConnection(loop, EstablishedSocket{.descriptor = std::move(socket)});
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,110 @@
+#include "runtime/tcp_socket.h"
+
+#include <fmt/format.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+
+#include <cstring>
+
+#include "absl/strings/numbers.h"
+#include "runtime/retry_while_in_use.h"
+#include "runtime/socket_error.h"
+
+namespace sidewinder {
+namespace {
+
+// An idle connection to a vanished peer is closed after about a minute.
+constexpr int kKeepaliveIdleSeconds = 30;
+constexpr int kKeepaliveIntervalSeconds = 10;
+constexpr int kKeepaliveProbeCount = 3;
+
+absl::StatusOr<std::vector<SocketAddress>> GetAddresses(const std::string& address, int flags) {
+  const size_t colon_index = address.rfind(':');
+  uint32_t port = 0;
+  if (colon_index == std::string::npos || !absl::SimpleAtoi(address.substr(colon_index + 1), &port) ||
+      port > UINT16_MAX)
+    return absl::InvalidArgumentError(fmt::format("address={} is not of the form HOST:PORT", address));
+  std::string host = address.substr(0, colon_index);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* entries = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &entries); error != 0)
+    return absl::UnavailableError(fmt::format("cannot resolve address={}: {}", address, gai_strerror(error)));
+  std::vector<SocketAddress> addresses;
+  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
+    addresses.push_back({.length = entry->ai_addrlen});
+    std::memcpy(addresses.back().get(), entry->ai_addr, entry->ai_addrlen);
+  }
+  freeaddrinfo(entries);
+  return addresses;
+}
+
+void SetOption(const FileDescriptor& socket, int level, int name, int value) {
+  setsockopt(socket.get(), level, name, &value, sizeof(value));
+}
+
+absl::StatusOr<FileDescriptor> CreateTcpSocket(const SocketAddress& address) {
+  FileDescriptor descriptor(socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.IsOpen()) return CreateSocketError("socket", errno);
+  SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  SetOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  SetOption(descriptor, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  return descriptor;
+}
+
+uint16_t GetPort(const SocketAddress& address) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  sockaddr_in prefix;
+  std::memcpy(&prefix, &address.storage, sizeof(prefix));
+  return ntohs(prefix.sin_port);
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<SocketAddress>> ParseNumericAddress(const std::string& address) {
+  return GetAddresses(address, AI_NUMERICHOST);
+}
+
+absl::StatusOr<std::vector<SocketAddress>> ResolveAddress(const std::string& address) {
+  return GetAddresses(address, 0);
+}
+
+absl::StatusOr<FileDescriptor> StartTcpConnect(SocketAddress address) {
+  absl::StatusOr<FileDescriptor> socket = CreateTcpSocket(address);
+  if (socket.ok() && connect(socket->get(), address.get(), address.length) != 0 && errno != EINPROGRESS)
+    return CreateSocketError("connect", errno);
+  return socket;
+}
+
+absl::StatusOr<FileDescriptor> ListenOnTcpAddress(const std::string& address) {
+  absl::StatusOr<std::vector<SocketAddress>> addresses = ResolveAddress(address);
+  if (!addresses.ok()) return addresses.status();
+  SocketAddress& local_address = addresses->front();
+  absl::StatusOr<FileDescriptor> socket = CreateTcpSocket(local_address);
+  if (!socket.ok()) return socket;
+  SetOption(*socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  const auto bind_socket = [&] { return bind(socket->get(), local_address.get(), local_address.length); };
+  if (RetryWhileInUse(EADDRINUSE, bind_socket) != 0 || listen(socket->get(), SOMAXCONN) != 0)
+    return CreateSocketError("cannot listen on address=" + address, errno);
+  return socket;
+}
+
+uint16_t GetLocalPort(const FileDescriptor& socket) {
+  SocketAddress address;
+  getsockname(socket.get(), address.get(), &address.length);
+  return GetPort(address);
+}
+
+std::string FormatPeerAddress(const FileDescriptor& socket) {
+  SocketAddress address;
+  char host[NI_MAXHOST] = "unknown";
+  getpeername(socket.get(), address.get(), &address.length);
+  getnameinfo(address.get(), address.length, host, sizeof(host), nullptr, 0, NI_NUMERICHOST);
+  return address.storage.ss_family == AF_INET6 ? fmt::format("[{}]:{}", host, GetPort(address))
+                                               : fmt::format("{}:{}", host, GetPort(address));
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,70 @@
+#include "runtime/tls_context.h"
+
+#include <fmt/format.h>
+#include <openssl/ssl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include "base/check.h"
+
+namespace sidewinder {
+namespace {
+
+// Changes whenever the file is modified or replaced.
+std::string GetFileVersion(const std::filesystem::path& path) {
+  struct stat status {};
+  stat(path.c_str(), &status);
+  return fmt::format("{},{},{},{};", status.st_ino, status.st_size, status.st_ctim.tv_sec,
+                     status.st_ctim.tv_nsec);
+}
+
+absl::Status CreateLoadError(std::string_view parameter, const std::filesystem::path& path) {
+  return absl::InvalidArgumentError(
+      fmt::format("cannot load {}={}: {}", parameter, path.string(), TakeOpenSslError()));
+}
+
+absl::StatusOr<std::shared_ptr<SSL_CTX>> LoadContext(const TlsFilePaths& paths) {
+  const std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = owner.get();
+  SW_CHECK(context != nullptr);
+  SW_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
+  SW_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_num_tickets(context, 0);
+  // The peer has the CA certificate already, and parsing it is a large part of a handshake.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  if (SSL_CTX_load_verify_file(context, paths.ca_certificate.c_str()) != 1)
+    return CreateLoadError("ca_certificate", paths.ca_certificate);
+  if (SSL_CTX_use_certificate_chain_file(context, paths.certificate.c_str()) != 1)
+    return CreateLoadError("certificate", paths.certificate);
+  if (SSL_CTX_use_PrivateKey_file(context, paths.private_key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1)
+    return CreateLoadError("private_key", paths.private_key);
+  return owner;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<TlsContext>> TlsContext::Create(const TransportOptions& options) {
+  if (!options.tls) return nullptr;
+  std::unique_ptr<TlsContext> context(new TlsContext(*options.tls));
+  if (absl::Status status = context->ReloadIfChanged(); !status.ok()) return status;
+  return context;
+}
+
+absl::Status TlsContext::ReloadIfChanged() {
+  const std::string versions = GetFileVersion(paths_.ca_certificate) + GetFileVersion(paths_.certificate) +
+                               GetFileVersion(paths_.private_key);
+  if (std::exchange(file_versions_, versions) == versions) return absl::OkStatus();
+  absl::StatusOr<std::shared_ptr<SSL_CTX>> context = LoadContext(paths_);
+  if (context.ok()) context_ = *context;
+  return context.status();
+}
+
+std::unique_ptr<TlsSession> TlsContext::CreateSession(int socket, bool is_client) {
+  if (const absl::Status status = ReloadIfChanged(); !status.ok())
+    spdlog::warn("keeping the previous TLS credentials: {}", std::string(status.message()));
+  return std::make_unique<TlsSession>(*context_, socket, is_client);
+}
+
+}  // namespace sidewinder

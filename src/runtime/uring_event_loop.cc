@@ -1,0 +1,159 @@
+#include "runtime/uring_event_loop.h"
+
+#include <liburing.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "runtime/descriptor_watcher.h"
+#include "runtime/timer_queue.h"
+
+namespace sidewinder {
+namespace {
+
+// The rings take 12 KiB. Recent kernels charge the rings of all of a user's processes to one RLIMIT_MEMLOCK.
+// Neither size limits the operations in flight: the kernel buffers completions that do not fit.
+constexpr unsigned kSubmissionQueueSize = 64;
+constexpr unsigned kCompletionQueueSize = 256;
+
+// Bounds how long tasks that keep posting tasks can delay I/O.
+constexpr int kMaxPostRoundCount = 16;
+constexpr Duration kMaxWaitTimeout = 1h;
+constexpr Duration kDrainTimeout = 1s;
+
+// The offset keeps the contract of GetTime on a machine that has just booted.
+MonotonicTime ReadClock() { return std::chrono::steady_clock::now() + 1h; }
+
+std::mt19937_64 CreateRandomEngine() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+void CheckEnterResult(int result) {
+  SW_CHECK(result >= 0 || result == -ETIME || result == -EINTR || result == -EAGAIN || result == -EBUSY);
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<UringEventLoop>> UringEventLoop::Create() {
+  FileDescriptor wakeup_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!wakeup_event.IsOpen()) return absl::ErrnoToStatus(errno, "eventfd");
+  auto ring = std::make_unique<io_uring>();
+  io_uring_params parameters{.cq_entries = kCompletionQueueSize,
+                             .flags = IORING_SETUP_CQSIZE | IORING_SETUP_SUBMIT_ALL |
+                                      IORING_SETUP_COOP_TASKRUN | IORING_SETUP_TASKRUN_FLAG};
+  if (const int result = io_uring_queue_init_params(kSubmissionQueueSize, ring.get(), &parameters);
+      result < 0) {
+    return absl::ErrnoToStatus(
+        -result,
+        "io_uring_setup (requires Linux 6.1, io_uring enabled and 12 KiB of RLIMIT_MEMLOCK per thread)");
+  }
+  return std::unique_ptr<UringEventLoop>(new UringEventLoop(std::move(ring), std::move(wakeup_event)));
+}
+
+UringEventLoop::UringEventLoop(std::unique_ptr<io_uring> ring, FileDescriptor wakeup_event)
+    : ring_(std::move(ring)),
+      current_time_(ReadClock()),
+      random_engine_(CreateRandomEngine()),
+      timers_(std::make_unique<TimerQueue>()),
+      inbox_(std::make_shared<TaskInbox>(std::move(wakeup_event))) {
+  inbox_watcher_ =
+      std::make_unique<DescriptorWatcher>(*this, inbox_->wakeup_event_.get(), Readiness::kReadable, [this] {
+        for (Task& task : inbox_->TakeTasks()) Post(std::move(task));
+      });
+  inbox_watcher_->SetEnabled(true);
+}
+
+UringEventLoop::~UringEventLoop() {
+  inbox_watcher_.reset();
+  // Tasks may own objects whose destructors use the loop.
+  inbox_->Close();
+  std::exchange(timers_, std::make_unique<TimerQueue>());
+  std::exchange(posted_tasks_, {});
+  std::exchange(flush_tasks_, {});
+  DrainOperations();
+  io_uring_queue_exit(ring_.get());
+}
+
+// Operations that stay blocked in the kernel are leaked, because it may still access their buffers.
+void UringEventLoop::DrainOperations() {
+  const MonotonicTime deadline = ReadClock() + kDrainTimeout;
+  while (operation_count_ > 0 && ReadClock() < deadline) {
+    SubmitAndWait(kDrainTimeout);
+    RunCompletions();
+  }
+}
+
+void UringEventLoop::Run() {
+  while (!std::exchange(is_stopping_, false)) {
+    SubmitAndWait(GetWaitTimeout());
+    // Read before the completions: after a pause of the process, no timer may expire ahead of pending input.
+    current_time_ = ReadClock();
+    RunCompletions();
+    RunPostedTasks();
+    timers_->RunExpired(current_time_);
+    RunPostedTasks();
+    RunTasks(flush_tasks_);
+  }
+}
+
+EventLoop::TimerId UringEventLoop::StartTimer(MonotonicTime deadline, Task task) {
+  return timers_->Add(deadline, std::move(task));
+}
+
+void UringEventLoop::CancelTimer(TimerId timer_id) { timers_->Remove(timer_id); }
+
+void UringEventLoop::Submit(const io_uring_sqe& entry, Operation* operation) {
+  io_uring_sqe* queue_entry = nullptr;
+  while ((queue_entry = io_uring_get_sqe(ring_.get())) == nullptr)
+    CheckEnterResult(io_uring_submit(ring_.get()));
+  *queue_entry = entry;
+  io_uring_sqe_set_data(queue_entry, operation);
+  ++operation_count_;
+}
+
+void UringEventLoop::AdjustWorkerLimit(int worker_count_change) {
+  worker_limit_ += worker_count_change;
+  unsigned limits[2] = {static_cast<unsigned>(worker_limit_), 0};  // For files; unchanged for sockets.
+  SW_CHECK(io_uring_register_iowq_max_workers(ring_.get(), limits) == 0);
+}
+
+Duration UringEventLoop::GetWaitTimeout() const {
+  if (!posted_tasks_.empty() || !flush_tasks_.empty()) return 0s;
+  const MonotonicTime time = ReadClock();
+  return std::clamp(timers_->GetNextDeadline(), time, time + kMaxWaitTimeout) - time;
+}
+
+void UringEventLoop::SubmitAndWait(Duration timeout) {
+  if (timeout == 0s) return CheckEnterResult(io_uring_submit_and_get_events(ring_.get()));
+  __kernel_timespec kernel_timeout{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  io_uring_cqe* completion = nullptr;
+  CheckEnterResult(io_uring_submit_and_wait_timeout(ring_.get(), &completion, 1, &kernel_timeout, nullptr));
+}
+
+void UringEventLoop::RunCompletions() {
+  io_uring_cqe* completion = nullptr;
+  // Bounded, since a full submission queue is submitted early and adds completions.
+  for (size_t count = operation_count_; count > 0 && io_uring_peek_cqe(ring_.get(), &completion) == 0;
+       --count) {
+    auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(completion));
+    const int result = completion->res;
+    io_uring_cqe_seen(ring_.get(), completion);
+    --operation_count_;
+    if (operation != nullptr) operation->HandleCompletion(result);
+  }
+}
+
+void UringEventLoop::RunPostedTasks() {
+  for (int round = 0; round < kMaxPostRoundCount && !posted_tasks_.empty(); ++round) RunTasks(posted_tasks_);
+}
+
+void UringEventLoop::RunTasks(std::vector<Task>& tasks) {
+  running_tasks_.swap(tasks);
+  for (Task& task : running_tasks_) std::exchange(task, nullptr)();
+  running_tasks_.clear();
+}
+
+}  // namespace sidewinder
