@@ -1,1 +1,1 @@
-sidewinder_add_library(disk DEPENDS sidewinder_runtime)
+sidewinder_add_library(disk DEPENDS sidewinder_runtime TEST_DEPENDS sidewinder_simulated)

@@ -9,6 +9,7 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include "base/status_macros.h"
 #include "runtime/retry_while_in_use.h"
 
 namespace sidewinder {
@@ -58,7 +59,7 @@ absl::StatusOr<DiskFile> OpenDiskFile(const std::filesystem::path& path) {
   // Operations in flight hold the lock too, so no write of a killed server can land after this succeeds.
   if (RetryWhileInUse(EWOULDBLOCK, [&] { return flock(descriptor, LOCK_EX | LOCK_NB); }) != 0)
     return CreateErrnoError("lock", path);
-  if (absl::Status status = ReadGeometry(file); !status.ok()) return status;
+  SW_RETURN_IF_ERROR(ReadGeometry(file));
   if (!file.is_memory_backed && fcntl(descriptor, F_SETFL, O_DIRECT) != 0)
     return CreateErrnoError("enable O_DIRECT on", path);
   return file;

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/status_macros.h"
 #include "runtime/acceptor.h"
 #include "runtime/handshake.h"
 #include "runtime/loop_thread.h"
@@ -114,16 +115,13 @@ absl::StatusOr<std::unique_ptr<DataListener>> DataListener::Listen(const std::st
                                                                    AcceptCallback callback) {
   std::vector<std::unique_ptr<HandshakeWorker>> workers;
   while (workers.size() < (options.tls ? kTlsWorkerCount : 1)) {
-    absl::StatusOr<std::unique_ptr<TlsContext>> tls_context = TlsContext::Create(options);
-    if (!tls_context.ok()) return tls_context.status();
-    absl::StatusOr<std::unique_ptr<LoopThread>> thread = LoopThread::Start("handshake");
-    if (!thread.ok()) return thread.status();
-    workers.push_back(std::make_unique<HandshakeWorker>(*std::move(thread), *std::move(tls_context),
+    SW_ASSIGN_OR_RETURN(std::unique_ptr<TlsContext> tls_context, TlsContext::Create(options));
+    SW_ASSIGN_OR_RETURN(std::unique_ptr<LoopThread> thread, LoopThread::Start("handshake"));
+    workers.push_back(std::make_unique<HandshakeWorker>(std::move(thread), std::move(tls_context),
                                                         options.handshake_timeout, callback));
   }
-  absl::StatusOr<FileDescriptor> socket = ListenOnTcpAddress(address);
-  if (!socket.ok()) return socket.status();
-  return std::make_unique<ThreadedDataListener>(*std::move(socket), std::move(workers));
+  SW_ASSIGN_OR_RETURN(FileDescriptor socket, ListenOnTcpAddress(address));
+  return std::make_unique<ThreadedDataListener>(std::move(socket), std::move(workers));
 }
 
 }  // namespace sidewinder

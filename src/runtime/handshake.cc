@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "absl/strings/escaping.h"
+#include "base/status_macros.h"
 #include "runtime/socket_error.h"
 
 namespace sidewinder {
@@ -54,7 +55,7 @@ Handshake::StepResult Handshake::Continue() {
 Handshake::StepResult Handshake::ContinueTls() {
   if (!tls_session_) tls_session_ = tls_context_->CreateSession(socket_.get(), IsClient());
   if (StepResult step = tls_session_->ContinueHandshake(); !step.ok() || step->has_value()) return step;
-  if (absl::Status status = AuthorizePeer(); !status.ok()) return status;
+  SW_RETURN_IF_ERROR(AuthorizePeer());
   return IsClient() ? tls_session_->SendRecord(GetPreambleBytes())
                     : tls_session_->ReceiveRecord(GetPreambleBytes());
 }

@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "base/status_macros.h"
+
 namespace sidewinder {
 namespace {
 
@@ -20,9 +22,8 @@ void BlockBrokenPipeSignal() {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<LoopThread>> LoopThread::Start(const std::string& name) {
-  absl::StatusOr<std::unique_ptr<UringEventLoop>> loop = UringEventLoop::Create();
-  if (!loop.ok()) return loop.status();
-  return std::unique_ptr<LoopThread>(new LoopThread(*std::move(loop), name));
+  SW_ASSIGN_OR_RETURN(std::unique_ptr<UringEventLoop> loop, UringEventLoop::Create());
+  return std::unique_ptr<LoopThread>(new LoopThread(std::move(loop), name));
 }
 
 LoopThread::LoopThread(std::unique_ptr<UringEventLoop> loop, const std::string& name)

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "base/status_macros.h"
 #include "runtime/socket_error.h"
 
 namespace sidewinder {
@@ -113,12 +114,11 @@ absl::Status SocketConnection::SendCiphertext() {
     for (const iovec& vector : plaintext) send_queue_.Consume(vector.iov_len);
   }
   iovec vector{ciphertext->data(), ciphertext->size()};
-  const absl::StatusOr<size_t> sent_size = SendVectors(socket_.descriptor, {&vector, 1});
-  if (!sent_size.ok()) return sent_size.status();
-  const std::span<uint8_t> remainder = ciphertext->subspan(*sent_size);
+  SW_ASSIGN_OR_RETURN(size_t sent_size, SendVectors(socket_.descriptor, {&vector, 1}));
+  const std::span<uint8_t> remainder = ciphertext->subspan(sent_size);
   unsent_ciphertext_ = unsent_ciphertext_.empty() || remainder.empty()
                            ? Buffer::CopyFrom(remainder)
-                           : unsent_ciphertext_.Slice(*sent_size, remainder.size());
+                           : unsent_ciphertext_.Slice(sent_size, remainder.size());
   return absl::OkStatus();
 }
 

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <map>
 
+#include "base/status_macros.h"
 #include "runtime/handshake.h"
 #include "runtime/loop_thread.h"
 #include "runtime/resolver.h"
@@ -158,11 +159,9 @@ class ThreadedTcpConnector final : public TcpConnector {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<TcpConnector>> TcpConnector::Start(const TransportOptions& options) {
-  absl::StatusOr<std::unique_ptr<TlsContext>> tls_context = TlsContext::Create(options);
-  if (!tls_context.ok()) return tls_context.status();
-  absl::StatusOr<std::unique_ptr<LoopThread>> thread = LoopThread::Start("connector");
-  if (!thread.ok()) return thread.status();
-  return std::make_unique<ThreadedTcpConnector>(*std::move(thread), *std::move(tls_context),
+  SW_ASSIGN_OR_RETURN(std::unique_ptr<TlsContext> tls_context, TlsContext::Create(options));
+  SW_ASSIGN_OR_RETURN(std::unique_ptr<LoopThread> thread, LoopThread::Start("connector"));
+  return std::make_unique<ThreadedTcpConnector>(std::move(thread), std::move(tls_context),
                                                 options.handshake_timeout);
 }
 

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "absl/strings/numbers.h"
+#include "base/status_macros.h"
 #include "runtime/retry_while_in_use.h"
 #include "runtime/socket_error.h"
 
@@ -80,14 +81,12 @@ absl::StatusOr<FileDescriptor> StartTcpConnect(SocketAddress address) {
 }
 
 absl::StatusOr<FileDescriptor> ListenOnTcpAddress(const std::string& address) {
-  absl::StatusOr<std::vector<SocketAddress>> addresses = ResolveAddress(address);
-  if (!addresses.ok()) return addresses.status();
-  SocketAddress& local_address = addresses->front();
-  absl::StatusOr<FileDescriptor> socket = CreateTcpSocket(local_address);
-  if (!socket.ok()) return socket;
-  SetOption(*socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  const auto bind_socket = [&] { return bind(socket->get(), local_address.get(), local_address.length); };
-  if (RetryWhileInUse(EADDRINUSE, bind_socket) != 0 || listen(socket->get(), SOMAXCONN) != 0)
+  SW_ASSIGN_OR_RETURN(std::vector<SocketAddress> addresses, ResolveAddress(address));
+  SocketAddress& local_address = addresses.front();
+  SW_ASSIGN_OR_RETURN(FileDescriptor socket, CreateTcpSocket(local_address));
+  SetOption(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  const auto bind_socket = [&] { return bind(socket.get(), local_address.get(), local_address.length); };
+  if (RetryWhileInUse(EADDRINUSE, bind_socket) != 0 || listen(socket.get(), SOMAXCONN) != 0)
     return CreateSocketError("cannot listen on address=" + address, errno);
   return socket;
 }

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include "base/check.h"
+#include "base/status_macros.h"
 
 namespace sidewinder {
 namespace {
@@ -48,7 +49,7 @@ absl::StatusOr<std::shared_ptr<SSL_CTX>> LoadContext(const TlsFilePaths& paths) 
 absl::StatusOr<std::unique_ptr<TlsContext>> TlsContext::Create(const TransportOptions& options) {
   if (!options.tls) return nullptr;
   std::unique_ptr<TlsContext> context(new TlsContext(*options.tls));
-  if (absl::Status status = context->ReloadIfChanged(); !status.ok()) return status;
+  SW_RETURN_IF_ERROR(context->ReloadIfChanged());
   return context;
 }
 

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include "base/status_macros.h"
 #include "runtime/acceptor.h"
 
 namespace sidewinder {
@@ -34,13 +35,12 @@ absl::StatusOr<std::unique_ptr<UnixListener>> UnixListener::Listen(UringEventLoo
                                                                    AcceptCallback callback,
                                                                    std::filesystem::perms permissions) {
   if (std::error_code error; std::filesystem::is_socket(path, error)) unlink(path.c_str());
-  absl::StatusOr<FileDescriptor> socket = OpenUnixSocket(path, bind);
-  if (!socket.ok()) return socket.status();
+  SW_ASSIGN_OR_RETURN(FileDescriptor socket, OpenUnixSocket(path, bind));
   // No peer can connect before listen, so the umask's permissions are never usable.
-  if (chmod(path.c_str(), static_cast<mode_t>(permissions)) != 0 || listen(socket->get(), SOMAXCONN) != 0)
+  if (chmod(path.c_str(), static_cast<mode_t>(permissions)) != 0 || listen(socket.get(), SOMAXCONN) != 0)
     return absl::ErrnoToStatus(errno, "cannot listen on socket path=" + path.string());
   return std::unique_ptr<UnixListener>(
-      new UnixListener(path, std::make_unique<Acceptor>(loop, *std::move(socket), std::move(callback))));
+      new UnixListener(path, std::make_unique<Acceptor>(loop, std::move(socket), std::move(callback))));
 }
 
 UnixListener::UnixListener(std::filesystem::path path, std::unique_ptr<Acceptor> acceptor)

@@ -134,16 +134,14 @@ void UringEventLoop::SubmitAndWait(Duration timeout) {
 }
 
 void UringEventLoop::RunCompletions() {
-  io_uring_cqe* completion = nullptr;
-  // Bounded, since a full submission queue is submitted early and adds completions.
-  for (size_t count = operation_count_; count > 0 && io_uring_peek_cqe(ring_.get(), &completion) == 0;
-       --count) {
-    auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(completion));
-    const int result = completion->res;
-    io_uring_cqe_seen(ring_.get(), completion);
-    --operation_count_;
-    if (operation != nullptr) operation->HandleCompletion(result);
+  // Collected first, because a handler can fill the submission queue and so cause more completions.
+  for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(ring_.get(), &entry) == 0; --operation_count_) {
+    if (auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(entry)))
+      completions_.emplace_back(operation, entry->res);
+    io_uring_cqe_seen(ring_.get(), entry);
   }
+  for (const auto& [operation, result] : completions_) operation->HandleCompletion(result);
+  completions_.clear();
 }
 
 void UringEventLoop::RunPostedTasks() {

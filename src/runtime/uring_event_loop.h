@@ -64,6 +64,7 @@ class UringEventLoop final : public EventLoop {
 
   std::unique_ptr<io_uring> ring_;
   size_t operation_count_ = 0;
+  std::vector<std::pair<Operation*, int>> completions_;
   int worker_limit_ = 1;
   MonotonicTime current_time_;
   std::mt19937_64 random_engine_;

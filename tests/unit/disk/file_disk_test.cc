@@ -1,0 +1,137 @@
+#include "disk/file_disk.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "tests/unit/disk/blocking_disk.h"
+#include "tests/unit/runtime/test_loop.h"
+
+namespace sidewinder {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kDiskSize = 16 * kMiB;
+// More than a disk keeps in flight.
+constexpr int kManyWriteCount = 1500;
+
+std::unique_ptr<Disk> OpenDisk(TestLoop& loop, const std::filesystem::path& path) {
+  SW_CHECK(CreateSparseFile(path, kDiskSize).ok());
+  return CreateFileDisk(*loop, OpenDiskFile(path).value());
+}
+
+// Returns the bytes written.
+std::string StartManyWrites(Disk& disk, int& success_count) {
+  std::string content;
+  for (int index = 0; index < kManyWriteCount; ++index) {
+    const std::string block = fmt::format("{:4096}", index);
+    disk.Write(content.size(), {ToBuffer(block)}, Durability::kVolatile, TrafficClass::kGuest,
+               [&](const absl::Status& status) { success_count += status.ok() ? 1 : 0; });
+    content += block;
+  }
+  return content;
+}
+
+// The parameter is the parent directory of the file.
+class FileDiskTest : public testing::TestWithParam<const char*> {
+ protected:
+  TestLoop loop_;
+  TemporaryDirectory directory_{GetParam()};
+  const std::filesystem::path path_ = directory_ / "disk";
+  std::unique_ptr<Disk> file_disk_ = OpenDisk(loop_, path_);
+  BlockingDisk disk_{loop_, *file_disk_};
+};
+INSTANTIATE_TEST_SUITE_P(FileSystems, FileDiskTest, testing::Values("/var/tmp", "/dev/shm"));
+
+TEST_P(FileDiskTest, ReadsBackGatheredWritesAndZeroes) {
+  const uint64_t size = file_disk_->GetSectorSize();
+  const std::string first(size, 'a'), second(size, 'b'), zeroes(size, '\0');
+  ASSERT_TRUE(disk_.Write(size, {ToBuffer(first + first), ToBuffer(second)}).ok());
+  ASSERT_TRUE(disk_.WriteZeroes({2 * size, size}).ok());
+  ASSERT_TRUE(disk_.Flush().ok());
+  EXPECT_EQ(disk_.Read({0, 5 * size}).value(), zeroes + first + zeroes + second + zeroes);
+}
+
+TEST_P(FileDiskTest, ZeroingFreesSpace) {
+  ASSERT_TRUE(disk_.Write(0, {Buffer::AllocateZeroed(kMiB)}).ok());
+  ASSERT_TRUE(disk_.WriteZeroes({0, kDiskSize}).ok());
+  struct stat status {};
+  ASSERT_EQ(stat(path_.c_str(), &status), 0);
+  EXPECT_LT(status.st_blocks * 512, 64 * kKiB);
+  EXPECT_EQ(status.st_size, kDiskSize);
+}
+
+TEST_P(FileDiskTest, CompletesMoreOperationsThanItKeepsInFlight) {
+  int success_count = 0;
+  const std::string content = StartManyWrites(*file_disk_, success_count);
+  ASSERT_TRUE(loop_.RunUntil([&] { return success_count == kManyWriteCount; }));
+  EXPECT_TRUE(disk_.Read({0, content.size()}).value() == content);
+}
+
+TEST_P(FileDiskTest, ReadOfATruncatedFileFails) {
+  std::filesystem::resize_file(path_, kBlockSize);
+  EXPECT_THAT(disk_.Read({0, 2 * kBlockSize}).status().ToString(), HasSubstr("offset=4096 length=4096"));
+}
+
+TEST_P(FileDiskTest, DestructionDropsCallbacksAndReleasesTheLock) {
+  EXPECT_THAT(OpenDiskFile(path_).status().ToString(), HasSubstr("is in use"));
+  int success_count = 0;
+  StartManyWrites(*file_disk_, success_count);
+  file_disk_.reset();
+  loop_.RunFor(100ms);
+  EXPECT_TRUE(loop_.RunUntil([&] { return OpenDiskFile(path_).ok(); }));
+  EXPECT_EQ(success_count, 0);
+}
+
+TEST_P(FileDiskTest, CreationKeepsAnExistingFile) {
+  ASSERT_TRUE(CreateSparseFile(path_, kMiB).ok());
+  EXPECT_EQ(std::filesystem::file_size(path_), kDiskSize);
+}
+
+TEST(DiskFileTest, RefusesAMissingPathAndASpecialFile) {
+  const TemporaryDirectory directory;
+  EXPECT_TRUE(absl::IsNotFound(OpenDiskFile(directory / "fifo").status()));
+  ASSERT_EQ(mkfifo((directory / "fifo").c_str(), 0600), 0);
+  EXPECT_TRUE(absl::IsInvalidArgument(OpenDiskFile(directory / "fifo").status()));
+}
+
+class FrozenFileSystemTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!RunCommand(
+            "mkdir mount && truncate -s 64M image && mkfs.ext4 -q image && mount -o loop image mount"))
+      GTEST_SKIP() << "requires the privilege to mount a loop device";
+  }
+  void TearDown() override { RunCommand("mountpoint -q mount && umount -l mount"); }
+
+  bool RunCommand(const std::string& command) const {
+    return std::system(fmt::format("cd '{}' && {}", (directory_ / ".").string(), command).c_str()) == 0;
+  }
+
+  TemporaryDirectory directory_{"/dev/shm"};
+};
+
+TEST_F(FrozenFileSystemTest, BlocksNeitherTheLoopNorAnotherDisk) {
+  TestLoop loop;
+  const std::unique_ptr<Disk> frozen_disk = OpenDisk(loop, directory_ / "mount/disk");
+  const TemporaryDirectory healthy_directory("/var/tmp");
+  const std::unique_ptr<Disk> healthy_disk = OpenDisk(loop, healthy_directory / "disk");
+  ASSERT_TRUE(RunCommand("fsfreeze --freeze mount"));
+
+  // Unlike writes, which the kernel may serialize per file, each of these occupies a worker.
+  int frozen_count = 0;
+  for (int index = 0; index < 500; ++index)
+    frozen_disk->WriteZeroes({8 * kMiB, kBlockSize}, TrafficClass::kGuest, [](const absl::Status&) {});
+  StartManyWrites(*frozen_disk, frozen_count);
+  int healthy_count = 0;
+  StartManyWrites(*healthy_disk, healthy_count);
+  EXPECT_TRUE(loop.RunUntil([&] { return healthy_count == kManyWriteCount; }));
+  EXPECT_EQ(frozen_count, 0);
+
+  ASSERT_TRUE(RunCommand("fsfreeze --unfreeze mount"));
+  EXPECT_TRUE(loop.RunUntil([&] { return frozen_count == kManyWriteCount; }));
+}
+
+}  // namespace
+}  // namespace sidewinder

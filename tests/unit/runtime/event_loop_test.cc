@@ -1,0 +1,93 @@
+#include <gmock/gmock.h>
+#include <sys/eventfd.h>
+
+#include <deque>
+
+#include "runtime/descriptor_watcher.h"
+#include "runtime/loop_thread.h"
+#include "tests/unit/runtime/test_loop.h"
+
+namespace sidewinder {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(EventLoopTest, RunsTimersInDeadlineOrderAndNeverEarly) {
+  TestLoop loop;
+  const MonotonicTime start_time = loop->GetTime();
+  std::vector<Duration> fired_delays;
+  for (const Duration delay : {3ms, 1ms, 2ms}) {
+    loop->StartTimer(start_time + delay, [&, delay] {
+      EXPECT_GE(loop->GetTime(), start_time + delay);
+      fired_delays.push_back(delay);
+    });
+  }
+  loop->CancelTimer(loop->StartTimer(start_time, [] { FAIL(); }));
+  loop.RunFor(4ms);
+  EXPECT_THAT(fired_delays, ElementsAre(1ms, 2ms, 3ms));
+}
+
+TEST(EventLoopTest, RunsInputThenPostedTasksThenTimersThenFlushes) {
+  TestLoop loop;
+  std::vector<std::string> events;
+  const FileDescriptor event(eventfd(1, 0));
+  DescriptorWatcher watcher(*loop, event.get(), Readiness::kReadable, [&] { events.push_back("input"); });
+  loop->PostFlush([&] { events.push_back("flush"); });
+  loop->StartTimer(loop->GetTime(), [&] { events.push_back("timer"); });
+  loop->Post([&] { loop->Post([&] { events.push_back("nested post"); }); });
+  watcher.SetEnabled(true);
+  loop.RunIteration();
+  EXPECT_THAT(events, ElementsAre("input", "nested post", "timer", "flush"));
+}
+
+TEST(EventLoopTest, DrainsMoreInputThanTheRingsHoldBeforeATimer) {
+  constexpr int kWatcherCount = 2000;
+  TestLoop loop;
+  const FileDescriptor event(eventfd(1, 0));
+  int callback_count = 0;
+  std::deque<DescriptorWatcher> watchers;
+  for (int index = 0; index < kWatcherCount; ++index)
+    watchers.emplace_back(*loop, event.get(), Readiness::kReadable, [&] { ++callback_count; })
+        .SetEnabled(true);
+  loop.RunIteration();
+  EXPECT_EQ(callback_count, kWatcherCount);
+}
+
+TEST(EventLoopTest, TaskThatKeepsPostingDoesNotStarveTimers) {
+  TestLoop loop;
+  int run_count = 0;
+  std::function<void()> repost = [&] {
+    ++run_count;
+    loop->Post(repost);
+  };
+  repost();
+  loop.RunFor(1ms);
+  EXPECT_GT(run_count, 1);
+}
+
+TEST(EventLoopTest, InboxDropsTasksAfterTheLoopIsDestroyed) {
+  const std::shared_ptr<TaskInbox> inbox = TestLoop()->inbox();
+  const auto capture = std::make_shared<int>();
+  inbox->Post([capture] { FAIL(); });
+  EXPECT_EQ(capture.use_count(), 1);
+}
+
+TEST(LoopThreadTest, RunsEveryTaskOfEveryThreadInOrderBeforeItStops) {
+  constexpr int kTaskCount = 20000;
+  std::array<int, 4> next_indexes{};
+  {
+    const std::unique_ptr<LoopThread> loop_thread = LoopThread::Start("a name of more than 15 bytes").value();
+    EXPECT_NE(loop_thread->Call(std::this_thread::get_id), std::this_thread::get_id());
+    std::vector<std::jthread> producers;
+    for (int& next_index : next_indexes) {
+      producers.emplace_back([&] {
+        for (int index = 0; index < kTaskCount; ++index)
+          loop_thread->Post([&next_index, index] { ASSERT_EQ(next_index++, index); });
+      });
+    }
+  }
+  EXPECT_THAT(next_indexes, testing::Each(kTaskCount));
+}
+
+}  // namespace
+}  // namespace sidewinder
