@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "absl/functional/any_invocable.h"
@@ -34,6 +35,11 @@ struct ByteRange {
 
   constexpr uint64_t end() const { return offset + length; }
   constexpr bool Overlaps(ByteRange other) const { return offset < other.end() && other.offset < end(); }
+  // Requires Overlaps(other).
+  constexpr ByteRange Intersect(ByteRange other) const {
+    const uint64_t start = std::max(offset, other.offset);
+    return {start, std::min(end(), other.end()) - start};
+  }
   // Safe on untrusted values: does not overflow.
   constexpr bool FitsIn(uint64_t size) const { return length <= size && offset <= size - length; }
   constexpr bool IsAligned(uint64_t alignment) const {

@@ -34,7 +34,7 @@ class Mirror : public BlockDevice {
   // Applies a new size or replica list. Ignored unless the revision is higher.
   virtual void UpdateLayout(const pb::VolumeLayout& layout) = 0;
 
-  // Refuses new requests, finishes the outstanding ones, erases the state and reports the detach, retrying
+  // Refuses new requests, gives the outstanding ones 3 s, erases the state and reports the detach, retrying
   // until etcd has it. A mirror that is not serving stops without a report, which leaves the volume unclean.
   virtual void Detach(StatusCallback callback) = 0;
 

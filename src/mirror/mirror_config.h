@@ -5,6 +5,9 @@
 
 namespace sidewinder {
 
+// A replica is healthy, or keeps up, if it answers each request within this time.
+inline constexpr Duration kHealthyLatency = 1s;
+
 enum class EjectionWitness { kStateFile, kEtcd };
 
 struct MirrorConfig {

@@ -42,6 +42,12 @@ absl::StatusOr<std::vector<ByteRange>> DecodeRanges(const pb::RangeList& range_l
   return ranges;
 }
 
+absl::StatusOr<std::vector<ByteRange>> ParseRanges(const Buffer& payload) {
+  pb::RangeList range_list;
+  if (!ParseMessage(payload, range_list)) return absl::InvalidArgumentError("payload is not a RangeList");
+  return DecodeRanges(range_list);
+}
+
 pb::WriteMark EncodeMark(WriteMark mark) {
   pb::WriteMark message;
   message.set_mount_id(mark.mount_id);

@@ -19,6 +19,7 @@ Buffer SerializeMessage(const google::protobuf::MessageLite& message);
 pb::RangeList EncodeRanges(std::span<const ByteRange> ranges);
 // Fails if a range ends after kMaxVolumeSize.
 absl::StatusOr<std::vector<ByteRange>> DecodeRanges(const pb::RangeList& range_list);
+absl::StatusOr<std::vector<ByteRange>> ParseRanges(const Buffer& payload);
 
 pb::WriteMark EncodeMark(WriteMark mark);
 inline WriteMark DecodeMark(const pb::WriteMark& mark) { return {mark.mount_id(), mark.sequence()}; }

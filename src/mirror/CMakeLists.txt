@@ -1,0 +1,1 @@
+sidewinder_add_library(mirror DEPENDS sidewinder_protocol)

@@ -1,0 +1,122 @@
+#include "mirror/comparison.h"
+
+#include <cstring>
+
+#include "absl/algorithm/container.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr int kMaxOutstandingRanges = 8;
+
+BlockSet ExtractBlocksOutside(BlockSet& blocks, const BlockSet& kept_blocks) {
+  BlockSet extracted_blocks = blocks.Clone();
+  extracted_blocks.Remove(kept_blocks);
+  blocks.Intersect(kept_blocks);
+  return extracted_blocks;
+}
+
+}  // namespace
+
+Comparison::Comparison(MirrorContext& context, WritePath& write_path, ReplicaMask replica_mask,
+                       BlockSet blocks, OutcomeCallback handle_outcome)
+    : context_(context),
+      write_path_(write_path),
+      replica_mask_(replica_mask),
+      divergence_count_(context.divergence_count),
+      last_stream_number_(context.last_stream_number),
+      hash_seed_(context.environment.loop.GenerateRandom()),
+      remaining_blocks_(std::move(blocks)),
+      handle_outcome_(std::move(handle_outcome)),
+      allocated_everywhere_(remaining_blocks_.Clone()),
+      missing_allocation_count_(std::popcount(replica_mask)) {
+  for (Replica* replica : context_.replicas.Select(replica_mask_)) {
+    replica->link.Send(
+        {.type = FrameType::kGetAllocation, .flags = kBackgroundFlag, .length = kMaxVolumeSize}, {},
+        scope_.Bind([this](const FrameHeader&, const Frame& reply) { HandleAllocationReply(reply); }));
+  }
+}
+
+bool Comparison::IsInterrupted() const {
+  const ReplicaMask unchanged_mask = context_.replicas.GetMask([&](const Replica& replica) {
+    return replica.link.IsOpen() && replica.link.stream_number() <= last_stream_number_;
+  });
+  return has_allocation_error_ || context_.divergence_count != divergence_count_ ||
+         (replica_mask_ & ~unchanged_mask) != 0;
+}
+
+void Comparison::HandleAllocationReply(const Frame& reply) {
+  context_.clock.WakeNow();
+  const auto ranges = ParseRanges(reply.payload);
+  if (!IsSuccessful(reply) || !ranges.ok()) {
+    has_allocation_error_ = true;
+    return;
+  }
+  const BlockSet allocated_blocks(*ranges);
+  allocated_anywhere_.Add(allocated_blocks);
+  allocated_everywhere_.Intersect(allocated_blocks);
+  if (--missing_allocation_count_ > 0 || IsInterrupted()) return;
+  for (const ByteRange& run :
+       ExtractBlocksOutside(remaining_blocks_, allocated_anywhere_).GetRuns({0, kMaxVolumeSize})) {
+    handle_outcome_(run, Outcome::kUnallocated);
+  }
+}
+
+BlockSet Comparison::ExtractPartlyAllocatedBlocks() {
+  return ExtractBlocksOutside(remaining_blocks_, allocated_everywhere_);
+}
+
+void Comparison::StartHashing() {
+  while (outstanding_count_ < kMaxOutstandingRanges && !IsInterrupted()) {
+    const std::optional<ByteRange> range = remaining_blocks_.FindRun(0, kMaxDataLength);
+    if (!range) return;
+    remaining_blocks_.Remove(*range);
+    ++outstanding_count_;
+    auto request =
+        std::make_shared<HashRequest>(HashRequest{*range, write_path_.StartCapture(*range, replica_mask_)});
+    for (Replica* replica : context_.replicas.Select(replica_mask_)) {
+      replica->link.Send({.type = FrameType::kHash,
+                          .flags = kBackgroundFlag,
+                          .offset = range->offset,
+                          .length = range->length,
+                          .sequence = hash_seed_},
+                         {}, scope_.Bind([this, request](const FrameHeader&, Frame reply) {
+                           HandleHashReply(*request, std::move(reply));
+                         }));
+    }
+  }
+}
+
+void Comparison::HandleHashReply(HashRequest& request, Frame reply) {
+  request.hashes.push_back(IsSuccessful(reply) ? std::move(reply.payload) : Buffer());
+  if (std::ssize(request.hashes) < std::popcount(replica_mask_) || IsInterrupted()) return;
+  --outstanding_count_;
+  context_.counters.compared_bytes += request.range.length;
+  ReportOutcomes(request);
+  StartHashing();
+  if (IsFinished()) context_.clock.WakeNow();
+}
+
+void Comparison::ReportOutcomes(const HashRequest& request) {
+  if (absl::c_any_of(request.hashes, [](const Buffer& hashes) { return hashes.empty(); })) {
+    return handle_outcome_(request.range, Outcome::kUnreadable);
+  }
+  const auto get_outcome = [&](uint64_t offset) {
+    const size_t position = (offset - request.range.offset) / kBlockSize * kBlockHashSize;
+    const bool is_equal = absl::c_all_of(request.hashes, [&](const Buffer& hashes) {
+      return std::memcmp(hashes.data() + position, request.hashes.front().data() + position,
+                         kBlockHashSize) == 0;
+    });
+    if (is_equal) return Outcome::kEqual;
+    return request.capture->HasWriteIn({offset, kBlockSize}) ? Outcome::kRaced : Outcome::kDifferent;
+  };
+  for (ByteRange run{request.range.offset, 0}; run.end() < request.range.end();) {
+    run = {run.end(), kBlockSize};
+    const Outcome outcome = get_outcome(run.offset);
+    while (run.end() < request.range.end() && get_outcome(run.end()) == outcome) run.length += kBlockSize;
+    handle_outcome_(run, outcome);
+  }
+}
+
+}  // namespace sidewinder

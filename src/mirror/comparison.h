@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+
+#include "mirror/write_path.h"
+
+namespace sidewinder {
+
+// One pass that compares blocks on several replicas by hash, as background traffic. Blocks that no replica
+// has allocated are not read. The replicas must receive every write while it runs; equal hashes are then
+// conclusive.
+class Comparison {
+ public:
+  enum class Outcome {
+    kUnallocated,  // On every replica, and therefore equal.
+    kEqual,
+    kDifferent,
+    kRaced,       // The hashes differ, but a concurrent write may explain that.
+    kUnreadable,  // A replica failed to read the blocks.
+  };
+  static bool IsEqual(Outcome outcome) { return outcome <= Outcome::kEqual; }
+  using OutcomeCallback = absl::AnyInvocable<void(ByteRange range, Outcome outcome)>;
+
+  // Requires an open stream to each replica of `replica_mask`. Starts by fetching their allocation.
+  Comparison(MirrorContext& context, WritePath& write_path, ReplicaMask replica_mask, BlockSet blocks,
+             OutcomeCallback handle_outcome);
+
+  bool HasAllocation() const { return missing_allocation_count_ == 0; }
+  // Excludes from the pass, and returns, the blocks that some replica has not allocated. Requires
+  // HasAllocation().
+  BlockSet ExtractPartlyAllocatedBlocks();
+
+  // Requires HasAllocation(). Idempotent.
+  void StartHashing();
+
+  // True if a stream ended or a write diverged. No more outcomes follow.
+  bool IsInterrupted() const;
+  bool IsFinished() const {
+    return HasAllocation() && outstanding_count_ == 0 && remaining_blocks_.IsEmpty();
+  }
+  ReplicaMask replica_mask() const { return replica_mask_; }
+
+ private:
+  struct HashRequest {
+    ByteRange range;
+    std::shared_ptr<WriteCapture> capture;
+    std::vector<Buffer> hashes;  // Empty where the read failed.
+  };
+
+  void HandleAllocationReply(const Frame& reply);
+  void HandleHashReply(HashRequest& request, Frame reply);
+  void ReportOutcomes(const HashRequest& request);
+
+  MirrorContext& context_;
+  WritePath& write_path_;
+  const ReplicaMask replica_mask_;
+  const uint64_t divergence_count_;
+  const uint64_t last_stream_number_;
+  const uint64_t hash_seed_;  // Random, so that a guest cannot prepare colliding blocks.
+  BlockSet remaining_blocks_;
+  OutcomeCallback handle_outcome_;
+  BlockSet allocated_anywhere_;
+  BlockSet allocated_everywhere_;
+  int missing_allocation_count_;
+  int outstanding_count_ = 0;
+  bool has_allocation_error_ = false;
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder

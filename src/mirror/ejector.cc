@@ -1,0 +1,71 @@
+#include "mirror/ejector.h"
+
+#include "absl/algorithm/container.h"
+#include "base/coverage.h"
+
+namespace sidewinder {
+
+Ejector::SuspectList Ejector::FindSuspects() {
+  SuspectList failing;
+  SuspectList retiring;
+  for (const Replica* replica : context_.replicas.Select(context_.replicas.GetRequiredMask())) {
+    const auto verdict = detector_.JudgeReplica(*replica);
+    if (!verdict || !context_.clock.CheckDeadline(verdict->prepare_time)) continue;
+    (verdict->cause == EjectionVerdict::Cause::kRetired ? retiring : failing).push_back({replica, *verdict});
+  }
+  absl::c_stable_sort(failing, [](const Suspect& left, const Suspect& right) {
+    return left.verdict.commit_time < right.verdict.commit_time;
+  });
+  // A working replica is not retired while another one is failing.
+  return failing.empty() ? retiring : failing;
+}
+
+void Ejector::Advance() {
+  if (membership_.IsAwaitingEtcd()) return;
+  const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
+  SuspectList accepted;
+  ReplicaMask ejected_mask = unresponsive_mask_;
+  ReplicaMask survivor_mask = in_sync_mask & ~unresponsive_mask_;
+  for (const Suspect& suspect : FindSuspects()) {
+    if ((survivor_mask & suspect.verdict.survivor_mask) == 0) {
+      CountRareBranch("mirror.conflicting_verdicts");
+      continue;
+    }
+    survivor_mask &= suspect.verdict.survivor_mask;
+    ejected_mask |= suspect.replica->mask();
+    accepted.push_back(suspect);
+  }
+  const bool has_failing_replica =
+      !accepted.empty() && accepted.front().verdict.cause != EjectionVerdict::Cause::kRetired;
+  if (!has_failing_replica && std::exchange(unresponsive_mask_, 0) != 0) return context_.clock.WakeNow();
+  if (accepted.empty()) return membership_.WithdrawReduction();
+
+  membership_.PrepareReduction(in_sync_mask & ~ejected_mask);
+  if (membership_.GetUnpreparedMask() != 0) {
+    if (has_failing_replica) ExcludeUnresponsiveSurvivors(survivor_mask);
+    return;
+  }
+  if (!context_.clock.CheckDeadline(accepted.back().verdict.commit_time)) return;
+  EjectionEvidence evidence;
+  evidence.fill("it did not store a membership record in time");
+  for (const Suspect& suspect : accepted)
+    evidence[suspect.replica->slot_index] = detector_.DescribeVerdict(*suspect.replica, suspect.verdict);
+  unresponsive_mask_ = 0;
+  membership_.CommitReduction(evidence);
+}
+
+void Ejector::ExcludeUnresponsiveSurvivors(ReplicaMask survivor_mask) {
+  const ReplicaMask unprepared_mask = membership_.GetUnpreparedMask();
+  const ReplicaMask prepared_mask = survivor_mask & ~unprepared_mask;
+  if (prepared_mask == 0) return;
+  for (const Replica* replica : context_.replicas.Select(unprepared_mask)) {
+    if (!context_.clock.CheckDeadline(
+            detector_.GetReplyDeadline(*replica, membership_.GetProposalTime(), prepared_mask)))
+      continue;
+    CountRareBranch("mirror.unresponsive_survivor");
+    unresponsive_mask_ |= replica->mask();
+    context_.clock.WakeNow();
+  }
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "mirror/membership.h"
+#include "mirror/stall_detector.h"
+
+namespace sidewinder {
+
+// Turns verdicts into one reduction of the in-sync set: prepares it early, commits it late, and withdraws it
+// if the evidence goes away. Every verdict keeps one of its survivors, so the last in-sync replica is never
+// ejected.
+class Ejector {
+ public:
+  Ejector(MirrorContext& context, const StallDetector& detector, Membership& membership)
+      : context_(context), detector_(detector), membership_(membership) {}
+
+  void Advance();
+
+ private:
+  struct Suspect {
+    const Replica* replica;
+    EjectionVerdict verdict;
+  };
+  using SuspectList = absl::InlinedVector<Suspect, kMaxReplicaCount>;
+
+  // Returns the replicas whose prepare_time has come, most urgent first.
+  SuspectList FindSuspects();
+  void ExcludeUnresponsiveSurvivors(ReplicaMask survivor_mask);
+
+  MirrorContext& context_;
+  const StallDetector& detector_;
+  Membership& membership_;
+  // With more than two replicas: those that held up the current reduction by not storing its record.
+  ReplicaMask unresponsive_mask_ = 0;
+};
+
+}  // namespace sidewinder

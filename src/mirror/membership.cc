@@ -1,0 +1,161 @@
+#include "mirror/membership.h"
+
+#include "base/check.h"
+#include "base/coverage.h"
+#include "fmt/format.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kRecordRetryInterval = 50ms;
+// An ejection after this long in sync counts as a first one.
+constexpr Duration kEjectionHistoryWindow = 120s;
+
+}  // namespace
+
+void Membership::StoreState() {
+  pb::MirrorState state;
+  state.set_generation(context_.fence.generation());
+  state.set_incarnation(context_.fence.incarnation());
+  if (committed_record_) *state.mutable_record() = *committed_record_;
+  *state.mutable_layout() = context_.layout;
+  context_.environment.state_file.StoreState(state);
+}
+
+pb::MembershipRecord Membership::GetCommittedRecord() const {
+  pb::MembershipRecord record = *committed_record_;
+  *record.mutable_marks() = context_.GetMarks(~0U);
+  return record;
+}
+
+void Membership::Propose(ProposalKind kind, ReplicaMask mask) {
+  const ReplicaSet& replicas = context_.replicas;
+  pb::MembershipRecord record;
+  record.set_generation(context_.fence.generation());
+  record.set_incarnation(context_.fence.incarnation());
+  record.set_epoch(++last_epoch_);
+  for (const Replica* replica : replicas.Select(mask)) record.add_in_sync_replica_ids(replica->id());
+  record.set_ejection_count(ejection_count_ +
+                            std::popcount(replicas.GetInSyncMask() & ~mask & ~replicas.GetSurplusMask()));
+  *record.mutable_marks() = context_.GetMarks(~0U);
+  if (kind == ProposalKind::kRejoin) unreported_record_ = record;
+  proposal_ = {
+      .kind = kind, .mask = mask, .record = std::move(record), .start_time = context_.clock.GetTime()};
+}
+
+void Membership::PrepareReduction(ReplicaMask mask) {
+  SW_CHECK(mask != 0 && (mask & ~context_.replicas.GetInSyncMask()) == 0 && !is_awaiting_etcd_);
+  if (IsProposed(ProposalKind::kReduction) && proposal_->mask == mask) return;
+  if (context_.is_serving) ++context_.counters.prepared_ejection_count;
+  Propose(ProposalKind::kReduction, mask);
+}
+
+void Membership::WithdrawReduction() {
+  if (!IsProposed(ProposalKind::kReduction)) return;
+  CountRareBranch("mirror.ejection_withdrawn");
+  Propose(ProposalKind::kWithdrawal, context_.replicas.GetInSyncMask());
+}
+
+void Membership::ProposeRejoin(const Replica& replica) {
+  if (IsProposed(ProposalKind::kReduction) || IsProposed(ProposalKind::kRejoin) || is_awaiting_etcd_) return;
+  // etcd may hold an earlier rejoin, and must not lose a replica that is still required.
+  rejoining_mask_ |= replica.mask();
+  Propose(ProposalKind::kRejoin, context_.replicas.GetInSyncMask() | rejoining_mask_);
+}
+
+void Membership::CommitProposal() {
+  committed_record_ = std::move(proposal_->record);
+  proposal_.reset();
+  ejection_count_ = committed_record_->ejection_count();
+  StoreState();
+}
+
+void Membership::CommitReduction(const EjectionEvidence& evidence) {
+  SW_CHECK(IsProposed(ProposalKind::kReduction) && GetUnpreparedMask() == 0);
+  const ReplicaSet& replicas = context_.replicas;
+  const ReplicaMask excluded_mask = ~proposal_->mask;
+  const ReplicaMask surplus_mask = replicas.GetSurplusMask();
+  const MonotonicTime current_time = context_.clock.GetTime();
+  CommitProposal();
+  unreported_record_ = committed_record_;
+  rejoining_mask_ = 0;
+
+  for (Replica* replica : replicas.Select(excluded_mask & replicas.GetRequiredMask())) {
+    const bool was_in_sync = std::exchange(replica->role, ReplicaRole::kLeaving) == ReplicaRole::kInSync;
+    if (was_in_sync && current_time - replica->last_rejoin_time > kEjectionHistoryWindow)
+      replica->recent_ejection_count = 0;
+    ++replica->recent_ejection_count;
+    replica->last_ejection_time = current_time;
+    if (!was_in_sync) continue;
+    replica->resync_copied_bytes = 0;
+    const bool is_surplus = (surplus_mask & replica->mask()) != 0;
+    context_.EmitEvent(is_surplus ? MirrorEvent::Kind::kRetired : MirrorEvent::Kind::kEjected, replica,
+                       evidence[replica->slot_index]);
+  }
+  is_awaiting_etcd_ =
+      context_.config.ejection_witness == EjectionWitness::kEtcd && !replicas.Select(excluded_mask).empty();
+  if (!is_awaiting_etcd_) ExcludeLeavingReplicas();
+}
+
+void Membership::ExcludeLeavingReplicas() {
+  for (Replica* replica : context_.replicas.Select()) {
+    if (replica->role == ReplicaRole::kLeaving) write_path_.ExcludeReplica(*replica);
+  }
+}
+
+void Membership::CommitRejoin() {
+  CommitProposal();
+  context_.has_intent = true;
+  for (Replica* replica : context_.replicas.Select(std::exchange(rejoining_mask_, 0))) {
+    replica->role = ReplicaRole::kInSync;
+    replica->last_rejoin_time = context_.clock.GetTime();
+    context_.EmitEvent(MirrorEvent::Kind::kRejoined, replica,
+                       fmt::format("resync copied {} bytes", replica->resync_copied_bytes));
+  }
+  context_.clock.WakeNow();
+}
+
+void Membership::Advance() {
+  if (unreported_record_) {
+    ReportToEtcd();
+    if (IsProposed(ProposalKind::kRejoin)) return;
+  } else if (std::exchange(is_awaiting_etcd_, false)) {
+    ExcludeLeavingReplicas();
+    context_.clock.WakeNow();
+  }
+  if (!proposal_) return;
+  if (GetUnpreparedMask() != 0) return StoreOnReplicas();
+  if (IsProposed(ProposalKind::kRejoin)) return CommitRejoin();
+  if (IsProposed(ProposalKind::kWithdrawal)) proposal_.reset();
+}
+
+void Membership::StoreOnReplicas() {
+  if (!context_.clock.CheckDeadline(proposal_->retry_time)) return;
+  for (Replica* replica : context_.replicas.Select(proposal_->mask & ~proposal_->sent_mask)) {
+    if (!replica->IsUsable()) continue;
+    proposal_->sent_mask |= replica->mask();
+    pb::StoreRecordRequest request;
+    *request.mutable_record() = proposal_->record;
+    replica->link.StoreRecord(std::move(request),
+                              [this, replica, epoch = last_epoch_](const FrameHeader&, const Frame& reply) {
+                                if (!proposal_ || proposal_->record.epoch() != epoch) return;
+                                if (IsSuccessful(reply)) {
+                                  proposal_->stored_mask |= replica->mask();
+                                } else {
+                                  proposal_->sent_mask &= ~replica->mask();
+                                  proposal_->retry_time = context_.clock.GetTime() + kRecordRetryInterval;
+                                }
+                              });
+  }
+}
+
+void Membership::ReportToEtcd() {
+  if (!report_call_.IsDue()) return;
+  context_.environment.control_plane.ReportRecord(
+      *unreported_record_,
+      report_call_.StartAttempt([this, epoch = unreported_record_->epoch()](const absl::Status&) {
+        if (unreported_record_->epoch() == epoch) unreported_record_.reset();
+      }));
+}
+
+}  // namespace sidewinder

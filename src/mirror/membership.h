@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "mirror/retrying_call.h"
+#include "mirror/write_path.h"
+
+namespace sidewinder {
+
+// Why each replica leaves the in-sync set, by slot.
+using EjectionEvidence = std::array<std::string, kMaxReplicaCount>;
+
+// Stores membership records on their holders, in the only safe orders:
+//
+//   reduction (attach, ejection):  the remaining replicas, then the state file (the commit), then etcd
+//   rejoin:                        etcd, then all replicas, then the state file (the commit)
+//
+// So etcd's set always contains the true in-sync set. Other components decide when a change is due.
+class Membership {
+ public:
+  Membership(MirrorContext& context, WritePath& write_path)
+      : context_(context), write_path_(write_path), report_call_(context) {}
+
+  // Writes the fence, the layout and the committed record to the state file.
+  void StoreState();
+  // Sets the record that the state file holds until the first commit. It must be the last committed one, or
+  // absent.
+  void SetWitnessRecord(std::optional<pb::MembershipRecord> record) { committed_record_ = std::move(record); }
+  void SetEjectionCount(uint64_t ejection_count) { ejection_count_ = ejection_count; }
+
+  // Starts storing `mask`, a non-empty subset of the in-sync replicas, on its members. Commits nothing, and
+  // replaces any other proposal. Has no effect if that reduction is already proposed.
+  void PrepareReduction(ReplicaMask mask);
+  bool HasReduction() const { return IsProposed(ProposalKind::kReduction); }
+  // Returns the members that have not stored the proposed reduction.
+  ReplicaMask GetUnpreparedMask() const { return proposal_->mask & ~proposal_->stored_mask; }
+  MonotonicTime GetProposalTime() const { return proposal_->start_time; }
+  // Requires GetUnpreparedMask() == 0.
+  void CommitReduction(const EjectionEvidence& evidence);
+  // Supersedes a proposed reduction, so that a later attach does not act on it.
+  void WithdrawReduction();
+
+  // `replica` must be joining and have every acknowledged write. Has no effect during a reduction or another
+  // rejoin. Once it has started, dropping the replica takes a reduction.
+  void ProposeRejoin(const Replica& replica);
+  bool IsRejoinStarted(const Replica& replica) const { return (rejoining_mask_ & replica.mask()) != 0; }
+
+  void Advance();
+
+  // True between a commit and etcd's confirmation, under EjectionWitness::kEtcd. No change may start
+  // meanwhile.
+  bool IsAwaitingEtcd() const { return is_awaiting_etcd_; }
+  uint64_t ejection_count() const { return ejection_count_; }
+  // Returns the committed record with current marks.
+  pb::MembershipRecord GetCommittedRecord() const;
+
+ private:
+  enum class ProposalKind { kReduction, kWithdrawal, kRejoin };
+  struct Proposal {
+    ProposalKind kind;
+    ReplicaMask mask;
+    pb::MembershipRecord record;
+    MonotonicTime start_time;
+    MonotonicTime retry_time;
+    ReplicaMask sent_mask = 0;
+    ReplicaMask stored_mask = 0;
+  };
+
+  bool IsProposed(ProposalKind kind) const { return proposal_ && proposal_->kind == kind; }
+  void Propose(ProposalKind kind, ReplicaMask mask);
+  void StoreOnReplicas();
+  void CommitProposal();
+  void CommitRejoin();
+  void ExcludeLeavingReplicas();
+  void ReportToEtcd();
+
+  MirrorContext& context_;
+  WritePath& write_path_;
+  std::optional<pb::MembershipRecord> committed_record_;
+  std::optional<Proposal> proposal_;
+  uint64_t last_epoch_ = 0;
+  uint64_t ejection_count_ = 0;
+  ReplicaMask rejoining_mask_ = 0;
+  bool is_awaiting_etcd_ = false;
+  std::optional<pb::MembershipRecord> unreported_record_;
+  RetryingCall report_call_;
+};
+
+}  // namespace sidewinder

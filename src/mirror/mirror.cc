@@ -1,0 +1,303 @@
+#include "mirror/mirror.h"
+
+#include "base/coverage.h"
+#include "fmt/format.h"
+#include "mirror/ejector.h"
+#include "mirror/intent_cleaner.h"
+#include "mirror/reconciler.h"
+#include "mirror/recovery.h"
+#include "mirror/request_splitter.h"
+#include "mirror/resync.h"
+#include "mirror/scrubber.h"
+#include "mirror/status_report.h"
+
+namespace sidewinder {
+namespace {
+
+// A detach fails the requests that are still outstanding after this long. The intent bitmaps cover them.
+constexpr Duration kDetachDrainTimeout = 3s;
+// A detach waits this long for the last intent clear, which only saves the next owner a comparison.
+constexpr Duration kDetachClearTimeout = 100ms;
+
+absl::Status MakeStoppedError() {
+  return absl::AbortedError("the volume is no longer attached to this host");
+}
+
+// Owns the components and runs the life cycle: opening, serving, draining, stopped.
+class MirrorImpl final : public Mirror, private ComponentObserver {
+ public:
+  MirrorImpl(const MirrorConfig& config, const pb::VolumeLayout& layout, MirrorEnvironment environment)
+      : context_(config, std::move(environment), *this, [this] { Advance(); }) {
+    context_.layout = layout;
+    recovery_.emplace(context_, detector_, membership_);
+  }
+
+  uint64_t GetSize() const override { return context_.layout.size_bytes(); }
+
+  void Read(ByteRange range, ResultCallback<BufferList> callback) override {
+    AdmitRequest(std::move(callback), [this, range](MonotonicTime arrival_time, auto done) {
+      SubmitGuestRead(read_path_, range, arrival_time, std::move(done));
+    });
+  }
+
+  void Write(uint64_t offset, Buffer data, StatusCallback callback) override {
+    const ByteRange range{offset, data.size()};
+    AdmitWrite(range, std::move(data), std::move(callback));
+  }
+
+  void WriteZeroes(ByteRange range, StatusCallback callback) override {
+    AdmitWrite(range, {}, std::move(callback));
+  }
+
+  void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override {
+    AdmitRequest(std::move(callback), [this, range](MonotonicTime, auto done) {
+      read_path_.GetAllocatedRanges(range, std::move(done));
+    });
+  }
+
+  void UpdateLayout(const pb::VolumeLayout& layout) override {
+    if (is_stopped_ || !context_.AdoptLayout(layout)) return;
+    context_.ApplyLayout();
+    if (HasFence()) membership_.StoreState();
+  }
+
+  void Detach(StatusCallback callback) override {
+    if (detach_callbacks_.empty()) detach_time_ = context_.clock.GetTime();
+    detach_callbacks_.push_back(std::move(callback));
+    context_.clock.WakeNow();
+  }
+
+  void Scrub(ResultCallback<ScrubResult> callback) override {
+    AdmitRequest(std::move(callback), [this](MonotonicTime, auto done) {
+      if (absl::Status status = scrubber_.CheckPreconditions(); !status.ok())
+        return PostError(std::move(done), std::move(status));
+      scrubber_.Start(std::move(done));
+    });
+  }
+
+  MirrorStatus GetStatus() const override {
+    MirrorStatus status = BuildStatusReport(context_);
+    status.ejection_count = membership_.ejection_count();
+    status.scrub_remaining_bytes = scrubber_.GetRemainingByteCount();
+    if (recovery_) status.wait_reason = recovery_->wait_reason();
+    if (is_stopped_) status.state = VolumeState::kStopped;
+    return status;
+  }
+
+ private:
+  bool HasFence() const { return !recovery_ || recovery_->HasFence(); }
+
+  template <typename Callback>
+  void PostError(Callback callback, absl::Status error) {
+    context_.environment.loop.Post(scope_.Bind(
+        [callback = std::move(callback), error = std::move(error)]() mutable { callback(error); }));
+  }
+
+  // Starts the request's clock, and calls start(arrival_time, callback) as soon as the mirror serves.
+  template <typename Callback, typename Start>
+  void AdmitRequest(Callback callback, Start start) {
+    if (is_stopped_ || !detach_callbacks_.empty()) return PostError(std::move(callback), MakeStoppedError());
+    const MonotonicTime arrival_time = context_.clock.GetTime();
+    if (context_.is_serving) return start(arrival_time, std::move(callback));
+    queued_requests_.push_back(
+        [this, arrival_time, callback = std::move(callback), start = std::move(start)]() mutable {
+          if (is_stopped_) return callback(MakeStoppedError());
+          start(arrival_time, std::move(callback));
+        });
+  }
+
+  void AdmitWrite(ByteRange range, Buffer data, StatusCallback callback) {
+    AdmitRequest(std::move(callback),
+                 [this, range, data = std::move(data)](MonotonicTime arrival_time, auto done) mutable {
+                   SubmitGuestWrite(write_path_, range, std::move(data), arrival_time, std::move(done));
+                 });
+  }
+
+  void RunQueuedRequests() {
+    for (Task& request : std::exchange(queued_requests_, {})) request();
+  }
+
+  void Advance() {
+    if (ownership_loss_ && !is_stopped_) {
+      Stop();
+      context_.EmitEvent(MirrorEvent::Kind::kFenced, nullptr, *ownership_loss_);
+    }
+    if (!detach_callbacks_.empty()) AdvanceDetach();
+    if (is_stopped_) return;
+    if (std::exchange(is_state_file_outdated_, false)) AttachWithoutStateFile();
+    if (HasFence()) AdvanceReplicas();
+    if (recovery_) AdvanceRecovery();
+    if (context_.is_serving) {
+      ejector_.Advance();
+      AdvanceResyncs();
+    }
+    membership_.Advance();
+    if (!context_.is_serving) return;
+    write_path_.Advance();
+    read_path_.Advance();
+    if (!detach_callbacks_.empty()) return;
+    reconciler_.Advance();
+    scrubber_.Advance();
+    intent_cleaner_.Advance();
+  }
+
+  void AdvanceReplicas() {
+    for (Replica* replica : context_.replicas.Select()) {
+      std::optional<Resync>& resync = resyncs_[replica->slot_index];
+      if (resync && resync->IsFinished()) resync.reset();
+      if (replica->is_removed && replica->role == ReplicaRole::kStale) {
+        replica->link.Disconnect(absl::CancelledError("the replica left the layout"));
+        context_.replicas.Erase(*replica);
+        context_.ApplyLayout();
+        context_.clock.WakeNow();
+        continue;
+      }
+      replica->link.Advance();
+      ReportRollback(*replica);
+    }
+  }
+
+  void ReportRollback(Replica& replica) {
+    if (replica.IsRolledBack() && !replica.is_rollback_reported) {
+      context_.EmitEvent(MirrorEvent::Kind::kRolledBack, &replica, replica.DescribeUnavailability());
+    }
+    replica.is_rollback_reported = replica.IsRolledBack();
+    if (replica.link.IsOpen() && replica.NeedsRolledBackFlag()) replica.StoreRolledBackFlag(true);
+  }
+
+  void AdvanceRecovery() {
+    recovery_->Advance();
+    if (!context_.is_serving) return;
+    recovery_.reset();
+    context_.EmitEvent(MirrorEvent::Kind::kServing, nullptr,
+                       fmt::format("generation={} incarnation={}", context_.fence.generation(),
+                                   context_.fence.incarnation()));
+    RunQueuedRequests();
+  }
+
+  void AttachWithoutStateFile() {
+    CountRareBranch("mirror.state_file_outdated");
+    DisconnectReplicas();
+    context_.replicas = {};
+    context_.environment.state_file.EraseState();
+    recovery_.emplace(context_, detector_, membership_);
+  }
+
+  void AdvanceResyncs() {
+    for (Replica* replica : context_.replicas.Select()) {
+      std::optional<Resync>& resync = resyncs_[replica->slot_index];
+      if (Resync::CanStart(context_, *replica)) resync.emplace(context_, write_path_, membership_, *replica);
+      if (resync && !resync->IsFinished()) resync->Advance();
+    }
+  }
+
+  // Returns true once no request is outstanding and the last intent clear has had its time.
+  bool DrainRequests() {
+    if (!write_path_.pending_writes().empty() || !read_path_.IsIdle()) {
+      constexpr Duration kDrainCheckInterval = 5ms;
+      context_.clock.WakeAfter(kDrainCheckInterval);
+      return context_.clock.CheckDeadline(detach_time_ + kDetachDrainTimeout);
+    }
+    if (!clear_deadline_) {
+      clear_deadline_ = context_.clock.GetTime() + kDetachClearTimeout;
+      intent_cleaner_.ClearIntent();
+    }
+    return intent_cleaner_.IsIdle() || context_.clock.CheckDeadline(*clear_deadline_);
+  }
+
+  void AdvanceDetach() {
+    if (context_.is_serving) {
+      if (!DrainRequests()) return;
+      detach_record_ = membership_.GetCommittedRecord();
+    }
+    // The state file goes first: once the clean flag is set, this host must not be able to restart.
+    if (!is_stopped_) Stop();
+    if (!detach_record_ || ownership_loss_) {
+      for (StatusCallback& callback : std::exchange(detach_callbacks_, {})) callback(absl::OkStatus());
+    } else if (detach_call_.IsDue()) {
+      context_.environment.control_plane.ReportDetach(
+          *detach_record_,
+          detach_call_.StartAttempt([this](const absl::Status&) { detach_record_.reset(); }));
+    }
+  }
+
+  void DisconnectReplicas() {
+    for (Replica* replica : context_.replicas.Select()) replica->link.Disconnect(MakeStoppedError());
+  }
+
+  void Stop() {
+    is_stopped_ = true;
+    context_.is_serving = false;
+    recovery_.reset();
+    DisconnectReplicas();
+    context_.environment.state_file.EraseState();
+    read_path_.FailReads(MakeStoppedError());
+    write_path_.FailWrites(MakeStoppedError());
+    scrubber_.Finish(MakeStoppedError());
+    RunQueuedRequests();
+  }
+
+  void HandleStreamOpened(Replica& replica) override {
+    // The server cannot tell which writes of older streams are still unacknowledged.
+    context_.min_clear_sequence = context_.last_write_sequence;
+    if (replica.IsRequired() && replica.IsUsable()) write_path_.ResendWrites(replica);
+  }
+
+  void HandleStreamClosed(Replica& replica) override {
+    if (replica.role == ReplicaRole::kTarget ||
+        (replica.role == ReplicaRole::kJoining && !membership_.IsRejoinStarted(replica))) {
+      write_path_.ExcludeReplica(replica);
+    }
+  }
+
+  void HandleLaterOwner(uint64_t generation) override {
+    if (generation == context_.fence.generation() && recovery_ && recovery_->CanAttachInstead()) {
+      is_state_file_outdated_ = true;
+      return context_.clock.WakeNow();
+    }
+    HandleOwnershipLost(fmt::format("a later owner with generation={} has opened the volume", generation));
+  }
+
+  void HandleOwnershipLost(std::string reason) override {
+    ownership_loss_ = std::move(reason);
+    context_.clock.WakeNow();
+  }
+
+  bool IsAwaited(const Replica& replica) const override {
+    return !context_.is_serving ||
+           (replica.IsRequired() &&
+            (!write_path_.pending_writes().empty() || !read_path_.IsIdle() || membership_.HasReduction()));
+  }
+
+  MirrorContext context_;
+  WritePath write_path_{context_};
+  ReadPath read_path_{context_, write_path_};
+  Membership membership_{context_, write_path_};
+  StallDetector detector_{context_, write_path_};
+  Ejector ejector_{context_, detector_, membership_};
+  Reconciler reconciler_{context_, write_path_, read_path_};
+  Scrubber scrubber_{context_, write_path_};
+  IntentCleaner intent_cleaner_{context_, write_path_};
+  std::optional<Recovery> recovery_;
+  std::array<std::optional<Resync>, kMaxReplicaCount> resyncs_;  // By slot.
+
+  std::vector<Task> queued_requests_;
+  bool is_state_file_outdated_ = false;
+  bool is_stopped_ = false;
+  std::optional<std::string> ownership_loss_;
+  std::vector<StatusCallback> detach_callbacks_;
+  MonotonicTime detach_time_;
+  std::optional<MonotonicTime> clear_deadline_;
+  std::optional<pb::MembershipRecord> detach_record_;  // Set until etcd has the detach.
+  RetryingCall detach_call_{context_};
+  CallbackScope scope_;
+};
+
+}  // namespace
+
+std::unique_ptr<Mirror> Mirror::Create(const MirrorConfig& config, const pb::VolumeLayout& layout,
+                                       MirrorEnvironment environment) {
+  return std::make_unique<MirrorImpl>(config, layout, std::move(environment));
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,72 @@
+#include "mirror/mirror_context.h"
+
+#include "protocol/messages.h"
+
+namespace sidewinder {
+
+MirrorContext::MirrorContext(const MirrorConfig& mirror_config, MirrorEnvironment mirror_environment,
+                             ComponentObserver& component_observer, Task advance)
+    : config(mirror_config),
+      environment(std::move(mirror_environment)),
+      observer(component_observer),
+      clock(environment.loop, std::move(advance)) {}
+
+bool MirrorContext::AdoptLayout(const pb::VolumeLayout& new_layout) {
+  if (new_layout.revision() <= layout.revision() && !layout.replicas().empty()) return false;
+  layout = new_layout;
+  clock.WakeNow();
+  return true;
+}
+
+void MirrorContext::ApplyLayout() {
+  for (Replica* replica : replicas.Select()) replica->is_removed = true;
+  for (const pb::ReplicaLocation& location : layout.replicas()) {
+    if (Replica* replica = replicas.Find(location.replica_id())) {
+      replica->location = location;
+      replica->is_removed = false;
+    } else {
+      replicas.Add(*this, location);
+    }
+  }
+}
+
+bool MirrorContext::RecordMark(Replica& replica, WriteMark mark) {
+  if (replica.has_uncovered_mark) return false;
+  if (mark.mount_id == replica.mark.mount_id && mark.sequence <= replica.mark.sequence) return false;
+  replica.mark = mark;
+  environment.state_file.StoreMark(replica.slot_index, replica.id(), mark);
+  return true;
+}
+
+google::protobuf::RepeatedPtrField<pb::ReplicaMark> MirrorContext::GetMarks(ReplicaMask mask) const {
+  google::protobuf::RepeatedPtrField<pb::ReplicaMark> marks;
+  for (const Replica* replica : replicas.Select(mask)) {
+    if (replica->mark.mount_id == 0) continue;
+    pb::ReplicaMark& entry = *marks.Add();
+    entry.set_replica_id(replica->id());
+    *entry.mutable_mark() = EncodeMark(replica->mark);
+  }
+  return marks;
+}
+
+void MirrorContext::RecordDivergence(ByteRange range) {
+  ++divergence_count;
+  for (Replica* replica : replicas.Select(~replicas.GetRequiredMask())) replica->dirty_blocks.Add(range);
+  if (std::popcount(replicas.GetRequiredMask()) > 1) unreconciled_blocks.Add(range);
+  clock.WakeNow();
+}
+
+Duration MirrorContext::AddJitter(Duration delay) const {
+  return delay - Duration(environment.loop.GenerateRandom() % (delay.count() / 2 + 1));
+}
+
+void MirrorContext::EmitEvent(MirrorEvent::Kind kind, const Replica* replica, std::string detail) {
+  MirrorEvent event{.kind = kind, .detail = std::move(detail)};
+  if (replica != nullptr) {
+    event.replica_id = replica->id();
+    event.server = replica->location.server();
+  }
+  environment.handle_event(event);
+}
+
+}  // namespace sidewinder

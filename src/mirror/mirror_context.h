@@ -1,0 +1,70 @@
+#pragma once
+
+#include <string>
+
+#include "mirror/mirror.h"
+#include "mirror/replica.h"
+#include "mirror/running_clock.h"
+
+namespace sidewinder {
+
+// Calls from a component to the mirror that owns it, for changes that other components must see at once.
+class ComponentObserver {
+ public:
+  virtual ~ComponentObserver() = default;
+  virtual void HandleStreamOpened(Replica& replica) = 0;
+  virtual void HandleStreamClosed(Replica& replica) = 0;
+  // A fence or record of `generation` exists that is not lower than this mirror's fence.
+  virtual void HandleLaterOwner(uint64_t generation) = 0;
+  virtual void HandleOwnershipLost(std::string reason) = 0;
+  // True if a guest request or the attach may be waiting for `replica`.
+  virtual bool IsAwaited(const Replica& replica) const = 0;
+};
+
+// The state that the components of one mirror share. Requests and replies are handled as they arrive; all
+// other work is level-triggered: each wake-up of `clock` calls Advance on every component.
+struct MirrorContext {
+  MirrorContext(const MirrorConfig& mirror_config, MirrorEnvironment mirror_environment,
+                ComponentObserver& component_observer, Task advance);
+
+  // Replaces `layout` if the revision is higher, and returns whether it did.
+  bool AdoptLayout(const pb::VolumeLayout& new_layout);
+  // Adds and updates replicas from `layout`, and sets is_removed on those that it lacks.
+  void ApplyLayout();
+
+  // Notes a mark from a reply. Returns true if it is higher than the replica's previous one.
+  bool RecordMark(Replica& replica, WriteMark mark);
+  google::protobuf::RepeatedPtrField<pb::ReplicaMark> GetMarks(ReplicaMask mask) const;
+
+  // Notes that the replicas may hold different bytes in `range`, none of them acknowledged.
+  void RecordDivergence(ByteRange range);
+
+  ByteRange GetVolumeRange() const { return {0, AlignUp(layout.size_bytes(), kBlockSize)}; }
+  // Returns a random duration between half of `delay` and `delay`.
+  Duration AddJitter(Duration delay) const;
+  void EmitEvent(MirrorEvent::Kind kind, const Replica* replica, std::string detail);
+
+  const MirrorConfig config;
+  MirrorEnvironment environment;
+  ComponentObserver& observer;
+  RunningClock clock;
+  pb::VolumeLayout layout;
+  pb::Fence fence;
+  ReplicaSet replicas;
+  MirrorCounters counters;
+  bool is_serving = false;
+  uint64_t last_stream_number = 0;
+  uint64_t last_write_sequence = 0;
+
+  // Blocks in which the required replicas may differ once their outstanding writes succeed.
+  BlockSet unreconciled_blocks;
+  // Counts RecordDivergence calls. A comparison or copy that spans a change is void.
+  uint64_t divergence_count = 0;
+
+  // True if a replica may have intent bits set.
+  bool has_intent = false;
+  // Intent may be cleared only once every write up to this sequence has completed.
+  uint64_t min_clear_sequence = 0;
+};
+
+}  // namespace sidewinder

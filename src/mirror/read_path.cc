@@ -1,0 +1,169 @@
+#include "mirror/read_path.h"
+
+#include "base/coverage.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+
+void ReadPath::Read(ByteRange range, MonotonicTime arrival_time, ResultCallback<BufferList> callback) {
+  router_.CountRead();
+  Start({.header = {.type = FrameType::kRead, .offset = range.offset, .length = range.length},
+         .arrival_time = arrival_time,
+         .callback = std::move(callback)});
+}
+
+void ReadPath::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) {
+  auto handle_payload = [this, range,
+                         callback = std::move(callback)](absl::StatusOr<BufferList> payload) mutable {
+    const auto ranges = payload.ok() ? ParseRanges(payload->front()) : payload.status();
+    if (!ranges.ok()) return callback(ranges.status());
+    // Reporting a hole is a read of zeroes, so blocks on which the replicas may disagree count as allocated.
+    BlockSet blocks(*ranges);
+    for (const ByteRange& run : context_.unreconciled_blocks.GetRuns(range)) blocks.Add(run);
+    for (const PendingWrite* write : write_path_.FindOverlappingWrites(range)) blocks.Add(write->range);
+    callback(blocks.GetRuns(range));
+  };
+  Start({.header = {.type = FrameType::kGetAllocation, .offset = range.offset, .length = range.length},
+         .callback = std::move(handle_payload)});
+}
+
+void ReadPath::Start(PendingRead read) {
+  const uint64_t read_id = next_read_id_++;
+  reads_.emplace_hint(reads_.end(), read_id, std::move(read));
+  if (!unsent_read_ids_.empty() || !Dispatch(read_id)) {
+    unsent_read_ids_.insert(read_id);
+    context_.clock.WakeNow();
+  }
+}
+
+bool ReadPath::Dispatch(uint64_t read_id) {
+  PendingRead& read = reads_.at(read_id);
+  if (Replica* replica = router_.SelectReplica(read.header, read.failed_mask)) {
+    SendAttempt(read_id, read, *replica);
+    return true;
+  }
+  if ((context_.replicas.GetInSyncMask() & ~read.failed_mask) != 0) return false;
+  CountRareBranch("mirror.read_failed_everywhere");
+  Complete(read_id, read.error);
+  return true;
+}
+
+void ReadPath::DispatchUnsentReads() {
+  for (const uint64_t read_id : std::exchange(unsent_read_ids_, {})) {
+    if (!Dispatch(read_id)) unsent_read_ids_.insert(read_id);
+  }
+}
+
+bool ReadPath::IsUnreconciled(const PendingRead& read) const {
+  return read.header.type == FrameType::kRead && context_.unreconciled_blocks.Overlaps(read.header.range());
+}
+
+void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica) {
+  read.outstanding_mask |= replica.mask();
+  read.send_time = context_.clock.GetTime();
+  Attempt attempt{read_id, &replica, read.send_time};
+  if (IsUnreconciled(read) || (read.failed_mask != 0 && read.header.type == FrameType::kRead)) {
+    attempt.capture = write_path_.StartCapture(read.header.range(), replica.mask());
+  }
+  replica.link.Send(read.header, {}, [this, attempt = std::move(attempt)](const FrameHeader&, Frame reply) {
+    const bool is_disconnected = IsDisconnected(reply);
+    HandleReply(attempt, std::move(reply));
+    // A disconnection can occur inside another component, so its retries wait for Advance.
+    if (!is_disconnected && !unsent_read_ids_.empty()) DispatchUnsentReads();
+  });
+  context_.clock.WakeAt(read.send_time + router_.GetHedgeDelay());
+}
+
+void ReadPath::Advance() {
+  DispatchUnsentReads();
+  const Duration hedge_delay = router_.GetHedgeDelay();
+  for (auto& [read_id, read] : reads_) {
+    if (read.outstanding_mask == 0 || read.awaited_write_count > 0) continue;
+    if (!context_.clock.CheckDeadline(read.send_time + hedge_delay)) continue;
+    Replica* replica = router_.SelectReplica(read.header, read.outstanding_mask | read.failed_mask);
+    if (replica == nullptr) continue;
+    if (router_.AcquireHedge(read.send_time, read.outstanding_mask)) {
+      SendAttempt(read_id, read, *replica);
+    } else {
+      constexpr Duration kHedgeRetryInterval = 5ms;
+      context_.clock.WakeAfter(kHedgeRetryInterval);
+    }
+  }
+}
+
+void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
+  Replica& replica = *attempt.replica;
+  if (!IsDisconnected(reply)) {
+    // An error counts as a slow read, which steers later reads to the other replica.
+    replica.health.RecordReadLatency(IsSuccessful(reply) ? context_.clock.GetTime() - attempt.send_time
+                                                         : kHealthyLatency);
+  }
+  const auto entry = reads_.find(attempt.read_id);
+  if (entry == reads_.end() || entry->second.awaited_write_count > 0) return;
+  PendingRead& read = entry->second;
+  read.outstanding_mask &= ~replica.mask();
+  if (IsSuccessful(reply) && replica.IsInSync()) {
+    if (read.header.type == FrameType::kRead) return HoldReply(attempt, read, std::move(reply.payload));
+    return Complete(attempt.read_id, BufferList{std::move(reply.payload)});
+  }
+  if (!IsSuccessful(reply) && !IsDisconnected(reply)) {
+    read.failed_mask |= replica.mask();
+    read.error = GetReplyStatus(reply);
+  }
+  if (read.outstanding_mask == 0) unsent_read_ids_.insert(attempt.read_id);
+}
+
+void ReadPath::HoldReply(const Attempt& attempt, PendingRead& read, Buffer data) {
+  const ByteRange range = read.header.range();
+  if (attempt.capture) {
+    CountRareBranch(read.failed_mask != 0 ? "mirror.read_repaired" : "mirror.read_reconciled");
+    if (read.failed_mask != 0) ++context_.counters.repaired_read_count;
+    write_path_.Submit(range, attempt.capture->GetLatestContent(data), read.arrival_time,
+                       [](const absl::Status&) {});
+  } else if (IsUnreconciled(read)) {
+    return Restart(attempt.read_id);
+  }
+  const auto writes = write_path_.FindOverlappingWrites(range);
+  if (writes.empty()) return Complete(attempt.read_id, BufferList{std::move(data)});
+  read.data = std::move(data);
+  read.error = absl::OkStatus();
+  read.awaited_write_count = writes.size();
+  for (PendingWrite* write : writes) {
+    write->arrival_time = std::min(write->arrival_time, read.arrival_time);
+    write->waiters.emplace_back([this, read_id = attempt.read_id](const absl::Status& status) {
+      HandleAwaitedWrite(read_id, status);
+    });
+  }
+}
+
+void ReadPath::HandleAwaitedWrite(uint64_t read_id, const absl::Status& status) {
+  const auto entry = reads_.find(read_id);
+  if (entry == reads_.end()) return;
+  PendingRead& read = entry->second;
+  read.error.Update(status);
+  if (--read.awaited_write_count > 0) return;
+  if (read.error.ok() || !IsUnreconciled(read)) return Complete(read_id, BufferList{std::move(read.data)});
+  // A failed write may be on one replica only. The data can be returned only after a successful write-back.
+  if (read.is_retry) return Complete(read_id, read.error);
+  Restart(read_id);
+}
+
+void ReadPath::Restart(uint64_t read_id) {
+  CountRareBranch("mirror.read_restarted");
+  PendingRead read = std::move(reads_.extract(read_id).mapped());
+  Start({.header = read.header,
+         .arrival_time = read.arrival_time,
+         .callback = std::move(read.callback),
+         .is_retry = true});
+}
+
+void ReadPath::Complete(uint64_t read_id, absl::StatusOr<BufferList> result) {
+  reads_.extract(read_id).mapped().callback(std::move(result));
+}
+
+void ReadPath::FailReads(const absl::Status& error) {
+  unsent_read_ids_.clear();
+  while (!reads_.empty()) Complete(reads_.begin()->first, error);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "mirror/read_router.h"
+#include "mirror/write_path.h"
+
+namespace sidewinder {
+
+// Serves reads and allocation queries from the in-sync replicas.
+//
+// Reads are linearizable per sector because a reply is held until every overlapping write that it could
+// contain is acknowledged. A read of unreconciled blocks, or one that failed on a replica, also writes its
+// data back to all replicas before it returns.
+class ReadPath {
+ public:
+  ReadPath(MirrorContext& context, WritePath& write_path)
+      : context_(context), write_path_(write_path), router_(context) {}
+
+  // `range` must fit in one frame.
+  void Read(ByteRange range, MonotonicTime arrival_time, ResultCallback<BufferList> callback);
+  void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback);
+
+  // Hedges overdue reads, and sends those that had no replica.
+  void Advance();
+  void FailReads(const absl::Status& error);
+  bool IsIdle() const { return reads_.empty(); }
+
+ private:
+  struct PendingRead {
+    FrameHeader header;
+    MonotonicTime arrival_time;
+    ResultCallback<BufferList> callback;
+    MonotonicTime send_time;  // Of the latest attempt.
+    ReplicaMask outstanding_mask = 0;
+    ReplicaMask failed_mask = 0;
+    absl::Status error;
+    bool is_retry = false;
+    // Set while the reply is held.
+    size_t awaited_write_count = 0;
+    Buffer data;
+  };
+  struct Attempt {
+    uint64_t read_id;
+    Replica* replica;
+    MonotonicTime send_time;
+    std::shared_ptr<WriteCapture> capture;  // Set if the data is to be written back.
+  };
+
+  void Start(PendingRead read);
+  // Sends a read that has no outstanding attempt. Returns false if it has to wait for a replica.
+  bool Dispatch(uint64_t read_id);
+  void DispatchUnsentReads();
+  void SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica);
+  void HandleReply(const Attempt& attempt, Frame reply);
+  void HoldReply(const Attempt& attempt, PendingRead& read, Buffer data);
+  void HandleAwaitedWrite(uint64_t read_id, const absl::Status& status);
+  bool IsUnreconciled(const PendingRead& read) const;
+  void Restart(uint64_t read_id);
+  void Complete(uint64_t read_id, absl::StatusOr<BufferList> result);
+
+  MirrorContext& context_;
+  WritePath& write_path_;
+  ReadRouter router_;
+  std::map<uint64_t, PendingRead> reads_;
+  std::set<uint64_t> unsent_read_ids_;
+  uint64_t next_read_id_ = 0;
+};
+
+}  // namespace sidewinder

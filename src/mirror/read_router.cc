@@ -1,0 +1,64 @@
+#include "mirror/read_router.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr int kHedgeLatencyFactor = 8;
+constexpr Duration kMinHedgeDelay = 2ms;
+// A read this old is hedged regardless of the budget, in case the disk has lost it.
+constexpr Duration kMaxHedgeDelay = 400ms;
+// So is a read on a disk that has completed no read for this long, or for the hedge delay if that is longer.
+constexpr Duration kMinReadStallTime = 25ms;
+constexpr double kHedgeBudgetPerRead = 0.05;
+// One read in this many goes to the slower replica, to keep its latency estimate current.
+constexpr uint64_t kExplorationInterval = 64;
+
+}  // namespace
+
+Replica* ReadRouter::SelectReplica(const FrameHeader& request, ReplicaMask excluded_mask) {
+  const bool is_exploring = ++selection_count_ % kExplorationInterval == 0;
+  Replica* best_replica = nullptr;
+  Duration best_cost = Duration::max();
+  for (Replica* replica : context_.replicas.Select(~excluded_mask)) {
+    if (!replica->IsReadable() || !replica->link.HasCredit(request)) continue;
+    const Duration typical_latency = replica->health.GetTypicalReadLatency();
+    const Duration oldest_age = replica->link.GetOldestRequestAge(CreditClass::kRead);
+    const Duration cost = is_exploring && oldest_age == Duration::zero()
+                              ? -typical_latency
+                              : std::max(typical_latency, oldest_age);
+    if (cost < best_cost) {
+      best_cost = cost;
+      best_replica = replica;
+    }
+  }
+  return best_replica;
+}
+
+void ReadRouter::CountRead() {
+  ++context_.counters.read_count;
+  hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRead, kMaxHedgeBudget);
+}
+
+Duration ReadRouter::GetHedgeDelay() const {
+  Duration delay = kMaxHedgeDelay;
+  for (const Replica* replica : context_.replicas.Select()) {
+    if (replica->IsInSync())
+      delay = std::min(delay, kHedgeLatencyFactor * replica->health.GetTypicalReadLatency());
+  }
+  return std::max(delay, kMinHedgeDelay);
+}
+
+bool ReadRouter::AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_mask) {
+  const MonotonicTime current_time = context_.clock.GetTime();
+  MonotonicTime progress_time = send_time;
+  for (const Replica* replica : context_.replicas.Select(outstanding_mask)) {
+    progress_time = std::max(progress_time, replica->health.last_read_progress_time());
+  }
+  const bool is_stalled = current_time - progress_time >= std::max(kMinReadStallTime, GetHedgeDelay());
+  if (hedge_budget_ < 1 && !is_stalled && current_time - send_time < kMaxHedgeDelay) return false;
+  hedge_budget_ = std::max(hedge_budget_ - 1, 0.0);
+  ++context_.counters.hedged_read_count;
+  return true;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "mirror/mirror_context.h"
+
+namespace sidewinder {
+
+// Chooses the replica for a read, and decides when a read is hedged.
+class ReadRouter {
+ public:
+  explicit ReadRouter(MirrorContext& context) : context_(context) {}
+
+  // Returns the readable replica outside `excluded_mask` that has credit and should answer first, or null.
+  Replica* SelectReplica(const FrameHeader& request, ReplicaMask excluded_mask);
+
+  // Earns hedge budget.
+  void CountRead();
+  Duration GetHedgeDelay() const;
+  // Returns true, and spends budget, if a read that has been outstanding on `outstanding_mask` for at least
+  // GetHedgeDelay() may be hedged.
+  bool AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_mask);
+
+ private:
+  static constexpr double kMaxHedgeBudget = 8;
+
+  MirrorContext& context_;
+  double hedge_budget_ = kMaxHedgeBudget;
+  uint64_t selection_count_ = 0;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,47 @@
+#include "mirror/reconciler.h"
+
+#include "base/coverage.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kMinPassInterval = 250ms;
+
+}  // namespace
+
+void Reconciler::Advance() {
+  const ReplicaMask required_mask = context_.replicas.GetRequiredMask();
+  if (comparison_ && (comparison_->IsInterrupted() || comparison_->IsFinished() ||
+                      comparison_->replica_mask() != required_mask)) {
+    comparison_.reset();
+  }
+  if (context_.unreconciled_blocks.IsEmpty()) return;
+  RepairNextRange();
+  if (comparison_ && comparison_->HasAllocation()) comparison_->StartHashing();
+  if (comparison_ || is_repairing_ || (required_mask & ~context_.replicas.GetMask(&Replica::IsUsable)) != 0)
+    return;
+  if (!context_.clock.CheckDeadline(next_pass_time_)) return;
+  next_pass_time_ = context_.clock.GetTime() + kMinPassInterval;
+  comparison_.emplace(context_, write_path_, required_mask, context_.unreconciled_blocks.Clone(),
+                      [this](ByteRange range, Comparison::Outcome outcome) {
+                        if (Comparison::IsEqual(outcome)) return context_.unreconciled_blocks.Remove(range);
+                        different_blocks_.Add(range);
+                        context_.clock.WakeNow();
+                      });
+}
+
+void Reconciler::RepairNextRange() {
+  if (is_repairing_) return;
+  different_blocks_.Intersect(context_.unreconciled_blocks);
+  const std::optional<ByteRange> range = different_blocks_.FindRun(0, kMaxDataLength);
+  if (!range) return;
+  CountRareBranch("mirror.difference_reconciled");
+  different_blocks_.Remove(*range);
+  is_repairing_ = true;
+  read_path_.Read(*range, context_.clock.GetTime(), [this](const absl::StatusOr<BufferList>&) {
+    is_repairing_ = false;
+    context_.clock.WakeNow();
+  });
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+
+#include "mirror/comparison.h"
+#include "mirror/read_path.h"
+
+namespace sidewinder {
+
+// Empties MirrorContext::unreconciled_blocks in the background. Blocks with equal hashes are dropped from the
+// set; the others are read through the read path, which writes them back to every replica.
+class Reconciler {
+ public:
+  Reconciler(MirrorContext& context, WritePath& write_path, ReadPath& read_path)
+      : context_(context), write_path_(write_path), read_path_(read_path) {}
+
+  void Advance();
+
+ private:
+  void RepairNextRange();
+
+  MirrorContext& context_;
+  WritePath& write_path_;
+  ReadPath& read_path_;
+  std::optional<Comparison> comparison_;
+  BlockSet different_blocks_;
+  bool is_repairing_ = false;
+  MonotonicTime next_pass_time_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,284 @@
+#include "mirror/recovery.h"
+
+#include <set>
+
+#include "absl/algorithm/container.h"
+#include "absl/strings/str_join.h"
+#include "base/coverage.h"
+#include "fmt/format.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+using MarkList = google::protobuf::RepeatedPtrField<pb::ReplicaMark>;
+
+// Exceeds the number of writes that the previous owner can have sent to an unseen replica only.
+constexpr uint64_t kSequenceGap = 1 << 24;
+
+std::optional<WriteMark> FindMark(const MarkList& marks, ReplicaId replica_id) {
+  for (const pb::ReplicaMark& entry : marks) {
+    if (entry.replica_id() == replica_id) return DecodeMark(entry.mark());
+  }
+  return std::nullopt;
+}
+
+// True if an earlier owner wrote to the current mount of the replica's disk, which then cannot have lost
+// anything.
+bool IsMountedSincePreviousOwner(const Replica& replica) {
+  const auto names_current_mount = [&](const MarkList& marks) {
+    return FindMark(marks, replica.id()).value_or(WriteMark{}).mount_id ==
+           replica.mount_history.back().mount_id;
+  };
+  return names_current_mount(replica.open_reply.record().marks()) ||
+         names_current_mount(replica.open_reply.intent_base_marks());
+}
+
+bool IsStrictSuperset(const pb::MembershipRecord& superset, const pb::MembershipRecord& subset) {
+  return superset.in_sync_replica_ids_size() > subset.in_sync_replica_ids_size() &&
+         absl::c_all_of(subset.in_sync_replica_ids(),
+                        [&](ReplicaId replica_id) { return IsInSync(superset, replica_id); });
+}
+
+}  // namespace
+
+Recovery::Recovery(MirrorContext& context, const StallDetector& detector, Membership& membership)
+    : context_(context), detector_(detector), membership_(membership), control_call_(context) {
+  context_.fence.Clear();
+  context_.fence.set_session_id(context_.environment.loop.GenerateRandom() | 1);
+  if (const auto state = context_.environment.state_file.LoadState()) Restart(*state);
+  context_.ApplyLayout();
+  context_.clock.WakeNow();
+}
+
+void Recovery::Restart(const pb::MirrorState& state) {
+  is_restart_ = true;
+  open_time_ = context_.clock.GetTime();
+  context_.fence.set_generation(state.generation());
+  context_.fence.set_incarnation(state.incarnation() + 1);
+  context_.AdoptLayout(state.layout());
+  context_.ApplyLayout();
+  if (state.has_record()) {
+    witness_record_ = state.record();
+    for (Replica* replica : context_.replicas.Select()) {
+      replica->mark = context_.environment.state_file.LoadMark(replica->id());
+      if (replica->mark.mount_id == 0)
+        replica->mark = FindMark(state.record().marks(), replica->id()).value_or(WriteMark{});
+    }
+    // Replicas may now have other slots, so the record keeps the marks while the slots are overwritten.
+    *witness_record_->mutable_marks() = context_.GetMarks(~0U);
+    membership_.SetEjectionCount(state.record().ejection_count());
+  }
+  membership_.SetWitnessRecord(witness_record_);
+  membership_.StoreState();
+}
+
+void Recovery::HandleGrant(const pb::Grant& grant) {
+  open_time_ = context_.clock.GetTime();
+  context_.fence.set_generation(grant.generation());
+  context_.fence.set_incarnation(1);
+  context_.AdoptLayout(grant.layout());
+  context_.ApplyLayout();
+  previous_generation_ = grant.previous_generation();
+  etcd_record_ = grant.record();
+  if (grant.clean()) witness_record_ = grant.record();
+  membership_.SetEjectionCount(grant.record().ejection_count());
+  membership_.SetWitnessRecord(witness_record_);
+  membership_.StoreState();
+}
+
+void Recovery::FetchEtcdRecord() {
+  if (etcd_record_ || !control_call_.IsDue()) return;
+  ControlPlane& control_plane = context_.environment.control_plane;
+  if (is_restart_) {
+    control_plane.FetchRecord(
+        context_.fence.generation(),
+        control_call_.StartAttempt([this](const auto& record) { etcd_record_ = *record; }));
+  } else {
+    control_plane.AcquireVolume(
+        context_.fence.session_id(),
+        control_call_.StartAttempt([this](const auto& grant) { HandleGrant(*grant); }));
+  }
+}
+
+void Recovery::Advance() {
+  if (kept_mask_ == 0) {
+    FetchEtcdRecord();
+    if (HasFence()) DecideInSyncSet();
+  }
+  if (kept_mask_ != 0 && !is_committed_) CommitInSyncSet();
+  context_.is_serving = is_committed_ && !membership_.IsAwaitingEtcd();
+}
+
+pb::MembershipRecord Recovery::GetHighestRecord() const {
+  pb::MembershipRecord highest = witness_record_.value_or(etcd_record_.value_or(pb::MembershipRecord()));
+  const auto observe_record = [&](const pb::MembershipRecord& record) {
+    if (GetVersion(record) > GetVersion(highest)) highest = record;
+  };
+  if (etcd_record_) observe_record(*etcd_record_);
+  for (const Replica* replica : context_.replicas.Select()) observe_record(replica->open_reply.record());
+  return highest;
+}
+
+void Recovery::CheckMarks(const pb::MembershipRecord& record) {
+  for (const pb::ReplicaMark& entry : record.marks()) {
+    Replica* replica = context_.replicas.Find(entry.replica_id());
+    if (replica == nullptr) continue;
+    if (replica->link.IsOpen()) replica->CheckMark(DecodeMark(entry.mark()));
+    if (replica->mark.mount_id == 0) replica->mark = DecodeMark(entry.mark());
+  }
+}
+
+void Recovery::DiscardOutdatedWitnesses() {
+  // Only a rejoin reaches etcd before the state file.
+  const bool is_file_outdated = is_restart_ && witness_record_ && etcd_record_ &&
+                                GetVersion(*etcd_record_) > GetVersion(*witness_record_) &&
+                                !IsStrictSuperset(*etcd_record_, *witness_record_);
+  for (const Replica* replica : context_.replicas.Select()) {
+    if (!is_restart_ && replica->open_reply.previous_fence().generation() > previous_generation_)
+      is_etcd_outdated_ = true;
+  }
+  if (!witness_record_ || !(is_file_outdated || is_etcd_outdated_)) return;
+  CountRareBranch("mirror.witness_outdated");
+  witness_record_.reset();
+  membership_.SetWitnessRecord(std::nullopt);
+  membership_.StoreState();
+}
+
+std::string Recovery::DescribeUnfencedReplicas(const pb::MembershipRecord& highest_record) const {
+  std::set<ReplicaId> needed_ids(highest_record.in_sync_replica_ids().begin(),
+                                 highest_record.in_sync_replica_ids().end());
+  if (etcd_record_ && !witness_record_) {
+    needed_ids.insert(etcd_record_->in_sync_replica_ids().begin(), etcd_record_->in_sync_replica_ids().end());
+  }
+  if (is_etcd_outdated_) {
+    for (const Replica* replica : context_.replicas.Select()) needed_ids.insert(replica->id());
+  }
+  for (const ReplicaId replica_id : context_.layout.lost_replica_ids()) needed_ids.erase(replica_id);
+
+  std::vector<std::string> reasons;
+  for (const ReplicaId replica_id : needed_ids) {
+    const Replica* replica = context_.replicas.Find(replica_id);
+    if (replica == nullptr) {
+      reasons.push_back(fmt::format("replica {:016x} is not in the layout", replica_id));
+    } else if (!replica->IsUsable()) {
+      reasons.push_back(replica->DescribeUnavailability());
+    }
+  }
+  return absl::StrJoin(reasons, "; ");
+}
+
+bool Recovery::CanDecide(const pb::MembershipRecord& highest_record, ReplicaMask fenced_mask) {
+  if (!witness_record_ && !etcd_record_) {
+    wait_reason_ = "waiting for a controller: the state file has no committed record";
+    return false;
+  }
+  const ReplicaMask member_mask = context_.replicas.GetRecordMask(highest_record);
+  const std::string unfenced = DescribeUnfencedReplicas(highest_record);
+  wait_reason_ = unfenced.empty() ? "every in-sync replica was declared lost"
+                                  : "waiting for a replica that may hold the only current copy: " + unfenced;
+  if ((member_mask & fenced_mask) == 0) return false;
+  if (unfenced.empty()) return true;
+  if (!witness_record_) return false;
+
+  const bool is_etcd_awaited = !etcd_record_ && !control_call_.HasFailed();
+  MonotonicTime deadline = is_etcd_awaited ? open_time_ + context_.config.stall_timeout : open_time_;
+  for (const Replica* replica : context_.replicas.Select(member_mask & ~fenced_mask)) {
+    deadline =
+        std::max(deadline, detector_.GetReplyDeadline(*replica, open_time_, member_mask & fenced_mask));
+  }
+  return context_.clock.CheckDeadline(deadline);
+}
+
+void Recovery::DecideInSyncSet() {
+  DiscardOutdatedWitnesses();
+  const pb::MembershipRecord highest_record = GetHighestRecord();
+  if (std::tuple(highest_record.generation(), highest_record.incarnation()) >= GetVersion(context_.fence)) {
+    return context_.observer.HandleLaterOwner(highest_record.generation());
+  }
+  // A record that is superseded may hold a mark from before a replica was rebuilt. etcd sees every rejoin
+  // first.
+  if (etcd_record_) CheckMarks(*etcd_record_);
+  if (etcd_record_ || witness_record_) CheckMarks(highest_record);
+  const ReplicaMask fenced_mask = context_.replicas.GetMask(&Replica::IsUsable);
+  if (!CanDecide(highest_record, fenced_mask)) return;
+
+  const ReplicaMask member_mask = context_.replicas.GetRecordMask(highest_record);
+  const ReplicaMask unverifiable_mask =
+      witness_record_ ? 0 : FindUnverifiableReplicas(member_mask & fenced_mask);
+  kept_mask_ = member_mask & fenced_mask & ~unverifiable_mask;
+  membership_.SetEjectionCount(highest_record.ejection_count());
+  for (Replica* replica : context_.replicas.Select(member_mask)) replica->role = ReplicaRole::kInSync;
+  for (Replica* replica : context_.replicas.Select(kept_mask_))
+    context_.RecordMark(*replica, replica->mount_history.back());
+  for (const Replica* replica : context_.replicas.Select(unverifiable_mask)) {
+    CountRareBranch("mirror.unverifiable_replica");
+    evidence_[replica->slot_index] =
+        "it restarted together with the previous host, and may lack the last writes";
+  }
+}
+
+// The marks of the last writes are lost with the previous host, so a disk that was mounted again since may be
+// an older copy. Such a replica is kept only if nothing suggests that a peer has more.
+ReplicaMask Recovery::FindUnverifiableReplicas(ReplicaMask candidate_mask) const {
+  const ReplicaSet& replicas = context_.replicas;
+  uint64_t highest_sequence = 0;
+  ReplicaMask remounted_mask = 0;
+  bool has_trusted_intent = false;
+  for (const Replica* replica : replicas.Select(candidate_mask)) {
+    highest_sequence = std::max(highest_sequence, replica->open_reply.last_write_sequence());
+    if (IsMountedSincePreviousOwner(*replica)) {
+      has_trusted_intent |= !replica->intent_blocks.IsEmpty();
+    } else {
+      remounted_mask |= replica->mask();
+    }
+  }
+  return remounted_mask & replicas.GetMask([&](const Replica& replica) {
+    return has_trusted_intent || replica.open_reply.last_write_sequence() < highest_sequence;
+  });
+}
+
+void Recovery::CommitInSyncSet() {
+  wait_reason_ = "waiting for the replicas to store the membership record";
+  membership_.PrepareReduction(kept_mask_);
+  const ReplicaMask unprepared_mask = membership_.GetUnpreparedMask();
+  if (unprepared_mask == kept_mask_) return;
+  if (unprepared_mask != 0) {
+    for (const Replica* replica : context_.replicas.Select(unprepared_mask)) {
+      if (!context_.clock.CheckDeadline(detector_.GetReplyDeadline(*replica, membership_.GetProposalTime(),
+                                                                   kept_mask_ & ~unprepared_mask)))
+        continue;
+      CountRareBranch("mirror.attach_record_retried");
+      kept_mask_ &= ~replica->mask();
+    }
+    return membership_.PrepareReduction(kept_mask_);
+  }
+  LoadIntentBitmaps();
+  for (const Replica* replica : context_.replicas.Select()) {
+    context_.last_write_sequence =
+        std::max(context_.last_write_sequence, replica->open_reply.last_write_sequence() + kSequenceGap);
+    std::string& evidence = evidence_[replica->slot_index];
+    if (evidence.empty()) evidence = "at attach: " + replica->DescribeUnavailability();
+  }
+  membership_.CommitReduction(evidence_);
+  is_committed_ = true;
+  wait_reason_ = "waiting for etcd to store the membership record";
+}
+
+void Recovery::LoadIntentBitmaps() {
+  const ReplicaSet::List kept_replicas = context_.replicas.Select(kept_mask_);
+  BlockSet intent_blocks;
+  for (Replica* replica : kept_replicas) {
+    intent_blocks.Add(std::exchange(replica->intent_blocks, {}));
+    replica->is_difference_known = true;
+  }
+  const MarkList& base_marks = kept_replicas.front()->open_reply.intent_base_marks();
+  for (Replica* replica : context_.replicas.Select(~kept_mask_)) {
+    replica->unverified_blocks.Add(intent_blocks);
+    replica->intent_base_mark = base_marks.empty() ? WriteMark{} : FindMark(base_marks, replica->id());
+  }
+  context_.has_intent = !intent_blocks.IsEmpty();
+  if (kept_replicas.size() > 1) context_.unreconciled_blocks = std::move(intent_blocks);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "mirror/membership.h"
+#include "mirror/stall_detector.h"
+
+namespace sidewinder {
+
+// Takes a volume from an attach or a daemon restart to its first committed record.
+//
+// It fences the replicas, and decides once no unseen replica can hold a later committed record:
+//   (a) it has fenced every replica of etcd's set, which contains the true in-sync set; or
+//   (b) it has fenced one, and knows the last committed record from a clean grant or from the state file.
+// It then keeps the fenced members of the highest record. A missing or rolled-back replica is not fenced.
+class Recovery {
+ public:
+  // Restarts from the state file if it holds a state, and attaches otherwise.
+  Recovery(MirrorContext& context, const StallDetector& detector, Membership& membership);
+
+  // Sets context.is_serving when it is done.
+  void Advance();
+
+  // True once context.fence is in the state file, so that replicas may be opened.
+  bool HasFence() const { return context_.fence.generation() != 0; }
+  // True if this is a restart that has not yet proposed a record, so that it can be replaced by an attach.
+  bool CanAttachInstead() const { return is_restart_ && kept_mask_ == 0; }
+  const std::string& wait_reason() const { return wait_reason_; }
+
+ private:
+  void Restart(const pb::MirrorState& state);
+  void HandleGrant(const pb::Grant& grant);
+  void FetchEtcdRecord();
+
+  pb::MembershipRecord GetHighestRecord() const;
+  void CheckMarks(const pb::MembershipRecord& record);
+  void DiscardOutdatedWitnesses();
+  // Returns the replicas that rule (a) still needs, as text, or an empty string if it holds.
+  std::string DescribeUnfencedReplicas(const pb::MembershipRecord& highest_record) const;
+  bool CanDecide(const pb::MembershipRecord& highest_record, ReplicaMask fenced_mask);
+  void DecideInSyncSet();
+  ReplicaMask FindUnverifiableReplicas(ReplicaMask candidate_mask) const;
+  void CommitInSyncSet();
+  void LoadIntentBitmaps();
+
+  MirrorContext& context_;
+  const StallDetector& detector_;
+  Membership& membership_;
+  RetryingCall control_call_;
+  bool is_restart_ = false;
+  uint64_t previous_generation_ = 0;
+  bool is_etcd_outdated_ = false;
+  MonotonicTime open_time_;
+  std::optional<pb::MembershipRecord> etcd_record_;
+  std::optional<pb::MembershipRecord> witness_record_;  // The last committed record, if it is known.
+  ReplicaMask kept_mask_ = 0;                           // Non-zero once decided.
+  EjectionEvidence evidence_;
+  bool is_committed_ = false;
+  std::string wait_reason_ = "waiting for a controller to grant the volume";
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,81 @@
+#include "mirror/replica.h"
+
+#include <bit>
+
+#include "fmt/format.h"
+#include "mirror/mirror_context.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+
+Replica::Replica(MirrorContext& context, pb::ReplicaLocation replica_location, int slot)
+    : location(std::move(replica_location)),
+      slot_index(slot),
+      health(context.config.stall_timeout),
+      link(context, *this) {}
+
+bool Replica::AcceptOpenReply(pb::OpenReply reply) {
+  const auto intent_ranges = DecodeRanges(reply.intent_ranges());
+  if (!intent_ranges.ok() || reply.mount_history().empty()) return false;
+  if (!is_difference_known) intent_blocks = BlockSet(*intent_ranges);
+  reply.clear_intent_ranges();
+  open_reply = std::move(reply);
+  mount_history.clear();
+  for (const pb::WriteMark& last_mark : open_reply.mount_history())
+    mount_history.push_back(DecodeMark(last_mark));
+  has_uncovered_mark = false;
+  CheckMark(mark);
+  return true;
+}
+
+void Replica::CheckMark(WriteMark expected_mark) {
+  if (IsMarkCovered(expected_mark, mount_history)) return;
+  has_uncovered_mark = true;
+  mark = expected_mark;  // Later opens and records then carry the evidence.
+}
+
+void Replica::StoreRolledBackFlag(bool rolled_back) {
+  if (std::exchange(is_flag_update_outstanding, true)) return;
+  pb::StoreRecordRequest request;
+  request.set_rolled_back(rolled_back);
+  link.StoreRecord(std::move(request), [this, rolled_back](const FrameHeader&, const Frame& reply) {
+    is_flag_update_outstanding = false;
+    if (!IsSuccessful(reply)) return link.Disconnect(GetReplyStatus(reply));
+    open_reply.set_rolled_back(rolled_back);
+  });
+}
+
+std::string Replica::DescribeUnavailability() const {
+  if (is_missing) return fmt::format("{} no longer has the replica", location.server());
+  if (IsRolledBack()) return fmt::format("{} lacks writes that it acknowledged", location.server());
+  if (link.last_error().ok()) return fmt::format("{} does not answer", location.server());
+  return fmt::format("{} is unavailable ({})", location.server(), link.last_error().ToString());
+}
+
+void ReplicaSet::Add(MirrorContext& context, const pb::ReplicaLocation& location) {
+  const auto slot = std::find(slots_.begin(), slots_.end(), nullptr);
+  if (slot != slots_.end()) *slot = std::make_unique<Replica>(context, location, slot - slots_.begin());
+}
+
+Replica* ReplicaSet::Find(ReplicaId replica_id) const {
+  for (Replica* replica : Select()) {
+    if (replica->id() == replica_id) return replica;
+  }
+  return nullptr;
+}
+
+ReplicaMask ReplicaSet::GetRecordMask(const pb::MembershipRecord& record) const {
+  return GetMask([&](const Replica& replica) { return IsInSync(record, replica.id()); });
+}
+
+ReplicaMask ReplicaSet::GetSurplusMask() const {
+  const ReplicaMask retiring =
+      GetMask([](const Replica& replica) { return replica.location.retiring() || replica.is_removed; });
+  return std::popcount(GetInSyncMask() & ~retiring) >= 2 ? retiring : 0;
+}
+
+bool ReplicaSet::IsFullyRedundant() const {
+  return std::popcount(GetInSyncMask()) >= 2 && Select(~GetInSyncMask() & ~GetSurplusMask()).empty();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "mirror/block_set.h"
+#include "mirror/replica_link.h"
+
+namespace sidewinder {
+
+// A set of replicas, one bit per slot.
+using ReplicaMask = unsigned;
+
+enum class ReplicaRole {
+  kStale,    // Receives no writes.
+  kTarget,   // Being resynced: receives writes, but they do not wait for it.
+  kJoining,  // Writes wait for it. It serves no reads and cannot be a survivor.
+  kLeaving,  // As kJoining, between its ejection and etcd's confirmation (EjectionWitness::kEtcd only).
+  kInSync,
+};
+
+// What a mirror knows about one replica.
+struct Replica {
+  Replica(MirrorContext& context, pb::ReplicaLocation replica_location, int slot);
+
+  ReplicaId id() const { return location.replica_id(); }
+  ReplicaMask mask() const { return 1U << slot_index; }
+
+  bool IsInSync() const { return role == ReplicaRole::kInSync; }
+  // True if a write is acknowledged only once this replica has stored it.
+  bool IsRequired() const { return role >= ReplicaRole::kJoining; }
+  bool IsRolledBack() const { return has_uncovered_mark || open_reply.rolled_back(); }
+  bool NeedsRolledBackFlag() const { return has_uncovered_mark && !open_reply.rolled_back(); }
+  // True if the stream is open and the replica has everything that it acknowledged.
+  bool IsUsable() const { return link.IsOpen() && !IsRolledBack(); }
+  bool IsReadable() const { return IsInSync() && IsUsable(); }
+  bool IsWorking() const { return IsReadable() && !link.IsStalled(); }
+  uint64_t GetResyncByteCount() const {
+    return dirty_blocks.GetByteCount() + unverified_blocks.GetByteCount();
+  }
+
+  // Returns false, and changes nothing, if `reply` is malformed.
+  bool AcceptOpenReply(pb::OpenReply reply);
+  // Sets has_uncovered_mark if the disk does not cover `expected_mark`. Requires an accepted open reply.
+  void CheckMark(WriteMark expected_mark);
+  // Makes one attempt to store the replica's rolled_back flag, unless one is outstanding. Requires an open
+  // stream.
+  void StoreRolledBackFlag(bool rolled_back);
+  // Returns the server's name and why the replica does not answer.
+  std::string DescribeUnavailability() const;
+
+  pb::ReplicaLocation location;
+  const int slot_index;
+  ReplicaRole role = ReplicaRole::kStale;
+  bool is_removed = false;  // No longer in the layout.
+  bool is_missing = false;
+  ReplicaHealth health;
+  ReplicaLink link;
+
+  // From the last open.
+  pb::OpenReply open_reply;
+  std::vector<WriteMark> mount_history;
+  BlockSet intent_blocks;
+  bool has_uncovered_mark = false;
+  bool is_rollback_reported = false;
+  // The latest mark that the replica acknowledged.
+  WriteMark mark;
+
+  // Outside these two sets, the replica equals the in-sync replicas once its outstanding writes succeed.
+  BlockSet dirty_blocks;       // To be copied.
+  BlockSet unverified_blocks;  // To be compared.
+  // False until the sets also account for what the replica held before this mirror started.
+  bool is_difference_known = false;
+  // The point of this replica against which the source's intent bitmap was cleared: WriteMark{} if it never
+  // was cleared, and nothing if it is not valid against this replica.
+  std::optional<WriteMark> intent_base_mark;
+  bool is_full_comparison_started = false;
+  bool is_flag_update_outstanding = false;
+  uint64_t resync_copied_bytes = 0;  // Since it was last in sync.
+
+  int recent_ejection_count = 0;
+  MonotonicTime last_ejection_time;
+  MonotonicTime last_rejoin_time;
+  // Acknowledged writes that are still outstanding on this replica, because it was not required for them.
+  uint64_t trailing_write_count = 0;
+};
+
+// The replicas of a volume, in fixed slots.
+class ReplicaSet {
+ public:
+  using List = absl::InlinedVector<Replica*, kMaxReplicaCount>;
+
+  // Has no effect if every slot is in use.
+  void Add(MirrorContext& context, const pb::ReplicaLocation& location);
+  void Erase(const Replica& replica) { slots_[replica.slot_index].reset(); }
+  Replica* Find(ReplicaId replica_id) const;
+
+  List Select(ReplicaMask mask = ~0U) const {
+    List replicas;
+    for (const auto& replica : slots_) {
+      if (replica && (replica->mask() & mask) != 0) replicas.push_back(replica.get());
+    }
+    return replicas;
+  }
+
+  template <typename Predicate>
+  ReplicaMask GetMask(Predicate predicate) const {
+    ReplicaMask mask = 0;
+    for (const auto& replica : slots_) {
+      if (replica && std::invoke(predicate, *replica)) mask |= replica->mask();
+    }
+    return mask;
+  }
+
+  ReplicaMask GetInSyncMask() const { return GetMask(&Replica::IsInSync); }
+  ReplicaMask GetRequiredMask() const { return GetMask(&Replica::IsRequired); }
+  ReplicaMask GetRecordMask(const pb::MembershipRecord& record) const;
+  // Returns the retiring replicas if two others are in sync, and otherwise 0.
+  ReplicaMask GetSurplusMask() const;
+  // True if at least two replicas are in sync, and every other one is surplus.
+  bool IsFullyRedundant() const;
+
+ private:
+  std::array<std::unique_ptr<Replica>, kMaxReplicaCount> slots_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "mirror/mirror_config.h"
+
+namespace sidewinder {
+
+// The evidence about one replica's disk: when it last made progress, and how fast it answers.
+// Performs no I/O and reads no clock.
+class ReplicaHealth {
+ public:
+  explicit ReplicaHealth(Duration stall_timeout) : stall_timeout_(stall_timeout) {}
+
+  // The disk completed a durable write, for any volume, at `progress_time`. `wait_start` is when this host
+  // began to wait for the replica, or MonotonicTime::max().
+  void RecordWriteProgress(MonotonicTime progress_time, MonotonicTime wait_start);
+  void RecordReadProgress(MonotonicTime progress_time);
+  void RecordWriteLatency(Duration latency, MonotonicTime current_time);
+  void RecordReadLatency(Duration latency);
+
+  // Returns the time at which the disk counts as stalled for a wait that began at `wait_start`.
+  MonotonicTime GetStallTime(MonotonicTime wait_start) const;
+  // Returns since when most writes have exceeded kHealthyLatency, or MonotonicTime::max().
+  MonotonicTime GetSlowPeriodStart() const;
+  // A moving geometric mean, which tracks the median of a heavy-tailed distribution.
+  Duration GetTypicalReadLatency() const { return typical_read_latency_; }
+
+  MonotonicTime last_read_progress_time() const { return last_read_progress_time_; }
+  // When the disk last came out of a stall.
+  MonotonicTime resume_time() const { return resume_time_; }
+  // When a write that exceeded kHealthyLatency was last answered.
+  MonotonicTime last_late_reply_time() const { return last_late_reply_time_; }
+
+ private:
+  const Duration stall_timeout_;
+  MonotonicTime last_write_progress_time_;
+  MonotonicTime last_read_progress_time_;
+  MonotonicTime resume_time_;
+  MonotonicTime last_late_reply_time_;
+  MonotonicTime first_late_reply_time_;
+  int late_reply_surplus_ = 0;  // Recent late replies minus timely ones.
+  Duration typical_read_latency_ = 250us;
+};
+
+}  // namespace sidewinder

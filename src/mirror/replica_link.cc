@@ -1,0 +1,213 @@
+#include "mirror/replica_link.h"
+
+#include "base/coverage.h"
+#include "mirror/mirror_context.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+// Polls that only check that the server is reachable.
+constexpr Duration kLivenessPollInterval = 1s;
+// TCP's retransmission back-off outlasts a partition, so a silent connection is replaced. A replica that no
+// guest waits for gets longer, which spares an overloaded server the handshakes.
+constexpr Duration kRequiredSilenceTimeout = 1500ms;
+constexpr Duration kStaleSilenceTimeout = 4s;
+// Applies when polls are answered but the stream connection delivers nothing.
+constexpr Duration kStreamTimeout = 15s;
+// A stream that lasted this long resets the reconnect back-off.
+constexpr Duration kStableStreamAge = 1s;
+
+Duration ConvertIdleTime(uint64_t microseconds) {
+  constexpr uint64_t kMaxMicroseconds = 600'000'000;
+  return std::chrono::microseconds(std::min(microseconds, kMaxMicroseconds));
+}
+
+bool EndsStream(FrameStatus status) {
+  return status != FrameStatus::kOk && status != FrameStatus::kIoError && status != FrameStatus::kNoSpace;
+}
+
+}  // namespace
+
+ReplicaLink::ReplicaLink(MirrorContext& context, Replica& replica)
+    : context_(context),
+      replica_(replica),
+      transition_time_(context.clock.GetTime()),
+      write_wait_start_(transition_time_) {}
+
+void ReplicaLink::Advance() {
+  write_wait_start_ = GetWriteWaitStart();
+  if (!stream_channel_) {
+    if (!context_.clock.CheckDeadline(next_connect_time_)) return;
+    Connect();
+  }
+  PollProgress();
+  if (absl::Status status = CheckTimeouts(); !status.ok()) {
+    CountRareBranch("mirror.link_timeout");
+    Disconnect(std::move(status));
+  }
+}
+
+void ReplicaLink::Connect() {
+  const pb::ReplicaLocation& location = replica_.location;
+  const DiskEndpoint endpoint{location.data_address(), location.server(), location.disk_id()};
+  RequestChannel::Owner& owner = *this;
+  for (auto* channel : {&stream_channel_, &control_channel_}) {
+    *channel = std::make_unique<RequestChannel>(context_.environment.network.Connect(endpoint),
+                                                context_.clock, owner);
+  }
+  stream_.set_replica_id(replica_.id());
+  *stream_.mutable_fence() = context_.fence;
+  stream_.set_stream_number(++context_.last_stream_number);
+  last_stream_activity_time_ = context_.clock.GetTime();
+
+  pb::OpenRequest request;
+  request.set_min_protocol_version(kProtocolVersion);
+  request.set_max_protocol_version(kProtocolVersion);
+  *request.mutable_stream() = stream_;
+  stream_channel_->Send({.type = FrameType::kOpen}, SerializeMessage(request),
+                        [](const FrameHeader&, const Frame&) {});
+}
+
+void ReplicaLink::Disconnect(absl::Status reason) {
+  if (!stream_channel_) return;
+  const MonotonicTime current_time = context_.clock.GetTime();
+  if (std::exchange(is_open_, false)) {
+    if (current_time - transition_time_ >= kStableStreamAge) failure_count_ = 0;
+    transition_time_ = current_time;
+  }
+  const Duration delay =
+      GetBackoffDelay(10ms, failure_count_++, replica_.IsRequired() || !context_.is_serving ? 200ms : 1s);
+  next_connect_time_ = current_time + context_.AddJitter(delay);
+  last_error_ = std::move(reason);
+  is_polling_ = false;
+  for (auto* channel : {&stream_channel_, &control_channel_})
+    std::exchange(*channel, nullptr)->FailRequests();
+  context_.observer.HandleStreamClosed(replica_);
+  context_.clock.WakeNow();
+}
+
+void ReplicaLink::HandleOpenReply(const Frame& reply) {
+  pb::OpenReply open_reply;
+  const bool is_parsed = ParseMessage(reply.payload, open_reply);
+  replica_.is_missing = reply.header.status == FrameStatus::kNotFound;
+  if (reply.header.status == FrameStatus::kFenced && is_parsed &&
+      GetVersion(open_reply.previous_fence()) >= GetVersion(context_.fence)) {
+    context_.observer.HandleLaterOwner(open_reply.previous_fence().generation());
+  }
+  if (!IsSuccessful(reply)) return Disconnect(GetReplyStatus(reply));
+  if (!is_parsed || !replica_.AcceptOpenReply(std::move(open_reply))) {
+    return Disconnect(absl::InvalidArgumentError("malformed open reply"));
+  }
+  is_open_ = true;
+  last_error_ = absl::OkStatus();
+  transition_time_ = context_.clock.GetTime();
+  replica_.health.RecordWriteProgress(transition_time_, write_wait_start_);
+  context_.observer.HandleStreamOpened(replica_);
+  context_.clock.WakeNow();
+}
+
+void ReplicaLink::Send(const FrameHeader& header, Buffer payload, ReplyCallback callback) {
+  stream_channel_->Send(header, std::move(payload), std::move(callback));
+  context_.clock.WakeAfter(kOverdueAge);
+}
+
+void ReplicaLink::StoreRecord(pb::StoreRecordRequest request, ReplyCallback callback) {
+  *request.mutable_stream() = stream_;
+  if (outstanding_record_count_++ == 0) record_send_time_ = context_.clock.GetTime();
+  control_channel_->Send(
+      {.type = FrameType::kStoreRecord}, SerializeMessage(request),
+      [this, callback = std::move(callback)](const FrameHeader& header, Frame reply) mutable {
+        --outstanding_record_count_;
+        callback(header, std::move(reply));
+        context_.clock.WakeNow();
+      });
+  context_.clock.WakeAfter(kOverdueAge);
+}
+
+void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) {
+  if (request.type == FrameType::kGetProgress) return HandleProgressReply(reply);
+  const MonotonicTime current_time = context_.clock.GetTime();
+  if (request.type != FrameType::kStoreRecord) last_stream_activity_time_ = current_time;
+  if (request.type == FrameType::kOpen) return HandleOpenReply(reply);
+
+  if (EndsStream(reply.header.status)) {
+    CountRareBranch("mirror.stream_refused");
+    Disconnect(GetReplyStatus(reply));
+    reply.header.status = FrameStatus::kUnavailable;
+  } else if (IsSuccessful(reply) && request.type == FrameType::kRead) {
+    replica_.health.RecordReadProgress(current_time);
+  } else if (IsSuccessful(reply) && reply.header.mark.mount_id != 0) {
+    // A server may answer without disk I/O, so only a higher mark is progress.
+    if (context_.RecordMark(replica_, reply.header.mark))
+      replica_.health.RecordWriteProgress(current_time, write_wait_start_);
+  }
+  callback(request, std::move(reply));
+}
+
+MonotonicTime ReplicaLink::GetWriteWaitStart() const {
+  if (!is_open_) return transition_time_;
+  return std::min(stream_channel_->GetOldestSendTime(CreditClass::kWrite),
+                  outstanding_record_count_ > 0 ? record_send_time_ : MonotonicTime::max());
+}
+
+void ReplicaLink::PollProgress() {
+  const MonotonicTime foreground_start =
+      std::min(GetWriteWaitStart(), stream_channel_->GetOldestSendTime(CreditClass::kRead));
+  const MonotonicTime wait_start =
+      std::min({foreground_start, stream_channel_->GetOldestSendTime(CreditClass::kBackground),
+                stream_channel_->GetOldestSendTime(CreditClass::kControl)});
+  if (wait_start == MonotonicTime::max()) return;
+
+  MonotonicTime poll_time = std::max(wait_start, poll_send_time_) + kLivenessPollInterval;
+  if (foreground_start != MonotonicTime::max() && context_.observer.IsAwaited(replica_)) {
+    poll_time = std::max(foreground_start + kOverdueAge, poll_send_time_ + context_.config.poll_interval);
+    // Frequent wake-ups also let the clock notice a pause of the host.
+    context_.clock.WakeAfter(kOverdueAge);
+  }
+  if (is_polling_ || !context_.clock.CheckDeadline(poll_time)) return;
+  is_polling_ = true;
+  poll_send_time_ = context_.clock.GetTime();
+  control_channel_->Send({.type = FrameType::kGetProgress}, {}, [](const FrameHeader&, const Frame&) {});
+}
+
+void ReplicaLink::HandleProgressReply(const Frame& reply) {
+  is_polling_ = false;
+  context_.clock.WakeAt(poll_send_time_ + context_.config.poll_interval);
+  pb::ProgressReply progress;
+  if (!IsSuccessful(reply) || !ParseMessage(reply.payload, progress)) return;
+  const MonotonicTime current_time = context_.clock.GetTime();
+  replica_.health.RecordReadProgress(current_time - ConvertIdleTime(progress.read_idle_microseconds()));
+  replica_.health.RecordWriteProgress(current_time - ConvertIdleTime(progress.write_idle_microseconds()),
+                                      write_wait_start_);
+}
+
+absl::Status ReplicaLink::CheckTimeouts() {
+  const Duration silence_timeout =
+      replica_.IsRequired() || !context_.is_serving ? kRequiredSilenceTimeout : kStaleSilenceTimeout;
+  if (is_polling_ &&
+      context_.clock.CheckDeadline(std::max(poll_send_time_, last_stream_activity_time_) + silence_timeout)) {
+    return absl::DeadlineExceededError("no reply to a progress poll");
+  }
+  const MonotonicTime wait_start =
+      std::min(GetWriteWaitStart(), stream_channel_->GetOldestSendTime(CreditClass::kRead));
+  if (wait_start != MonotonicTime::max() &&
+      context_.clock.CheckDeadline(std::max(wait_start, last_stream_activity_time_) + kStreamTimeout)) {
+    return absl::DeadlineExceededError("no reply on the stream");
+  }
+  return absl::OkStatus();
+}
+
+bool ReplicaLink::IsStalled() const {
+  const MonotonicTime wait_start = GetWriteWaitStart();
+  return wait_start != MonotonicTime::max() &&
+         context_.clock.GetTime() >= replica_.health.GetStallTime(wait_start);
+}
+
+Duration ReplicaLink::GetOldestRequestAge(CreditClass credit_class) const {
+  if (!stream_channel_) return Duration::zero();
+  const MonotonicTime current_time = context_.clock.GetTime();
+  return current_time - std::min(stream_channel_->GetOldestSendTime(credit_class), current_time);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <memory>
+
+#include "mirror/replica_health.h"
+#include "mirror/request_channel.h"
+#include "proto/data.pb.h"
+
+namespace sidewinder {
+
+struct MirrorContext;
+struct Replica;
+
+// The two connections to one replica. Opens a stream, reopens it after any failure, polls for progress while
+// a request is overdue, and keeps the replica's health, mark and open reply current. It resends nothing.
+class ReplicaLink final : private RequestChannel::Owner {
+ public:
+  // A request is overdue, and polling starts, after this time.
+  static constexpr Duration kOverdueAge = 50ms;
+
+  ReplicaLink(MirrorContext& context, Replica& replica);
+
+  // Connects, polls and applies timeouts as due.
+  void Advance();
+
+  // Answers every request as disconnected before it returns. A later Advance opens a new stream.
+  void Disconnect(absl::Status reason) override;
+
+  // These three require IsOpen().
+  bool HasCredit(const FrameHeader& header) const { return stream_channel_->HasCredit(header); }
+  void Send(const FrameHeader& header, Buffer payload, ReplyCallback callback);
+  void StoreRecord(pb::StoreRecordRequest request, ReplyCallback callback);
+
+  bool IsOpen() const { return is_open_; }
+  // True if a write, record or open has waited for stall_timeout without progress on the disk.
+  bool IsStalled() const;
+  // Returns zero if no request of the class is outstanding.
+  Duration GetOldestRequestAge(CreditClass credit_class) const;
+  uint64_t stream_number() const { return stream_.stream_number(); }
+  // When IsOpen() last changed.
+  MonotonicTime transition_time() const { return transition_time_; }
+  // Why the last stream or attempt ended.
+  const absl::Status& last_error() const { return last_error_; }
+
+ private:
+  void Connect();
+  void HandleOpenReply(const Frame& reply);
+  void PollProgress();
+  void HandleProgressReply(const Frame& reply);
+  void HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) override;
+  absl::Status CheckTimeouts();
+  // Returns since when a durable write has been awaited, or MonotonicTime::max().
+  MonotonicTime GetWriteWaitStart() const;
+
+  MirrorContext& context_;
+  Replica& replica_;
+  std::unique_ptr<RequestChannel> stream_channel_;
+  std::unique_ptr<RequestChannel> control_channel_;
+  pb::StreamId stream_;
+  absl::Status last_error_;
+  bool is_open_ = false;
+  bool is_polling_ = false;
+  int failure_count_ = 0;
+  int outstanding_record_count_ = 0;
+  MonotonicTime transition_time_;
+  MonotonicTime next_connect_time_;
+  MonotonicTime record_send_time_;
+  MonotonicTime poll_send_time_;
+  MonotonicTime last_stream_activity_time_;
+  MonotonicTime write_wait_start_;  // GetWriteWaitStart() as of the last Advance.
+};
+
+}  // namespace sidewinder

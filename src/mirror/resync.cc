@@ -1,0 +1,117 @@
+#include "mirror/resync.h"
+
+#include "base/coverage.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+
+bool Resync::CanStart(const MirrorContext& context, const Replica& replica) {
+  // The uncovered mark is the only evidence of a rollback until the flag is durable, and resync replaces the
+  // mark.
+  return replica.role == ReplicaRole::kStale && replica.link.IsOpen() && !replica.NeedsRolledBackFlag() &&
+         !replica.is_removed && (context.replicas.GetSurplusMask() & replica.mask()) == 0;
+}
+
+Resync::Resync(MirrorContext& context, WritePath& write_path, Membership& membership, Replica& target)
+    : context_(context),
+      write_path_(write_path),
+      membership_(membership),
+      target_(target),
+      copier_(context, write_path, target) {
+  DetermineDifference();
+  target_.has_uncovered_mark = false;
+  target_.mark = {};
+  context_.RecordMark(target_, target_.mount_history.back());
+  target_.role = ReplicaRole::kTarget;
+}
+
+void Resync::DetermineDifference() {
+  bool needs_full_comparison =
+      target_.has_uncovered_mark || (target_.IsRolledBack() && !target_.is_full_comparison_started);
+  if (!std::exchange(target_.is_difference_known, true)) {
+    const std::optional<WriteMark>& base_mark = target_.intent_base_mark;
+    const bool are_bitmaps_valid =
+        base_mark && (base_mark->mount_id == 0 ? target_.open_reply.intent_base_marks().empty()
+                                               : IsMarkCovered(*base_mark, target_.mount_history));
+    needs_full_comparison |= !are_bitmaps_valid;
+    target_.unverified_blocks.Add(std::exchange(target_.intent_blocks, {}));
+  }
+  if (!needs_full_comparison) return;
+  CountRareBranch("mirror.full_comparison");
+  target_.unverified_blocks.Add(context_.GetVolumeRange());
+  target_.is_full_comparison_started = true;
+}
+
+void Resync::Advance() {
+  if (target_.role == ReplicaRole::kTarget) {
+    if (target_.is_removed || (context_.replicas.GetSurplusMask() & target_.mask()) != 0)
+      return write_path_.ExcludeReplica(target_);
+    if (!PrepareComparison()) return;
+    if (comparison_ || !target_.dirty_blocks.IsEmpty() || !copier_.IsIdle()) return TransferBlocks();
+    StartJoining();
+  }
+  if (target_.role == ReplicaRole::kJoining && target_.trailing_write_count == 0)
+    membership_.ProposeRejoin(target_);
+}
+
+bool Resync::PrepareComparison() {
+  if (comparison_ && (comparison_->IsInterrupted() || comparison_->IsFinished())) comparison_.reset();
+  if (!comparison_) {
+    if (target_.unverified_blocks.IsEmpty()) return true;
+    const ReplicaMask source_mask = std::bit_floor(context_.replicas.GetMask(&Replica::IsReadable));
+    if (source_mask == 0) return false;
+    is_comparison_prepared_ = false;
+    comparison_.emplace(context_, write_path_, source_mask | target_.mask(),
+                        target_.unverified_blocks.Clone(),
+                        [this](ByteRange range, Comparison::Outcome outcome) {
+                          target_.unverified_blocks.Remove(range);
+                          if (Comparison::IsEqual(outcome)) return;
+                          target_.dirty_blocks.Add(range);
+                          copier_.StartCopies();
+                        });
+  }
+  if (!comparison_->HasAllocation()) return false;
+  if (!std::exchange(is_comparison_prepared_, true)) {
+    // Copying these at once reads them once, where hashing first would read them twice.
+    const BlockSet blocks = comparison_->ExtractPartlyAllocatedBlocks();
+    target_.dirty_blocks.Add(blocks);
+    target_.unverified_blocks.Remove(blocks);
+    context_.clock.WakeNow();
+  }
+  return true;
+}
+
+void Resync::TransferBlocks() {
+  if (admission_ == Admission::kGranted) {
+    if (comparison_) comparison_->StartHashing();
+    copier_.StartCopies();
+  } else if (admission_ == Admission::kNone) {
+    admission_ = Admission::kRequested;
+    pb::AcquireResyncRequest request;
+    request.set_remaining_bytes(target_.GetResyncByteCount());
+    target_.link.Send({.type = FrameType::kAcquireResync}, SerializeMessage(request),
+                      admission_scope_.Bind([this](const FrameHeader&, const Frame& reply) {
+                        admission_ = IsSuccessful(reply) ? Admission::kGranted : Admission::kNone;
+                        context_.clock.WakeNow();
+                      }));
+  }
+}
+
+void Resync::StartJoining() {
+  if (std::exchange(admission_, Admission::kNone) != Admission::kNone) {
+    admission_scope_.Reset();
+    target_.link.Send({.type = FrameType::kReleaseResync}, {}, [](const FrameHeader&, const Frame&) {});
+  }
+  if (target_.IsRolledBack()) return target_.StoreRolledBackFlag(false);
+  target_.is_full_comparison_started = false;
+  if (target_.recent_ejection_count > 1) {
+    const Duration delay = GetBackoffDelay(2s, target_.recent_ejection_count - 2, 60s);
+    if (!context_.clock.CheckDeadline(target_.last_ejection_time + delay)) return;
+  }
+  if (target_.link.IsStalled() || target_.link.GetOldestRequestAge(CreditClass::kWrite) > kHealthyLatency) {
+    return context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
+  }
+  target_.role = ReplicaRole::kJoining;
+}
+
+}  // namespace sidewinder

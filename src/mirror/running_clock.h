@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/event_loop.h"
+
+namespace sidewinder {
+
+// A mirror's clock and its only timer. The clock stands still while the timer is late, so time during which
+// the host was paused or starved is never evidence against a replica.
+class RunningClock {
+ public:
+  RunningClock(EventLoop& loop, Task handle_wakeup);
+
+  MonotonicTime GetTime() const;
+
+  // Each ensures that handle_wakeup runs no later than the given time. A wake-up consumes all requests.
+  void WakeAt(MonotonicTime time);
+  void WakeAfter(Duration delay) { WakeAt(GetTime() + delay); }
+  void WakeNow() { WakeAt(GetTime()); }
+
+  // Returns true if `time` has been reached, and otherwise requests a wake-up for it.
+  bool CheckDeadline(MonotonicTime time);
+
+ private:
+  Duration GetCurrentPause() const;
+
+  EventLoop& loop_;
+  Task handle_wakeup_;
+  Timer timer_;
+  MonotonicTime wakeup_time_ = MonotonicTime::max();
+  Duration total_pause_{};
+};
+
+// Returns min(initial * 2^attempt_count, maximum).
+Duration GetBackoffDelay(Duration initial, int attempt_count, Duration maximum);
+
+}  // namespace sidewinder

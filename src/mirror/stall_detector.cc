@@ -1,0 +1,140 @@
+#include "mirror/stall_detector.h"
+
+#include "fmt/format.h"
+
+namespace sidewinder {
+namespace {
+
+using Cause = EjectionVerdict::Cause;
+
+// How long before its commit an ejection is prepared. A stall is detected early enough to absorb a slow
+// survivor; the request deadline is not.
+constexpr Duration kStallPrepareLead = 150ms;
+constexpr Duration kDeadlinePrepareLead = 900ms;
+constexpr Duration kSustainedLatencyPeriod = 3s;
+
+}  // namespace
+
+std::optional<EjectionVerdict> StallDetector::JudgeReplica(const Replica& replica) const {
+  const ReplicaMask peer_mask = ~replica.mask() & context_.replicas.GetMask(&Replica::IsWorking);
+  if (peer_mask == 0) return std::nullopt;
+  VerdictList verdicts;
+  JudgeAvailability(replica, peer_mask, verdicts);
+
+  // A joining replica may also be dropped for a write that failed on the in-sync replicas.
+  const auto get_survivor_mask = [&](const PendingWrite& write) {
+    return peer_mask & ~write.unanswered_mask & (replica.IsInSync() ? ~write.failed_mask : ~0U);
+  };
+  const PendingWrite* oldest_write = nullptr;
+  MonotonicTime arrival_time = MonotonicTime::max();
+  for (const auto& [sequence, write] : write_path_.pending_writes()) {
+    const ReplicaMask survivor_mask = get_survivor_mask(write);
+    if (survivor_mask == 0) continue;
+    if ((write.failed_mask & replica.mask()) != 0) {
+      return EjectionVerdict{Cause::kWriteError, write.submit_time, write.submit_time, survivor_mask, &write};
+    }
+    if ((write.unanswered_mask & replica.mask()) == 0) continue;
+    if (oldest_write == nullptr) oldest_write = &write;
+    arrival_time = std::min(arrival_time, write.arrival_time);
+  }
+  if (oldest_write != nullptr)
+    JudgeBlockedWrite(replica, *oldest_write, arrival_time, get_survivor_mask(*oldest_write), verdicts);
+
+  std::optional<EjectionVerdict> earliest;
+  MonotonicTime prepare_time = MonotonicTime::max();
+  for (const EjectionVerdict& verdict : verdicts) {
+    if (!earliest || verdict.commit_time < earliest->commit_time) earliest = verdict;
+    prepare_time = std::min(prepare_time, verdict.prepare_time);
+    earliest->prepare_time = prepare_time;
+  }
+  return earliest;
+}
+
+void StallDetector::JudgeAvailability(const Replica& replica, ReplicaMask peer_mask,
+                                      VerdictList& verdicts) const {
+  const ReplicaSet& replicas = context_.replicas;
+  const MonotonicTime current_time = context_.clock.GetTime();
+  const ReplicaMask surplus_mask = replicas.GetSurplusMask();
+  const bool are_successors_working = (replicas.GetInSyncMask() & ~surplus_mask & ~peer_mask) == 0;
+  if (replica.is_missing || replica.IsRolledBack()) {
+    verdicts.push_back({Cause::kDataLost, current_time, current_time, peer_mask});
+  } else if (((surplus_mask & replica.mask()) != 0 && are_successors_working) ||
+             (replica.is_removed && !replica.IsInSync())) {
+    verdicts.push_back({Cause::kRetired, current_time, current_time, peer_mask});
+  } else if (!replica.link.IsOpen()) {
+    for (const Replica* peer : replicas.Select(peer_mask)) {
+      const MonotonicTime commit_time =
+          std::max(replica.link.transition_time(), peer->link.transition_time()) +
+          context_.config.unavailable_timeout;
+      verdicts.push_back({Cause::kUnavailable, commit_time, commit_time, peer_mask});
+    }
+  }
+}
+
+void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite& write,
+                                      MonotonicTime arrival_time, ReplicaMask survivor_mask,
+                                      VerdictList& verdicts) const {
+  const MonotonicTime stall_time = replica.health.GetStallTime(write.submit_time);
+  verdicts.push_back({Cause::kNoProgress, stall_time - kStallPrepareLead,
+                      std::max(stall_time, GetGraceEnd(survivor_mask)), survivor_mask, &write});
+
+  // A replica that makes progress is ejected only if it is not healthy, and only for a survivor that keeps
+  // up.
+  const MonotonicTime slow_period_start = replica.health.GetSlowPeriodStart();
+  const bool is_sustained =
+      slow_period_start <= replica.health.last_late_reply_time() - kSustainedLatencyPeriod;
+  const MonotonicTime deadline =
+      is_sustained ? write.submit_time : arrival_time + context_.config.request_deadline;
+  for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
+    if (survivor->link.GetOldestRequestAge(CreditClass::kWrite) > kHealthyLatency) continue;
+    const MonotonicTime commit_time = std::max(
+        deadline, std::max(write.submit_time, survivor->health.last_late_reply_time()) + kHealthyLatency);
+    verdicts.push_back({is_sustained ? Cause::kSustainedLatency : Cause::kRequestDeadline,
+                        commit_time - kDeadlinePrepareLead, commit_time, survivor->mask(), &write});
+  }
+}
+
+MonotonicTime StallDetector::GetGraceEnd(ReplicaMask survivor_mask) const {
+  MonotonicTime resume_time = context_.clock.GetTime();
+  for (const Replica* survivor : context_.replicas.Select(survivor_mask))
+    resume_time = std::min(resume_time, survivor->health.resume_time());
+  return resume_time + kHealthyLatency;
+}
+
+MonotonicTime StallDetector::GetReplyDeadline(const Replica& replica, MonotonicTime send_time,
+                                              ReplicaMask answered_mask) const {
+  if (replica.is_missing || replica.IsRolledBack()) return send_time;
+  return std::max(std::min(replica.health.GetStallTime(send_time), send_time + kHealthyLatency),
+                  GetGraceEnd(answered_mask));
+}
+
+std::string StallDetector::DescribeVerdict(const Replica& replica, const EjectionVerdict& verdict) const {
+  const auto get_age = [&](MonotonicTime time) { return (context_.clock.GetTime() - time) / 1ms; };
+  const PendingWrite* write = verdict.blocked_write;
+  const std::string& survivor = context_.replicas.Select(verdict.survivor_mask).front()->location.server();
+  switch (verdict.cause) {
+    case Cause::kWriteError:
+      return fmt::format("a write failed ({}) that {} stored", write->error.ToString(), survivor);
+    case Cause::kNoProgress:
+      return fmt::format(
+          "no disk progress for {} ms{}; a write waited {} ms that {} stored",
+          get_age(replica.health.GetStallTime(write->submit_time) - context_.config.stall_timeout),
+          replica.link.IsOpen() ? "" : " and no connection", get_age(write->submit_time), survivor);
+    case Cause::kRequestDeadline:
+      return fmt::format("the disk makes progress, but a write waited {} ms while {} kept up",
+                         get_age(write->submit_time), survivor);
+    case Cause::kSustainedLatency:
+      return fmt::format("most writes took over {} ms for {} ms while {} kept up", kHealthyLatency / 1ms,
+                         get_age(replica.health.GetSlowPeriodStart()), survivor);
+    case Cause::kUnavailable:
+      return fmt::format("{} for {} ms", replica.DescribeUnavailability(),
+                         get_age(replica.link.transition_time()));
+    case Cause::kDataLost:
+      return replica.DescribeUnavailability();
+    case Cause::kRetired:
+      break;
+  }
+  return "its replacement is in sync";
+}
+
+}  // namespace sidewinder

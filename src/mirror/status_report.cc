@@ -1,0 +1,46 @@
+#include "mirror/status_report.h"
+
+#include "absl/strings/str_join.h"
+
+namespace sidewinder {
+namespace {
+
+ReplicaState GetReplicaState(const Replica& replica) {
+  if (replica.IsInSync()) return ReplicaState::kInSync;
+  const bool is_resyncing = replica.role == ReplicaRole::kTarget || replica.role == ReplicaRole::kJoining;
+  return is_resyncing ? ReplicaState::kResyncing : ReplicaState::kStale;
+}
+
+}  // namespace
+
+MirrorStatus BuildStatusReport(const MirrorContext& context) {
+  MirrorStatus status{.generation = context.fence.generation(),
+                      .unreconciled_bytes = context.unreconciled_blocks.GetByteCount(),
+                      .counters = context.counters};
+  bool has_resync = false;
+  std::vector<std::string> wait_reasons;
+  for (const Replica* replica : context.replicas.Select()) {
+    status.replicas.push_back({.replica_id = replica->id(),
+                               .state = GetReplicaState(*replica),
+                               .is_connected = replica->link.IsOpen(),
+                               .is_missing = replica->is_missing,
+                               .is_rolled_back = replica->IsRolledBack(),
+                               .resync_remaining_bytes = replica->GetResyncByteCount(),
+                               .resync_copied_bytes = replica->resync_copied_bytes});
+    has_resync |= status.replicas.back().state == ReplicaState::kResyncing;
+    if (replica->IsInSync() && !replica->IsWorking())
+      wait_reasons.push_back(replica->DescribeUnavailability());
+  }
+  if (!context.is_serving) return status;
+  if (context.replicas.GetMask(&Replica::IsWorking) == 0) {
+    status.state = VolumeState::kStalled;
+    status.wait_reason = "waiting for an in-sync replica: " + absl::StrJoin(wait_reasons, "; ");
+  } else if (context.replicas.IsFullyRedundant()) {
+    status.state = VolumeState::kHealthy;
+  } else {
+    status.state = has_resync ? VolumeState::kResyncing : VolumeState::kDegraded;
+  }
+  return status;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,157 @@
+#include "mirror/write_path.h"
+
+#include "base/coverage.h"
+
+namespace sidewinder {
+
+FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequence) {
+  return {.type = data.empty() ? FrameType::kWriteZeroes : FrameType::kWrite,
+          .offset = range.offset,
+          .length = range.length,
+          .sequence = sequence};
+}
+
+void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback) {
+  const uint64_t sequence = ++context_.last_write_sequence;
+  context_.has_intent = true;
+  if (context_.unreconciled_blocks.Overlaps(range)) {
+    context_.unreconciled_blocks.Remove(range);
+    context_.min_clear_sequence = sequence;
+  }
+  std::erase_if(captures_, [](const auto& capture) { return capture.expired(); });
+  for (const auto& capture : captures_) capture.lock()->AddWrite(range, data);
+
+  const FrameHeader header = MakeWriteHeader(range, data, sequence);
+  ReplicaMask recipient_mask = 0;
+  for (Replica* replica : context_.replicas.Select()) {
+    if (replica->IsRequired()) {
+      if (replica->IsUsable()) SendWrite(*replica, header, data);
+    } else if (replica->role == ReplicaRole::kTarget && replica->link.HasCredit(header)) {
+      replica->dirty_blocks.Remove(range);
+      SendWrite(*replica, header, data);
+    } else {
+      replica->dirty_blocks.Add(range);
+      continue;
+    }
+    recipient_mask |= replica->mask();
+  }
+  pending_writes_.emplace_hint(pending_writes_.end(), sequence,
+                               PendingWrite{.range = range,
+                                            .data = std::move(data),
+                                            .submit_time = context_.clock.GetTime(),
+                                            .arrival_time = arrival_time,
+                                            .unanswered_mask = recipient_mask,
+                                            .callback = std::move(callback)});
+  context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
+}
+
+void WritePath::SendWrite(Replica& replica, const FrameHeader& header, const Buffer& data) {
+  replica.link.Send(header, data, [this, &replica](const FrameHeader& request, const Frame& reply) {
+    HandleReply(replica, request, reply);
+  });
+}
+
+void WritePath::ResendWrites(Replica& replica) {
+  for (const auto& [sequence, write] : pending_writes_) {
+    if ((write.unanswered_mask & replica.mask()) == 0) continue;
+    CountRareBranch("mirror.write_resent");
+    SendWrite(replica, MakeWriteHeader(write.range, write.data, sequence), write.data);
+  }
+}
+
+void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const Frame& reply) {
+  const Entry entry = pending_writes_.find(request.sequence);
+  const bool is_trailing = entry == pending_writes_.end();
+  if (is_trailing && --replica.trailing_write_count == 0 && replica.IsRequired()) context_.clock.WakeNow();
+  if (!IsSuccessful(reply) && (is_trailing || !replica.IsRequired())) {
+    CountRareBranch("mirror.target_write_failed");
+    replica.dirty_blocks.Add(request.range());
+    return replica.link.Disconnect(GetReplyStatus(reply));
+  }
+  if (is_trailing || IsDisconnected(reply)) return;
+
+  PendingWrite& write = entry->second;
+  write.unanswered_mask &= ~replica.mask();
+  if (!IsSuccessful(reply)) {
+    write.failed_mask |= replica.mask();
+    write.error = GetReplyStatus(reply);
+  } else if (replica.IsRequired()) {
+    const MonotonicTime current_time = context_.clock.GetTime();
+    replica.health.RecordWriteLatency(current_time - write.submit_time, current_time);
+  }
+  if (write.failed_mask != 0) context_.clock.WakeNow();
+  CompleteIfAnswered(entry);
+}
+
+void WritePath::CompleteIfAnswered(Entry entry) {
+  const PendingWrite& write = entry->second;
+  const ReplicaMask required_mask = context_.replicas.GetRequiredMask();
+  if ((write.unanswered_mask & required_mask) != 0) return;
+  if ((write.failed_mask & required_mask) == 0) return Complete(entry, absl::OkStatus());
+  if ((context_.replicas.GetInSyncMask() & ~write.failed_mask) != 0) return;
+  CountRareBranch("mirror.write_failed_everywhere");
+  context_.RecordDivergence(write.range);
+  Complete(entry, write.error);
+}
+
+void WritePath::Complete(Entry entry, const absl::Status& status) {
+  auto node = pending_writes_.extract(entry);
+  PendingWrite& write = node.mapped();
+  for (Replica* replica : context_.replicas.Select(write.unanswered_mask)) ++replica->trailing_write_count;
+  write.callback(status);
+  for (StatusCallback& waiter : write.waiters) waiter(status);
+}
+
+void WritePath::ExcludeReplica(Replica& replica) {
+  const bool was_required = replica.IsRequired();
+  replica.role = ReplicaRole::kStale;
+  if (was_required) {
+    // A resync target may have copied this replica's version of an unreconciled block.
+    for (Replica* other : context_.replicas.Select(~context_.replicas.GetRequiredMask()))
+      other->unverified_blocks.Add(context_.unreconciled_blocks);
+  }
+  if (std::popcount(context_.replicas.GetRequiredMask()) < 2) context_.unreconciled_blocks.Clear();
+  for (auto& [sequence, write] : pending_writes_) {
+    if (((write.unanswered_mask | write.failed_mask) & replica.mask()) != 0)
+      replica.dirty_blocks.Add(write.range);
+    write.unanswered_mask &= ~replica.mask();
+    write.failed_mask &= ~replica.mask();
+  }
+  // The next open waits for the writes that the disk still holds, so none can land on top of resynced data.
+  replica.link.Disconnect(absl::CancelledError("the replica is stale"));
+  has_excluded_replica_ = true;
+  context_.clock.WakeNow();
+}
+
+void WritePath::Advance() {
+  if (!std::exchange(has_excluded_replica_, false)) return;
+  for (Entry entry = pending_writes_.begin(); entry != pending_writes_.end();) CompleteIfAnswered(entry++);
+}
+
+void WritePath::FailWrites(const absl::Status& error) {
+  while (!pending_writes_.empty()) Complete(pending_writes_.begin(), error);
+}
+
+std::shared_ptr<WriteCapture> WritePath::StartCapture(ByteRange range, ReplicaMask source_mask) {
+  auto capture = std::make_shared<WriteCapture>(range);
+  for (const PendingWrite* write : FindOverlappingWrites(range)) {
+    if ((write->unanswered_mask & source_mask) != 0) capture->AddWrite(write->range, write->data);
+  }
+  std::erase_if(captures_, [](const auto& other) { return other.expired(); });
+  captures_.push_back(capture);
+  return capture;
+}
+
+absl::InlinedVector<PendingWrite*, 4> WritePath::FindOverlappingWrites(ByteRange range) {
+  absl::InlinedVector<PendingWrite*, 4> writes;
+  for (auto& [sequence, write] : pending_writes_) {
+    if (write.range.Overlaps(range)) writes.push_back(&write);
+  }
+  return writes;
+}
+
+uint64_t WritePath::GetCompletedSequence() const {
+  return pending_writes_.empty() ? context_.last_write_sequence : pending_writes_.begin()->first - 1;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "mirror/mirror_context.h"
+#include "mirror/write_capture.h"
+
+namespace sidewinder {
+
+// A write that has not been acknowledged.
+struct PendingWrite {
+  ByteRange range;
+  Buffer data;  // Empty for zeroes.
+  MonotonicTime submit_time;
+  // Arrival of the oldest guest request that waits for this write. Nothing ever moves it forward.
+  MonotonicTime arrival_time;
+  ReplicaMask unanswered_mask = 0;
+  ReplicaMask failed_mask = 0;
+  absl::Status error;
+  StatusCallback callback;
+  std::vector<StatusCallback> waiters;
+};
+
+// Returns the request for a write of `data`, or of zeroes if it is empty.
+FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequence);
+
+// Sends each write to all replicas in one order, and acknowledges it once every required replica has stored
+// it. A write fails only if it fails on every in-sync replica; otherwise it waits for an ejection.
+class WritePath {
+ public:
+  explicit WritePath(MirrorContext& context) : context_(context) {}
+
+  // `range` must fit in one frame. Empty `data` means zeroes.
+  void Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback);
+
+  // Sends a replica's unanswered writes on its new stream. Servers answer overlapping writes in order, so
+  // this cannot put a write on top of a later one.
+  void ResendWrites(Replica& replica);
+  // Makes `replica` stale: what it has not stored becomes dirty. The next Advance acknowledges what waited
+  // for it.
+  void ExcludeReplica(Replica& replica);
+  void Advance();
+  void FailWrites(const absl::Status& error);
+
+  // Captures the writes to `range` that a replica of `source_mask` has not answered, and all later ones.
+  std::shared_ptr<WriteCapture> StartCapture(ByteRange range, ReplicaMask source_mask);
+
+  // The pointers are valid until a write completes.
+  absl::InlinedVector<PendingWrite*, 4> FindOverlappingWrites(ByteRange range);
+  // In submission order.
+  const std::map<uint64_t, PendingWrite>& pending_writes() const { return pending_writes_; }
+  // Every write up to the returned sequence has completed.
+  uint64_t GetCompletedSequence() const;
+
+ private:
+  using Entry = std::map<uint64_t, PendingWrite>::iterator;
+
+  void SendWrite(Replica& replica, const FrameHeader& header, const Buffer& data);
+  void HandleReply(Replica& replica, const FrameHeader& request, const Frame& reply);
+  void CompleteIfAnswered(Entry entry);
+  void Complete(Entry entry, const absl::Status& status);
+
+  MirrorContext& context_;
+  std::map<uint64_t, PendingWrite> pending_writes_;  // By sequence.
+  std::vector<std::weak_ptr<WriteCapture>> captures_;
+  bool has_excluded_replica_ = false;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,75 @@
+#include "protocol/frame_channel.h"
+
+#include <vector>
+
+#include "gmock/gmock.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+// Keeps what is sent, so that a test can feed it back to the same channel.
+struct LoopbackConnection : Connection {
+  void SetReceiver(Receiver* new_receiver) override { receiver = new_receiver; }
+  void Send(Buffer buffer) override { SendCopy(buffer.span()); }
+  void SendCopy(std::span<const uint8_t> data) override {
+    bytes.insert(bytes.end(), data.begin(), data.end());
+  }
+  size_t GetUnsentByteCount() const override { return bytes.size(); }
+  void SetReceivePaused(bool) override {}
+
+  Receiver* receiver = nullptr;
+  std::vector<uint8_t> bytes;
+};
+
+class FrameChannelTest : public testing::Test, public FrameChannel::Handler {
+ protected:
+  void HandleFrame(Frame frame) override { frames_.push_back(std::move(frame)); }
+  void HandleClose(absl::Status reason) override { close_reason_ = std::move(reason); }
+
+  void DeliverInSegments(size_t segment_size) {
+    const std::span<const uint8_t> bytes = connection_->bytes;
+    for (size_t offset = 0; offset < bytes.size(); offset += segment_size) {
+      connection_->receiver->HandleBytes(
+          bytes.subspan(offset, std::min(segment_size, bytes.size() - offset)));
+    }
+  }
+
+  LoopbackConnection* connection_ = new LoopbackConnection;
+  FrameChannel channel_{std::unique_ptr<Connection>(connection_), *this};
+  std::vector<Frame> frames_;
+  absl::Status close_reason_;
+};
+
+TEST_F(FrameChannelTest, ReassemblesFramesFromAnySegmentation) {
+  const std::vector<uint8_t> data(kSectorSize, 0xab);
+  channel_.Send({.type = FrameType::kWrite, .offset = kMiB, .length = kSectorSize}, Buffer::CopyFrom(data));
+  channel_.Send({.type = FrameType::kGetProgress, .request_id = 7});
+  for (size_t segment_size = 1; segment_size <= connection_->bytes.size(); ++segment_size) {
+    frames_.clear();
+    DeliverInSegments(segment_size);
+    ASSERT_EQ(frames_.size(), 2U);
+    EXPECT_EQ(frames_[0].header.offset, kMiB);
+    EXPECT_THAT(data, testing::ElementsAreArray(frames_[0].payload.data(), frames_[0].payload.size()));
+    EXPECT_EQ(frames_[1].header.request_id, 7U);
+  }
+}
+
+TEST_F(FrameChannelTest, StopsAtARangeThatOverflows) {
+  channel_.Send({.type = FrameType::kRead, .offset = ~uint64_t{511}, .length = kBlockSize});
+  channel_.Send({.type = FrameType::kGetProgress});
+  DeliverInSegments(10);
+  EXPECT_TRUE(frames_.empty());
+  EXPECT_THAT(close_reason_.ToString(), testing::HasSubstr("length=4096"));
+}
+
+TEST(RangeListTest, RoundTripsAndRefusesOverflow) {
+  const std::vector<ByteRange> ranges = {{0, kSectorSize}, {kGiB, kMiB}};
+  pb::RangeList range_list = EncodeRanges(ranges);
+  EXPECT_EQ(ParseRanges(SerializeMessage(range_list)).value(), ranges);
+  range_list.add_runs(~uint64_t{0});
+  EXPECT_FALSE(DecodeRanges(range_list).ok());
+}
+
+}  // namespace
+}  // namespace sidewinder
