@@ -1,0 +1,61 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <string>
+
+#include "frontend/nbd/session.h"
+
+namespace sidewinder {
+
+// Exports one block device to the NBD clients of one socket. Belongs to the device's event loop.
+//
+// The device's callbacks refer to the server: while requests are outstanding, destroy both together.
+class NbdServer final : private nbd::Session::Owner {
+ public:
+  static constexpr size_t kMaxConnectionCount = 64;
+  // A connection stops receiving at kMaxConnectionBytes of payloads and unsent replies, or when all
+  // connections together hold kMaxSharedBytes. It may always hold kReservedConnectionBytes, so clients that
+  // stop reading cannot block the ordinary requests of another.
+  static constexpr uint64_t kMaxConnectionBytes = 64 * kMiB;
+  static constexpr uint64_t kMaxSharedBytes = 128 * kMiB;
+  static constexpr uint64_t kReservedConnectionBytes = 2 * kMiB;
+
+  // Returns true once the client has closed its socket, even if received bytes remain unread.
+  using HangupCheck = absl::AnyInvocable<bool()>;
+
+  NbdServer(EventLoop& loop, std::string export_name, BlockDevice& device);
+
+  // First discards the unsubmitted requests of connections that have hung up. Since the device applies
+  // overlapping writes in call order, no write of a dropped connection lands after one of `connection`.
+  // Closes `connection` if kMaxConnectionCount connections are open or still have requests at the device.
+  void AddConnection(std::unique_ptr<Connection> connection, HangupCheck has_hung_up);
+
+  // Closes every connection. Requests that the device has received still complete.
+  void CloseConnections();
+
+  size_t GetConnectionCount() const { return clients_.size(); }
+
+ private:
+  struct Client {
+    std::unique_ptr<nbd::Session> session;
+    HangupCheck has_hung_up;  // Valid only while the connection is open.
+  };
+
+  bool HasMemoryFor(const nbd::Session& session, uint64_t byte_count) const override;
+  void HandleRelease() override;
+  void HandleWait() override { has_waiting_session_ = true; }
+
+  void ResumeSessions();
+  void RemoveFinishedSessions();
+
+  EventLoop& loop_;
+  const std::string export_name_;
+  BlockDevice& device_;
+  std::list<Client> clients_;
+  bool has_waiting_session_ = false;
+  bool is_resume_posted_ = false;
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,206 @@
+#include "frontend/nbd/session.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sidewinder::nbd {
+namespace {
+
+// Keeps silent connections from occupying the export's connection slots.
+constexpr Duration kHandshakeTimeout = 30s;
+
+}  // namespace
+
+Session::Session(Owner& owner, EventLoop& loop, BlockDevice& device, std::string_view export_name,
+                 std::unique_ptr<Connection> connection)
+    : owner_(owner),
+      device_(device),
+      export_name_(export_name),
+      connection_(std::move(connection)),
+      handshake_(*connection_, export_name, device),
+      handshake_timer_(loop) {
+  connection_->SetReceiver(this);
+  handshake_timer_.Start(kHandshakeTimeout,
+                         [this] { CloseWithError(absl::DeadlineExceededError("handshake timed out")); });
+}
+
+void Session::Resume() {
+  if (phase_ == Phase::kAdmission) {
+    std::span<const uint8_t> input = std::span(unparsed_bytes_).subspan(unparsed_offset_);
+    while (AdvanceParser(input)) {
+    }
+    unparsed_offset_ = unparsed_bytes_.size() - input.size();
+    if (!IsWaiting()) connection_->SetReceivePaused(false);
+  }
+  if (phase_ == Phase::kDisconnecting && GetRequestCount() == 0 && connection_->GetUnsentByteCount() == 0) {
+    Close();
+  }
+}
+
+void Session::Close() {
+  phase_ = Phase::kClosed;
+  connection_.reset();
+  payload_ = {};
+  handshake_timer_.Cancel();
+  owner_.HandleWait();
+  owner_.HandleRelease();
+}
+
+uint64_t Session::GetBufferedByteCount() const {
+  return request_byte_count_ + payload_.size() + (IsClosed() ? 0 : connection_->GetUnsentByteCount());
+}
+
+bool Session::IsWaiting() const {
+  return phase_ == Phase::kAdmission || phase_ == Phase::kDisconnecting || IsClosed();
+}
+
+void Session::HandleBytes(std::span<const uint8_t> bytes) {
+  while (AdvanceParser(bytes)) {
+  }
+  if (!IsWaiting() || IsClosed()) return;
+  unparsed_bytes_.assign(bytes.begin(), bytes.end());
+  unparsed_offset_ = 0;
+  connection_->SetReceivePaused(true);
+  owner_.HandleWait();
+  if (phase_ == Phase::kDisconnecting) Resume();
+}
+
+void Session::HandleClose(absl::Status /*reason*/) { Close(); }
+
+bool Session::AdvanceParser(std::span<const uint8_t>& input) {
+  switch (phase_) {
+    case Phase::kHandshake:
+      return ReceiveHandshake(input);
+    case Phase::kHeader:
+      return ReceiveHeader(input);
+    case Phase::kAdmission:
+      return AdmitRequest();
+    case Phase::kPayload:
+      if (!assembler_.FillMessage(input, payload_.span())) return false;
+      SubmitRequest();
+      return true;
+    case Phase::kRefusedPayload:
+      return SkipRefusedPayload(input);
+    default:
+      return false;
+  }
+}
+
+bool Session::ReceiveHandshake(std::span<const uint8_t>& input) {
+  const absl::StatusOr<Handshake::Outcome> outcome = handshake_.ConsumeBytes(input);
+  if (!outcome.ok()) CloseWithError(outcome.status());
+  if (!outcome.ok() || *outcome == Handshake::Outcome::kIncomplete) return false;
+  handshake_timer_.Cancel();
+  phase_ = *outcome == Handshake::Outcome::kTransmission ? Phase::kHeader : Phase::kDisconnecting;
+  return true;
+}
+
+bool Session::ReceiveHeader(std::span<const uint8_t>& input) {
+  if (!assembler_.FillMessage(input, AsWritableBytes(header_))) return false;
+  if (header_.magic != kRequestMagic) {
+    CloseWithError(
+        absl::InvalidArgumentError(fmt::format("invalid request magic={:#x}", uint32_t{header_.magic})));
+    return false;
+  }
+  request_ = DecodeRequest(header_, handshake_.has_structured_replies());
+  if (request_.command == Command::kDisconnect) {
+    phase_ = Phase::kDisconnecting;
+    return false;
+  }
+  validation_status_ = ValidateRequest(request_, device_.GetSize(), handshake_.has_allocation_context());
+  phase_ = Phase::kAdmission;
+  return true;
+}
+
+bool Session::AdmitRequest() {
+  // A refused request waits too, since its reply takes memory.
+  const uint64_t buffer_size = validation_status_.ok() ? GetBufferSize(request_) : 0;
+  if (GetRequestCount() == kMaxRequestCount || !owner_.HasMemoryFor(*this, buffer_size)) return false;
+
+  const bool has_payload = request_.command == Command::kWrite;
+  if (!validation_status_.ok()) {
+    refused_payload_size_ = has_payload ? request_.range.length : 0;
+    phase_ = Phase::kRefusedPayload;
+  } else if (has_payload) {
+    payload_ = Buffer::Allocate(buffer_size);
+    phase_ = Phase::kPayload;
+  } else {
+    SubmitRequest();
+  }
+  return true;
+}
+
+bool Session::SkipRefusedPayload(std::span<const uint8_t>& input) {
+  const size_t byte_count = std::min<uint64_t>(input.size(), refused_payload_size_);
+  input = input.subspan(byte_count);
+  refused_payload_size_ -= byte_count;
+  if (refused_payload_size_ > 0) return false;
+  SendStatusReply(*connection_, request_, validation_status_);
+  phase_ = Phase::kHeader;
+  return true;
+}
+
+void Session::SubmitRequest() {
+  phase_ = Phase::kHeader;
+  // Every acknowledged write is already durable, so a flush has nothing to do.
+  if (request_.command == Command::kFlush || request_.range.length == 0) {
+    SendStatusReply(*connection_, request_, absl::OkStatus());
+    return;
+  }
+
+  if (free_indexes_.empty()) {
+    free_indexes_.push_back(requests_.size());
+    requests_.emplace_back();
+  }
+  const size_t index = free_indexes_.back();
+  free_indexes_.pop_back();
+  requests_[index] = request_;
+  request_byte_count_ += GetBufferSize(request_);
+
+  const auto complete_write = [this, index](const absl::Status& status) {
+    CompleteWithStatus(index, status);
+  };
+  switch (request_.command) {
+    case Command::kRead:
+      device_.Read(request_.range, [this, index](absl::StatusOr<BufferList> data) {
+        CompleteWithPayload(index, std::move(data), SendReadReply);
+      });
+      break;
+    case Command::kBlockStatus:
+      device_.GetAllocatedRanges(request_.range,
+                                 [this, index](absl::StatusOr<std::vector<ByteRange>> ranges) {
+                                   CompleteWithPayload(index, std::move(ranges), SendBlockStatusReply);
+                                 });
+      break;
+    case Command::kWrite:
+      device_.Write(request_.range.offset, std::exchange(payload_, {}), complete_write);
+      break;
+    default:
+      device_.WriteZeroes(request_.range, complete_write);
+  }
+}
+
+template <typename Result, typename SendFunction>
+void Session::CompleteWithPayload(size_t request_index, absl::StatusOr<Result> result,
+                                  SendFunction send_reply) {
+  if (!result.ok()) return CompleteWithStatus(request_index, result.status());
+  if (!IsClosed()) send_reply(*connection_, requests_[request_index], *std::move(result));
+  ReleaseRequest(request_index);
+}
+
+void Session::CompleteWithStatus(size_t request_index, const absl::Status& status) {
+  if (!IsClosed()) SendStatusReply(*connection_, requests_[request_index], status);
+  ReleaseRequest(request_index);
+}
+
+void Session::ReleaseRequest(size_t request_index) {
+  request_byte_count_ -= GetBufferSize(requests_[request_index]);
+  free_indexes_.push_back(request_index);
+  owner_.HandleRelease();
+}
+
+void Session::CloseWithError(const absl::Status& error) {
+  spdlog::warn("volume={}: closing an NBD connection: {}", export_name_, error.ToString());
+  Close();
+}
+
+}  // namespace sidewinder::nbd

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/block_device.h"
+#include "base/event_loop.h"
+#include "base/network.h"
+#include "frontend/nbd/handshake.h"
+#include "frontend/nbd/request.h"
+
+namespace sidewinder::nbd {
+
+// One client connection. It outlives the connection until the device has completed its requests.
+class Session final : private Connection::Receiver {
+ public:
+  static constexpr size_t kMaxRequestCount = 1024;
+
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Decides whether `session` may buffer `byte_count` more bytes.
+    virtual bool HasMemoryFor(const Session& session, uint64_t byte_count) const = 0;
+    // A session has released memory or has closed. Must not call or destroy a session synchronously.
+    virtual void HandleRelease() = 0;
+    // A session has begun to wait for Resume().
+    virtual void HandleWait() = 0;
+  };
+
+  Session(Owner& owner, EventLoop& loop, BlockDevice& device, std::string_view export_name,
+          std::unique_ptr<Connection> connection);
+
+  // Continues a session that waits for memory or for the end of its replies, if it now can.
+  void Resume();
+  // Closes the connection and drops the requests that the device has not received.
+  void Close();
+
+  // Counts the payloads of outstanding requests and the unsent replies.
+  uint64_t GetBufferedByteCount() const;
+  // True unless the session is receiving.
+  bool IsWaiting() const;
+  bool IsClosed() const { return phase_ == Phase::kClosed; }
+  size_t GetRequestCount() const { return requests_.size() - free_indexes_.size(); }
+
+ private:
+  enum class Phase { kHandshake, kHeader, kAdmission, kPayload, kRefusedPayload, kDisconnecting, kClosed };
+
+  void HandleBytes(std::span<const uint8_t> bytes) override;
+  void HandleSendProgress() override { owner_.HandleRelease(); }
+  void HandleClose(absl::Status reason) override;
+
+  // Each returns false if it needs more input or memory, or if the session accepts no more requests.
+  bool AdvanceParser(std::span<const uint8_t>& input);
+  bool ReceiveHandshake(std::span<const uint8_t>& input);
+  bool ReceiveHeader(std::span<const uint8_t>& input);
+  bool AdmitRequest();
+  bool SkipRefusedPayload(std::span<const uint8_t>& input);
+
+  void SubmitRequest();
+  template <typename Result, typename SendFunction>
+  void CompleteWithPayload(size_t request_index, absl::StatusOr<Result> result, SendFunction send_reply);
+  void CompleteWithStatus(size_t request_index, const absl::Status& status);
+  void ReleaseRequest(size_t request_index);
+  void CloseWithError(const absl::Status& error);
+
+  Owner& owner_;
+  BlockDevice& device_;
+  const std::string export_name_;
+  std::unique_ptr<Connection> connection_;  // Null once closed.
+  Handshake handshake_;
+  Timer handshake_timer_;
+
+  Phase phase_ = Phase::kHandshake;
+  MessageAssembler assembler_;
+  std::vector<uint8_t> unparsed_bytes_;  // The rest of the input that arrived before the connection paused.
+  size_t unparsed_offset_ = 0;
+
+  // The request being received.
+  RequestHeader header_;
+  Request request_;
+  absl::Status validation_status_;
+  Buffer payload_;
+  uint64_t refused_payload_size_ = 0;
+
+  // Requests at the device. A callback captures only `this` and an index, so it needs no allocation.
+  std::vector<Request> requests_;
+  std::vector<size_t> free_indexes_;
+  uint64_t request_byte_count_ = 0;
+};
+
+}  // namespace sidewinder::nbd
