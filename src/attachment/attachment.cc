@@ -1,0 +1,202 @@
+#include "attachment/attachment.h"
+
+#include <spdlog/spdlog.h>
+
+#include "attachment/status_encoding.h"
+
+namespace sidewinder {
+namespace {
+
+// Intervals between checks for status changes that cause no mirror event.
+constexpr Duration kSteadyCheckInterval = 500ms;
+constexpr Duration kUnsteadyCheckInterval = 100ms;
+constexpr Duration kDrainCheckInterval = 5ms;
+
+// A mirror that is detached before it serves leaves the volume unclean, so a removal first waits this long.
+constexpr Duration kOpenBeforeRemovalTimeout = 1500ms;
+
+}  // namespace
+
+Attachment::Attachment(const MirrorConfig& config, AttachmentEnvironment environment)
+    : config_(config),
+      environment_(environment),
+      router_(environment.loop, environment.migration_client),
+      rate_limiter_(environment.loop, router_),
+      reconcile_timer_(environment.loop) {}
+
+absl::Status Attachment::ApplyAssignment(const pb::Assignment& update) {
+  if (removal_start_time_)
+    return absl::UnavailableError(fmt::format("volume={} is being detached", GetName()));
+  if (update.sequence() > assignment().sequence()) {
+    pb::Assignment merged = update;
+    *merged.mutable_layout() = assignment().layout();
+    environment_.state_file.StoreAssignment(merged);
+  }
+  ApplyLayout(update.layout());
+  AdvanceMirrorPhase();
+  ScheduleReconcile();
+  return UpdateSockets();
+}
+
+absl::Status Attachment::StartRemoval(uint64_t sequence) {
+  if (sequence < assignment().sequence()) {
+    return absl::FailedPreconditionError(fmt::format("volume={}: sequence={} is below the held sequence={}",
+                                                     GetName(), sequence, assignment().sequence()));
+  }
+  if (!removal_start_time_) removal_start_time_ = environment_.loop.GetTime();
+  router_.StopStandby();
+  ScheduleReconcile();
+  return UpdateSockets();
+}
+
+void Attachment::ApplyLayout(const pb::VolumeLayout& layout) {
+  if (layout.revision() > assignment().layout().revision()) {
+    pb::Assignment merged = assignment();
+    *merged.mutable_layout() = layout;
+    environment_.state_file.StoreAssignment(merged);
+    if (mirror_) mirror_->UpdateLayout(merged.layout());
+  }
+  const pb::VolumeLayout& held_layout = assignment().layout();
+  rate_limiter_.SetLimits(held_layout.iops_limit(), held_layout.bytes_per_second_limit());
+  if (router_.GetSize() != held_layout.size_bytes()) {
+    router_.SetSize(held_layout.size_bytes());
+    environment_.handler.HandleResize();
+  }
+}
+
+absl::Status Attachment::UpdateSockets() {
+  const bool should_listen = !removal_start_time_ && assignment().mode() != pb::ATTACHMENT_MODE_REPAIR;
+  if (!should_listen) environment_.handler.CloseGuestSockets();
+  socket_status_ = should_listen ? environment_.handler.OpenGuestSockets() : absl::OkStatus();
+  return socket_status_;
+}
+
+void Attachment::Reconcile() {
+  ApplyLayout(
+      environment_.state_file.content().mirror_state().layout());  // A grant can carry a newer layout.
+  AdvanceMirrorPhase();
+  if (mirror_phase_ == MirrorPhase::kFenced || (removal_start_time_ && !mirror_)) {
+    spdlog::info("volume={} is no longer attached", GetName());
+    return environment_.handler.HandleRemoved();
+  }
+  if (!socket_status_.ok()) UpdateSockets().IgnoreError();  // The status reports it.
+
+  const pb::AttachmentStatus status = GetStatus();
+  if (std::string summary = SummarizeStatus(status); summary != reported_summary_) {
+    spdlog::info("volume={} {}", GetName(), summary);
+    reported_summary_ = std::move(summary);
+    environment_.handler.HandleStatusChange();
+  }
+  const bool is_steady = status.state() == pb::AttachmentStatus::HEALTHY || !mirror_;
+  ScheduleReconcile(mirror_phase_ == MirrorPhase::kDraining ? kDrainCheckInterval
+                    : is_steady                             ? kSteadyCheckInterval
+                                                            : kUnsteadyCheckInterval);
+}
+
+void Attachment::ScheduleReconcile(Duration delay) {
+  reconcile_timer_.Start(delay, [this] { Reconcile(); });
+}
+
+void Attachment::AdvanceMirrorPhase() {
+  const bool should_own = !removal_start_time_ && assignment().mode() != pb::ATTACHMENT_MODE_STANDBY;
+  if (mirror_phase_ == MirrorPhase::kDetached) {
+    counters_.mirror += mirror_->GetStatus().counters;
+    tracker_.reset();
+    mirror_.reset();
+    environment_.state_file.EraseState();
+    mirror_phase_ = MirrorPhase::kAbsent;
+  }
+  // A standby that still has a mirror state was killed during a handover, and restarts the mirror to detach
+  // it.
+  if (mirror_phase_ == MirrorPhase::kAbsent &&
+      (should_own || environment_.state_file.content().has_mirror_state())) {
+    mirror_phase_ = MirrorPhase::kDraining;
+    CreateMirror();
+  }
+  if (mirror_phase_ == (should_own ? MirrorPhase::kDraining : MirrorPhase::kActive)) {
+    mirror_phase_ = should_own ? MirrorPhase::kActive : MirrorPhase::kDraining;
+    router_.SetLocalDevice(should_own ? &*tracker_ : nullptr);
+  }
+  if (mirror_phase_ == MirrorPhase::kDraining && CanDetach()) {
+    mirror_phase_ = MirrorPhase::kDetaching;
+    mirror_->Detach([this](const absl::Status& status) {
+      if (!status.ok()) spdlog::warn("volume={} is left unclean: {}", GetName(), status.ToString());
+      if (mirror_phase_ == MirrorPhase::kDetaching) mirror_phase_ = MirrorPhase::kDetached;
+      ScheduleReconcile();
+    });
+  }
+}
+
+void Attachment::CreateMirror() {
+  mirror_ = Mirror::Create(config_, assignment().layout(),
+                           {.loop = environment_.loop,
+                            .network = environment_.network,
+                            .state_file = environment_.state_file,
+                            .control_plane = environment_.control_plane,
+                            .handle_event = [this](const MirrorEvent& event) { HandleMirrorEvent(event); }});
+  tracker_.emplace(environment_.loop, *mirror_, counters_);
+}
+
+bool Attachment::CanDetach() const {
+  const bool is_open = mirror_->GetStatus().state != VolumeState::kOpening;
+  if (removal_start_time_)
+    return is_open || environment_.loop.GetTime() >= *removal_start_time_ + kOpenBeforeRemovalTimeout;
+  // In a handover the guest stays connected, so none of its requests may be aborted.
+  return is_open && tracker_->IsIdle();
+}
+
+void Attachment::HandleMirrorEvent(const MirrorEvent& event) {
+  using Kind = MirrorEvent::Kind;
+  const bool is_failure =
+      event.kind == Kind::kEjected || event.kind == Kind::kRolledBack || event.kind == Kind::kFenced;
+  spdlog::log(is_failure ? spdlog::level::warn : spdlog::level::info, "volume={} event={} server={} {}",
+              GetName(), GetEventKindName(event.kind), event.server, event.detail);
+  if (event.kind == Kind::kEjected) ++counters_.ejection_count;
+  if (event.kind == Kind::kRejoined) ++counters_.rejoin_count;
+  if (event.kind == Kind::kFenced) mirror_phase_ = MirrorPhase::kFenced;
+  ScheduleReconcile();
+  environment_.handler.HandleMirrorEvent(event);
+}
+
+absl::Status Attachment::CheckOwnership() const {
+  if (mirror_phase_ == MirrorPhase::kActive) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format("this host does not own volume={}", GetName()));
+}
+
+void Attachment::Scrub(ResultCallback<ScrubResult> callback) {
+  if (absl::Status status = CheckOwnership(); !status.ok()) return callback(status);
+  mirror_->Scrub(std::move(callback));
+}
+
+void Attachment::ServeForwardedRead(ByteRange range, ResultCallback<BufferList> callback) {
+  if (absl::Status status = CheckOwnership(); !status.ok()) return callback(status);
+  if (range.length == 0 || range.length > BlockDevice::kMaxTransferSize || !range.IsAligned(kSectorSize) ||
+      !range.FitsIn(router_.GetSize())) {
+    return callback(
+        absl::InvalidArgumentError(fmt::format("offset={} length={} is not a valid read of size={}",
+                                               range.offset, range.length, router_.GetSize())));
+  }
+  tracker_->Read(range, [callback = std::move(callback)](absl::StatusOr<BufferList> data) mutable {
+    if (!data.ok()) data = absl::DataLossError(data.status().message());
+    callback(std::move(data));
+  });
+}
+
+pb::AttachmentStatus Attachment::GetStatus() const {
+  pb::AttachmentStatus status;
+  *status.mutable_assignment() = assignment();
+  status.set_state(pb::AttachmentStatus::STANDBY);
+  if (mirror_) EncodeMirrorStatus(mirror_->GetStatus(), status);
+  EncodeCounters(GetCounters(), status);
+  if (!socket_status_.ok()) status.set_wait_reason(std::string(socket_status_.message()));
+  return status;
+}
+
+VolumeCounters Attachment::GetCounters() const {
+  VolumeCounters counters = counters_;
+  if (mirror_) counters.mirror += mirror_->GetStatus().counters;
+  counters.throttled_request_count = rate_limiter_.GetDelayedRequestCount();
+  return counters;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "attachment/attachment_environment.h"
+#include "attachment/rate_limiter.h"
+#include "attachment/request_tracker.h"
+#include "mirror/mirror.h"
+
+namespace sidewinder {
+
+// One volume on one host: starts and releases the mirror as the assignment requires. Performs no I/O itself.
+// A guest request passes through RateLimiter, MigrationRouter, RequestTracker and Mirror.
+// Destroying an attachment is equivalent to a crash of the daemon.
+class Attachment {
+ public:
+  // The state file must hold an assignment. Nothing runs until the first ApplyAssignment.
+  Attachment(const MirrorConfig& config, AttachmentEnvironment environment);
+
+  const pb::Assignment& assignment() const { return environment_.state_file.content().assignment(); }
+  // Requests that are outstanding when the guest sockets close may never complete.
+  BlockDevice& device() { return rate_limiter_; }
+
+  // Applies the parts of `update` that are newer than the held assignment. Also starts a new attachment.
+  // If a guest socket cannot be created, returns the error and keeps retrying.
+  absl::Status ApplyAssignment(const pb::Assignment& update);
+  // Closes the guest sockets and starts to detach. Refuses a `sequence` below the held one.
+  absl::Status StartRemoval(uint64_t sequence);
+
+  // These two run `callback` synchronously if they refuse the request.
+  void Scrub(ResultCallback<ScrubResult> callback);
+  // Reads for the migration peer. `range` is untrusted. An I/O error is DataLoss.
+  void ServeForwardedRead(ByteRange range, ResultCallback<BufferList> callback);
+
+  pb::AttachmentStatus GetStatus() const;
+  VolumeCounters GetCounters() const;
+
+ private:
+  enum class MirrorPhase {
+    kAbsent,
+    kActive,    // Receives requests.
+    kDraining,  // Receives no requests, and waits to be detached.
+    kDetaching,
+    kDetached,
+    kFenced,
+  };
+
+  const std::string& GetName() const { return assignment().layout().name(); }
+  void ApplyLayout(const pb::VolumeLayout& layout);
+  absl::Status UpdateSockets();
+
+  // Never call this inside a mirror's callback: it may destroy the mirror or the attachment.
+  void Reconcile();
+  void ScheduleReconcile(Duration delay = 0ns);
+  void AdvanceMirrorPhase();
+  void CreateMirror();
+  bool CanDetach() const;
+
+  void HandleMirrorEvent(const MirrorEvent& event);
+  absl::Status CheckOwnership() const;
+
+  const MirrorConfig config_;
+  const AttachmentEnvironment environment_;
+
+  VolumeCounters counters_;
+  MirrorPhase mirror_phase_ = MirrorPhase::kAbsent;
+  std::unique_ptr<Mirror> mirror_;
+  std::optional<RequestTracker> tracker_;
+  MigrationRouter router_;
+  RateLimiter rate_limiter_;
+  absl::Status socket_status_;
+
+  std::optional<MonotonicTime> removal_start_time_;
+  std::string reported_summary_;
+  Timer reconcile_timer_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "attachment/migration_router.h"
+#include "base/network.h"
+#include "mirror/mirror_status.h"
+#include "mirror/witnesses.h"
+#include "proto/host.pb.h"
+
+namespace sidewinder {
+
+// A state file that also holds the assignment, so that a restart needs no controller.
+class AttachmentStateFile : public StateFile {
+ public:
+  // Holds the assignment and what LoadState returns.
+  virtual const pb::StoredAttachment& content() const = 0;
+  virtual void StoreAssignment(const pb::Assignment& assignment) = 0;
+};
+
+class AttachmentHandler {
+ public:
+  virtual ~AttachmentHandler() = default;
+
+  // Both are idempotent. Closing also ends the guests' connections.
+  virtual absl::Status OpenGuestSockets() = 0;
+  virtual void CloseGuestSockets() = 0;
+
+  virtual void HandleResize() = 0;
+  // The controller should get the status at once.
+  virtual void HandleStatusChange() = 0;
+  // Called synchronously at the moment of the event.
+  virtual void HandleMirrorEvent(const MirrorEvent& event) = 0;
+  // The last call, after a removal or a fence. The handler must close the guest sockets, delete the state
+  // file and destroy the attachment, and may do so inside this call.
+  virtual void HandleRemoved() = 0;
+};
+
+// Everything that an attachment does to the outside. The references must outlive the attachment.
+struct AttachmentEnvironment {
+  EventLoop& loop;
+  Network& network;
+  AttachmentStateFile& state_file;
+  ControlPlane& control_plane;
+  MigrationClient& migration_client;
+  AttachmentHandler& handler;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,85 @@
+#include "attachment/rate_limiter.h"
+
+#include <algorithm>
+
+namespace sidewinder {
+
+void RateLimiter::Bucket::SetRate(uint64_t rate) {
+  if (std::exchange(units_per_second, rate) != rate) ready_time = {};
+}
+
+void RateLimiter::Bucket::ChargeUnits(uint64_t unit_count, MonotonicTime current_time) {
+  if (units_per_second == 0) return;
+  const Duration cost(unit_count * std::nano::den / units_per_second);
+  ready_time = std::max(ready_time, current_time - kBurstDuration) + cost;
+}
+
+void RateLimiter::SetLimits(uint64_t iops_limit, uint64_t bytes_per_second_limit) {
+  request_bucket_.SetRate(iops_limit);
+  byte_bucket_.SetRate(bytes_per_second_limit);
+  if (!waiting_requests_.empty()) StartTimer();
+}
+
+template <typename Function>
+void RateLimiter::SubmitOrEnqueue(uint64_t byte_count, Function submit) {
+  if (waiting_requests_.empty() && GetDelay() == 0ns) {
+    ChargeRequest(byte_count);
+    submit();
+    return;
+  }
+  ++delayed_request_count_;
+  waiting_requests_.push_back({byte_count, std::move(submit)});
+  if (!timer_.IsPending()) StartTimer();
+}
+
+void RateLimiter::Read(ByteRange range, ResultCallback<BufferList> callback) {
+  SubmitOrEnqueue(range.length, [this, range, callback = std::move(callback)]() mutable {
+    device_.Read(range, std::move(callback));
+  });
+}
+
+void RateLimiter::Write(uint64_t offset, Buffer data, StatusCallback callback) {
+  const uint64_t byte_count = data.size();
+  SubmitOrEnqueue(byte_count,
+                  [this, offset, data = std::move(data), callback = std::move(callback)]() mutable {
+                    device_.Write(offset, std::move(data), std::move(callback));
+                  });
+}
+
+void RateLimiter::WriteZeroes(ByteRange range, StatusCallback callback) {
+  SubmitOrEnqueue(0, [this, range, callback = std::move(callback)]() mutable {
+    device_.WriteZeroes(range, std::move(callback));
+  });
+}
+
+void RateLimiter::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) {
+  SubmitOrEnqueue(0, [this, range, callback = std::move(callback)]() mutable {
+    device_.GetAllocatedRanges(range, std::move(callback));
+  });
+}
+
+void RateLimiter::SubmitWaitingRequests() {
+  while (!waiting_requests_.empty()) {
+    if (GetDelay() > 0ns) return StartTimer();
+    WaitingRequest request = std::move(waiting_requests_.front());
+    waiting_requests_.pop_front();
+    ChargeRequest(request.byte_count);
+    request.submit();
+  }
+}
+
+void RateLimiter::StartTimer() {
+  timer_.Start(GetDelay(), [this] { SubmitWaitingRequests(); });
+}
+
+void RateLimiter::ChargeRequest(uint64_t byte_count) {
+  const MonotonicTime current_time = loop_.GetTime();
+  request_bucket_.ChargeUnits(1, current_time);
+  byte_bucket_.ChargeUnits(byte_count, current_time);
+}
+
+Duration RateLimiter::GetDelay() const {
+  return std::max(std::max(request_bucket_.ready_time, byte_bucket_.ready_time) - loop_.GetTime(), 0ns);
+}
+
+}  // namespace sidewinder

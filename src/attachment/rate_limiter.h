@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+
+#include "base/block_device.h"
+#include "base/event_loop.h"
+
+namespace sidewinder {
+
+// Enforces a volume's IOPS and bandwidth limits by delaying requests in FIFO order. It sits above the mirror,
+// so a delay never counts against a replica. The front ends bound its queue. Requests without data count
+// only against the IOPS limit.
+class RateLimiter final : public BlockDevice {
+ public:
+  // An idle volume may use this much of its rate at once.
+  static constexpr Duration kBurstDuration = 100ms;
+
+  RateLimiter(EventLoop& loop, BlockDevice& device) : loop_(loop), device_(device), timer_(loop) {}
+
+  // 0 means unlimited. Also applies to waiting requests.
+  void SetLimits(uint64_t iops_limit, uint64_t bytes_per_second_limit);
+  uint64_t GetDelayedRequestCount() const { return delayed_request_count_; }
+
+  uint64_t GetSize() const override { return device_.GetSize(); }
+  void Read(ByteRange range, ResultCallback<BufferList> callback) override;
+  void Write(uint64_t offset, Buffer data, StatusCallback callback) override;
+  void WriteZeroes(ByteRange range, StatusCallback callback) override;
+  void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override;
+
+ private:
+  // A token bucket that may go into debt, so that a request of any size can pass.
+  struct Bucket {
+    uint64_t units_per_second = 0;
+    MonotonicTime ready_time;  // When the debt is repaid.
+
+    void SetRate(uint64_t rate);
+    void ChargeUnits(uint64_t unit_count, MonotonicTime current_time);
+  };
+
+  struct WaitingRequest {
+    uint64_t byte_count;
+    Task submit;
+  };
+
+  template <typename Function>
+  void SubmitOrEnqueue(uint64_t byte_count, Function submit);
+  void SubmitWaitingRequests();
+  void StartTimer();
+  void ChargeRequest(uint64_t byte_count);
+  Duration GetDelay() const;
+
+  EventLoop& loop_;
+  BlockDevice& device_;
+  Bucket request_bucket_;
+  Bucket byte_bucket_;
+  std::deque<WaitingRequest> waiting_requests_;
+  uint64_t delayed_request_count_ = 0;
+  Timer timer_;
+};
+
+}  // namespace sidewinder

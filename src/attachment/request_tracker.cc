@@ -1,0 +1,45 @@
+#include "attachment/request_tracker.h"
+
+namespace sidewinder {
+namespace {
+
+const absl::Status& GetStatus(const absl::Status& status) { return status; }
+
+template <typename Result>
+const absl::Status& GetStatus(const absl::StatusOr<Result>& result) {
+  return result.status();
+}
+
+}  // namespace
+
+template <typename Callback>
+Callback RequestTracker::TrackRequest(RequestCounters* counters, uint64_t byte_count, Callback callback) {
+  ++outstanding_count_;
+  return [this, counters, byte_count, start_time = loop_.GetTime(),
+          callback = std::move(callback)](auto result) mutable {
+    --outstanding_count_;
+    const absl::Status& status = GetStatus(result);
+    if (!status.ok() && absl::IsAborted(status)) return;
+    if (counters != nullptr) counters->RecordRequest(byte_count, loop_.GetTime() - start_time, status.ok());
+    callback(std::move(result));
+  };
+}
+
+void RequestTracker::Read(ByteRange range, ResultCallback<BufferList> callback) {
+  device_.Read(range, TrackRequest(&counters_.reads, range.length, std::move(callback)));
+}
+
+void RequestTracker::Write(uint64_t offset, Buffer data, StatusCallback callback) {
+  const uint64_t byte_count = data.size();
+  device_.Write(offset, std::move(data), TrackRequest(&counters_.writes, byte_count, std::move(callback)));
+}
+
+void RequestTracker::WriteZeroes(ByteRange range, StatusCallback callback) {
+  device_.WriteZeroes(range, TrackRequest(&counters_.writes, 0, std::move(callback)));
+}
+
+void RequestTracker::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) {
+  device_.GetAllocatedRanges(range, TrackRequest(nullptr, 0, std::move(callback)));
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "attachment/volume_counters.h"
+#include "base/block_device.h"
+#include "base/event_loop.h"
+
+namespace sidewinder {
+
+// Counts and times the requests of one mirror.
+//
+// A request that ends as Aborted gets no callback. Its mirror has stopped, so the attachment closes the
+// guest's connection, and a guest that reconnects to a new attachment repeats the request without seeing an
+// error.
+class RequestTracker final : public BlockDevice {
+ public:
+  RequestTracker(EventLoop& loop, BlockDevice& device, VolumeCounters& counters)
+      : loop_(loop), device_(device), counters_(counters) {}
+
+  bool IsIdle() const { return outstanding_count_ == 0; }
+
+  uint64_t GetSize() const override { return device_.GetSize(); }
+  void Read(ByteRange range, ResultCallback<BufferList> callback) override;
+  void Write(uint64_t offset, Buffer data, StatusCallback callback) override;
+  void WriteZeroes(ByteRange range, StatusCallback callback) override;
+  void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override;
+
+ private:
+  // `counters` may be null.
+  template <typename Callback>
+  Callback TrackRequest(RequestCounters* counters, uint64_t byte_count, Callback callback);
+
+  EventLoop& loop_;
+  BlockDevice& device_;
+  VolumeCounters& counters_;
+  size_t outstanding_count_ = 0;
+};
+
+}  // namespace sidewinder

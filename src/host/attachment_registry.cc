@@ -1,0 +1,120 @@
+#include "host/attachment_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/status_macros.h"
+#include "base/units.h"
+
+namespace sidewinder {
+namespace {
+
+absl::Status ValidateAssignment(const pb::Assignment& assignment) {
+  const pb::VolumeLayout& layout = assignment.layout();
+  SW_RETURN_IF_ERROR(ValidateName("volume", layout.name()));
+  const auto make_error = [&](std::string_view field, auto value) {
+    return absl::InvalidArgumentError(
+        fmt::format("assignment of volume={} has invalid {}={}", layout.name(), field, value));
+  };
+  if (layout.volume_id() == 0) return make_error("volume_id", 0);
+  if (layout.size_bytes() == 0 || layout.size_bytes() > kMaxVolumeSize ||
+      layout.size_bytes() % kSectorSize != 0) {
+    return make_error("size_bytes", layout.size_bytes());
+  }
+  if (layout.replicas().empty() || layout.replicas_size() > kMaxReplicaCount) {
+    return make_error("replica_count", layout.replicas_size());
+  }
+  if (!pb::AttachmentMode_IsValid(assignment.mode())) return make_error("mode", int{assignment.mode()});
+  if (assignment.ByteSizeLong() > MappedStateFile::kMaxAssignmentSize) {
+    return make_error("serialized_size", assignment.ByteSizeLong());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status AttachmentRegistry::RestoreAttachments() {
+  SW_ASSIGN_OR_RETURN(auto state_files, context_.state_directory.LoadFiles());
+  for (std::unique_ptr<MappedStateFile>& state_file : state_files) {
+    SW_ASSIGN_OR_RETURN(HostDataThread* const thread, SelectThread());
+    // One volume's socket error must not stop the others; that volume retries.
+    const absl::Status status = thread->Call([&] { return thread->AddVolume(std::move(state_file)); });
+    if (!status.ok()) spdlog::error(status.ToString());
+  }
+  spdlog::info("restarted {} volumes from their state files", state_files.size());
+  return absl::OkStatus();
+}
+
+absl::Status AttachmentRegistry::ApplyAssignment(const pb::Assignment& assignment) {
+  SW_RETURN_IF_ERROR(ValidateAssignment(assignment));
+  const std::lock_guard lock(creation_mutex_);
+  bool exists = false;
+  absl::Status status = VisitVolume(assignment.layout().volume_id(), [&](ExportedVolume& volume) {
+    exists = true;
+    return volume.attachment().ApplyAssignment(assignment);
+  });
+  if (exists) return status;
+
+  SW_ASSIGN_OR_RETURN(HostDataThread* const thread, SelectThread());
+  SW_ASSIGN_OR_RETURN(auto state_file, context_.state_directory.CreateFile(assignment));
+  return thread->Call([&] { return thread->AddVolume(std::move(state_file)); });
+}
+
+absl::Status AttachmentRegistry::VisitVolume(VolumeId volume_id,
+                                             absl::FunctionRef<absl::Status(ExportedVolume&)> function) {
+  for (HostDataThread* thread : ListThreads()) {
+    const std::optional<absl::Status> status = thread->Call([&]() -> std::optional<absl::Status> {
+      const auto entry = thread->volumes().find(volume_id);
+      if (entry == thread->volumes().end()) return std::nullopt;
+      return function(*entry->second);
+    });
+    if (status) return *status;
+  }
+  return absl::NotFoundError(
+      fmt::format("volume_id={:016x} is not attached to host={}", volume_id, context_.config.node.name));
+}
+
+pb::HostStatus AttachmentRegistry::GetStatus(const std::set<VolumeId>& volume_ids) {
+  pb::HostStatus status;
+  for (HostDataThread* thread : ListThreads()) {
+    thread->Call([&] {
+      for (const auto& [volume_id, volume] : thread->volumes()) {
+        if (volume_ids.empty() || volume_ids.contains(volume_id))
+          *status.add_attachments() = volume->GetStatus();
+      }
+    });
+  }
+  return status;
+}
+
+VolumeCounters AttachmentRegistry::GetTotalCounters() {
+  VolumeCounters total;
+  for (HostDataThread* thread : ListThreads())
+    total += thread->Call([&] { return thread->GetTotalCounters(); });
+  return total;
+}
+
+absl::StatusOr<HostDataThread*> AttachmentRegistry::SelectThread() {
+  const std::vector<HostDataThread*> threads = ListThreads();
+  HostDataThread* selected_thread = nullptr;
+  size_t min_volume_count = SIZE_MAX;
+  for (HostDataThread* thread : threads) {
+    const size_t volume_count = thread->Call([&] { return thread->volumes().size(); });
+    if (volume_count < min_volume_count) selected_thread = thread;
+    min_volume_count = std::min(min_volume_count, volume_count);
+  }
+  if (min_volume_count == 0 || threads.size() == context_.config.max_data_thread_count)
+    return selected_thread;
+
+  SW_ASSIGN_OR_RETURN(auto loop_thread, LoopThread::Start(fmt::format("data{}", threads.size())));
+  const std::lock_guard lock(threads_mutex_);
+  return threads_.emplace_back(std::make_unique<HostDataThread>(std::move(loop_thread), context_)).get();
+}
+
+std::vector<HostDataThread*> AttachmentRegistry::ListThreads() {
+  const std::lock_guard lock(threads_mutex_);
+  std::vector<HostDataThread*> threads;
+  for (const auto& thread : threads_) threads.push_back(thread.get());
+  return threads;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "host/data_thread.h"
+
+namespace sidewinder {
+
+// Assigns volumes to data threads, which it starts on demand, and gives other threads access to them.
+// Thread-safe. Every method waits briefly for the data threads, so never call it on one.
+class AttachmentRegistry {
+ public:
+  explicit AttachmentRegistry(const HostContext& context) : context_(context) {}
+
+  // Restarts the volumes of the state directory. Call it once, before any other method.
+  absl::Status RestoreAttachments();
+
+  // Creates or updates the attachment. `assignment` is untrusted.
+  absl::Status ApplyAssignment(const pb::Assignment& assignment);
+
+  // Returns the result of `function`, which runs on the attachment's thread, or NotFound.
+  absl::Status VisitVolume(VolumeId volume_id, absl::FunctionRef<absl::Status(ExportedVolume&)> function);
+
+  // An empty `volume_ids` selects all volumes.
+  pb::HostStatus GetStatus(const std::set<VolumeId>& volume_ids = {});
+  // Returns the totals since the daemon started.
+  VolumeCounters GetTotalCounters();
+
+ private:
+  // Returns the thread with the fewest volumes, or a new thread if each has a volume and the limit allows.
+  absl::StatusOr<HostDataThread*> SelectThread();
+  std::vector<HostDataThread*> ListThreads();
+
+  const HostContext& context_;
+  std::mutex creation_mutex_;  // Held from the search for a volume until its attachment exists.
+  std::mutex threads_mutex_;
+  std::vector<std::unique_ptr<HostDataThread>> threads_;  // Only grows.
+};
+
+}  // namespace sidewinder

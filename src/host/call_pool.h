@@ -1,0 +1,45 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+
+#include "runtime/uring_event_loop.h"
+
+namespace sidewinder {
+
+// Runs blocking gRPC calls for the data threads. A thread exists only while there is work. Thread-safe.
+class CallPool {
+ public:
+  static constexpr size_t kMaxThreadCount = 64;
+  static constexpr size_t kMaxQueuedCallCount = 4096;
+
+  // Waits for the queued and running calls.
+  ~CallPool();
+
+  // Runs `call` on a pool thread, then `callback` on `loop` with its result: a Status or a StatusOr, which is
+  // Unavailable if the queue is full.
+  template <typename Call, typename Callback>
+  void StartCall(UringEventLoop& loop, Call call, Callback callback) {
+    Enqueue([inbox = loop.inbox(), call = std::move(call),
+             callback = std::move(callback)](bool is_admitted) mutable {
+      auto result = is_admitted ? call() : absl::UnavailableError("the queue of control calls is full");
+      inbox->Post([result = std::move(result), callback = std::move(callback)]() mutable {
+        callback(std::move(result));
+      });
+    });
+  }
+
+ private:
+  using Job = absl::AnyInvocable<void(bool is_admitted)>;
+
+  void Enqueue(Job job);
+  void RunJobs();
+
+  std::mutex mutex_;
+  std::condition_variable thread_exited_;
+  std::deque<Job> jobs_;
+  size_t thread_count_ = 0;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,52 @@
+#include "host/exported_volume.h"
+
+#include <spdlog/spdlog.h>
+
+#include "absl/time/clock.h"
+#include "attachment/status_encoding.h"
+
+namespace sidewinder {
+
+ExportedVolume::ExportedVolume(UringEventLoop& loop, Network& network, const HostContext& context,
+                               std::unique_ptr<MappedStateFile> state_file, Task handle_removed)
+    : loop_(loop),
+      context_(context),
+      state_file_(std::move(state_file)),
+      handle_removed_(std::move(handle_removed)),
+      client_(loop, context.rpc, state_file_->content().assignment()),
+      attachment_(context.config.mirror, {.loop = loop,
+                                          .network = network,
+                                          .state_file = *state_file_,
+                                          .control_plane = client_,
+                                          .migration_client = client_,
+                                          .handler = *this}),
+      sockets_(loop, context.config.sockets, layout().volume_id(), layout().name(), attachment_.device()) {}
+
+pb::AttachmentStatus ExportedVolume::GetStatus() const {
+  pb::AttachmentStatus status = attachment_.GetStatus();
+  if (sockets_.IsListening()) {
+    status.set_nbd_socket_path(sockets_.nbd_path());
+  }
+  return status;
+}
+
+void ExportedVolume::HandleMirrorEvent(const MirrorEvent& event) {
+  if (event.kind == MirrorEvent::Kind::kServing) return;
+  pb::Event message;
+  message.set_unix_microseconds(absl::ToUnixMicros(absl::Now()));
+  message.set_id(loop_.GenerateRandom());
+  message.set_kind(GetEventKindName(event.kind));
+  message.set_volume(layout().name());
+  message.set_server(event.server);
+  message.set_host(context_.config.node.name);
+  message.set_detail(event.detail);
+  context_.reports.AddEvent(std::move(message));
+}
+
+void ExportedVolume::HandleRemoved() {
+  if (const absl::Status status = state_file_->RemoveFile(); !status.ok()) spdlog::error(status.ToString());
+  context_.reports.RequestHeartbeat();
+  std::exchange(handle_removed_, nullptr)();
+}
+
+}  // namespace sidewinder

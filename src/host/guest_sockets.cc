@@ -1,0 +1,59 @@
+#include "host/guest_sockets.h"
+
+#include <fmt/core.h>
+#include <poll.h>
+
+#include "base/status_macros.h"
+#include "host/private_directory.h"
+
+namespace sidewinder {
+namespace {
+
+bool HasPeerHungUp(int descriptor) {
+  pollfd entry{.fd = descriptor};
+  return poll(&entry, 1, 0) == 1 && (entry.revents & POLLHUP) != 0;
+}
+
+}  // namespace
+
+GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config, VolumeId volume_id,
+                           const std::string& volume_name, BlockDevice& device)
+    : loop_(loop),
+      group_id_(config.group_id),
+      nbd_path_(GetVolumeFilePath(config.directory, volume_id, ".nbd")),
+      nbd_server_(loop, volume_name, device) {}
+
+absl::Status GuestSockets::Listen() {
+  if (IsListening()) return absl::OkStatus();
+  auto nbd_listener = UnixListener::Listen(
+      loop_, nbd_path_, [this](FileDescriptor socket) { AcceptNbdConnection(std::move(socket)); },
+      GetPermissions());
+  if (!nbd_listener.ok()) return nbd_listener.status();
+  SW_RETURN_IF_ERROR(SetGroup(nbd_path_));
+  nbd_listener_ = *std::move(nbd_listener);
+  return absl::OkStatus();
+}
+
+void GuestSockets::Close() {
+  nbd_listener_.reset();
+  nbd_server_.CloseConnections();
+}
+
+void GuestSockets::AcceptNbdConnection(FileDescriptor socket) {
+  const int descriptor = socket.get();
+  nbd_server_.AddConnection(CreateSocketConnection(loop_, std::move(socket)),
+                            [descriptor] { return HasPeerHungUp(descriptor); });
+}
+
+std::filesystem::perms GuestSockets::GetPermissions() const {
+  using std::filesystem::perms;
+  return UnixListener::kOwnerOnly | (group_id_ ? perms::group_read | perms::group_write : perms::none);
+}
+
+absl::Status GuestSockets::SetGroup(const std::filesystem::path& path) const {
+  if (!group_id_ || chown(path.c_str(), geteuid(), *group_id_) == 0) return absl::OkStatus();
+  return absl::ErrnoToStatus(errno,
+                             fmt::format("cannot give {} to socket_group={}", path.string(), *group_id_));
+}
+
+}  // namespace sidewinder

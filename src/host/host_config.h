@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+
+#include "host/guest_sockets.h"
+#include "mirror/mirror_config.h"
+#include "service/node_config.h"
+
+namespace sidewinder {
+
+// packaging/examples/host.toml describes each key.
+struct HostConfig {
+  NodeConfig node;
+  std::filesystem::path run_directory;
+  GuestSocketConfig sockets;
+  size_t max_data_thread_count = 1;
+  MirrorConfig mirror;
+};
+
+absl::StatusOr<HostConfig> LoadHostConfig(const std::filesystem::path& path);
+
+}  // namespace sidewinder

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "host/host_config.h"
+#include "host/report_queue.h"
+#include "host/state_directory.h"
+#include "host/volume_client.h"
+#include "runtime/tcp_connector.h"
+
+namespace sidewinder {
+
+// The thread-safe objects that all attachments of a host daemon share.
+struct HostContext {
+  const HostConfig& config;
+  const StateDirectory& state_directory;
+  TcpConnector& connector;
+  RpcResources& rpc;
+  ReportQueue& reports;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,144 @@
+#include "host/host_service.h"
+
+#include <fmt/core.h>
+
+#include <future>
+
+#include "service/rpc.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kMinPollInterval = 1ms;
+constexpr Duration kMaxPollInterval = 50ms;
+
+// Returns false if the call is cancelled first. Polling leaves nothing on the data thread after a
+// cancellation.
+bool PollUntil(grpc::ServerContext& context, absl::FunctionRef<bool()> condition) {
+  for (Duration interval = kMinPollInterval; !condition();
+       interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
+    if (context.IsCancelled()) return false;
+    std::this_thread::sleep_for(interval);
+  }
+  return true;
+}
+
+// Calls `start_operation` on the attachment's thread, and waits until it runs or drops its callback.
+template <typename Result>
+absl::StatusOr<Result> RunOperation(
+    grpc::ServerContext& context, AttachmentRegistry& registry, VolumeId volume_id,
+    absl::FunctionRef<void(Attachment&, ResultCallback<Result>)> start_operation) {
+  std::promise<absl::StatusOr<Result>> promise;
+  std::future<absl::StatusOr<Result>> result = promise.get_future();
+  const absl::Status status = registry.VisitVolume(volume_id, [&](ExportedVolume& volume) {
+    start_operation(volume.attachment(),
+                    [promise = std::move(promise)](absl::StatusOr<Result> value) mutable {
+                      promise.set_value(std::move(value));
+                    });
+    return absl::OkStatus();
+  });
+  if (!status.ok()) return status;
+  while (result.wait_for(kMaxPollInterval) != std::future_status::ready) {
+    if (context.IsCancelled()) return absl::CancelledError("the call was cancelled");
+  }
+  try {
+    return result.get();
+  } catch (const std::future_error&) {
+    return absl::AbortedError(fmt::format("volume_id={:016x} was detached during the call", volume_id));
+  }
+}
+
+bool HasReachedMode(const pb::AttachmentStatus& status) {
+  const pb::AttachmentStatus::State state = status.state();
+  if (status.assignment().mode() == pb::ATTACHMENT_MODE_STANDBY)
+    return state == pb::AttachmentStatus::STANDBY;
+  return state != pb::AttachmentStatus::OPENING && state != pb::AttachmentStatus::STOPPED;
+}
+
+grpc::Status RequireController(const grpc::ServerContext& context) {
+  return ToGrpcStatus(RequireRole(context, {Role::kController}));
+}
+
+}  // namespace
+
+grpc::Status HostService::ApplyAssignment(grpc::ServerContext* context,
+                                          const pb::ApplyAssignmentRequest* request,
+                                          pb::AttachmentStatus* reply) {
+  if (grpc::Status status = RequireController(*context); !status.ok()) return status;
+  absl::Status status = registry_.ApplyAssignment(request->assignment());
+  if (!status.ok()) return ToGrpcStatus(status);
+
+  const pb::VolumeLayout& layout = request->assignment().layout();
+  const auto deadline =
+      std::chrono::steady_clock::now() + std::chrono::milliseconds(request->wait_milliseconds());
+  PollUntil(*context, [&] {
+    status = registry_.VisitVolume(layout.volume_id(), [&](ExportedVolume& volume) {
+      *reply = volume.GetStatus();
+      return absl::OkStatus();
+    });
+    return !status.ok() || HasReachedMode(*reply) || std::chrono::steady_clock::now() >= deadline;
+  });
+  if (status.ok()) return grpc::Status::OK;
+  return {grpc::ABORTED, fmt::format("volume={} was fenced or detached during the call", layout.name())};
+}
+
+grpc::Status HostService::RemoveAssignment(grpc::ServerContext* context,
+                                           const pb::RemoveAssignmentRequest* request,
+                                           pb::RemoveAssignmentReply* /*reply*/) {
+  if (grpc::Status status = RequireController(*context); !status.ok()) return status;
+  absl::Status status;
+  const bool has_ended = PollUntil(*context, [&] {
+    status = registry_.VisitVolume(request->volume_id(), [&](ExportedVolume& volume) {
+      return volume.attachment().StartRemoval(request->sequence());
+    });
+    return !status.ok();
+  });
+  if (!has_ended) return grpc::Status::CANCELLED;
+  return absl::IsNotFound(status) ? grpc::Status::OK : ToGrpcStatus(status);
+}
+
+grpc::Status HostService::GetHostStatus(grpc::ServerContext* context, const pb::GetHostStatusRequest* request,
+                                        pb::HostStatus* reply) {
+  if (grpc::Status status = RequireController(*context); !status.ok()) return status;
+  *reply = registry_.GetStatus({request->volume_ids().begin(), request->volume_ids().end()});
+  return grpc::Status::OK;
+}
+
+grpc::Status HostService::ScrubAttachment(grpc::ServerContext* context,
+                                          const pb::ScrubAttachmentRequest* request,
+                                          pb::ScrubAttachmentReply* reply) {
+  if (grpc::Status status = RequireController(*context); !status.ok()) return status;
+  const auto result =
+      RunOperation<ScrubResult>(*context, registry_, request->volume_id(), &Attachment::Scrub);
+  if (!result.ok()) return ToGrpcStatus(result.status());
+  reply->set_compared_bytes(result->compared_bytes);
+  reply->set_mismatch_bytes(result->mismatch_bytes);
+  return grpc::Status::OK;
+}
+
+grpc::Status HostService::ForwardRead(grpc::ServerContext* context, const pb::ForwardReadRequest* request,
+                                      pb::ForwardReadReply* reply) {
+  absl::Status status = RequireRole(*context, {Role::kHost});
+  if (!status.ok()) return ToGrpcStatus(status);
+  std::string peer_host;
+  status = registry_.VisitVolume(request->volume_id(), [&](ExportedVolume& volume) {
+    peer_host = volume.attachment().assignment().peer_host();
+    return peer_host.empty() ? absl::PermissionDeniedError("the volume is not being migrated")
+                             : absl::OkStatus();
+  });
+  status.Update(RequireNode(*context, Role::kHost, peer_host));
+  if (!status.ok()) return ToGrpcStatus(status);
+
+  const auto data = RunOperation<BufferList>(
+      *context, registry_, request->volume_id(),
+      [&](Attachment& attachment, ResultCallback<BufferList> callback) {
+        attachment.ServeForwardedRead({request->offset(), request->length()}, std::move(callback));
+      });
+  if (!data.ok()) return ToGrpcStatus(data.status());
+  for (const Buffer& buffer : *data) {
+    reply->mutable_data()->append(reinterpret_cast<const char*>(buffer.data()), buffer.size());
+  }
+  return grpc::Status::OK;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "host/attachment_registry.h"
+#include "proto/host.grpc.pb.h"
+
+namespace sidewinder {
+
+// Implements proto/host.proto. Each call runs on its own gRPC thread.
+class HostService final : public pb::HostService::Service {
+ public:
+  explicit HostService(AttachmentRegistry& registry) : registry_(registry) {}
+
+  grpc::Status ApplyAssignment(grpc::ServerContext* context, const pb::ApplyAssignmentRequest* request,
+                               pb::AttachmentStatus* reply) override;
+  grpc::Status RemoveAssignment(grpc::ServerContext* context, const pb::RemoveAssignmentRequest* request,
+                                pb::RemoveAssignmentReply* reply) override;
+  grpc::Status GetHostStatus(grpc::ServerContext* context, const pb::GetHostStatusRequest* request,
+                             pb::HostStatus* reply) override;
+  grpc::Status ScrubAttachment(grpc::ServerContext* context, const pb::ScrubAttachmentRequest* request,
+                               pb::ScrubAttachmentReply* reply) override;
+  grpc::Status ForwardRead(grpc::ServerContext* context, const pb::ForwardReadRequest* request,
+                           pb::ForwardReadReply* reply) override;
+
+ private:
+  AttachmentRegistry& registry_;
+};
+
+}  // namespace sidewinder

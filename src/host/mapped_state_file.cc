@@ -1,0 +1,216 @@
+#include "host/mapped_state_file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <xxhash.h>
+
+#include <array>
+#include <atomic>
+#include <cstring>
+
+#include "base/check.h"
+#include "base/status_macros.h"
+#include "runtime/file_descriptor.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+
+struct FileHeader {
+  std::array<char, 8> magic = {'S', 'W', 'S', 'T', 'A', 'T', 'E', '\0'};
+  uint32_t format_version = kFormatVersion;
+  std::array<char, 36> boot_id{};
+};
+
+FileHeader MakeHeader(std::string_view boot_id) {
+  FileHeader header;
+  boot_id.copy(header.boot_id.data(), header.boot_id.size());
+  return header;
+}
+
+// A checksummed value that is replaced atomically: a store fills the unused copy and then selects it. A load
+// never falls back to the other copy, which would return an outdated value.
+template <size_t kCapacity>
+class AtomicSlot {
+ public:
+  void StoreBytes(const void* bytes, size_t size) {
+    SW_CHECK(size <= kCapacity);
+    const uint64_t store_count = store_count_.load(std::memory_order_relaxed) + 1;
+    Copy& copy = copies_[store_count % 2];
+    copy.checksum = XXH3_64bits_withSeed(bytes, size, store_count);
+    copy.size = size;
+    std::memcpy(copy.bytes.data(), bytes, size);
+    store_count_.store(store_count, std::memory_order_release);
+    std::atomic_signal_fence(std::memory_order_seq_cst);  // Keeps later stores after this one.
+  }
+
+  // Returns nothing if the slot is corrupt or was never stored.
+  std::optional<std::span<const uint8_t>> LoadBytes() const {
+    const uint64_t store_count = store_count_.load(std::memory_order_acquire);
+    const Copy& copy = copies_[store_count % 2];
+    if (copy.size > kCapacity ||
+        XXH3_64bits_withSeed(copy.bytes.data(), copy.size, store_count) != copy.checksum) {
+      return std::nullopt;
+    }
+    return std::span(copy.bytes.data(), copy.size);
+  }
+
+ private:
+  struct Copy {
+    uint64_t checksum;
+    uint64_t size;
+    std::array<uint8_t, kCapacity> bytes;
+  };
+
+  std::atomic<uint64_t> store_count_;
+  std::array<Copy, 2> copies_;
+};
+
+struct StoredMark {
+  ReplicaId replica_id = 0;
+  WriteMark mark;
+};
+
+absl::Status MakeFileError(int error_number, std::string_view operation, const std::filesystem::path& path) {
+  return absl::ErrnoToStatus(error_number, fmt::format("cannot {} state file {}", operation, path.string()));
+}
+
+absl::Status MakeVoidError(const std::filesystem::path& path, std::string_view reason) {
+  return absl::DataLossError(fmt::format("state file {} {}", path.string(), reason));
+}
+
+absl::Status CheckHeader(const std::filesystem::path& path, int descriptor, std::string_view boot_id) {
+  const FileHeader expected_header = MakeHeader(boot_id);
+  FileHeader header;
+  const ssize_t read_size = pread(descriptor, &header, sizeof(header), 0);
+  if (read_size < 0) return MakeFileError(errno, "read", path);
+  if (read_size != sizeof(header) || header.magic != expected_header.magic) {
+    return MakeVoidError(path, "has no valid header");
+  }
+  if (header.format_version != kFormatVersion) {
+    return absl::UnimplementedError(
+        fmt::format("state file {} has format_version={}, and this release reads only {}; start the release "
+                    "that wrote it",
+                    path.string(), header.format_version, kFormatVersion));
+  }
+  return header.boot_id == expected_header.boot_id ? absl::OkStatus()
+                                                   : MakeVoidError(path, "is from another boot");
+}
+
+}  // namespace
+
+struct MappedStateFile::Layout {
+  FileHeader header;
+  std::array<AtomicSlot<sizeof(StoredMark)>, kMaxReplicaCount> marks;
+  AtomicSlot<32 * kKiB> content;
+};
+
+absl::StatusOr<std::unique_ptr<MappedStateFile>> MappedStateFile::Create(const std::filesystem::path& path,
+                                                                         std::string_view boot_id,
+                                                                         const pb::Assignment& assignment) {
+  const FileDescriptor descriptor(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!descriptor.IsOpen()) return MakeFileError(errno, "create", path);
+  // Without the allocation, a store to the mapping would raise SIGBUS once the file system is full.
+  const int error_number = posix_fallocate(descriptor.get(), 0, sizeof(Layout));
+  auto file =
+      error_number == 0 ? MapFile(path, descriptor.get()) : MakeFileError(error_number, "allocate", path);
+  if (!file.ok()) {
+    unlink(path.c_str());
+    return file;
+  }
+  // Until its last store the file is void. The magic follows the version, so that it is never "unknown".
+  FileHeader& header = (*file)->layout_.header;
+  header.format_version = kFormatVersion;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  header = MakeHeader(boot_id);
+  (*file)->EraseMarks();
+  (*file)->StoreAssignment(assignment);
+  return file;
+}
+
+absl::StatusOr<std::unique_ptr<MappedStateFile>> MappedStateFile::Open(const std::filesystem::path& path,
+                                                                       std::string_view boot_id) {
+  const FileDescriptor descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!descriptor.IsOpen()) return MakeFileError(errno, "open", path);
+  SW_RETURN_IF_ERROR(CheckHeader(path, descriptor.get(), boot_id));
+  if (lseek(descriptor.get(), 0, SEEK_END) != sizeof(Layout))
+    return MakeVoidError(path, "has the wrong size");
+  auto file = MapFile(path, descriptor.get());
+  if (file.ok() && !(*file)->LoadContent()) return MakeVoidError(path, "fails its checksum");
+  return file;
+}
+
+absl::StatusOr<std::unique_ptr<MappedStateFile>> MappedStateFile::MapFile(const std::filesystem::path& path,
+                                                                          int descriptor) {
+  static_assert(offsetof(Layout, marks) == 48 && offsetof(Layout, content) == 400 && sizeof(Layout) == 65976);
+  void* address =
+      mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, descriptor, 0);
+  if (address == MAP_FAILED) return MakeFileError(errno, "map", path);
+  return std::unique_ptr<MappedStateFile>(new MappedStateFile(path, *static_cast<Layout*>(address)));
+}
+
+MappedStateFile::~MappedStateFile() { munmap(&layout_, sizeof(Layout)); }
+
+void MappedStateFile::StoreAssignment(const pb::Assignment& assignment) {
+  *content_.mutable_assignment() = assignment;
+  StoreContent();
+}
+
+absl::Status MappedStateFile::RemoveFile() {
+  return unlink(path_.c_str()) == 0 ? absl::OkStatus() : MakeFileError(errno, "remove", path_);
+}
+
+std::optional<pb::MirrorState> MappedStateFile::LoadState() {
+  if (!content_.has_mirror_state()) return std::nullopt;
+  return content_.mirror_state();
+}
+
+void MappedStateFile::StoreState(const pb::MirrorState& state) {
+  *content_.mutable_mirror_state() = state;
+  StoreContent();
+}
+
+void MappedStateFile::EraseState() {
+  // The state goes first: a state without its marks could accept a rolled-back disk.
+  content_.clear_mirror_state();
+  StoreContent();
+  EraseMarks();
+}
+
+WriteMark MappedStateFile::LoadMark(ReplicaId replica_id) {
+  for (const auto& slot : layout_.marks) {
+    const auto bytes = slot.LoadBytes();
+    SW_CHECK(bytes.has_value());
+    StoredMark stored_mark;
+    std::memcpy(&stored_mark, bytes->data(), bytes->size());
+    if (stored_mark.replica_id == replica_id) return stored_mark.mark;
+  }
+  return {};
+}
+
+void MappedStateFile::StoreMark(int slot_index, ReplicaId replica_id, WriteMark mark) {
+  SW_CHECK(slot_index >= 0 && slot_index < kMaxReplicaCount);
+  const StoredMark stored_mark{replica_id, mark};
+  layout_.marks[slot_index].StoreBytes(&stored_mark, sizeof(stored_mark));
+}
+
+bool MappedStateFile::LoadContent() {
+  for (const auto& slot : layout_.marks) {
+    if (!slot.LoadBytes()) return false;
+  }
+  const auto bytes = layout_.content.LoadBytes();
+  return bytes && content_.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()));
+}
+
+void MappedStateFile::StoreContent() {
+  const std::string bytes = content_.SerializeAsString();
+  layout_.content.StoreBytes(bytes.data(), bytes.size());
+}
+
+void MappedStateFile::EraseMarks() {
+  for (int slot_index = 0; slot_index < kMaxReplicaCount; ++slot_index) StoreMark(slot_index, 0, {});
+}
+
+}  // namespace sidewinder

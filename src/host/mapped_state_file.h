@@ -1,0 +1,54 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string_view>
+
+#include "attachment/attachment_environment.h"
+
+namespace sidewinder {
+
+// One volume's assignment, mirror state and write marks in a shared file mapping; see docs/state-file.md.
+// Updates are plain memory stores. Destruction keeps the file. Not thread-safe.
+class MappedStateFile final : public AttachmentStateFile {
+ public:
+  static constexpr size_t kMaxAssignmentSize = 8 * kKiB;
+
+  // Fails if `path` exists.
+  static absl::StatusOr<std::unique_ptr<MappedStateFile>> Create(const std::filesystem::path& path,
+                                                                 std::string_view boot_id,
+                                                                 const pb::Assignment& assignment);
+  // Returns DataLoss if the file is void (incomplete, corrupt or from another boot), and Unimplemented for an
+  // unknown format version. Does not modify the file.
+  static absl::StatusOr<std::unique_ptr<MappedStateFile>> Open(const std::filesystem::path& path,
+                                                               std::string_view boot_id);
+  ~MappedStateFile() override;
+
+  const pb::StoredAttachment& content() const override { return content_; }
+  // The serialized `assignment` must be at most kMaxAssignmentSize.
+  void StoreAssignment(const pb::Assignment& assignment) override;
+  absl::Status RemoveFile();
+
+  std::optional<pb::MirrorState> LoadState() override;
+  void StoreState(const pb::MirrorState& state) override;
+  void EraseState() override;
+  WriteMark LoadMark(ReplicaId replica_id) override;
+  void StoreMark(int slot_index, ReplicaId replica_id, WriteMark mark) override;
+
+ private:
+  struct Layout;
+
+  MappedStateFile(std::filesystem::path path, Layout& layout) : path_(std::move(path)), layout_(layout) {}
+
+  static absl::StatusOr<std::unique_ptr<MappedStateFile>> MapFile(const std::filesystem::path& path,
+                                                                  int descriptor);
+  bool LoadContent();
+  void StoreContent();
+  void EraseMarks();
+
+  const std::filesystem::path path_;
+  Layout& layout_;
+  pb::StoredAttachment content_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,71 @@
+#include "host/run_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "absl/cleanup/cleanup.h"
+#include "base/status_macros.h"
+#include "host/heartbeat_sender.h"
+#include "host/host_metrics.h"
+#include "host/host_service.h"
+#include "host/private_directory.h"
+#include "service/daemon.h"
+#include "service/failover_client.h"
+
+namespace sidewinder {
+namespace {
+
+// Others may traverse the directory; each socket's own permissions decide who connects.
+constexpr auto kSocketDirectoryPermissions = static_cast<std::filesystem::perms>(0711);
+
+absl::Status ServeVolumes(const HostContext& context) {
+  const NodeConfig& node = context.config.node;
+  // Guests come first, and need nothing that starts later.
+  AttachmentRegistry registry(context);
+  SW_RETURN_IF_ERROR(registry.RestoreAttachments());
+
+  HostService service(registry);
+  SW_ASSIGN_OR_RETURN(const auto rpc_server,
+                      context.rpc.transport.StartServer(node.rpc.listen_address, {&service}));
+
+  HostHeartbeatSender heartbeat_sender(context, registry);
+  const absl::Cleanup cancel_calls = [&] { context.rpc.controllers.CancelCalls(); };
+
+  const auto collect_metrics = [&](MetricsWriter& writer) {
+    WriteHostMetrics({.status = registry.GetStatus(),
+                      .counters = registry.GetTotalCounters(),
+                      .is_controller_reachable = heartbeat_sender.IsControllerReachable(),
+                      .dropped_event_count = context.reports.GetDroppedEventCount()},
+                     writer);
+  };
+  SW_ASSIGN_OR_RETURN(const auto metrics_endpoint, StartMetricsEndpoint(node, collect_metrics, [&] {
+                        return CheckHostHealth(registry.GetStatus());
+                      }));
+
+  spdlog::info("host={} is listening on {}", node.name, node.rpc.listen_address);
+  WaitForTerminationSignal();
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status RunHost(const std::filesystem::path& config_path) {
+  SW_ASSIGN_OR_RETURN(const auto config, LoadHostConfig(config_path));
+  SW_RETURN_IF_ERROR(InitializeDaemon(config.node));
+
+  SW_ASSIGN_OR_RETURN(const auto state_directory, StateDirectory::Open(config.run_directory));
+  SW_ASSIGN_OR_RETURN(
+      const auto socket_lock,
+      LockPrivateDirectory(config.sockets.directory, kSocketDirectoryPermissions, "sockets.lock"));
+  TransportOptions transport_options;
+  if (const auto& tls = config.node.tls)
+    transport_options.tls = {tls->ca_file, tls->certificate_file, tls->key_file};
+  SW_ASSIGN_OR_RETURN(const auto connector, TcpConnector::Start(transport_options));
+
+  const RpcTransport transport(config.node.tls);
+  FailoverClient controllers(transport, config.node.controllers, Role::kController);
+  RpcResources rpc{.host_name = config.node.name, .transport = transport, .controllers = controllers};
+  ReportQueue reports;
+  return ServeVolumes({config, state_directory, *connector, rpc, reports});
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,58 @@
+#include "host/state_directory.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/status_macros.h"
+#include "host/private_directory.h"
+#include "service/files.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr std::string_view kExtension = ".state";
+
+}  // namespace
+
+absl::StatusOr<StateDirectory> StateDirectory::Open(const std::filesystem::path& path) {
+  SW_ASSIGN_OR_RETURN(std::string boot_id, ReadFile("/proc/sys/kernel/random/boot_id"));
+  SW_ASSIGN_OR_RETURN(FileDescriptor lock,
+                      LockPrivateDirectory(path, std::filesystem::perms::owner_all, "state.lock"));
+  return StateDirectory(path, std::move(boot_id), std::move(lock));
+}
+
+absl::StatusOr<std::vector<std::unique_ptr<MappedStateFile>>> StateDirectory::LoadFiles() const {
+  std::vector<std::unique_ptr<MappedStateFile>> files;
+  std::vector<std::pair<std::filesystem::path, std::string>> void_files;
+  std::error_code error;
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(path_, error)) {
+    if (path.extension() != kExtension) continue;
+    auto file = MappedStateFile::Open(path, boot_id_);
+    if (absl::IsDataLoss(file.status())) {
+      void_files.emplace_back(path, file.status().message());
+    } else if (!file.ok()) {
+      return file.status();
+    } else if (path.filename() == GetFilePath((*file)->content().assignment()).filename()) {
+      files.push_back(*std::move(file));
+    } else {
+      spdlog::warn("ignoring state file {}: its name is not its volume_id", path.string());
+    }
+  }
+  if (error) return absl::ErrnoToStatus(error.value(), "cannot list run_directory " + path_.string());
+
+  for (const auto& [path, reason] : void_files) {
+    spdlog::warn("{}; deleting it", reason);
+    if (unlink(path.c_str()) != 0) return absl::ErrnoToStatus(errno, "cannot delete " + path.string());
+  }
+  return files;
+}
+
+absl::StatusOr<std::unique_ptr<MappedStateFile>> StateDirectory::CreateFile(
+    const pb::Assignment& assignment) const {
+  return MappedStateFile::Create(GetFilePath(assignment), boot_id_, assignment);
+}
+
+std::filesystem::path StateDirectory::GetFilePath(const pb::Assignment& assignment) const {
+  return GetVolumeFilePath(path_, assignment.layout().volume_id(), kExtension);
+}
+
+}  // namespace sidewinder

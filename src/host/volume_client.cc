@@ -1,0 +1,101 @@
+#include "host/volume_client.h"
+
+#include <fmt/core.h>
+
+#include "absl/time/clock.h"
+#include "proto/host.grpc.pb.h"
+#include "proto/node.grpc.pb.h"
+#include "service/failover_client.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kControllerTimeout = 2s;  // For each controller that is tried.
+constexpr Duration kForwardedReadTimeout = 5s;
+
+auto DiscardReply(StatusCallback callback) {
+  return [callback = std::move(callback)](const absl::StatusOr<pb::NodeReply>& reply) mutable {
+    callback(reply.status());
+  };
+}
+
+pb::ReportRecordRequest MakeReportRequest(const pb::MembershipRecord& record) {
+  pb::ReportRecordRequest request;
+  *request.mutable_record() = record;
+  return request;
+}
+
+absl::StatusOr<BufferList> ReadFromPeer(FailoverClient& peer, const pb::ForwardReadRequest& request) {
+  const auto reply = peer.Call(&pb::HostService::Stub::ForwardRead, request, kForwardedReadTimeout);
+  if (!reply.ok()) return reply.status();
+  const std::string& data = reply->data();
+  if (data.size() != request.length()) {
+    return absl::DataLossError(
+        fmt::format("the owner returned {} bytes for length={}", data.size(), request.length()));
+  }
+  return BufferList{Buffer::CopyFrom({reinterpret_cast<const uint8_t*>(data.data()), data.size()})};
+}
+
+}  // namespace
+
+template <typename Method, typename Request, typename Callback>
+void VolumeClient::CallController(Method method, Request request, Callback callback) {
+  pb::VolumeCaller& caller = *request.mutable_caller();
+  caller.set_host(resources_.host_name);
+  caller.set_volume(assignment_.layout().name());
+  caller.set_volume_id(assignment_.layout().volume_id());
+  resources_.controller_calls.StartCall(
+      loop_,
+      [&controllers = resources_.controllers, method, request = std::move(request)] {
+        return controllers.Call(method, request, kControllerTimeout);
+      },
+      std::move(callback));
+}
+
+void VolumeClient::AcquireVolume(uint64_t session_id, ResultCallback<pb::Grant> callback) {
+  pb::AcquireVolumeRequest request;
+  request.set_session_id(session_id);
+  request.set_unix_microseconds(absl::ToUnixMicros(absl::Now()));
+  CallController(&pb::NodeService::Stub::AcquireVolume, std::move(request), std::move(callback));
+}
+
+void VolumeClient::FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) {
+  pb::FetchRecordRequest request;
+  request.set_generation(generation);
+  CallController(&pb::NodeService::Stub::FetchRecord, std::move(request), std::move(callback));
+}
+
+void VolumeClient::ReportRecord(const pb::MembershipRecord& record, StatusCallback callback) {
+  CallController(&pb::NodeService::Stub::ReportRecord, MakeReportRequest(record),
+                 DiscardReply(std::move(callback)));
+}
+
+void VolumeClient::ReportDetach(const pb::MembershipRecord& record, StatusCallback callback) {
+  CallController(&pb::NodeService::Stub::ReportDetach, MakeReportRequest(record),
+                 DiscardReply(std::move(callback)));
+}
+
+void VolumeClient::RequestHandover(StatusCallback callback) {
+  CallController(&pb::NodeService::Stub::RequestHandover, pb::HandoverRequest(),
+                 DiscardReply(std::move(callback)));
+}
+
+void VolumeClient::ReadFromOwner(ByteRange range, ResultCallback<BufferList> callback) {
+  if (!peer_ || peer_address_ != assignment_.peer_address()) {
+    DisconnectPeer();
+    peer_address_ = assignment_.peer_address();
+    peer_ = std::make_shared<FailoverClient>(resources_.transport, std::vector{peer_address_}, Role::kHost);
+  }
+  pb::ForwardReadRequest request;
+  request.set_volume_id(assignment_.layout().volume_id());
+  request.set_offset(range.offset);
+  request.set_length(range.length);
+  resources_.peer_calls.StartCall(
+      loop_, [peer = peer_, request] { return ReadFromPeer(*peer, request); }, std::move(callback));
+}
+
+void VolumeClient::DisconnectPeer() {
+  if (peer_) std::exchange(peer_, nullptr)->CancelCalls();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "attachment/migration_router.h"
+#include "host/call_pool.h"
+#include "mirror/witnesses.h"
+#include "proto/host.pb.h"
+
+namespace sidewinder {
+
+class FailoverClient;
+class RpcTransport;
+
+// The gRPC resources that all volumes of a host share.
+struct RpcResources {
+  std::string host_name;
+  const RpcTransport& transport;
+  FailoverClient& controllers;
+  CallPool controller_calls;
+  CallPool peer_calls;  // Separate, so that a stalled peer delays no call to a controller.
+};
+
+// One volume's calls to the controllers and to its migration peer. Belongs to one event loop and never
+// blocks.
+class VolumeClient final : public ControlPlane, public MigrationClient {
+ public:
+  // `assignment` is read at each call and must outlive the client.
+  VolumeClient(UringEventLoop& loop, RpcResources& resources, const pb::Assignment& assignment)
+      : loop_(loop), resources_(resources), assignment_(assignment) {}
+  ~VolumeClient() override { DisconnectPeer(); }
+
+  void AcquireVolume(uint64_t session_id, ResultCallback<pb::Grant> callback) override;
+  void FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) override;
+  void ReportRecord(const pb::MembershipRecord& record, StatusCallback callback) override;
+  void ReportDetach(const pb::MembershipRecord& record, StatusCallback callback) override;
+
+  void ReadFromOwner(ByteRange range, ResultCallback<BufferList> callback) override;
+  void RequestHandover(StatusCallback callback) override;
+
+ private:
+  template <typename Method, typename Request, typename Callback>
+  void CallController(Method method, Request request, Callback callback);
+  void DisconnectPeer();
+
+  UringEventLoop& loop_;
+  RpcResources& resources_;
+  const pb::Assignment& assignment_;
+  std::shared_ptr<FailoverClient> peer_;
+  std::string peer_address_;
+};
+
+}  // namespace sidewinder

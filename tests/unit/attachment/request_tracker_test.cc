@@ -1,0 +1,49 @@
+#include "attachment/request_tracker.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/simulation/simulated/scheduler.h"
+#include "tests/support/fake_block_device.h"
+
+namespace sidewinder {
+namespace {
+
+struct RequestTrackerTest : testing::Test {
+  Scheduler scheduler;
+  SimulatedLoop loop{scheduler};
+  FakeBlockDevice device;
+  VolumeCounters counters;
+  RequestTracker tracker{loop, device, counters};
+};
+
+TEST_F(RequestTrackerTest, CountsBytesErrorsAndLatency) {
+  tracker.Read({0, 4096}, [](auto) {});
+  scheduler.RunFor(3ms);
+  EXPECT_FALSE(tracker.IsIdle());
+  device.CompleteRequests();
+  tracker.Write(0, Buffer::AllocateZeroed(512), [](auto) {});
+  device.CompleteRequests(absl::DataLossError(""));
+  EXPECT_EQ(counters.reads.byte_count, 4096);
+  EXPECT_EQ(counters.reads.max_latency, 3ms);
+  EXPECT_EQ(counters.writes.byte_count, 0);
+  EXPECT_EQ(counters.writes.error_count, 1);
+}
+
+TEST_F(RequestTrackerTest, AbortedRequestGetsNoCallback) {
+  tracker.WriteZeroes({0, 512}, [](auto) { ADD_FAILURE(); });
+  device.CompleteRequests(absl::AbortedError("fenced"));
+  EXPECT_TRUE(tracker.IsIdle());
+}
+
+TEST(RequestCountersTest, BucketEndsAreInclusive) {
+  RequestCounters counters;
+  for (const Duration latency : {0us, 64us, 65us, 128us, 129us, 3'600'000'000us})
+    counters.RecordRequest(0, latency, true);
+  EXPECT_EQ(counters.latency_bucket_counts[0], 2);
+  EXPECT_EQ(counters.latency_bucket_counts[1], 2);
+  EXPECT_EQ(counters.latency_bucket_counts[2], 1);
+  EXPECT_EQ(counters.latency_bucket_counts.back(), 1);
+}
+
+}  // namespace
+}  // namespace sidewinder
