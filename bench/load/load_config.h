@@ -45,6 +45,7 @@ struct LoadConfig {
   std::filesystem::path history_file;  // If set, receives one line per request.
 };
 
+absl::Status ValidateLoadRate(double rate);
 absl::Status ValidateLoadConfig(const LoadConfig& config);
 
 }  // namespace sidewinder

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "bench/load/checker_state_file.h"
 #include "bench/load/load_config.h"
 #include "bench/load/load_report.h"
 
@@ -36,13 +37,14 @@ class LoadGenerator {
   // Blocks until every range written so far has been read. Wrong data is counted in the report.
   absl::Status ReadBack();
 
-  // Stops generating requests, waits for the outstanding ones and saves the state file.
+  // Stops generating requests, waits for the outstanding ones and, if all complete, saves the state file.
   absl::Status Stop();
 
  private:
   explicit LoadGenerator(LoadConfig config);
 
-  absl::Status CreateWorkers();
+  absl::Status OpenFiles();
+  void StartWorkers();
   absl::Status WaitForConnections();
   void VisitVolumes(absl::FunctionRef<void(VolumeDriver&)> visit);
   absl::Status VisitVolume(const std::string& name, absl::FunctionRef<void(VolumeDriver&)> visit);
@@ -53,6 +55,7 @@ class LoadGenerator {
   const LoadConfig config_;
   MonotonicTime start_time_;
   std::vector<LoadPhase> phases_;  // Without latencies, which the workers hold.
+  CheckersByVolume checkers_;      // Each is used only by its volume's worker.
   std::unique_ptr<HistoryWriter> history_;
   std::vector<std::unique_ptr<LoadWorker>> workers_;
 };

@@ -43,7 +43,7 @@ struct LoadPhase {
 struct LoadReport {
   MonotonicTime start_time;
   Duration elapsed_time{};
-  Duration cpu_time{};  // Of the generator's threads.
+  Duration cpu_time{};  // Of the worker threads.
   LoadCounters counters;
   RequestLatencies total;
   std::vector<LoadPhase> phases;

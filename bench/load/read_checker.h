@@ -1,0 +1,79 @@
+#pragma once
+
+#include <iosfwd>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/container/btree_set.h"
+#include "absl/container/inlined_vector.h"
+#include "bench/load/sector_content.h"
+
+namespace sidewinder {
+
+struct ReadVerdict {
+  std::optional<size_t> wrong_sector_index;  // The first one, relative to the start of the read.
+  std::string allowed_values;                // What that sector could have held.
+  bool overlaps_write = false;               // A sector had an unacknowledged write during the read.
+};
+
+// Checks online that each sector of one volume behaves as a linearizable register. Call Begin* before sending
+// a request and End* after its reply. A write that never ends may take effect at any later time.
+//
+// A version is a write together with the reads that returned it. Version A precedes version B if an operation
+// of A ended before one of B began, and a history is linearizable exactly if no two versions precede each
+// other. Zeroing writes share one value, so a read of zeroes that several can explain adds no constraint.
+class ReadChecker {
+ public:
+  using Timestamp = uint64_t;  // Logical: orders the calls on this object.
+
+  WriteId BeginWrite(ByteRange range, bool is_zeroing);
+  void EndWrite(ByteRange range, WriteId write_id);
+
+  Timestamp BeginRead();
+  void CancelRead(Timestamp begin_time);
+  // `values` has one element per sector of `range`.
+  ReadVerdict EndRead(Timestamp begin_time, ByteRange range, std::span<const SectorValue> values);
+
+  std::vector<ByteRange> ListWrittenRanges() const;
+
+  void Serialize(std::ostream& output) const;
+  // Sets the failbit of `input` if it is malformed.
+  void Deserialize(std::istream& input);
+
+ private:
+  static constexpr Timestamp kNever = UINT64_MAX;
+
+  // The defaults describe the zeroes of a new volume.
+  struct Version {
+    WriteId write_id = 0;
+    SectorValue value = kZeroValue;
+    Timestamp last_begin_time = 0;
+    Timestamp first_end_time = 0;
+  };
+  using Versions = absl::InlinedVector<Version, 2>;
+
+  // Consecutive sectors with the same versions.
+  struct Extent {
+    uint64_t end_offset = 0;
+    Versions versions = {Version{}};
+  };
+  using ExtentMap = std::map<uint64_t, Extent>;
+
+  static bool IsReadable(const Versions& versions, const Version& version, Timestamp begin_time);
+  static std::string DescribeReadableValues(const Versions& versions, Timestamp begin_time);
+  bool RecordValue(Versions& versions, SectorValue value, Timestamp begin_time) const;
+  void PruneVersions(Versions& versions) const;
+  ExtentMap::iterator SplitAt(uint64_t offset);
+  // Returns the extents that cover exactly `range`, pruned and merged, as [first, second).
+  std::pair<ExtentMap::iterator, ExtentMap::iterator> IsolateRange(ByteRange range);
+
+  ExtentMap extents_ = {{0, Extent{.end_offset = UINT64_MAX}}};  // By offset, without gaps.
+  absl::btree_set<Timestamp> read_begin_times_;
+  Timestamp current_time_ = 0;
+  WriteId last_write_id_ = 0;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,80 @@
+#include "bench/load/traffic_pattern.h"
+
+#include <cmath>
+#include <numeric>
+
+namespace sidewinder {
+namespace {
+
+constexpr uint64_t kHotRangeSize = 256 * kKiB;
+
+struct SizeFrequency {
+  uint64_t size;
+  int per_ten_thousand;
+};
+
+// The remaining 3% are 1 to 15 sectors long and aligned only to a sector. The mean is about 11 KiB.
+constexpr SizeFrequency kReferenceSizes[] = {{4 * kKiB, 5500}, {8 * kKiB, 2000}, {16 * kKiB, 1200},
+                                             {32 * kKiB, 800}, {64 * kKiB, 140}, {128 * kKiB, 40},
+                                             {256 * kKiB, 15}, {kMiB, 5}};
+
+size_t CountActiveVolumes(const LoadConfig& config) {
+  return config.targets.size() - config.idle_volume_count;
+}
+
+}  // namespace
+
+std::vector<double> ComputeVolumeShares(const LoadConfig& config) {
+  std::vector<double> shares(config.targets.size());
+  for (size_t index = 0; index < CountActiveVolumes(config); ++index) {
+    shares[index] = config.is_closed_loop ? 1 : std::pow(index + 1, -config.volume_skew);
+  }
+  const double sum = std::accumulate(shares.begin(), shares.end(), 0.0);
+  for (double& share : shares) share /= sum;
+  return shares;
+}
+
+TrafficPattern::TrafficPattern(const LoadConfig& config, size_t target_index, double share)
+    : config_(config),
+      is_read_only_(target_index + config.read_only_volume_count >= CountActiveVolumes(config)),
+      segment_count_(std::max<uint64_t>(
+          1, std::llround(share * CountActiveVolumes(config) * config.working_set_size / kSegmentSize))),
+      random_(config.seed ^ ComputeVolumeTag(config.targets[target_index].name)) {}
+
+LoadRequest TrafficPattern::DrawRequest(uint64_t volume_size) {
+  const uint64_t length = DrawLength();
+  const uint64_t segment_count = std::min(segment_count_, volume_size / kSegmentSize);
+  const uint64_t segment_stride = AlignDown(volume_size / segment_count, kSegmentSize);
+  const uint64_t alignment = length % kBlockSize == 0 ? kBlockSize : kSectorSize;
+  uint64_t offset_limit = kSegmentSize - length + alignment;
+  uint64_t segment_index = 0;
+  if (DrawBoolean(config_.hot_block_fraction)) {
+    offset_limit = std::min(offset_limit, kHotRangeSize);
+  } else {
+    segment_index = random_() % segment_count;
+  }
+  const uint64_t offset = segment_index * segment_stride + AlignDown(random_() % offset_limit, alignment);
+  return {.operation = DrawOperation(), .range = {offset, length}};
+}
+
+bool TrafficPattern::DrawBoolean(double probability) {
+  return std::bernoulli_distribution(probability)(random_);
+}
+
+uint64_t TrafficPattern::DrawLength() {
+  if (config_.request_size != 0) return config_.request_size;
+  int draw = random_() % 10000;
+  for (const SizeFrequency& frequency : kReferenceSizes) {
+    draw -= frequency.per_ten_thousand;
+    if (draw < 0) return frequency.size;
+  }
+  return (1 + random_() % 15) * kSectorSize;
+}
+
+LoadOperation TrafficPattern::DrawOperation() {
+  if (is_read_only_ || !DrawBoolean(config_.write_fraction)) return LoadOperation::kRead;
+  if (!DrawBoolean(config_.zero_fraction)) return LoadOperation::kWrite;
+  return DrawBoolean(0.5) ? LoadOperation::kWriteZeroes : LoadOperation::kTrim;
+}
+
+}  // namespace sidewinder

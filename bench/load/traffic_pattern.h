@@ -1,0 +1,36 @@
+#pragma once
+
+#include <random>
+#include <vector>
+
+#include "bench/load/load_config.h"
+#include "bench/load/load_request.h"
+
+namespace sidewinder {
+
+// Returns each target's fraction of the requests. The fractions sum to 1.
+std::vector<double> ComputeVolumeShares(const LoadConfig& config);
+
+// Draws the requests of one volume. They fall into segments that are spread evenly over the volume.
+class TrafficPattern {
+ public:
+  static constexpr uint64_t kSegmentSize = 2 * kMiB;
+
+  // `config` must outlive this object.
+  TrafficPattern(const LoadConfig& config, size_t target_index, double share);
+
+  // Requires `volume_size` >= kSegmentSize.
+  LoadRequest DrawRequest(uint64_t volume_size);
+
+ private:
+  bool DrawBoolean(double probability);
+  uint64_t DrawLength();
+  LoadOperation DrawOperation();
+
+  const LoadConfig& config_;
+  const bool is_read_only_;
+  const uint64_t segment_count_;
+  std::mt19937_64 random_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,222 @@
+#include "bench/load/volume_driver.h"
+
+#include <fmt/format.h>
+
+#include <system_error>
+
+namespace sidewinder {
+namespace {
+
+constexpr size_t kMaxBacklogLength = 1 << 22;
+constexpr uint64_t kMaxReadBackDepth = 4;
+constexpr uint64_t kMaxReadBackLength = 256 * kKiB;
+
+}  // namespace
+
+VolumeDriver::VolumeDriver(WorkerContext& context, size_t target_index, double share, ReadChecker& checker)
+    : context_(context),
+      target_(context.config.targets[target_index]),
+      volume_tag_(ComputeVolumeTag(target_.name)),
+      is_idle_(share == 0),
+      checker_(checker),
+      traffic_(context.config, target_index, share) {}
+
+uint64_t VolumeDriver::CountOutstandingRequests() const {
+  return backlog_.size() + resend_queue_.size() + (client_ ? client_->request_count() : 0);
+}
+
+Duration VolumeDriver::GetMaxOutstandingAge() const {
+  const MonotonicTime now = MonotonicTime::clock::now();
+  if (!resend_queue_.empty()) return now - resend_queue_.front().due_time;
+  if (client_ && client_->request_count() > 0) return now - client_->oldest_request().due_time;
+  return backlog_.empty() ? Duration::zero() : now - backlog_.front().due_time;
+}
+
+void VolumeDriver::AddArrival(MonotonicTime due_time) {
+  if (backlog_.size() == kMaxBacklogLength) {
+    ++context_.counters.dropped_count;
+    return;
+  }
+  backlog_.push_back({due_time, context_.phase_latencies.size() - 1});
+  DispatchRequests();
+}
+
+void VolumeDriver::HandleEvents(uint32_t epoll_events) {
+  if (!client_) return;
+  client_->HandleEvents(epoll_events);
+  for (auto& [request, error_number] : client_->TakeCompletions()) {
+    if (error_number != 0) {
+      HandleError(std::move(request), error_number);
+    } else if (request.IsRead()) {
+      CompleteRead(request);
+    } else {
+      CompleteWrite(request);
+    }
+  }
+  DispatchRequests();
+}
+
+void VolumeDriver::ConnectIfDisconnected() {
+  if (client_) return;
+  client_ = std::make_unique<NbdClient>(target_.nbd_uri, context_.epoll_descriptor, this);
+  DispatchRequests();
+}
+
+void VolumeDriver::DispatchRequests() {
+  if (client_ && !is_connected_ && client_->IsReady()) FinishConnecting();
+  if (!client_) return;
+  const LoadConfig& config = context_.config;
+  while (client_->IsReady()) {
+    const bool has_capacity = client_->request_count() < config.queue_depth + read_back_depth_;
+    if (!resend_queue_.empty()) {
+      SendAttempt(std::move(resend_queue_.front()));
+      resend_queue_.pop_front();
+    } else if (!read_back_ranges_.empty() && read_back_depth_ < kMaxReadBackDepth) {
+      SendReadBackRequest();
+    } else if (has_capacity && !backlog_.empty()) {
+      SendNewRequest(backlog_.front());
+      backlog_.pop_front();
+    } else if (has_capacity && config.is_closed_loop && context_.rate > 0 && !is_idle_) {
+      SendNewRequest({MonotonicTime::clock::now(), context_.phase_latencies.size() - 1});
+    } else {
+      break;
+    }
+  }
+  client_->UpdateEpollRegistration();
+  if (!client_->failure().empty()) Disconnect(client_->failure());
+}
+
+void VolumeDriver::StartReadBack() {
+  read_back_ranges_ = checker_.ListWrittenRanges();
+  DispatchRequests();
+}
+
+void VolumeDriver::Redirect(std::string nbd_uri) {
+  target_.nbd_uri = std::move(nbd_uri);
+  is_takeover_expected_ = false;
+  Disconnect("redirected");
+  ConnectIfDisconnected();
+}
+
+void VolumeDriver::FinishConnecting() {
+  const uint64_t size = client_->GetVolumeSize();
+  if (size < TrafficPattern::kSegmentSize) {
+    return Disconnect(fmt::format("volume size {} is less than {}", size, TrafficPattern::kSegmentSize));
+  }
+  if (volume_size_ == 0) {
+    volume_size_ = size;
+  } else {
+    ++context_.counters.reconnect_count;
+  }
+  is_connected_ = true;
+  last_connection_failure_.clear();
+}
+
+void VolumeDriver::Disconnect(std::string reason) {
+  if (!client_) return;
+  for (LoadRequest& request : client_->Close()) {
+    AbandonAttempt(request, ENOTCONN);
+    resend_queue_.push_back(std::move(request));
+  }
+  client_.reset();
+  is_connected_ = false;
+  last_connection_failure_ = std::move(reason);
+}
+
+void VolumeDriver::SendReadBackRequest() {
+  ByteRange& remainder = read_back_ranges_.back();
+  const ByteRange range{remainder.offset, std::min(remainder.length, kMaxReadBackLength)};
+  remainder = {range.end(), remainder.length - range.length};
+  if (remainder.length == 0) read_back_ranges_.pop_back();
+  ++read_back_depth_;
+  SendAttempt({LoadOperation::kReadBack, range, MonotonicTime::clock::now()});
+}
+
+void VolumeDriver::SendNewRequest(Arrival arrival) {
+  LoadRequest request = traffic_.DrawRequest(volume_size_);
+  request.due_time = arrival.due_time;
+  request.phase_index = arrival.phase_index;
+  SendAttempt(std::move(request));
+}
+
+void VolumeDriver::SendAttempt(LoadRequest request) {
+  request.send_time = MonotonicTime::clock::now();
+  if (!request.IsZeroing()) request.sectors.reset(new Sector[request.sector_count()]);
+  if (request.IsRead()) {
+    request.read_begin_time = checker_.BeginRead();
+  } else {
+    request.write_ids.push_back(checker_.BeginWrite(request.range, request.IsZeroing()));
+  }
+  if (request.operation == LoadOperation::kWrite) {
+    for (size_t index = 0; index < request.sector_count(); ++index) {
+      FillSector(volume_tag_, request.first_sector_index() + index, request.write_ids.back(),
+                 request.sectors[index]);
+    }
+  }
+  client_->Send(std::move(request));
+}
+
+void VolumeDriver::HandleError(LoadRequest request, int error_number) {
+  AbandonAttempt(request, error_number);
+  const std::string description = std::generic_category().message(error_number);
+  if (is_takeover_expected_) {
+    resend_queue_.push_back(std::move(request));
+    return Disconnect(description);
+  }
+  ++context_.counters.error_count;
+  RecordFailure(request, description);
+  if (request.operation == LoadOperation::kReadBack) --read_back_depth_;
+}
+
+void VolumeDriver::AbandonAttempt(const LoadRequest& request, int error_number) {
+  if (request.IsRead()) checker_.CancelRead(request.read_begin_time);
+  if (context_.history) context_.history->RecordAttempt(name(), request, error_number, {});
+}
+
+void VolumeDriver::CompleteWrite(const LoadRequest& request) {
+  // An earlier attempt must not take effect after the acknowledgement of the last one.
+  for (const WriteId write_id : request.write_ids) checker_.EndWrite(request.range, write_id);
+  if (!request.IsZeroing()) context_.counters.written_bytes += request.range.length;
+  RecordLatency(request, &RequestLatencies::write);
+  if (context_.history) context_.history->RecordAttempt(name(), request, 0, {});
+}
+
+void VolumeDriver::CompleteRead(const LoadRequest& request) {
+  absl::InlinedVector<SectorValue, 64> values(request.sector_count());
+  for (size_t index = 0; index < values.size(); ++index) {
+    values[index] = DecodeSector(volume_tag_, request.first_sector_index() + index, request.sectors[index]);
+  }
+  const ReadVerdict verdict = checker_.EndRead(request.read_begin_time, request.range, values);
+  if (const std::optional<size_t> index = verdict.wrong_sector_index) {
+    const uint64_t sector_index = request.first_sector_index() + *index;
+    ++context_.counters.wrong_read_count;
+    RecordFailure(request, fmt::format("offset {} holds {}, expected {}", sector_index * kSectorSize,
+                                       DescribeSector(volume_tag_, sector_index, request.sectors[*index]),
+                                       verdict.allowed_values));
+  }
+  if (request.operation == LoadOperation::kReadBack) {
+    context_.counters.read_back_bytes += request.range.length;
+    --read_back_depth_;
+  } else {
+    context_.counters.read_bytes += request.range.length;
+    RecordLatency(request,
+                  verdict.overlaps_write ? &RequestLatencies::overlapping_read : &RequestLatencies::read);
+  }
+  if (context_.history) context_.history->RecordAttempt(name(), request, 0, values);
+}
+
+void VolumeDriver::RecordLatency(const LoadRequest& request,
+                                 LatencyHistogram RequestLatencies::*request_class) {
+  const Duration latency = MonotonicTime::clock::now() - request.due_time;
+  (context_.interval_latencies.*request_class).Record(latency);
+  (context_.phase_latencies[request.phase_index].*request_class).Record(latency);
+}
+
+void VolumeDriver::RecordFailure(const LoadRequest& request, std::string_view description) {
+  context_.counters.AddFailure(fmt::format("{}: {} offset={} length={} send_time={:.6f}: {}", name(),
+                                           GetOperationName(request.operation), request.range.offset,
+                                           request.range.length,
+                                           ToSeconds(request.send_time.time_since_epoch()), description));
+}
+
+}  // namespace sidewinder

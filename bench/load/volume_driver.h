@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "bench/load/history_writer.h"
+#include "bench/load/load_config.h"
+#include "bench/load/load_report.h"
+#include "bench/load/nbd_client.h"
+#include "bench/load/traffic_pattern.h"
+
+namespace sidewinder {
+
+// What the volumes of one worker thread share.
+struct WorkerContext {
+  const LoadConfig& config;
+  HistoryWriter* history = nullptr;  // Optional.
+  int epoll_descriptor = -1;
+  double rate = 0;  // Over all workers.
+  LoadCounters counters;
+  RequestLatencies interval_latencies;
+  std::vector<RequestLatencies> phase_latencies{1};  // The last one is the current phase.
+};
+
+// Sends, resends, checks and times the requests of one volume. Used only by its worker's thread.
+class VolumeDriver {
+ public:
+  VolumeDriver(WorkerContext& context, size_t target_index, double share, ReadChecker& checker);
+
+  const std::string& name() const { return target_.name; }
+  bool is_connected() const { return is_connected_; }
+  const std::string& last_connection_failure() const { return last_connection_failure_; }
+  uint64_t read_back_remaining_count() const { return read_back_ranges_.size() + read_back_depth_; }
+  uint64_t CountOutstandingRequests() const;
+  Duration GetMaxOutstandingAge() const;
+
+  void AddArrival(MonotonicTime due_time);
+  void HandleEvents(uint32_t epoll_events);
+  void ConnectIfDisconnected();
+  // Sends as many requests as are due and fit the queue depth.
+  void DispatchRequests();
+
+  void StartReadBack();
+  void ExpectTakeover() { is_takeover_expected_ = true; }
+  void Redirect(std::string nbd_uri);
+
+ private:
+  struct Arrival {
+    MonotonicTime due_time;
+    size_t phase_index = 0;
+  };
+
+  void FinishConnecting();
+  void Disconnect(std::string reason);
+  void SendReadBackRequest();
+  void SendNewRequest(Arrival arrival);
+  void SendAttempt(LoadRequest request);
+  void HandleError(LoadRequest request, int error_number);
+  void AbandonAttempt(const LoadRequest& request, int error_number);
+  void CompleteWrite(const LoadRequest& request);
+  void CompleteRead(const LoadRequest& request);
+  void RecordLatency(const LoadRequest& request, LatencyHistogram RequestLatencies::*request_class);
+  void RecordFailure(const LoadRequest& request, std::string_view description);
+
+  WorkerContext& context_;
+  LoadTarget target_;
+  const uint64_t volume_tag_;
+  const bool is_idle_;
+  ReadChecker& checker_;
+  TrafficPattern traffic_;
+
+  std::unique_ptr<NbdClient> client_;  // Null between connection attempts.
+  bool is_connected_ = false;
+  bool is_takeover_expected_ = false;
+  std::string last_connection_failure_;
+  uint64_t volume_size_ = 0;  // At the first connection.
+
+  std::deque<Arrival> backlog_;
+  std::deque<LoadRequest> resend_queue_;
+  std::vector<ByteRange> read_back_ranges_;
+  uint64_t read_back_depth_ = 0;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,118 @@
+"""The load generator against qemu-nbd: it accepts a correct server and reports each planted fault."""
+
+import json
+import signal
+import subprocess
+import time
+
+import pytest
+
+from harness import LOAD_EXECUTABLE, read_back, wait_until
+
+IMAGE_SIZE = 2 << 20
+
+
+class NbdServer:
+    def __init__(self, directory):
+        self.image = directory / "image"
+        self.image.write_bytes(bytes(IMAGE_SIZE))
+        self.socket = directory / "socket"
+        self.volumes = {"vol0": f"nbd+unix:///?socket={self.socket}"}
+        self.process = None
+
+    def start(self, block_device=None):
+        self.stop()
+        block_device = block_device or {"driver": "file", "filename": str(self.image)}
+        pid_file = self.image.with_name("pid")  # Written once the socket listens.
+        pid_file.unlink(missing_ok=True)
+        self.process = subprocess.Popen([
+            "qemu-nbd", "--persistent", "--discard=unmap", "--cache=unsafe", f"--socket={self.socket}",
+            f"--pid-file={pid_file}", "json:" + json.dumps({"driver": "raw", "file": block_device})])
+        wait_until(pid_file.exists, "qemu-nbd listens")
+
+    def stop(self):
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+
+
+@pytest.fixture
+def server(tmp_path_factory, exit_stack):
+    nbd_server = NbdServer(tmp_path_factory.mktemp("nbd"))
+    exit_stack.callback(nbd_server.stop)
+    nbd_server.start()
+    return nbd_server
+
+
+@pytest.mark.parametrize("closed_loop", [False, True])
+def test_resends_after_server_restart(server, start_load, closed_loop):
+    load = start_load(server.volumes, closed_loop=closed_loop)
+    load.wait_for_writes(500)
+    server.start()
+    load.wait_for_writes(500)
+    load.read_back()
+    report = load.stop()
+    report.check(max_latency_ms=None)
+    assert report.document["reconnect_count"] == 1
+    assert report.document["read_back_bytes"] > 0
+
+
+def test_latency_counts_from_due_time(server, start_load):
+    load = start_load(server.volumes, rate=1000, queue_depth=1)
+    server.process.send_signal(signal.SIGSTOP)
+    load.start_phase("paused")
+    time.sleep(1)
+    load.start_phase("resumed")
+    server.process.send_signal(signal.SIGCONT)
+    report = load.stop()
+    assert report.get_latency("all", "paused")["count"] > 800
+    assert report.get_latency("all", "paused")["p50_ms"] > 400
+    with pytest.raises(AssertionError, match="exceeds max_latency_ms"):
+        report.check(max_latency_ms=500)
+
+
+def test_detects_dropped_writes(server, start_load):
+    server.start({"driver": "null-co", "read-zeroes": True})
+    load = start_load(server.volumes, closed_loop=True)
+    load.wait_for_writes(1000)
+    with pytest.raises(AssertionError, match="holds zeroes, expected write"):
+        load.stop().check()
+
+
+def test_detects_errors(server, start_load):
+    server.start({"driver": "blkdebug", "inject-error": [{"event": "write_aio", "once": True}],
+                  "image": {"driver": "file", "filename": str(server.image)}})
+    load = start_load(server.volumes)
+    load.wait_for_writes(100)
+    with pytest.raises(AssertionError, match="error_count=1\n"):
+        load.stop().check()
+
+
+@pytest.mark.parametrize("damage, expected_message", [
+    (lambda old, new: old[:512] + new[512:], r"offset 0 holds write \d+, expected write"),
+    (lambda old, new: new[:256] + old[256:512] + new[512:], "offset 0 holds corrupt data"),
+    (lambda old, new: new[512:1024] + new[512:], r"offset 0 holds corrupt data .*offset=512"),
+], ids=["rolled_back", "torn", "misdirected"])
+def test_later_run_detects_one_damaged_sector(server, start_load, tmp_path, damage, expected_message):
+    images = []
+    for _ in range(2):
+        load = start_load(server.volumes, rate=20, request_size=IMAGE_SIZE, zero_fraction=0,
+                          state_file=tmp_path / "state")
+        load.wait_for_writes(1)
+        load.stop().check(max_latency_ms=None)
+        images.append(server.image.read_bytes())
+    read_back(server.volumes, tmp_path / "state")
+    server.image.write_bytes(damage(*images))
+    with pytest.raises(AssertionError, match=expected_message):
+        read_back(server.volumes, tmp_path / "state")
+
+
+@pytest.mark.parametrize("option, expected_message", [
+    ("--rate=-1", "rate=-1"), ("--request-size=100", "request_size=100"), ("--duration=5", "--duration"),
+    ("--idle-volumes=1", "idle_volume_count=1"), ("vol1", "NAME=NBD_URI"),
+])
+def test_invalid_option_writes_nothing(server, option, expected_message):
+    result = subprocess.run([LOAD_EXECUTABLE, option, "vol0=" + server.volumes["vol0"]],
+                            capture_output=True, text=True)
+    assert result.returncode != 0 and expected_message in result.stderr
+    assert server.image.read_bytes() == bytes(IMAGE_SIZE)
