@@ -1,0 +1,1 @@
+sidewinder_add_library(vhost_user DEPENDS sidewinder_runtime)

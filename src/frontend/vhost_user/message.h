@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstring>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "frontend/vhost_user/vhost_user_protocol.h"
+#include "runtime/file_descriptor.h"
+
+namespace sidewinder::vhost_user {
+
+struct Message {
+  // Both remove the next value from the message, and fail if there is none.
+  template <typename Value>
+  absl::StatusOr<Value> TakeValue() {
+    if (payload.size() < sizeof(Value)) return absl::InvalidArgumentError("the payload is too short");
+    Value value;
+    std::memcpy(&value, payload.data(), sizeof(value));
+    payload.erase(0, sizeof(value));
+    return value;
+  }
+  absl::StatusOr<FileDescriptor> TakeDescriptor();
+
+  MessageType type{};
+  std::string payload;
+  std::vector<FileDescriptor> descriptors;
+};
+
+template <typename Value>
+std::string EncodeValue(const Value& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+// Never blocks. Fails if the socket is full, which only a peer that has stopped reading can cause.
+absl::Status SendMessage(const FileDescriptor& socket, MessageType type, uint32_t flags,
+                         const std::string& payload, std::span<const int> descriptors = {});
+
+// Assembles messages from a non-blocking socket.
+class MessageReader {
+ public:
+  // Returns nothing while the next message is incomplete, and Unavailable once the peer has closed the
+  // socket.
+  absl::StatusOr<std::optional<Message>> ReadMessage(const FileDescriptor& socket);
+
+ private:
+  // Returns true once `bytes_` holds at least `size` bytes.
+  absl::StatusOr<bool> FillBuffer(const FileDescriptor& socket, size_t size);
+
+  std::string bytes_;
+  std::vector<FileDescriptor> descriptors_;
+};
+
+}  // namespace sidewinder::vhost_user

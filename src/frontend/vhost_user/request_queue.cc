@@ -1,0 +1,120 @@
+#include "frontend/vhost_user/request_queue.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include <cstring>
+
+namespace sidewinder::vhost_user {
+namespace {
+
+// Per loop iteration, so that one guest's copies cannot delay the other volumes of the thread.
+constexpr uint64_t kMaxBatchSize = kMiB;
+
+uint8_t ToVirtioStatus(const absl::Status& status) {
+  if (status.ok()) return VIRTIO_BLK_S_OK;
+  return absl::IsUnimplemented(status) ? VIRTIO_BLK_S_UNSUPP : VIRTIO_BLK_S_IOERR;
+}
+
+}  // namespace
+
+RequestQueue::RequestQueue(UringEventLoop& loop, VirtioBlockDevice& device, const GuestContext& guest,
+                           std::unique_ptr<Virtqueue> virtqueue, FileDescriptor kick_event,
+                           const FileDescriptor& call_event, std::string name)
+    : loop_(loop),
+      device_(device),
+      guest_(guest),
+      virtqueue_(std::move(virtqueue)),
+      kick_event_(std::move(kick_event)),
+      call_event_(call_event),
+      name_(std::move(name)),
+      kick_watcher_(loop, kick_event_.get(), Readiness::kReadable, [this] { HandleKick(); }) {
+  kick_watcher_.SetEnabled(true);
+}
+
+void RequestQueue::SetEnabled(bool is_enabled) {
+  is_enabled_ = is_enabled;
+  // An earlier process may have consumed the kick.
+  ProcessRequests();
+}
+
+void RequestQueue::Drain(absl::AnyInvocable<void(uint16_t)> callback) {
+  drain_callback_ = std::move(callback);
+  ProcessRequests();
+  ScheduleNotification();
+}
+
+void RequestQueue::HandleKick() {
+  eventfd_t kick_count = 0;
+  const ssize_t size = read(kick_event_.get(), &kick_count, sizeof(kick_count));
+  if (size == 0 || (size < 0 && errno != EAGAIN))
+    return Fail(absl::InvalidArgumentError("the kick descriptor is not an eventfd"));
+  ProcessRequests();
+}
+
+bool RequestQueue::CanTakeRequest() const {
+  // The index that a drain reports lies after the replayed requests, so those must run.
+  return !has_failed_ && (drain_callback_ ? virtqueue_->HasReplays() : is_enabled_);
+}
+
+void RequestQueue::ProcessRequests() {
+  uint64_t batch_size = 0;
+  while (CanTakeRequest() && device_.CanStartRequest() && virtqueue_->PollForRequest()) {
+    if (batch_size >= kMaxBatchSize) {
+      eventfd_write(kick_event_.get(), 1);
+      return;
+    }
+    DescriptorChain chain;
+    if (const absl::Status status = virtqueue_->TakeRequest(chain); !status.ok()) return Fail(status);
+    GuestBuffer input = std::move(chain.readable);
+    const uint64_t output_size = chain.writable.size() - 1;
+    batch_size += input.size();
+    ++in_flight_count_;
+    device_.StartRequest(
+        input, output_size,
+        scope_.Bind([this, chain = std::move(chain)](const absl::StatusOr<BufferList>& result) mutable {
+          CompleteRequest(chain, result);
+        }));
+  }
+}
+
+void RequestQueue::CompleteRequest(DescriptorChain& chain, const absl::StatusOr<BufferList>& result) {
+  const uint64_t writable_size = chain.writable.size();
+  const uint8_t status = ToVirtioStatus(result.status());
+  WriteSegment(chain.writable.TakeLastByte(), &status);
+  for (const Buffer& buffer : result.ok() ? std::span<const Buffer>(*result) : std::span<const Buffer>()) {
+    for (size_t offset = 0; offset < buffer.size();) {
+      const GuestBuffer::Segment segment = chain.writable.TakeFront(buffer.size() - offset);
+      WriteSegment(segment, buffer.data() + offset);
+      offset += segment.bytes.size();
+    }
+  }
+  virtqueue_->CompleteRequest(chain.head_index, writable_size - chain.writable.size());
+  --in_flight_count_;
+  ScheduleNotification();
+}
+
+void RequestQueue::WriteSegment(GuestBuffer::Segment segment, const uint8_t* data) const {
+  std::memcpy(segment.bytes.data(), data, segment.bytes.size());
+  guest_.dirty_log.MarkRange({segment.guest_address, segment.bytes.size()});
+}
+
+void RequestQueue::ScheduleNotification() {
+  if (!std::exchange(is_notification_pending_, true)) loop_.PostFlush(scope_.Bind([this] { Notify(); }));
+}
+
+void RequestQueue::Notify() {
+  is_notification_pending_ = false;
+  if (virtqueue_->TakeInterruptRequest()) eventfd_write(call_event_.get(), 1);
+  if (drain_callback_ && in_flight_count_ == 0 && !CanTakeRequest())
+    std::exchange(drain_callback_, nullptr)(virtqueue_->GetNextAvailableIndex());
+}
+
+void RequestQueue::Fail(const absl::Status& error) {
+  spdlog::warn("{} stops until the guest resets the device: {}", name_, std::string(error.message()));
+  has_failed_ = true;
+  kick_watcher_.SetEnabled(false);
+  ScheduleNotification();
+}
+
+}  // namespace sidewinder::vhost_user

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "frontend/vhost_user/virtio_block_device.h"
+#include "frontend/vhost_user/virtqueue.h"
+#include "runtime/descriptor_watcher.h"
+
+namespace sidewinder::vhost_user {
+
+// Serves one started virtqueue: takes requests after a kick, and writes their results to guest memory.
+// Results that arrive after its destruction are dropped. After a malformed descriptor chain it takes no more
+// requests, so the guest has to reset the device.
+class RequestQueue {
+ public:
+  // `call_event` signals interrupts; it may be closed or replaced at any time. `name` is for log messages.
+  RequestQueue(UringEventLoop& loop, VirtioBlockDevice& device, const GuestContext& guest,
+               std::unique_ptr<Virtqueue> virtqueue, FileDescriptor kick_event,
+               const FileDescriptor& call_event, std::string name);
+
+  // Starts disabled.
+  void SetEnabled(bool is_enabled);
+  void ProcessRequests();
+  Virtqueue& virtqueue() { return *virtqueue_; }
+
+  // Takes no new requests. Once none is in flight, passes the next index of the available ring to `callback`,
+  // which may destroy the queue.
+  void Drain(absl::AnyInvocable<void(uint16_t)> callback);
+
+ private:
+  void HandleKick();
+  bool CanTakeRequest() const;
+  void CompleteRequest(DescriptorChain& chain, const absl::StatusOr<BufferList>& result);
+  void WriteSegment(GuestBuffer::Segment segment, const uint8_t* data) const;
+  void ScheduleNotification();
+  void Notify();
+  void Fail(const absl::Status& error);
+
+  UringEventLoop& loop_;
+  VirtioBlockDevice& device_;
+  const GuestContext& guest_;
+  const std::unique_ptr<Virtqueue> virtqueue_;
+  const FileDescriptor kick_event_;
+  const FileDescriptor& call_event_;
+  const std::string name_;
+  DescriptorWatcher kick_watcher_;
+  size_t in_flight_count_ = 0;
+  bool is_enabled_ = false;
+  bool has_failed_ = false;
+  bool is_notification_pending_ = false;
+  absl::AnyInvocable<void(uint16_t)> drain_callback_;
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder::vhost_user

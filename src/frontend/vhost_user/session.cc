@@ -1,0 +1,260 @@
+#include "frontend/vhost_user/session.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include "base/status_macros.h"
+
+namespace sidewinder::vhost_user {
+namespace {
+
+constexpr uint64_t kFeatures = VirtioBlockDevice::kFeatures | 1ULL << VIRTIO_F_VERSION_1 |
+                               1ULL << VIRTIO_RING_F_INDIRECT_DESC | 1ULL << VIRTIO_RING_F_EVENT_IDX |
+                               kLogAllFeature | kProtocolFeaturesFeature;
+constexpr uint64_t kProtocolFeatures = kMultiQueueProtocolFeature | kLogProtocolFeature |
+                                       kBackendSocketProtocolFeature | kConfigProtocolFeature |
+                                       kInflightProtocolFeature;
+
+absl::StatusOr<uint64_t> GetInflightRegionSize(const InflightRegion& region) {
+  if (region.queue_count > VirtioBlockDevice::kMaxQueueCount || region.queue_size > Virtqueue::kMaxSize) {
+    return absl::InvalidArgumentError(
+        fmt::format("queue_count={} or queue_size={} is too large", region.queue_count, region.queue_size));
+  }
+  return region.queue_count * InflightLog::GetSizePerQueue(region.queue_size);
+}
+
+}  // namespace
+
+Session::Session(UringEventLoop& loop, VirtioBlockDevice& device, FileDescriptor socket, std::string name,
+                 Task close_callback)
+    : loop_(loop),
+      device_(device),
+      socket_(std::move(socket)),
+      name_(std::move(name)),
+      close_callback_(std::move(close_callback)),
+      watcher_(loop, socket_.get(), Readiness::kReadable, [this] { HandleInput(); }) {
+  watcher_.SetEnabled(true);
+}
+
+void Session::ResumeQueues() {
+  // Starting at a different queue each time shares the device's bounds between them.
+  const auto first = queues_.upper_bound(last_resumed_index_);
+  last_resumed_index_ = first != queues_.end() ? first->first : 0;
+  const auto resume = [](auto& entry) {
+    if (entry.second.server) entry.second.server->ProcessRequests();
+  };
+  std::for_each(first, queues_.end(), resume);
+  std::for_each(queues_.begin(), first, resume);
+}
+
+void Session::ReportSizeChange() {
+  // QEMU ignores the message while the device is stopped, and does not read the size after a reconnect.
+  const bool is_started = !queues_.empty() && queues_.begin()->second.server;
+  if (is_started && backend_socket_.IsOpen() && reported_capacity_ != device_.GetConfig().capacity)
+    SendMessage(backend_socket_, MessageType::kBackendConfigChange, 0, "").IgnoreError();
+}
+
+bool Session::HasPeerClosed() const {
+  pollfd request{.fd = socket_.get(), .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
+}
+
+void Session::HandleInput() {
+  absl::StatusOr<std::optional<Message>> message = reader_.ReadMessage(socket_);
+  if (!message.ok()) return Close(message.status());
+  if (!message->has_value()) return;
+  if (const absl::Status status = HandleMessage(**message); !status.ok()) {
+    Close(absl::Status(status.code(),
+                       fmt::format("message type={}: {}", static_cast<uint32_t>((*message)->type),
+                                   std::string(status.message()))));
+  }
+}
+
+absl::Status Session::HandleMessage(Message& message) {
+  if (is_reply_pending_) return absl::FailedPreconditionError("the previous message has not been answered");
+  switch (message.type) {
+    case MessageType::kGetFeatures:
+      return SendReply(message.type, EncodeValue(kFeatures));
+    case MessageType::kGetProtocolFeatures:
+      return SendReply(message.type, EncodeValue(kProtocolFeatures));
+    case MessageType::kGetQueueCount:
+      return SendReply(message.type, EncodeValue<uint64_t>(VirtioBlockDevice::kMaxQueueCount));
+    case MessageType::kSetOwner:
+    case MessageType::kResetOwner:
+    case MessageType::kSetProtocolFeatures:
+    case MessageType::kSetQueueError:
+      return absl::OkStatus();
+    case MessageType::kSetFeatures:
+      return SetFeatures(message);
+    case MessageType::kSetMemoryTable:
+      return SetMemoryTable(message);
+    case MessageType::kSetLogBase:
+      return SetLogBase(message);
+    case MessageType::kSetQueueAddresses:
+      return SetQueueAddresses(message);
+    case MessageType::kSetQueueSize:
+    case MessageType::kSetQueueBase:
+    case MessageType::kSetQueueEnabled:
+    case MessageType::kGetQueueBase:
+      return HandleQueueValue(message);
+    case MessageType::kSetQueueKick:
+    case MessageType::kSetQueueCall:
+      return HandleQueueEvent(message);
+    case MessageType::kSetBackendSocket: {
+      SW_ASSIGN_OR_RETURN(backend_socket_, message.TakeDescriptor());
+      return absl::OkStatus();
+    }
+    case MessageType::kGetConfig:
+      return SendConfig(message);
+    case MessageType::kGetInflightRegion:
+      return SendInflightRegion(message);
+    case MessageType::kSetInflightRegion:
+      return SetInflightRegion(message);
+  }
+  return absl::UnimplementedError("not supported");
+}
+
+absl::Status Session::SetFeatures(Message& message) {
+  SW_ASSIGN_OR_RETURN(guest_.features, message.TakeValue<uint64_t>());
+  guest_.dirty_log.SetEnabled((guest_.features & kLogAllFeature) != 0);
+  return absl::OkStatus();
+}
+
+absl::Status Session::SetMemoryTable(Message& message) {
+  SW_ASSIGN_OR_RETURN(const auto table, message.TakeValue<MemoryTableHeader>());
+  auto memory = std::make_shared<GuestMemory>();
+  for (uint32_t index = 0; index < table.region_count; ++index) {
+    SW_ASSIGN_OR_RETURN(const auto region, message.TakeValue<MemoryRegion>());
+    SW_ASSIGN_OR_RETURN(const FileDescriptor file, message.TakeDescriptor());
+    SW_RETURN_IF_ERROR(memory->AddRegion(region, file));
+  }
+  guest_.memory = std::move(memory);
+  return absl::OkStatus();
+}
+
+absl::Status Session::SetLogBase(Message& message) {
+  SW_ASSIGN_OR_RETURN(const auto region, message.TakeValue<FileRegion>());
+  SW_ASSIGN_OR_RETURN(const FileDescriptor file, message.TakeDescriptor());
+  SW_ASSIGN_OR_RETURN(SharedMapping bitmap, MapFileRegion(file, region));
+  guest_.dirty_log.SetBitmap(std::move(bitmap));
+  return SendReply(message.type, EncodeValue<uint64_t>(0));
+}
+
+absl::Status Session::SetQueueAddresses(Message& message) {
+  SW_ASSIGN_OR_RETURN(const auto addresses, message.TakeValue<QueueAddresses>());
+  SW_ASSIGN_OR_RETURN(Queue* const queue, GetQueue(addresses.queue_index));
+  queue->addresses = addresses;
+  if (queue->server) queue->server->virtqueue().UpdateLogging(addresses);
+  return absl::OkStatus();
+}
+
+absl::Status Session::HandleQueueValue(Message& message) {
+  SW_ASSIGN_OR_RETURN(const auto payload, message.TakeValue<QueueValue>());
+  SW_ASSIGN_OR_RETURN(Queue* const queue, GetQueue(payload.queue_index));
+  if (message.type == MessageType::kGetQueueBase) return StopQueue(payload.queue_index);
+  if (message.type == MessageType::kSetQueueSize) {
+    queue->size = payload.value;
+  } else if (message.type == MessageType::kSetQueueBase) {
+    queue->base_index = payload.value;
+  } else {
+    queue->is_enabled = payload.value != 0;
+    if (queue->server) queue->server->SetEnabled(queue->is_enabled);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Session::HandleQueueEvent(Message& message) {
+  SW_ASSIGN_OR_RETURN(const uint64_t payload, message.TakeValue<uint64_t>());
+  const uint32_t queue_index = payload & kQueueIndexMask;
+  SW_ASSIGN_OR_RETURN(Queue* const queue, GetQueue(queue_index));
+  FileDescriptor event = message.TakeDescriptor().value_or(FileDescriptor());
+  fcntl(event.get(), F_SETFL, O_NONBLOCK);
+  if (message.type == MessageType::kSetQueueKick) {
+    SW_RETURN_IF_ERROR(StartQueue(queue_index, std::move(event)));
+  } else {
+    queue->call_event = std::move(event);
+  }
+  // An interrupt may have been lost with the previous process or the previous descriptor.
+  if (queue->server) eventfd_write(queue->call_event.get(), 1);
+  return absl::OkStatus();
+}
+
+absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event) {
+  Queue& queue = queues_.at(queue_index);
+  if (queue.server || !kick_event.IsOpen()) {
+    return absl::FailedPreconditionError(
+        fmt::format("queue_index={} is already started or has no kick descriptor", queue_index));
+  }
+  std::optional<InflightLog> inflight_log;
+  if (queue_index < inflight_region_.queue_count)
+    inflight_log.emplace(inflight_mapping_, inflight_region_.queue_size, queue_index);
+  SW_ASSIGN_OR_RETURN(auto virtqueue,
+                      Virtqueue::Create(guest_, queue.size, queue.addresses, std::move(inflight_log)));
+  queue.server.emplace(loop_, device_, guest_, std::move(virtqueue), std::move(kick_event), queue.call_event,
+                       fmt::format("{} queue_index={}", name_, queue_index));
+  queue.server->SetEnabled(queue.is_enabled || (guest_.features & kProtocolFeaturesFeature) == 0);
+  if (queue_index == 0) ReportSizeChange();
+  return absl::OkStatus();
+}
+
+absl::Status Session::StopQueue(uint32_t queue_index) {
+  Queue& queue = queues_.at(queue_index);
+  is_reply_pending_ = queue.server.has_value();
+  if (!is_reply_pending_)
+    return SendReply(MessageType::kGetQueueBase, EncodeValue(QueueValue{queue_index, queue.base_index}));
+  queue.server->Drain([this, &queue, queue_index](uint16_t next_available_index) {
+    queue.base_index = next_available_index;
+    queue.server.reset();
+    if (const absl::Status status = StopQueue(queue_index); !status.ok()) Close(status);
+  });
+  return absl::OkStatus();
+}
+
+absl::Status Session::SendConfig(Message& message) {
+  SW_ASSIGN_OR_RETURN(const auto header, message.TakeValue<ConfigHeader>());
+  if (header.size != message.payload.size())
+    return absl::InvalidArgumentError(fmt::format("size={} does not match the payload", header.size));
+  const virtio_blk_config config = device_.GetConfig();
+  if (header.offset == 0) reported_capacity_ = config.capacity;
+  // Fields of later versions of the specification read as zero.
+  std::string bytes = EncodeValue(config).erase(0, header.offset);
+  bytes.resize(header.size);
+  return SendReply(message.type, EncodeValue(header) + bytes);
+}
+
+absl::Status Session::SendInflightRegion(Message& message) {
+  SW_ASSIGN_OR_RETURN(auto region, message.TakeValue<InflightRegion>());
+  SW_ASSIGN_OR_RETURN(const uint64_t size, GetInflightRegionSize(region));
+  SW_ASSIGN_OR_RETURN(const FileDescriptor file, CreateSealedMemoryFile(size));
+  region.file_region = {.size = size, .offset = 0};
+  return SendReply(message.type, EncodeValue(region), std::array{file.get()});
+}
+
+absl::Status Session::SetInflightRegion(Message& message) {
+  SW_ASSIGN_OR_RETURN(inflight_region_, message.TakeValue<InflightRegion>());
+  SW_ASSIGN_OR_RETURN(const uint64_t size, GetInflightRegionSize(inflight_region_));
+  SW_ASSIGN_OR_RETURN(const FileDescriptor file, message.TakeDescriptor());
+  SW_ASSIGN_OR_RETURN(inflight_mapping_,
+                      MapFileRegion(file, {.size = size, .offset = inflight_region_.file_region.offset}));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Session::Queue*> Session::GetQueue(uint32_t queue_index) {
+  if (queue_index < VirtioBlockDevice::kMaxQueueCount) return &queues_[queue_index];
+  return absl::InvalidArgumentError(
+      fmt::format("queue_index={} is not less than {}", queue_index, VirtioBlockDevice::kMaxQueueCount));
+}
+
+absl::Status Session::SendReply(MessageType type, const std::string& payload,
+                                std::span<const int> descriptors) {
+  return SendMessage(socket_, type, kReplyFlag, payload, descriptors);
+}
+
+void Session::Close(const absl::Status& reason) {
+  spdlog::log(absl::IsUnavailable(reason) ? spdlog::level::info : spdlog::level::warn, "{} disconnected: {}",
+              name_, std::string(reason.message()));
+  std::exchange(close_callback_, nullptr)();
+}
+
+}  // namespace sidewinder::vhost_user

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "frontend/vhost_user/message.h"
+#include "frontend/vhost_user/request_queue.h"
+
+namespace sidewinder::vhost_user {
+
+// The control plane of one front-end connection.
+class Session {
+ public:
+  // `close_callback` runs when the front end disconnects or violates the protocol, and must destroy the
+  // session. `name` is for log messages.
+  Session(UringEventLoop& loop, VirtioBlockDevice& device, FileDescriptor socket, std::string name,
+          Task close_callback);
+
+  // Continues the queues that stopped because the device was at its bounds.
+  void ResumeQueues();
+  // Tells the front end if it has not seen the device's current size.
+  void ReportSizeChange();
+  // May be true before `close_callback` has run.
+  bool HasPeerClosed() const;
+
+ private:
+  struct Queue {
+    uint32_t size = 0;
+    uint16_t base_index = 0;  // Only reported back: a starting queue derives it from the used ring.
+    QueueAddresses addresses{};
+    bool is_enabled = false;
+    FileDescriptor call_event;
+    std::optional<RequestQueue> server;  // Set while the queue is started.
+  };
+
+  void HandleInput();
+  absl::Status HandleMessage(Message& message);
+  absl::Status HandleQueueValue(Message& message);
+  absl::Status HandleQueueEvent(Message& message);
+  absl::Status SetFeatures(Message& message);
+  absl::Status SetMemoryTable(Message& message);
+  absl::Status SetLogBase(Message& message);
+  absl::Status SetQueueAddresses(Message& message);
+  absl::Status SendConfig(Message& message);
+  absl::Status SendInflightRegion(Message& message);
+  absl::Status SetInflightRegion(Message& message);
+  absl::Status StartQueue(uint32_t queue_index, FileDescriptor kick_event);
+  absl::Status StopQueue(uint32_t queue_index);
+  absl::StatusOr<Queue*> GetQueue(uint32_t queue_index);
+  absl::Status SendReply(MessageType type, const std::string& payload, std::span<const int> descriptors = {});
+  void Close(const absl::Status& reason);
+
+  UringEventLoop& loop_;
+  VirtioBlockDevice& device_;
+  const FileDescriptor socket_;
+  const std::string name_;
+  Task close_callback_;
+  DescriptorWatcher watcher_;
+  MessageReader reader_;
+  FileDescriptor backend_socket_;
+  GuestContext guest_;
+  InflightRegion inflight_region_{};
+  SharedMapping inflight_mapping_;
+  std::map<uint32_t, Queue> queues_;
+  bool is_reply_pending_ = false;
+  uint64_t reported_capacity_ = 0;
+  uint32_t last_resumed_index_ = 0;
+};
+
+}  // namespace sidewinder::vhost_user

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "base/block_device.h"
+#include "runtime/unix_socket.h"
+
+namespace sidewinder {
+
+struct VhostUserOptions {
+  std::string serial;  // The guest sees its first 20 bytes as the disk's serial number.
+  std::filesystem::perms permissions = UnixListener::kOwnerOnly;
+};
+
+// Serves a BlockDevice as a vhost-user-blk back end, to one front end (such as QEMU) at a time. Belongs to
+// one event loop.
+//
+// Requests that are in flight when the export is destroyed, or its process is killed, are not failed: the
+// next export at the same path runs them again once the front end has reconnected. So destroy the export
+// before the device starts to fail requests with Aborted.
+class VhostUserExport {
+ public:
+  // `device` must outlive the export.
+  static absl::StatusOr<std::unique_ptr<VhostUserExport>> Listen(UringEventLoop& loop,
+                                                                 const std::filesystem::path& socket_path,
+                                                                 BlockDevice& device,
+                                                                 const VhostUserOptions& options);
+  virtual ~VhostUserExport() = default;
+
+  // Makes the guest read the device's size again.
+  virtual void NotifyResize() = 0;
+  virtual bool IsConnected() const = 0;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,106 @@
+#pragma once
+
+// The messages of the vhost-user protocol (QEMU's docs/interop/vhost-user.rst), in native byte order.
+
+#include <cstdint>
+
+namespace sidewinder::vhost_user {
+
+enum class MessageType : uint32_t {
+  kGetFeatures = 1,
+  kSetFeatures = 2,
+  kSetOwner = 3,
+  kResetOwner = 4,
+  kSetMemoryTable = 5,
+  kSetLogBase = 6,
+  kSetQueueSize = 8,
+  kSetQueueAddresses = 9,
+  kSetQueueBase = 10,
+  kGetQueueBase = 11,  // Also stops the queue.
+  kSetQueueKick = 12,  // Also starts the queue.
+  kSetQueueCall = 13,
+  kSetQueueError = 14,
+  kGetProtocolFeatures = 15,
+  kSetProtocolFeatures = 16,
+  kGetQueueCount = 17,
+  kSetQueueEnabled = 18,
+  kSetBackendSocket = 21,
+  kGetConfig = 24,
+  kGetInflightRegion = 31,
+  kSetInflightRegion = 32,
+
+  kBackendConfigChange = 2,  // On the back-end socket.
+};
+
+inline constexpr uint32_t kVersion = 1;
+inline constexpr uint32_t kVersionMask = 3;
+inline constexpr uint32_t kReplyFlag = 4;
+
+// Negotiated together with the virtio features.
+inline constexpr uint64_t kLogAllFeature = 1ULL << 26;
+inline constexpr uint64_t kProtocolFeaturesFeature = 1ULL << 30;
+
+inline constexpr uint64_t kMultiQueueProtocolFeature = 1ULL << 0;
+inline constexpr uint64_t kLogProtocolFeature = 1ULL << 1;
+inline constexpr uint64_t kBackendSocketProtocolFeature = 1ULL << 5;
+inline constexpr uint64_t kConfigProtocolFeature = 1ULL << 9;
+inline constexpr uint64_t kInflightProtocolFeature = 1ULL << 12;
+
+inline constexpr uint32_t kMaxMemoryRegionCount = 8;
+inline constexpr uint64_t kQueueIndexMask = 0xff;  // In kSetQueueKick, kSetQueueCall and kSetQueueError.
+
+struct MessageHeader {
+  MessageType type;
+  uint32_t flags;
+  uint32_t payload_size;
+};
+
+// kSetMemoryTable carries a 32-bit count, padding, and that many regions.
+struct MemoryTableHeader {
+  uint32_t region_count;
+  uint32_t padding;
+};
+
+struct MemoryRegion {
+  uint64_t guest_address;
+  uint64_t size;
+  uint64_t frontend_address;
+  uint64_t file_offset;
+};
+
+struct QueueValue {
+  uint32_t queue_index;
+  uint32_t value;
+};
+
+struct QueueAddresses {
+  static constexpr uint32_t kLogUsedRingFlag = 1;
+
+  uint32_t queue_index;
+  uint32_t flags;
+  uint64_t descriptor_table;  // These three are virtual addresses of the front end.
+  uint64_t used_ring;
+  uint64_t available_ring;
+  uint64_t used_ring_guest_address;
+};
+
+struct FileRegion {
+  uint64_t size;
+  uint64_t offset;
+};
+
+struct InflightRegion {
+  FileRegion file_region;
+  uint16_t queue_count;
+  uint16_t queue_size;
+  uint32_t padding;
+};
+
+// `size` bytes of the device's configuration space follow.
+struct ConfigHeader {
+  uint32_t offset;
+  uint32_t size;
+  uint32_t flags;
+};
+
+}  // namespace sidewinder::vhost_user

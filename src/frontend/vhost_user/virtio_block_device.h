@@ -1,0 +1,55 @@
+#pragma once
+
+#include <string>
+
+#include "base/block_device.h"
+#include "base/event_loop.h"
+#include "frontend/vhost_user/guest_memory.h"
+#include "frontend/vhost_user/virtio.h"
+
+namespace sidewinder::vhost_user {
+
+// Validates virtio-blk requests and runs them on a BlockDevice. Outlives connections, so that the requests of
+// a closed connection still count against its bounds.
+class VirtioBlockDevice {
+ public:
+  static constexpr uint16_t kMaxQueueCount = 256;
+  // Without VIRTIO_BLK_F_FLUSH the guest knows that writes are durable, and sends no flushes.
+  static constexpr uint64_t kFeatures = 1ULL << VIRTIO_BLK_F_SIZE_MAX | 1ULL << VIRTIO_BLK_F_SEG_MAX |
+                                        1ULL << VIRTIO_BLK_F_BLK_SIZE | 1ULL << VIRTIO_BLK_F_TOPOLOGY |
+                                        1ULL << VIRTIO_BLK_F_MQ | 1ULL << VIRTIO_BLK_F_DISCARD |
+                                        1ULL << VIRTIO_BLK_F_WRITE_ZEROES;
+
+  // `resume_callback` runs when CanStartRequest has become true again.
+  VirtioBlockDevice(EventLoop& loop, BlockDevice& device, std::string serial, Task resume_callback);
+
+  virtio_blk_config GetConfig() const;
+
+  bool CanStartRequest() const;
+
+  // Copies `input` before it returns, and never accesses guest memory afterwards. `output_size` excludes the
+  // status byte. `callback` receives at most `output_size` bytes, or Unimplemented for an unsupported
+  // request.
+  void StartRequest(GuestBuffer& input, uint64_t output_size, ResultCallback<BufferList> callback);
+
+ private:
+  struct Command {
+    uint32_t type;
+    ByteRange range;
+  };
+
+  absl::StatusOr<Command> ParseCommand(GuestBuffer& input, uint64_t output_size) const;
+  absl::StatusOr<Command> ValidateRange(uint32_t type, uint64_t sector, uint64_t length,
+                                        uint64_t max_length) const;
+  void ReleaseRequest(uint64_t byte_count);
+
+  EventLoop& loop_;
+  BlockDevice& device_;
+  const Buffer serial_;
+  Task resume_callback_;
+  size_t request_count_ = 0;
+  uint64_t byte_count_ = 0;
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder::vhost_user

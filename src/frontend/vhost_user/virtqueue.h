@@ -1,0 +1,81 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "frontend/vhost_user/guest_memory.h"
+#include "frontend/vhost_user/inflight_log.h"
+#include "frontend/vhost_user/virtio.h"
+
+namespace sidewinder::vhost_user {
+
+// What the queues of one connection share. The front end may change it while they run.
+struct GuestContext {
+  uint64_t features = 0;
+  std::shared_ptr<const GuestMemory> memory = std::make_shared<GuestMemory>();
+  DirtyLog dirty_log;
+};
+
+// One request of the guest.
+struct DescriptorChain {
+  uint16_t head_index = 0;
+  GuestBuffer readable;
+  GuestBuffer writable;
+  std::shared_ptr<const GuestMemory> memory;  // Keeps both buffers mapped.
+};
+
+// The device side of a split virtqueue. The guest may change the rings at any time, so every value is copied
+// out of them before it is validated.
+class Virtqueue {
+ public:
+  static constexpr uint32_t kMaxSize = 1024;
+
+  // Resumes after the requests that the used ring and `inflight_log` account for.
+  static absl::StatusOr<std::unique_ptr<Virtqueue>> Create(const GuestContext& guest, uint32_t size,
+                                                           const QueueAddresses& addresses,
+                                                           std::optional<InflightLog> inflight_log);
+
+  // Takes the dirty logging of the used ring from `addresses`.
+  void UpdateLogging(const QueueAddresses& addresses);
+
+  // True while requests that an earlier connection left in flight have not been taken again.
+  bool HasReplays() const { return !replay_head_indexes_.empty(); }
+  uint16_t GetNextAvailableIndex() const { return next_available_index_; }
+
+  // If it returns false, the guest will send a kick for its next request.
+  bool PollForRequest();
+  // Requires that PollForRequest returned true. After an error the queue is unusable.
+  absl::Status TakeRequest(DescriptorChain& chain);
+  void CompleteRequest(uint16_t head_index, uint32_t written_size);
+
+  // Returns whether the guest wants an interrupt for the requests completed since the last call.
+  bool TakeInterruptRequest();
+
+ private:
+  Virtqueue(const GuestContext& guest, uint16_t size)
+      : guest_(guest), ring_memory_(guest.memory), size_(size) {}
+
+  absl::Status MapRings(const QueueAddresses& addresses);
+  absl::StatusOr<uint16_t> TakeHeadIndex();
+  absl::Status ReadChain(std::span<const vring_desc> table, uint16_t index, DescriptorChain& chain) const;
+  absl::Status ReadIndirectChain(const vring_desc& descriptor, DescriptorChain& chain) const;
+  template <typename Field>
+  void StoreInUsedRing(Field& field, Field value);
+  bool UsesEventIndex() const { return (guest_.features & (1ULL << VIRTIO_RING_F_EVENT_IDX)) != 0; }
+
+  const GuestContext& guest_;
+  const std::shared_ptr<const GuestMemory> ring_memory_;
+  const uint16_t size_;
+  const vring_desc* descriptors_ = nullptr;
+  vring_avail* available_ring_ = nullptr;
+  vring_used* used_ring_ = nullptr;
+  std::optional<uint64_t> logged_used_ring_address_;
+  std::optional<InflightLog> inflight_log_;
+  std::deque<uint16_t> replay_head_indexes_;
+  uint16_t available_index_ = 0;  // As last read from the ring.
+  uint16_t next_available_index_ = 0;
+  uint16_t used_index_ = 0;
+  uint16_t interrupt_used_index_ = 0;  // At the last TakeInterruptRequest.
+};
+
+}  // namespace sidewinder::vhost_user
