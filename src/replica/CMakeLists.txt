@@ -1,0 +1,3 @@
+sidewinder_add_library(replica
+  DEPENDS sidewinder_protocol sidewinder_store proto_replica proto_server PkgConfig::xxhash spdlog::spdlog
+  TEST_DEPENDS sidewinder_simulated sidewinder_disk)

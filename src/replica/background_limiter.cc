@@ -1,0 +1,102 @@
+#include "replica/background_limiter.h"
+
+#include <algorithm>
+
+namespace sidewinder {
+namespace {
+
+// A disk holds at most this share of a second's budget, which is all that it takes from others if it freezes.
+constexpr double kMaxOutstandingShare = 0.1;
+constexpr Duration kMinRetryDelay = 1ms;  // Batches small operations.
+constexpr Duration kServerBudgetPollInterval = 20ms;
+
+uint64_t GetDiskCost(uint64_t byte_count) { return std::max(byte_count, BackgroundLimiter::kMinDiskCost); }
+
+}  // namespace
+
+BackgroundLimiter::BackgroundLimiter(EventLoop& loop, DiskGroup& group, uint64_t disk_bandwidth,
+                                     Task retry_handler)
+    : loop_(loop),
+      group_(group),
+      disk_bandwidth_(disk_bandwidth),
+      retry_handler_(std::move(retry_handler)),
+      retry_timer_(loop) {}
+
+bool BackgroundLimiter::TryAcquire(uint64_t byte_count) {
+  if (reservation_ && reservation_->byte_count != byte_count) CancelReservation();
+  if (retry_timer_.IsPending()) return false;
+  if (!reservation_ && !ReserveDiskBudget(byte_count)) return false;
+  if (!reservation_->has_server_budget && !ReserveServerBudget()) {
+    ScheduleRetry(kServerBudgetPollInterval);
+    return false;
+  }
+  if (reservation_->start_time > loop_.GetTime()) {
+    ScheduleRetry(reservation_->start_time - loop_.GetTime());
+    return false;
+  }
+  reservation_.reset();
+  outstanding_bytes_ += byte_count;
+  prepaid_bytes_ += byte_count;
+  return true;
+}
+
+void BackgroundLimiter::CancelReservation() {
+  if (!reservation_) return;
+  disk_budget_.Release(GetDiskCost(reservation_->byte_count), loop_.GetTime());
+  if (reservation_->has_server_budget) group_.ReleaseBackground(reservation_->byte_count, loop_.GetTime());
+  reservation_.reset();
+  retry_timer_.Cancel();
+}
+
+void BackgroundLimiter::Release(uint64_t byte_count) {
+  disk_budget_.Release(GetDiskCost(byte_count), loop_.GetTime());
+  group_.ReleaseBackground(byte_count, loop_.GetTime());
+  outstanding_bytes_ -= byte_count;
+  prepaid_bytes_ = std::min(prepaid_bytes_, outstanding_bytes_);
+}
+
+void BackgroundLimiter::RecordDeviceBytes(uint64_t byte_count) {
+  const uint64_t paid_bytes = std::min(byte_count, prepaid_bytes_);
+  prepaid_bytes_ -= paid_bytes;
+  if (paid_bytes == byte_count) return;
+  disk_budget_.Charge(byte_count - paid_bytes, GetDiskLimit(), loop_.GetTime());
+  group_.ChargeBackground(byte_count - paid_bytes, loop_.GetTime());
+}
+
+void BackgroundLimiter::RecordGuestLatency(Duration latency) {
+  backoff_.RecordGuestLatency(latency);
+  backoff_.Update(loop_.GetTime());
+}
+
+uint64_t BackgroundLimiter::GetEffectiveLimit() const {
+  return group_.GetBackgroundLimit(std::min(disk_bandwidth_, group_.GetServerBandwidth()));
+}
+
+bool BackgroundLimiter::ReserveDiskBudget(uint64_t byte_count) {
+  const MonotonicTime current_time = loop_.GetTime();
+  const uint64_t effective_limit = GetEffectiveLimit();
+  if (outstanding_bytes_ > kMaxOutstandingShare * effective_limit) return false;
+  const auto budget_time = disk_budget_.Reserve(GetDiskCost(byte_count), GetDiskLimit(), current_time);
+  if (!budget_time) return false;
+
+  backoff_.Update(current_time);
+  const MonotonicTime start_time = std::max(*budget_time, next_backoff_time_);
+  next_backoff_time_ =
+      start_time + GetTransferDuration(byte_count, backoff_.GetRateFactor() * effective_limit);
+  reservation_ = Reservation{byte_count, start_time};
+  return true;
+}
+
+bool BackgroundLimiter::ReserveServerBudget() {
+  const auto budget_time = group_.ReserveBackground(reservation_->byte_count, loop_.GetTime());
+  if (!budget_time) return false;
+  reservation_->start_time = std::max(reservation_->start_time, *budget_time);
+  reservation_->has_server_budget = true;
+  return true;
+}
+
+void BackgroundLimiter::ScheduleRetry(Duration delay) {
+  retry_timer_.Start(std::max(delay, kMinRetryDelay), [this] { retry_handler_(); });
+}
+
+}  // namespace sidewinder

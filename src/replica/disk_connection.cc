@@ -1,0 +1,150 @@
+#include "replica/disk_connection.h"
+
+#include "base/coverage.h"
+#include "fmt/format.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+
+DiskConnection::DiskConnection(std::unique_ptr<Connection> connection, MountedDisk& disk)
+    : HostConnection(std::move(connection)), disk_(disk) {}
+
+void DiskConnection::SendResult(const FrameHeader& request, absl::StatusOr<Buffer> payload) {
+  if (payload.ok()) {
+    return SendReply(request, FrameStatus::kOk, disk_.store->GetWriteMark(), *std::move(payload));
+  }
+  const bool is_full = absl::IsResourceExhausted(payload.status());
+  SendError(request, is_full ? FrameStatus::kNoSpace : FrameStatus::kIoError, payload.status().message());
+}
+
+void DiskConnection::SendStatus(const FrameHeader& request, const absl::Status& status) {
+  status.ok() ? SendResult(request, Buffer()) : SendResult(request, status);
+}
+
+void DiskConnection::HandleRequest(Frame request) {
+  switch (request.header.type) {
+    case FrameType::kOpen:
+      return HandleOpen(request);
+    case FrameType::kStoreRecord:
+      return HandleStoreRecord(request);
+    case FrameType::kGetProgress:
+      return SendReply(request.header, FrameStatus::kOk, {}, SerializeMessage(disk_.prober.PollProgress()));
+    default:
+      if (stream_ && stream_->replica().IsOpen()) return HandleStreamRequest(std::move(request));
+      return SendError(
+          request.header, FrameStatus::kInvalidRequest,
+          fmt::format("frame type={} needs an open stream", static_cast<int>(request.header.type)));
+  }
+}
+
+void DiskConnection::HandleStreamRequest(Frame request) {
+  const FrameHeader& header = request.header;
+  switch (header.type) {
+    case FrameType::kGetAllocation: {
+      const auto ranges = disk_.store->GetAllocatedRanges(stream_->replica().id(), header.range());
+      return SendResult(header, SerializeMessage(EncodeRanges(ranges)));
+    }
+    case FrameType::kClearIntent:
+      return HandleClearIntent(request);
+    case FrameType::kAcquireResync: {
+      pb::AcquireResyncRequest message;
+      if (ParseRequest(request, message)) stream_->AcquireResync(header, message.remaining_bytes());
+      return;
+    }
+    case FrameType::kReleaseResync:
+      stream_->ReleaseResync();
+      return SendStatus(header, absl::OkStatus());
+    default:
+      return stream_->SubmitDiskRequest(std::move(request));
+  }
+}
+
+void DiskConnection::HandleOpen(const Frame& request) {
+  const FrameHeader& header = request.header;
+  if (stream_) return SendError(header, FrameStatus::kInvalidRequest, "the connection already has a stream");
+  pb::OpenRequest message;
+  if (!ParseRequest(request, message)) return;
+  if (message.min_protocol_version() > kProtocolVersion ||
+      message.max_protocol_version() < kProtocolVersion) {
+    return SendError(
+        header, FrameStatus::kUnsupportedVersion,
+        fmt::format("the host speaks protocol versions {}..{}, the server speaks {}",
+                    message.min_protocol_version(), message.max_protocol_version(), kProtocolVersion));
+  }
+  Replica* replica = FindReplica(header, message.stream().replica_id());
+  if (replica == nullptr) return;
+  if (replica->IsFenced(message.stream())) {
+    CountRareBranch("replica.open_fenced");
+    pb::OpenReply reply;
+    *reply.mutable_previous_fence() = replica->GetPreviousFence(message.stream().fence());
+    return SendReply(header, FrameStatus::kFenced, {}, SerializeMessage(reply));
+  }
+
+  replica->OpenStream(
+      message.stream(), [this] { Close(); },
+      [this, header](const absl::StatusOr<pb::OpenReply>& reply) {
+        if (reply.ok()) return SendResult(header, SerializeMessage(*reply));
+        stream_.reset();
+        SendStatus(header, reply.status());
+      });
+  stream_ = std::make_unique<Stream>(disk_, *replica,
+                                     [this](const FrameHeader& request, absl::StatusOr<Buffer> payload) {
+                                       SendResult(request, std::move(payload));
+                                     });
+}
+
+void DiskConnection::HandleStoreRecord(const Frame& request) {
+  pb::StoreRecordRequest message;
+  if (!ParseRequest(request, message)) return;
+  Replica* replica = FindReplica(request.header, message.stream().replica_id());
+  if (replica == nullptr) return;
+  if (!replica->IsCurrentStream(message.stream())) {
+    CountRareBranch("replica.record_fenced");
+    return SendReply(request.header, FrameStatus::kFenced);
+  }
+  if (!AdmitMetadataUpdate(request.header, message, *replica)) return;
+  replica->StoreRecord(message, MakeReplyCallback(request.header));
+}
+
+void DiskConnection::HandleClearIntent(const Frame& request) {
+  pb::ClearIntentRequest message;
+  if (ParseRequest(request, message) && AdmitMetadataUpdate(request.header, message, stream_->replica())) {
+    stream_->replica().ClearIntent(message, MakeReplyCallback(request.header));
+  }
+}
+
+bool DiskConnection::ParseRequest(const Frame& request, google::protobuf::MessageLite& message) {
+  if (ParseMessage(request.payload, message)) return true;
+  SendError(
+      request.header, FrameStatus::kInvalidRequest,
+      fmt::format("the payload of {} bytes is not a {}", request.payload.size(), message.GetTypeName()));
+  return false;
+}
+
+Replica* DiskConnection::FindReplica(const FrameHeader& request, ReplicaId replica_id) {
+  Replica* replica = disk_.replica_table.FindReplica(replica_id);
+  if (replica == nullptr) {
+    SendError(request, FrameStatus::kNotFound, fmt::format("the disk has no replica_id={:016x}", replica_id));
+  }
+  return replica;
+}
+
+bool DiskConnection::AdmitMetadataUpdate(const FrameHeader& request,
+                                         const google::protobuf::MessageLite& message,
+                                         const Replica& replica) {
+  if (const absl::Status status = Replica::ValidateSize(message); !status.ok()) {
+    SendError(request, FrameStatus::kInvalidRequest, status.message());
+    return false;
+  }
+  if (!replica.CanUpdateMetadata()) {
+    SendError(request, FrameStatus::kUnavailable, "too many metadata updates are waiting for the disk");
+    return false;
+  }
+  return true;
+}
+
+StatusCallback DiskConnection::MakeReplyCallback(const FrameHeader& request) {
+  return scope_.Bind([this, request](const absl::Status& status) { SendStatus(request, status); });
+}
+
+}  // namespace sidewinder

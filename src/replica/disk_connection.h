@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "replica/host_connection.h"
+#include "replica/mounted_disk.h"
+#include "replica/stream.h"
+
+namespace sidewinder {
+
+// A stream or control connection of a mounted disk. Parses requests and hands them to their component.
+class DiskConnection final : public HostConnection {
+ public:
+  DiskConnection(std::unique_ptr<Connection> connection, MountedDisk& disk);
+
+  bool HasStream() const override { return stream_ != nullptr; }
+
+ private:
+  // Answers with the result of a store operation. Success carries the disk's write mark.
+  void SendResult(const FrameHeader& request, absl::StatusOr<Buffer> payload);
+  void SendStatus(const FrameHeader& request, const absl::Status& status);
+
+  void HandleRequest(Frame request) override;
+  void HandleStreamRequest(Frame request);
+  void HandleOpen(const Frame& request);
+  void HandleStoreRecord(const Frame& request);
+  void HandleClearIntent(const Frame& request);
+
+  // On failure, these three answer the request.
+  bool ParseRequest(const Frame& request, google::protobuf::MessageLite& message);
+  Replica* FindReplica(const FrameHeader& request, ReplicaId replica_id);
+  bool AdmitMetadataUpdate(const FrameHeader& request, const google::protobuf::MessageLite& message,
+                           const Replica& replica);
+
+  StatusCallback MakeReplyCallback(const FrameHeader& request);
+
+  MountedDisk& disk_;
+  std::unique_ptr<Stream> stream_;
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,84 @@
+#include "replica/disk_group.h"
+
+#include <algorithm>
+
+#include "fmt/format.h"
+
+namespace sidewinder {
+
+DiskGroup::DiskGroup(ReplicaConfig config, uint32_t disk_count, PostFunction post_to_disk)
+    : config_(config),
+      post_to_disk_(std::move(post_to_disk)),
+      members_(disk_count),
+      background_fraction_(config.background_fraction) {}
+
+absl::StatusOr<uint32_t> DiskGroup::FindDiskIndex(DiskId disk_id) const {
+  uint32_t unmounted_count = 0;
+  for (uint32_t index = 0; index < members_.size(); ++index) {
+    const DiskId member_id = members_[index].disk_id;
+    if (member_id == 0) {
+      ++unmounted_count;
+    } else if (member_id == disk_id) {
+      return index;
+    }
+  }
+  if (unmounted_count == 0)
+    return absl::NotFoundError(fmt::format("the server has no disk_id={:016x}", disk_id));
+  return absl::UnavailableError(fmt::format(
+      "disk_id={:016x} is not mounted; the server has {} unmounted disks", disk_id, unmounted_count));
+}
+
+MonotonicTime DiskGroup::GetLastWriteTime() const {
+  MonotonicTime last_time;
+  for (const Member& member : members_) last_time = std::max(last_time, member.last_write_time.load());
+  return last_time;
+}
+
+uint32_t DiskGroup::CountDisksWithOutstandingWrite() const {
+  return std::ranges::count_if(members_,
+                               [](const Member& member) { return member.has_outstanding_write.load(); });
+}
+
+void DiskGroup::RequestProbes(uint32_t requester_index, MonotonicTime current_time) {
+  MonotonicTime last_request_time = last_probe_request_time_;
+  if (current_time < std::max(last_request_time, GetLastWriteTime()) + config_.probe_interval ||
+      !last_probe_request_time_.compare_exchange_strong(last_request_time, current_time)) {
+    return;
+  }
+  for (uint32_t index = 0; index < members_.size(); ++index) {
+    Member& member = members_[index];
+    // A disk with an outstanding write probes itself.
+    if (index == requester_index || member.disk_id == 0 || member.has_outstanding_write) continue;
+    post_to_disk_(index, [&member] {
+      if (member.probe_handler) member.probe_handler();
+    });
+  }
+}
+
+uint64_t DiskGroup::GetServerBandwidth() const {
+  if (config_.server_bandwidth_bytes_per_second != 0) return config_.server_bandwidth_bytes_per_second;
+  uint64_t bandwidth = 0;
+  for (const Member& member : members_) bandwidth += member.bandwidth_bytes_per_second;
+  return bandwidth;
+}
+
+uint64_t DiskGroup::GetBackgroundLimit(uint64_t bandwidth) const {
+  return std::max<uint64_t>(1, background_fraction_ * bandwidth);
+}
+
+std::optional<MonotonicTime> DiskGroup::ReserveBackground(uint64_t byte_count, MonotonicTime current_time) {
+  const std::lock_guard lock(budget_mutex_);
+  return budget_.Reserve(byte_count, GetBackgroundLimit(GetServerBandwidth()), current_time);
+}
+
+void DiskGroup::ReleaseBackground(uint64_t byte_count, MonotonicTime current_time) {
+  const std::lock_guard lock(budget_mutex_);
+  budget_.Release(byte_count, current_time);
+}
+
+void DiskGroup::ChargeBackground(uint64_t byte_count, MonotonicTime current_time) {
+  const std::lock_guard lock(budget_mutex_);
+  budget_.Charge(byte_count, GetBackgroundLimit(GetServerBandwidth()), current_time);
+}
+
+}  // namespace sidewinder

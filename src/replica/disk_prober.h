@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/event_loop.h"
+#include "proto/data.pb.h"
+#include "replica/disk_group.h"
+#include "replica/monitored_disk.h"
+#include "store/store.h"
+
+namespace sidewinder {
+
+// Makes the absence of completions meaningful: a disk that has work or is asked about, and completes nothing,
+// gets small operations until one completes. Reads and durable writes are probed apart. An idle disk causes
+// no probe and no timer. See journal/disk-probes.md.
+class DiskProber {
+ public:
+  DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store, DiskGroup& group, uint32_t disk_index);
+  ~DiskProber();
+
+  // Must be called whenever a device operation starts.
+  void HandleOperationStart();
+
+  // Answers a host's poll, and keeps the answer current for the next one.
+  pb::ProgressReply PollProgress();
+
+  // These two are for operators and the controller. Hosts judge by PollProgress.
+  bool IsStalled() const;
+  // Returns the last error if reads or writes fail persistently.
+  absl::Status GetPersistentError() const;
+
+  uint64_t GetProbeCount() const { return probe_count_; }
+
+ private:
+  struct ProbeState {
+    ProbeKind kind;
+    uint64_t outstanding_count = 0;
+    MonotonicTime last_probe_time;
+    MonotonicTime demand_end_time;  // Until then the disk is probed even if it has no work.
+  };
+
+  void ExtendDemand(ProbeKind kind);
+  std::optional<MonotonicTime> GetNextProbeTime(const ProbeState& state) const;
+  void SendDueProbes();
+  bool NeedsEvidenceFromOtherDisks() const;
+  bool HasWork(const ProbeState& state) const;
+  void SendProbe(ProbeState& state);
+
+  EventLoop& loop_;
+  const MonitoredDisk& disk_;
+  Store& store_;
+  DiskGroup& group_;
+  const uint32_t disk_index_;
+  const Duration probe_interval_;
+  std::array<ProbeState, 2> states_{{{ProbeKind::kRead}, {ProbeKind::kDurableWrite}}};  // By ProbeKind.
+  uint64_t probe_count_ = 0;
+  Timer timer_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "replica/disk_prober.h"
+#include "replica/replica_table.h"
+#include "replica/request_scheduler.h"
+#include "replica/resync_admission.h"
+
+namespace sidewinder {
+
+// What the connections of one disk share.
+struct MountedDisk {
+  MountedDisk(EventLoop& loop, const MonitoredDisk& disk, std::unique_ptr<Store> mounted_store,
+              DiskGroup& group, uint32_t disk_index, uint64_t bandwidth)
+      : store(std::move(mounted_store)),
+        prober(loop, disk, *store, group, disk_index),
+        replica_table(loop, *store),
+        scheduler(loop, group, bandwidth),
+        admission(loop, group.config()) {}
+
+  const std::unique_ptr<Store> store;
+  DiskProber prober;
+  ReplicaTable replica_table;
+  RequestScheduler scheduler;
+  ResyncAdmission admission;
+
+  // Of successful requests.
+  uint64_t guest_request_count = 0;
+  uint64_t guest_byte_count = 0;
+  uint64_t background_byte_count = 0;
+};
+
+}  // namespace sidewinder

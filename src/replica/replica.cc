@@ -1,0 +1,144 @@
+#include "replica/replica.h"
+
+#include "base/check.h"
+#include "base/coverage.h"
+#include "fmt/format.h"
+#include "protocol/frame.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+// The metadata holds the contents of two requests, and under 128 bytes of other fields.
+constexpr size_t kMaxRequestSize = (Store::kMaxMetadataSize - 128) / 2;
+constexpr uint64_t kMaxMetadataUpdateCount = 256;
+
+bool IsSameFence(const pb::Fence& left, const pb::Fence& right) {
+  return GetVersion(left) == GetVersion(right) && left.session_id() == right.session_id();
+}
+
+}  // namespace
+
+bool Replica::IsCurrentStream(const pb::StreamId& stream) const {
+  return is_open_ && IsSameFence(stream.fence(), metadata_.fence()) &&
+         stream.stream_number() == metadata_.stream_number();
+}
+
+bool Replica::IsFenced(const pb::StreamId& stream) const {
+  if (!metadata_.has_fence() || GetVersion(stream.fence()) > GetVersion(metadata_.fence())) return false;
+  return !IsSameFence(stream.fence(), metadata_.fence()) ||
+         stream.stream_number() <= metadata_.stream_number();
+}
+
+const pb::Fence& Replica::GetPreviousFence(const pb::Fence& fence) const {
+  return fence.session_id() == metadata_.fence().session_id() ? metadata_.previous_fence()
+                                                              : metadata_.fence();
+}
+
+void Replica::OpenStream(const pb::StreamId& stream, Task end_handler,
+                         ResultCallback<pb::OpenReply> callback) {
+  SW_CHECK(!IsFenced(stream));
+  *metadata_.mutable_previous_fence() = pb::Fence(GetPreviousFence(stream.fence()));
+  *metadata_.mutable_fence() = stream.fence();
+  metadata_.mutable_fence()->DiscardUnknownFields();
+  metadata_.set_stream_number(stream.stream_number());
+
+  // Storing after the drain keeps repeated opens of a frozen disk from queueing one update each.
+  EndStreamAndDrain([this] {
+    StoreMetadata([this, stream_index = closed_stream_count_](const absl::Status& status) {
+      if (stream_index == closed_stream_count_) FinishOpen(status);
+    });
+  });
+  end_handler_ = std::move(end_handler);
+  open_callback_ = std::move(callback);
+}
+
+void Replica::FinishOpen(const absl::Status& status) {
+  if (!status.ok()) return std::exchange(open_callback_, nullptr)(status);
+  is_open_ = true;
+  is_checked_ = true;
+
+  pb::OpenReply reply;
+  reply.set_protocol_version(kProtocolVersion);
+  *reply.mutable_previous_fence() = metadata_.previous_fence();
+  if (metadata_.has_record()) *reply.mutable_record() = metadata_.record();
+  *reply.mutable_intent_ranges() = EncodeRanges(store_.GetIntentRanges(id_));
+  *reply.mutable_intent_base_marks() = metadata_.intent_base_marks();
+  for (const WriteMark mark : store_.GetMountHistory()) *reply.add_mount_history() = EncodeMark(mark);
+  reply.set_last_write_sequence(store_.GetLastWriteSequence(id_));
+  reply.set_rolled_back(metadata_.rolled_back());
+  std::exchange(open_callback_, nullptr)(std::move(reply));
+}
+
+void Replica::CloseStream() {
+  is_open_ = false;
+  ++closed_stream_count_;
+  end_handler_ = nullptr;
+  open_callback_ = nullptr;
+  drain_task_ = nullptr;
+}
+
+void Replica::EndStreamAndDrain(Task task) {
+  if (end_handler_) {
+    CountRareBranch("replica.stream_displaced");
+    std::exchange(end_handler_, nullptr)();
+  }
+  if (operation_count_ == 0) return task();
+  CountRareBranch("replica.drain_waits");
+  drain_task_ = std::move(task);
+}
+
+void Replica::EndOperation() {
+  if (--operation_count_ == 0 && drain_task_) std::exchange(drain_task_, nullptr)();
+}
+
+absl::Status Replica::ValidateSize(const google::protobuf::MessageLite& message) {
+  if (message.ByteSizeLong() <= kMaxRequestSize) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("{} has {} bytes, at most {} can be stored",
+                                                message.GetTypeName(), message.ByteSizeLong(),
+                                                kMaxRequestSize));
+}
+
+bool Replica::CanUpdateMetadata() const { return metadata_update_count_ < kMaxMetadataUpdateCount; }
+
+void Replica::StoreRecord(const pb::StoreRecordRequest& request, StatusCallback callback) {
+  if (request.has_record() &&
+      (!metadata_.has_record() || GetVersion(request.record()) > GetVersion(metadata_.record()))) {
+    *metadata_.mutable_record() = request.record();
+  }
+  if (request.has_rolled_back()) metadata_.set_rolled_back(request.rolled_back());
+  StoreMetadata(std::move(callback));
+}
+
+void Replica::ClearIntent(const pb::ClearIntentRequest& request, StatusCallback callback) {
+  *metadata_.mutable_intent_base_marks() = request.marks();
+  StoreMetadata([this, sequence = request.sequence(), stream_index = closed_stream_count_,
+                 callback = std::move(callback)](absl::Status status) mutable {
+    if (stream_index != closed_stream_count_) status.Update(absl::AbortedError("the stream has ended"));
+    if (!status.ok()) return callback(status);
+    BeginOperation();
+    store_.ClearIntent(id_, sequence, [this, callback = std::move(callback)](absl::Status status) mutable {
+      EndOperation();
+      callback(std::move(status));
+    });
+  });
+}
+
+void Replica::FlagRolledBack(StatusCallback callback) {
+  CountRareBranch("replica.flagged_by_controller_mark");
+  metadata_.set_rolled_back(true);
+  StoreMetadata(std::move(callback));
+}
+
+void Replica::StoreMetadata(StatusCallback callback) {
+  BeginOperation();
+  ++metadata_update_count_;
+  store_.SetMetadata(id_, metadata_.SerializeAsString(),
+                     [this, callback = std::move(callback)](absl::Status status) mutable {
+                       --metadata_update_count_;
+                       callback(std::move(status));
+                       EndOperation();
+                     });
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+
+#include "proto/data.pb.h"
+#include "proto/replica.pb.h"
+#include "store/store.h"
+
+namespace sidewinder {
+
+// The fence and the metadata of one replica.
+//
+// Metadata changes in memory at once and is then stored in full, so after a disk error memory is ahead of the
+// disk. Every reply that depends on metadata therefore follows a successful store of its own.
+class Replica {
+ public:
+  Replica(Store& store, ReplicaId id, pb::ReplicaMetadata metadata, bool is_new)
+      : store_(store), id_(id), metadata_(std::move(metadata)), is_checked_(is_new) {}
+
+  ReplicaId id() const { return id_; }
+  const pb::ReplicaMetadata& metadata() const { return metadata_; }
+  bool IsOpen() const { return is_open_; }
+  bool IsCurrentStream(const pb::StreamId& stream) const;
+  bool IsFenced(const pb::StreamId& stream) const;
+  // Returns the highest fence of a session other than that of `fence`.
+  const pb::Fence& GetPreviousFence(const pb::Fence& fence) const;
+
+  // Requires !IsFenced(stream). Ends the previous stream, waits for its disk operations, and stores the
+  // fence. `end_handler` runs when a later open or a deletion ends this stream, and must call CloseStream.
+  void OpenStream(const pb::StreamId& stream, Task end_handler, ResultCallback<pb::OpenReply> callback);
+  // Drops the handler and the callback of OpenStream.
+  void CloseStream();
+  // Ends the stream, then runs `task` once no disk operation is outstanding, possibly inside the call.
+  void EndStreamAndDrain(Task task);
+
+  // Bracket each disk operation of a stream.
+  void BeginOperation() { ++operation_count_; }
+  void EndOperation();
+
+  // Fails if a StoreRecordRequest or ClearIntentRequest is too large to store.
+  static absl::Status ValidateSize(const google::protobuf::MessageLite& message);
+  // False while too many updates wait for the disk.
+  bool CanUpdateMetadata() const;
+  void StoreRecord(const pb::StoreRecordRequest& request, StatusCallback callback);
+  void ClearIntent(const pb::ClearIntentRequest& request, StatusCallback callback);
+
+  // True if the replica was created in this mount, or a host has seen this mount's history.
+  bool IsChecked() const { return is_checked_; }
+  void FlagRolledBack(StatusCallback callback);
+
+ private:
+  void StoreMetadata(StatusCallback callback);
+  void FinishOpen(const absl::Status& status);
+
+  Store& store_;
+  const ReplicaId id_;
+  pb::ReplicaMetadata metadata_;
+  bool is_checked_;
+  bool is_open_ = false;
+  uint64_t closed_stream_count_ = 0;  // Identifies the current stream in callbacks.
+  Task end_handler_;
+  ResultCallback<pb::OpenReply> open_callback_;
+  uint64_t operation_count_ = 0;  // Metadata updates included.
+  uint64_t metadata_update_count_ = 0;
+  Task drain_task_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "base/event_loop.h"
+#include "replica/replica.h"
+
+namespace sidewinder {
+
+// The replicas of one store, and the controller's orders about them. See DiskService for the contracts.
+class ReplicaTable {
+ public:
+  ReplicaTable(EventLoop& loop, Store& store) : loop_(loop), store_(store) {}
+
+  absl::Status LoadReplicas();
+
+  // Excludes replicas that are being created or deleted.
+  const std::map<ReplicaId, std::unique_ptr<Replica>>& replicas() const { return replicas_; }
+  Replica* FindReplica(ReplicaId replica_id) const;
+
+  void CreateReplica(ReplicaId replica_id, VolumeId volume_id, StatusCallback callback);
+  void DeleteReplica(ReplicaId replica_id, StatusCallback callback);
+  void CheckMark(WriteMark mark, StatusCallback callback);
+
+ private:
+  struct Order {
+    Task start;  // Leads to FinishOrder.
+    StatusCallback callback;
+    std::unique_ptr<Replica> deleted_replica;  // Kept until its operations have finished.
+  };
+
+  // The orders for one replica run one at a time.
+  void QueueOrder(ReplicaId replica_id, Task start, StatusCallback callback);
+  void FinishOrder(ReplicaId replica_id, absl::Status status);
+  void StartCreate(ReplicaId replica_id, VolumeId volume_id);
+  void StartDelete(ReplicaId replica_id);
+  void PostResult(StatusCallback callback, absl::Status status);
+
+  EventLoop& loop_;
+  Store& store_;
+  std::map<ReplicaId, std::unique_ptr<Replica>> replicas_;
+  std::map<ReplicaId, std::deque<Order>> orders_;
+  size_t order_count_ = 0;
+  size_t pending_flag_count_ = 0;
+  absl::Status check_status_;
+  StatusCallback check_callback_;
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,75 @@
+#include "replica/resync_admission.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/coverage.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kActivityInterval = 500ms;
+constexpr Duration kAgeingHalfLife = 10s;  // A waiting resync ranks as half its size after this time.
+// A resync this many times smaller than every active one does not wait for them, as for a rebuild of hours.
+constexpr uint64_t kOvertakeRatio = 16;
+
+}  // namespace
+
+void ResyncAdmission::AddCandidate(Candidate candidate) {
+  waiting_.push_back({std::move(candidate), loop_.GetTime()});
+  ScheduleAdmission();
+}
+
+void ResyncAdmission::RemoveCandidate(ReplicaId replica_id) {
+  const auto has_id = [replica_id](const Entry& entry) { return entry.candidate.replica_id == replica_id; };
+  waiting_.remove_if(has_id);
+  if (admitted_.remove_if(has_id) > 0) ScheduleAdmission();
+}
+
+double ResyncAdmission::GetRank(const Entry& entry) const {
+  if (config_.admission_order == AdmissionOrder::kArrival) return 0;
+  return std::log2(1.0 + entry.candidate.remaining_bytes) -
+         ToSeconds(loop_.GetTime() - entry.start_time) / ToSeconds(kAgeingHalfLife);
+}
+
+bool ResyncAdmission::CanAdmit(const Entry& entry) const {
+  uint32_t active_count = 0;
+  bool may_overtake = config_.admission_order == AdmissionOrder::kSmallestFirst;
+  for (const Entry& admitted : admitted_) {
+    if (!admitted.is_active) continue;
+    ++active_count;
+    may_overtake &= entry.candidate.remaining_bytes < admitted.candidate.remaining_bytes / kOvertakeRatio;
+  }
+  return active_count < config_.max_resyncs_per_disk || may_overtake;
+}
+
+void ResyncAdmission::ScheduleAdmission() {
+  admission_timer_.Start(Duration::zero(), [this] { AdmitCandidates(); });
+}
+
+void ResyncAdmission::AdmitCandidates() {
+  while (true) {
+    auto best = waiting_.end();
+    for (auto entry = waiting_.begin(); entry != waiting_.end(); ++entry) {
+      if (CanAdmit(*entry) && (best == waiting_.end() || GetRank(*entry) < GetRank(*best))) best = entry;
+    }
+    if (best == waiting_.end()) break;
+    admitted_.splice(admitted_.end(), waiting_, best);
+    best->start_time = loop_.GetTime();
+    best->candidate.admit_handler();
+  }
+  if (!admitted_.empty() && !activity_timer_.IsPending()) {
+    activity_timer_.Start(kActivityInterval, [this] { PollActivity(); });
+  }
+}
+
+void ResyncAdmission::PollActivity() {
+  for (Entry& entry : admitted_) {
+    if (loop_.GetTime() - entry.start_time < kActivityInterval) continue;
+    entry.is_active = entry.candidate.poll_activity();
+    if (!entry.is_active) CountRareBranch("replica.admitted_resync_inactive");
+  }
+  AdmitCandidates();
+}
+
+}  // namespace sidewinder

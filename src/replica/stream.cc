@@ -1,0 +1,118 @@
+#include "replica/stream.h"
+
+#include <xxhash.h>
+
+#include <cstring>
+
+namespace sidewinder {
+namespace {
+
+// Between two polls. A resync below this that has no request waiting is limited by something else.
+constexpr uint64_t kMinActiveResyncBytes = 256 * kKiB;
+
+static_assert(sizeof(XXH128_hash_t) == kBlockHashSize);
+
+Buffer HashBlocks(const Buffer& data, uint64_t seed) {
+  const size_t block_count = data.size() / kBlockSize;
+  Buffer hashes = Buffer::Allocate(block_count * kBlockHashSize);
+  for (size_t index = 0; index < block_count; ++index) {
+    const XXH128_hash_t hash = XXH3_128bits_withSeed(data.data() + index * kBlockSize, kBlockSize, seed);
+    std::memcpy(hashes.data() + index * kBlockHashSize, &hash, kBlockHashSize);
+  }
+  return hashes;
+}
+
+void CountRequest(MountedDisk& disk, const FrameHeader& request) {
+  const uint64_t byte_count = request.type == FrameType::kWriteZeroes ? 0 : request.length;
+  if (request.IsBackground()) {
+    disk.background_byte_count += byte_count;
+  } else {
+    disk.guest_byte_count += byte_count;
+    ++disk.guest_request_count;
+  }
+}
+
+}  // namespace
+
+Stream::Stream(MountedDisk& disk, Replica& replica, ReplyHandler reply_handler)
+    : disk_(disk),
+      replica_(replica),
+      reply_handler_(std::move(reply_handler)),
+      key_(disk.scheduler.AddStream(std::bind_front(&Stream::StartDiskRequest, this))) {}
+
+Stream::~Stream() {
+  *self_ = nullptr;
+  disk_.admission.RemoveCandidate(replica_.id());
+  disk_.scheduler.RemoveStream(key_);
+  replica_.CloseStream();
+}
+
+void Stream::SubmitDiskRequest(Frame request) {
+  if (request.header.IsBackground()) ++unanswered_background_count_;
+  disk_.scheduler.SubmitRequest(key_, std::move(request));
+}
+
+void Stream::StartDiskRequest(Frame request, const RequestScheduler::StartedRequest& started) {
+  const FrameHeader& header = request.header;
+  replica_.BeginOperation();
+  auto finish = [&disk = disk_, &replica = replica_, self = self_, header,
+                 started](absl::StatusOr<Buffer> data) {
+    if (data.ok()) CountRequest(disk, header);
+    if (Stream* stream = *self) stream->AnswerDiskRequest(header, std::move(data));
+    disk.scheduler.FinishRequest(started);
+    replica.EndOperation();
+  };
+
+  Store& store = *disk_.store;
+  const TrafficClass traffic_class = header.IsBackground() ? TrafficClass::kBackground : TrafficClass::kGuest;
+  if (!header.IsWrite()) return store.Read(replica_.id(), header.range(), traffic_class, std::move(finish));
+
+  const StoreWriteOptions options{header.sequence, traffic_class};
+  StatusCallback callback = [finish = std::move(finish)](const absl::Status& status) {
+    status.ok() ? finish(Buffer()) : finish(status);
+  };
+  if (header.type == FrameType::kWrite) {
+    store.Write(replica_.id(), header.offset, std::move(request.payload), options, std::move(callback));
+  } else {
+    store.WriteZeroes(replica_.id(), header.range(), options, std::move(callback));
+  }
+}
+
+void Stream::AnswerDiskRequest(const FrameHeader& request, absl::StatusOr<Buffer> data) {
+  if (request.IsBackground()) {
+    --unanswered_background_count_;
+    recent_background_bytes_ += request.length;
+  }
+  if (data.ok() && request.type == FrameType::kHash) data = HashBlocks(*data, request.sequence);
+  reply_handler_(request, std::move(data));
+}
+
+void Stream::AcquireResync(const FrameHeader& request, uint64_t remaining_bytes) {
+  acquire_requests_.push_back(request);
+  if (is_resync_admitted_) return AnswerAcquireRequests();
+  if (acquire_requests_.size() > 1) return;
+  const auto admit = [this] {
+    is_resync_admitted_ = true;
+    recent_background_bytes_ = 0;
+    AnswerAcquireRequests();
+  };
+  disk_.admission.AddCandidate(
+      {replica_.id(), remaining_bytes, admit, [this] { return PollResyncActivity(); }});
+}
+
+void Stream::ReleaseResync() {
+  AnswerAcquireRequests();
+  is_resync_admitted_ = false;
+  disk_.admission.RemoveCandidate(replica_.id());
+}
+
+void Stream::AnswerAcquireRequests() {
+  for (const FrameHeader& request : std::exchange(acquire_requests_, {})) reply_handler_(request, Buffer());
+}
+
+bool Stream::PollResyncActivity() {
+  return std::exchange(recent_background_bytes_, 0) >= kMinActiveResyncBytes ||
+         unanswered_background_count_ > 0;
+}
+
+}  // namespace sidewinder

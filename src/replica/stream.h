@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/frame.h"
+#include "replica/mounted_disk.h"
+
+namespace sidewinder {
+
+// Runs the disk requests and holds the resync admission of one open replica. Destroying it ends the stream:
+// queued requests are dropped, and started ones finish without a reply.
+class Stream {
+ public:
+  using ReplyHandler = absl::AnyInvocable<void(const FrameHeader& request, absl::StatusOr<Buffer> payload)>;
+
+  // Requires a preceding Replica::OpenStream.
+  Stream(MountedDisk& disk, Replica& replica, ReplyHandler reply_handler);
+  ~Stream();
+
+  Replica& replica() const { return replica_; }
+
+  // Takes kRead, kWrite, kWriteZeroes and kHash.
+  void SubmitDiskRequest(Frame request);
+
+  void AcquireResync(const FrameHeader& request, uint64_t remaining_bytes);
+  void ReleaseResync();
+
+ private:
+  void StartDiskRequest(Frame request, const RequestScheduler::StartedRequest& started);
+  void AnswerDiskRequest(const FrameHeader& request, absl::StatusOr<Buffer> data);
+  void AnswerAcquireRequests();
+  bool PollResyncActivity();
+
+  MountedDisk& disk_;
+  Replica& replica_;
+  ReplyHandler reply_handler_;
+  const RequestScheduler::StreamKey key_;
+  // Null after destruction. Shared with the callbacks of started requests.
+  const std::shared_ptr<Stream*> self_ = std::make_shared<Stream*>(this);
+
+  bool is_resync_admitted_ = false;
+  std::vector<FrameHeader> acquire_requests_;
+  uint64_t unanswered_background_count_ = 0;
+  uint64_t recent_background_bytes_ = 0;  // Since the last PollResyncActivity.
+};
+
+}  // namespace sidewinder

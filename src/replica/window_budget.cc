@@ -1,0 +1,52 @@
+#include "replica/window_budget.h"
+
+#include <algorithm>
+
+namespace sidewinder {
+namespace {
+
+// Slack for observers whose sampling times are imprecise.
+constexpr Duration kWindow = 1020ms;
+constexpr double kPacingFraction = 0.95;
+
+}  // namespace
+
+Duration GetTransferDuration(uint64_t byte_count, double bytes_per_second) {
+  return std::chrono::ceil<Duration>(std::chrono::duration<double>(byte_count / bytes_per_second));
+}
+
+std::optional<MonotonicTime> WindowBudget::Reserve(uint64_t cost, uint64_t limit,
+                                                   MonotonicTime current_time) {
+  if (reserved_cost_ > 0 && reserved_cost_ + cost > limit) return std::nullopt;
+  MonotonicTime start_time = std::max(next_start_time_, current_time - kPacingCredit);
+  while (!releases_.empty() && reserved_cost_ + released_cost_ + cost > limit) {
+    start_time = std::max(start_time, releases_.front().expiry_time);
+    ExpireOldest();
+  }
+  reserved_cost_ += cost;
+  next_start_time_ = start_time + GetTransferDuration(cost, kPacingFraction * limit);
+  return start_time;
+}
+
+void WindowBudget::Release(uint64_t cost, MonotonicTime current_time) {
+  while (!releases_.empty() && releases_.front().expiry_time <= current_time) ExpireOldest();
+  reserved_cost_ -= cost;
+  released_cost_ += cost;
+  // Rounding up bounds the number of entries.
+  const MonotonicTime expiry_time = std::chrono::ceil<std::chrono::milliseconds>(current_time + kWindow);
+  if (releases_.empty() || releases_.back().expiry_time < expiry_time) releases_.push_back({expiry_time, 0});
+  releases_.back().cost += cost;
+}
+
+void WindowBudget::Charge(uint64_t cost, uint64_t limit, MonotonicTime current_time) {
+  reserved_cost_ += cost;
+  Release(cost, current_time);
+  next_start_time_ += GetTransferDuration(cost, kPacingFraction * limit);
+}
+
+void WindowBudget::ExpireOldest() {
+  released_cost_ -= releases_.front().cost;
+  releases_.pop_front();
+}
+
+}  // namespace sidewinder
