@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -18,6 +19,8 @@ struct DiskServiceOptions {
   uint32_t disk_index = 0;
   // 0 means the value stored on the disk, which is measured when a blank disk is formatted.
   uint64_t bandwidth_bytes_per_second = 0;
+  // Optional. Runs when the mounted disk stalls, fails or recovers.
+  std::function<void()> state_change_handler;
 };
 
 // Serves the data protocol for the replicas of one disk. Belongs to the disk's event loop. Destroying it
@@ -36,9 +39,11 @@ class DiskService {
   // with kUnavailable while some disk of the group is not mounted, and with kNotFound otherwise.
   virtual void AcceptConnection(DiskId disk_id, std::unique_ptr<Connection> connection) = 0;
 
-  // Both are idempotent.
-  virtual void CreateReplica(ReplicaId replica_id, VolumeId volume_id, StatusCallback callback) = 0;
-  virtual void DeleteReplica(ReplicaId replica_id, StatusCallback callback) = 0;
+  // proto/server.proto states the contracts of these four. They ignore `disk_id`.
+  virtual void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback) = 0;
+  virtual void DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback) = 0;
+  virtual void SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback) = 0;
+  virtual void CopyReplica(const pb::CopyReplicaRequest& request, StatusCallback callback) = 0;
 
   // Checks the controller's latest mark of this disk. If the disk does not cover it, durably flags its
   // replicas as rolled back, except those created or opened in this mount. Success means that the controller
