@@ -95,52 +95,44 @@ void DiskConnection::HandleOpen(const Frame& request) {
 
 void DiskConnection::HandleStoreRecord(const Frame& request) {
   pb::StoreRecordRequest message;
-  if (!ParseRequest(request, message)) return;
+  if (!ParseRequest(request, message, Replica::kMaxStoreRecordRequestSize)) return;
   Replica* replica = FindReplica(request.header, message.stream().replica_id());
   if (replica == nullptr) return;
   if (!replica->IsCurrentStream(message.stream())) {
     CountRareBranch("replica.record_fenced");
     return SendReply(request.header, FrameStatus::kFenced);
   }
-  if (!AdmitMetadataUpdate(request.header, message, *replica)) return;
+  if (!AdmitMetadataUpdate(request.header, *replica)) return;
   replica->StoreRecord(message, MakeReplyCallback(request.header));
 }
 
 void DiskConnection::HandleClearIntent(const Frame& request) {
   pb::ClearIntentRequest message;
-  if (ParseRequest(request, message) && AdmitMetadataUpdate(request.header, message, stream_->replica())) {
+  if (ParseRequest(request, message, Replica::kMaxClearIntentRequestSize) &&
+      AdmitMetadataUpdate(request.header, stream_->replica())) {
     stream_->replica().ClearIntent(message, MakeReplyCallback(request.header));
   }
 }
 
-bool DiskConnection::ParseRequest(const Frame& request, google::protobuf::MessageLite& message) {
-  if (ParseMessage(request.payload, message)) return true;
-  SendError(
-      request.header, FrameStatus::kInvalidRequest,
-      fmt::format("the payload of {} bytes is not a {}", request.payload.size(), message.GetTypeName()));
+bool DiskConnection::ParseRequest(const Frame& request, google::protobuf::MessageLite& message,
+                                  size_t max_size) {
+  if (ParseMessage(request.payload, message) && message.ByteSizeLong() <= max_size) return true;
+  SendError(request.header, FrameStatus::kInvalidRequest,
+            fmt::format("the payload of {} bytes is not a {} of at most {} bytes", request.payload.size(),
+                        message.GetTypeName(), max_size));
   return false;
 }
 
 Replica* DiskConnection::FindReplica(const FrameHeader& request, ReplicaId replica_id) {
-  Replica* replica = disk_.replica_table.FindReplica(replica_id);
-  if (replica == nullptr) {
-    SendError(request, FrameStatus::kNotFound, fmt::format("the disk has no replica_id={:016x}", replica_id));
-  }
-  return replica;
+  const absl::StatusOr<Replica*> replica = disk_.replica_table.FindReplica(replica_id);
+  if (!replica.ok()) SendError(request, FrameStatus::kNotFound, replica.status().message());
+  return replica.value_or(nullptr);
 }
 
-bool DiskConnection::AdmitMetadataUpdate(const FrameHeader& request,
-                                         const google::protobuf::MessageLite& message,
-                                         const Replica& replica) {
-  if (const absl::Status status = Replica::ValidateSize(message); !status.ok()) {
-    SendError(request, FrameStatus::kInvalidRequest, status.message());
-    return false;
-  }
-  if (!replica.CanUpdateMetadata()) {
-    SendError(request, FrameStatus::kUnavailable, "too many metadata updates are waiting for the disk");
-    return false;
-  }
-  return true;
+bool DiskConnection::AdmitMetadataUpdate(const FrameHeader& request, const Replica& replica) {
+  const absl::Status status = replica.CheckUpdateCapacity();
+  if (!status.ok()) SendError(request, FrameStatus::kUnavailable, status.message());
+  return status.ok();
 }
 
 StatusCallback DiskConnection::MakeReplyCallback(const FrameHeader& request) {

@@ -27,10 +27,10 @@ class DiskConnection final : public HostConnection {
   void HandleClearIntent(const Frame& request);
 
   // On failure, these three answer the request.
-  bool ParseRequest(const Frame& request, google::protobuf::MessageLite& message);
+  bool ParseRequest(const Frame& request, google::protobuf::MessageLite& message,
+                    size_t max_size = kMaxDataLength);
   Replica* FindReplica(const FrameHeader& request, ReplicaId replica_id);
-  bool AdmitMetadataUpdate(const FrameHeader& request, const google::protobuf::MessageLite& message,
-                           const Replica& replica);
+  bool AdmitMetadataUpdate(const FrameHeader& request, const Replica& replica);
 
   StatusCallback MakeReplyCallback(const FrameHeader& request);
 

@@ -12,6 +12,17 @@ DiskGroup::DiskGroup(ReplicaConfig config, uint32_t disk_count, PostFunction pos
       members_(disk_count),
       background_fraction_(config.background_fraction) {}
 
+absl::Status DiskGroup::RegisterDisk(uint32_t disk_index, DiskId disk_id, uint64_t bandwidth) {
+  const std::lock_guard lock(registration_mutex_);
+  if (const auto other_index = FindDiskIndex(disk_id); other_index.ok()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "disk {} has the same disk_id={:016x}: one is a copy of the other", *other_index, disk_id));
+  }
+  members_[disk_index].bandwidth_bytes_per_second = bandwidth;
+  members_[disk_index].disk_id = disk_id;
+  return absl::OkStatus();
+}
+
 absl::StatusOr<uint32_t> DiskGroup::FindDiskIndex(DiskId disk_id) const {
   uint32_t unmounted_count = 0;
   for (uint32_t index = 0; index < members_.size(); ++index) {

@@ -33,6 +33,8 @@ class DiskGroup {
   const ReplicaConfig& config() const { return config_; }
   Member& GetMember(uint32_t disk_index) { return members_.at(disk_index); }
 
+  // Publishes a mounted disk. Fails if another disk has the same id.
+  absl::Status RegisterDisk(uint32_t disk_index, DiskId disk_id, uint64_t bandwidth);
   // Fails with Unavailable while some disk is not mounted, and otherwise with NotFound.
   absl::StatusOr<uint32_t> FindDiskIndex(DiskId disk_id) const;
 
@@ -59,6 +61,7 @@ class DiskGroup {
   std::vector<Member> members_;
   std::atomic<MonotonicTime> last_probe_request_time_{};
   std::atomic<double> background_fraction_;
+  std::mutex registration_mutex_;
   std::mutex budget_mutex_;
   WindowBudget budget_;
 };

@@ -116,6 +116,16 @@ void DiskProber::SendDueProbes() {
   }
   if (timer_delay) timer_.Start(*timer_delay, [this] { SendDueProbes(); });
   if (NeedsEvidenceFromOtherDisks()) group_.RequestProbes(disk_index_, current_time);
+  ReportStateChange();
+}
+
+void DiskProber::ReportStateChange() {
+  const bool is_stalled = IsStalled();
+  const bool is_failed = !GetPersistentError().ok();
+  if (is_stalled == was_stalled_ && is_failed == was_failed_) return;
+  was_stalled_ = is_stalled;
+  was_failed_ = is_failed;
+  if (state_change_handler_) state_change_handler_();
 }
 
 // Only work counts, so that slow disks do not keep probing each other.

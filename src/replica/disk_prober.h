@@ -29,6 +29,8 @@ class DiskProber {
   bool IsStalled() const;
   // Returns the last error if reads or writes fail persistently.
   absl::Status GetPersistentError() const;
+  // `handler` may be empty. It runs within one probe interval after either of the two changes.
+  void SetStateChangeHandler(std::function<void()> handler) { state_change_handler_ = std::move(handler); }
 
   uint64_t GetProbeCount() const { return probe_count_; }
 
@@ -46,6 +48,7 @@ class DiskProber {
   bool NeedsEvidenceFromOtherDisks() const;
   bool HasWork(const ProbeState& state) const;
   void SendProbe(ProbeState& state);
+  void ReportStateChange();
 
   EventLoop& loop_;
   const MonitoredDisk& disk_;
@@ -55,6 +58,9 @@ class DiskProber {
   const Duration probe_interval_;
   std::array<ProbeState, 2> states_{{{ProbeKind::kRead}, {ProbeKind::kDurableWrite}}};  // By ProbeKind.
   uint64_t probe_count_ = 0;
+  std::function<void()> state_change_handler_;
+  bool was_stalled_ = false;
+  bool was_failed_ = false;
   Timer timer_;
 };
 

@@ -1,9 +1,11 @@
 #include "replica/disk_service.h"
 
+#include "base/status_macros.h"
 #include "fmt/format.h"
 #include "protocol/messages.h"
 #include "replica/disk_connection.h"
 #include "replica/missing_disk_connection.h"
+#include "replica/replica_copier.h"
 #include "replica/store_mounter.h"
 
 namespace sidewinder {
@@ -54,6 +56,7 @@ class DiskServiceImpl final : public DiskService {
       entry.set_disk_id(GetDiskId());
       entry.set_replica_id(replica_id);
       entry.set_volume_id(metadata.volume_id());
+      entry.set_label(metadata.label());
       *entry.mutable_fence() = metadata.fence();
       if (metadata.has_record()) *entry.mutable_record() = metadata.record();
       entry.set_rolled_back(metadata.rolled_back());
@@ -71,19 +74,30 @@ class DiskServiceImpl final : public DiskService {
     }
   }
 
-  void CreateReplica(ReplicaId replica_id, VolumeId volume_id, StatusCallback callback) override {
+  void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback) override {
     if (!IsMounted()) return FailUnmounted(std::move(callback));
-    mounted_->replica_table.CreateReplica(replica_id, volume_id, std::move(callback));
+    mounted_->replica_table.CreateReplica(request, DeferCallback(std::move(callback)));
   }
 
-  void DeleteReplica(ReplicaId replica_id, StatusCallback callback) override {
+  void DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback) override {
     if (!IsMounted()) return FailUnmounted(std::move(callback));
-    mounted_->replica_table.DeleteReplica(replica_id, std::move(callback));
+    mounted_->replica_table.DeleteReplica(request.replica_id(), DeferCallback(std::move(callback)));
+  }
+
+  void SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback) override {
+    if (!IsMounted()) return FailUnmounted(std::move(callback));
+    mounted_->replica_table.SetReplicaLabel(request, DeferCallback(std::move(callback)));
+  }
+
+  void CopyReplica(const pb::CopyReplicaRequest& request, StatusCallback callback) override {
+    if (!IsMounted()) return FailUnmounted(std::move(callback));
+    copier_->CopyReplica(request.source_replica_id(), request.target().replica_id(),
+                         DeferCallback(std::move(callback)));
   }
 
   void CheckMark(WriteMark mark, StatusCallback callback) override {
     if (!IsMounted()) return FailUnmounted(std::move(callback));
-    mounted_->replica_table.CheckMark(mark, std::move(callback));
+    mounted_->replica_table.CheckMark(mark, DeferCallback(std::move(callback)));
   }
 
  private:
@@ -94,15 +108,15 @@ class DiskServiceImpl final : public DiskService {
     const uint64_t bandwidth = options_.bandwidth_bytes_per_second != 0 ? options_.bandwidth_bytes_per_second
                                                                         : identity.bandwidth_bytes_per_second;
     mounted_.emplace(loop_, disk_, std::move(store), group_, options_.disk_index, bandwidth);
-    if (absl::Status status = mounted_->replica_table.LoadReplicas(); !status.ok()) return status;
+    SW_RETURN_IF_ERROR(mounted_->replica_table.LoadReplicas());
+    mounted_->prober.SetStateChangeHandler(options_.state_change_handler);
+    copier_.emplace(loop_, *mounted_);
     disk_.SetStartHandler([this](TrafficClass traffic_class, uint64_t byte_count) {
       mounted_->prober.HandleOperationStart();
       if (traffic_class == TrafficClass::kBackground)
         mounted_->scheduler.limiter().RecordDeviceBytes(byte_count);
     });
-    member_.bandwidth_bytes_per_second = bandwidth;
-    member_.disk_id = identity.disk_id;
-    return absl::OkStatus();
+    return group_.RegisterDisk(options_.disk_index, identity.disk_id, bandwidth);
   }
 
   void ReportMountedDisk(pb::DiskReport& report) const {
@@ -126,10 +140,16 @@ class DiskServiceImpl final : public DiskService {
     report.set_probes_total(mounted_->prober.GetProbeCount());
   }
 
+  // Returns a callback that may be run inside the call that received `callback`.
+  StatusCallback DeferCallback(StatusCallback callback) {
+    return [this, callback = std::move(callback)](absl::Status status) mutable {
+      loop_.Post(scope_.Bind(std::bind_front(std::move(callback), std::move(status))));
+    };
+  }
+
   void FailUnmounted(StatusCallback callback) {
-    loop_.Post(scope_.Bind([this, callback = std::move(callback)]() mutable {
-      callback(absl::UnavailableError(fmt::format("disk {} is not mounted", options_.disk_index)));
-    }));
+    DeferCallback(std::move(callback))(
+        absl::UnavailableError(fmt::format("disk {} is not mounted", options_.disk_index)));
   }
 
   EventLoop& loop_;
@@ -140,6 +160,7 @@ class DiskServiceImpl final : public DiskService {
   StoreMounter mounter_;
   absl::Status mount_error_;
   std::optional<MountedDisk> mounted_;
+  std::optional<ReplicaCopier> copier_;
   ConnectionTable connections_;
   CallbackScope scope_;
 };

@@ -9,8 +9,6 @@
 namespace sidewinder {
 namespace {
 
-// The metadata holds the contents of two requests, and under 128 bytes of other fields.
-constexpr size_t kMaxRequestSize = (Store::kMaxMetadataSize - 128) / 2;
 constexpr uint64_t kMaxMetadataUpdateCount = 256;
 
 bool IsSameFence(const pb::Fence& left, const pb::Fence& right) {
@@ -92,14 +90,22 @@ void Replica::EndOperation() {
   if (--operation_count_ == 0 && drain_task_) std::exchange(drain_task_, nullptr)();
 }
 
-absl::Status Replica::ValidateSize(const google::protobuf::MessageLite& message) {
-  if (message.ByteSizeLong() <= kMaxRequestSize) return absl::OkStatus();
-  return absl::InvalidArgumentError(fmt::format("{} has {} bytes, at most {} can be stored",
-                                                message.GetTypeName(), message.ByteSizeLong(),
-                                                kMaxRequestSize));
+absl::Status Replica::CheckUpdateCapacity() const {
+  if (metadata_update_count_ < kMaxMetadataUpdateCount) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format(
+      "{} metadata updates of replica_id={:016x} are waiting for the disk", metadata_update_count_, id_));
 }
 
-bool Replica::CanUpdateMetadata() const { return metadata_update_count_ < kMaxMetadataUpdateCount; }
+void Replica::SetLabel(VolumeId volume_id, const std::string& label, StatusCallback callback) {
+  metadata_.set_volume_id(volume_id);
+  metadata_.set_label(label);
+  StoreMetadata(std::move(callback));
+}
+
+void Replica::SetCopySource(ReplicaId source_id, StatusCallback callback) {
+  metadata_.set_copy_source_replica_id(source_id);
+  StoreMetadata(std::move(callback));
+}
 
 void Replica::StoreRecord(const pb::StoreRecordRequest& request, StatusCallback callback) {
   if (request.has_record() &&

@@ -14,6 +14,13 @@ namespace sidewinder {
 // disk. Every reply that depends on metadata therefore follows a successful store of its own.
 class Replica {
  public:
+  // Callers enforce these, so that the metadata fits into the store. Its other fields take under 128 bytes.
+  static constexpr size_t kMaxStoreRecordRequestSize = 448;
+  static constexpr size_t kMaxClearIntentRequestSize = 240;
+  static constexpr size_t kMaxLabelSize = 200;
+  static_assert(kMaxStoreRecordRequestSize + kMaxClearIntentRequestSize + kMaxLabelSize + 128 <=
+                Store::kMaxMetadataSize);
+
   Replica(Store& store, ReplicaId id, pb::ReplicaMetadata metadata, bool is_new)
       : store_(store), id_(id), metadata_(std::move(metadata)), is_checked_(is_new) {}
 
@@ -37,10 +44,10 @@ class Replica {
   void BeginOperation() { ++operation_count_; }
   void EndOperation();
 
-  // Fails if a StoreRecordRequest or ClearIntentRequest is too large to store.
-  static absl::Status ValidateSize(const google::protobuf::MessageLite& message);
-  // False while too many updates wait for the disk.
-  bool CanUpdateMetadata() const;
+  // Fails with Unavailable while too many updates wait for the disk.
+  absl::Status CheckUpdateCapacity() const;
+  void SetLabel(VolumeId volume_id, const std::string& label, StatusCallback callback);
+  void SetCopySource(ReplicaId source_id, StatusCallback callback);
   void StoreRecord(const pb::StoreRecordRequest& request, StatusCallback callback);
   void ClearIntent(const pb::ClearIntentRequest& request, StatusCallback callback);
 

@@ -9,6 +9,7 @@ namespace sidewinder {
 
 // The lowest bandwidth of a server or disk. A fifth of it must fit the largest request into one second.
 inline constexpr uint64_t kMinBandwidth = 2 * kMiB;
+inline constexpr double kMinBackgroundFraction = 0.01;
 
 // The order in which a disk admits waiting resyncs. See journal/resync-admission.md.
 enum class AdmissionOrder : uint8_t {

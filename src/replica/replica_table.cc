@@ -1,5 +1,7 @@
 #include "replica/replica_table.h"
 
+#include "absl/algorithm/container.h"
+#include "base/status_macros.h"
 #include "fmt/format.h"
 #include "spdlog/spdlog.h"
 
@@ -8,27 +10,48 @@ namespace {
 
 constexpr size_t kMaxOrderCount = 4096;
 
+absl::Status ValidateRequest(const pb::ReplicaRequest& request) {
+  if (request.replica_id() == 0) return absl::InvalidArgumentError("replica_id must not be 0");
+  if (request.label().size() <= Replica::kMaxLabelSize) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("label has {} bytes, expected at most {}", request.label().size(), Replica::kMaxLabelSize));
+}
+
 }  // namespace
 
 absl::Status ReplicaTable::LoadReplicas() {
   for (const ReplicaId replica_id : store_.ListReplicas()) {
-    pb::ReplicaMetadata metadata;
-    if (!metadata.ParseFromString(store_.GetMetadata(replica_id))) {
-      return absl::DataLossError(fmt::format("the metadata of replica_id={:016x} is malformed", replica_id));
-    }
-    replicas_[replica_id] = std::make_unique<Replica>(store_, replica_id, std::move(metadata), false);
+    SW_RETURN_IF_ERROR(LoadReplica(replica_id, /*is_new=*/false));
   }
   return absl::OkStatus();
 }
 
-Replica* ReplicaTable::FindReplica(ReplicaId replica_id) const {
-  const auto entry = replicas_.find(replica_id);
-  return entry == replicas_.end() ? nullptr : entry->second.get();
+absl::Status ReplicaTable::LoadReplica(ReplicaId replica_id, bool is_new) {
+  pb::ReplicaMetadata metadata;
+  if (!metadata.ParseFromString(store_.GetMetadata(replica_id))) {
+    return absl::DataLossError(fmt::format("the metadata of replica_id={:016x} is malformed", replica_id));
+  }
+  replicas_[replica_id] = std::make_unique<Replica>(store_, replica_id, std::move(metadata), is_new);
+  return absl::OkStatus();
 }
 
-void ReplicaTable::CreateReplica(ReplicaId replica_id, VolumeId volume_id, StatusCallback callback) {
+absl::StatusOr<Replica*> ReplicaTable::FindReplica(ReplicaId replica_id) const {
+  if (const auto entry = replicas_.find(replica_id); entry != replicas_.end()) return entry->second.get();
+  return absl::NotFoundError(fmt::format("the disk has no replica_id={:016x}", replica_id));
+}
+
+void ReplicaTable::CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback) {
+  if (absl::Status status = ValidateRequest(request); !status.ok()) return callback(std::move(status));
   QueueOrder(
-      replica_id, [=, this] { StartCreate(replica_id, volume_id); }, std::move(callback));
+      request.replica_id(), [=, this] { StartCreate(request); }, std::move(callback));
+}
+
+void ReplicaTable::SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback) {
+  const absl::StatusOr<Replica*> replica = FindReplica(request.replica_id());
+  absl::Status status = ValidateRequest(request);
+  status.Update(replica.ok() ? (*replica)->CheckUpdateCapacity() : replica.status());
+  if (!status.ok()) return callback(std::move(status));
+  (*replica)->SetLabel(request.volume_id(), request.label(), std::move(callback));
 }
 
 void ReplicaTable::DeleteReplica(ReplicaId replica_id, StatusCallback callback) {
@@ -38,9 +61,8 @@ void ReplicaTable::DeleteReplica(ReplicaId replica_id, StatusCallback callback) 
 
 void ReplicaTable::QueueOrder(ReplicaId replica_id, Task start, StatusCallback callback) {
   if (order_count_ >= kMaxOrderCount) {
-    return PostResult(std::move(callback),
-                      absl::UnavailableError(
-                          fmt::format("{} creations and deletions are waiting for the disk", order_count_)));
+    return callback(absl::UnavailableError(
+        fmt::format("{} creations and deletions are waiting for the disk", order_count_)));
   }
   ++order_count_;
   std::deque<Order>& orders = orders_[replica_id];
@@ -50,7 +72,7 @@ void ReplicaTable::QueueOrder(ReplicaId replica_id, Task start, StatusCallback c
 
 void ReplicaTable::FinishOrder(ReplicaId replica_id, absl::Status status) {
   std::deque<Order>& orders = orders_.at(replica_id);
-  PostResult(std::move(orders.front().callback), std::move(status));
+  orders.front().callback(std::move(status));
   orders.pop_front();
   --order_count_;
   if (orders.empty()) {
@@ -60,17 +82,24 @@ void ReplicaTable::FinishOrder(ReplicaId replica_id, absl::Status status) {
   }
 }
 
-void ReplicaTable::StartCreate(ReplicaId replica_id, VolumeId volume_id) {
+void ReplicaTable::StartCreate(const pb::ReplicaRequest& request) {
+  const ReplicaId replica_id = request.replica_id();
   if (replicas_.contains(replica_id)) return FinishOrder(replica_id, absl::OkStatus());
   pb::ReplicaMetadata metadata;
-  metadata.set_volume_id(volume_id);
-  store_.CreateReplica(replica_id, metadata.SerializeAsString(), [=, this](absl::Status status) {
-    if (status.ok()) replicas_[replica_id] = std::make_unique<Replica>(store_, replica_id, metadata, true);
-    FinishOrder(replica_id, std::move(status));
+  metadata.set_volume_id(request.volume_id());
+  metadata.set_label(request.label());
+  store_.CreateReplica(replica_id, metadata.SerializeAsString(), [this, replica_id](absl::Status status) {
+    // The store retries a creation that failed, so it may hold the replica already or soon.
+    if (absl::IsAlreadyExists(status)) {
+      status = absl::c_linear_search(store_.ListReplicas(), replica_id)
+                   ? absl::OkStatus()
+                   : absl::UnavailableError(status.message());
+    }
+    FinishOrder(replica_id, status.ok() ? LoadReplica(replica_id, /*is_new=*/true) : status);
   });
 }
 
-// After a failure the replica stays hidden from hosts, since the store may have freed part of it.
+// After a failure the replica stays hidden from hosts, since the store retries the deletion.
 void ReplicaTable::StartDelete(ReplicaId replica_id) {
   const auto delete_from_store = [this, replica_id] {
     store_.DeleteReplica(replica_id, [this, replica_id](const absl::Status& status) {
@@ -85,30 +114,23 @@ void ReplicaTable::StartDelete(ReplicaId replica_id) {
 }
 
 void ReplicaTable::CheckMark(WriteMark mark, StatusCallback callback) {
-  if (IsMarkCovered(mark, store_.GetMountHistory())) return PostResult(std::move(callback), absl::OkStatus());
-  if (pending_flag_count_ > 0) {
-    return PostResult(std::move(callback), absl::UnavailableError("a mark check is waiting for the disk"));
-  }
+  if (IsMarkCovered(mark, store_.GetMountHistory())) return callback(absl::OkStatus());
+  if (pending_flag_count_ > 0)
+    return callback(absl::UnavailableError("a mark check is waiting for the disk"));
   for (const auto& [replica_id, replica] : replicas_) {
     if (replica->IsChecked()) continue;
     ++pending_flag_count_;
     replica->FlagRolledBack([this](const absl::Status& status) {
       check_status_.Update(status);
-      if (--pending_flag_count_ == 0) PostResult(std::move(check_callback_), check_status_);
+      if (--pending_flag_count_ == 0) std::exchange(check_callback_, nullptr)(check_status_);
     });
   }
   spdlog::warn(
       "disk {:016x} lacks acknowledged writes up to mount_id={:016x} sequence={}: flagging {} replicas",
       store_.GetIdentity().disk_id, mark.mount_id, mark.sequence, pending_flag_count_);
-  if (pending_flag_count_ == 0) return PostResult(std::move(callback), absl::OkStatus());
+  if (pending_flag_count_ == 0) return callback(absl::OkStatus());
   check_status_ = absl::OkStatus();
   check_callback_ = std::move(callback);
-}
-
-void ReplicaTable::PostResult(StatusCallback callback, absl::Status status) {
-  loop_.Post(scope_.Bind([callback = std::move(callback), status = std::move(status)]() mutable {
-    callback(std::move(status));
-  }));
 }
 
 }  // namespace sidewinder

@@ -5,11 +5,13 @@
 #include <memory>
 
 #include "base/event_loop.h"
+#include "proto/server.pb.h"
 #include "replica/replica.h"
 
 namespace sidewinder {
 
 // The replicas of one store, and the controller's orders about them. See DiskService for the contracts.
+// A callback may run inside the call, and must not use the table.
 class ReplicaTable {
  public:
   ReplicaTable(EventLoop& loop, Store& store) : loop_(loop), store_(store) {}
@@ -18,10 +20,11 @@ class ReplicaTable {
 
   // Excludes replicas that are being created or deleted.
   const std::map<ReplicaId, std::unique_ptr<Replica>>& replicas() const { return replicas_; }
-  Replica* FindReplica(ReplicaId replica_id) const;
+  absl::StatusOr<Replica*> FindReplica(ReplicaId replica_id) const;
 
-  void CreateReplica(ReplicaId replica_id, VolumeId volume_id, StatusCallback callback);
+  void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback);
   void DeleteReplica(ReplicaId replica_id, StatusCallback callback);
+  void SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback);
   void CheckMark(WriteMark mark, StatusCallback callback);
 
  private:
@@ -34,9 +37,9 @@ class ReplicaTable {
   // The orders for one replica run one at a time.
   void QueueOrder(ReplicaId replica_id, Task start, StatusCallback callback);
   void FinishOrder(ReplicaId replica_id, absl::Status status);
-  void StartCreate(ReplicaId replica_id, VolumeId volume_id);
+  void StartCreate(const pb::ReplicaRequest& request);
   void StartDelete(ReplicaId replica_id);
-  void PostResult(StatusCallback callback, absl::Status status);
+  absl::Status LoadReplica(ReplicaId replica_id, bool is_new);
 
   EventLoop& loop_;
   Store& store_;

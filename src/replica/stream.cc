@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "replica/store_operation.h"
+
 namespace sidewinder {
 namespace {
 
@@ -53,29 +55,12 @@ void Stream::SubmitDiskRequest(Frame request) {
 }
 
 void Stream::StartDiskRequest(Frame request, const RequestScheduler::StartedRequest& started) {
-  const FrameHeader& header = request.header;
-  replica_.BeginOperation();
-  auto finish = [&disk = disk_, &replica = replica_, self = self_, header,
-                 started](absl::StatusOr<Buffer> data) {
+  auto finish = [&disk = disk_, self = self_, header = request.header, started](absl::StatusOr<Buffer> data) {
     if (data.ok()) CountRequest(disk, header);
     if (Stream* stream = *self) stream->AnswerDiskRequest(header, std::move(data));
     disk.scheduler.FinishRequest(started);
-    replica.EndOperation();
   };
-
-  Store& store = *disk_.store;
-  const TrafficClass traffic_class = header.IsBackground() ? TrafficClass::kBackground : TrafficClass::kGuest;
-  if (!header.IsWrite()) return store.Read(replica_.id(), header.range(), traffic_class, std::move(finish));
-
-  const StoreWriteOptions options{header.sequence, traffic_class};
-  StatusCallback callback = [finish = std::move(finish)](const absl::Status& status) {
-    status.ok() ? finish(Buffer()) : finish(status);
-  };
-  if (header.type == FrameType::kWrite) {
-    store.Write(replica_.id(), header.offset, std::move(request.payload), options, std::move(callback));
-  } else {
-    store.WriteZeroes(replica_.id(), header.range(), options, std::move(callback));
-  }
+  StartStoreOperation(*disk_.store, replica_, std::move(request), std::move(finish));
 }
 
 void Stream::AnswerDiskRequest(const FrameHeader& request, absl::StatusOr<Buffer> data) {

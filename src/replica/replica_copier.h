@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "replica/mounted_disk.h"
+
+namespace sidewinder {
+
+// Copies replicas within one disk, as background traffic. See ServerService.CopyReplica.
+class ReplicaCopier {
+ public:
+  ReplicaCopier(EventLoop& loop, MountedDisk& disk) : loop_(loop), disk_(disk) {}
+
+  // `callback` may run inside the call, and must not use the copier. A second call for a running copy ends
+  // the wait of the first with Unavailable.
+  void CopyReplica(ReplicaId source_id, ReplicaId target_id, StatusCallback callback);
+
+ private:
+  struct Copy {
+    ReplicaId source_id;
+    ReplicaId target_id;
+    StatusCallback callback;
+    std::deque<ByteRange> remaining_ranges;
+    RequestScheduler::StreamKey stream_key = 0;
+  };
+
+  // Fails if either replica is missing or a host has opened the target.
+  absl::StatusOr<Replica*> FindWritableTarget(ReplicaId source_id, ReplicaId target_id) const;
+  void CopyNextRange(Copy& copy);
+  void StartRequest(Copy& copy, Frame request, const RequestScheduler::StartedRequest& started);
+  void FinishCopy(Copy& copy, absl::Status status);
+
+  EventLoop& loop_;
+  MountedDisk& disk_;
+  std::map<ReplicaId, Copy> copies_;  // By target.
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "protocol/frame.h"
+#include "replica/replica.h"
+
+namespace sidewinder {
+
+// Runs a read, hash or write request on the store, as an operation that an open or deletion of `replica`
+// waits for. `callback` takes absl::StatusOr<Buffer>: the data read, or an empty buffer for a write.
+template <typename Callback>
+void StartStoreOperation(Store& store, Replica& replica, Frame request, Callback callback) {
+  replica.BeginOperation();
+  auto finish = [&replica, callback = std::move(callback)](absl::StatusOr<Buffer> data) {
+    callback(std::move(data));
+    replica.EndOperation();
+  };
+
+  const FrameHeader& header = request.header;
+  const TrafficClass traffic_class = header.IsBackground() ? TrafficClass::kBackground : TrafficClass::kGuest;
+  if (!header.IsWrite()) return store.Read(replica.id(), header.range(), traffic_class, std::move(finish));
+
+  const StoreWriteOptions options{header.sequence, traffic_class};
+  StatusCallback finish_write = [finish = std::move(finish)](const absl::Status& status) {
+    status.ok() ? finish(Buffer()) : finish(status);
+  };
+  if (header.type == FrameType::kWrite) {
+    store.Write(replica.id(), header.offset, std::move(request.payload), options, std::move(finish_write));
+  } else {
+    store.WriteZeroes(replica.id(), header.range(), options, std::move(finish_write));
+  }
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,2 @@
+sidewinder_add_library(server
+  DEPENDS sidewinder_replica sidewinder_runtime sidewinder_disk sidewinder_service grpc_server grpc_node)

@@ -1,0 +1,100 @@
+#include "server/disk_pool.h"
+
+#include "base/status_macros.h"
+#include "fmt/format.h"
+#include "replica/missing_disk_connection.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kSnapshotTimeout = 250ms;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<DiskPool>> DiskPool::Create(
+    const ServerConfig& config, const std::function<void()>& state_change_handler) {
+  SW_ASSIGN_OR_RETURN(auto missing_disk_thread, LoopThread::Start("missing-disk"));
+  std::unique_ptr<DiskPool> pool(new DiskPool(config, std::move(missing_disk_thread)));
+  for (uint32_t index = 0; index < config.disk_paths.size(); ++index) {
+    SW_ASSIGN_OR_RETURN(auto thread, LoopThread::Start(fmt::format("disk{}", index)));
+    pool->workers_.push_back(
+        std::make_unique<DiskWorker>(config, index, std::move(thread), state_change_handler));
+  }
+  return pool;
+}
+
+DiskPool::DiskPool(const ServerConfig& config, std::unique_ptr<LoopThread> missing_disk_thread)
+    : config_(config),
+      group_(config.replica, config.disk_paths.size(),
+             [this](uint32_t disk_index, Task task) {
+               auto run_task = [task = std::move(task)](DiskWorker::Resources&) mutable { task(); };
+               GetWorker(disk_index).PostTask(std::move(run_task)).IgnoreError();
+             }),
+      missing_disk_thread_(std::move(missing_disk_thread)) {}
+
+DiskPool::~DiskPool() {
+  // Disks post tasks to each other, so all must stop before any thread ends.
+  for (const auto& worker : workers_) worker->Stop();
+  missing_disk_thread_->Call([this] { missing_disk_connections_ = {}; });
+}
+
+void DiskPool::StartMounts() {
+  for (const auto& worker : workers_) worker->StartMount(group_);
+}
+
+std::optional<absl::Status> DiskPool::GetMountResult() const {
+  std::string errors;
+  bool is_mounting = false;
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    const std::optional<absl::Status> result = workers_[index]->GetMountResult();
+    if (!result) {
+      is_mounting = true;
+    } else if (result->ok()) {
+      return result;
+    } else {
+      errors += fmt::format("; disk {} ({}): {}", index, config_.disk_paths[index].string(),
+                            std::string(result->message()));
+    }
+  }
+  if (is_mounting) return std::nullopt;
+  return absl::FailedPreconditionError("no disk is usable" + errors);
+}
+
+void DiskPool::AcceptConnection(DiskId disk_id, EstablishedSocket socket) {
+  if (const absl::StatusOr<uint32_t> disk_index = group_.FindDiskIndex(disk_id); disk_index.ok()) {
+    auto accept = [disk_id, socket = std::move(socket)](DiskWorker::Resources& resources) mutable {
+      resources.service->AcceptConnection(disk_id, CreateSocketConnection(resources.loop, std::move(socket)));
+    };
+    // A dropped task closes the socket, and the host reconnects.
+    return GetWorker(*disk_index).PostTask(std::move(accept)).IgnoreError();
+  }
+  missing_disk_thread_->Post([this, disk_id, socket = std::move(socket)]() mutable {
+    missing_disk_connections_.AddConnection(std::make_unique<MissingDiskConnection>(
+        CreateSocketConnection(missing_disk_thread_->loop(), std::move(socket)), group_, disk_id));
+  });
+}
+
+pb::ServerReport DiskPool::GetReport() {
+  pb::ServerReport report;
+  for (DiskSnapshot& snapshot : TakeSnapshots()) {
+    report.set_guest_bytes_total(report.guest_bytes_total() + snapshot.report.guest_bytes_total());
+    report.set_resync_bytes_total(report.resync_bytes_total() + snapshot.report.resync_bytes_total());
+    *report.add_disks() = std::move(snapshot.report);
+  }
+  report.set_bandwidth_bytes_per_second(group_.GetServerBandwidth());
+  report.set_background_fraction(group_.GetBackgroundFraction());
+  return report;
+}
+
+std::vector<DiskSnapshot> DiskPool::TakeSnapshots() {
+  const MonotonicTime deadline = MonotonicTime::clock::now() + kSnapshotTimeout;
+  std::vector<uint64_t> snapshot_numbers;
+  for (const auto& worker : workers_) snapshot_numbers.push_back(worker->RequestSnapshot());
+  std::vector<DiskSnapshot> snapshots;
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    snapshots.push_back(workers_[index]->WaitForSnapshot(snapshot_numbers[index], deadline));
+  }
+  return snapshots;
+}
+
+}  // namespace sidewinder

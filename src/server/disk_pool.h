@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "replica/host_connection.h"
+#include "runtime/socket_connection.h"
+#include "server/disk_worker.h"
+
+namespace sidewinder {
+
+// The disks of a server, each on its own thread. Thread-safe. See journal/server-threads.md.
+class DiskPool {
+ public:
+  // Starts the threads and touches no disk. `config` must outlive the pool. `state_change_handler` runs on a
+  // disk's thread when its mount ends or its state changes, and must not block.
+  static absl::StatusOr<std::unique_ptr<DiskPool>> Create(const ServerConfig& config,
+                                                          const std::function<void()>& state_change_handler);
+  ~DiskPool();
+
+  void StartMounts();
+  // OK once a disk is mounted, an error once every mount has failed, and empty before.
+  std::optional<absl::Status> GetMountResult() const;
+
+  // Does not block.
+  void AcceptConnection(DiskId disk_id, EstablishedSocket socket);
+
+  // Both return promptly, with older data for a disk whose thread is blocked.
+  pb::ServerReport GetReport();
+  std::vector<DiskSnapshot> TakeSnapshots();
+
+  DiskGroup& group() { return group_; }
+  DiskWorker& GetWorker(uint32_t disk_index) { return *workers_.at(disk_index); }
+
+ private:
+  DiskPool(const ServerConfig& config, std::unique_ptr<LoopThread> missing_disk_thread);
+
+  const ServerConfig& config_;
+  DiskGroup group_;
+  std::vector<std::unique_ptr<DiskWorker>> workers_;
+  ConnectionTable missing_disk_connections_;  // Used only on `missing_disk_thread_`.
+  const std::unique_ptr<LoopThread> missing_disk_thread_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,141 @@
+#include "server/disk_worker.h"
+
+#include "base/status_macros.h"
+#include "disk/file_disk.h"
+#include "disk/volatile_cache_disk.h"
+#include "spdlog/spdlog.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr uint32_t kMaxWaitingTaskCount = 4096;
+constexpr Duration kThreadStallDuration = 1s;
+
+absl::Status CreateDiskFile(const std::filesystem::path& path, uint64_t size) {
+  std::error_code error;
+  std::filesystem::create_directories(path.parent_path(), error);
+  if (error) return absl::ErrnoToStatus(error.value(), "cannot create " + path.parent_path().string());
+  return CreateSparseFile(path, size);
+}
+
+}  // namespace
+
+DiskWorker::DiskWorker(const ServerConfig& config, uint32_t disk_index, std::unique_ptr<LoopThread> thread,
+                       std::function<void()> state_change_handler)
+    : config_(config),
+      disk_index_(disk_index),
+      state_change_handler_(std::move(state_change_handler)),
+      resources_{thread->loop()},
+      thread_(std::move(thread)) {}
+
+void DiskWorker::StartMount(DiskGroup& group) {
+  thread_->Post([this, &group] {
+    if (const absl::Status status = OpenDisk(); !status.ok()) return HandleMountResult(status);
+    DiskServiceOptions options{config_.node.name, disk_index_, config_.disk_bandwidth_bytes_per_second,
+                               [this] { HandleStateChange(); }};
+    resources_.service = StartDiskService(resources_.loop, *resources_.disk, group, std::move(options),
+                                          std::bind_front(&DiskWorker::HandleMountResult, this));
+  });
+}
+
+void DiskWorker::Stop() {
+  thread_->Call([this] {
+    is_stopped_ = true;
+    resources_.service.reset();
+    resources_.disk.reset();
+  });
+}
+
+absl::Status DiskWorker::PostTask(absl::AnyInvocable<void(Resources&)> task) {
+  if (waiting_task_count_ >= kMaxWaitingTaskCount) {
+    return absl::UnavailableError(fmt::format("the thread of disk {} is blocked", disk_index_));
+  }
+  ++waiting_task_count_;
+  thread_->Post([this, task = std::move(task)]() mutable {
+    --waiting_task_count_;
+    if (!is_stopped_) task(resources_);
+  });
+  return absl::OkStatus();
+}
+
+uint64_t DiskWorker::RequestSnapshot() {
+  std::unique_lock lock(mutex_);
+  const uint64_t snapshot_number = snapshot_count_ + 1;
+  if (snapshot_request_time_) return snapshot_number;
+  snapshot_request_time_ = MonotonicTime::clock::now();
+  lock.unlock();
+  thread_->Post([this] { UpdateSnapshot(); });
+  return snapshot_number;
+}
+
+DiskSnapshot DiskWorker::WaitForSnapshot(uint64_t snapshot_number, MonotonicTime deadline) {
+  std::unique_lock lock(mutex_);
+  const bool is_current =
+      snapshot_updated_.wait_until(lock, deadline, [&] { return snapshot_count_ >= snapshot_number; });
+  DiskSnapshot snapshot = snapshot_;
+  pb::DiskReport& report = snapshot.report;
+  report.set_index(disk_index_);
+  report.set_path(GetPath());
+  if (mount_result_ && !mount_result_->ok()) {
+    report.set_state(pb::DiskReport::FAILED);
+    report.set_error(std::string(mount_result_->message()));
+  } else if (!is_current && report.state() == pb::DiskReport::UP &&
+             deadline - *snapshot_request_time_ >= kThreadStallDuration) {
+    report.set_state(pb::DiskReport::STALLED);
+  }
+  return snapshot;
+}
+
+std::optional<absl::Status> DiskWorker::GetMountResult() const {
+  const std::lock_guard lock(mutex_);
+  return mount_result_;
+}
+
+absl::Status DiskWorker::OpenDisk() {
+  if (config_.create_disk_size != 0) {
+    SW_RETURN_IF_ERROR(CreateDiskFile(GetPath(), config_.create_disk_size));
+  }
+  SW_ASSIGN_OR_RETURN(DiskFile file, OpenDiskFile(GetPath()));
+  std::unique_ptr<Disk>& disk = resources_.disk;
+  disk = CreateFileDisk(resources_.loop, std::move(file));
+  if (config_.simulate_power_loss) disk = CreateVolatileCacheDisk(resources_.loop, std::move(disk));
+  if (config_.fault_injection) {
+    auto fault_disk = std::make_unique<FaultInjectingDisk>(resources_.loop, std::move(disk));
+    resources_.fault_disk = fault_disk.get();
+    disk = std::move(fault_disk);
+  }
+  return absl::OkStatus();
+}
+
+void DiskWorker::HandleMountResult(const absl::Status& status) {
+  if (status.ok()) {
+    spdlog::info("disk {} ({}) is mounted with disk_id={:016x}", disk_index_, GetPath().string(),
+                 resources_.service->GetDiskId());
+  } else {
+    spdlog::error("disk {} ({}) is not used: {}", disk_index_, GetPath().string(), status.ToString());
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    mount_result_ = status;
+  }
+  UpdateSnapshot();
+  state_change_handler_();
+}
+
+void DiskWorker::HandleStateChange() {
+  const pb::DiskReport report = resources_.service->GetReport();
+  spdlog::log(report.state() == pb::DiskReport::UP ? spdlog::level::info : spdlog::level::warn,
+              "disk {} ({}) is {} {}", disk_index_, GetPath().string(),
+              pb::DiskReport::State_Name(report.state()), report.error());
+  state_change_handler_();
+}
+
+void DiskWorker::UpdateSnapshot() {
+  const std::lock_guard lock(mutex_);
+  if (resources_.service) snapshot_ = {resources_.service->GetReport(), resources_.service->ListReplicas()};
+  ++snapshot_count_;
+  snapshot_request_time_.reset();
+  snapshot_updated_.notify_all();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "disk/fault_injecting_disk.h"
+#include "replica/disk_service.h"
+#include "runtime/loop_thread.h"
+#include "server/server_config.h"
+
+namespace sidewinder {
+
+struct DiskSnapshot {
+  pb::DiskReport report;
+  std::vector<pb::StoredReplica> replicas;
+};
+
+// The thread that owns one disk, from opening it onwards. The kernel may block that thread for as long as the
+// disk is frozen, so no method other than Stop waits for it without a deadline. Thread-safe.
+class DiskWorker {
+ public:
+  // What a task may use on the thread.
+  struct Resources {
+    UringEventLoop& loop;
+    std::unique_ptr<Disk> disk;                // Null if the disk could not be opened.
+    FaultInjectingDisk* fault_disk = nullptr;  // `disk`, if fault injection is enabled.
+    std::unique_ptr<DiskService> service;      // Null if `disk` is.
+  };
+
+  // `config` must outlive the worker. `state_change_handler` runs on the thread.
+  DiskWorker(const ServerConfig& config, uint32_t disk_index, std::unique_ptr<LoopThread> thread,
+             std::function<void()> state_change_handler);
+
+  void StartMount(DiskGroup& group);
+  // Closes the disk and its connections, and drops later tasks. Must precede destruction.
+  void Stop();
+
+  // Fails with Unavailable, and drops `task`, if too many tasks are waiting for the thread.
+  absl::Status PostTask(absl::AnyInvocable<void(Resources&)> task);
+
+  // Returns the number to pass to WaitForSnapshot.
+  uint64_t RequestSnapshot();
+  // After `deadline`, returns the previous snapshot, with the state STALLED if the thread has been blocked
+  // for a second.
+  DiskSnapshot WaitForSnapshot(uint64_t snapshot_number, MonotonicTime deadline);
+
+  // Empty until the mount has ended.
+  std::optional<absl::Status> GetMountResult() const;
+
+ private:
+  const std::filesystem::path& GetPath() const { return config_.disk_paths[disk_index_]; }
+  absl::Status OpenDisk();
+  void HandleMountResult(const absl::Status& status);
+  void HandleStateChange();
+  void UpdateSnapshot();
+
+  const ServerConfig& config_;
+  const uint32_t disk_index_;
+  const std::function<void()> state_change_handler_;
+  std::atomic<uint32_t> waiting_task_count_ = 0;
+
+  mutable std::mutex mutex_;  // Guards this group. Never held during I/O.
+  std::condition_variable snapshot_updated_;
+  DiskSnapshot snapshot_;
+  uint64_t snapshot_count_ = 0;
+  std::optional<MonotonicTime> snapshot_request_time_;
+  std::optional<absl::Status> mount_result_;
+
+  Resources resources_;      // Used only on the thread.
+  bool is_stopped_ = false;  // Used only on the thread.
+  const std::unique_ptr<LoopThread> thread_;
+};
+
+}  // namespace sidewinder

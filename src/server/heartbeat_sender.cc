@@ -1,0 +1,121 @@
+#include "server/heartbeat_sender.h"
+
+#include "proto/node.grpc.pb.h"
+#include "protocol/messages.h"
+#include "service/failover_client.h"
+#include "spdlog/spdlog.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kCallTimeout = 2s;
+constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kMinInterval = 20ms;  // Merges the notifications of disks that change together.
+
+// Shared with the disk threads, whose checks may outlive the sender.
+struct CheckedMarks {
+  std::mutex mutex;
+  std::map<DiskId, WriteMark> marks;
+};
+
+class HeartbeatSender {
+ public:
+  HeartbeatSender(const ServerConfig& config, const RpcTransport& transport, DiskPool& disks,
+                  HeartbeatTrigger& trigger)
+      : disks_(disks),
+        trigger_(trigger),
+        controllers_(transport, config.node.controllers, Role::kController) {
+    pb::ServerRegistration& registration = *heartbeat_.mutable_registration();
+    registration.set_name(config.node.name);
+    registration.set_control_address(config.node.rpc.advertise_address);
+    registration.set_data_address(config.data.advertise_address);
+    registration.set_failure_domain(config.failure_domain);
+  }
+
+  void Run(const std::stop_token& stop_token) {
+    const std::stop_callback cancel_calls(stop_token, [this] { controllers_.CancelCalls(); });
+    while (!stop_token.stop_requested()) {
+      const Duration interval = SendHeartbeat();
+      std::this_thread::sleep_for(kMinInterval);
+      trigger_.WaitFor(stop_token, interval - kMinInterval);
+    }
+  }
+
+ private:
+  // Returns the time until the next heartbeat.
+  Duration SendHeartbeat() {
+    // Marks come first, so that the report shows the flags that their checks have set.
+    const std::map<DiskId, WriteMark> checked_marks = CopyCheckedMarks();
+    heartbeat_.clear_checked_marks();
+    for (const auto& [disk_id, mark] : checked_marks) {
+      pb::DiskMark& entry = *heartbeat_.add_checked_marks();
+      entry.set_disk_id(disk_id);
+      *entry.mutable_mark() = EncodeMark(mark);
+    }
+    *heartbeat_.mutable_report() = disks_.GetReport();
+
+    const auto reply =
+        controllers_.Call(&pb::NodeService::Stub::SendServerHeartbeat, heartbeat_, kCallTimeout);
+    LogResultChange(reply.status());
+    if (!reply.ok()) return kRetryInterval;
+    *heartbeat_.mutable_control_mark() = reply->control_mark();
+    for (const pb::DiskMark& stored : reply->stored_marks()) {
+      const auto checked = checked_marks.find(stored.disk_id());
+      const WriteMark mark = DecodeMark(stored.mark());
+      if (checked == checked_marks.end() || checked->second != mark) StartMarkCheck(stored.disk_id(), mark);
+    }
+    return std::chrono::milliseconds(reply->interval_milliseconds());
+  }
+
+  std::map<DiskId, WriteMark> CopyCheckedMarks() const {
+    const std::lock_guard lock(checked_->mutex);
+    return checked_->marks;
+  }
+
+  // A check that fails is repeated after the next heartbeat.
+  void StartMarkCheck(DiskId disk_id, WriteMark mark) {
+    const auto& reports = heartbeat_.report().disks();
+    const auto report = std::find_if(reports.begin(), reports.end(), [disk_id](const pb::DiskReport& disk) {
+      return disk.disk_id() == disk_id;
+    });
+    if (disk_id == 0 || report == reports.end() || report->mark().mount_id() == mark.mount_id) return;
+    const auto record_result = [disk_id, mark, checked = checked_,
+                                &trigger = trigger_](const absl::Status& status) {
+      if (!status.ok()) return;
+      const std::lock_guard lock(checked->mutex);
+      checked->marks[disk_id] = mark;
+      trigger.Notify();
+    };
+    const auto check_mark = [=](DiskWorker::Resources& resources) {
+      resources.service->CheckMark(mark, record_result);
+    };
+    disks_.GetWorker(report->index()).PostTask(check_mark).IgnoreError();
+  }
+
+  void LogResultChange(const absl::Status& status) {
+    if (std::exchange(last_result_code_, status.code()) == status.code() || absl::IsCancelled(status)) return;
+    if (status.ok()) {
+      spdlog::info("registered with a controller");
+    } else {
+      spdlog::warn("heartbeats fail, and the disks stay in service: {}", status.ToString());
+    }
+  }
+
+  DiskPool& disks_;
+  HeartbeatTrigger& trigger_;
+  FailoverClient controllers_;
+  pb::ServerHeartbeat heartbeat_;
+  const std::shared_ptr<CheckedMarks> checked_ = std::make_shared<CheckedMarks>();
+  std::optional<absl::StatusCode> last_result_code_;
+};
+
+}  // namespace
+
+std::jthread StartServerHeartbeats(const ServerConfig& config, const RpcTransport& transport, DiskPool& disks,
+                                   HeartbeatTrigger& trigger) {
+  return std::jthread([&](const std::stop_token& stop_token) {
+    HeartbeatSender(config, transport, disks, trigger).Run(stop_token);
+  });
+}
+
+}  // namespace sidewinder

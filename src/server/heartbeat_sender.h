@@ -1,0 +1,16 @@
+#pragma once
+
+#include <thread>
+
+#include "server/disk_pool.h"
+#include "server/heartbeat_trigger.h"
+#include "service/rpc.h"
+
+namespace sidewinder {
+
+// Starts the thread that registers the server, reports its disks, and has them check the controller's marks.
+// Nothing else waits for it. Every argument must outlive the thread.
+std::jthread StartServerHeartbeats(const ServerConfig& config, const RpcTransport& transport, DiskPool& disks,
+                                   HeartbeatTrigger& trigger);
+
+}  // namespace sidewinder

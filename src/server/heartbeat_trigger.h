@@ -1,0 +1,32 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <stop_token>
+
+#include "base/time.h"
+
+namespace sidewinder {
+
+// Lets the disk threads wake the heartbeat thread. Thread-safe. Notifications before a wait are merged.
+class HeartbeatTrigger {
+ public:
+  void Notify() {
+    const std::lock_guard lock(mutex_);
+    is_notified_ = true;
+    condition_.notify_all();
+  }
+
+  void WaitFor(const std::stop_token& stop_token, Duration timeout) {
+    std::unique_lock lock(mutex_);
+    condition_.wait_for(lock, stop_token, timeout, [this] { return is_notified_; });
+    is_notified_ = false;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  bool is_notified_ = false;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,68 @@
+#include "server/run_server.h"
+
+#include <csignal>
+
+#include "base/status_macros.h"
+#include "runtime/data_listener.h"
+#include "server/heartbeat_sender.h"
+#include "server/server_metrics.h"
+#include "server/server_rpc_service.h"
+#include "service/daemon.h"
+#include "spdlog/spdlog.h"
+
+namespace sidewinder {
+namespace {
+
+absl::StatusOr<std::unique_ptr<DataListener>> ListenForHosts(const ServerConfig& config, DiskPool& disks) {
+  TransportOptions options;
+  if (const auto& tls = config.node.tls) options.tls = {tls->ca_file, tls->certificate_file, tls->key_file};
+  return DataListener::Listen(config.data.listen_address, options,
+                              [&disks](DiskId disk_id, const PeerIdentity&, EstablishedSocket socket) {
+                                disks.AcceptConnection(disk_id, std::move(socket));
+                              });
+}
+
+bool IsTerminationSignalPending() {
+  sigset_t signals;
+  sigpending(&signals);
+  return sigismember(&signals, SIGTERM) == 1 || sigismember(&signals, SIGINT) == 1;
+}
+
+absl::Status WaitForFirstMount(const DiskPool& disks, HeartbeatTrigger& trigger) {
+  while (!IsTerminationSignalPending()) {
+    if (const std::optional<absl::Status> result = disks.GetMountResult()) return *result;
+    trigger.WaitFor({}, 100ms);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status RunServer(const std::filesystem::path& config_path) {
+  SW_ASSIGN_OR_RETURN(const ServerConfig config, ReadServerConfig(config_path));
+  SW_RETURN_IF_ERROR(InitializeDaemon(config.node));
+  HeartbeatTrigger trigger;
+  SW_ASSIGN_OR_RETURN(const auto disks, DiskPool::Create(config, [&trigger] { trigger.Notify(); }));
+
+  const RpcTransport transport(config.node.tls);
+  const auto rpc_service = CreateServerRpcService(config, *disks);
+  SW_ASSIGN_OR_RETURN(const auto data_listener, ListenForHosts(config, *disks));
+  SW_ASSIGN_OR_RETURN(const auto rpc_server,
+                      transport.StartServer(config.node.rpc.listen_address, {rpc_service.get()}));
+  const auto collect_metrics = [&disks](MetricsWriter& writer) {
+    WriteServerMetrics(disks->GetReport(), writer);
+  };
+  const auto check_health = [&disks] { return CheckServerHealth(disks->GetReport()); };
+  SW_ASSIGN_OR_RETURN(const auto metrics_endpoint,
+                      StartMetricsEndpoint(config.node, collect_metrics, check_health));
+
+  // In this order, a start that fails formats no disk and replaces no registration.
+  disks->StartMounts();
+  SW_RETURN_IF_ERROR(WaitForFirstMount(*disks, trigger));
+  const std::jthread heartbeat_thread = StartServerHeartbeats(config, transport, *disks, trigger);
+  spdlog::info("serving hosts on {}", config.data.listen_address);
+  WaitForTerminationSignal();
+  return absl::OkStatus();
+}
+
+}  // namespace sidewinder
