@@ -2,12 +2,21 @@
 
 #include <libnbd.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 
 #include <utility>
 
 #include "base/check.h"
 
 namespace sidewinder {
+namespace {
+
+bool HasUnreadData(int socket_descriptor) {
+  int byte_count = 0;
+  return ioctl(socket_descriptor, FIONREAD, &byte_count) == 0 && byte_count > 0;
+}
+
+}  // namespace
 
 NbdClient::NbdClient(const std::string& uri, int epoll_descriptor, void* epoll_tag)
     : epoll_descriptor_(epoll_descriptor), epoll_tag_(epoll_tag), handle_(nbd_create()) {
@@ -54,11 +63,10 @@ void NbdClient::HandleEvents(uint32_t epoll_events) {
     return failure_.empty() && (epoll_events & (event | EPOLLHUP | EPOLLERR)) &&
            (nbd_aio_get_direction(handle_) & direction);
   };
-  // Each notification consumes one reply at most.
+  // A notification consumes one reply at most. One without data blocks libnbd's sending until the next reply.
   while (is_notifiable(EPOLLIN, LIBNBD_AIO_DIRECTION_READ)) {
-    const size_t previous_count = completed_commands_.size();
     CheckResult(nbd_aio_notify_read(handle_));
-    if (completed_commands_.size() == previous_count || completed_commands_.size() == commands_.size()) break;
+    if (completed_commands_.size() == commands_.size() || !HasUnreadData(nbd_aio_get_fd(handle_))) break;
   }
   if (is_notifiable(EPOLLOUT, LIBNBD_AIO_DIRECTION_WRITE)) CheckResult(nbd_aio_notify_write(handle_));
 }
