@@ -1,15 +1,13 @@
 #include "service/config_reader.h"
 
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 #include <set>
-#include <sstream>
 
 #include "base/units.h"
 #include "service/address.h"
-#include "service/files.h"
+#include "service/toml_file.h"
 
 namespace sidewinder {
 namespace {
@@ -21,29 +19,14 @@ absl::StatusOr<std::string> ConvertString(const toml::node& node) {
   return text;
 }
 
-// Returns a string's content, or the TOML text of any other value.
-std::string GetText(const toml::node& node) {
-  if (node.is_string()) return node.as_string()->get();
-  std::ostringstream text;
-  text << toml::node_view(node);
-  return text.str();
-}
-
 }  // namespace
 
 class ConfigReader::Document {
  public:
   explicit Document(const std::filesystem::path& path) : path_(path) {
-    const absl::StatusOr<std::string> text = ReadFile(path);
-    if (!text.ok()) {
-      first_error_ = std::string(text.status().message());
-      return;
-    }
-    try {
-      table_ = toml::parse(*text);
-    } catch (const toml::parse_error& error) {
-      first_error_ = fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description());
-    }
+    absl::StatusOr<toml::table> table = ReadTomlFile(path);
+    first_error_ = std::string(table.status().message());
+    if (table.ok()) table_ = *std::move(table);
   }
 
   const toml::node* FindNode(const std::string& key) const { return table_.at_path(key).node(); }
@@ -71,7 +54,7 @@ class ConfigReader::Document {
       first_error_ = fmt::format("{}: key {} {}", path_.string(), key, reason);
       return;
     }
-    const std::string value = node->is_string() ? '"' + GetText(*node) + '"' : GetText(*node);
+    const std::string value = node->is_string() ? '"' + GetTomlText(*node) + '"' : GetTomlText(*node);
     first_error_ =
         fmt::format("{}:{}: {} = {}: {}", path_.string(), node->source().begin.line, key, value, reason);
   }
@@ -129,7 +112,7 @@ std::string ConfigReader::GetString(const std::string& key, std::optional<std::s
 std::string ConfigReader::GetChoice(const std::string& key, const std::vector<std::string>& choices,
                                     std::optional<std::string> default_value) {
   return document_->ReadValue(key, default_value, [&](const toml::node& node) -> absl::StatusOr<std::string> {
-    if (node.is_string() && std::ranges::count(choices, GetText(node)) > 0) return GetText(node);
+    if (node.is_string() && std::ranges::count(choices, GetTomlText(node)) > 0) return GetTomlText(node);
     return absl::InvalidArgumentError(fmt::format("must be one of \"{}\"", fmt::join(choices, "\", \"")));
   });
 }
@@ -161,17 +144,17 @@ double ConfigReader::GetNumber(const std::string& key, double minimum, double ma
 
 uint64_t ConfigReader::GetSize(const std::string& key, std::optional<uint64_t> default_value) {
   return document_->ReadValue(key, default_value,
-                              [](const toml::node& node) { return ParseSize(GetText(node)); });
+                              [](const toml::node& node) { return ParseSize(GetTomlText(node)); });
 }
 
 uint64_t ConfigReader::GetRate(const std::string& key, std::optional<uint64_t> default_value) {
   return document_->ReadValue(key, default_value,
-                              [](const toml::node& node) { return ParseRate(GetText(node)); });
+                              [](const toml::node& node) { return ParseRate(GetTomlText(node)); });
 }
 
 Duration ConfigReader::GetDuration(const std::string& key, std::optional<Duration> default_value) {
   return document_->ReadValue(key, default_value,
-                              [](const toml::node& node) { return ParseDuration(GetText(node)); });
+                              [](const toml::node& node) { return ParseDuration(GetTomlText(node)); });
 }
 
 std::filesystem::path ConfigReader::GetPath(const std::string& key,
@@ -187,7 +170,7 @@ std::filesystem::path ConfigReader::GetPath(const std::string& key,
 
 std::string ConfigReader::GetAddress(const std::string& key, std::optional<std::string> default_value) {
   return document_->ReadValue(key, default_value, [](const toml::node& node) -> absl::StatusOr<std::string> {
-    if (absl::Status status = ParseHostPort(GetText(node)).status(); !status.ok()) return status;
+    if (absl::Status status = ParseHostPort(GetTomlText(node)).status(); !status.ok()) return status;
     return ConvertString(node);
   });
 }

@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <thread>
 
 #include "service/certificates.h"
 
@@ -50,6 +51,17 @@ void WaitForTerminationSignal() {
   int signal_number = 0;
   sigwait(&signals, &signal_number);
   spdlog::info("stopping on signal {}", signal_number);
+}
+
+void FlushLog() {
+  const auto log_thread = spdlog::thread_pool();
+  if (!log_thread) return;
+  // The flush request leaves the queue only after every earlier line has been written.
+  spdlog::default_logger()->flush();
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + 1s;
+  while (log_thread->queue_size() > 0 && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(1ms);
+  }
 }
 
 absl::Status RaiseOpenFileLimit() {

@@ -13,6 +13,9 @@ absl::Status InitializeDaemon(const NodeConfig& config);
 // Returns after SIGTERM or SIGINT.
 void WaitForTerminationSignal();
 
+// Waits up to 1 s for queued log lines to be written.
+void FlushLog();
+
 // Raises the soft limit on open files to the hard limit.
 absl::Status RaiseOpenFileLimit();
 

@@ -24,12 +24,11 @@ grpc_connectivity_state WaitForConnectResult(grpc::Channel& channel) {
   }
 }
 
-// A server that shuts down cancels its calls.
+}  // namespace
+
 bool IsServerFailure(const absl::Status& status) {
   return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsCancelled(status);
 }
-
-}  // namespace
 
 FailoverClient::FailoverClient(const RpcTransport& transport, const std::vector<std::string>& addresses,
                                Role peer_role)

@@ -12,6 +12,9 @@
 
 namespace sidewinder {
 
+// True if a call was not refused but went unanswered: the server is unreachable, late or shutting down.
+bool IsServerFailure(const absl::Status& status);
+
 // Calls any one of several equivalent gRPC servers, such as the controllers. It starts at a random server and
 // stays with the last one that answered. Thread-safe. Calls block, so never use it on a data-path thread.
 //

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <vector>
+
+#include "cli/command.h"
+
+namespace sidewinder {
+
+Command DefineCertificateCommand();
+Command DefineClusterCommand();
+Command DefineDemoCommand();
+Command DefineEventsCommand();
+Command DefineFaultCommand();
+Command DefineStatusCommand();
+Command DefineVolumeCommand();
+
+// The parents of these commands run the daemons.
+std::vector<Command> DefineControllerSubcommands();
+std::vector<Command> DefineHostSubcommands();
+std::vector<Command> DefineServerSubcommands();
+
+}  // namespace sidewinder

@@ -1,0 +1,198 @@
+// Commands about the cluster as a whole: status, events, hosts and controllers.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "absl/strings/ascii.h"
+#include "base/status_macros.h"
+#include "base/units.h"
+#include "cli/admin_client.h"
+#include "cli/commands/commands.h"
+#include "cli/output.h"
+#include "cli/progress.h"
+
+namespace sidewinder {
+namespace {
+
+namespace admin = pb::admin;
+using enum ValueType;
+
+constexpr Duration kEventPollInterval = 250ms;
+
+std::vector<TableRow> FormatHealthRows(const Arguments& arguments, const admin::ClusterStatus& status) {
+  std::vector<TableRow> rows = {
+      {"health:", FormatState(arguments, admin::HealthCheck::Severity_Name(status.health())) +
+                      (status.refreshed() ? "" : " (not refreshed: etcd does not answer)")}};
+  for (const admin::HealthCheck& check : status.checks()) {
+    rows.push_back({"", fmt::format("{}: {}", check.code(), check.message())});
+    if (!check.action().empty()) rows.push_back({"", "  action: " + check.action()});
+  }
+  return rows;
+}
+
+std::string FormatClusterStatus(const Arguments& arguments, const admin::ClusterStatus& status) {
+  const admin::Traffic& traffic = status.traffic();
+  std::vector<TableRow> rows = FormatHealthRows(arguments, status);
+  rows.insert(
+      rows.end(),
+      {
+          {},
+          {"controllers:", fmt::format("{} running, leader {}", status.controllers_size(),
+                                       FormatOptionalText(status.leader()))},
+          {"servers:", fmt::format("{} up, {} stalled, {} down", status.up_server_count(),
+                                   status.stalled_server_count(), status.down_server_count())},
+          {"disks:", fmt::format("{} of {} up, {} failed", status.up_disk_count(), status.disk_count(),
+                                 status.failed_disk_count())},
+          {"hosts:", fmt::format("{} of {} up", status.up_host_count(), status.host_count())},
+          {"volumes:", fmt::format("{} healthy, {} degraded, {} resyncing, {} stalled",
+                                   status.healthy_volume_count(), status.degraded_volume_count(),
+                                   status.resyncing_volume_count(), status.stalled_volume_count())},
+          {"", fmt::format("{} of {} attached, {} moving", status.attached_volume_count(),
+                           status.volume_count(), status.moving_volume_count())},
+          {"capacity:",
+           fmt::format("{} allocated and {} provisioned of {}", FormatSize(status.allocated_bytes()),
+                       FormatSize(status.provisioned_bytes()), FormatSize(status.capacity_bytes()))},
+          {},
+          {"guest I/O:", fmt::format("{} reads/s, {} writes/s, {}", traffic.read_iops(), traffic.write_iops(),
+                                     FormatRate(traffic.guest_bytes_per_second()))},
+          {"latency:", traffic.max_latency_microseconds() == 0
+                           ? "-"
+                           : fmt::format("median <= {}, p99 <= {}, maximum <= {}",
+                                         FormatDuration(traffic.median_latency_microseconds() * 1us),
+                                         FormatDuration(traffic.p99_latency_microseconds() * 1us),
+                                         FormatDuration(traffic.max_latency_microseconds() * 1us))},
+          {"resync:", fmt::format("{}, {} remaining", FormatRate(traffic.resync_bytes_per_second()),
+                                  FormatSize(status.resync_remaining_bytes()))},
+      });
+  return FormatTable(rows);
+}
+
+absl::StatusOr<Progress> GetResyncProgress(AdminClient& client) {
+  SW_ASSIGN_OR_RETURN(const auto status, client.Call(&AdminStub::GetStatus, {}));
+  const uint32_t unhealthy_count = status.volume_count() - status.healthy_volume_count();
+  return Progress{status.refreshed() && unhealthy_count == 0 && status.moving_volume_count() == 0,
+                  status.resync_remaining_bytes(),
+                  fmt::format("{} volumes not healthy, {} moving, {} remaining", unhealthy_count,
+                              status.moving_volume_count(), FormatSize(status.resync_remaining_bytes()))};
+}
+
+absl::Status ShowStatus(const Arguments& arguments, AdminClient& client) {
+  if (arguments.IsGiven("--wait")) {
+    SW_RETURN_IF_ERROR(WaitForCompletion(arguments, [&] { return GetResyncProgress(client); }));
+  }
+  SW_ASSIGN_OR_RETURN(const auto status, client.Call(&AdminStub::GetStatus, {}));
+  return PrintMessage(arguments, status, FormatClusterStatus(arguments, status));
+}
+
+std::string FormatEvent(const pb::Event& event) {
+  std::string line = FormatUnixTime(event.unix_microseconds() * 1us) + " " + event.kind();
+  const std::pair<const char*, std::string> fields[] = {{"volume", event.volume()},
+                                                        {"server", event.server()},
+                                                        {"host", event.host()},
+                                                        {"actor", event.actor()}};
+  for (const auto& [name, value] : fields) {
+    if (!value.empty()) line += fmt::format(" {}={}", name, value);
+  }
+  if (!event.detail().empty()) line += fmt::format(" detail={:?}", event.detail());
+  std::ranges::replace_if(line, absl::ascii_iscntrl, '?');
+  return line;
+}
+
+absl::Status ListEvents(const Arguments& arguments, AdminClient& client) {
+  admin::ListEventsRequest request;
+  request.set_limit(arguments.GetInteger("--limit"));
+  request.set_kind(arguments.GetText("--kind"));
+  request.set_volume(arguments.GetText("--volume"));
+  request.set_server(arguments.GetText("--server"));
+  request.set_host(arguments.GetText("--host"));
+  SW_ASSIGN_OR_RETURN(auto reply, client.Call(&AdminStub::ListEvents, request));
+  if (arguments.IsGiven("--json") && !arguments.IsGiven("--follow")) return PrintFieldJson(reply, "events");
+  request.clear_limit();
+  while (true) {
+    for (const pb::Event& event : reply.events()) {
+      SW_RETURN_IF_ERROR(PrintMessage(arguments, event, FormatEvent(event)));
+    }
+    if (!arguments.IsGiven("--follow")) return absl::OkStatus();
+    std::fflush(stdout);
+    std::this_thread::sleep_for(kEventPollInterval);
+    request.set_after_sequence(reply.last_sequence());
+    reply.clear_events();
+    const absl::StatusOr<admin::ListEventsReply> next_reply = client.Call(&AdminStub::ListEvents, request);
+    if (next_reply.ok()) {
+      reply = *next_reply;
+    } else if (!IsServerFailure(next_reply.status())) {
+      return next_reply.status();
+    }
+  }
+}
+
+absl::Status ListHosts(const Arguments& arguments, AdminClient& client) {
+  SW_ASSIGN_OR_RETURN(auto reply, client.Call(&AdminStub::ListHosts, {}));
+  auto& hosts = *reply.mutable_hosts();
+  if (arguments.IsGiven("--unhealthy")) {
+    hosts.erase(std::remove_if(hosts.begin(), hosts.end(), std::mem_fn(&admin::Host::up)), hosts.end());
+  }
+  if (arguments.IsGiven("--json")) return PrintFieldJson(reply, "hosts");
+  std::vector<TableRow> rows = {{"NAME", "STATE", "VOLUMES", "ADDRESS"}};
+  for (const admin::Host& host : hosts) {
+    rows.push_back({host.name(), FormatState(arguments, host.up() ? "up" : "down"),
+                    std::to_string(host.volume_count()), host.control_address()});
+  }
+  return PrintLine(FormatTable(rows));
+}
+
+absl::Status RemoveHost(const Arguments& arguments, AdminClient& client) {
+  admin::RemoveNodeRequest request;
+  request.set_name(arguments.GetText("HOST"));
+  SW_RETURN_IF_ERROR(client.Call(&AdminStub::RemoveHost, request).status());
+  return PrintConfirmation(arguments, fmt::format("Removed host {}.", request.name()));
+}
+
+absl::Status DeclareRestore(const Arguments& arguments, AdminClient& client) {
+  SW_RETURN_IF_ERROR(client.Call(&AdminStub::DeclareRestore, {}).status());
+  return PrintConfirmation(arguments, "Recorded that etcd was restored from a snapshot.");
+}
+
+}  // namespace
+
+Command DefineStatusCommand() {
+  return {"status",
+          "Show the cluster's health on one screen",
+          BindAdminClient(ShowStatus),
+          {MakeFlag("--wait", "First wait until every volume is healthy and none is moving"),
+           MakeTimeoutOption()}};
+}
+
+Command DefineEventsCommand() {
+  return {"events",
+          "List ejections with their evidence, rejoins and admin actions",
+          BindAdminClient(ListEvents),
+          {
+              MakeOption("--kind", kText, "Only events of this kind, such as replica_ejected"),
+              MakeOption("--volume", kText, "Only events of this volume"),
+              MakeOption("--server", kText, "Only events of this server"),
+              MakeOption("--host", kText, "Only events of this host"),
+              MakeOption("--limit", kInteger, "Only this many of the newest; 0 means all").SetDefault("0"),
+              MakeFlag("--follow", "Keep printing new events; with --json, one document per event"),
+          }};
+}
+
+std::vector<Command> DefineHostSubcommands() {
+  return {
+      {"list",
+       "List hosts",
+       BindAdminClient(ListHosts),
+       {MakeFlag("--unhealthy", "Only hosts that are down")}},
+      {"remove",
+       "Unregister a host that is down and holds no volume",
+       BindAdminClient(RemoveHost),
+       {MakePositional("HOST", "Name of the host")}},
+  };
+}
+
+std::vector<Command> DefineControllerSubcommands() {
+  return {
+      {"declare-restore", "State that etcd was restored from a snapshot", BindAdminClient(DeclareRestore)}};
+}
+
+}  // namespace sidewinder

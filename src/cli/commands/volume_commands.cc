@@ -1,0 +1,259 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <future>
+
+#include "absl/strings/ascii.h"
+#include "base/status_macros.h"
+#include "base/units.h"
+#include "cli/admin_client.h"
+#include "cli/commands/commands.h"
+#include "cli/output.h"
+#include "cli/progress.h"
+#include "cli/volume_output.h"
+
+namespace sidewinder {
+namespace {
+
+namespace admin = pb::admin;
+using admin::Volume;
+using enum ValueType;
+
+constexpr Duration kScrubTimeout = 7 * 24h;
+
+template <typename Request>
+Request MakeRequest(const Arguments& arguments) {
+  Request request;
+  request.set_name(arguments.GetText("NAME"));
+  if constexpr (requires { request.request_id(); }) request.set_request_id(GenerateRequestId());
+  return request;
+}
+
+absl::StatusOr<Volume> FetchVolume(const Arguments& arguments, AdminClient& client) {
+  return client.Call(&AdminStub::GetVolume, MakeRequest<admin::VolumeRequest>(arguments));
+}
+
+absl::Status CreateVolume(const Arguments& arguments, AdminClient& client) {
+  auto request = MakeRequest<admin::CreateVolumeRequest>(arguments);
+  request.set_size_bytes(arguments.GetBytes("--size"));
+  for (const std::string& server : arguments.GetCommaSeparated("--servers")) request.add_servers(server);
+  SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::CreateVolume, request));
+  return PrintVolume(arguments, volume,
+                     fmt::format("Created volume {} of {} on {}.", volume.name(),
+                                 FormatSize(volume.size_bytes()), FormatReplicas(volume)));
+}
+
+absl::Status AttachVolume(const Arguments& arguments, AdminClient& client) {
+  auto request = MakeRequest<admin::AttachVolumeRequest>(arguments);
+  request.set_host(arguments.GetText("--host"));
+  request.set_takeover(arguments.IsGiven("--takeover"));
+  request.set_standby(arguments.IsGiven("--standby"));
+  SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::AttachVolume, request));
+  return PrintAttachment(arguments, volume, request.standby() ? volume.standby() : volume.attachment());
+}
+
+absl::Status HandOverVolume(const Arguments& arguments, AdminClient& client) {
+  auto request = MakeRequest<admin::HandOverVolumeRequest>(arguments);
+  request.set_host(arguments.GetText("--host"));
+  SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::HandOverVolume, request));
+  return PrintVolume(arguments, volume, fmt::format("{} owns volume {}.", request.host(), volume.name()));
+}
+
+absl::Status DetachVolume(const Arguments& arguments, AdminClient& client) {
+  auto request = MakeRequest<admin::DetachVolumeRequest>(arguments);
+  request.set_host(arguments.GetText("--host"));
+  request.set_force(arguments.IsGiven("--force"));
+  SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::DetachVolume, request));
+  return PrintVolume(arguments, volume,
+                     fmt::format("Detached volume {}{}.", volume.name(),
+                                 request.host().empty() ? "" : " from " + request.host()));
+}
+
+absl::Status DeleteVolume(const Arguments& arguments, AdminClient& client) {
+  SW_ASSIGN_OR_RETURN(const Volume volume, FetchVolume(arguments, client));
+  if (!arguments.IsGiven("--yes")) {
+    return absl::FailedPreconditionError(
+        fmt::format("deleting volume {} destroys its data; pass --yes to confirm", volume.name()));
+  }
+  auto request = MakeRequest<admin::DeleteVolumeRequest>(arguments);
+  request.set_volume_id(volume.volume_id());
+  SW_RETURN_IF_ERROR(client.Call(&AdminStub::DeleteVolume, request).status());
+  return PrintConfirmation(arguments, fmt::format("Deleted volume {}.", volume.name()));
+}
+
+absl::Status WaitForHealthyVolume(const Arguments& arguments, AdminClient& client) {
+  Volume volume;
+  SW_RETURN_IF_ERROR(WaitForCompletion(arguments, [&]() -> absl::StatusOr<Progress> {
+    SW_ASSIGN_OR_RETURN(volume, FetchVolume(arguments, client));
+    const uint64_t remaining_bytes = SumResyncRemainingBytes(volume);
+    return Progress{
+        .is_complete = volume.refreshed() && volume.state() == Volume::HEALTHY &&
+                       std::ranges::none_of(volume.replicas(), &admin::Replica::retiring),
+        .remaining_amount = remaining_bytes,
+        .description = fmt::format("{}: {} remaining", FormatReplicas(volume), FormatSize(remaining_bytes))};
+  }));
+  return PrintVolume(arguments, volume,
+                     fmt::format("Volume {} is healthy on {}.", volume.name(), FormatReplicas(volume)));
+}
+
+absl::Status MoveVolume(const Arguments& arguments, AdminClient& client) {
+  auto request = MakeRequest<admin::MoveVolumeRequest>(arguments);
+  request.set_from_server(arguments.GetText("--from"));
+  request.set_to_server(arguments.GetText("--to"));
+  SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::MoveVolume, request));
+  if (arguments.IsGiven("--wait")) return WaitForHealthyVolume(arguments, client);
+  return PrintVolume(arguments, volume,
+                     fmt::format("Moving volume {0}: {1}. Follow it with `sidewinder volume wait {0}`.",
+                                 volume.name(), FormatReplicas(volume)));
+}
+
+absl::Status ScrubVolume(const Arguments& arguments, AdminClient& client) {
+  std::future<absl::StatusOr<admin::ScrubReport>> result = std::async(std::launch::async, [&] {
+    return client.Call(&AdminStub::ScrubVolume, MakeRequest<admin::VolumeRequest>(arguments), kScrubTimeout);
+  });
+  const absl::Status wait_status = WaitForCompletion(arguments, [&]() -> absl::StatusOr<Progress> {
+    if (result.wait_for(500ms) == std::future_status::ready) return Progress{.is_complete = true};
+    SW_ASSIGN_OR_RETURN(const Volume volume, FetchVolume(arguments, client));
+    return Progress{.remaining_amount = volume.scrub_remaining_bytes(),
+                    .description = FormatSize(volume.scrub_remaining_bytes()) + " remaining"};
+  });
+  client.CancelCalls();
+  SW_RETURN_IF_ERROR(wait_status);
+  SW_ASSIGN_OR_RETURN(const admin::ScrubReport report, result.get());
+  return PrintMessage(arguments, report,
+                      fmt::format("Compared {}: {} mismatched.", FormatSize(report.compared_bytes()),
+                                  FormatSize(report.mismatch_bytes())));
+}
+
+absl::Status ResizeVolume(const Arguments& arguments, AdminClient& client) {
+  auto request = MakeRequest<admin::ResizeVolumeRequest>(arguments);
+  request.set_size_bytes(arguments.GetBytes("--size"));
+  SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::ResizeVolume, request));
+  return PrintVolume(arguments, volume,
+                     fmt::format("Resized volume {} to {}.", volume.name(), FormatSize(volume.size_bytes())));
+}
+
+absl::Status SetVolumeLimits(const Arguments& arguments, AdminClient& client) {
+  auto request = MakeRequest<admin::SetVolumeLimitsRequest>(arguments);
+  if (arguments.IsGiven("--iops")) request.set_iops_limit(arguments.GetInteger("--iops"));
+  if (arguments.IsGiven("--bandwidth")) request.set_bytes_per_second_limit(arguments.GetBytes("--bandwidth"));
+  if (!request.has_iops_limit() && !request.has_bytes_per_second_limit()) {
+    return absl::InvalidArgumentError("--iops or --bandwidth is required");
+  }
+  SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::SetVolumeLimits, request));
+  return PrintVolume(arguments, volume, fmt::format("Set the limits of volume {}.", volume.name()));
+}
+
+absl::Status SalvageVolume(const Arguments& arguments, AdminClient& client) {
+  auto request = MakeRequest<admin::SalvageVolumeRequest>(arguments);
+  request.set_new_name(arguments.GetText("--new-name"));
+  request.set_allow_data_loss(arguments.IsGiven("--allow-data-loss"));
+  SW_ASSIGN_OR_RETURN(const auto reply, client.Call(&AdminStub::SalvageVolume, request));
+  return PrintMessage(arguments, reply,
+                      fmt::format("Created volume {}.\nwarning: {}", reply.volume().name(), reply.warning()));
+}
+
+absl::Status ShowVolume(const Arguments& arguments, AdminClient& client) {
+  SW_ASSIGN_OR_RETURN(const Volume volume, FetchVolume(arguments, client));
+  return PrintVolume(arguments, volume, FormatVolumeDetails(arguments, volume));
+}
+
+absl::Status ListVolumes(const Arguments& arguments, AdminClient& client) {
+  if (arguments.IsGiven("--state") && arguments.IsGiven("--unhealthy")) {
+    return absl::InvalidArgumentError("--state and --unhealthy conflict; pass only one");
+  }
+  admin::ListVolumesRequest request;
+  request.set_name_prefix(arguments.GetText("--prefix"));
+  request.set_host(arguments.GetText("--host"));
+  request.set_server(arguments.GetText("--server"));
+  if (arguments.IsGiven("--limit")) request.set_limit(arguments.GetInteger("--limit"));
+  for (const Volume::State state : {Volume::STALLED, Volume::DEGRADED, Volume::RESYNCING, Volume::HEALTHY}) {
+    const std::string name = absl::AsciiStrToLower(Volume::State_Name(state));
+    if (std::ranges::count(arguments.GetValues("--state"), name) > 0 ||
+        (arguments.IsGiven("--unhealthy") && state != Volume::HEALTHY)) {
+      request.add_states(state);
+    }
+  }
+  admin::ListVolumesRequest::Order order{};
+  admin::ListVolumesRequest::Order_Parse(absl::AsciiStrToUpper(arguments.GetText("--sort")), &order);
+  request.set_order(order);
+  SW_ASSIGN_OR_RETURN(const auto reply, client.Call(&AdminStub::ListVolumes, request));
+  return PrintVolumeList(arguments, reply);
+}
+
+// Defines a subcommand whose first argument is the volume's name.
+Command DefineSubcommand(const std::string& name, const std::string& help,
+                         absl::Status (*run)(const Arguments&, AdminClient&),
+                         std::vector<Parameter> parameters = {}) {
+  parameters.insert(parameters.begin(), MakePositional("NAME", "Name of the volume"));
+  return {name, help, BindAdminClient(run), std::move(parameters)};
+}
+
+Command DefineListCommand() {
+  return {"list",
+          "List volumes",
+          BindAdminClient(ListVolumes),
+          {
+              MakeOption("--prefix", kText, "Only names with this prefix"),
+              MakeOption("--host", kText, "Only volumes on this host"),
+              MakeOption("--server", kText, "Only volumes with a replica on this server"),
+              MakeOption("--state", kText, "Only volumes in this state; may be repeated")
+                  .SetChoices({"healthy", "degraded", "resyncing", "stalled"})
+                  .SetRepeated(),
+              MakeFlag("--unhealthy", "Only volumes that are not healthy"),
+              MakeOption("--sort", kText, "Order; worst or largest first")
+                  .SetChoices({"name", "state", "size", "ejection_count"})
+                  .SetDefault("name"),
+              MakeOption("--limit", kInteger, "Maximum row count").RejectZero(),
+          }};
+}
+
+}  // namespace
+
+Command DefineVolumeCommand() {
+  const Parameter size = MakeOption("--size", kSize, "Size, such as 50G").SetRequired().RejectZero();
+  return {
+      .name = "volume",
+      .help = "Manage volumes",
+      .subcommands = {
+          DefineSubcommand("create", "Create a volume that reads as zeroes", CreateVolume,
+                           {size, MakeOption("--servers", kText,
+                                             "Two servers, comma-separated; default: automatic placement")}),
+          DefineSubcommand(
+              "attach", "Serve a volume on a host, and print how a guest connects", AttachVolume,
+              {MakeOption("--host", kText, "Host that runs the guest").SetRequired(),
+               MakeFlag("--takeover", "Fence the host that holds the volume"),
+               MakeFlag("--standby",
+                        "Add the destination of a live migration; its first write takes ownership"),
+               MakeOption("--frontend", kText, "Front end of the printed QEMU arguments and libvirt XML")
+                   .SetChoices({"nbd", "vhost-user"})
+                   .SetDefault("nbd")}),
+          DefineSubcommand("handover", "Pass ownership to the standby host now", HandOverVolume,
+                           {MakeOption("--host", kText, "New owner").SetRequired()}),
+          DefineSubcommand("detach", "Stop serving a volume", DetachVolume,
+                           {MakeOption("--host", kText, "Detach only this host of a live migration"),
+                            MakeFlag("--force", "Succeed even if the host does not answer")}),
+          DefineSubcommand("delete", "Delete a detached volume and its data", DeleteVolume,
+                           {MakeFlag("--yes", "Confirm the deletion")}),
+          DefineSubcommand(
+              "move", "Replace one replica with a new one", MoveVolume,
+              {MakeOption("--from", kText, "Server of the replica to replace").SetRequired(),
+               MakeOption("--to", kText, "Server of the new replica; default: automatic placement"),
+               MakeFlag("--wait", "Return when the move has ended"), MakeTimeoutOption()}),
+          DefineSubcommand("wait", "Wait until a volume is healthy and no replica is moving",
+                           WaitForHealthyVolume, {MakeTimeoutOption()}),
+          DefineSubcommand("scrub", "Compare the replicas", ScrubVolume, {MakeTimeoutOption()}),
+          DefineSubcommand("resize", "Grow a volume, attached or not", ResizeVolume, {size}),
+          DefineSubcommand("limit", "Limit a volume's guest I/O", SetVolumeLimits,
+                           {MakeOption("--iops", kInteger, "Requests per second; 0 removes the limit"),
+                            MakeOption("--bandwidth", kRate, "Bytes per second; 0 removes the limit")}),
+          DefineSubcommand(
+              "salvage", "Make a new volume from the stale replica of a lost volume", SalvageVolume,
+              {MakeOption("--new-name", kText, "Name of the new volume").SetRequired(),
+               MakeFlag("--allow-data-loss", "Accept that the new volume lacks acknowledged writes")}),
+          DefineSubcommand("show", "Show a volume and its replicas", ShowVolume),
+          DefineListCommand(),
+      }};
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,71 @@
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "cli/command_line.h"
+#include "cli/commands/commands.h"
+#include "cli/completion.h"
+#include "controller/run_controller.h"
+#include "host/run_host.h"
+#include "server/run_server.h"
+#include "service/daemon.h"
+
+namespace sidewinder {
+namespace {
+
+Command DefineDaemonCommand(const std::string& name, const std::string& help,
+                            absl::Status (*run_daemon)(const std::filesystem::path&),
+                            std::vector<Command> subcommands) {
+  const auto run = [=](const Arguments& arguments) {
+    if (arguments.IsGiven("--config")) return run_daemon(arguments.GetText("--config"));
+    return absl::InvalidArgumentError(
+        fmt::format("--config FILE is required to run the daemon; see `sidewinder {} --help`", name));
+  };
+  return {name, help, run, {}, std::move(subcommands)};
+}
+
+Command DefineRootCommand() {
+  const auto print_completion = [](const Arguments&) {
+    fmt::print("{}", GenerateBashCompletion(DefineRootCommand()));
+    return absl::OkStatus();
+  };
+  return {
+      .name = "sidewinder",
+      .help = "Mirrored network block volumes that keep serving through a stalled server",
+      .parameters =
+          {
+              MakeOption("--cluster", ValueType::kPath, "Directory of a local cluster [$SIDEWINDER_CLUSTER]"),
+              MakeOption("--config", ValueType::kPath,
+                         "Configuration of a daemon, or of this client [$SIDEWINDER_CONFIG]"),
+              MakeFlag("--json", "Print one JSON document"),
+              MakeFlag("--no-color", "Print no color [$NO_COLOR]"),
+          },
+      .subcommands = {
+          DefineStatusCommand(),
+          DefineEventsCommand(),
+          DefineVolumeCommand(),
+          DefineDaemonCommand("server", "Manage storage servers, or run one with --config", RunServer,
+                              DefineServerSubcommands()),
+          DefineDaemonCommand("host", "Manage hosts, or run one with --config", RunHost,
+                              DefineHostSubcommands()),
+          DefineDaemonCommand("controller", "Run a controller with --config", RunController,
+                              DefineControllerSubcommands()),
+          DefineFaultCommand(),
+          DefineClusterCommand(),
+          DefineCertificateCommand(),
+          DefineDemoCommand(),
+          {"completion", "Print the Bash completion script", print_completion},
+      }};
+}
+
+}  // namespace
+}  // namespace sidewinder
+
+int main(int argc, char** argv) {
+  const int exit_status = sidewinder::RunCommandLine(sidewinder::DefineRootCommand(), argc, argv);
+  std::fflush(stdout);
+  sidewinder::FlushLog();
+  // Static destructors would wait for gRPC's threads, and for a log thread whose file may be blocked.
+  std::_Exit(exit_status);
+}

@@ -1,0 +1,154 @@
+#include "cli/volume_output.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "absl/strings/ascii.h"
+#include "base/units.h"
+#include "cli/guest_arguments.h"
+#include "cli/output.h"
+
+namespace sidewinder {
+namespace {
+
+using pb::admin::Endpoint;
+using pb::admin::Replica;
+using pb::admin::Volume;
+
+Json ConvertVolumeToJson(const Volume& volume, const Endpoint& endpoint) {
+  Json document = ConvertMessageToJson(volume);
+  document["host"] = endpoint.host().empty() ? Json() : Json(endpoint.host());
+  document["nbd_uri"] = endpoint.nbd_uri().empty() ? Json() : Json(endpoint.nbd_uri());
+  return document;
+}
+
+std::vector<std::string> ListReplicaFlags(const Replica& replica) {
+  std::vector<std::string> flags;
+  if (replica.retiring()) flags.emplace_back("retiring");
+  if (replica.missing()) flags.emplace_back("missing");
+  if (replica.rolled_back()) flags.emplace_back("rolled_back");
+  if (replica.lost()) flags.emplace_back("lost");
+  return flags;
+}
+
+std::string FormatVolumeState(const Arguments& arguments, const Volume& volume) {
+  return FormatState(arguments, Volume::State_Name(volume.state())) +
+         (volume.refreshed() ? "" : " (not refreshed)");
+}
+
+std::string FormatReplicaTable(const Arguments& arguments, const Volume& volume) {
+  std::vector<TableRow> rows = {{"SERVER", "DISK", "STATE", "RESYNC", "FLAGS"}};
+  for (const Replica& replica : volume.replicas()) {
+    const std::string resync =
+        fmt::format("{} copied, {} remaining", FormatSize(replica.resync_copied_bytes()),
+                    FormatSize(replica.resync_remaining_bytes()));
+    rows.push_back({replica.server(), std::to_string(replica.disk()),
+                    FormatState(arguments, Replica::State_Name(replica.state())),
+                    replica.state() == Replica::IN_SYNC ? "-" : resync,
+                    FormatOptionalText(fmt::format("{}", fmt::join(ListReplicaFlags(replica), ",")))});
+  }
+  return FormatTable(rows);
+}
+
+}  // namespace
+
+uint64_t SumResyncRemainingBytes(const Volume& volume) {
+  uint64_t byte_count = 0;
+  for (const Replica& replica : volume.replicas()) byte_count += replica.resync_remaining_bytes();
+  return byte_count;
+}
+
+std::string FormatReplicas(const Volume& volume) {
+  std::vector<std::string> items;
+  for (const Replica& replica : volume.replicas()) {
+    std::vector<std::string> flags = ListReplicaFlags(replica);
+    if (replica.state() != Replica::IN_SYNC) {
+      flags.insert(flags.begin(), absl::AsciiStrToLower(Replica::State_Name(replica.state())));
+    }
+    items.push_back(fmt::format("{}/{}", replica.server(), replica.disk()));
+    if (!flags.empty()) items.back() += fmt::format("({})", fmt::join(flags, ","));
+  }
+  return fmt::format("{}", fmt::join(items, " "));
+}
+
+std::string FormatVolumeDetails(const Arguments& arguments, const Volume& volume) {
+  std::vector<TableRow> rows = {{"name:", volume.name()},
+                                {"size:", FormatSize(volume.size_bytes())},
+                                {"state:", FormatVolumeState(arguments, volume)},
+                                {"ejections:", std::to_string(volume.ejection_count())},
+                                {"host:", FormatOptionalText(volume.attachment().host())}};
+  const auto add_row_if = [&](bool condition, const std::string& label, const std::string& value) {
+    if (condition) rows.push_back({label, value});
+  };
+  add_row_if(!volume.wait_reason().empty(), "waiting:", volume.wait_reason());
+  add_row_if(volume.has_attachment(), "NBD URI:", volume.attachment().nbd_uri());
+  add_row_if(volume.has_attachment(), "vhost-user:", volume.attachment().vhost_user_socket_path());
+  add_row_if(volume.has_standby(), "standby host:", volume.standby().host());
+  add_row_if(!volume.repair_host().empty(), "repair host:", volume.repair_host());
+  add_row_if(volume.iops_limit() > 0, "IOPS limit:", std::to_string(volume.iops_limit()));
+  add_row_if(volume.bytes_per_second_limit() > 0,
+             "bandwidth limit:", FormatRate(volume.bytes_per_second_limit()));
+  add_row_if(volume.unreconciled_bytes() > 0, "unreconciled:", FormatSize(volume.unreconciled_bytes()));
+  add_row_if(volume.scrub_remaining_bytes() > 0,
+             "scrub remaining:", FormatSize(volume.scrub_remaining_bytes()));
+  add_row_if(volume.has_last_scrub(), "last scrub:",
+             fmt::format("{}, {} mismatched", FormatUnixTime(volume.last_scrub().unix_milliseconds() * 1ms),
+                         FormatSize(volume.last_scrub().mismatch_bytes())));
+  return FormatTable(rows) + "\n\n" + FormatReplicaTable(arguments, volume);
+}
+
+absl::Status PrintVolume(const Arguments& arguments, const Volume& volume, const std::string& text) {
+  if (arguments.IsGiven("--json")) return PrintJson(ConvertVolumeToJson(volume, volume.attachment()));
+  return PrintLine(text);
+}
+
+absl::Status PrintVolumeList(const Arguments& arguments, const pb::admin::ListVolumesReply& reply) {
+  if (arguments.IsGiven("--json")) {
+    // One volume at a time: a JSON tree of a whole fleet would take hundreds of megabytes.
+    fmt::print("[");
+    for (const char* separator = "\n"; const Volume& volume : reply.volumes()) {
+      fmt::print("{}{}", std::exchange(separator, ",\n"),
+                 SerializeJson(ConvertVolumeToJson(volume, volume.attachment())));
+    }
+    return PrintLine("]");
+  }
+  std::vector<TableRow> rows = {{"NAME", "SIZE", "STATE", "HOST", "EJECTIONS", "TO RESYNC", "REPLICAS"}};
+  for (const Volume& volume : reply.volumes()) {
+    const uint64_t remaining_bytes = SumResyncRemainingBytes(volume);
+    rows.push_back({volume.name(), FormatSize(volume.size_bytes()), FormatVolumeState(arguments, volume),
+                    FormatOptionalText(volume.attachment().host()), std::to_string(volume.ejection_count()),
+                    remaining_bytes == 0 ? "-" : FormatSize(remaining_bytes), FormatReplicas(volume)});
+  }
+  std::string text = FormatTable(rows);
+  if (reply.match_count() > static_cast<uint32_t>(reply.volumes_size())) {
+    text += fmt::format("\n({} of {} volumes)", reply.volumes_size(), reply.match_count());
+  }
+  return PrintLine(text);
+}
+
+absl::Status PrintAttachment(const Arguments& arguments, const Volume& volume, const Endpoint& endpoint) {
+  const bool is_nbd = arguments.GetText("--frontend") == "nbd";
+  const GuestConfiguration guest =
+      is_nbd ? ConfigureNbdGuest(volume.volume_id(), volume.name(), endpoint.nbd_socket_path())
+             : ConfigureVhostUserGuest(volume.volume_id(), endpoint.vhost_user_socket_path());
+  if (volume.state() == Volume::STALLED) {
+    fmt::print(stderr, "warning: volume {} is attached, but its I/O waits: {}\n", volume.name(),
+               volume.wait_reason());
+  }
+  if (arguments.IsGiven("--json")) {
+    Json document = ConvertVolumeToJson(volume, endpoint);
+    document["vhost_user_socket_path"] = endpoint.vhost_user_socket_path();
+    document["qemu_arguments"] = guest.qemu_arguments;
+    document["libvirt_xml"] = guest.libvirt_xml;
+    return PrintJson(document);
+  }
+  return PrintLine(fmt::format(
+      "Attached volume {} to {}.\n\nNBD URI:\n{}\n\nQEMU arguments{}:\n{}\n\nlibvirt XML{}:\n{}",
+      volume.name(), endpoint.host(), endpoint.nbd_uri(),
+      is_nbd ? "" : " (guest memory needs a backend with share=on)", JoinShellWords(guest.qemu_arguments),
+      is_nbd ? " (<reconnect> needs libvirt 9.2)" : " (<memoryBacking> needs <access mode='shared'/>)",
+      guest.libvirt_xml));
+}
+
+}  // namespace sidewinder

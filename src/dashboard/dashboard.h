@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+
+#include "proto/admin.pb.h"
+#include "service/config_reader.h"
+#include "service/http_server.h"
+
+// The controller's read-only web page.
+namespace sidewinder {
+
+struct DashboardConfig {
+  std::string address;      // Empty if there is no dashboard.
+  std::string credentials;  // USER:PASSWORD for HTTP basic authentication. Empty only on a loopback address.
+};
+
+// The admin calls that the page needs. They run on the dashboard's threads, one at a time, and may block.
+struct DashboardSource {
+  std::function<absl::StatusOr<pb::admin::ClusterStatus>()> get_status;
+  std::function<absl::StatusOr<pb::admin::ListServersReply>(const pb::admin::ListServersRequest&)>
+      list_servers;
+  std::function<absl::StatusOr<pb::admin::ListVolumesReply>(const pb::admin::ListVolumesRequest&)>
+      list_volumes;
+  std::function<absl::StatusOr<pb::admin::ListEventsReply>(const pb::admin::ListEventsRequest&)> list_events;
+};
+
+// Reads "dashboard_address" and "dashboard_credentials_file".
+DashboardConfig ReadDashboardConfig(ConfigReader& reader);
+
+// Returns null if config.address is empty. Calls `source` at most once a second, and only while it is viewed.
+absl::StatusOr<std::unique_ptr<HttpServer>> StartDashboard(const DashboardConfig& config,
+                                                           DashboardSource source);
+
+}  // namespace sidewinder
