@@ -2,10 +2,14 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import tempfile
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any, Callable, Collection, Optional, Sequence
 
@@ -128,6 +132,37 @@ class Cluster:
         except TimeoutError as error:
             unhealthy = list_unhealthy()
             raise TimeoutError(f"{error}; {len(unhealthy)} are not, including {unhealthy[:3]}") from None
+
+    def wait_until_ejected(self, names: Collection[str], server: str, timeout: float = 60) -> None:
+        """Waits until no volume in `names` has an in-sync replica on `server`."""
+        def is_ejected() -> bool:
+            volumes = self.list_volumes()
+            return not any(replica["server"] == server and replica["state"] == "in_sync"
+                           for name in names for replica in volumes[name]["replicas"])
+
+        wait_until(is_ejected, f"the replicas on {server} are ejected", timeout)
+
+    def list_ejections(self) -> list[JsonObject]:
+        """Returns the ejection events, oldest first, once the log has every ejection that volumes count."""
+        expected_count: int = sum(volume["ejection_count"] for volume in self.list_volumes().values())
+
+        def list_events() -> list[JsonObject]:
+            return list(self.run_json("events", "--kind", "replica_ejected", "--limit", 0))
+
+        wait_until(lambda: len(list_events()) >= expected_count, f"{expected_count} ejections are logged")
+        return list_events()
+
+    def sum_metrics(self, role: str) -> dict[str, float]:
+        """Returns each Prometheus metric summed over its labels and over the running nodes of `role`."""
+        totals: dict[str, float] = defaultdict(float)
+        for node in self.list_nodes().values():
+            if node["role"] == role and node["running"]:
+                with closing(HTTPConnection(node["metrics_address"], timeout=60)) as connection:
+                    connection.request("GET", "/metrics")
+                    text = connection.getresponse().read().decode()
+                for name, value in re.findall(r"^(\w+).* (\S+)$", text, re.MULTILINE):
+                    totals[name] += float(value)
+        return dict(totals)
 
     def save_logs(self, output_directory: Path) -> None:
         """Copies each node's log files to `output_directory`/NODE/."""

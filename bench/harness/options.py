@@ -4,11 +4,16 @@ from typing import Mapping
 
 
 def format_options(options: Mapping[str, object]) -> list[str]:
-    """Maps disk_size="1T" to `--disk-size 1T` and True to a bare flag. Omits False and None."""
+    """Maps disk_size="1T" to `--disk-size 1T`, True to a flag and a list to a repeated option.
+
+    Omits False and None.
+    """
     arguments = []
-    for name, value in options.items():
-        if value is not None and value is not False:
-            arguments.append("--" + name.replace("_", "-"))
-            if value is not True:
-                arguments.append(str(value))
+    for name, values in options.items():
+        option = "--" + name.replace("_", "-")
+        for value in values if isinstance(values, list) else [values]:
+            if value is True:
+                arguments.append(option)
+            elif value is not None and value is not False:
+                arguments += [option, str(value)]
     return arguments
