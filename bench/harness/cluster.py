@@ -122,13 +122,19 @@ class Cluster:
         return uris
 
     def wait_until_healthy(self, names: Optional[Collection[str]] = None, timeout: float = 120) -> None:
-        """Waits until the volumes in `names` (default: all) are healthy."""
+        """Waits until a controller confirms that the volumes in `names` (default: all) are healthy."""
         def list_unhealthy() -> list[JsonObject]:
-            return [volume for name, volume in self.list_volumes().items()
-                    if (names is None or name in names) and volume["state"] != "healthy"]
+            return [volume for name, volume in self.list_volumes().items() if (names is None or name in names)
+                    and (volume["state"] != "healthy" or not volume["refreshed"])]
+
+        def is_healthy() -> bool:
+            try:
+                return not list_unhealthy()
+            except CommandError:
+                return False  # The control plane is starting.
 
         try:
-            wait_until(lambda: not list_unhealthy(), "the volumes are healthy", timeout)
+            wait_until(is_healthy, "the volumes are healthy", timeout)
         except TimeoutError as error:
             unhealthy = list_unhealthy()
             raise TimeoutError(f"{error}; {len(unhealthy)} are not, including {unhealthy[:3]}") from None

@@ -31,10 +31,14 @@ class LoadReport:
         latencies = self.document["phases"][phase] if phase else self.document["total"]
         return dict(latencies[request_class])
 
+    def get_failure_counts(self) -> dict[str, int]:
+        """Returns the non-zero counts of wrong, failed and unanswered requests."""
+        names = ("wrong_read_count", "error_count", "outstanding_count", "dropped_count")
+        return {name: self.document[name] for name in names if self.document[name]}
+
     def check(self, max_latency_ms: Optional[float] = MAX_GUEST_WAIT_MS) -> None:
         """Raises AssertionError unless every request completed correctly within `max_latency_ms`."""
-        counters = ("wrong_read_count", "error_count", "outstanding_count", "dropped_count")
-        failures = [f"{name}={self.document[name]}" for name in counters if self.document[name]]
+        failures = [f"{name}={count}" for name, count in self.get_failure_counts().items()]
         if self.get_latency("all")["count"] == 0 and self.document["read_back_bytes"] == 0:
             failures.append("no request completed")
         if max_latency_ms is not None and self.max_latency_ms > max_latency_ms:

@@ -1,0 +1,118 @@
+#!/usr/bin/python3
+"""Healthy disks become slow, at ten times the peak load and when nearly idle. Nothing may be ejected."""
+
+import argparse
+import random
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Optional, Sequence
+
+from harness.benchmark import Summary, create_argument_parser, log_progress
+from harness.reference_scenario import (REFERENCE_BURST_DELAYS, SHARED_SERVER, ReferenceScenario,
+                                        add_scenario_arguments, describe_scenario, start_reference_scenario)
+from harness.timeline import save_timeline
+
+IDLE_RATE_PER_DISK = 2
+
+
+@dataclass(frozen=True)
+class Variant:
+    delays: Sequence[str] = REFERENCE_BURST_DELAYS
+    is_one_sided: bool = False
+    is_idle: bool = False
+    has_pauses: bool = False  # About once a second, one whole server freezes for 300 ms.
+
+
+VARIANTS = {
+    "both-sides": Variant(),
+    "one-side": Variant(is_one_sided=True),
+    "constant": Variant(delays=("--median", "300ms", "--p99", "300ms")),
+    "pauses": Variant(has_pauses=True),
+    "idle-both-sides": Variant(is_idle=True),
+    "idle-one-side": Variant(is_idle=True, is_one_sided=True),
+}
+
+
+@dataclass(frozen=True)
+class VariantResult:
+    seconds: float
+    ejection_count: int
+    hedged_read_percent: float
+
+
+def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Namespace:
+    parser = create_argument_parser("burst", __doc__)
+    add_scenario_arguments(parser)
+    parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=list(VARIANTS), help="in order")
+    parser.add_argument("--burst-factor", type=float, default=10, help="multiplies --rate")
+    parser.add_argument("--writes", type=int, default=2_500_000, help="writes in each busy variant")
+    parser.add_argument("--idle-writes", type=int, default=750, help="writes in each idle variant")
+    # The fault layer supplies the latency. One physical disk could not serve the burst of all 120.
+    parser.set_defaults(data_directory=Path("/dev/shm"))
+    return parser.parse_args(command_line)
+
+
+def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Namespace) -> VariantResult:
+    log_progress(f"running {name}")
+    cluster, load, variant = scenario.cluster, scenario.load, VARIANTS[name]
+    servers = [SHARED_SERVER] + ([] if variant.is_one_sided else scenario.peer_servers)
+    generator = random.Random(arguments.seed)
+    initial_metrics = cluster.sum_metrics("host")
+    load.start_phase(name)
+    start_time = time.monotonic()
+    load.set_rate(IDLE_RATE_PER_DISK * arguments.disks_per_server if variant.is_idle
+                  else arguments.rate * arguments.burst_factor)
+    for server in servers:
+        cluster.run("fault", "slow", server, *variant.delays)
+    write_count = arguments.idle_writes if variant.is_idle else arguments.writes
+    while (status := load.get_status())["phases"][name]["write"]["count"] < write_count:
+        if status["max_outstanding_age_ms"] > 30_000:
+            break  # The machine cannot sustain the rate; the summary reports the wait.
+        time.sleep(generator.uniform(0.8, 1.2))
+        if variant.has_pauses:
+            cluster.run("fault", "freeze", generator.choice(servers), "--duration", "300ms")
+    seconds = time.monotonic() - start_time
+    load.drain_requests(timeout=300)
+    for server in servers:
+        cluster.run("fault", "clear", server)
+    cluster.wait_until_healthy(timeout=600)
+    metrics = cluster.sum_metrics("host")
+
+    def get_increase(counter: str) -> int:
+        metric = f"sidewinder_host_{counter}_total"
+        return int(metrics[metric] - initial_metrics[metric])
+
+    return VariantResult(seconds, get_increase("ejections"),
+                         100 * get_increase("hedged_reads") / max(1, get_increase("replica_reads")))
+
+
+def run_benchmark(arguments: argparse.Namespace) -> Summary:
+    with start_reference_scenario(arguments) as scenario:
+        results = {}
+        for name in arguments.variants:
+            # Each burst starts from latency estimates that reflect fast disks.
+            scenario.load.start_phase("initial")
+            scenario.load.set_rate(arguments.rate)
+            time.sleep(2)
+            results[name] = run_variant(scenario, name, arguments)
+        scenario.load.read_back()
+        report = scenario.load.stop()
+
+    title = f"Burst: {describe_scenario(arguments)} x {arguments.burst_factor:g}"
+    save_timeline(report, title, arguments.output_directory)
+    summary = Summary(title)
+    summary.add_load_correctness(report)
+    summary.add_figure("burst writes", sum(report.get_latency("write", name)["count"] for name in results))
+    for name, result in results.items():
+        latency = report.get_latency("all", name)
+        summary.add_figure(f"{name}: IOPS", round(latency["count"] / result.seconds),
+                           f"p50 {latency['p50_ms']:.0f} ms, p99 {latency['p99_ms']:.0f} ms")
+        summary.add_requirement(f"{name}: ejections", result.ejection_count)
+        summary.add_wait_requirement(report, name)
+        summary.add_target(f"{name}: hedged reads, %", result.hedged_read_percent, 10)
+    return summary
+
+
+if __name__ == "__main__":
+    run_benchmark(parse_arguments()).print_and_exit()

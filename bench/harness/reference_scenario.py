@@ -1,0 +1,49 @@
+"""The reference deployment of the scale benchmarks: one server's replicas, their peers and their hosts."""
+
+import argparse
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Iterator
+
+from .benchmark import log_progress, start_benchmark_cluster
+from .cluster import Cluster
+from .load import Load
+
+SHARED_SERVER = "server0"  # Holds one replica of every volume.
+REFERENCE_BURST_DELAYS = ("--median", "20ms", "--p99", "300ms", "--max", "900ms")
+
+
+@dataclass(frozen=True)
+class ReferenceScenario:
+    cluster: Cluster
+    load: Load
+    volumes: dict[str, str]
+    peer_servers: list[str]
+
+
+def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--volumes", type=int, default=400, help="number of volumes")
+    parser.add_argument("--hosts", type=int, default=400, help="number of host processes")
+    parser.add_argument("--peer-servers", type=int, default=4, help="servers that hold the second replicas")
+    parser.add_argument("--disks-per-server", type=int, default=24, help="number of disks")
+    parser.add_argument("--rate", type=float, default=13000, help="requests per second at the normal peak")
+    parser.add_argument("--load-threads", type=int, default=8, help="threads of the load generator")
+    parser.add_argument("--working-set", default="8M", help="mean bytes per volume that requests touch")
+
+
+def describe_scenario(arguments: argparse.Namespace) -> str:
+    return f"{arguments.volumes} volumes on {arguments.hosts} hosts, {arguments.rate:,.0f} IOPS"
+
+
+@contextmanager
+def start_reference_scenario(arguments: argparse.Namespace,
+                             **load_options: object) -> Iterator[ReferenceScenario]:
+    peers = [f"server{index + 1}" for index in range(arguments.peer_servers)]
+    with start_benchmark_cluster(arguments, servers=1 + len(peers), hosts=arguments.hosts,
+                                 disks_per_server=arguments.disks_per_server, disk_size="8T") as cluster:
+        volumes = cluster.create_attached_volumes(
+            arguments.volumes, get_servers=lambda index: (SHARED_SERVER, peers[index % len(peers)]))
+        log_progress(f"attached {len(volumes)} volumes")
+        with Load(volumes, rate=arguments.rate, seed=arguments.seed, threads=arguments.load_threads,
+                  working_set=arguments.working_set, **load_options) as load:
+            yield ReferenceScenario(cluster, load, volumes, peers)

@@ -1,0 +1,52 @@
+"""Short runs of the fault benchmarks. Their requirements apply; their speed targets do not."""
+
+import tempfile
+
+import pytest
+
+import burst
+import chaos
+import mass_freeze
+import partial_stall
+import server_outage
+from harness import BUILD_DIRECTORY
+
+SMALL_SCENARIO = "--volumes 20 --hosts 4 --peer-servers 2 --disks-per-server 2 --rate 300 --load-threads 1"
+
+
+@pytest.fixture
+def check_benchmark(request):
+    def check(benchmark, options):
+        arguments = benchmark.parse_arguments([
+            *options.split(), "--data-directory", tempfile.gettempdir(),
+            "--output-directory", str(BUILD_DIRECTORY / "test-logs" / request.node.name)])
+        summary = benchmark.run_benchmark(arguments)
+        print(summary)
+        assert summary.failure_count == 0
+
+    return check
+
+
+@pytest.mark.parametrize("outage", server_outage.OUTAGES)
+def test_server_outage(check_benchmark, outage):
+    check_benchmark(server_outage, f"--outage {outage} --outage-seconds 3 --rate 500")
+
+
+@pytest.mark.parametrize("variant", ["", "--control-plane-down", "--survivor-burst --burst-factor 3"],
+                         ids=["plain", "control_plane_down", "survivor_burst"])
+def test_mass_freeze(check_benchmark, variant):
+    check_benchmark(mass_freeze, f"{SMALL_SCENARIO} --freeze-seconds 4 --steady-seconds 1 {variant}")
+
+
+def test_burst_causes_no_ejection(check_benchmark):
+    check_benchmark(burst, f"{SMALL_SCENARIO} --burst-factor 3 --writes 1500 --idle-writes 8")
+
+
+@pytest.mark.parametrize("variant", partial_stall.FAULT_COMMANDS)
+def test_partial_stall(check_benchmark, variant):
+    check_benchmark(partial_stall, f"{SMALL_SCENARIO} --rate 1000 --fault-seconds 6 --variants {variant}")
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_chaos(check_benchmark, seed):
+    check_benchmark(chaos, f"--seed {seed} --seconds 0 --rounds 4 --rate 500")
