@@ -27,7 +27,7 @@ struct DashboardSource {
 // Reads "dashboard_address" and "dashboard_credentials_file".
 DashboardConfig ReadDashboardConfig(ConfigReader& reader);
 
-// Returns null if config.address is empty. Calls `source` at most once a second, and only while it is viewed.
+// Returns null if config.address is empty. Calls `source` only while the page is viewed.
 absl::StatusOr<std::unique_ptr<HttpServer>> StartDashboard(const DashboardConfig& config,
                                                            DashboardSource source);
 

@@ -41,6 +41,13 @@ std::vector<std::string> GetDaemonEnvironment() {
   return variables;
 }
 
+std::vector<char*> MakeArgumentVector(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
 absl::StatusOr<pid_t> SpawnDetached(const std::vector<std::string>& arguments,
                                     const std::filesystem::path& directory,
                                     const std::filesystem::path& log_file) {
@@ -52,25 +59,7 @@ absl::StatusOr<pid_t> SpawnDetached(const std::vector<std::string>& arguments,
   posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawn_file_actions_addchdir_np(&actions, directory.c_str());
-
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t signals;
-  sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
-
-  pid_t pid = 0;
-  const int error_number =
-      posix_spawnp(&pid, arguments.front().c_str(), &actions, &attributes,
-                   MakeArgumentVector(arguments).data(), MakeArgumentVector(GetDaemonEnvironment()).data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error_number == 0) return pid;
-  return absl::ErrnoToStatus(error_number,
-                             fmt::format("cannot run {} in {}", arguments.front(), directory.string()));
+  return SpawnInNewSession(arguments, actions);
 }
 
 }  // namespace
@@ -122,13 +111,27 @@ bool DaemonProcess::WaitForExit(MonotonicTime deadline) const {
   return poll(&request, 1, static_cast<int>(timeout / 1ms)) == 1;
 }
 
-std::filesystem::path GetOwnExecutable() { return std::filesystem::read_symlink("/proc/self/exe"); }
+absl::StatusOr<pid_t> SpawnInNewSession(const std::vector<std::string>& arguments, posix_spawn_file_actions_t& actions) {
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigfillset(&signals);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
-std::vector<char*> MakeArgumentVector(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
+  pid_t pid = 0;
+  const int error_number =
+      posix_spawnp(&pid, arguments.front().c_str(), &actions, &attributes,
+                   MakeArgumentVector(arguments).data(), MakeArgumentVector(GetDaemonEnvironment()).data());
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error_number == 0) return pid;
+  return absl::ErrnoToStatus(error_number,
+                             "cannot run " + arguments.front());
 }
+
+std::filesystem::path GetOwnExecutable() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
 }  // namespace sidewinder

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <spawn.h>
+
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -39,7 +41,7 @@ class DaemonProcess {
 
 std::filesystem::path GetOwnExecutable();
 
-// Returns a null-terminated array that points into `strings`, for exec and posix_spawn.
-std::vector<char*> MakeArgumentVector(const std::vector<std::string>& strings);
+// Starts a child that signals from the terminal do not reach. Destroys `actions`.
+absl::StatusOr<pid_t> SpawnInNewSession(const std::vector<std::string>& arguments, posix_spawn_file_actions_t& actions);
 
 }  // namespace sidewinder

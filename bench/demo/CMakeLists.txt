@@ -1,0 +1,2 @@
+add_executable(sidewinder-demo main.cc temporary_cluster.cc)
+target_link_libraries(sidewinder-demo PRIVATE sidewinder_cli sidewinder_load)
