@@ -52,11 +52,14 @@ class FreezeDemo {
   }
 
   absl::Status StartCluster() const {
-    fmt::print("1. Start a local cluster. Its bandwidth is low, so that the resync is slow enough to follow.\n");
-    SW_ASSIGN_OR_RETURN(const Json result,
-                        EchoAndRunCommand({"cluster", "up", "--servers", std::to_string(kServerCount), "--hosts",
-                                           std::to_string(kHostCount), "--server-bandwidth", "40M"}));
-    fmt::print("   Directory: {}\n   Dashboard: {}\n", GetText(result, "directory"), GetText(result, "dashboard_url"));
+    fmt::print(
+        "1. Start a local cluster. Its bandwidth is low, so that the resync is slow enough to follow.\n");
+    SW_ASSIGN_OR_RETURN(
+        const Json result,
+        EchoAndRunCommand({"cluster", "up", "--servers", std::to_string(kServerCount), "--hosts",
+                           std::to_string(kHostCount), "--server-bandwidth", "40M"}));
+    fmt::print("   Directory: {}\n   Dashboard: {}\n", GetText(result, "directory"),
+               GetText(result, "dashboard_url"));
     return absl::OkStatus();
   }
 
@@ -65,9 +68,11 @@ class FreezeDemo {
     LoadConfig config{.rate = 500, .working_set_size = 16 * kMiB};
     for (int index = 0; index < kVolumeCount; ++index) {
       const std::string name = fmt::format("vol{}", index);
-      const std::string servers = fmt::format("server{},server{}", index % kServerCount, (index + 1) % kServerCount);
+      const std::string servers =
+          fmt::format("server{},server{}", index % kServerCount, (index + 1) % kServerCount);
       const std::string host = fmt::format("host{}", index % kHostCount);
-      SW_RETURN_IF_ERROR(RunCommand({"volume", "create", name, "--size", "100G", "--servers", servers}).status());
+      SW_RETURN_IF_ERROR(
+          RunCommand({"volume", "create", name, "--size", "100G", "--servers", servers}).status());
       SW_ASSIGN_OR_RETURN(const Json volume, RunCommand({"volume", "attach", name, "--host", host}));
       fmt::print("   {}: 100 GiB on {}, attached to {}\n", name, servers, host);
       config.targets.push_back({name, GetText(volume, "nbd_uri")});
@@ -96,7 +101,8 @@ class FreezeDemo {
       if (healthy_volume_count_ == kVolumeCount) return absl::OkStatus();
     }
     return absl::DeadlineExceededError(fmt::format("{} of {} volumes are healthy {}s after the thaw",
-                                                   healthy_volume_count_, kVolumeCount, kResyncTimeoutSeconds));
+                                                   healthy_volume_count_, kVolumeCount,
+                                                   kResyncTimeoutSeconds));
   }
 
   absl::Status ReadBack() {
@@ -109,14 +115,17 @@ class FreezeDemo {
   absl::Status ReportResult() const {
     const LoadReport report = load_->GetReport();
     const LatencyHistogram latencies = report.total.CombineClasses();
-    fmt::print("   Requests:           {}\n   Read back:          {}\n   Wrong reads:        {}\n"
-               "   I/O errors:         {}\n   Longest guest wait: {} (the limit is {})\n",
-               latencies.count(), FormatSize(report.counters.read_back_bytes), report.counters.wrong_read_count,
-               report.counters.error_count, FormatDuration(latencies.max()), FormatDuration(kMaxGuestWait));
+    fmt::print(
+        "   Requests:           {}\n   Read back:          {}\n   Wrong reads:        {}\n"
+        "   I/O errors:         {}\n   Longest guest wait: {} (the limit is {})\n",
+        latencies.count(), FormatSize(report.counters.read_back_bytes), report.counters.wrong_read_count,
+        report.counters.error_count, FormatDuration(latencies.max()), FormatDuration(kMaxGuestWait));
     if (!report.IsCorrect()) {
-      return absl::DataLossError(fmt::format("guest I/O failed: {}", fmt::join(report.counters.failures, "; ")));
+      return absl::DataLossError(
+          fmt::format("guest I/O failed: {}", fmt::join(report.counters.failures, "; ")));
     }
-    if (latencies.max() > kMaxGuestWait) return absl::DeadlineExceededError("a guest waited longer than the limit");
+    if (latencies.max() > kMaxGuestWait)
+      return absl::DeadlineExceededError("a guest waited longer than the limit");
     return absl::OkStatus();
   }
 
@@ -138,8 +147,9 @@ class FreezeDemo {
     PrintRow(fmt::format("{}s", (sample_time_ - start_time_) / 1s),
              std::lround(latencies.count() / ToSeconds(sample_time_ - previous_time)),
              FormatDuration(latencies.GetPercentile(50)), FormatDuration(latencies.GetPercentile(99)),
-             FormatDuration(latencies.max()), healthy_volume_count_, GetCount(status, "degraded_volume_count"),
-             GetCount(status, "resyncing_volume_count"), FormatSize(GetCount(status, "resync_remaining_bytes")));
+             FormatDuration(latencies.max()), healthy_volume_count_,
+             GetCount(status, "degraded_volume_count"), GetCount(status, "resyncing_volume_count"),
+             FormatSize(GetCount(status, "resync_remaining_bytes")));
     return absl::OkStatus();
   }
 
@@ -148,7 +158,8 @@ class FreezeDemo {
     for (const Json& event : events) {
       const std::string kind = GetText(event, "kind");
       if (!kind.starts_with("replica_") || !printed_event_ids_.insert(GetText(event, "id")).second) continue;
-      fmt::print("        * {} {} on {}: {}\n", kind, GetText(event, "volume"), GetText(event, "server"), GetText(event, "detail"));
+      fmt::print("        * {} {} on {}: {}\n", kind, GetText(event, "volume"), GetText(event, "server"),
+                 GetText(event, "detail"));
     }
     return absl::OkStatus();
   }

@@ -44,10 +44,12 @@ std::string GetSidewinderExecutable() { return GetOwnExecutable().parent_path() 
 
 absl::StatusOr<std::unique_ptr<TemporaryCluster>> TemporaryCluster::Create() {
   const char* parent_directory = std::getenv("TMPDIR");
-  std::string directory = std::filesystem::path(parent_directory ? parent_directory : "/tmp") / "sidewinder-demo-XXXXXX";
+  std::string directory =
+      std::filesystem::path(parent_directory ? parent_directory : "/tmp") / "sidewinder-demo-XXXXXX";
   if (mkdtemp(directory.data()) == nullptr) return absl::ErrnoToStatus(errno, "cannot create " + directory);
-  SW_ASSIGN_OR_RETURN(ChildProcess cleanup,
-                      SpawnChild({"sh", "-c", kCleanupScript, GetSidewinderExecutable(), directory}, STDIN_FILENO));
+  SW_ASSIGN_OR_RETURN(
+      ChildProcess cleanup,
+      SpawnChild({"sh", "-c", kCleanupScript, GetSidewinderExecutable(), directory}, STDIN_FILENO));
   std::unique_ptr<TemporaryCluster> cluster(new TemporaryCluster);
   cluster->directory_ = directory;
   cluster->cleanup_pid_ = cleanup.pid;

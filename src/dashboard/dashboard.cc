@@ -26,8 +26,10 @@ constexpr Duration kCacheLifetime = 500ms;
 Json SummarizeServer(const admin::Server& server) {
   Json disks = Json::array();
   for (const admin::Disk& disk : server.disks()) {
-    const std::string state = server.refreshed() ? pb::DiskReport::State_Name(disk.report().state()) : "unknown";
-    disks.push_back({{"index", disk.report().index()}, {"state", absl::AsciiStrToLower(state)},
+    const std::string state =
+        server.refreshed() ? pb::DiskReport::State_Name(disk.report().state()) : "unknown";
+    disks.push_back({{"index", disk.report().index()},
+                     {"state", absl::AsciiStrToLower(state)},
                      {"replica_count", disk.replica_count()}});
   }
   return {{"name", server.name()},
@@ -47,7 +49,8 @@ absl::StatusOr<admin::ListVolumesRequest> ParseVolumeFilter(const httplib::Reque
   admin::Volume::State state{};
   const std::string state_name = request.get_param_value("state");
   if (state_name.empty()) {
-    for (const auto unhealthy_state : {admin::Volume::STALLED, admin::Volume::DEGRADED, admin::Volume::RESYNCING}) {
+    for (const auto unhealthy_state :
+         {admin::Volume::STALLED, admin::Volume::DEGRADED, admin::Volume::RESYNCING}) {
       filter.add_states(unhealthy_state);
     }
   } else if (admin::Volume::State_Parse(absl::AsciiStrToUpper(state_name), &state)) {
@@ -109,10 +112,12 @@ bool HasLoopbackHost(const httplib::Request& request) {
 bool HasCredentials(const httplib::Request& request, const std::string& credentials) {
   const std::string expected = "Basic " + absl::Base64Escape(credentials);
   const std::string actual = request.get_header_value("Authorization");
-  return actual.size() == expected.size() && CRYPTO_memcmp(actual.data(), expected.data(), actual.size()) == 0;
+  return actual.size() == expected.size() &&
+         CRYPTO_memcmp(actual.data(), expected.data(), actual.size()) == 0;
 }
 
-httplib::Server::HandlerResponse RejectUnauthorized(const std::string& credentials, const httplib::Request& request,
+httplib::Server::HandlerResponse RejectUnauthorized(const std::string& credentials,
+                                                    const httplib::Request& request,
                                                     httplib::Response& response) {
   if (credentials.empty() ? HasLoopbackHost(request) : HasCredentials(request, credentials)) {
     return httplib::Server::HandlerResponse::Unhandled;
@@ -129,7 +134,8 @@ DashboardConfig ReadDashboardConfig(ConfigReader& reader) {
   DashboardConfig config{.address = reader.GetAddress("dashboard_address", "")};
   if (!reader.HasKey(credentials_key)) {
     if (const auto address = ParseHostPort(config.address); address.ok() && !address->IsLoopback()) {
-      reader.RejectValue("dashboard_address", "must be a loopback address unless " + credentials_key + " is set");
+      reader.RejectValue("dashboard_address",
+                         "must be a loopback address unless " + credentials_key + " is set");
     }
     return config;
   }
@@ -145,12 +151,14 @@ DashboardConfig ReadDashboardConfig(ConfigReader& reader) {
   return config;
 }
 
-absl::StatusOr<std::unique_ptr<HttpServer>> StartDashboard(const DashboardConfig& config, DashboardSource source) {
+absl::StatusOr<std::unique_ptr<HttpServer>> StartDashboard(const DashboardConfig& config,
+                                                           DashboardSource source) {
   if (config.address.empty()) return std::unique_ptr<HttpServer>();
   auto server = std::make_unique<httplib::Server>();
-  server->set_default_headers({{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
-                               {"X-Content-Type-Options", "nosniff"},
-                               {"Cache-Control", "no-store"}});
+  server->set_default_headers(
+      {{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
+       {"X-Content-Type-Options", "nosniff"},
+       {"Cache-Control", "no-store"}});
   server->set_pre_routing_handler(std::bind_front(RejectUnauthorized, config.credentials));
   const auto add_file = [&](const std::string& path, const char* content, const std::string& media_type) {
     server->Get(path, [=](const httplib::Request&, httplib::Response& response) {

@@ -105,6 +105,7 @@ toml::table MakeDaemonConfig(const ClusterPaths& paths, const ClusterManifest& m
   AddTransportKeys(manifest, node.role, config);
   if (node.role == Role::kController) {
     config.insert("etcd_endpoints", ListRpcAddresses(manifest, Role::kEtcd));
+    config.insert("dashboard_address", manifest.GetListenAddress(node, "dashboard"));
     config.insert("overcommit_ratio", 20);  // Test volumes are large and nearly empty.
     return config;
   }

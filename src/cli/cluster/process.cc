@@ -111,7 +111,8 @@ bool DaemonProcess::WaitForExit(MonotonicTime deadline) const {
   return poll(&request, 1, static_cast<int>(timeout / 1ms)) == 1;
 }
 
-absl::StatusOr<pid_t> SpawnInNewSession(const std::vector<std::string>& arguments, posix_spawn_file_actions_t& actions) {
+absl::StatusOr<pid_t> SpawnInNewSession(const std::vector<std::string>& arguments,
+                                        posix_spawn_file_actions_t& actions) {
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   sigset_t signals;
@@ -128,8 +129,7 @@ absl::StatusOr<pid_t> SpawnInNewSession(const std::vector<std::string>& argument
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error_number == 0) return pid;
-  return absl::ErrnoToStatus(error_number,
-                             "cannot run " + arguments.front());
+  return absl::ErrnoToStatus(error_number, "cannot run " + arguments.front());
 }
 
 std::filesystem::path GetOwnExecutable() { return std::filesystem::read_symlink("/proc/self/exe"); }

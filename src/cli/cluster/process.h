@@ -42,6 +42,7 @@ class DaemonProcess {
 std::filesystem::path GetOwnExecutable();
 
 // Starts a child that signals from the terminal do not reach. Destroys `actions`.
-absl::StatusOr<pid_t> SpawnInNewSession(const std::vector<std::string>& arguments, posix_spawn_file_actions_t& actions);
+absl::StatusOr<pid_t> SpawnInNewSession(const std::vector<std::string>& arguments,
+                                        posix_spawn_file_actions_t& actions);
 
 }  // namespace sidewinder
