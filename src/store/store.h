@@ -34,11 +34,12 @@ enum class ProbeKind : uint8_t { kRead, kDurableWrite };
 //
 // A replica is a sparse address space of kMaxVolumeSize bytes that starts as zeroes. Ranges are non-empty and
 // aligned to kSectorSize. Every mutation is durable when it succeeds, and costs one disk round.
-// Overlapping writes take effect and complete in call order, across crashes too; others are independent. A
+// Overlapping writes take effect and succeed in call order, across crashes too; others are independent. A
 // read returns, per sector, the last write that completed before the call, or a later one. What a read
 // returns while no overlapping write is outstanding survives a crash, also just after a mount. Errors:
 // NotFound (replica), ResourceExhausted (no space; never for metadata), others (disk error). The store works
-// again once the disk does.
+// again once the disk does: a mutation that failed with a disk error may then still take effect, in call
+// order. Until it has, overlapping reads and writes wait for its next attempt and share its error.
 class Store {
  public:
   static constexpr size_t kMaxMetadataSize = 1024;
@@ -55,11 +56,13 @@ class Store {
   virtual std::vector<WriteMark> GetMountHistory() const = 0;
 
   virtual std::vector<ReplicaId> ListReplicas() const = 0;
-  // Fails with AlreadyExists. `metadata` is opaque to the store.
+  // Fails with AlreadyExists, or ResourceExhausted at the disk's replica limit. `metadata` is opaque to the
+  // store.
   virtual void CreateReplica(ReplicaId replica_id, std::string metadata, StatusCallback callback) = 0;
   virtual void DeleteReplica(ReplicaId replica_id, StatusCallback callback) = 0;
 
-  // These four require that the replica exists. They reflect at least every completed mutation.
+  // These four require that the replica exists. They reflect at least every successful mutation, and the last
+  // three also every write that may still take effect after a failure.
   virtual const std::string& GetMetadata(ReplicaId replica_id) const = 0;
   virtual uint64_t GetLastWriteSequence(ReplicaId replica_id) const = 0;  // The maximum stored.
   // Sorted, disjoint ranges that contain every write since the last ClearIntent, torn writes included.
@@ -87,7 +90,8 @@ class Store {
 
 // Fails with NotFound if the disk is blank, FailedPrecondition if it holds foreign data, an unknown format
 // version or the store of a server other than `server`, and DataLoss if it is corrupt; the disk is then
-// untouched. `loop` and `disk` must outlive the store, which is destroyed only together with the disk.
+// untouched. `loop` and `disk` must outlive the store, which is destroyed only together with the disk, and
+// not inside one of its callbacks. A failed mount leaves no disk operation in flight.
 void MountStore(EventLoop& loop, Disk& disk, std::string server,
                 ResultCallback<std::unique_ptr<Store>> callback);
 

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "store/store_state.h"
+
+namespace sidewinder {
+
+struct CheckpointOptions {
+  uint64_t journal_epoch = 0;     // Every record after `applied_sequence` is in this epoch or a later one.
+  uint64_t applied_sequence = 0;  // Every record up to this one has been applied to the state.
+  size_t write_back_concurrency = 0;  // See WriteBackCache::Drain.
+};
+
+// Makes the state at the time of the call durable: first the cached data, then the table entries that make
+// the data visible, and last the checkpoint that retires the journal records. One checkpoint at a time.
+void WriteCheckpoint(StoreState& state, CheckpointOptions options, Task on_durable);
+
+// Stores `checkpoint` under the next checkpoint number, and nothing else.
+void CommitCheckpoint(StoreState& state, pb::Checkpoint checkpoint, Task on_durable);
+
+// Restores everything but the extents.
+absl::Status LoadCheckpoint(const pb::Checkpoint& checkpoint, StoreState& state);
+
+}  // namespace sidewinder

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "store/checkpoint.h"
+#include "store/journal.h"
+
+namespace sidewinder {
+
+// Decides when a mounted store writes a checkpoint. No request waits for one unless the journal is full.
+class CheckpointScheduler {
+ public:
+  // `on_finished` runs after each checkpoint.
+  CheckpointScheduler(EventLoop& loop, StoreState& state, Journal& journal, const SequenceTracker& sequences,
+                      Task on_finished);
+
+  // Call after each change of the state.
+  void HandleChange();
+  // Starts a checkpoint now, if none is running and it would free journal space or extents.
+  void ReclaimSpace();
+
+ private:
+  enum class Phase : uint8_t { kIdle, kWaitingForRecords, kWriting };
+
+  bool IsEpochFull() const;
+  void StartCheckpoint();
+  void WriteIfRecordsCompleted();
+  void FinishCheckpoint();
+
+  StoreState& state_;
+  Journal& journal_;
+  const SequenceTracker& sequences_;
+  Task on_finished_;
+  Timer timer_;
+  Phase phase_ = Phase::kIdle;
+  CheckpointOptions options_;
+  bool has_changed_ = false;  // Since the last checkpoint started.
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,67 @@
+#include "store/extent_allocator.h"
+
+#include "base/check.h"
+
+namespace sidewinder {
+
+ExtentIndex ExtentAllocator::AllocateExtent() {
+  const ExtentIndex extent = free_.isEmpty() ? first_unused_ : free_.minimum();
+  ClaimExtent(extent);
+  return extent;
+}
+
+void ExtentAllocator::ClaimExtent(ExtentIndex extent) {
+  SW_CHECK(extent < extent_count_);
+  ++allocated_count_;
+  if (extent >= first_unused_) {
+    if (extent > first_unused_) free_.addRange(first_unused_, extent);
+    first_unused_ = extent + 1;
+    --free_count_;
+  } else if (free_.contains(extent)) {
+    free_.remove(extent);
+    untrimmed_.remove(extent);
+    --free_count_;
+  } else {
+    SW_CHECK(released_.contains(extent));
+    released_.remove(extent);
+  }
+}
+
+void ExtentAllocator::ReleaseExtent(ExtentIndex extent) {
+  --allocated_count_;
+  released_.add(extent);
+}
+
+void ExtentAllocator::StartCheckpoint() {
+  SW_CHECK(checkpointing_.isEmpty());
+  checkpointing_.swap(released_);
+}
+
+void ExtentAllocator::FinishCheckpoint() {
+  free_count_ += checkpointing_.cardinality();
+  free_ |= checkpointing_;
+  untrimmed_ |= checkpointing_;
+  checkpointing_ = Roaring();
+}
+
+// Trims from the top, since the lowest extents are the next to be reused.
+ExtentRun ExtentAllocator::StartTrim(uint32_t max_extent_count) {
+  if (untrimmed_.isEmpty()) return {};
+  ExtentRun run{untrimmed_.maximum() + 1, 0};
+  while (run.extent_count < max_extent_count && run.first_extent > 0 &&
+         untrimmed_.contains(run.first_extent - 1)) {
+    --run.first_extent;
+    ++run.extent_count;
+    untrimmed_.remove(run.first_extent);
+    free_.remove(run.first_extent);
+  }
+  free_count_ -= run.extent_count;
+  return run;
+}
+
+void ExtentAllocator::FinishTrim(ExtentRun run) {
+  free_.addRange(run.first_extent, uint64_t{run.first_extent} + run.extent_count);
+  free_count_ += run.extent_count;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <roaring/roaring.hh>
+
+#include "store/layout.h"
+
+namespace sidewinder {
+
+struct ExtentRun {
+  ExtentIndex first_extent = 0;
+  uint32_t extent_count = 0;
+};
+
+// Hands out the lowest free extent, which keeps the extent table and a sparse file small.
+//
+// A released extent stays in quarantine until a checkpoint that started after the release has finished. By
+// then the journal has no record that names it, so replay cannot write to it on behalf of its previous owner.
+class ExtentAllocator {
+ public:
+  explicit ExtentAllocator(uint32_t extent_count) : extent_count_(extent_count), free_count_(extent_count) {}
+
+  uint32_t GetFreeCount() const { return free_count_; }
+  uint32_t GetAllocatedCount() const { return allocated_count_; }
+  // Whether extents will become free without any further release.
+  bool IsReclaiming() const { return free_count_ + allocated_count_ < extent_count_; }
+
+  // Requires GetFreeCount() > 0.
+  ExtentIndex AllocateExtent();
+  // For mounting. Requires that `extent` is free or was released since the last StartCheckpoint.
+  void ClaimExtent(ExtentIndex extent);
+  void ReleaseExtent(ExtentIndex extent);
+
+  bool NeedsCheckpoint() const { return !released_.isEmpty(); }
+  void StartCheckpoint();
+  void FinishCheckpoint();
+
+  // Withholds a run of free extents that still occupy space on the medium, until FinishTrim. The run is empty
+  // if there is none.
+  ExtentRun StartTrim(uint32_t max_extent_count);
+  void FinishTrim(ExtentRun run);
+
+ private:
+  const uint32_t extent_count_;
+  uint32_t free_count_;
+  uint32_t allocated_count_ = 0;
+  ExtentIndex first_unused_ = 0;  // This extent and all later ones are free, and are not in `free_`.
+  Roaring free_;
+  Roaring untrimmed_;  // A subset of `free_`.
+  Roaring released_;
+  Roaring checkpointing_;
+};
+
+}  // namespace sidewinder

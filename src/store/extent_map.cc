@@ -1,0 +1,132 @@
+#include "store/extent_map.h"
+
+#include "base/coverage.h"
+#include "fmt/core.h"
+#include "store/ranges.h"
+
+namespace sidewinder {
+
+absl::Status ExtentMap::IndexTable(std::span<const ReplicaNumber> replica_numbers) {
+  // Logical index in the upper half and extent in the lower. Inserting in order leaves the tree's nodes full.
+  absl::flat_hash_map<ReplicaNumber, std::vector<uint64_t>> mappings;
+  for (const ReplicaNumber replica_number : replica_numbers) mappings[replica_number];
+  for (ExtentIndex extent = 0; extent / kTableEntriesPerPage < table_.GetPageCount(); ++extent) {
+    const ExtentEntry& entry = table_.GetEntry(extent);
+    if (entry.replica_number == 0) continue;
+    if (extent >= layout_.extent_count || entry.logical_index >= kMaxVolumeSize / layout_.extent_size) {
+      return absl::DataLossError(
+          fmt::format("invalid table entry: extent={} logical_index={}", extent, entry.logical_index));
+    }
+    const auto replica = mappings.find(entry.replica_number);
+    if (replica == mappings.end() || entry.valid_units == 0) {
+      table_.SetEntry(extent, {});
+    } else {
+      replica->second.push_back(uint64_t{entry.logical_index} << 32 | extent);
+      allocator_.ClaimExtent(extent);
+    }
+  }
+  for (const ReplicaNumber replica_number : replica_numbers) {
+    IndexReplica(replica_number, std::move(mappings[replica_number]));
+  }
+  return absl::OkStatus();
+}
+
+void ExtentMap::IndexReplica(ReplicaNumber replica_number, std::vector<uint64_t> mappings) {
+  if (mappings.empty()) return;
+  std::ranges::sort(mappings);
+  auto& replica_extents = extents_[replica_number];
+  for (const uint64_t mapping : mappings) {
+    const auto extent = static_cast<ExtentIndex>(mapping);
+    if (replica_extents.try_emplace(replica_extents.end(), mapping >> 32, extent)->second == extent) continue;
+    CountRareBranch("store.duplicate_table_entry");
+    table_.SetEntry(extent, {});
+    allocator_.ReleaseExtent(extent);
+  }
+}
+
+absl::Status ExtentMap::ClaimExtent(ReplicaNumber replica_number, uint64_t offset, ExtentIndex extent) {
+  const std::optional<ExtentIndex> previous_extent = FindExtent(replica_number, offset);
+  if (previous_extent == extent) return absl::OkStatus();
+  if (extent / kTableEntriesPerPage < table_.GetPageCount() && table_.GetEntry(extent).replica_number != 0) {
+    return absl::DataLossError(
+        fmt::format("the journal and the table give extent={} different owners", extent));
+  }
+  if (previous_extent) {
+    CountRareBranch("store.replay_remapped_extent");
+    SetValidUnits(*previous_extent, 0);
+  }
+  allocator_.ClaimExtent(extent);
+  MapExtent(replica_number, offset, extent);
+  return absl::OkStatus();
+}
+
+std::optional<ExtentIndex> ExtentMap::FindExtent(ReplicaNumber replica_number, uint64_t offset) const {
+  const auto replica = extents_.find(replica_number);
+  if (replica == extents_.end()) return std::nullopt;
+  const auto mapping = replica->second.find(offset / layout_.extent_size);
+  if (mapping == replica->second.end()) return std::nullopt;
+  return mapping->second;
+}
+
+ExtentIndex ExtentMap::AllocateExtent(ReplicaNumber replica_number, uint64_t offset) {
+  const ExtentIndex extent = allocator_.AllocateExtent();
+  MapExtent(replica_number, offset, extent);
+  return extent;
+}
+
+void ExtentMap::ForEachExtent(ReplicaNumber replica_number, ByteRange range,
+                              absl::FunctionRef<void(ByteRange, ExtentIndex)> visit) const {
+  for (uint64_t offset = range.offset; offset < range.end();) {
+    const auto replica = extents_.find(replica_number);
+    if (replica == extents_.end()) return;
+    const auto mapping = replica->second.lower_bound(offset / layout_.extent_size);
+    if (mapping == replica->second.end()) return;
+    const ByteRange extent_range{mapping->first * layout_.extent_size, layout_.extent_size};
+    if (extent_range.Overlaps(range)) visit(IntersectRanges(extent_range, range), mapping->second);
+    offset = extent_range.end();
+  }
+}
+
+std::vector<ByteRange> ExtentMap::GetValidRanges(ReplicaNumber replica_number, ByteRange range) const {
+  std::vector<ByteRange> ranges;
+  const uint64_t unit_size = layout_.GetUnitSize();
+  ForEachExtent(replica_number, range, [&](ByteRange part, ExtentIndex extent) {
+    const uint64_t extent_start = AlignDown(part.offset, layout_.extent_size);
+    ForEachBitRun(GetValidUnits(extent) & GetRangeMask(part, unit_size), unit_size, [&](ByteRange run) {
+      AppendRange(ranges, IntersectRanges({extent_start + run.offset, run.length}, part));
+    });
+  });
+  return ranges;
+}
+
+void ExtentMap::SetValidUnits(ExtentIndex extent, uint64_t valid_units) {
+  ExtentEntry entry = table_.GetEntry(extent);
+  if (std::exchange(entry.valid_units, valid_units) == valid_units) return;
+  table_.SetEntry(extent, entry);
+  ReleaseIfUnused(extent);
+}
+
+void ExtentMap::UnpinExtent(ExtentIndex extent) {
+  const auto pin_count = pin_counts_.find(extent);
+  if (--pin_count->second > 0) return;
+  pin_counts_.erase(pin_count);
+  ReleaseIfUnused(extent);
+}
+
+void ExtentMap::MapExtent(ReplicaNumber replica_number, uint64_t offset, ExtentIndex extent) {
+  const uint32_t logical_index = offset / layout_.extent_size;
+  table_.SetEntry(extent, {replica_number, logical_index, 0});
+  extents_[replica_number][logical_index] = extent;
+}
+
+void ExtentMap::ReleaseIfUnused(ExtentIndex extent) {
+  const ExtentEntry entry = table_.GetEntry(extent);
+  if (entry.valid_units != 0 || pin_counts_.contains(extent)) return;
+  const auto replica = extents_.find(entry.replica_number);
+  replica->second.erase(entry.logical_index);
+  if (replica->second.empty()) extents_.erase(replica);
+  table_.SetEntry(extent, {});
+  allocator_.ReleaseExtent(extent);
+}
+
+}  // namespace sidewinder

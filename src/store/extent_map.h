@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
+#include "store/extent_allocator.h"
+#include "store/extent_table.h"
+
+namespace sidewinder {
+
+// Maps the offsets of each replica to physical extents. An extent is released as soon as it has no valid unit
+// and no request has it pinned.
+class ExtentMap {
+ public:
+  ExtentMap(const StoreLayout& layout, uint64_t checksum_seed)
+      : layout_(layout), table_(layout, checksum_seed), allocator_(layout.extent_count) {}
+
+  ExtentTable& table() { return table_; }
+  ExtentAllocator& allocator() { return allocator_; }
+
+  // Builds the map from the loaded table. Drops the entries that only an unfinished checkpoint can have left,
+  // and which replay restores: those of unknown replicas, and a second extent for one offset.
+  absl::Status IndexTable(std::span<const ReplicaNumber> replica_numbers);
+  // Makes `extent` the one that holds `offset`, as a replayed record says.
+  absl::Status ClaimExtent(ReplicaNumber replica_number, uint64_t offset, ExtentIndex extent);
+
+  std::optional<ExtentIndex> FindExtent(ReplicaNumber replica_number, uint64_t offset) const;
+  // Requires a free extent, and that `offset` has none. The caller must pin the result.
+  ExtentIndex AllocateExtent(ReplicaNumber replica_number, uint64_t offset);
+  // Calls `visit`, which may release the extent, with each mapped part of `range` in ascending order.
+  void ForEachExtent(ReplicaNumber replica_number, ByteRange range,
+                     absl::FunctionRef<void(ByteRange, ExtentIndex)> visit) const;
+
+  // The parts of `range` that are in valid units, sorted and disjoint.
+  std::vector<ByteRange> GetValidRanges(ReplicaNumber replica_number, ByteRange range) const;
+  uint64_t GetValidUnits(ExtentIndex extent) const { return table_.GetEntry(extent).valid_units; }
+  void SetValidUnits(ExtentIndex extent, uint64_t valid_units);
+
+  void PinExtent(ExtentIndex extent) { ++pin_counts_[extent]; }
+  void UnpinExtent(ExtentIndex extent);
+
+ private:
+  void IndexReplica(ReplicaNumber replica_number, std::vector<uint64_t> mappings);
+  void MapExtent(ReplicaNumber replica_number, uint64_t offset, ExtentIndex extent);
+  void ReleaseIfUnused(ExtentIndex extent);
+
+  const StoreLayout layout_;
+  ExtentTable table_;
+  ExtentAllocator allocator_;
+  // By replica and logical index. No inner map is empty.
+  absl::flat_hash_map<ReplicaNumber, absl::btree_map<uint32_t, ExtentIndex>> extents_;
+  absl::flat_hash_map<ExtentIndex, uint32_t> pin_counts_;
+};
+
+}  // namespace sidewinder

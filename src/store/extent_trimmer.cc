@@ -1,0 +1,41 @@
+#include "store/extent_trimmer.h"
+
+#include <algorithm>
+
+namespace sidewinder {
+namespace {
+
+constexpr uint64_t kMaxTrimSize = 8 * kMiB;
+// A file system blocks all other I/O to a file while it punches a hole, so trimming gets 5% of the time.
+constexpr int kPauseRatio = 19;
+constexpr Duration kMinPause = 1ms;
+constexpr Duration kMaxPause = 5s;
+
+}  // namespace
+
+ExtentTrimmer::ExtentTrimmer(EventLoop& loop, Disk& disk, const StoreLayout& layout,
+                             ExtentAllocator& allocator, Task on_extents_returned)
+    : loop_(loop),
+      disk_(disk),
+      layout_(layout),
+      allocator_(allocator),
+      on_extents_returned_(std::move(on_extents_returned)),
+      pause_timer_(loop) {}
+
+void ExtentTrimmer::StartTrimming() {
+  if (is_in_flight_ || pause_timer_.IsPending()) return;
+  const ExtentRun run = allocator_.StartTrim(std::max<uint64_t>(1, kMaxTrimSize / layout_.extent_size));
+  if (run.extent_count == 0) return;
+  is_in_flight_ = true;
+  const ByteRange range{layout_.GetExtentOffset(run.first_extent), run.extent_count * layout_.extent_size};
+  disk_.WriteZeroes(range, TrafficClass::kMetadata, [this, run, start_time = loop_.GetTime()](absl::Status) {
+    is_in_flight_ = false;
+    allocator_.FinishTrim(run);
+    const Duration pause =
+        std::clamp<Duration>(kPauseRatio * (loop_.GetTime() - start_time), kMinPause, kMaxPause);
+    pause_timer_.Start(pause, [this] { StartTrimming(); });
+    on_extents_returned_();
+  });
+}
+
+}  // namespace sidewinder

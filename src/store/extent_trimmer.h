@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/event_loop.h"
+#include "disk/disk.h"
+#include "store/extent_allocator.h"
+
+namespace sidewinder {
+
+// Returns the space of freed extents to the medium, one small operation at a time. Nothing depends on their
+// contents, so an error or a restart merely leaves the space in use until the extents are reused.
+class ExtentTrimmer {
+ public:
+  // `on_extents_returned` runs when extents can be allocated again.
+  ExtentTrimmer(EventLoop& loop, Disk& disk, const StoreLayout& layout, ExtentAllocator& allocator,
+                Task on_extents_returned);
+
+  // Has no effect while trimming is under way.
+  void StartTrimming();
+
+ private:
+  EventLoop& loop_;
+  Disk& disk_;
+  const StoreLayout layout_;
+  ExtentAllocator& allocator_;
+  Task on_extents_returned_;
+  Timer pause_timer_;
+  bool is_in_flight_ = false;
+};
+
+}  // namespace sidewinder

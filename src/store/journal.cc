@@ -1,0 +1,157 @@
+#include "store/journal.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr uint64_t kMaxBatchSize = kBlockSize + kMinExtentSize;
+// One segment for confirmations, and one for the unused end of the segment that a new epoch closes.
+constexpr uint64_t kReservedSegmentCount = 2;
+
+}  // namespace
+
+Journal::Journal(EventLoop& loop, RetryingDisk& disk, const StoreLayout& layout, uint64_t seed,
+                 const SequenceTracker& sequences, Task on_space_available)
+    : loop_(loop),
+      disk_(disk),
+      layout_(layout),
+      seed_(seed),
+      sequences_(sequences),
+      on_space_available_(std::move(on_space_available)),
+      free_segment_count_(layout.segment_count) {}
+
+// Sizes count double, since a batch that does not fit leaves the end of a segment unused.
+bool Journal::HasSpace(uint64_t reserved_size) const {
+  return free_segment_count_ * layout_.segment_size >
+         2 * (unwritten_size_ + reserved_size) + kReservedSegmentCount * layout_.segment_size;
+}
+
+bool Journal::HasSpaceForData() const { return HasSpace(kMiB + layout_.GetJournalSize() / 16); }
+bool Journal::HasSpaceForMetadata() const { return HasSpace(0); }
+
+void Journal::AppendEntry(JournalEntry entry, TrafficClass traffic_class, AttemptCallback callback) {
+  AddConfirmations(traffic_class);
+  AddToBatch(std::move(entry), traffic_class, std::move(callback));
+}
+
+void Journal::AppendConfirmation(uint64_t sequence, AttemptCallback callback) {
+  confirmations_.push_back({sequence, std::move(callback)});
+}
+
+void Journal::SendConfirmations() { AddConfirmations(TrafficClass::kMetadata); }
+
+void Journal::AddConfirmations(TrafficClass traffic_class) {
+  for (auto& [sequence, callback] : confirmations_) {
+    AddToBatch({{.type = RecordType::kConfirm, .sequence = sequence}, {}}, traffic_class,
+               std::move(callback));
+  }
+  confirmations_.clear();
+}
+
+void Journal::AddToBatch(JournalEntry entry, TrafficClass traffic_class, AttemptCallback callback) {
+  const uint64_t payload_size = entry.record.GetPayloadSize();
+  std::shared_ptr<Batch>& batch = open_batches_[static_cast<size_t>(traffic_class)];
+  if (batch && (batch->entries.size() == kMaxRecordsPerBatch || batch->size + payload_size > kMaxBatchSize)) {
+    sealed_batches_.push_back(std::exchange(batch, nullptr));
+  }
+  if (!batch) {
+    batch = std::make_shared<Batch>();
+    batch->traffic_class = traffic_class;
+    unwritten_size_ += batch->size;
+  }
+  batch->size += payload_size;
+  unwritten_size_ += payload_size;
+  batch->entries.push_back(std::move(entry));
+  batch->callbacks.push_back(std::move(callback));
+  if (!std::exchange(is_seal_posted_, true)) loop_.Post(scope_.Bind([this] { SealBatches(); }));
+}
+
+void Journal::SealBatches() {
+  is_seal_posted_ = false;
+  for (std::shared_ptr<Batch>& batch : open_batches_) {
+    if (!batch) continue;
+    const bool goes_first = batch->traffic_class == TrafficClass::kMetadata;
+    sealed_batches_.insert(goes_first ? sealed_batches_.begin() : sealed_batches_.end(), std::move(batch));
+  }
+  WriteSealedBatches();
+}
+
+void Journal::WriteSealedBatches() {
+  for (; !sealed_batches_.empty(); sealed_batches_.pop_front()) {
+    if (sealed_batches_.front()->size > remaining_size_) {
+      if (free_segment_count_ == 0) return;
+      OpenSegment();
+    }
+    WriteBatch(sealed_batches_.front());
+  }
+  on_space_available_();
+}
+
+bool Journal::IsFree(const Segment& segment) const {
+  return segment.epoch < oldest_live_epoch_ && segment.pending_batch_count == 0;
+}
+
+void Journal::OpenSegment() {
+  const auto segment =
+      std::ranges::find_if(segments_, [this](const Segment& other) { return IsFree(other); });
+  current_segment_ = segment - segments_.begin();
+  if (segment == segments_.end()) segments_.emplace_back();
+  segments_[current_segment_] = {.epoch = epoch_};
+  remaining_size_ = layout_.segment_size;
+  --free_segment_count_;
+  ++epoch_segment_count_;
+}
+
+void Journal::WriteBatch(const std::shared_ptr<Batch>& batch) {
+  const uint64_t offset = layout_.GetSegmentOffset(current_segment_ + 1) - remaining_size_;
+  remaining_size_ -= batch->size;
+  unwritten_size_ -= batch->size;
+  batch->segment = current_segment_;
+  Segment& segment = segments_[current_segment_];
+  ++segment.pending_batch_count;
+  batch->pending_write_count = segment.is_marked ? 1 : 2;
+  disk_.Write(offset, EncodeBatch(batch->entries, epoch_, sequences_.GetCompletedSequence(), seed_ + offset),
+              Durability::kDurable, batch->traffic_class,
+              [this, batch](const absl::Status& status) { HandleAttempt(*batch, status); });
+  if (segment.is_marked) return;
+  const uint64_t marker_offset = layout_.GetMarkerOffset(current_segment_);
+  disk_.Write(marker_offset, {EncodeMarker(epoch_, seed_ + marker_offset)}, Durability::kDurable,
+              TrafficClass::kMetadata, [this, batch](const absl::Status& status) {
+                if (status.ok()) segments_[batch->segment].is_marked = true;
+                HandleAttempt(*batch, status);
+              });
+}
+
+void Journal::HandleAttempt(Batch& batch, const absl::Status& status) {
+  if (status.ok() && --batch.pending_write_count > 0) return;
+  for (AttemptCallback& callback : batch.callbacks) callback(status);
+  if (!status.ok()) return;
+  --segments_[batch.segment].pending_batch_count;
+  if (IsFree(segments_[batch.segment])) {
+    CountRareBranch("store.batch_outlived_checkpoint");
+    CountFreeSegments();
+  }
+}
+
+uint64_t Journal::StartEpoch() {
+  remaining_size_ = 0;
+  epoch_segment_count_ = 0;
+  return ++epoch_;
+}
+
+void Journal::ReleaseOldEpochs() {
+  oldest_live_epoch_ = epoch_;
+  CountFreeSegments();
+}
+
+void Journal::CountFreeSegments() {
+  free_segment_count_ =
+      layout_.segment_count -
+      std::ranges::count_if(segments_, [this](const Segment& other) { return !IsFree(other); });
+  WriteSealedBatches();
+}
+
+}  // namespace sidewinder

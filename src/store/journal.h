@@ -1,0 +1,96 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "store/journal_format.h"
+#include "store/retrying_disk.h"
+#include "store/sequence_tracker.h"
+
+namespace sidewinder {
+
+// Writes journal entries in batches, each one durable write that waits for no other batch.
+//
+// The journal consists of segments, and always opens the lowest free one, so it cycles through a small area
+// unless a checkpoint is late. A batch in a segment whose marker is not yet durable writes that marker too,
+// in parallel. A mount therefore reads only the segments in use.
+class Journal {
+ public:
+  // `on_space_available` runs when segments have become free.
+  Journal(EventLoop& loop, RetryingDisk& disk, const StoreLayout& layout, uint64_t seed,
+          const SequenceTracker& sequences, Task on_space_available);
+
+  // Part of the journal is reserved for metadata, and part of that for confirmations.
+  bool HasSpaceForData() const;
+  bool HasSpaceForMetadata() const;
+  size_t GetMaxUnconfirmedCount() const { return layout_.segment_size / kBlockSize; }
+
+  // Entries of one class and one loop iteration share a batch.
+  void AppendEntry(JournalEntry entry, TrafficClass traffic_class, AttemptCallback callback);
+  // The confirmation is sent with the next batch of any class, or by SendConfirmations.
+  void AppendConfirmation(uint64_t sequence, AttemptCallback callback);
+  void SendConfirmations();
+
+  // The size of the segments opened in the current epoch.
+  uint64_t GetEpochSize() const { return epoch_segment_count_ * layout_.segment_size; }
+  // Later entries go to segments of the returned epoch.
+  uint64_t StartEpoch();
+  // Frees the segments of earlier epochs.
+  void ReleaseOldEpochs();
+
+ private:
+  struct Batch {
+    std::vector<JournalEntry> entries;
+    std::vector<AttemptCallback> callbacks;
+    uint64_t size = kBlockSize;
+    TrafficClass traffic_class{};
+    uint32_t segment = 0;
+    int pending_write_count = 0;
+  };
+  struct Segment {
+    uint64_t epoch = 0;
+    uint32_t pending_batch_count = 0;
+    bool is_marked = false;
+  };
+  struct Confirmation {
+    uint64_t sequence;
+    AttemptCallback callback;
+  };
+
+  bool HasSpace(uint64_t reserved_size) const;
+  bool IsFree(const Segment& segment) const;
+  void AddToBatch(JournalEntry entry, TrafficClass traffic_class, AttemptCallback callback);
+  void AddConfirmations(TrafficClass traffic_class);
+  void SealBatches();
+  void WriteSealedBatches();
+  void OpenSegment();
+  void WriteBatch(const std::shared_ptr<Batch>& batch);
+  void HandleAttempt(Batch& batch, const absl::Status& status);
+  void CountFreeSegments();
+
+  EventLoop& loop_;
+  RetryingDisk& disk_;
+  const StoreLayout layout_;
+  const uint64_t seed_;
+  const SequenceTracker& sequences_;
+  Task on_space_available_;
+
+  std::array<std::shared_ptr<Batch>, 3> open_batches_;  // By traffic class.
+  std::list<std::shared_ptr<Batch>> sealed_batches_;    // Waiting for a free segment.
+  uint64_t unwritten_size_ = 0;                         // Of the open and the sealed batches.
+  std::vector<Confirmation> confirmations_;
+  bool is_seal_posted_ = false;
+
+  std::vector<Segment> segments_;  // Later segments have not been used in this mount.
+  uint32_t free_segment_count_;
+  uint32_t current_segment_ = 0;
+  uint64_t remaining_size_ = 0;  // In the current segment.
+  uint64_t epoch_ = 0;
+  uint64_t oldest_live_epoch_ = 0;
+  uint32_t epoch_segment_count_ = 0;
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder

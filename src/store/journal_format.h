@@ -1,0 +1,87 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/buffer.h"
+#include "store/layout.h"
+
+// The encoding of journal batches and segment markers. Each `seed` is the mount's secret journal seed plus
+// the disk offset of the bytes, so guest data never passes for a batch.
+namespace sidewinder {
+
+// The granularity of stored intent ranges.
+inline constexpr uint64_t kIntentUnitSize = 64 * kKiB;
+
+enum class RecordType : uint64_t {
+  kWrite = 1,        // The payload is the blocks that `range` touches.
+  kDirectWrite = 2,  // The data is written in place. `operand` is its checksum.
+  // The data of the kDirectWrite with the same sequence is durable, so replay need not verify it.
+  kConfirm = 3,
+  kWriteZeroes = 4,
+  kCreateReplica = 5,  // As kSetMetadata. `operand` is the replica id.
+  kSetMetadata = 6,    // The first `range.length` bytes of the payload are the metadata.
+  kDeleteReplica = 7,
+};
+
+// Self-contained, so that replay can apply it although earlier records are missing.
+struct JournalRecord {
+  RecordType type{};
+  uint64_t sequence = 0;  // Consecutive from 1 in each mount.
+  ReplicaNumber replica_number = 0;
+  ExtentIndex extent = 0;  // Holds `range` of a kWrite or kDirectWrite.
+  ByteRange range;
+  uint64_t host_sequence = 0;
+  uint32_t intent_first_unit = 0;
+  uint32_t intent_unit_count = 0;
+  uint64_t operand = 0;
+
+  bool HasExtent() const { return type == RecordType::kWrite || type == RecordType::kDirectWrite; }
+  bool ChangesData() const { return HasExtent() || type == RecordType::kWriteZeroes; }
+  ByteRange GetIntentRange() const {
+    return {intent_first_unit * kIntentUnitSize, intent_unit_count * kIntentUnitSize};
+  }
+  ByteRange GetDiskRange(const StoreLayout& layout) const {
+    return {layout.GetDiskOffset(extent, range.offset), range.length};
+  }
+  uint64_t GetPayloadSize() const;
+};
+static_assert(sizeof(JournalRecord) == 64);
+
+// Starts a batch's first block, and is followed by the records. Their payloads fill the following blocks.
+struct BatchHeader {
+  static constexpr uint64_t kMagic = 0x48435441424a5753;  // "SWJBATCH"
+
+  uint64_t checksum = 0;  // Covers the rest of the header and the records.
+  uint64_t magic = kMagic;
+  uint64_t epoch = 0;
+  // Every record up to this sequence was durable when the batch was written. Tells corruption from a crash.
+  uint64_t durable_sequence = 0;
+  uint64_t payload_checksum = 0;  // Each payload's checksum is the seed of the next.
+  uint64_t record_count = 0;
+};
+static_assert(sizeof(BatchHeader) == 48);
+
+inline constexpr size_t kMaxRecordsPerBatch = (kBlockSize - sizeof(BatchHeader)) / sizeof(JournalRecord);
+
+struct JournalEntry {
+  JournalRecord record;
+  Buffer payload;
+};
+
+struct JournalContents {
+  std::vector<JournalEntry> entries;
+  uint64_t durable_sequence = 0;  // The maximum over the batches.
+};
+
+BufferList EncodeBatch(std::span<const JournalEntry> entries, uint64_t epoch, uint64_t durable_sequence,
+                       uint64_t seed);
+// Adds the intact batches of `epoch` to `contents`, wherever they are. Fails if one has an invalid record.
+absl::Status DecodeSegment(const StoreLayout& layout, const Buffer& segment, uint64_t epoch, uint64_t seed,
+                           JournalContents& contents);
+
+// A segment's marker names the epoch in which the segment was last opened.
+Buffer EncodeMarker(uint64_t epoch, uint64_t seed);
+std::optional<uint64_t> DecodeMarker(const Buffer& block, uint64_t seed);
+
+}  // namespace sidewinder

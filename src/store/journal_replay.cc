@@ -1,0 +1,74 @@
+#include "store/journal_replay.h"
+
+#include "base/coverage.h"
+#include "base/status_macros.h"
+#include "fmt/core.h"
+#include "store/sequence_tracker.h"
+
+namespace sidewinder {
+
+JournalReplay::JournalReplay(JournalContents contents, const pb::Checkpoint& checkpoint)
+    : applied_sequence_(checkpoint.applied_sequence()),
+      durable_sequence_(contents.durable_sequence),
+      confirmed_sequences_(checkpoint.verified_sequences().begin(), checkpoint.verified_sequences().end()) {
+  for (JournalEntry& entry : contents.entries) {
+    if (entry.record.type == RecordType::kConfirm) {
+      ConfirmWrite(entry.record.sequence);
+    } else if (entry.record.sequence > applied_sequence_) {
+      entries_.push_back(std::move(entry));
+    }
+  }
+  std::ranges::sort(entries_, {}, [](const JournalEntry& entry) { return entry.record.sequence; });
+}
+
+std::vector<JournalRecord> JournalReplay::ListUnconfirmedWrites() const {
+  std::vector<JournalRecord> records;
+  for (const JournalEntry& entry : entries_) {
+    if (IsUnconfirmed(entry.record)) records.push_back(entry.record);
+  }
+  return records;
+}
+
+absl::StatusOr<uint64_t> JournalReplay::ApplyRecords(StoreState& state) const {
+  SW_RETURN_IF_ERROR(CheckCompleteness());
+  DurableRecordSet durable_records(applied_sequence_);
+  for (const JournalEntry& entry : entries_) {
+    const JournalRecord& record = entry.record;
+    // The checkpoint may already include the replica's deletion.
+    const auto replica = state.replicas.find(record.replica_number);
+    const bool has_replica = replica != state.replicas.end();
+    if (has_replica && record.ChangesData()) replica->second.intent.AddRange(record.GetIntentRange(), 0);
+    if (IsUnconfirmed(record)) {
+      CountRareBranch("store.replay_torn_direct_write");
+      continue;
+    }
+    if (has_replica && record.HasExtent()) {
+      SW_RETURN_IF_ERROR(
+          state.extents.ClaimExtent(record.replica_number, record.range.offset, record.extent));
+    }
+    ApplyEntry(state, entry);
+    durable_records.AddRecord(record.sequence);
+  }
+  return durable_records.GetMarkSequence();
+}
+
+bool JournalReplay::IsUnconfirmed(const JournalRecord& record) const {
+  return record.type == RecordType::kDirectWrite && !confirmed_sequences_.contains(record.sequence);
+}
+
+absl::Status JournalReplay::CheckCompleteness() const {
+  uint64_t expected_sequence = applied_sequence_ + 1;
+  for (const JournalEntry& entry : entries_) {
+    if (entry.record.sequence != expected_sequence) {
+      CountRareBranch("store.replay_hole");
+      break;
+    }
+    ++expected_sequence;
+  }
+  if (expected_sequence > durable_sequence_) return absl::OkStatus();
+  return absl::DataLossError(
+      fmt::format("the journal lacks the record with sequence={}, but has durable_sequence={}",
+                  expected_sequence, durable_sequence_));
+}
+
+}  // namespace sidewinder

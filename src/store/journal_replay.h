@@ -1,0 +1,31 @@
+#pragma once
+
+#include "absl/container/btree_set.h"
+#include "store/store_state.h"
+
+namespace sidewinder {
+
+// The records that a mount found after its checkpoint. A missing record was never acknowledged, and neither
+// was any later record that overlaps it, so the others are applied regardless.
+class JournalReplay {
+ public:
+  JournalReplay(JournalContents contents, const pb::Checkpoint& checkpoint);
+
+  // The direct writes whose data may be torn. They are skipped unless ConfirmWrite is called.
+  std::vector<JournalRecord> ListUnconfirmedWrites() const;
+  void ConfirmWrite(uint64_t sequence) { confirmed_sequences_.insert(sequence); }
+
+  // Returns the WriteMark sequence of the mount that wrote the records.
+  absl::StatusOr<uint64_t> ApplyRecords(StoreState& state) const;
+
+ private:
+  bool IsUnconfirmed(const JournalRecord& record) const;
+  absl::Status CheckCompleteness() const;
+
+  const uint64_t applied_sequence_;
+  const uint64_t durable_sequence_;
+  std::vector<JournalEntry> entries_;  // By sequence.
+  absl::btree_set<uint64_t> confirmed_sequences_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,294 @@
+#include "store/journaled_store.h"
+
+#include "base/check.h"
+#include "base/coverage.h"
+#include "base/status_macros.h"
+#include "fmt/core.h"
+#include "store/write_planner.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr uint64_t kMaxTransferSize = kMiB;
+// Metadata is ordered as one byte after the data.
+constexpr ByteRange kMetadataRange{kMaxVolumeSize, 1};
+constexpr ByteRange kWholeReplicaRange{0, kMetadataRange.end()};
+
+void CheckRange(ByteRange range, uint64_t max_length) {
+  SW_CHECK(range.length > 0 && range.length <= max_length);
+  SW_CHECK(range.IsAligned(kSectorSize) && range.FitsIn(kMaxVolumeSize));
+}
+
+absl::Status CreateNotFoundError(ReplicaId replica_id) {
+  return absl::NotFoundError(fmt::format("replica_id={:016x} is not on this disk", replica_id));
+}
+
+}  // namespace
+
+JournaledStore::JournaledStore(EventLoop& loop, Disk& disk, std::unique_ptr<StoreState> state)
+    : loop_(loop),
+      disk_(disk),
+      state_(std::move(state)),
+      journal_(loop, state_->disk, state_->layout, state_->journal_seed, sequences_,
+               [this] { AdmitWaitingRequests(); }),
+      pipeline_(*state_, journal_, sequences_, [this](const Mutation& mutation) { HandleApplied(mutation); }),
+      reader_(loop, disk, *state_),
+      trimmer_(loop, disk, state_->layout, state_->extents.allocator(), [this] { AdmitWaitingRequests(); }),
+      checkpoints_(loop, *state_, journal_, sequences_, [this] {
+        AdmitWaitingRequests();
+        trimmer_.StartTrimming();
+      }) {
+  for (auto& [replica_number, replica] : state_->replicas) {
+    handles_[replica.replica_id] = {replica.replica_id, replica_number, &replica};
+  }
+  state_->disk.RetryOnError([this](const absl::Status& status) { HandleDiskError(status); });
+  state_->cache.SetSpaceCallback([this] { AdmitWaitingRequests(); });
+  trimmer_.StartTrimming();
+}
+
+StoreUsage JournaledStore::GetUsage() const {
+  const StoreLayout& layout = state_->layout;
+  return {layout.extent_count * layout.extent_size,
+          state_->extents.allocator().GetAllocatedCount() * layout.extent_size};
+}
+
+WriteMark JournaledStore::GetWriteMark() const {
+  return {state_->mounts.back().mount_id, pipeline_.GetMarkSequence()};
+}
+
+std::vector<WriteMark> JournaledStore::GetMountHistory() const {
+  std::vector<WriteMark> history = state_->mounts;
+  history.back() = GetWriteMark();
+  return history;
+}
+
+std::vector<ReplicaId> JournaledStore::ListReplicas() const {
+  std::vector<ReplicaId> replica_ids;
+  for (const auto& [replica_number, replica] : state_->replicas) replica_ids.push_back(replica.replica_id);
+  return replica_ids;
+}
+
+const std::string& JournaledStore::GetMetadata(ReplicaId replica_id) const {
+  return GetHandle(replica_id).replica->metadata;
+}
+
+uint64_t JournaledStore::GetLastWriteSequence(ReplicaId replica_id) const {
+  const ReplicaHandle& handle = GetHandle(replica_id);
+  return std::max(handle.replica->last_write_sequence, handle.last_admitted_sequence);
+}
+
+std::vector<ByteRange> JournaledStore::GetIntentRanges(ReplicaId replica_id) const {
+  return GetHandle(replica_id).replica->intent.GetRanges();
+}
+
+std::vector<ByteRange> JournaledStore::GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const {
+  const ReplicaHandle& handle = GetHandle(replica_id);
+  std::vector<ByteRange> parts = state_->extents.GetValidRanges(handle.replica_number, range);
+  handle.order.ForEachOverlap(range, [&](ByteRange part, const Mutation&) { parts.push_back(part); });
+  std::ranges::sort(parts, {}, &ByteRange::offset);
+  std::vector<ByteRange> ranges;
+  for (const ByteRange part : parts) AppendRange(ranges, part);
+  return ranges;
+}
+
+void JournaledStore::CreateReplica(ReplicaId replica_id, std::string metadata, StatusCallback callback) {
+  SubmitMetadata(RecordType::kCreateReplica, replica_id, metadata, std::move(callback));
+}
+
+void JournaledStore::DeleteReplica(ReplicaId replica_id, StatusCallback callback) {
+  SubmitRequest(
+      {.type = RecordType::kDeleteReplica, .replica_id = replica_id, .callback = std::move(callback)});
+}
+
+void JournaledStore::SetMetadata(ReplicaId replica_id, std::string metadata, StatusCallback callback) {
+  SubmitMetadata(RecordType::kSetMetadata, replica_id, metadata, std::move(callback));
+}
+
+void JournaledStore::ClearIntent(ReplicaId replica_id, uint64_t sequence, StatusCallback callback) {
+  ReplicaHandle* handle = FindUsableHandle(replica_id);
+  if (handle == nullptr) return PostResult(std::move(callback), CreateNotFoundError(replica_id));
+  auto has_write = [handle](ByteRange region) { return handle->order.HasOverlap(region); };
+  if (handle->replica->intent.ClearRegions(sequence, has_write) > 0) checkpoints_.HandleChange();
+  PostResult(std::move(callback), absl::OkStatus());
+}
+
+void JournaledStore::Read(ReplicaId replica_id, ByteRange range, TrafficClass traffic_class,
+                          ResultCallback<Buffer> callback) {
+  CheckRange(range, kMaxTransferSize);
+  const ReplicaHandle* handle = FindUsableHandle(replica_id);
+  if (handle == nullptr) return PostResult(std::move(callback), CreateNotFoundError(replica_id));
+  bool is_blocked = false;
+  handle->order.ForEachOverlap(range,
+                               [&](ByteRange, const Mutation& write) { is_blocked |= write.HasFailed(); });
+  if (!is_blocked)
+    return reader_.ReadRange(handle->replica_number, range, traffic_class, std::move(callback));
+  CountRareBranch("store.read_waits_for_retry");
+  blocked_reads_.push_back({replica_id, range, traffic_class, std::move(callback)});
+}
+
+void JournaledStore::Write(ReplicaId replica_id, uint64_t offset, Buffer data, StoreWriteOptions options,
+                           StatusCallback callback) {
+  const ByteRange range{offset, data.size()};
+  CheckRange(range, kMaxTransferSize);
+  SubmitRequest({RecordType::kWrite, replica_id, range, std::move(data), options, std::move(callback)});
+}
+
+void JournaledStore::WriteZeroes(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
+                                 StatusCallback callback) {
+  CheckRange(range, kMaxVolumeSize);
+  SubmitRequest({RecordType::kWriteZeroes, replica_id, range, {}, options, std::move(callback)});
+}
+
+void JournaledStore::Probe(ProbeKind kind, StatusCallback callback) {
+  if (kind == ProbeKind::kDurableWrite) {
+    return disk_.Write(kProbeOffset, {Buffer::AllocateZeroed(kBlockSize)}, Durability::kDurable,
+                       TrafficClass::kMetadata, std::move(callback));
+  }
+  disk_.Read(
+      {kProbeOffset, kBlockSize}, TrafficClass::kMetadata,
+      [callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable { callback(data.status()); });
+}
+
+const ReplicaHandle& JournaledStore::GetHandle(ReplicaId replica_id) const {
+  const auto handle = handles_.find(replica_id);
+  SW_CHECK(handle != handles_.end() && handle->second.replica != nullptr);
+  return handle->second;
+}
+
+ReplicaHandle* JournaledStore::FindUsableHandle(ReplicaId replica_id) {
+  const auto handle = handles_.find(replica_id);
+  if (handle == handles_.end() || handle->second.replica == nullptr || handle->second.is_deleting)
+    return nullptr;
+  return &handle->second;
+}
+
+template <typename Callback>
+void JournaledStore::PostResult(Callback callback, absl::Status status) {
+  loop_.Post(scope_.Bind([callback = std::move(callback), status = std::move(status)]() mutable {
+    callback(std::move(status));
+  }));
+}
+
+void JournaledStore::SubmitMetadata(RecordType type, ReplicaId replica_id, const std::string& metadata,
+                                    StatusCallback callback) {
+  if (metadata.size() > kMaxMetadataSize) {
+    return PostResult(std::move(callback),
+                      absl::InvalidArgumentError(fmt::format("metadata_size={} exceeds the limit of {} bytes",
+                                                             metadata.size(), kMaxMetadataSize)));
+  }
+  Buffer block = Buffer::AllocateZeroed(kBlockSize);
+  std::ranges::copy(metadata, block.data());
+  SubmitRequest({type, replica_id, {0, metadata.size()}, std::move(block), {}, std::move(callback)});
+}
+
+void JournaledStore::SubmitRequest(Request request) {
+  std::list<Request>& queue = request.IsData() ? waiting_data_ : waiting_metadata_;
+  if (queue.empty() && EnsureSpace(request)) return AdmitRequest(request);
+  CountRareBranch("store.request_waits_for_space");
+  queue.push_back(std::move(request));
+}
+
+bool JournaledStore::EnsureSpace(const Request& request) {
+  const bool has_space = request.IsData()
+                             ? journal_.HasSpaceForData() && !state_->cache.IsFull() &&
+                                   !(state_->extents.allocator().IsReclaiming() && LacksExtents(request))
+                             : journal_.HasSpaceForMetadata();
+  if (!has_space) checkpoints_.ReclaimSpace();
+  return has_space;
+}
+
+bool JournaledStore::LacksExtents(const Request& request) {
+  const uint32_t free_count = state_->extents.allocator().GetFreeCount();
+  if (request.type != RecordType::kWrite || free_count > kMaxTransferSize / kMinExtentSize) return false;
+  const ReplicaHandle* handle = FindUsableHandle(request.replica_id);
+  return handle != nullptr &&
+         CountMissingExtents(*state_, handle->replica_number, request.range) > free_count;
+}
+
+void JournaledStore::AdmitWaitingRequests() {
+  for (std::list<Request>* queue : {&waiting_metadata_, &waiting_data_}) {
+    for (; !queue->empty() && EnsureSpace(queue->front()); queue->pop_front()) AdmitRequest(queue->front());
+  }
+}
+
+void JournaledStore::AdmitRequest(Request& request) {
+  Mutation mutation;
+  absl::Status status = request.IsData() ? PlanData(request, mutation) : PlanMetadata(request, mutation);
+  if (!status.ok()) return PostResult(std::move(request.callback), std::move(status));
+  mutation.callback = std::move(request.callback);
+  pipeline_.SubmitMutation(std::move(mutation));
+}
+
+absl::Status JournaledStore::PlanData(const Request& request, Mutation& mutation) {
+  mutation.handle = FindUsableHandle(request.replica_id);
+  if (mutation.handle == nullptr) return CreateNotFoundError(request.replica_id);
+  if (LacksExtents(request)) {
+    CountRareBranch("store.full");
+    return absl::ResourceExhaustedError(
+        fmt::format("the disk is full: capacity_bytes={}", GetUsage().capacity_bytes));
+  }
+  mutation.range = request.range;
+  mutation.traffic_class = request.options.traffic_class;
+  if (request.type == RecordType::kWrite) {
+    PlanWrite(*state_, request.data, request.options.sequence, pipeline_.AcceptsDirectWrites(), mutation);
+  } else {
+    PlanWriteZeroes(request.options.sequence, mutation);
+  }
+  return absl::OkStatus();
+}
+
+// A creation or deletion that has failed is still pending, so repeating it just adds another record.
+absl::Status JournaledStore::PlanMetadata(const Request& request, Mutation& mutation) {
+  const ReplicaId replica_id = request.replica_id;
+  if (request.type == RecordType::kCreateReplica) SW_RETURN_IF_ERROR(AddHandle(replica_id));
+  const bool is_known = request.type == RecordType::kSetMetadata ? FindUsableHandle(replica_id) != nullptr
+                                                                 : handles_.contains(replica_id);
+  if (!is_known) return CreateNotFoundError(replica_id);
+  ReplicaHandle& handle = handles_.at(replica_id);
+  handle.is_deleting = request.type == RecordType::kDeleteReplica;
+  mutation.handle = &handle;
+  mutation.range = handle.is_deleting ? kWholeReplicaRange : kMetadataRange;
+  const JournalRecord record{.type = request.type,
+                             .replica_number = handle.replica_number,
+                             .range = request.range,
+                             .operand = replica_id};
+  mutation.entries.push_back({record, request.data});
+  return absl::OkStatus();
+}
+
+absl::Status JournaledStore::AddHandle(ReplicaId replica_id) {
+  if (const auto handle = handles_.find(replica_id); handle != handles_.end()) {
+    if (handle->second.replica == nullptr && !handle->second.is_deleting) return absl::OkStatus();
+    return absl::AlreadyExistsError(fmt::format("replica_id={:016x} is already on this disk", replica_id));
+  }
+  if (handles_.size() >= state_->layout.max_replica_count) {
+    return absl::ResourceExhaustedError(fmt::format("the disk already holds max_replica_count={} replicas",
+                                                    state_->layout.max_replica_count));
+  }
+  handles_[replica_id] = {.replica_id = replica_id, .replica_number = ++state_->last_replica_number};
+  return absl::OkStatus();
+}
+
+void JournaledStore::HandleApplied(const Mutation& mutation) {
+  if (mutation.range.Overlaps(kMetadataRange)) {
+    ReplicaHandle& handle = *mutation.handle;
+    const auto replica = state_->replicas.find(handle.replica_number);
+    handle.replica = replica == state_->replicas.end() ? nullptr : &replica->second;
+    if (handle.replica == nullptr && handle.order.IsEmpty()) handles_.erase(ReplicaId{handle.replica_id});
+  }
+  checkpoints_.HandleChange();
+  if (!mutation.HasFailed()) return;
+  for (BlockedRead& read : std::exchange(blocked_reads_, {})) {
+    Read(read.replica_id, read.range, read.traffic_class, std::move(read.callback));
+  }
+}
+
+// What waits could otherwise wait for as long as the disk keeps failing.
+void JournaledStore::HandleDiskError(const absl::Status& status) {
+  for (BlockedRead& read : std::exchange(blocked_reads_, {})) read.callback(status);
+  for (std::list<Request>* queue : {&waiting_metadata_, &waiting_data_}) {
+    for (Request& request : std::exchange(*queue, {})) request.callback(status);
+  }
+}
+
+}  // namespace sidewinder

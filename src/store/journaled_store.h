@@ -1,0 +1,98 @@
+#pragma once
+
+#include "absl/container/node_hash_map.h"
+#include "store/checkpoint_scheduler.h"
+#include "store/extent_trimmer.h"
+#include "store/mutation_pipeline.h"
+#include "store/replica_reader.h"
+
+namespace sidewinder {
+
+// A mounted store. Admits requests as space allows, and connects the components that carry them out.
+class JournaledStore final : public Store {
+ public:
+  // `state` has just been checkpointed, so the journal is empty.
+  JournaledStore(EventLoop& loop, Disk& disk, std::unique_ptr<StoreState> state);
+
+  const StoreIdentity& GetIdentity() const override { return state_->superblock.identity; }
+  StoreUsage GetUsage() const override;
+  WriteMark GetWriteMark() const override;
+  std::vector<WriteMark> GetMountHistory() const override;
+
+  std::vector<ReplicaId> ListReplicas() const override;
+  void CreateReplica(ReplicaId replica_id, std::string metadata, StatusCallback callback) override;
+  void DeleteReplica(ReplicaId replica_id, StatusCallback callback) override;
+
+  const std::string& GetMetadata(ReplicaId replica_id) const override;
+  uint64_t GetLastWriteSequence(ReplicaId replica_id) const override;
+  std::vector<ByteRange> GetIntentRanges(ReplicaId replica_id) const override;
+  std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const override;
+  void SetMetadata(ReplicaId replica_id, std::string metadata, StatusCallback callback) override;
+  void ClearIntent(ReplicaId replica_id, uint64_t sequence, StatusCallback callback) override;
+
+  void Read(ReplicaId replica_id, ByteRange range, TrafficClass traffic_class,
+            ResultCallback<Buffer> callback) override;
+  void Write(ReplicaId replica_id, uint64_t offset, Buffer data, StoreWriteOptions options,
+             StatusCallback callback) override;
+  void WriteZeroes(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
+                   StatusCallback callback) override;
+  void Probe(ProbeKind kind, StatusCallback callback) override;
+
+ private:
+  // A mutation that has not been admitted, and has changed nothing yet.
+  struct Request {
+    RecordType type{};
+    ReplicaId replica_id = 0;
+    ByteRange range;
+    Buffer data;
+    StoreWriteOptions options;
+    StatusCallback callback;
+
+    bool IsData() const { return type == RecordType::kWrite || type == RecordType::kWriteZeroes; }
+  };
+  // A read that overlaps a failed mutation, whose outcome after a crash is still unknown.
+  struct BlockedRead {
+    ReplicaId replica_id = 0;
+    ByteRange range;
+    TrafficClass traffic_class{};
+    ResultCallback<Buffer> callback;
+  };
+
+  const ReplicaHandle& GetHandle(ReplicaId replica_id) const;
+  // Returns null unless the replica exists and is not being deleted.
+  ReplicaHandle* FindUsableHandle(ReplicaId replica_id);
+  template <typename Callback>
+  void PostResult(Callback callback, absl::Status status);
+
+  void SubmitMetadata(RecordType type, ReplicaId replica_id, const std::string& metadata,
+                      StatusCallback callback);
+  void SubmitRequest(Request request);
+  // Returns false, and starts to reclaim space, if `request` has to wait.
+  bool EnsureSpace(const Request& request);
+  bool LacksExtents(const Request& request);
+  void AdmitWaitingRequests();
+  void AdmitRequest(Request& request);
+  absl::Status PlanData(const Request& request, Mutation& mutation);
+  absl::Status PlanMetadata(const Request& request, Mutation& mutation);
+  absl::Status AddHandle(ReplicaId replica_id);
+  void HandleApplied(const Mutation& mutation);
+  void HandleDiskError(const absl::Status& status);
+
+  EventLoop& loop_;
+  Disk& disk_;
+  const std::unique_ptr<StoreState> state_;
+  absl::node_hash_map<ReplicaId, ReplicaHandle> handles_;
+  SequenceTracker sequences_;
+  Journal journal_;
+  MutationPipeline pipeline_;
+  ReplicaReader reader_;
+  ExtentTrimmer trimmer_;
+  CheckpointScheduler checkpoints_;
+  // The caller's own limits bound these three.
+  std::list<Request> waiting_metadata_;
+  std::list<Request> waiting_data_;
+  std::vector<BlockedRead> blocked_reads_;
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder

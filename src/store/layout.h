@@ -1,0 +1,70 @@
+#pragma once
+
+#include "base/types.h"
+
+namespace sidewinder {
+
+using ExtentIndex = uint32_t;    // A physical extent of the data area.
+using ReplicaNumber = uint32_t;  // A short name of a replica on one disk. Non-zero and never reused.
+
+// The superblock, the probe block and reserved space. A disk is blank if all of it is zero.
+inline constexpr uint64_t kHeaderAreaSize = kMiB;
+inline constexpr uint64_t kProbeOffset = 64 * kKiB;
+inline constexpr uint64_t kMinDiskSize = 16 * kMiB;
+
+// Writes are split into journal records at multiples of this size, so no record crosses an extent boundary.
+inline constexpr uint64_t kMinExtentSize = 256 * kKiB;
+// An extent consists of units, each with one bit that says whether it is valid. Other units read as zeroes.
+inline constexpr uint64_t kUnitsPerExtent = 64;
+
+inline constexpr uint32_t kTableEntriesPerSector = 31;
+inline constexpr uint32_t kTableEntriesPerPage = kTableEntriesPerSector * (kBlockSize / kSectorSize);
+
+// The average space for one replica in a checkpoint slot.
+inline constexpr uint64_t kCheckpointBytesPerReplica = 4 * kKiB;
+
+// The position of each area on a disk. Every offset and size is a multiple of kBlockSize.
+struct StoreLayout {
+  uint64_t extent_size = 0;
+  uint32_t extent_count = 0;
+  uint64_t segment_size = 0;
+  uint32_t segment_count = 0;
+  uint32_t max_replica_count = 0;
+
+  uint64_t GetUnitSize() const { return extent_size / kUnitsPerExtent; }
+  uint64_t GetJournalSize() const { return segment_size * segment_count; }
+  uint64_t GetCheckpointSlotSize() const {
+    return 32 * kKiB + kCheckpointBytesPerReplica * max_replica_count;
+  }
+  uint64_t GetTablePageCount() const {
+    return AlignUp(extent_count, kTableEntriesPerPage) / kTableEntriesPerPage;
+  }
+
+  uint64_t GetCheckpointOffset(uint64_t slot) const {
+    return kHeaderAreaSize + slot * GetCheckpointSlotSize();
+  }
+  uint64_t GetMarkerOffset(uint64_t segment) const { return GetCheckpointOffset(2) + segment * kBlockSize; }
+  uint64_t GetSegmentOffset(uint64_t segment) const {
+    return GetMarkerOffset(segment_count) + segment * segment_size;
+  }
+  uint64_t GetTablePageOffset(uint64_t page) const {
+    return GetSegmentOffset(segment_count) + page * kBlockSize;
+  }
+  uint64_t GetExtentOffset(uint64_t extent) const {
+    return AlignUp(GetTablePageOffset(GetTablePageCount()), kMiB) + extent * extent_size;
+  }
+  // Where `extent` stores the byte at `replica_offset`.
+  uint64_t GetDiskOffset(ExtentIndex extent, uint64_t replica_offset) const {
+    return GetExtentOffset(extent) + replica_offset % extent_size;
+  }
+};
+
+absl::Status ValidateDiskSize(uint64_t disk_size);
+
+// Requires a valid `disk_size`.
+StoreLayout ChooseLayout(uint64_t disk_size);
+
+// Checks a layout that was read from a disk.
+absl::Status ValidateLayout(const StoreLayout& layout, uint64_t disk_size);
+
+}  // namespace sidewinder

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "base/buffer.h"
+#include "proto/store.pb.h"
+#include "store/layout.h"
+#include "store/store.h"
+
+// The encoding of the superblock and of checkpoints.
+namespace sidewinder {
+
+inline constexpr uint64_t kStoreMagic = 0x52444e5745444953;  // "SIDEWNDR"
+inline constexpr uint32_t kStoreFormatVersion = 1;
+
+// Precedes a serialized message. The checksum covers the rest of the header and the message.
+struct MessageHeader {
+  uint64_t checksum = 0;
+  uint64_t magic = kStoreMagic;
+  uint32_t format_version = kStoreFormatVersion;
+  uint32_t message_size = 0;
+};
+static_assert(sizeof(MessageHeader) == 24);
+
+struct Superblock {
+  StoreIdentity identity;
+  uint64_t checksum_seed = 0;
+  StoreLayout layout;
+};
+
+// Fails if the superblock exceeds one sector, which is what makes its write atomic.
+absl::StatusOr<Buffer> EncodeSuperblock(const Superblock& superblock);
+// `header_area` is the start of the disk. Fails as MountStore does.
+absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t disk_size);
+
+Buffer EncodeCheckpoint(const Superblock& superblock, const pb::Checkpoint& checkpoint);
+uint64_t GetCheckpointOffset(const StoreLayout& layout, const pb::Checkpoint& checkpoint);
+// How much of a slot to read, given its first block.
+uint64_t GetCheckpointReadSize(const StoreLayout& layout, const Buffer& first_block);
+// Returns nothing for a torn or unused slot.
+std::optional<pb::Checkpoint> DecodeCheckpoint(const Superblock& superblock, uint64_t slot,
+                                               const Buffer& bytes);
+
+}  // namespace sidewinder

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <list>
+
+#include "store/store_state.h"
+#include "store/write_order.h"
+
+namespace sidewinder {
+
+struct Mutation;
+
+// What a mounted store knows about a replica beyond its durable state.
+struct ReplicaHandle {
+  ReplicaId replica_id = 0;
+  ReplicaNumber replica_number = 0;
+  StoredReplica* replica = nullptr;  // Null until the creation is durable, and once the deletion is.
+  bool is_deleting = false;
+  WriteOrder<Mutation> order;
+  uint64_t last_admitted_sequence = 0;  // The highest host sequence in this mount.
+  // The current run of nearly sequential large writes.
+  uint64_t stream_end = 0;
+  uint64_t stream_size = 0;
+};
+
+// One call that changes a replica, from its admission until it has been applied.
+struct Mutation {
+  ReplicaHandle* handle = nullptr;
+  ByteRange range;  // Mutations of a replica whose ranges overlap are applied in call order.
+  TrafficClass traffic_class = TrafficClass::kMetadata;
+  StatusCallback callback;  // Null after a failure.
+  // The payload of a kDirectWrite is written in place instead of to the journal.
+  absl::InlinedVector<JournalEntry, 1> entries;
+  bool writes_records_first = false;  // The direct writes need the intent that the records establish.
+
+  // The progress in MutationPipeline.
+  int pending_write_count = 0;
+  int predecessor_count = 0;
+  absl::InlinedVector<Mutation*, 2> successors;
+  uint64_t failure_number = 0;  // The last failure that reached this mutation, or 0.
+  std::list<Mutation>::iterator position;
+
+  bool HasFailed() const { return failure_number != 0; }
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,105 @@
+#include "store/mutation_pipeline.h"
+
+#include "base/coverage.h"
+#include "store/write_planner.h"
+
+namespace sidewinder {
+
+MutationPipeline::MutationPipeline(StoreState& state, Journal& journal, SequenceTracker& sequences,
+                                   absl::AnyInvocable<void(const Mutation&)> on_applied)
+    : state_(state), journal_(journal), sequences_(sequences), on_applied_(std::move(on_applied)) {}
+
+void MutationPipeline::SubmitMutation(Mutation new_mutation) {
+  Mutation& mutation = mutations_.emplace_back(std::move(new_mutation));
+  mutation.position = std::prev(mutations_.end());
+  mutation.handle->order.AddWrite(mutation.range, &mutation, [&](Mutation& predecessor) {
+    predecessor.successors.push_back(&mutation);
+    ++mutation.predecessor_count;
+  });
+  for (JournalEntry& entry : mutation.entries) {
+    entry.record.sequence = sequences_.AllocateSequence();
+    if (entry.record.type == RecordType::kDirectWrite) {
+      // Until it is confirmed, replay accepts a direct write only if its data is intact.
+      state_.cache.LockRange(entry.record.GetDiskRange(state_.layout));
+      ++unconfirmed_count_;
+    }
+    const bool is_overhead =
+        mutation.traffic_class == TrafficClass::kBackground && entry.record.type != RecordType::kWrite;
+    journal_.AppendEntry(entry, is_overhead ? TrafficClass::kMetadata : mutation.traffic_class,
+                         AddPendingWrite(mutation));
+  }
+  if (!mutation.writes_records_first) StartDirectWrites(mutation);
+}
+
+void MutationPipeline::StartDirectWrites(Mutation& mutation) {
+  for (const auto& [record, payload] : mutation.entries) {
+    if (record.type != RecordType::kDirectWrite) continue;
+    state_.disk.Write(record.GetDiskRange(state_.layout).offset, {payload}, Durability::kDurable,
+                      mutation.traffic_class, AddPendingWrite(mutation));
+  }
+}
+
+AttemptCallback MutationPipeline::AddPendingWrite(Mutation& mutation) {
+  ++mutation.pending_write_count;
+  return [this, &mutation](const absl::Status& status) {
+    if (!status.ok()) return FailMutation(mutation, status);
+    if (--mutation.pending_write_count > 0) return;
+    if (std::exchange(mutation.writes_records_first, false)) return StartDirectWrites(mutation);
+    HandleDurable(mutation);
+  };
+}
+
+void MutationPipeline::HandleDurable(Mutation& mutation) {
+  for (const JournalEntry& entry : mutation.entries) {
+    durable_records_.AddRecord(entry.record.sequence);
+    if (entry.record.type != RecordType::kDirectWrite) continue;
+    auto unlock_range = [this, range = entry.record.GetDiskRange(state_.layout)] {
+      --unconfirmed_count_;
+      state_.cache.UnlockRange(range);
+    };
+    journal_.AppendConfirmation(entry.record.sequence, RunOnSuccess(unlock_range));
+  }
+  if (mutation.predecessor_count > 0) return;
+  ready_mutations_.assign(1, &mutation);
+  for (size_t index = 0; index < ready_mutations_.size(); ++index) ApplyMutation(*ready_mutations_[index]);
+  state_.cache.StartWriteBack();
+}
+
+void MutationPipeline::ApplyMutation(Mutation& mutation) {
+  for (const JournalEntry& entry : mutation.entries) {
+    ApplyEntry(state_, entry);
+    if (entry.record.HasExtent()) state_.extents.UnpinExtent(entry.record.extent);
+    sequences_.MarkCompleted(entry.record.sequence);
+  }
+  if (PrefersDirectWrite(mutation) && mutation.entries.front().record.HasExtent()) {
+    mutation.handle->replica->intent.MarkDurable(mutation.entries.front().record.GetIntentRange());
+  }
+  mutation.handle->order.RemoveWrite(mutation.range, &mutation);
+  for (Mutation* successor : mutation.successors) {
+    if (--successor->predecessor_count == 0 && successor->pending_write_count == 0) {
+      ready_mutations_.push_back(successor);
+    }
+  }
+  on_applied_(mutation);
+  StatusCallback callback = std::move(mutation.callback);
+  mutations_.erase(mutation.position);
+  if (callback) callback(absl::OkStatus());
+}
+
+// Reports the error for `mutation` and everything that waits for it. All of them stay in the pipeline.
+void MutationPipeline::FailMutation(Mutation& mutation, const absl::Status& status) {
+  mutation.failure_number = ++failure_count_;
+  std::vector<Mutation*> failed_mutations{&mutation};
+  for (size_t index = 0; index < failed_mutations.size(); ++index) {
+    for (Mutation* successor : failed_mutations[index]->successors) {
+      if (std::exchange(successor->failure_number, failure_count_) == failure_count_) continue;
+      CountRareBranch("store.predecessor_failed");
+      failed_mutations.push_back(successor);
+    }
+  }
+  for (Mutation* failed_mutation : failed_mutations) {
+    if (failed_mutation->callback) std::exchange(failed_mutation->callback, nullptr)(status);
+  }
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "store/journal.h"
+#include "store/mutation.h"
+
+namespace sidewinder {
+
+// Makes mutations durable and applies them. All disk writes start at once; only applying and acknowledging
+// wait for the overlapping earlier mutations, so a hot block costs one disk round.
+class MutationPipeline {
+ public:
+  // `on_applied` runs before the mutation's own callback.
+  MutationPipeline(StoreState& state, Journal& journal, SequenceTracker& sequences,
+                   absl::AnyInvocable<void(const Mutation&)> on_applied);
+
+  // Assigns the records their sequences. Their extents must be pinned, and are unpinned when they are
+  // applied.
+  void SubmitMutation(Mutation mutation);
+
+  bool AcceptsDirectWrites() const { return unconfirmed_count_ < journal_.GetMaxUnconfirmedCount(); }
+  uint64_t GetMarkSequence() const { return durable_records_.GetMarkSequence(); }
+
+ private:
+  void StartDirectWrites(Mutation& mutation);
+  AttemptCallback AddPendingWrite(Mutation& mutation);
+  void HandleDurable(Mutation& mutation);
+  void ApplyMutation(Mutation& mutation);
+  void FailMutation(Mutation& mutation, const absl::Status& status);
+
+  StoreState& state_;
+  Journal& journal_;
+  SequenceTracker& sequences_;
+  absl::AnyInvocable<void(const Mutation&)> on_applied_;
+  std::list<Mutation> mutations_;
+  std::vector<Mutation*> ready_mutations_;
+  DurableRecordSet durable_records_;
+  size_t unconfirmed_count_ = 0;
+  uint64_t failure_count_ = 0;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,91 @@
+#include "store/retrying_disk.h"
+
+#include "base/coverage.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kRetryInterval = 50ms;
+
+}  // namespace
+
+void RetryingDisk::AbortOnError(std::weak_ptr<void> owner, StatusCallback on_abort) {
+  owner_ = std::move(owner);
+  on_abort_ = std::move(on_abort);
+}
+
+void RetryingDisk::RetryOnError(AttemptCallback on_error) {
+  owner_.reset();
+  on_abort_ = nullptr;
+  on_error_ = std::move(on_error);
+}
+
+void RetryingDisk::Run(Operation operation, AttemptCallback callback) {
+  StartAttempt(std::make_unique<Request>(Request{std::move(operation), std::move(callback), owner_.lock()}));
+}
+
+void RetryingDisk::Read(ByteRange range, absl::AnyInvocable<void(Buffer)> on_success) {
+  auto data = std::make_shared<Buffer>();
+  Run(
+      [range, data](Disk& disk, StatusCallback done) {
+        disk.Read(range, TrafficClass::kMetadata,
+                  [data, done = std::move(done)](absl::StatusOr<Buffer> result) mutable {
+                    if (result.ok()) *data = *result;
+                    done(result.status());
+                  });
+      },
+      RunOnSuccess([data, on_success = std::move(on_success)]() mutable { on_success(std::move(*data)); }));
+}
+
+void RetryingDisk::Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
+                         AttemptCallback callback) {
+  auto operation = [=, data = std::move(data)](Disk& disk, StatusCallback done) {
+    disk.Write(offset, data, durability, traffic_class, std::move(done));
+  };
+  Run(std::move(operation), std::move(callback));
+}
+
+void RetryingDisk::Flush(Task on_success) {
+  Run([](Disk& disk, StatusCallback done) { disk.Flush(std::move(done)); },
+      RunOnSuccess(std::move(on_success)));
+}
+
+void RetryingDisk::StartAttempt(std::unique_ptr<Request> request) {
+  ++in_flight_count_;
+  Operation& operation = request->operation;
+  operation(disk_, [this, request = std::move(request)](absl::Status status) mutable {
+    FinishAttempt(std::move(request), status);
+  });
+}
+
+void RetryingDisk::FinishAttempt(std::unique_ptr<Request> request, const absl::Status& status) {
+  --in_flight_count_;
+  if (on_abort_) abort_status_.Update(status);
+  if (!abort_status_.ok()) {
+    if (in_flight_count_ == 0) on_abort_(abort_status_);
+    return;
+  }
+  request->callback(status);
+  if (!status.ok()) {
+    request->has_failed = true;
+    failed_requests_.push_back(std::move(request));
+    ScheduleRetry();
+    on_error_(status);
+  } else if (request->has_failed) {
+    CountRareBranch("store.retry_succeeded");
+    for (auto& failed_request : std::exchange(failed_requests_, {})) StartAttempt(std::move(failed_request));
+  }
+}
+
+// A dead disk gets one operation per interval. The first success restarts all the others.
+void RetryingDisk::ScheduleRetry() {
+  if (retry_timer_.IsPending() || failed_requests_.empty()) return;
+  retry_timer_.Start(kRetryInterval, [this] {
+    if (failed_requests_.empty()) return;
+    StartAttempt(std::move(failed_requests_.front()));
+    failed_requests_.pop_front();
+    ScheduleRetry();
+  });
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "base/event_loop.h"
+#include "disk/disk.h"
+
+namespace sidewinder {
+
+// Runs with the error of each failed attempt, and a last time with OK.
+using AttemptCallback = absl::AnyInvocable<void(const absl::Status&)>;
+
+// Adapts a task that only continues after the successful attempt.
+template <typename Function>
+AttemptCallback RunOnSuccess(Function task) {
+  return [task = std::move(task)](const absl::Status& status) mutable {
+    if (status.ok()) task();
+  };
+}
+
+// Repeats each disk operation until it succeeds. A failed write may have reached the medium, so completing it
+// is the only way to know what the disk holds, and the store never has to roll back its state.
+class RetryingDisk {
+ public:
+  // Starts one attempt.
+  using Operation = absl::AnyInvocable<void(Disk&, StatusCallback)>;
+
+  RetryingDisk(EventLoop& loop, Disk& disk) : disk_(disk), retry_timer_(loop) {}
+
+  // For mounting. Operations in flight keep `owner` alive. After the first error no callback runs, except
+  // `on_abort` once nothing is in flight.
+  void AbortOnError(std::weak_ptr<void> owner, StatusCallback on_abort);
+  // For normal operation. `on_error` runs after each failed attempt.
+  void RetryOnError(AttemptCallback on_error);
+
+  void Run(Operation operation, AttemptCallback callback);
+  void Read(ByteRange range, absl::AnyInvocable<void(Buffer)> on_success);
+  void Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
+             AttemptCallback callback);
+  void Flush(Task on_success);
+
+ private:
+  struct Request {
+    Operation operation;
+    AttemptCallback callback;
+    std::shared_ptr<void> owner;
+    bool has_failed = false;
+  };
+
+  void StartAttempt(std::unique_ptr<Request> request);
+  void FinishAttempt(std::unique_ptr<Request> request, const absl::Status& status);
+  void ScheduleRetry();
+
+  Disk& disk_;
+  Timer retry_timer_;
+  std::list<std::unique_ptr<Request>> failed_requests_;
+  size_t in_flight_count_ = 0;
+  AttemptCallback on_error_;
+
+  std::weak_ptr<void> owner_;
+  StatusCallback on_abort_;
+  absl::Status abort_status_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,93 @@
+#include "store/store_state.h"
+
+#include "store/ranges.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr uint64_t kMaxCacheSize = 128 * kMiB;
+
+// The parts of the first and the last unit that a first write leaves out must not show the extent's old data.
+void ZeroUnitRemainders(StoreState& state, ByteRange range, ExtentIndex extent) {
+  const uint64_t unit_size = state.layout.GetUnitSize();
+  const ByteRange units = AlignOutward(range, unit_size);
+  for (const ByteRange remainder : {ByteRange{units.offset, range.offset - units.offset},
+                                    ByteRange{range.end(), units.end() - range.end()}}) {
+    if (remainder.length > 0 &&
+        (state.extents.GetValidUnits(extent) & GetRangeMask(remainder, unit_size)) == 0) {
+      state.cache.InsertZeroes({state.layout.GetDiskOffset(extent, remainder.offset), remainder.length});
+    }
+  }
+}
+
+void ApplyWrite(StoreState& state, const JournalEntry& entry) {
+  const JournalRecord& record = entry.record;
+  if (record.type == RecordType::kDirectWrite) {
+    state.cache.DiscardRange(record.GetDiskRange(state.layout));
+  } else {
+    ZeroUnitRemainders(state, record.range, record.extent);
+    state.cache.InsertData(record.GetDiskRange(state.layout), entry.payload);
+  }
+  const uint64_t written_units = GetRangeMask(record.range, state.layout.GetUnitSize());
+  state.extents.SetValidUnits(record.extent, state.extents.GetValidUnits(record.extent) | written_units);
+}
+
+// Whole units become invalid. The rest of `range` is overwritten with zeroes where it is valid.
+void ZeroExtentPart(StoreState& state, ByteRange range, ExtentIndex extent) {
+  const uint64_t unit_size = state.layout.GetUnitSize();
+  const uint64_t valid_units = state.extents.GetValidUnits(extent);
+  const uint64_t units_offset = std::min(AlignUp(range.offset, unit_size), range.end());
+  const ByteRange units{units_offset, AlignDown(range.end() - units_offset, unit_size)};
+  for (const ByteRange remainder : {ByteRange{range.offset, units.offset - range.offset},
+                                    ByteRange{units.end(), range.end() - units.end()}}) {
+    if (remainder.length > 0 && (valid_units & GetRangeMask(remainder, unit_size)) != 0) {
+      state.cache.InsertZeroes({state.layout.GetDiskOffset(extent, remainder.offset), remainder.length});
+    }
+  }
+  if (units.length == 0) return;
+  state.cache.DiscardRange({state.layout.GetDiskOffset(extent, units.offset), units.length});
+  state.extents.SetValidUnits(extent, valid_units & ~GetRangeMask(units, unit_size));
+}
+
+void ZeroRange(StoreState& state, ReplicaNumber replica_number, ByteRange range) {
+  state.extents.ForEachExtent(replica_number, range, [&](ByteRange part, ExtentIndex extent) {
+    ZeroExtentPart(state, part, extent);
+  });
+}
+
+}  // namespace
+
+StoreState::StoreState(EventLoop& loop, Disk& raw_disk, Superblock decoded_superblock)
+    : superblock(std::move(decoded_superblock)),
+      disk(loop, raw_disk),
+      cache(disk, std::min(kMaxCacheSize, layout.GetJournalSize() / 2)),
+      extents(layout, superblock.checksum_seed) {}
+
+void ApplyEntry(StoreState& state, const JournalEntry& entry) {
+  const JournalRecord& record = entry.record;
+  if (record.type == RecordType::kCreateReplica) {
+    state.replicas[record.replica_number].replica_id = record.operand;
+    state.last_replica_number = std::max(state.last_replica_number, record.replica_number);
+  }
+  const auto replica = state.replicas.find(record.replica_number);
+  if (replica == state.replicas.end()) return;
+  replica->second.last_write_sequence = std::max(replica->second.last_write_sequence, record.host_sequence);
+  switch (record.type) {
+    case RecordType::kWrite:
+    case RecordType::kDirectWrite:
+      return ApplyWrite(state, entry);
+    case RecordType::kWriteZeroes:
+      return ZeroRange(state, record.replica_number, record.range);
+    case RecordType::kCreateReplica:
+    case RecordType::kSetMetadata:
+      replica->second.metadata.assign(entry.payload.data(), entry.payload.data() + record.range.length);
+      return;
+    case RecordType::kDeleteReplica:
+      state.replicas.erase(replica);
+      return ZeroRange(state, record.replica_number, {0, kMaxVolumeSize});
+    case RecordType::kConfirm:
+      return;
+  }
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "store/extent_map.h"
+#include "store/intent_map.h"
+#include "store/journal_format.h"
+#include "store/metadata_format.h"
+#include "store/write_back_cache.h"
+
+namespace sidewinder {
+
+struct StoredReplica {
+  ReplicaId replica_id = 0;
+  std::string metadata;
+  uint64_t last_write_sequence = 0;
+  IntentMap intent;
+};
+
+// The contents of a store: the last checkpoint plus the durable journal records. A mount builds it, and the
+// mounted store takes it over.
+struct StoreState {
+  StoreState(EventLoop& loop, Disk& raw_disk, Superblock decoded_superblock);
+
+  const Superblock superblock;
+  const StoreLayout& layout = superblock.layout;
+  RetryingDisk disk;
+  WriteBackCache cache;
+  ExtentMap extents;
+  std::map<ReplicaNumber, StoredReplica> replicas;
+  ReplicaNumber last_replica_number = 0;
+
+  uint64_t checkpoint_number = 0;
+  uint64_t journal_seed = 0;
+  std::vector<WriteMark> mounts;  // Ends with the current mount, whose sequence is 0.
+};
+
+// Gives a durable record its effect, other than its intent. Normal operation and replay both use it, so they
+// cannot disagree. Overlapping records must be applied in order of sequence, and the record's extent must be
+// mapped. Starts no I/O.
+void ApplyEntry(StoreState& state, const JournalEntry& entry);
+
+}  // namespace sidewinder

@@ -1,0 +1,236 @@
+#include "store/write_back_cache.h"
+
+#include "base/check.h"
+#include "base/coverage.h"
+#include "store/ranges.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr uint64_t kGroupSize = 64 * kBlockSize;
+// Write-back starts at this fraction of the capacity. The delay merges hot and adjacent blocks.
+constexpr size_t kStartDivisor = 32;
+constexpr size_t kBaseConcurrency = 4;
+constexpr double kFullConcurrency = 2048;
+
+const Buffer& GetZeroBlock() {
+  static thread_local const Buffer zero_block = Buffer::AllocateZeroed(kBlockSize);
+  return zero_block;
+}
+
+Buffer MergeSectors(const Buffer& older, const Buffer& newer, uint8_t newer_mask) {
+  Buffer merged = Buffer::CopyFrom(older.span());
+  ForEachBitRun(newer_mask, kSectorSize, [&](ByteRange run) {
+    std::copy_n(newer.data() + run.offset, run.length, merged.data() + run.offset);
+  });
+  return merged;
+}
+
+uint64_t GetBlockBit(uint64_t offset) { return GetRangeMask({offset, kBlockSize}, kBlockSize); }
+
+}  // namespace
+
+WriteBackCache::WriteBackCache(RetryingDisk& disk, uint64_t capacity_bytes)
+    : disk_(disk), capacity_block_count_(capacity_bytes / kBlockSize) {}
+
+void WriteBackCache::InsertData(ByteRange range, const Buffer& blocks) {
+  uint64_t buffer_offset = 0;
+  ForEachPart(range, kBlockSize, [&](ByteRange part) {
+    InsertBlock(part, blocks.Slice(buffer_offset, kBlockSize));
+    buffer_offset += kBlockSize;
+  });
+}
+
+void WriteBackCache::InsertZeroes(ByteRange range) {
+  ForEachPart(range, kBlockSize, [&](ByteRange part) { InsertBlock(part, GetZeroBlock()); });
+}
+
+void WriteBackCache::InsertBlock(ByteRange range, Buffer data) {
+  const uint64_t offset = AlignDown(range.offset, kBlockSize);
+  const uint8_t sector_mask = GetRangeMask({range.offset - offset, range.length}, kSectorSize);
+  const auto [position, is_new] = blocks_.try_emplace(offset);
+  Block& block = position->second;
+  if (is_new) {
+    groups_[offset / kGroupSize].cached_mask |= GetBlockBit(offset);
+    block.oldest_drain_count = drain_count_;
+  }
+  const bool replaces_block = is_new || sector_mask == CachedBlock::kAllSectors;
+  block.data = replaces_block ? std::move(data) : MergeSectors(block.data, data, sector_mask);
+  block.sector_mask |= sector_mask;
+  if (std::exchange(block.is_dirty, true)) return;
+  block.dirty_drain_count = drain_count_;
+  if (!block.is_busy) dirty_offsets_.push_back(offset);
+}
+
+void WriteBackCache::DiscardRange(ByteRange range) {
+  ForEachCachedOffset(range, [&](uint64_t offset) {
+    const auto block = blocks_.find(offset);
+    block->second.is_dirty = false;
+    if (!block->second.is_busy) EraseBlock(block);
+  });
+}
+
+void WriteBackCache::EraseBlock(BlockMap::iterator block) {
+  if (block->second.oldest_drain_count != drain_count_) --undrained_block_count_;
+  const auto group = groups_.find(block->first / kGroupSize);
+  group->second.cached_mask &= ~GetBlockBit(block->first);
+  EraseGroupIfEmpty(group);
+  blocks_.erase(block);
+}
+
+void WriteBackCache::EraseGroupIfEmpty(GroupMap::iterator group) {
+  if ((group->second.cached_mask | group->second.locked_mask) == 0) groups_.erase(group);
+}
+
+void WriteBackCache::ForEachCachedOffset(ByteRange range, absl::FunctionRef<void(uint64_t)> visit) const {
+  ForEachPart(range, kGroupSize, [&](ByteRange part) {
+    const auto group = groups_.find(part.offset / kGroupSize);
+    if (group == groups_.end()) return;
+    for (uint64_t mask = group->second.cached_mask & GetRangeMask(part, kBlockSize); mask != 0;
+         mask &= mask - 1) {
+      visit(AlignDown(part.offset, kGroupSize) + std::countr_zero(mask) * kBlockSize);
+    }
+  });
+}
+
+std::vector<CachedBlock> WriteBackCache::FindBlocks(ByteRange range) const {
+  std::vector<CachedBlock> found_blocks;
+  ForEachCachedOffset(range, [&](uint64_t offset) {
+    const Block& block = blocks_.at(offset);
+    found_blocks.push_back({offset, block.data, block.sector_mask});
+  });
+  return found_blocks;
+}
+
+bool WriteBackCache::IsRangeIdle(ByteRange range) const {
+  uint64_t used_mask = 0;
+  ForEachPart(range, kGroupSize, [&](ByteRange part) {
+    const auto group = groups_.find(part.offset / kGroupSize);
+    if (group == groups_.end()) return;
+    used_mask |= (group->second.cached_mask | group->second.locked_mask) & GetRangeMask(part, kBlockSize);
+  });
+  return used_mask == 0;
+}
+
+void WriteBackCache::LockRange(ByteRange range) {
+  ForEachPart(range, kGroupSize, [&](ByteRange part) {
+    groups_[part.offset / kGroupSize].locked_mask |= GetRangeMask(part, kBlockSize);
+  });
+}
+
+void WriteBackCache::UnlockRange(ByteRange range) {
+  ForEachPart(range, kGroupSize, [&](ByteRange part) {
+    const auto group = groups_.find(part.offset / kGroupSize);
+    group->second.locked_mask &= ~GetRangeMask(part, kBlockSize);
+    EraseGroupIfEmpty(group);
+  });
+  ForEachCachedOffset(range, [&](uint64_t offset) { dirty_offsets_.push_front(offset); });
+  StartWriteBack();
+}
+
+size_t WriteBackCache::GetConcurrency() const {
+  const double fill_ratio = std::min(1.0, static_cast<double>(blocks_.size()) / capacity_block_count_);
+  return std::max<size_t>(min_concurrency_, kBaseConcurrency + kFullConcurrency * fill_ratio * fill_ratio);
+}
+
+void WriteBackCache::StartWriteBack() {
+  const size_t backlog = std::max(blocks_.size(), dirty_offsets_.size());
+  if (undrained_block_count_ > 0 || backlog >= capacity_block_count_ / kStartDivisor) is_writing_back_ = true;
+  while (is_writing_back_ && !dirty_offsets_.empty() && in_flight_count_ < GetConcurrency()) {
+    const uint64_t offset = dirty_offsets_.front();
+    dirty_offsets_.pop_front();
+    WriteBackBlock(offset);
+  }
+  if (dirty_offsets_.empty()) is_writing_back_ = false;
+  if (on_drained_ && undrained_block_count_ == 0) {
+    min_concurrency_ = 0;
+    std::exchange(on_drained_, nullptr)();
+  }
+}
+
+void WriteBackCache::Drain(size_t min_concurrency, Task on_drained) {
+  SW_CHECK(!on_drained_);
+  ++drain_count_;
+  undrained_block_count_ = blocks_.size();
+  min_concurrency_ = min_concurrency;
+  on_drained_ = std::move(on_drained);
+  StartWriteBack();
+}
+
+// A busy or locked block is queued again when that state ends.
+void WriteBackCache::WriteBackBlock(uint64_t offset) {
+  const auto block = blocks_.find(offset);
+  if (block == blocks_.end() || block->second.is_busy) return;
+  const Group& group = groups_.at(offset / kGroupSize);
+  if ((group.locked_mask & GetBlockBit(offset)) != 0) return CountRareBranch("store.write_back_locked");
+  ++in_flight_count_;
+  if (block->second.sector_mask == CachedBlock::kAllSectors) {
+    return WriteRun(offset, group.cached_mask & ~group.locked_mask);
+  }
+  block->second.is_busy = true;
+  ReadMissingSectors(offset);
+}
+
+void WriteBackCache::ReadMissingSectors(uint64_t offset) {
+  auto merge_result = [this, offset](const absl::StatusOr<Buffer>& result) {
+    Block& block = blocks_.at(offset);
+    // A later write or discard of the whole block ends the retries, so it repairs an unreadable sector.
+    if (!block.is_dirty || block.sector_mask == CachedBlock::kAllSectors) return absl::OkStatus();
+    if (!result.ok()) return result.status();
+    block.data =
+        MergeSectors(*result, block.data, std::exchange(block.sector_mask, CachedBlock::kAllSectors));
+    return absl::OkStatus();
+  };
+  auto read_block = [offset, merge_result](Disk& disk, StatusCallback done) {
+    disk.Read({offset, kBlockSize}, TrafficClass::kMetadata,
+              [merge_result, done = std::move(done)](absl::StatusOr<Buffer> result) mutable {
+                done(merge_result(result));
+              });
+  };
+  disk_.Run(read_block, RunOnSuccess([this, offset] { FinishOperation({offset, kBlockSize}); }));
+}
+
+// Writes the block at `offset` together with its neighbours in `candidate_mask` that are ready too.
+void WriteBackCache::WriteRun(uint64_t offset, uint64_t candidate_mask) {
+  const uint64_t group_index = offset / kGroupSize;
+  auto find_ready_block = [&](uint64_t block_offset) -> Block* {
+    if (block_offset / kGroupSize != group_index || (candidate_mask & GetBlockBit(block_offset)) == 0) {
+      return nullptr;
+    }
+    Block& block = blocks_.at(block_offset);
+    return !block.is_busy && block.sector_mask == CachedBlock::kAllSectors ? &block : nullptr;
+  };
+  ByteRange range{offset, 0};
+  while (find_ready_block(range.offset - kBlockSize) != nullptr) range.offset -= kBlockSize;
+  BufferList data;
+  while (Block* block = find_ready_block(range.end())) {
+    block->is_busy = true;
+    block->is_dirty = false;
+    data.push_back(block->data);
+    range.length += kBlockSize;
+  }
+  disk_.Write(range.offset, std::move(data), Durability::kVolatile, TrafficClass::kMetadata,
+              RunOnSuccess([this, range] { FinishOperation(range); }));
+}
+
+void WriteBackCache::FinishOperation(ByteRange range) {
+  --in_flight_count_;
+  const bool was_full = IsFull();
+  for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockSize) {
+    const auto position = blocks_.find(offset);
+    Block& block = position->second;
+    block.is_busy = false;
+    if (!block.is_dirty) {
+      EraseBlock(position);
+      continue;
+    }
+    const bool delays_drain = block.dirty_drain_count != drain_count_;
+    if (block.oldest_drain_count != drain_count_ && !delays_drain) --undrained_block_count_;
+    block.oldest_drain_count = block.dirty_drain_count;
+    dirty_offsets_.insert(delays_drain ? dirty_offsets_.begin() : dirty_offsets_.end(), offset);
+  }
+  if (was_full && !IsFull() && on_space_available_) on_space_available_();
+  StartWriteBack();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
+#include "store/retrying_disk.h"
+
+namespace sidewinder {
+
+struct CachedBlock {
+  static constexpr uint8_t kAllSectors = 0xff;
+
+  uint64_t offset = 0;
+  Buffer data;
+  uint8_t sector_mask = 0;  // The sectors of `data` that supersede the disk's.
+};
+
+// Holds data that is durable in the journal until it has been written in place, oldest first. A block has at
+// most one disk operation in flight, so the disk cannot reorder its versions.
+//
+// Ranges are disk ranges. Write-back concurrency grows with the backlog: it leaves a fast or busy disk to
+// guest requests, and still keeps up with them on a disk with high latency.
+class WriteBackCache {
+ public:
+  WriteBackCache(RetryingDisk& disk, uint64_t capacity_bytes);
+
+  // `on_space_available` runs whenever IsFull() becomes false through write-back.
+  void SetSpaceCallback(Task on_space_available) { on_space_available_ = std::move(on_space_available); }
+  bool IsFull() const { return blocks_.size() >= capacity_block_count_; }
+
+  // `blocks` holds the blocks that `range` touches. Neither call starts any I/O.
+  void InsertData(ByteRange range, const Buffer& blocks);
+  void InsertZeroes(ByteRange range);
+  // Drops the data of a block-aligned range that need not reach the disk any more.
+  void DiscardRange(ByteRange range);
+
+  // In order of offset.
+  std::vector<CachedBlock> FindBlocks(ByteRange range) const;
+
+  // A locked range is not written back. Locking requires IsRangeIdle: no block is cached or locked.
+  bool IsRangeIdle(ByteRange range) const;
+  void LockRange(ByteRange range);
+  void UnlockRange(ByteRange range);
+
+  // Starts the writes that the backlog calls for.
+  void StartWriteBack();
+  // Runs `on_drained`, possibly inside this call, once everything inserted so far has been written or
+  // discarded. The writes are volatile. One drain at a time.
+  void Drain(size_t min_concurrency, Task on_drained);
+
+ private:
+  struct Block {
+    Buffer data;
+    uint8_t sector_mask = 0;
+    bool is_dirty = false;  // `data` is newer than what was last sent to the disk.
+    bool is_busy = false;   // A disk operation is in flight.
+    // `drain_count_` at the oldest insertion that has not reached the disk, and when `is_dirty` was set.
+    uint32_t oldest_drain_count = 0;
+    uint32_t dirty_drain_count = 0;
+  };
+  // Bit masks over 64 consecutive blocks, so that a range operation need not look up each block.
+  struct Group {
+    uint64_t cached_mask = 0;
+    uint64_t locked_mask = 0;
+  };
+  using BlockMap = absl::flat_hash_map<uint64_t, Block>;
+  using GroupMap = absl::flat_hash_map<uint64_t, Group>;
+
+  void InsertBlock(ByteRange range, Buffer data);
+  void EraseBlock(BlockMap::iterator block);
+  void EraseGroupIfEmpty(GroupMap::iterator group);
+  void ForEachCachedOffset(ByteRange range, absl::FunctionRef<void(uint64_t)> visit) const;
+  size_t GetConcurrency() const;
+  void WriteBackBlock(uint64_t offset);
+  void ReadMissingSectors(uint64_t offset);
+  void WriteRun(uint64_t offset, uint64_t candidate_mask);
+  void FinishOperation(ByteRange range);
+
+  RetryingDisk& disk_;
+  const size_t capacity_block_count_;
+  Task on_space_available_;
+
+  BlockMap blocks_;                     // By offset.
+  GroupMap groups_;                     // By offset / kGroupSize.
+  std::deque<uint64_t> dirty_offsets_;  // May also name blocks that have since been written or discarded.
+  size_t in_flight_count_ = 0;
+  bool is_writing_back_ = false;
+
+  uint32_t drain_count_ = 0;
+  size_t undrained_block_count_ = 0;
+  size_t min_concurrency_ = 0;
+  Task on_drained_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,114 @@
+#include "store/write_planner.h"
+
+#include "store/checksum.h"
+#include "store/ranges.h"
+
+namespace sidewinder {
+namespace {
+
+// A smaller guest write is cheaper to write twice in batches than once with its own flush.
+constexpr uint64_t kMinDirectWriteSize = 128 * kKiB;
+
+constexpr uint64_t kMaxStreamGap = 8 * kMiB;
+constexpr uint64_t kMinStreamSize = 2 * kMiB;
+constexpr uint64_t kMaxIntentLookahead = 128 * kMiB;
+
+// An overwrite can bypass the journal only where the intent is already durable, so a sequential stream sets
+// the intent ahead of itself.
+ByteRange AddStreamLookahead(ReplicaHandle& handle, ByteRange range) {
+  const bool continues_stream =
+      range.offset + kMaxStreamGap >= handle.stream_end && range.offset <= handle.stream_end + kMaxStreamGap;
+  handle.stream_size = (continues_stream ? handle.stream_size : 0) + range.length;
+  handle.stream_end = range.end();
+  if (handle.stream_size < kMinStreamSize) return range;
+  const uint64_t lookahead =
+      std::min({handle.stream_size, kMaxIntentLookahead, kMaxVolumeSize - range.end()});
+  if (handle.replica->intent.ContainsOffset(range.end() + lookahead / 2)) return range;
+  return {range.offset, range.length + lookahead};
+}
+
+JournalRecord CreateDataRecord(ReplicaHandle& handle, ByteRange intent_range, uint64_t host_sequence) {
+  handle.last_admitted_sequence = std::max(handle.last_admitted_sequence, host_sequence);
+  const ByteRange regions = handle.replica->intent.AddRange(intent_range, host_sequence);
+  return {.replica_number = handle.replica_number,
+          .host_sequence = host_sequence,
+          .intent_first_unit = static_cast<uint32_t>(regions.offset / kIntentUnitSize),
+          .intent_unit_count = static_cast<uint32_t>(regions.length / kIntentUnitSize)};
+}
+
+// Returns the whole, aligned blocks that `range` touches.
+Buffer PadToBlocks(Buffer data, ByteRange range) {
+  if (range.IsAligned(kBlockSize) && reinterpret_cast<uintptr_t>(data.data()) % kBlockSize == 0) return data;
+  Buffer blocks = Buffer::AllocateZeroed(AlignOutward(range, kBlockSize).length);
+  std::copy_n(data.data(), data.size(), blocks.data() + range.offset % kBlockSize);
+  return blocks;
+}
+
+// A direct write must need no padding, and must not race with the write-back of older data.
+bool CanWriteInPlace(const StoreState& state, const JournalRecord& record) {
+  const uint64_t unit_size = state.layout.GetUnitSize();
+  const uint64_t valid_units = state.extents.GetValidUnits(record.extent);
+  for (const uint64_t boundary : {record.range.offset, record.range.end()}) {
+    if (boundary % unit_size != 0 && (valid_units & GetRangeMask({boundary, 1}, unit_size)) == 0)
+      return false;
+  }
+  return record.range.IsAligned(kBlockSize) && state.cache.IsRangeIdle(record.GetDiskRange(state.layout));
+}
+
+void ChooseDirectWrite(const StoreState& state, JournalEntry& entry, Mutation& mutation) {
+  JournalRecord& record = entry.record;
+  if (!CanWriteInPlace(state, record)) return;
+  // Data in invalid units stays invisible without its record. An overwrite is visible as soon as it lands.
+  const bool is_overwrite = (state.extents.GetValidUnits(record.extent) &
+                             GetRangeMask(record.range, state.layout.GetUnitSize())) != 0;
+  if (is_overwrite && !mutation.handle->replica->intent.IsDurable(record.range)) {
+    if (mutation.traffic_class != TrafficClass::kBackground) return;
+    mutation.writes_records_first = true;
+  }
+  record.type = RecordType::kDirectWrite;
+  record.operand = ComputeChecksum(entry.payload.span(), state.journal_seed);
+}
+
+}  // namespace
+
+uint32_t CountMissingExtents(const StoreState& state, ReplicaNumber replica_number, ByteRange range) {
+  uint32_t missing_count = 0;
+  ForEachPart(range, state.layout.extent_size, [&](ByteRange part) {
+    if (!state.extents.FindExtent(replica_number, part.offset)) ++missing_count;
+  });
+  return missing_count;
+}
+
+bool PrefersDirectWrite(const Mutation& mutation) {
+  return mutation.range.length >= kMinDirectWriteSize || mutation.traffic_class == TrafficClass::kBackground;
+}
+
+void PlanWrite(StoreState& state, const Buffer& data, uint64_t host_sequence, bool allows_direct_writes,
+               Mutation& mutation) {
+  ReplicaHandle& handle = *mutation.handle;
+  const ByteRange range = mutation.range;
+  const bool is_large = range.length >= kMinDirectWriteSize;
+  const bool tries_direct_write =
+      allows_direct_writes && PrefersDirectWrite(mutation) && !handle.order.HasOverlap(range);
+  JournalRecord record =
+      CreateDataRecord(handle, is_large ? AddStreamLookahead(handle, range) : range, host_sequence);
+  record.type = RecordType::kWrite;
+  ForEachPart(range, kMinExtentSize, [&](ByteRange part) {
+    const std::optional<ExtentIndex> extent = state.extents.FindExtent(handle.replica_number, part.offset);
+    record.extent = extent ? *extent : state.extents.AllocateExtent(handle.replica_number, part.offset);
+    record.range = part;
+    state.extents.PinExtent(record.extent);
+    mutation.entries.push_back(
+        {record, PadToBlocks(data.Slice(part.offset - range.offset, part.length), part)});
+    if (tries_direct_write) ChooseDirectWrite(state, mutation.entries.back(), mutation);
+  });
+}
+
+void PlanWriteZeroes(uint64_t host_sequence, Mutation& mutation) {
+  JournalRecord record = CreateDataRecord(*mutation.handle, mutation.range, host_sequence);
+  record.type = RecordType::kWriteZeroes;
+  record.range = mutation.range;
+  mutation.entries.push_back({record, {}});
+}
+
+}  // namespace sidewinder

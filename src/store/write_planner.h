@@ -1,0 +1,20 @@
+#pragma once
+
+#include "store/mutation.h"
+
+// Turns the writes of Store into journal records. Each Plan function takes a mutation that has its handle,
+// range and traffic class, records its intent, and adds its entries.
+namespace sidewinder {
+
+// How many extents PlanWrite would allocate.
+uint32_t CountMissingExtents(const StoreState& state, ReplicaNumber replica_number, ByteRange range);
+
+bool PrefersDirectWrite(const Mutation& mutation);
+
+// Allocates and pins the extents, and chooses for each part between the journal and a direct write.
+void PlanWrite(StoreState& state, const Buffer& data, uint64_t host_sequence, bool allows_direct_writes,
+               Mutation& mutation);
+
+void PlanWriteZeroes(uint64_t host_sequence, Mutation& mutation);
+
+}  // namespace sidewinder
