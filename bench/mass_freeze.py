@@ -23,14 +23,13 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
                         help="the freeze starts in a burst, and the survivors are slow until the thaw")
     parser.add_argument("--burst-factor", type=float, default=10, help="multiplies --rate in that burst")
     parser.add_argument("--control-plane-down", action="store_true",
-                        help="every controller and etcd member is down from before the freeze until the thaw")
+                        help="the controller and etcd are down from the freeze until the thaw")
     return parser.parse_args(command_line)
 
 
 def freeze_shared_server(scenario: ReferenceScenario, arguments: argparse.Namespace) -> None:
     """Returns at the thaw."""
     cluster, load = scenario.cluster, scenario.load
-    control_plane = cluster.get_node_names("controller", "etcd")
     if arguments.survivor_burst:
         load.start_phase("burst")
         for server in scenario.peer_servers:
@@ -38,12 +37,14 @@ def freeze_shared_server(scenario: ReferenceScenario, arguments: argparse.Namesp
                         "--duration", f"{arguments.steady_seconds + arguments.freeze_seconds}s")
         load.set_rate(arguments.rate * arguments.burst_factor)
         time.sleep(arguments.steady_seconds)
+    if arguments.control_plane_down:
+        cluster.run("cluster", "kill", "etcd0")
     log_progress(f"freezing {SHARED_SERVER}")
     load.start_phase("freeze")
     cluster.run("fault", "freeze", SHARED_SERVER, "--duration", f"{arguments.freeze_seconds}s")
     thaw_time = time.monotonic() + arguments.freeze_seconds
     if arguments.control_plane_down:
-        cluster.run("cluster", "kill", *control_plane)
+        cluster.run("cluster", "kill", "controller0")  # Was needed to deliver the fault.
     time.sleep(min(BURST_SECONDS_AFTER_FREEZE, arguments.freeze_seconds))
     load.set_rate(arguments.rate)
     time.sleep(max(0, thaw_time - time.monotonic()))
@@ -75,7 +76,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
         log_progress("waiting for the resync")
         load.start_phase("resync")
         if arguments.control_plane_down:
-            cluster.run("cluster", "start", *cluster.get_node_names("controller", "etcd"))
+            cluster.run("cluster", "start", "etcd0", "controller0")
         cluster.wait_until_healthy(timeout=900)
         resync_seconds = time.monotonic() - thaw_time
         load.start_phase("healthy")

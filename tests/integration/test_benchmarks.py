@@ -1,4 +1,4 @@
-"""Short runs of the fault benchmarks. Their requirements apply; their speed targets do not."""
+"""Short runs of the benchmarks. Their requirements apply; their speed targets do not."""
 
 import tempfile
 
@@ -9,6 +9,7 @@ import chaos
 import mass_freeze
 import partial_stall
 import server_outage
+import startup
 from harness import BUILD_DIRECTORY
 
 SMALL_SCENARIO = "--volumes 20 --hosts 4 --peer-servers 2 --disks-per-server 2 --rate 300 --load-threads 1"
@@ -25,6 +26,10 @@ def check_benchmark(request):
         assert summary.failure_count == 0
 
     return check
+
+
+def test_large_cluster_and_volumes_use_little_space(check_benchmark):
+    check_benchmark(startup, "")
 
 
 @pytest.mark.parametrize("outage", server_outage.OUTAGES)
