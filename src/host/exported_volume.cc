@@ -26,6 +26,7 @@ pb::AttachmentStatus ExportedVolume::GetStatus() const {
   pb::AttachmentStatus status = attachment_.GetStatus();
   if (sockets_.IsListening()) {
     status.set_nbd_socket_path(sockets_.nbd_path());
+    status.set_vhost_user_socket_path(sockets_.vhost_user_path());
   }
   return status;
 }

@@ -21,7 +21,7 @@ class ExportedVolume final : private AttachmentHandler {
  private:
   absl::Status OpenGuestSockets() override { return sockets_.Listen(); }
   void CloseGuestSockets() override { sockets_.Close(); }
-  void HandleResize() override {}
+  void HandleResize() override { sockets_.NotifyResize(); }
   void HandleStatusChange() override { context_.reports.RequestHeartbeat(); }
   void HandleMirrorEvent(const MirrorEvent& event) override;
   void HandleRemoved() override;

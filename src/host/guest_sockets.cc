@@ -20,23 +20,35 @@ GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config
                            const std::string& volume_name, BlockDevice& device)
     : loop_(loop),
       group_id_(config.group_id),
+      volume_name_(volume_name),
+      device_(device),
       nbd_path_(GetVolumeFilePath(config.directory, volume_id, ".nbd")),
+      vhost_user_path_(GetVolumeFilePath(config.directory, volume_id, ".vhost")),
       nbd_server_(loop, volume_name, device) {}
 
 absl::Status GuestSockets::Listen() {
   if (IsListening()) return absl::OkStatus();
-  auto nbd_listener = UnixListener::Listen(
-      loop_, nbd_path_, [this](FileDescriptor socket) { AcceptNbdConnection(std::move(socket)); },
-      GetPermissions());
-  if (!nbd_listener.ok()) return nbd_listener.status();
+  const auto accept_connection = [this](FileDescriptor socket) { AcceptNbdConnection(std::move(socket)); };
+  SW_ASSIGN_OR_RETURN(auto nbd_listener,
+                      UnixListener::Listen(loop_, nbd_path_, accept_connection, GetPermissions()));
   SW_RETURN_IF_ERROR(SetGroup(nbd_path_));
-  nbd_listener_ = *std::move(nbd_listener);
+  SW_ASSIGN_OR_RETURN(auto vhost_user_export,
+                      VhostUserExport::Listen(loop_, vhost_user_path_, device_,
+                                              {.serial = volume_name_, .permissions = GetPermissions()}));
+  SW_RETURN_IF_ERROR(SetGroup(vhost_user_path_));
+  nbd_listener_ = std::move(nbd_listener);
+  vhost_user_export_ = std::move(vhost_user_export);
   return absl::OkStatus();
 }
 
 void GuestSockets::Close() {
   nbd_listener_.reset();
   nbd_server_.CloseConnections();
+  vhost_user_export_.reset();
+}
+
+void GuestSockets::NotifyResize() {
+  if (vhost_user_export_) vhost_user_export_->NotifyResize();
 }
 
 void GuestSockets::AcceptNbdConnection(FileDescriptor socket) {

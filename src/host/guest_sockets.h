@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "frontend/nbd/nbd_server.h"
+#include "frontend/vhost_user/vhost_user_export.h"
 #include "runtime/unix_socket.h"
 
 namespace sidewinder {
@@ -29,8 +30,12 @@ class GuestSockets {
   absl::Status Listen();
   void Close();
 
+  // Tells a vhost-user guest. NBD has no such message, and reports the size to new connections.
+  void NotifyResize();
+
   bool IsListening() const { return nbd_listener_ != nullptr; }
   const std::filesystem::path& nbd_path() const { return nbd_path_; }
+  const std::filesystem::path& vhost_user_path() const { return vhost_user_path_; }
 
  private:
   void AcceptNbdConnection(FileDescriptor socket);
@@ -39,9 +44,13 @@ class GuestSockets {
 
   UringEventLoop& loop_;
   const std::optional<gid_t> group_id_;
+  const std::string volume_name_;
+  BlockDevice& device_;
   const std::filesystem::path nbd_path_;
+  const std::filesystem::path vhost_user_path_;
   NbdServer nbd_server_;
   std::unique_ptr<UnixListener> nbd_listener_;
+  std::unique_ptr<VhostUserExport> vhost_user_export_;
 };
 
 }  // namespace sidewinder
