@@ -71,7 +71,7 @@ void DiskConnection::HandleOpen(const Frame& request) {
         fmt::format("the host speaks protocol versions {}..{}, the server speaks {}",
                     message.min_protocol_version(), message.max_protocol_version(), kProtocolVersion));
   }
-  Replica* replica = FindReplica(header, message.stream().replica_id());
+  LocalReplica* replica = FindReplica(header, message.stream().replica_id());
   if (replica == nullptr) return;
   if (replica->IsFenced(message.stream())) {
     CountRareBranch("replica.open_fenced");
@@ -95,8 +95,8 @@ void DiskConnection::HandleOpen(const Frame& request) {
 
 void DiskConnection::HandleStoreRecord(const Frame& request) {
   pb::StoreRecordRequest message;
-  if (!ParseRequest(request, message, Replica::kMaxStoreRecordRequestSize)) return;
-  Replica* replica = FindReplica(request.header, message.stream().replica_id());
+  if (!ParseRequest(request, message, LocalReplica::kMaxStoreRecordRequestSize)) return;
+  LocalReplica* replica = FindReplica(request.header, message.stream().replica_id());
   if (replica == nullptr) return;
   if (!replica->IsCurrentStream(message.stream())) {
     CountRareBranch("replica.record_fenced");
@@ -108,7 +108,7 @@ void DiskConnection::HandleStoreRecord(const Frame& request) {
 
 void DiskConnection::HandleClearIntent(const Frame& request) {
   pb::ClearIntentRequest message;
-  if (ParseRequest(request, message, Replica::kMaxClearIntentRequestSize) &&
+  if (ParseRequest(request, message, LocalReplica::kMaxClearIntentRequestSize) &&
       AdmitMetadataUpdate(request.header, stream_->replica())) {
     stream_->replica().ClearIntent(message, MakeReplyCallback(request.header));
   }
@@ -123,13 +123,13 @@ bool DiskConnection::ParseRequest(const Frame& request, google::protobuf::Messag
   return false;
 }
 
-Replica* DiskConnection::FindReplica(const FrameHeader& request, ReplicaId replica_id) {
-  const absl::StatusOr<Replica*> replica = disk_.replica_table.FindReplica(replica_id);
+LocalReplica* DiskConnection::FindReplica(const FrameHeader& request, ReplicaId replica_id) {
+  const absl::StatusOr<LocalReplica*> replica = disk_.replica_table.FindReplica(replica_id);
   if (!replica.ok()) SendError(request, FrameStatus::kNotFound, replica.status().message());
   return replica.value_or(nullptr);
 }
 
-bool DiskConnection::AdmitMetadataUpdate(const FrameHeader& request, const Replica& replica) {
+bool DiskConnection::AdmitMetadataUpdate(const FrameHeader& request, const LocalReplica& replica) {
   const absl::Status status = replica.CheckUpdateCapacity();
   if (!status.ok()) SendError(request, FrameStatus::kUnavailable, status.message());
   return status.ok();

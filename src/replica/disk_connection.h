@@ -29,8 +29,8 @@ class DiskConnection final : public HostConnection {
   // On failure, these three answer the request.
   bool ParseRequest(const Frame& request, google::protobuf::MessageLite& message,
                     size_t max_size = kMaxDataLength);
-  Replica* FindReplica(const FrameHeader& request, ReplicaId replica_id);
-  bool AdmitMetadataUpdate(const FrameHeader& request, const Replica& replica);
+  LocalReplica* FindReplica(const FrameHeader& request, ReplicaId replica_id);
+  bool AdmitMetadataUpdate(const FrameHeader& request, const LocalReplica& replica);
 
   StatusCallback MakeReplyCallback(const FrameHeader& request);
 

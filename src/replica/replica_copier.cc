@@ -20,7 +20,7 @@ void ReplicaCopier::CopyReplica(ReplicaId source_id, ReplicaId target_id, Status
     return callback(
         absl::UnavailableError(fmt::format("a copy into replica_id={:016x} is running", target_id)));
   }
-  const absl::StatusOr<Replica*> target = disk_.replica_table.FindReplica(target_id);
+  const absl::StatusOr<LocalReplica*> target = disk_.replica_table.FindReplica(target_id);
   if (target.ok() && source_id != 0 && (*target)->metadata().copy_source_replica_id() == source_id) {
     // The update that ended the copy may have failed.
     const absl::Status status = (*target)->CheckUpdateCapacity();
@@ -37,16 +37,17 @@ void ReplicaCopier::CopyReplica(ReplicaId source_id, ReplicaId target_id, Status
   CopyNextRange(copy);
 }
 
-absl::StatusOr<Replica*> ReplicaCopier::FindWritableTarget(ReplicaId source_id, ReplicaId target_id) const {
+absl::StatusOr<LocalReplica*> ReplicaCopier::FindWritableTarget(ReplicaId source_id,
+                                                                ReplicaId target_id) const {
   SW_RETURN_IF_ERROR(disk_.replica_table.FindReplica(source_id).status());
-  SW_ASSIGN_OR_RETURN(Replica* const target, disk_.replica_table.FindReplica(target_id));
+  SW_ASSIGN_OR_RETURN(LocalReplica* const target, disk_.replica_table.FindReplica(target_id));
   if (!target->metadata().has_fence()) return target;
   return absl::FailedPreconditionError(
       fmt::format("a host has opened the target replica_id={:016x}", target_id));
 }
 
 void ReplicaCopier::CopyNextRange(Copy& copy) {
-  const absl::StatusOr<Replica*> target = FindWritableTarget(copy.source_id, copy.target_id);
+  const absl::StatusOr<LocalReplica*> target = FindWritableTarget(copy.source_id, copy.target_id);
   if (!target.ok()) return FinishCopy(copy, target.status());
   if (copy.remaining_ranges.empty()) {
     return (*target)->SetCopySource(copy.source_id,
@@ -71,9 +72,9 @@ void ReplicaCopier::StartRequest(Copy& copy, Frame request, const RequestSchedul
   };
 
   // Either replica may have been deleted or opened while the request was queued.
-  const absl::StatusOr<Replica*> target = FindWritableTarget(copy.source_id, copy.target_id);
+  const absl::StatusOr<LocalReplica*> target = FindWritableTarget(copy.source_id, copy.target_id);
   if (!target.ok()) return loop_.Post(scope_.Bind(std::bind_front(finish, target.status())));
-  Replica& replica = header.IsWrite() ? **target : **disk_.replica_table.FindReplica(copy.source_id);
+  LocalReplica& replica = header.IsWrite() ? **target : **disk_.replica_table.FindReplica(copy.source_id);
   StartStoreOperation(*disk_.store, replica, std::move(request), finish);
 }
 

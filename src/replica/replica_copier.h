@@ -26,7 +26,7 @@ class ReplicaCopier {
   };
 
   // Fails if either replica is missing or a host has opened the target.
-  absl::StatusOr<Replica*> FindWritableTarget(ReplicaId source_id, ReplicaId target_id) const;
+  absl::StatusOr<LocalReplica*> FindWritableTarget(ReplicaId source_id, ReplicaId target_id) const;
   void CopyNextRange(Copy& copy);
   void StartRequest(Copy& copy, Frame request, const RequestScheduler::StartedRequest& started);
   void FinishCopy(Copy& copy, absl::Status status);

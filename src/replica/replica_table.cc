@@ -12,9 +12,9 @@ constexpr size_t kMaxOrderCount = 4096;
 
 absl::Status ValidateRequest(const pb::ReplicaRequest& request) {
   if (request.replica_id() == 0) return absl::InvalidArgumentError("replica_id must not be 0");
-  if (request.label().size() <= Replica::kMaxLabelSize) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      fmt::format("label has {} bytes, expected at most {}", request.label().size(), Replica::kMaxLabelSize));
+  if (request.label().size() <= LocalReplica::kMaxLabelSize) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("label has {} bytes, expected at most {}",
+                                                request.label().size(), LocalReplica::kMaxLabelSize));
 }
 
 }  // namespace
@@ -31,11 +31,11 @@ absl::Status ReplicaTable::LoadReplica(ReplicaId replica_id, bool is_new) {
   if (!metadata.ParseFromString(store_.GetMetadata(replica_id))) {
     return absl::DataLossError(fmt::format("the metadata of replica_id={:016x} is malformed", replica_id));
   }
-  replicas_[replica_id] = std::make_unique<Replica>(store_, replica_id, std::move(metadata), is_new);
+  replicas_[replica_id] = std::make_unique<LocalReplica>(store_, replica_id, std::move(metadata), is_new);
   return absl::OkStatus();
 }
 
-absl::StatusOr<Replica*> ReplicaTable::FindReplica(ReplicaId replica_id) const {
+absl::StatusOr<LocalReplica*> ReplicaTable::FindReplica(ReplicaId replica_id) const {
   if (const auto entry = replicas_.find(replica_id); entry != replicas_.end()) return entry->second.get();
   return absl::NotFoundError(fmt::format("the disk has no replica_id={:016x}", replica_id));
 }
@@ -47,7 +47,7 @@ void ReplicaTable::CreateReplica(const pb::ReplicaRequest& request, StatusCallba
 }
 
 void ReplicaTable::SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback) {
-  const absl::StatusOr<Replica*> replica = FindReplica(request.replica_id());
+  const absl::StatusOr<LocalReplica*> replica = FindReplica(request.replica_id());
   absl::Status status = ValidateRequest(request);
   status.Update(replica.ok() ? (*replica)->CheckUpdateCapacity() : replica.status());
   if (!status.ok()) return callback(std::move(status));

@@ -6,7 +6,7 @@
 
 #include "base/event_loop.h"
 #include "proto/server.pb.h"
-#include "replica/replica.h"
+#include "replica/local_replica.h"
 
 namespace sidewinder {
 
@@ -19,8 +19,8 @@ class ReplicaTable {
   absl::Status LoadReplicas();
 
   // Excludes replicas that are being created or deleted.
-  const std::map<ReplicaId, std::unique_ptr<Replica>>& replicas() const { return replicas_; }
-  absl::StatusOr<Replica*> FindReplica(ReplicaId replica_id) const;
+  const std::map<ReplicaId, std::unique_ptr<LocalReplica>>& replicas() const { return replicas_; }
+  absl::StatusOr<LocalReplica*> FindReplica(ReplicaId replica_id) const;
 
   void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback);
   void DeleteReplica(ReplicaId replica_id, StatusCallback callback);
@@ -31,7 +31,7 @@ class ReplicaTable {
   struct Order {
     Task start;  // Leads to FinishOrder.
     StatusCallback callback;
-    std::unique_ptr<Replica> deleted_replica;  // Kept until its operations have finished.
+    std::unique_ptr<LocalReplica> deleted_replica;  // Kept until its operations have finished.
   };
 
   // The orders for one replica run one at a time.
@@ -43,7 +43,7 @@ class ReplicaTable {
 
   EventLoop& loop_;
   Store& store_;
-  std::map<ReplicaId, std::unique_ptr<Replica>> replicas_;
+  std::map<ReplicaId, std::unique_ptr<LocalReplica>> replicas_;
   std::map<ReplicaId, std::deque<Order>> orders_;
   size_t order_count_ = 0;
   size_t pending_flag_count_ = 0;

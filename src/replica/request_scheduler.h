@@ -7,7 +7,7 @@
 #include "base/event_loop.h"
 #include "replica/background_limiter.h"
 #include "replica/device_window.h"
-#include "replica/request_queue.h"
+#include "replica/stream_queue.h"
 
 namespace sidewinder {
 
@@ -43,7 +43,7 @@ class RequestScheduler {
   struct StreamState {
     StreamKey key;
     StartHandler start_handler;
-    RequestQueue queue;
+    StreamQueue queue;
     std::array<uint64_t, 2> outstanding_costs{};  // By guest CreditClass.
   };
 

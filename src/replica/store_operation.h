@@ -1,14 +1,14 @@
 #pragma once
 
 #include "protocol/frame.h"
-#include "replica/replica.h"
+#include "replica/local_replica.h"
 
 namespace sidewinder {
 
 // Runs a read, hash or write request on the store, as an operation that an open or deletion of `replica`
 // waits for. `callback` takes absl::StatusOr<Buffer>: the data read, or an empty buffer for a write.
 template <typename Callback>
-void StartStoreOperation(Store& store, Replica& replica, Frame request, Callback callback) {
+void StartStoreOperation(Store& store, LocalReplica& replica, Frame request, Callback callback) {
   replica.BeginOperation();
   auto finish = [&replica, callback = std::move(callback)](absl::StatusOr<Buffer> data) {
     callback(std::move(data));

@@ -36,7 +36,7 @@ void CountRequest(MountedDisk& disk, const FrameHeader& request) {
 
 }  // namespace
 
-Stream::Stream(MountedDisk& disk, Replica& replica, ReplyHandler reply_handler)
+Stream::Stream(MountedDisk& disk, LocalReplica& replica, ReplyHandler reply_handler)
     : disk_(disk),
       replica_(replica),
       reply_handler_(std::move(reply_handler)),

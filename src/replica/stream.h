@@ -14,11 +14,11 @@ class Stream {
  public:
   using ReplyHandler = absl::AnyInvocable<void(const FrameHeader& request, absl::StatusOr<Buffer> payload)>;
 
-  // Requires a preceding Replica::OpenStream.
-  Stream(MountedDisk& disk, Replica& replica, ReplyHandler reply_handler);
+  // Requires a preceding LocalReplica::OpenStream.
+  Stream(MountedDisk& disk, LocalReplica& replica, ReplyHandler reply_handler);
   ~Stream();
 
-  Replica& replica() const { return replica_; }
+  LocalReplica& replica() const { return replica_; }
 
   // Takes kRead, kWrite, kWriteZeroes and kHash.
   void SubmitDiskRequest(Frame request);
@@ -33,7 +33,7 @@ class Stream {
   bool PollResyncActivity();
 
   MountedDisk& disk_;
-  Replica& replica_;
+  LocalReplica& replica_;
   ReplyHandler reply_handler_;
   const RequestScheduler::StreamKey key_;
   // Null after destruction. Shared with the callbacks of started requests.

@@ -10,7 +10,7 @@ namespace sidewinder {
 
 // The disk requests of one stream that have not started, in one FIFO per credit class other than kControl.
 // Overlapping writes leave in arrival order, whatever their class. The stream's credits bound the size.
-class RequestQueue {
+class StreamQueue {
  public:
   void Push(Frame request);
 

@@ -1,4 +1,4 @@
-#include "replica/request_queue.h"
+#include "replica/stream_queue.h"
 
 #include <algorithm>
 
@@ -19,7 +19,7 @@ std::deque<Frame>::const_iterator FindEarliestPosition(const std::deque<Frame>& 
 
 }  // namespace
 
-void RequestQueue::Push(Frame request) {
+void StreamQueue::Push(Frame request) {
   const CreditClass credit_class = GetCreditClass(request.header);
   if (credit_class == CreditClass::kWrite) {
     std::deque<Frame>& background = GetQueue(CreditClass::kBackground);
@@ -33,7 +33,7 @@ void RequestQueue::Push(Frame request) {
   GetQueue(credit_class).push_back(std::move(request));
 }
 
-const FrameHeader* RequestQueue::Peek(CreditClass credit_class) const {
+const FrameHeader* StreamQueue::Peek(CreditClass credit_class) const {
   if (GetQueue(credit_class).empty()) return nullptr;
   const FrameHeader& request = GetQueue(credit_class).front().header;
   const std::deque<Frame>& guest_writes = GetQueue(CreditClass::kWrite);
@@ -43,7 +43,7 @@ const FrameHeader* RequestQueue::Peek(CreditClass credit_class) const {
   return &request;
 }
 
-Frame RequestQueue::Pop(CreditClass credit_class) {
+Frame StreamQueue::Pop(CreditClass credit_class) {
   std::deque<Frame>& queue = GetQueue(credit_class);
   Frame request = std::move(queue.front());
   queue.pop_front();

@@ -1,4 +1,4 @@
-#include "replica/replica.h"
+#include "replica/local_replica.h"
 
 #include "base/check.h"
 #include "base/coverage.h"
@@ -17,24 +17,24 @@ bool IsSameFence(const pb::Fence& left, const pb::Fence& right) {
 
 }  // namespace
 
-bool Replica::IsCurrentStream(const pb::StreamId& stream) const {
+bool LocalReplica::IsCurrentStream(const pb::StreamId& stream) const {
   return is_open_ && IsSameFence(stream.fence(), metadata_.fence()) &&
          stream.stream_number() == metadata_.stream_number();
 }
 
-bool Replica::IsFenced(const pb::StreamId& stream) const {
+bool LocalReplica::IsFenced(const pb::StreamId& stream) const {
   if (!metadata_.has_fence() || GetVersion(stream.fence()) > GetVersion(metadata_.fence())) return false;
   return !IsSameFence(stream.fence(), metadata_.fence()) ||
          stream.stream_number() <= metadata_.stream_number();
 }
 
-const pb::Fence& Replica::GetPreviousFence(const pb::Fence& fence) const {
+const pb::Fence& LocalReplica::GetPreviousFence(const pb::Fence& fence) const {
   return fence.session_id() == metadata_.fence().session_id() ? metadata_.previous_fence()
                                                               : metadata_.fence();
 }
 
-void Replica::OpenStream(const pb::StreamId& stream, Task end_handler,
-                         ResultCallback<pb::OpenReply> callback) {
+void LocalReplica::OpenStream(const pb::StreamId& stream, Task end_handler,
+                              ResultCallback<pb::OpenReply> callback) {
   SW_CHECK(!IsFenced(stream));
   *metadata_.mutable_previous_fence() = pb::Fence(GetPreviousFence(stream.fence()));
   *metadata_.mutable_fence() = stream.fence();
@@ -51,7 +51,7 @@ void Replica::OpenStream(const pb::StreamId& stream, Task end_handler,
   open_callback_ = std::move(callback);
 }
 
-void Replica::FinishOpen(const absl::Status& status) {
+void LocalReplica::FinishOpen(const absl::Status& status) {
   if (!status.ok()) return std::exchange(open_callback_, nullptr)(status);
   is_open_ = true;
   is_checked_ = true;
@@ -68,7 +68,7 @@ void Replica::FinishOpen(const absl::Status& status) {
   std::exchange(open_callback_, nullptr)(std::move(reply));
 }
 
-void Replica::CloseStream() {
+void LocalReplica::CloseStream() {
   is_open_ = false;
   ++closed_stream_count_;
   end_handler_ = nullptr;
@@ -76,7 +76,7 @@ void Replica::CloseStream() {
   drain_task_ = nullptr;
 }
 
-void Replica::EndStreamAndDrain(Task task) {
+void LocalReplica::EndStreamAndDrain(Task task) {
   if (end_handler_) {
     CountRareBranch("replica.stream_displaced");
     std::exchange(end_handler_, nullptr)();
@@ -86,28 +86,28 @@ void Replica::EndStreamAndDrain(Task task) {
   drain_task_ = std::move(task);
 }
 
-void Replica::EndOperation() {
+void LocalReplica::EndOperation() {
   if (--operation_count_ == 0 && drain_task_) std::exchange(drain_task_, nullptr)();
 }
 
-absl::Status Replica::CheckUpdateCapacity() const {
+absl::Status LocalReplica::CheckUpdateCapacity() const {
   if (metadata_update_count_ < kMaxMetadataUpdateCount) return absl::OkStatus();
   return absl::UnavailableError(fmt::format(
       "{} metadata updates of replica_id={:016x} are waiting for the disk", metadata_update_count_, id_));
 }
 
-void Replica::SetLabel(VolumeId volume_id, const std::string& label, StatusCallback callback) {
+void LocalReplica::SetLabel(VolumeId volume_id, const std::string& label, StatusCallback callback) {
   metadata_.set_volume_id(volume_id);
   metadata_.set_label(label);
   StoreMetadata(std::move(callback));
 }
 
-void Replica::SetCopySource(ReplicaId source_id, StatusCallback callback) {
+void LocalReplica::SetCopySource(ReplicaId source_id, StatusCallback callback) {
   metadata_.set_copy_source_replica_id(source_id);
   StoreMetadata(std::move(callback));
 }
 
-void Replica::StoreRecord(const pb::StoreRecordRequest& request, StatusCallback callback) {
+void LocalReplica::StoreRecord(const pb::StoreRecordRequest& request, StatusCallback callback) {
   if (request.has_record() &&
       (!metadata_.has_record() || GetVersion(request.record()) > GetVersion(metadata_.record()))) {
     *metadata_.mutable_record() = request.record();
@@ -116,7 +116,7 @@ void Replica::StoreRecord(const pb::StoreRecordRequest& request, StatusCallback 
   StoreMetadata(std::move(callback));
 }
 
-void Replica::ClearIntent(const pb::ClearIntentRequest& request, StatusCallback callback) {
+void LocalReplica::ClearIntent(const pb::ClearIntentRequest& request, StatusCallback callback) {
   *metadata_.mutable_intent_base_marks() = request.marks();
   StoreMetadata([this, sequence = request.sequence(), stream_index = closed_stream_count_,
                  callback = std::move(callback)](absl::Status status) mutable {
@@ -130,13 +130,13 @@ void Replica::ClearIntent(const pb::ClearIntentRequest& request, StatusCallback 
   });
 }
 
-void Replica::FlagRolledBack(StatusCallback callback) {
+void LocalReplica::FlagRolledBack(StatusCallback callback) {
   CountRareBranch("replica.flagged_by_controller_mark");
   metadata_.set_rolled_back(true);
   StoreMetadata(std::move(callback));
 }
 
-void Replica::StoreMetadata(StatusCallback callback) {
+void LocalReplica::StoreMetadata(StatusCallback callback) {
   BeginOperation();
   ++metadata_update_count_;
   store_.SetMetadata(id_, metadata_.SerializeAsString(),

@@ -12,7 +12,7 @@ namespace sidewinder {
 //
 // Metadata changes in memory at once and is then stored in full, so after a disk error memory is ahead of the
 // disk. Every reply that depends on metadata therefore follows a successful store of its own.
-class Replica {
+class LocalReplica {
  public:
   // Callers enforce these, so that the metadata fits into the store. Its other fields take under 128 bytes.
   static constexpr size_t kMaxStoreRecordRequestSize = 448;
@@ -21,7 +21,7 @@ class Replica {
   static_assert(kMaxStoreRecordRequestSize + kMaxClearIntentRequestSize + kMaxLabelSize + 128 <=
                 Store::kMaxMetadataSize);
 
-  Replica(Store& store, ReplicaId id, pb::ReplicaMetadata metadata, bool is_new)
+  LocalReplica(Store& store, ReplicaId id, pb::ReplicaMetadata metadata, bool is_new)
       : store_(store), id_(id), metadata_(std::move(metadata)), is_checked_(is_new) {}
 
   ReplicaId id() const { return id_; }
