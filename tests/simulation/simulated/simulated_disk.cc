@@ -98,6 +98,11 @@ SimulatedDisk::~SimulatedDisk() {
   for (const auto& [write_id, extent] : unapplied_writes_) {
     for (auto& part : medium_.TearExtent(extent)) medium_.ApplyWrite(std::move(part), Durability::kVolatile);
   }
+  // No write outlives the process, so the next flush covers all of them.
+  for (auto& extent : medium_.cache_.RemoveRange({0, GetSize()})) {
+    extent.completion_time = {};
+    medium_.cache_.StoreExtent(std::move(extent));
+  }
 }
 
 SimulatedDisk::Outcome SimulatedDisk::DrawOutcome(const SimulatedDiskOperation& operation) {

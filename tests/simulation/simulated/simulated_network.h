@@ -43,6 +43,7 @@ class SimulatedNetwork {
   // While blocked, nothing that `source` sends reaches `destination`, and no connection between them is
   // established or refused. It all arrives afterwards, even if the sending process has crashed.
   void SetBlocked(const std::string& source, const std::string& destination, bool is_blocked);
+  bool IsReachable(const std::string& source, const std::string& destination) const;
 
   // Discards the undelivered bytes of each connection between the two nodes, with probability `probability`,
   // and closes both of its ends.
@@ -56,7 +57,6 @@ class SimulatedNetwork {
   std::shared_ptr<SimulatedLink> CreateLink(const std::string& client, const std::string& server);
   std::vector<std::shared_ptr<SimulatedLink>> ListLinks();
   void RetryLinks();
-  bool IsReachable(const std::string& source, const std::string& destination) const;
 
   Scheduler& scheduler_;
   SimulatedNetworkOptions options_;
