@@ -1,0 +1,28 @@
+install(DIRECTORY examples prometheus DESTINATION share/sidewinder)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/sidewinder)
+install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/sidewinder RENAME copyright)
+install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME sidewinder.conf)
+
+# The arguments after `role` are lines of the section [Service].
+function(install_systemd_unit role)
+  list(JOIN ARGN "\n" role_settings)
+  configure_file(systemd/sidewinder.service.in sidewinder-${role}.service @ONLY)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/sidewinder-${role}.service DESTINATION lib/systemd/system)
+endfunction()
+install_systemd_unit(controller PrivateDevices=yes)
+install_systemd_unit(server SupplementaryGroups=disk StateDirectory=sidewinder)
+# State files must outlive the daemon.
+install_systemd_unit(host
+  SupplementaryGroups=kvm RuntimeDirectory=sidewinder RuntimeDirectoryPreserve=yes OOMScoreAdjust=-900)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "Sidewinder maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Mirrored network block volumes that keep serving through a stalled server")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION admin)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS etcd-server)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst)
+include(CPack)

@@ -1,0 +1,133 @@
+#!/usr/bin/env bash
+# Builds, demonstrates, tests and packages Sidewinder on Debian 12.
+set -euo pipefail
+cd "$(dirname "$(readlink -f "$0")")"
+
+readonly PYTHON=/usr/bin/python3 # The interpreter that sees Debian's packages.
+readonly TEST_STAGES=(lint unit integration tidy asan tsan fuzz)
+CORE_COUNT=$(nproc)
+readonly CORE_COUNT
+
+print_usage() {
+  cat <<END
+Usage: ./sw COMMAND
+  build            Install missing Debian packages and build build/release/bin/sidewinder
+  demo             Build, then freeze a server of a local cluster under load
+  test [STAGE...]  Build, then run the stages (default: ${TEST_STAGES[*]})
+  package          Build, then make a .deb in build/release
+END
+}
+
+fail_with_usage() {
+  echo "error: $1" >&2
+  print_usage >&2
+  exit 2
+}
+
+# Installs the missing packages of packaging/debian/$1-packages.txt.
+install_packages() {
+  local missing_packages apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
+  mapfile -t missing_packages < <(grep -vxFf \
+    <(dpkg-query -Wf '${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p') \
+    "packaging/debian/$1-packages.txt")
+  ((${#missing_packages[@]} > 0)) || return 0
+  echo "Installing ${missing_packages[*]}"
+  ((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
+  "${apt_get[@]}" update || echo "warning: apt-get update failed; using the existing package lists" >&2
+  "${apt_get[@]}" install -y --no-install-recommends "${missing_packages[@]}"
+}
+
+# Builds the targets $2... of the CMake preset $1.
+build_targets() {
+  cmake --preset "$1" --log-level=WARNING >/dev/null
+  cmake --build --preset "$1" --parallel "$CORE_COUNT" --target "${@:2}"
+}
+
+build_product() {
+  install_packages build
+  build_targets release sidewinder sidewinder-demo sidewinder-load
+}
+
+# Runs CTest with the arguments $2... in the build of the preset $1.
+run_ctest() {
+  # The sanitizers of Debian 12 crash under the address space randomization of newer kernels.
+  setarch --addr-no-randomize ctest --test-dir "build/$1" --parallel "$CORE_COUNT" --output-on-failure \
+    --no-tests=error --timeout 1800 "${@:2}"
+}
+
+# Prints the NUL-terminated paths of the source files that match the `find` expression $@.
+list_sources() {
+  find . \( -path ./build -o -name '.?*' \) -prune -o -type f \( "$@" \) -print0
+}
+
+run_lint_stage() {
+  list_sources -name '*.cc' -o -name '*.h' | xargs -0 -n 32 -P "$CORE_COUNT" clang-format --dry-run --Werror
+  "$PYTHON" -m flake8
+  list_sources -name '*.py' -not -path './tests/*' | xargs -0 "$PYTHON" -m mypy --strict
+  shellcheck sw .ci/run packaging/debian/postinst
+  promtool check rules packaging/prometheus/alerts.yml
+  promtool test rules tests/prometheus/alerts_test.yml
+}
+
+run_unit_stage() {
+  build_targets release all
+  run_ctest release
+}
+
+run_integration_stage() {
+  build_targets release all
+  # Each test runs a whole cluster.
+  "$PYTHON" -m pytest tests/integration --numprocesses "$(((CORE_COUNT + 3) / 4))" --durations 10 -ra
+}
+
+run_tidy_stage() {
+  build_targets release all
+  list_sources -name '*.cc' \( -path './src/*' -o -path './bench/*' \) |
+    xargs -0 -n 1 -P "$CORE_COUNT" clang-tidy -p build/release --quiet --extra-arg=-fno-caret-diagnostics
+}
+
+run_asan_stage() {
+  build_targets asan unit_tests
+  run_ctest asan --label-regex unit
+}
+
+run_tsan_stage() {
+  build_targets tsan unit_tests
+  run_ctest tsan --label-regex unit
+}
+
+run_fuzz_stage() {
+  build_targets fuzz fuzzers
+  run_ctest fuzz --label-regex fuzz
+}
+
+run_tests() {
+  (($# > 0)) || set -- "${TEST_STAGES[@]}"
+  local stage start_seconds
+  for stage; do
+    declare -F "run_${stage}_stage" >/dev/null || fail_with_usage "unknown test stage \"$stage\""
+  done
+  build_product
+  install_packages test
+  for stage; do
+    echo "== Stage $stage"
+    start_seconds=$SECONDS
+    "run_${stage}_stage"
+    echo "== Stage $stage passed in $((SECONDS - start_seconds)) s"
+  done
+}
+
+case "$*" in
+  build) build_product ;;
+  demo)
+    build_product
+    exec build/release/bin/sidewinder demo
+    ;;
+  test | test\ *) run_tests "${@:2}" ;;
+  package)
+    build_product
+    cpack --config build/release/CPackConfig.cmake -B build/release
+    ;;
+  help | -h | --help) print_usage ;;
+  *) fail_with_usage "unknown command \"$*\"" ;;
+esac

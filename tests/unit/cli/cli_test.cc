@@ -1,0 +1,56 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "cli/cluster/process.h"
+#include "cli/guest_arguments.h"
+#include "cli/output.h"
+#include "cli/progress.h"
+#include "tests/unit/service/temporary_directory.h"
+
+namespace sidewinder {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(GuestArgumentsTest, EscapesSocketPaths) {
+  const std::string path = "/a,b <'&>";
+  for (const GuestConfiguration& guest :
+       {ConfigureNbdGuest(1, "v", path), ConfigureVhostUserGuest(1, path)}) {
+    EXPECT_THAT(guest.qemu_arguments[1], HasSubstr("path=/a,,b <'&>,"));
+    EXPECT_THAT(guest.libvirt_xml, HasSubstr("'/a,b &lt;&apos;&amp;&gt;'"));
+  }
+  EXPECT_EQ(JoinShellWords({"-a", "b=c,d", "$x 'y'", ""}), R"(-a b=c,d '$x '\''y'\''' '')");
+}
+
+TEST(OutputTest, AlignsColoredCells) {
+  EXPECT_EQ(FormatTable({{"STATE", "N"}, {}, {"\033[32mup\033[39m", "1"}}),
+            "STATE  N\n\n\033[32mup\033[39m     1");
+}
+
+TEST(CompletionEstimatorTest, ExtrapolatesAndRestartsAfterIncrease) {
+  CompletionEstimator estimator;
+  EXPECT_EQ(estimator.AddSample(MonotonicTime(0s), 0), std::nullopt);
+  EXPECT_EQ(estimator.AddSample(MonotonicTime(1s), 100), std::nullopt);
+  EXPECT_EQ(estimator.AddSample(MonotonicTime(3s), 80), 8s);
+  EXPECT_EQ(estimator.AddSample(MonotonicTime(10min), 80), std::nullopt);
+}
+
+TEST(DaemonProcessTest, IgnoresReusedPid) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path pid_file = directory.path() / "pid";
+  ASSERT_EQ(DaemonProcess::Start({"sleep", "60"}, pid_file, directory.path() / "log"), absl::OkStatus());
+  const DaemonProcess process = DaemonProcess::Find(pid_file).value();
+
+  std::string other_start_time = ReadFile(pid_file).value();
+  other_start_time.insert(other_start_time.find('\n') + 1, "1");
+  EXPECT_FALSE(DaemonProcess::Find(directory.WriteFile("old", other_start_time)));
+  EXPECT_FALSE(DaemonProcess::Find(directory.WriteFile("empty", "")));
+
+  process.SendSignal(SIGKILL);
+  ASSERT_TRUE(process.WaitForExit(std::chrono::steady_clock::now() + 60s));
+  EXPECT_FALSE(DaemonProcess::Find(pid_file));
+}
+
+}  // namespace
+}  // namespace sidewinder

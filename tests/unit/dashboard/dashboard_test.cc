@@ -1,0 +1,65 @@
+#include "dashboard/dashboard.h"
+
+#include <gmock/gmock.h>
+#include <httplib.h>
+
+#include "tests/unit/service/loopback_address.h"
+#include "tests/unit/service/temporary_directory.h"
+
+namespace sidewinder {
+namespace {
+
+namespace admin = pb::admin;
+using testing::HasSubstr;
+
+DashboardSource MakeSource() {
+  return {[] { return admin::ClusterStatus(); }, [](const auto&) { return admin::ListServersReply(); },
+          [](const admin::ListVolumesRequest& request) {
+            admin::ListVolumesReply reply;
+            reply.add_volumes()->set_name(request.ShortDebugString());
+            return reply;
+          },
+          [](const auto&) { return absl::UnavailableError("etcd is down"); }};
+}
+
+TEST(DashboardTest, RequiresCredentialsOffLoopback) {
+  const TemporaryDirectory directory;
+  const auto get_error = [&](const std::string& text) {
+    ConfigReader reader(directory.WriteFile("a.toml", text));
+    ReadDashboardConfig(reader);
+    return std::string(reader.Finish().message());
+  };
+  EXPECT_EQ(get_error("dashboard_address = '127.0.0.1:1'"), "");
+  EXPECT_THAT(get_error("dashboard_address = '0.0.0.0:1'"), HasSubstr("must be a loopback address"));
+  const std::string with_file = "dashboard_address = '0.0.0.0:1'\ndashboard_credentials_file = 'secret'";
+  EXPECT_THAT(get_error(with_file), HasSubstr("No such file"));
+  directory.WriteFile("secret", "user:\n");
+  EXPECT_THAT(get_error(with_file), HasSubstr("USER:PASSWORD"));
+  directory.WriteFile("secret", "user:password\n");
+  EXPECT_EQ(get_error(with_file), "");
+}
+
+TEST(DashboardTest, ChecksCredentials) {
+  const DashboardConfig config{AllocateLoopbackAddress(), "user:password"};
+  const auto dashboard = StartDashboard(config, MakeSource()).value();
+  httplib::Client client("http://" + config.address);
+  EXPECT_EQ(client.Get("/snapshot")->status, 401);
+  client.set_basic_auth("user", "passw0rd");
+  EXPECT_EQ(client.Get("/snapshot")->status, 401);
+  client.set_basic_auth("user", "password");
+  EXPECT_EQ(client.Get("/snapshot")->status, 200);
+}
+
+TEST(DashboardTest, ServesBoundedSnapshotOnlyToLoopbackNames) {
+  const DashboardConfig config{AllocateLoopbackAddress()};
+  const auto dashboard = StartDashboard(config, MakeSource()).value();
+  httplib::Client client("http://" + config.address);
+  EXPECT_THAT(client.Get("/snapshot?state=healthy")->body,
+              testing::AllOf(HasSubstr("HEALTHY"), HasSubstr("limit: 100"), HasSubstr("\"events\":null")));
+  EXPECT_EQ(client.Get("/snapshot?state=other")->status, 400);
+  EXPECT_EQ(client.Get("/", {{"Host", "localhost"}})->status, 200);
+  EXPECT_EQ(client.Get("/snapshot", {{"Host", "other.example"}})->status, 403);
+}
+
+}  // namespace
+}  // namespace sidewinder

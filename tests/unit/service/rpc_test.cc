@@ -1,0 +1,113 @@
+#include "service/rpc.h"
+
+#include <gmock/gmock.h>
+
+#include <list>
+#include <thread>
+
+#include "proto/server.grpc.pb.h"
+#include "service/failover_client.h"
+#include "tests/unit/service/loopback_address.h"
+#include "tests/unit/service/test_credentials.h"
+
+namespace sidewinder {
+namespace {
+
+using Stub = pb::ServerService::Stub;
+
+class AuthorizingService : public pb::ServerService::Service {
+  grpc::Status GetServerReport(grpc::ServerContext* context, const pb::GetServerReportRequest*,
+                               pb::ServerReport*) override {
+    return ToGrpcStatus(RequireRole(*context, {Role::kAdmin}));
+  }
+  grpc::Status ListReplicas(grpc::ServerContext* context, const pb::ListReplicasRequest*,
+                            pb::ListReplicasReply*) override {
+    return ToGrpcStatus(RequireNode(*context, Role::kHost, "host0"));
+  }
+};
+
+class RpcTest : public testing::Test {
+ protected:
+#ifdef __SANITIZE_THREAD__
+  void SetUp() override {
+    GTEST_SKIP() << "TSan cannot see the synchronization inside Debian's gRPC library";
+  }
+#endif
+
+  std::unique_ptr<RpcServer> StartServer(const std::optional<TlsConfig>& tls, const std::string& address) {
+    return RpcTransport(tls).StartServer(address, {&services_.emplace_back()}).value();
+  }
+
+  FailoverClient Connect(const std::optional<TlsConfig>& tls, Role peer_role = Role::kServer) const {
+    return FailoverClient(RpcTransport(tls), {address_}, peer_role);
+  }
+
+  static absl::StatusCode CallAsAdmin(FailoverClient&& client) {
+    return client.Call(&Stub::GetServerReport, pb::GetServerReportRequest(), 30s).status().code();
+  }
+
+  static absl::StatusCode CallAsHost0(FailoverClient&& client) {
+    return client.Call(&Stub::ListReplicas, pb::ListReplicasRequest(), 30s).status().code();
+  }
+
+  const TestAuthority authority_;
+  const std::string address_ = AllocateLoopbackAddress();
+  const TlsConfig server_tls_ = authority_.IssueFiles({"server0", Role::kServer});
+  const TlsConfig admin_tls_ = authority_.IssueFiles({"admin", Role::kAdmin});
+  std::list<AuthorizingService> services_;
+};
+
+TEST_F(RpcTest, AuthorizesByRoleAndName) {
+  using enum absl::StatusCode;
+  const auto server = StartServer(server_tls_, address_);
+  EXPECT_EQ(CallAsAdmin(Connect(admin_tls_)), kOk);
+  EXPECT_EQ(CallAsAdmin(Connect(server_tls_)), kPermissionDenied);
+  EXPECT_EQ(CallAsHost0(Connect(authority_.IssueFiles({"host0", Role::kHost}))), kOk);
+  EXPECT_EQ(CallAsHost0(Connect(authority_.IssueFiles({"host1", Role::kHost}))), kPermissionDenied);
+  EXPECT_EQ(CallAsHost0(Connect(authority_.IssueFiles({"host0", Role::kServer}))), kPermissionDenied);
+}
+
+TEST_F(RpcTest, RefusesUnauthenticatedPeers) {
+  const auto server = StartServer(server_tls_, address_);
+  const TestAuthority other_authority;
+  TlsConfig foreign_tls = other_authority.IssueFiles({"admin", Role::kAdmin});
+  foreign_tls.ca_file = admin_tls_.ca_file;
+  EXPECT_EQ(CallAsAdmin(Connect(foreign_tls)), absl::StatusCode::kUnavailable);
+  EXPECT_EQ(CallAsAdmin(Connect(std::nullopt)), absl::StatusCode::kUnavailable);
+  EXPECT_EQ(CallAsAdmin(Connect(admin_tls_, Role::kController)), absl::StatusCode::kUnavailable);
+}
+
+TEST_F(RpcTest, ReloadsReplacedCertificate) {
+  const auto server = StartServer(authority_.IssueFiles({"server0", Role::kServer}, -1min), address_);
+  EXPECT_EQ(CallAsAdmin(Connect(admin_tls_)), absl::StatusCode::kUnavailable);
+  authority_.IssueFiles({"server0", Role::kServer});
+  for (int attempt = 0; CallAsAdmin(Connect(admin_tls_)) != absl::StatusCode::kOk; ++attempt) {
+    ASSERT_LT(attempt, 200);
+    std::this_thread::sleep_for(300ms);
+  }
+}
+
+TEST_F(RpcTest, FailsOverBetweenPlaintextServers) {
+  const std::string second_address = AllocateLoopbackAddress();
+  FailoverClient client(RpcTransport(std::nullopt), {address_, second_address}, Role::kServer);
+  const auto call = [&] {
+    return client.Call(&Stub::GetServerReport, pb::GetServerReportRequest(), 30s).status();
+  };
+  EXPECT_THAT(call().ToString(), testing::HasSubstr("no server is reachable at " + address_));
+  for (const std::string& address : {address_, second_address, address_}) {
+    const auto server = StartServer(std::nullopt, address);
+    for (int attempt = 0; !call().ok(); ++attempt) ASSERT_LT(attempt, 2000);
+  }
+  client.CancelCalls();
+  EXPECT_TRUE(absl::IsCancelled(call()));
+}
+
+TEST_F(RpcTest, RefusesPortInUse) {
+  const auto server = StartServer(std::nullopt, address_);
+  EXPECT_THAT(
+      RpcTransport(std::nullopt).StartServer(address_, {&services_.emplace_back()}).status().ToString(),
+      testing::HasSubstr("cannot listen on " + address_));
+}
+
+}  // namespace
+}  // namespace sidewinder
