@@ -1,0 +1,118 @@
+#include <gtest/gtest.h>
+
+#include "tests/simulation/checkers/sliding_window.h"
+#include "tests/unit/replica/test_server.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr uint64_t kBandwidth = 40 * kMiB;
+constexpr uint64_t kLimit = kBandwidth / 5;
+
+// Saturates each disk's background credits with scattered writes.
+class BackgroundLoad {
+ public:
+  BackgroundLoad(uint32_t disk_count, uint64_t disk_bandwidth, uint64_t server_bandwidth,
+                 const std::vector<uint64_t>& sizes)
+      : server({.disk_count = disk_count,
+                .disk_bandwidth = disk_bandwidth,
+                .config = {.server_bandwidth_bytes_per_second = server_bandwidth}}) {
+    for (uint32_t index = 0; index < disk_count; ++index) clients_.push_back(server.OpenNewReplica(1, index));
+    for (const auto& client : clients_) {
+      client->StartClosedLoop(16, [sizes, &random = server.scheduler.random()] {
+        return MakeWriteRequest(
+            {random.DrawIndex(1024) * kMaxDataLength, sizes[random.DrawIndex(sizes.size())]}, 1,
+            kBackgroundFlag);
+      });
+    }
+  }
+
+  // Checks each one-second window, and returns the mean rate as a fraction of kLimit.
+  double RunFor(Duration duration, uint64_t window_limit = kLimit) {
+    const uint64_t initial_bytes = request_bytes_;
+    for (Duration elapsed{}; elapsed < duration && !testing::Test::HasFailure(); elapsed += 1ms) {
+      server.scheduler.RunFor(1ms);
+      uint64_t request_bytes = 0;
+      uint64_t device_bytes = 0;
+      for (uint32_t index = 0; index < clients_.size(); ++index) {
+        request_bytes += server.service(index).GetReport().resync_bytes_total();
+        device_bytes += server.fault_disk(index).GetByteCount(TrafficClass::kBackground);
+      }
+      const MonotonicTime time = server.scheduler.GetTime();
+      EXPECT_LE(request_window_.AddBytes(time, request_bytes - request_bytes_), window_limit);
+      EXPECT_LE(device_window_.AddBytes(time, device_bytes - device_bytes_), window_limit);
+      request_bytes_ = request_bytes;
+      device_bytes_ = device_bytes;
+    }
+    return (request_bytes_ - initial_bytes) / ToSeconds(duration) / kLimit;
+  }
+
+  TestServer server;
+
+ private:
+  std::vector<std::unique_ptr<TestClient>> clients_;
+  uint64_t request_bytes_ = 0;
+  uint64_t device_bytes_ = 0;
+  SlidingWindow request_window_;
+  SlidingWindow device_window_;
+};
+
+TEST(BackgroundLimiterTest, DisksShareTheServerLimit) {
+  BackgroundLoad load(6, kGiB, kBandwidth, {4 * kKiB, 32 * kKiB, kMaxDataLength});
+  EXPECT_GT(load.RunFor(4s), 0.9);
+}
+
+TEST(BackgroundLimiterTest, SmallOperationsPayAMinimumAtTheDisk) {
+  EXPECT_NEAR(BackgroundLoad(1, kBandwidth, kGiB, {4 * kKiB}).RunFor(3s), 0.475, 0.02);
+  EXPECT_GT(BackgroundLoad(1, kBandwidth, kGiB, {4 * kKiB, 8 * kKiB, 16 * kKiB, 32 * kKiB}).RunFor(3s), 0.85);
+}
+
+TEST(BackgroundLimiterTest, FrozenDiskNeitherBlocksOthersNorExceedsTheLimitAtTheThaw) {
+  BackgroundLoad load(2, kGiB, kBandwidth, {64 * kKiB});
+  load.server.fault_disk(0).SetFault(FreezeFault{}, 3s);
+  EXPECT_GT(load.RunFor(3s), 0.8);
+  EXPECT_GT(load.RunFor(3s), 0.9);
+}
+
+TEST(BackgroundLimiterTest, HoldsWithLongTailLatency) {
+  BackgroundLoad load(6, kGiB, kBandwidth, {64 * kKiB});
+  for (uint32_t index = 0; index < 6; ++index)
+    load.server.fault_disk(index).SetFault(SlowFault{20ms, 300ms, 900ms});
+  EXPECT_GT(load.RunFor(6s), 0.75);
+}
+
+TEST(BackgroundLimiterTest, OperatorRaisesTheLimit) {
+  BackgroundLoad load(1, kBandwidth, 0, {64 * kKiB});
+  load.server.group().SetBackgroundFraction(0.6);
+  EXPECT_GT(load.RunFor(2s, 3 * kLimit), 2.7);
+}
+
+TEST(BackgroundLimiterTest, BacksOffWhileGuestLatencyIsElevated) {
+  BackgroundLoad load(1, kBandwidth, 0, {64 * kKiB});
+  const auto guest = load.server.OpenNewReplica(2);
+  guest->StartClosedLoop(1, [] { return MakeWriteRequest({0, kBlockSize}, 1); });
+  EXPECT_GT(load.RunFor(1s), 0.9);
+  load.server.fault_disk().SetFault(SlowFault{10ms, 10ms}, 3s);
+  load.RunFor(1s);
+  EXPECT_NEAR(load.RunFor(2s), 0.125, 0.02);
+  load.RunFor(1s);
+  EXPECT_GT(load.RunFor(1s), 0.9);
+}
+
+TEST(BackgroundLimiterTest, OnlyAnOverlappingGuestWriteWaitsForABackgroundWrite) {
+  TestServer server({.disk_bandwidth = kMinBandwidth});
+  const auto client = server.OpenNewReplica(1);
+  client->SendRequest(MakeWriteRequest({kGiB, kMaxDataLength}, 1, kBackgroundFlag));
+  const auto background = client->SendRequest(MakeWriteRequest({0, kMaxDataLength}, 1, kBackgroundFlag));
+  const auto overlapping = client->SendRequest(MakeWriteRequest({0, kBlockSize}, 2));
+  const auto disjoint = client->SendRequest(MakeWriteRequest({kMiB, kBlockSize}, 3));
+  server.scheduler.RunFor(20ms);
+  EXPECT_TRUE(disjoint->has_value());
+  EXPECT_FALSE(overlapping->has_value());
+  client->WaitForReply(overlapping);
+  EXPECT_TRUE(background->has_value());
+  EXPECT_EQ(client->ReadByte(0), 2);
+}
+
+}  // namespace
+}  // namespace sidewinder

@@ -1,0 +1,151 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/replica/test_server.h"
+
+namespace sidewinder {
+namespace {
+
+TEST(MountTest, MeasuresBandwidthOnceAndKeepsTheDiskId) {
+  TestServer server({.disk_bandwidth = 0});
+  const pb::DiskReport before = server.service().GetReport();
+  EXPECT_GE(before.bandwidth_bytes_per_second(), kMinBandwidth);
+  server.RestartProcess();
+  EXPECT_EQ(server.service().GetDiskId(), before.disk_id());
+  EXPECT_EQ(server.group().GetServerBandwidth(), before.bandwidth_bytes_per_second());
+}
+
+TEST(MountTest, ForeignDiskFailsAloneAndIsUntouched) {
+  TestServer server({.disk_count = 2});
+  const DiskId old_disk_id = server.service(0).GetDiskId();
+  server.LosePower();
+  server.medium(0).RestoreSnapshot({});
+  const std::vector<uint8_t> foreign_data(kBlockSize, 0x55);
+  server.medium(0).WriteBytes(0, foreign_data);
+
+  EXPECT_TRUE(absl::IsFailedPrecondition(server.StartProcess()));
+  EXPECT_EQ(server.service(0).GetReport().state(), pb::DiskReport::FAILED);
+  EXPECT_TRUE(std::ranges::equal(server.medium(0).ReadBytes({0, kBlockSize}).span(), foreign_data));
+  EXPECT_EQ(server.OpenNewReplica(1, 1)->ReadByte(0), 0);
+  EXPECT_EQ(server.ConnectClient(1, old_disk_id)->GetRequestStatus(MakeOpenRequest(MakeStreamId(1))),
+            FrameStatus::kUnavailable);
+}
+
+TEST(MountTest, RefusesACopyOfAnotherDisk) {
+  TestServer server({.disk_count = 2});
+  server.LosePower();
+  server.medium(1).RestoreSnapshot(server.medium(0).TakeSnapshot());
+  EXPECT_THAT(server.StartProcess().ToString(), testing::HasSubstr("the same disk_id"));
+}
+
+TEST(ReplicaTableTest, CreateAndDeleteAreIdempotent) {
+  TestServer server;
+  const auto client = server.OpenNewReplica(1);
+  client->RunRequest(MakeWriteRequest({0, kBlockSize}, 3));
+  EXPECT_TRUE(server.CallService(&DiskService::CreateReplica, MakeReplicaRequest(1)).ok());
+  EXPECT_EQ(client->ReadByte(0), 3);
+
+  server.fault_disk().SetFault(FreezeFault{}, 1s);
+  client->SendRequest(MakeWriteRequest({0, kBlockSize}, 4));
+  server.scheduler.RunFor(10ms);
+  server.service().DeleteReplica(MakeReplicaRequest(1), [](const absl::Status&) {});
+  EXPECT_TRUE(server.CallService(&DiskService::DeleteReplica, MakeReplicaRequest(1)).ok());
+  EXPECT_TRUE(client->IsClosed());
+  server.RestartProcess();
+  EXPECT_TRUE(server.service().ListReplicas().empty());
+}
+
+TEST(ReplicaTableTest, CreateSucceedsWhenRetriedAfterADiskError) {
+  TestServer server;
+  server.fault_disk().SetFault(FailFault{}, 1s);
+  EXPECT_FALSE(server.CallService(&DiskService::CreateReplica, MakeReplicaRequest(1)).ok());
+  EXPECT_FALSE(server.CallService(&DiskService::CreateReplica, MakeReplicaRequest(1)).ok());
+  server.scheduler.RunFor(2s);
+  EXPECT_EQ(server.OpenNewReplica(1)->ReadByte(0), 0);
+}
+
+TEST(ReplicaTableTest, DeleteDoesNotSucceedBeforeItIsDurable) {
+  TestServer server;
+  server.OpenNewReplica(1);
+  server.fault_disk().SetFault(FailFault{}, 1s);
+  EXPECT_FALSE(server.CallService(&DiskService::DeleteReplica, MakeReplicaRequest(1)).ok());
+  EXPECT_FALSE(server.CallService(&DiskService::DeleteReplica, MakeReplicaRequest(1)).ok());
+  server.scheduler.RunFor(2s);
+  EXPECT_TRUE(server.CallService(&DiskService::DeleteReplica, MakeReplicaRequest(1)).ok());
+}
+
+TEST(ReplicaTableTest, LabelIsDurableAndNeverCreatesAReplica) {
+  TestServer server;
+  pb::ReplicaRequest request = MakeReplicaRequest(1);
+  request.set_label("vol0");
+  EXPECT_TRUE(absl::IsNotFound(server.CallService(&DiskService::SetReplicaLabel, request)));
+  server.OpenNewReplica(1);
+  EXPECT_TRUE(server.CallService(&DiskService::SetReplicaLabel, request).ok());
+  request.set_label(std::string(201, 'x'));
+  EXPECT_TRUE(absl::IsInvalidArgument(server.CallService(&DiskService::SetReplicaLabel, request)));
+  server.RestartProcess();
+  EXPECT_EQ(server.service().ListReplicas().at(0).label(), "vol0");
+}
+
+TEST(ReplicaTableTest, UncoveredMarkDurablyFlagsReplicasThatNoHostHasChecked) {
+  TestServer server;
+  const auto client = server.OpenNewReplica(1);
+  server.OpenNewReplica(2);
+  const SparseImage old_copy = server.medium().TakeSnapshot();
+  const WriteMark mark = client->RunRequest(MakeWriteRequest({0, kBlockSize}, 3)).header.mark;
+  server.RestartProcess();
+  EXPECT_TRUE(server.CallService(&DiskService::CheckMark, mark).ok());
+  EXPECT_EQ(server.service().GetReport().rolled_back_replica_ids_size(), 0);
+
+  server.LosePower();
+  server.medium().RestoreSnapshot(old_copy);
+  ASSERT_TRUE(server.StartProcess().ok());
+  server.ConnectClient()->OpenStream(MakeStreamId(2, 2));
+  server.OpenNewReplica(3);
+  EXPECT_TRUE(server.CallService(&DiskService::CheckMark, mark).ok());
+  server.RestartProcess();
+  EXPECT_THAT(server.service().GetReport().rolled_back_replica_ids(), testing::ElementsAre(1));
+
+  const auto repairer = server.ConnectClient();
+  EXPECT_TRUE(repairer->OpenStream(MakeStreamId(1, 2)).rolled_back());
+  repairer->RunRequest(MakeRecordRequest(MakeStreamId(1, 2), 1, false));
+  EXPECT_EQ(server.service().GetReport().rolled_back_replica_ids_size(), 0);
+}
+
+class ReplicaCopyTest : public testing::Test {
+ protected:
+  ReplicaCopyTest() {
+    const auto source = server_.OpenNewReplica(1);
+    for (uint8_t index = 1; index <= 8; ++index)
+      source->RunRequest(MakeWriteRequest({index * kGiB, kMaxDataLength}, index));
+    SW_CHECK(server_.CallService(&DiskService::CreateReplica, MakeReplicaRequest(2)).ok());
+    request_.set_source_replica_id(1);
+    *request_.mutable_target() = MakeReplicaRequest(2);
+  }
+
+  TestServer server_{{.disk_bandwidth = 10 * kMiB}};
+  pb::CopyReplicaRequest request_;
+};
+
+TEST_F(ReplicaCopyTest, CopiesOnceWithinTheBackgroundLimit) {
+  const MonotonicTime start_time = server_.scheduler.GetTime();
+  EXPECT_TRUE(server_.CallService(&DiskService::CopyReplica, request_).ok());
+  EXPECT_GT(server_.scheduler.GetTime() - start_time, 1800ms);
+  const auto target = server_.ConnectClient();
+  target->OpenStream(MakeStreamId(2));
+  EXPECT_EQ(target->ReadByte(8 * kGiB), 8);
+
+  target->RunRequest(MakeWriteRequest({kGiB, kBlockSize}, 99));
+  EXPECT_TRUE(server_.CallService(&DiskService::CopyReplica, request_).ok());
+  EXPECT_EQ(target->ReadByte(kGiB), 99);
+}
+
+TEST_F(ReplicaCopyTest, StopsWhenAHostOpensTheTarget) {
+  const auto target = server_.ConnectClient();
+  server_.scheduler.Schedule(500ms, [&] { target->SendRequest(MakeOpenRequest(MakeStreamId(2))); });
+  EXPECT_TRUE(absl::IsFailedPrecondition(server_.CallService(&DiskService::CopyReplica, request_)));
+  EXPECT_TRUE(absl::IsFailedPrecondition(server_.CallService(&DiskService::CopyReplica, request_)));
+  EXPECT_EQ(target->ReadByte(8 * kGiB), 0);
+}
+
+}  // namespace
+}  // namespace sidewinder

@@ -1,0 +1,126 @@
+#include "replica/request_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/unit/replica/test_server.h"
+
+namespace sidewinder {
+namespace {
+
+// Runs the scheduler directly over a fault disk, with one device read per request.
+class RequestSchedulerTest : public testing::Test {
+ protected:
+  struct StreamResult {
+    Duration max_queue_delay{};
+    Duration max_latency{};
+    uint64_t finished_count = 0;
+  };
+
+  RequestScheduler::StreamKey AddStream(StreamResult& result, bool is_closed_loop) {
+    return requests_.AddStream(
+        [=, this, &result](const Frame& request, const RequestScheduler::StartedRequest& started) {
+          const MonotonicTime submit_time{Duration(request.header.sequence)};
+          result.max_queue_delay = std::max(result.max_queue_delay, loop_.GetTime() - submit_time);
+          disk_.Read({0, kSectorSize}, TrafficClass::kGuest,
+                     [=, this, &result, flags = request.header.flags](const auto&) {
+                       result.max_latency = std::max(result.max_latency, loop_.GetTime() - submit_time);
+                       ++result.finished_count;
+                       requests_.FinishRequest(started);
+                       if (is_closed_loop) SubmitReads(started.stream_key, 1, flags);
+                     });
+        });
+  }
+
+  void SubmitReads(RequestScheduler::StreamKey key, int count, uint8_t flags = 0) {
+    Frame request = MakeRangeRequest(FrameType::kRead, {0, kBlockSize}, flags);
+    request.header.sequence = loop_.GetTime().time_since_epoch().count();
+    for (int index = 0; index < count; ++index) requests_.SubmitRequest(key, request);
+  }
+
+  // Sends three bursts of 5,000 requests per second.
+  Duration MeasureBurstQueueDelay(const SlowFault& fault) {
+    disk_.SetFault(fault);
+    StreamResult result;
+    const auto key = AddStream(result, false);
+    for (int step = 1; step <= 6000; ++step) {
+      SubmitReads(key, 5);
+      scheduler_.RunFor(step % 2000 == 0 ? 2s : 1ms);
+    }
+    EXPECT_EQ(result.finished_count, 30'000u);
+    return result.max_queue_delay;
+  }
+
+  Scheduler scheduler_;
+  SimulatedLoop loop_{scheduler_};
+  SimulatedMedium medium_{scheduler_};
+  FaultInjectingDisk disk_{loop_, std::make_unique<SimulatedDisk>(loop_, medium_)};
+  DiskGroup group_{{.server_bandwidth_bytes_per_second = kGiB}, 1, nullptr};
+  RequestScheduler requests_{loop_, group_, kGiB};
+};
+
+TEST_F(RequestSchedulerTest, HighLatencyAloneNeverQueuesARequest) {
+  EXPECT_EQ(MeasureBurstQueueDelay({20ms, 300ms, 900ms}), 0s);
+  EXPECT_EQ(MeasureBurstQueueDelay({300ms, 300ms}), 0s);
+  EXPECT_EQ(MeasureBurstQueueDelay({900ms, 900ms}), 0s);
+}
+
+TEST_F(RequestSchedulerTest, SaturatedDeviceIsSharedEquallyWithAShortQueue) {
+  disk_.SetFault(LimitFault{.operations_per_second = 300});
+  StreamResult deep;
+  StreamResult shallow;
+  StreamResult quiet;
+  SubmitReads(AddStream(deep, true), 1000);
+  SubmitReads(AddStream(shallow, true), 100);
+  scheduler_.RunFor(10s);
+  deep = shallow = {};
+  SubmitReads(AddStream(quiet, true), 1);
+  scheduler_.RunFor(10s);
+  EXPECT_LT(quiet.max_latency, 450ms);
+  EXPECT_NEAR(deep.finished_count, 1480, 60);
+  EXPECT_NEAR(shallow.finished_count, 1480, 60);
+
+  disk_.ClearFaults();
+  scheduler_.RunFor(10ms);
+  deep = {};
+  scheduler_.RunFor(10ms);
+  EXPECT_EQ(deep.max_queue_delay, 0s);
+}
+
+TEST_F(RequestSchedulerTest, BackgroundYieldsToWaitingGuestsButIsNotStarved) {
+  disk_.SetFault(LimitFault{.operations_per_second = 1000});
+  StreamResult guest;
+  StreamResult background;
+  SubmitReads(AddStream(guest, true), 1000);
+  scheduler_.RunFor(5s);
+  SubmitReads(AddStream(background, true), 256, kBackgroundFlag);
+  scheduler_.RunFor(10s);
+  EXPECT_NEAR(background.finished_count, 100, 10);
+}
+
+TEST(StreamQueueTest, OverlappingWritesLeaveInArrivalOrder) {
+  SeededRandom random(1);
+  StreamQueue queue;
+  std::array<uint64_t, 64> last_sequences{};
+  uint64_t pushed_count = 0;
+  for (uint64_t popped_count = 0, step = 0; popped_count < 20'000; ++step) {
+    ASSERT_LT(step, 1'000'000u);
+    if (pushed_count < 20'000 && pushed_count < popped_count + 30 && random.DrawBool()) {
+      Frame request =
+          MakeRangeRequest(FrameType::kWriteZeroes, {random.DrawIndex(56), random.DrawInteger(1, 8)},
+                           random.DrawBool() ? kBackgroundFlag : 0);
+      request.header.sequence = ++pushed_count;
+      queue.Push(std::move(request));
+      continue;
+    }
+    const CreditClass credit_class = random.DrawElement({CreditClass::kWrite, CreditClass::kBackground});
+    if (!queue.Peek(credit_class)) continue;
+    const FrameHeader request = queue.Pop(credit_class).header;
+    ++popped_count;
+    for (uint64_t offset = request.offset; offset < request.range().end(); ++offset) {
+      ASSERT_LT(std::exchange(last_sequences[offset], request.sequence), request.sequence);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace sidewinder
