@@ -1,1 +1,1 @@
-sidewinder_add_library(vhost_user DEPENDS sidewinder_runtime)
+sidewinder_add_library(vhost_user DEPENDS sidewinder_runtime TEST_DEPENDS sidewinder_vhost_driver)
