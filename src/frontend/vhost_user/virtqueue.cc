@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <atomic>
 
 #include "base/status_macros.h"
 
@@ -12,7 +11,7 @@ namespace {
 
 template <typename Field>
 Field LoadFromGuest(Field& field) {
-  return std::atomic_ref(field).load(std::memory_order_acquire);
+  return std::atomic_ref(field).load();
 }
 
 vring_desc CopyDescriptor(const volatile vring_desc& descriptor) {
@@ -64,8 +63,8 @@ void Virtqueue::UpdateLogging(const QueueAddresses& addresses) {
 }
 
 template <typename Field>
-void Virtqueue::StoreInUsedRing(Field& field, Field value) {
-  std::atomic_ref(field).store(value, std::memory_order_release);
+void Virtqueue::StoreInUsedRing(Field& field, Field value, std::memory_order order) {
+  std::atomic_ref(field).store(value, order);
   if (!logged_used_ring_address_) return;
   const uint64_t offset = reinterpret_cast<uintptr_t>(&field) - reinterpret_cast<uintptr_t>(used_ring_);
   guest_.dirty_log.MarkRange({*logged_used_ring_address_ + offset, sizeof(field)});
@@ -75,9 +74,9 @@ bool Virtqueue::PollForRequest() {
   if (HasReplays() || available_index_ != next_available_index_) return true;
   available_index_ = LoadFromGuest(available_ring_->idx);
   if (available_index_ == next_available_index_ && UsesEventIndex()) {
-    StoreInUsedRing(*reinterpret_cast<uint16_t*>(used_ring_->ring + size_), next_available_index_);
+    StoreInUsedRing(*reinterpret_cast<uint16_t*>(used_ring_->ring + size_), next_available_index_,
+                    std::memory_order_seq_cst);
     // The guest may have added a request before it saw the new event index.
-    std::atomic_thread_fence(std::memory_order_seq_cst);
     available_index_ = LoadFromGuest(available_ring_->idx);
   }
   return available_index_ != next_available_index_;
@@ -148,7 +147,7 @@ void Virtqueue::CompleteRequest(uint16_t head_index, uint32_t written_size) {
 
 bool Virtqueue::TakeInterruptRequest() {
   // The guest must see the used index before this reads whether it is waiting.
-  std::atomic_thread_fence(std::memory_order_seq_cst);
+  std::atomic_ref(used_ring_->idx).store(used_index_, std::memory_order_seq_cst);
   const uint16_t previous_index = std::exchange(interrupt_used_index_, used_index_);
   if (!UsesEventIndex()) return (LoadFromGuest(available_ring_->flags) & VRING_AVAIL_F_NO_INTERRUPT) == 0;
   return vring_need_event(LoadFromGuest(available_ring_->ring[size_]), used_index_, previous_index) != 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <optional>
 
@@ -60,7 +61,7 @@ class Virtqueue {
   absl::Status ReadChain(std::span<const vring_desc> table, uint16_t index, DescriptorChain& chain) const;
   absl::Status ReadIndirectChain(const vring_desc& descriptor, DescriptorChain& chain) const;
   template <typename Field>
-  void StoreInUsedRing(Field& field, Field value);
+  void StoreInUsedRing(Field& field, Field value, std::memory_order order = std::memory_order_release);
   bool UsesEventIndex() const { return (guest_.features & (1ULL << VIRTIO_RING_F_EVENT_IDX)) != 0; }
 
   const GuestContext& guest_;
