@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "base/status_macros.h"
 #include "protocol/messages.h"
 
@@ -57,21 +58,25 @@ bool IsReplicaRemovable(const pb::VolumeRecord& volume, const pb::ReplicaLocatio
 
 std::vector<pb::Tombstone> RemoveRetiredReplicas(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
   std::vector<pb::Tombstone> tombstones;
-  auto& replicas = *volume.mutable_layout()->mutable_replicas();
-  for (auto replica = replicas.begin(); replica != replicas.end();) {
-    if (!IsReplicaRemovable(volume, *replica)) {
-      ++replica;
-      continue;
-    }
-    tombstones.push_back(MakeTombstone(volume.layout().volume_id(), *replica));
-    for (IdList* ids : {volume.mutable_incomplete_replica_ids(), volume.mutable_missing_replica_ids(),
-                        volume.mutable_layout()->mutable_lost_replica_ids()}) {
-      SetIdPresent(*ids, replica->replica_id(), false);
-    }
-    replica = replicas.erase(replica);
+  for (const pb::VolumeLayout layout = volume.layout(); const auto& replica : layout.replicas()) {
+    if (IsReplicaRemovable(volume, replica))
+      tombstones.push_back(RemoveStaleReplica(volume, replica.replica_id(), unix_milliseconds));
   }
-  if (!tombstones.empty()) RaiseLayoutRevision(volume, unix_milliseconds);
   return tombstones;
+}
+
+pb::Tombstone RemoveStaleReplica(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds) {
+  auto& replicas = *volume.mutable_layout()->mutable_replicas();
+  const auto replica = std::ranges::find(replicas, replica_id, &pb::ReplicaLocation::replica_id);
+  SW_CHECK(replica != replicas.end() && !IsInSync(volume.membership(), replica_id));
+  const pb::Tombstone tombstone = MakeTombstone(volume.layout().volume_id(), *replica);
+  replicas.erase(replica);
+  for (IdList* ids : {volume.mutable_incomplete_replica_ids(), volume.mutable_missing_replica_ids(),
+                      volume.mutable_layout()->mutable_lost_replica_ids()}) {
+    SetIdPresent(*ids, replica_id, false);
+  }
+  RaiseLayoutRevision(volume, unix_milliseconds);
+  return tombstone;
 }
 
 pb::Tombstone MakeTombstone(VolumeId volume_id, const pb::ReplicaLocation& replica) {

@@ -26,6 +26,9 @@ bool IsReplicaRemovable(const pb::VolumeRecord& volume, const pb::ReplicaLocatio
 // Removes those replicas. Store the returned tombstones in the same transaction.
 std::vector<pb::Tombstone> RemoveRetiredReplicas(pb::VolumeRecord& volume, uint64_t unix_milliseconds);
 
+// Requires a replica of the layout that is outside the stored set.
+pb::Tombstone RemoveStaleReplica(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds);
+
 pb::Tombstone MakeTombstone(VolumeId volume_id, const pb::ReplicaLocation& replica);
 
 // Lets an attach proceed without fencing `replica_id`. Returns false, and changes nothing, if the stored set

@@ -130,7 +130,6 @@ AttachmentAction CompareAttachment(const pb::VolumeRecord& volume, const std::st
       revision < volume.layout().revision()) {
     return AttachmentAction::kSendAssignment;
   }
-  if (status.state() == pb::AttachmentStatus::STOPPED) return AttachmentAction::kRestart;
   if (IsCurrentStatus(volume, host, status) &&
       SummarizeStatus(status).SerializeAsString() != volume.status().SerializeAsString()) {
     return AttachmentAction::kStoreStatus;

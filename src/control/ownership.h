@@ -39,7 +39,6 @@ enum class AttachmentAction {
   kNone,
   kStoreStatus,     // StoreStatus would change the record.
   kSendAssignment,  // A call to the host was lost, or a transition is unfinished.
-  kRestart,         // The owner's mirror has stopped: RaiseAssignmentSequence, then send the assignment.
   kRemove,          // Call RemoveAssignment with the record's sequence.
   kDeclareRestore,  // The host is ahead of `volume`. Conclusive only if `volume` was read after the report.
 };

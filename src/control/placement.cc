@@ -107,8 +107,24 @@ bool Placer::HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& d
                          uint64_t size_bytes) const {
   return disk.state() == pb::DiskReport::UP && !IsDiskDraining(server, disk.disk_id()) &&
          disk.allocated_bytes() < kMaxPlacementAllocatedFraction * disk.capacity_bytes() &&
-         topology_.GetDiskProvisioning(disk.disk_id()).bytes + size_bytes <=
-             overcommit_ratio_ * disk.capacity_bytes();
+         IsWithinOvercommitLimit(disk, size_bytes);
+}
+
+bool Placer::IsWithinOvercommitLimit(const pb::DiskReport& disk, uint64_t added_bytes) const {
+  return topology_.GetDiskProvisioning(disk.disk_id()).bytes + added_bytes <=
+         overcommit_ratio_ * disk.capacity_bytes();
+}
+
+absl::Status Placer::CheckGrowth(const pb::VolumeRecord& volume, uint64_t added_bytes) const {
+  for (const pb::ReplicaLocation* replica : ListKeptReplicas(volume)) {
+    const pb::ServerRecord* server = topology_.FindServer(replica->server());
+    const pb::DiskReport* disk = server ? FindDiskById(server->report(), replica->disk_id()) : nullptr;
+    if (added_bytes == 0 || disk == nullptr || IsWithinOvercommitLimit(*disk, added_bytes)) continue;
+    return absl::ResourceExhaustedError(fmt::format(
+        "disk {} of server {} cannot take another {} within overcommit_ratio={}; move the replica first",
+        disk->index(), replica->server(), FormatSize(added_bytes), overcommit_ratio_));
+  }
+  return absl::OkStatus();
 }
 
 pb::ReplicaLocation Placer::MakeLocation(const pb::ServerRecord& server, const pb::DiskReport& disk) {

@@ -32,6 +32,9 @@ class Placer {
   // Returns a location with a new replica id, or an error that names the unmet constraint.
   absl::StatusOr<pb::ReplicaLocation> PlaceReplica(const PlacementRequest& request);
 
+  // ResourceExhausted if growing each replica by `added_bytes` would pass the overcommit limit of its disk.
+  absl::Status CheckGrowth(const pb::VolumeRecord& volume, uint64_t added_bytes) const;
+
   // Returns nothing if no host is up.
   std::optional<std::string> ChooseRepairHost();
 
@@ -41,6 +44,7 @@ class Placer {
   pb::ReplicaLocation MakeLocation(const pb::ServerRecord& server, const pb::DiskReport& disk);
 
  private:
+  bool IsWithinOvercommitLimit(const pb::DiskReport& disk, uint64_t added_bytes) const;
   double GetUtilization(double provisioned_bytes, double allocated_bytes, double capacity_bytes) const;
   double GetServerUtilization(const pb::ServerRecord& server) const;
   const pb::DiskReport* ChooseDisk(const pb::ServerRecord& server, uint64_t size_bytes) const;

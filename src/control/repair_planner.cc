@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/coverage.h"
 #include "base/status_macros.h"
 #include "control/layout_changes.h"
 #include "control/ownership.h"
@@ -29,13 +30,31 @@ std::optional<RepairStep> PlanLayoutCleanup(const pb::VolumeRecord& volume, cons
   return std::nullopt;
 }
 
+// Moves whose targets keep failing can fill the layout. Gives up the stale replica least likely to be of use.
+std::optional<RepairStep> PlanStaleRemoval(const pb::VolumeRecord& volume, const VolumeHealth& health) {
+  const auto get_usefulness = [&](const ReplicaAssessment& replica) {
+    const ReplicaId replica_id = replica.location->replica_id();
+    return std::tuple(IsInSync(volume.membership(), replica_id), replica.IsReachable(),
+                      replica.condition == ReplicaCondition::kUnreachable, !replica.location->retiring());
+  };
+  const pb::ReplicaLocation& replica = *std::ranges::min(health.replicas, {}, get_usefulness).location;
+  if (IsInSync(volume.membership(), replica.replica_id())) return std::nullopt;
+  CountRareBranch("control.full_layout");
+  return RepairStep{.kind = Kind::kRemoveStale, .replica = replica};
+}
+
 // Whether a mirror could now resync a replica or finish a move.
 bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
   if (!health.HasSource()) return false;
   int kept_source_count = 0;
-  for (const ReplicaHealth& replica : health.replicas) {
+  for (const ReplicaAssessment& replica : health.replicas) {
     if (replica.location->retiring()) continue;
     if (!replica.IsInSync() && replica.IsReachable()) return true;
+    // Only a mirror can eject it, which a full layout needs before it can be replaced.
+    if (!replica.IsReachable() && health.replicas.size() >= kMaxReplicaCount &&
+        IsInSync(volume.membership(), replica.location->replica_id())) {
+      return true;
+    }
     kept_source_count += replica.IsSource();
   }
   return HasRetiringReplica(volume) && kept_source_count >= 2;
@@ -43,7 +62,7 @@ bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
 
 // An unclean attach has to fence every replica of the stored set that is not lost.
 bool CanAttach(const pb::VolumeRecord& volume, const VolumeHealth& health) {
-  const auto blocks_attach = [&](const ReplicaHealth& replica) {
+  const auto blocks_attach = [&](const ReplicaAssessment& replica) {
     return IsInSync(volume.membership(), replica.location->replica_id()) &&
            replica.condition != ReplicaCondition::kAvailable && replica.condition != ReplicaCondition::kLost;
   };
@@ -79,7 +98,7 @@ std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, M
   return steps;
 }
 
-const char* RepairPlanner::FindReplacementReason(const ReplicaHealth& replica,
+const char* RepairPlanner::FindReplacementReason(const ReplicaAssessment& replica,
                                                  const Topology& topology) const {
   if (replica.location->retiring()) return nullptr;
   if (replica.condition == ReplicaCondition::kLost) return "the replica was declared lost";
@@ -95,16 +114,17 @@ const char* RepairPlanner::FindReplacementReason(const ReplicaHealth& replica,
 
 std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord& volume,
                                                          const VolumeHealth& health, Topology& topology) {
-  if (!health.HasSource() || health.replicas.size() >= kMaxReplicaCount) return std::nullopt;
+  if (!health.HasSource()) return std::nullopt;
   const auto plan_step = [&](ReplicaId old_replica_id, const char* reason) -> std::optional<RepairStep> {
     const auto location = Placer(topology, policy_.overcommit_ratio, random_)
                               .PlaceReplica(MakeReplacementRequest(volume, old_replica_id));
     if (!location.ok()) return std::nullopt;
+    if (health.replicas.size() >= kMaxReplicaCount) return PlanStaleRemoval(volume, health);
     topology.CountReplica(*location, volume.layout().size_bytes(), 1);
     return RepairStep{
         .kind = Kind::kReplace, .replica = *location, .old_replica_id = old_replica_id, .reason = reason};
   };
-  for (const ReplicaHealth& replica : health.replicas) {
+  for (const ReplicaAssessment& replica : health.replicas) {
     const char* reason = FindReplacementReason(replica, topology);
     if (reason == nullptr) continue;
     if (auto step = plan_step(replica.location->replica_id(), reason)) return step;
@@ -137,13 +157,16 @@ absl::StatusOr<std::vector<pb::Tombstone>> ApplyRepairStep(pb::VolumeRecord& vol
     return std::tuple(record.layout().volume_id(), record.layout().revision(), record.assignment_sequence(),
                       record.hold_until_unix_milliseconds());
   };
-  if (get_position(volume) != get_position(*step.volume)) {
+  if (get_position(volume) != get_position(*step.volume) ||
+      (step.kind == Kind::kRemoveStale && IsInSync(volume.membership(), step.replica.replica_id()))) {
     return absl::AbortedError(
         fmt::format("volume {} has changed since the step was planned", volume.layout().name()));
   }
   switch (step.kind) {
     case Kind::kRemoveRetired:
       return RemoveRetiredReplicas(volume, unix_milliseconds);
+    case Kind::kRemoveStale:
+      return std::vector{RemoveStaleReplica(volume, step.replica.replica_id(), unix_milliseconds)};
     case Kind::kUpdateLocation:
       for (auto& replica : *volume.mutable_layout()->mutable_replicas()) {
         if (replica.replica_id() == step.replica.replica_id()) replica = step.replica;

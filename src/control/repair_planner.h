@@ -10,6 +10,7 @@ namespace sidewinder {
 struct RepairStep {
   enum class Kind {
     kRemoveRetired,   // A replacement is in sync.
+    kRemoveStale,     // The layout is full, and `replica` makes room for a replacement.
     kUpdateLocation,  // `replica` has a new address or disk index.
     kReplace,         // Create `replica` on its server first.
     kAttach,          // Attach the detached volume to `host` for repair.
@@ -35,7 +36,7 @@ class RepairPlanner {
                                       uint64_t unix_milliseconds);
 
  private:
-  const char* FindReplacementReason(const ReplicaHealth& replica, const Topology& topology) const;
+  const char* FindReplacementReason(const ReplicaAssessment& replica, const Topology& topology) const;
   std::optional<RepairStep> PlanReplacement(const pb::VolumeRecord& volume, const VolumeHealth& health,
                                             Topology& topology);
   std::optional<RepairStep> PlanAttachment(const pb::VolumeRecord& volume, const VolumeHealth& health,

@@ -19,18 +19,19 @@ const Attachment* SelectStatus(const pb::VolumeRecord& volume, const Attachment*
   return has_mirror ? live_status : nullptr;
 }
 
-ReplicaHealth AssessReplica(const pb::VolumeRecord& volume, const pb::ReplicaLocation& location,
-                            const Topology& topology, const Attachment* status) {
-  ReplicaHealth replica{.location = &location,
-                        .report = &Attachment::Replica::default_instance(),
-                        .condition = topology.GetReplicaCondition(volume, location)};
+ReplicaAssessment AssessReplica(const pb::VolumeRecord& volume, const pb::ReplicaLocation& location,
+                                const Topology& topology, const Attachment* status) {
+  ReplicaAssessment replica{.location = &location,
+                            .report = &Attachment::Replica::default_instance(),
+                            .condition = topology.GetReplicaCondition(volume, location)};
   if (status != nullptr) {
     const auto report =
         std::ranges::find(status->replicas(), location.replica_id(), &Attachment::Replica::replica_id);
     if (report != status->replicas().end()) replica.report = &*report;
   }
-  if (replica.condition == ReplicaCondition::kAvailable && replica.report->is_rolled_back()) {
-    replica.condition = ReplicaCondition::kRolledBack;
+  if (replica.condition == ReplicaCondition::kAvailable) {
+    if (replica.report->is_rolled_back()) replica.condition = ReplicaCondition::kRolledBack;
+    if (replica.report->is_missing()) replica.condition = ReplicaCondition::kMissing;
   }
   const bool has_data = replica.condition != ReplicaCondition::kRolledBack &&
                         replica.condition != ReplicaCondition::kMissing &&
@@ -47,12 +48,13 @@ ReplicaHealth AssessReplica(const pb::VolumeRecord& volume, const pb::ReplicaLoc
 
 Volume::State DeriveState(const VolumeHealth& health, const Attachment* status) {
   const auto& replicas = health.replicas;
-  const auto in_sync_count = std::ranges::count_if(replicas, &ReplicaHealth::IsInSync);
+  const auto in_sync_count = std::ranges::count_if(replicas, &ReplicaAssessment::IsInSync);
   const bool is_stalled =
       status == nullptr ? !health.HasSource()
                         : status->state() == Attachment::OPENING || status->state() == Attachment::STALLED;
   if (is_stalled || in_sync_count == 0) return Volume::STALLED;
-  if (std::ranges::count(replicas, Replica::RESYNCING, &ReplicaHealth::state) > 0) return Volume::RESYNCING;
+  if (std::ranges::count(replicas, Replica::RESYNCING, &ReplicaAssessment::state) > 0)
+    return Volume::RESYNCING;
   const auto is_settled = [](const auto& replica) {
     return replica.IsInSync() || replica.location->retiring();
   };
@@ -97,7 +99,7 @@ pb::admin::Endpoint DescribeEndpoint(const pb::VolumeLayout& layout, const std::
   return endpoint;
 }
 
-void DescribeReplica(const ReplicaHealth& health, Replica& replica) {
+void DescribeReplica(const ReplicaAssessment& health, Replica& replica) {
   replica.set_replica_id(health.location->replica_id());
   replica.set_server(health.location->server());
   replica.set_disk(health.location->disk_index());
@@ -150,7 +152,8 @@ Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
   description.set_state(health.state);
   if (health.state == Volume::STALLED) description.set_wait_reason(DescribeWait(volume, topology, status));
   DescribeHosts(volume, topology, description);
-  for (const ReplicaHealth& replica : health.replicas) DescribeReplica(replica, *description.add_replicas());
+  for (const ReplicaAssessment& replica : health.replicas)
+    DescribeReplica(replica, *description.add_replicas());
   if (status != nullptr) {
     description.set_ejection_count(std::max(description.ejection_count(), status->ejection_count()));
     description.set_unreconciled_bytes(status->unreconciled_bytes());

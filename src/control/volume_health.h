@@ -6,7 +6,7 @@
 
 namespace sidewinder {
 
-struct ReplicaHealth {
+struct ReplicaAssessment {
   bool IsInSync() const { return state == pb::admin::Replica::IN_SYNC; }
   // It can serve reads and be the source of a resync now.
   bool IsSource() const { return IsInSync() && condition == ReplicaCondition::kAvailable; }
@@ -22,10 +22,10 @@ struct ReplicaHealth {
 
 // Points into the arguments of AssessVolume.
 struct VolumeHealth {
-  bool HasSource() const { return std::ranges::any_of(replicas, &ReplicaHealth::IsSource); }
+  bool HasSource() const { return std::ranges::any_of(replicas, &ReplicaAssessment::IsSource); }
 
   pb::admin::Volume::State state = pb::admin::Volume::STALLED;
-  absl::InlinedVector<ReplicaHealth, kMaxReplicaCount> replicas;
+  absl::InlinedVector<ReplicaAssessment, kMaxReplicaCount> replicas;
 };
 
 // Combines what etcd, the servers and the owner say. A replica is in sync only if none of them denies it.

@@ -1,0 +1,219 @@
+#include "control/restore.h"
+
+#include <fmt/format.h>
+
+#include "base/coverage.h"
+#include "base/status_macros.h"
+#include "base/units.h"
+#include "control/layout_changes.h"
+#include "control/server_record.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+// Leaves two replicas that are not retiring, on different servers. Prefers members of `record`, then newer
+// ones.
+void RetireSurplusReplicas(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
+  std::set<std::string> kept_servers;
+  auto& replicas = *volume.mutable_layout()->mutable_replicas();
+  for (const bool is_member : {true, false}) {
+    for (auto replica = replicas.rbegin(); replica != replicas.rend(); ++replica) {
+      if (replica->retiring() || IsInSync(record, replica->replica_id()) != is_member) continue;
+      replica->set_retiring(kept_servers.size() >= 2 || !kept_servers.insert(replica->server()).second);
+    }
+  }
+}
+
+}  // namespace
+
+void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::ServerReport& report,
+                               const pb::ListReplicasReply& replicas) {
+  const auto is_listed = [](const auto& disk) {
+    return disk.disk_id() != 0 || disk.state() == pb::DiskReport::FAILED;
+  };
+  if (std::ranges::all_of(report.disks(), is_listed)) listed_servers_.insert(server.name());
+  for (const auto& stored : replicas.replicas()) {
+    const pb::DiskReport* disk = FindDiskById(report, stored.disk_id());
+    if (disk == nullptr) continue;
+    FoundVolume& found = volumes_[stored.volume_id()];
+    FoundReplica& replica = found.replicas[stored.replica_id()];
+    if (!replica.label.ParseFromString(stored.label())) replica.label.Clear();
+    replica.location.set_replica_id(stored.replica_id());
+    replica.location.set_server(server.name());
+    replica.location.set_data_address(server.data_address());
+    replica.location.set_disk_id(stored.disk_id());
+    replica.location.set_disk_index(disk->index());
+    if (GetVersion(stored.record()) > GetVersion(found.highest_record))
+      found.highest_record = stored.record();
+    found.highest_generation = std::max(found.highest_generation, stored.fence().generation());
+  }
+}
+
+void FleetInventory::AddHost(const std::string& host, const pb::HostStatus& status) {
+  listed_hosts_.insert(host);
+  for (const auto& attachment : status.attachments()) {
+    FoundVolume& found = volumes_[attachment.assignment().layout().volume_id()];
+    found.attachments[host] = attachment;
+    found.highest_generation = std::max(found.highest_generation, attachment.generation());
+  }
+}
+
+bool FleetInventory::IsComplete(const Topology& topology) const {
+  return std::ranges::all_of(topology.servers, [&](const auto& entry) {
+    return entry.second->lost() || listed_servers_.contains(entry.first);
+  });
+}
+
+absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topology& topology,
+                                          uint64_t unix_milliseconds) const {
+  const auto entry = volumes_.find(volume.layout().volume_id());
+  const FoundVolume found = entry == volumes_.end() ? FoundVolume() : entry->second;
+  pb::VolumeRecord rebuilt = volume;
+  SW_RETURN_IF_ERROR(AdoptLayout(rebuilt, found, topology));
+  RaiseLayoutRevision(rebuilt, unix_milliseconds);
+  AdoptHosts(rebuilt, found);
+  AdoptMembership(rebuilt, found);
+  rebuilt.set_restore_epoch(topology.cluster.restore_epoch());
+  volume = std::move(rebuilt);
+  return absl::OkStatus();
+}
+
+absl::Status FleetInventory::AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found,
+                                         const Topology& topology) const {
+  pb::VolumeLayout& layout = *volume.mutable_layout();
+  const std::string name = layout.name();
+  for (const auto& [host, attachment] : found.attachments) {
+    if (attachment.assignment().layout().revision() > layout.revision())
+      layout = attachment.assignment().layout();
+  }
+  layout.set_name(name);
+  for (const auto& [replica_id, replica] : found.replicas) {
+    layout.set_size_bytes(std::max(layout.size_bytes(), replica.label.size_bytes()));
+  }
+  const auto make_wait_error = [&](ReplicaId replica_id) {
+    CountRareBranch("control.restore_waits_for_server");
+    return absl::UnavailableError(
+        fmt::format("no server has listed replica_id={:016x} of volume {}", replica_id, name));
+  };
+
+  // A replica that no server has, and that the highest record omits, was deleted at the end of a move. Its
+  // successor is in that record. Without a successor it may have vanished with a newer record, so it stays.
+  const bool has_two_members = found.highest_record.in_sync_replica_ids_size() >= 2;
+  const bool has_new_member =
+      std::ranges::any_of(found.highest_record.in_sync_replica_ids(),
+                          [&](ReplicaId id) { return FindReplica(volume, id) == nullptr; });
+  auto& replicas = *layout.mutable_replicas();
+  for (auto replica = replicas.begin(); replica != replicas.end();) {
+    const ReplicaId replica_id = replica->replica_id();
+    const bool is_found = found.replicas.contains(replica_id);
+    if (!is_found && !IsComplete(topology)) return make_wait_error(replica_id);
+    const bool was_deleted =
+        !is_found && !IsInSync(found.highest_record, replica_id) && (has_two_members || has_new_member);
+    replica = was_deleted ? replicas.erase(replica) : replica + 1;
+  }
+
+  const bool has_lost_server =
+      std::ranges::any_of(topology.servers, [](const auto& entry) { return entry.second->lost(); });
+  for (const ReplicaId replica_id : found.highest_record.in_sync_replica_ids()) {
+    if (FindReplica(volume, replica_id) != nullptr) continue;
+    const auto replica = found.replicas.find(replica_id);
+    if (replica != found.replicas.end() && replicas.size() < kMaxReplicaCount) {
+      CountRareBranch("control.restore_adopts_replica");
+      *replicas.Add() = replica->second.location;
+    } else if (!has_lost_server || !IsComplete(topology)) {
+      return make_wait_error(replica_id);
+    }
+  }
+  RetireSurplusReplicas(volume, found.highest_record);
+  return absl::OkStatus();
+}
+
+void FleetInventory::AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found) const {
+  if (found.highest_generation > volume.generation()) {
+    volume.set_generation(found.highest_generation);
+    volume.clear_session();
+  }
+  for (const auto& [host, attachment] : found.attachments) {
+    const pb::Assignment& assignment = attachment.assignment();
+    const bool is_standby = assignment.mode() == pb::ATTACHMENT_MODE_STANDBY;
+    if (attachment.generation() == volume.generation() && attachment.generation() != 0) {
+      volume.mutable_session()->set_host(host);
+    }
+    if (assignment.sequence() <= volume.assignment_sequence()) continue;
+    CountRareBranch("control.restore_adopts_owner");
+    volume.set_assignment_sequence(assignment.sequence());
+    volume.set_owner_host(is_standby ? assignment.peer_host() : host);
+    volume.set_standby_host(is_standby ? host : assignment.peer_host());
+    volume.set_is_repair(assignment.mode() == pb::ATTACHMENT_MODE_REPAIR);
+    volume.clear_transition();
+  }
+  // An owner that has detached or was displaced must not attach again, since that would fence its successor.
+  const auto owner = found.attachments.find(volume.owner_host());
+  const bool has_left =
+      owner == found.attachments.end()
+          ? listed_hosts_.contains(volume.owner_host()) || !volume.has_session()
+          : owner->second.generation() != 0 && owner->second.generation() < volume.generation();
+  if (has_left) {
+    volume.clear_owner_host();
+    volume.clear_standby_host();
+    volume.clear_is_repair();
+    volume.clear_transition();
+  } else if (owner != found.attachments.end()) {
+    volume.set_assignment_sequence(volume.assignment_sequence() +
+                                   1);  // Ends a handover that was in progress.
+  }
+  volume.clear_status();
+}
+
+void FleetInventory::AdoptMembership(pb::VolumeRecord& volume, const FoundVolume& found) {
+  // The highest record may be a prepared ejection that was never committed. So a replica that it omits is
+  // left out only on the word of a serving owner.
+  std::set<ReplicaId> stale_replica_ids;
+  const auto owner = found.attachments.find(volume.owner_host());
+  if (owner != found.attachments.end() && (owner->second.state() == pb::AttachmentStatus::HEALTHY ||
+                                           owner->second.state() == pb::AttachmentStatus::DEGRADED)) {
+    for (const auto& replica : owner->second.replicas()) {
+      if (replica.state() == pb::AttachmentStatus::Replica::STALE)
+        stale_replica_ids.insert(replica.replica_id());
+    }
+  }
+  pb::MembershipRecord membership;
+  membership.set_ejection_count(
+      std::max(volume.membership().ejection_count(), found.highest_record.ejection_count()));
+  for (const auto& replica : volume.layout().replicas()) {
+    const ReplicaId replica_id = replica.replica_id();
+    if (IsInSync(found.highest_record, replica_id) || !stale_replica_ids.contains(replica_id)) {
+      membership.add_in_sync_replica_ids(replica_id);
+    }
+  }
+  *volume.mutable_membership() = membership;
+  volume.set_clean(false);
+  volume.clear_incomplete_replica_ids();
+}
+
+std::vector<pb::VolumeRecord> FleetInventory::ListUnknownVolumes(const std::set<VolumeId>& known_volume_ids,
+                                                                 const Topology& topology) const {
+  std::vector<pb::VolumeRecord> volumes;
+  for (const auto& [volume_id, found] : volumes_) {
+    if (known_volume_ids.contains(volume_id) || found.replicas.empty()) continue;
+    const pb::ReplicaLabel& label = found.replicas.begin()->second.label;
+    // A newer label belongs to a creation in progress, and a single unopened replica to one that failed.
+    if (label.restore_epoch() >= topology.cluster.restore_epoch() ||
+        !ValidateName("volume", label.volume_name()).ok() ||
+        (found.replicas.size() < 2 && found.highest_generation == 0)) {
+      continue;
+    }
+    pb::VolumeLayout layout;
+    layout.set_volume_id(volume_id);
+    layout.set_name(label.volume_name());
+    for (const auto& [replica_id, replica] : found.replicas) {
+      if (layout.replicas_size() < 2) *layout.add_replicas() = replica.location;
+    }
+    volumes.push_back(MakeVolumeRecord(layout, /*unix_milliseconds=*/0));
+    volumes.back().set_created_unix_milliseconds(topology.cluster.restore_epoch());
+  }
+  return volumes;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/topology.h"
+
+// Recovery after etcd was restored from a snapshot. A restored record may name an old owner, an old layout,
+// and an old in-sync set with a clean flag. So nothing is granted, changed or deleted on its basis until it
+// has been rebuilt from what the servers and hosts hold. See journal/etcd-restore.md.
+namespace sidewinder {
+
+// What the nodes hold. Collect it after the restore was recorded, when no set can grow any more.
+class FleetInventory {
+ public:
+  // `report` must have been read before `replicas`.
+  void AddServer(const pb::ServerRegistration& server, const pb::ServerReport& report,
+                 const pb::ListReplicasReply& replicas);
+  void AddHost(const std::string& host, const pb::HostStatus& status);
+
+  // Whether every server that is not lost has listed all of its disks that have not failed.
+  bool IsComplete(const Topology& topology) const;
+
+  // Rebuilds `volume` and marks it as verified. It adopts the owner, the generation and the layout, clears
+  // the clean flag, and stores a superset of the in-sync set with version 0, so that any replica's record
+  // wins. Fails with Unavailable, and changes nothing, while a server that may hold a newer record has not
+  // answered.
+  absl::Status VerifyVolume(pb::VolumeRecord& volume, const Topology& topology,
+                            uint64_t unix_milliseconds) const;
+
+  // Returns an unverified record for each volume outside `known_volume_ids` that existed before the restore.
+  std::vector<pb::VolumeRecord> ListUnknownVolumes(const std::set<VolumeId>& known_volume_ids,
+                                                   const Topology& topology) const;
+
+ private:
+  struct FoundReplica {
+    pb::ReplicaLocation location;
+    pb::ReplicaLabel label;
+  };
+  struct FoundVolume {
+    std::map<ReplicaId, FoundReplica> replicas;
+    std::map<std::string, pb::AttachmentStatus> attachments;  // By host.
+    pb::MembershipRecord highest_record;
+    uint64_t highest_generation = 0;
+  };
+
+  absl::Status AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found,
+                           const Topology& topology) const;
+  void AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found) const;
+  static void AdoptMembership(pb::VolumeRecord& volume, const FoundVolume& found);
+
+  std::map<VolumeId, FoundVolume> volumes_;
+  std::set<std::string> listed_servers_;
+  std::set<std::string> listed_hosts_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,90 @@
+#include "controller/fleet_view.h"
+#include "controller/grpc_services.h"
+#include "controller/operations/attachment_operations.h"
+#include "controller/operations/node_operations.h"
+#include "controller/operations/volume_creation.h"
+#include "controller/operations/volume_operations.h"
+#include "proto/admin.grpc.pb.h"
+
+namespace sidewinder {
+namespace {
+
+namespace admin = pb::admin;
+
+// Defines the handler of one method. `expression` sees `context` and `request`, and runs only for the admin
+// role.
+#define SW_ADMIN_METHOD(Method, Request, Reply, expression)                                                  \
+  grpc::Status Method(grpc::ServerContext* call, const admin::Request* input, admin::Reply* reply)           \
+      override {                                                                                             \
+    return HandleCall(*call, *input, reply,                                                                  \
+                      [](const ControllerContext& context, [[maybe_unused]] const admin::Request& request) { \
+                        return expression;                                                                   \
+                      });                                                                                    \
+  }
+
+class AdminService final : public admin::AdminService::Service {
+ public:
+  explicit AdminService(const ControllerContext& context) : context_(context) {}
+
+  SW_ADMIN_METHOD(CreateVolume, CreateVolumeRequest, Volume, sidewinder::CreateVolume(context, request))
+  SW_ADMIN_METHOD(AttachVolume, AttachVolumeRequest, Volume, sidewinder::AttachVolume(context, request))
+  SW_ADMIN_METHOD(HandOverVolume, HandOverVolumeRequest, Volume, sidewinder::HandOverVolume(context, request))
+  SW_ADMIN_METHOD(DetachVolume, DetachVolumeRequest, Volume, sidewinder::DetachVolume(context, request))
+  SW_ADMIN_METHOD(DeleteVolume, DeleteVolumeRequest, Empty, sidewinder::DeleteVolume(context, request))
+  SW_ADMIN_METHOD(MoveVolume, MoveVolumeRequest, Volume, sidewinder::MoveVolume(context, request))
+  SW_ADMIN_METHOD(ScrubVolume, VolumeRequest, ScrubReport, sidewinder::ScrubVolume(context, request))
+  SW_ADMIN_METHOD(ResizeVolume, ResizeVolumeRequest, Volume, sidewinder::ResizeVolume(context, request))
+  SW_ADMIN_METHOD(SetVolumeLimits, SetVolumeLimitsRequest, Volume,
+                  sidewinder::SetVolumeLimits(context, request))
+  SW_ADMIN_METHOD(SalvageVolume, SalvageVolumeRequest, SalvageVolumeReply,
+                  sidewinder::SalvageVolume(context, request))
+  SW_ADMIN_METHOD(GetVolume, VolumeRequest, Volume,
+                  FleetView(context).GetVolume(request.name(), Freshness::kLive))
+  SW_ADMIN_METHOD(ListVolumes, ListVolumesRequest, ListVolumesReply,
+                  FleetView(context).ListVolumes(request, Freshness::kLive))
+
+  SW_ADMIN_METHOD(ListServers, ListServersRequest, ListServersReply,
+                  FleetView(context).ListServers(request, Freshness::kLive))
+  SW_ADMIN_METHOD(ListHosts, Empty, ListHostsReply, FleetView(context).ListHosts(Freshness::kLive))
+  SW_ADMIN_METHOD(DrainServer, DrainServerRequest, Server, sidewinder::DrainServer(context, request))
+  SW_ADMIN_METHOD(CheckOkToStop, CheckOkToStopRequest, CheckOkToStopReply,
+                  sidewinder::CheckOkToStop(context, request))
+  SW_ADMIN_METHOD(DeclareServerLost, DeclareServerLostRequest, DeclareServerLostReply,
+                  sidewinder::DeclareServerLost(context, request))
+  SW_ADMIN_METHOD(RemoveServer, RemoveNodeRequest, Empty,
+                  RemoveNode(context, {request.name(), Role::kServer}))
+  SW_ADMIN_METHOD(RemoveHost, RemoveNodeRequest, Empty, RemoveNode(context, {request.name(), Role::kHost}))
+  SW_ADMIN_METHOD(Rebalance, RebalanceRequest, RebalanceReply, RebalanceDisks(context, request))
+  SW_ADMIN_METHOD(SetBackgroundLimit, SetBackgroundLimitRequest, Empty,
+                  sidewinder::SetBackgroundLimit(context, request))
+  SW_ADMIN_METHOD(SetFault, SetFaultRequest, Empty, sidewinder::SetFault(context, request))
+
+  SW_ADMIN_METHOD(GetStatus, Empty, ClusterStatus, FleetView(context).GetStatus(Freshness::kLive))
+  SW_ADMIN_METHOD(ListEvents, ListEventsRequest, ListEventsReply,
+                  FleetView(context).ListEvents(request, Freshness::kLive))
+  SW_ADMIN_METHOD(DeclareRestore, Empty, Empty,
+                  context.restore_detector.RecordRestore("declared by " + context.actor, UINT64_MAX))
+
+ private:
+  template <typename Request, typename Reply, typename Operation>
+  grpc::Status HandleCall(const grpc::ServerContext& call, const Request& request, Reply* reply,
+                          Operation run) {
+    if (const absl::Status status = RequireRole(call, {Role::kAdmin}); !status.ok())
+      return ToGrpcStatus(status);
+    ControllerContext context = context_;
+    context.actor = GetPeerIdentity(call).value_or(Identity{"anonymous"}).name;
+    return FinishCall(run(context, request), reply);
+  }
+
+  const ControllerContext& context_;
+};
+
+#undef SW_ADMIN_METHOD
+
+}  // namespace
+
+std::unique_ptr<grpc::Service> CreateAdminService(const ControllerContext& context) {
+  return std::make_unique<AdminService>(context);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "control/control_policy.h"
+#include "controller/environment.h"
+#include "controller/events.h"
+#include "controller/node_client.h"
+#include "controller/storage/record_store.h"
+#include "controller/storage/restore_detector.h"
+
+namespace sidewinder {
+
+// What an operation of the controller works with. Every member is thread-safe.
+struct ControllerContext {
+  const ControlPolicy& policy;
+  const FleetCache& cache;
+  RecordStore& store;
+  RestoreDetector& restore_detector;
+  NodeClient& nodes;
+  std::string actor = kAutomaticActor;  // On whose behalf the operation runs.
+};
+
+}  // namespace sidewinder

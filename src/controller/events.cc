@@ -1,0 +1,20 @@
+#include "controller/events.h"
+
+#include "controller/environment.h"
+
+namespace sidewinder {
+
+pb::Event MakeEvent(const EventFields& fields) {
+  pb::Event event;
+  event.set_unix_microseconds(std::chrono::system_clock::now().time_since_epoch() / 1us);
+  event.set_id(GetThreadRandom()());
+  event.set_kind(fields.kind);
+  event.set_volume(fields.volume);
+  event.set_server(fields.server);
+  event.set_host(fields.host);
+  event.set_detail(fields.detail);
+  event.set_actor(fields.actor);
+  return event;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,207 @@
+#include "controller/fleet_view.h"
+
+#include "base/status_macros.h"
+#include "base/units.h"
+#include "control/cluster_health.h"
+#include "control/traffic.h"
+#include "controller/work_queue.h"
+
+namespace sidewinder {
+namespace {
+
+namespace admin = pb::admin;
+
+// No call to a node starts later than this after the first.
+constexpr Duration kFanOutTimeout = 3s;
+
+bool MatchesFilter(const std::string& filter, const std::string& value) {
+  return filter.empty() || filter == value;
+}
+
+bool MatchesRecordFilters(const admin::ListVolumesRequest& request, const pb::VolumeRecord& volume) {
+  return volume.layout().name().starts_with(request.name_prefix()) &&
+         (MatchesFilter(request.host(), volume.owner_host()) || request.host() == volume.standby_host()) &&
+         (request.server().empty() || HasReplicaOn(volume, request.server()));
+}
+
+int64_t GetSortKey(const admin::Volume& volume, admin::ListVolumesRequest::Order order) {
+  switch (order) {
+    case admin::ListVolumesRequest::STATE:
+      return volume.state();
+    case admin::ListVolumesRequest::SIZE:
+      return -static_cast<int64_t>(volume.size_bytes());
+    case admin::ListVolumesRequest::EJECTION_COUNT:
+      return -static_cast<int64_t>(volume.ejection_count());
+    default:
+      return 0;
+  }
+}
+
+admin::Volume DescribeLiveVolume(const pb::VolumeRecord& record, const pb::AttachmentStatus* status,
+                                 const Topology& topology, bool is_cache_current) {
+  admin::Volume volume = DescribeVolume(record, topology, status);
+  volume.set_refreshed(is_cache_current && (record.owner_host().empty() || status != nullptr));
+  return volume;
+}
+
+}  // namespace
+
+absl::StatusOr<bool> FleetView::PrepareCache(Freshness freshness) const {
+  const bool is_current = freshness == Freshness::kLive && cache_.SynchronizeWithEtcd();
+  SW_RETURN_IF_ERROR(cache_.CheckReady());
+  return is_current;
+}
+
+void FleetView::ProbeServers(Topology& topology) const {
+  const std::vector servers(topology.servers.begin(), topology.servers.end());
+  std::mutex mutex;
+  RunInParallel(servers.size(), NodeClient::kFanOut, [&](size_t index) {
+    if (nodes_.GetServerReport(servers[index].first).ok()) return;
+    const std::lock_guard lock(mutex);
+    topology.server_presence_counts.erase(servers[index].first);
+  });
+}
+
+std::vector<LiveVolume> FleetView::QueryOwners(const std::vector<SharedVolume>& volumes,
+                                               const Topology& topology) const {
+  std::vector<LiveVolume> results(volumes.size());
+  absl::flat_hash_map<std::string, absl::flat_hash_map<VolumeId, LiveVolume*>> results_by_host;
+  for (size_t index = 0; index < volumes.size(); ++index) {
+    const SharedVolume& volume = results[index].record = volumes[index];
+    if (!volume->owner_host().empty())
+      results_by_host[volume->owner_host()][volume->layout().volume_id()] = &results[index];
+  }
+  // Hosts that are down go last, since each may hold a thread until its timeout.
+  std::vector<std::string> hosts;
+  for (const auto& [host, host_results] : results_by_host) hosts.push_back(host);
+  std::ranges::partition(hosts, [&](const std::string& host) { return topology.IsHostUp(host); });
+
+  const MonotonicTime deadline = GetMonotonicTime() + kFanOutTimeout;
+  RunInParallel(hosts.size(), NodeClient::kFanOut, [&](size_t index) {
+    if (GetMonotonicTime() > deadline) return;
+    const auto& host_results = results_by_host.at(hosts[index]);
+    std::vector<VolumeId> volume_ids;
+    for (const auto& [volume_id, result] : host_results) volume_ids.push_back(volume_id);
+    absl::StatusOr<pb::HostStatus> status = nodes_.GetHostStatus(hosts[index], volume_ids);
+    if (!status.ok()) return;
+    for (auto& attachment : *status->mutable_attachments()) {
+      const auto result = host_results.find(attachment.assignment().layout().volume_id());
+      if (result != host_results.end())
+        result->second->status = std::make_unique<pb::AttachmentStatus>(std::move(attachment));
+    }
+  });
+  return results;
+}
+
+absl::StatusOr<admin::ClusterStatus> FleetView::GetStatus(Freshness freshness) const {
+  SW_ASSIGN_OR_RETURN(const bool is_current, PrepareCache(freshness));
+  admin::ClusterStatus status = SummarizeFleet(cache_.TakeSnapshot(), policy_);
+  status.set_refreshed(is_current);
+  cache_.ReadIndex([&](const FleetIndex& index) {
+    pb::TrafficRates traffic;
+    for (const auto& [name, controller] : index.controllers()) {
+      status.add_controllers(name);
+      AddTraffic(traffic, controller.record.traffic());
+    }
+    status.set_leader(index.GetLeader());
+    *status.mutable_traffic() = DescribeTraffic(traffic);
+  });
+  return status;
+}
+
+absl::StatusOr<admin::Volume> FleetView::GetVolume(const std::string& name, Freshness freshness) const {
+  SW_RETURN_IF_ERROR(ValidateName("volume", name));
+  SW_ASSIGN_OR_RETURN(const bool is_current, PrepareCache(freshness));
+  LiveVolume volume{cache_.ReadIndex([&](const FleetIndex& index) { return index.FindVolumeByName(name); })};
+  if (!volume.record) return MakeNotFoundError("volume", name);
+  if (freshness == Freshness::kLive) volume = std::move(QueryOwners({volume.record}, {}).front());
+  return cache_.ReadIndex([&](const FleetIndex& index) {
+    return DescribeLiveVolume(*volume.record, volume.status.get(), index.topology(), is_current);
+  });
+}
+
+absl::StatusOr<admin::ListVolumesReply> FleetView::ListVolumes(const admin::ListVolumesRequest& request,
+                                                               Freshness freshness) const {
+  SW_ASSIGN_OR_RETURN(const bool is_current, PrepareCache(freshness));
+  FleetSnapshot fleet = cache_.TakeSnapshot();
+  std::erase_if(fleet.volumes,
+                [&](const SharedVolume& volume) { return !MatchesRecordFilters(request, *volume); });
+  std::vector<LiveVolume> live_volumes(fleet.volumes.size());
+  if (freshness == Freshness::kLive) live_volumes = QueryOwners(fleet.volumes, fleet.topology);
+
+  admin::ListVolumesReply reply;
+  auto& volumes = *reply.mutable_volumes();
+  for (size_t index = 0; index < fleet.volumes.size(); ++index) {
+    admin::Volume volume = DescribeLiveVolume(*fleet.volumes[index], live_volumes[index].status.get(),
+                                              fleet.topology, is_current);
+    if (request.states().empty() || std::ranges::count(request.states(), volume.state()) > 0)
+      volumes.Add(std::move(volume));
+  }
+  std::stable_sort(volumes.pointer_begin(), volumes.pointer_end(),
+                   [&](const admin::Volume* left, const admin::Volume* right) {
+                     return GetSortKey(*left, request.order()) < GetSortKey(*right, request.order());
+                   });
+  reply.set_match_count(volumes.size());
+  if (request.limit() != 0 && request.limit() < reply.match_count())
+    volumes.erase(volumes.begin() + request.limit(), volumes.end());
+  return reply;
+}
+
+absl::StatusOr<admin::ListServersReply> FleetView::ListServers(const admin::ListServersRequest& request,
+                                                               Freshness freshness) const {
+  SW_RETURN_IF_ERROR(PrepareCache(freshness).status());
+  const Topology topology = cache_.CopyTopology();
+  admin::ListServersReply reply;
+  for (const auto& [name, server] : topology.servers) {
+    if (MatchesFilter(request.name(), name)) *reply.add_servers() = DescribeServer(*server, topology);
+  }
+  if (!request.name().empty() && reply.servers().empty()) return MakeNotFoundError("server", request.name());
+  if (freshness == Freshness::kCached) return reply;
+  RunInParallel(reply.servers_size(), NodeClient::kFanOut, [&](size_t index) {
+    admin::Server& server = *reply.mutable_servers(index);
+    const absl::StatusOr<pb::ServerReport> report = nodes_.GetServerReport(server.name());
+    if (report.ok()) {
+      server = DescribeServer(*topology.FindServer(server.name()), topology, *report);
+    } else {
+      server.set_state(admin::Server::DOWN);
+    }
+  });
+  return reply;
+}
+
+absl::StatusOr<admin::ListHostsReply> FleetView::ListHosts(Freshness freshness) const {
+  SW_RETURN_IF_ERROR(PrepareCache(freshness).status());
+  const Topology topology = cache_.CopyTopology();
+  admin::ListHostsReply reply;
+  for (const auto& [name, registration] : topology.hosts) {
+    admin::Host& host = *reply.add_hosts();
+    host.set_name(name);
+    host.set_up(topology.IsHostUp(name));
+    host.set_control_address(registration->control_address());
+    host.set_volume_count(topology.GetHostVolumeCount(name));
+  }
+  return reply;
+}
+
+absl::StatusOr<admin::ListEventsReply> FleetView::ListEvents(const admin::ListEventsRequest& request,
+                                                             Freshness freshness) const {
+  SW_RETURN_IF_ERROR(PrepareCache(freshness).status());
+  admin::ListEventsReply reply;
+  std::vector<std::shared_ptr<const pb::Event>> events;
+  cache_.ReadIndex([&](const FleetIndex& index) {
+    for (const auto& [key, event] : index.events()) {
+      reply.set_last_sequence(std::max(reply.last_sequence(), event->sequence()));
+      if (event->sequence() > request.after_sequence() && MatchesFilter(request.kind(), event->kind()) &&
+          MatchesFilter(request.volume(), event->volume()) &&
+          MatchesFilter(request.server(), event->server()) && MatchesFilter(request.host(), event->host())) {
+        events.push_back(event);
+      }
+    }
+  });
+  const size_t event_count =
+      request.limit() == 0 ? events.size() : std::min<size_t>(request.limit(), events.size());
+  for (const auto& event : std::span(events).last(event_count)) *reply.add_events() = *event;
+  return reply;
+}
+
+}  // namespace sidewinder

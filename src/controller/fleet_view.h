@@ -1,0 +1,53 @@
+#pragma once
+
+#include "controller/context.h"
+#include "proto/admin.pb.h"
+
+namespace sidewinder {
+
+enum class Freshness {
+  kCached,  // From memory, without a call to etcd or a node. Lags by about one heartbeat. For a dashboard.
+  kLive,    // Catches up with etcd and asks the nodes, for a few seconds at most.
+};
+
+// A volume's record, and its owner's answer just now if there was one.
+struct LiveVolume {
+  SharedVolume record;
+  std::unique_ptr<pb::AttachmentStatus> status;
+};
+
+// The read-only queries of the admin API. They fail only if the cache is not ready or a name is unknown.
+// Thread-safe.
+class FleetView {
+ public:
+  explicit FleetView(const ControllerContext& context)
+      : policy_(context.policy), cache_(context.cache), nodes_(context.nodes) {}
+
+  // Never asks the nodes.
+  absl::StatusOr<pb::admin::ClusterStatus> GetStatus(Freshness freshness) const;
+  absl::StatusOr<pb::admin::Volume> GetVolume(const std::string& name, Freshness freshness) const;
+  absl::StatusOr<pb::admin::ListVolumesReply> ListVolumes(const pb::admin::ListVolumesRequest& request,
+                                                          Freshness freshness) const;
+  absl::StatusOr<pb::admin::ListServersReply> ListServers(const pb::admin::ListServersRequest& request,
+                                                          Freshness freshness) const;
+  absl::StatusOr<pb::admin::ListHostsReply> ListHosts(Freshness freshness) const;
+  absl::StatusOr<pb::admin::ListEventsReply> ListEvents(const pb::admin::ListEventsRequest& request,
+                                                        Freshness freshness) const;
+
+  // Marks the servers that do not answer now as down. Heartbeats time out only after some seconds, which is
+  // too late for a decision about a volume's last replica.
+  void ProbeServers(Topology& topology) const;
+  // Calls each owner once.
+  std::vector<LiveVolume> QueryOwners(const std::vector<SharedVolume>& volumes,
+                                      const Topology& topology) const;
+
+ private:
+  // Returns whether the cache is known to be current.
+  absl::StatusOr<bool> PrepareCache(Freshness freshness) const;
+
+  const ControlPolicy& policy_;
+  const FleetCache& cache_;
+  NodeClient& nodes_;
+};
+
+}  // namespace sidewinder

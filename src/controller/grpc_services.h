@@ -1,0 +1,29 @@
+#pragma once
+
+#include <grpcpp/impl/codegen/service_type.h>
+
+#include "controller/context.h"
+#include "controller/controller_session.h"
+#include "controller/work_queue.h"
+#include "service/rpc.h"
+
+namespace sidewinder {
+
+// The services of proto/admin.proto and proto/node.proto. The arguments must outlive them.
+std::unique_ptr<grpc::Service> CreateAdminService(const ControllerContext& context);
+std::unique_ptr<grpc::Service> CreateNodeService(const ControllerContext& context, ControllerSession& session,
+                                                 WorkQueue& reconciliation_queue);
+
+template <typename Reply>
+grpc::Status FinishCall(absl::StatusOr<Reply> result, Reply* reply) {
+  if (!result.ok()) return ToGrpcStatus(result.status());
+  *reply = *std::move(result);
+  return grpc::Status::OK;
+}
+
+// For a call with an empty reply.
+inline grpc::Status FinishCall(const absl::Status& status, google::protobuf::Message*) {
+  return ToGrpcStatus(status);
+}
+
+}  // namespace sidewinder

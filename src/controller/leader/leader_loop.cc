@@ -1,0 +1,155 @@
+#include "controller/leader/leader_loop.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/cluster_health.h"
+#include "control/maintenance.h"
+#include "control/server_record.h"
+#include "controller/leader/restore_recovery.h"
+#include "controller/leader/server_audit.h"
+#include "controller/operations/repair_execution.h"
+#include "controller/operations/volume_operations.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kMinPassInterval = 200ms;
+constexpr Duration kMaxPassInterval = 2s;
+constexpr int kIdleTimePerPassTime = 9;  // A large fleet costs the loop a tenth of a core.
+// After a longer gap between passes, a server may have returned unseen, so the outage timers restart.
+constexpr Duration kMaxObservationGap = 10s;
+constexpr Duration kJobRetryInterval = 1s;
+constexpr Duration kAuditInterval = 30min;
+constexpr size_t kJobThreadCount = 32;
+constexpr size_t kAuditThreadCount = 1;
+constexpr size_t kMaxScrubCount = 256;
+
+std::string MakeScrubKey(VolumeId volume_id) { return fmt::format("scrub volume {:016x}", volume_id); }
+
+}  // namespace
+
+LeaderLoop::LeaderLoop(std::string name, const ControllerContext& context)
+    : name_(std::move(name)),
+      context_(context),
+      jobs_(kJobThreadCount),
+      audits_(kAuditThreadCount),
+      scrubs_(kMaxScrubCount),
+      thread_([this] { return RunOnce(); }) {}
+
+bool LeaderLoop::IsLeader() const {
+  return context_.cache.ReadIndex(std::mem_fn(&FleetIndex::GetLeader)) == name_;
+}
+
+Duration LeaderLoop::RunOnce() {
+  if (!context_.restore_detector.CheckStartupDelay(0).ok() || !context_.cache.SynchronizeWithEtcd() ||
+      !context_.cache.CheckReady().ok() || !IsLeader()) {
+    return kMinPassInterval;
+  }
+  const MonotonicTime start_time = GetMonotonicTime();
+  if (!term_ || start_time - last_pass_time_ > kMaxObservationGap) {
+    spdlog::info("leading repairs");
+    term_.emplace(Term{RepairPlanner(context_.policy, GetThreadRandom()())});
+  }
+  last_pass_time_ = start_time;
+  absl::erase_if(next_submit_times_, [&](const auto& entry) { return entry.second <= start_time; });
+  const FleetSnapshot fleet = context_.cache.TakeSnapshot();
+  if (NeedsRestoreRecovery(fleet))
+    SubmitJob(jobs_, "recover from the restore", std::bind_front(RecoverFromRestore, context_));
+  for (const RepairStep& step : term_->planner.PlanRepairs(fleet, start_time, GetUnixMilliseconds())) {
+    SubmitJob(jobs_, "repair volume " + step.volume->layout().name(),
+              [this, step] { return ExecuteRepairStep(context_, step).status(); });
+  }
+  StartReclamation(fleet.topology);
+  StartAudits(fleet.topology);
+  StartScrubs(fleet);
+  RecordHealthChanges(fleet);
+  TrimEvents();
+  return std::clamp(kIdleTimePerPassTime * (GetMonotonicTime() - start_time), kMinPassInterval,
+                    kMaxPassInterval);
+}
+
+void LeaderLoop::SubmitJob(WorkQueue& queue, const std::string& key, WorkQueue::Job job) {
+  if (next_submit_times_.try_emplace(key, GetMonotonicTime() + kJobRetryInterval).second)
+    queue.SubmitIfIdle(key, std::move(job));
+}
+
+void LeaderLoop::StartAudits(const Topology& topology) {
+  for (const auto& [name, server] : topology.servers) {
+    std::vector<uint64_t> trigger = {topology.cluster.searched_restore_epoch()};
+    for (const auto& disk_mark : server->marks()) trigger.push_back(disk_mark.mark().mount_id());
+    Audit& audit = term_->audits[name];
+    if (trigger != audit.trigger || GetMonotonicTime() >= audit.next_time) {
+      audit = {trigger, GetMonotonicTime() + kAuditInterval, std::make_shared<std::atomic<bool>>()};
+    }
+    if (*audit.has_succeeded || !topology.IsServerUp(name)) continue;
+    SubmitJob(audits_, "audit server " + name, [this, name = name, has_succeeded = audit.has_succeeded] {
+      const absl::Status status = AuditServer(context_, name);
+      *has_succeeded = status.ok();
+      return status;
+    });
+  }
+}
+
+void LeaderLoop::StartReclamation(const Topology& topology) {
+  std::map<DiskId, std::vector<pb::Tombstone>> tombstones_by_disk;
+  for (const auto& [key, tombstone] : context_.cache.ReadIndex(std::mem_fn(&FleetIndex::tombstones))) {
+    const pb::ReplicaLocation& replica = tombstone->replica();
+    if (const pb::ServerRecord* server = topology.FindServer(replica.server())) {
+      const pb::DiskReport* disk = FindDiskById(server->report(), replica.disk_id());
+      if (!topology.IsServerUp(replica.server()) || (disk != nullptr && disk->state() != pb::DiskReport::UP))
+        continue;
+    }
+    tombstones_by_disk[replica.disk_id()].push_back(*tombstone);
+  }
+  for (auto& [disk_id, tombstones] : tombstones_by_disk) {
+    SubmitJob(jobs_, fmt::format("reclaim space on disk {:016x}", disk_id),
+              std::bind_front(ReclaimReplicas, context_, std::move(tombstones)));
+  }
+}
+
+void LeaderLoop::StartScrubs(const FleetSnapshot& fleet) {
+  if (context_.policy.scrub_interval == 0s) return;
+  std::set<VolumeId>& running_ids = term_->scrubbed_volume_ids;
+  std::erase_if(running_ids, [&](VolumeId volume_id) { return !scrubs_.HasJob(MakeScrubKey(volume_id)); });
+  for (const SharedVolume& volume :
+       PlanScrubs(fleet, running_ids, context_.policy.scrub_interval, GetUnixMilliseconds())) {
+    pb::admin::VolumeRequest request;
+    request.set_name(volume->layout().name());
+    running_ids.insert(volume->layout().volume_id());
+    SubmitJob(scrubs_, MakeScrubKey(volume->layout().volume_id()),
+              [this, request] { return ScrubVolume(context_, request).status(); });
+  }
+}
+
+void LeaderLoop::RecordHealthChanges(const FleetSnapshot& fleet) {
+  const pb::admin::ClusterStatus status = SummarizeFleet(fleet, context_.policy);
+  std::set<std::string> cleared_codes = std::exchange(term_->failing_check_codes, {});
+  std::vector<etcd::RequestOp> operations;
+  for (const auto& check : status.checks()) {
+    term_->failing_check_codes.insert(check.code());
+    if (cleared_codes.erase(check.code()) > 0) continue;
+    operations.push_back(MakePutOperation(
+        MakeEvent({.kind = "health_check_failed", .detail = check.code() + ": " + check.message()})));
+  }
+  for (const std::string& code : cleared_codes) {
+    operations.push_back(MakePutOperation(MakeEvent({.kind = "health_check_cleared", .detail = code})));
+  }
+  if (operations.empty()) return;
+  SubmitJob(jobs_, "store " + operations.front().request_put().key(),
+            [this, operations] { return context_.store.ApplyOperations(operations); });
+}
+
+void LeaderLoop::TrimEvents() {
+  const auto operation =
+      context_.cache.ReadIndex([](const FleetIndex& index) -> std::optional<etcd::RequestOp> {
+        const auto& events = index.events();
+        if (events.size() <= kMaxStoredEventCount) return std::nullopt;
+        return MakeDeleteOperation(events.begin()->first,
+                                   std::prev(events.end(), kMaxStoredEventCount)->first);
+      });
+  if (operation)
+    SubmitJob(jobs_, "trim events",
+              [this, operation] { return context_.store.ApplyOperations({*operation}); });
+}
+
+}  // namespace sidewinder

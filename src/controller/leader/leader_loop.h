@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/repair_planner.h"
+#include "controller/context.h"
+#include "controller/work_queue.h"
+
+namespace sidewinder {
+
+// The background work of the elected controller: repairs, audits, space reclamation, scheduled scrubs and the
+// event log. The election only avoids duplicate work. Each change is a compare-and-swap that checks its own
+// precondition, so a controller that has lost its lease without noticing does no harm.
+class LeaderLoop {
+ public:
+  LeaderLoop(std::string name, const ControllerContext& context);
+
+  bool IsLeader() const;
+  size_t GetJobCount() const { return jobs_.GetJobCount(); }
+
+ private:
+  struct Audit {
+    std::vector<uint64_t> trigger;  // A change of the restore epoch or of any mount id calls for an audit.
+    MonotonicTime next_time;
+    std::shared_ptr<std::atomic<bool>> has_succeeded;
+  };
+  // What the loop remembers while it leads.
+  struct Term {
+    RepairPlanner planner;
+    std::map<std::string, Audit> audits;
+    std::set<VolumeId> scrubbed_volume_ids;
+    std::set<std::string> failing_check_codes;
+  };
+
+  Duration RunOnce();
+  void SubmitJob(WorkQueue& queue, const std::string& key, WorkQueue::Job job);
+  void StartAudits(const Topology& topology);
+  void StartReclamation(const Topology& topology);
+  void StartScrubs(const FleetSnapshot& fleet);
+  void RecordHealthChanges(const FleetSnapshot& fleet);
+  void TrimEvents();
+
+  const std::string name_;
+  const ControllerContext& context_;
+  std::optional<Term> term_;
+  MonotonicTime last_pass_time_;
+  absl::flat_hash_map<std::string, MonotonicTime> next_submit_times_;
+  WorkQueue jobs_;
+  WorkQueue audits_;
+  WorkQueue scrubs_;
+  PeriodicThread thread_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,110 @@
+#include "controller/leader/restore_recovery.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "base/units.h"
+#include "control/restore.h"
+#include "controller/work_queue.h"
+
+namespace sidewinder {
+namespace {
+
+// Nodes that joined after the snapshot register again within this time.
+constexpr uint64_t kRegistrationDelayMilliseconds = 5000;
+
+FleetInventory CollectInventory(const ControllerContext& context, const Topology& topology) {
+  FleetInventory inventory;
+  std::mutex mutex;
+  const std::vector servers(topology.servers.begin(), topology.servers.end());
+  RunInParallel(servers.size(), NodeClient::kFanOut, [&](size_t index) {
+    const absl::StatusOr<ServerInventory> listing = context.nodes.ListReplicas(servers[index].first);
+    const std::lock_guard lock(mutex);
+    if (listing.ok())
+      inventory.AddServer(servers[index].second->registration(), listing->report, listing->replicas);
+  });
+  const std::vector hosts(topology.hosts.begin(), topology.hosts.end());
+  RunInParallel(hosts.size(), NodeClient::kFanOut, [&](size_t index) {
+    const absl::StatusOr<pb::HostStatus> status = context.nodes.GetHostStatus(hosts[index].first, {});
+    const std::lock_guard lock(mutex);
+    if (status.ok()) inventory.AddHost(hosts[index].first, *status);
+  });
+  return inventory;
+}
+
+absl::Status VerifyStoredVolume(const ControllerContext& context, const FleetInventory& inventory,
+                                const Topology& topology, const std::string& name) {
+  const auto verify = [&](Transaction& transaction) {
+    if (!transaction.value.has_volume() || topology.IsVerified(transaction.value.volume()))
+      return absl::OkStatus();
+    return inventory.VerifyVolume(*transaction.value.mutable_volume(), topology, GetUnixMilliseconds());
+  };
+  return context.store.UpdateValue(MakeVolumeKey(name), verify).status();
+}
+
+// Appends the volume id to the name if another volume has that name.
+absl::Status StoreUnknownVolume(const ControllerContext& context, pb::VolumeRecord volume) {
+  const std::string suffix = fmt::format("-{:016x}", volume.layout().volume_id());
+  const auto store = [&](Transaction& transaction) {
+    if (transaction.value.volume().layout().volume_id() == volume.layout().volume_id())
+      return absl::OkStatus();
+    if (transaction.value.has_volume())
+      return absl::AlreadyExistsError("another volume is named " + volume.layout().name());
+    *transaction.value.mutable_volume() = volume;
+    transaction.events.push_back(MakeEvent({.kind = "volume_recovered", .volume = volume.layout().name()}));
+    return absl::OkStatus();
+  };
+  const absl::Status status =
+      context.store.UpdateValue(MakeVolumeKey(volume.layout().name()), store).status();
+  if (!absl::IsAlreadyExists(status)) return status;
+  volume.mutable_layout()->set_name(volume.layout().name().substr(0, kMaxNameLength - suffix.size()) +
+                                    suffix);
+  return context.store.UpdateValue(MakeVolumeKey(volume.layout().name()), store).status();
+}
+
+// The new records are not verified; the next recovery does that.
+absl::Status RecoverUnknownVolumes(const ControllerContext& context, const FleetInventory& inventory,
+                                   const Topology& topology, const std::set<VolumeId>& known_volume_ids) {
+  SW_RETURN_IF_ERROR(RunForEach(inventory.ListUnknownVolumes(known_volume_ids, topology), NodeClient::kFanOut,
+                                std::bind_front(StoreUnknownVolume, context)));
+  const auto mark_searched = [&](Transaction& transaction) {
+    transaction.value.mutable_cluster()->set_searched_restore_epoch(topology.cluster.restore_epoch());
+    return absl::OkStatus();
+  };
+  return context.store.UpdateValue(MakeClusterKey(), mark_searched).status();
+}
+
+bool NeedsSearch(const pb::ClusterRecord& cluster) {
+  return cluster.searched_restore_epoch() != cluster.restore_epoch();
+}
+
+}  // namespace
+
+bool NeedsRestoreRecovery(const FleetSnapshot& fleet) {
+  const auto is_verified = [&](const SharedVolume& volume) { return fleet.topology.IsVerified(*volume); };
+  return GetUnixMilliseconds() >= fleet.topology.cluster.restore_epoch() + kRegistrationDelayMilliseconds &&
+         (NeedsSearch(fleet.topology.cluster) || !std::ranges::all_of(fleet.volumes, is_verified));
+}
+
+absl::Status RecoverFromRestore(const ControllerContext& context) {
+  // Taken before the inventory, so that a volume which is deleted meanwhile still counts as known.
+  std::set<VolumeId> known_volume_ids;
+  FleetSnapshot fleet = context.cache.ReadIndex([&](const FleetIndex& index) {
+    for (const auto& [key, tombstone] : index.tombstones()) known_volume_ids.insert(tombstone->volume_id());
+    return index.TakeSnapshot();
+  });
+  for (const SharedVolume& volume : fleet.volumes) known_volume_ids.insert(volume->layout().volume_id());
+  const Topology& topology = fleet.topology;
+  const FleetInventory inventory = CollectInventory(context, topology);
+
+  std::erase_if(fleet.volumes, [&](const SharedVolume& volume) { return topology.IsVerified(*volume); });
+  absl::Status status = RunForEach(fleet.volumes, NodeClient::kFanOut, [&](const SharedVolume& volume) {
+    return VerifyStoredVolume(context, inventory, topology, volume->layout().name());
+  });
+  if (NeedsSearch(topology.cluster) && inventory.IsComplete(topology)) {
+    status.Update(RecoverUnknownVolumes(context, inventory, topology, known_volume_ids));
+  }
+  return status;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "controller/context.h"
+
+namespace sidewinder {
+
+bool NeedsRestoreRecovery(const FleetSnapshot& fleet);
+
+// Asks every node what it holds, verifies the volumes whose servers answer, and recreates the records of
+// volumes that the snapshot lacks. See control/restore.h.
+absl::Status RecoverFromRestore(const ControllerContext& context);
+
+}  // namespace sidewinder

@@ -1,0 +1,71 @@
+#include "controller/leader/server_audit.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "control/server_record.h"
+
+namespace sidewinder {
+namespace {
+
+// `stored` is null if the disk lacks the replica.
+absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeRecord& cached,
+                          const pb::ReplicaLocation& replica, const pb::StoredReplica* stored) {
+  const bool is_missing = stored == nullptr;
+  const uint64_t fence_generation = is_missing ? 0 : stored->fence().generation();
+  pb::ReplicaLabel label;
+  if (!is_missing && label.ParseFromString(stored->label()) &&
+      label.size_bytes() < cached.layout().size_bytes()) {
+    SW_RETURN_IF_ERROR(context.nodes.SetReplicaLabel(cached.layout(), replica));
+  }
+  if (is_missing == ContainsId(cached.missing_replica_ids(), replica.replica_id()) &&
+      fence_generation <= cached.generation()) {
+    return absl::OkStatus();
+  }
+  const auto mark_missing = [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    if (FindReplica(volume, replica.replica_id()) == nullptr) return absl::OkStatus();
+    SetIdPresent(*volume.mutable_missing_replica_ids(), replica.replica_id(), is_missing);
+    transaction.events.push_back(MakeEvent({.kind = is_missing ? "replica_missing" : "replica_found",
+                                            .volume = volume.layout().name(),
+                                            .server = replica.server()}));
+    return absl::OkStatus();
+  };
+  SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume,
+                      context.store.UpdateVolume(cached.layout(), mark_missing));
+  if (fence_generation <= volume.generation()) return absl::OkStatus();
+  return context.restore_detector.RecordRestore(fmt::format("server {} holds a newer generation of volume {}",
+                                                            replica.server(), volume.layout().name()),
+                                                volume.restore_epoch());
+}
+
+}  // namespace
+
+absl::Status AuditServer(const ControllerContext& context, const std::string& server) {
+  // A replica exists before a layout names it, so one that a later listing lacks is missing.
+  const FleetSnapshot fleet = context.cache.TakeSnapshot();
+  SW_ASSIGN_OR_RETURN(const ServerInventory inventory, context.nodes.ListReplicas(server));
+  absl::flat_hash_map<ReplicaId, const pb::StoredReplica*> stored_replicas;
+  for (const auto& stored : inventory.replicas.replicas()) stored_replicas[stored.replica_id()] = &stored;
+  absl::Status status;
+  for (const SharedVolume& volume : fleet.volumes) {
+    for (const auto& replica : volume->layout().replicas()) {
+      if (replica.server() == server && fleet.topology.IsVerified(*volume) &&
+          FindDiskById(inventory.report, replica.disk_id())) {
+        status.Update(AuditReplica(context, *volume, replica, stored_replicas[replica.replica_id()]));
+      }
+    }
+  }
+  return status;
+}
+
+absl::Status ReclaimReplicas(const ControllerContext& context, const std::vector<pb::Tombstone>& tombstones) {
+  for (const pb::Tombstone& tombstone : tombstones) {
+    const absl::Status status = context.nodes.DeleteReplica(tombstone.replica());
+    // NotFound means that the server or the disk was removed.
+    if (!absl::IsNotFound(status)) SW_RETURN_IF_ERROR(status);
+    SW_RETURN_IF_ERROR(context.store.ApplyOperations({MakeDeleteOperation(MakeTombstoneKey(tombstone))}));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace sidewinder

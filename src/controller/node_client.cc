@@ -1,0 +1,179 @@
+#include "controller/node_client.h"
+
+#include <fmt/format.h>
+#include <grpcpp/channel.h>
+
+#include "base/status_macros.h"
+#include "proto/host.grpc.pb.h"
+#include "proto/server.grpc.pb.h"
+#include "service/rpc.h"
+
+namespace sidewinder {
+namespace {
+
+using HostStub = pb::HostService::Stub;
+using ServerStub = pb::ServerService::Stub;
+
+constexpr Duration kQueryTimeout = 1s;
+constexpr Duration kCommandTimeout = 4s;
+// For calls that read a whole volume. Keepalive pings end them if the node stops.
+constexpr Duration kBulkTimeout = 30 * 24h;
+
+pb::ReplicaRequest MakeReplicaRequest(const pb::ReplicaLocation& replica) {
+  pb::ReplicaRequest request;
+  request.set_disk_id(replica.disk_id());
+  request.set_replica_id(replica.replica_id());
+  return request;
+}
+
+}  // namespace
+
+std::string NodeClient::GetAddress(const Identity& node) const {
+  return cache_.ReadIndex([&](const FleetIndex& index) -> std::string {
+    if (node.role == Role::kHost) {
+      const pb::HostRegistration* host = index.topology().FindHost(node.name);
+      return host == nullptr ? "" : host->control_address();
+    }
+    const pb::ServerRecord* server = index.topology().FindServer(node.name);
+    return server == nullptr ? "" : server->registration().control_address();
+  });
+}
+
+absl::StatusOr<std::shared_ptr<grpc::Channel>> NodeClient::GetChannel(const Identity& node) {
+  const std::string address = GetAddress(node);
+  if (address.empty()) return MakeNotFoundError(GetRoleName(node.role), node.name);
+  const std::pair key(node.role, node.name);
+  if (const std::lock_guard lock(mutex_); connections_[key].address == address) {
+    // A channel in back-off would fail the call without trying a node that has just restarted.
+    const std::shared_ptr<grpc::Channel>& channel = connections_[key].channel;
+    if (channel->GetState(/*try_to_connect=*/false) != GRPC_CHANNEL_TRANSIENT_FAILURE) return channel;
+  }
+  const std::shared_ptr<grpc::Channel> channel = transport_.CreateChannel(address, node.name);
+  const std::lock_guard lock(mutex_);
+  connections_[key] = {address, channel};
+  return channel;
+}
+
+template <typename Status, typename Stub, typename Request, typename Reply>
+absl::StatusOr<Reply> NodeClient::CallNode(const std::string& name,
+                                           Status (Stub::*method)(grpc::ClientContext*, const Request&,
+                                                                  Reply*),
+                                           const Request& request, Duration timeout) {
+  const Role role = std::is_same_v<Stub, HostStub> ? Role::kHost : Role::kServer;
+  SW_ASSIGN_OR_RETURN(const auto channel, GetChannel({name, role}));
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + timeout);
+  std::unique_lock lock(mutex_);
+  if (is_cancelled_) return absl::CancelledError("the controller is stopping");
+  active_contexts_.insert(&context);
+  lock.unlock();
+  Reply reply;
+  const absl::Status status = FromGrpcStatus((Stub(channel).*method)(&context, request, &reply));
+  lock.lock();
+  active_contexts_.erase(&context);
+  lock.unlock();
+  if (status.ok()) return reply;
+  return absl::Status(status.code(), fmt::format("{} {}{}: {}", GetRoleName(role), name,
+                                                 IsOutcomeUnknown(status) ? " does not answer" : "",
+                                                 std::string(status.message())));
+}
+
+void NodeClient::CancelCalls() {
+  const std::lock_guard lock(mutex_);
+  is_cancelled_ = true;
+  for (grpc::ClientContext* context : active_contexts_) context->TryCancel();
+}
+
+absl::StatusOr<pb::HostStatus> NodeClient::GetHostStatus(const std::string& host,
+                                                         const std::vector<VolumeId>& volume_ids) {
+  pb::GetHostStatusRequest request;
+  request.mutable_volume_ids()->Add(volume_ids.begin(), volume_ids.end());
+  return CallNode(host, &HostStub::GetHostStatus, request, kQueryTimeout);
+}
+
+absl::StatusOr<pb::AttachmentStatus> NodeClient::ApplyAssignment(const std::string& host,
+                                                                 pb::Assignment assignment,
+                                                                 Duration wait_time) {
+  assignment.set_peer_address(GetAddress({assignment.peer_host(), Role::kHost}));
+  pb::ApplyAssignmentRequest request;
+  *request.mutable_assignment() = std::move(assignment);
+  request.set_wait_milliseconds(wait_time / 1ms);
+  return CallNode(host, &HostStub::ApplyAssignment, request, wait_time + kCommandTimeout);
+}
+
+absl::Status NodeClient::RemoveAssignment(const std::string& host, VolumeId volume_id, uint64_t sequence,
+                                          Duration timeout) {
+  pb::RemoveAssignmentRequest request;
+  request.set_volume_id(volume_id);
+  request.set_sequence(sequence);
+  return CallNode(host, &HostStub::RemoveAssignment, request, timeout).status();
+}
+
+absl::StatusOr<pb::ScrubAttachmentReply> NodeClient::ScrubAttachment(const std::string& host,
+                                                                     VolumeId volume_id) {
+  pb::ScrubAttachmentRequest request;
+  request.set_volume_id(volume_id);
+  return CallNode(host, &HostStub::ScrubAttachment, request, kBulkTimeout);
+}
+
+absl::StatusOr<pb::ServerReport> NodeClient::GetServerReport(const std::string& server) {
+  return CallNode(server, &ServerStub::GetServerReport, pb::GetServerReportRequest(), kQueryTimeout);
+}
+
+absl::StatusOr<ServerInventory> NodeClient::ListReplicas(const std::string& server) {
+  ServerInventory inventory;
+  SW_ASSIGN_OR_RETURN(inventory.report, GetServerReport(server));
+  SW_ASSIGN_OR_RETURN(inventory.replicas, CallNode(server, &ServerStub::ListReplicas,
+                                                   pb::ListReplicasRequest(), kCommandTimeout));
+  SW_ASSIGN_OR_RETURN(const pb::ServerReport later_report, GetServerReport(server));
+  const auto get_mount_id = [](const pb::DiskReport& disk) { return disk.mark().mount_id(); };
+  if (!std::ranges::equal(inventory.report.disks(), later_report.disks(), {}, get_mount_id, get_mount_id)) {
+    return absl::AbortedError(fmt::format("server {} mounted a disk while listing its replicas", server));
+  }
+  return inventory;
+}
+
+pb::ReplicaRequest NodeClient::MakeLabelledRequest(const pb::VolumeLayout& layout,
+                                                   const pb::ReplicaLocation& replica) const {
+  const uint64_t restore_epoch = cache_.GetRestoreEpoch();
+  pb::ReplicaRequest request = MakeReplicaRequest(replica);
+  request.set_volume_id(layout.volume_id());
+  request.set_label(MakeReplicaLabel(layout, restore_epoch));
+  return request;
+}
+
+absl::Status NodeClient::CreateReplica(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica) {
+  return CallNode(replica.server(), &ServerStub::CreateReplica, MakeLabelledRequest(layout, replica),
+                  kCommandTimeout)
+      .status();
+}
+
+absl::Status NodeClient::SetReplicaLabel(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica) {
+  return CallNode(replica.server(), &ServerStub::SetReplicaLabel, MakeLabelledRequest(layout, replica),
+                  kQueryTimeout)
+      .status();
+}
+
+absl::Status NodeClient::CopyReplica(ReplicaId source_replica_id, const pb::ReplicaLocation& target) {
+  pb::CopyReplicaRequest request;
+  request.set_source_replica_id(source_replica_id);
+  *request.mutable_target() = MakeReplicaRequest(target);
+  return CallNode(target.server(), &ServerStub::CopyReplica, request, kBulkTimeout).status();
+}
+
+absl::Status NodeClient::DeleteReplica(const pb::ReplicaLocation& replica) {
+  return CallNode(replica.server(), &ServerStub::DeleteReplica, MakeReplicaRequest(replica), kCommandTimeout)
+      .status();
+}
+
+absl::Status NodeClient::SetBackgroundLimit(const std::string& server, double background_fraction) {
+  pb::BackgroundLimitRequest request;
+  request.set_background_fraction(background_fraction);
+  return CallNode(server, &ServerStub::SetBackgroundLimit, request, kCommandTimeout).status();
+}
+
+absl::Status NodeClient::SetDiskFault(const std::string& server, const pb::DiskFaultRequest& fault) {
+  return CallNode(server, &ServerStub::SetDiskFault, fault, kCommandTimeout).status();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "absl/container/flat_hash_set.h"
+#include "controller/storage/fleet_cache.h"
+#include "service/identity.h"
+
+namespace grpc {
+class Channel;
+}  // namespace grpc
+
+namespace sidewinder {
+
+// The replicas of the disks that `report` shows as mounted.
+struct ServerInventory {
+  pb::ServerReport report;
+  pb::ListReplicasReply replicas;
+};
+
+// Blocking calls to hosts and servers, by name. Errors name the node. Thread-safe.
+class NodeClient {
+ public:
+  // How many nodes one request calls at a time.
+  static constexpr size_t kFanOut = 128;
+
+  NodeClient(const RpcTransport& transport, const FleetCache& cache) : transport_(transport), cache_(cache) {}
+
+  // `volume_ids` empty means all.
+  absl::StatusOr<pb::HostStatus> GetHostStatus(const std::string& host,
+                                               const std::vector<VolumeId>& volume_ids);
+  // Fills `peer_address`. See ApplyAssignmentRequest for `wait_time`.
+  absl::StatusOr<pb::AttachmentStatus> ApplyAssignment(const std::string& host, pb::Assignment assignment,
+                                                       Duration wait_time);
+  absl::Status RemoveAssignment(const std::string& host, VolumeId volume_id, uint64_t sequence,
+                                Duration timeout);
+  absl::StatusOr<pb::ScrubAttachmentReply> ScrubAttachment(const std::string& host, VolumeId volume_id);
+
+  absl::StatusOr<pb::ServerReport> GetServerReport(const std::string& server);
+  absl::StatusOr<ServerInventory> ListReplicas(const std::string& server);
+  absl::Status CreateReplica(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica);
+  absl::Status SetReplicaLabel(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica);
+  // `source_replica_id` is on the disk of `target`.
+  absl::Status CopyReplica(ReplicaId source_replica_id, const pb::ReplicaLocation& target);
+  absl::Status DeleteReplica(const pb::ReplicaLocation& replica);
+  absl::Status SetBackgroundLimit(const std::string& server, double background_fraction);
+  absl::Status SetDiskFault(const std::string& server, const pb::DiskFaultRequest& fault);
+
+  // Makes current and future calls fail.
+  void CancelCalls();
+
+ private:
+  struct Connection {
+    std::string address;
+    std::shared_ptr<grpc::Channel> channel;
+  };
+
+  template <typename Status, typename Stub, typename Request, typename Reply>
+  absl::StatusOr<Reply> CallNode(const std::string& name,
+                                 Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
+                                 const Request& request, Duration timeout);
+  // Returns "" for an unknown node.
+  std::string GetAddress(const Identity& node) const;
+  absl::StatusOr<std::shared_ptr<grpc::Channel>> GetChannel(const Identity& node);
+  pb::ReplicaRequest MakeLabelledRequest(const pb::VolumeLayout& layout,
+                                         const pb::ReplicaLocation& replica) const;
+
+  const RpcTransport& transport_;
+  const FleetCache& cache_;
+  std::mutex mutex_;
+  absl::flat_hash_map<std::pair<Role, std::string>, Connection> connections_;
+  absl::flat_hash_set<grpc::ClientContext*> active_contexts_;
+  bool is_cancelled_ = false;
+};
+
+// True if the callee may not have received the call, or may still execute it.
+inline bool IsOutcomeUnknown(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsCancelled(status);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,220 @@
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "base/units.h"
+#include "control/grants.h"
+#include "control/server_record.h"
+#include "control/traffic.h"
+#include "controller/grpc_services.h"
+#include "controller/operations/assignment_delivery.h"
+#include "controller/operations/attachment_operations.h"
+#include "controller/operations/host_reconciliation.h"
+#include "proto/node.grpc.pb.h"
+#include "service/address.h"
+
+namespace sidewinder {
+namespace {
+
+// Beyond these rates for the whole fleet, heartbeats become less frequent than one a second. A server's
+// heartbeat usually writes its disks' marks to etcd; a host's usually writes nothing.
+constexpr int kHostHeartbeatsPerSecond = 1000;
+constexpr int kServerHeartbeatsPerSecond = 100;
+constexpr int kMaxReportedEventCount = 100;
+constexpr size_t kMaxEventBytes = 4096;
+
+absl::Status AuthorizeNode(const grpc::ServerContext& call, Role role, const std::string& name) {
+  SW_RETURN_IF_ERROR(RequireNode(call, role, name));
+  return ValidateName(GetRoleName(role), name);
+}
+
+class NodeService final : public pb::NodeService::Service {
+ public:
+  NodeService(const ControllerContext& context, ControllerSession& session, WorkQueue& reconciliation_queue)
+      : context_(context), session_(session), reconciliation_queue_(reconciliation_queue) {}
+
+  grpc::Status SendHostHeartbeat(grpc::ServerContext* call, const pb::HostHeartbeat* request,
+                                 pb::HeartbeatReply* reply) override {
+    return FinishCall(HandleHostHeartbeat(*call, *request), reply);
+  }
+
+  grpc::Status SendServerHeartbeat(grpc::ServerContext* call, const pb::ServerHeartbeat* request,
+                                   pb::HeartbeatReply* reply) override {
+    return FinishCall(HandleServerHeartbeat(*call, *request), reply);
+  }
+
+  grpc::Status ReportEvents(grpc::ServerContext* call, const pb::ReportEventsRequest* request,
+                            pb::NodeReply*) override {
+    return ToGrpcStatus(StoreEvents(*call, *request));
+  }
+
+  grpc::Status AcquireVolume(grpc::ServerContext* call, const pb::AcquireVolumeRequest* request,
+                             pb::Grant* grant) override {
+    const auto result =
+        UpdateCallerVolume(*call, request->caller(), [&](pb::VolumeRecord& volume, Transaction&) {
+          SW_RETURN_IF_ERROR(context_.restore_detector.CheckStartupDelay(volume.created_unix_milliseconds()));
+          SW_ASSIGN_OR_RETURN(*grant, GrantVolume(volume, *request, GetUnixMilliseconds()));
+          return absl::OkStatus();
+        });
+    if (result.ok()) AddServerMarks(*grant);
+    return ToGrpcStatus(result.status());
+  }
+
+  grpc::Status FetchRecord(grpc::ServerContext* call, const pb::FetchRecordRequest* request,
+                           pb::MembershipRecord* record) override {
+    const auto fetch = [&](pb::VolumeRecord& volume, Transaction&) {
+      SW_ASSIGN_OR_RETURN(*record, FetchMembership(volume, request->caller().host(), request->generation()));
+      return absl::OkStatus();
+    };
+    return ToGrpcStatus(UpdateServedVolume(*call, request->caller(), fetch));
+  }
+
+  grpc::Status ReportRecord(grpc::ServerContext* call, const pb::ReportRecordRequest* request,
+                            pb::NodeReply*) override {
+    const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
+      return StoreMembership(volume, request->caller().host(), request->record());
+    };
+    return ToGrpcStatus(UpdateServedVolume(*call, request->caller(), store));
+  }
+
+  grpc::Status ReportDetach(grpc::ServerContext* call, const pb::ReportRecordRequest* request,
+                            pb::NodeReply*) override {
+    const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
+      return StoreDetachReport(volume, request->caller().host(), request->record());
+    };
+    return ToGrpcStatus(UpdateCallerVolume(*call, request->caller(), store).status());
+  }
+
+  grpc::Status RequestHandover(grpc::ServerContext* call, const pb::HandoverRequest* request,
+                               pb::NodeReply*) override {
+    ControllerContext context = context_;
+    context.actor = request->caller().host();
+    auto volume =
+        UpdateCallerVolume(*call, request->caller(), std::bind_front(RecordHandover, context, context.actor));
+    return ToGrpcStatus(volume.ok() ? DeliverAssignments(context, *volume).status() : volume.status());
+  }
+
+ private:
+  absl::StatusOr<pb::HeartbeatReply> HandleHostHeartbeat(const grpc::ServerContext& call,
+                                                         const pb::HostHeartbeat& heartbeat) {
+    const pb::HostRegistration& registration = heartbeat.registration();
+    SW_RETURN_IF_ERROR(AuthorizeNode(call, Role::kHost, registration.name()));
+    SW_ASSIGN_OR_RETURN(auto reply, AcceptHeartbeat({registration.name(), Role::kHost},
+                                                    heartbeat.control_mark(), heartbeat.status()));
+    const bool is_registered = context_.cache.ReadIndex([&](const FleetIndex& index) {
+      const pb::HostRegistration* stored = index.topology().FindHost(registration.name());
+      return stored != nullptr && stored->SerializeAsString() == registration.SerializeAsString();
+    });
+    if (!is_registered) {
+      SW_RETURN_IF_ERROR(ParseHostPort(registration.control_address()).status());
+      const auto store = [&](Transaction& transaction) {
+        *transaction.value.mutable_host() = registration;
+        return absl::OkStatus();
+      };
+      SW_RETURN_IF_ERROR(context_.store.UpdateValue(MakeHostKey(registration.name()), store).status());
+    }
+    ReconcileHost(context_, registration.name(), heartbeat.status(), reconciliation_queue_);
+    return reply;
+  }
+
+  absl::StatusOr<pb::HeartbeatReply> HandleServerHeartbeat(const grpc::ServerContext& call,
+                                                           const pb::ServerHeartbeat& heartbeat) {
+    const pb::ServerRegistration& registration = heartbeat.registration();
+    SW_RETURN_IF_ERROR(AuthorizeNode(call, Role::kServer, registration.name()));
+    SW_RETURN_IF_ERROR(ParseHostPort(registration.control_address()).status());
+    SW_RETURN_IF_ERROR(ParseHostPort(registration.data_address()).status());
+    SW_ASSIGN_OR_RETURN(auto reply,
+                        AcceptHeartbeat({registration.name(), Role::kServer}, heartbeat.control_mark(), {}));
+    const auto store = [&](Transaction& transaction) {
+      ApplyServerHeartbeat(*transaction.value.mutable_server(), heartbeat);
+      return absl::OkStatus();
+    };
+    SW_ASSIGN_OR_RETURN(const auto value,
+                        context_.store.UpdateValue(MakeServerKey(registration.name()), store));
+    *reply.mutable_stored_marks() = value.server().marks();
+    return reply;
+  }
+
+  absl::StatusOr<pb::HeartbeatReply> AcceptHeartbeat(const Identity& node, const pb::ControlMark& mark,
+                                                     const pb::HostStatus& status) {
+    const Duration interval = std::max<Duration>(1s, context_.cache.ReadIndex([&](const FleetIndex& index) {
+      return node.role == Role::kHost ? 1000ms * index.topology().hosts.size() / kHostHeartbeatsPerSecond
+                                      : 1000ms * index.topology().servers.size() / kServerHeartbeatsPerSecond;
+    }));
+    SW_RETURN_IF_ERROR(context_.cache.CheckReady());
+    session_.RecordHeartbeat(node, interval, SumTrafficCounters(status));
+    pb::HeartbeatReply reply;
+    reply.set_interval_milliseconds(interval / 1ms);
+    reply.mutable_control_mark()->set_revision(context_.cache.GetRevision());
+    reply.mutable_control_mark()->set_unix_milliseconds(GetUnixMilliseconds());
+    SW_RETURN_IF_ERROR(context_.restore_detector.CheckMark(node.name, mark, reply.control_mark().revision()));
+    return reply;
+  }
+
+  absl::Status StoreEvents(const grpc::ServerContext& call, const pb::ReportEventsRequest& request) {
+    if (!AuthorizeNode(call, Role::kServer, request.node()).ok()) {
+      SW_RETURN_IF_ERROR(AuthorizeNode(call, Role::kHost, request.node()));
+    }
+    if (request.events_size() > kMaxReportedEventCount) {
+      return absl::InvalidArgumentError(
+          fmt::format("{} events exceed the limit of {}", request.events_size(), kMaxReportedEventCount));
+    }
+    std::vector<etcd::RequestOp> operations;
+    for (pb::Event event : request.events()) {
+      if (event.ByteSizeLong() > kMaxEventBytes) {
+        return absl::InvalidArgumentError(fmt::format("an event of {} bytes exceeds the limit of {}",
+                                                      event.ByteSizeLong(), kMaxEventBytes));
+      }
+      event.set_actor(request.node());
+      operations.push_back(MakePutOperation(event));
+    }
+    return context_.store.ApplyOperations(operations);
+  }
+
+  // Fails with `unknown_volume_code` if etcd lacks the volume.
+  absl::StatusOr<pb::VolumeRecord> UpdateCallerVolume(
+      const grpc::ServerContext& call, const pb::VolumeCaller& caller,
+      const RecordStore::VolumeMutation& mutate,
+      absl::StatusCode unknown_volume_code = absl::StatusCode::kPermissionDenied) {
+    SW_RETURN_IF_ERROR(AuthorizeNode(call, Role::kHost, caller.host()));
+    // A volume that was recovered after a restore may have another name than the caller knows.
+    const SharedVolume cached = context_.cache.ReadIndex(
+        [&](const FleetIndex& index) { return index.FindVolumeById(caller.volume_id()); });
+    pb::VolumeLayout layout;
+    layout.set_volume_id(caller.volume_id());
+    layout.set_name(cached ? cached->layout().name() : caller.volume());
+    absl::StatusOr<pb::VolumeRecord> volume = context_.store.UpdateVolume(layout, mutate);
+    if (absl::IsNotFound(volume.status()))
+      return absl::Status(unknown_volume_code, volume.status().message());
+    return volume;
+  }
+
+  // PermissionDenied would stop a running guest, although the volume may be missing only from a restored
+  // snapshot.
+  absl::Status UpdateServedVolume(const grpc::ServerContext& call, const pb::VolumeCaller& caller,
+                                  const RecordStore::VolumeMutation& mutate) {
+    return UpdateCallerVolume(call, caller, mutate, absl::StatusCode::kUnavailable).status();
+  }
+
+  void AddServerMarks(pb::Grant& grant) const {
+    std::set<std::string> servers;
+    for (const auto& replica : grant.layout().replicas()) servers.insert(replica.server());
+    context_.cache.ReadIndex([&](const FleetIndex& index) {
+      for (const std::string& name : servers) {
+        if (const pb::ServerRecord* server = index.topology().FindServer(name)) AddDiskMarks(grant, *server);
+      }
+    });
+  }
+
+  const ControllerContext& context_;
+  ControllerSession& session_;
+  WorkQueue& reconciliation_queue_;
+};
+
+}  // namespace
+
+std::unique_ptr<grpc::Service> CreateNodeService(const ControllerContext& context, ControllerSession& session,
+                                                 WorkQueue& reconciliation_queue) {
+  return std::make_unique<NodeService>(context, session, reconciliation_queue);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,71 @@
+#include "controller/operations/assignment_delivery.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "control/ownership.h"
+#include "control/volume_health.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kForcedStopTimeout = 500ms;
+
+absl::Status RemoveOwnerAssignment(const ControllerContext& context, const pb::VolumeRecord& volume,
+                                   Duration timeout) {
+  return context.nodes.RemoveAssignment(volume.owner_host(), volume.layout().volume_id(),
+                                        volume.assignment_sequence(), timeout);
+}
+
+absl::Status StopOwner(const ControllerContext& context, const pb::VolumeRecord& volume) {
+  const std::string& owner = volume.owner_host();
+  const std::optional<pb::Assignment> assignment = MakeAssignment(volume, owner);
+  if (!assignment) return RemoveOwnerAssignment(context, volume, kHostWaitTime);
+  SW_ASSIGN_OR_RETURN(const auto status, context.nodes.ApplyAssignment(owner, *assignment, kHostWaitTime));
+  if (status.state() == pb::AttachmentStatus::STANDBY) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("host {} has not yet released volume {}", owner, volume.layout().name()));
+}
+
+absl::Status CommitTransition(const ControllerContext& context, pb::VolumeRecord& volume) {
+  const auto finish = [&](pb::VolumeRecord& current, Transaction&) {
+    FinishTransition(current, volume.assignment_sequence(), GetUnixMilliseconds());
+    return absl::OkStatus();
+  };
+  SW_ASSIGN_OR_RETURN(volume, context.store.UpdateVolume(volume.layout(), finish));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<pb::AttachmentStatus> DeliverAssignments(const ControllerContext& context,
+                                                        pb::VolumeRecord& volume, Duration wait_time) {
+  while (volume.transition() != pb::VolumeRecord::NONE) {
+    SW_RETURN_IF_ERROR(StopOwner(context, volume));
+    SW_RETURN_IF_ERROR(CommitTransition(context, volume));
+  }
+  absl::StatusOr<pb::AttachmentStatus> owner_status = pb::AttachmentStatus();
+  if (const auto assignment = MakeAssignment(volume, volume.owner_host())) {
+    owner_status = context.nodes.ApplyAssignment(volume.owner_host(), *assignment, wait_time);
+  }
+  if (const auto assignment = MakeAssignment(volume, volume.standby_host())) {
+    SW_RETURN_IF_ERROR(context.nodes.ApplyAssignment(volume.standby_host(), *assignment, 0s).status());
+  }
+  return owner_status;
+}
+
+absl::Status ForceDetach(const ControllerContext& context, pb::VolumeRecord& volume) {
+  if (volume.transition() != pb::VolumeRecord::DETACH) return absl::OkStatus();
+  RemoveOwnerAssignment(context, volume, kForcedStopTimeout).IgnoreError();
+  return CommitTransition(context, volume);
+}
+
+pb::admin::Volume DescribeUpdatedVolume(const ControllerContext& context, const pb::VolumeRecord& volume,
+                                        const pb::AttachmentStatus* live_status) {
+  pb::admin::Volume description = context.cache.ReadIndex(
+      [&](const FleetIndex& index) { return DescribeVolume(volume, index.topology(), live_status); });
+  description.set_refreshed(true);
+  return description;
+}
+
+}  // namespace sidewinder

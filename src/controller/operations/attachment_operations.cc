@@ -1,0 +1,158 @@
+#include "controller/operations/attachment_operations.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "base/units.h"
+#include "control/ownership.h"
+#include "controller/operations/assignment_delivery.h"
+
+namespace sidewinder {
+namespace {
+
+namespace admin = pb::admin;
+
+// Runs before the transaction, so that a request for a host that is down changes nothing.
+absl::Status RequireHostAnswers(const ControllerContext& context, const std::string& host,
+                                const char* advice) {
+  SW_RETURN_IF_ERROR(ValidateName("host", host));
+  const absl::Status status = context.nodes.GetHostStatus(host, {}).status();
+  if (!IsOutcomeUnknown(status)) return status;
+  return absl::FailedPreconditionError(fmt::format("{}; {}", std::string(status.message()), advice));
+}
+
+// An owner that answers detaches cleanly, after which the next owner needs only one replica.
+absl::Status DetachOwnerIf(const ControllerContext& context, const std::string& name,
+                           const std::function<bool(const pb::VolumeRecord&)>& should_detach) {
+  bool is_detaching = false;
+  const auto begin_detach = [&](pb::VolumeRecord& volume, Transaction&) {
+    is_detaching = should_detach(volume);
+    if (is_detaching) BeginDetach(volume, GetUnixMilliseconds());
+    return absl::OkStatus();
+  };
+  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(name, begin_detach));
+  return is_detaching ? ForceDetach(context, volume) : absl::OkStatus();
+}
+
+absl::StatusOr<pb::VolumeRecord> RecordAttachment(const ControllerContext& context,
+                                                  const admin::AttachVolumeRequest& request) {
+  AttachKind kind = AttachKind::kGuest;
+  EventFields event{
+      .kind = "volume_attached", .volume = request.name(), .host = request.host(), .actor = context.actor};
+  if (request.takeover()) {
+    kind = AttachKind::kTakeover;
+    event.detail = "takeover";
+  } else if (request.standby()) {
+    kind = AttachKind::kStandby;
+    event.detail = "standby";
+  }
+  return context.store.UpdateVolume(request.name(), [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    if (WasRequestApplied(volume, request.request_id())) {
+      if (MakeAssignment(volume, request.host())) return absl::OkStatus();
+      return absl::AbortedError(
+          fmt::format("a later request detached volume {} from {}", request.name(), request.host()));
+    }
+    SW_RETURN_IF_ERROR(AssignHost(volume, request.host(), kind, GetUnixMilliseconds()));
+    RememberRequest(volume, request.request_id());
+    transaction.events.push_back(MakeEvent(event));
+    return absl::OkStatus();
+  });
+}
+
+absl::Status RecordDetach(const ControllerContext& context, const admin::DetachVolumeRequest& request,
+                          pb::VolumeRecord& volume, Transaction& transaction) {
+  for (const std::string& host : {volume.standby_host(), volume.owner_host()}) {
+    if (host.empty() || volume.is_repair() || (!request.host().empty() && request.host() != host)) continue;
+    if (host == volume.owner_host()) {
+      BeginDetach(volume, GetUnixMilliseconds());
+    } else {
+      RemoveStandby(volume, GetUnixMilliseconds());
+    }
+    transaction.events.push_back(MakeEvent({.kind = "volume_detached",
+                                            .volume = request.name(),
+                                            .host = host,
+                                            .detail = request.force() ? "forced" : "",
+                                            .actor = context.actor}));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
+                                           const admin::AttachVolumeRequest& request) {
+  if (request.takeover() && request.standby())
+    return absl::InvalidArgumentError("takeover and standby exclude each other");
+  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
+  SW_RETURN_IF_ERROR(RequireHostAnswers(context, request.host(), "start it, or choose another host"));
+  const auto displaces_owner = [&](const pb::VolumeRecord& current) {
+    return (request.takeover() || (current.is_repair() && !request.standby())) &&
+           current.owner_host() != request.host() && current.standby_host().empty() &&
+           !WasRequestApplied(current, request.request_id());
+  };
+  if (displaces_owner(volume)) SW_RETURN_IF_ERROR(DetachOwnerIf(context, request.name(), displaces_owner));
+
+  SW_ASSIGN_OR_RETURN(volume, RecordAttachment(context, request));
+  const absl::StatusOr<pb::AttachmentStatus> status = DeliverAssignments(context, volume, kHostWaitTime);
+  if (status.ok()) return DescribeUpdatedVolume(context, volume, &*status);
+  if (!IsOutcomeUnknown(status.status())) {  // The host has refused.
+    admin::DetachVolumeRequest undo;
+    undo.set_name(request.name());
+    undo.set_host(request.host());
+    DetachVolume(context, undo).IgnoreError();
+  }
+  return status.status();
+}
+
+absl::StatusOr<admin::Volume> DetachVolume(const ControllerContext& context,
+                                           const admin::DetachVolumeRequest& request) {
+  SW_ASSIGN_OR_RETURN(const pb::VolumeRecord original, context.store.ReadVolume(request.name()));
+  const auto is_host_known = [&](const FleetIndex& index) {
+    return index.topology().hosts.contains(request.host());
+  };
+  if (!request.host().empty() && !context.cache.ReadIndex(is_host_known))
+    return MakeNotFoundError("host", request.host());
+  const std::string& owner = original.owner_host();
+  if (owner.empty() || original.is_repair()) return DescribeUpdatedVolume(context, original);
+  if (!request.force() && (request.host().empty() || request.host() == owner)) {
+    SW_RETURN_IF_ERROR(RequireHostAnswers(context, owner, "use --force to detach without it"));
+  }
+  SW_ASSIGN_OR_RETURN(
+      pb::VolumeRecord volume,
+      context.store.UpdateVolume(original.layout(), std::bind_front(RecordDetach, context, request)));
+  if (!original.standby_host().empty() && volume.standby_host().empty()) {
+    // A standby holds no state, so if this call is lost, its next heartbeat is soon enough.
+    context.nodes
+        .RemoveAssignment(original.standby_host(), volume.layout().volume_id(), volume.assignment_sequence(),
+                          1s)
+        .IgnoreError();
+  }
+  if (request.force()) SW_RETURN_IF_ERROR(ForceDetach(context, volume));
+  SW_RETURN_IF_ERROR(DeliverAssignments(context, volume, kHostWaitTime).status());
+  return DescribeUpdatedVolume(context, volume);
+}
+
+absl::Status RecordHandover(const ControllerContext& context, const std::string& host,
+                            pb::VolumeRecord& volume, Transaction& transaction) {
+  transaction.events.push_back(MakeEvent({.kind = "volume_handed_over",
+                                          .volume = volume.layout().name(),
+                                          .host = host,
+                                          .detail = "from " + volume.owner_host(),
+                                          .actor = context.actor}));
+  return BeginHandover(volume, host, GetUnixMilliseconds());
+}
+
+absl::StatusOr<admin::Volume> HandOverVolume(const ControllerContext& context,
+                                             const admin::HandOverVolumeRequest& request) {
+  SW_ASSIGN_OR_RETURN(
+      pb::VolumeRecord volume,
+      context.store.UpdateVolume(request.name(), std::bind_front(RecordHandover, context, request.host())));
+  SW_ASSIGN_OR_RETURN(const auto status, DeliverAssignments(context, volume, kHostWaitTime));
+  return DescribeUpdatedVolume(context, volume, &status);
+}
+
+absl::Status EndRepairAttachment(const ControllerContext& context, const std::string& name) {
+  return DetachOwnerIf(context, name, &pb::VolumeRecord::is_repair);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,81 @@
+#include "controller/operations/host_reconciliation.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "control/ownership.h"
+#include "controller/operations/assignment_delivery.h"
+
+namespace sidewinder {
+namespace {
+
+// The cache may lag the host, so this compares again with the current record.
+absl::Status ReconcileAttachment(const ControllerContext& context, const std::string& host,
+                                 const SharedVolume& cached, const pb::AttachmentStatus& status) {
+  AttachmentAction action = AttachmentAction::kNone;
+  const auto compare = [&](pb::VolumeRecord& volume, Transaction&) {
+    action = CompareAttachment(volume, host, status);
+    if (action == AttachmentAction::kStoreStatus) StoreStatus(volume, host, status);
+    return absl::OkStatus();
+  };
+  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(cached->layout(), compare));
+  switch (action) {
+    case AttachmentAction::kSendAssignment:
+      return DeliverAssignments(context, volume).status();
+    case AttachmentAction::kRemove:
+      return context.nodes.RemoveAssignment(host, volume.layout().volume_id(), volume.assignment_sequence(),
+                                            kHostWaitTime);
+    case AttachmentAction::kDeclareRestore:
+      return context.restore_detector.RecordRestore(
+          fmt::format("host {} holds a newer state of volume {}", host, volume.layout().name()),
+          volume.restore_epoch());
+    default:
+      return absl::OkStatus();
+  }
+}
+
+absl::Status ResendAssignment(const ControllerContext& context, const SharedVolume& cached) {
+  if (!context.restore_detector.CheckStartupDelay(cached->created_unix_milliseconds()).ok())
+    return absl::OkStatus();
+  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(cached->layout().name()));
+  return DeliverAssignments(context, volume).status();
+}
+
+}  // namespace
+
+void ReconcileHost(const ControllerContext& context, const std::string& host, const pb::HostStatus& status,
+                   WorkQueue& queue) {
+  absl::flat_hash_map<VolumeId, SharedVolume> reported_volumes;
+  for (const auto& attachment : status.attachments())
+    reported_volumes[attachment.assignment().layout().volume_id()] = nullptr;
+  uint64_t restore_epoch = 0;
+  const std::vector<SharedVolume> assigned_volumes = context.cache.ReadIndex([&](const FleetIndex& index) {
+    restore_epoch = index.topology().cluster.restore_epoch();
+    for (auto& [volume_id, volume] : reported_volumes) volume = index.FindVolumeById(volume_id);
+    return index.ListHostVolumes(host);
+  });
+  const auto submit = [&](VolumeId volume_id, WorkQueue::Job job) {
+    queue.SubmitLatest(fmt::format("reconcile volume {:016x} on {}", volume_id, host), std::move(job));
+  };
+
+  for (const auto& attachment : status.attachments()) {
+    const VolumeId volume_id = attachment.assignment().layout().volume_id();
+    const SharedVolume& volume = reported_volumes[volume_id];
+    if (volume == nullptr) {
+      if (!IsAttachmentDefunct(attachment)) continue;
+      submit(volume_id, std::bind_front(&NodeClient::RemoveAssignment, &context.nodes, host, volume_id,
+                                        attachment.assignment().sequence(), kHostWaitTime));
+    } else if (volume->restore_epoch() >= restore_epoch &&
+               CompareAttachment(*volume, host, attachment) != AttachmentAction::kNone) {
+      submit(volume_id, std::bind_front(ReconcileAttachment, context, host, volume, attachment));
+    }
+  }
+  for (const SharedVolume& volume : assigned_volumes) {
+    if (volume->restore_epoch() >= restore_epoch &&
+        !reported_volumes.contains(volume->layout().volume_id())) {
+      submit(volume->layout().volume_id(), std::bind_front(ResendAssignment, context, volume));
+    }
+  }
+}
+
+}  // namespace sidewinder

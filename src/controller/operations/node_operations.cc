@@ -1,0 +1,251 @@
+#include "controller/operations/node_operations.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "base/units.h"
+#include "control/cluster_health.h"
+#include "control/layout_changes.h"
+#include "control/maintenance.h"
+#include "control/rebalance.h"
+#include "control/server_record.h"
+#include "controller/fleet_view.h"
+#include "controller/operations/assignment_delivery.h"
+#include "controller/operations/repair_execution.h"
+#include "controller/work_queue.h"
+
+namespace sidewinder {
+namespace {
+
+namespace admin = pb::admin;
+
+constexpr size_t kDefaultMaxMoveCount = 100;
+
+absl::StatusOr<FleetSnapshot> TakeCurrentSnapshot(const ControllerContext& context) {
+  if (!context.cache.SynchronizeWithEtcd()) return absl::UnavailableError("etcd does not answer");
+  SW_RETURN_IF_ERROR(context.cache.CheckReady());
+  return context.cache.TakeSnapshot();
+}
+
+struct LostReplica {
+  SharedVolume volume;
+  ReplicaId replica_id = 0;
+};
+
+// On a server that is up, only the replicas that it is known to have lost are affected.
+std::vector<LostReplica> AssessServerLoss(const std::vector<LiveVolume>& volumes, const Topology& topology,
+                                          const std::string& server, admin::DeclareServerLostReply& reply) {
+  std::vector<LostReplica> lost_replicas;
+  for (const auto& [volume, status] : volumes) {
+    const VolumeHealth health = AssessVolume(*volume, topology, status.get());
+    const bool owner_is_serving = status != nullptr && status->state() != pb::AttachmentStatus::OPENING;
+    for (const ReplicaAssessment& replica : health.replicas) {
+      const bool is_intact = replica.condition == ReplicaCondition::kAvailable ||
+                             replica.condition == ReplicaCondition::kUnreachable;
+      if (replica.location->server() != server || (topology.IsServerUp(server) && is_intact)) continue;
+      reply.set_volume_count(reply.volume_count() + 1);
+      const LossRisk risk =
+          AssessReplicaLoss(*volume, health, replica.location->replica_id(), owner_is_serving);
+      if (risk == LossRisk::kLost) {
+        reply.add_lost_volumes(volume->layout().name());
+        continue;
+      }
+      if (risk == LossRisk::kUncertain || !topology.IsVerified(*volume))
+        reply.add_uncertain_volumes(volume->layout().name());
+      lost_replicas.push_back({volume, replica.location->replica_id()});
+    }
+  }
+  return lost_replicas;
+}
+
+absl::Status CommitReplicaLoss(const ControllerContext& context, const LostReplica& lost) {
+  const auto mark_lost = [&](pb::VolumeRecord& volume, Transaction&) {
+    if (FindReplica(volume, lost.replica_id) != nullptr)
+      MarkReplicaLost(volume, lost.replica_id, GetUnixMilliseconds());
+    return absl::OkStatus();
+  };
+  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(lost.volume->layout(), mark_lost));
+  DeliverAssignments(context, volume).IgnoreError();  // The owner may be down too.
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<admin::Server> DrainServer(const ControllerContext& context,
+                                          const admin::DrainServerRequest& request) {
+  const auto set_draining = [&](pb::ServerRecord& server, Transaction& transaction) {
+    const std::string disk_name = request.has_disk() ? fmt::format("disk {}", request.disk()) : "";
+    if (request.has_disk()) {
+      const pb::DiskReport* disk = FindDiskByIndex(server.report(), request.disk());
+      if (disk == nullptr || disk->disk_id() == 0)
+        return MakeNotFoundError(disk_name, "of server " + request.server());
+      SetIdPresent(*server.mutable_draining_disk_ids(), disk->disk_id(), !request.cancel());
+    } else if (request.cancel()) {
+      server.clear_draining();
+      server.clear_draining_disk_ids();
+      server.clear_lost();
+    } else {
+      server.set_draining(true);
+    }
+    transaction.events.push_back(MakeEvent({.kind = request.cancel() ? "drain_cancelled" : "drain_started",
+                                            .server = request.server(),
+                                            .detail = disk_name,
+                                            .actor = context.actor}));
+    return absl::OkStatus();
+  };
+  SW_ASSIGN_OR_RETURN(const pb::ServerRecord server,
+                      context.store.UpdateServer(request.server(), set_draining));
+  return DescribeServer(server, context.cache.CopyTopology());
+}
+
+absl::StatusOr<admin::CheckOkToStopReply> CheckOkToStop(const ControllerContext& context,
+                                                        const admin::CheckOkToStopRequest& request) {
+  if (request.servers().empty()) return absl::InvalidArgumentError("servers is empty");
+  SW_ASSIGN_OR_RETURN(FleetSnapshot fleet, TakeCurrentSnapshot(context));
+  const std::set<std::string> servers(request.servers().begin(), request.servers().end());
+  for (const std::string& server : servers) {
+    if (fleet.topology.FindServer(server) == nullptr) return MakeNotFoundError("server", server);
+  }
+  std::erase_if(fleet.volumes, [&](const SharedVolume& volume) {
+    return std::ranges::none_of(servers,
+                                [&](const std::string& server) { return HasReplicaOn(*volume, server); });
+  });
+  const FleetView view(context);
+  view.ProbeServers(fleet.topology);
+  admin::CheckOkToStopReply reply;
+  for (const auto& [volume, status] : view.QueryOwners(fleet.volumes, fleet.topology)) {
+    if (DependsOnServers(AssessVolume(*volume, fleet.topology, status.get()), servers)) {
+      reply.add_blocking_volumes(volume->layout().name());
+    }
+  }
+  reply.set_ok(reply.blocking_volumes().empty());
+  return reply;
+}
+
+absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
+    const ControllerContext& context, const admin::DeclareServerLostRequest& request) {
+  SW_ASSIGN_OR_RETURN(FleetSnapshot fleet, TakeCurrentSnapshot(context));
+  if (fleet.topology.FindServer(request.server()) == nullptr)
+    return MakeNotFoundError("server", request.server());
+  std::erase_if(fleet.volumes,
+                [&](const SharedVolume& volume) { return !HasReplicaOn(*volume, request.server()); });
+  const FleetView view(context);
+  view.ProbeServers(fleet.topology);
+  admin::DeclareServerLostReply reply;
+  const std::vector<LostReplica> lost_replicas = AssessServerLoss(
+      view.QueryOwners(fleet.volumes, fleet.topology), fleet.topology, request.server(), reply);
+  const bool is_up = fleet.topology.IsServerUp(request.server());
+  if (is_up && reply.volume_count() == 0) {
+    return absl::FailedPreconditionError(fmt::format(
+        "server {} is up and has all of its replicas; drain it, or stop it first", request.server()));
+  }
+  if (!request.allow_data_loss()) return reply;
+
+  const auto mark_lost = [&](pb::ServerRecord& server, Transaction&) {
+    server.set_lost(server.lost() || !is_up);
+    return absl::OkStatus();
+  };
+  SW_RETURN_IF_ERROR(context.store.UpdateServer(request.server(), mark_lost).status());
+  const std::string detail = fmt::format("{} volumes, {} lost, {} uncertain", reply.volume_count(),
+                                         reply.lost_volumes_size(), reply.uncertain_volumes_size());
+  context.store.RecordEvent(MakeEvent({.kind = "server_declared_lost",
+                                       .server = request.server(),
+                                       .detail = detail,
+                                       .actor = context.actor}));
+  SW_RETURN_IF_ERROR(
+      RunForEach(lost_replicas, NodeClient::kFanOut, std::bind_front(CommitReplicaLoss, context)));
+  reply.set_applied(true);
+  return reply;
+}
+
+absl::Status RemoveNode(const ControllerContext& context, const Identity& node) {
+  const std::string role = GetRoleName(node.role);
+  const bool is_server = node.role == Role::kServer;
+  SW_RETURN_IF_ERROR(ValidateName(role, node.name));
+  SW_ASSIGN_OR_RETURN(const FleetSnapshot fleet, TakeCurrentSnapshot(context));
+  const int64_t volume_count = is_server ? fleet.topology.GetServerProvisioning(node.name).replica_count
+                                         : fleet.topology.GetHostVolumeCount(node.name);
+  if (volume_count > 0) {
+    return absl::FailedPreconditionError(fmt::format("{} {} holds {} volumes; {} first", role, node.name,
+                                                     volume_count, is_server ? "drain it" : "detach them"));
+  }
+  if (is_server ? context.nodes.GetServerReport(node.name).ok()
+                : context.nodes.GetHostStatus(node.name, {}).ok()) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} {} is up and would register again; stop it first", role, node.name));
+  }
+  const auto erase_record = [&](Transaction& transaction) {
+    if (transaction.value.record_case() == pb::StoredValue::RECORD_NOT_SET)
+      return MakeNotFoundError(role, node.name);
+    transaction.value.clear_record();
+    transaction.events.push_back(MakeEvent({.kind = role + "_removed",
+                                            .server = is_server ? node.name : "",
+                                            .host = is_server ? "" : node.name,
+                                            .actor = context.actor}));
+    return absl::OkStatus();
+  };
+  return context.store
+      .UpdateValue(is_server ? MakeServerKey(node.name) : MakeHostKey(node.name), erase_record)
+      .status();
+}
+
+absl::StatusOr<admin::RebalanceReply> RebalanceDisks(const ControllerContext& context,
+                                                     const admin::RebalanceRequest& request) {
+  SW_ASSIGN_OR_RETURN(const FleetSnapshot fleet, TakeCurrentSnapshot(context));
+  const size_t max_move_count =
+      request.max_move_count() == 0 ? kDefaultMaxMoveCount : request.max_move_count();
+  const auto steps = PlanRebalance(fleet, context.policy.overcommit_ratio, max_move_count, GetThreadRandom());
+  admin::RebalanceReply reply;
+  for (const RepairStep& step : steps) {
+    const pb::ReplicaLocation& old_replica = *FindReplica(*step.volume, step.old_replica_id);
+    admin::Move& move = *reply.add_moves();
+    move.set_volume(step.volume->layout().name());
+    move.set_from_server(old_replica.server());
+    move.set_from_disk(old_replica.disk_index());
+    move.set_to_server(step.replica.server());
+    move.set_to_disk(step.replica.disk_index());
+  }
+  if (request.dry_run()) return reply;
+  SW_RETURN_IF_ERROR(RunForEach(steps, NodeClient::kFanOut, [&](const RepairStep& step) {
+    return ExecuteRepairStep(context, step).status();
+  }));
+  return reply;
+}
+
+absl::Status SetBackgroundLimit(const ControllerContext& context,
+                                const admin::SetBackgroundLimitRequest& request) {
+  const double fraction = request.background_fraction();
+  const std::string detail = fmt::format("background_fraction={}", fraction);
+  if (!(fraction >= 0 && fraction <= 1))
+    return absl::InvalidArgumentError(detail + " must be between 0 and 1");
+  SW_RETURN_IF_ERROR(context.cache.CheckReady());
+  std::vector<std::string> servers = {request.server()};
+  if (request.server().empty()) {
+    const Topology topology = context.cache.CopyTopology();
+    servers.clear();
+    for (const auto& [name, server] : topology.servers) {
+      if (topology.IsServerUp(name)) servers.push_back(name);
+    }
+  }
+  SW_RETURN_IF_ERROR(RunForEach(servers, NodeClient::kFanOut, [&](const std::string& server) {
+    return context.nodes.SetBackgroundLimit(server, fraction);
+  }));
+  context.store.RecordEvent(MakeEvent({.kind = "background_limit_set",
+                                       .server = request.server(),
+                                       .detail = detail,
+                                       .actor = context.actor}));
+  return absl::OkStatus();
+}
+
+absl::Status SetFault(const ControllerContext& context, const admin::SetFaultRequest& request) {
+  SW_RETURN_IF_ERROR(context.cache.CheckReady());
+  SW_RETURN_IF_ERROR(context.nodes.SetDiskFault(request.server(), request.fault()));
+  context.store.RecordEvent(
+      MakeEvent({.kind = request.fault().has_clear_all() ? "fault_cleared" : "fault_set",
+                 .server = request.server(),
+                 .detail = request.fault().ShortDebugString(),
+                 .actor = context.actor}));
+  return absl::OkStatus();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,76 @@
+#include "controller/operations/repair_execution.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/status_macros.h"
+#include "control/layout_changes.h"
+#include "controller/operations/assignment_delivery.h"
+
+namespace sidewinder {
+namespace {
+
+void AddStepEvents(const ControllerContext& context, const RepairStep& step, Transaction& transaction) {
+  const std::string& name = step.volume->layout().name();
+  if (step.kind == RepairStep::Kind::kReplace) {
+    const pb::ReplicaLocation* old_replica = FindReplica(*step.volume, step.old_replica_id);
+    transaction.events.push_back(MakeEvent({.kind = "replica_move_started",
+                                            .volume = name,
+                                            .server = old_replica == nullptr ? "" : old_replica->server(),
+                                            .detail = fmt::format("to {} disk {}: {}", step.replica.server(),
+                                                                  step.replica.disk_index(), step.reason),
+                                            .actor = context.actor}));
+  } else if (step.kind == RepairStep::Kind::kAttach) {
+    transaction.events.push_back(MakeEvent({.kind = "repair_attached", .volume = name, .host = step.host}));
+  }
+  for (const pb::Tombstone& tombstone : transaction.tombstones) {
+    transaction.events.push_back(
+        MakeEvent({.kind = "replica_removed", .volume = name, .server = tombstone.replica().server()}));
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& context, const RepairStep& step,
+                                                   uint64_t request_id) {
+  const pb::VolumeLayout& layout = step.volume->layout();
+  const bool adds_replica = step.kind == RepairStep::Kind::kReplace;
+  if (adds_replica) {
+    if (const absl::Status status = context.nodes.CreateReplica(layout, step.replica); !status.ok()) {
+      DiscardReplica(context, layout.volume_id(), step.replica);
+      return status;
+    }
+  }
+  auto volume = context.store.UpdateVolume(layout, [&](pb::VolumeRecord& current, Transaction& transaction) {
+    // An attempt whose reply was lost may have committed.
+    if (adds_replica && FindReplica(current, step.replica.replica_id()) != nullptr) return absl::OkStatus();
+    SW_ASSIGN_OR_RETURN(transaction.tombstones, ApplyRepairStep(current, step, GetUnixMilliseconds()));
+    RememberRequest(current, request_id);
+    AddStepEvents(context, step, transaction);
+    return absl::OkStatus();
+  });
+  if (volume.ok()) {
+    DeliverAssignments(context, *volume).IgnoreError();  // The host's next heartbeat causes a retry.
+  } else if (adds_replica && !IsOutcomeUnknown(volume.status())) {
+    DiscardReplica(context, layout.volume_id(), step.replica);
+  }
+  return volume;
+}
+
+void DiscardReplica(const ControllerContext& context, VolumeId volume_id,
+                    const pb::ReplicaLocation& replica) {
+  const absl::Status status =
+      context.store.ApplyOperations({MakePutOperation(MakeTombstone(volume_id, replica))});
+  if (!status.ok()) {
+    spdlog::warn("unused replica {:016x} may remain on {}: {}", replica.replica_id(), replica.server(),
+                 status.ToString());
+  }
+}
+
+absl::StatusOr<pb::ReplicaLocation> PlaceReplica(const ControllerContext& context,
+                                                 const PlacementRequest& request) {
+  return context.cache.ReadIndex([&](const FleetIndex& index) {
+    return Placer(index.topology(), context.policy.overcommit_ratio, GetThreadRandom()).PlaceReplica(request);
+  });
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "control/repair_planner.h"
+#include "controller/context.h"
+
+namespace sidewinder {
+
+// Creates the step's replica if it has one, commits the step and tells the hosts. Aborted if the volume has
+// changed since the planning. A replica is created only before a layout names it, so a missing one never
+// reappears empty.
+absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& context, const RepairStep& step,
+                                                   uint64_t request_id = 0);
+
+// Orders the deletion of a replica that is certain never to enter a layout.
+void DiscardReplica(const ControllerContext& context, VolumeId volume_id, const pb::ReplicaLocation& replica);
+
+// Places one replica by the cache's current topology.
+absl::StatusOr<pb::ReplicaLocation> PlaceReplica(const ControllerContext& context,
+                                                 const PlacementRequest& request);
+
+}  // namespace sidewinder

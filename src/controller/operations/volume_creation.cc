@@ -1,0 +1,172 @@
+#include "controller/operations/volume_creation.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "base/units.h"
+#include "control/maintenance.h"
+#include "controller/fleet_view.h"
+#include "controller/operations/assignment_delivery.h"
+#include "controller/operations/repair_execution.h"
+
+namespace sidewinder {
+namespace {
+
+namespace admin = pb::admin;
+
+constexpr size_t kMaxFailedServerCount = 3;
+
+absl::Status MakeExistsError(const std::string& name) {
+  return absl::AlreadyExistsError(fmt::format("volume {} already exists", name));
+}
+
+// Returns the volume that an earlier attempt of the request created, or nothing if `name` is free.
+absl::StatusOr<std::optional<pb::VolumeRecord>> FindCreatedVolume(const ControllerContext& context,
+                                                                  const std::string& name,
+                                                                  uint64_t request_id) {
+  const absl::StatusOr<pb::VolumeRecord> volume = context.store.ReadVolume(name);
+  if (absl::IsNotFound(volume.status())) return std::nullopt;
+  SW_RETURN_IF_ERROR(volume.status());
+  if (!WasRequestApplied(*volume, request_id)) return MakeExistsError(name);
+  return std::optional(*volume);
+}
+
+pb::VolumeLayout MakeEmptyLayout(const std::string& name, uint64_t size_bytes) {
+  pb::VolumeLayout layout;
+  layout.set_volume_id(GenerateId(GetThreadRandom()));
+  layout.set_name(name);
+  layout.set_size_bytes(size_bytes);
+  return layout;
+}
+
+void DiscardReplicas(const ControllerContext& context, const pb::VolumeLayout& layout) {
+  for (const auto& replica : layout.replicas()) DiscardReplica(context, layout.volume_id(), replica);
+}
+
+// A server may have failed since its last heartbeat, so automatic placement tries others.
+absl::Status CreateReplicas(const ControllerContext& context, const admin::CreateVolumeRequest& request,
+                            pb::VolumeLayout& layout) {
+  std::vector<std::string> failed_servers;
+  while (true) {
+    PlacementRequest placement{.size_bytes = layout.size_bytes(), .excluded_servers = failed_servers};
+    layout.clear_replicas();
+    for (int index = 0; index < 2; ++index) {
+      if (!request.servers().empty()) placement.required_server = request.servers(index);
+      SW_ASSIGN_OR_RETURN(*layout.add_replicas(), PlaceReplica(context, placement));
+      placement.peer_servers.push_back(layout.replicas(index).server());
+    }
+    absl::Status status;
+    for (const auto& replica : layout.replicas()) {
+      status = context.nodes.CreateReplica(layout, replica);
+      if (status.ok()) continue;
+      failed_servers.push_back(replica.server());
+      break;
+    }
+    if (status.ok()) return status;
+    DiscardReplicas(context, layout);
+    if (!request.servers().empty() || failed_servers.size() == kMaxFailedServerCount) return status;
+  }
+}
+
+absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
+                                              const pb::VolumeLayout& layout, uint64_t request_id,
+                                              const EventFields& event) {
+  const auto stored = context.store.UpdateValue(MakeVolumeKey(layout.name()), [&](Transaction& transaction) {
+    if (transaction.value.has_volume()) {
+      const pb::VolumeRecord& existing = transaction.value.volume();
+      const bool is_own =
+          existing.layout().volume_id() == layout.volume_id() || WasRequestApplied(existing, request_id);
+      return is_own ? absl::OkStatus() : MakeExistsError(layout.name());
+    }
+    pb::VolumeRecord& volume = *transaction.value.mutable_volume() =
+        MakeVolumeRecord(layout, GetUnixMilliseconds());
+    volume.set_restore_epoch(context.cache.GetRestoreEpoch());
+    RememberRequest(volume, request_id);
+    transaction.events.push_back(MakeEvent(event));
+    return absl::OkStatus();
+  });
+  if (stored.ok() ? stored->volume().layout().volume_id() != layout.volume_id()
+                  : !IsOutcomeUnknown(stored.status())) {
+    DiscardReplicas(context, layout);
+  }
+  SW_RETURN_IF_ERROR(stored.status());
+  return stored->volume();
+}
+
+absl::StatusOr<pb::ReplicaLocation> FindSalvageSource(const ControllerContext& context,
+                                                      const std::string& name) {
+  SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume, context.store.ReadVolume(name));
+  const FleetView view(context);
+  Topology topology = context.cache.CopyTopology();
+  view.ProbeServers(topology);
+  const auto live_volumes = view.QueryOwners({std::make_shared<pb::VolumeRecord>(volume)}, topology);
+  return ChooseSalvageSource(volume, AssessVolume(volume, topology, live_volumes.front().status.get()));
+}
+
+// The new volume starts with one replica, on the disk of the source. The leader adds the second.
+absl::StatusOr<pb::VolumeRecord> CopyStaleReplica(const ControllerContext& context,
+                                                  const admin::SalvageVolumeRequest& request,
+                                                  const pb::ReplicaLocation& source) {
+  SW_ASSIGN_OR_RETURN(const pb::VolumeRecord original, context.store.ReadVolume(request.name()));
+  pb::VolumeLayout layout = MakeEmptyLayout(request.new_name(), original.layout().size_bytes());
+  pb::ReplicaLocation& target = *layout.add_replicas() = source;
+  target.set_replica_id(GenerateId(GetThreadRandom()));
+  target.clear_retiring();
+  absl::Status status = context.nodes.CreateReplica(layout, target);
+  if (status.ok()) status = context.nodes.CopyReplica(source.replica_id(), target);
+  // If an in-sync replica has returned, a resync may have changed the source during the copy.
+  if (status.ok()) status = FindSalvageSource(context, request.name()).status();
+  if (!status.ok()) {
+    DiscardReplicas(context, layout);
+    return status;
+  }
+  return CommitVolume(context, layout, request.request_id(),
+                      {.kind = "volume_salvaged",
+                       .volume = request.name(),
+                       .server = source.server(),
+                       .detail = "into " + request.new_name(),
+                       .actor = context.actor});
+}
+
+}  // namespace
+
+absl::StatusOr<admin::Volume> CreateVolume(const ControllerContext& context,
+                                           const admin::CreateVolumeRequest& request) {
+  SW_RETURN_IF_ERROR(ValidateVolumeSize(request.size_bytes()));
+  if (!request.servers().empty() &&
+      (request.servers_size() != 2 || request.servers(0) == request.servers(1))) {
+    return absl::InvalidArgumentError(
+        fmt::format("servers={} must name two different servers", fmt::join(request.servers(), ",")));
+  }
+  SW_ASSIGN_OR_RETURN(auto volume, FindCreatedVolume(context, request.name(), request.request_id()));
+  if (!volume) {
+    pb::VolumeLayout layout = MakeEmptyLayout(request.name(), request.size_bytes());
+    SW_RETURN_IF_ERROR(CreateReplicas(context, request, layout));
+    const std::string detail = fmt::format("{} on {} and {}", FormatSize(layout.size_bytes()),
+                                           layout.replicas(0).server(), layout.replicas(1).server());
+    const EventFields event{
+        .kind = "volume_created", .volume = request.name(), .detail = detail, .actor = context.actor};
+    SW_ASSIGN_OR_RETURN(volume, CommitVolume(context, layout, request.request_id(), event));
+  }
+  return DescribeUpdatedVolume(context, *volume);
+}
+
+absl::StatusOr<admin::SalvageVolumeReply> SalvageVolume(const ControllerContext& context,
+                                                        const admin::SalvageVolumeRequest& request) {
+  admin::SalvageVolumeReply reply;
+  reply.set_warning(fmt::format(
+      "{} may lack any write made to {} since the replica was last in sync (see its replica_ejected "
+      "event), and an interrupted resync leaves old and new blocks mixed, so check its file systems",
+      request.new_name(), request.name()));
+  SW_ASSIGN_OR_RETURN(auto volume, FindCreatedVolume(context, request.new_name(), request.request_id()));
+  if (!volume) {
+    SW_ASSIGN_OR_RETURN(const pb::ReplicaLocation source, FindSalvageSource(context, request.name()));
+    if (!request.allow_data_loss())
+      return absl::FailedPreconditionError(reply.warning() + "; use --allow-data-loss to proceed");
+    SW_ASSIGN_OR_RETURN(volume, CopyStaleReplica(context, request, source));
+  }
+  *reply.mutable_volume() = DescribeUpdatedVolume(context, *volume);
+  return reply;
+}
+
+}  // namespace sidewinder

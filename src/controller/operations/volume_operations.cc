@@ -1,0 +1,169 @@
+#include "controller/operations/volume_operations.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "base/units.h"
+#include "control/layout_changes.h"
+#include "control/ownership.h"
+#include "controller/operations/assignment_delivery.h"
+#include "controller/operations/attachment_operations.h"
+#include "controller/operations/repair_execution.h"
+
+namespace sidewinder {
+namespace {
+
+namespace admin = pb::admin;
+
+// Long enough for the host to open the volume and to report the scrub's progress.
+constexpr uint64_t kScrubHoldMilliseconds = 60'000;
+
+absl::StatusOr<RepairStep> PlanMove(const ControllerContext& context, const pb::VolumeRecord& volume,
+                                    const admin::MoveVolumeRequest& request) {
+  const auto kept_replicas = ListKeptReplicas(volume);
+  const auto old_replica =
+      std::ranges::find(kept_replicas, request.from_server(), &pb::ReplicaLocation::server);
+  if (old_replica == kept_replicas.end()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "volume {} {} server {}", request.name(),
+        HasReplicaOn(volume, request.from_server()) ? "is already moving from" : "has no replica on",
+        request.from_server()));
+  }
+  PlacementRequest placement = MakeReplacementRequest(volume, (*old_replica)->replica_id());
+  placement.excluded_servers = {request.from_server()};
+  placement.required_server = request.to_server();
+  SW_ASSIGN_OR_RETURN(const pb::ReplicaLocation location, PlaceReplica(context, placement));
+  return RepairStep{.kind = RepairStep::Kind::kReplace,
+                    .volume = std::make_shared<pb::VolumeRecord>(volume),
+                    .replica = location,
+                    .old_replica_id = (*old_replica)->replica_id(),
+                    .reason = "requested"};
+}
+
+absl::StatusOr<admin::Volume> ChangeLayout(const ControllerContext& context, const std::string& name,
+                                           const RecordStore::VolumeMutation& mutate) {
+  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(name, mutate));
+  // A host's next heartbeat, and a server's next audit, repeat the calls that fail.
+  DeliverAssignments(context, volume).IgnoreError();
+  for (const auto& replica : volume.layout().replicas()) {
+    context.nodes.SetReplicaLabel(volume.layout(), replica).IgnoreError();
+  }
+  return DescribeUpdatedVolume(context, volume);
+}
+
+// Attaches a detached volume for repair. The leader detaches it once it is idle and not held.
+absl::Status HoldForScrub(const ControllerContext& context, pb::VolumeRecord& volume, Transaction&) {
+  if (!volume.owner_host().empty() && !volume.is_repair()) return absl::OkStatus();
+  const Topology topology = context.cache.CopyTopology();
+  if (std::ranges::count_if(AssessVolume(volume, topology).replicas, &ReplicaAssessment::IsSource) < 2) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} has fewer than two available in-sync replicas", volume.layout().name()));
+  }
+  volume.set_hold_until_unix_milliseconds(GetUnixMilliseconds() + kScrubHoldMilliseconds);
+  if (volume.is_repair()) return absl::OkStatus();
+  const auto host = Placer(topology, context.policy.overcommit_ratio, GetThreadRandom()).ChooseRepairHost();
+  if (!host) return absl::FailedPreconditionError("no host is up to run the scrub");
+  return AssignHost(volume, *host, AttachKind::kRepair, GetUnixMilliseconds());
+}
+
+}  // namespace
+
+absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteVolumeRequest& request) {
+  const auto erase_record = [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    if (request.volume_id() != 0 && request.volume_id() != volume.layout().volume_id())
+      return absl::OkStatus();
+    if (!volume.owner_host().empty() && !volume.is_repair()) {
+      return absl::FailedPreconditionError(
+          fmt::format("volume {} is attached to {}; detach it first", request.name(), volume.owner_host()));
+    }
+    for (const auto& replica : volume.layout().replicas()) {
+      transaction.tombstones.push_back(MakeTombstone(volume.layout().volume_id(), replica));
+    }
+    transaction.events.push_back(
+        MakeEvent({.kind = "volume_deleted", .volume = request.name(), .actor = context.actor}));
+    transaction.value.clear_record();
+    return absl::OkStatus();
+  };
+  absl::Status status = EndRepairAttachment(context, request.name());
+  if (status.ok()) status = context.store.UpdateVolume(request.name(), erase_record).status();
+  return absl::IsNotFound(status) && request.volume_id() != 0 ? absl::OkStatus() : status;
+}
+
+absl::StatusOr<admin::Volume> MoveVolume(const ControllerContext& context,
+                                         const admin::MoveVolumeRequest& request) {
+  SW_RETURN_IF_ERROR(ValidateName("server", request.from_server()));
+  if (request.to_server() == request.from_server()) {
+    return absl::InvalidArgumentError(fmt::format("to_server={} equals from_server", request.to_server()));
+  }
+  while (true) {
+    SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
+    if (WasRequestApplied(volume, request.request_id())) return DescribeUpdatedVolume(context, volume);
+    SW_ASSIGN_OR_RETURN(const RepairStep step, PlanMove(context, volume, request));
+    const absl::StatusOr<pb::VolumeRecord> moved = ExecuteRepairStep(context, step, request.request_id());
+    if (moved.ok()) return DescribeUpdatedVolume(context, *moved);
+    if (!absl::IsAborted(moved.status())) return moved.status();
+  }
+}
+
+absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
+                                           const admin::ResizeVolumeRequest& request) {
+  return ChangeLayout(context, request.name(), [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    const uint64_t old_size_bytes = volume.layout().size_bytes();
+    SW_RETURN_IF_ERROR(GrowVolume(volume, request.size_bytes(), GetUnixMilliseconds()));
+    const std::string detail =
+        fmt::format("from {} to {}", FormatSize(old_size_bytes), FormatSize(request.size_bytes()));
+    transaction.events.push_back(MakeEvent(
+        {.kind = "volume_resized", .volume = request.name(), .detail = detail, .actor = context.actor}));
+    return context.cache.ReadIndex([&](const FleetIndex& index) {
+      return Placer(index.topology(), context.policy.overcommit_ratio, GetThreadRandom())
+          .CheckGrowth(volume, request.size_bytes() - old_size_bytes);
+    });
+  });
+}
+
+absl::StatusOr<admin::Volume> SetVolumeLimits(const ControllerContext& context,
+                                              const admin::SetVolumeLimitsRequest& request) {
+  return ChangeLayout(context, request.name(), [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    pb::VolumeLayout& layout = *volume.mutable_layout();
+    const std::pair old_limits(layout.iops_limit(), layout.bytes_per_second_limit());
+    if (request.has_iops_limit()) layout.set_iops_limit(request.iops_limit());
+    if (request.has_bytes_per_second_limit())
+      layout.set_bytes_per_second_limit(request.bytes_per_second_limit());
+    if (old_limits == std::pair(layout.iops_limit(), layout.bytes_per_second_limit()))
+      return absl::OkStatus();
+    RaiseLayoutRevision(volume, GetUnixMilliseconds());
+    const std::string detail = fmt::format("iops_limit={} bytes_per_second_limit={}", layout.iops_limit(),
+                                           layout.bytes_per_second_limit());
+    transaction.events.push_back(MakeEvent(
+        {.kind = "volume_limits_set", .volume = request.name(), .detail = detail, .actor = context.actor}));
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<admin::ScrubReport> ScrubVolume(const ControllerContext& context,
+                                               const admin::VolumeRequest& request) {
+  pb::VolumeRecord volume;
+  while (volume.owner_host().empty()) {  // The delivery may finish a detach that was in progress.
+    SW_ASSIGN_OR_RETURN(volume,
+                        context.store.UpdateVolume(request.name(), std::bind_front(HoldForScrub, context)));
+    SW_RETURN_IF_ERROR(DeliverAssignments(context, volume, kHostWaitTime).status());
+  }
+  const auto result = context.nodes.ScrubAttachment(volume.owner_host(), volume.layout().volume_id());
+  const auto store_result = [&](pb::VolumeRecord& current, Transaction& transaction) {
+    current.clear_hold_until_unix_milliseconds();
+    if (!result.ok()) return absl::OkStatus();
+    current.mutable_last_scrub()->set_unix_milliseconds(GetUnixMilliseconds());
+    current.mutable_last_scrub()->set_compared_bytes(result->compared_bytes());
+    current.mutable_last_scrub()->set_mismatch_bytes(result->mismatch_bytes());
+    const std::string detail = fmt::format("compared_bytes={} mismatch_bytes={}", result->compared_bytes(),
+                                           result->mismatch_bytes());
+    transaction.events.push_back(MakeEvent(
+        {.kind = "volume_scrubbed", .volume = request.name(), .detail = detail, .actor = context.actor}));
+    return absl::OkStatus();
+  };
+  SW_ASSIGN_OR_RETURN(volume, context.store.UpdateVolume(volume.layout(), store_result));
+  SW_RETURN_IF_ERROR(result.status());
+  return DescribeUpdatedVolume(context, volume).last_scrub();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "controller/context.h"
+#include "proto/admin.pb.h"
+
+// The calls of proto/admin.proto that change or check an existing volume's storage.
+namespace sidewinder {
+
+absl::Status DeleteVolume(const ControllerContext& context, const pb::admin::DeleteVolumeRequest& request);
+absl::StatusOr<pb::admin::Volume> MoveVolume(const ControllerContext& context,
+                                             const pb::admin::MoveVolumeRequest& request);
+absl::StatusOr<pb::admin::Volume> ResizeVolume(const ControllerContext& context,
+                                               const pb::admin::ResizeVolumeRequest& request);
+absl::StatusOr<pb::admin::Volume> SetVolumeLimits(const ControllerContext& context,
+                                                  const pb::admin::SetVolumeLimitsRequest& request);
+absl::StatusOr<pb::admin::ScrubReport> ScrubVolume(const ControllerContext& context,
+                                                   const pb::admin::VolumeRequest& request);
+
+}  // namespace sidewinder

@@ -1,0 +1,81 @@
+#include "controller/run_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "absl/cleanup/cleanup.h"
+#include "base/status_macros.h"
+#include "controller/controller_config.h"
+#include "controller/controller_metrics.h"
+#include "controller/grpc_services.h"
+#include "controller/leader/leader_loop.h"
+#include "service/daemon.h"
+
+namespace sidewinder {
+namespace {
+
+// Each call in progress takes a thread. This covers one call from each host of a frozen server, several
+// times.
+constexpr int kMaxCallCount = 2048;
+
+DashboardSource MakeDashboardSource(const FleetView& view) {
+  return {.get_status = [&] { return view.GetStatus(Freshness::kLive); },
+          .list_servers = [&](const auto& request) { return view.ListServers(request, Freshness::kCached); },
+          .list_volumes = [&](const auto& request) { return view.ListVolumes(request, Freshness::kCached); },
+          .list_events = [&](const auto& request) { return view.ListEvents(request, Freshness::kCached); }};
+}
+
+}  // namespace
+
+absl::Status RunController(const std::filesystem::path& config_path) {
+  SW_ASSIGN_OR_RETURN(const ControllerConfig config, ReadControllerConfig(config_path));
+  SW_RETURN_IF_ERROR(InitializeDaemon(config.node));
+  const RpcTransport transport(config.node.tls);
+  EtcdClient etcd_client(transport, config.etcd_endpoints);
+  RestoreDetector restore_detector(etcd_client);
+  FleetCache cache(etcd_client,
+                   [&] { return restore_detector.RecordRestore("its revision went backwards", UINT64_MAX); });
+  RecordStore store(etcd_client, cache);
+  NodeClient nodes(transport, cache);
+  const ControllerContext context{config.policy, cache, store, restore_detector, nodes};
+  const FleetView view(context);
+  ControllerSession session(config.node.name, etcd_client, store);
+  WorkQueue reconciliation_queue(NodeClient::kFanOut);
+  LeaderLoop leader_loop(config.node.name, context);
+
+  const auto collect_metrics = [&](MetricsWriter& writer) {
+    writer.AddGauge("sidewinder_controller_leader", "1 if this controller runs the repairs.",
+                    leader_loop.IsLeader());
+    writer.AddGauge("sidewinder_controller_jobs", "Background jobs that wait or run.",
+                    reconciliation_queue.GetJobCount() + leader_loop.GetJobCount());
+    writer.AddGauge("sidewinder_controller_etcd_up", "1 if etcd answers and the cache is current.",
+                    cache.SynchronizeWithEtcd());
+    writer.AddGauge("sidewinder_controller_etcd_revision", "The revision of the cache.", cache.GetRevision());
+    writer.AddCounter("sidewinder_controller_etcd_errors_total", "Failed calls to etcd.",
+                      etcd_client.GetErrorCount());
+    WriteFleetMetrics(view, writer);
+  };
+  const auto check_health = [&] {
+    return cache.SynchronizeWithEtcd() ? cache.CheckReady() : absl::UnavailableError("etcd does not answer");
+  };
+  const auto admin_service = CreateAdminService(context);
+  const auto node_service = CreateNodeService(context, session, reconciliation_queue);
+  std::unique_ptr<HttpServer> metrics_endpoint;
+  std::unique_ptr<HttpServer> dashboard;
+  std::unique_ptr<RpcServer> server;
+  // Runs before every destructor above, each of which waits for threads that may be in a call.
+  const absl::Cleanup cancel_calls = [&] {
+    etcd_client.CancelCalls();
+    nodes.CancelCalls();
+  };
+  SW_ASSIGN_OR_RETURN(dashboard, StartDashboard(config.dashboard, MakeDashboardSource(view)));
+  SW_ASSIGN_OR_RETURN(
+      server, transport.StartServer(config.node.rpc.listen_address, {admin_service.get(), node_service.get()},
+                                    kMaxCallCount));
+  SW_ASSIGN_OR_RETURN(metrics_endpoint, StartMetricsEndpoint(config.node, collect_metrics, check_health));
+  spdlog::info("listening on {}", config.node.rpc.listen_address);
+  WaitForTerminationSignal();
+  session.ResignLeadership();
+  return absl::OkStatus();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,150 @@
+#include "controller/storage/etcd_client.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "proto/etcd.grpc.pb.h"
+#include "service/failover_client.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr int kScanPageSize = 10'000;
+constexpr Duration kWatchLifetime = 24h;
+
+// As a key it precedes all others; as the end of a range it means no end.
+std::string MakeZeroKey() { return std::string(1, '\0'); }
+
+}  // namespace
+
+EtcdClient::EtcdClient(const RpcTransport& transport, const std::vector<std::string>& endpoints)
+    : members_(std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd)),
+      watch_members_(std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd)) {}
+
+EtcdClient::~EtcdClient() = default;
+
+// A linearizable call sees at least every revision that was known before it began, unless etcd was restored.
+template <typename Method, typename Request>
+auto EtcdClient::CallLinearizable(Method method, const Request& request, Duration timeout) {
+  const uint64_t regression_count = regression_count_;
+  const int64_t known_revision = highest_revision_;
+  auto response = members_->Call(method, request, timeout);
+  if (!response.ok()) {
+    response = ConvertError(response.status());
+  } else if (const int64_t revision = response->header().revision(); revision >= known_revision) {
+    RecordRevision(revision, regression_count);
+  } else {
+    const std::lock_guard lock(mutex_);
+    if (regression_count_ == regression_count) {
+      highest_revision_ = revision;
+      ++regression_count_;
+    }
+    response = absl::UnavailableError(
+        fmt::format("etcd went back from revision {} to {}", known_revision, revision));
+  }
+  return response;
+}
+
+void EtcdClient::RecordRevision(int64_t revision, uint64_t regression_count) {
+  const std::lock_guard lock(mutex_);
+  if (regression_count_ == regression_count && revision > highest_revision_) highest_revision_ = revision;
+}
+
+absl::Status EtcdClient::ConvertError(const absl::Status& status) {
+  ++error_count_;
+  return absl::UnavailableError("etcd is unavailable: " + std::string(status.message()));
+}
+
+absl::StatusOr<int64_t> EtcdClient::ReadRevision(Duration timeout) {
+  etcd::RangeRequest request;
+  request.set_key(MakeZeroKey());
+  SW_ASSIGN_OR_RETURN(const auto response, CallLinearizable(&etcd::KV::Stub::Range, request, timeout));
+  return response.header().revision();
+}
+
+absl::StatusOr<etcd::TxnResponse> EtcdClient::RunTransaction(const etcd::TxnRequest& request) {
+  return CallLinearizable(&etcd::KV::Stub::Txn, request, kDefaultTimeout);
+}
+
+absl::StatusOr<int64_t> EtcdClient::ScanKeys(const std::function<void(const etcd::KeyValue&)>& visit_entry) {
+  etcd::RangeRequest request;
+  request.set_key(MakeZeroKey());
+  request.set_range_end(MakeZeroKey());
+  request.set_limit(kScanPageSize);
+  while (true) {
+    SW_ASSIGN_OR_RETURN(const auto page, CallLinearizable(&etcd::KV::Stub::Range, request, 5s));
+    if (request.revision() == 0) request.set_revision(page.header().revision());
+    for (const auto& entry : page.kvs()) visit_entry(entry);
+    if (!page.more() || page.kvs().empty()) return request.revision();
+    request.set_key(page.kvs().rbegin()->key() + '\0');
+  }
+}
+
+absl::Status EtcdClient::WatchKeys(int64_t revision,
+                                   const std::function<void(const etcd::WatchResponse&)>& apply_changes) {
+  const uint64_t regression_count = regression_count_;
+  const auto set_watch_context = [this](grpc::ClientContext* context) {
+    const std::lock_guard lock(mutex_);
+    watch_context_ = context;
+  };
+  return watch_members_->RunAttempts(kWatchLifetime, [&](const auto& channel, grpc::ClientContext& context) {
+    // A watch on a restored etcd would silently wait for `revision`.
+    if (!ReadRevision().ok() || regression_count_ != regression_count) {
+      return grpc::Status(grpc::StatusCode::ABORTED, "cannot confirm etcd's revision");
+    }
+    context.AddMetadata("hasleader", "true");  // A member that loses its quorum ends the stream.
+    set_watch_context(&context);
+    const auto stream = etcd::Watch::Stub(channel).Watch(&context);
+    etcd::WatchRequest request;
+    request.mutable_create_request()->set_key(MakeZeroKey());
+    request.mutable_create_request()->set_range_end(MakeZeroKey());
+    request.mutable_create_request()->set_start_revision(revision + 1);
+    stream->Write(request);
+    etcd::WatchResponse response;
+    while (stream->Read(&response) && !response.canceled() && regression_count_ == regression_count) {
+      if (response.events().empty()) continue;
+      revision = response.events().rbegin()->kv().mod_revision();
+      RecordRevision(revision, regression_count);
+      apply_changes(response);
+    }
+    set_watch_context(nullptr);
+    context.TryCancel();
+    const grpc::Status status = stream->Finish();
+    return response.canceled() ? grpc::Status(grpc::StatusCode::OUT_OF_RANGE, "etcd cancelled the watch")
+                               : status;
+  });
+}
+
+void EtcdClient::InterruptWatch() {
+  const std::lock_guard lock(mutex_);
+  if (watch_context_ != nullptr) watch_context_->TryCancel();
+}
+
+absl::StatusOr<int64_t> EtcdClient::GrantLease(std::chrono::seconds time_to_live) {
+  etcd::LeaseGrantRequest request;
+  request.set_ttl_seconds(time_to_live.count());
+  const auto response = members_->Call(&etcd::Lease::Stub::LeaseGrant, request, kDefaultTimeout);
+  if (!response.ok()) return ConvertError(response.status());
+  return response->id();
+}
+
+absl::StatusOr<bool> EtcdClient::RenewLease(int64_t lease_id) {
+  etcd::LeaseKeepAliveRequest request;
+  request.set_id(lease_id);
+  etcd::LeaseResponse response;
+  const absl::Status status =
+      members_->RunAttempts(kDefaultTimeout, [&](const auto& channel, grpc::ClientContext& context) {
+        const auto stream = etcd::Lease::Stub(channel).LeaseKeepAlive(&context);
+        if (stream->Write(request) && stream->Read(&response)) stream->WritesDone();
+        return stream->Finish();
+      });
+  if (!status.ok()) return ConvertError(status);
+  return response.ttl_seconds() > 0;
+}
+
+void EtcdClient::CancelCalls() {
+  members_->CancelCalls();
+  watch_members_->CancelCalls();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,89 @@
+#include "controller/storage/fleet_cache.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/status_macros.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kWaitTimeout = 1s;
+constexpr Duration kSynchronizeTimeout = 500ms;
+
+}  // namespace
+
+FleetCache::FleetCache(EtcdClient& client, std::function<absl::Status()> record_restore)
+    : client_(client), record_restore_(std::move(record_restore)), thread_([this] {
+        FollowEtcd();
+        return kRetryInterval;
+      }) {}
+
+void FleetCache::FollowEtcd() {
+  needs_load_ |= loaded_regression_count_ != client_.GetRegressionCount();
+  if (needs_load_ && !LoadIndex().ok()) return;
+  const absl::Status status = client_.WatchKeys(revision_, [this](const etcd::WatchResponse& response) {
+    {
+      const std::lock_guard lock(mutex_);
+      for (const auto& event : response.events()) {
+        if (event.type() == etcd::WatchResponse::Event::PUT) {
+          index_.PutEntry(event.kv());
+        } else {
+          index_.DeleteEntry(event.kv().key());
+        }
+      }
+    }
+    const std::lock_guard lock(progress_mutex_);
+    revision_ = response.events().rbegin()->kv().mod_revision();
+    progress_changed_.notify_all();
+  });
+  needs_load_ = absl::IsOutOfRange(status);
+}
+
+absl::Status FleetCache::LoadIndex() {
+  const uint64_t regression_count = client_.GetRegressionCount();
+  if (regression_count != loaded_regression_count_) SW_RETURN_IF_ERROR(record_restore_());
+  FleetIndex index;
+  SW_ASSIGN_OR_RETURN(const int64_t revision,
+                      client_.ScanKeys([&](const auto& entry) { index.PutEntry(entry); }));
+  spdlog::info("loaded etcd revision {}", revision);
+  const std::scoped_lock lock(mutex_, progress_mutex_);
+  std::swap(index_, index);
+  revision_ = revision;
+  loaded_regression_count_ = regression_count;
+  progress_changed_.notify_all();
+  return absl::OkStatus();
+}
+
+bool FleetCache::IsLoaded() const {
+  return revision_ != 0 && loaded_regression_count_ == client_.GetRegressionCount();
+}
+
+absl::Status FleetCache::CheckReady() const {
+  if (std::unique_lock lock(progress_mutex_);
+      !progress_changed_.wait_for(lock, kWaitTimeout, [&] { return IsLoaded(); })) {
+    return absl::UnavailableError(
+        "the controller has not loaded the cluster's state; check that etcd is running");
+  }
+  return ReadIndex(std::mem_fn(&FleetIndex::CheckFormat));
+}
+
+int64_t FleetCache::GetRevision() const {
+  const std::lock_guard lock(progress_mutex_);
+  return revision_;
+}
+
+bool FleetCache::WaitForRevision(int64_t revision) const {
+  std::unique_lock lock(progress_mutex_);
+  const int64_t initial_revision = revision_;
+  if (progress_changed_.wait_for(lock, kWaitTimeout, [&] { return revision_ >= revision; })) return true;
+  if (revision_ == initial_revision) client_.InterruptWatch();  // The watched member has stopped silently.
+  return false;
+}
+
+bool FleetCache::SynchronizeWithEtcd() const {
+  const absl::StatusOr<int64_t> revision = client_.ReadRevision(kSynchronizeTimeout);
+  return revision.ok() && WaitForRevision(*revision);
+}
+
+}  // namespace sidewinder

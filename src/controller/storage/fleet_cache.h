@@ -1,0 +1,56 @@
+#pragma once
+
+#include <condition_variable>
+
+#include "controller/periodic_thread.h"
+#include "controller/storage/etcd_client.h"
+#include "controller/storage/fleet_index.h"
+
+namespace sidewinder {
+
+// Keeps a FleetIndex current through one watch, so that no request scans etcd. Thread-safe. Call
+// EtcdClient::CancelCalls before destroying it.
+class FleetCache {
+ public:
+  // `record_restore` runs when etcd's revision has gone backwards. The cache reloads once it has succeeded.
+  FleetCache(EtcdClient& client, std::function<absl::Status()> record_restore);
+
+  // Fails until the first load, from a restore until the reload, and while a value has an unknown format.
+  absl::Status CheckReady() const;
+
+  // Calls `read(const FleetIndex&)` under the lock, so it must be brief.
+  template <typename Function>
+  auto ReadIndex(Function read) const {
+    const std::lock_guard lock(mutex_);
+    return read(index_);
+  }
+  FleetSnapshot TakeSnapshot() const { return ReadIndex(std::mem_fn(&FleetIndex::TakeSnapshot)); }
+  Topology CopyTopology() const { return ReadIndex(std::mem_fn(&FleetIndex::topology)); }
+  uint64_t GetRestoreEpoch() const {
+    return ReadIndex([](const FleetIndex& index) { return index.topology().cluster.restore_epoch(); });
+  }
+  int64_t GetRevision() const;
+
+  // Returns false if the cache has not reached `revision` within a second.
+  bool WaitForRevision(int64_t revision) const;
+  // Waits briefly until the cache has every write that finished before the call. Returns false if it has not.
+  bool SynchronizeWithEtcd() const;
+
+ private:
+  void FollowEtcd();
+  absl::Status LoadIndex();
+  bool IsLoaded() const;  // Requires progress_mutex_.
+
+  EtcdClient& client_;
+  const std::function<absl::Status()> record_restore_;
+  bool needs_load_ = true;  // Belongs to the thread.
+  mutable std::mutex mutex_;
+  FleetIndex index_;
+  mutable std::mutex progress_mutex_;
+  mutable std::condition_variable progress_changed_;
+  int64_t revision_ = 0;
+  uint64_t loaded_regression_count_ = 0;
+  PeriodicThread thread_;
+};
+
+}  // namespace sidewinder

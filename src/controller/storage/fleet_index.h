@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+
+#include "control/topology.h"
+#include "proto/etcd.pb.h"
+
+namespace sidewinder {
+
+// A parsed and indexed copy of etcd's keys. Not thread-safe.
+class FleetIndex {
+ public:
+  struct Controller {
+    int64_t create_revision = 0;
+    pb::ControllerRecord record;
+  };
+  template <typename Record>
+  using RecordsByKey = absl::btree_map<std::string, std::shared_ptr<const Record>>;
+
+  // Both ignore the keys of other applications.
+  void PutEntry(const etcdserverpb::KeyValue& entry);
+  void DeleteEntry(const std::string& key);
+
+  // Fails while any value cannot be decoded, since every view of the fleet is then incomplete.
+  absl::Status CheckFormat() const;
+
+  // Returns an empty entry for an absent key.
+  etcdserverpb::KeyValue GetEntry(const std::string& key) const;
+  // Both return null for an unknown volume.
+  SharedVolume FindVolumeByName(const std::string& name) const;
+  SharedVolume FindVolumeById(VolumeId volume_id) const;
+  // The volumes of which `host` is the owner or the standby.
+  std::vector<SharedVolume> ListHostVolumes(const std::string& host) const;
+  FleetSnapshot TakeSnapshot() const;
+  // The controller that has been registered for longest, or "".
+  std::string GetLeader() const;
+
+  const Topology& topology() const { return topology_; }
+  const RecordsByKey<pb::Tombstone>& tombstones() const { return tombstones_; }
+  const RecordsByKey<pb::Event>& events() const { return events_; }
+  const std::map<std::string, Controller>& controllers() const { return controllers_; }
+
+ private:
+  struct Entry {
+    std::shared_ptr<const pb::StoredValue> value;
+    int64_t create_revision = 0;
+    int64_t mod_revision = 0;
+  };
+
+  // `sign` is 1 to add the entry to the indexes and -1 to remove it.
+  void IndexEntry(const std::string& key, const Entry& entry, int sign);
+  void IndexVolume(const SharedVolume& volume, int sign);
+  void IndexPresence(const std::string& key, int sign);
+
+  absl::flat_hash_map<std::string, Entry> entries_;
+  std::map<std::string, absl::Status> decode_errors_;
+  Topology topology_;
+  absl::btree_map<std::string, SharedVolume> volumes_by_name_;
+  absl::flat_hash_map<VolumeId, SharedVolume> volumes_by_id_;
+  absl::flat_hash_map<std::string, absl::btree_map<VolumeId, SharedVolume>> volumes_by_host_;
+  RecordsByKey<pb::Tombstone> tombstones_;
+  RecordsByKey<pb::Event> events_;
+  std::map<std::string, Controller> controllers_;
+};
+
+}  // namespace sidewinder

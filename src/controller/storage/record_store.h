@@ -1,0 +1,36 @@
+#pragma once
+
+#include "controller/storage/fleet_cache.h"
+#include "controller/storage/transaction.h"
+
+namespace sidewinder {
+
+// Reads and changes records in etcd. Every call is linearizable, fails while the cache is not ready, and
+// normally returns after the cache shows its result. Thread-safe.
+class RecordStore {
+ public:
+  using VolumeMutation = std::function<absl::Status(pb::VolumeRecord&, Transaction&)>;
+  using ServerMutation = std::function<absl::Status(pb::ServerRecord&, Transaction&)>;
+
+  RecordStore(EtcdClient& client, const FleetCache& cache) : client_(client), cache_(cache) {}
+
+  absl::StatusOr<pb::StoredValue> UpdateValue(const std::string& key, const Mutation& mutate);
+
+  // These fail with NotFound for an absent record, and with Unavailable for a volume that is not verified.
+  absl::StatusOr<pb::VolumeRecord> ReadVolume(const std::string& name);
+  absl::StatusOr<pb::VolumeRecord> UpdateVolume(const std::string& name, const VolumeMutation& mutate);
+  // Also fails with NotFound if the name now belongs to another volume.
+  absl::StatusOr<pb::VolumeRecord> UpdateVolume(const pb::VolumeLayout& layout, const VolumeMutation& mutate);
+  absl::StatusOr<pb::ServerRecord> UpdateServer(const std::string& name, const ServerMutation& mutate);
+
+  // See CommitOperations.
+  absl::Status ApplyOperations(const std::vector<etcd::RequestOp>& operations);
+  // For an action that has taken effect outside etcd: a failure is only logged.
+  void RecordEvent(const pb::Event& event);
+
+ private:
+  EtcdClient& client_;
+  const FleetCache& cache_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,66 @@
+#include "controller/work_queue.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+
+namespace sidewinder {
+
+WorkQueue::~WorkQueue() {
+  for (std::jthread& thread : threads_) thread.request_stop();
+}
+
+void WorkQueue::SubmitLatest(const std::string& key, Job job) {
+  const std::lock_guard lock(mutex_);
+  const bool is_new = waiting_jobs_.insert_or_assign(key, std::move(job)).second;
+  if (!is_new || running_keys_.contains(key)) return;
+  ready_keys_.push_back(key);
+  if (threads_.size() < std::min(max_thread_count_, ready_keys_.size() + running_keys_.size())) {
+    threads_.emplace_back([this](const std::stop_token& stop) { RunJobs(stop); });
+  }
+  job_added_.notify_one();
+}
+
+void WorkQueue::SubmitIfIdle(const std::string& key, Job job) {
+  if (!HasJob(key)) SubmitLatest(key, std::move(job));
+}
+
+bool WorkQueue::HasJob(const std::string& key) const {
+  const std::lock_guard lock(mutex_);
+  return waiting_jobs_.contains(key) || running_keys_.contains(key);
+}
+
+size_t WorkQueue::GetJobCount() const {
+  const std::lock_guard lock(mutex_);
+  return waiting_jobs_.size() + running_keys_.size();
+}
+
+void WorkQueue::RunJobs(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (job_added_.wait(lock, stop, [this] { return !ready_keys_.empty(); }) && !stop.stop_requested()) {
+    const std::string key = std::move(ready_keys_.front());
+    ready_keys_.pop_front();
+    const Job job = std::move(waiting_jobs_.extract(key).mapped());
+    running_keys_.insert(key);
+    lock.unlock();
+    const absl::Status status = job();
+    if (!status.ok() && !absl::IsAborted(status)) spdlog::warn("{}: {}", key, status.ToString());
+    lock.lock();
+    running_keys_.erase(key);
+    if (waiting_jobs_.contains(key)) ready_keys_.push_back(key);
+  }
+}
+
+void RunInParallel(size_t count, size_t max_thread_count, const std::function<void(size_t)>& run) {
+  std::atomic<size_t> next_index = 0;
+  const auto run_remaining = [&] {
+    for (size_t index = next_index++; index < count; index = next_index++) run(index);
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() + 1 < std::min(count, max_thread_count) && next_index < count) {
+    threads.emplace_back(run_remaining);
+  }
+  run_remaining();
+}
+
+}  // namespace sidewinder

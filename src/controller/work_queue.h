@@ -1,0 +1,60 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
+#include "absl/status/status.h"
+
+namespace sidewinder {
+
+// Runs blocking jobs on up to `max_thread_count` threads. Each key has at most one running and one waiting
+// job, which bounds the queue. A job that fails is logged and dropped: its submitter derives it again.
+// Thread-safe.
+class WorkQueue {
+ public:
+  using Job = std::function<absl::Status()>;
+
+  explicit WorkQueue(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  // Waits for the running jobs and drops the others.
+  ~WorkQueue();
+
+  // Replaces the waiting job of `key`.
+  void SubmitLatest(const std::string& key, Job job);
+  // Has no effect while `key` has a waiting or running job.
+  void SubmitIfIdle(const std::string& key, Job job);
+  bool HasJob(const std::string& key) const;
+  // Waiting and running.
+  size_t GetJobCount() const;
+
+ private:
+  void RunJobs(const std::stop_token& stop);
+
+  const size_t max_thread_count_;
+  mutable std::mutex mutex_;
+  std::condition_variable_any job_added_;
+  absl::flat_hash_map<std::string, Job> waiting_jobs_;
+  std::deque<std::string> ready_keys_;  // Waiting and not running.
+  absl::flat_hash_set<std::string> running_keys_;
+  std::vector<std::jthread> threads_;
+};
+
+// Calls `run(index)` for each index below `count`, in rising order on up to `max_thread_count` threads.
+void RunInParallel(size_t count, size_t max_thread_count, const std::function<void(size_t)>& run);
+
+// Calls `run(item)` for every item in parallel, and returns the error of the first item that failed.
+template <typename Item, typename Function>
+absl::Status RunForEach(const std::vector<Item>& items, size_t max_thread_count, const Function& run) {
+  std::vector<absl::Status> statuses(items.size());
+  RunInParallel(items.size(), max_thread_count, [&](size_t index) { statuses[index] = run(items[index]); });
+  absl::Status first_error;
+  for (const absl::Status& status : statuses) first_error.Update(status);
+  return first_error;
+}
+
+}  // namespace sidewinder
