@@ -7,7 +7,7 @@
 
 namespace sidewinder {
 
-// A volume as a front end sees it. Belongs to one event loop.
+// A volume as a front end sees it. Belongs to one event loop. Overlapping writes take effect in call order.
 //
 // The caller validates guest input: ranges are non-empty, aligned to kSectorSize and inside GetSize(); reads
 // and writes are at most kMaxTransferSize. The caller also bounds its outstanding requests and bytes. A
