@@ -158,17 +158,22 @@ class Cluster:
         wait_until(lambda: len(list_events()) >= expected_count, f"{expected_count} ejections are logged")
         return list_events()
 
-    def sum_metrics(self, role: str) -> dict[str, float]:
-        """Returns each Prometheus metric summed over its labels and over the running nodes of `role`."""
+    def read_metrics(self, *node_names: str) -> dict[str, float]:
+        """Returns each Prometheus metric summed over its labels and over `node_names`."""
+        nodes = self.list_nodes()
         totals: dict[str, float] = defaultdict(float)
-        for node in self.list_nodes().values():
-            if node["role"] == role and node["running"]:
-                with closing(HTTPConnection(node["metrics_address"], timeout=60)) as connection:
-                    connection.request("GET", "/metrics")
-                    text = connection.getresponse().read().decode()
-                for name, value in re.findall(r"^(\w+).* (\S+)$", text, re.MULTILINE):
-                    totals[name] += float(value)
+        for node_name in node_names:
+            with closing(HTTPConnection(nodes[node_name]["metrics_address"], timeout=60)) as connection:
+                connection.request("GET", "/metrics")
+                text = connection.getresponse().read().decode()
+            for name, value in re.findall(r"^(\w+).* (\S+)$", text, re.MULTILINE):
+                totals[name] += float(value)
         return dict(totals)
+
+    def sum_metrics(self, role: str) -> dict[str, float]:
+        """Calls read_metrics for the running nodes of `role`."""
+        return self.read_metrics(*(name for name, node in self.list_nodes().items()
+                                   if node["role"] == role and node["running"]))
 
     def save_logs(self, output_directory: Path) -> None:
         """Copies each node's log files to `output_directory`/NODE/."""

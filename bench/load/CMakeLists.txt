@@ -4,3 +4,4 @@ sidewinder_add_library(load
 
 add_executable(sidewinder-load main.cc)
 target_link_libraries(sidewinder-load PRIVATE sidewinder_load sidewinder_allocator CLI11::CLI11)
+install(TARGETS sidewinder-load)
