@@ -1,2 +1,5 @@
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET GLOBAL liburing)
 sidewinder_add_library(runtime DEPENDS sidewinder_base PkgConfig::uring OpenSSL::SSL)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  target_link_libraries(sidewinder_runtime PRIVATE IPSec_MB)
+endif()

@@ -8,16 +8,26 @@
 #include "runtime/socket_error.h"
 
 namespace sidewinder {
+namespace {
+
+// The first bytes that a client sends, little-endian. With TLS they form one record without padding.
+struct Preamble {
+  static constexpr uint64_t kMagic = 0x3141'5441'445F'5753;  // "SW_DATA1"
+
+  uint64_t magic = 0;
+  DiskId disk_id = 0;
+};
+
+}  // namespace
 
 Handshake::Handshake(UringEventLoop& loop, FileDescriptor socket, TlsContext* tls_context,
                      std::optional<DiskEndpoint> endpoint, ResultCallback<HandshakeResult> callback)
-    : socket_(std::move(socket)),
+    : result_{.socket = {.descriptor = std::move(socket)}},
       tls_context_(tls_context),
       endpoint_(std::move(endpoint)),
       callback_(std::move(callback)),
-      read_watcher_(loop, socket_.get(), Readiness::kReadable, [this] { HandleReadiness(); }),
-      write_watcher_(loop, socket_.get(), Readiness::kWritable, [this] { HandleReadiness(); }) {
-  if (IsClient()) preamble_.disk_id = endpoint_->disk_id;
+      read_watcher_(loop, GetDescriptor(), Readiness::kReadable, [this] { HandleReadiness(); }),
+      write_watcher_(loop, GetDescriptor(), Readiness::kWritable, [this] { HandleReadiness(); }) {
   (IsClient() ? write_watcher_ : read_watcher_).SetEnabled(true);
 }
 
@@ -27,48 +37,29 @@ void Handshake::HandleReadiness() {
   read_watcher_.SetEnabled(awaited_readiness == Readiness::kReadable);
   write_watcher_.SetEnabled(awaited_readiness == Readiness::kWritable);
   if (awaited_readiness) return;
-
   ResultCallback<HandshakeResult> callback = std::move(callback_);
-  if (!step.ok()) return callback(step.status());
-  if (preamble_.magic != ConnectionPreamble::kMagic) {
-    return callback(absl::InvalidArgumentError(
-        fmt::format("preamble has magic={:#x}, expected {:#x}; check that both nodes use the same transport",
-                    preamble_.magic, ConnectionPreamble::kMagic)));
-  }
-  HandshakeResult result{.socket = {.descriptor = std::move(socket_)}, .disk_id = preamble_.disk_id};
-  if (tls_session_) {
-    result.peer_name = tls_session_->GetPeerName();
-    tls_session_->DetachSocket();
-    result.socket.tls = std::move(tls_session_);
-  }
-  callback(std::move(result));
+  step.ok() ? callback(std::move(result_)) : callback(step.status());
 }
 
 Handshake::StepResult Handshake::Continue() {
   int error_number = 0;
   socklen_t length = sizeof(error_number);
-  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &length);
+  getsockopt(GetDescriptor(), SOL_SOCKET, SO_ERROR, &error_number, &length);
   if (error_number != 0) return CreateSocketError("connect", error_number);
-  return tls_context_ != nullptr ? ContinueTls() : ContinuePlaintext();
+  if (StepResult step = ContinueTls(); !step.ok() || step->has_value()) return step;
+  if (preamble_bytes_.empty()) PreparePreamble();
+  if (StepResult step = TransferPreamble(); !step.ok() || step->has_value()) return step;
+  if (!IsClient()) SW_RETURN_IF_ERROR(ParsePreamble());
+  return std::nullopt;
 }
 
 Handshake::StepResult Handshake::ContinueTls() {
-  if (!tls_session_) tls_session_ = tls_context_->CreateSession(socket_.get(), IsClient());
+  if (tls_context_ == nullptr || result_.socket.tls) return std::nullopt;
+  if (!tls_session_) tls_session_ = tls_context_->CreateSession(GetDescriptor(), IsClient());
   if (StepResult step = tls_session_->ContinueHandshake(); !step.ok() || step->has_value()) return step;
   SW_RETURN_IF_ERROR(AuthorizePeer());
-  return IsClient() ? tls_session_->SendRecord(GetPreambleBytes())
-                    : tls_session_->ReceiveRecord(GetPreambleBytes());
-}
-
-Handshake::StepResult Handshake::ContinuePlaintext() {
-  while (preamble_offset_ < sizeof(preamble_)) {
-    const std::span<uint8_t> bytes = GetPreambleBytes().subspan(preamble_offset_);
-    const ssize_t size = IsClient() ? send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL)
-                                    : recv(socket_.get(), bytes.data(), bytes.size(), 0);
-    if (size < 0 && errno == EAGAIN) return IsClient() ? Readiness::kWritable : Readiness::kReadable;
-    if (size <= 0) return size == 0 ? CreatePeerClosedError() : CreateSocketError("preamble", errno);
-    preamble_offset_ += size;
-  }
+  result_.peer_name = tls_session_->GetPeerName();
+  result_.socket.tls = tls_session_->TakeRecordLayer();
   return std::nullopt;
 }
 
@@ -87,8 +78,42 @@ absl::Status Handshake::AuthorizePeer() const {
   return name.empty() ? absl::PermissionDeniedError("peer certificate has no name") : absl::OkStatus();
 }
 
-std::span<uint8_t> Handshake::GetPreambleBytes() {
-  return {reinterpret_cast<uint8_t*>(&preamble_), sizeof(preamble_)};
+void Handshake::PreparePreamble() {
+  preamble_bytes_.resize(sizeof(Preamble) + (result_.socket.tls ? TlsRecordLayer::kRecordOverhead : 0));
+  if (!IsClient()) return;
+  Preamble preamble{Preamble::kMagic, endpoint_->disk_id};
+  if (result_.socket.tls) {
+    result_.socket.tls->Encrypt(std::array{iovec{&preamble, sizeof(preamble)}}, preamble_bytes_);
+  } else {
+    std::memcpy(preamble_bytes_.data(), &preamble, sizeof(preamble));
+  }
+}
+
+Handshake::StepResult Handshake::TransferPreamble() {
+  while (preamble_offset_ < preamble_bytes_.size()) {
+    const std::span<uint8_t> bytes = std::span(preamble_bytes_).subspan(preamble_offset_);
+    const ssize_t size = IsClient() ? send(GetDescriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL)
+                                    : recv(GetDescriptor(), bytes.data(), bytes.size(), 0);
+    if (size < 0 && errno == EAGAIN) return IsClient() ? Readiness::kWritable : Readiness::kReadable;
+    if (size <= 0) return size == 0 ? CreatePeerClosedError() : CreateSocketError("preamble", errno);
+    preamble_offset_ += size;
+  }
+  return std::nullopt;
+}
+
+absl::Status Handshake::ParsePreamble() {
+  std::span<uint8_t> bytes = preamble_bytes_;
+  std::vector<uint8_t> plaintext(bytes.size());
+  if (result_.socket.tls) {
+    SW_ASSIGN_OR_RETURN(bytes, result_.socket.tls->Decrypt(bytes, plaintext));
+  }
+  Preamble preamble;
+  if (bytes.size() == sizeof(preamble)) std::memcpy(&preamble, bytes.data(), bytes.size());
+  result_.disk_id = preamble.disk_id;
+  if (preamble.magic == Preamble::kMagic) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("preamble has magic={:#x}, expected {:#x}; check that both nodes use the same transport",
+                  preamble.magic, Preamble::kMagic));
 }
 
 absl::Status CreateHandshakeTimeoutError(Duration timeout) {

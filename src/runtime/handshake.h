@@ -8,17 +8,9 @@
 
 namespace sidewinder {
 
-// The first bytes that a client sends, little-endian. With TLS they form one record.
-struct ConnectionPreamble {
-  static constexpr uint64_t kMagic = 0x3141'5441'445F'5753;  // "SW_DATA1"
-
-  uint64_t magic = kMagic;
-  DiskId disk_id = 0;
-};
-
 struct HandshakeResult {
   EstablishedSocket socket;
-  DiskId disk_id = 0;
+  DiskId disk_id = 0;     // Set only for the accepting side.
   std::string peer_name;  // Empty in plaintext.
 };
 
@@ -38,16 +30,18 @@ class Handshake {
   void HandleReadiness();
   StepResult Continue();
   StepResult ContinueTls();
-  StepResult ContinuePlaintext();
   absl::Status AuthorizePeer() const;
-  std::span<uint8_t> GetPreambleBytes();
+  void PreparePreamble();
+  StepResult TransferPreamble();
+  absl::Status ParsePreamble();
+  int GetDescriptor() const { return result_.socket.descriptor.get(); }
 
-  FileDescriptor socket_;
+  HandshakeResult result_;
   TlsContext* const tls_context_;
   std::unique_ptr<TlsSession> tls_session_;  // Created late, so that a silent peer costs no TLS state.
   const std::optional<DiskEndpoint> endpoint_;
   ResultCallback<HandshakeResult> callback_;
-  ConnectionPreamble preamble_;
+  std::vector<uint8_t> preamble_bytes_;  // As on the wire.
   size_t preamble_offset_ = 0;
   DescriptorWatcher read_watcher_;
   DescriptorWatcher write_watcher_;

@@ -17,7 +17,7 @@ constexpr size_t kMaxVectorCount = 1024;
 // Used only within one Receive or Flush. Pages become resident when first used.
 struct ScratchBuffers {
   std::array<uint8_t, kMaxTransferSize> input;
-  std::array<uint8_t, kMaxTransferSize + TlsSession::kMaxExpansion> tls_output;
+  std::array<uint8_t, kMaxTransferSize + TlsRecordLayer::kMaxExpansion> tls_output;
   std::array<iovec, kMaxVectorCount> vectors;
 };
 
@@ -105,17 +105,16 @@ absl::Status SocketConnection::SendPlaintext() {
 }
 
 absl::Status SocketConnection::SendCiphertext() {
-  absl::StatusOr<std::span<uint8_t>> ciphertext = unsent_ciphertext_.span();
-  if (ciphertext->empty()) {
+  std::span<uint8_t> ciphertext = unsent_ciphertext_.span();
+  if (ciphertext.empty()) {
     ScratchBuffers& scratch = GetScratchBuffers();
     const std::span<iovec> plaintext = send_queue_.Gather(scratch.vectors, kMaxTransferSize);
     ciphertext = socket_.tls->Encrypt(plaintext, scratch.tls_output);
-    if (!ciphertext.ok()) return ciphertext.status();
     for (const iovec& vector : plaintext) send_queue_.Consume(vector.iov_len);
   }
-  iovec vector{ciphertext->data(), ciphertext->size()};
+  iovec vector{ciphertext.data(), ciphertext.size()};
   SW_ASSIGN_OR_RETURN(size_t sent_size, SendVectors(socket_.descriptor, {&vector, 1}));
-  const std::span<uint8_t> remainder = ciphertext->subspan(sent_size);
+  const std::span<uint8_t> remainder = ciphertext.subspan(sent_size);
   unsent_ciphertext_ = unsent_ciphertext_.empty() || remainder.empty()
                            ? Buffer::CopyFrom(remainder)
                            : unsent_ciphertext_.Slice(sent_size, remainder.size());

@@ -7,7 +7,7 @@
 #include "runtime/descriptor_watcher.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/send_queue.h"
-#include "runtime/tls_session.h"
+#include "runtime/tls_record_layer.h"
 #include "runtime/uring_event_loop.h"
 
 namespace sidewinder {
@@ -16,7 +16,7 @@ namespace sidewinder {
 // Destroying it closes the connection.
 struct EstablishedSocket {
   FileDescriptor descriptor;
-  std::unique_ptr<TlsSession> tls;  // Null for plaintext.
+  std::unique_ptr<TlsRecordLayer> tls;  // Null for plaintext.
 };
 
 // A Connection over a stream socket. Transfers a bounded number of bytes per loop iteration, so that a busy

@@ -28,12 +28,10 @@ absl::StatusOr<std::shared_ptr<SSL_CTX>> LoadContext(const TlsFilePaths& paths) 
   const std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
   SW_CHECK(context != nullptr);
-  SW_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
-  SW_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
+  TlsSession::ConfigureContext(*context);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  SSL_CTX_set_num_tickets(context, 0);
   // The peer has the CA certificate already, and parsing it is a large part of a handshake.
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   if (SSL_CTX_load_verify_file(context, paths.ca_certificate.c_str()) != 1)
     return CreateLoadError("ca_certificate", paths.ca_certificate);
   if (SSL_CTX_use_certificate_chain_file(context, paths.certificate.c_str()) != 1)

@@ -4,11 +4,9 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
-#include <algorithm>
-#include <array>
-#include <cstring>
 #include <system_error>
 
+#include "absl/strings/str_split.h"
 #include "base/check.h"
 
 namespace sidewinder {
@@ -33,15 +31,24 @@ std::string TakeOpenSslError() {
   return reason != nullptr ? reason : "connection closed";
 }
 
+void TlsSession::ConfigureContext(SSL_CTX& context) {
+  SW_CHECK(SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION) == 1);
+  SW_CHECK(SSL_CTX_set_max_proto_version(&context, TLS1_3_VERSION) == 1);
+  SW_CHECK(SSL_CTX_set_ciphersuites(&context, "TLS_AES_128_GCM_SHA256") == 1);
+  // A session ticket would use the first nonces of the traffic key.
+  SW_CHECK(SSL_CTX_set_num_tickets(&context, 0) == 1);
+  SSL_CTX_set_keylog_callback(&context, StoreSecret);
+}
+
 TlsSession::TlsSession(SSL_CTX& context, int socket, bool is_client) : ssl_(SSL_new(&context)) {
-  SW_CHECK(ssl_ != nullptr && SSL_set_fd(ssl_, socket) == 1);
+  SW_CHECK(ssl_ != nullptr && SSL_set_fd(ssl_, socket) == 1 && SSL_set_app_data(ssl_, this) == 1);
   is_client ? SSL_set_connect_state(ssl_) : SSL_set_accept_state(ssl_);
 }
 
 TlsSession::~TlsSession() { SSL_free(ssl_); }
 
-TlsSession::StepResult TlsSession::GetStepResult(int return_value) const {
-  const int error = SSL_get_error(ssl_, return_value);
+TlsSession::StepResult TlsSession::ContinueHandshake() {
+  const int error = SSL_get_error(ssl_, SSL_do_handshake(ssl_));
   if (error == SSL_ERROR_NONE) return std::nullopt;
   if (error == SSL_ERROR_WANT_READ) return Readiness::kReadable;
   if (error == SSL_ERROR_WANT_WRITE) return Readiness::kWritable;
@@ -52,21 +59,6 @@ TlsSession::StepResult TlsSession::GetStepResult(int return_value) const {
       fmt::format("{}: {}", message, X509_verify_cert_error_string(verify_result)));
 }
 
-TlsSession::StepResult TlsSession::ContinueHandshake() { return GetStepResult(SSL_do_handshake(ssl_)); }
-
-TlsSession::StepResult TlsSession::SendRecord(std::span<const uint8_t> bytes) {
-  size_t size = 0;
-  return GetStepResult(SSL_write_ex(ssl_, bytes.data(), bytes.size(), &size));
-}
-
-TlsSession::StepResult TlsSession::ReceiveRecord(std::span<uint8_t> bytes) {
-  size_t size = 0;
-  if (SSL_read_ex(ssl_, bytes.data(), bytes.size(), &size) != 1) return GetStepResult(0);
-  size += SSL_pending(ssl_);
-  if (size == bytes.size()) return std::nullopt;
-  return absl::InvalidArgumentError(fmt::format("TLS record has size={}, expected {}", size, bytes.size()));
-}
-
 std::string TlsSession::GetPeerName() const {
   return GetSubjectAttribute(SSL_get0_peer_certificate(ssl_), NID_commonName);
 }
@@ -75,70 +67,24 @@ std::string TlsSession::GetPeerRole() const {
   return GetSubjectAttribute(SSL_get0_peer_certificate(ssl_), NID_organizationalUnitName);
 }
 
-int TlsSession::ReadCiphertext(BIO* bio, char* data, size_t size, size_t* read_size) {
-  std::span<const uint8_t>& input = static_cast<TlsSession*>(BIO_get_data(bio))->ciphertext_input_;
-  if (input.empty()) return 0;
-  *read_size = std::min(size, input.size());
-  std::memcpy(data, input.data(), *read_size);
-  input = input.subspan(*read_size);
-  return 1;
-}
-
-int TlsSession::WriteCiphertext(BIO* bio, const char* data, size_t size, size_t* written_size) {
-  std::span<uint8_t>& output = static_cast<TlsSession*>(BIO_get_data(bio))->ciphertext_output_;
-  if (size > output.size()) return 0;  // An alert during Decrypt, which then fails.
-  std::memcpy(output.data(), data, size);
-  output = output.subspan(size);
-  *written_size = size;
-  return 1;
-}
-
-void TlsSession::DetachSocket() {
-  static const BIO_METHOD* const kMethod = [] {
-    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "span");
-    BIO_meth_set_read_ex(method, ReadCiphertext);
-    BIO_meth_set_write_ex(method, WriteCiphertext);
-    BIO_meth_set_ctrl(method,
-                      [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
-    return method;
-  }();
-  BIO* bio = BIO_new(kMethod);
-  SW_CHECK(bio != nullptr);
-  BIO_set_data(bio, this);
-  BIO_set_retry_read(bio);
-  SSL_set_bio(ssl_, bio, bio);
-}
-
-absl::StatusOr<std::span<uint8_t>> TlsSession::Encrypt(std::span<const iovec> plaintext,
-                                                       std::span<uint8_t> output) {
-  ciphertext_output_ = output;
-  std::array<uint8_t, SSL3_RT_MAX_PLAIN_LENGTH> record;
-  size_t record_size = 0;
-  bool is_ok = true;
-  for (const iovec& vector : plaintext) {
-    for (size_t offset = 0; offset < vector.iov_len;) {
-      const size_t size = std::min(vector.iov_len - offset, record.size() - record_size);
-      std::memcpy(&record[record_size], static_cast<uint8_t*>(vector.iov_base) + offset, size);
-      offset += size;
-      record_size += size;
-      if (record_size == record.size() || &vector == &plaintext.back())
-        is_ok &= SSL_write(ssl_, record.data(), static_cast<int>(std::exchange(record_size, 0))) > 0;
-    }
-  }
-  const size_t unused_size = std::exchange(ciphertext_output_, {}).size();
-  if (!is_ok) return absl::UnavailableError("TLS: " + TakeOpenSslError());
-  return output.first(output.size() - unused_size);
-}
-
-absl::StatusOr<std::span<uint8_t>> TlsSession::Decrypt(std::span<const uint8_t> ciphertext,
-                                                       std::span<uint8_t> output) {
-  ciphertext_input_ = ciphertext;
-  size_t total_size = 0;
+// The line is "LABEL CLIENT_RANDOM SECRET", with the last two in hexadecimal.
+void TlsSession::StoreSecret(const SSL* ssl, const char* key_log_line) {
+  const std::vector<std::string> fields = absl::StrSplit(key_log_line, ' ');
+  const bool is_client_secret = fields.front() == "CLIENT_TRAFFIC_SECRET_0";
+  if (!is_client_secret && fields.front() != "SERVER_TRAFFIC_SECRET_0") return;
+  TlsSession& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
+  TrafficSecret& secret = (is_client_secret ? session.client_secret_ : session.server_secret_).emplace();
   size_t size = 0;
-  while (SSL_read_ex(ssl_, output.data() + total_size, output.size() - total_size, &size) == 1)
-    total_size += size;
-  if (const StepResult result = GetStepResult(0); !result.ok()) return result.status();
-  return output.first(total_size);
+  SW_CHECK(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, fields.back().c_str(), '\0') == 1);
+  SW_CHECK(size == secret.size());
+}
+
+std::unique_ptr<TlsRecordLayer> TlsSession::TakeRecordLayer(uint64_t records_per_key) {
+  SW_CHECK(SSL_is_init_finished(ssl_) && client_secret_ && server_secret_);
+  TrafficSecret send_secret = *std::exchange(client_secret_, std::nullopt);
+  TrafficSecret receive_secret = *std::exchange(server_secret_, std::nullopt);
+  if (SSL_is_server(ssl_)) std::swap(send_secret, receive_secret);
+  return std::make_unique<TlsRecordLayer>(send_secret, receive_secret, records_per_key);
 }
 
 }  // namespace sidewinder

@@ -191,15 +191,12 @@ TEST_F(TransportTest, ListenerRefusesAClientWithoutACertificate) {
   std::signal(SIGPIPE, SIG_IGN);
   Start(IssueServerFiles(), {});
   const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-  const FileDescriptor socket = ConnectRawSocket();
+  TlsSession::ConfigureContext(*context);
+  FileDescriptor socket = ConnectRawSocket();
   TlsSession session(*context, socket.get(), /*is_client=*/true);
-  absl::Status status;
-  ASSERT_TRUE(loop_.RunUntil([&] {
-    uint8_t byte = 0;
-    status.Update(session.ReceiveRecord({&byte, 1}).status());
-    return !status.ok();
-  }));
-  EXPECT_THAT(status.ToString(), HasSubstr("certificate required"));
+  ASSERT_TRUE(loop_.RunUntil([&] { return !session.ContinueHandshake().value(); }));
+  RecordingPeer client(CreateSocketConnection(*loop_, {std::move(socket), session.TakeRecordLayer()}));
+  EXPECT_THAT(WaitForClose(client), HasSubstr(fmt::format("alert={}", SSL_AD_CERTIFICATE_REQUIRED)));
 }
 
 TEST_F(TransportTest, TlsListenerRefusesPlaintext) {
