@@ -8,6 +8,7 @@ namespace {
 // A disk holds at most this share of a second's budget, which is all that it takes from others if it freezes.
 constexpr double kMaxOutstandingShare = 0.1;
 constexpr Duration kMinRetryDelay = 1ms;  // Batches small operations.
+constexpr Duration kStartDelay = 1s;      // The previous process may have used the current second's budget.
 constexpr Duration kServerBudgetPollInterval = 20ms;
 
 uint64_t GetDiskCost(uint64_t byte_count) { return std::max(byte_count, BackgroundLimiter::kMinDiskCost); }
@@ -20,6 +21,7 @@ BackgroundLimiter::BackgroundLimiter(EventLoop& loop, DiskGroup& group, uint64_t
       group_(group),
       disk_bandwidth_(disk_bandwidth),
       retry_handler_(std::move(retry_handler)),
+      earliest_start_time_(loop.GetTime() + kStartDelay),
       retry_timer_(loop) {}
 
 bool BackgroundLimiter::TryAcquire(uint64_t byte_count) {
@@ -80,8 +82,8 @@ bool BackgroundLimiter::ReserveDiskBudget(uint64_t byte_count) {
   if (!budget_time) return false;
 
   backoff_.Update(current_time);
-  const MonotonicTime start_time = std::max(*budget_time, next_backoff_time_);
-  next_backoff_time_ =
+  const MonotonicTime start_time = std::max(*budget_time, earliest_start_time_);
+  earliest_start_time_ =
       start_time + GetTransferDuration(byte_count, backoff_.GetRateFactor() * effective_limit);
   reservation_ = Reservation{byte_count, start_time};
   return true;

@@ -48,7 +48,7 @@ class BackgroundLimiter {
   Task retry_handler_;
   WindowBudget disk_budget_;
   LatencyBackoff backoff_;
-  MonotonicTime next_backoff_time_;
+  MonotonicTime earliest_start_time_;
   std::optional<Reservation> reservation_;
   uint64_t outstanding_bytes_ = 0;
   uint64_t prepaid_bytes_ = 0;  // Acquired, but not yet seen at the device.

@@ -81,6 +81,14 @@ TEST(BackgroundLimiterTest, HoldsWithLongTailLatency) {
   EXPECT_GT(load.RunFor(6s), 0.75);
 }
 
+TEST(BackgroundLimiterTest, RestartDoesNotRenewTheBudget) {
+  TestServer server;
+  server.RestartProcess();
+  const MonotonicTime start_time = server.scheduler.GetTime();
+  server.OpenNewReplica(1)->RunRequest(MakeWriteRequest({0, kBlockSize}, 1, kBackgroundFlag));
+  EXPECT_GE(server.scheduler.GetTime() - start_time, 1s);
+}
+
 TEST(BackgroundLimiterTest, OperatorRaisesTheLimit) {
   BackgroundLoad load(1, kBandwidth, 0, {64 * kKiB});
   load.server.group().SetBackgroundFraction(0.6);

@@ -64,6 +64,17 @@ TEST_F(RequestSchedulerTest, HighLatencyAloneNeverQueuesARequest) {
   EXPECT_EQ(MeasureBurstQueueDelay({900ms, 900ms}), 0s);
 }
 
+TEST_F(RequestSchedulerTest, TailOfABatchDoesNotLimitTheNextBatch) {
+  disk_.SetFault(SlowFault{20ms, 300ms, 900ms});
+  StreamResult result;
+  const auto key = AddStream(result, false);
+  for (int batch_index = 0; batch_index < 5; ++batch_index) {
+    SubmitReads(key, 5000);
+    scheduler_.RunFor(1s);
+  }
+  EXPECT_EQ(result.max_queue_delay, 0s);
+}
+
 TEST_F(RequestSchedulerTest, SaturatedDeviceIsSharedEquallyWithAShortQueue) {
   disk_.SetFault(LimitFault{.operations_per_second = 300});
   StreamResult deep;

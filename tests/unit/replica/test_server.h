@@ -167,6 +167,7 @@ class TestServer {
           std::make_unique<SimulatedMedium>(scheduler, MediumOptions{.size = options.disk_size}));
     }
     SW_CHECK(StartProcess().ok());
+    scheduler.RunFor(1s);  // Background traffic starts a second after the mount.
   }
 
   // Returns the first mount error.
