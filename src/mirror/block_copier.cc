@@ -25,25 +25,24 @@ void BlockCopier::StartCopies() {
     ++outstanding_count_;
     outstanding_bytes_ += range->length;
     Replica& source = *sources[source_failure_count_ % sources.size()];
-    source.link.Send(
-        {.type = FrameType::kRead,
-         .flags = kBackgroundFlag,
-         .offset = range->offset,
-         .length = range->length},
-        {},
-        scope_.Bind([this, capture = write_path_.StartCapture(*range, source.mask()),
-                     divergence_count = context_.divergence_count](const FrameHeader& request, Frame reply) {
-          HandleSourceReply(request.range(), *capture, divergence_count, std::move(reply));
-        }));
+    source.link.Send({.type = FrameType::kRead,
+                      .flags = kBackgroundFlag,
+                      .offset = range->offset,
+                      .length = range->length},
+                     {},
+                     scope_.Bind([this, capture = write_path_.StartCapture(*range, source.mask())](
+                                     const FrameHeader& request, Frame reply) {
+                       HandleSourceReply(request.range(), *capture, std::move(reply));
+                     }));
   }
 }
 
-void BlockCopier::HandleSourceReply(ByteRange range, const WriteCapture& capture, uint64_t divergence_count,
-                                    Frame reply) {
-  const Buffer data = IsSuccessful(reply) ? capture.GetLatestContent(std::move(reply.payload)) : Buffer();
+void BlockCopier::HandleSourceReply(ByteRange range, const WriteCapture& capture, Frame reply) {
+  const Buffer data =
+      IsSuccessful(reply) ? ElideZeroes(capture.GetLatestContent(std::move(reply.payload))) : Buffer();
   FrameHeader header = MakeWriteHeader(range, data, context_.last_write_sequence);
   header.flags = kBackgroundFlag;
-  if (!IsSuccessful(reply) || divergence_count != context_.divergence_count || !target_.link.IsOpen() ||
+  if (!IsSuccessful(reply) || capture.has_failed_write() || !target_.link.IsOpen() ||
       !target_.link.HasCredit(header)) {
     CountRareBranch("mirror.copy_abandoned");
     ++source_failure_count_;

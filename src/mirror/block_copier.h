@@ -17,8 +17,7 @@ class BlockCopier {
   bool IsIdle() const { return outstanding_count_ == 0; }
 
  private:
-  void HandleSourceReply(ByteRange range, const WriteCapture& capture, uint64_t divergence_count,
-                         Frame reply);
+  void HandleSourceReply(ByteRange range, const WriteCapture& capture, Frame reply);
   void FinishCopy(ByteRange range);
 
   MirrorContext& context_;

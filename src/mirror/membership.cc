@@ -46,6 +46,7 @@ void Membership::Propose(ProposalKind kind, ReplicaMask mask) {
 void Membership::PrepareReduction(ReplicaMask mask) {
   SW_CHECK(mask != 0 && (mask & ~context_.replicas.GetInSyncMask()) == 0 && !is_awaiting_etcd_);
   if (IsProposed(ProposalKind::kReduction) && proposal_->mask == mask) return;
+  CountRareBranch("mirror.reduction_prepared");
   if (context_.is_serving) ++context_.counters.prepared_ejection_count;
   Propose(ProposalKind::kReduction, mask);
 }

@@ -158,6 +158,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   }
 
   void ReportRollback(Replica& replica) {
+    if (recovery_ && !recovery_->AreMarksConfirmed()) return;
     if (replica.IsRolledBack() && !replica.is_rollback_reported) {
       context_.EmitEvent(MirrorEvent::Kind::kRolledBack, &replica, replica.DescribeUnavailability());
     }

@@ -28,6 +28,8 @@ void MirrorContext::ApplyLayout() {
       replicas.Add(*this, location);
     }
   }
+  for (Replica* replica : replicas.Select())
+    replica->is_lost = std::ranges::count(layout.lost_replica_ids(), replica->id()) > 0;
 }
 
 bool MirrorContext::RecordMark(Replica& replica, WriteMark mark) {
@@ -49,9 +51,17 @@ google::protobuf::RepeatedPtrField<pb::ReplicaMark> MirrorContext::GetMarks(Repl
   return marks;
 }
 
+void MirrorContext::RecordMissedWrite(Replica& replica, ByteRange range) {
+  if (range.length <= kMaxDataLength) return replica.dirty_blocks.Add(range);
+  // Only zeroing is this long. A comparison skips what neither replica has allocated; a copy would not.
+  replica.unverified_blocks.Add(range);
+  replica.last_missed_sequence = last_write_sequence;
+  if (replica.role == ReplicaRole::kTarget) ++divergence_count;
+}
+
 void MirrorContext::RecordDivergence(ByteRange range) {
   ++divergence_count;
-  for (Replica* replica : replicas.Select(~replicas.GetRequiredMask())) replica->dirty_blocks.Add(range);
+  for (Replica* replica : replicas.Select(~replicas.GetRequiredMask())) RecordMissedWrite(*replica, range);
   if (std::popcount(replicas.GetRequiredMask()) > 1) unreconciled_blocks.Add(range);
   clock.WakeNow();
 }

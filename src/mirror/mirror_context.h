@@ -36,6 +36,8 @@ struct MirrorContext {
   bool RecordMark(Replica& replica, WriteMark mark);
   google::protobuf::RepeatedPtrField<pb::ReplicaMark> GetMarks(ReplicaMask mask) const;
 
+  // Notes that `replica`, which is not required, may lack a write to `range`.
+  void RecordMissedWrite(Replica& replica, ByteRange range);
   // Notes that the replicas may hold different bytes in `range`, none of them acknowledged.
   void RecordDivergence(ByteRange range);
 
@@ -58,7 +60,7 @@ struct MirrorContext {
 
   // Blocks in which the required replicas may differ once their outstanding writes succeed.
   BlockSet unreconciled_blocks;
-  // Counts RecordDivergence calls. A comparison or copy that spans a change is void.
+  // A comparison that spans a change of this counter is void.
   uint64_t divergence_count = 0;
 
   // True if a replica may have intent bits set.

@@ -62,8 +62,11 @@ void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica
   read.outstanding_mask |= replica.mask();
   read.send_time = context_.clock.GetTime();
   Attempt attempt{read_id, &replica, read.send_time};
-  if (IsUnreconciled(read) || (read.failed_mask != 0 && read.header.type == FrameType::kRead)) {
-    attempt.capture = write_path_.StartCapture(read.header.range(), replica.mask());
+  if (read.header.type == FrameType::kRead) {
+    attempt.needs_write_back = IsUnreconciled(read) || read.failed_mask != 0;
+    // Blocks leave the unreconciled set when a write to them is submitted, but differ until it completes.
+    if (attempt.needs_write_back || write_path_.GetCompletedSequence() < context_.min_clear_sequence)
+      attempt.capture = write_path_.StartCapture(read.header.range(), replica.mask());
   }
   replica.link.Send(read.header, {}, [this, attempt = std::move(attempt)](const FrameHeader&, Frame reply) {
     const bool is_disconnected = IsDisconnected(reply);
@@ -116,16 +119,21 @@ void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
 void ReadPath::HoldReply(const Attempt& attempt, PendingRead& read, Buffer data) {
   const ByteRange range = read.header.range();
   if (attempt.capture) {
+    if (attempt.capture->has_failed_write()) return Restart(attempt.read_id);
+    data = attempt.capture->GetLatestContent(std::move(data));
+  }
+  if (attempt.needs_write_back) {
     CountRareBranch(read.failed_mask != 0 ? "mirror.read_repaired" : "mirror.read_reconciled");
     if (read.failed_mask != 0) ++context_.counters.repaired_read_count;
-    write_path_.Submit(range, attempt.capture->GetLatestContent(data), read.arrival_time,
-                       [](const absl::Status&) {});
+    write_path_.Submit(range, ElideZeroes(data), read.arrival_time, [](const absl::Status&) {});
   } else if (IsUnreconciled(read)) {
     return Restart(attempt.read_id);
   }
+
   const auto writes = write_path_.FindOverlappingWrites(range);
   if (writes.empty()) return Complete(attempt.read_id, BufferList{std::move(data)});
   read.data = std::move(data);
+  read.has_captured_data = attempt.capture && attempt.capture->HasWriteIn(range);
   read.error = absl::OkStatus();
   read.awaited_write_count = writes.size();
   for (PendingWrite* write : writes) {
@@ -142,7 +150,8 @@ void ReadPath::HandleAwaitedWrite(uint64_t read_id, const absl::Status& status) 
   PendingRead& read = entry->second;
   read.error.Update(status);
   if (--read.awaited_write_count > 0) return;
-  if (read.error.ok() || !IsUnreconciled(read)) return Complete(read_id, BufferList{std::move(read.data)});
+  if (read.error.ok() || !(IsUnreconciled(read) || read.has_captured_data))
+    return Complete(read_id, BufferList{std::move(read.data)});
   // A failed write may be on one replica only. The data can be returned only after a successful write-back.
   if (read.is_retry) return Complete(read_id, read.error);
   Restart(read_id);

@@ -39,13 +39,15 @@ class ReadPath {
     bool is_retry = false;
     // Set while the reply is held.
     size_t awaited_write_count = 0;
+    bool has_captured_data = false;
     Buffer data;
   };
   struct Attempt {
     uint64_t read_id;
     Replica* replica;
     MonotonicTime send_time;
-    std::shared_ptr<WriteCapture> capture;  // Set if the data is to be written back.
+    bool needs_write_back = false;
+    std::shared_ptr<WriteCapture> capture;  // Set if the replicas may differ in the range.
   };
 
   void Start(PendingRead read);

@@ -34,6 +34,14 @@ bool IsMountedSincePreviousOwner(const Replica& replica) {
          names_current_mount(replica.open_reply.intent_base_marks());
 }
 
+// A grant lists the controller's mark of a disk after the last owner's mark of the replica. If the owner used
+// a later mount, it has already checked the replica, and repaired any rollback that `disk_mark` shows.
+bool IsMarkSuperseded(WriteMark disk_mark, WriteMark owner_mark, const Replica& replica) {
+  return disk_mark.mount_id != owner_mark.mount_id &&
+         (owner_mark.mount_id == replica.mount_history.back().mount_id ||
+          GetMountCount(owner_mark.mount_id) >= GetMountCount(disk_mark.mount_id));
+}
+
 bool IsStrictSuperset(const pb::MembershipRecord& superset, const pb::MembershipRecord& subset) {
   return superset.in_sync_replica_ids_size() > subset.in_sync_replica_ids_size() &&
          absl::c_all_of(subset.in_sync_replica_ids(),
@@ -93,7 +101,7 @@ void Recovery::FetchEtcdRecord() {
   if (is_restart_) {
     control_plane.FetchRecord(
         context_.fence.generation(),
-        control_call_.StartAttempt([this](const auto& record) { etcd_record_ = *record; }));
+        control_call_.StartAttempt([this](const auto& record) { HandleFetchedRecord(*record); }));
   } else {
     control_plane.AcquireVolume(
         context_.fence.session_id(),
@@ -124,22 +132,29 @@ void Recovery::CheckMarks(const pb::MembershipRecord& record) {
   for (const pb::ReplicaMark& entry : record.marks()) {
     Replica* replica = context_.replicas.Find(entry.replica_id());
     if (replica == nullptr) continue;
-    if (replica->link.IsOpen()) replica->CheckMark(DecodeMark(entry.mark()));
-    if (replica->mark.mount_id == 0) replica->mark = DecodeMark(entry.mark());
+    const WriteMark mark = DecodeMark(entry.mark());
+    if (replica->link.IsOpen() && !IsMarkSuperseded(mark, *FindMark(record.marks(), replica->id()), *replica))
+      replica->CheckMark(mark);
+    if (replica->mark.mount_id == 0) replica->mark = mark;
   }
 }
 
-void Recovery::DiscardOutdatedWitnesses() {
+void Recovery::HandleFetchedRecord(const pb::MembershipRecord& record) {
   // Only a rejoin reaches etcd before the state file.
-  const bool is_file_outdated = is_restart_ && witness_record_ && etcd_record_ &&
-                                GetVersion(*etcd_record_) > GetVersion(*witness_record_) &&
-                                !IsStrictSuperset(*etcd_record_, *witness_record_);
-  for (const Replica* replica : context_.replicas.Select()) {
-    if (!is_restart_ && replica->open_reply.previous_fence().generation() > previous_generation_)
-      is_etcd_outdated_ = true;
+  if (witness_record_ && CanAttachInstead() && GetVersion(record) > GetVersion(*witness_record_) &&
+      !IsStrictSuperset(record, *witness_record_)) {
+    return context_.observer.HandleLaterOwner(context_.fence.generation());
   }
-  if (!witness_record_ || !(is_file_outdated || is_etcd_outdated_)) return;
-  CountRareBranch("mirror.witness_outdated");
+  etcd_record_ = record;
+}
+
+void Recovery::DetectOutdatedGrant() {
+  const auto has_later_fence = [&](const Replica& replica) {
+    return replica.open_reply.previous_fence().generation() > previous_generation_;
+  };
+  if (is_restart_ || is_etcd_outdated_ || context_.replicas.GetMask(has_later_fence) == 0) return;
+  CountRareBranch("mirror.grant_outdated");
+  is_etcd_outdated_ = true;
   witness_record_.reset();
   membership_.SetWitnessRecord(std::nullopt);
   membership_.StoreState();
@@ -191,7 +206,7 @@ bool Recovery::CanDecide(const pb::MembershipRecord& highest_record, ReplicaMask
 }
 
 void Recovery::DecideInSyncSet() {
-  DiscardOutdatedWitnesses();
+  DetectOutdatedGrant();
   const pb::MembershipRecord highest_record = GetHighestRecord();
   if (std::tuple(highest_record.generation(), highest_record.incarnation()) >= GetVersion(context_.fence)) {
     return context_.observer.HandleLaterOwner(highest_record.generation());
@@ -204,14 +219,13 @@ void Recovery::DecideInSyncSet() {
   if (!CanDecide(highest_record, fenced_mask)) return;
 
   const ReplicaMask member_mask = context_.replicas.GetRecordMask(highest_record);
-  const ReplicaMask unverifiable_mask =
-      witness_record_ ? 0 : FindUnverifiableReplicas(member_mask & fenced_mask);
-  kept_mask_ = member_mask & fenced_mask & ~unverifiable_mask;
+  unverifiable_mask_ = witness_record_ ? 0 : FindUnverifiableReplicas(member_mask & fenced_mask);
+  kept_mask_ = member_mask & fenced_mask & ~unverifiable_mask_;
   membership_.SetEjectionCount(highest_record.ejection_count());
   for (Replica* replica : context_.replicas.Select(member_mask)) replica->role = ReplicaRole::kInSync;
   for (Replica* replica : context_.replicas.Select(kept_mask_))
     context_.RecordMark(*replica, replica->mount_history.back());
-  for (const Replica* replica : context_.replicas.Select(unverifiable_mask)) {
+  for (const Replica* replica : context_.replicas.Select(unverifiable_mask_)) {
     CountRareBranch("mirror.unverifiable_replica");
     evidence_[replica->slot_index] =
         "it restarted together with the previous host, and may lack the last writes";
@@ -238,21 +252,33 @@ ReplicaMask Recovery::FindUnverifiableReplicas(ReplicaMask candidate_mask) const
   });
 }
 
+void Recovery::ReviseInSyncSet() {
+  const ReplicaSet& replicas = context_.replicas;
+  const ReplicaMask unprepared_mask = membership_.GetUnpreparedMask();
+  const ReplicaMask prepared_mask = kept_mask_ & ~unprepared_mask;
+  if (prepared_mask == 0) {
+    // If the kept replicas have failed since the decision, any other member that works can replace them.
+    if (!context_.clock.CheckDeadline(membership_.GetProposalTime() + context_.config.stall_timeout)) return;
+    context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
+    if ((kept_mask_ & ~replicas.GetMask(&Replica::is_lost)) == 0) unverifiable_mask_ = 0;
+    kept_mask_ |= replicas.GetMask(&Replica::IsWorking) & ~unverifiable_mask_;
+    return;
+  }
+  for (const Replica* replica : replicas.Select(unprepared_mask)) {
+    if (!context_.clock.CheckDeadline(
+            detector_.GetReplyDeadline(*replica, membership_.GetProposalTime(), prepared_mask)))
+      continue;
+    CountRareBranch("mirror.attach_record_retried");
+    kept_mask_ &= ~replica->mask();
+  }
+}
+
 void Recovery::CommitInSyncSet() {
   wait_reason_ = "waiting for the replicas to store the membership record";
+  if (membership_.HasReduction()) ReviseInSyncSet();
   membership_.PrepareReduction(kept_mask_);
-  const ReplicaMask unprepared_mask = membership_.GetUnpreparedMask();
-  if (unprepared_mask == kept_mask_) return;
-  if (unprepared_mask != 0) {
-    for (const Replica* replica : context_.replicas.Select(unprepared_mask)) {
-      if (!context_.clock.CheckDeadline(detector_.GetReplyDeadline(*replica, membership_.GetProposalTime(),
-                                                                   kept_mask_ & ~unprepared_mask)))
-        continue;
-      CountRareBranch("mirror.attach_record_retried");
-      kept_mask_ &= ~replica->mask();
-    }
-    return membership_.PrepareReduction(kept_mask_);
-  }
+  if (membership_.GetUnpreparedMask() != 0) return;
+
   LoadIntentBitmaps();
   for (const Replica* replica : context_.replicas.Select()) {
     context_.last_write_sequence =

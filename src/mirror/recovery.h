@@ -26,6 +26,8 @@ class Recovery {
   bool HasFence() const { return context_.fence.generation() != 0; }
   // True if this is a restart that has not yet proposed a record, so that it can be replaced by an attach.
   bool CanAttachInstead() const { return is_restart_ && kept_mask_ == 0; }
+  // False while the state file may be an old one, whose marks can predate the repair of a rolled-back disk.
+  bool AreMarksConfirmed() const { return etcd_record_.has_value(); }
   const std::string& wait_reason() const { return wait_reason_; }
 
  private:
@@ -35,12 +37,15 @@ class Recovery {
 
   pb::MembershipRecord GetHighestRecord() const;
   void CheckMarks(const pb::MembershipRecord& record);
-  void DiscardOutdatedWitnesses();
+  void HandleFetchedRecord(const pb::MembershipRecord& record);
+  void DetectOutdatedGrant();
   // Returns the replicas that rule (a) still needs, as text, or an empty string if it holds.
   std::string DescribeUnfencedReplicas(const pb::MembershipRecord& highest_record) const;
   bool CanDecide(const pb::MembershipRecord& highest_record, ReplicaMask fenced_mask);
   void DecideInSyncSet();
   ReplicaMask FindUnverifiableReplicas(ReplicaMask candidate_mask) const;
+  // Changes kept_mask_ if its replicas do not store the proposed record.
+  void ReviseInSyncSet();
   void CommitInSyncSet();
   void LoadIntentBitmaps();
 
@@ -55,6 +60,7 @@ class Recovery {
   std::optional<pb::MembershipRecord> etcd_record_;
   std::optional<pb::MembershipRecord> witness_record_;  // The last committed record, if it is known.
   ReplicaMask kept_mask_ = 0;                           // Non-zero once decided.
+  ReplicaMask unverifiable_mask_ = 0;
   EjectionEvidence evidence_;
   bool is_committed_ = false;
   std::string wait_reason_ = "waiting for a controller to grant the volume";

@@ -31,6 +31,7 @@ struct Replica {
   bool IsInSync() const { return role == ReplicaRole::kInSync; }
   // True if a write is acknowledged only once this replica has stored it.
   bool IsRequired() const { return role >= ReplicaRole::kJoining; }
+  bool CanRejoin() const { return !is_removed && !is_lost; }
   bool IsRolledBack() const { return has_uncovered_mark || open_reply.rolled_back(); }
   bool NeedsRolledBackFlag() const { return has_uncovered_mark && !open_reply.rolled_back(); }
   // True if the stream is open and the replica has everything that it acknowledged.
@@ -55,6 +56,7 @@ struct Replica {
   const int slot_index;
   ReplicaRole role = ReplicaRole::kStale;
   bool is_removed = false;  // No longer in the layout.
+  bool is_lost = false;     // Declared by an operator. etcd refuses its rejoin.
   bool is_missing = false;
   ReplicaHealth health;
   ReplicaLink link;
@@ -71,6 +73,8 @@ struct Replica {
   // Outside these two sets, the replica equals the in-sync replicas once its outstanding writes succeed.
   BlockSet dirty_blocks;       // To be copied.
   BlockSet unverified_blocks;  // To be compared.
+  // A comparison is conclusive only once the writes up to this one have completed on the source.
+  uint64_t last_missed_sequence = 0;
   // False until the sets also account for what the replica held before this mirror started.
   bool is_difference_known = false;
   // The point of this replica against which the source's intent bitmap was cleared: WriteMark{} if it never

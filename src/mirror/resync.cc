@@ -4,12 +4,17 @@
 #include "protocol/messages.h"
 
 namespace sidewinder {
+namespace {
+
+constexpr Duration kMissedWriteCheckInterval = 10ms;
+
+}  // namespace
 
 bool Resync::CanStart(const MirrorContext& context, const Replica& replica) {
   // The uncovered mark is the only evidence of a rollback until the flag is durable, and resync replaces the
   // mark.
   return replica.role == ReplicaRole::kStale && replica.link.IsOpen() && !replica.NeedsRolledBackFlag() &&
-         !replica.is_removed && (context.replicas.GetSurplusMask() & replica.mask()) == 0;
+         replica.CanRejoin() && (context.replicas.GetSurplusMask() & replica.mask()) == 0;
 }
 
 Resync::Resync(MirrorContext& context, WritePath& write_path, Membership& membership, Replica& target)
@@ -19,6 +24,7 @@ Resync::Resync(MirrorContext& context, WritePath& write_path, Membership& member
       target_(target),
       copier_(context, write_path, target) {
   DetermineDifference();
+  target_.last_missed_sequence = context_.last_write_sequence;
   target_.has_uncovered_mark = false;
   target_.mark = {};
   context_.RecordMark(target_, target_.mount_history.back());
@@ -44,7 +50,7 @@ void Resync::DetermineDifference() {
 
 void Resync::Advance() {
   if (target_.role == ReplicaRole::kTarget) {
-    if (target_.is_removed || (context_.replicas.GetSurplusMask() & target_.mask()) != 0)
+    if (!target_.CanRejoin() || (context_.replicas.GetSurplusMask() & target_.mask()) != 0)
       return write_path_.ExcludeReplica(target_);
     if (!PrepareComparison()) return;
     if (comparison_ || !target_.dirty_blocks.IsEmpty() || !copier_.IsIdle()) return TransferBlocks();
@@ -60,6 +66,10 @@ bool Resync::PrepareComparison() {
     if (target_.unverified_blocks.IsEmpty()) return true;
     const ReplicaMask source_mask = std::bit_floor(context_.replicas.GetMask(&Replica::IsReadable));
     if (source_mask == 0) return false;
+    if (write_path_.GetCompletedSequence() < target_.last_missed_sequence) {
+      context_.clock.WakeAfter(kMissedWriteCheckInterval);
+      return false;
+    }
     is_comparison_prepared_ = false;
     comparison_.emplace(context_, write_path_, source_mask | target_.mask(),
                         target_.unverified_blocks.Clone(),

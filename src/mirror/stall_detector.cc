@@ -59,7 +59,7 @@ void StallDetector::JudgeAvailability(const Replica& replica, ReplicaMask peer_m
   if (replica.is_missing || replica.IsRolledBack()) {
     verdicts.push_back({Cause::kDataLost, current_time, current_time, peer_mask});
   } else if (((surplus_mask & replica.mask()) != 0 && are_successors_working) ||
-             (replica.is_removed && !replica.IsInSync())) {
+             (!replica.CanRejoin() && !replica.IsInSync())) {
     verdicts.push_back({Cause::kRetired, current_time, current_time, peer_mask});
   } else if (!replica.link.IsOpen()) {
     for (const Replica* peer : replicas.Select(peer_mask)) {

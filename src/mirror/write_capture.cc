@@ -1,6 +1,7 @@
 #include "mirror/write_capture.h"
 
 #include <algorithm>
+#include <cstring>
 
 namespace sidewinder {
 
@@ -34,8 +35,12 @@ Buffer WriteCapture::GetLatestContent(Buffer data) const {
     if (written_sectors_[index])
       std::copy_n(written_data_.data() + position, kSectorSize, data.data() + position);
   }
-  const std::span<const uint8_t> bytes = data.span();
-  return std::all_of(bytes.begin(), bytes.end(), [](uint8_t byte) { return byte == 0; }) ? Buffer() : data;
+  return data;
+}
+
+Buffer ElideZeroes(Buffer data) {
+  const bool is_zero = data.data()[0] == 0 && std::memcmp(data.data(), data.data() + 1, data.size() - 1) == 0;
+  return is_zero ? Buffer() : std::move(data);
 }
 
 }  // namespace sidewinder

@@ -19,13 +19,20 @@ class WriteCapture {
   // `range` must be inside the captured range.
   bool HasWriteIn(ByteRange range) const;
 
-  // Returns the latest content, given the `data` that was read, or an empty buffer if it is all zeroes.
+  // Returns the latest content, given the `data` that was read. Requires !has_failed_write().
   Buffer GetLatestContent(Buffer data) const;
+
+  void RecordFailedWrite(ByteRange range) { has_failed_write_ |= range.Overlaps(range_); }
+  bool has_failed_write() const { return has_failed_write_; }
 
  private:
   const ByteRange range_;
   std::vector<bool> written_sectors_;  // Empty until the first write.
   Buffer written_data_;
+  bool has_failed_write_ = false;
 };
+
+// Returns an empty buffer, which a write takes as zeroes, if `data` is all zeroes.
+Buffer ElideZeroes(Buffer data);
 
 }  // namespace sidewinder

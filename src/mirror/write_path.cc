@@ -30,7 +30,7 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
       replica->dirty_blocks.Remove(range);
       SendWrite(*replica, header, data);
     } else {
-      replica->dirty_blocks.Add(range);
+      context_.RecordMissedWrite(*replica, range);
       continue;
     }
     recipient_mask |= replica->mask();
@@ -65,7 +65,7 @@ void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const 
   if (is_trailing && --replica.trailing_write_count == 0 && replica.IsRequired()) context_.clock.WakeNow();
   if (!IsSuccessful(reply) && (is_trailing || !replica.IsRequired())) {
     CountRareBranch("mirror.target_write_failed");
-    replica.dirty_blocks.Add(request.range());
+    context_.RecordMissedWrite(replica, request.range());
     return replica.link.Disconnect(GetReplyStatus(reply));
   }
   if (is_trailing || IsDisconnected(reply)) return;
@@ -91,6 +91,9 @@ void WritePath::CompleteIfAnswered(Entry entry) {
   if ((context_.replicas.GetInSyncMask() & ~write.failed_mask) != 0) return;
   CountRareBranch("mirror.write_failed_everywhere");
   context_.RecordDivergence(write.range);
+  for (const auto& capture : captures_) {
+    if (!capture.expired()) capture.lock()->RecordFailedWrite(write.range);
+  }
   Complete(entry, write.error);
 }
 
@@ -113,7 +116,7 @@ void WritePath::ExcludeReplica(Replica& replica) {
   if (std::popcount(context_.replicas.GetRequiredMask()) < 2) context_.unreconciled_blocks.Clear();
   for (auto& [sequence, write] : pending_writes_) {
     if (((write.unanswered_mask | write.failed_mask) & replica.mask()) != 0)
-      replica.dirty_blocks.Add(write.range);
+      context_.RecordMissedWrite(replica, write.range);
     write.unanswered_mask &= ~replica.mask();
     write.failed_mask &= ~replica.mask();
   }

@@ -1,2 +1,4 @@
 add_subdirectory(simulated)
 add_subdirectory(checkers)
+add_subdirectory(world)
+add_subdirectory(seeded)

@@ -1,0 +1,101 @@
+#pragma once
+
+#include "tests/simulation/world/world.h"
+
+namespace sidewinder {
+
+// Injects random faults and operator commands. Each run uses a random subset of the kinds, so that rare
+// combinations are not drowned out by the others. fault_rules.h lists the combinations that it avoids.
+class FaultGenerator {
+ public:
+  explicit FaultGenerator(World& world);
+
+  // Injects a fault within about one network round trip, to hit the step that follows a rare event.
+  void ScheduleImmediateFault();
+  // Ends every fault, and injects no more.
+  void Stop();
+
+ private:
+  struct FaultKind {
+    const char* name;
+    // Returns false if the fault is not possible or not allowed now.
+    bool (FaultGenerator::*inject)();
+  };
+  struct DiskLocation {
+    SimulatedServer& server;
+    uint32_t disk_index;
+  };
+  struct Snapshot {
+    std::map<std::string, SparseImage> disks;  // By MakeDiskSubject.
+    std::map<std::string, SimulatedHost::StateFiles> state_files;
+    EtcdContent etcd;
+  };
+  static const std::vector<FaultKind>& ListFaultKinds();
+
+  void InjectPeriodically();
+  void InjectFault();
+  void TakeSnapshot();
+  void EndFaults();
+  void ScheduleEnd(Task end) { ScheduleEnd(DrawFaultDuration(), std::move(end)); }
+  void ScheduleEnd(Duration delay, Task end);
+
+  Duration DrawFaultDuration();
+  SimulatedServer& DrawServer();
+  SimulatedHost& DrawHost();
+  VolumeId DrawVolume();
+  DiskLocation DrawDisk();
+  const Snapshot& DrawSnapshot();
+  OperationFilter DrawOperationFilter();
+
+  // In disk_faults.cc.
+  bool InjectDiskFault(const DiskFault& fault, bool keeps_disk_healthy, Duration duration);
+  bool FreezeDisks();
+  bool PauseDisks();
+  bool StartBurst();
+  bool OverloadDisks();
+  bool FailDisks();
+  bool HangDisks();
+  bool FillDisk();
+  bool WipeDisk();
+  bool RollBackDisk();
+
+  // In node_faults.cc.
+  bool StopNode(SimulatedNode& node, bool loses_power);
+  bool PauseNode(SimulatedNode& node);
+  bool PartitionNodes(SimulatedNode& first, SimulatedNode& second);
+  bool CrashServer() { return StopNode(DrawServer(), random_.DrawBool()); }
+  bool CrashHost() { return StopNode(DrawHost(), /*loses_power=*/false); }
+  bool CrashController() { return StopNode(world_.controller(), /*loses_power=*/false); }
+  bool PauseServer() { return PauseNode(DrawServer()); }
+  bool PauseHost() { return PauseNode(DrawHost()); }
+  bool CutHostPower();
+  bool CutAllPower();
+  bool PartitionDataPath();
+  bool PartitionController();
+  bool ResetConnections();
+  bool DelayCalls();
+  bool RollBackStateFiles();
+  bool RestoreEtcd();
+
+  // In operator_commands.cc.
+  bool TakeOverVolume();
+  bool DetachVolume();
+  bool MigrateVolume();
+  bool MoveReplica();
+  bool DrainServer();
+  bool ResizeVolume();
+  bool ScrubVolume();
+  bool DeclareServerLost();
+
+  World& world_;
+  SeededRandom& random_;
+  SimulatedLoop loop_;
+  const Duration max_interval_;
+  std::vector<FaultKind> enabled_kinds_;
+  std::vector<Task> pending_ends_;
+  std::vector<Snapshot> snapshots_;
+  // While set and false, no fault is injected.
+  absl::AnyInvocable<bool()> resume_condition_;
+};
+
+}  // namespace sidewinder

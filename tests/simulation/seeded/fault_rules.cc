@@ -1,0 +1,66 @@
+#include "tests/simulation/seeded/fault_rules.h"
+
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+bool HasIntactCopyOutside(World& world, VolumeId volume_id, const std::string& server) {
+  return std::ranges::any_of(
+      world.GetCommittedRecord(volume_id).in_sync_replica_ids(), [&](ReplicaId replica_id) {
+        const pb::ReplicaLocation* replica = FindReplica(world.GetVolumeRecord(volume_id), replica_id);
+        return !world.IsDamaged(replica_id) && replica != nullptr && replica->server() != server;
+      });
+}
+
+bool HoldsLastCopy(World& world, const std::string& server) {
+  return !std::ranges::all_of(world.guests(), [&](const Guest& guest) {
+    return HasIntactCopyOutside(world, guest.volume_id(), server);
+  });
+}
+
+}  // namespace
+
+bool AreLatestMarksKnown(World& world) {
+  return std::ranges::all_of(world.guests(), [&](const Guest& guest) {
+    const pb::VolumeRecord& volume = world.GetVolumeRecord(guest.volume_id());
+    if (!world.controller().IsVerified(volume)) return false;
+    if (volume.owner_host().empty() || volume.is_repair()) return volume.clean();
+    const SimulatedHost::StateFiles& state_files = world.FindHost(volume.owner_host()).state_files();
+    return state_files.contains(guest.volume_id()) &&
+           state_files.at(guest.volume_id()).content().mirror_state().record().generation() ==
+               volume.generation();
+  });
+}
+
+bool AreMarksNeeded(World& world) {
+  return std::ranges::any_of(world.guests(), [&](const Guest& guest) {
+    const auto is_damaged = std::bind_front(&World::IsDamaged, &world);
+    return std::ranges::any_of(world.GetCommittedRecord(guest.volume_id()).in_sync_replica_ids(),
+                               is_damaged) ||
+           std::ranges::any_of(world.GetVolumeRecord(guest.volume_id()).membership().in_sync_replica_ids(),
+                               is_damaged);
+  });
+}
+
+bool CanDeclareLost(World& world, const std::string& server) {
+  if (AreMarksNeeded(world)) return false;
+  return !HoldsLastCopy(world, server) || (world.config().mirror.ejection_witness == EjectionWitness::kEtcd &&
+                                           world.scheduler().random().DrawBool(0.3));
+}
+
+bool CanDamageDisks(World& world, const std::string& server) {
+  constexpr double kLastCopyLossProbability = 0.05;
+  // Verifying any volume after a restore of etcd may need a declaration that would also cover this one.
+  const auto is_verified = [&](const auto& entry) { return world.controller().IsVerified(entry.second); };
+  return !HoldsLastCopy(world, server) ||
+         (std::ranges::all_of(world.controller().etcd().volumes, is_verified) &&
+          world.scheduler().random().DrawBool(kLastCopyLossProbability));
+}
+
+bool HasIntactCopy(World& world, VolumeId volume_id) {
+  return !std::ranges::all_of(world.GetCommittedRecord(volume_id).in_sync_replica_ids(),
+                              std::bind_front(&World::IsDamaged, &world));
+}
+
+}  // namespace sidewinder

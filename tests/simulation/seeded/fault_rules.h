@@ -1,0 +1,32 @@
+#pragma once
+
+#include "tests/simulation/world/world.h"
+
+// The bounds of the fault generator. Each excludes only faults that destroy all evidence of the latest data,
+// after which no protocol can answer correctly.
+namespace sidewinder {
+
+// Rule 1. A rolled-back disk is exposed only by the marks of its last acknowledgements. So a disk is rolled
+// back only while each volume's marks are in its owner's state file or, after a clean detach, in etcd.
+bool AreLatestMarksKnown(World& world);
+// Those holders are not destroyed or displaced while a damaged replica is still in an in-sync set.
+bool AreMarksNeeded(World& world);
+
+// Rule 2. An old state file is exposed only by a newer fence or record. So a host that restarts from one can
+// reach every server and etcd for this long.
+inline constexpr Duration kStateFileEvidencePeriod = 1500ms;
+
+// Rule 3. With the state file as the witness, declaring a server lost asserts that the other replicas are in
+// sync. So the operator does it only if that is true. With etcd as the witness there is no such condition.
+bool CanDeclareLost(World& world, const std::string& server);
+
+// A disk of this size fills up and wraps its journal within a run. Its journal is too small to absorb a
+// burst, so it does not count as healthy during one.
+inline constexpr uint64_t kSmallDiskSize = 64 * kMiB;
+
+// Not a bound: a volume whose last in-sync copy is destroyed must still give no wrong answer, but it cannot
+// heal. This happens in few runs, since it ends their other checks.
+bool CanDamageDisks(World& world, const std::string& server);
+bool HasIntactCopy(World& world, VolumeId volume_id);
+
+}  // namespace sidewinder

@@ -1,0 +1,86 @@
+#include "tests/simulation/seeded/fault_generator.h"
+#include "tests/simulation/seeded/fault_rules.h"
+
+namespace sidewinder {
+
+bool FaultGenerator::StopNode(SimulatedNode& node, bool loses_power) {
+  loses_power ? node.LosePower() : node.Crash();
+  ScheduleEnd([&node] { node.Start(); });
+  return true;
+}
+
+bool FaultGenerator::PauseNode(SimulatedNode& node) {
+  node.SetPaused(true);
+  ScheduleEnd([&node] { node.SetPaused(false); });
+  return true;
+}
+
+bool FaultGenerator::PartitionNodes(SimulatedNode& first, SimulatedNode& second) {
+  const Duration duration = DrawFaultDuration();
+  const auto block_path = [&](SimulatedNode& source, SimulatedNode& destination) {
+    world_.SetBlocked(source, destination, true);
+    ScheduleEnd(duration, [this, &source, &destination] { world_.SetBlocked(source, destination, false); });
+  };
+  const uint64_t direction_mask = random_.DrawInteger(1, 3);
+  if ((direction_mask & 1) != 0) block_path(first, second);
+  if ((direction_mask & 2) != 0) block_path(second, first);
+  return true;
+}
+
+bool FaultGenerator::CutHostPower() {
+  return !AreMarksNeeded(world_) && StopNode(DrawHost(), /*loses_power=*/true);
+}
+
+bool FaultGenerator::CutAllPower() {
+  if (AreMarksNeeded(world_)) return false;
+  for (SimulatedHost& host : world_.hosts()) StopNode(host, /*loses_power=*/true);
+  for (SimulatedServer& server : world_.servers()) StopNode(server, /*loses_power=*/true);
+  return true;
+}
+
+bool FaultGenerator::PartitionDataPath() {
+  SimulatedHost& host = DrawHost();
+  // An ejection that etcd does not learn of is the hardest case for the next owner.
+  if (random_.DrawBool(0.3)) PartitionNodes(host, world_.controller());
+  return PartitionNodes(host, DrawServer());
+}
+
+bool FaultGenerator::PartitionController() {
+  if (random_.DrawBool(0.25)) return PartitionNodes(DrawServer(), world_.controller());
+  return PartitionNodes(DrawHost(), world_.controller());
+}
+
+bool FaultGenerator::ResetConnections() {
+  const std::string& host = DrawHost().name();
+  const std::string& server = DrawServer().name();
+  world_.impairments().RecordIncident(MakePathSubject(host, server));
+  world_.network().ResetConnections(host, server, random_.DrawElement({0.5, 1.0}));
+  return true;
+}
+
+bool FaultGenerator::DelayCalls() {
+  world_.SetCallsDelayed(true);
+  ScheduleEnd([this] { world_.SetCallsDelayed(false); });
+  return true;
+}
+
+bool FaultGenerator::RollBackStateFiles() {
+  if (AreMarksNeeded(world_)) return false;
+  SimulatedHost& host = DrawHost();
+  EndFaults();
+  host.Crash();
+  host.state_files() = DrawSnapshot().state_files.at(host.name());
+  host.Start();
+  resume_condition_ = [this, resume_time = loop_.GetTime() + kStateFileEvidencePeriod] {
+    return loop_.GetTime() >= resume_time;
+  };
+  return true;
+}
+
+bool FaultGenerator::RestoreEtcd() {
+  if (AreMarksNeeded(world_)) return false;
+  world_.controller().RestoreEtcd(DrawSnapshot().etcd);
+  return true;
+}
+
+}  // namespace sidewinder

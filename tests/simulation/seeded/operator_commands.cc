@@ -1,0 +1,82 @@
+#include "control/layout_changes.h"
+#include "tests/simulation/seeded/fault_generator.h"
+#include "tests/simulation/seeded/fault_rules.h"
+#include "tests/simulation/world/final_checks.h"
+
+namespace sidewinder {
+
+bool FaultGenerator::TakeOverVolume() {
+  if (AreMarksNeeded(world_)) return false;
+  const SimulatedHost& host = world_.hosts()[random_.DrawIndex(world_.hosts().size())];
+  world_.AttachVolume(DrawVolume(), host, AttachKind::kTakeover);
+  return true;
+}
+
+bool FaultGenerator::DetachVolume() {
+  const VolumeId volume_id = DrawVolume();
+  const bool is_forced = !AreMarksNeeded(world_) && random_.DrawBool(0.2);
+  world_.controller().UpdateVolume(volume_id, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+    BeginDetach(volume, unix_milliseconds);
+    if (is_forced) FinishTransition(volume, volume.assignment_sequence(), unix_milliseconds);
+  });
+  ScheduleEnd([this, volume_id] { world_.AttachVolume(volume_id, DrawHost(), AttachKind::kGuest); });
+  return true;
+}
+
+bool FaultGenerator::MigrateVolume() {
+  const VolumeId volume_id = DrawVolume();
+  world_.AttachVolume(volume_id, DrawHost(), AttachKind::kStandby);
+  ScheduleEnd([this, volume_id] { world_.controller().UpdateVolume(volume_id, RemoveStandby); });
+  return true;
+}
+
+bool FaultGenerator::MoveReplica() {
+  const VolumeId volume_id = DrawVolume();
+  const auto& replicas = world_.GetVolumeRecord(volume_id).layout().replicas();
+  world_.controller().MoveReplica(
+      volume_id, replicas[static_cast<int>(random_.DrawIndex(replicas.size()))].replica_id());
+  return true;
+}
+
+bool FaultGenerator::DrainServer() {
+  const auto set_draining = [this, &server = DrawServer()](bool is_draining) {
+    world_.controller().etcd().servers.at(server.name()).set_draining(is_draining);
+  };
+  set_draining(true);
+  ScheduleEnd(std::bind_front(set_draining, false));
+  return true;
+}
+
+bool FaultGenerator::ResizeVolume() {
+  const VolumeId volume_id = DrawVolume();
+  const uint64_t growth = random_.DrawElement({kSectorSize, 20 * kKiB, kMiB, kGiB});
+  world_.controller().ResizeVolume(volume_id,
+                                   world_.GetVolumeRecord(volume_id).layout().size_bytes() + growth);
+  return true;
+}
+
+bool FaultGenerator::ScrubVolume() {
+  StartCheckedScrub(world_, DrawVolume(), [](const absl::Status&) {});
+  return true;
+}
+
+// A server and every host are lost together. The server returns with empty disks.
+bool FaultGenerator::DeclareServerLost() {
+  SimulatedServer& server = DrawServer();
+  if (!CanDeclareLost(world_, server.name())) return false;
+  for (SimulatedHost& host : world_.hosts()) StopNode(host, /*loses_power=*/true);
+  for (int disk_index = 0; disk_index < world_.config().disks_per_server; ++disk_index)
+    world_.ReplaceDisk(server, disk_index, {});
+  for (const Guest& guest : world_.guests()) {
+    world_.controller().UpdateVolume(guest.volume_id(),
+                                     [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+                                       for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
+                                         if (replica.server() == server.name())
+                                           MarkReplicaLost(volume, replica.replica_id(), unix_milliseconds);
+                                       }
+                                     });
+  }
+  return StopNode(server, /*loses_power=*/true);
+}
+
+}  // namespace sidewinder

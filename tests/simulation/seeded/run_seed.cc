@@ -1,0 +1,177 @@
+#include "tests/simulation/seeded/run_seed.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.h"
+#include "control/layout_changes.h"
+#include "protocol/messages.h"
+#include "tests/simulation/seeded/fault_generator.h"
+#include "tests/simulation/seeded/fault_rules.h"
+#include "tests/simulation/world/final_checks.h"
+#include "tests/simulation/world/trace.h"
+#include "tests/simulation/world/workload.h"
+
+namespace sidewinder {
+namespace {
+
+// Exceeds the longest rejoin back-off plus a resync at the lowest bandwidth.
+constexpr Duration kHealTimeout = 120s;
+// How long a volume without an intact copy is observed for wrong answers.
+constexpr Duration kLostVolumeObservationPeriod = 5s;
+
+WorldConfig DrawWorldConfig(uint64_t seed) {
+  SeededRandom random(seed);
+  WorldConfig config{.seed = random.DrawBits()};
+  config.server_count = random.DrawElement({2, 3, 3, 4});
+  config.disks_per_server = random.DrawElement({1, 1, 2});
+  config.host_count = random.DrawElement({2, 2, 3});
+  config.volume_count = random.DrawElement({1, 1, 1, 2, 3});
+  config.volume_size = random.DrawElement({kMiB + kSectorSize, 8 * kMiB, 256 * kMiB, 256 * kMiB, 6 * kGiB});
+  config.disk_bytes_per_second = random.DrawElement({8 * kMiB, 50 * kMiB, 500 * kMiB});
+  if (random.DrawBool(0.4)) config.medium.size = kSmallDiskSize;
+  config.medium.sector_size = random.DrawElement({512, 4096});
+  config.disk.max_latency = random.DrawElement<Duration>({200us, 2ms, 10ms});
+  config.network.max_latency = random.DrawElement<Duration>({50us, 500us, 3ms});
+  config.network.window_bytes = random.DrawElement({256 * kKiB, 4 * kMiB});
+  config.network.bytes_per_second = random.DrawElement<uint64_t>({0, 100 * kMiB});
+  if (random.DrawBool(0.3)) config.mirror.stall_timeout = random.DrawDuration(400ms, 1100ms);
+  if (random.DrawBool(0.3)) config.mirror.unavailable_timeout = 2s;
+  if (random.DrawBool(0.25)) config.mirror.ejection_witness = EjectionWitness::kEtcd;
+  if (random.DrawBool(0.3)) config.replica.server_bandwidth_bytes_per_second = config.disk_bytes_per_second;
+  config.replica.max_resyncs_per_disk = random.DrawElement({1, 2});
+  if (random.DrawBool(0.4)) config.control.rebuild_delay = config.control.failed_disk_rebuild_delay = 1s;
+  spdlog::info("seed={} volume_size={} disk_bytes_per_second={} stall_timeout={}ms is_etcd_witness={}", seed,
+               config.volume_size, config.disk_bytes_per_second, config.mirror.stall_timeout / 1ms,
+               config.mirror.ejection_witness == EjectionWitness::kEtcd);
+  return config;
+}
+
+WorkloadConfig DrawWorkloadConfig(SeededRandom& random) {
+  WorkloadConfig config;
+  config.max_batch_size = random.DrawElement({1, 1, 4, 16});
+  config.mean_interval = random.DrawLogDuration(8ms, 200ms) * (config.max_batch_size + 1) / 2;
+  config.write_fraction = random.DrawElement({0.05, 0.4, 0.65, 0.65, 0.95});
+  config.zeroes_fraction = random.DrawElement({0.0, 0.05, 0.3});
+  config.unaligned_fraction = random.DrawElement({0.0, 0.2, 1.0});
+  config.large_fraction = random.DrawElement({0.0, 0.0, 0.01});
+  config.hot_range_count = random.DrawElement({1, 2, 4});
+  config.hot_range_size = random.DrawElement({8 * kKiB, 64 * kKiB, 400 * kKiB});
+  return config;
+}
+
+// What an operator does after the faults: attach the volume to one host, and declare a damaged replica lost
+// if an attach waits for it.
+void AdministerVolume(World& world, VolumeId volume_id) {
+  world.AttachVolume(volume_id, world.hosts().front(), AttachKind::kGuest);
+  world.controller().UpdateVolume(volume_id, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+    RemoveStandby(volume, unix_milliseconds);
+    if (volume.status().state() != pb::AttachmentStatus::OPENING || !HasIntactCopy(world, volume_id)) return;
+    for (const auto& replica : volume.status().replicas()) {
+      const ReplicaId replica_id = replica.replica_id();
+      if ((replica.is_missing() || replica.is_rolled_back()) &&
+          !ContainsId(volume.layout().lost_replica_ids(), replica_id) &&
+          MarkReplicaLost(volume, replica_id, unix_milliseconds)) {
+        CountRareBranch("world.attach_needed_operator");
+      }
+    }
+  });
+}
+
+// Ends drains, and declares a server lost while a restore of etcd waits for a replica that no server has.
+void AdministerServers(SimulatedController& controller) {
+  EtcdContent& etcd = controller.etcd();
+  for (auto& [name, server] : etcd.servers) server.set_draining(false);
+  etcd.servers.erase("lost");
+  if (std::ranges::any_of(etcd.volumes,
+                          [&](const auto& entry) { return !controller.IsVerified(entry.second); })) {
+    CountRareBranch("world.restore_needed_operator");
+    etcd.servers["lost"].set_lost(true);
+  }
+}
+
+void WaitUntilHealed(World& world) {
+  const MonotonicTime observation_end = world.scheduler().GetTime() + kLostVolumeObservationPeriod;
+  VolumeId unsettled_volume_id = 0;
+  const auto are_volumes_healed = [&] {
+    world.RunFor(200ms);
+    AdministerServers(world.controller());
+    unsettled_volume_id = 0;
+    for (const Guest& guest : world.guests()) {
+      const VolumeId volume_id = guest.volume_id();
+      AdministerVolume(world, volume_id);
+      if (!world.IsSettled(volume_id) &&
+          (HasIntactCopy(world, volume_id) || world.scheduler().GetTime() < observation_end))
+        unsettled_volume_id = volume_id;
+    }
+    return unsettled_volume_id == 0;
+  };
+  if (world.WaitUntil(are_volumes_healed, kHealTimeout) || unsettled_volume_id == 0) return;
+  SimulatedAttachment* owner = world.FindOwner(unsettled_volume_id);
+  const pb::AttachmentStatus status =
+      owner != nullptr ? owner->product().GetStatus() : pb::AttachmentStatus();
+  world.ReportViolation(fmt::format("not healed: {} {}; {}", pb::AttachmentStatus::State_Name(status.state()),
+                                    status.wait_reason(),
+                                    DescribeVolumeRecord(world.GetVolumeRecord(unsettled_volume_id))));
+}
+
+void CheckFinalState(World& world) {
+  std::vector<VolumeId> healed_volume_ids;
+  for (const Guest& guest : world.guests()) {
+    if (!world.violation().empty()) return;
+    if (!world.IsSettled(guest.volume_id()) && !HasIntactCopy(world, guest.volume_id())) {
+      CountRareBranch("world.last_copy_destroyed");
+      continue;
+    }
+    ReadBackVolume(world, guest.volume_id());
+    healed_volume_ids.push_back(guest.volume_id());
+  }
+  if (world.violation().empty()) CheckStoredReplicas(world, healed_volume_ids);
+}
+
+// Counts the rare branches of the calling thread while it exists, and aims faults at them.
+class BranchRecorder {
+ public:
+  BranchRecorder(SeedResult& result, World& world, FaultGenerator& faults) {
+    static thread_local std::function<void(const char*)> record_branch;
+    SeededRandom& random = world.scheduler().random();
+    record_branch = [&, fault_probability = random.DrawElement({0.0, 0.2, 0.6})](const char* name) {
+      spdlog::log(std::string_view(name).starts_with("fault.") ? spdlog::level::info : spdlog::level::debug,
+                  "[{}]", name);
+      if (random.DrawBool(fault_probability / static_cast<double>(++result.branch_counts[name])))
+        faults.ScheduleImmediateFault();
+    };
+    rare_branch_hook = [](const char* name) { record_branch(name); };
+  }
+  ~BranchRecorder() { rare_branch_hook = nullptr; }
+};
+
+}  // namespace
+
+SeedResult RunSeed(uint64_t seed) {
+  SeedResult result;
+  World world(DrawWorldConfig(seed));
+  SeededRandom& random = world.scheduler().random();
+  std::deque<Workload> workloads;
+  for (Guest& guest : world.guests())
+    workloads.emplace_back(world.scheduler(), guest, DrawWorkloadConfig(random));
+  FaultGenerator faults(world);
+  const BranchRecorder recorder(result, world, faults);
+
+  world.RunFor(random.DrawDuration(3s, 20s));
+  faults.Stop();
+  // Without load, no later write hides a difference between the replicas.
+  if (random.DrawBool()) workloads.clear();
+  world.RunFor(SimulatedController::kRecoveryDuration);
+  WaitUntilHealed(world);
+  workloads.clear();
+  CheckFinalState(world);
+
+  result.violation = world.violation();
+  result.event_count = world.scheduler().GetEventCount();
+  for (Guest& guest : world.guests())
+    result.request_count += guest.statistics().read_count + guest.statistics().write_count;
+  result.final_random_number = random.DrawBits();
+  return result;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/frame_channel.h"
+#include "replica/disk_service.h"
+#include "tests/simulation/simulated/simulated_network.h"
+
+namespace sidewinder {
+
+// Creates a replica that belongs to no volume, and writes to it until the disk has no space.
+class DiskFiller final : private FrameChannel::Handler {
+ public:
+  static pb::ReplicaRequest MakeReplicaRequest();
+
+  DiskFiller(DiskService& service, SimulatedNetwork& network, SimulatedLoop& loop);
+
+ private:
+  void OpenStream(std::unique_ptr<Connection> connection);
+  void HandleFrame(Frame reply) override;
+  void HandleClose(absl::Status) override {}
+
+  std::optional<FrameChannel> channel_;
+  uint32_t write_count_ = 0;
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder

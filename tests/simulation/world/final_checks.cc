@@ -1,0 +1,103 @@
+#include "tests/simulation/world/final_checks.h"
+
+#include <fmt/format.h>
+
+#include "base/coverage.h"
+#include "base/status_macros.h"
+#include "store/store.h"
+
+namespace sidewinder {
+namespace {
+
+// Cuts `ranges` into reads that a store accepts, and omits what lies beyond `size`.
+std::vector<ByteRange> SplitIntoReads(const std::vector<ByteRange>& ranges, uint64_t size) {
+  std::vector<ByteRange> reads;
+  for (const ByteRange& range : ranges) {
+    const uint64_t end = std::min(range.end(), size);
+    for (uint64_t offset = range.offset; offset < end; offset += kMiB)
+      reads.push_back({offset, std::min(kMiB, end - offset)});
+  }
+  return reads;
+}
+
+// Runs start(callback) and waits for the callback.
+template <typename Result, typename Start>
+absl::StatusOr<Result> WaitForResult(Scheduler& scheduler, Start start) {
+  std::optional<absl::StatusOr<Result>> result;
+  start([&](absl::StatusOr<Result> value) { result = std::move(value); });
+  if (!scheduler.RunUntil([&] { return result.has_value(); }))
+    return absl::DeadlineExceededError("the store does not answer");
+  return *std::move(result);
+}
+
+absl::Status CheckStoredReplica(World& world, LinearizabilityChecker& checker,
+                                const pb::ReplicaLocation& replica) {
+  SimulatedLoop loop(world.scheduler());
+  SimulatedDisk disk(loop, world.FindServer(replica.server()).medium(replica.disk_index()));
+  SW_ASSIGN_OR_RETURN(const auto store,
+                      WaitForResult<std::unique_ptr<Store>>(world.scheduler(), [&](auto callback) {
+                        MountStore(loop, disk, replica.server(), callback);
+                      }));
+  if (std::ranges::count(store->ListReplicas(), replica.replica_id()) == 0)
+    return absl::NotFoundError("the replica is missing");
+  std::vector<ByteRange> ranges = store->GetAllocatedRanges(replica.replica_id(), {0, kMaxVolumeSize});
+  std::ranges::copy(checker.ListWrittenRanges(), std::back_inserter(ranges));
+  for (const ByteRange& range : SplitIntoReads(ranges, kMaxVolumeSize)) {
+    SW_ASSIGN_OR_RETURN(const Buffer data, WaitForResult<Buffer>(world.scheduler(), [&](auto callback) {
+                          store->Read(replica.replica_id(), range, TrafficClass::kGuest, callback);
+                        }));
+    SW_RETURN_IF_ERROR(checker.FinishRead(checker.StartRead(range), data.span()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void StartCheckedScrub(World& world, VolumeId volume_id, StatusCallback callback) {
+  SimulatedAttachment* owner = world.FindOwner(volume_id);
+  if (owner == nullptr || owner->host().loop().IsPaused()) return;
+  owner->product().Scrub(
+      [&world, volume_id, callback = std::move(callback)](const absl::StatusOr<ScrubResult>& result) mutable {
+        if (result.ok()) CountRareBranch("world.scrub_finished");
+        if (result.ok() && result->mismatch_bytes != 0)
+          world.ReportViolation(
+              fmt::format("scrub mismatch: vol{} mismatch_bytes={}", volume_id, result->mismatch_bytes));
+        callback(result.status());
+      });
+}
+
+void ReadBackVolume(World& world, VolumeId volume_id) {
+  Guest& guest = world.guest(volume_id);
+  SimulatedAttachment& owner = *world.FindOwner(volume_id);
+  for (const ByteRange& range : SplitIntoReads(guest.checker().ListWrittenRanges(), owner.device().GetSize()))
+    guest.SubmitRequest(owner, GuestRequest::Kind::kRead, range);
+  // An earlier scrub may still be running.
+  const auto scrub_status = std::make_shared<absl::Status>(absl::FailedPreconditionError("not started"));
+  const auto is_finished = [&] {
+    if (absl::IsFailedPrecondition(*scrub_status)) {
+      *scrub_status = absl::DeadlineExceededError("the scrub does not end");
+      StartCheckedScrub(world, volume_id,
+                        [scrub_status](absl::Status status) { *scrub_status = std::move(status); });
+    }
+    return scrub_status->ok() && guest.GetOutstandingCount() == 0;
+  };
+  if (!world.WaitUntil(is_finished))
+    world.ReportViolation(
+        fmt::format("not healed: the final scrub of vol{} gave {}", volume_id, scrub_status->ToString()));
+}
+
+void CheckStoredReplicas(World& world, const std::vector<VolumeId>& volume_ids) {
+  world.controller().Crash();
+  for (SimulatedHost& host : world.hosts()) host.LosePower();
+  for (SimulatedServer& server : world.servers()) server.LosePower();
+  for (const VolumeId volume_id : volume_ids) {
+    for (const pb::ReplicaLocation& replica : world.GetVolumeRecord(volume_id).layout().replicas()) {
+      const absl::Status status = CheckStoredReplica(world, world.guest(volume_id).checker(), replica);
+      if (!status.ok())
+        world.ReportViolation(
+            fmt::format("replica differs: vol{} on {}: {}", volume_id, replica.server(), status.ToString()));
+    }
+  }
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,88 @@
+#include "tests/simulation/world/simulated_attachment.h"
+
+#include <spdlog/spdlog.h>
+
+#include "tests/simulation/world/world.h"
+
+namespace sidewinder {
+
+SimulatedAttachment::SimulatedAttachment(World& world, SimulatedHost& host, SimulatedStateFile& state_file)
+    : world_(world),
+      host_(host),
+      state_file_(state_file),
+      volume_id_(state_file.content().assignment().layout().volume_id()),
+      client_(world, host, state_file),
+      attachment_(world.config().mirror, {host.loop(), host.network(), state_file, client_, client_, *this}) {
+}
+
+std::string SimulatedAttachment::GetLabel() const {
+  return host_.name() + "/" + state_file_.content().assignment().layout().name();
+}
+
+absl::Status SimulatedAttachment::OpenGuestSockets() {
+  world_.guest(volume_id_).Connect(*this);
+  return absl::OkStatus();
+}
+
+void SimulatedAttachment::CloseGuestSockets() { world_.guest(volume_id_).Disconnect(*this); }
+
+void SimulatedAttachment::HandleStatusChange() { host_.RequestHeartbeat(); }
+
+void SimulatedAttachment::HandleRemoved() { host_.EraseAttachment(volume_id_); }
+
+void SimulatedAttachment::HandleMirrorEvent(const MirrorEvent& event) {
+  if (event.kind == MirrorEvent::Kind::kEjected && world_.config().checks_timing) CheckEjection(event);
+  world_.RecordMirrorEvent(event);
+}
+
+MonotonicTime SimulatedAttachment::GetRecoveryTime(ReplicaId replica_id) const {
+  for (const pb::ReplicaLocation& replica : state_file_.content().mirror_state().layout().replicas()) {
+    if (replica.replica_id() != replica_id || world_.IsDamaged(replica_id)) continue;
+    return world_.impairments().GetRecoveryTime({replica.server(),
+                                                 MakeDiskSubject(replica.server(), replica.disk_index()),
+                                                 MakePathSubject(host_.name(), replica.server())});
+  }
+  return MonotonicTime::max();
+}
+
+bool SimulatedAttachment::IsServiceOwed(MonotonicTime arrival_time) const {
+  const Impairments& impairments = world_.impairments();
+  const std::string& controller = world_.controller().name();
+  const pb::VolumeRecord& volume = world_.GetVolumeRecord(volume_id_);
+  const bool is_owner =
+      volume.owner_host() == host_.name() && volume.transition() == pb::VolumeRecord::NONE &&
+      volume.generation() == state_file_.content().mirror_state().generation() && !IsStandby();
+  if (!is_owner || impairments.GetRecoveryTime({host_.name(), volume.layout().name()}) > arrival_time)
+    return false;
+  if (world_.config().mirror.ejection_witness == EjectionWitness::kEtcd &&
+      impairments.GetRecoveryTime({controller, MakePathSubject(host_.name(), controller)}) >
+          arrival_time - SimulatedController::kRecoveryDuration) {
+    return false;
+  }
+  return std::ranges::any_of(state_file_.join_times(), [&](const auto& entry) {
+    const auto& [replica_id, join_time] = entry;
+    return std::max(join_time, GetRecoveryTime(replica_id)) <= arrival_time;
+  });
+}
+
+void SimulatedAttachment::RecordAcknowledgedWrite(MonotonicTime arrival_time) {
+  last_write_arrival_time_ = std::max(last_write_arrival_time_, arrival_time);
+  last_write_generation_ = state_file_.content().mirror_state().generation();
+  for (const auto& [replica_id, join_time] : state_file_.join_times()) {
+    if (join_time <= arrival_time) world_.RecordReplicaInUse(replica_id, arrival_time);
+  }
+}
+
+// An ejection is false if the replica has been healthy since before a write that this mirror acknowledged,
+// and before every outstanding request.
+void SimulatedAttachment::CheckEjection(const MirrorEvent& event) {
+  if (last_write_generation_ == state_file_.content().mirror_state().generation() &&
+      GetRecoveryTime(event.replica_id) <
+          std::min(last_write_arrival_time_, world_.guest(volume_id_).GetOldestArrivalTime()) -
+              kHealthyLatency) {
+    world_.ReportViolation(
+        fmt::format("false ejection: {} ejected {}: {}", GetLabel(), event.server, event.detail));
+  }
+}
+
+}  // namespace sidewinder

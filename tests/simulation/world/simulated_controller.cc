@@ -1,0 +1,256 @@
+#include "tests/simulation/world/simulated_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.h"
+#include "control/layout_changes.h"
+#include "control/ownership.h"
+#include "control/placement.h"
+#include "control/server_record.h"
+#include "protocol/messages.h"
+#include "tests/simulation/world/trace.h"
+#include "tests/simulation/world/world.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kPresenceTimeout = 3500ms;
+constexpr Duration kRepairInterval = 500ms;
+constexpr Duration kInventoryTimeout = 200ms;
+
+}  // namespace
+
+void SimulatedController::CreateProcess() {
+  planner_.emplace(world_.config().control, loop().GenerateRandom());
+  for (auto& [node, heartbeat_time] : heartbeat_times_) heartbeat_time = loop().GetTime();
+  RunPeriodically(kRepairInterval, [this] { RunRepairs(); });
+}
+
+uint64_t SimulatedController::GetUnixMilliseconds() const {
+  return world_.scheduler().GetElapsedTime() / 1ms;
+}
+
+Topology SimulatedController::BuildTopology() const {
+  Topology topology{.cluster = etcd_.cluster};
+  for (const auto& [name, server] : etcd_.servers)
+    topology.servers[name] = std::make_shared<pb::ServerRecord>(server);
+  for (const SimulatedHost& host : world_.hosts()) {
+    auto registration = std::make_shared<pb::HostRegistration>();
+    registration->set_name(host.name());
+    topology.hosts[host.name()] = std::move(registration);
+  }
+  for (const auto& [node, heartbeat_time] : heartbeat_times_) {
+    if (world_.scheduler().GetTime() - heartbeat_time > kPresenceTimeout) continue;
+    (topology.hosts.contains(node) ? topology.host_presence_counts : topology.server_presence_counts)[node] =
+        1;
+  }
+  for (const auto& [volume_id, volume] : etcd_.volumes) topology.CountVolume(volume, 1);
+  return topology;
+}
+
+pb::HeartbeatReply SimulatedController::HandleServerHeartbeat(const pb::ServerHeartbeat& heartbeat) {
+  heartbeat_times_[heartbeat.registration().name()] = loop().GetTime();
+  pb::ServerRecord& server = etcd_.servers[heartbeat.registration().name()];
+  ApplyServerHeartbeat(server, heartbeat);
+
+  pb::HeartbeatReply reply;
+  *reply.mutable_stored_marks() = server.marks();
+  return reply;
+}
+
+void SimulatedController::HandleHostHeartbeat(SimulatedHost& host, const pb::HostStatus& status) {
+  heartbeat_times_[host.name()] = loop().GetTime();
+  for (const auto& [volume_id, volume] : etcd_.volumes) {
+    if (!IsVerified(volume)) continue;
+    const auto attachment = std::ranges::find(
+        status.attachments(), volume_id,
+        [](const pb::AttachmentStatus& entry) { return entry.assignment().layout().volume_id(); });
+    if (attachment != status.attachments().end()) {
+      HandleAttachmentStatus(host, *attachment);
+    } else if (host.name() == volume.owner_host() || host.name() == volume.standby_host()) {
+      SendAssignment(host, volume);
+    }
+  }
+}
+
+void SimulatedController::HandleAttachmentStatus(SimulatedHost& host, const pb::AttachmentStatus& status) {
+  UpdateVolume(status.assignment().layout().volume_id(),
+               [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+                 switch (CompareAttachment(volume, host.name(), status)) {
+                   case AttachmentAction::kNone:
+                     return;
+                   case AttachmentAction::kStoreStatus:
+                     return StoreStatus(volume, host.name(), status);
+                   case AttachmentAction::kSendAssignment:
+                   case AttachmentAction::kRemove:
+                     return SendAssignment(host, volume);
+
+                   case AttachmentAction::kDeclareRestore:
+                     spdlog::info("{} is ahead of etcd", host.name());
+                     world_.impairments().SetImpaired(name(), "restore", true);
+                     return etcd_.cluster.set_restore_epoch(unix_milliseconds);
+                 }
+               });
+}
+
+void SimulatedController::UpdateVolume(VolumeId volume_id,
+                                       absl::FunctionRef<void(pb::VolumeRecord&, uint64_t)> update) {
+  pb::VolumeRecord& volume = etcd_.volumes.at(volume_id);
+  if (!IsRunning() || !IsVerified(volume)) return;
+  const auto get_membership_position = [&] {
+    return std::tuple(volume.generation(), volume.clean(), GetVersion(volume.membership()));
+  };
+  const auto membership_position = get_membership_position();
+  const uint64_t sequence = volume.assignment_sequence();
+  const uint64_t revision = volume.layout().revision();
+  update(volume, GetUnixMilliseconds());
+
+  if (sequence != volume.assignment_sequence()) world_.impairments().RecordIncident(volume.layout().name());
+  const bool has_new_assignment =
+      sequence != volume.assignment_sequence() || revision != volume.layout().revision();
+  if (has_new_assignment || membership_position != get_membership_position()) {
+    spdlog::info("etcd: {}", DescribeVolumeRecord(volume));
+    CountRareBranch("world.etcd_transaction");
+  }
+  for (const std::string& host : {volume.owner_host(), volume.standby_host()}) {
+    if (has_new_assignment && !host.empty()) SendAssignment(world_.FindHost(host), volume);
+  }
+}
+
+void SimulatedController::SendAssignment(SimulatedHost& host, const pb::VolumeRecord& volume) {
+  const VolumeId volume_id = volume.layout().volume_id();
+  const uint64_t sequence = volume.assignment_sequence();
+  CallNode<absl::Status>(
+      host,
+      [&host, volume_id, sequence, assignment = MakeAssignment(volume, host.name())](auto reply) {
+        reply(assignment ? host.ApplyAssignment(*assignment) : host.RemoveAssignment(volume_id, sequence));
+      },
+      [this, volume_id, sequence, is_owner = host.name() == volume.owner_host()](const absl::Status& status) {
+        if (!status.ok() || !is_owner) return;
+        UpdateVolume(volume_id, [&](pb::VolumeRecord& current, uint64_t unix_milliseconds) {
+          FinishTransition(current, sequence, unix_milliseconds);
+        });
+      });
+}
+
+void SimulatedController::CallServer(ServerMethod method, const pb::VolumeLayout& layout,
+                                     const pb::ReplicaLocation& replica, Task handle_success) {
+  pb::ReplicaRequest request;
+  request.set_disk_id(replica.disk_id());
+  request.set_replica_id(replica.replica_id());
+  request.set_volume_id(layout.volume_id());
+  request.set_label(MakeReplicaLabel(layout, etcd_.cluster.restore_epoch()));
+  SimulatedServer& server = world_.FindServer(replica.server());
+  CallNode<absl::Status>(server, std::bind_front(method, &server, request),
+                         [handle_success = std::move(handle_success)](const absl::Status& status) mutable {
+                           if (status.ok()) handle_success();
+                         });
+}
+
+void SimulatedController::CreateVolume(const pb::VolumeLayout& layout) {
+  CallServer(&SimulatedServer::CreateReplica, layout, layout.replicas(0), [this, layout] {
+    CallServer(&SimulatedServer::CreateReplica, layout, layout.replicas(1), [this, layout] {
+      etcd_.volumes[layout.volume_id()] = MakeVolumeRecord(layout, GetUnixMilliseconds());
+    });
+  });
+}
+
+void SimulatedController::MoveReplica(VolumeId volume_id, ReplicaId replica_id) {
+  UpdateVolume(volume_id, [&](pb::VolumeRecord& volume, uint64_t) {
+    const Topology topology = BuildTopology();
+    std::mt19937_64 random(loop().GenerateRandom());
+    const auto location = Placer(topology, world_.config().control.overcommit_ratio, random)
+                              .PlaceReplica(MakeReplacementRequest(volume, replica_id));
+    if (location.ok())
+      ApplyStep(
+          {RepairStep::Kind::kReplace, std::make_shared<pb::VolumeRecord>(volume), *location, replica_id});
+  });
+}
+
+void SimulatedController::ResizeVolume(VolumeId volume_id, uint64_t size_bytes) {
+  UpdateVolume(volume_id, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+    if (!GrowVolume(volume, size_bytes, unix_milliseconds).ok()) return;
+    for (const auto& replica : volume.layout().replicas())
+      CallServer(&SimulatedServer::SetReplicaLabel, volume.layout(), replica, [] {});
+  });
+}
+
+void SimulatedController::RunRepairs() {
+  FleetSnapshot fleet{BuildTopology()};
+  for (const auto& [volume_id, volume] : etcd_.volumes)
+    fleet.volumes.push_back(std::make_shared<pb::VolumeRecord>(volume));
+  for (const RepairStep& step : planner_->PlanRepairs(fleet, loop().GetTime(), GetUnixMilliseconds()))
+    ApplyStep(step);
+  for (const auto& [replica_id, tombstone] : etcd_.tombstones) {
+    const pb::VolumeRecord& volume = etcd_.volumes.at(tombstone.volume_id());
+    if (!IsVerified(volume) || FindReplica(volume, replica_id) != nullptr) continue;
+    CallServer(&SimulatedServer::DeleteReplica, {}, tombstone.replica(),
+               [this, deleted_id = replica_id] { etcd_.tombstones.erase(deleted_id); });
+  }
+  if (!std::ranges::all_of(fleet.volumes, [this](const SharedVolume& volume) { return IsVerified(*volume); }))
+    CollectInventory();
+}
+
+void SimulatedController::ApplyStep(const RepairStep& step) {
+  auto commit_step = [this, step] {
+    UpdateVolume(step.volume->layout().volume_id(),
+                 [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+                   const auto tombstones = ApplyRepairStep(volume, step, unix_milliseconds);
+                   if (!tombstones.ok()) return;
+                   for (const pb::Tombstone& tombstone : *tombstones)
+                     etcd_.tombstones[tombstone.replica().replica_id()] = tombstone;
+                 });
+  };
+  if (step.kind != RepairStep::Kind::kReplace) return commit_step();
+  CallServer(&SimulatedServer::CreateReplica, step.volume->layout(), step.replica, std::move(commit_step));
+}
+
+void SimulatedController::RestoreEtcd(EtcdContent snapshot) {
+  Crash();
+  etcd_ = std::move(snapshot);
+  etcd_.cluster.set_restore_epoch(GetUnixMilliseconds());
+  world_.impairments().SetImpaired(name(), "restore", true);
+  for (const auto& [volume_id, volume] : etcd_.volumes) {
+    spdlog::info("etcd is restored: {}", DescribeVolumeRecord(volume));
+    world_.impairments().RecordIncident(volume.layout().name());
+  }
+  Start();
+}
+
+void SimulatedController::CollectInventory() {
+  const auto inventory = std::make_shared<FleetInventory>();
+  for (SimulatedServer& server : world_.servers()) {
+    using Listing = absl::StatusOr<std::pair<pb::ServerReport, pb::ListReplicasReply>>;
+    CallNode<Listing>(
+        server, [&server](auto reply) { reply(std::pair(server.GetReport(), server.ListReplicas())); },
+        [inventory, &server](const Listing& listing) {
+          if (listing.ok()) inventory->AddServer(server.GetRegistration(), listing->first, listing->second);
+        });
+  }
+  for (SimulatedHost& host : world_.hosts()) {
+    CallNode<absl::StatusOr<pb::HostStatus>>(
+        host, [&host](auto reply) { reply(host.GetStatus()); },
+        [inventory, &host](const absl::StatusOr<pb::HostStatus>& status) {
+          if (status.ok()) inventory->AddHost(host.name(), *status);
+        });
+  }
+  loop().StartTimer(loop().GetTime() + kInventoryTimeout,
+                    [this, inventory, restore_epoch = etcd_.cluster.restore_epoch()] {
+                      if (restore_epoch == etcd_.cluster.restore_epoch()) VerifyVolumes(*inventory);
+                    });
+}
+
+void SimulatedController::VerifyVolumes(const FleetInventory& inventory) {
+  const Topology topology = BuildTopology();
+  bool has_unverified_volume = false;
+  for (auto& [volume_id, volume] : etcd_.volumes) {
+    if (IsVerified(volume)) continue;
+    const absl::Status status = inventory.VerifyVolume(volume, topology, GetUnixMilliseconds());
+    spdlog::info("etcd verification: {}: {}", status.ToString(), DescribeVolumeRecord(volume));
+    if (status.ok()) world_.impairments().RecordIncident(volume.layout().name());
+    has_unverified_volume |= !status.ok();
+  }
+  world_.impairments().SetImpaired(name(), "restore", has_unverified_volume);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "control/repair_planner.h"
+#include "control/restore.h"
+#include "tests/simulation/world/simulated_node.h"
+
+namespace sidewinder {
+
+class SimulatedHost;
+class SimulatedServer;
+
+// Everything in etcd. A copy is a snapshot.
+struct EtcdContent {
+  pb::ClusterRecord cluster;
+  std::map<VolumeId, pb::VolumeRecord> volumes;
+  std::map<std::string, pb::ServerRecord> servers;
+  std::map<ReplicaId, pb::Tombstone> tombstones;
+};
+
+// All controllers and etcd as one node. Every decision is made by src/control; this class stands for the
+// calls and transactions of src/controller.
+class SimulatedController final : public SimulatedNode {
+ public:
+  static constexpr Duration kHeartbeatInterval = 1s;
+  // After an outage, a host needs up to one call timeout and one retry delay to reach etcd.
+  static constexpr Duration kRecoveryDuration = 4s;
+
+  using SimulatedNode::SimulatedNode;
+  ~SimulatedController() override { Crash(); }
+
+  EtcdContent& etcd() { return etcd_; }
+  bool IsVerified(const pb::VolumeRecord& volume) const {
+    return volume.restore_epoch() >= etcd_.cluster.restore_epoch();
+  }
+
+  pb::HeartbeatReply HandleServerHeartbeat(const pb::ServerHeartbeat& heartbeat);
+  void HandleHostHeartbeat(SimulatedHost& host, const pb::HostStatus& status);
+
+  // One transaction, followed by the calls to hosts that it requires. `update` also gets the Unix time in
+  // milliseconds. Does nothing while the controller is down or the volume is not verified.
+  void UpdateVolume(VolumeId volume_id, absl::FunctionRef<void(pb::VolumeRecord&, uint64_t)> update);
+
+  // Admin calls that take several steps. A step that fails ends the call.
+  void CreateVolume(const pb::VolumeLayout& layout);
+  void MoveReplica(VolumeId volume_id, ReplicaId replica_id);
+  void ResizeVolume(VolumeId volume_id, uint64_t size_bytes);
+
+  // Restarts from `snapshot`, and declares the restore.
+  void RestoreEtcd(EtcdContent snapshot);
+
+ private:
+  using ServerMethod = void (SimulatedServer::*)(const pb::ReplicaRequest&, StatusCallback);
+
+  void CreateProcess() override;
+  void DestroyProcess() override { planner_.reset(); }
+
+  Topology BuildTopology() const;
+  uint64_t GetUnixMilliseconds() const;
+  void HandleAttachmentStatus(SimulatedHost& host, const pb::AttachmentStatus& status);
+  // Sends `host` its assignment or a removal, and ends a transition that waited for that.
+  void SendAssignment(SimulatedHost& host, const pb::VolumeRecord& volume);
+  void CallServer(ServerMethod method, const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
+                  Task handle_success);
+  void RunRepairs();
+  void ApplyStep(const RepairStep& step);
+  void CollectInventory();
+  void VerifyVolumes(const FleetInventory& inventory);
+
+  EtcdContent etcd_;
+  std::map<std::string, MonotonicTime> heartbeat_times_;
+  std::optional<RepairPlanner> planner_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,212 @@
+#include "tests/simulation/world/simulated_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/messages.h"
+#include "tests/simulation/world/world.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr double kPromisedBackgroundFraction = 0.2;
+constexpr std::array kFaultNames = {"limit", "slow", "hang", "freeze", "fail"};  // By DiskFault::index().
+
+}  // namespace
+
+SimulatedServer::SimulatedServer(World& world, std::string name) : SimulatedNode(world, std::move(name)) {
+  for (int index = 0; index < world.config().disks_per_server; ++index)
+    media_.emplace_back(world.scheduler(), world.config().medium);
+}
+
+void SimulatedServer::CreateProcess() {
+  group_.emplace(world_.config().replica, media_.size(),
+                 [this](uint32_t, Task task) { loop().Post(std::move(task)); });
+  disks_.resize(media_.size());
+  for (uint32_t disk_index = 0; disk_index < disks_.size(); ++disk_index) MountDisk(disk_index);
+  network().Listen([this](DiskId disk_id, std::unique_ptr<Connection> connection) {
+    disks_[group_->FindDiskIndex(disk_id).value_or(0)].service->AcceptConnection(disk_id,
+                                                                                 std::move(connection));
+  });
+  RunPeriodically(SimulatedController::kHeartbeatInterval, [this] {
+    SendHeartbeat();
+    DeleteFillerReplicas();
+  });
+}
+
+void SimulatedServer::DestroyProcess() {
+  for (uint32_t disk_index = 0; disk_index < disks_.size(); ++disk_index)
+    world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "fault", false);
+  disks_.clear();
+  group_.reset();
+}
+
+void SimulatedServer::DropVolatileState() {
+  for (SimulatedMedium& medium : media_) medium.LosePower();
+}
+
+void SimulatedServer::MountDisk(uint32_t disk_index) {
+  world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "unmounted", true);
+  SimulatedDiskOptions options = world_.config().disk;
+  options.observe_operation = std::bind_front(&SimulatedServer::CheckBackgroundLimit, this);
+  OpenDisk& disk = disks_[disk_index];
+  disk.disk = std::make_unique<FaultInjectingDisk>(
+      loop(), std::make_unique<SimulatedDisk>(loop(), media_[disk_index], options));
+  disk.service = StartDiskService(
+      loop(), *disk.disk, *group_,
+      {name(), disk_index, world_.config().disk_bytes_per_second, [this] { SendHeartbeat(); }},
+      std::bind_front(&SimulatedServer::HandleMountResult, this, disk_index));
+}
+
+void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status& status) {
+  const std::string subject = MakeDiskSubject(name(), disk_index);
+  spdlog::info("{} mount: {}", subject, status.ToString());
+  world_.impairments().SetImpaired(subject, "unmounted", !status.ok());
+  if (status.ok()) return SendHeartbeat();
+  if (disks_[disk_index].last_fault_time == MonotonicTime{})
+    return world_.ReportViolation(fmt::format("mount failure: {}: {}", subject, status.ToString()));
+  // An operator restarts a server whose mount met an injected I/O error.
+  world_.scheduler().Schedule(1s, [this] {
+    if (!IsRunning()) return;
+    Crash();
+    Start();
+  });
+}
+
+void SimulatedServer::CheckBackgroundLimit(const SimulatedDiskOperation& operation) {
+  if (operation.traffic_class != TrafficClass::kBackground ||
+      operation.kind == SimulatedDiskOperation::Kind::kWriteZeroes)
+    return;
+  const WorldConfig& config = world_.config();
+  const uint64_t bandwidth = config.replica.server_bandwidth_bytes_per_second != 0
+                                 ? config.replica.server_bandwidth_bytes_per_second
+                                 : config.disk_bytes_per_second * config.disks_per_server;
+  const uint64_t byte_count = background_window_.AddBytes(loop().GetTime(), operation.range.length);
+  if (byte_count > kPromisedBackgroundFraction * bandwidth)
+    world_.ReportViolation(fmt::format("background limit: {} moved {} bytes in 1 s at bandwidth={}", name(),
+                                       byte_count, bandwidth));
+}
+
+void SimulatedServer::SetDiskFault(uint32_t disk_index, const DiskFault& fault, bool keeps_disk_healthy) {
+  if (!IsRunning()) return;
+  OpenDisk& disk = disks_[disk_index];
+  const std::string subject = MakeDiskSubject(name(), disk_index);
+  keeps_disk_healthy &= disk.last_fault_time < loop().GetTime() - kHealthyLatency;
+  spdlog::info("{} fault={} keeps_disk_healthy={}", subject, kFaultNames[fault.index()], keeps_disk_healthy);
+  if (!keeps_disk_healthy) world_.impairments().SetImpaired(subject, "fault", true);
+  disk.last_fault_time = MonotonicTime::max();
+  disk.disk->SetFault(fault);
+}
+
+void SimulatedServer::ClearDiskFaults(uint32_t disk_index) {
+  if (!IsRunning() || disks_[disk_index].last_fault_time != MonotonicTime::max()) return;
+  spdlog::info("{} faults end", MakeDiskSubject(name(), disk_index));
+  world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "fault", false);
+  disks_[disk_index].last_fault_time = loop().GetTime();
+  disks_[disk_index].filler.reset();
+  disks_[disk_index].disk->ClearFaults();
+}
+
+void SimulatedServer::SetFault(const DiskFault& fault, bool keeps_disks_healthy) {
+  for (uint32_t disk_index = 0; disk_index < media_.size(); ++disk_index)
+    SetDiskFault(disk_index, fault, keeps_disks_healthy);
+}
+
+void SimulatedServer::ClearFaults() {
+  for (uint32_t disk_index = 0; disk_index < media_.size(); ++disk_index) ClearDiskFaults(disk_index);
+}
+
+void SimulatedServer::FillDisk(uint32_t disk_index) {
+  if (!IsRunning() || disks_[disk_index].service->GetDiskId() == 0 ||
+      !filled_disk_indexes_.insert(disk_index).second)
+    return;
+  spdlog::info("{} fills up", MakeDiskSubject(name(), disk_index));
+  disks_[disk_index].last_fault_time = MonotonicTime::max();
+  world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "full", true);
+  disks_[disk_index].filler =
+      std::make_unique<DiskFiller>(*disks_[disk_index].service, world_.network(), loop());
+}
+
+void SimulatedServer::DeleteFillerReplicas() {
+  for (const uint32_t disk_index : filled_disk_indexes_) {
+    if (disks_[disk_index].filler) continue;
+    disks_[disk_index].service->DeleteReplica(
+        DiskFiller::MakeReplicaRequest(), [this, disk_index](const absl::Status& status) {
+          if (!status.ok() || disks_[disk_index].filler) return;
+          filled_disk_indexes_.erase(disk_index);
+          world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "full", false);
+        });
+  }
+}
+
+void SimulatedServer::CallDiskService(void (DiskService::*method)(const pb::ReplicaRequest&, StatusCallback),
+                                      const pb::ReplicaRequest& request, StatusCallback callback) {
+  const absl::StatusOr<uint32_t> disk_index = group_->FindDiskIndex(request.disk_id());
+  if (!disk_index.ok()) return callback(disk_index.status());
+  std::invoke(method, *disks_[*disk_index].service, request, std::move(callback));
+}
+
+void SimulatedServer::CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback) {
+  if (const auto disk_index = group_->FindDiskIndex(request.disk_id()); disk_index.ok())
+    created_replica_ids_[*disk_index].push_back(request.replica_id());
+  CallDiskService(&DiskService::CreateReplica, request, std::move(callback));
+}
+
+void SimulatedServer::DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback) {
+  CallDiskService(&DiskService::DeleteReplica, request, std::move(callback));
+}
+
+void SimulatedServer::SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback) {
+  CallDiskService(&DiskService::SetReplicaLabel, request, std::move(callback));
+}
+
+pb::ServerReport SimulatedServer::GetReport() const {
+  pb::ServerReport report;
+  for (const OpenDisk& disk : disks_) *report.add_disks() = disk.service->GetReport();
+  return report;
+}
+
+pb::ListReplicasReply SimulatedServer::ListReplicas() const {
+  pb::ListReplicasReply reply;
+  for (const OpenDisk& disk : disks_) {
+    for (pb::StoredReplica& replica : disk.service->ListReplicas())
+      *reply.add_replicas() = std::move(replica);
+  }
+  return reply;
+}
+
+pb::ServerRegistration SimulatedServer::GetRegistration() const {
+  pb::ServerRegistration registration;
+  registration.set_name(name());
+  registration.set_data_address(name());
+  return registration;
+}
+
+void SimulatedServer::SendHeartbeat() {
+  pb::ServerHeartbeat heartbeat;
+  *heartbeat.mutable_registration() = GetRegistration();
+  *heartbeat.mutable_report() = GetReport();
+  for (const OpenDisk& disk : disks_) {
+    if (disk.checked_mark) *heartbeat.add_checked_marks() = *disk.checked_mark;
+  }
+  CallNode<absl::StatusOr<pb::HeartbeatReply>>(
+      world_.controller(),
+      [this, heartbeat = std::move(heartbeat)](auto reply) {
+        reply(world_.controller().HandleServerHeartbeat(heartbeat));
+      },
+      [this](const absl::StatusOr<pb::HeartbeatReply>& reply) {
+        if (!reply.ok()) return;
+        for (const pb::DiskMark& stored_mark : reply->stored_marks()) CheckStoredMark(stored_mark);
+      });
+}
+
+void SimulatedServer::CheckStoredMark(const pb::DiskMark& stored_mark) {
+  const absl::StatusOr<uint32_t> disk_index = group_->FindDiskIndex(stored_mark.disk_id());
+  if (!disk_index.ok()) return;
+  OpenDisk& disk = disks_[*disk_index];
+  if (disk.service->GetReport().mark().mount_id() == stored_mark.mark().mount_id()) return;
+  disk.service->CheckMark(DecodeMark(stored_mark.mark()), [&disk, stored_mark](const absl::Status& status) {
+    if (status.ok()) disk.checked_mark = stored_mark;
+  });
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+
+#include "disk/fault_injecting_disk.h"
+#include "proto/node.pb.h"
+#include "replica/disk_service.h"
+#include "tests/simulation/checkers/sliding_window.h"
+#include "tests/simulation/simulated/simulated_disk.h"
+#include "tests/simulation/world/disk_filler.h"
+#include "tests/simulation/world/simulated_node.h"
+
+namespace sidewinder {
+
+// Runs the shipped disk services, stores and fault-injecting disks, wired as in src/server. Checks the
+// background limit at the disk layer.
+class SimulatedServer final : public SimulatedNode {
+ public:
+  SimulatedServer(World& world, std::string name);
+  ~SimulatedServer() override { Crash(); }
+
+  SimulatedMedium& medium(uint32_t disk_index) { return media_[disk_index]; }
+
+  // Both have no effect while the server is down. A fault that `keeps_disk_healthy` does so only if the disk
+  // has had no other fault for kHealthyLatency, since their delays could add up.
+  void SetDiskFault(uint32_t disk_index, const DiskFault& fault, bool keeps_disk_healthy = false);
+  void ClearDiskFaults(uint32_t disk_index);
+  // The same for every disk.
+  void SetFault(const DiskFault& fault, bool keeps_disks_healthy = false);
+  void ClearFaults();
+
+  // Allocates all free space of a mounted disk until ClearDiskFaults or a crash.
+  void FillDisk(uint32_t disk_index);
+
+  // The calls of proto/server.proto.
+  void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback);
+  void DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback);
+  void SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback);
+  pb::ServerReport GetReport() const;
+  pb::ListReplicasReply ListReplicas() const;
+
+  pb::ServerRegistration GetRegistration() const;
+  // Includes those that were deleted since.
+  const std::vector<ReplicaId>& ListCreatedReplicas(uint32_t disk_index) {
+    return created_replica_ids_[disk_index];
+  }
+
+ private:
+  struct OpenDisk {
+    std::unique_ptr<FaultInjectingDisk> disk;
+    std::unique_ptr<DiskService> service;
+    std::unique_ptr<DiskFiller> filler;
+    std::optional<pb::DiskMark> checked_mark;
+    MonotonicTime last_fault_time;  // MonotonicTime::max() during a fault.
+  };
+
+  void CreateProcess() override;
+  void DestroyProcess() override;
+  void DropVolatileState() override;
+
+  void MountDisk(uint32_t disk_index);
+  void HandleMountResult(uint32_t disk_index, const absl::Status& status);
+  void CheckBackgroundLimit(const SimulatedDiskOperation& operation);
+  void CallDiskService(void (DiskService::*method)(const pb::ReplicaRequest&, StatusCallback),
+                       const pb::ReplicaRequest& request, StatusCallback callback);
+  void DeleteFillerReplicas();
+  void SendHeartbeat();
+  void CheckStoredMark(const pb::DiskMark& stored_mark);
+
+  std::deque<SimulatedMedium> media_;
+  std::optional<DiskGroup> group_;
+  std::vector<OpenDisk> disks_;
+  std::set<uint32_t> filled_disk_indexes_;
+  std::map<uint32_t, std::vector<ReplicaId>> created_replica_ids_;  // By disk index.
+  SlidingWindow background_window_;
+};
+
+}  // namespace sidewinder

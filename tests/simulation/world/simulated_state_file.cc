@@ -1,0 +1,35 @@
+#include "tests/simulation/world/simulated_state_file.h"
+
+#include "protocol/messages.h"
+#include "tests/simulation/world/world.h"
+
+namespace sidewinder {
+
+std::optional<pb::MirrorState> SimulatedStateFile::LoadState() {
+  return content_.has_mirror_state() ? std::optional(content_.mirror_state()) : std::nullopt;
+}
+
+void SimulatedStateFile::StoreState(const pb::MirrorState& state) {
+  *content_.mutable_mirror_state() = state;
+  const pb::MembershipRecord& record = state.record();
+  if (record.generation() != state.generation()) return join_times_.clear();
+  world_->RecordCommit(state.layout().volume_id(), record);
+  std::erase_if(join_times_, [&](const auto& entry) { return !IsInSync(record, entry.first); });
+  for (const ReplicaId replica_id : record.in_sync_replica_ids())
+    join_times_.emplace(replica_id, world_->scheduler().GetTime());
+}
+
+void SimulatedStateFile::EraseState() {
+  content_.clear_mirror_state();
+  marks_ = {};
+  join_times_.clear();
+}
+
+WriteMark SimulatedStateFile::LoadMark(ReplicaId replica_id) {
+  for (const auto& [slot_replica_id, mark] : marks_) {
+    if (slot_replica_id == replica_id) return mark;
+  }
+  return {};
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "attachment/attachment_environment.h"
+
+namespace sidewinder {
+
+class World;
+
+// A state file in memory. Storing a record is the commit, so it also tracks the true in-sync set. Copyable.
+class SimulatedStateFile final : public AttachmentStateFile {
+ public:
+  SimulatedStateFile(World& world, const pb::Assignment& assignment) : world_(&world) {
+    StoreAssignment(assignment);
+  }
+
+  const pb::StoredAttachment& content() const override { return content_; }
+  void StoreAssignment(const pb::Assignment& assignment) override {
+    *content_.mutable_assignment() = assignment;
+  }
+  std::optional<pb::MirrorState> LoadState() override;
+  void StoreState(const pb::MirrorState& state) override;
+  void EraseState() override;
+  WriteMark LoadMark(ReplicaId replica_id) override;
+  void StoreMark(int slot_index, ReplicaId replica_id, WriteMark mark) override {
+    marks_.at(slot_index) = {replica_id, mark};
+  }
+
+  // When each replica of the committed set entered it. Empty until the attach has committed its record.
+  const std::map<ReplicaId, MonotonicTime>& join_times() const { return join_times_; }
+
+ private:
+  World* world_;
+  pb::StoredAttachment content_;
+  std::array<std::pair<ReplicaId, WriteMark>, kMaxReplicaCount> marks_{};
+  std::map<ReplicaId, MonotonicTime> join_times_;
+};
+
+}  // namespace sidewinder

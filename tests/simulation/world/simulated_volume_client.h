@@ -1,0 +1,33 @@
+#pragma once
+
+#include "attachment/attachment_environment.h"
+
+namespace sidewinder {
+
+class SimulatedHost;
+class World;
+
+// An attachment's calls to the controller and to its migration peer.
+class SimulatedVolumeClient final : public ControlPlane, public MigrationClient {
+ public:
+  SimulatedVolumeClient(World& world, SimulatedHost& host, const AttachmentStateFile& state_file)
+      : world_(world), host_(host), state_file_(state_file) {}
+
+  void AcquireVolume(uint64_t session_id, ResultCallback<pb::Grant> callback) override;
+  void FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) override;
+  void ReportRecord(const pb::MembershipRecord& record, StatusCallback callback) override;
+  void ReportDetach(const pb::MembershipRecord& record, StatusCallback callback) override;
+  void ReadFromOwner(ByteRange range, ResultCallback<BufferList> callback) override;
+  void RequestHandover(StatusCallback callback) override;
+
+ private:
+  // Has the controller run transition(volume record, host name, Unix time in milliseconds).
+  template <typename Result, typename Transition>
+  void CallController(absl::AnyInvocable<void(Result)> callback, Transition transition);
+
+  World& world_;
+  SimulatedHost& host_;
+  const AttachmentStateFile& state_file_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,172 @@
+#include "tests/simulation/world/world.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/coverage.h"
+#include "control/placement.h"
+#include "protocol/messages.h"
+#include "tests/simulation/world/trace.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+// By MirrorEvent::Kind.
+constexpr std::array kEventBranchNames = {"world.serving",  "world.ejected",     "world.retired",
+                                          "world.rejoined", "world.rolled_back", "world.fenced"};
+
+template <typename Node>
+Node& FindNode(std::deque<Node>& nodes, const std::string& name) {
+  const auto node = std::ranges::find(nodes, name, &SimulatedNode::name);
+  SW_CHECK(node != nodes.end());
+  return *node;
+}
+
+}  // namespace
+
+World::World(const WorldConfig& config)
+    : config_(config), scheduler_(config.seed), network_(scheduler_, config.network) {
+  SetTraceClock(&scheduler_);
+  controller_.Start();
+  for (int index = 0; index < config.server_count; ++index)
+    servers_.emplace_back(*this, fmt::format("server{}", index)).Start();
+  for (int index = 0; index < config.host_count; ++index)
+    hosts_.emplace_back(*this, fmt::format("host{}", index)).Start();
+  for (int index = 0; index < config.volume_count; ++index) guests_.emplace_back(*this, index + 1);
+  CreateVolumes();
+}
+
+World::~World() { SetTraceClock(nullptr); }
+
+void World::CreateVolumes() {
+  for (const SimulatedServer& server : servers_) {
+    SW_CHECK(WaitUntil(
+        [&] { return std::ranges::count(server.GetReport().disks(), 0, &pb::DiskReport::disk_id) == 0; }));
+  }
+  for (const Guest& guest : guests_) controller_.CreateVolume(MakeInitialLayout(guest.volume_id()));
+  SW_CHECK(WaitUntil([&] { return controller_.etcd().volumes.size() == guests_.size(); }));
+  for (const Guest& guest : guests_)
+    AttachVolume(guest.volume_id(), hosts_[(guest.volume_id() - 1) % hosts_.size()], AttachKind::kGuest);
+  for (const Guest& guest : guests_) {
+    if (!WaitUntil([&] { return IsSettled(guest.volume_id()); }))
+      ReportViolation("not healed: a new volume does not serve");
+  }
+}
+
+pb::VolumeLayout World::MakeInitialLayout(VolumeId volume_id) {
+  pb::VolumeLayout layout;
+  layout.set_volume_id(volume_id);
+  layout.set_name(fmt::format("vol{}", volume_id));
+  layout.set_size_bytes(config_.volume_size);
+  for (const uint64_t server_index : {volume_id - 1, volume_id}) {
+    const SimulatedServer& server = servers_[server_index % servers_.size()];
+    pb::ReplicaLocation& replica = *layout.add_replicas();
+    replica.set_replica_id(scheduler_.random().DrawBits());
+    replica.set_server(server.name());
+    replica.set_data_address(server.name());
+    replica.set_disk_index((volume_id - 1) % config_.disks_per_server);
+    replica.set_disk_id(server.GetReport().disks(replica.disk_index()).disk_id());
+  }
+  return layout;
+}
+
+SimulatedServer& World::FindServer(const std::string& name) { return FindNode(servers_, name); }
+
+SimulatedHost& World::FindHost(const std::string& name) { return FindNode(hosts_, name); }
+
+SimulatedAttachment* World::FindOwner(VolumeId volume_id) {
+  const std::string& host = GetVolumeRecord(volume_id).owner_host();
+  return host.empty() ? nullptr : FindHost(host).FindAttachment(volume_id);
+}
+
+bool World::IsSettled(VolumeId volume_id) {
+  const pb::VolumeRecord& volume = GetVolumeRecord(volume_id);
+  SimulatedAttachment* owner = FindOwner(volume_id);
+  if (owner == nullptr || guest(volume_id).attachments() != std::vector{owner} ||
+      volume.transition() != pb::VolumeRecord::NONE || volume.layout().replicas_size() != 2 ||
+      !controller_.IsVerified(volume) || volume.membership().in_sync_replica_ids_size() != 2) {
+    return false;
+  }
+  const pb::AttachmentStatus status = owner->product().GetStatus();
+  return status.state() == pb::AttachmentStatus::HEALTHY && status.generation() == volume.generation() &&
+         status.unreconciled_bytes() == 0 &&
+         status.assignment().layout().revision() == volume.layout().revision() &&
+         std::ranges::all_of(status.replicas(), &pb::AttachmentStatus::Replica::is_connected);
+}
+
+bool World::WaitUntil(absl::FunctionRef<bool()> condition, Duration timeout) {
+  // Far more events than any workload causes in one interval.
+  constexpr uint64_t kMaxEventsPerInterval = 2'000'000;
+  const MonotonicTime deadline = scheduler_.GetTime() + timeout;
+  while (violation_.empty()) {
+    if (condition()) return true;
+    if (scheduler_.GetTime() >= deadline) break;
+    const uint64_t max_event_count = scheduler_.GetEventCount() + kMaxEventsPerInterval;
+    if (scheduler_.RunUntil([&] { return scheduler_.GetEventCount() > max_event_count; },
+                            std::min(kPollInterval, deadline - scheduler_.GetTime()))) {
+      ReportViolation("busy loop: virtual time does not advance");
+    }
+  }
+  return false;
+}
+
+void World::RunFor(Duration duration) {
+  WaitUntil([] { return false; }, duration);
+}
+
+void World::AttachVolume(VolumeId volume_id, const SimulatedHost& host, AttachKind kind) {
+  controller_.UpdateVolume(volume_id, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+    AssignHost(volume, host.name(), kind, unix_milliseconds).IgnoreError();
+  });
+}
+
+void World::SetBlocked(const SimulatedNode& source, const SimulatedNode& destination, bool is_blocked) {
+  spdlog::info("{} to {} is_blocked={}", source.name(), destination.name(), is_blocked);
+  impairments_.SetImpaired(MakePathSubject(source.name(), destination.name()), source.name(), is_blocked);
+  network_.SetBlocked(source.name(), destination.name(), is_blocked);
+}
+
+void World::SetCallsDelayed(bool are_calls_delayed) {
+  spdlog::info("are_calls_delayed={}", are_calls_delayed);
+  impairments_.SetImpaired(controller_.name(), "delay", are_calls_delayed);
+  are_calls_delayed_ = are_calls_delayed;
+}
+
+Duration World::DrawCallDelay() {
+  return scheduler_.random().DrawLogDuration(100us, are_calls_delayed_ ? 5s : 3ms);
+}
+
+void World::ReplaceDisk(SimulatedServer& server, uint32_t disk_index, SparseImage contents) {
+  spdlog::info("{} is replaced", MakeDiskSubject(server.name(), disk_index));
+  server.LosePower();
+  server.medium(disk_index).RestoreSnapshot(std::move(contents));
+  for (const ReplicaId replica_id : server.ListCreatedReplicas(disk_index))
+    damage_times_[replica_id] = scheduler_.GetTime();
+}
+
+void World::RecordReplicaInUse(ReplicaId replica_id, MonotonicTime time) {
+  const auto damage = damage_times_.find(replica_id);
+  if (damage != damage_times_.end() && damage->second < time) damage_times_.erase(damage);
+}
+
+void World::RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record) {
+  if (record.in_sync_replica_ids().empty())
+    ReportViolation(fmt::format("empty set: vol{} committed no replica", volume_id));
+  if (GetVersion(record) <= GetVersion(committed_records_[volume_id])) return;
+  spdlog::info("vol{} commits {}", volume_id, DescribeMembership(record));
+  committed_records_[volume_id] = record;
+}
+
+void World::RecordMirrorEvent(const MirrorEvent& event) {
+  mirror_events_.push_back(event);
+  CountRareBranch(kEventBranchNames.at(static_cast<size_t>(event.kind)));
+}
+
+void World::ReportViolation(const std::string& description) {
+  if (!violation_.empty()) return;
+  spdlog::error("VIOLATION {}", description);
+  violation_ = fmt::format("{} (at {:.6f} s)", description, ToSeconds(scheduler_.GetElapsedTime()));
+}
+
+}  // namespace sidewinder

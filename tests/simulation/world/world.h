@@ -1,0 +1,93 @@
+#pragma once
+
+#include <deque>
+
+#include "control/ownership.h"
+#include "tests/simulation/world/guest.h"
+#include "tests/simulation/world/impairments.h"
+#include "tests/simulation/world/simulated_controller.h"
+#include "tests/simulation/world/simulated_host.h"
+#include "tests/simulation/world/simulated_server.h"
+#include "tests/simulation/world/world_config.h"
+
+namespace sidewinder {
+
+// A whole cluster and its guests in virtual time, with the ground truth that the promises are checked
+// against.
+//
+// It starts with healthy volumes. Volume i, from 1, has the id i, is attached to host i - 1, and has replicas
+// on servers i - 1 and i, modulo the node counts.
+class World {
+ public:
+  explicit World(const WorldConfig& config);
+  ~World();
+
+  const WorldConfig& config() const { return config_; }
+  Scheduler& scheduler() { return scheduler_; }
+  SimulatedNetwork& network() { return network_; }
+  Impairments& impairments() { return impairments_; }
+  SimulatedController& controller() { return controller_; }
+  std::deque<SimulatedServer>& servers() { return servers_; }
+  std::deque<SimulatedHost>& hosts() { return hosts_; }
+  std::deque<Guest>& guests() { return guests_; }
+  Guest& guest(VolumeId volume_id) { return guests_.at(volume_id - 1); }
+
+  // Both require that the node exists.
+  SimulatedServer& FindServer(const std::string& name);
+  SimulatedHost& FindHost(const std::string& name);
+  const pb::VolumeRecord& GetVolumeRecord(VolumeId volume_id) {
+    return controller_.etcd().volumes.at(volume_id);
+  }
+  // Returns the attachment on the host that etcd names, or null.
+  SimulatedAttachment* FindOwner(VolumeId volume_id);
+  // True if the volume serves guests on exactly two replicas, and no repair, move or report is pending.
+  bool IsSettled(VolumeId volume_id);
+
+  // Evaluates `condition` every 10 ms. Returns false after `timeout` or a violation.
+  bool WaitUntil(absl::FunctionRef<bool()> condition, Duration timeout = 60s);
+  // Ends early after a violation.
+  void RunFor(Duration duration);
+
+  void AttachVolume(VolumeId volume_id, const SimulatedHost& host, AttachKind kind);
+  void SetBlocked(const SimulatedNode& source, const SimulatedNode& destination, bool is_blocked);
+  // While set, control plane messages take up to several seconds, which reorders them.
+  void SetCallsDelayed(bool are_calls_delayed);
+  Duration DrawCallDelay();
+
+  // Cuts the server's power and replaces a disk's contents. The replicas that it held count as damaged.
+  void ReplaceDisk(SimulatedServer& server, uint32_t disk_index, SparseImage contents);
+  bool IsDamaged(ReplicaId replica_id) const { return damage_times_.contains(replica_id); }
+  // The replica was in sync for a write that arrived at `time`, so damage from before then has been repaired.
+  void RecordReplicaInUse(ReplicaId replica_id, MonotonicTime time);
+
+  void RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record);
+  // The true in-sync set.
+  const pb::MembershipRecord& GetCommittedRecord(VolumeId volume_id) { return committed_records_[volume_id]; }
+
+  void RecordMirrorEvent(const MirrorEvent& event);
+  const std::vector<MirrorEvent>& mirror_events() const { return mirror_events_; }
+
+  // Keeps the first violation, which has the form "kind: details".
+  void ReportViolation(const std::string& description);
+  const std::string& violation() const { return violation_; }
+
+ private:
+  void CreateVolumes();
+  pb::VolumeLayout MakeInitialLayout(VolumeId volume_id);
+
+  const WorldConfig config_;
+  Scheduler scheduler_;
+  SimulatedNetwork network_;
+  Impairments impairments_{scheduler_};
+  std::string violation_;
+  bool are_calls_delayed_ = false;
+  std::map<ReplicaId, MonotonicTime> damage_times_;
+  std::map<VolumeId, pb::MembershipRecord> committed_records_;
+  std::vector<MirrorEvent> mirror_events_;
+  std::deque<Guest> guests_;
+  SimulatedController controller_{*this, "controller"};
+  std::deque<SimulatedServer> servers_;
+  std::deque<SimulatedHost> hosts_;
+};
+
+}  // namespace sidewinder

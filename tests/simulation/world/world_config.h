@@ -1,0 +1,29 @@
+#pragma once
+
+#include "control/control_policy.h"
+#include "mirror/mirror_config.h"
+#include "replica/replica_config.h"
+#include "tests/simulation/simulated/simulated_disk.h"
+#include "tests/simulation/simulated/simulated_network.h"
+
+namespace sidewinder {
+
+struct WorldConfig {
+  uint64_t seed = 1;
+  int server_count = 2;
+  int disks_per_server = 1;
+  int host_count = 2;
+  int volume_count = 1;
+  uint64_t volume_size = 256 * kMiB;
+  uint64_t disk_bytes_per_second = 200 * kMiB;
+  MediumOptions medium{.size = kGiB, .garbage_offset = kMiB};
+  SimulatedDiskOptions disk;
+  SimulatedNetworkOptions network;
+  MirrorConfig mirror;
+  ReplicaConfig replica;
+  ControlPolicy control{.overcommit_ratio = 1e9};
+  // False only to measure waits and false ejections instead of reporting them as violations.
+  bool checks_timing = true;
+};
+
+}  // namespace sidewinder
