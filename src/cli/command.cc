@@ -1,6 +1,7 @@
 #include "cli/command.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/stubs/common.h>
 
 #include <algorithm>
 
@@ -21,6 +22,10 @@ absl::Status ValidateType(const Parameter& parameter, const std::string& value) 
     case ValueType::kFlag:
       return absl::OkStatus();
     case ValueType::kText:
+      if (!google::protobuf::internal::IsStructurallyValidUTF8(value)) {
+        return absl::InvalidArgumentError("the value is not valid UTF-8");
+      }
+      [[fallthrough]];
     case ValueType::kPath:
       if (value.empty()) return absl::InvalidArgumentError("the value must not be empty");
       return require(parameter.choices.empty() || std::ranges::count(parameter.choices, value) > 0,

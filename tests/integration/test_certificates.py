@@ -1,0 +1,66 @@
+"""The `certificate` commands, and what a certificate permits."""
+
+import subprocess
+import time
+
+from harness import connect_nbd
+
+
+def test_renewal_under_load_needs_no_restart(start_cluster, start_load):
+    cluster = start_cluster(servers=2)
+
+    def renew_certificates(validity):
+        """Returns the latest expiry time."""
+        options = ("--ca-directory", cluster.directory / "ca", "--validity", validity)
+        return max(cluster.run_json("certificate", "renew", path, *options)["expiry_unix_seconds"]
+                   for path in list(cluster.directory.glob("*/*.crt")) if path.name != "ca.crt")
+
+    cluster.run("cluster", "down")
+    expiry_time = renew_certificates("30s")
+    cluster.run("cluster", "up")
+    load = start_load(cluster.create_attached_volumes(1), rate=100)
+    renew_certificates("365d")
+    time.sleep(max(expiry_time + 2 - time.time(), 3))
+
+    # These steps need new connections to the controller, to the servers' data ports, to etcd and to the host.
+    cluster.create_volume("new")
+    cluster.run("cluster", "kill", "controller0")
+    cluster.run("cluster", "up")
+    volume = cluster.run_json("volume", "attach", "new", "--host", "host0")
+    cluster.wait_until_healthy()
+    with connect_nbd(volume["nbd_uri"]) as handle:
+        handle.pwrite(b"x" * 512, 0)
+    assert cluster.get_volume("vol0")["ejection_count"] == 0
+    load.stop().check()
+
+
+def test_only_admin_certificate_of_cluster_ca_is_accepted(cluster, tmp_path):
+    def run_with_certificate(role, ca_directory):
+        directory = tmp_path / f"{role}-{ca_directory.name}"
+        cluster.run("certificate", "issue", "alice", "--role", role, "--ca-directory", ca_directory,
+                    "--output-directory", directory)
+        assert (directory / f"{role}.key").stat().st_mode & 0o077 == 0
+        with open(directory / "ca.crt", "a") as trusted_file:
+            trusted_file.write((cluster.directory / "ca/ca.crt").read_text())
+        config_file = directory / "client.toml"
+        config_file.write_text((cluster.directory / "admin/admin.toml").read_text().replace("admin", role))
+        return cluster.run("volume", "create", directory.name, "--size", "1G", "--config", config_file, check=False)
+
+    create_foreign_ca = ("certificate", "create-ca", "--ca-directory", tmp_path / "foreign")
+    cluster.run(*create_foreign_ca)
+    assert "already exists" in cluster.run(*create_foreign_ca, check=False).stderr
+
+    assert "no controller is reachable" in run_with_certificate("admin", tmp_path / "foreign").stderr
+    assert "permission denied for host alice" in run_with_certificate("host", cluster.directory / "ca").stderr
+    assert run_with_certificate("admin", cluster.directory / "ca").returncode == 0
+    assert list(cluster.list_volumes()) == ["admin-ca"]
+
+
+def test_etcd_accepts_only_controllers(cluster):
+    def can_read_etcd(role):
+        command = ["etcdctl", "--endpoints", "https://" + cluster.list_nodes()["etcd0"]["rpc_address"],
+                   "--cacert", "ca.crt", "--cert", f"{role}.crt", "--key", f"{role}.key", "get", "key"]
+        return subprocess.run(command, cwd=cluster.directory / f"{role}0").returncode == 0
+
+    assert can_read_etcd("controller")
+    assert not can_read_etcd("host")

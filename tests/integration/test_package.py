@@ -1,0 +1,78 @@
+"""The Debian package, unpacked outside the checkout and run by a user who is not root."""
+
+import os
+import pwd
+import shutil
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import BUILD_DIRECTORY, wait_until
+
+
+@pytest.fixture(scope="module")
+def package_root():
+    with tempfile.TemporaryDirectory() as directory:
+        os.chmod(directory, 0o755)
+        subprocess.run(["cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory], check=True)
+        root = Path(directory) / "root"
+        subprocess.run(["dpkg", "--extract", next(Path(directory).glob("*.deb")), root], check=True)
+        yield root
+
+
+@pytest.fixture
+def demo(package_root):
+    """Returns the running demo and its TMPDIR."""
+    with tempfile.TemporaryDirectory() as directory:
+        credentials = {}
+        if os.geteuid() == 0:
+            credentials = {"user": "nobody", "group": pwd.getpwnam("nobody").pw_gid, "extra_groups": []}
+            shutil.chown(directory, "nobody")
+        environment = {"PATH": f"{package_root}/usr/bin:/usr/bin:/bin", "TMPDIR": directory}
+        with subprocess.Popen(["sidewinder", "demo"], env=environment, cwd="/", stdout=subprocess.PIPE, text=True,
+                              start_new_session=True, **credentials) as process:
+            yield process, directory
+            process.terminate()
+
+
+def is_cleaned_up(directory):
+    return not os.listdir(directory) and directory.encode() not in subprocess.check_output(["ps", "-ewwo", "args"])
+
+
+def test_demo_shows_ejection_and_cleans_up(demo):
+    process, directory = demo
+    output = process.communicate(timeout=300)[0]
+    assert process.returncode == 0, output
+    for expected_text in ("replica_ejected vol0 on server0", "replica_rejoined", "Longest guest wait"):
+        assert expected_text in output
+    assert is_cleaned_up(directory)
+
+
+@pytest.mark.parametrize("signal_number, trigger", [
+    (signal.SIGINT, "cluster up"), (signal.SIGINT, "replica_ejected"), (signal.SIGKILL, "replica_ejected")])
+def test_interrupted_demo_cleans_up(demo, signal_number, trigger):
+    process, directory = demo
+    assert any(trigger in line for line in process.stdout)
+    assert not is_cleaned_up(directory)
+    os.killpg(process.pid, signal_number)
+    assert process.wait(timeout=120) != 0
+    wait_until(lambda: is_cleaned_up(directory), timeout=0 if signal_number == signal.SIGINT else 60)
+
+
+@pytest.mark.parametrize("role", ["host", "server", "controller", "admin"])
+def test_example_config_lacks_only_certificates(package_root, tmp_path, role):
+    text = (package_root / f"usr/share/sidewinder/examples/{role}.toml").read_text()
+    config_file = tmp_path / "config.toml"
+    config_file.write_text(text.replace("/etc/sidewinder", str(tmp_path)))
+    command = [package_root / "usr/bin/sidewinder", "status" if role == "admin" else role, "--config", config_file]
+    assert ".crt: No such file" in subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
+
+
+def test_package_has_units_and_completion(package_root):
+    for role in ("host", "server", "controller"):
+        unit = (package_root / f"usr/lib/systemd/system/sidewinder-{role}.service").read_text()
+        assert f"ExecStart=sidewinder {role} --config /etc/sidewinder/{role}.toml\n" in unit
+    assert "ok-to-stop" in (package_root / "usr/share/bash-completion/completions/sidewinder").read_text()
