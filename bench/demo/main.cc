@@ -57,7 +57,7 @@ class FreezeDemo {
     SW_ASSIGN_OR_RETURN(
         const Json result,
         EchoAndRunCommand({"cluster", "up", "--servers", std::to_string(kServerCount), "--hosts",
-                           std::to_string(kHostCount), "--server-bandwidth", "40M"}));
+                           std::to_string(kHostCount), "--server-bandwidth", "16M"}));
     fmt::print("   Directory: {}\n   Dashboard: {}\n", GetText(result, "directory"),
                GetText(result, "dashboard_url"));
     return absl::OkStatus();

@@ -114,7 +114,8 @@ std::string FormatRate(uint64_t bytes_per_second) { return FormatSize(bytes_per_
 std::string FormatDuration(Duration duration) {
   if (duration < 0ns) return "-" + FormatDuration(-std::max(duration, -Duration::max()));
   if (duration == 0ns) return "0s";
-  if (duration < 1ms) return fmt::format("{:.4g}us", ToMilliseconds(duration) * 1e3);
+  if (duration < 1us) return fmt::format("{}ns", duration.count());
+  if (duration < 1ms) return fmt::format("{}us", duration / 1us);
   if (duration < 100ms) return fmt::format("{:.3g}ms", ToMilliseconds(duration));
   if (duration < 1s) return fmt::format("{}ms", duration / 1ms);
   if (duration < 1min) return fmt::format("{:.3g}s", ToSeconds(duration));

@@ -2,10 +2,6 @@ sidewinder_add_library(cli DEPENDS sidewinder_service grpc_admin CLI11::CLI11)
 set_source_files_properties(command_line.cc PROPERTIES
   COMPILE_DEFINITIONS SIDEWINDER_VERSION="${PROJECT_VERSION}")
 
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/controller/run_controller.cc
-   OR NOT EXISTS ${PROJECT_SOURCE_DIR}/src/server/run_server.cc)
-  return()
-endif()
 add_executable(sidewinder main.cc)
 target_link_libraries(sidewinder PRIVATE
   sidewinder_allocator sidewinder_cli sidewinder_controller sidewinder_host sidewinder_server)

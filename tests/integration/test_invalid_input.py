@@ -137,7 +137,7 @@ def test_unusable_disk_is_refused(cluster, disk_path, expected_text):
     config_file.write_text(config_file.read_text().replace("data/disk1.img", f"../{disk_path}"))
     cluster.run("cluster", "stop", "server2")
 
-    result = cluster.run("cluster", "start", "server2", check=False)
-    assert_error(result, expected_text)
-    assert disk_path in result.stderr
+    warning = cluster.run("cluster", "up").stderr
+    assert disk_path in warning and expected_text in warning
+    assert [disk["report"]["state"] for disk in cluster.list_servers()["server2"]["disks"]] == ["up", "failed"]
     assert foreign_disk.stat().st_mtime_ns == modification_time

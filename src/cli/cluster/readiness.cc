@@ -73,4 +73,16 @@ absl::Status WaitUntilNodesReady(const LocalCluster& cluster, const std::vector<
       FormatDuration(kReadyTimeout), std::string(status.message()), cluster.paths().root().string()));
 }
 
+absl::Status WarnAboutFailedDisks(const LocalCluster& cluster) {
+  SW_ASSIGN_OR_RETURN(AdminClient client, AdminClient::Open(cluster.paths().GetAdminConfigFile()));
+  SW_ASSIGN_OR_RETURN(const auto servers, client.Call(&AdminStub::ListServers, {}));
+  for (const pb::admin::Server& server : servers.servers()) {
+    for (const pb::admin::Disk& disk : server.disks()) {
+      if (disk.report().state() != pb::DiskReport::FAILED) continue;
+      fmt::print(stderr, "warning: disk {} of {} ({}) is unusable: {}\n", disk.report().index(), server.name(), disk.report().path(), disk.report().error());
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace sidewinder

@@ -8,4 +8,7 @@ namespace sidewinder {
 // them exits. Returns at once if no controller is running.
 absl::Status WaitUntilNodesReady(const LocalCluster& cluster, const std::vector<ClusterNode>& nodes);
 
+// A server runs without a disk that it cannot mount. This prints such disks on stderr.
+absl::Status WarnAboutFailedDisks(const LocalCluster& cluster);
+
 }  // namespace sidewinder

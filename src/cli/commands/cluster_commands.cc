@@ -5,6 +5,7 @@
 
 #include "base/status_macros.h"
 #include "cli/cluster/provisioning.h"
+#include "cli/cluster/readiness.h"
 #include "cli/cluster/relay.h"
 #include "cli/cluster_selection.h"
 #include "cli/commands/commands.h"
@@ -57,7 +58,8 @@ absl::Status RunClusterUp(const Arguments& arguments) {
   SW_ASSIGN_OR_RETURN(const LocalCluster cluster,
                       StartCluster(ClusterPaths(directory), options, arguments.GetValues("--set"),
                                    std::bind_front(CheckExistingOptions, arguments)));
-  const ClusterManifest& manifest = cluster.manifest();
+  SW_RETURN_IF_ERROR(WarnAboutFailedDisks(cluster));
+const ClusterManifest& manifest = cluster.manifest();
   const std::string root = cluster.paths().root();
   const std::string dashboard_url =
       "http://" +
