@@ -24,12 +24,12 @@ fail_with_usage() {
   exit 2
 }
 
-# Installs the missing packages of packaging/debian/$1-packages.txt.
+# Installs the missing packages of packaging/debian/$1-packages.txt. "[ARCHITECTURE]" restricts a line.
 install_packages() {
   local missing_packages apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
   mapfile -t missing_packages < <(grep -vxFf \
     <(dpkg-query -Wf '${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p') \
-    "packaging/debian/$1-packages.txt")
+    <(sed "s/ \[$(dpkg --print-architecture)\]//; /\[/d" "packaging/debian/$1-packages.txt"))
   ((${#missing_packages[@]} > 0)) || return 0
   echo "Installing ${missing_packages[*]}"
   ((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")

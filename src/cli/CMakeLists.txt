@@ -7,7 +7,8 @@ target_link_libraries(sidewinder PRIVATE
   sidewinder_allocator sidewinder_cli sidewinder_controller sidewinder_host sidewinder_server)
 install(TARGETS sidewinder)
 
-set(completion_file ${CMAKE_CURRENT_BINARY_DIR}/completion.bash)
-install(CODE "execute_process(COMMAND [[$<TARGET_FILE:sidewinder>]] completion
-                              OUTPUT_FILE [[${completion_file}]] COMMAND_ERROR_IS_FATAL ANY)")
-install(FILES ${completion_file} DESTINATION share/bash-completion/completions RENAME sidewinder)
+if(NOT SIDEWINDER_SANITIZERS)
+  set(completion_file ${CMAKE_CURRENT_BINARY_DIR}/completion.bash)
+  add_custom_command(TARGET sidewinder POST_BUILD COMMAND sidewinder completion > ${completion_file})
+  install(FILES ${completion_file} DESTINATION share/bash-completion/completions RENAME sidewinder)
+endif()

@@ -44,7 +44,8 @@ def test_only_admin_certificate_of_cluster_ca_is_accepted(cluster, tmp_path):
             trusted_file.write((cluster.directory / "ca/ca.crt").read_text())
         config_file = directory / "client.toml"
         config_file.write_text((cluster.directory / "admin/admin.toml").read_text().replace("admin", role))
-        return cluster.run("volume", "create", directory.name, "--size", "1G", "--config", config_file, check=False)
+        return cluster.run("volume", "create", directory.name, "--size", "1G", "--config", config_file,
+                           check=False)
 
     create_foreign_ca = ("certificate", "create-ca", "--ca-directory", tmp_path / "foreign")
     cluster.run(*create_foreign_ca)

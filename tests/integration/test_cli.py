@@ -41,9 +41,10 @@ def test_volume_life_cycle(cluster):
     assert (volume["iops_limit"], volume["bytes_per_second_limit"]) == (500, 1 << 20)
     assert cluster.run_json("volume", "scrub", "vol0")["mismatch_bytes"] == 0
 
-    for command, expected_text in [("status", "1 healthy"), ("volume list", "60 GiB"), ("volume show vol0", uri),
-                                   ("server list", "server2"), ("server show server0", "disk1.img"),
-                                   ("host list", "host0"), ("events", "volume=vol0")]:
+    expected_texts = {"status": "1 healthy", "volume list": "60 GiB", "volume show vol0": uri,
+                      "server list": "server2", "server show server0": "disk1.img", "host list": "host0",
+                      "events": "volume=vol0"}
+    for command, expected_text in expected_texts.items():
         output = cluster.run(*command.split()).stdout
         assert expected_text in output and "\033" not in output
 
@@ -68,7 +69,8 @@ def test_lists_filter_and_commands_wait_during_freeze(cluster):
 
     result = cluster.run("server", "ok-to-stop", "server1", check=False)
     assert (result.returncode, result.stdout) == (1, "b\n")
-    assert "--timeout 100ms expired" in cluster.run("volume", "wait", "b", "--timeout", "100ms", check=False).stderr
+    result = cluster.run("volume", "wait", "b", "--timeout", "100ms", check=False)
+    assert "--timeout 100ms expired" in result.stderr
 
     cluster.run("fault", "clear", "server0")
     assert cluster.run_json("server", "ok-to-stop", "server1", "--wait")["ok"]
@@ -107,7 +109,8 @@ def test_events_follow_across_controller_restart(cluster, exit_stack):
 def test_printed_qemu_arguments_start_guest(start_cluster, start_guest, frontend, disk_type):
     cluster = start_cluster(servers=2, set="host.socket_directory=a, '<&$b")
     cluster.create_volume("vol0")
-    lines = cluster.run("volume", "attach", "vol0", "--host", "host0", "--frontend", frontend).stdout.splitlines()
+    result = cluster.run("volume", "attach", "vol0", "--host", "host0", "--frontend", frontend)
+    lines = result.stdout.splitlines()
     assert ElementTree.fromstring("".join(lines[9:])).get("type") == disk_type
     start_guest(shlex.split(lines[6])).run("echo guest | dd of=/dev/vda conv=fsync")
     with connect_nbd(lines[3]) as handle:
@@ -119,4 +122,5 @@ def test_printed_qemu_arguments_start_guest(start_cluster, start_guest, frontend
 def test_bash_completion(words, expected_candidates):
     script = (f'source <("$0" completion); COMP_WORDS=(sidewinder {words}); '
               'COMP_CWORD=$((${#COMP_WORDS[@]} - 1)); _sidewinder; echo -n "${COMPREPLY[*]}"')
-    assert subprocess.check_output(["bash", "-c", script, SIDEWINDER_EXECUTABLE], text=True) == expected_candidates
+    candidates = subprocess.check_output(["bash", "-c", script, SIDEWINDER_EXECUTABLE], text=True)
+    assert candidates == expected_candidates

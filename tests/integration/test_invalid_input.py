@@ -104,7 +104,8 @@ def test_invalid_daemon_config(shared_cluster, node, pattern, replacement, expec
     config_file = Path(description["config_file"])
     invalid_file = config_file.with_name("invalid.toml")
     invalid_file.write_text(re.sub(pattern, replacement, config_file.read_text()))
-    assert_error(shared_cluster.run(description["role"], "--config", invalid_file, check=False), expected_text)
+    result = shared_cluster.run(description["role"], "--config", invalid_file, check=False)
+    assert_error(result, expected_text)
 
 
 @pytest.mark.parametrize("options, expected_text", [
@@ -125,10 +126,11 @@ def test_failed_cluster_up_leaves_nothing(tmp_path, options, expected_text):
         subprocess.run([SIDEWINDER_EXECUTABLE, "cluster", "down", "--cluster", tmp_path])
     assert_error(result, expected_text)
     assert [path.read_text() for path in tmp_path.iterdir()] == ["user data"]
-    assert f"{tmp_path}/" not in subprocess.check_output(["ps", "-eww", "-o", "args"], text=True, errors="replace")
+    assert f"{tmp_path}/".encode() not in subprocess.check_output(["ps", "-ewwo", "args"])
 
 
-@pytest.mark.parametrize("disk_path, expected_text", [("foreign.img", "data"), ("server0/data/disk0.img", "in use")])
+@pytest.mark.parametrize("disk_path, expected_text",
+                         [("foreign.img", "data"), ("server0/data/disk0.img", "in use")])
 def test_unusable_disk_is_refused(cluster, disk_path, expected_text):
     foreign_disk = cluster.directory / "foreign.img"
     subprocess.run(["/sbin/mkfs.ext4", "-q", foreign_disk, "4G"], check=True)
@@ -139,5 +141,6 @@ def test_unusable_disk_is_refused(cluster, disk_path, expected_text):
 
     warning = cluster.run("cluster", "up").stderr
     assert disk_path in warning and expected_text in warning
-    assert [disk["report"]["state"] for disk in cluster.list_servers()["server2"]["disks"]] == ["up", "failed"]
+    disks = cluster.list_servers()["server2"]["disks"]
+    assert [disk["report"]["state"] for disk in disks] == ["up", "failed"]
     assert foreign_disk.stat().st_mtime_ns == modification_time

@@ -88,8 +88,9 @@ def test_added_nodes_and_disks_get_settings(start_cluster):
     assert cluster.run_json("cluster", "add-node", "server") == {"name": "server1"}
     assert cluster.run_json("cluster", "add-node", "host") == {"name": "host0"}
     assert cluster.run_json("cluster", "add-disk", "server0") == {"disk": 2}
-    assert [(server["failure_domain"], server["bandwidth_bytes_per_second"], len(server["disks"]))
-            for server in cluster.list_servers().values()] == [("rack0", 70 << 20, 3), ("server1", 70 << 20, 2)]
+    servers = [(server["failure_domain"], server["bandwidth_bytes_per_second"], len(server["disks"]))
+               for server in cluster.list_servers().values()]
+    assert servers == [("rack0", 70 << 20, 3), ("server1", 70 << 20, 2)]
     cluster.create_attached_volumes(1)
 
 

@@ -19,6 +19,7 @@ def test_daemons_export_metrics_of_alert_rules(cluster):
         exported_text += text
 
     rules = (REPOSITORY_ROOT / "packaging/prometheus/alerts.yml").read_text()
-    missing_names = set(re.findall(r"sidewinder_\w+", rules)) - set(re.findall(r"sidewinder_\w+", exported_text))
+    name_pattern = re.compile(r"sidewinder_\w+")
+    missing_names = set(name_pattern.findall(rules)) - set(name_pattern.findall(exported_text))
     assert missing_names == {"sidewinder_cluster_health_check_failing"}  # Only failing checks have a sample.
     assert 'le="2.09' in exported_text

@@ -17,7 +17,7 @@ from harness import BUILD_DIRECTORY, wait_until
 def package_root():
     with tempfile.TemporaryDirectory() as directory:
         os.chmod(directory, 0o755)
-        subprocess.run(["cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory], check=True)
+        subprocess.check_call(["cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory])
         root = Path(directory) / "root"
         subprocess.run(["dpkg", "--extract", next(Path(directory).glob("*.deb")), root], check=True)
         yield root
@@ -32,14 +32,15 @@ def demo(package_root):
             credentials = {"user": "nobody", "group": pwd.getpwnam("nobody").pw_gid, "extra_groups": []}
             shutil.chown(directory, "nobody")
         environment = {"PATH": f"{package_root}/usr/bin:/usr/bin:/bin", "TMPDIR": directory}
-        with subprocess.Popen(["sidewinder", "demo"], env=environment, cwd="/", stdout=subprocess.PIPE, text=True,
-                              start_new_session=True, **credentials) as process:
+        with subprocess.Popen(["sidewinder", "demo"], env=environment, cwd="/", stdout=subprocess.PIPE,
+                              text=True, start_new_session=True, **credentials) as process:
             yield process, directory
             process.terminate()
 
 
 def is_cleaned_up(directory):
-    return not os.listdir(directory) and directory.encode() not in subprocess.check_output(["ps", "-ewwo", "args"])
+    command_lines = subprocess.check_output(["ps", "-ewwo", "args"])
+    return not os.listdir(directory) and directory.encode() not in command_lines
 
 
 def test_demo_shows_ejection_and_cleans_up(demo):
@@ -67,7 +68,8 @@ def test_example_config_lacks_only_certificates(package_root, tmp_path, role):
     text = (package_root / f"usr/share/sidewinder/examples/{role}.toml").read_text()
     config_file = tmp_path / "config.toml"
     config_file.write_text(text.replace("/etc/sidewinder", str(tmp_path)))
-    command = [package_root / "usr/bin/sidewinder", "status" if role == "admin" else role, "--config", config_file]
+    command = [package_root / "usr/bin/sidewinder", "status" if role == "admin" else role,
+               "--config", config_file]
     assert ".crt: No such file" in subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
 
 

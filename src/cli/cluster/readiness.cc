@@ -79,7 +79,8 @@ absl::Status WarnAboutFailedDisks(const LocalCluster& cluster) {
   for (const pb::admin::Server& server : servers.servers()) {
     for (const pb::admin::Disk& disk : server.disks()) {
       if (disk.report().state() != pb::DiskReport::FAILED) continue;
-      fmt::print(stderr, "warning: disk {} of {} ({}) is unusable: {}\n", disk.report().index(), server.name(), disk.report().path(), disk.report().error());
+      fmt::print(stderr, "warning: disk {} of {} ({}) is unusable: {}\n", disk.report().index(),
+                 server.name(), disk.report().path(), disk.report().error());
     }
   }
   return absl::OkStatus();

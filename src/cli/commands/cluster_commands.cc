@@ -59,7 +59,7 @@ absl::Status RunClusterUp(const Arguments& arguments) {
                       StartCluster(ClusterPaths(directory), options, arguments.GetValues("--set"),
                                    std::bind_front(CheckExistingOptions, arguments)));
   SW_RETURN_IF_ERROR(WarnAboutFailedDisks(cluster));
-const ClusterManifest& manifest = cluster.manifest();
+  const ClusterManifest& manifest = cluster.manifest();
   const std::string root = cluster.paths().root();
   const std::string dashboard_url =
       "http://" +
