@@ -1,0 +1,3 @@
+add_executable(membership_model_test membership_model_test.cc)
+target_link_libraries(membership_model_test PRIVATE absl::flat_hash_set GTest::gtest_main)
+add_test(NAME membership_model_test COMMAND membership_model_test)

@@ -1,0 +1,248 @@
+// An exhaustive search of the membership protocol with a replica move: three replicas, two hosts and etcd.
+// A crashed host is one that takes no more steps. Writes and resyncs are atomic; timing is not modelled.
+#include <array>
+#include <bit>
+#include <deque>
+#include <iostream>
+#include <utility>
+
+#include "absl/container/flat_hash_set.h"
+#include "gtest/gtest.h"
+
+namespace sidewinder {
+namespace {
+
+using Mask = uint8_t;
+constexpr Mask kAllReplicas = 7;
+
+// Per execution.
+struct Bounds {
+  int attach_count = 2;
+  int restart_count = 0;
+  int change_count = 3;
+};
+
+enum class PlantedBug {
+  kNone,
+  kRejoinSkipsEtcd,
+  kEtcdAcceptsRemovedReplica,
+  kRemovalIgnoresRecord,
+  kUncleanGrantIsWitness,
+  kAttachFencesTwo
+};
+enum class Phase : uint8_t { kIdle, kOpening, kAttaching, kServing, kReducing, kRejoining };
+
+struct Record {
+  uint8_t generation, incarnation, epoch;
+  Mask in_sync;
+  auto operator<=>(const Record&) const = default;
+};
+
+struct Host {
+  Phase phase;
+  uint8_t generation, incarnation, epoch;
+  Record file_record;  // An empty set means that the state file has no record.
+  Record proposal;     // In kOpening: the highest record seen.
+  Record report;       // On its way to etcd; outlives the process.
+  Mask streams, stored, readable, required, etcd_set;
+};
+
+struct State {
+  std::array<Host, 2> hosts;
+  std::array<Record, 3> fences, records;
+  Record etcd_record;
+  uint8_t generation, clean, restart_count, change_count;
+  Mask layout, deleted, stale;
+};
+
+bool Contains(Mask superset, Mask subset) { return (subset & ~superset) == 0; }
+
+class Search {
+ public:
+  explicit Search(PlantedBug bug, Bounds bounds = {}) : bug_(bug), bounds_(bounds) {}
+
+  // Returns the violated property, or an empty string.
+  std::string FindViolation() {
+    AddState({.etcd_record = {.in_sync = 3}, .clean = 1, .layout = 3, .stale = 4});
+    for (; !queue_.empty(); queue_.pop_front()) {
+      const State& state = queue_.front();
+      for (const Host& host : state.hosts) {
+        if ((host.readable & host.streams & state.stale) != 0) return "stale read";
+      }
+      if ((state.etcd_record.in_sync & state.deleted) != 0) return "in-sync replica deleted";
+      for (host_index_ = 0; host_index_ < 2; ++host_index_) ExploreHost(state, state.hosts[host_index_]);
+      ExploreController(state);
+    }
+    std::cout << visited_.size() << " states\n";
+    return "";
+  }
+
+ private:
+  void AddState(const State& state) {
+    const std::string_view bytes(reinterpret_cast<const char*>(&state), sizeof(state));
+    if (visited_.insert(std::hash<std::string_view>()(bytes)).second) queue_.push_back(state);
+  }
+
+  // Adds the state that `step` makes of the current state and host.
+  template <typename Step>
+  void AddStep(bool is_enabled, Step step) {
+    if (!is_enabled) return;
+    State next = queue_.front();
+    step(next, next.hosts[host_index_]);
+    AddState(next);
+  }
+
+  void ExploreController(const State& state) {
+    for (const Mask replica : {1, 2, 4}) {
+      State next = state;
+      if (!Contains(state.layout | state.deleted, replica)) {
+        next.layout |= replica;
+      } else if (state.layout == kAllReplicas && (!Contains(state.etcd_record.in_sync, replica) ||
+                                                  bug_ == PlantedBug::kRemovalIgnoresRecord)) {
+        next.layout &= ~replica;
+        next.deleted |= replica;
+      }
+      AddState(next);
+    }
+  }
+
+  static void Propose(Host& host, Phase phase, Mask in_sync) {
+    host.phase = phase;
+    host.stored = 0;
+    host.proposal = {host.generation, host.incarnation, ++host.epoch, in_sync};
+  }
+
+  void ExploreHost(const State& state, const Host& current) {
+    ExploreStarts(state, current);
+    AddStep(current.report.in_sync != 0, [&](State& next, Host& host) {
+      const Record report = std::exchange(host.report, {});
+      const bool is_in_layout =
+          Contains(next.layout, report.in_sync) || bug_ == PlantedBug::kEtcdAcceptsRemovedReplica;
+      if (report.generation == next.generation && is_in_layout)
+        next.etcd_record = std::max(next.etcd_record, report);
+    });
+    if (current.phase == Phase::kIdle) return;
+    for (int index = 0; index < 3; ++index) ExploreReplica(state, current, index);
+    ExploreChanges(state, current);
+    AddStep(current.phase >= Phase::kServing && Contains(current.streams, current.required),
+            [](State& next, Host& host) { next.stale |= kAllReplicas & ~host.required; });
+  }
+
+  void ExploreStarts(const State& state, const Host& current) {
+    // The hosts are symmetric, so each generation goes to a new one while the previous owner keeps running.
+    AddStep(state.generation < bounds_.attach_count && state.generation == host_index_,
+            [&](State& next, Host& host) {
+              host = {.phase = Phase::kOpening,
+                      .generation = ++next.generation,
+                      .incarnation = 1,
+                      .proposal = next.etcd_record,
+                      .etcd_set = next.etcd_record.in_sync};
+              if (std::exchange(next.clean, 0) != 0 || bug_ == PlantedBug::kUncleanGrantIsWitness)
+                host.file_record = next.etcd_record;
+            });
+    AddStep(current.phase != Phase::kIdle && state.restart_count < bounds_.restart_count,
+            [](State& next, Host& host) {
+              ++next.restart_count;
+              host = {.phase = Phase::kOpening,
+                      .generation = host.generation,
+                      .incarnation = static_cast<uint8_t>(host.incarnation + 1),
+                      .file_record = host.file_record,
+                      .proposal = host.file_record,
+                      .report = host.report};
+            });
+    AddStep(current.phase == Phase::kOpening && current.generation == state.generation,
+            [](State& next, Host& host) {
+              host.etcd_set = next.etcd_record.in_sync;
+              host.proposal = std::max(host.proposal, next.etcd_record);
+            });
+    AddStep(current.phase >= Phase::kServing && current.generation == state.generation,
+            [](State& next, Host& host) {
+              next.clean = 1;
+              next.etcd_record = std::max(next.etcd_record, host.file_record);
+              host = {.report = host.report};
+            });
+  }
+
+  void ExploreReplica(const State& state, const Host& current, int index) {
+    const Mask replica = 1 << index;
+    const Record fence{current.generation, current.incarnation};
+    // A removed replica stays on its server for an arbitrary time.
+    AddStep(Contains(state.layout | state.deleted, replica) && state.fences[index] <= fence,
+            [&](State& next, Host& host) {
+              next.fences[index] = fence;
+              next.hosts[1 - host_index_].streams &= ~replica;
+              host.streams |= replica;
+              if (host.phase == Phase::kOpening) host.proposal = std::max(host.proposal, next.records[index]);
+            });
+    const bool awaits_etcd = current.phase == Phase::kRejoining && state.etcd_record != current.proposal &&
+                             current.stored == 0 && bug_ != PlantedBug::kRejoinSkipsEtcd;
+    AddStep(current.phase != Phase::kOpening && !awaits_etcd &&
+                Contains(current.proposal.in_sync & current.streams, replica),
+            [&](State& next, Host& host) {
+              next.records[index] = host.proposal;
+              host.stored |= replica;
+            });
+    const bool can_resync =
+        (current.readable & current.streams) != 0 && Contains(current.streams & ~current.required, replica);
+    AddStep(current.phase == Phase::kServing && can_resync && state.change_count < bounds_.change_count,
+            [&](State& next, Host& host) {
+              ++next.change_count;
+              next.stale &= ~replica;
+              host.required |= replica;
+              Propose(host, Phase::kRejoining, host.required);
+              host.report = host.proposal;
+            });
+  }
+
+  void ExploreChanges(const State& state, const Host& current) {
+    const bool has_fenced_etcd_set =
+        current.etcd_set != 0 &&
+        (Contains(current.streams, current.etcd_set) ||
+         (bug_ == PlantedBug::kAttachFencesTwo && std::popcount(current.streams) == 2));
+    const bool can_decide =
+        current.phase == Phase::kOpening && (has_fenced_etcd_set || current.file_record.in_sync != 0);
+    for (Mask kept = 1; kept <= kAllReplicas; ++kept) {
+      const bool can_retry = current.phase == Phase::kAttaching && kept != current.proposal.in_sync;
+      AddStep((can_decide || can_retry) && Contains(current.proposal.in_sync & current.streams, kept),
+              [&](State&, Host& host) {
+                Propose(host, Phase::kAttaching, kept);
+                host.etcd_set = 0;
+              });
+      AddStep(current.phase >= Phase::kServing && state.change_count < bounds_.change_count &&
+                  kept != current.required && Contains(current.readable, kept),
+              [&](State& next, Host& host) {
+                ++next.change_count;
+                Propose(host, Phase::kReducing, kept);
+              });
+    }
+    AddStep(current.stored != 0 && current.stored == current.proposal.in_sync, [](State&, Host& host) {
+      if (host.phase != Phase::kRejoining) host.report = host.proposal;
+      host.readable = host.required = std::exchange(host.stored, 0);
+      host.file_record = std::exchange(host.proposal, {});
+      host.phase = Phase::kServing;
+    });
+  }
+
+  const PlantedBug bug_;
+  const Bounds bounds_;
+  absl::flat_hash_set<uint64_t> visited_;  // 64-bit fingerprints.
+  std::deque<State> queue_;
+  int host_index_ = 0;
+};
+
+TEST(MembershipModelTest, ProtocolIsSafe) {
+  for (const Bounds bounds : {Bounds{2, 0, 3}, Bounds{1, 1, 3}, Bounds{2, 1, 1}}) {
+    EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
+  }
+}
+
+TEST(MembershipModelTest, FindsPlantedBugs) {
+  EXPECT_EQ(Search(PlantedBug::kRejoinSkipsEtcd).FindViolation(), "in-sync replica deleted");
+  EXPECT_EQ(Search(PlantedBug::kUncleanGrantIsWitness).FindViolation(), "stale read");
+  EXPECT_EQ(Search(PlantedBug::kAttachFencesTwo).FindViolation(), "stale read");
+  EXPECT_EQ(Search(PlantedBug::kEtcdAcceptsRemovedReplica).FindViolation(), "in-sync replica deleted");
+  EXPECT_EQ(Search(PlantedBug::kRemovalIgnoresRecord).FindViolation(), "in-sync replica deleted");
+}
+
+}  // namespace
+}  // namespace sidewinder
