@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Optional, Sequence
 
 from harness.benchmark import Summary, create_argument_parser, log_progress
+from harness.cpu_usage import CpuMeter
 from harness.reference_scenario import (REFERENCE_BURST_DELAYS, SHARED_SERVER, ReferenceScenario,
                                         add_scenario_arguments, describe_scenario, start_reference_scenario)
 from harness.timeline import save_timeline
@@ -39,6 +40,7 @@ class VariantResult:
     seconds: float
     ejection_count: int
     hedged_read_percent: float
+    cores_by_role: dict[str, float]
 
 
 def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Namespace:
@@ -59,6 +61,7 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
     servers = [SHARED_SERVER] + ([] if variant.is_one_sided else scenario.peer_servers)
     generator = random.Random(arguments.seed)
     initial_metrics = cluster.sum_metrics("host")
+    cpu_meter = CpuMeter(cluster, load)
     load.start_phase(name)
     start_time = time.monotonic()
     load.set_rate(IDLE_RATE_PER_DISK * arguments.disks_per_server if variant.is_idle
@@ -73,6 +76,7 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
         if variant.has_pauses:
             cluster.run("fault", "freeze", generator.choice(servers), "--duration", "300ms")
     seconds = time.monotonic() - start_time
+    cores_by_role = cpu_meter.measure_cores_by_role()
     load.drain_requests(timeout=300)
     for server in servers:
         cluster.run("fault", "clear", server)
@@ -84,7 +88,7 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
         return int(metrics[metric] - initial_metrics[metric])
 
     return VariantResult(seconds, get_increase("ejections"),
-                         100 * get_increase("hedged_reads") / max(1, get_increase("replica_reads")))
+                         100 * get_increase("hedged_reads") / max(1, get_increase("replica_reads")), cores_by_role)
 
 
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
@@ -108,6 +112,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
         latency = report.get_latency("all", name)
         summary.add_figure(f"{name}: IOPS", round(latency["count"] / result.seconds),
                            f"p50 {latency['p50_ms']:.0f} ms, p99 {latency['p99_ms']:.0f} ms")
+        summary.add_cpu_usage(name, result.cores_by_role)
         summary.add_requirement(f"{name}: ejections", result.ejection_count)
         summary.add_wait_requirement(report, name)
         summary.add_target(f"{name}: hedged reads, %", result.hedged_read_percent, 10)

@@ -7,6 +7,7 @@ from typing import Optional, Sequence
 
 from harness import LoadReport
 from harness.benchmark import Summary, create_argument_parser, log_progress
+from harness.cpu_usage import CpuMeter
 from harness.reference_scenario import (REFERENCE_BURST_DELAYS, SHARED_SERVER, ReferenceScenario,
                                         add_scenario_arguments, describe_scenario, start_reference_scenario)
 from harness.timeline import save_timeline
@@ -70,7 +71,9 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     with start_reference_scenario(arguments, idle_volumes=idle_count,
                                   read_only_volumes=read_only_count) as scenario:
         cluster, load = scenario.cluster, scenario.load
+        cpu_meter = CpuMeter(cluster, load)
         time.sleep(arguments.steady_seconds)
+        cores_by_role = cpu_meter.measure_cores_by_role()
         freeze_shared_server(scenario, arguments)
         thaw_time = time.monotonic()
         log_progress("waiting for the resync")
@@ -96,6 +99,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     unwritten_volumes = list(scenario.volumes)[arguments.volumes - idle_count - read_only_count:]
     summary = Summary(title)
     summary.add_load_correctness(report)
+    summary.add_cpu_usage("initial", cores_by_role)
     add_latencies(summary, report, has_targets=not arguments.survivor_burst)
     summary.add_requirement("ejections", len(ejections), arguments.volumes - len(unwritten_volumes))
     summary.add_requirement("ejections of good replicas",

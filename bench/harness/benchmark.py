@@ -60,6 +60,10 @@ class Summary:
         self.add_figure(name, value, f"{'ok' if value <= maximum else 'FAILED'} (required <= {maximum})")
         self.failure_count += value > maximum
 
+    def add_cpu_usage(self, phase: str, cores_by_role: dict[str, float]) -> None:
+        self.add_figure(f"{phase}: CPU cores", sum(cores_by_role.values()),
+                        ", ".join(f"{role} {cores:.1f}" for role, cores in cores_by_role.items()))
+
     def add_wait_requirement(self, report: LoadReport, phase: Optional[str] = None) -> None:
         self.add_requirement(f"{phase or 'whole run'}: longest wait, ms",
                              report.get_latency("all", phase)["max_ms"], MAX_GUEST_WAIT_MS)

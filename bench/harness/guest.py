@@ -9,7 +9,9 @@ from urllib.parse import parse_qs, urlparse
 
 from .guest_image import INITRAMFS_PATH, KERNEL_PATH, READY_MARKER, build_guest_image
 
-MEMORY_SIZE = "256M"
+# Not a multiple of 64 pages. At such sizes QEMU 7.2 clears dirty bits without resetting the emulated TLB, and
+# a live migration can corrupt guest memory. See journal/live-migration.md.
+MEMORY_SIZE = "262152K"
 BOOT_TIMEOUT_SECONDS = 300
 
 

@@ -1,0 +1,36 @@
+"""CPU use of a cluster's daemons and of the load generator."""
+
+import os
+import time
+from collections import defaultdict
+from pathlib import Path
+
+from .cluster import Cluster
+from .load import Load
+
+
+def read_cpu_seconds(pid: int) -> float:
+    """Returns the user and system time of all threads of a process, io_uring workers included."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+class CpuMeter:
+    """Measures from its construction. Every node must keep running."""
+
+    def __init__(self, cluster: Cluster, load: Load) -> None:
+        self._nodes = list(cluster.list_nodes().values())
+        self._load = load
+        self._start_time = time.monotonic()
+        self._start_seconds = self._read_seconds_by_role()
+
+    def _read_seconds_by_role(self) -> dict[str, float]:
+        seconds: dict[str, float] = defaultdict(float, generator=self._load.get_status()["cpu_seconds"])
+        for node in self._nodes:
+            seconds[node["role"]] += read_cpu_seconds(node["pid"])
+        return seconds
+
+    def measure_cores_by_role(self) -> dict[str, float]:
+        elapsed_seconds = time.monotonic() - self._start_time
+        return {role: (seconds - self._start_seconds[role]) / elapsed_seconds
+                for role, seconds in self._read_seconds_by_role().items()}
