@@ -2,17 +2,15 @@
 
 import json
 import os
-import re
 import shutil
 import subprocess
 import tempfile
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
-from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any, Callable, Collection, Optional, Sequence
 
+from .metrics import scrape_metrics
 from .options import format_options
 from .paths import SIDEWINDER_EXECUTABLE
 from .polling import wait_until
@@ -163,11 +161,8 @@ class Cluster:
         nodes = self.list_nodes()
         totals: dict[str, float] = defaultdict(float)
         for node_name in node_names:
-            with closing(HTTPConnection(nodes[node_name]["metrics_address"], timeout=60)) as connection:
-                connection.request("GET", "/metrics")
-                text = connection.getresponse().read().decode()
-            for name, value in re.findall(r"^(\w+).* (\S+)$", text, re.MULTILINE):
-                totals[name] += float(value)
+            for series, value in scrape_metrics(nodes[node_name]["metrics_address"]).items():
+                totals[series.partition("{")[0]] += value
         return dict(totals)
 
     def sum_metrics(self, role: str) -> dict[str, float]:

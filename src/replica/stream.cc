@@ -1,6 +1,9 @@
 #include "replica/stream.h"
 
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Selects vector instructions at run time.
+#endif
 
 #include <cstring>
 

@@ -1,0 +1,165 @@
+#!/usr/bin/python3
+"""A server returns with a stale replica of every volume, and all resync while the guests run."""
+
+import argparse
+import bisect
+import csv
+import statistics
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Callable, Iterator, Optional, Sequence
+
+from harness import Cluster, LoadReport
+from harness.benchmark import Summary, create_argument_parser, log_progress
+from harness.metrics import scrape_metrics
+from harness.reference_scenario import (SHARED_SERVER, add_scenario_arguments, describe_scenario,
+                                        start_reference_scenario)
+from harness.timeline import save_timeline
+
+BLOCK_SIZE = 4096
+MIB = 1 << 20
+LIMIT_PERCENT = 20
+SAMPLE_INTERVAL_SECONDS = 0.04
+
+
+@dataclass(frozen=True)
+class Sample:
+    """One server's background byte counters, read between `start_time` and `end_time`."""
+
+    start_time: float
+    end_time: float
+    request_bytes: float
+    device_bytes: float
+
+
+def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Namespace:
+    parser = create_argument_parser("resync_storm", __doc__)
+    add_scenario_arguments(parser)
+    parser.add_argument("--freeze-seconds", type=float, default=60, help="length of the freeze")
+    parser.add_argument("--steady-seconds", type=float, default=15, help="load at the start and at the end")
+    parser.add_argument("--server-bandwidth", default="1G", help="bytes per second of each server")
+    arguments = parser.parse_args(command_line)
+    arguments.set = [f"server.bandwidth={arguments.server_bandwidth}", *arguments.set]
+    return arguments
+
+
+def sample_server(address: str, stop_event: threading.Event) -> list[Sample]:
+    samples = []
+    while not stop_event.wait(SAMPLE_INTERVAL_SECONDS):
+        start_time = time.monotonic()
+        metrics = scrape_metrics(address).items()
+        samples.append(Sample(start_time, time.monotonic(),
+                              sum(value for series, value in metrics if "resync_bytes_total" in series),
+                              sum(value for series, value in metrics if 'class="background"' in series)))
+    return samples
+
+
+@contextmanager
+def sample_servers(cluster: Cluster) -> Iterator[dict[str, list[Sample]]]:
+    """Yields a dictionary that holds each server's samples once the context has ended."""
+    samples: dict[str, list[Sample]] = {}
+    stop_event = threading.Event()
+    servers = [node for node in cluster.list_nodes().values() if node["role"] == "server"]
+    with ThreadPoolExecutor(len(servers)) as executor:
+        futures = {node["name"]: executor.submit(sample_server, node["metrics_address"], stop_event)
+                   for node in servers}
+        try:
+            yield samples
+        finally:
+            stop_event.set()
+    samples.update({name: future.result() for name, future in futures.items()})
+
+
+def find_busiest_second(samples: list[Sample], get_bytes: Callable[[Sample], float]) -> float:
+    """Returns the most bytes between two samples that are certainly at most one second apart."""
+    start_times = [sample.start_time for sample in samples]
+    first_samples = [samples[bisect.bisect_left(start_times, last.end_time - 1, hi=index)]
+                     for index, last in enumerate(samples)]
+    return max(get_bytes(last) - get_bytes(first) for first, last in zip(first_samples, samples))
+
+
+def count_written_bytes(history_file: Path, start_time: float, end_time: float) -> int:
+    """Returns the size of the distinct blocks with a write outstanding between the two monotonic times."""
+    blocks: dict[str, set[int]] = {}
+    with history_file.open() as history:
+        for row in csv.DictReader(history):
+            if (not row["operation"].startswith("read") and float(row["end_time"]) >= start_time
+                    and float(row["send_time"]) <= end_time):
+                offset = int(row["offset"])
+                blocks.setdefault(row["volume"], set()).update(
+                    range(offset // BLOCK_SIZE, (offset + int(row["length"]) - 1) // BLOCK_SIZE + 1))
+    return BLOCK_SIZE * sum(map(len, blocks.values()))
+
+
+def add_limit_requirements(summary: Summary, samples: dict[str, list[Sample]], bandwidth: int) -> None:
+    counters: dict[str, Callable[[Sample], float]] = {"requests": lambda sample: sample.request_bytes,
+                                                      "disk layer": lambda sample: sample.device_bytes}
+    for role, names in (("target", {SHARED_SERVER}), ("sources", samples.keys() - {SHARED_SERVER})):
+        for counter_name, get_bytes in counters.items():
+            byte_count = max(find_busiest_second(samples[name], get_bytes) for name in names)
+            summary.add_requirement(f"{role}, {counter_name}: busiest second, % of bandwidth",
+                                    100 * byte_count / bandwidth, LIMIT_PERCENT)
+
+
+def add_guest_latency(summary: Summary, report: LoadReport) -> None:
+    summary.add_wait_requirement(report)
+    p99_ms = {phase: report.get_latency("all", phase)["p99_ms"] for phase in ("resync", "healthy")}
+    summary.add_target(f"guest p99, % of healthy ({p99_ms['resync']:.2f} / {p99_ms['healthy']:.2f} ms)",
+                       100 * p99_ms["resync"] / p99_ms["healthy"], 125)
+
+
+def run_benchmark(arguments: argparse.Namespace) -> Summary:
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    history_file = arguments.output_directory / "history.csv"
+    with start_reference_scenario(arguments, history_file=history_file) as scenario:
+        cluster, load = scenario.cluster, scenario.load
+        time.sleep(arguments.steady_seconds)
+        log_progress(f"freezing {SHARED_SERVER}")
+        load.start_phase("freeze")
+        cluster.run("fault", "freeze", SHARED_SERVER)
+        freeze_time = time.monotonic()
+        time.sleep(arguments.freeze_seconds)
+        cluster.wait_until_ejected(scenario.volumes, SHARED_SERVER)
+        with sample_servers(cluster) as samples:
+            log_progress("waiting for the resync")
+            load.start_phase("resync")
+            thaw_time, thaw_unix_time = time.monotonic(), time.time()
+            cluster.run("fault", "clear", SHARED_SERVER)
+            cluster.wait_until_healthy(timeout=900)
+            load.start_phase("healthy")
+            time.sleep(arguments.steady_seconds)
+        load.drain_requests()
+        target = cluster.list_servers()[SHARED_SERVER]
+        rejoin_seconds = {event["volume"]: event["unix_microseconds"] / 1e6 - thaw_unix_time
+                          for event in cluster.run_json("events", "--kind", "replica_rejoined", "--limit", 0)}
+        log_progress(f"reading back from {SHARED_SERVER} alone")
+        cluster.run("cluster", "kill", *scenario.peer_servers)
+        load.read_back()
+        report = load.stop()
+
+    written_bytes = count_written_bytes(history_file, freeze_time, thaw_time)
+    history_file.unlink()
+    bandwidth = target["bandwidth_bytes_per_second"]
+    shortest_seconds = written_bytes / (bandwidth * LIMIT_PERCENT / 100)
+    title = f"Resync storm: {describe_scenario(arguments)}, servers of {bandwidth // MIB} MiB/s"
+    save_timeline(report, title, arguments.output_directory)
+    summary = Summary(title)
+    summary.add_load_correctness(report)
+    add_guest_latency(summary, report)
+    add_limit_requirements(summary, samples, bandwidth)
+    summary.add_figure("distinct blocks written in the freeze, MiB", written_bytes / MIB,
+                       f"{shortest_seconds:.1f} s at the limit")
+    summary.add_target("bytes copied, % of those", 100 * target["resync_bytes_total"] / written_bytes, 125)
+    summary.add_target("from the thaw until all are healthy, s", max(rejoin_seconds.values()),
+                       round(1.5 * shortest_seconds + 5, 1))
+    summary.add_figure("mean time degraded after the thaw, s", statistics.mean(rejoin_seconds.values()),
+                       f"median {statistics.median(rejoin_seconds.values()):.1f}")
+    return summary
+
+
+if __name__ == "__main__":
+    run_benchmark(parse_arguments()).print_and_exit()
