@@ -116,6 +116,10 @@ void Membership::CommitRejoin() {
   context_.clock.WakeNow();
 }
 
+void Membership::RepeatReport() {
+  if (!unreported_record_ && rejoining_mask_ == 0) unreported_record_ = GetCommittedRecord();
+}
+
 void Membership::Advance() {
   if (unreported_record_) {
     ReportToEtcd();

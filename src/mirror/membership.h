@@ -47,6 +47,9 @@ class Membership {
   void ProposeRejoin(const Replica& replica);
   bool IsRejoinStarted(const Replica& replica) const { return (rejoining_mask_ & replica.mask()) != 0; }
 
+  // Reports the committed record again, since a restore of etcd replaces it with a superset.
+  void RepeatReport();
+
   void Advance();
 
   // True between a commit and etcd's confirmation, under EjectionWitness::kEtcd. No change may start

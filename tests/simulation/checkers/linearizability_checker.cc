@@ -1,6 +1,6 @@
 #include "tests/simulation/checkers/linearizability_checker.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
@@ -8,7 +8,26 @@
 
 namespace sidewinder {
 
+namespace {
+
 using OperationId = LinearizabilityChecker::OperationId;
+
+// Returns 0 for zeroes.
+OperationId GetWriteId(std::span<const uint8_t> sector) {
+  OperationId write_id = 0;
+  std::memcpy(&write_id, sector.data(), sizeof(write_id));
+  return write_id;
+}
+
+// Omits repetitions.
+std::string ListWriteIds(std::span<const uint8_t> data) {
+  std::vector<OperationId> write_ids;
+  for (; !data.empty(); data = data.subspan(kSectorSize)) write_ids.push_back(GetWriteId(data));
+  return fmt::format("{}",
+                     fmt::join(write_ids.begin(), std::unique(write_ids.begin(), write_ids.end()), ","));
+}
+
+}  // namespace
 
 OperationId LinearizabilityChecker::StartWrite(ByteRange range) {
   for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize) {
@@ -76,6 +95,8 @@ absl::Status LinearizabilityChecker::FinishRead(OperationId read_id, std::span<c
   if (data.size() != range.length)
     return absl::DataLossError(
         fmt::format("read {} of length={} returned {} bytes", read_id, range.length, data.size()));
+  if (spdlog::should_log(spdlog::level::debug))
+    spdlog::debug("read {} returns writes {}", read_id, ListWriteIds(data));
   absl::Status status;
   for (uint64_t position = 0; position < range.length && status.ok(); position += kSectorSize)
     status = CheckSector(read_id, range.offset + position, data.subspan(position, kSectorSize));
@@ -84,8 +105,7 @@ absl::Status LinearizabilityChecker::FinishRead(OperationId read_id, std::span<c
 
 absl::Status LinearizabilityChecker::CheckSector(OperationId read_id, uint64_t offset,
                                                  std::span<const uint8_t> data) {
-  OperationId write_id = 0;  // Stays 0 for zeroes.
-  std::memcpy(&write_id, data.data(), sizeof(write_id));
+  const OperationId write_id = GetWriteId(data);
   std::array<uint8_t, kSectorSize> expected;
   FillSector(write_id, offset, expected.data());
   if (std::memcmp(data.data(), expected.data(), kSectorSize) != 0)

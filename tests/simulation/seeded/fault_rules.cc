@@ -59,8 +59,15 @@ bool CanDamageDisks(World& world, const std::string& server) {
 }
 
 bool HasIntactCopy(World& world, VolumeId volume_id) {
-  return !std::ranges::all_of(world.GetCommittedRecord(volume_id).in_sync_replica_ids(),
-                              std::bind_front(&World::IsDamaged, &world));
+  const auto has_intact_member = [&](const pb::MembershipRecord& record) {
+    return !std::ranges::all_of(record.in_sync_replica_ids(), std::bind_front(&World::IsDamaged, &world));
+  };
+  const pb::MembershipRecord& committed = world.GetCommittedRecord(volume_id);
+  const pb::MembershipRecord& prepared = world.GetHighestStoredRecord(volume_id);
+  // An attach cannot tell whether a prepared ejection was committed.
+  const bool is_opening = world.GetVolumeRecord(volume_id).status().state() == pb::AttachmentStatus::OPENING;
+  return has_intact_member(committed) &&
+         (!is_opening || GetVersion(prepared) <= GetVersion(committed) || has_intact_member(prepared));
 }
 
 }  // namespace sidewinder

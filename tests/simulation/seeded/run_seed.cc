@@ -109,8 +109,9 @@ void WaitUntilHealed(World& world) {
   SimulatedAttachment* owner = world.FindOwner(unsettled_volume_id);
   const pb::AttachmentStatus status =
       owner != nullptr ? owner->product().GetStatus() : pb::AttachmentStatus();
-  world.ReportViolation(fmt::format("not healed: {} {}; {}", pb::AttachmentStatus::State_Name(status.state()),
-                                    status.wait_reason(),
+  world.ReportViolation(fmt::format("not healed: {} {} copied_bytes={}; {}",
+                                    pb::AttachmentStatus::State_Name(status.state()), status.wait_reason(),
+                                    status.mirror_counters().resync_copied_bytes(),
                                     DescribeVolumeRecord(world.GetVolumeRecord(unsettled_volume_id))));
 }
 

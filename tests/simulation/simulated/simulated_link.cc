@@ -8,6 +8,7 @@ namespace sidewinder {
 namespace {
 
 constexpr size_t kMaxSegmentSize = 64 * kKiB;
+constexpr Duration kKeepaliveInterval = 3s;  // Shorter than the real one, to keep runs short.
 
 }  // namespace
 
@@ -73,7 +74,12 @@ void SimulatedLink::FinishHandshake() {
 
 void SimulatedLink::Retry() {
   if (handshake_disk_id_) return StartHandshake(*handshake_disk_id_);
-  for (const int side : {kClientSide, kServerSide}) ScheduleDelivery(side);
+  for (const int side : {kClientSide, kServerSide}) {
+    ScheduleDelivery(side);
+    if (sides_[side].has_lost_power && CanReach(side) && CanReach(1 - side))
+      scheduler_.Schedule(kKeepaliveInterval,
+                          [link = shared_from_this()] { link->Reset("connection reset by peer"); });
+  }
 }
 
 void SimulatedLink::Reset(const char* reason) {

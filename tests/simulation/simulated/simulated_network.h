@@ -79,7 +79,7 @@ class NetworkNode final : public Network {
   void Listen(AcceptHandler handler) { accept_handler_ = std::move(handler); }
 
   // Call before destroying the process. Its peers get no close and no refusal. Once a new node has this name,
-  // a peer that sends on an old connection gets a reset.
+  // a peer that sends on an old connection gets a reset; an idle one gets it with its next keepalive.
   void LosePower();
 
  private:

@@ -34,6 +34,8 @@ void SimulatedServer::CreateProcess() {
 }
 
 void SimulatedServer::DestroyProcess() {
+  for (const pb::ListReplicasReply reply = ListReplicas(); const auto& replica : reply.replicas())
+    world_.RecordStoredRecord(replica);
   for (uint32_t disk_index = 0; disk_index < disks_.size(); ++disk_index)
     world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "fault", false);
   disks_.clear();

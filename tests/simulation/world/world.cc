@@ -158,6 +158,11 @@ void World::RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record)
   committed_records_[volume_id] = record;
 }
 
+void World::RecordStoredRecord(const pb::StoredReplica& replica) {
+  pb::MembershipRecord& highest_record = stored_records_[replica.volume_id()];
+  if (GetVersion(replica.record()) > GetVersion(highest_record)) highest_record = replica.record();
+}
+
 void World::RecordMirrorEvent(const MirrorEvent& event) {
   mirror_events_.push_back(event);
   CountRareBranch(kEventBranchNames.at(static_cast<size_t>(event.kind)));

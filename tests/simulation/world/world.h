@@ -64,6 +64,12 @@ class World {
   // The true in-sync set.
   const pb::MembershipRecord& GetCommittedRecord(VolumeId volume_id) { return committed_records_[volume_id]; }
 
+  void RecordStoredRecord(const pb::StoredReplica& replica);
+  // The highest record that a server held when it crashed. It may be an ejection that was never committed.
+  const pb::MembershipRecord& GetHighestStoredRecord(VolumeId volume_id) {
+    return stored_records_[volume_id];
+  }
+
   void RecordMirrorEvent(const MirrorEvent& event);
   const std::vector<MirrorEvent>& mirror_events() const { return mirror_events_; }
 
@@ -83,6 +89,7 @@ class World {
   bool are_calls_delayed_ = false;
   std::map<ReplicaId, MonotonicTime> damage_times_;
   std::map<VolumeId, pb::MembershipRecord> committed_records_;
+  std::map<VolumeId, pb::MembershipRecord> stored_records_;
   std::vector<MirrorEvent> mirror_events_;
   std::deque<Guest> guests_;
   SimulatedController controller_{*this, "controller"};
