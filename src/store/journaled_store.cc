@@ -23,6 +23,16 @@ absl::Status CreateNotFoundError(ReplicaId replica_id) {
   return absl::NotFoundError(fmt::format("replica_id={:016x} is not on this disk", replica_id));
 }
 
+// Only the latest write of each byte is visible here, which is why a write inherits its predecessors'
+// failure.
+bool OverlapsFailedMutation(const ReplicaHandle& handle, ByteRange range) {
+  if (handle.failed_mutation_count == 0) return false;
+  bool has_failure = false;
+  handle.order.ForEachOverlap(
+      range, [&](ByteRange, const Mutation& write) { has_failure |= write.failure_number != 0; });
+  return has_failure;
+}
+
 }  // namespace
 
 JournaledStore::JournaledStore(EventLoop& loop, Disk& disk, std::unique_ptr<StoreState> state)
@@ -117,10 +127,7 @@ void JournaledStore::Read(ReplicaId replica_id, ByteRange range, TrafficClass tr
   CheckRange(range, kMaxTransferSize);
   const ReplicaHandle* handle = FindUsableHandle(replica_id);
   if (handle == nullptr) return PostResult(std::move(callback), CreateNotFoundError(replica_id));
-  bool is_blocked = false;
-  handle->order.ForEachOverlap(range,
-                               [&](ByteRange, const Mutation& write) { is_blocked |= write.HasFailed(); });
-  if (!is_blocked)
+  if (!OverlapsFailedMutation(*handle, range))
     return reader_.ReadRange(handle->replica_number, range, traffic_class, std::move(callback));
   CountRareBranch("store.read_waits_for_retry");
   blocked_reads_.push_back({replica_id, range, traffic_class, std::move(callback)});
@@ -277,7 +284,6 @@ void JournaledStore::HandleApplied(const Mutation& mutation) {
     if (handle.replica == nullptr && handle.order.IsEmpty()) handles_.erase(ReplicaId{handle.replica_id});
   }
   checkpoints_.HandleChange();
-  if (!mutation.HasFailed()) return;
   for (BlockedRead& read : std::exchange(blocked_reads_, {})) {
     Read(read.replica_id, read.range, read.traffic_class, std::move(read.callback));
   }

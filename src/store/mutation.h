@@ -16,6 +16,7 @@ struct ReplicaHandle {
   StoredReplica* replica = nullptr;  // Null until the creation is durable, and once the deletion is.
   bool is_deleting = false;
   WriteOrder<Mutation> order;
+  size_t failed_mutation_count = 0;     // Not applied yet.
   uint64_t last_admitted_sequence = 0;  // The highest host sequence in this mount.
   // The current run of nearly sequential large writes.
   uint64_t stream_end = 0;
@@ -36,10 +37,8 @@ struct Mutation {
   int pending_write_count = 0;
   int predecessor_count = 0;
   absl::InlinedVector<Mutation*, 2> successors;
-  uint64_t failure_number = 0;  // The last failure that reached this mutation, or 0.
+  uint64_t failure_number = 0;  // The last failure of this mutation or of one before it, or 0.
   std::list<Mutation>::iterator position;
-
-  bool HasFailed() const { return failure_number != 0; }
 };
 
 }  // namespace sidewinder

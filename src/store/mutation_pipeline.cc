@@ -15,6 +15,7 @@ void MutationPipeline::SubmitMutation(Mutation new_mutation) {
   mutation.handle->order.AddWrite(mutation.range, &mutation, [&](Mutation& predecessor) {
     predecessor.successors.push_back(&mutation);
     ++mutation.predecessor_count;
+    mutation.failure_number = std::max(mutation.failure_number, predecessor.failure_number);
   });
   for (JournalEntry& entry : mutation.entries) {
     entry.record.sequence = sequences_.AllocateSequence();
@@ -80,6 +81,7 @@ void MutationPipeline::ApplyMutation(Mutation& mutation) {
       ready_mutations_.push_back(successor);
     }
   }
+  if (!mutation.callback) --mutation.handle->failed_mutation_count;
   on_applied_(mutation);
   StatusCallback callback = std::move(mutation.callback);
   mutations_.erase(mutation.position);
@@ -98,7 +100,9 @@ void MutationPipeline::FailMutation(Mutation& mutation, const absl::Status& stat
     }
   }
   for (Mutation* failed_mutation : failed_mutations) {
-    if (failed_mutation->callback) std::exchange(failed_mutation->callback, nullptr)(status);
+    if (!failed_mutation->callback) continue;
+    ++failed_mutation->handle->failed_mutation_count;
+    std::exchange(failed_mutation->callback, nullptr)(status);
   }
 }
 
