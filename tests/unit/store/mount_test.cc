@@ -1,0 +1,205 @@
+#include <gmock/gmock.h>
+
+#include "store/checksum.h"
+#include "store/journal_format.h"
+#include "store/metadata_format.h"
+#include "tests/unit/store/store_harness.h"
+
+namespace sidewinder {
+namespace {
+
+using Kind = SimulatedDiskOperation::Kind;
+using absl::StatusCode;
+
+constexpr ReplicaId kReplica = 7;
+
+class MountTest : public testing::Test, public StoreHarness {
+ protected:
+  void CreateStore() { SW_CHECK(Format().ok() && Mount().ok() && CreateReplica(kReplica).ok()); }
+
+  void WriteBlock(uint64_t offset, uint8_t value) {
+    ASSERT_TRUE(Write(kReplica, offset, CreateFilledBuffer(kBlockSize, value)).ok());
+  }
+
+  void FlipBits(uint64_t offset, uint8_t mask = 1) {
+    const Buffer byte = medium.ReadBytes({offset, 1});
+    byte.data()[0] ^= mask;
+    medium.WriteBytes(offset, byte.span());
+  }
+
+  void ExpectRefusedUntouched(StatusCode code, const std::string& text, const std::string& server = kServer) {
+    Crash(false);
+    disk->options().observe_operation = [](const SimulatedDiskOperation& operation) {
+      EXPECT_THAT(operation.kind, testing::AnyOf(Kind::kRead, Kind::kFlush));
+    };
+    const absl::Status status = Mount(server);
+    EXPECT_EQ(status.code(), code);
+    EXPECT_THAT(std::string(status.message()), testing::HasSubstr(text));
+    EXPECT_FALSE(scheduler.RunNextEvent());
+  }
+
+  const StoreLayout layout_ = ChooseLayout(disk->GetSize());
+};
+
+TEST_F(MountTest, ReportsABlankDisk) { ExpectRefusedUntouched(StatusCode::kNotFound, "blank"); }
+
+TEST_F(MountTest, RefusesForeignData) {
+  FlipBits(kHeaderAreaSize - 1);
+  ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "foreign data");
+}
+
+TEST_F(MountTest, RefusesTheStoreOfAnotherServer) {
+  CreateStore();
+  ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "server=server0", "server1");
+}
+
+TEST_F(MountTest, RefusesAnUnknownVersion) {
+  CreateStore();
+  FlipBits(offsetof(MessageHeader, format_version), 2);
+  ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "format_version=3");
+}
+
+TEST_F(MountTest, RefusesAnUnknownFeature) {
+  CreateStore();
+  const Buffer sector = medium.ReadBytes({0, kSectorSize});
+  auto header = LoadValue<MessageHeader>(sector.span(), 0);
+  pb::Superblock extension;
+  extension.set_incompatible_features(4);
+  ASSERT_TRUE(extension.SerializeToArray(sector.data() + sizeof(header) + header.message_size, 2));
+  header.message_size += 2;
+  StoreValue(sector.span(), 0, header);
+  StoreChecksum(sector.span().first(sizeof(header) + header.message_size), 0);
+  medium.WriteBytes(0, sector.span());
+  ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "incompatible_features=0x4");
+}
+
+TEST_F(MountTest, DetectsACorruptSuperblock) {
+  CreateStore();
+  FlipBits(sizeof(MessageHeader) + 2);
+  ExpectRefusedUntouched(StatusCode::kDataLoss, "superblock");
+}
+
+TEST_F(MountTest, DetectsCorruptCheckpoints) {
+  CreateStore();
+  for (const int slot : {0, 1}) FlipBits(layout_.GetCheckpointOffset(slot));
+  ExpectRefusedUntouched(StatusCode::kDataLoss, "checkpoints");
+}
+
+TEST_F(MountTest, DetectsACorruptExtentTable) {
+  CreateStore();
+  WriteBlock(0, 1);
+  scheduler.RunFor(20s);
+  FlipBits(layout_.GetTablePageOffset(0) + 20);
+  ExpectRefusedUntouched(StatusCode::kDataLoss, "extent table");
+}
+
+TEST_F(MountTest, DetectsCorruptionInsideTheJournal) {
+  CreateStore();
+  WriteBlock(0, 1);
+  WriteBlock(kBlockSize, 2);
+  FlipBits(layout_.GetSegmentOffset(0) + 3 * kBlockSize);  // The first write's payload.
+  ExpectRefusedUntouched(StatusCode::kDataLoss, "sequence=2");
+}
+
+TEST_F(MountTest, DetectsATruncatedDisk) {
+  CreateStore();
+  EXPECT_TRUE(
+      absl::IsDataLoss(DecodeSuperblock(medium.ReadBytes({0, kBlockSize}), disk->GetSize() / 2).status()));
+}
+
+TEST_F(MountTest, InterruptedFormatLeavesABlankOrFormattedDisk) {
+  for (int attempt = 0; attempt < 40; ++attempt) {
+    RestoreSnapshot({});
+    FormatStore(*loop, *disk, {kDiskId, kServer, 1}, [](absl::Status) {});
+    for (int count = 0; count < attempt % 4; ++count) scheduler.RunNextEvent();
+    EXPECT_THAT(LosePowerAndMount().code(), testing::AnyOf(StatusCode::kOk, StatusCode::kNotFound));
+  }
+}
+
+TEST_F(MountTest, NewFormatIgnoresTheRemainsOfAnOldStore) {
+  CreateStore();
+  WriteBlock(0, 1);
+  scheduler.RunFor(20s);
+  Crash(false);
+  medium.WriteBytes(0, Buffer::AllocateZeroed(kHeaderAreaSize).span());
+  CreateStore();
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  EXPECT_TRUE(IsFilledWith(kReplica, {0, kBlockSize}, 0));
+}
+
+TEST_F(MountTest, CopyThatLacksOneWriteDoesNotCoverItsMark) {
+  CreateStore();
+  WriteBlock(0, 1);
+  const WriteMark copied_mark = store->GetWriteMark();
+  const SparseImage copy = medium.TakeSnapshot();
+  WriteBlock(0, 2);
+  const WriteMark later_mark = store->GetWriteMark();
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  const WriteMark later_mount_mark = store->GetWriteMark();
+
+  RestoreSnapshot(copy);
+  ASSERT_TRUE(Mount().ok());
+  for (int count = 0; count < 5; ++count) WriteBlock(0, 3);
+  EXPECT_TRUE(IsMarkCovered(copied_mark, store->GetMountHistory()));
+  EXPECT_FALSE(IsMarkCovered(later_mark, store->GetMountHistory()));
+  EXPECT_FALSE(IsMarkCovered(later_mount_mark, store->GetMountHistory()));
+}
+
+TEST_F(MountTest, CopyThatLacksADelayedWriteDoesNotCoverItsMark) {
+  CreateStore();
+  disk->options().should_fail = [](const auto&) { return true; };
+  ASSERT_FALSE(Write(kReplica, 0, CreateFilledBuffer(kBlockSize, 1)).ok());
+  disk->options().should_fail = nullptr;
+  WriteBlock(kMiB, 2);
+  const WriteMark copied_mark = store->GetWriteMark();
+  const SparseImage copy = medium.TakeSnapshot();
+  ASSERT_TRUE(IsFilledWith(kReplica, {0, kBlockSize}, 1));
+  const WriteMark later_mark = store->GetWriteMark();
+
+  RestoreSnapshot(copy);
+  ASSERT_TRUE(Mount().ok());
+  EXPECT_TRUE(IsMarkCovered(copied_mark, store->GetMountHistory()));
+  EXPECT_FALSE(IsMarkCovered(later_mark, store->GetMountHistory()));
+}
+
+TEST_F(MountTest, KeepsTheLast64Mounts) {
+  CreateStore();
+  for (int count = 0; count < 70; ++count) ASSERT_TRUE(LosePowerAndMount().ok());
+  EXPECT_EQ(store->GetMountHistory().size(), 64);
+  EXPECT_EQ(GetMountCount(store->GetWriteMark().mount_id), 71);
+  EXPECT_EQ(store->GetIdentity().disk_id, kDiskId);
+}
+
+TEST(JournalFormatTest, BatchInGuestDataIsNotReplayed) {
+  constexpr uint64_t kSeed = 12345;
+  const JournalEntry deletion{{.type = RecordType::kDeleteReplica, .sequence = 1, .replica_number = 1}, {}};
+  const Buffer batch = JoinBuffers(EncodeBatch({&deletion, 1}, 0, 0, kSeed));
+  auto count_records = [](const BufferList& segment, uint64_t epoch, uint64_t seed) {
+    JournalContents contents;
+    EXPECT_TRUE(DecodeSegment(ChooseLayout(kGiB), JoinBuffers(segment), epoch, seed, contents).ok());
+    return contents.entries.size();
+  };
+  EXPECT_EQ(count_records({batch}, 0, kSeed), 1);
+  // An exact copy as the payload of a batch whose first block was lost.
+  EXPECT_EQ(count_records({Buffer::AllocateZeroed(kBlockSize), batch}, 0, kSeed), 0);
+  EXPECT_EQ(count_records({batch}, 1, kSeed), 0);
+  EXPECT_EQ(count_records({batch}, 0, kSeed + 1), 0);
+}
+
+TEST(LayoutTest, FitsEveryDiskSize) {
+  for (uint64_t disk_size = kMinDiskSize; disk_size < 256 * kTiB; disk_size += disk_size / 7) {
+    const StoreLayout layout = ChooseLayout(disk_size);
+    EXPECT_EQ(ValidateLayout(layout, disk_size), absl::OkStatus());
+    EXPECT_GT(layout.GetExtentOffset(layout.extent_count + 1) + kMiB, disk_size);
+    EXPECT_LE(layout.extent_count, 5'000'000);
+  }
+}
+
+TEST(LayoutTest, RefusesASmallDisk) {
+  StoreHarness harness({.size = 64 * kKiB});
+  EXPECT_TRUE(absl::IsFailedPrecondition(harness.Mount()));
+  EXPECT_TRUE(absl::IsFailedPrecondition(harness.Format()));
+}
+
+}  // namespace
+}  // namespace sidewinder

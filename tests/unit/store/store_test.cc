@@ -1,0 +1,269 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/store/store_harness.h"
+
+namespace sidewinder {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Kind = SimulatedDiskOperation::Kind;
+
+constexpr ReplicaId kReplica = 7;
+
+class StoreTest : public testing::Test, public StoreHarness {
+ protected:
+  explicit StoreTest(uint64_t disk_size = kTiB)
+      : StoreHarness({.size = disk_size, .garbage_offset = kHeaderAreaSize}) {
+    SW_CHECK(Format().ok() && Mount().ok() && CreateReplica(kReplica).ok());
+    disk->options().observe_operation = [this](const auto& operation) { operations_.push_back(operation); };
+  }
+
+  uint64_t CountWrittenBytes(std::optional<TrafficClass> traffic_class = std::nullopt) const {
+    uint64_t byte_count = 0;
+    for (const SimulatedDiskOperation& operation : operations_) {
+      if (operation.kind == Kind::kWrite &&
+          operation.traffic_class == traffic_class.value_or(operation.traffic_class)) {
+        byte_count += operation.range.length;
+      }
+    }
+    return byte_count;
+  }
+
+  void SetConstantLatency(Duration latency) {
+    disk->options().min_latency = disk->options().max_latency = latency;
+  }
+
+  // A callback that expects success and records the latency.
+  auto TimeRequest() {
+    ++outstanding_count_;
+    return [this, start_time = scheduler.GetTime()](const auto& result) {
+      EXPECT_TRUE(result.ok());
+      --outstanding_count_;
+      max_latency_ = std::max(max_latency_, scheduler.GetTime() - start_time);
+    };
+  }
+
+  void WriteSequentially(uint64_t size, uint64_t request_size, StoreWriteOptions options = {}) {
+    const Buffer data = CreateFilledBuffer(request_size, 1);
+    for (uint64_t offset = 0; offset < size; offset += request_size)
+      ASSERT_TRUE(Write(kReplica, offset, data, options).ok());
+  }
+
+  std::vector<SimulatedDiskOperation> operations_;
+  Duration max_latency_{};
+  int outstanding_count_ = 0;
+};
+
+class SmallStoreTest : public StoreTest {
+ protected:
+  SmallStoreTest() : StoreTest(kMinDiskSize) {}
+};
+
+TEST_F(StoreTest, RejectsInvalidReplicaOperations) {
+  EXPECT_TRUE(absl::IsAlreadyExists(CreateReplica(kReplica, "other")));
+  EXPECT_TRUE(absl::IsInvalidArgument(SetMetadata(kReplica, std::string(Store::kMaxMetadataSize + 1, 'x'))));
+  EXPECT_EQ(store->GetMetadata(kReplica), "");
+  EXPECT_TRUE(absl::IsNotFound(Write(8, 0, CreateFilledBuffer(kSectorSize, 1))));
+  EXPECT_TRUE(absl::IsNotFound(Read(8, {0, kSectorSize}).status()));
+  EXPECT_TRUE(absl::IsNotFound(SetMetadata(8, "")));
+  EXPECT_TRUE(absl::IsNotFound(ClearIntent(8, 0)));
+  EXPECT_TRUE(absl::IsNotFound(DeleteReplica(8)));
+  EXPECT_THAT(store->ListReplicas(), ElementsAre(kReplica));
+}
+
+TEST_F(StoreTest, EveryRequestTakesOneDiskRound) {
+  SetConstantLatency(300ms);
+  SeededRandom& random = scheduler.random();
+  const Buffer data = CreateFilledBuffer(kMiB, 1);
+  for (int count = 0; count < 4000; ++count) {
+    const uint64_t length =
+        count % 100 == 0 ? kMiB : random.DrawElement({kSectorSize, kBlockSize, 32 * kKiB});
+    const uint64_t offset = random.DrawIndex(random.DrawElement({1, 1000, 100'000'000})) * kBlockSize;
+    store->Write(kReplica, offset, data.Slice(0, length), {}, TimeRequest());
+    store->Read(kReplica, {offset, length}, TrafficClass::kGuest, TimeRequest());
+    if (count % 30 == 0) store->SetMetadata(kReplica, "record", TimeRequest());
+    if (count % 70 == 0) store->WriteZeroes(kReplica, {offset, 4 * length}, {}, TimeRequest());
+    if (count % 500 == 0) store->ClearIntent(kReplica, 0, TimeRequest());
+    scheduler.RunFor(1ms);
+  }
+  ASSERT_TRUE(scheduler.RunUntil([&] { return outstanding_count_ == 0; }));
+  EXPECT_EQ(max_latency_, 300ms);
+}
+
+TEST_F(StoreTest, HungOperationsDelayNoOtherRequest) {
+  SetConstantLatency(1ms);
+  disk->options().get_extra_latency = [](const auto&) { return 1h; };
+  store->Write(kReplica, kTiB, CreateFilledBuffer(kBlockSize, 2), {}, [](absl::Status) { ADD_FAILURE(); });
+  scheduler.RunFor(1ms);
+  disk->options().get_extra_latency = [](const SimulatedDiskOperation& operation) {
+    return operation.durability == Durability::kDurable ? 0h : 1h;
+  };
+  const MonotonicTime start_time = scheduler.GetTime();
+  WriteSequentially(32 * kMiB, 16 * kKiB);
+  EXPECT_EQ(scheduler.GetTime() - start_time, 2048ms);
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  for (uint64_t offset = 0; offset < 32 * kMiB; offset += kMiB)
+    EXPECT_TRUE(IsFilledWith(kReplica, {offset, kMiB}, 1));
+}
+
+TEST_F(StoreTest, SequentialWritesBypassTheJournal) {
+  for (const char* pass : {"first write", "overwrite"}) {
+    operations_.clear();
+    WriteSequentially(64 * kMiB, 256 * kKiB);
+    ASSERT_TRUE(ClearIntent(kReplica, 0).ok());
+    scheduler.RunFor(20s);
+    EXPECT_LT(CountWrittenBytes(), 68 * kMiB) << pass;
+  }
+}
+
+TEST_F(StoreTest, BackgroundDataIsWrittenOnce) {
+  for (const char* pass : {"first write", "overwrite"}) {
+    operations_.clear();
+    WriteSequentially(kMiB, 16 * kKiB, {.traffic_class = TrafficClass::kBackground});
+    EXPECT_EQ(CountWrittenBytes(TrafficClass::kBackground), kMiB) << pass;
+    ASSERT_TRUE(ClearIntent(kReplica, 0).ok());
+    scheduler.RunFor(20s);
+    EXPECT_LT(CountWrittenBytes(), kMiB + 75 * kBlockSize)
+        << pass;  // One record per write, and a checkpoint.
+  }
+}
+
+TEST_F(StoreTest, ReusesASmallJournalAreaAndThenGoesIdle) {
+  WriteSequentially(96 * kMiB, 16 * kKiB);
+  ASSERT_TRUE(DeleteReplica(kReplica).ok());
+  scheduler.RunFor(60s);
+  EXPECT_FALSE(scheduler.RunNextEvent());
+  const StoreLayout layout = ChooseLayout(disk->GetSize());
+  const uint64_t cold_offset = layout.GetSegmentOffset(0) + 32 * kMiB;
+  uint64_t trimmed_size = 0;
+  for (const SimulatedDiskOperation& operation : operations_) {
+    ASSERT_FALSE(operation.range.Overlaps({cold_offset, layout.GetTablePageOffset(0) - cold_offset}));
+    if (operation.kind == Kind::kWriteZeroes) trimmed_size += operation.range.length;
+  }
+  EXPECT_EQ(trimmed_size, 96 * kMiB);
+}
+
+TEST_F(StoreTest, ClearIntentKeepsLaterAndOutstandingWrites) {
+  const Buffer data = CreateFilledBuffer(kBlockSize, 1);
+  ASSERT_TRUE(Write(kReplica, 0, data, {.sequence = 1}).ok());
+  ASSERT_TRUE(Write(kReplica, kGiB, data, {.sequence = 3}).ok());
+  store->Write(kReplica, kMaxVolumeSize - kBlockSize, data, {.sequence = 2}, TimeRequest());
+  ASSERT_TRUE(ClearIntent(kReplica, 2).ok());
+  scheduler.RunFor(20s);
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  EXPECT_THAT(store->GetIntentRanges(kReplica),
+              ElementsAre(ByteRange{kGiB, 64 * kKiB}, ByteRange{kMaxVolumeSize - 64 * kKiB, 64 * kKiB}));
+  ASSERT_TRUE(ClearIntent(kReplica, 0).ok());
+  EXPECT_THAT(store->GetIntentRanges(kReplica), IsEmpty());
+}
+
+TEST_F(StoreTest, ZeroingTheWholeAddressSpaceFreesEveryExtent) {
+  ASSERT_TRUE(Write(kReplica, kTiB + kSectorSize, CreateFilledBuffer(kSectorSize, 1)).ok());
+  EXPECT_THAT(store->GetAllocatedRanges(kReplica, {0, kMaxVolumeSize}),
+              ElementsAre(ByteRange{kTiB, kBlockSize}));
+  EXPECT_EQ(store->GetUsage().allocated_bytes, kMinExtentSize);
+  ASSERT_TRUE(WriteZeroes(kReplica, {0, kMaxVolumeSize}).ok());
+  EXPECT_EQ(store->GetUsage().allocated_bytes, 0);
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  EXPECT_THAT(store->GetIntentRanges(kReplica), ElementsAre(ByteRange{0, kMaxVolumeSize}));
+  EXPECT_TRUE(IsFilledWith(kReplica, {kTiB, kBlockSize}, 0));
+}
+
+TEST_F(StoreTest, DelayedReadNeverSeesTheNextOwnerOfItsExtent) {
+  WriteSequentially(kMinExtentSize, kMinExtentSize);
+  ASSERT_TRUE(CreateReplica(8).ok());
+  disk->options().get_extra_latency = [](const auto& operation) {
+    return operation.kind == Kind::kRead ? 60s : 0s;
+  };
+  for (int count = 0; count < 10; ++count) {
+    store->Read(kReplica, {0, kBlockSize}, TrafficClass::kGuest,
+                [done = TimeRequest()](absl::StatusOr<Buffer> data) {
+                  EXPECT_EQ(std::ranges::count(data->span(), 2), 0);
+                  done(data);
+                });
+  }
+  ASSERT_TRUE(WriteZeroes(kReplica, {0, kMinExtentSize}).ok());
+  scheduler.RunFor(20s);
+  ASSERT_TRUE(Write(8, 0, CreateFilledBuffer(kMinExtentSize, 2)).ok());
+  EXPECT_TRUE(scheduler.RunUntil([&] { return outstanding_count_ == 0; }));
+}
+
+TEST_F(StoreTest, WorksAgainAfterDiskErrors) {
+  auto send_probe = [&](ProbeKind kind) { return AwaitResult([&](auto done) { store->Probe(kind, done); }); };
+  disk->options().should_fail = [](const auto& operation) { return operation.kind != Kind::kRead; };
+  EXPECT_FALSE(Write(kReplica, 0, CreateFilledBuffer(kBlockSize, 1)).ok());
+  EXPECT_FALSE(Read(kReplica, {0, kBlockSize}).ok());
+  EXPECT_TRUE(IsFilledWith(kReplica, {kBlockSize, kBlockSize}, 0));
+  EXPECT_FALSE(CreateReplica(8).ok());
+  EXPECT_FALSE(send_probe(ProbeKind::kDurableWrite).ok());
+  EXPECT_TRUE(send_probe(ProbeKind::kRead).ok());
+  operations_.clear();
+  scheduler.RunFor(60s);
+  EXPECT_LE(operations_.size(), 60 * 20);
+
+  disk->options().should_fail = nullptr;
+  EXPECT_TRUE(CreateReplica(8).ok());
+  EXPECT_TRUE(Write(kReplica, 0, CreateFilledBuffer(kBlockSize, 2)).ok());
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  EXPECT_TRUE(IsFilledWith(kReplica, {0, kBlockSize}, 2));
+  EXPECT_THAT(store->ListReplicas(), ElementsAre(kReplica, 8));
+}
+
+TEST_F(StoreTest, ReadWaitsForAFailedWriteUnderALaterOne) {
+  disk->options().should_fail = [](const auto&) { return true; };
+  EXPECT_FALSE(Write(kReplica, 0, CreateFilledBuffer(kBlockSize, 1)).ok());
+  disk->options().should_fail = nullptr;
+  store->Write(kReplica, 0, CreateFilledBuffer(kBlockSize, 1), {}, TimeRequest());
+  EXPECT_TRUE(IsFilledWith(kReplica, {0, kBlockSize}, 1));
+}
+
+TEST_F(SmallStoreTest, FullDiskRefusesOnlyNewExtents) {
+  const uint64_t capacity = store->GetUsage().capacity_bytes;
+  const Buffer data = CreateFilledBuffer(2 * kBlockSize, 2);
+  WriteSequentially(capacity, kMinExtentSize);
+  EXPECT_TRUE(absl::IsResourceExhausted(Write(kReplica, capacity - kBlockSize, data)));
+  EXPECT_TRUE(IsFilledWith(kReplica, {capacity - kBlockSize, kBlockSize}, 1));
+  EXPECT_TRUE(Write(kReplica, 0, data).ok());
+  EXPECT_TRUE(SetMetadata(kReplica, "record").ok());
+
+  ASSERT_TRUE(WriteZeroes(kReplica, {0, kMinExtentSize}).ok());
+  EXPECT_TRUE(Write(kReplica, capacity, data).ok());
+  EXPECT_TRUE(IsFilledWith(kReplica, {capacity + data.size(), kMiB}, 0));
+}
+
+TEST_F(SmallStoreTest, MetadataPassesDataThatWaitsForJournalSpace) {
+  SetConstantLatency(1ms);
+  disk->options().get_extra_latency = [](const auto& operation) {
+    return operation.kind == Kind::kFlush ? 10s : 0s;
+  };
+  for (int count = 0; count < 4096; ++count)
+    store->Write(kReplica, 0, CreateFilledBuffer(kBlockSize, 1), {}, TimeRequest());
+  scheduler.RunFor(1s);
+  ASSERT_GT(outstanding_count_, 0);
+  const MonotonicTime start_time = scheduler.GetTime();
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(SetMetadata(kReplica, "record").ok());
+  EXPECT_EQ(scheduler.GetTime() - start_time, 100ms);
+  disk->options().get_extra_latency = nullptr;
+  EXPECT_TRUE(scheduler.RunUntil([&] { return outstanding_count_ == 0; }));
+}
+
+TEST_F(SmallStoreTest, CheckpointHoldsTheMaximumOfReplicasAndIntent) {
+  const std::string metadata(Store::kMaxMetadataSize, 'x');
+  ReplicaId replica_id = 100;
+  while (CreateReplica(replica_id, metadata).ok()) ++replica_id;
+  EXPECT_TRUE(absl::IsResourceExhausted(CreateReplica(replica_id)));
+  for (const ReplicaId listed_id : store->ListReplicas()) {
+    for (uint64_t offset = 0; offset < kMaxVolumeSize; offset += 4 * kGiB) {
+      store->WriteZeroes(listed_id, {offset, kSectorSize}, {}, TimeRequest());
+    }
+  }
+  scheduler.RunFor(20s);
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  EXPECT_EQ(store->ListReplicas().size(), ChooseLayout(kMinDiskSize).max_replica_count);
+  EXPECT_EQ(store->GetMetadata(100), metadata);
+  EXPECT_THAT(store->GetIntentRanges(100), ElementsAre(ByteRange{0, kMaxVolumeSize}));
+}
+
+}  // namespace
+}  // namespace sidewinder
