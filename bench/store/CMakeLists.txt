@@ -1,0 +1,4 @@
+sidewinder_add_library(store_benchmark DEPENDS sidewinder_store sidewinder_disk sidewinder_load CLI11::CLI11)
+
+add_executable(sidewinder-store-benchmark main.cc)
+target_link_libraries(sidewinder-store-benchmark PRIVATE sidewinder_store_benchmark sidewinder_allocator)

@@ -1,0 +1,99 @@
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "bench/store/benchmark_disk.h"
+#include "store/layout.h"
+#include "store/run_concurrently.h"
+
+namespace sidewinder {
+namespace {
+
+// Drops the writes to the journal and to the extents, so that terabytes can be allocated in seconds. The
+// extent table and the checkpoints are real.
+class MetadataOnlyDisk final : public Disk {
+ public:
+  MetadataOnlyDisk(EventLoop& loop, std::unique_ptr<Disk> disk)
+      : loop_(loop), disk_(std::move(disk)), layout_(ChooseLayout(disk_->GetSize())) {}
+
+  uint64_t GetSize() const override { return disk_->GetSize(); }
+  uint32_t GetSectorSize() const override { return disk_->GetSectorSize(); }
+  void Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) override {
+    disk_->Read(range, traffic_class, std::move(callback));
+  }
+  void Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
+             StatusCallback callback) override {
+    const bool is_journal = offset >= layout_.GetMarkerOffset(0) && offset < layout_.GetTablePageOffset(0);
+    if (is_journal || offset >= layout_.GetExtentOffset(0)) {
+      return loop_.Post([callback = std::move(callback)]() mutable { callback(absl::OkStatus()); });
+    }
+    disk_->Write(offset, std::move(data), durability, traffic_class, std::move(callback));
+  }
+  void WriteZeroes(ByteRange range, TrafficClass traffic_class, StatusCallback callback) override {
+    disk_->WriteZeroes(range, traffic_class, std::move(callback));
+  }
+  void Flush(StatusCallback callback) override { disk_->Flush(std::move(callback)); }
+
+ private:
+  EventLoop& loop_;
+  const std::unique_ptr<Disk> disk_;
+  const StoreLayout layout_;
+};
+
+// Writes one block to every extent of every volume. A random order is the worst case for a mount.
+void AllocateVolumes(const StoreBenchmarkConfig& config) {
+  const auto loop = GetValueOrThrow(UringEventLoop::Create());
+  MetadataOnlyDisk disk(*loop, OpenBenchmarkDisk(*loop, config));
+  const auto store = OpenStore({*loop, disk, config.volume_count, config.volume_size, true});
+  const uint64_t extent_size = ChooseLayout(disk.GetSize()).extent_size;
+  std::vector<uint32_t> extents(config.volume_count * config.volume_size / extent_size);
+  std::iota(extents.begin(), extents.end(), 0);
+  std::ranges::shuffle(extents, std::mt19937_64());
+  auto write_block = [&, block = Buffer::AllocateZeroed(kBlockSize)](size_t index, Task done) {
+    const uint64_t address = extents[index] * extent_size;
+    store->Write(address / config.volume_size + 1, address % config.volume_size, block, {},
+                 [done = std::move(done)](absl::Status status) mutable {
+                   ThrowIfError(status);
+                   done();
+                 });
+  };
+  RunConcurrently(extents.size(), 128, write_block, [&] { loop->Stop(); });
+  loop->Run();
+  RunLoopFor(*loop, 8s);  // Until the last checkpoint.
+}
+
+double GetResidentMebibytes() {
+  uint64_t total_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
+  return static_cast<double>(resident_page_count) * getpagesize() / kMiB;
+}
+
+}  // namespace
+
+void RunScaleBenchmark(const StoreBenchmarkConfig& config) {
+  // A child process, so that this one measures memory on an unused heap.
+  if (fork() == 0) return AllocateVolumes(config);
+  if (int status = 0; wait(&status) < 0 || status != 0)
+    throw std::runtime_error("allocating the volumes failed");
+
+  const auto loop = GetValueOrThrow(UringEventLoop::Create());
+  const auto disk = OpenBenchmarkDisk(*loop, config);
+  const double initial_mebibytes = GetResidentMebibytes();
+  std::unique_ptr<Store> store;
+  nlohmann::ordered_json report;
+  report["mount_ms"] = MeasureMilliseconds([&] { store = OpenStore({*loop, *disk}); });
+  report["allocated_tb"] = store->GetUsage().allocated_bytes / 1e12;
+  report["memory_mib"] = GetResidentMebibytes() - initial_mebibytes;
+  report["discard_volume_ms"] = MeasureMilliseconds([&] {
+    ThrowIfError(AwaitResult(*loop, [&](auto done) {
+      store->WriteZeroes(1, {0, config.volume_size}, {}, done);
+    }));
+  });
+  std::cout << report << "\n";
+}
+
+}  // namespace sidewinder

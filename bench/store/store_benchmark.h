@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+
+#include "bench/load/load_config.h"
+#include "bench/store/benchmark_layout.h"
+
+namespace sidewinder {
+
+struct StoreBenchmarkConfig {
+  // The benchmark creates the sparse file "store-benchmark.disk" here, or reuses it.
+  std::filesystem::path directory;
+  uint64_t disk_size = 4 * kGiB;
+  size_t volume_count = 1;
+  uint64_t volume_size = 2 * kGiB;
+
+  std::string layout = "journal";
+  // `queue_depth` counts over all volumes, and a `rate` of 0 selects a closed loop.
+  LoadConfig load{.rate = 0, .queue_depth = 128, .zero_fraction = 0, .working_set_size = kMaxVolumeSize};
+  bool is_sequential = false;
+  bool prefills_volumes = false;
+  bool has_burst_latency = false;
+  Duration warmup_duration = 1s;
+  Duration duration = 5s;
+};
+
+// Each prints one JSON object per line.
+void RunLoadBenchmark(const StoreBenchmarkConfig& config, const LayoutFactory& create_layout);
+void RunScaleBenchmark(const StoreBenchmarkConfig& config);
+void RunIntentBenchmark(const StoreBenchmarkConfig& config);
+
+// Parses the command line, and returns the exit status.
+int RunStoreBenchmark(int argument_count, char** arguments, const LayoutFactories& layouts);
+
+}  // namespace sidewinder
