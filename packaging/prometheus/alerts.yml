@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "No controller reports the cluster's state. Guest I/O continues; attaches and repairs wait."
 
+      - alert: SidewinderEtcdUnavailable
+        expr: sidewinder_controller_etcd_up == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach etcd."
+
       - alert: SidewinderDaemonDown
         expr: up{job="sidewinder"} == 0
         for: 2m

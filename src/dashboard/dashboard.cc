@@ -27,7 +27,7 @@ Json SummarizeServer(const admin::Server& server) {
   Json disks = Json::array();
   for (const admin::Disk& disk : server.disks()) {
     const std::string state =
-        server.refreshed() ? pb::DiskReport::State_Name(disk.report().state()) : "unknown";
+        server.state() != admin::Server::DOWN ? pb::DiskReport::State_Name(disk.report().state()) : "unknown";
     disks.push_back({{"index", disk.report().index()},
                      {"state", absl::AsciiStrToLower(state)},
                      {"replica_count", disk.replica_count()}});

@@ -15,6 +15,7 @@ struct DashboardConfig {
 };
 
 // The admin calls that the page needs. They run on the dashboard's threads, one at a time, and may block.
+// The lists may come from a cache, so their `refreshed` fields are ignored.
 struct DashboardSource {
   std::function<absl::StatusOr<pb::admin::ClusterStatus>()> get_status;
   std::function<absl::StatusOr<pb::admin::ListServersReply>(const pb::admin::ListServersRequest&)>

@@ -137,7 +137,7 @@ function renderVolumes(volumes, matchCount) {
       createResetLink(state || server));
   setContent("volumes", createTable(["Name", "State", "Size", "Host", "Replicas", "Resync"], volumes.map((volume) => [
     volume.name,
-    [createState(volume.state), createNote(volume.refreshed ? "" : "not refreshed")],
+    createState(volume.state),
     formatSize(volume.size_bytes),
     volume.attachment?.host ?? "–",
     volume.replicas.map((replica) => [`${replica.server}/${replica.disk} `, createState(replica.state)]),

@@ -39,7 +39,8 @@ def test_dashboard_follows_freeze(browser, cluster, start_load):
 
     cluster.run("fault", "freeze", "server0")
     wait_for_text(browser, "checks", "VOLUME_DEGRADED")
-    wait_for_text(browser, "servers", "stalled")
+    wait_until(lambda: [len(browser.find_elements("css selector", f".disk.{state}"))
+                        for state in ("stalled", "up")] == [2, 4])
     wait_for_text(browser, "volumes-title", "not healthy (1)")
     wait_for_text(browser, "volumes", "remaining")
     wait_for_text(browser, "events", "replica_ejected")
