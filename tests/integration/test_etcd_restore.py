@@ -1,0 +1,119 @@
+"""An etcd that is restored from an old snapshot gives no wrong answer and deletes no replica."""
+
+import time
+
+import nbd
+import pytest
+
+from control_helpers import (BLOCK_SIZE, copy_data_directory, list_check_codes, list_events,
+                             list_replica_servers, wait_for_control_plane, wait_until_settled)
+from harness import connect_nbd, read_back
+
+
+def take_snapshot(cluster):
+    cluster.run("cluster", "stop", "etcd0")
+    copy_data_directory(cluster.directory / "etcd0/data", cluster.directory / "snapshot")
+    cluster.run("cluster", "up")
+
+
+def restore_snapshot(cluster):
+    copy_data_directory(cluster.directory / "snapshot", cluster.directory / "etcd0/data")
+
+
+def describe_volumes(cluster):
+    return {name: (volume["host"], volume["size_bytes"], list_replica_servers(volume),
+                   {replica["replica_id"] for replica in volume["replicas"]})
+            for name, volume in cluster.list_volumes().items()}
+
+
+def change_everything_after_snapshot(cluster):
+    """Returns the URIs of volumes that were moved, resized, reattached, created or left alone."""
+    volumes = cluster.create_attached_volumes(4, "50G", lambda index: ("server0", "server1"))
+    take_snapshot(cluster)
+    cluster.run("volume", "move", "vol1", "--from", "server0", "--wait")
+    cluster.run("volume", "resize", "vol3", "--size", "60G")
+    volumes["vol0"] = cluster.attach_volume("vol0", "host1", takeover=True)
+    cluster.create_volume("late")
+    volumes["late"] = cluster.attach_volume("late")
+    return volumes
+
+
+def wait_until_recovered(cluster, expected_volumes):
+    wait_for_control_plane(lambda: list_events(cluster, "etcd_restored"), "the restore is detected")
+    wait_for_control_plane(lambda: cluster.list_volumes().keys() == expected_volumes.keys()
+                           and "RESTORE_UNVERIFIED" not in list_check_codes(cluster), "all volumes are verified")
+    wait_until_settled(cluster)
+    assert describe_volumes(cluster) == expected_volumes
+
+
+@pytest.mark.parametrize("case", ["controller_runs", "controller_restarts", "empty_etcd"])
+def test_running_volumes_are_adopted(start_cluster, start_load, case):
+    cluster = start_cluster(hosts=2)
+    load = start_load(change_everything_after_snapshot(cluster), rate=200)
+    load.wait_for_writes(200)
+    expected_volumes = describe_volumes(cluster)
+    nodes = ["etcd0"] if case == "controller_runs" else ["etcd0", "controller0"]
+    cluster.run("cluster", "kill", *nodes)
+    restore_snapshot(cluster)
+    if case == "empty_etcd":
+        (cluster.directory / "etcd0/data/member").rename(cluster.directory / "discarded")
+    cluster.run("cluster", "start", *nodes)
+
+    wait_until_recovered(cluster, expected_volumes)
+    cluster.run("cluster", "kill", "server1")
+    load.wait_for_writes(200)
+    cluster.run("cluster", "start", "server1")
+    cluster.wait_until_healthy()
+    load.read_back()
+    load.stop().check()
+    cluster.run("volume", "detach", "late")
+
+
+def test_stopped_cluster_recovers_detached_volumes(start_cluster, start_load, tmp_path):
+    cluster = start_cluster(hosts=2)
+    state_file = tmp_path / "load.state"
+    volumes = change_everything_after_snapshot(cluster)
+    load = start_load(volumes, rate=500, state_file=state_file)
+    load.wait_for_writes(300)
+    load.stop().check()
+    for name in volumes:
+        cluster.run("volume", "detach", name)
+    expected_volumes = describe_volumes(cluster)
+    cluster.run("cluster", "down")
+    restore_snapshot(cluster)
+    cluster.run("cluster", "up")
+
+    wait_until_recovered(cluster, expected_volumes)
+    read_back({name: cluster.attach_volume(name) for name in volumes}, state_file)
+
+
+def test_restored_clean_flag_does_not_promote_stale_replica(start_cluster):
+    cluster = start_cluster(servers=2)
+    cluster.create_volume("vol0")
+    take_snapshot(cluster)
+    cluster.run("cluster", "kill", "server1")
+    with connect_nbd(cluster.attach_volume("vol0")) as client:
+        client.pwrite(b"n" * BLOCK_SIZE, 0)
+    cluster.run("volume", "detach", "vol0")
+    cluster.run("cluster", "kill", "server0", "etcd0", "controller0")
+    restore_snapshot(cluster)
+    cluster.run("cluster", "start", "server1", "etcd0", "controller0")
+    wait_for_control_plane(lambda: cluster.get_volume("vol0"), "the controller answers")
+
+    if cluster.run("volume", "attach", "vol0", "--host", "host0", check=False).returncode == 0:
+        with connect_nbd(cluster.get_volume("vol0")["nbd_uri"]) as client:
+            cookie = client.aio_pread(nbd.Buffer(BLOCK_SIZE), 0)
+            deadline = time.monotonic() + 3
+            while time.monotonic() < deadline:
+                client.poll(100)
+            assert not client.aio_command_completed(cookie), "the stale replica has served a read"
+    assert "RESTORE_UNVERIFIED" in list_check_codes(cluster)
+    assert cluster.get_volume("vol0")["state"] == "stalled"
+
+    cluster.run("cluster", "start", "server0")
+    wait_for_control_plane(lambda: "RESTORE_UNVERIFIED" not in list_check_codes(cluster), "vol0 is verified")
+    uri = cluster.attach_volume("vol0", takeover=True)
+    cluster.wait_until_healthy()
+    cluster.run("cluster", "kill", "server0")
+    with connect_nbd(uri) as client:
+        assert client.pread(BLOCK_SIZE, 0) == b"n" * BLOCK_SIZE
