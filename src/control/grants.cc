@@ -26,12 +26,13 @@ absl::Status CheckGeneration(const pb::VolumeRecord& volume, const std::string& 
     return absl::PermissionDeniedError(fmt::format("generation={} of volume {} is below the granted {}",
                                                    generation, volume.layout().name(), volume.generation()));
   }
-  if (generation > volume.generation() || volume.session().host().empty()) {
+  const std::string& grantee = volume.session().host();  // Empty if a restore has lost it.
+if (generation > volume.generation() || (grantee.empty() && host != volume.owner_host())) {
     CountRareBranch("control.unknown_generation");
     return absl::UnavailableError(
         fmt::format("etcd holds no grant of generation={} of volume {}", generation, volume.layout().name()));
   }
-  if (host != volume.owner_host() || host != volume.session().host()) return MakeNotOwnerError(volume, host);
+  if (host != volume.owner_host() || (!grantee.empty() && host != grantee)) { return MakeNotOwnerError(volume, host); }
   return absl::OkStatus();
 }
 

@@ -124,12 +124,12 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
     return RepairStep{
         .kind = Kind::kReplace, .replica = *location, .old_replica_id = old_replica_id, .reason = reason};
   };
-  for (const ReplicaAssessment& replica : health.replicas) {
-    const char* reason = FindReplacementReason(replica, topology);
+  if (ListKeptReplicas(volume).size() < 2) return plan_step(0, "the volume has one replica");
+for (const ReplicaAssessment& replica : health.replicas) { const char* reason = FindReplacementReason(replica, topology);
     if (reason == nullptr) continue;
     if (auto step = plan_step(replica.location->replica_id(), reason)) return step;
   }
-  return ListKeptReplicas(volume).size() < 2 ? plan_step(0, "the volume has one replica") : std::nullopt;
+  return std::nullopt;
 }
 
 std::optional<RepairStep> RepairPlanner::PlanAttachment(const pb::VolumeRecord& volume,

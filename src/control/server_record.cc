@@ -71,6 +71,12 @@ void ApplyServerHeartbeat(pb::ServerRecord& server, const pb::ServerHeartbeat& h
   TrimMarks(server);
 }
 
+void DropRestoredMarks(pb::ServerRecord& server, uint64_t restore_epoch) {
+if (server.restore_epoch() >= restore_epoch) return;
+server.clear_marks();
+server.set_restore_epoch(restore_epoch);
+}
+
 const pb::DiskReport* FindDiskById(const pb::ServerReport& report, DiskId disk_id) {
   const auto disk = std::ranges::find(report.disks(), disk_id, &pb::DiskReport::disk_id);
   return disk == report.disks().end() ? nullptr : &*disk;

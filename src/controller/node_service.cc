@@ -125,7 +125,8 @@ class NodeService final : public pb::NodeService::Service {
     SW_ASSIGN_OR_RETURN(auto reply,
                         AcceptHeartbeat({registration.name(), Role::kServer}, heartbeat.control_mark(), {}));
     const auto store = [&](Transaction& transaction) {
-      ApplyServerHeartbeat(*transaction.value.mutable_server(), heartbeat);
+      DropRestoredMarks(*transaction.value.mutable_server(), context_.cache.GetRestoreEpoch());
+ApplyServerHeartbeat(*transaction.value.mutable_server(), heartbeat);
       return absl::OkStatus();
     };
     SW_ASSIGN_OR_RETURN(const auto value,
@@ -146,7 +147,8 @@ class NodeService final : public pb::NodeService::Service {
     reply.set_interval_milliseconds(interval / 1ms);
     reply.mutable_control_mark()->set_revision(context_.cache.GetRevision());
     reply.mutable_control_mark()->set_unix_milliseconds(GetUnixMilliseconds());
-    SW_RETURN_IF_ERROR(context_.restore_detector.CheckMark(node.name, mark, reply.control_mark().revision()));
+    SW_ASSIGN_OR_RETURN(const bool was_restored, context_.restore_detector.CheckMark(node.name, mark, reply.control_mark().revision()));
+if (was_restored && !context_.cache.SynchronizeWithEtcd()) { return absl::UnavailableError("the cache does not yet show the restore of etcd"); }
     return reply;
   }
 
@@ -200,7 +202,8 @@ class NodeService final : public pb::NodeService::Service {
     for (const auto& replica : grant.layout().replicas()) servers.insert(replica.server());
     context_.cache.ReadIndex([&](const FleetIndex& index) {
       for (const std::string& name : servers) {
-        if (const pb::ServerRecord* server = index.topology().FindServer(name)) AddDiskMarks(grant, *server);
+        const pb::ServerRecord* server = index.topology().FindServer(name);
+if (server != nullptr && server->restore_epoch() >= index.topology().cluster.restore_epoch()) { AddDiskMarks(grant, *server); }
       }
     });
   }

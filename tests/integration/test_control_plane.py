@@ -41,7 +41,7 @@ def test_paused_leader_is_replaced_and_resumes_harmlessly(start_cluster, start_l
     wait_until_settled(cluster, lambda replica: replica["server"] != "server0")
 
     cluster.run("cluster", "resume", old_leader)
-    wait_for_control_plane(lambda: old_leader in cluster.run_json("status")["controllers"], "it registers again")
+    wait_for_control_plane(lambda: old_leader in cluster.run_json("status")["controllers"], "it registers")
     wait_until(lambda: count_stored_replicas(cluster) == 12, "only the replicas of the layouts remain")
     cluster.run("cluster", "kill", "server1")
     load.read_back()

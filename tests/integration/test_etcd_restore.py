@@ -41,7 +41,7 @@ def change_everything_after_snapshot(cluster):
 def wait_until_recovered(cluster, expected_volumes):
     wait_for_control_plane(lambda: list_events(cluster, "etcd_restored"), "the restore is detected")
     wait_for_control_plane(lambda: cluster.list_volumes().keys() == expected_volumes.keys()
-                           and "RESTORE_UNVERIFIED" not in list_check_codes(cluster), "all volumes are verified")
+                           and "RESTORE_UNVERIFIED" not in list_check_codes(cluster), "all are verified")
     wait_until_settled(cluster)
     assert describe_volumes(cluster) == expected_volumes
 

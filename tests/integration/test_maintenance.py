@@ -27,9 +27,10 @@ def test_drain_keeps_two_copies_under_load(start_cluster, start_load):
     load.wait_for_writes(200)
     cluster.run("server", "drain", "server0")
     cluster.run("server", "drain", "server1", "--disk", 1)
+    drained_disks = {("server0", 0), ("server0", 1), ("server1", 1)}
 
     def is_drained(volumes):
-        return not any(replica["server"] == "server0" or (replica["server"], replica["disk"]) == ("server1", 1)
+        return not any((replica["server"], replica["disk"]) in drained_disks
                        for volume in volumes for replica in volume["replicas"])
 
     wait_with_two_copies(cluster, is_drained, "the drains end")
@@ -105,7 +106,8 @@ def test_schedule_scrubs_attached_and_detached_volumes(start_cluster, start_load
         return volume["last_scrub"] and volume["last_scrub"]["compared_bytes"] > 0
 
     wait_until(lambda: all(map(is_scrubbed, cluster.list_volumes().values())), "both volumes are scrubbed")
-    assert all(event["detail"].endswith("mismatch_bytes=0") for event in list_events(cluster, "volume_scrubbed"))
+    for event in list_events(cluster, "volume_scrubbed"):
+        assert event["detail"].endswith("mismatch_bytes=0")
     load.stop().check()
 
 

@@ -60,9 +60,14 @@ absl::Status AuditServer(const ControllerContext& context, const std::string& se
 
 absl::Status ReclaimReplicas(const ControllerContext& context, const std::vector<pb::Tombstone>& tombstones) {
   for (const pb::Tombstone& tombstone : tombstones) {
-    const absl::Status status = context.nodes.DeleteReplica(tombstone.replica());
+    // After a restore of etcd, the verification may put the replica back into its layout.
+const SharedVolume volume = context.cache.ReadIndex([&](const FleetIndex& index) { return index.FindVolumeById(tombstone.volume_id()); });
+if (volume && volume->restore_epoch() < context.cache.GetRestoreEpoch()) continue;
+if (!volume || FindReplica(*volume, tombstone.replica().replica_id()) == nullptr) {
+const absl::Status status = context.nodes.DeleteReplica(tombstone.replica());
     // NotFound means that the server or the disk was removed.
     if (!absl::IsNotFound(status)) SW_RETURN_IF_ERROR(status);
+}
     SW_RETURN_IF_ERROR(context.store.ApplyOperations({MakeDeleteOperation(MakeTombstoneKey(tombstone))}));
   }
   return absl::OkStatus();

@@ -44,12 +44,11 @@ void DiscardReplicas(const ControllerContext& context, const pb::VolumeLayout& l
 }
 
 // A server may have failed since its last heartbeat, so automatic placement tries others.
-absl::Status CreateReplicas(const ControllerContext& context, const admin::CreateVolumeRequest& request,
-                            pb::VolumeLayout& layout) {
+absl::StatusOr<pb::VolumeLayout> CreateReplicas(const ControllerContext& context, const admin::CreateVolumeRequest& request) {
   std::vector<std::string> failed_servers;
   while (true) {
-    PlacementRequest placement{.size_bytes = layout.size_bytes(), .excluded_servers = failed_servers};
-    layout.clear_replicas();
+    PlacementRequest placement{.size_bytes = request.size_bytes(), .excluded_servers = failed_servers};
+    pb::VolumeLayout layout = MakeEmptyLayout(request.name(), request.size_bytes());
     for (int index = 0; index < 2; ++index) {
       if (!request.servers().empty()) placement.required_server = request.servers(index);
       SW_ASSIGN_OR_RETURN(*layout.add_replicas(), PlaceReplica(context, placement));
@@ -62,7 +61,7 @@ absl::Status CreateReplicas(const ControllerContext& context, const admin::Creat
       failed_servers.push_back(replica.server());
       break;
     }
-    if (status.ok()) return status;
+    if (status.ok()) return layout;
     DiscardReplicas(context, layout);
     if (!request.servers().empty() || failed_servers.size() == kMaxFailedServerCount) return status;
   }
@@ -140,8 +139,7 @@ absl::StatusOr<admin::Volume> CreateVolume(const ControllerContext& context,
   }
   SW_ASSIGN_OR_RETURN(auto volume, FindCreatedVolume(context, request.name(), request.request_id()));
   if (!volume) {
-    pb::VolumeLayout layout = MakeEmptyLayout(request.name(), request.size_bytes());
-    SW_RETURN_IF_ERROR(CreateReplicas(context, request, layout));
+    SW_ASSIGN_OR_RETURN(const pb::VolumeLayout layout, CreateReplicas(context, request));
     const std::string detail = fmt::format("{} on {} and {}", FormatSize(layout.size_bytes()),
                                            layout.replicas(0).server(), layout.replicas(1).server());
     const EventFields event{

@@ -29,7 +29,7 @@ absl::Status RestoreDetector::RecordRestore(const std::string& reason, uint64_t 
   return absl::OkStatus();
 }
 
-absl::Status RestoreDetector::CheckMark(const std::string& node, const pb::ControlMark& mark,
+absl::StatusOr<bool> RestoreDetector::CheckMark(const std::string& node, const pb::ControlMark& mark,
                                         int64_t known_revision) {
   SW_ASSIGN_OR_RETURN(const Start start, GetStart());
   // Comparing an old mark with the start keeps new writes from overtaking it.
@@ -38,10 +38,10 @@ absl::Status RestoreDetector::CheckMark(const std::string& node, const pb::Contr
   } else if (mark.revision() > known_revision) {
     SW_ASSIGN_OR_RETURN(known_revision, client_.ReadRevision());
   }
-  if (mark.revision() <= known_revision) return absl::OkStatus();
-  return RecordRestore(
-      fmt::format("{} has seen revision {}, and etcd had {}", node, mark.revision(), known_revision),
-      mark.unix_milliseconds());
+  if (mark.revision() <= known_revision) return false;
+SW_RETURN_IF_ERROR(RecordRestore(
+      fmt::format("{} has seen revision {}, and etcd had {}", node, mark.revision(), known_revision), mark.unix_milliseconds()));
+return true;
 }
 
 absl::Status RestoreDetector::CheckStartupDelay(uint64_t created_unix_milliseconds) {

@@ -1,0 +1,228 @@
+#include "bench/fleet/fake_node.h"
+
+#include "base/status_macros.h"
+#include "base/write_mark.h"
+#include "control/placement.h"
+#include "controller/environment.h"
+#include "controller/events.h"
+
+namespace sidewinder {
+namespace {
+
+using Controller = pb::NodeService::Stub;
+using ReplicaReport = pb::AttachmentStatus::Replica;
+
+constexpr Duration kRetryInterval = 500ms;
+constexpr uint64_t kRequestsPerHeartbeat = 66;  // 2 million IOPS over 60,000 volumes.
+
+void AdvanceCounters(pb::RequestCounters& counters) {
+  counters.set_request_count(counters.request_count() + kRequestsPerHeartbeat);
+  counters.set_byte_count(counters.request_count() * 16 * kKiB);
+  counters.mutable_latency_bucket_counts()->Resize(18, 0);
+  counters.set_latency_bucket_counts(4, counters.request_count());
+}
+
+}  // namespace
+
+FakeNode::FakeNode(std::string name, const TlsConfig& tls, std::vector<std::string> controllers,
+                   FleetCounters& counters)
+    : name_(std::move(name)),
+      transport_(tls),
+      controllers_(std::move(controllers)),
+      counters_(counters),
+      client_(std::make_shared<FailoverClient>(transport_, controllers_, Role::kController)) {}
+
+void FakeNode::StartHeartbeats(const std::string& control_address) {
+  control_address_ = control_address;
+  thread_.emplace([this] { return RunOnce(); });
+  ScheduleReport();
+}
+
+void FakeNode::ResetConnections() {
+  client_ = std::make_shared<FailoverClient>(transport_, controllers_, Role::kController);
+  ScheduleReport();
+}
+
+void FakeNode::ScheduleReport() {
+  if (change_count_++ == 0) ++counters_.pending_count;
+  thread_->WakeUp();
+}
+
+Duration FakeNode::RunOnce() {
+  const int change_count = change_count_;
+  const absl::StatusOr<pb::HeartbeatReply> reply = SendReports();
+  if (!reply.ok()) return kRetryInterval;
+  if (change_count > 0 && (change_count_ -= change_count) == 0) --counters_.pending_count;
+  ++counters_.heartbeat_count;
+  control_mark_ = reply->control_mark();
+  return reply->interval_milliseconds() * 1ms;
+}
+
+void FakeServer::AddDisks(int disk_count, uint64_t capacity_bytes) {
+  for (int index = 0; index < disk_count; ++index) {
+    pb::DiskReport& disk = *report_.add_disks();
+    disk.set_index(index);
+    disk.set_disk_id(GenerateId(GetThreadRandom()));
+    disk.set_path("/dev/disk/by-id/wwn-" + std::to_string(disk.disk_id()));
+    disk.set_state(pb::DiskReport::UP);
+    disk.set_capacity_bytes(capacity_bytes);
+    disk.mutable_mark()->set_mount_id(MakeMountId(1, disk.disk_id()));
+  }
+}
+
+grpc::Status FakeServer::CreateReplica(grpc::ServerContext*, const pb::ReplicaRequest* request,
+                                       pb::ReplicaReply*) {
+  const std::lock_guard lock(mutex_);
+  pb::StoredReplica& replica = replicas_[request->replica_id()];
+  replica.set_replica_id(request->replica_id());
+  replica.set_disk_id(request->disk_id());
+  replica.set_volume_id(request->volume_id());
+  replica.set_label(request->label());
+  return grpc::Status::OK;
+}
+
+grpc::Status FakeServer::DeleteReplica(grpc::ServerContext*, const pb::ReplicaRequest* request,
+                                       pb::ReplicaReply*) {
+  const std::lock_guard lock(mutex_);
+  replicas_.erase(request->replica_id());
+  return grpc::Status::OK;
+}
+
+grpc::Status FakeServer::ListReplicas(grpc::ServerContext*, const pb::ListReplicasRequest*,
+                                      pb::ListReplicasReply* reply) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [replica_id, replica] : replicas_) *reply->add_replicas() = replica;
+  return grpc::Status::OK;
+}
+
+grpc::Status FakeServer::GetServerReport(grpc::ServerContext*, const pb::GetServerReportRequest*,
+                                         pb::ServerReport* reply) {
+  const std::lock_guard lock(mutex_);
+  *reply = report_;
+  return grpc::Status::OK;
+}
+
+absl::StatusOr<pb::HeartbeatReply> FakeServer::SendReports() {
+  pb::ServerHeartbeat heartbeat;
+  heartbeat.mutable_registration()->set_name(name());
+  heartbeat.mutable_registration()->set_control_address(control_address_);
+  heartbeat.mutable_registration()->set_data_address(control_address_);
+  *heartbeat.mutable_control_mark() = control_mark_;
+  {
+    // As under guest load, every heartbeat has new marks for etcd.
+    const std::lock_guard lock(mutex_);
+    for (auto& disk : *report_.mutable_disks())
+      disk.mutable_mark()->set_sequence(disk.mark().sequence() + 1000);
+    *heartbeat.mutable_report() = report_;
+  }
+  return CallController(&Controller::SendServerHeartbeat, heartbeat);
+}
+
+grpc::Status FakeHost::ApplyAssignment(grpc::ServerContext*, const pb::ApplyAssignmentRequest* request,
+                                       pb::AttachmentStatus* reply) {
+  const pb::VolumeLayout& layout = request->assignment().layout();
+  pb::AcquireVolumeRequest acquire;
+  acquire.mutable_caller()->set_host(name());
+  acquire.mutable_caller()->set_volume(layout.name());
+  acquire.mutable_caller()->set_volume_id(layout.volume_id());
+  acquire.set_session_id(layout.volume_id());
+  const absl::StatusOr<pb::Grant> grant = CallController(&Controller::AcquireVolume, acquire);
+  if (!grant.ok()) return ToGrpcStatus(grant.status());
+
+  const std::lock_guard lock(mutex_);
+  Volume& volume = volumes_[layout.volume_id()];
+  *volume.status.mutable_assignment() = request->assignment();
+  if (volume.status.generation() == 0) {
+    volume.status.set_generation(grant->generation());
+    *volume.report.mutable_caller() = acquire.caller();
+    for (const auto& location : layout.replicas()) {
+      ReplicaReport& replica = *volume.status.add_replicas();
+      replica.set_replica_id(location.replica_id());
+      replica.set_state(ReplicaReport::IN_SYNC);
+    }
+    CommitMembership(volume);
+  }
+  *reply = volume.status;
+  return grpc::Status::OK;
+}
+
+grpc::Status FakeHost::GetHostStatus(grpc::ServerContext*, const pb::GetHostStatusRequest*,
+                                     pb::HostStatus* reply) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [volume_id, volume] : volumes_) *reply->add_attachments() = volume.status;
+  return grpc::Status::OK;
+}
+
+int FakeHost::SetReplicasInSync(const std::string& server, bool is_in_sync) {
+  const std::lock_guard lock(mutex_);
+  int changed_count = 0;
+  for (auto& [volume_id, volume] : volumes_) {
+    const pb::VolumeLayout& layout = volume.status.assignment().layout();
+    for (int index = 0; index < volume.status.replicas_size(); ++index) {
+      if (layout.replicas(index).server() != server) continue;
+      ++changed_count;
+      volume.status.mutable_replicas(index)->set_state(is_in_sync ? ReplicaReport::IN_SYNC
+                                                                  : ReplicaReport::STALE);
+      volume.status.set_ejection_count(volume.status.ejection_count() + !is_in_sync);
+      *pending_events_.add_events() = MakeEvent({.kind = is_in_sync ? "replica_rejoined" : "replica_ejected",
+                                                 .volume = layout.name(),
+                                                 .server = server,
+                                                 .host = name()});
+      CommitMembership(volume);
+    }
+  }
+  return changed_count;
+}
+
+void FakeHost::CommitMembership(Volume& volume) {
+  pb::MembershipRecord& record = *volume.report.mutable_record();
+  record.set_generation(volume.status.generation());
+  record.set_epoch(record.epoch() + 1);
+  record.set_ejection_count(volume.status.ejection_count());
+  record.clear_in_sync_replica_ids();
+  for (const auto& replica : volume.status.replicas()) {
+    if (replica.state() == ReplicaReport::IN_SYNC) record.add_in_sync_replica_ids(replica.replica_id());
+  }
+  volume.status.set_state(record.in_sync_replica_ids_size() == 2 ? pb::AttachmentStatus::HEALTHY
+                                                                 : pb::AttachmentStatus::DEGRADED);
+  pending_records_.push_back(volume.report);
+  ScheduleReport();
+}
+
+absl::Status FakeHost::SendPendingReports() {
+  std::unique_lock lock(mutex_);
+  const std::vector<pb::ReportRecordRequest> records = pending_records_;
+  pb::ReportEventsRequest events = pending_events_;
+  lock.unlock();
+  for (const auto& record : records) {
+    const absl::Status status = CallController(&Controller::ReportRecord, record).status();
+    if (!absl::IsFailedPrecondition(status)) SW_RETURN_IF_ERROR(status);  // A retry may be outdated.
+  }
+  events.set_node(name());
+  if (!events.events().empty())
+    SW_RETURN_IF_ERROR(CallController(&Controller::ReportEvents, events).status());
+  lock.lock();
+  pending_records_.erase(pending_records_.begin(), pending_records_.begin() + records.size());
+  pending_events_.mutable_events()->DeleteSubrange(0, events.events_size());
+  return absl::OkStatus();
+}
+
+absl::StatusOr<pb::HeartbeatReply> FakeHost::SendReports() {
+  SW_RETURN_IF_ERROR(SendPendingReports());
+  pb::HostHeartbeat heartbeat;
+  heartbeat.mutable_registration()->set_name(name());
+  heartbeat.mutable_registration()->set_control_address(control_address_);
+  heartbeat.mutable_registration()->set_socket_directory("/run/sidewinder/sockets");
+  *heartbeat.mutable_control_mark() = control_mark_;
+  {
+    const std::lock_guard lock(mutex_);
+    for (auto& [volume_id, volume] : volumes_) {
+      AdvanceCounters(*volume.status.mutable_reads());
+      AdvanceCounters(*volume.status.mutable_writes());
+      *heartbeat.mutable_status()->add_attachments() = volume.status;
+    }
+  }
+  return CallController(&Controller::SendHostHeartbeat, heartbeat);
+}
+
+}  // namespace sidewinder

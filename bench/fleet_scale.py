@@ -1,0 +1,186 @@
+#!/usr/bin/python3
+"""The control plane at fleet size: real controllers and etcd, and hosts and servers without a data path.
+
+One real host and two real servers run verified load throughout.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import time
+import urllib.request
+from collections import Counter
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Iterator, Optional, Sequence
+
+from harness import BUILD_DIRECTORY, Cluster, CommandError, Load, wait_until
+from harness.benchmark import Summary, create_argument_parser, log_progress, start_benchmark_cluster
+from harness.options import format_options
+
+FROZEN_SERVER = "fake0-server0"
+PROCESS_COUNT = 4  # Keeps each below 20,000 open files.
+
+
+def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Namespace:
+    parser = create_argument_parser("fleet_scale", __doc__)
+    parser.add_argument("--hosts", type=int, default=4000, help="fake host count")
+    parser.add_argument("--servers", type=int, default=300, help="fake server count, with 24 disks each")
+    parser.add_argument("--volumes", type=int, default=60_000, help="volume count")
+    parser.add_argument("--clients", type=int, default=64, help="concurrent clients that create and attach")
+    parser.add_argument("--etcd-members", type=int, default=3, choices=(3, 5), help="etcd member count")
+    parser.add_argument("--steady-seconds", type=float, default=20, help="duration of the CPU measurement")
+    return parser.parse_args(command_line)
+
+
+def read_process_usage(pid: int) -> tuple[float, float]:
+    """Returns CPU seconds and resident MiB."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return ((int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
+            int(fields[21]) * os.sysconf("SC_PAGE_SIZE") / 2**20)
+
+
+class FleetRun:
+    def __init__(self, cluster: Cluster, processes: list["subprocess.Popen[str]"], summary: Summary) -> None:
+        self._cluster = cluster
+        self._processes = processes
+        self._summary = summary
+
+    def send_command(self, command: str = "counters") -> Counter[str]:
+        """Runs `command` in every process of fake nodes, and returns the sums of their counters."""
+        for process in self._processes:
+            print(command, file=process.stdin, flush=True)
+        counters: Counter[str] = Counter()
+        for process in self._processes:
+            line = process.stdout and process.stdout.readline()
+            if not line:
+                raise RuntimeError(f"sidewinder-fake-fleet exited with status {process.wait()}")
+            counters.update(json.loads(line))
+        return counters
+
+    @contextmanager
+    def _measure_time(self, name: str, target_seconds: Optional[float] = None) -> Iterator[None]:
+        start_time = time.monotonic()
+        yield
+        milliseconds = round(1000 * (time.monotonic() - start_time))
+        log_progress(f"{name}: {milliseconds} ms, load average {os.getloadavg()[0]:.0f}")
+        if target_seconds:
+            self._summary.add_target(f"{name}, ms", milliseconds, 1000 * target_seconds)
+        else:
+            self._summary.add_figure(f"{name}, ms", milliseconds)
+
+    def _wait_for_status(self, degraded_volume_count: int = 0) -> None:
+        """Waits until a current status shows every node up and only that many volumes unhealthy."""
+        def is_reached() -> bool:
+            try:
+                status = self._cluster.run_json("status")
+            except CommandError:
+                return False
+            return bool(status["refreshed"] and status["up_host_count"] == status["host_count"]
+                        and status["up_server_count"] == status["server_count"]
+                        and status["degraded_volume_count"] == degraded_volume_count
+                        and status["healthy_volume_count"] == status["volume_count"] - degraded_volume_count)
+
+        wait_until(lambda: not self.send_command()["pending_count"], "every node has reported", 120, 0.01)
+        wait_until(is_reached, f"{degraded_volume_count} volumes are degraded", 120, 0.01)
+
+    def populate_fleet(self) -> None:
+        self._wait_for_status()
+        with self._measure_time("create and attach all volumes", 300):
+            self.send_command("populate")
+            self._wait_for_status()
+
+    def measure_steady_state(self, seconds: float) -> None:
+        nodes = self._cluster.list_nodes()
+        start_usage = {name: read_process_usage(node["pid"]) for name, node in nodes.items()}
+        time.sleep(seconds)
+        for role in ("controller", "etcd"):
+            usage = {name: read_process_usage(nodes[name]["pid"]) for name in nodes if name.startswith(role)}
+            cpu_seconds = max(usage[name][0] - start_usage[name][0] for name in usage)
+            self._summary.add_figure(f"busiest {role}, % of a core", 100 * cpu_seconds / seconds)
+            self._summary.add_figure(f"largest {role}, MiB", round(max(size for _, size in usage.values())))
+
+    def measure_queries(self, phase: str) -> None:
+        with self._measure_time(f"{phase}: status", 1):
+            self._cluster.run("status")
+        with self._measure_time(f"{phase}: volume list --json", 5):
+            output = self._cluster.run("volume", "list", "--json").stdout
+        self._summary.add_target(f"{phase}: volumes not refreshed",
+                                 sum(not volume["refreshed"] for volume in json.loads(output)), 0)
+
+    def measure_ejections(self, phase: str, target_seconds: Optional[float] = None) -> None:
+        with self._measure_time(f"{phase}: all ejections visible", target_seconds):
+            ejection_count = self.send_command(f"eject {FROZEN_SERVER}")["replica_count"]
+            self._wait_for_status(ejection_count)
+        self._summary.add_figure(f"{phase}: ejections", ejection_count)
+        self.send_command(f"rejoin {FROZEN_SERVER}")
+        self._wait_for_status()
+
+    def measure_reconnection(self) -> None:
+        with self._measure_time("all hosts reconnect"):
+            self.send_command("reconnect")
+            self._wait_for_status()
+
+    def measure_node_loss(self, phase: str, name: str) -> None:
+        """Ejects at the moment of the kill, so the time includes the failover."""
+        self._cluster.run("cluster", "kill", name)
+        self.measure_ejections(phase)
+        self.measure_queries(phase)
+        self._cluster.run("cluster", "start", name)
+
+
+def find_etcd_leader(cluster: Cluster) -> Optional[str]:
+    for name, node in cluster.list_nodes().items():
+        if node["role"] == "etcd":
+            opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            with opener.open(f"http://{node['metrics_address']}/metrics") as response:
+                if b"\netcd_server_is_leader 1" in response.read():
+                    return name
+    return None
+
+
+def run_scenarios(arguments: argparse.Namespace, cluster: Cluster, run: FleetRun, summary: Summary) -> None:
+    run.populate_fleet()
+    run.measure_steady_state(arguments.steady_seconds)
+    for index in range(3):
+        run.measure_queries(f"run {index + 1}")
+        run.measure_ejections(f"run {index + 1}", 2)
+    run.measure_reconnection()
+    run.measure_node_loss("etcd leader killed", wait_until(lambda: find_etcd_leader(cluster)))
+    run.measure_node_loss("controller killed", cluster.run_json("status")["leader"])
+    wait_until(lambda: not cluster.sum_metrics("controller")["sidewinder_controller_jobs"], "no job is left")
+    counters = run.send_command()
+    summary.add_figure("heartbeats", counters["heartbeat_count"])
+    summary.add_figure("calls that nodes had to repeat", counters["failed_call_count"])
+    summary.add_requirement("calls denied to an owner", counters["denied_call_count"])
+    summary.add_requirement("replicas being rebuilt", cluster.run_json("status")["moving_volume_count"])
+
+
+def start_fake_nodes(arguments: argparse.Namespace, cluster: Cluster, index: int) -> "subprocess.Popen[str]":
+    controllers = [node["rpc_address"] for node in cluster.list_nodes().values()
+                   if node["role"] == "controller"]
+    counts = {name: len(range(index, getattr(arguments, name), PROCESS_COUNT))
+              for name in ("hosts", "servers", "volumes", "clients")}
+    options = {"cluster": cluster.directory, "controller": controllers, "name_prefix": f"fake{index}-"}
+    command = [str(BUILD_DIRECTORY / "bin/sidewinder-fake-fleet"), *format_options({**options, **counts})]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+
+def run_benchmark(arguments: argparse.Namespace) -> Summary:
+    summary = Summary("Fleet: {hosts} hosts, {servers} servers, {volumes} volumes".format(**vars(arguments)))
+    with start_benchmark_cluster(arguments, servers=2, controllers=3,
+                                 etcd_members=arguments.etcd_members) as cluster, ExitStack() as stack:
+        load = stack.enter_context(Load(cluster.create_attached_volumes(1), rate=50))
+        processes = [stack.enter_context(start_fake_nodes(arguments, cluster, index))
+                     for index in range(PROCESS_COUNT)]
+        run_scenarios(arguments, cluster, FleetRun(cluster, processes, summary), summary)
+        report = load.stop()
+        summary.add_requirement("ejections on the real host", cluster.get_volume("vol0")["ejection_count"])
+        summary.add_wait_requirement(report)
+        summary.add_load_correctness(report)
+    return summary
+
+
+if __name__ == "__main__":
+    run_benchmark(parse_arguments()).print_and_exit()

@@ -1,0 +1,115 @@
+#include "control/layout_changes.h"
+#include "tests/unit/control/test_fleet.h"
+
+namespace sidewinder {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(GrantsTest, GrantReturnsAndClearsCleanFlagOncePerSession) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  const pb::Grant first = AttachTestHost(volume, "host0");
+  EXPECT_TRUE(first.clean());
+  EXPECT_EQ(first.generation(), kTestTime);
+  EXPECT_EQ(GrantVolume(volume, MakeAcquireRequest("host0", 10), kTestTime + 5)->DebugString(), first.DebugString());
+
+  const pb::Grant second = *GrantVolume(volume, MakeAcquireRequest("host0", 11), /*unix_milliseconds=*/1);
+  EXPECT_FALSE(second.clean());
+  EXPECT_EQ(second.generation(), first.generation() + 1);
+  EXPECT_EQ(second.previous_generation(), first.generation());
+}
+
+TEST(GrantsTest, DelayedRequestDoesNotDisplaceNewerSession) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  const pb::Grant grant = AttachTestHost(volume, "host0");
+  EXPECT_TRUE(absl::IsUnavailable(GrantVolume(volume, MakeAcquireRequest("host0", 9), kTestTime).status()));
+  EXPECT_EQ(volume.generation(), grant.generation());
+}
+
+TEST(GrantsTest, OtherHostCanNeitherAcquireNorReport) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  const pb::MembershipRecord record = MakeMembership(AttachTestHost(volume, "host0").generation(), 1, {1});
+  const std::string original = volume.DebugString();
+  EXPECT_TRUE(absl::IsPermissionDenied(GrantVolume(volume, MakeAcquireRequest("host1", 20), kTestTime).status()));
+  EXPECT_TRUE(absl::IsPermissionDenied(FetchMembership(volume, "host1", record.generation()).status()));
+  EXPECT_TRUE(absl::IsPermissionDenied(StoreMembership(volume, "host1", record)));
+  EXPECT_TRUE(absl::IsPermissionDenied(StoreDetachReport(volume, "host1", record)));
+  EXPECT_EQ(volume.DebugString(), original);
+}
+
+TEST(GrantsTest, OlderGenerationIsDeniedAndUnknownOneIsRetried) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  const uint64_t old_generation = AttachTestHost(volume, "host0").generation();
+  AttachTestHost(volume, "host0");
+  EXPECT_TRUE(absl::IsPermissionDenied(StoreDetachReport(volume, "host0", MakeMembership(old_generation, 9, {1}))));
+  EXPECT_TRUE(absl::IsUnavailable(FetchMembership(volume, "host0", volume.generation() + 1).status()));
+  EXPECT_FALSE(volume.clean());
+}
+
+TEST(GrantsTest, StoredVersionOnlyRises) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  const uint64_t generation = AttachTestHost(volume, "host0").generation();
+  EXPECT_TRUE(StoreMembership(volume, "host0", MakeMembership(generation, 2, {1, 2})).ok());
+  EXPECT_TRUE(StoreMembership(volume, "host0", MakeMembership(generation, 2, {1, 2})).ok());
+  EXPECT_TRUE(absl::IsFailedPrecondition(StoreMembership(volume, "host0", MakeMembership(generation, 1, {1}))));
+
+  EXPECT_TRUE(StoreDetachReport(volume, "host0", MakeMembership(generation, 1, {1})).ok());
+  EXPECT_TRUE(volume.clean());
+  EXPECT_TRUE(absl::IsPermissionDenied(StoreMembership(volume, "host0", MakeMembership(generation, 3, {2}))));
+  EXPECT_TRUE(absl::IsPermissionDenied(FetchMembership(volume, "host0", generation).status()));
+  EXPECT_THAT(volume.membership().in_sync_replica_ids(), ElementsAre(1, 2));
+}
+
+TEST(GrantsTest, LostOrRemovedReplicaCannotRejoin) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  AttachTestHost(volume, "host0");
+  ASSERT_TRUE(ReportMembers(volume, {1}).ok());
+  EXPECT_FALSE(MarkReplicaLost(volume, 1, kTestTime));
+  EXPECT_TRUE(MarkReplicaLost(volume, 2, kTestTime));
+  EXPECT_TRUE(absl::IsFailedPrecondition(ReportMembers(volume, {1, 2})));
+  EXPECT_TRUE(absl::IsFailedPrecondition(ReportMembers(volume, {1, 7})));
+}
+
+TEST(OwnershipTest, HandoverNeverAssignsTwoOwners) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  AttachTestHost(volume, "host0");
+  const auto get_modes = [&] {
+    return std::vector{MakeAssignment(volume, "host0")->mode(), MakeAssignment(volume, "host1")->mode()};
+  };
+  EXPECT_TRUE(absl::IsFailedPrecondition(AssignHost(volume, "host1", AttachKind::kGuest, kTestTime)));
+  ASSERT_TRUE(AssignHost(volume, "host1", AttachKind::kStandby, kTestTime).ok());
+  EXPECT_THAT(get_modes(), ElementsAre(pb::ATTACHMENT_MODE_GUEST, pb::ATTACHMENT_MODE_STANDBY));
+
+  EXPECT_TRUE(absl::IsPermissionDenied(BeginHandover(volume, "host2", kTestTime)));
+  ASSERT_TRUE(BeginHandover(volume, "host1", kTestTime).ok());
+  EXPECT_THAT(get_modes(), ElementsAre(pb::ATTACHMENT_MODE_STANDBY, pb::ATTACHMENT_MODE_STANDBY));
+  EXPECT_TRUE(absl::IsUnavailable(GrantVolume(volume, MakeAcquireRequest("host1", 20), kTestTime).status()));
+
+  const uint64_t sequence = volume.assignment_sequence();
+  FinishTransition(volume, sequence, kTestTime);
+  EXPECT_THAT(get_modes(), ElementsAre(pb::ATTACHMENT_MODE_STANDBY, pb::ATTACHMENT_MODE_GUEST));
+
+  // A second controller finishes the first handover late, after the next one has begun.
+  ASSERT_TRUE(BeginHandover(volume, "host0", kTestTime).ok());
+  FinishTransition(volume, sequence, kTestTime);
+  EXPECT_EQ(volume.owner_host(), "host1");
+}
+
+TEST(OwnershipTest, HeartbeatNeedsWorkOnlyIfItDiffers) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  pb::AttachmentStatus status;
+  status.set_generation(AttachTestHost(volume, "host0").generation());
+  status.set_state(pb::AttachmentStatus::HEALTHY);
+  *status.mutable_assignment() = *MakeAssignment(volume, "host0");
+  EXPECT_EQ(CompareAttachment(volume, "host0", status), AttachmentAction::kStoreStatus);
+  StoreStatus(volume, "host0", status);
+  status.mutable_reads()->set_request_count(7);
+  EXPECT_EQ(CompareAttachment(volume, "host0", status), AttachmentAction::kNone);
+  EXPECT_EQ(CompareAttachment(volume, "host1", status), AttachmentAction::kRemove);
+  EXPECT_EQ(CompareAttachment(MakeTestVolume(), "host0", status), AttachmentAction::kDeclareRestore);
+  ASSERT_TRUE(GrowVolume(volume, 200 * kGiB, kTestTime).ok());
+  EXPECT_EQ(CompareAttachment(volume, "host0", status), AttachmentAction::kSendAssignment);
+}
+
+}  // namespace
+}  // namespace sidewinder

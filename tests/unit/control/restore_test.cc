@@ -1,0 +1,80 @@
+#include "control/restore.h"
+
+#include "tests/unit/control/test_fleet.h"
+
+namespace sidewinder {
+namespace {
+
+using testing::ElementsAre;
+
+class RestoreTest : public testing::Test {
+ protected:
+  RestoreTest() { topology_.cluster.set_restore_epoch(kTestTime); }
+
+  // `replica_id` 0 lists an empty server.
+  void ListServer(int server_index, ReplicaId replica_id = 0, const pb::MembershipRecord& record = {}) {
+    pb::ListReplicasReply listing;
+    if (replica_id != 0) {
+      pb::StoredReplica& stored = *listing.add_replicas();
+      stored.set_disk_id(MakeTestLocation(replica_id, server_index).disk_id());
+      stored.set_replica_id(replica_id);
+      stored.set_volume_id(volume_.layout().volume_id());
+      stored.set_label(MakeReplicaLabel(volume_.layout(), 0));
+      stored.mutable_fence()->set_generation(record.generation());
+      *stored.mutable_record() = record;
+    }
+    const pb::ServerRecord& server = *topology_.FindServer(GetServerName(server_index));
+    inventory_.AddServer(server.registration(), server.report(), listing);
+  }
+
+  absl::Status VerifyVolume() { return inventory_.VerifyVolume(volume_, topology_, kTestTime); }
+
+  Topology topology_ = MakeTestFleet(3).topology;
+  pb::VolumeRecord volume_ = MakeTestVolume();
+  FleetInventory inventory_;
+};
+
+TEST_F(RestoreTest, WaitsForBothServersAndDistrustsCleanFlag) {
+  ListServer(0, 1);
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
+  EXPECT_FALSE(topology_.IsVerified(volume_));
+
+  ListServer(1, 2, MakeMembership(9, 1, {2}));
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_TRUE(topology_.IsVerified(volume_));
+  EXPECT_FALSE(volume_.clean());
+  EXPECT_EQ(volume_.generation(), 9);
+  EXPECT_EQ(volume_.membership().generation(), 0);
+  EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(1, 2));
+}
+
+TEST_F(RestoreTest, FollowsMoveAfterSnapshot) {
+  ListServer(0);
+  ListServer(1, 2, MakeMembership(9, 3, {2, 3}));
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
+  ListServer(2, 3, MakeMembership(9, 4, {3}));
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(2, 3));
+  EXPECT_EQ(volume_.layout().replicas(1).server(), "server2");
+}
+
+TEST_F(RestoreTest, VanishedMemberStaysInSet) {
+  ListServer(0);
+  ListServer(1, 2, MakeMembership(9, 1, {1, 2}));
+  ListServer(2);
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(1, 2)) << "it may have ejected replica 2";
+}
+
+TEST_F(RestoreTest, RecoversVolumeFromLabels) {
+  ListServer(0, 1);
+  ListServer(1, 2);
+  EXPECT_THAT(inventory_.ListUnknownVolumes({500}, topology_), testing::IsEmpty());
+  volume_ = inventory_.ListUnknownVolumes({}, topology_).at(0);
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_EQ(volume_.layout().name(), "vol0");
+  EXPECT_EQ(volume_.layout().size_bytes(), 100 * kGiB);
+}
+
+}  // namespace
+}  // namespace sidewinder

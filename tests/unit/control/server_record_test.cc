@@ -1,0 +1,52 @@
+#include "control/server_record.h"
+
+#include "protocol/messages.h"
+#include "tests/unit/control/test_fleet.h"
+
+namespace sidewinder {
+namespace {
+
+pb::ServerHeartbeat MakeHeartbeat(DiskId disk_id, WriteMark mark) {
+  pb::ServerHeartbeat heartbeat;
+  pb::DiskReport& disk = *heartbeat.mutable_report()->add_disks();
+  disk.set_disk_id(disk_id);
+  *disk.mutable_mark() = EncodeMark(mark);
+  return heartbeat;
+}
+
+TEST(ServerRecordTest, MarkOfEarlierMountStaysUntilChecked) {
+  pb::ServerRecord server;
+  ApplyServerHeartbeat(server, MakeHeartbeat(1000, {1, 50}));
+  ApplyServerHeartbeat(server, MakeHeartbeat(1000, {1, 40}));
+  pb::ServerHeartbeat remounted = MakeHeartbeat(1000, {2, 3});
+  ApplyServerHeartbeat(server, remounted);
+  EXPECT_EQ(DecodeMark(server.marks(0).mark()), (WriteMark{1, 50}));
+
+  *remounted.mutable_checked_marks() = server.marks();
+  ApplyServerHeartbeat(server, remounted);
+  EXPECT_EQ(DecodeMark(server.marks(0).mark()), (WriteMark{2, 3}));
+}
+
+TEST(ServerRecordTest, UnmountedDiskKeepsItsIdUntilAnotherIsMounted) {
+  pb::ServerRecord server;
+  ApplyServerHeartbeat(server, MakeHeartbeat(1000, {1, 1}));
+  ApplyServerHeartbeat(server, MakeHeartbeat(0, {}));
+  EXPECT_NE(FindDiskById(server.report(), 1000), nullptr);
+  ApplyServerHeartbeat(server, MakeHeartbeat(2000, {1, 1}));
+  EXPECT_EQ(FindDiskById(server.report(), 1000), nullptr);
+  EXPECT_EQ(server.marks_size(), 2) << "the old disk may return";
+}
+
+TEST(ServerRecordTest, OnlyUncleanGrantCarriesDiskMarks) {
+  pb::ServerRecord server;
+  ApplyServerHeartbeat(server, MakeHeartbeat(1000, {1, 50}));
+  pb::VolumeRecord volume = MakeTestVolume();
+  for (const int expected_mark_count : {0, 1}) {
+    pb::Grant grant = AttachTestHost(volume, "host0");
+    AddDiskMarks(grant, server);
+    EXPECT_EQ(grant.record().marks_size(), expected_mark_count);
+  }
+}
+
+}  // namespace
+}  // namespace sidewinder
