@@ -1,0 +1,47 @@
+# Metering background traffic
+
+## Problem
+
+Background bytes must stay within 20% of the bandwidth in every one-second window, counted per request and at the disk
+layer, yet resync should use nearly all of that. A token bucket meters starts. A disk that thaws, or has a long tail,
+completes operations in bunches.
+
+## Options
+
+Virtual time, real store, 64 KiB writes (`tests/unit/replica/background_limiter_test.cc`). Figures are fractions of
+the limit: busiest second, and mean.
+
+| Design | One of two disks thaws | Six disks, p99 300 ms |
+| --- | --- | --- |
+| Pacing at 95% | **1.055**, 0.98 | **1.023**, 0.94 |
+| Pacing, and each operation counts from its reservation until 1 s after completion | 0.992, 0.96 | 0.977, 0.90 |
+
+The second is a bound and not an average: of the operations active in any window, the last to be reserved saw all the
+others still counted. A disk holds at most a tenth of a second's budget, so with one disk frozen the other still got 0.87.
+
+## Minimum cost
+
+Mean rate as a fraction of the disk's limit:
+
+| Minimum cost | Only 4 KiB | 4, 8, 16 and 32 KiB equally |
+| --- | --- | --- |
+| **8 KiB** | 0.48 | 0.89 |
+| 16 KiB | 0.24 | 0.72 |
+| 32 KiB | 0.12 | 0.46 |
+
+Resync must reach 0.67 to finish within 1.5 times the ideal, and the reference traffic has more 4 KiB writes than the
+equal mix, so 8 KiB is the largest safe value. It applies only to the disk's budget: IOPS belong to a disk, while the
+server's limit stands for its network and controller.
+
+## Guests first
+
+While guest requests wait for the device, one background request starts per 100 ms. When a disk's mean guest latency
+exceeds twice its usual value plus 1 ms, its background rate falls by 30% per 100 ms, to an eighth at the least.
+
+## What was missed at first
+
+- The simulator found 21.6% in a window that spanned a server restart: each process kept to its own budget. A disk now
+  starts no background operation in the first second after its mount.
+- The store pads a first write to its allocation unit, so the disk layer sees more bytes than the requests carry (18.9%
+  against 17.3% of the bandwidth in one run with 8 TiB disks). The limiter charges that excess when it reaches the
+  device. This part is a correction after the fact, covered by the 5% of slack and not by the bound.
