@@ -1,0 +1,98 @@
+"""Volumes served through vhost-user-blk."""
+
+import hashlib
+import json
+import subprocess
+import time
+
+from harness import BUILD_DIRECTORY, connect_nbd, wait_until
+
+DRIVER_EXECUTABLE = BUILD_DIRECTORY / "bin/sidewinder-vhost-driver"
+WRITER_COUNT = 4
+REGION_SIZE = 64 * 1024
+# Rewrites and compares its own region of the disk. /tmp/dataN always holds what writer N wrote last.
+WRITER_SCRIPT = (
+    "until [ -e /tmp/stop ]; do head -c {size} /dev/urandom >/tmp/data{index}; "
+    "dd if=/tmp/data{index} of=/dev/vda bs={size} seek={index} oflag=direct status=none; "
+    "dd if=/dev/vda bs={size} skip={index} count=1 iflag=direct status=none | cmp - /tmp/data{index}; "
+    "echo >>/tmp/rounds{index}; done; touch /tmp/stopped{index}")
+
+
+def attach_new_volume(cluster):
+    cluster.create_volume("vol0", "1G")
+    attachment = cluster.run_json("volume", "attach", "vol0", "--host", "host0", "--frontend", "vhost-user")
+    cluster.wait_until_healthy()
+    return attachment
+
+
+def start_writers(guest):
+    for index in range(WRITER_COUNT):
+        script = WRITER_SCRIPT.format(index=index, size=REGION_SIZE)
+        guest.run(f"touch /tmp/rounds{index}; ({script}) >>/tmp/errors 2>&1 &")
+    wait_for_every_writer(guest)
+
+
+def wait_for_every_writer(guest):
+    def count_rounds():
+        return [int(size) for size in guest.run("stat -c %s /tmp/rounds*").split()]
+
+    start_counts = count_rounds()
+    wait_until(lambda: all(count >= start + 2 for count, start in zip(count_rounds(), start_counts)),
+               "every writer completes a round")
+
+
+def stop_and_check_writers(guest, nbd_uri):
+    guest.run("touch /tmp/stop")
+    for index in range(WRITER_COUNT):
+        checksum = guest.run(f"until [ -e /tmp/stopped{index} ]; do sleep 0.1; done; md5sum /tmp/data{index}")
+        with connect_nbd(nbd_uri) as client:
+            assert hashlib.md5(client.pread(REGION_SIZE, index * REGION_SIZE)).hexdigest() in checksum
+    assert guest.run("cat /tmp/errors") == ""
+    assert guest.list_io_errors() == []
+
+
+def test_guest_survives_freeze_host_restart_and_resize(start_cluster, start_guest):
+    cluster = start_cluster(servers=2)
+    attachment = attach_new_volume(cluster)
+    guest = start_guest([*attachment["qemu_arguments"], "-smp", "2"])
+    assert guest.run("cd /sys/block/vda; ls mq; cat serial").split() == ["0", "1", "vol0"]
+    start_writers(guest)
+
+    cluster.run("fault", "freeze", "server0")
+    wait_for_every_writer(guest)
+    wait_until(lambda: cluster.get_replica_states("vol0")["server0"] == "stale", "server0 is ejected")
+
+    # With the last replica frozen too, the host is killed with one request of each writer in flight.
+    cluster.run("fault", "freeze", "server1")
+    wait_until(lambda: sum(map(int, guest.run("cat /sys/block/vda/inflight").split())) == WRITER_COUNT,
+               "every writer is blocked")
+    cluster.run("cluster", "kill", "host0")
+    for server in ("server0", "server1"):
+        cluster.run("fault", "clear", server)
+    cluster.run("cluster", "start", "host0")
+    wait_for_every_writer(guest)
+
+    cluster.run("cluster", "stop", "host0")
+    cluster.run("cluster", "start", "host0")
+    wait_for_every_writer(guest)
+
+    cluster.run("volume", "resize", "vol0", "--size", "2G")
+    wait_until(lambda: int(guest.run("blockdev --getsize64 /dev/vda")) == 2 << 30, "the guest sees the size")
+    cluster.wait_until_healthy()
+    stop_and_check_writers(guest, attachment["nbd_uri"])
+    guest.run("blkdiscard /dev/vda")
+    with connect_nbd(attachment["nbd_uri"]) as client:
+        assert client.pread(REGION_SIZE, 0) == bytes(REGION_SIZE)
+
+
+def test_deep_queue_waits_under_two_seconds_for_frozen_server(start_cluster):
+    cluster = start_cluster(servers=2)
+    socket_path = attach_new_volume(cluster)["vhost_user_socket_path"]
+    command = [DRIVER_EXECUTABLE, socket_path, "--working-set=4M", "--seconds=4"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as driver:
+        time.sleep(1)
+        cluster.run("fault", "freeze", "server0")
+        output = driver.communicate()[0]
+    assert driver.returncode == 0
+    assert json.loads(output)["max_ms"] < 2000
+    assert cluster.get_replica_states("vol0") == {"server0": "stale", "server1": "in_sync"}
