@@ -128,7 +128,8 @@ class FakeFleet {
   }
 
   absl::Status CreateVolumes() const {
-    SW_ASSIGN_OR_RETURN(const TlsConfig tls, WriteCertificate({options_.name_prefix + "admin", Role::kAdmin}));
+    SW_ASSIGN_OR_RETURN(const TlsConfig tls,
+                        WriteCertificate({options_.name_prefix + "admin", Role::kAdmin}));
     std::atomic<int> next_index = 0;
     return RunForEach(std::vector(options_.client_count, RpcTransport(tls)), options_.client_count,
                       [&](const RpcTransport& transport) {

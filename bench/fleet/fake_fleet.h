@@ -11,10 +11,10 @@ struct FakeFleetOptions {
   std::filesystem::path cluster_directory;  // Provides the CA, and receives the nodes' certificates.
   std::vector<std::string> controllers;
   std::string name_prefix = "fake-";
-int host_count = 1;
-int server_count = 2;
-int volume_count = 1;
-int client_count = 1;  // Concurrent admin clients.
+  int host_count = 1;
+  int server_count = 2;
+  int volume_count = 1;
+  int client_count = 1;  // Concurrent admin clients.
 };
 
 // Starts the nodes on loopback, then answers each line of `commands` with one line of JSON that holds the

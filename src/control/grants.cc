@@ -27,12 +27,14 @@ absl::Status CheckGeneration(const pb::VolumeRecord& volume, const std::string& 
                                                    generation, volume.layout().name(), volume.generation()));
   }
   const std::string& grantee = volume.session().host();  // Empty if a restore has lost it.
-if (generation > volume.generation() || (grantee.empty() && host != volume.owner_host())) {
+  if (generation > volume.generation() || (grantee.empty() && host != volume.owner_host())) {
     CountRareBranch("control.unknown_generation");
     return absl::UnavailableError(
         fmt::format("etcd holds no grant of generation={} of volume {}", generation, volume.layout().name()));
   }
-  if (host != volume.owner_host() || (!grantee.empty() && host != grantee)) { return MakeNotOwnerError(volume, host); }
+  if (host != volume.owner_host() || (!grantee.empty() && host != grantee)) {
+    return MakeNotOwnerError(volume, host);
+  }
   return absl::OkStatus();
 }
 
@@ -56,6 +58,7 @@ absl::Status ReplaceMembership(pb::VolumeRecord& volume, const pb::MembershipRec
   SW_RETURN_IF_ERROR(CheckMembers(volume, record));
   const uint64_t ejection_count = std::max(volume.membership().ejection_count(), record.ejection_count());
   *volume.mutable_membership() = record;
+  volume.clear_rolled_back_replica_ids();
   volume.mutable_membership()->set_ejection_count(ejection_count);
   for (const ReplicaId replica_id : record.in_sync_replica_ids()) {
     SetIdPresent(*volume.mutable_incomplete_replica_ids(), replica_id, false);

@@ -36,9 +36,10 @@ absl::Status AddReplacement(pb::VolumeRecord& volume, ReplicaId old_replica_id,
         "replica_id={:016x} of volume {} already has a replacement", old_replica_id, volume.layout().name()));
   }
   if (old_replica_id != 0 && ListKeptReplicas(volume).size() < 2) {
-return absl::FailedPreconditionError(fmt::format("volume {} needs a second replica first", volume.layout().name()));
-}
-if (volume.layout().replicas_size() >= kMaxReplicaCount) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} needs a second replica first", volume.layout().name()));
+  }
+  if (volume.layout().replicas_size() >= kMaxReplicaCount) {
     return absl::FailedPreconditionError(
         fmt::format("volume {} already has {} replicas; wait until its moves end", volume.layout().name(),
                     kMaxReplicaCount));

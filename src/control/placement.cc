@@ -110,9 +110,13 @@ bool Placer::HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& d
          IsWithinOvercommitLimit(disk, size_bytes);
 }
 
+int64_t Placer::GetProvisionedBytes(const pb::DiskReport& disk) const {
+  return topology_.GetDiskProvisioning(disk.disk_id()).bytes +
+         pending_.GetDiskProvisioning(disk.disk_id()).bytes;
+}
+
 bool Placer::IsWithinOvercommitLimit(const pb::DiskReport& disk, uint64_t added_bytes) const {
-  return topology_.GetDiskProvisioning(disk.disk_id()).bytes + added_bytes <=
-         overcommit_ratio_ * disk.capacity_bytes();
+  return GetProvisionedBytes(disk) + added_bytes <= overcommit_ratio_ * disk.capacity_bytes();
 }
 
 absl::Status Placer::CheckGrowth(const pb::VolumeRecord& volume, uint64_t added_bytes) const {
@@ -149,8 +153,10 @@ double Placer::GetServerUtilization(const pb::ServerRecord& server) const {
     allocated_bytes += disk.allocated_bytes();
     capacity_bytes += disk.capacity_bytes();
   }
-  return GetUtilization(topology_.GetServerProvisioning(server.registration().name()).bytes, allocated_bytes,
-                        capacity_bytes);
+  const std::string& name = server.registration().name();
+  return GetUtilization(
+      topology_.GetServerProvisioning(name).bytes + pending_.GetServerProvisioning(name).bytes,
+      allocated_bytes, capacity_bytes);
 }
 
 const pb::DiskReport* Placer::ChooseDisk(const pb::ServerRecord& server, uint64_t size_bytes) const {
@@ -159,8 +165,7 @@ const pb::DiskReport* Placer::ChooseDisk(const pb::ServerRecord& server, uint64_
   for (const auto& disk : server.report().disks()) {
     if (!HasCapacity(server, disk, size_bytes)) continue;
     const double utilization =
-        GetUtilization(topology_.GetDiskProvisioning(disk.disk_id()).bytes + size_bytes,
-                       disk.allocated_bytes(), disk.capacity_bytes());
+        GetUtilization(GetProvisionedBytes(disk) + size_bytes, disk.allocated_bytes(), disk.capacity_bytes());
     if (utilization < best_utilization) {
       best_utilization = utilization;
       best_disk = &disk;

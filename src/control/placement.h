@@ -17,6 +17,12 @@ struct PlacementRequest {
   std::string required_server;  // Empty means any.
 };
 
+// A replica that has been placed and is not yet in a layout.
+struct PendingReplica {
+  pb::ReplicaLocation location;
+  uint64_t size_bytes = 0;
+};
+
 // The constraints on a replacement for `old_replica_id`. It may share a server with the replica that it
 // replaces.
 PlacementRequest MakeReplacementRequest(const pb::VolumeRecord& volume, ReplicaId old_replica_id);
@@ -28,6 +34,10 @@ class Placer {
  public:
   // The sizes of a disk's replicas may sum to `overcommit_ratio` times its capacity.
   Placer(const Topology& topology, double overcommit_ratio, std::mt19937_64& random);
+
+  void CountPendingReplica(const PendingReplica& replica) {
+    pending_.CountReplica(replica.location, replica.size_bytes, 1);
+  }
 
   // Returns a location with a new replica id, or an error that names the unmet constraint.
   absl::StatusOr<pb::ReplicaLocation> PlaceReplica(const PlacementRequest& request);
@@ -44,6 +54,7 @@ class Placer {
   pb::ReplicaLocation MakeLocation(const pb::ServerRecord& server, const pb::DiskReport& disk);
 
  private:
+  int64_t GetProvisionedBytes(const pb::DiskReport& disk) const;
   bool IsWithinOvercommitLimit(const pb::DiskReport& disk, uint64_t added_bytes) const;
   double GetUtilization(double provisioned_bytes, double allocated_bytes, double capacity_bytes) const;
   double GetServerUtilization(const pb::ServerRecord& server) const;
@@ -52,6 +63,7 @@ class Placer {
   std::string DescribeDiskRequirement(uint64_t size_bytes) const;
 
   const Topology& topology_;
+  Topology pending_;  // Only its provisioning is used.
   const double overcommit_ratio_;
   std::mt19937_64& random_;
 };

@@ -125,7 +125,8 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
         .kind = Kind::kReplace, .replica = *location, .old_replica_id = old_replica_id, .reason = reason};
   };
   if (ListKeptReplicas(volume).size() < 2) return plan_step(0, "the volume has one replica");
-for (const ReplicaAssessment& replica : health.replicas) { const char* reason = FindReplacementReason(replica, topology);
+  for (const ReplicaAssessment& replica : health.replicas) {
+    const char* reason = FindReplacementReason(replica, topology);
     if (reason == nullptr) continue;
     if (auto step = plan_step(replica.location->replica_id(), reason)) return step;
   }

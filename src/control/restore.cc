@@ -122,8 +122,10 @@ absl::Status FleetInventory::AdoptLayout(pb::VolumeRecord& volume, const FoundVo
       CountRareBranch("control.restore_adopts_replica");
       *replicas.Add() = replica->second.location;
     } else if (has_lost_server && IsComplete(topology)) {
-SetIdPresent(*layout.mutable_lost_replica_ids(), replica_id, true);
-} else { return make_wait_error(replica_id); }
+      SetIdPresent(*layout.mutable_lost_replica_ids(), replica_id, true);
+    } else {
+      return make_wait_error(replica_id);
+    }
   }
   RetireSurplusReplicas(volume, found.highest_record);
   return absl::OkStatus();

@@ -72,9 +72,9 @@ void ApplyServerHeartbeat(pb::ServerRecord& server, const pb::ServerHeartbeat& h
 }
 
 void DropRestoredMarks(pb::ServerRecord& server, uint64_t restore_epoch) {
-if (server.restore_epoch() >= restore_epoch) return;
-server.clear_marks();
-server.set_restore_epoch(restore_epoch);
+  if (server.restore_epoch() >= restore_epoch) return;
+  server.clear_marks();
+  server.set_restore_epoch(restore_epoch);
 }
 
 const pb::DiskReport* FindDiskById(const pb::ServerReport& report, DiskId disk_id) {

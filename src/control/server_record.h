@@ -10,8 +10,8 @@ namespace sidewinder {
 // disk that was rolled back cannot erase the evidence.
 void ApplyServerHeartbeat(pb::ServerRecord& server, const pb::ServerHeartbeat& heartbeat);
 
-// Drops the marks from before a restore of etcd. One of a disk history that was rolled back and has since been
-// repaired would flag good replicas.
+// Drops the marks from before a restore of etcd. One of a disk history that was rolled back and has since
+// been repaired would flag good replicas.
 void DropRestoredMarks(pb::ServerRecord& server, uint64_t restore_epoch);
 
 // Both return null if the server has no such disk.

@@ -65,8 +65,9 @@ ReplicaCondition Topology::GetReplicaCondition(const pb::VolumeRecord& volume,
   }
   if (is_up && disk->state() == pb::DiskReport::FAILED) return ReplicaCondition::kDiskFailed;
   if (!is_up || disk->state() != pb::DiskReport::UP) return ReplicaCondition::kUnreachable;
-  return ContainsId(disk->rolled_back_replica_ids(), replica.replica_id()) ? ReplicaCondition::kRolledBack
-                                                                           : ReplicaCondition::kAvailable;
+  const bool is_rolled_back = ContainsId(disk->rolled_back_replica_ids(), replica.replica_id()) ||
+                              ContainsId(volume.rolled_back_replica_ids(), replica.replica_id());
+  return is_rolled_back ? ReplicaCondition::kRolledBack : ReplicaCondition::kAvailable;
 }
 
 absl::Status MakeNotFoundError(const std::string& kind, const std::string& name) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/messages.h"
+
 namespace sidewinder {
 namespace {
 
@@ -59,6 +61,23 @@ bool HasRetiringReplica(const pb::VolumeRecord& volume) {
 
 bool HasReplicaOn(const pb::VolumeRecord& volume, const std::string& server) {
   return std::ranges::count(volume.layout().replicas(), server, &pb::ReplicaLocation::server) > 0;
+}
+
+bool ApplyReplicaAudit(pb::VolumeRecord& volume, ReplicaId replica_id, const pb::StoredReplica* stored) {
+  const bool is_missing = stored == nullptr;
+  bool is_rolled_back = false;
+  if (!is_missing && volume.owner_host().empty()) {
+    std::vector<WriteMark> mount_history;
+    for (const auto& mark : stored->mount_history()) mount_history.push_back(DecodeMark(mark));
+    is_rolled_back = std::ranges::any_of(volume.membership().marks(), [&](const pb::ReplicaMark& entry) {
+      return entry.replica_id() == replica_id && !IsMarkCovered(DecodeMark(entry.mark()), mount_history);
+    });
+  }
+  const bool has_changed = is_missing != ContainsId(volume.missing_replica_ids(), replica_id) ||
+                           is_rolled_back != ContainsId(volume.rolled_back_replica_ids(), replica_id);
+  SetIdPresent(*volume.mutable_missing_replica_ids(), replica_id, is_missing);
+  SetIdPresent(*volume.mutable_rolled_back_replica_ids(), replica_id, is_rolled_back);
+  return has_changed;
 }
 
 std::string MakeReplicaLabel(const pb::VolumeLayout& layout, uint64_t restore_epoch) {

@@ -37,6 +37,10 @@ std::vector<const pb::ReplicaLocation*> ListKeptReplicas(const pb::VolumeRecord&
 bool HasRetiringReplica(const pb::VolumeRecord& volume);
 bool HasReplicaOn(const pb::VolumeRecord& volume, const std::string& server);
 
+// Records whether the replica is missing (`stored` is null), or lacks writes of a volume that is detached.
+// Returns whether the record has changed. `stored` must have been listed after `volume` got its membership.
+bool ApplyReplicaAudit(pb::VolumeRecord& volume, ReplicaId replica_id, const pb::StoredReplica* stored);
+
 // The value of ReplicaRequest.label.
 std::string MakeReplicaLabel(const pb::VolumeLayout& layout, uint64_t restore_epoch);
 

@@ -4,6 +4,7 @@
 #include "controller/environment.h"
 #include "controller/events.h"
 #include "controller/node_client.h"
+#include "controller/replica_reserver.h"
 #include "controller/storage/record_store.h"
 #include "controller/storage/restore_detector.h"
 
@@ -16,6 +17,7 @@ struct ControllerContext {
   RecordStore& store;
   RestoreDetector& restore_detector;
   NodeClient& nodes;
+  ReplicaReserver& reserver;
   std::string actor = kAutomaticActor;  // On whose behalf the operation runs.
 };
 

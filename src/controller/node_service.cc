@@ -126,7 +126,7 @@ class NodeService final : public pb::NodeService::Service {
                         AcceptHeartbeat({registration.name(), Role::kServer}, heartbeat.control_mark(), {}));
     const auto store = [&](Transaction& transaction) {
       DropRestoredMarks(*transaction.value.mutable_server(), context_.cache.GetRestoreEpoch());
-ApplyServerHeartbeat(*transaction.value.mutable_server(), heartbeat);
+      ApplyServerHeartbeat(*transaction.value.mutable_server(), heartbeat);
       return absl::OkStatus();
     };
     SW_ASSIGN_OR_RETURN(const auto value,
@@ -147,8 +147,11 @@ ApplyServerHeartbeat(*transaction.value.mutable_server(), heartbeat);
     reply.set_interval_milliseconds(interval / 1ms);
     reply.mutable_control_mark()->set_revision(context_.cache.GetRevision());
     reply.mutable_control_mark()->set_unix_milliseconds(GetUnixMilliseconds());
-    SW_ASSIGN_OR_RETURN(const bool was_restored, context_.restore_detector.CheckMark(node.name, mark, reply.control_mark().revision()));
-if (was_restored && !context_.cache.SynchronizeWithEtcd()) { return absl::UnavailableError("the cache does not yet show the restore of etcd"); }
+    SW_ASSIGN_OR_RETURN(const bool was_restored, context_.restore_detector.CheckMark(
+                                                     node.name, mark, reply.control_mark().revision()));
+    if (was_restored && !context_.cache.SynchronizeWithEtcd()) {
+      return absl::UnavailableError("the cache does not yet show the restore of etcd");
+    }
     return reply;
   }
 
@@ -203,7 +206,9 @@ if (was_restored && !context_.cache.SynchronizeWithEtcd()) { return absl::Unavai
     context_.cache.ReadIndex([&](const FleetIndex& index) {
       for (const std::string& name : servers) {
         const pb::ServerRecord* server = index.topology().FindServer(name);
-if (server != nullptr && server->restore_epoch() >= index.topology().cluster.restore_epoch()) { AddDiskMarks(grant, *server); }
+        if (server != nullptr && server->restore_epoch() >= index.topology().cluster.restore_epoch()) {
+          AddDiskMarks(grant, *server);
+        }
       }
     });
   }

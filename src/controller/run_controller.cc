@@ -36,7 +36,8 @@ absl::Status RunController(const std::filesystem::path& config_path) {
                    [&] { return restore_detector.RecordRestore("its revision went backwards", UINT64_MAX); });
   RecordStore store(etcd_client, cache);
   NodeClient nodes(transport, cache);
-  const ControllerContext context{config.policy, cache, store, restore_detector, nodes};
+  ReplicaReserver reserver(cache, config.policy.overcommit_ratio);
+  const ControllerContext context{config.policy, cache, store, restore_detector, nodes, reserver};
   const FleetView view(context);
   ControllerSession session(config.node.name, etcd_client, store);
   WorkQueue reconciliation_queue(NodeClient::kFanOut);

@@ -61,6 +61,9 @@ class DiskServiceImpl final : public DiskService {
       if (metadata.has_record()) *entry.mutable_record() = metadata.record();
       entry.set_rolled_back(metadata.rolled_back());
       entry.set_open(replica->IsOpen());
+      for (const WriteMark mark : mounted_->store->GetMountHistory()) {
+        *entry.add_mount_history() = EncodeMark(mark);
+      }
     }
     return replicas;
   }

@@ -18,20 +18,24 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
       label.size_bytes() < cached.layout().size_bytes()) {
     SW_RETURN_IF_ERROR(context.nodes.SetReplicaLabel(cached.layout(), replica));
   }
-  if (is_missing == ContainsId(cached.missing_replica_ids(), replica.replica_id()) &&
-      fence_generation <= cached.generation()) {
+  if (pb::VolumeRecord copy = cached;
+      !ApplyReplicaAudit(copy, replica.replica_id(), stored) && fence_generation <= cached.generation()) {
     return absl::OkStatus();
   }
-  const auto mark_missing = [&](pb::VolumeRecord& volume, Transaction& transaction) {
+  const auto apply_audit = [&](pb::VolumeRecord& volume, Transaction& transaction) {
     if (FindReplica(volume, replica.replica_id()) == nullptr) return absl::OkStatus();
-    SetIdPresent(*volume.mutable_missing_replica_ids(), replica.replica_id(), is_missing);
-    transaction.events.push_back(MakeEvent({.kind = is_missing ? "replica_missing" : "replica_found",
-                                            .volume = volume.layout().name(),
-                                            .server = replica.server()}));
+    if (volume.membership().SerializeAsString() != cached.membership().SerializeAsString()) {
+      return absl::AbortedError("the membership is newer than the listing");
+    }
+    ApplyReplicaAudit(volume, replica.replica_id(), stored);
+    if (is_missing) {
+      transaction.events.push_back(MakeEvent(
+          {.kind = "replica_missing", .volume = volume.layout().name(), .server = replica.server()}));
+    }
     return absl::OkStatus();
   };
   SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume,
-                      context.store.UpdateVolume(cached.layout(), mark_missing));
+                      context.store.UpdateVolume(cached.layout(), apply_audit));
   if (fence_generation <= volume.generation()) return absl::OkStatus();
   return context.restore_detector.RecordRestore(fmt::format("server {} holds a newer generation of volume {}",
                                                             replica.server(), volume.layout().name()),
@@ -61,13 +65,14 @@ absl::Status AuditServer(const ControllerContext& context, const std::string& se
 absl::Status ReclaimReplicas(const ControllerContext& context, const std::vector<pb::Tombstone>& tombstones) {
   for (const pb::Tombstone& tombstone : tombstones) {
     // After a restore of etcd, the verification may put the replica back into its layout.
-const SharedVolume volume = context.cache.ReadIndex([&](const FleetIndex& index) { return index.FindVolumeById(tombstone.volume_id()); });
-if (volume && volume->restore_epoch() < context.cache.GetRestoreEpoch()) continue;
-if (!volume || FindReplica(*volume, tombstone.replica().replica_id()) == nullptr) {
-const absl::Status status = context.nodes.DeleteReplica(tombstone.replica());
-    // NotFound means that the server or the disk was removed.
-    if (!absl::IsNotFound(status)) SW_RETURN_IF_ERROR(status);
-}
+    const SharedVolume volume = context.cache.ReadIndex(
+        [&](const FleetIndex& index) { return index.FindVolumeById(tombstone.volume_id()); });
+    if (volume && volume->restore_epoch() < context.cache.GetRestoreEpoch()) continue;
+    if (!volume || FindReplica(*volume, tombstone.replica().replica_id()) == nullptr) {
+      const absl::Status status = context.nodes.DeleteReplica(tombstone.replica());
+      // NotFound means that the server or the disk was removed.
+      if (!absl::IsNotFound(status)) SW_RETURN_IF_ERROR(status);
+    }
     SW_RETURN_IF_ERROR(context.store.ApplyOperations({MakeDeleteOperation(MakeTombstoneKey(tombstone))}));
   }
   return absl::OkStatus();

@@ -66,11 +66,4 @@ void DiscardReplica(const ControllerContext& context, VolumeId volume_id,
   }
 }
 
-absl::StatusOr<pb::ReplicaLocation> PlaceReplica(const ControllerContext& context,
-                                                 const PlacementRequest& request) {
-  return context.cache.ReadIndex([&](const FleetIndex& index) {
-    return Placer(index.topology(), context.policy.overcommit_ratio, GetThreadRandom()).PlaceReplica(request);
-  });
-}
-
 }  // namespace sidewinder

@@ -14,8 +14,4 @@ absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& cont
 // Orders the deletion of a replica that is certain never to enter a layout.
 void DiscardReplica(const ControllerContext& context, VolumeId volume_id, const pb::ReplicaLocation& replica);
 
-// Places one replica by the cache's current topology.
-absl::StatusOr<pb::ReplicaLocation> PlaceReplica(const ControllerContext& context,
-                                                 const PlacementRequest& request);
-
 }  // namespace sidewinder

@@ -44,14 +44,18 @@ void DiscardReplicas(const ControllerContext& context, const pb::VolumeLayout& l
 }
 
 // A server may have failed since its last heartbeat, so automatic placement tries others.
-absl::StatusOr<pb::VolumeLayout> CreateReplicas(const ControllerContext& context, const admin::CreateVolumeRequest& request) {
+absl::StatusOr<pb::VolumeLayout> CreateReplicas(const ControllerContext& context,
+                                                const admin::CreateVolumeRequest& request,
+                                                std::array<Reservation, 2>& reservations) {
   std::vector<std::string> failed_servers;
   while (true) {
     PlacementRequest placement{.size_bytes = request.size_bytes(), .excluded_servers = failed_servers};
     pb::VolumeLayout layout = MakeEmptyLayout(request.name(), request.size_bytes());
+    reservations = {};
     for (int index = 0; index < 2; ++index) {
       if (!request.servers().empty()) placement.required_server = request.servers(index);
-      SW_ASSIGN_OR_RETURN(*layout.add_replicas(), PlaceReplica(context, placement));
+      SW_ASSIGN_OR_RETURN(reservations[index], context.reserver.ReserveReplica(placement));
+      *layout.add_replicas() = reservations[index]->location;
       placement.peer_servers.push_back(layout.replicas(index).server());
     }
     absl::Status status;
@@ -139,7 +143,8 @@ absl::StatusOr<admin::Volume> CreateVolume(const ControllerContext& context,
   }
   SW_ASSIGN_OR_RETURN(auto volume, FindCreatedVolume(context, request.name(), request.request_id()));
   if (!volume) {
-    SW_ASSIGN_OR_RETURN(const pb::VolumeLayout layout, CreateReplicas(context, request));
+    std::array<Reservation, 2> reservations;
+    SW_ASSIGN_OR_RETURN(const pb::VolumeLayout layout, CreateReplicas(context, request, reservations));
     const std::string detail = fmt::format("{} on {} and {}", FormatSize(layout.size_bytes()),
                                            layout.replicas(0).server(), layout.replicas(1).server());
     const EventFields event{

@@ -18,8 +18,8 @@ namespace admin = pb::admin;
 // Long enough for the host to open the volume and to report the scrub's progress.
 constexpr uint64_t kScrubHoldMilliseconds = 60'000;
 
-absl::StatusOr<RepairStep> PlanMove(const ControllerContext& context, const pb::VolumeRecord& volume,
-                                    const admin::MoveVolumeRequest& request) {
+absl::StatusOr<pb::VolumeRecord> StartMove(const ControllerContext& context, const pb::VolumeRecord& volume,
+                                           const admin::MoveVolumeRequest& request) {
   const auto kept_replicas = ListKeptReplicas(volume);
   const auto old_replica =
       std::ranges::find(kept_replicas, request.from_server(), &pb::ReplicaLocation::server);
@@ -32,12 +32,13 @@ absl::StatusOr<RepairStep> PlanMove(const ControllerContext& context, const pb::
   PlacementRequest placement = MakeReplacementRequest(volume, (*old_replica)->replica_id());
   placement.excluded_servers = {request.from_server()};
   placement.required_server = request.to_server();
-  SW_ASSIGN_OR_RETURN(const pb::ReplicaLocation location, PlaceReplica(context, placement));
-  return RepairStep{.kind = RepairStep::Kind::kReplace,
-                    .volume = std::make_shared<pb::VolumeRecord>(volume),
-                    .replica = location,
-                    .old_replica_id = (*old_replica)->replica_id(),
-                    .reason = "requested"};
+  SW_ASSIGN_OR_RETURN(const Reservation reservation, context.reserver.ReserveReplica(placement));
+  const RepairStep step{.kind = RepairStep::Kind::kReplace,
+                        .volume = std::make_shared<pb::VolumeRecord>(volume),
+                        .replica = reservation->location,
+                        .old_replica_id = (*old_replica)->replica_id(),
+                        .reason = "requested"};
+  return ExecuteRepairStep(context, step, request.request_id());
 }
 
 absl::StatusOr<admin::Volume> ChangeLayout(const ControllerContext& context, const std::string& name,
@@ -98,8 +99,7 @@ absl::StatusOr<admin::Volume> MoveVolume(const ControllerContext& context,
   while (true) {
     SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
     if (WasRequestApplied(volume, request.request_id())) return DescribeUpdatedVolume(context, volume);
-    SW_ASSIGN_OR_RETURN(const RepairStep step, PlanMove(context, volume, request));
-    const absl::StatusOr<pb::VolumeRecord> moved = ExecuteRepairStep(context, step, request.request_id());
+    const absl::StatusOr<pb::VolumeRecord> moved = StartMove(context, volume, request);
     if (moved.ok()) return DescribeUpdatedVolume(context, *moved);
     if (!absl::IsAborted(moved.status())) return moved.status();
   }

@@ -30,7 +30,7 @@ absl::Status RestoreDetector::RecordRestore(const std::string& reason, uint64_t 
 }
 
 absl::StatusOr<bool> RestoreDetector::CheckMark(const std::string& node, const pb::ControlMark& mark,
-                                        int64_t known_revision) {
+                                                int64_t known_revision) {
   SW_ASSIGN_OR_RETURN(const Start start, GetStart());
   // Comparing an old mark with the start keeps new writes from overtaking it.
   if (mark.unix_milliseconds() + kMaxClockSkewMilliseconds < start.mark.unix_milliseconds()) {
@@ -39,9 +39,10 @@ absl::StatusOr<bool> RestoreDetector::CheckMark(const std::string& node, const p
     SW_ASSIGN_OR_RETURN(known_revision, client_.ReadRevision());
   }
   if (mark.revision() <= known_revision) return false;
-SW_RETURN_IF_ERROR(RecordRestore(
-      fmt::format("{} has seen revision {}, and etcd had {}", node, mark.revision(), known_revision), mark.unix_milliseconds()));
-return true;
+  SW_RETURN_IF_ERROR(RecordRestore(
+      fmt::format("{} has seen revision {}, and etcd had {}", node, mark.revision(), known_revision),
+      mark.unix_milliseconds()));
+  return true;
 }
 
 absl::Status RestoreDetector::CheckStartupDelay(uint64_t created_unix_milliseconds) {

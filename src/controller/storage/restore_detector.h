@@ -15,9 +15,10 @@ class RestoreDetector {
   // lost history is known to have existed.
   absl::Status RecordRestore(const std::string& reason, uint64_t evidence_unix_milliseconds);
 
-  // Records a restore, and returns true, if `node` holds a mark that etcd's history does not include. `known_revision` is any
-  // revision of that history.
-  absl::StatusOr<bool> CheckMark(const std::string& node, const pb::ControlMark& mark, int64_t known_revision);
+  // Records a restore, and returns true, if `node` holds a mark that etcd's history does not include.
+  // `known_revision` is any revision of that history.
+  absl::StatusOr<bool> CheckMark(const std::string& node, const pb::ControlMark& mark,
+                                 int64_t known_revision);
 
   // A controller that starts on a restored etcd learns of it only from the nodes' marks. So until they have
   // had time to report, this refuses to act on a record that was created before the controller started.

@@ -11,7 +11,8 @@ TEST(GrantsTest, GrantReturnsAndClearsCleanFlagOncePerSession) {
   const pb::Grant first = AttachTestHost(volume, "host0");
   EXPECT_TRUE(first.clean());
   EXPECT_EQ(first.generation(), kTestTime);
-  EXPECT_EQ(GrantVolume(volume, MakeAcquireRequest("host0", 10), kTestTime + 5)->DebugString(), first.DebugString());
+  EXPECT_EQ(GrantVolume(volume, MakeAcquireRequest("host0", 10), kTestTime + 5)->DebugString(),
+            first.DebugString());
 
   const pb::Grant second = *GrantVolume(volume, MakeAcquireRequest("host0", 11), /*unix_milliseconds=*/1);
   EXPECT_FALSE(second.clean());
@@ -30,7 +31,8 @@ TEST(GrantsTest, OtherHostCanNeitherAcquireNorReport) {
   pb::VolumeRecord volume = MakeTestVolume();
   const pb::MembershipRecord record = MakeMembership(AttachTestHost(volume, "host0").generation(), 1, {1});
   const std::string original = volume.DebugString();
-  EXPECT_TRUE(absl::IsPermissionDenied(GrantVolume(volume, MakeAcquireRequest("host1", 20), kTestTime).status()));
+  EXPECT_TRUE(
+      absl::IsPermissionDenied(GrantVolume(volume, MakeAcquireRequest("host1", 20), kTestTime).status()));
   EXPECT_TRUE(absl::IsPermissionDenied(FetchMembership(volume, "host1", record.generation()).status()));
   EXPECT_TRUE(absl::IsPermissionDenied(StoreMembership(volume, "host1", record)));
   EXPECT_TRUE(absl::IsPermissionDenied(StoreDetachReport(volume, "host1", record)));
@@ -41,7 +43,8 @@ TEST(GrantsTest, OlderGenerationIsDeniedAndUnknownOneIsRetried) {
   pb::VolumeRecord volume = MakeTestVolume();
   const uint64_t old_generation = AttachTestHost(volume, "host0").generation();
   AttachTestHost(volume, "host0");
-  EXPECT_TRUE(absl::IsPermissionDenied(StoreDetachReport(volume, "host0", MakeMembership(old_generation, 9, {1}))));
+  EXPECT_TRUE(
+      absl::IsPermissionDenied(StoreDetachReport(volume, "host0", MakeMembership(old_generation, 9, {1}))));
   EXPECT_TRUE(absl::IsUnavailable(FetchMembership(volume, "host0", volume.generation() + 1).status()));
   EXPECT_FALSE(volume.clean());
 }
@@ -51,7 +54,8 @@ TEST(GrantsTest, StoredVersionOnlyRises) {
   const uint64_t generation = AttachTestHost(volume, "host0").generation();
   EXPECT_TRUE(StoreMembership(volume, "host0", MakeMembership(generation, 2, {1, 2})).ok());
   EXPECT_TRUE(StoreMembership(volume, "host0", MakeMembership(generation, 2, {1, 2})).ok());
-  EXPECT_TRUE(absl::IsFailedPrecondition(StoreMembership(volume, "host0", MakeMembership(generation, 1, {1}))));
+  EXPECT_TRUE(
+      absl::IsFailedPrecondition(StoreMembership(volume, "host0", MakeMembership(generation, 1, {1}))));
 
   EXPECT_TRUE(StoreDetachReport(volume, "host0", MakeMembership(generation, 1, {1})).ok());
   EXPECT_TRUE(volume.clean());

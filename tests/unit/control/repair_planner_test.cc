@@ -132,7 +132,8 @@ TEST(ScrubScheduleTest, UsesEachServerOnceAndStartsWithMostOverdue) {
   volumes[0].mutable_last_scrub()->set_unix_milliseconds(kTestTime + 1);
   const FleetSnapshot fleet = MakeTestFleet(5, 1, volumes);
   EXPECT_THAT(PlanScrubs(fleet, {}, 1s, kTestTime + 999), testing::IsEmpty());
-  EXPECT_THAT(PlanScrubs(fleet, {}, 1s, kTestTime + 2000), testing::ElementsAre(fleet.volumes[1], fleet.volumes[2]));
+  EXPECT_THAT(PlanScrubs(fleet, {}, 1s, kTestTime + 2000),
+              testing::ElementsAre(fleet.volumes[1], fleet.volumes[2]));
   EXPECT_THAT(PlanScrubs(fleet, {500}, 1s, kTestTime + 2000), testing::ElementsAre(fleet.volumes[2]));
 }
 

@@ -63,7 +63,8 @@ TEST_F(RestoreTest, VanishedMemberStaysInSet) {
   ListServer(1, 2, MakeMembership(9, 1, {1, 2}));
   ListServer(2);
   ASSERT_TRUE(VerifyVolume().ok());
-  EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(1, 2)) << "it may have ejected replica 2";
+  EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(1, 2))
+      << "it may have ejected replica 2";
 }
 
 TEST_F(RestoreTest, RecoversVolumeFromLabels) {

@@ -41,12 +41,14 @@ inline pb::AcquireVolumeRequest MakeAcquireRequest(const std::string& host, uint
   return request;
 }
 
-inline pb::Grant AttachTestHost(pb::VolumeRecord& volume, const std::string& host, AttachKind kind = AttachKind::kTakeover) {
+inline pb::Grant AttachTestHost(pb::VolumeRecord& volume, const std::string& host,
+                                AttachKind kind = AttachKind::kTakeover) {
   SW_CHECK(AssignHost(volume, host, kind, kTestTime).ok());
   return GrantVolume(volume, MakeAcquireRequest(host, volume.session().session_id() + 10), kTestTime).value();
 }
 
-inline pb::MembershipRecord MakeMembership(uint64_t generation, uint64_t epoch, const std::vector<ReplicaId>& replica_ids) {
+inline pb::MembershipRecord MakeMembership(uint64_t generation, uint64_t epoch,
+                                           const std::vector<ReplicaId>& replica_ids) {
   pb::MembershipRecord record;
   record.set_generation(generation);
   record.set_epoch(epoch);
@@ -55,11 +57,13 @@ inline pb::MembershipRecord MakeMembership(uint64_t generation, uint64_t epoch, 
 }
 
 inline absl::Status ReportMembers(pb::VolumeRecord& volume, const std::vector<ReplicaId>& replica_ids) {
-  return StoreMembership(volume, volume.owner_host(), MakeMembership(volume.generation(), volume.membership().epoch() + 1, replica_ids));
+  return StoreMembership(volume, volume.owner_host(),
+                         MakeMembership(volume.generation(), volume.membership().epoch() + 1, replica_ids));
 }
 
 // Servers with disks of 1 TiB, and host0, all up.
-inline FleetSnapshot MakeTestFleet(int server_count, int disk_count = 1, const std::vector<pb::VolumeRecord>& volumes = {}) {
+inline FleetSnapshot MakeTestFleet(int server_count, int disk_count = 1,
+                                   const std::vector<pb::VolumeRecord>& volumes = {}) {
   FleetSnapshot fleet;
   for (int server_index = 0; server_index < server_count; ++server_index) {
     const auto server = std::make_shared<pb::ServerRecord>();
