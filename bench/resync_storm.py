@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable, Iterator, Optional, Sequence
 
-from harness import Cluster, LoadReport
+from harness import Cluster, LoadReport, wait_until
 from harness.benchmark import Summary, create_argument_parser, log_progress
 from harness.metrics import scrape_metrics
 from harness.reference_scenario import (SHARED_SERVER, add_scenario_arguments, describe_scenario,
@@ -95,6 +95,12 @@ def count_written_bytes(history_file: Path, start_time: float, end_time: float) 
     return BLOCK_SIZE * sum(map(len, blocks.values()))
 
 
+def list_rejoin_times(cluster: Cluster) -> list[float]:
+    """Returns the Unix time of each volume's last rejoin."""
+    events = cluster.run_json("events", "--kind", "replica_rejoined", "--limit", 0)
+    return list({event["volume"]: event["unix_microseconds"] / 1e6 for event in events}.values())
+
+
 def add_limit_requirements(summary: Summary, samples: dict[str, list[Sample]], bandwidth: int) -> None:
     counters: dict[str, Callable[[Sample], float]] = {"requests": lambda sample: sample.request_bytes,
                                                       "disk layer": lambda sample: sample.device_bytes}
@@ -129,13 +135,15 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
             load.start_phase("resync")
             thaw_time, thaw_unix_time = time.monotonic(), time.time()
             cluster.run("fault", "clear", SHARED_SERVER)
-            cluster.wait_until_healthy(timeout=900)
+            # Polling the volume list would query every host, and so disturb the guests' latency.
+            wait_until(lambda: len(list_rejoin_times(cluster)) == arguments.volumes, "all replicas rejoin",
+                       timeout=900, interval=1)
             load.start_phase("healthy")
             time.sleep(arguments.steady_seconds)
         load.drain_requests()
+        cluster.wait_until_healthy()
         target = cluster.list_servers()[SHARED_SERVER]
-        rejoin_seconds = {event["volume"]: event["unix_microseconds"] / 1e6 - thaw_unix_time
-                          for event in cluster.run_json("events", "--kind", "replica_rejoined", "--limit", 0)}
+        rejoin_seconds = [rejoin_time - thaw_unix_time for rejoin_time in list_rejoin_times(cluster)]
         log_progress(f"reading back from {SHARED_SERVER} alone")
         cluster.run("cluster", "kill", *scenario.peer_servers)
         load.read_back()
@@ -154,10 +162,10 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     summary.add_figure("distinct blocks written in the freeze, MiB", written_bytes / MIB,
                        f"{shortest_seconds:.1f} s at the limit")
     summary.add_target("bytes copied, % of those", 100 * target["resync_bytes_total"] / written_bytes, 125)
-    summary.add_target("from the thaw until all are healthy, s", max(rejoin_seconds.values()),
+    summary.add_target("from the thaw until all are healthy, s", max(rejoin_seconds),
                        round(1.5 * shortest_seconds + 5, 1))
-    summary.add_figure("mean time degraded after the thaw, s", statistics.mean(rejoin_seconds.values()),
-                       f"median {statistics.median(rejoin_seconds.values()):.1f}")
+    summary.add_figure("mean time degraded after the thaw, s", statistics.mean(rejoin_seconds),
+                       f"median {statistics.median(rejoin_seconds):.1f}")
     return summary
 
 
