@@ -87,6 +87,12 @@ void ExtentMap::ForEachExtent(ReplicaNumber replica_number, ByteRange range,
   }
 }
 
+uint64_t ExtentMap::GetOffsetAfterExtents(ReplicaNumber replica_number, size_t extent_count) const {
+  const auto replica = extents_.find(replica_number);
+  if (replica == extents_.end() || replica->second.size() <= extent_count) return kMaxVolumeSize;
+  return std::next(replica->second.begin(), extent_count)->first * layout_.extent_size;
+}
+
 std::vector<ByteRange> ExtentMap::GetValidRanges(ReplicaNumber replica_number, ByteRange range) const {
   std::vector<ByteRange> ranges;
   const uint64_t unit_size = layout_.GetUnitSize();

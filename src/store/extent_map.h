@@ -20,8 +20,8 @@ class ExtentMap {
   ExtentTable& table() { return table_; }
   ExtentAllocator& allocator() { return allocator_; }
 
-  // Builds the map from the loaded table. Drops the entries that only an unfinished checkpoint can have left,
-  // and which replay restores: those of unknown replicas, and a second extent for one offset.
+  // Builds the map from the loaded table. Drops the entries of unknown replicas, and a second extent for one
+  // offset. If an unfinished checkpoint wrote them, replay restores them.
   absl::Status IndexTable(std::span<const ReplicaNumber> replica_numbers);
   // Makes `extent` the one that holds `offset`, as a replayed record says.
   absl::Status ClaimExtent(ReplicaNumber replica_number, uint64_t offset, ExtentIndex extent);
@@ -32,6 +32,10 @@ class ExtentMap {
   // Calls `visit`, which may release the extent, with each mapped part of `range` in ascending order.
   void ForEachExtent(ReplicaNumber replica_number, ByteRange range,
                      absl::FunctionRef<void(ByteRange, ExtentIndex)> visit) const;
+
+  // The end of a range from 0 that holds the replica's first `extent_count` extents; kMaxVolumeSize if that
+  // is all.
+  uint64_t GetOffsetAfterExtents(ReplicaNumber replica_number, size_t extent_count) const;
 
   // The parts of `range` that are in valid units, sorted and disjoint.
   std::vector<ByteRange> GetValidRanges(ReplicaNumber replica_number, ByteRange range) const;

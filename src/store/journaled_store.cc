@@ -10,6 +10,7 @@ namespace sidewinder {
 namespace {
 
 constexpr uint64_t kMaxTransferSize = kMiB;
+constexpr Duration kReleaseInterval = 2ms;
 // Metadata is ordered as one byte after the data.
 constexpr ByteRange kMetadataRange{kMaxVolumeSize, 1};
 constexpr ByteRange kWholeReplicaRange{0, kMetadataRange.end()};
@@ -52,8 +53,10 @@ JournaledStore::JournaledStore(EventLoop& loop, Disk& disk, std::unique_ptr<Stor
     handles_[replica.replica_id] = {replica.replica_id, replica_number, &replica};
   }
   state_->disk.RetryOnError([this](const absl::Status& status) { HandleDiskError(status); });
-  state_->cache.SetSpaceCallback([this] { AdmitWaitingRequests(); });
+  state_->cache.SetClient({[this] { AdmitWaitingRequests(); },
+                           [this] { return pipeline_.mutations().size() + waiting_data_.size(); }});
   trimmer_.StartTrimming();
+  ScheduleExtentRelease();
 }
 
 StoreUsage JournaledStore::GetUsage() const {
@@ -94,7 +97,11 @@ std::vector<ByteRange> JournaledStore::GetIntentRanges(ReplicaId replica_id) con
 std::vector<ByteRange> JournaledStore::GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const {
   const ReplicaHandle& handle = GetHandle(replica_id);
   std::vector<ByteRange> parts = state_->extents.GetValidRanges(handle.replica_number, range);
-  handle.order.ForEachOverlap(range, [&](ByteRange part, const Mutation&) { parts.push_back(part); });
+  for (const Mutation& mutation : pipeline_.mutations()) {
+    if (mutation.handle == &handle && mutation.IsWrite() && mutation.range.Overlaps(range)) {
+      parts.push_back(IntersectRanges(mutation.range, range));
+    }
+  }
   std::ranges::sort(parts, {}, &ByteRange::offset);
   std::vector<ByteRange> ranges;
   for (const ByteRange part : parts) AppendRange(ranges, part);
@@ -282,11 +289,21 @@ void JournaledStore::HandleApplied(const Mutation& mutation) {
     const auto replica = state_->replicas.find(handle.replica_number);
     handle.replica = replica == state_->replicas.end() ? nullptr : &replica->second;
     if (handle.replica == nullptr && handle.order.IsEmpty()) handles_.erase(ReplicaId{handle.replica_id});
+    ScheduleExtentRelease();
   }
   checkpoints_.HandleChange();
   for (BlockedRead& read : std::exchange(blocked_reads_, {})) {
     Read(read.replica_id, read.range, read.traffic_class, std::move(read.callback));
   }
+}
+
+void JournaledStore::ScheduleExtentRelease() {
+  if (state_->deleted_replicas.empty() || release_timer_.IsPending()) return;
+  release_timer_.Start(kReleaseInterval, [this] {
+    ReleaseDeletedExtents(*state_);
+    checkpoints_.HandleChange();
+    ScheduleExtentRelease();
+  });
 }
 
 // What waits could otherwise wait for as long as the disk keeps failing.

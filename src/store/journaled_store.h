@@ -76,6 +76,7 @@ class JournaledStore final : public Store {
   absl::Status PlanMetadata(const Request& request, Mutation& mutation);
   absl::Status AddHandle(ReplicaId replica_id);
   void HandleApplied(const Mutation& mutation);
+  void ScheduleExtentRelease();
   void HandleDiskError(const absl::Status& status);
 
   EventLoop& loop_;
@@ -88,6 +89,7 @@ class JournaledStore final : public Store {
   ReplicaReader reader_;
   ExtentTrimmer trimmer_;
   CheckpointScheduler checkpoints_;
+  Timer release_timer_{loop_};
   // The caller's own limits bound these three.
   std::list<Request> waiting_metadata_;
   std::list<Request> waiting_data_;

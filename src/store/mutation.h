@@ -39,6 +39,8 @@ struct Mutation {
   absl::InlinedVector<Mutation*, 2> successors;
   uint64_t failure_number = 0;  // The last failure of this mutation or of one before it, or 0.
   std::list<Mutation>::iterator position;
+
+  bool IsWrite() const { return entries.front().record.HasExtent(); }
 };
 
 }  // namespace sidewinder

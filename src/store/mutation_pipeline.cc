@@ -72,7 +72,7 @@ void MutationPipeline::ApplyMutation(Mutation& mutation) {
     if (entry.record.HasExtent()) state_.extents.UnpinExtent(entry.record.extent);
     sequences_.MarkCompleted(entry.record.sequence);
   }
-  if (PrefersDirectWrite(mutation) && mutation.entries.front().record.HasExtent()) {
+  if (PrefersDirectWrite(mutation) && mutation.IsWrite()) {
     mutation.handle->replica->intent.MarkDurable(mutation.entries.front().record.GetIntentRange());
   }
   mutation.handle->order.RemoveWrite(mutation.range, &mutation);

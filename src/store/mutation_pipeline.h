@@ -18,6 +18,7 @@ class MutationPipeline {
   void SubmitMutation(Mutation mutation);
 
   bool AcceptsDirectWrites() const { return unconfirmed_count_ < journal_.GetMaxUnconfirmedCount(); }
+  const std::list<Mutation>& mutations() const { return mutations_; }
   uint64_t GetMarkSequence() const { return durable_records_.GetMarkSequence(); }
 
  private:

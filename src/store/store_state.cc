@@ -6,6 +6,7 @@ namespace sidewinder {
 namespace {
 
 constexpr uint64_t kMaxCacheSize = 128 * kMiB;
+constexpr size_t kExtentsPerReleaseStep = 2048;
 
 // The parts of the first and the last unit that a first write leaves out must not show the extent's old data.
 void ZeroUnitRemainders(StoreState& state, ByteRange range, ExtentIndex extent) {
@@ -63,6 +64,14 @@ StoreState::StoreState(EventLoop& loop, Disk& raw_disk, Superblock decoded_super
       cache(disk, std::min(kMaxCacheSize, layout.GetJournalSize() / 2)),
       extents(layout, superblock.checksum_seed) {}
 
+void ReleaseDeletedExtents(StoreState& state) {
+  if (state.deleted_replicas.empty()) return;
+  const ReplicaNumber replica_number = state.deleted_replicas.back();
+  const uint64_t end = state.extents.GetOffsetAfterExtents(replica_number, kExtentsPerReleaseStep);
+  ZeroRange(state, replica_number, {0, end});
+  if (end == kMaxVolumeSize) state.deleted_replicas.pop_back();
+}
+
 void ApplyEntry(StoreState& state, const JournalEntry& entry) {
   const JournalRecord& record = entry.record;
   if (record.type == RecordType::kCreateReplica) {
@@ -84,7 +93,8 @@ void ApplyEntry(StoreState& state, const JournalEntry& entry) {
       return;
     case RecordType::kDeleteReplica:
       state.replicas.erase(replica);
-      return ZeroRange(state, record.replica_number, {0, kMaxVolumeSize});
+      state.deleted_replicas.push_back(record.replica_number);
+      return ReleaseDeletedExtents(state);
     case RecordType::kConfirm:
       return;
   }

@@ -30,11 +30,16 @@ struct StoreState {
   ExtentMap extents;
   std::map<ReplicaNumber, StoredReplica> replicas;
   ReplicaNumber last_replica_number = 0;
+  std::vector<ReplicaNumber> deleted_replicas;  // They still have extents. A mount releases those too.
 
   uint64_t checkpoint_number = 0;
   uint64_t journal_seed = 0;
   std::vector<WriteMark> mounts;  // Ends with the current mount, whose sequence is 0.
 };
+
+// Releases a bounded number of extents of `deleted_replicas`. Releasing a whole replica at once could block
+// the event loop for longer than the stall timeout.
+void ReleaseDeletedExtents(StoreState& state);
 
 // Gives a durable record its effect, other than its intent. Normal operation and replay both use it, so they
 // cannot disagree. Overlapping records must be applied in order of sequence, and the record's extent must be

@@ -11,6 +11,7 @@ constexpr uint64_t kGroupSize = 64 * kBlockSize;
 // Write-back starts at this fraction of the capacity. The delay merges hot and adjacent blocks.
 constexpr size_t kStartDivisor = 32;
 constexpr size_t kBaseConcurrency = 4;
+constexpr size_t kMaxIdleConcurrency = 64;
 constexpr double kFullConcurrency = 2048;
 
 const Buffer& GetZeroBlock() {
@@ -130,7 +131,11 @@ void WriteBackCache::UnlockRange(ByteRange range) {
 
 size_t WriteBackCache::GetConcurrency() const {
   const double fill_ratio = std::min(1.0, static_cast<double>(blocks_.size()) / capacity_block_count_);
-  return std::max<size_t>(min_concurrency_, kBaseConcurrency + kFullConcurrency * fill_ratio * fill_ratio);
+  const size_t backlog_limit = kBaseConcurrency + kFullConcurrency * fill_ratio * fill_ratio;
+  // Keeping up never takes more than a read and a write per outstanding write. So the caller's limit on its
+  // requests also limits the queue at the device.
+  const size_t demand_limit = kMaxIdleConcurrency + 2 * client_.count_outstanding_writes();
+  return std::max(min_concurrency_, std::min(backlog_limit, demand_limit));
 }
 
 void WriteBackCache::StartWriteBack() {
@@ -229,7 +234,7 @@ void WriteBackCache::FinishOperation(ByteRange range) {
     block.oldest_drain_count = block.dirty_drain_count;
     dirty_offsets_.insert(delays_drain ? dirty_offsets_.begin() : dirty_offsets_.end(), offset);
   }
-  if (was_full && !IsFull() && on_space_available_) on_space_available_();
+  if (was_full && !IsFull()) client_.on_space_available();
   StartWriteBack();
 }
 

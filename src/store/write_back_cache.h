@@ -24,10 +24,14 @@ struct CachedBlock {
 // guest requests, and still keeps up with them on a disk with high latency.
 class WriteBackCache {
  public:
+  struct Client {
+    Task on_space_available = [] {};  // Runs whenever IsFull() becomes false through write-back.
+    absl::AnyInvocable<size_t() const> count_outstanding_writes = [] { return 0; };
+  };
+
   WriteBackCache(RetryingDisk& disk, uint64_t capacity_bytes);
 
-  // `on_space_available` runs whenever IsFull() becomes false through write-back.
-  void SetSpaceCallback(Task on_space_available) { on_space_available_ = std::move(on_space_available); }
+  void SetClient(Client client) { client_ = std::move(client); }
   bool IsFull() const { return blocks_.size() >= capacity_block_count_; }
 
   // `blocks` holds the blocks that `range` touches. Neither call starts any I/O.
@@ -80,7 +84,7 @@ class WriteBackCache {
 
   RetryingDisk& disk_;
   const size_t capacity_block_count_;
-  Task on_space_available_;
+  Client client_;
 
   BlockMap blocks_;                     // By offset.
   GroupMap groups_;                     // By offset / kGroupSize.

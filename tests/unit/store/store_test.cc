@@ -170,6 +170,23 @@ TEST_F(StoreTest, ZeroingTheWholeAddressSpaceFreesEveryExtent) {
   EXPECT_TRUE(IsFilledWith(kReplica, {kTiB, kBlockSize}, 0));
 }
 
+TEST_F(StoreTest, ReleasesTheExtentsOfALargeReplicaInSteps) {
+  for (const ReplicaId replica_id : {8, 9}) {
+    ASSERT_TRUE(CreateReplica(replica_id).ok());
+    for (uint64_t index = 0; index < 5000; ++index) {
+      store->Write(replica_id, index * kMiB, CreateFilledBuffer(kBlockSize, 1), {}, TimeRequest());
+    }
+  }
+  ASSERT_TRUE(DeleteReplica(8).ok());
+  EXPECT_GT(store->GetUsage().allocated_bytes, 5000 * kMinExtentSize);
+  scheduler.RunFor(20s);
+  EXPECT_EQ(store->GetUsage().allocated_bytes, 5000 * kMinExtentSize);
+  ASSERT_TRUE(DeleteReplica(9).ok());
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  EXPECT_EQ(store->GetUsage().allocated_bytes, 0);
+}
+
 TEST_F(StoreTest, DelayedReadNeverSeesTheNextOwnerOfItsExtent) {
   WriteSequentially(kMinExtentSize, kMinExtentSize);
   ASSERT_TRUE(CreateReplica(8).ok());
