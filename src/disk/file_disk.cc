@@ -12,7 +12,7 @@ namespace sidewinder {
 namespace {
 
 // Also the number of kernel workers that a blocked disk can occupy.
-constexpr int kMaxOperationsInFlight = 1024;
+constexpr int kMaxOperationsInFlight = 256;
 constexpr uint64_t kMaxZeroBufferSize = kMiB;
 constexpr int kPunchHoleMode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
 

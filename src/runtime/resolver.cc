@@ -13,8 +13,7 @@ void Resolver::Resolve(const std::string& address) {
       inbox->Post(std::bind_front(handle_result, ResolveAddress(address)));
     });
   }
-  if (entry.result.ok())
-    loop_.Post(scope_.Bind([this, address, &entry] { callback_(address, entry.result); }));
+  if (entry.result.ok()) callback_(address, entry.result);
 }
 
 void Resolver::HandleLookupResult(const std::string& address, const Result& result) {

@@ -20,7 +20,7 @@ class Resolver {
 
   Resolver(UringEventLoop& loop, Callback callback) : loop_(loop), callback_(std::move(callback)) {}
 
-  // Causes at least one later callback for `address`.
+  // Causes at least one callback for `address`, inside this call if the result is known.
   void Resolve(const std::string& address);
 
  private:

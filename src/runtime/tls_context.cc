@@ -29,6 +29,8 @@ absl::StatusOr<std::shared_ptr<SSL_CTX>> LoadContext(const TlsFilePaths& paths) 
   SSL_CTX* context = owner.get();
   SW_CHECK(context != nullptr);
   TlsSession::ConfigureContext(*context);
+  // Not left to the system configuration: P-384 or P-521 would multiply the CPU time of a handshake.
+  SW_CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // The peer has the CA certificate already, and parsing it is a large part of a handshake.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);

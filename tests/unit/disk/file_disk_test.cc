@@ -103,7 +103,9 @@ class FrozenFileSystemTest : public testing::Test {
             "mkdir mount && truncate -s 64M image && mkfs.ext4 -q image && mount -o loop image mount"))
       GTEST_SKIP() << "requires the privilege to mount a loop device";
   }
-  void TearDown() override { if (!IsSkipped()) RunCommand("umount -l mount"); }
+  void TearDown() override {
+    if (!IsSkipped()) RunCommand("umount -l mount");
+  }
 
   bool RunCommand(const std::string& command) const {
     return std::system(fmt::format("cd '{}' && {}", (directory_ / ".").string(), command).c_str()) == 0;
