@@ -75,26 +75,19 @@ void DiskPool::AcceptConnection(DiskId disk_id, EstablishedSocket socket) {
 }
 
 pb::ServerReport DiskPool::GetReport() {
+  const MonotonicTime deadline = MonotonicTime::clock::now() + kSnapshotTimeout;
+  std::vector<uint64_t> snapshot_numbers;
+  for (const auto& worker : workers_) snapshot_numbers.push_back(worker->RequestSnapshot());
   pb::ServerReport report;
-  for (DiskSnapshot& snapshot : TakeSnapshots()) {
-    report.set_guest_bytes_total(report.guest_bytes_total() + snapshot.report.guest_bytes_total());
-    report.set_resync_bytes_total(report.resync_bytes_total() + snapshot.report.resync_bytes_total());
-    *report.add_disks() = std::move(snapshot.report);
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    pb::DiskReport& disk = *report.add_disks();
+    disk = workers_[index]->WaitForSnapshot(snapshot_numbers[index], deadline);
+    report.set_guest_bytes_total(report.guest_bytes_total() + disk.guest_bytes_total());
+    report.set_resync_bytes_total(report.resync_bytes_total() + disk.resync_bytes_total());
   }
   report.set_bandwidth_bytes_per_second(group_.GetServerBandwidth());
   report.set_background_fraction(group_.GetBackgroundFraction());
   return report;
-}
-
-std::vector<DiskSnapshot> DiskPool::TakeSnapshots() {
-  const MonotonicTime deadline = MonotonicTime::clock::now() + kSnapshotTimeout;
-  std::vector<uint64_t> snapshot_numbers;
-  for (const auto& worker : workers_) snapshot_numbers.push_back(worker->RequestSnapshot());
-  std::vector<DiskSnapshot> snapshots;
-  for (size_t index = 0; index < workers_.size(); ++index) {
-    snapshots.push_back(workers_[index]->WaitForSnapshot(snapshot_numbers[index], deadline));
-  }
-  return snapshots;
 }
 
 }  // namespace sidewinder

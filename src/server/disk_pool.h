@@ -26,9 +26,8 @@ class DiskPool {
   // Does not block.
   void AcceptConnection(DiskId disk_id, EstablishedSocket socket);
 
-  // Both return promptly, with older data for a disk whose thread is blocked.
+  // Returns promptly, with older data for a disk whose thread is blocked.
   pb::ServerReport GetReport();
-  std::vector<DiskSnapshot> TakeSnapshots();
 
   DiskGroup& group() { return group_; }
   DiskWorker& GetWorker(uint32_t disk_index) { return *workers_.at(disk_index); }

@@ -68,12 +68,11 @@ uint64_t DiskWorker::RequestSnapshot() {
   return snapshot_number;
 }
 
-DiskSnapshot DiskWorker::WaitForSnapshot(uint64_t snapshot_number, MonotonicTime deadline) {
+pb::DiskReport DiskWorker::WaitForSnapshot(uint64_t snapshot_number, MonotonicTime deadline) {
   std::unique_lock lock(mutex_);
   const bool is_current =
       snapshot_updated_.wait_until(lock, deadline, [&] { return snapshot_count_ >= snapshot_number; });
-  DiskSnapshot snapshot = snapshot_;
-  pb::DiskReport& report = snapshot.report;
+  pb::DiskReport report = snapshot_;
   report.set_index(disk_index_);
   report.set_path(GetPath());
   if (mount_result_ && !mount_result_->ok()) {
@@ -83,7 +82,7 @@ DiskSnapshot DiskWorker::WaitForSnapshot(uint64_t snapshot_number, MonotonicTime
              deadline - *snapshot_request_time_ >= kThreadStallDuration) {
     report.set_state(pb::DiskReport::STALLED);
   }
-  return snapshot;
+  return report;
 }
 
 std::optional<absl::Status> DiskWorker::GetMountResult() const {
@@ -132,7 +131,7 @@ void DiskWorker::HandleStateChange() {
 
 void DiskWorker::UpdateSnapshot() {
   const std::lock_guard lock(mutex_);
-  if (resources_.service) snapshot_ = {resources_.service->GetReport(), resources_.service->ListReplicas()};
+  if (resources_.service) snapshot_ = resources_.service->GetReport();
   ++snapshot_count_;
   snapshot_request_time_.reset();
   snapshot_updated_.notify_all();

@@ -12,11 +12,6 @@
 
 namespace sidewinder {
 
-struct DiskSnapshot {
-  pb::DiskReport report;
-  std::vector<pb::StoredReplica> replicas;
-};
-
 // The thread that owns one disk, from opening it onwards. The kernel may block that thread for as long as the
 // disk is frozen, so no method other than Stop waits for it without a deadline. Thread-safe.
 class DiskWorker {
@@ -44,7 +39,7 @@ class DiskWorker {
   uint64_t RequestSnapshot();
   // After `deadline`, returns the previous snapshot, with the state STALLED if the thread has been blocked
   // for a second.
-  DiskSnapshot WaitForSnapshot(uint64_t snapshot_number, MonotonicTime deadline);
+  pb::DiskReport WaitForSnapshot(uint64_t snapshot_number, MonotonicTime deadline);
 
   // Empty until the mount has ended.
   std::optional<absl::Status> GetMountResult() const;
@@ -63,7 +58,7 @@ class DiskWorker {
 
   mutable std::mutex mutex_;  // Guards this group. Never held during I/O.
   std::condition_variable snapshot_updated_;
-  DiskSnapshot snapshot_;
+  pb::DiskReport snapshot_;
   uint64_t snapshot_count_ = 0;
   std::optional<MonotonicTime> snapshot_request_time_;
   std::optional<absl::Status> mount_result_;

@@ -15,11 +15,12 @@ absl::Status Authorize(const grpc::ServerContext& context) {
   return RequireRole(context, {Role::kController, Role::kAdmin});
 }
 
-absl::Status WaitForResult(const grpc::ServerContext& context, std::future<absl::Status>& result) {
+template <typename Result>
+absl::Status WaitUntilReady(const grpc::ServerContext& context, const std::future<Result>& result) {
   while (result.wait_for(50ms) != std::future_status::ready) {
     if (context.IsCancelled()) return absl::DeadlineExceededError("the disk has not answered");
   }
-  return result.get();
+  return absl::OkStatus();
 }
 
 class ServerRpcService final : public pb::ServerService::Service {
@@ -48,12 +49,7 @@ class ServerRpcService final : public pb::ServerService::Service {
 
   grpc::Status ListReplicas(grpc::ServerContext* context, const pb::ListReplicasRequest*,
                             pb::ListReplicasReply* reply) override {
-    const absl::Status status = Authorize(*context);
-    if (!status.ok()) return ToGrpcStatus(status);
-    for (const DiskSnapshot& snapshot : disks_.TakeSnapshots()) {
-      reply->mutable_replicas()->Add(snapshot.replicas.begin(), snapshot.replicas.end());
-    }
-    return grpc::Status::OK;
+    return ToGrpcStatus(CollectReplicas(*context, *reply));
   }
 
   grpc::Status GetServerReport(grpc::ServerContext* context, const pb::GetServerReportRequest*,
@@ -85,7 +81,22 @@ class ServerRpcService final : public pb::ServerService::Service {
       (*resources.service.*method)(request,
                                    [promise](const absl::Status& status) { promise->set_value(status); });
     }));
-    return WaitForResult(context, result);
+    SW_RETURN_IF_ERROR(WaitUntilReady(context, result));
+    return result.get();
+  }
+
+  absl::Status CollectReplicas(const grpc::ServerContext& context, pb::ListReplicasReply& reply) {
+    SW_RETURN_IF_ERROR(Authorize(context));
+    for (uint32_t index = 0; index < config_.disk_paths.size(); ++index) {
+      if (disks_.group().GetMember(index).disk_id == 0) continue;
+      std::packaged_task task(
+          [](DiskWorker::Resources& resources) { return resources.service->ListReplicas(); });
+      auto replicas = task.get_future();
+      SW_RETURN_IF_ERROR(disks_.GetWorker(index).PostTask(std::move(task)));
+      SW_RETURN_IF_ERROR(WaitUntilReady(context, replicas));
+      for (pb::StoredReplica& replica : replicas.get()) *reply.add_replicas() = std::move(replica);
+    }
+    return absl::OkStatus();
   }
 
   absl::Status SetBackgroundFraction(const grpc::ServerContext& context, double fraction) {
@@ -114,23 +125,19 @@ class ServerRpcService final : public pb::ServerService::Service {
     SW_ASSIGN_OR_RETURN(const FaultCommand command, DecodeFaultRequest(request));
     spdlog::warn("injecting a fault: {}", request.ShortDebugString());
 
-    std::vector<std::future<absl::Status>> results;
+    const auto apply_command = [command](DiskWorker::Resources& resources) {
+      if (FaultInjectingDisk* disk = resources.fault_disk) {
+        command.fault ? disk->SetFault(*command.fault, command.duration) : disk->ClearFaults();
+      }
+    };
+    std::vector<std::future<void>> results;
     for (uint32_t index = 0; index < disk_count; ++index) {
       if (request.has_disk_index() && index != request.disk_index()) continue;
-      std::packaged_task<absl::Status(DiskWorker::Resources&)> task(
-          std::bind_front(ApplyFaultCommand, command));
+      std::packaged_task task(apply_command);
       results.push_back(task.get_future());
       SW_RETURN_IF_ERROR(disks_.GetWorker(index).PostTask(std::move(task)));
     }
-    absl::Status status;
-    for (std::future<absl::Status>& result : results) status.Update(WaitForResult(context, result));
-    return status;
-  }
-
-  static absl::Status ApplyFaultCommand(const FaultCommand& command, DiskWorker::Resources& resources) {
-    if (FaultInjectingDisk* disk = resources.fault_disk) {
-      command.fault ? disk->SetFault(*command.fault, command.duration) : disk->ClearFaults();
-    }
+    for (const std::future<void>& result : results) SW_RETURN_IF_ERROR(WaitUntilReady(context, result));
     return absl::OkStatus();
   }
 
