@@ -117,6 +117,10 @@ void SimulatedServer::ClearFaults() {
   for (uint32_t disk_index = 0; disk_index < media_.size(); ++disk_index) ClearDiskFaults(disk_index);
 }
 
+void SimulatedServer::PauseDisks(Duration duration) {
+  for (OpenDisk& disk : disks_) disk.disk->SetFault(FreezeFault{}, duration);
+}
+
 void SimulatedServer::FillDisk(uint32_t disk_index) {
   if (!IsRunning() || disks_[disk_index].service->GetDiskId() == 0 ||
       !filled_disk_indexes_.insert(disk_index).second)

@@ -28,6 +28,8 @@ class SimulatedServer final : public SimulatedNode {
   // The same for every disk.
   void SetFault(const DiskFault& fault, bool keeps_disks_healthy = false);
   void ClearFaults();
+  // Freezes every disk for `duration`, on top of other faults. Requires IsRunning(), and no timing checks.
+  void PauseDisks(Duration duration);
 
   // Allocates all free space of a mounted disk until ClearDiskFaults or a crash.
   void FillDisk(uint32_t disk_index);

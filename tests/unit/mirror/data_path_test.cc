@@ -1,0 +1,81 @@
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+using testing::IsEmpty;
+
+class DataPathTest : public Scenario {
+ protected:
+  // The wait lets the servers write their caches back, so that a read reaches the disk.
+  DataPathTest() {
+    Write();
+    world_.RunFor(60s);
+  }
+};
+
+TEST_F(DataPathTest, ReadsAreHedgedAroundAFrozenReplicaWithoutEjection) {
+  for (SimulatedServer& server : world_.servers()) {
+    server.SetFault(FreezeFault{});
+    for (int count = 0; count < 200; ++count) EXPECT_LT(Read(), 50ms);
+    server.ClearFaults();
+    world_.RunFor(1s);
+  }
+  EXPECT_GT(GetStatus().mirror_counters().hedged_read_count(), 0);
+  EXPECT_THAT(ListEjections(), IsEmpty());
+}
+
+TEST_F(DataPathTest, HedgingAddsFewReadsInABurst) {
+  Write({0, 4 * kMiB});
+  world_.RunFor(60s);
+  for (SimulatedServer& server : world_.servers()) server.SetFault(kReferenceBurst);
+  for (int count = 0; count < 3000; ++count) {
+    StartRead({count % 1024 * kBlockSize, kBlockSize});
+    world_.RunFor(5ms);
+  }
+  EXPECT_LT(GetStatus().mirror_counters().hedged_read_count(), 300);
+}
+
+TEST_F(DataPathTest, FailedReadIsServedByTheOtherReplicaAndRepaired) {
+  for (SimulatedServer& server : world_.servers()) {
+    server.SetFault(FailFault{OperationFilter::kReads});
+    Read();
+    server.ClearFaults();
+  }
+  EXPECT_GT(GetStatus().mirror_counters().repaired_read_count(), 0);
+  EXPECT_THAT(ListEjections(), IsEmpty());
+}
+
+TEST_F(DataPathTest, WriteThatFailsOnBothReplicasEjectsNeither) {
+  for (SimulatedServer& server : world_.servers()) server.SetFault(FailFault{});
+  const Request write = StartWrite();
+  ASSERT_FALSE(KeepsWaiting(write, 100ms));
+  EXPECT_FALSE(write->status->ok());
+  for (SimulatedServer& server : world_.servers()) server.ClearFaults();
+  ExpectEqualReplicas();
+  EXPECT_THAT(ListEjections(), IsEmpty());
+}
+
+TEST_F(DataPathTest, ReadDoesNotReturnAnUnacknowledgedWrite) {
+  server1_.SetFault(FreezeFault{});
+  const Request write = StartWrite();
+  world_.RunFor(10ms);
+  EXPECT_TRUE(KeepsWaiting(StartRead(), 200ms));
+  EXPECT_LT(Read({kMiB, kBlockSize}), 50ms);
+  FinishRequest(write);
+}
+
+TEST_F(DataPathTest, OverlappingWritesArePipelinedInOneOrder) {
+  server0_.SetFault(kConstantDelay);
+  server1_.SetFault(SlowFault{20ms, 200ms, 300ms});
+  Request last_write;
+  for (uint64_t index = 0; index < 20; ++index) {
+    last_write = StartWrite({index * kSectorSize, 16 * kKiB});
+    world_.RunFor(1ms);
+  }
+  EXPECT_LT(FinishRequest(last_write), 2 * kConstantDelay.median);
+  ExpectEqualReplicas();
+}
+
+}  // namespace
+}  // namespace sidewinder

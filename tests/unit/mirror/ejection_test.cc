@@ -1,0 +1,135 @@
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::StartsWith;
+
+constexpr Duration kStallTimeout = MirrorConfig{}.stall_timeout;
+
+using EjectionTest = Scenario;
+
+TEST_F(EjectionTest, FrozenReplicaIsEjectedAtTheStallTimeoutWithoutControlPlane) {
+  world_.controller().Crash();
+  server1_.SetFault(FreezeFault{});
+  EXPECT_NEAR(ToMilliseconds(Write()), ToMilliseconds(kStallTimeout), 2);
+  EXPECT_THAT(ListEjections(), ElementsAre(StartsWith("server1: no disk progress")));
+  EXPECT_LT(Write(), 5ms);
+}
+
+TEST_F(EjectionTest, FreezeOfWritesAloneEjects) {
+  server1_.SetFault(FreezeFault{OperationFilter::kWrites});
+  const Workload reads(world_.scheduler(), guest_, {.mean_interval = 1ms, .write_fraction = 0});
+  EXPECT_LT(Write(), kStallTimeout + 5ms);
+}
+
+TEST_F(EjectionTest, WriteErrorEjectsAtOnce) {
+  server0_.SetFault(FailFault{});
+  EXPECT_LT(Write(), 10ms);
+  EXPECT_THAT(ListEjections(), ElementsAre(StartsWith("server0: a write failed")));
+}
+
+TEST_F(EjectionTest, DiskThatCompletesFewOperationsIsEjectedAtTheDeadline) {
+  server1_.SetFault(LimitFault{.operations_per_second = 10});
+  const Workload workload(world_.scheduler(), guest_, {.mean_interval = 2ms, .max_outstanding_count = 1000});
+  world_.RunFor(10s);
+  EXPECT_THAT(ListEjections(), testing::Contains(StartsWith("server1: the disk makes progress")));
+  EXPECT_LT(guest_.statistics().max_latency, 2s);
+}
+
+TEST_F(EjectionTest, ReconnectsDoNotRestartTheClock) {
+  server1_.SetFault(FreezeFault{});
+  const Request write = StartWrite();
+  for (int attempt = 0; attempt < 30 && KeepsWaiting(write, 100ms); ++attempt)
+    world_.network().ResetConnections("host0", "server1");
+  EXPECT_LT(FinishRequest(write), kStallTimeout + 5ms);
+}
+
+TEST_F(EjectionTest, PreparedEjectionIsWithdrawnWhenTheDiskResumes) {
+  server1_.SetFault(FreezeFault{});
+  const Request write = StartWrite();
+  world_.RunFor(kStallTimeout - 20ms);
+  server1_.ClearFaults();
+  FinishRequest(write);
+  EXPECT_EQ(GetStatus().mirror_counters().prepared_ejection_count(), 1);
+  world_.RunFor(100ms);
+  AttachToHost1(AttachKind::kTakeover);
+  WaitUntilSettled();
+  EXPECT_EQ(GetStatus().ejection_count(), 0);
+}
+
+TEST_F(EjectionTest, RequestsWaitWhileBothReplicasAreFrozen) {
+  server0_.SetFault(FreezeFault{});
+  server1_.SetFault(FreezeFault{});
+  const Request write = StartWrite();
+  EXPECT_TRUE(KeepsWaiting(write, 200s));
+  EXPECT_EQ(GetStatus().state(), pb::AttachmentStatus::STALLED);
+  server0_.ClearFaults();
+  world_.RunFor(700ms);
+  server1_.ClearFaults();
+  FinishRequest(write);
+  EXPECT_THAT(ListEjections(), IsEmpty());
+}
+
+TEST_F(EjectionTest, LastReplicaIsNeverEjected) {
+  EjectServer1();
+  server0_.SetFault(FreezeFault{});
+  const Request write = StartWrite();
+  server1_.ClearFaults();
+  EXPECT_TRUE(KeepsWaiting(write, 200s));
+  server0_.ClearFaults();
+  FinishRequest(write);
+  ExpectEqualReplicas();
+  EXPECT_THAT(ListEjections(), ElementsAre(StartsWith("server1")));
+}
+
+TEST_F(EjectionTest, SlowDisksAreNotEjected) {
+  const Workload workload(world_.scheduler(), guest_);
+  for (const SlowFault& fault : {kReferenceBurst, kConstantDelay}) {
+    server1_.SetFault(fault);
+    world_.RunFor(60s);
+  }
+  EXPECT_GT(guest_.statistics().max_latency, kStallTimeout);
+  EXPECT_THAT(ListEjections(), IsEmpty());
+}
+
+TEST_F(EjectionTest, PauseOfTheHostIsNoEvidence) {
+  server1_.SetFault(FreezeFault{});
+  const Request write = StartWrite();
+  world_.RunFor(100ms);
+  host0_.SetPaused(true);
+  world_.RunFor(10s);
+  host0_.SetPaused(false);
+  world_.RunFor(100ms);
+  server1_.ClearFaults();
+  FinishRequest(write);
+  EXPECT_THAT(ListEjections(), IsEmpty());
+}
+
+TEST_F(EjectionTest, IdleVolumeEjectsOnlyAfterTheUnavailableTimeout) {
+  server1_.Crash();
+  world_.RunFor(MirrorConfig{}.unavailable_timeout - 1s);
+  EXPECT_THAT(ListEjections(), IsEmpty());
+  world_.RunFor(2s);
+  EXPECT_THAT(ListEjections(), ElementsAre(StartsWith("server1")));
+}
+
+class EtcdWitnessTest : public Scenario {
+ protected:
+  EtcdWitnessTest() : Scenario({.mirror = {.ejection_witness = EjectionWitness::kEtcd}}) {}
+};
+
+TEST_F(EtcdWitnessTest, EjectionWaitsForEtcd) {
+  world_.controller().Crash();
+  server1_.SetFault(FreezeFault{});
+  const Request write = StartWrite();
+  EXPECT_TRUE(KeepsWaiting(write));
+  world_.controller().Start();
+  FinishRequest(write);
+  EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).membership().in_sync_replica_ids_size(), 1);
+}
+
+}  // namespace
+}  // namespace sidewinder

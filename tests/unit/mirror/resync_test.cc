@@ -1,0 +1,114 @@
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+class ResyncTest : public Scenario {
+ protected:
+  ResyncTest()
+      : Scenario({.server_count = 3, .volume_size = 50 * kGiB, .disk_bytes_per_second = 10 * kMiB}) {}
+
+  uint64_t GetCopiedBytes() { return GetStatus().mirror_counters().resync_copied_bytes(); }
+};
+
+TEST_F(ResyncTest, CopiesExactlyTheBlocksWrittenWhileOut) {
+  Write({kGiB, kMiB});
+  EjectServer1();
+  Write({kGiB + kSectorSize, kSectorSize});
+  Write({kGiB, 3 * kBlockSize});
+  server1_.ClearFaults();
+  WaitUntilSettled();
+  EXPECT_EQ(GetCopiedBytes(), 4 * kBlockSize);
+  ExpectEqualReplicas();
+}
+
+TEST_F(ResyncTest, DiscardWhileOutCostsOnlyTheAllocatedBlocks) {
+  Write({kGiB, kMiB});
+  EjectServer1();
+  FinishRequest(StartRequest(GuestRequest::Kind::kWriteZeroes, {0, 50 * kGiB}));
+  server1_.ClearFaults();
+  EXPECT_LT(WaitUntilSettled(), 3s);
+  ExpectEqualReplicas();
+}
+
+TEST_F(ResyncTest, ConvergesWhileTheGuestWritesFasterThanTheLimit) {
+  const Workload workload(world_.scheduler(), guest_, {.mean_interval = 1ms, .hot_range_size = 4 * kMiB});
+  EjectServer1();
+  world_.RunFor(2s);
+  server1_.ClearFaults();
+  guest_.statistics() = {};
+  EXPECT_GT(WaitUntilSettled(), 1s);
+  EXPECT_LT(guest_.statistics().max_latency, 20ms);
+}
+
+TEST_F(ResyncTest, KeepsItsProgressAcrossAHostRestart) {
+  EjectServer1();
+  Write({0, 8 * kMiB});
+  server1_.ClearFaults();
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetCopiedBytes() >= 6 * kMiB; }));
+  RestartHost();
+  WaitUntilSettled();
+  EXPECT_LE(GetCopiedBytes(), 2 * kMiB);
+  ExpectEqualReplicas();
+}
+
+TEST_F(ResyncTest, RejoinWaitsForEtcd) {
+  EjectServer1();
+  world_.controller().Crash();
+  server1_.ClearFaults();
+  world_.RunFor(10s);
+  EXPECT_EQ(GetStatus().state(), pb::AttachmentStatus::RESYNCING);
+  EXPECT_LT(Write(), 5ms);
+  world_.controller().Start();
+  ExpectEqualReplicas();
+}
+
+TEST_F(ResyncTest, RepeatedEjectionsDelayTheRejoinExponentially) {
+  for (const double expected_seconds : {0, 2, 4, 8}) {
+    EjectServer1();
+    server1_.ClearFaults();
+    EXPECT_NEAR(ToSeconds(WaitUntilSettled()), expected_seconds, 0.9);
+  }
+}
+
+TEST_F(ResyncTest, MoveNeverDropsBelowTwoReplicas) {
+  const ReplicaId old_replica_id = world_.GetVolumeRecord(kVolumeId).layout().replicas(0).replica_id();
+  Write({0, 4 * kMiB});
+  std::optional<Workload> workload(std::in_place, world_.scheduler(), guest_);
+  world_.controller().MoveReplica(kVolumeId, old_replica_id);
+  EXPECT_TRUE(world_.scheduler().RunUntil([&] {
+    EXPECT_GE(world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size(), 2);
+    return FindReplica(world_.GetVolumeRecord(kVolumeId), old_replica_id) == nullptr;
+  }));
+  EXPECT_EQ(GetStatus().ejection_count(), 0);
+  workload.reset();
+  world_.RunFor(1s);
+  ExpectEqualReplicas();
+}
+
+TEST_F(ResyncTest, RolledBackDiskServesNothingAndIsRepaired) {
+  Write();
+  const SparseImage snapshot = server1_.medium(0).TakeSnapshot();
+  Write();
+  world_.RunFor(20s);  // Clears the intent bitmaps.
+  server0_.Crash();
+  world_.ReplaceDisk(server1_, 0, snapshot);
+  server1_.Start();
+  const Request read = StartRead();
+  EXPECT_TRUE(KeepsWaiting(read));
+  server0_.Start();
+  FinishRequest(read);
+  world_.RunFor(1s);
+  ExpectEqualReplicas();
+}
+
+TEST_F(ResyncTest, EmptyDiskIsRebuilt) {
+  Write({kGiB, kMiB});
+  world_.ReplaceDisk(server1_, 0, {});
+  server1_.Start();
+  Write();
+  ExpectEqualReplicas();
+}
+
+}  // namespace
+}  // namespace sidewinder

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "tests/simulation/world/final_checks.h"
+#include "tests/simulation/world/reference_faults.h"
+#include "tests/simulation/world/trace.h"
+#include "tests/simulation/world/workload.h"
+#include "tests/simulation/world/world.h"
+
+namespace sidewinder {
+
+// One volume on host0, mirrored on server0 and server1. The world's checks apply throughout every test.
+class Scenario : public testing::Test {
+ protected:
+  using Request = std::shared_ptr<const GuestRequest>;
+  static constexpr VolumeId kVolumeId = 1;
+  static constexpr ByteRange kBlock{0, kBlockSize};
+
+  explicit Scenario(const WorldConfig& config = {}) : world_(config) {}
+  static void SetUpTestSuite() { ConfigureTrace(spdlog::level::err); }
+  void TearDown() override { EXPECT_EQ(world_.violation(), ""); }
+
+  Request StartRequest(GuestRequest::Kind kind, ByteRange range) {
+    return guest_.SubmitRequest(*world_.FindOwner(kVolumeId), kind, range);
+  }
+  Request StartWrite(ByteRange range = kBlock) { return StartRequest(GuestRequest::Kind::kWrite, range); }
+  Request StartRead(ByteRange range = kBlock) { return StartRequest(GuestRequest::Kind::kRead, range); }
+
+  // Expects success, and returns the latency.
+  Duration FinishRequest(const Request& request) {
+    world_.WaitUntil([&] { return request->status.has_value(); });
+    EXPECT_EQ(request->status, absl::OkStatus());
+    return request->latency;
+  }
+  Duration Write(ByteRange range = kBlock) { return FinishRequest(StartWrite(range)); }
+  Duration Read(ByteRange range = kBlock) { return FinishRequest(StartRead(range)); }
+
+  bool KeepsWaiting(const Request& request, Duration duration = 30s) {
+    return !world_.WaitUntil([&] { return request->status.has_value(); }, duration);
+  }
+
+  // Leaves server1 frozen.
+  void EjectServer1() {
+    server1_.SetFault(FreezeFault{});
+    Write();
+  }
+
+  void RestartHost() {
+    host0_.Crash();
+    host0_.Start();
+  }
+
+  void AttachToHost1(AttachKind kind) {
+    world_.AttachVolume(kVolumeId, host1_, kind);
+    ASSERT_TRUE(world_.WaitUntil([&] { return host1_.FindAttachment(kVolumeId) != nullptr; }));
+  }
+
+  // Returns how long it took.
+  Duration WaitUntilSettled() {
+    const MonotonicTime start_time = world_.scheduler().GetTime();
+    EXPECT_TRUE(world_.WaitUntil([&] { return world_.IsSettled(kVolumeId); }));
+    return world_.scheduler().GetTime() - start_time;
+  }
+
+  // Stops every node.
+  void ExpectEqualReplicas() {
+    WaitUntilSettled();
+    CheckStoredReplicas(world_, {kVolumeId});
+  }
+
+  pb::AttachmentStatus GetStatus() { return world_.FindOwner(kVolumeId)->product().GetStatus(); }
+
+  // One "server: evidence" each.
+  std::vector<std::string> ListEjections() const {
+    std::vector<std::string> ejections;
+    for (const MirrorEvent& event : world_.mirror_events()) {
+      if (event.kind == MirrorEvent::Kind::kEjected) ejections.push_back(event.server + ": " + event.detail);
+    }
+    return ejections;
+  }
+
+  World world_;
+  Guest& guest_ = world_.guest(kVolumeId);
+  SimulatedHost& host0_ = world_.hosts()[0];
+  SimulatedHost& host1_ = world_.hosts()[1];
+  SimulatedServer& server0_ = world_.servers()[0];
+  SimulatedServer& server1_ = world_.servers()[1];
+};
+
+}  // namespace sidewinder
