@@ -62,6 +62,8 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     if (context_.is_serving) membership_.RepeatReport();
   }
 
+  void CancelQueuedRequests() override { ReleaseQueuedRequests(MakeStoppedError()); }
+
   void Detach(StatusCallback callback) override {
     if (detach_callbacks_.empty()) detach_time_ = context_.clock.GetTime();
     detach_callbacks_.push_back(std::move(callback));
@@ -100,11 +102,12 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     if (is_stopped_ || !detach_callbacks_.empty()) return PostError(std::move(callback), MakeStoppedError());
     const MonotonicTime arrival_time = context_.clock.GetTime();
     if (context_.is_serving) return start(arrival_time, std::move(callback));
-    queued_requests_.push_back(
-        [this, arrival_time, callback = std::move(callback), start = std::move(start)]() mutable {
-          if (is_stopped_) return callback(MakeStoppedError());
-          start(arrival_time, std::move(callback));
-        });
+    context_.clock.WakeNow();
+    queued_requests_.push_back([this, arrival_time, callback = std::move(callback),
+                                start = std::move(start)](const absl::Status& status) mutable {
+      if (!status.ok()) return callback(status);
+      start(arrival_time, std::move(callback));
+    });
   }
 
   void AdmitWrite(ByteRange range, Buffer data, StatusCallback callback) {
@@ -114,8 +117,9 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
                  });
   }
 
-  void RunQueuedRequests() {
-    for (Task& request : std::exchange(queued_requests_, {})) request();
+  // Starts the requests if `status` is OK, and otherwise fails them.
+  void ReleaseQueuedRequests(const absl::Status& status) {
+    for (StatusCallback& request : std::exchange(queued_requests_, {})) request(status);
   }
 
   void Advance() {
@@ -168,13 +172,13 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   }
 
   void AdvanceRecovery() {
-    recovery_->Advance();
+    recovery_->Advance(/*has_waiting_request=*/!queued_requests_.empty());
     if (!context_.is_serving) return;
     recovery_.reset();
     context_.EmitEvent(MirrorEvent::Kind::kServing, nullptr,
                        fmt::format("generation={} incarnation={}", context_.fence.generation(),
                                    context_.fence.incarnation()));
-    RunQueuedRequests();
+    ReleaseQueuedRequests(absl::OkStatus());
   }
 
   void AttachWithoutStateFile() {
@@ -236,7 +240,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     read_path_.FailReads(MakeStoppedError());
     write_path_.FailWrites(MakeStoppedError());
     scrubber_.Finish(MakeStoppedError());
-    RunQueuedRequests();
+    CancelQueuedRequests();
   }
 
   void HandleStreamOpened(Replica& replica) override {
@@ -283,7 +287,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   std::optional<Recovery> recovery_;
   std::array<std::optional<Resync>, kMaxReplicaCount> resyncs_;  // By slot.
 
-  std::vector<Task> queued_requests_;
+  std::vector<StatusCallback> queued_requests_;
   bool is_state_file_outdated_ = false;
   bool is_stopped_ = false;
   std::optional<std::string> ownership_loss_;

@@ -34,6 +34,10 @@ class Mirror : public BlockDevice {
   // Applies a new size or replica list. Ignored unless the revision is higher.
   virtual void UpdateLayout(const pb::VolumeLayout& layout) = 0;
 
+  // Fails the requests that wait for the mirror to serve. Call it when their guest is disconnected, so that
+  // they cannot overwrite what another owner writes meanwhile. Their callbacks run inside this call.
+  virtual void CancelQueuedRequests() = 0;
+
   // Refuses new requests, gives the outstanding ones 3 s, erases the state and reports the detach, retrying
   // until etcd has it. A mirror that is not serving stops without a report, which leaves the volume unclean.
   virtual void Detach(StatusCallback callback) = 0;

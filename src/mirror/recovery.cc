@@ -15,6 +15,8 @@ using MarkList = google::protobuf::RepeatedPtrField<pb::ReplicaMark>;
 
 // Exceeds the number of writes that the previous owner can have sent to an unseen replica only.
 constexpr uint64_t kSequenceGap = 1 << 24;
+// A restarted host performs the TLS handshakes of all its volumes at once, so early silence is weak evidence.
+constexpr Duration kIdleHandshakeTimeout = 3s;
 
 std::optional<WriteMark> FindMark(const MarkList& marks, ReplicaId replica_id) {
   for (const pb::ReplicaMark& entry : marks) {
@@ -109,12 +111,12 @@ void Recovery::FetchEtcdRecord() {
   }
 }
 
-void Recovery::Advance() {
+void Recovery::Advance(bool has_waiting_request) {
   if (kept_mask_ == 0) {
     FetchEtcdRecord();
     if (HasFence()) DecideInSyncSet();
   }
-  if (kept_mask_ != 0 && !is_committed_) CommitInSyncSet();
+  if (kept_mask_ != 0 && !is_committed_ && PrepareInSyncSet(has_waiting_request)) CommitInSyncSet();
   context_.is_serving = is_committed_ && !membership_.IsAwaitingEtcd();
 }
 
@@ -254,31 +256,38 @@ ReplicaMask Recovery::FindUnverifiableReplicas(ReplicaMask candidate_mask) const
 
 void Recovery::ReviseInSyncSet() {
   const ReplicaSet& replicas = context_.replicas;
-  const ReplicaMask unprepared_mask = membership_.GetUnpreparedMask();
-  const ReplicaMask prepared_mask = kept_mask_ & ~unprepared_mask;
-  if (prepared_mask == 0) {
-    // If the kept replicas have failed since the decision, any other member that works can replace them.
-    if (!context_.clock.CheckDeadline(membership_.GetProposalTime() + context_.config.stall_timeout)) return;
-    context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
-    if ((kept_mask_ & ~replicas.GetMask(&Replica::is_lost)) == 0) unverifiable_mask_ = 0;
-    kept_mask_ |= replicas.GetMask(&Replica::IsWorking) & ~unverifiable_mask_;
-    return;
-  }
-  for (const Replica* replica : replicas.Select(unprepared_mask)) {
-    if (!context_.clock.CheckDeadline(
-            detector_.GetReplyDeadline(*replica, membership_.GetProposalTime(), prepared_mask)))
+  const MonotonicTime proposal_time = membership_.GetProposalTime();
+  const ReplicaMask prepared_mask = kept_mask_ & ~membership_.GetUnpreparedMask();
+  for (const Replica* replica : replicas.Select(prepared_mask == 0 ? 0 : kept_mask_ & ~prepared_mask)) {
+    if (!context_.clock.CheckDeadline(detector_.GetReplyDeadline(*replica, proposal_time, prepared_mask)))
       continue;
     CountRareBranch("mirror.attach_record_retried");
-    kept_mask_ &= ~replica->mask();
+    unresponsive_mask_ |= replica->mask();
   }
+  // If the kept replicas fail in turn, the dropped ones may replace them.
+  if (prepared_mask == 0 && context_.clock.CheckDeadline(proposal_time + context_.config.stall_timeout)) {
+    unresponsive_mask_ = 0;
+    context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
+  }
+  if ((kept_mask_ & ~replicas.GetMask(&Replica::is_lost)) == 0) unverifiable_mask_ = 0;
+  kept_mask_ =
+      (kept_mask_ | replicas.GetMask(&Replica::IsWorking)) & ~unverifiable_mask_ & ~unresponsive_mask_;
 }
 
-void Recovery::CommitInSyncSet() {
+bool Recovery::PrepareInSyncSet(bool has_waiting_request) {
   wait_reason_ = "waiting for the replicas to store the membership record";
   if (membership_.HasReduction()) ReviseInSyncSet();
   membership_.PrepareReduction(kept_mask_);
-  if (membership_.GetUnpreparedMask() != 0) return;
+  if (membership_.GetUnpreparedMask() != 0) return false;
+  const auto is_connecting = [](const Replica& replica) {
+    return replica.IsInSync() && replica.link.IsConnecting();
+  };
+  return context_.replicas.GetMask(is_connecting) == 0 ||
+         context_.clock.CheckDeadline(open_time_ +
+                                      (has_waiting_request ? kHealthyLatency : kIdleHandshakeTimeout));
+}
 
+void Recovery::CommitInSyncSet() {
   LoadIntentBitmaps();
   for (const Replica* replica : context_.replicas.Select()) {
     context_.last_write_sequence =

@@ -20,7 +20,7 @@ class Recovery {
   Recovery(MirrorContext& context, const StallDetector& detector, Membership& membership);
 
   // Sets context.is_serving when it is done.
-  void Advance();
+  void Advance(bool has_waiting_request);
 
   // True once context.fence is in the state file, so that replicas may be opened.
   bool HasFence() const { return context_.fence.generation() != 0; }
@@ -44,8 +44,10 @@ class Recovery {
   bool CanDecide(const pb::MembershipRecord& highest_record, ReplicaMask fenced_mask);
   void DecideInSyncSet();
   ReplicaMask FindUnverifiableReplicas(ReplicaMask candidate_mask) const;
-  // Changes kept_mask_ if its replicas do not store the proposed record.
+  // Adds members that have been fenced since the decision, and drops those that do not store the record.
   void ReviseInSyncSet();
+  // Returns true once the record may be committed.
+  bool PrepareInSyncSet(bool has_waiting_request);
   void CommitInSyncSet();
   void LoadIntentBitmaps();
 
@@ -61,6 +63,7 @@ class Recovery {
   std::optional<pb::MembershipRecord> witness_record_;  // The last committed record, if it is known.
   ReplicaMask kept_mask_ = 0;                           // Non-zero once decided.
   ReplicaMask unverifiable_mask_ = 0;
+  ReplicaMask unresponsive_mask_ = 0;  // Dropped for not storing the record.
   EjectionEvidence evidence_;
   bool is_committed_ = false;
   std::string wait_reason_ = "waiting for a controller to grant the volume";

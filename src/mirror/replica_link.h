@@ -32,6 +32,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   void StoreRecord(pb::StoreRecordRequest request, ReplyCallback callback);
 
   bool IsOpen() const { return is_open_; }
+  // True until the first open succeeds or is refused, or the server reports a stalled disk.
+  bool IsConnecting() const { return is_connecting_; }
   // True if a write, record or open has waited for stall_timeout without progress on the disk.
   bool IsStalled() const;
   // Returns zero if no request of the class is outstanding.
@@ -59,6 +61,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   pb::StreamId stream_;
   absl::Status last_error_;
   bool is_open_ = false;
+  bool is_connecting_ = true;
   bool is_polling_ = false;
   int failure_count_ = 0;
   int outstanding_record_count_ = 0;

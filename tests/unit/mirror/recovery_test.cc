@@ -51,6 +51,16 @@ TEST_F(RecoveryTest, RestartKeepsASlowReplica) {
   EXPECT_THAT(ListEjections(), testing::IsEmpty());
 }
 
+TEST_F(RecoveryTest, RestartKeepsAReplicaWithASlowHandshake) {
+  world_.SetBlocked(host0_, server1_, true);
+  RestartHost();
+  const Request read = StartRead();
+  world_.RunFor(900ms);
+  world_.SetBlocked(host0_, server1_, false);
+  FinishRequest(read);
+  EXPECT_THAT(ListEjections(), testing::IsEmpty());
+}
+
 TEST_F(RecoveryTest, StaleReplicaServesNothingAfterARestart) {
   LoseSurvivorOfUnreportedEjection();
   RestartHost();
