@@ -42,6 +42,8 @@ exceeds twice its usual value plus 1 ms, its background rate falls by 30% per 10
 
 - The simulator found 21.6% in a window that spanned a server restart: each process kept to its own budget. A disk now
   starts no background operation in the first second after its mount.
-- The store pads a first write to its allocation unit, so the disk layer sees more bytes than the requests carry (18.9%
-  against 17.3% of the bandwidth in one run with 8 TiB disks). The limiter charges that excess when it reaches the
-  device. This part is a correction after the fact, covered by the 5% of slack and not by the bound.
+- The disk layer sees more bytes than the requests carry (18.8% against 16.7% of the bandwidth in one run), because a
+  write that cannot go in place gets a journal header. Charging that excess when it reached the device was not enough:
+  a run at 10 MiB/s came to 19.5%, and a test that thaws 24 disks together reached 1.9 times the limit. Each operation now
+  reserves 8 KiB more than it carries, and what the device did not use is refunded at completion. The tables above are
+  from before this change.

@@ -11,7 +11,8 @@ constexpr Duration kMinRetryDelay = 1ms;  // Batches small operations.
 constexpr Duration kStartDelay = 1s;      // The previous process may have used the current second's budget.
 constexpr Duration kServerBudgetPollInterval = 20ms;
 
-uint64_t GetDiskCost(uint64_t byte_count) { return std::max(byte_count, BackgroundLimiter::kMinDiskCost); }
+// Reserved with each operation for the headers and padding that the store may add, and refunded if unused.
+constexpr uint64_t kMaxOverheadBytes = 2 * kBlockSize;
 
 }  // namespace
 
@@ -39,30 +40,33 @@ bool BackgroundLimiter::TryAcquire(uint64_t byte_count) {
   reservation_.reset();
   outstanding_bytes_ += byte_count;
   prepaid_bytes_ += byte_count;
+  reserved_bytes_ += byte_count + kMaxOverheadBytes;
   return true;
 }
 
 void BackgroundLimiter::CancelReservation() {
   if (!reservation_) return;
-  disk_budget_.Release(GetDiskCost(reservation_->byte_count), loop_.GetTime());
-  if (reservation_->has_server_budget) group_.ReleaseBackground(reservation_->byte_count, loop_.GetTime());
+  const uint64_t reserved_bytes = reservation_->byte_count + kMaxOverheadBytes;
+  disk_budget_.Release(reserved_bytes, 0, GetDiskLimit(), loop_.GetTime());
+  if (reservation_->has_server_budget) group_.ReleaseBackground(reserved_bytes, 0, loop_.GetTime());
   reservation_.reset();
   retry_timer_.Cancel();
 }
 
 void BackgroundLimiter::Release(uint64_t byte_count) {
-  disk_budget_.Release(GetDiskCost(byte_count), loop_.GetTime());
-  group_.ReleaseBackground(byte_count, loop_.GetTime());
+  const uint64_t reserved_bytes = byte_count + kMaxOverheadBytes;
+  const uint64_t actual_bytes = byte_count + std::exchange(overhead_bytes_, 0);
+  disk_budget_.Release(reserved_bytes, std::max(actual_bytes, kMinDiskCost), GetDiskLimit(), loop_.GetTime());
+  group_.ReleaseBackground(reserved_bytes, actual_bytes, loop_.GetTime());
   outstanding_bytes_ -= byte_count;
   prepaid_bytes_ = std::min(prepaid_bytes_, outstanding_bytes_);
+  reserved_bytes_ -= reserved_bytes;
 }
 
 void BackgroundLimiter::RecordDeviceBytes(uint64_t byte_count) {
   const uint64_t paid_bytes = std::min(byte_count, prepaid_bytes_);
   prepaid_bytes_ -= paid_bytes;
-  if (paid_bytes == byte_count) return;
-  disk_budget_.Charge(byte_count - paid_bytes, GetDiskLimit(), loop_.GetTime());
-  group_.ChargeBackground(byte_count - paid_bytes, loop_.GetTime());
+  overhead_bytes_ += byte_count - paid_bytes;
 }
 
 void BackgroundLimiter::RecordGuestLatency(Duration latency) {
@@ -77,8 +81,8 @@ uint64_t BackgroundLimiter::GetEffectiveLimit() const {
 bool BackgroundLimiter::ReserveDiskBudget(uint64_t byte_count) {
   const MonotonicTime current_time = loop_.GetTime();
   const uint64_t effective_limit = GetEffectiveLimit();
-  if (outstanding_bytes_ > kMaxOutstandingShare * effective_limit) return false;
-  const auto budget_time = disk_budget_.Reserve(GetDiskCost(byte_count), GetDiskLimit(), current_time);
+  if (reserved_bytes_ > kMaxOutstandingShare * effective_limit) return false;
+  const auto budget_time = disk_budget_.Reserve(byte_count + kMaxOverheadBytes, GetDiskLimit(), current_time);
   if (!budget_time) return false;
 
   backoff_.Update(current_time);
@@ -90,7 +94,8 @@ bool BackgroundLimiter::ReserveDiskBudget(uint64_t byte_count) {
 }
 
 bool BackgroundLimiter::ReserveServerBudget() {
-  const auto budget_time = group_.ReserveBackground(reservation_->byte_count, loop_.GetTime());
+  const auto budget_time =
+      group_.ReserveBackground(reservation_->byte_count + kMaxOverheadBytes, loop_.GetTime());
   if (!budget_time) return false;
   reservation_->start_time = std::max(reservation_->start_time, *budget_time);
   reservation_->has_server_budget = true;

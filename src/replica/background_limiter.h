@@ -50,8 +50,10 @@ class BackgroundLimiter {
   LatencyBackoff backoff_;
   MonotonicTime earliest_start_time_;
   std::optional<Reservation> reservation_;
-  uint64_t outstanding_bytes_ = 0;
-  uint64_t prepaid_bytes_ = 0;  // Acquired, but not yet seen at the device.
+  uint64_t outstanding_bytes_ = 0;  // Of the started operations.
+  uint64_t reserved_bytes_ = 0;     // What those hold of the budgets.
+  uint64_t prepaid_bytes_ = 0;      // Outstanding, but not yet seen at the device.
+  uint64_t overhead_bytes_ = 0;     // Seen at the device beyond that. The next Release charges them.
   Timer retry_timer_;
 };
 

@@ -82,14 +82,10 @@ std::optional<MonotonicTime> DiskGroup::ReserveBackground(uint64_t byte_count, M
   return budget_.Reserve(byte_count, GetBackgroundLimit(GetServerBandwidth()), current_time);
 }
 
-void DiskGroup::ReleaseBackground(uint64_t byte_count, MonotonicTime current_time) {
+void DiskGroup::ReleaseBackground(uint64_t reserved_bytes, uint64_t actual_bytes,
+                                  MonotonicTime current_time) {
   const std::lock_guard lock(budget_mutex_);
-  budget_.Release(byte_count, current_time);
-}
-
-void DiskGroup::ChargeBackground(uint64_t byte_count, MonotonicTime current_time) {
-  const std::lock_guard lock(budget_mutex_);
-  budget_.Charge(byte_count, GetBackgroundLimit(GetServerBandwidth()), current_time);
+  budget_.Release(reserved_bytes, actual_bytes, GetBackgroundLimit(GetServerBandwidth()), current_time);
 }
 
 }  // namespace sidewinder

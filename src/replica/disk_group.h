@@ -52,8 +52,7 @@ class DiskGroup {
 
   // The server-wide WindowBudget.
   std::optional<MonotonicTime> ReserveBackground(uint64_t byte_count, MonotonicTime current_time);
-  void ReleaseBackground(uint64_t byte_count, MonotonicTime current_time);
-  void ChargeBackground(uint64_t byte_count, MonotonicTime current_time);
+  void ReleaseBackground(uint64_t reserved_bytes, uint64_t actual_bytes, MonotonicTime current_time);
 
  private:
   const ReplicaConfig config_;

@@ -25,23 +25,21 @@ std::optional<MonotonicTime> WindowBudget::Reserve(uint64_t cost, uint64_t limit
   }
   reserved_cost_ += cost;
   next_start_time_ = start_time + GetTransferDuration(cost, kPacingFraction * limit);
-  return start_time;
+  last_start_time_ = std::max(last_start_time_, start_time);
+  return last_start_time_;
 }
 
-void WindowBudget::Release(uint64_t cost, MonotonicTime current_time) {
+void WindowBudget::Release(uint64_t reserved_cost, uint64_t actual_cost, uint64_t limit,
+                           MonotonicTime current_time) {
   while (!releases_.empty() && releases_.front().expiry_time <= current_time) ExpireOldest();
-  reserved_cost_ -= cost;
-  released_cost_ += cost;
+  reserved_cost_ -= reserved_cost;
+  released_cost_ += actual_cost;
+  next_start_time_ += GetTransferDuration(actual_cost, kPacingFraction * limit) -
+                      GetTransferDuration(reserved_cost, kPacingFraction * limit);
   // Rounding up bounds the number of entries.
   const MonotonicTime expiry_time = std::chrono::ceil<std::chrono::milliseconds>(current_time + kWindow);
   if (releases_.empty() || releases_.back().expiry_time < expiry_time) releases_.push_back({expiry_time, 0});
-  releases_.back().cost += cost;
-}
-
-void WindowBudget::Charge(uint64_t cost, uint64_t limit, MonotonicTime current_time) {
-  reserved_cost_ += cost;
-  Release(cost, current_time);
-  next_start_time_ += GetTransferDuration(cost, kPacingFraction * limit);
+  releases_.back().cost += actual_cost;
 }
 
 void WindowBudget::ExpireOldest() {

@@ -16,10 +16,8 @@ class WindowBudget {
   // Returns the time at which the operation may start, or nothing if it has to wait for a release. Start
   // times follow call order. An operation that exceeds `limit` by itself runs alone. Requires `limit` > 0.
   std::optional<MonotonicTime> Reserve(uint64_t cost, uint64_t limit, MonotonicTime current_time);
-  void Release(uint64_t cost, MonotonicTime current_time);
-
-  // Accounts for work that has already started without a reservation.
-  void Charge(uint64_t cost, uint64_t limit, MonotonicTime current_time);
+  // Replaces the reservation by what the operation really cost.
+  void Release(uint64_t reserved_cost, uint64_t actual_cost, uint64_t limit, MonotonicTime current_time);
 
  private:
   struct ReleasedCost {
@@ -32,6 +30,7 @@ class WindowBudget {
   uint64_t reserved_cost_ = 0;
   uint64_t released_cost_ = 0;  // The sum over `releases_`.
   std::deque<ReleasedCost> releases_;
+  MonotonicTime last_start_time_;  // No later reservation starts before it.
   MonotonicTime next_start_time_;
 };
 

@@ -8,6 +8,7 @@ import burst
 import chaos
 import mass_freeze
 import partial_stall
+import resync_storm
 import server_outage
 import startup
 from harness import BUILD_DIRECTORY
@@ -41,6 +42,11 @@ def test_server_outage(check_benchmark, outage):
                          ids=["plain", "control_plane_down", "survivor_burst"])
 def test_mass_freeze(check_benchmark, variant):
     check_benchmark(mass_freeze, f"{SMALL_SCENARIO} --freeze-seconds 4 --steady-seconds 1 {variant}")
+
+
+def test_resync_storm(check_benchmark):
+    check_benchmark(resync_storm, f"{SMALL_SCENARIO} --freeze-seconds 4 --steady-seconds 1 "
+                                  "--server-bandwidth 10M")
 
 
 def test_burst_causes_no_ejection(check_benchmark):

@@ -81,6 +81,13 @@ TEST(BackgroundLimiterTest, HoldsWithLongTailLatency) {
   EXPECT_GT(load.RunFor(6s), 0.75);
 }
 
+TEST(BackgroundLimiterTest, CoversTheStoresOverheadAtTheDiskLayer) {
+  // Partial blocks go through the journal, whose headers multiply their size.
+  BackgroundLoad load(24, kGiB, kMinBandwidth, {kSectorSize, kBlockSize});
+  for (uint32_t index = 0; index < 24; ++index) load.server.fault_disk(index).SetFault(FreezeFault{}, 2s);
+  EXPECT_GT(load.RunFor(6s, kMinBandwidth / 5), 0);
+}
+
 TEST(BackgroundLimiterTest, RestartDoesNotRenewTheBudget) {
   TestServer server;
   server.RestartProcess();
