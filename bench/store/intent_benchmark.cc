@@ -8,9 +8,9 @@
 namespace sidewinder {
 namespace {
 
-void MeasureIntent(const std::vector<VolumeRequest>& writes, size_t volume_count, uint64_t min_region_size,
+void MeasureIntent(const std::vector<VolumeRequest>& writes, size_t volume_count, uint64_t min_unit_size,
                    size_t max_region_count) {
-  std::vector<IntentMap> maps(volume_count, IntentMap(min_region_size, max_region_count));
+  std::vector<IntentMap> maps(volume_count, IntentMap(min_unit_size, max_region_count));
   const double milliseconds = MeasureMilliseconds([&] {
     for (const VolumeRequest& write : writes) maps[write.volume_index].AddRange(write.range, 1);
   });
@@ -22,7 +22,7 @@ void MeasureIntent(const std::vector<VolumeRequest>& writes, size_t volume_count
       ++range_count;
     }
   }
-  std::cout << nlohmann::ordered_json{{"min_region_kib", min_region_size / kKiB},
+  std::cout << nlohmann::ordered_json{{"min_unit_kib", min_unit_size / kKiB},
                                       {"adaptive", max_region_count != SIZE_MAX},
                                       {"intent_gib", intent_size / kGiB},
                                       {"range_count", range_count},
@@ -38,8 +38,8 @@ void RunIntentBenchmark(const StoreBenchmarkConfig& config) {
   for (uint64_t count = config.load.rate * ToSeconds(config.duration); count > 0; --count) {
     if (const VolumeRequest request = source.DrawRequest(); request.is_write) writes.push_back(request);
   }
-  for (const uint64_t region_size : {64 * kKiB, kMiB, 4 * kMiB, 64 * kMiB}) {
-    MeasureIntent(writes, config.volume_count, region_size, SIZE_MAX);
+  for (const uint64_t unit_size : {64 * kKiB, kMiB, 4 * kMiB, 64 * kMiB}) {
+    MeasureIntent(writes, config.volume_count, unit_size, SIZE_MAX);
   }
   MeasureIntent(writes, config.volume_count, kIntentUnitSize, IntentMap::kDefaultMaxRegionCount);
 }

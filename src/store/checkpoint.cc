@@ -7,6 +7,8 @@ namespace sidewinder {
 namespace {
 
 constexpr size_t kTableWriteConcurrency = 32;
+// Bounds the time that one busy replica adds to each checkpoint.
+constexpr size_t kMaxIntentRangeCount = 32768;
 // Upper bounds of encoded sizes.
 constexpr uint64_t kReplicaSizeWithoutIntent = Store::kMaxMetadataSize + 64;
 constexpr uint64_t kIntentRangeSize = 8;
@@ -16,7 +18,7 @@ void EncodeReplica(const StoredReplica& replica, size_t max_range_count, pb::Che
   message.set_metadata(replica.metadata);
   message.set_last_write_sequence(replica.last_write_sequence);
   uint64_t previous_end = 0;
-  for (const ByteRange range : replica.intent.GetRanges(max_range_count)) {
+  for (const ByteRange range : replica.intent.GetRanges(std::min(max_range_count, kMaxIntentRangeCount))) {
     message.add_intent_runs((range.offset - previous_end) / kIntentUnitSize);
     message.add_intent_runs(range.length / kIntentUnitSize);
     previous_end = range.end();

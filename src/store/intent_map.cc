@@ -7,74 +7,78 @@
 
 namespace sidewinder {
 
-IntentMap::IntentMap(uint64_t min_region_size, size_t max_region_count)
-    : min_region_size_(min_region_size), max_region_count_(max_region_count), region_size_(min_region_size) {}
+IntentMap::IntentMap(uint64_t min_unit_size, size_t max_region_count)
+    : min_unit_size_(min_unit_size), max_region_count_(max_region_count), unit_size_(min_unit_size) {}
 
 ByteRange IntentMap::AddRange(ByteRange range, uint64_t sequence) {
-  while (range.length / region_size_ > max_region_count_) MergeRegions();
-  for (uint64_t index = range.offset / region_size_; index * region_size_ < range.end(); ++index) {
-    Region& region = regions_[index];
-    region.max_sequence = std::max(region.max_sequence, sequence);
-  }
-  while (regions_.size() > max_region_count_) MergeRegions();
-  return AlignOutward(range, region_size_);
+  while (range.length / GetRegionSize() > max_region_count_) ChangeUnitSize(2 * unit_size_);
+  SetBits(range, sequence);
+  while (regions_.size() > max_region_count_) ChangeUnitSize(2 * unit_size_);
+  return AlignOutward(range, unit_size_);
 }
 
 void IntentMap::MarkDurable(ByteRange range) {
-  for (auto region = regions_.lower_bound(AlignUp(range.offset, region_size_) / region_size_);
-       region != regions_.end() && (region->first + 1) * region_size_ <= range.end(); ++region) {
-    region->second.is_durable = true;
-  }
+  ForEachPart(AlignInward(range, unit_size_), GetRegionSize(), [&](ByteRange part) {
+    const auto region = regions_.find(AlignDown(part.offset, GetRegionSize()));
+    if (region == regions_.end()) return;
+    region->second.durable_units |= region->second.written_units & GetRangeMask(part, unit_size_);
+  });
 }
 
 size_t IntentMap::ClearRegions(uint64_t sequence, absl::FunctionRef<bool(ByteRange)> is_busy) {
   const size_t removed_count = absl::erase_if(regions_, [&](const auto& region) {
-    return region.second.max_sequence <= sequence && !is_busy({region.first * region_size_, region_size_});
+    return region.second.max_sequence <= sequence && !is_busy({region.first, GetRegionSize()});
   });
-  while (region_size_ > min_region_size_ && regions_.size() <= max_region_count_ / 8) SplitRegions();
+  while (unit_size_ > min_unit_size_ && regions_.size() <= max_region_count_ / 8)
+    ChangeUnitSize(unit_size_ / 2);
   return removed_count;
 }
 
-bool IntentMap::IsDurable(ByteRange range) const {
-  for (uint64_t index = range.offset / region_size_; index * region_size_ < range.end(); ++index) {
-    const auto region = regions_.find(index);
-    if (region == regions_.end() || !region->second.is_durable) return false;
-  }
-  return true;
-}
-
 std::vector<ByteRange> IntentMap::GetRanges(size_t max_range_count) const {
-  for (uint64_t alignment = region_size_;; alignment *= 2) {
-    std::vector<ByteRange> ranges;
-    for (const auto& [index, region] : regions_) {
-      AppendRange(ranges, {AlignDown(index * region_size_, alignment), alignment});
-    }
-    if (ranges.size() <= max_range_count) return ranges;
+  std::vector<ByteRange> ranges;
+  for (auto region = regions_.begin(); region != regions_.end() && ranges.size() <= max_range_count;
+       ++region) {
+    ForEachBitRun(region->second.written_units, unit_size_, [&](ByteRange run) {
+      AppendRange(ranges, {region->first + run.offset, run.length});
+    });
   }
+  for (uint64_t alignment = GetRegionSize(); ranges.size() > max_range_count; alignment *= 2) {
+    ranges.clear();
+    for (const auto& [offset, region] : regions_)
+      AppendRange(ranges, {AlignDown(offset, alignment), alignment});
+  }
+  return ranges;
 }
 
-void IntentMap::MergeRegions() {
-  CountRareBranch("store.intent_regions_merged");
-  bool is_previous_durable = false;
-  for (const auto& [index, half] : std::exchange(regions_, {})) {
-    if (regions_.empty() || regions_.rbegin()->first != index / 2) {
-      regions_.emplace_hint(regions_.end(), index / 2, Region{half.max_sequence, false});
-    } else {
-      Region& region = regions_.rbegin()->second;
-      region.max_sequence = std::max(region.max_sequence, half.max_sequence);
-      region.is_durable = is_previous_durable && half.is_durable;
-    }
-    is_previous_durable = half.is_durable;
-  }
-  region_size_ *= 2;
+bool IntentMap::HasAllBits(ByteRange range, uint64_t Region::*units) const {
+  bool has_all_bits = true;
+  ForEachPart(range, GetRegionSize(), [&](ByteRange part) {
+    const auto region = regions_.find(AlignDown(part.offset, GetRegionSize()));
+    has_all_bits &=
+        region != regions_.end() && (GetRangeMask(part, unit_size_) & ~(region->second.*units)) == 0;
+  });
+  return has_all_bits;
 }
 
-void IntentMap::SplitRegions() {
-  for (const auto& [index, region] : std::exchange(regions_, {})) {
-    regions_.emplace_hint(regions_.end(), 2 * index, region);
-    regions_.emplace_hint(regions_.end(), 2 * index + 1, region);
+void IntentMap::SetBits(ByteRange range, uint64_t sequence) {
+  ForEachPart(range, GetRegionSize(), [&](ByteRange part) {
+    Region& region = regions_[AlignDown(part.offset, GetRegionSize())];
+    region.max_sequence = std::max(region.max_sequence, sequence);
+    region.written_units |= GetRangeMask(part, unit_size_);
+  });
+}
+
+void IntentMap::ChangeUnitSize(uint64_t unit_size) {
+  CountRareBranch("store.intent_unit_changed");
+  const uint64_t old_unit_size = std::exchange(unit_size_, unit_size);
+  for (const auto& region : std::exchange(regions_, {})) {
+    ForEachBitRun(region.second.written_units, old_unit_size, [&](ByteRange run) {
+      SetBits({region.first + run.offset, run.length}, region.second.max_sequence);
+    });
+    ForEachBitRun(region.second.durable_units, old_unit_size, [&](ByteRange run) {
+      MarkDurable({region.first + run.offset, run.length});
+    });
   }
-  region_size_ /= 2;
 }
 
 }  // namespace sidewinder

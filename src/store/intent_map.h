@@ -9,18 +9,18 @@
 
 namespace sidewinder {
 
-// The regions of one replica that were written since they were last cleared. Regions double in size whenever
-// there would be more than `max_region_count`, and shrink again after a clear, so memory is bounded and a
-// lightly written replica stays precise. See journal/intent-granularity.md.
+// The parts of one replica that were written since they were last cleared: a sparse bitmap with one bit per
+// unit, cleared in regions of 64 units. Units double in size whenever there would be more than
+// `max_region_count` regions, and shrink again after a clear. See journal/intent-granularity.md.
 class IntentMap {
  public:
-  static constexpr size_t kDefaultMaxRegionCount = 16384;
+  static constexpr size_t kDefaultMaxRegionCount = 32768;
 
-  // `min_region_size` is a power of two. `max_region_count` is at least 4.
-  IntentMap(uint64_t min_region_size, size_t max_region_count);
+  // `min_unit_size` is a power of two. `max_region_count` is at least 4.
+  IntentMap(uint64_t min_unit_size, size_t max_region_count);
   IntentMap() : IntentMap(kIntentUnitSize, kDefaultMaxRegionCount) {}
 
-  // Returns `range` extended to whole regions.
+  // Returns `range` extended to whole units.
   ByteRange AddRange(ByteRange range, uint64_t sequence);
   // Records that a mount would report all of `range`.
   void MarkDurable(ByteRange range);
@@ -28,24 +28,27 @@ class IntentMap {
   // Returns how many were removed.
   size_t ClearRegions(uint64_t sequence, absl::FunctionRef<bool(ByteRange)> is_busy);
 
-  bool ContainsOffset(uint64_t offset) const { return regions_.contains(offset / region_size_); }
-  bool IsDurable(ByteRange range) const;
+  bool ContainsOffset(uint64_t offset) const { return HasAllBits({offset, 1}, &Region::written_units); }
+  bool IsDurable(ByteRange range) const { return HasAllBits(range, &Region::durable_units); }
   // Sorted and disjoint. Widens the ranges until there are at most `max_range_count`, which is at least 1.
   std::vector<ByteRange> GetRanges(size_t max_range_count = SIZE_MAX) const;
 
  private:
   struct Region {
     uint64_t max_sequence = 0;
-    bool is_durable = false;
+    uint64_t written_units = 0;
+    uint64_t durable_units = 0;  // A subset of `written_units`.
   };
 
-  void MergeRegions();
-  void SplitRegions();
+  uint64_t GetRegionSize() const { return 64 * unit_size_; }
+  bool HasAllBits(ByteRange range, uint64_t Region::*units) const;
+  void SetBits(ByteRange range, uint64_t sequence);
+  void ChangeUnitSize(uint64_t unit_size);
 
-  uint64_t min_region_size_;
+  uint64_t min_unit_size_;
   size_t max_region_count_;
-  uint64_t region_size_;
-  absl::btree_map<uint64_t, Region> regions_;  // By offset / region_size_.
+  uint64_t unit_size_;
+  absl::btree_map<uint64_t, Region> regions_;  // By offset.
 };
 
 }  // namespace sidewinder

@@ -14,6 +14,12 @@ constexpr ByteRange AlignOutward(ByteRange range, uint64_t alignment) {
   return {offset, AlignUp(range.end(), alignment) - offset};
 }
 
+// The largest aligned range inside `range`, or an empty range inside it.
+constexpr ByteRange AlignInward(ByteRange range, uint64_t alignment) {
+  const uint64_t offset = std::min(AlignUp(range.offset, alignment), range.end());
+  return {offset, AlignDown(range.end() - offset, alignment)};
+}
+
 // Requires that the ranges overlap.
 constexpr ByteRange IntersectRanges(ByteRange first, ByteRange second) {
   const uint64_t offset = std::max(first.offset, second.offset);

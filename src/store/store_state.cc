@@ -37,8 +37,7 @@ void ApplyWrite(StoreState& state, const JournalEntry& entry) {
 void ZeroExtentPart(StoreState& state, ByteRange range, ExtentIndex extent) {
   const uint64_t unit_size = state.layout.GetUnitSize();
   const uint64_t valid_units = state.extents.GetValidUnits(extent);
-  const uint64_t units_offset = std::min(AlignUp(range.offset, unit_size), range.end());
-  const ByteRange units{units_offset, AlignDown(range.end() - units_offset, unit_size)};
+  const ByteRange units = AlignInward(range, unit_size);
   for (const ByteRange remainder : {ByteRange{range.offset, units.offset - range.offset},
                                     ByteRange{units.end(), range.end() - units.end()}}) {
     if (remainder.length > 0 && (valid_units & GetRangeMask(remainder, unit_size)) != 0) {

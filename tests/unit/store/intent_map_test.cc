@@ -8,7 +8,8 @@
 namespace sidewinder {
 namespace {
 
-constexpr uint64_t kSpaceSize = 256;
+constexpr uint64_t kSpaceSize = 1024;
+constexpr uint64_t kRegionSize = 64;
 
 struct ByteState {
   std::optional<uint64_t> max_sequence;
@@ -19,13 +20,24 @@ bool ContainsByte(const std::vector<ByteRange>& ranges, uint64_t offset) {
   return std::ranges::any_of(ranges, [&](ByteRange range) { return range.Overlaps({offset, 1}); });
 }
 
-// With one-byte regions, the map is exact unless `max_region_count` forces it to merge.
+void ClearModel(std::vector<ByteState>& bytes, uint64_t sequence, ByteRange busy_range,
+                uint64_t region_size) {
+  ForEachPart({0, kSpaceSize}, region_size, [&](ByteRange region) {
+    const auto region_bytes = std::span(bytes).subspan(region.offset, region.length);
+    auto is_later = [&](const ByteState& byte) { return byte.max_sequence > sequence; };
+    if (region.Overlaps(busy_range) || std::ranges::any_of(region_bytes, is_later)) return;
+    for (ByteState& byte : region_bytes) byte.max_sequence.reset();
+  });
+}
+
+// With one-byte units, the map is exact unless `max_region_count` forces larger ones.
 void CheckRandomOperations(uint64_t seed, size_t max_region_count) {
   SeededRandom random(seed);
   IntentMap map(1, max_region_count);
+  const bool is_exact = max_region_count * kRegionSize >= kSpaceSize;
   std::vector<ByteState> bytes(kSpaceSize);
   for (uint64_t step = 0; step < 200; ++step) {
-    const uint64_t length = random.DrawElement({1, 1, 1, 2, 5, 40});
+    const uint64_t length = random.DrawElement({1, 1, 1, 2, 5, 100});
     const ByteRange range{random.DrawInteger(0, kSpaceSize - length), length};
     const uint64_t sequence = step + random.DrawIndex(10);
     if (random.DrawBool(0.9)) {
@@ -41,20 +53,17 @@ void CheckRandomOperations(uint64_t seed, size_t max_region_count) {
       }
     } else {
       map.ClearRegions(sequence, [&](ByteRange region) { return region.Overlaps(range); });
-      for (uint64_t offset = 0; offset < kSpaceSize; ++offset) {
-        if (bytes[offset].max_sequence <= sequence && !range.Overlaps({offset, 1}))
-          bytes[offset].max_sequence.reset();
-      }
+      ClearModel(bytes, sequence, range, is_exact ? kRegionSize : 1);
     }
     const std::vector<ByteRange> ranges = map.GetRanges();
     const std::vector<ByteRange> widened_ranges = map.GetRanges(2);
-    ASSERT_LE(ranges.size(), max_region_count);
+    ASSERT_LE(ranges.size(), max_region_count * kRegionSize / 2);
     ASSERT_LE(widened_ranges.size(), 2);
     for (uint64_t offset = 0; offset < kSpaceSize; ++offset) {
       const bool is_set = ContainsByte(ranges, offset);
       bytes[offset].is_durable &= is_set;
       ASSERT_TRUE(is_set || !bytes[offset].max_sequence);
-      ASSERT_TRUE(!is_set || bytes[offset].max_sequence || max_region_count < kSpaceSize);
+      ASSERT_TRUE(!is_set || bytes[offset].max_sequence || !is_exact);
       ASSERT_TRUE(!is_set || ContainsByte(widened_ranges, offset));
       ASSERT_TRUE(!map.IsDurable({offset, 1}) || bytes[offset].is_durable);
     }
@@ -62,8 +71,8 @@ void CheckRandomOperations(uint64_t seed, size_t max_region_count) {
 }
 
 TEST(IntentMapTest, MatchesAModel) {
-  for (uint64_t seed = 0; seed < 30; ++seed) {
-    for (const size_t max_region_count : {4, 32, 256}) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    for (const size_t max_region_count : {4, 8, 16}) {
       ASSERT_NO_FATAL_FAILURE(CheckRandomOperations(seed, max_region_count)) << "seed=" << seed;
     }
   }
@@ -72,7 +81,7 @@ TEST(IntentMapTest, MatchesAModel) {
 TEST(IntentMapTest, RegainsItsPrecisionAfterAClear) {
   IntentMap map;
   map.AddRange({0, 500 * kGiB}, 1);
-  EXPECT_EQ(map.AddRange({0, kSectorSize}, 1), (ByteRange{0, 32 * kMiB}));
+  EXPECT_EQ(map.AddRange({0, kSectorSize}, 1), (ByteRange{0, 256 * kKiB}));
   map.ClearRegions(1, [](ByteRange) { return false; });
   map.AddRange({0, kSectorSize}, 2);
   EXPECT_THAT(map.GetRanges(), testing::ElementsAre(ByteRange{0, kIntentUnitSize}));
