@@ -85,7 +85,7 @@ void ReadPath::Advance() {
     if (!context_.clock.CheckDeadline(read.send_time + hedge_delay)) continue;
     Replica* replica = router_.SelectReplica(read.header, read.outstanding_mask | read.failed_mask);
     if (replica == nullptr) continue;
-    if (router_.AcquireHedge(read.send_time, read.outstanding_mask)) {
+    if (router_.AcquireHedge(read.send_time, read.outstanding_mask, *replica)) {
       SendAttempt(read_id, read, *replica);
     } else {
       constexpr Duration kHedgeRetryInterval = 5ms;
@@ -98,8 +98,9 @@ void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
   Replica& replica = *attempt.replica;
   if (!IsDisconnected(reply)) {
     // An error counts as a slow read, which steers later reads to the other replica.
-    replica.health.RecordReadLatency(IsSuccessful(reply) ? context_.clock.GetTime() - attempt.send_time
-                                                         : kHealthyLatency);
+    const MonotonicTime current_time = context_.clock.GetTime();
+    replica.health.RecordReadLatency(IsSuccessful(reply) ? current_time - attempt.send_time : kHealthyLatency,
+                                     current_time);
   }
   const auto entry = reads_.find(attempt.read_id);
   if (entry == reads_.end() || entry->second.awaited_write_count > 0) return;

@@ -7,7 +7,8 @@ constexpr int kHedgeLatencyFactor = 8;
 constexpr Duration kMinHedgeDelay = 2ms;
 // A read this old is hedged regardless of the budget, in case the disk has lost it.
 constexpr Duration kMaxHedgeDelay = 400ms;
-// So is a read on a disk that has completed no read for this long, or for the hedge delay if that is longer.
+// So is a read on a disk that has completed no read for this long, unless the other replica has recently been
+// as slow.
 constexpr Duration kMinReadStallTime = 25ms;
 constexpr double kHedgeBudgetPerRead = 0.05;
 // One read in this many goes to the slower replica, to keep its latency estimate current.
@@ -48,13 +49,15 @@ Duration ReadRouter::GetHedgeDelay() const {
   return std::max(delay, kMinHedgeDelay);
 }
 
-bool ReadRouter::AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_mask) {
+bool ReadRouter::AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_mask, const Replica& target) {
   const MonotonicTime current_time = context_.clock.GetTime();
   MonotonicTime progress_time = send_time;
   for (const Replica* replica : context_.replicas.Select(outstanding_mask)) {
     progress_time = std::max(progress_time, replica->health.last_read_progress_time());
   }
-  const bool is_stalled = current_time - progress_time >= std::max(kMinReadStallTime, GetHedgeDelay());
+  const bool is_stalled =
+      current_time - progress_time >=
+      std::max({kMinReadStallTime, GetHedgeDelay(), target.health.GetPeakReadLatency(current_time)});
   if (hedge_budget_ < 1 && !is_stalled && current_time - send_time < kMaxHedgeDelay) return false;
   hedge_budget_ = std::max(hedge_budget_ - 1, 0.0);
   ++context_.counters.hedged_read_count;

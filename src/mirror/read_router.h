@@ -16,8 +16,8 @@ class ReadRouter {
   void CountRead();
   Duration GetHedgeDelay() const;
   // Returns true, and spends budget, if a read that has been outstanding on `outstanding_mask` for at least
-  // GetHedgeDelay() may be hedged.
-  bool AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_mask);
+  // GetHedgeDelay() may be hedged to `target`.
+  bool AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_mask, const Replica& target);
 
  private:
   static constexpr double kMaxHedgeBudget = 8;

@@ -11,6 +11,7 @@ constexpr int kSlowLateReplySurplus = 2;
 // Late replies that are further apart belong to separate slow periods.
 constexpr Duration kMaxLateReplyGap = 3s;
 constexpr double kReadLatencyWeight = 0.125;
+constexpr Duration kPeakLatencyLifetime = 2s;
 
 }  // namespace
 
@@ -34,7 +35,16 @@ void ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime current_t
   last_late_reply_time_ = current_time;
 }
 
-void ReplicaHealth::RecordReadLatency(Duration latency) {
+Duration ReplicaHealth::GetPeakReadLatency(MonotonicTime current_time) const {
+  return current_time - peak_read_time_ < kPeakLatencyLifetime ? peak_read_latency_ : Duration::zero();
+}
+
+void ReplicaHealth::RecordReadLatency(Duration latency, MonotonicTime current_time) {
+  // A similar latency renews the peak.
+  if (const Duration peak = GetPeakReadLatency(current_time); latency >= peak * 3 / 4) {
+    peak_read_latency_ = std::max(latency, peak);
+    peak_read_time_ = current_time;
+  }
   const double ratio = ToSeconds(std::max<Duration>(latency, 1us)) / ToSeconds(typical_read_latency_);
   typical_read_latency_ =
       std::chrono::duration_cast<Duration>(typical_read_latency_ * std::pow(ratio, kReadLatencyWeight));

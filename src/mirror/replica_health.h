@@ -15,7 +15,7 @@ class ReplicaHealth {
   void RecordWriteProgress(MonotonicTime progress_time, MonotonicTime wait_start);
   void RecordReadProgress(MonotonicTime progress_time);
   void RecordWriteLatency(Duration latency, MonotonicTime current_time);
-  void RecordReadLatency(Duration latency);
+  void RecordReadLatency(Duration latency, MonotonicTime current_time);
 
   // Returns the time at which the disk counts as stalled for a wait that began at `wait_start`.
   MonotonicTime GetStallTime(MonotonicTime wait_start) const;
@@ -24,6 +24,8 @@ class ReplicaHealth {
   // A moving geometric mean, which tracks the median of a heavy-tailed distribution.
   Duration GetTypicalReadLatency() const { return typical_read_latency_; }
 
+  // The highest of about the last two seconds. Reads that a server answers from memory do not lower it.
+  Duration GetPeakReadLatency(MonotonicTime current_time) const;
   MonotonicTime last_read_progress_time() const { return last_read_progress_time_; }
   // When the disk last came out of a stall.
   MonotonicTime resume_time() const { return resume_time_; }
@@ -39,6 +41,8 @@ class ReplicaHealth {
   MonotonicTime first_late_reply_time_;
   int late_reply_surplus_ = 0;  // Recent late replies minus timely ones.
   Duration typical_read_latency_ = 250us;
+  Duration peak_read_latency_{};
+  MonotonicTime peak_read_time_;
 };
 
 }  // namespace sidewinder

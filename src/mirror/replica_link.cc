@@ -79,7 +79,7 @@ void ReplicaLink::Disconnect(absl::Status reason) {
   const Duration delay =
       GetBackoffDelay(10ms, failure_count_++, replica_.IsRequired() || !context_.is_serving ? 200ms : 1s);
   next_connect_time_ = current_time + context_.AddJitter(delay);
-  is_connecting_ &= absl::IsDeadlineExceeded(reason);
+  has_open_result_ |= !absl::IsDeadlineExceeded(reason);
   last_error_ = std::move(reason);
   is_polling_ = false;
   for (auto* channel : {&stream_channel_, &control_channel_})
@@ -101,7 +101,7 @@ void ReplicaLink::HandleOpenReply(const Frame& reply) {
     return Disconnect(absl::InvalidArgumentError("malformed open reply"));
   }
   is_open_ = true;
-  is_connecting_ = false;
+  has_open_result_ = true;
   last_error_ = absl::OkStatus();
   transition_time_ = context_.clock.GetTime();
   replica_.health.RecordWriteProgress(transition_time_, write_wait_start_);
@@ -182,7 +182,7 @@ void ReplicaLink::HandleProgressReply(const Frame& reply) {
   replica_.health.RecordReadProgress(current_time - ConvertIdleTime(progress.read_idle_microseconds()));
   replica_.health.RecordWriteProgress(current_time - ConvertIdleTime(progress.write_idle_microseconds()),
                                       write_wait_start_);
-  is_connecting_ &= !IsStalled();
+  if (!first_poll_reply_time_) first_poll_reply_time_ = current_time;
 }
 
 absl::Status ReplicaLink::CheckTimeouts() {
@@ -199,6 +199,12 @@ absl::Status ReplicaLink::CheckTimeouts() {
     return absl::DeadlineExceededError("no reply on the stream");
   }
   return absl::OkStatus();
+}
+
+bool ReplicaLink::IsConnecting() const {
+  return !has_open_result_ &&
+         (!first_poll_reply_time_ ||
+          context_.clock.GetTime() < replica_.health.GetStallTime(*first_poll_reply_time_));
 }
 
 bool ReplicaLink::IsStalled() const {

@@ -33,7 +33,7 @@ class ReplicaLink final : private RequestChannel::Owner {
 
   bool IsOpen() const { return is_open_; }
   // True until the first open succeeds or is refused, or the server reports a stalled disk.
-  bool IsConnecting() const { return is_connecting_; }
+  bool IsConnecting() const;
   // True if a write, record or open has waited for stall_timeout without progress on the disk.
   bool IsStalled() const;
   // Returns zero if no request of the class is outstanding.
@@ -61,7 +61,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   pb::StreamId stream_;
   absl::Status last_error_;
   bool is_open_ = false;
-  bool is_connecting_ = true;
+  bool has_open_result_ = false;
   bool is_polling_ = false;
   int failure_count_ = 0;
   int outstanding_record_count_ = 0;
@@ -69,6 +69,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   MonotonicTime next_connect_time_;
   MonotonicTime record_send_time_;
   MonotonicTime poll_send_time_;
+  std::optional<MonotonicTime> first_poll_reply_time_;
   MonotonicTime last_stream_activity_time_;
   MonotonicTime write_wait_start_;  // GetWriteWaitStart() as of the last Advance.
 };

@@ -25,15 +25,20 @@ TEST_F(DataPathTest, ReadsAreHedgedAroundAFrozenReplicaWithoutEjection) {
   EXPECT_THAT(ListEjections(), IsEmpty());
 }
 
-TEST_F(DataPathTest, HedgingAddsFewReadsInABurst) {
+TEST_F(DataPathTest, HedgingAddsFewReadsWhenBothReplicasAreSlow) {
   Write({0, 4 * kMiB});
   world_.RunFor(60s);
-  for (SimulatedServer& server : world_.servers()) server.SetFault(kReferenceBurst);
-  for (int count = 0; count < 3000; ++count) {
-    StartRead({count % 1024 * kBlockSize, kBlockSize});
-    world_.RunFor(5ms);
+  SeededRandom& random = world_.scheduler().random();
+  for (const SlowFault& fault : {kReferenceBurst, kConstantDelay}) {
+    const uint64_t initial_count = GetStatus().mirror_counters().hedged_read_count();
+    for (SimulatedServer& server : world_.servers()) server.SetFault(fault);
+    for (int count = 0; count < 3000; ++count) {
+      // Half of the reads are of holes, which take no disk time.
+      StartRead({AlignDown(random.DrawIndex(8 * kMiB), kBlockSize), kBlockSize});
+      world_.RunFor(50ms);
+    }
+    EXPECT_LT(GetStatus().mirror_counters().hedged_read_count() - initial_count, 300);
   }
-  EXPECT_LT(GetStatus().mirror_counters().hedged_read_count(), 300);
 }
 
 TEST_F(DataPathTest, FailedReadIsServedByTheOtherReplicaAndRepaired) {
