@@ -96,3 +96,19 @@ def test_deep_queue_waits_under_two_seconds_for_frozen_server(start_cluster):
     assert driver.returncode == 0
     assert json.loads(output)["max_ms"] < 2000
     assert cluster.get_replica_states("vol0") == {"server0": "stale", "server1": "in_sync"}
+
+
+def test_live_migration(start_cluster, start_guest):
+    cluster = start_cluster(servers=2, hosts=2)
+    source = start_guest(attach_new_volume(cluster)["qemu_arguments"])
+    start_writers(source)
+    standby = cluster.run_json("volume", "attach", "vol0", "--host", "host1", "--standby",
+                               "--frontend", "vhost-user")
+    uri = f"unix:{cluster.directory}/migration"
+    destination = start_guest([*standby["qemu_arguments"], "-incoming", uri])
+    source.run_qmp("migrate", uri=uri)
+    wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the migration completes")
+    source.close()
+    wait_for_every_writer(destination)
+    assert cluster.get_volume("vol0")["host"] == "host1"
+    stop_and_check_writers(destination, standby["nbd_uri"])

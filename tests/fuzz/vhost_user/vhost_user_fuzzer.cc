@@ -32,7 +32,8 @@ class FrontendFuzzer {
     StartQueue();
     while (input_.remaining_bytes() > 0) {
       (this->*input_.PickValueInArray({&FrontendFuzzer::WriteMemory, &FrontendFuzzer::WriteDescriptor,
-                                       &FrontendFuzzer::SubmitRequest, &FrontendFuzzer::CompleteRequests,
+                                       &FrontendFuzzer::WriteRequest, &FrontendFuzzer::SubmitRequest,
+                                       &FrontendFuzzer::CompleteRequests,
                                        &FrontendFuzzer::SendArbitraryMessage}))();
     }
     static constexpr uint8_t kZeroes[kBlockSize - kGuestMemorySize] = {};
@@ -73,6 +74,21 @@ class FrontendFuzzer {
     };
     reinterpret_cast<vring_desc*>(memory_.bytes.data())[draw(2 * kQueueSize)] = {
         draw(kGuestMemorySize), draw(kGuestMemorySize), draw(7), draw(kQueueSize)};
+  }
+
+  // Writes a well-formed chain, which mutation alone rarely finds.
+  void WriteRequest() {
+    constexpr uint64_t kHeaderAddress = 0x200;
+    const virtio_blk_outhdr header{.type =
+                                       input_.ConsumeIntegralInRange<uint32_t>(0, VIRTIO_BLK_T_WRITE_ZEROES)};
+    const virtio_blk_discard_write_zeroes segment{.num_sectors = 1};
+    std::ranges::copy(EncodeValue(header) + EncodeValue(segment), &memory_.bytes[kHeaderAddress]);
+    const uint32_t data_size = input_.PickValueInArray<uint32_t>({sizeof(segment), kSectorSize});
+    const uint16_t data_flags = VRING_DESC_F_NEXT | (input_.ConsumeBool() ? VRING_DESC_F_WRITE : 0);
+    auto* descriptors = reinterpret_cast<vring_desc*>(memory_.bytes.data());
+    descriptors[0] = {kHeaderAddress, sizeof(header), VRING_DESC_F_NEXT, 1};
+    descriptors[1] = {kHeaderAddress + sizeof(header), data_size, data_flags, 2};
+    descriptors[2] = {kGuestMemorySize - 1, 1, VRING_DESC_F_WRITE, 0};
   }
 
   void SubmitRequest() {
