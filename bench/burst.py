@@ -70,7 +70,7 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
         cluster.run("fault", "slow", server, *variant.delays)
     write_count = arguments.idle_writes if variant.is_idle else arguments.writes
     while (status := load.get_status())["phases"][name]["write"]["count"] < write_count:
-        if status["max_outstanding_age_ms"] > 30_000:
+        if status["max_outstanding_age_ms"] > 5000:
             break  # The machine cannot sustain the rate; the summary reports the wait.
         time.sleep(generator.uniform(0.8, 1.2))
         if variant.has_pauses:
