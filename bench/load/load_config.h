@@ -32,11 +32,12 @@ struct LoadConfig {
   uint64_t request_size = 0;        // 0 selects the reference mix of 512 bytes to 1 MiB.
   // Mean bytes per volume that requests touch, divided like `rate`. Bounds the disk space used.
   uint64_t working_set_size = 8 * kMiB;
-  int idle_volume_count = 0;       // The last targets receive no requests.
-  int read_only_volume_count = 0;  // The targets before those receive only reads.
+  bool prefills_working_set = false;  // Writes it before the run, so that reads find allocated data.
+  int idle_volume_count = 0;          // The last targets receive no requests.
+  int read_only_volume_count = 0;     // The targets before those receive only reads.
 
   Duration reconnect_interval = 50ms;
-  // Connecting, reading back and stopping give up after this long without a completion.
+  // Connecting, prefilling, reading back and stopping fail after this long without a completion.
   Duration progress_timeout = 60s;
 
   // Expected contents: loaded at the start if the file exists, and saved at the end. Volumes that it does not

@@ -21,6 +21,7 @@ absl::StatusOr<std::unique_ptr<LoadGenerator>> LoadGenerator::Start(LoadConfig c
   if (absl::Status status = generator->OpenFiles(); !status.ok()) return status;
   generator->StartWorkers();
   if (absl::Status status = generator->WaitForConnections(); !status.ok()) return status;
+  if (absl::Status status = generator->PrefillVolumes(); !status.ok()) return status;
   generator->start_time_ = MonotonicTime::clock::now();
   generator->SetRate(generator->config_.rate);
   return generator;
@@ -65,6 +66,18 @@ absl::Status LoadGenerator::WaitForConnections() {
     return status.ok() && !volume.is_connected();
   });
   return status.ok() ? wait_status : status;
+}
+
+// One volume at a time, so that the disks are not overloaded.
+absl::Status LoadGenerator::PrefillVolumes() {
+  if (!config_.prefills_working_set) return absl::OkStatus();
+  for (const LoadTarget& target : config_.targets) {
+    absl::Status status =
+        VisitVolume(target.name, [](VolumeDriver& volume) { volume.StartSweep(LoadOperation::kPrefill); });
+    status.Update(WaitForVolumes("prefilling", std::mem_fn(&VolumeDriver::sweep_remaining_bytes)));
+    if (!status.ok()) return status;
+  }
+  return absl::OkStatus();
 }
 
 void LoadGenerator::SetRate(double rate) {
@@ -117,9 +130,8 @@ LoadReport LoadGenerator::GetReport() {
 }
 
 absl::Status LoadGenerator::ReadBack() {
-  VisitVolumes([](VolumeDriver& volume) { volume.StartReadBack(); });
-  return WaitForVolumes("reading back",
-                        [](VolumeDriver& volume) { return volume.read_back_remaining_count(); });
+  VisitVolumes([](VolumeDriver& volume) { volume.StartSweep(LoadOperation::kReadBack); });
+  return WaitForVolumes("reading back", std::mem_fn(&VolumeDriver::sweep_remaining_bytes));
 }
 
 absl::Status LoadGenerator::Stop() {

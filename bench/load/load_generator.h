@@ -46,6 +46,7 @@ class LoadGenerator {
   absl::Status OpenFiles();
   void StartWorkers();
   absl::Status WaitForConnections();
+  absl::Status PrefillVolumes();
   void VisitVolumes(absl::FunctionRef<void(VolumeDriver&)> visit);
   absl::Status VisitVolume(const std::string& name, absl::FunctionRef<void(VolumeDriver&)> visit);
   // Waits until `get_remaining` is 0 for every volume, for as long as its sum keeps changing.

@@ -9,10 +9,10 @@
 
 namespace sidewinder {
 
-enum class LoadOperation { kRead, kWrite, kWriteZeroes, kTrim, kReadBack };
+enum class LoadOperation { kRead, kWrite, kWriteZeroes, kTrim, kReadBack, kPrefill };
 
 constexpr std::string_view GetOperationName(LoadOperation operation) {
-  constexpr std::string_view kNames[] = {"read", "write", "write_zeroes", "trim", "read_back"};
+  constexpr std::string_view kNames[] = {"read", "write", "write_zeroes", "trim", "read_back", "prefill"};
   return kNames[static_cast<int>(operation)];
 }
 
@@ -29,7 +29,13 @@ struct LoadRequest {
   ReadChecker::Timestamp read_begin_time = 0;
 
   bool IsRead() const { return operation == LoadOperation::kRead || operation == LoadOperation::kReadBack; }
-  bool IsZeroing() const { return !IsRead() && operation != LoadOperation::kWrite; }
+  bool IsZeroing() const {
+    return operation == LoadOperation::kWriteZeroes || operation == LoadOperation::kTrim;
+  }
+  // A sweep covers a list of ranges once, and is left out of the latencies.
+  bool IsSweep() const {
+    return operation == LoadOperation::kReadBack || operation == LoadOperation::kPrefill;
+  }
   uint64_t first_sector_index() const { return range.offset / kSectorSize; }
   size_t sector_count() const { return range.length / kSectorSize; }
 };

@@ -48,6 +48,7 @@ void AddRunOptions(CLI::App& app, LoadConfig& config, LoadSessionConfig& session
   add_duration("--progress-timeout", config.progress_timeout, "Timeout for a read-back or the last replies");
   app.add_option("--state-file", config.state_file, "Expected contents, loaded if present and then saved");
   app.add_option("--history-file", config.history_file, "Write every request and reply as CSV");
+  app.add_flag("--prefill", config.prefills_working_set, "First write the whole working set");
   app.add_flag("--read-back", session.reads_back, "Finally read and check every written range");
   app.add_flag("--json", session.prints_json, "Print the report and the timeline as JSON");
   app.add_flag("--interactive", session.is_interactive, "Take commands from standard input");

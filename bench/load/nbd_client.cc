@@ -43,6 +43,7 @@ void NbdClient::Send(LoadRequest request) {
     case LoadOperation::kReadBack:
       return CheckResult(nbd_aio_pread(handle_, data, length, offset, callback, 0));
     case LoadOperation::kWrite:
+    case LoadOperation::kPrefill:
       return CheckResult(nbd_aio_pwrite(handle_, data, length, offset, callback, 0));
     case LoadOperation::kWriteZeroes:
       return CheckResult(nbd_aio_zero(handle_, length, offset, callback, 0));

@@ -43,18 +43,33 @@ TrafficPattern::TrafficPattern(const LoadConfig& config, size_t target_index, do
 
 LoadRequest TrafficPattern::DrawRequest(uint64_t volume_size) {
   const uint64_t length = DrawLength();
-  const uint64_t segment_count = std::min(segment_count_, volume_size / kSegmentSize);
-  const uint64_t segment_stride = AlignDown(volume_size / segment_count, kSegmentSize);
   const uint64_t alignment = length % kBlockSize == 0 ? kBlockSize : kSectorSize;
   uint64_t offset_limit = kSegmentSize - length + alignment;
   uint64_t segment_index = 0;
   if (DrawBoolean(config_.hot_block_fraction)) {
     offset_limit = std::min(offset_limit, kHotRangeSize);
   } else {
-    segment_index = random_() % segment_count;
+    segment_index = random_() % CountSegments(volume_size);
   }
-  const uint64_t offset = segment_index * segment_stride + AlignDown(random_() % offset_limit, alignment);
+  const uint64_t offset =
+      GetSegmentOffset(segment_index, volume_size) + AlignDown(random_() % offset_limit, alignment);
   return {.operation = DrawOperation(), .range = {offset, length}};
+}
+
+std::vector<ByteRange> TrafficPattern::ListSegments(uint64_t volume_size) const {
+  std::vector<ByteRange> segments;
+  for (uint64_t index = 0; index < CountSegments(volume_size); ++index) {
+    segments.push_back({GetSegmentOffset(index, volume_size), kSegmentSize});
+  }
+  return segments;
+}
+
+uint64_t TrafficPattern::CountSegments(uint64_t volume_size) const {
+  return std::min(segment_count_, volume_size / kSegmentSize);
+}
+
+uint64_t TrafficPattern::GetSegmentOffset(uint64_t segment_index, uint64_t volume_size) const {
+  return segment_index * AlignDown(volume_size / CountSegments(volume_size), kSegmentSize);
 }
 
 bool TrafficPattern::DrawBoolean(double probability) {

@@ -19,10 +19,13 @@ class TrafficPattern {
   // `config` must outlive this object.
   TrafficPattern(const LoadConfig& config, size_t target_index, double share);
 
-  // Requires `volume_size` >= kSegmentSize.
+  // Both require `volume_size` >= kSegmentSize.
   LoadRequest DrawRequest(uint64_t volume_size);
+  std::vector<ByteRange> ListSegments(uint64_t volume_size) const;
 
  private:
+  uint64_t CountSegments(uint64_t volume_size) const;
+  uint64_t GetSegmentOffset(uint64_t segment_index, uint64_t volume_size) const;
   bool DrawBoolean(double probability);
   uint64_t DrawLength();
   LoadOperation DrawOperation();

@@ -8,8 +8,8 @@ namespace sidewinder {
 namespace {
 
 constexpr size_t kMaxBacklogLength = 1 << 22;
-constexpr uint64_t kMaxReadBackDepth = 4;
-constexpr uint64_t kMaxReadBackLength = 256 * kKiB;
+constexpr uint64_t kMaxSweepDepth = 4;
+constexpr uint64_t kMaxSweepLength = 256 * kKiB;
 
 }  // namespace
 
@@ -67,12 +67,12 @@ void VolumeDriver::DispatchRequests() {
   if (!client_) return;
   const LoadConfig& config = context_.config;
   while (client_->IsReady()) {
-    const bool has_capacity = client_->request_count() < config.queue_depth + read_back_depth_;
+    const bool has_capacity = client_->request_count() < config.queue_depth + sweep_depth_;
     if (!resend_queue_.empty()) {
       SendAttempt(std::move(resend_queue_.front()));
       resend_queue_.pop_front();
-    } else if (!read_back_ranges_.empty() && read_back_depth_ < kMaxReadBackDepth) {
-      SendReadBackRequest();
+    } else if (!sweep_ranges_.empty() && sweep_depth_ < kMaxSweepDepth) {
+      SendSweepRequest();
     } else if (has_capacity && !backlog_.empty()) {
       SendNewRequest(backlog_.front());
       backlog_.pop_front();
@@ -86,8 +86,12 @@ void VolumeDriver::DispatchRequests() {
   if (!client_->failure().empty()) Disconnect(client_->failure());
 }
 
-void VolumeDriver::StartReadBack() {
-  read_back_ranges_ = checker_.ListWrittenRanges();
+void VolumeDriver::StartSweep(LoadOperation operation) {
+  if (sweep_remaining_bytes_ > 0) return;  // A sweep that timed out continues.
+  sweep_operation_ = operation;
+  sweep_ranges_ = operation == LoadOperation::kPrefill ? traffic_.ListSegments(volume_size_)
+                                                       : checker_.ListWrittenRanges();
+  for (const ByteRange range : sweep_ranges_) sweep_remaining_bytes_ += range.length;
   DispatchRequests();
 }
 
@@ -123,13 +127,18 @@ void VolumeDriver::Disconnect(std::string reason) {
   last_connection_failure_ = std::move(reason);
 }
 
-void VolumeDriver::SendReadBackRequest() {
-  ByteRange& remainder = read_back_ranges_.back();
-  const ByteRange range{remainder.offset, std::min(remainder.length, kMaxReadBackLength)};
+void VolumeDriver::SendSweepRequest() {
+  ByteRange& remainder = sweep_ranges_.back();
+  const ByteRange range{remainder.offset, std::min(remainder.length, kMaxSweepLength)};
   remainder = {range.end(), remainder.length - range.length};
-  if (remainder.length == 0) read_back_ranges_.pop_back();
-  ++read_back_depth_;
-  SendAttempt({LoadOperation::kReadBack, range, MonotonicTime::clock::now()});
+  if (remainder.length == 0) sweep_ranges_.pop_back();
+  ++sweep_depth_;
+  SendAttempt({sweep_operation_, range, MonotonicTime::clock::now()});
+}
+
+void VolumeDriver::FinishSweepRequest(const LoadRequest& request) {
+  --sweep_depth_;
+  sweep_remaining_bytes_ -= request.range.length;
 }
 
 void VolumeDriver::SendNewRequest(Arrival arrival) {
@@ -147,7 +156,7 @@ void VolumeDriver::SendAttempt(LoadRequest request) {
   } else {
     request.write_ids.push_back(checker_.BeginWrite(request.range, request.IsZeroing()));
   }
-  if (request.operation == LoadOperation::kWrite) {
+  if (!request.IsRead() && !request.IsZeroing()) {
     for (size_t index = 0; index < request.sector_count(); ++index) {
       FillSector(volume_tag_, request.first_sector_index() + index, request.write_ids.back(),
                  request.sectors[index]);
@@ -165,7 +174,7 @@ void VolumeDriver::HandleError(LoadRequest request, int error_number) {
   }
   ++context_.counters.error_count;
   RecordFailure(request, description);
-  if (request.operation == LoadOperation::kReadBack) --read_back_depth_;
+  if (request.IsSweep()) FinishSweepRequest(request);
 }
 
 void VolumeDriver::AbandonAttempt(const LoadRequest& request, int error_number) {
@@ -176,8 +185,12 @@ void VolumeDriver::AbandonAttempt(const LoadRequest& request, int error_number) 
 void VolumeDriver::CompleteWrite(const LoadRequest& request) {
   // An earlier attempt must not take effect after the acknowledgement of the last one.
   for (const WriteId write_id : request.write_ids) checker_.EndWrite(request.range, write_id);
-  if (!request.IsZeroing()) context_.counters.written_bytes += request.range.length;
-  RecordLatency(request, &RequestLatencies::write);
+  if (request.IsSweep()) {
+    FinishSweepRequest(request);
+  } else {
+    if (!request.IsZeroing()) context_.counters.written_bytes += request.range.length;
+    RecordLatency(request, &RequestLatencies::write);
+  }
   if (context_.history) context_.history->RecordAttempt(name(), request, 0, {});
 }
 
@@ -194,9 +207,9 @@ void VolumeDriver::CompleteRead(const LoadRequest& request) {
                                        DescribeSector(volume_tag_, sector_index, request.sectors[*index]),
                                        verdict.allowed_values));
   }
-  if (request.operation == LoadOperation::kReadBack) {
+  if (request.IsSweep()) {
     context_.counters.read_back_bytes += request.range.length;
-    --read_back_depth_;
+    FinishSweepRequest(request);
   } else {
     context_.counters.read_bytes += request.range.length;
     RecordLatency(request,

@@ -32,7 +32,7 @@ class VolumeDriver {
   const std::string& name() const { return target_.name; }
   bool is_connected() const { return is_connected_; }
   const std::string& last_connection_failure() const { return last_connection_failure_; }
-  uint64_t read_back_remaining_count() const { return read_back_ranges_.size() + read_back_depth_; }
+  uint64_t sweep_remaining_bytes() const { return sweep_remaining_bytes_; }
   uint64_t CountOutstandingRequests() const;
   Duration GetMaxOutstandingAge() const;
 
@@ -42,7 +42,8 @@ class VolumeDriver {
   // Sends as many requests as are due and fit the queue depth.
   void DispatchRequests();
 
-  void StartReadBack();
+  // `operation` is kReadBack or kPrefill.
+  void StartSweep(LoadOperation operation);
   void ExpectTakeover() { is_takeover_expected_ = true; }
   void Redirect(std::string nbd_uri);
 
@@ -54,7 +55,8 @@ class VolumeDriver {
 
   void FinishConnecting();
   void Disconnect(std::string reason);
-  void SendReadBackRequest();
+  void SendSweepRequest();
+  void FinishSweepRequest(const LoadRequest& request);
   void SendNewRequest(Arrival arrival);
   void SendAttempt(LoadRequest request);
   void HandleError(LoadRequest request, int error_number);
@@ -79,8 +81,10 @@ class VolumeDriver {
 
   std::deque<Arrival> backlog_;
   std::deque<LoadRequest> resend_queue_;
-  std::vector<ByteRange> read_back_ranges_;
-  uint64_t read_back_depth_ = 0;
+  LoadOperation sweep_operation_{};
+  std::vector<ByteRange> sweep_ranges_;
+  uint64_t sweep_depth_ = 0;
+  uint64_t sweep_remaining_bytes_ = 0;
 };
 
 }  // namespace sidewinder

@@ -57,6 +57,15 @@ def test_resends_after_server_restart(server, start_load, closed_loop):
     assert report.document["read_back_bytes"] > 0
 
 
+def test_prefill_writes_whole_working_set(server, start_load):
+    load = start_load(server.volumes, rate=0, prefill=True)
+    assert bytes(512) not in server.image.read_bytes()
+    load.read_back()
+    report = load.stop()
+    report.check()
+    assert report.document["read_back_bytes"] == IMAGE_SIZE
+
+
 def test_latency_counts_from_due_time(server, start_load):
     load = start_load(server.volumes, rate=1000, queue_depth=1)
     server.process.send_signal(signal.SIGSTOP)
