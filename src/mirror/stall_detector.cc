@@ -21,9 +21,12 @@ std::optional<EjectionVerdict> StallDetector::JudgeReplica(const Replica& replic
   VerdictList verdicts;
   JudgeAvailability(replica, peer_mask, verdicts);
 
-  // A joining replica may also be dropped for a write that failed on the in-sync replicas.
+  // A survivor must have stored the write. It may have failed it instead if the suspect is only joining, or
+  // if the suspect's silence also blocks reads, which the survivor can serve.
   const auto get_survivor_mask = [&](const PendingWrite& write) {
-    return peer_mask & ~write.unanswered_mask & (replica.IsInSync() ? ~write.failed_mask : ~0U);
+    const bool blocks_reads = !write.waiters.empty() && (write.unanswered_mask & replica.mask()) != 0;
+    return peer_mask & ~write.unanswered_mask &
+           (replica.IsInSync() && !blocks_reads ? ~write.failed_mask : ~0U);
   };
   const PendingWrite* oldest_write = nullptr;
   MonotonicTime arrival_time = MonotonicTime::max();

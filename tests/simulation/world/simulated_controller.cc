@@ -169,10 +169,19 @@ void SimulatedController::MoveReplica(VolumeId volume_id, ReplicaId replica_id) 
 }
 
 void SimulatedController::ResizeVolume(VolumeId volume_id, uint64_t size_bytes) {
-  UpdateVolume(volume_id, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
-    if (!GrowVolume(volume, size_bytes, unix_milliseconds).ok()) return;
-    for (const auto& replica : volume.layout().replicas())
-      CallServer(&SimulatedServer::SetReplicaLabel, volume.layout(), replica, [] {});
+  const auto grow_volume = [=, this] {
+    UpdateVolume(volume_id, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+      GrowVolume(volume, size_bytes, unix_milliseconds).IgnoreError();
+    });
+  };
+  UpdateVolume(volume_id, [&](pb::VolumeRecord& volume, uint64_t) {
+    pb::VolumeLayout layout = volume.layout();
+    layout.set_size_bytes(size_bytes);
+    for (const auto& replica : layout.replicas()) {
+      const bool is_in_sync = IsInSync(volume.membership(), replica.replica_id());
+      CallServer(
+          &SimulatedServer::SetReplicaLabel, layout, replica, is_in_sync ? Task(grow_volume) : [] {});
+    }
   });
 }
 
