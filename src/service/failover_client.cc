@@ -6,12 +6,15 @@
 #include <random>
 
 #include "base/check.h"
+#include "base/units.h"
 
 namespace sidewinder {
 namespace {
 
 // How long one server may take to connect before the next one is tried in parallel.
 constexpr Duration kConnectStagger = 150ms;
+// Bounds the wait of a call with a long timeout. The connection attempts continue afterwards.
+constexpr Duration kMaxConnectWait = 10s;
 
 grpc_connectivity_state WaitForConnectResult(grpc::Channel& channel) {
   const auto deadline = std::chrono::system_clock::now() + kConnectStagger;
@@ -47,15 +50,17 @@ absl::Status FailoverClient::RunAttempts(Duration timeout, const Attempt& attemp
   }
   absl::Status status;
   while (!candidates.empty()) {
-    const std::optional<size_t> index = FindConnectedServer(candidates, timeout);
+    const std::optional<size_t> index = FindConnectedServer(candidates, std::min(timeout, kMaxConnectWait));
     if (cancelled_) return absl::CancelledError("the client is stopping");
     if (!index && !status.ok()) break;
     if (!index) {
       // gRPC reveals why a connection failed only through a call.
       status = RunAttempt(candidates.front(), kConnectStagger, attempt);
       if (!IsServerFailure(status)) return status;
-      return absl::UnavailableError(fmt::format("no {} is reachable at {} ({})", GetRoleName(peer_role_),
-                                                fmt::join(addresses_, ", "), std::string(status.message())));
+      return absl::UnavailableError(
+          fmt::format("no {} is reachable at {} ({})", GetRoleName(peer_role_), fmt::join(addresses_, ", "),
+                      absl::IsDeadlineExceeded(status) ? "the connection attempt is unanswered"
+                                                       : std::string(status.message())));
     }
     status = RunAttempt(*index, timeout, attempt);
     preferred_index_ = IsServerFailure(status) ? (*index + 1) % channels_.size() : *index;
@@ -100,6 +105,12 @@ absl::Status FailoverClient::RunAttempt(size_t index, Duration timeout, const At
   const grpc::Status status = attempt(channels_[index], context);
   const std::lock_guard lock(mutex_);
   active_contexts_.erase(&context);
+  if (status.error_code() == grpc::DEADLINE_EXCEEDED &&
+      std::chrono::system_clock::now() >= context.deadline()) {
+    return absl::DeadlineExceededError(fmt::format("the {} at {} did not answer within {}",
+                                                   GetRoleName(peer_role_), addresses_[index],
+                                                   FormatDuration(timeout)));
+  }
   return FromGrpcStatus(status);
 }
 
