@@ -73,6 +73,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
             load.read_back()
             report = load.stop()
         measure_idle_host(cluster, summary, "after load")
+        summary.add_requirement("ejections", len(cluster.list_ejections()))
     summary.add_load_correctness(report)
     summary.add_target("SIGKILL without control plane: longest wait, ms", report.max_latency_ms, 1000)
     return summary

@@ -8,7 +8,7 @@ namespace sidewinder {
 namespace {
 
 // Intervals between checks for status changes that cause no mirror event.
-constexpr Duration kSteadyCheckInterval = 500ms;
+constexpr Duration kSteadyCheckInterval = 2s;
 constexpr Duration kUnsteadyCheckInterval = 100ms;
 constexpr Duration kDrainCheckInterval = 5ms;
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/status_macros.h"
 #include "base/units.h"
 
@@ -95,15 +97,9 @@ VolumeCounters AttachmentRegistry::GetTotalCounters() {
 
 absl::StatusOr<HostDataThread*> AttachmentRegistry::SelectThread() {
   const std::vector<HostDataThread*> threads = ListThreads();
-  HostDataThread* selected_thread = nullptr;
-  size_t min_volume_count = SIZE_MAX;
-  for (HostDataThread* thread : threads) {
-    const size_t volume_count = thread->Call([&] { return thread->volumes().size(); });
-    if (volume_count < min_volume_count) selected_thread = thread;
-    min_volume_count = std::min(min_volume_count, volume_count);
-  }
-  if (min_volume_count == 0 || threads.size() == context_.config.max_data_thread_count)
-    return selected_thread;
+  const auto least_loaded = std::ranges::min_element(threads, {}, &HostDataThread::GetVolumeCount);
+  const bool has_empty_thread = !threads.empty() && (*least_loaded)->GetVolumeCount() == 0;
+  if (has_empty_thread || threads.size() == context_.config.max_data_thread_count) return *least_loaded;
 
   SW_ASSIGN_OR_RETURN(auto loop_thread, LoopThread::Start(fmt::format("data{}", threads.size())));
   const std::lock_guard lock(threads_mutex_);

@@ -20,10 +20,12 @@ absl::Status HostDataThread::AddVolume(std::unique_ptr<MappedStateFile> state_fi
   const pb::Assignment assignment = state_file->content().assignment();
   const auto [entry, is_new] = volumes_.try_emplace(assignment.layout().volume_id());
   SW_CHECK(is_new);
+  ++volume_count_;
   entry->second = std::make_unique<ExportedVolume>(
       thread_->loop(), *network_, context_, std::move(state_file), [this, entry = entry] {
         removed_counters_ += entry->second->attachment().GetCounters();
         volumes_.erase(entry);
+        --volume_count_;
       });
   return entry->second->attachment().ApplyAssignment(assignment);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 
@@ -21,6 +22,9 @@ class HostDataThread {
     return thread_->Call(std::move(function));
   }
 
+  // Thread-safe.
+  size_t GetVolumeCount() const { return volume_count_; }
+
   // Starts the assignment that `state_file` holds. Returns the result of Attachment::ApplyAssignment.
   absl::Status AddVolume(std::unique_ptr<MappedStateFile> state_file);
 
@@ -33,6 +37,7 @@ class HostDataThread {
   const HostContext& context_;
   std::unique_ptr<Network> network_;
   std::map<VolumeId, std::unique_ptr<ExportedVolume>> volumes_;
+  std::atomic<size_t> volume_count_ = 0;
   VolumeCounters removed_counters_;
 };
 
