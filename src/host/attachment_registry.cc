@@ -75,16 +75,19 @@ absl::Status AttachmentRegistry::VisitVolume(VolumeId volume_id,
       fmt::format("volume_id={:016x} is not attached to host={}", volume_id, context_.config.node.name));
 }
 
-pb::HostStatus AttachmentRegistry::GetStatus(const std::set<VolumeId>& volume_ids) {
-  pb::HostStatus status;
+void AttachmentRegistry::VisitAllVolumes(absl::FunctionRef<void(VolumeId, ExportedVolume&)> function) {
   for (HostDataThread* thread : ListThreads()) {
     thread->Call([&] {
-      for (const auto& [volume_id, volume] : thread->volumes()) {
-        if (volume_ids.empty() || volume_ids.contains(volume_id))
-          *status.add_attachments() = volume->GetStatus();
-      }
+      for (const auto& [volume_id, volume] : thread->volumes()) function(volume_id, *volume);
     });
   }
+}
+
+pb::HostStatus AttachmentRegistry::GetStatus(const std::set<VolumeId>& volume_ids) {
+  pb::HostStatus status;
+  VisitAllVolumes([&](VolumeId volume_id, ExportedVolume& volume) {
+    if (volume_ids.empty() || volume_ids.contains(volume_id)) *status.add_attachments() = volume.GetStatus();
+  });
   return status;
 }
 

@@ -24,6 +24,9 @@ class AttachmentRegistry {
   // Returns the result of `function`, which runs on the attachment's thread, or NotFound.
   absl::Status VisitVolume(VolumeId volume_id, absl::FunctionRef<absl::Status(ExportedVolume&)> function);
 
+  // Runs `function` for each volume, on the volume's thread.
+  void VisitAllVolumes(absl::FunctionRef<void(VolumeId, ExportedVolume&)> function);
+
   // An empty `volume_ids` selects all volumes.
   pb::HostStatus GetStatus(const std::set<VolumeId>& volume_ids = {});
   // Returns the totals since the daemon started.

@@ -6,6 +6,13 @@
 #include "attachment/status_encoding.h"
 
 namespace sidewinder {
+namespace {
+
+// Together with two layouts, these fit the state file.
+constexpr int kMaxStoredEventCount = 16;
+constexpr size_t kMaxEventDetailLength = 640;
+
+}  // namespace
 
 ExportedVolume::ExportedVolume(UringEventLoop& loop, Network& network, const HostContext& context,
                                std::unique_ptr<MappedStateFile> state_file, Task handle_removed)
@@ -20,7 +27,9 @@ ExportedVolume::ExportedVolume(UringEventLoop& loop, Network& network, const Hos
                                           .control_plane = client_,
                                           .migration_client = client_,
                                           .handler = *this}),
-      sockets_(loop, context.config.sockets, layout().volume_id(), layout().name(), attachment_.device()) {}
+      sockets_(loop, context.config.sockets, layout().volume_id(), layout().name(), attachment_.device()) {
+  for (const pb::Event& event : state_file_->content().unreported_events()) context_.reports.AddEvent(event);
+}
 
 pb::AttachmentStatus ExportedVolume::GetStatus() const {
   pb::AttachmentStatus status = attachment_.GetStatus();
@@ -40,7 +49,9 @@ void ExportedVolume::HandleMirrorEvent(const MirrorEvent& event) {
   message.set_volume(layout().name());
   message.set_server(event.server);
   message.set_host(context_.config.node.name);
-  message.set_detail(event.detail);
+  message.set_detail(event.detail.substr(0, kMaxEventDetailLength));
+  if (state_file_->content().unreported_events_size() < kMaxStoredEventCount)
+    state_file_->StoreEvent(message);
   context_.reports.AddEvent(std::move(message));
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "attachment/attachment.h"
 #include "host/guest_sockets.h"
 #include "host/host_context.h"
@@ -17,6 +19,8 @@ class ExportedVolume final : private AttachmentHandler {
   Attachment& attachment() { return attachment_; }
   // Adds the socket paths to the attachment's status.
   pb::AttachmentStatus GetStatus() const;
+  // Removes events that etcd now has from the state file.
+  void EraseReportedEvents(const std::set<uint64_t>& event_ids) { state_file_->EraseEvents(event_ids); }
 
  private:
   absl::Status OpenGuestSockets() override { return sockets_.Listen(); }

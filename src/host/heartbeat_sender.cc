@@ -85,6 +85,10 @@ absl::Status HostHeartbeatSender::SendEvents() {
       return reply.status();
     }
     context_.reports.RemoveEvents(events.size());
+    std::set<uint64_t> event_ids;
+    for (const pb::Event& event : events) event_ids.insert(event.id());
+    registry_.VisitAllVolumes(
+        [&](VolumeId, ExportedVolume& volume) { volume.EraseReportedEvents(event_ids); });
   }
 }
 

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstring>
@@ -155,6 +156,18 @@ MappedStateFile::~MappedStateFile() { munmap(&layout_, sizeof(Layout)); }
 
 void MappedStateFile::StoreAssignment(const pb::Assignment& assignment) {
   *content_.mutable_assignment() = assignment;
+  StoreContent();
+}
+
+void MappedStateFile::StoreEvent(const pb::Event& event) {
+  *content_.add_unreported_events() = event;
+  StoreContent();
+}
+
+void MappedStateFile::EraseEvents(const std::set<uint64_t>& event_ids) {
+  auto& events = *content_.mutable_unreported_events();
+  const auto is_listed = [&](const pb::Event& event) { return event_ids.contains(event.id()); };
+  events.erase(std::remove_if(events.begin(), events.end(), is_listed), events.end());
   StoreContent();
 }
 

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 #include <string_view>
 
 #include "attachment/attachment_environment.h"
@@ -27,6 +28,8 @@ class MappedStateFile final : public AttachmentStateFile {
   const pb::StoredAttachment& content() const override { return content_; }
   // The serialized `assignment` must be at most kMaxAssignmentSize.
   void StoreAssignment(const pb::Assignment& assignment) override;
+  void StoreEvent(const pb::Event& event);
+  void EraseEvents(const std::set<uint64_t>& event_ids);
   absl::Status RemoveFile();
 
   std::optional<pb::MirrorState> LoadState() override;

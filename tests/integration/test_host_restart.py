@@ -78,7 +78,7 @@ def test_degraded_volumes_restart_without_control_plane(start_cluster, start_loa
     load = start_load(cluster.create_attached_volumes(15), rate=300)
     load.wait_for_writes(100)
     cluster.run("cluster", "kill", "server0", *CONTROL_PLANE)
-    load.wait_for_writes(300)
+    wait_until(lambda: cluster.sum_metrics("host")["sidewinder_host_ejections_total"] == 15, "all eject")
     cluster.run("cluster", "kill", "host0")
     cluster.run("cluster", "start", "host0")
     load.wait_for_writes(300)
@@ -86,6 +86,7 @@ def test_degraded_volumes_restart_without_control_plane(start_cluster, start_loa
     cluster.run("cluster", "start", "server0", *CONTROL_PLANE)
     wait_until(lambda: cluster.run("volume", "list", check=False).returncode == 0, "the controller answers")
     cluster.wait_until_healthy()
+    assert len(cluster.list_ejections()) == 15  # The killed daemon had reported none of them.
     cluster.run("cluster", "kill", "server1")
     load.read_back()
     load.stop().check()
