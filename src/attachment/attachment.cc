@@ -33,9 +33,10 @@ absl::Status Attachment::ApplyAssignment(const pb::Assignment& update) {
     environment_.state_file.StoreAssignment(merged);
   }
   ApplyLayout(update.layout());
+  absl::Status status = UpdateSockets();
   AdvanceMirrorPhase();
   ScheduleReconcile();
-  return UpdateSockets();
+  return status;
 }
 
 absl::Status Attachment::StartRemoval(uint64_t sequence) {
@@ -44,7 +45,6 @@ absl::Status Attachment::StartRemoval(uint64_t sequence) {
                                                      GetName(), sequence, assignment().sequence()));
   }
   if (!removal_start_time_) removal_start_time_ = environment_.loop.GetTime();
-  router_.StopStandby();
   ScheduleReconcile();
   return UpdateSockets();
 }
@@ -65,15 +65,31 @@ void Attachment::ApplyLayout(const pb::VolumeLayout& layout) {
 }
 
 absl::Status Attachment::UpdateSockets() {
-  const bool should_listen = !removal_start_time_ && assignment().mode() != pb::ATTACHMENT_MODE_REPAIR;
-  if (!should_listen) environment_.handler.CloseGuestSockets();
-  socket_status_ = should_listen ? environment_.handler.OpenGuestSockets() : absl::OkStatus();
+  if (!ShouldListen()) environment_.handler.CloseGuestSockets();
+  socket_status_ = ShouldListen() ? environment_.handler.OpenGuestSockets() : absl::OkStatus();
+  CancelAbandonedRequests();
   return socket_status_;
+}
+
+bool Attachment::ShouldListen() const {
+  return !removal_start_time_ && assignment().mode() != pb::ATTACHMENT_MODE_REPAIR;
+}
+
+// A write can wait for ownership indefinitely. Once its guest has gone, it must not land on top of what
+// another host has written meanwhile.
+void Attachment::CancelAbandonedRequests() {
+  if (ShouldListen() && environment_.handler.MayHaveGuest()) return;
+  rate_limiter_.CancelWaitingRequests();
+  router_.CancelWaitingRequests();
+  if (!mirror_) return;
+  if (!tracker_->IsIdle()) mirror_->CancelQueuedRequests();
+  tracker_->FailAbortedRequests();
 }
 
 void Attachment::Reconcile() {
   ApplyLayout(
       environment_.state_file.content().mirror_state().layout());  // A grant can carry a newer layout.
+  CancelAbandonedRequests();
   AdvanceMirrorPhase();
   if (mirror_phase_ == MirrorPhase::kFenced || (removal_start_time_ && !mirror_)) {
     spdlog::info("volume={} is no longer attached", GetName());
@@ -177,7 +193,7 @@ void Attachment::ServeForwardedRead(ByteRange range, ResultCallback<BufferList> 
                                                range.offset, range.length, router_.GetSize())));
   }
   tracker_->Read(range, [callback = std::move(callback)](absl::StatusOr<BufferList> data) mutable {
-    if (!data.ok()) data = absl::DataLossError(data.status().message());
+    if (!data.ok() && !absl::IsAborted(data.status())) data = absl::DataLossError(data.status().message());
     callback(std::move(data));
   });
 }

@@ -49,6 +49,8 @@ class Attachment {
   const std::string& GetName() const { return assignment().layout().name(); }
   void ApplyLayout(const pb::VolumeLayout& layout);
   absl::Status UpdateSockets();
+  bool ShouldListen() const;
+  void CancelAbandonedRequests();
 
   // Never call this inside a mirror's callback: it may destroy the mirror or the attachment.
   void Reconcile();

@@ -23,6 +23,8 @@ class AttachmentHandler {
   // Both are idempotent. Closing also ends the guests' connections.
   virtual absl::Status OpenGuestSockets() = 0;
   virtual void CloseGuestSockets() = 0;
+  // False only if no guest is connected.
+  virtual bool MayHaveGuest() { return true; }
 
   virtual void HandleResize() = 0;
   // The controller should get the status at once.

@@ -15,15 +15,15 @@ void MigrationRouter::SetLocalDevice(BlockDevice* device) {
   local_device_ = device;
   if (device == nullptr) return;
   CancelClientCalls();
-  for (auto& [read_id, read] : std::exchange(forwarded_reads_, {})) waiting_reads_.push_back(std::move(read));
   for (WaitingRead& read : std::exchange(waiting_reads_, {}))
     device->Read(read.range, std::move(read.callback));
-  for (Task& submit : std::exchange(waiting_writes_, {})) submit();
+  for (HeldRequest& write : std::exchange(waiting_writes_, {})) write.Submit();
 }
 
-void MigrationRouter::StopStandby() {
-  is_stopped_ = true;
+void MigrationRouter::CancelWaitingRequests() {
   CancelClientCalls();
+  for (WaitingRead& read : std::exchange(waiting_reads_, {})) read.callback(MakeDisconnectedError());
+  for (HeldRequest& write : std::exchange(waiting_writes_, {})) write.Cancel();
 }
 
 void MigrationRouter::Read(ByteRange range, ResultCallback<BufferList> callback) {
@@ -34,15 +34,14 @@ void MigrationRouter::Read(ByteRange range, ResultCallback<BufferList> callback)
 
 void MigrationRouter::Write(uint64_t offset, Buffer data, StatusCallback callback) {
   if (local_device_ != nullptr) return local_device_->Write(offset, std::move(data), std::move(callback));
-  HoldWrite([this, offset, data = std::move(data), callback = std::move(callback)]() mutable {
+  HoldWrite(std::move(callback), [this, offset, data = std::move(data)](auto callback) mutable {
     Write(offset, std::move(data), std::move(callback));
   });
 }
 
 void MigrationRouter::WriteZeroes(ByteRange range, StatusCallback callback) {
   if (local_device_ != nullptr) return local_device_->WriteZeroes(range, std::move(callback));
-  HoldWrite(
-      [this, range, callback = std::move(callback)]() mutable { WriteZeroes(range, std::move(callback)); });
+  HoldWrite(std::move(callback), [this, range](auto callback) { WriteZeroes(range, std::move(callback)); });
 }
 
 void MigrationRouter::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) {
@@ -53,7 +52,7 @@ void MigrationRouter::GetAllocatedRanges(ByteRange range, ResultCallback<std::ve
 }
 
 void MigrationRouter::ForwardReads() {
-  if (is_stopped_ || read_retry_timer_.IsPending()) return;
+  if (read_retry_timer_.IsPending()) return;
   while (!waiting_reads_.empty() && forwarded_reads_.size() < kMaxForwardedReadCount) {
     const uint64_t read_id = next_read_id_++;
     const WaitingRead& read = forwarded_reads_[read_id] = std::move(waiting_reads_.front());
@@ -80,15 +79,16 @@ void MigrationRouter::HandleForwardedRead(uint64_t read_id, absl::StatusOr<Buffe
   RequestHandoverIfNeeded();
 }
 
-void MigrationRouter::HoldWrite(Task submit) {
-  waiting_writes_.push_back(std::move(submit));
+template <typename Function>
+void MigrationRouter::HoldWrite(StatusCallback callback, Function submit) {
+  waiting_writes_.emplace_back(std::move(callback), std::move(submit));
   RequestHandoverIfNeeded();
 }
 
 void MigrationRouter::RequestHandoverIfNeeded() {
   const bool cannot_forward =
       first_failure_time_ && loop_.GetTime() >= *first_failure_time_ + kForwardingTimeout;
-  if (is_stopped_ || is_requesting_handover_ || (waiting_writes_.empty() && !cannot_forward)) return;
+  if (is_requesting_handover_ || (waiting_writes_.empty() && !cannot_forward)) return;
   is_requesting_handover_ = true;
   // Repeats after a success too, since the assignment that follows it can be lost.
   client_.RequestHandover(client_scope_.Bind([this](const absl::Status& status) {
@@ -102,6 +102,7 @@ void MigrationRouter::RequestHandoverIfNeeded() {
 
 void MigrationRouter::CancelClientCalls() {
   client_scope_.Reset();
+  for (auto& [read_id, read] : std::exchange(forwarded_reads_, {})) waiting_reads_.push_back(std::move(read));
   first_failure_time_.reset();
   is_requesting_handover_ = false;
   read_retry_timer_.Cancel();

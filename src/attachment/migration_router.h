@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "attachment/held_request.h"
 #include "base/block_device.h"
 #include "base/event_loop.h"
 
@@ -34,8 +35,8 @@ class MigrationRouter final : public BlockDevice {
   void SetLocalDevice(BlockDevice* device);
   // `size` must not exceed the size of the local device.
   void SetSize(uint64_t size) { size_ = size; }
-  // Stops calling `client` for good; requests without a local device then wait forever.
-  void StopStandby();
+  // Fails the requests that no local device has received with Aborted, inside the call.
+  void CancelWaitingRequests();
 
   uint64_t GetSize() const override { return size_; }
   void Read(ByteRange range, ResultCallback<BufferList> callback) override;
@@ -51,21 +52,22 @@ class MigrationRouter final : public BlockDevice {
 
   void ForwardReads();
   void HandleForwardedRead(uint64_t read_id, absl::StatusOr<BufferList> data);
-  void HoldWrite(Task submit);
+  template <typename Function>
+  void HoldWrite(StatusCallback callback, Function submit);
   void RequestHandoverIfNeeded();
+  // Returns the forwarded reads to `waiting_reads_`.
   void CancelClientCalls();
 
   EventLoop& loop_;
   MigrationClient& client_;
   BlockDevice* local_device_ = nullptr;
   uint64_t size_ = 0;
-  bool is_stopped_ = false;
 
   std::deque<WaitingRead> waiting_reads_;
   std::map<uint64_t, WaitingRead> forwarded_reads_;
   uint64_t next_read_id_ = 0;
   std::optional<MonotonicTime> first_failure_time_;  // Since the last forwarded read that was answered.
-  std::vector<Task> waiting_writes_;
+  std::vector<HeldRequest> waiting_writes_;
   bool is_requesting_handover_ = false;
   Timer read_retry_timer_;
   Timer handover_retry_timer_;

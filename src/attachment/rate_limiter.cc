@@ -20,51 +20,52 @@ void RateLimiter::SetLimits(uint64_t iops_limit, uint64_t bytes_per_second_limit
   if (!waiting_requests_.empty()) StartTimer();
 }
 
-template <typename Function>
-void RateLimiter::SubmitOrEnqueue(uint64_t byte_count, Function submit) {
+void RateLimiter::CancelWaitingRequests() {
+  for (WaitingRequest& entry : std::exchange(waiting_requests_, {})) entry.request.Cancel();
+}
+
+template <typename Callback, typename Function>
+void RateLimiter::SubmitOrEnqueue(uint64_t byte_count, Callback callback, Function submit) {
   if (waiting_requests_.empty() && GetDelay() == 0ns) {
     ChargeRequest(byte_count);
-    submit();
+    submit(std::move(callback));
     return;
   }
   ++delayed_request_count_;
-  waiting_requests_.push_back({byte_count, std::move(submit)});
+  waiting_requests_.push_back({byte_count, HeldRequest(std::move(callback), std::move(submit))});
   if (!timer_.IsPending()) StartTimer();
 }
 
 void RateLimiter::Read(ByteRange range, ResultCallback<BufferList> callback) {
-  SubmitOrEnqueue(range.length, [this, range, callback = std::move(callback)]() mutable {
-    device_.Read(range, std::move(callback));
-  });
+  SubmitOrEnqueue(range.length, std::move(callback),
+                  [this, range](auto callback) { device_.Read(range, std::move(callback)); });
 }
 
 void RateLimiter::Write(uint64_t offset, Buffer data, StatusCallback callback) {
   const uint64_t byte_count = data.size();
-  SubmitOrEnqueue(byte_count,
-                  [this, offset, data = std::move(data), callback = std::move(callback)]() mutable {
+  SubmitOrEnqueue(byte_count, std::move(callback),
+                  [this, offset, data = std::move(data)](auto callback) mutable {
                     device_.Write(offset, std::move(data), std::move(callback));
                   });
 }
 
 void RateLimiter::WriteZeroes(ByteRange range, StatusCallback callback) {
-  SubmitOrEnqueue(0, [this, range, callback = std::move(callback)]() mutable {
-    device_.WriteZeroes(range, std::move(callback));
-  });
+  SubmitOrEnqueue(0, std::move(callback),
+                  [this, range](auto callback) { device_.WriteZeroes(range, std::move(callback)); });
 }
 
 void RateLimiter::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) {
-  SubmitOrEnqueue(0, [this, range, callback = std::move(callback)]() mutable {
-    device_.GetAllocatedRanges(range, std::move(callback));
-  });
+  SubmitOrEnqueue(0, std::move(callback),
+                  [this, range](auto callback) { device_.GetAllocatedRanges(range, std::move(callback)); });
 }
 
 void RateLimiter::SubmitWaitingRequests() {
   while (!waiting_requests_.empty()) {
     if (GetDelay() > 0ns) return StartTimer();
-    WaitingRequest request = std::move(waiting_requests_.front());
+    WaitingRequest entry = std::move(waiting_requests_.front());
     waiting_requests_.pop_front();
-    ChargeRequest(request.byte_count);
-    request.submit();
+    ChargeRequest(entry.byte_count);
+    entry.request.Submit();
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "attachment/held_request.h"
 #include "base/block_device.h"
 #include "base/event_loop.h"
 
@@ -19,6 +20,8 @@ class RateLimiter final : public BlockDevice {
 
   // 0 means unlimited. Also applies to waiting requests.
   void SetLimits(uint64_t iops_limit, uint64_t bytes_per_second_limit);
+  // Fails them with Aborted inside the call.
+  void CancelWaitingRequests();
   uint64_t GetDelayedRequestCount() const { return delayed_request_count_; }
 
   uint64_t GetSize() const override { return device_.GetSize(); }
@@ -39,11 +42,11 @@ class RateLimiter final : public BlockDevice {
 
   struct WaitingRequest {
     uint64_t byte_count;
-    Task submit;
+    HeldRequest request;
   };
 
-  template <typename Function>
-  void SubmitOrEnqueue(uint64_t byte_count, Function submit);
+  template <typename Callback, typename Function>
+  void SubmitOrEnqueue(uint64_t byte_count, Callback callback, Function submit);
   void SubmitWaitingRequests();
   void StartTimer();
   void ChargeRequest(uint64_t byte_count);

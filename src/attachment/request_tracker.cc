@@ -1,5 +1,7 @@
 #include "attachment/request_tracker.h"
 
+#include "attachment/held_request.h"
+
 namespace sidewinder {
 namespace {
 
@@ -19,10 +21,14 @@ Callback RequestTracker::TrackRequest(RequestCounters* counters, uint64_t byte_c
           callback = std::move(callback)](auto result) mutable {
     --outstanding_count_;
     const absl::Status& status = GetStatus(result);
-    if (!status.ok() && absl::IsAborted(status)) return;
+    if (!status.ok() && absl::IsAborted(status)) return aborted_callbacks_.push_back(std::move(callback));
     if (counters != nullptr) counters->RecordRequest(byte_count, loop_.GetTime() - start_time, status.ok());
     callback(std::move(result));
   };
+}
+
+void RequestTracker::FailAbortedRequests() {
+  for (StatusCallback& callback : std::exchange(aborted_callbacks_, {})) callback(MakeDisconnectedError());
 }
 
 void RequestTracker::Read(ByteRange range, ResultCallback<BufferList> callback) {

@@ -8,15 +8,16 @@ namespace sidewinder {
 
 // Counts and times the requests of one mirror.
 //
-// A request that ends as Aborted gets no callback. Its mirror has stopped, so the attachment closes the
-// guest's connection, and a guest that reconnects to a new attachment repeats the request without seeing an
-// error.
+// A request that ends as Aborted is held until its guest has been disconnected. A guest that then reconnects
+// to a new attachment repeats the request without seeing an error.
 class RequestTracker final : public BlockDevice {
  public:
   RequestTracker(EventLoop& loop, BlockDevice& device, VolumeCounters& counters)
       : loop_(loop), device_(device), counters_(counters) {}
 
   bool IsIdle() const { return outstanding_count_ == 0; }
+  // Runs the callbacks of the aborted requests.
+  void FailAbortedRequests();
 
   uint64_t GetSize() const override { return device_.GetSize(); }
   void Read(ByteRange range, ResultCallback<BufferList> callback) override;
@@ -33,6 +34,7 @@ class RequestTracker final : public BlockDevice {
   BlockDevice& device_;
   VolumeCounters& counters_;
   size_t outstanding_count_ = 0;
+  std::vector<StatusCallback> aborted_callbacks_;
 };
 
 }  // namespace sidewinder

@@ -25,6 +25,7 @@ class ExportedVolume final : private AttachmentHandler {
  private:
   absl::Status OpenGuestSockets() override { return sockets_.Listen(); }
   void CloseGuestSockets() override { sockets_.Close(); }
+  bool MayHaveGuest() override { return sockets_.HasGuest(); }
   void HandleResize() override { sockets_.NotifyResize(); }
   void HandleStatusChange() override { context_.reports.RequestHeartbeat(); }
   void HandleMirrorEvent(const MirrorEvent& event) override;

@@ -51,6 +51,11 @@ void GuestSockets::NotifyResize() {
   if (vhost_user_export_) vhost_user_export_->NotifyResize();
 }
 
+bool GuestSockets::HasGuest() {
+  nbd_server_.CloseDroppedConnections();
+  return IsListening() && (nbd_server_.HasOpenConnection() || vhost_user_export_->IsConnected());
+}
+
 void GuestSockets::AcceptNbdConnection(FileDescriptor socket) {
   const int descriptor = socket.get();
   nbd_server_.AddConnection(CreateSocketConnection(loop_, std::move(socket)),

@@ -33,6 +33,8 @@ class GuestSockets {
   // Tells a vhost-user guest. NBD has no such message, and reports the size to new connections.
   void NotifyResize();
 
+  // First closes the connections of guests that have hung up.
+  bool HasGuest();
   bool IsListening() const { return nbd_listener_ != nullptr; }
   const std::filesystem::path& nbd_path() const { return nbd_path_; }
   const std::filesystem::path& vhost_user_path() const { return vhost_user_path_; }

@@ -1,5 +1,6 @@
 """Handover of a volume between the two hosts of a live migration."""
 
+import nbd
 import pytest
 
 from harness import MAX_GUEST_WAIT_MS, connect_nbd, wait_until
@@ -77,6 +78,21 @@ def test_concurrent_writers_lose_no_write(uris):
                 while client.aio_in_flight():
                     assert client.poll(60_000)
         assert all(client.pread(512 * len(blocks), 0) == b"".join(blocks) for client in clients)
+
+
+def test_held_write_of_failed_destination_never_lands(cluster, uris):
+    with connect_nbd(uris[0]) as source:
+        cluster.run("cluster", "pause", "controller0")
+        destination = nbd.NBD()
+        destination.connect_uri(uris[1])
+        destination.aio_pwrite(b"o" * 512, 0)
+        destination.pread(512, 512)  # Shows that the standby has received the write.
+        del destination
+        source.pwrite(b"n" * 512, 0)
+        cluster.run("cluster", "resume", "controller0")
+        cluster.run("volume", "handover", "vol0", "--host", "host1")
+        source.pwrite(b"x" * 512, 512)
+        assert source.pread(512, 0) == b"n" * 512
 
 
 def test_cancelled_migration_leaves_owner_undisturbed(cluster, uris, start_load):

@@ -9,10 +9,14 @@ static_assert(NbdServer::kMaxConnectionBytes >= BlockDevice::kMaxTransferSize);
 NbdServer::NbdServer(EventLoop& loop, std::string export_name, BlockDevice& device)
     : loop_(loop), export_name_(std::move(export_name)), device_(device) {}
 
-void NbdServer::AddConnection(std::unique_ptr<Connection> connection, HangupCheck has_hung_up) {
+void NbdServer::CloseDroppedConnections() {
   for (Client& client : clients_) {
     if (!client.session->IsClosed() && client.has_hung_up()) client.session->Close();
   }
+}
+
+void NbdServer::AddConnection(std::unique_ptr<Connection> connection, HangupCheck has_hung_up) {
+  CloseDroppedConnections();
   RemoveFinishedSessions();
   if (clients_.size() == kMaxConnectionCount) {
     spdlog::warn("volume={}: refusing an NBD connection: the limit is {}", export_name_, kMaxConnectionCount);
@@ -26,6 +30,10 @@ void NbdServer::AddConnection(std::unique_ptr<Connection> connection, HangupChec
 
 void NbdServer::CloseConnections() {
   for (Client& client : clients_) client.session->Close();
+}
+
+bool NbdServer::HasOpenConnection() const {
+  return std::ranges::any_of(clients_, [](const Client& client) { return !client.session->IsClosed(); });
 }
 
 bool NbdServer::HasMemoryFor(const nbd::Session& session, uint64_t byte_count) const {

@@ -26,14 +26,19 @@ class NbdServer final : private nbd::Session::Owner {
 
   NbdServer(EventLoop& loop, std::string export_name, BlockDevice& device);
 
-  // First discards the unsubmitted requests of connections that have hung up. Since the device applies
-  // overlapping writes in call order, no write of a dropped connection lands after one of `connection`.
+  // Discards the unsubmitted requests of connections that have hung up.
+  void CloseDroppedConnections();
+
+  // First calls CloseDroppedConnections. Since the device applies overlapping writes in call order, no write
+  // of a dropped connection lands after one of `connection`.
   // Closes `connection` if kMaxConnectionCount connections are open or still have requests at the device.
   void AddConnection(std::unique_ptr<Connection> connection, HangupCheck has_hung_up);
 
   // Closes every connection. Requests that the device has received still complete.
   void CloseConnections();
 
+  bool HasOpenConnection() const;
+  // Includes closed connections that still have requests at the device.
   size_t GetConnectionCount() const { return clients_.size(); }
 
  private:

@@ -82,13 +82,17 @@ TEST_F(MigrationRouterTest, NewOwnerAnswersForwardedReadExactlyOnce) {
   EXPECT_THAT(read_codes, ElementsAre(absl::StatusCode::kOk));
 }
 
-TEST_F(MigrationRouterTest, StoppedStandbyMakesNoCalls) {
-  router.StopStandby();
+TEST_F(MigrationRouterTest, CancelledRequestsNeverReachLaterDevice) {
   StartRead();
-  router.WriteZeroes({0, 512}, [](auto) {});
+  absl::Status write_status;
+  router.WriteZeroes({0, 512}, [&](const absl::Status& status) { write_status = status; });
+  router.CancelWaitingRequests();
   scheduler.RunFor(1s);
-  EXPECT_TRUE(owner.requests.empty());
-  EXPECT_EQ(handover_request_count, 0);
+  router.SetLocalDevice(&local_device);
+  EXPECT_THAT(read_codes, ElementsAre(absl::StatusCode::kAborted));
+  EXPECT_TRUE(absl::IsAborted(write_status));
+  EXPECT_TRUE(local_device.requests.empty());
+  EXPECT_EQ(handover_request_count, 1);
 }
 
 }  // namespace

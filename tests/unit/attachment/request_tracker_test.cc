@@ -29,10 +29,13 @@ TEST_F(RequestTrackerTest, CountsBytesErrorsAndLatency) {
   EXPECT_EQ(counters.writes.error_count, 1);
 }
 
-TEST_F(RequestTrackerTest, AbortedRequestGetsNoCallback) {
-  tracker.WriteZeroes({0, 512}, [](auto) { ADD_FAILURE(); });
+TEST_F(RequestTrackerTest, HoldsAbortedRequest) {
+  absl::Status write_status;
+  tracker.WriteZeroes({0, 512}, [&](const absl::Status& status) { write_status = status; });
   device.CompleteRequests(absl::AbortedError("fenced"));
-  EXPECT_TRUE(tracker.IsIdle());
+  EXPECT_TRUE(tracker.IsIdle() && write_status.ok());
+  tracker.FailAbortedRequests();
+  EXPECT_TRUE(absl::IsAborted(write_status));
 }
 
 TEST(RequestCountersTest, BucketEndsAreInclusive) {
