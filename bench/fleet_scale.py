@@ -20,7 +20,6 @@ from harness.benchmark import Summary, create_argument_parser, log_progress, sta
 from harness.options import format_options
 
 FROZEN_SERVER = "fake0-server0"
-PROCESS_COUNT = 4  # Keeps each below 20,000 open files.
 
 
 def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Namespace:
@@ -28,7 +27,9 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     parser.add_argument("--hosts", type=int, default=4000, help="fake host count")
     parser.add_argument("--servers", type=int, default=300, help="fake server count, with 24 disks each")
     parser.add_argument("--volumes", type=int, default=60_000, help="volume count")
-    parser.add_argument("--clients", type=int, default=64, help="concurrent clients that create and attach")
+    parser.add_argument("--clients", type=int, default=80, help="concurrent clients that create and attach")
+    parser.add_argument("--processes", type=int, default=40,
+                        help="processes that share the nodes; TLS handshakes limit each to about 100")
     parser.add_argument("--etcd-members", type=int, default=3, choices=(3, 5), help="etcd member count")
     parser.add_argument("--steady-seconds", type=float, default=20, help="duration of the CPU measurement")
     return parser.parse_args(command_line)
@@ -160,7 +161,7 @@ def run_scenarios(arguments: argparse.Namespace, cluster: Cluster, run: FleetRun
 def start_fake_nodes(arguments: argparse.Namespace, cluster: Cluster, index: int) -> "subprocess.Popen[str]":
     controllers = [node["rpc_address"] for node in cluster.list_nodes().values()
                    if node["role"] == "controller"]
-    counts = {name: len(range(index, getattr(arguments, name), PROCESS_COUNT))
+    counts = {name: len(range(index, getattr(arguments, name), arguments.processes))
               for name in ("hosts", "servers", "volumes", "clients")}
     options = {"cluster": cluster.directory, "controller": controllers, "name_prefix": f"fake{index}-"}
     command = [str(BUILD_DIRECTORY / "bin/sidewinder-fake-fleet"), *format_options({**options, **counts})]
@@ -173,7 +174,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
                                  etcd_members=arguments.etcd_members) as cluster, ExitStack() as stack:
         load = stack.enter_context(Load(cluster.create_attached_volumes(1), rate=50))
         processes = [stack.enter_context(start_fake_nodes(arguments, cluster, index))
-                     for index in range(PROCESS_COUNT)]
+                     for index in range(arguments.processes)]
         run_scenarios(arguments, cluster, FleetRun(cluster, processes, summary), summary)
         report = load.stop()
         summary.add_requirement("ejections on the real host", cluster.get_volume("vol0")["ejection_count"])

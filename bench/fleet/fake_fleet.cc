@@ -113,7 +113,9 @@ class FakeFleet {
       std::this_thread::sleep_for(attempt * 200ms);
       status = client.Call(method, request, 30s).status();
     }
-    return status;
+    // As after a lost reply: the repeat of a call that was applied must succeed too.
+    return status.ok() && request.request_id() % 50 == 0 ? client.Call(method, request, 30s).status()
+                                                         : status;
   }
 
   absl::Status CreateAttachedVolume(FailoverClient& client, int index) const {

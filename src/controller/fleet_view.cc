@@ -74,7 +74,8 @@ std::vector<LiveVolume> FleetView::QueryOwners(const std::vector<SharedVolume>& 
   // Hosts that are down go last, since each may hold a thread until its timeout.
   std::vector<std::string> hosts;
   for (const auto& [host, host_results] : results_by_host) hosts.push_back(host);
-  std::ranges::partition(hosts, [&](const std::string& host) { return topology.IsHostUp(host); });
+  std::partition(hosts.begin(), hosts.end(),
+                 [&](const std::string& host) { return topology.IsHostUp(host); });
 
   const MonotonicTime deadline = GetMonotonicTime() + kFanOutTimeout;
   RunInParallel(hosts.size(), NodeClient::kFanOut, [&](size_t index) {
@@ -82,7 +83,8 @@ std::vector<LiveVolume> FleetView::QueryOwners(const std::vector<SharedVolume>& 
     const auto& host_results = results_by_host.at(hosts[index]);
     std::vector<VolumeId> volume_ids;
     for (const auto& [volume_id, result] : host_results) volume_ids.push_back(volume_id);
-    absl::StatusOr<pb::HostStatus> status = nodes_.GetHostStatus(hosts[index], volume_ids);
+    absl::StatusOr<pb::HostStatus> status =
+        nodes_.GetHostStatus(hosts[index], volume_ids, NodeClient::kQueryTimeout);
     if (!status.ok()) return;
     for (auto& attachment : *status->mutable_attachments()) {
       const auto result = host_results.find(attachment.assignment().layout().volume_id());

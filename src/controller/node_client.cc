@@ -14,8 +14,6 @@ namespace {
 using HostStub = pb::HostService::Stub;
 using ServerStub = pb::ServerService::Stub;
 
-constexpr Duration kQueryTimeout = 1s;
-constexpr Duration kCommandTimeout = 4s;
 // For calls that read a whole volume. Keepalive pings end them if the node stops.
 constexpr Duration kBulkTimeout = 30 * 24h;
 
@@ -85,10 +83,11 @@ void NodeClient::CancelCalls() {
 }
 
 absl::StatusOr<pb::HostStatus> NodeClient::GetHostStatus(const std::string& host,
-                                                         const std::vector<VolumeId>& volume_ids) {
+                                                         const std::vector<VolumeId>& volume_ids,
+                                                         Duration timeout) {
   pb::GetHostStatusRequest request;
   request.mutable_volume_ids()->Add(volume_ids.begin(), volume_ids.end());
-  return CallNode(host, &HostStub::GetHostStatus, request, kQueryTimeout);
+  return CallNode(host, &HostStub::GetHostStatus, request, timeout);
 }
 
 absl::StatusOr<pb::AttachmentStatus> NodeClient::ApplyAssignment(const std::string& host,
@@ -150,7 +149,7 @@ absl::Status NodeClient::CreateReplica(const pb::VolumeLayout& layout, const pb:
 
 absl::Status NodeClient::SetReplicaLabel(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica) {
   return CallNode(replica.server(), &ServerStub::SetReplicaLabel, MakeLabelledRequest(layout, replica),
-                  kQueryTimeout)
+                  kCommandTimeout)
       .status();
 }
 

@@ -21,12 +21,15 @@ class NodeClient {
  public:
   // How many nodes one request calls at a time.
   static constexpr size_t kFanOut = 128;
+  static constexpr Duration kQueryTimeout = 1s;
+  static constexpr Duration kCommandTimeout = 4s;
 
   NodeClient(const RpcTransport& transport, const FleetCache& cache) : transport_(transport), cache_(cache) {}
 
   // `volume_ids` empty means all.
   absl::StatusOr<pb::HostStatus> GetHostStatus(const std::string& host,
-                                               const std::vector<VolumeId>& volume_ids);
+                                               const std::vector<VolumeId>& volume_ids,
+                                               Duration timeout = kCommandTimeout);
   // Fills `peer_address`. See ApplyAssignmentRequest for `wait_time`.
   absl::StatusOr<pb::AttachmentStatus> ApplyAssignment(const std::string& host, pb::Assignment assignment,
                                                        Duration wait_time);

@@ -1,9 +1,11 @@
 """Several controllers and etcd members: failover, races and the stored format."""
 
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import fleet_scale
 from control_helpers import list_events, run_etcdctl, wait_for_control_plane, wait_until_settled
 from harness import CommandError, wait_until
 
@@ -62,6 +64,19 @@ def test_commands_work_with_any_one_etcd_member_paused(start_cluster):
     assert list_events(cluster, "etcd_restored") == []
 
 
+def test_controller_survives_stops_of_etcd_during_calls(cluster, exit_stack):
+    # Each health request makes one call to etcd.
+    urls = f"http://{cluster.list_nodes()['controller0']['metrics_address']}/health?[1-100000000]"
+    requests = exit_stack.enter_context(subprocess.Popen(
+        ["curl", "--noproxy", "*", "--parallel", "--parallel-immediate", "--parallel-max", "2", urls],
+        stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+    exit_stack.callback(requests.kill)
+    for _ in range(8):
+        cluster.run("cluster", "stop", "etcd0")
+        cluster.run("cluster", "start", "etcd0")
+        wait_until(lambda: cluster.run_json("status")["refreshed"], "the controller reaches etcd")
+
+
 def test_unknown_format_version_is_refused_untouched(cluster):
     key, value = "/sidewinder/volumes/future", b"\x08\x02"  # format_version: 2
     run_etcdctl(cluster, "put", key, stdin=value)
@@ -72,3 +87,44 @@ def test_unknown_format_version_is_refused_untouched(cluster):
 
     run_etcdctl(cluster, "del", key)
     assert cluster.list_volumes() == {}
+
+
+def call_fetch_record(cluster, certificate_node, claimed_host):
+    """Calls NodeService.FetchRecord with the certificate of `certificate_node`, and returns the headers."""
+    caller = bytes([0x0a, len(claimed_host)]) + claimed_host.encode()
+    request = bytes([0x0a, len(caller)]) + caller
+    nodes = cluster.list_nodes()
+    stem = cluster.directory / certificate_node / nodes[certificate_node]["role"]
+    url = "https://controller0/sidewinder.pb.NodeService/FetchRecord"
+    return subprocess.run(
+        ["curl", "--silent", "--include", "--http2", "--noproxy", "*", "--cacert", stem.with_name("ca.crt"),
+         "--cert", f"{stem}.crt", "--key", f"{stem}.key", "--header", "content-type: application/grpc",
+         "--header", "te: trailers", "--data-binary", "@-", url,
+         "--connect-to", f"::{nodes['controller0']['rpc_address']}"],
+        input=len(request).to_bytes(5, "big") + request, capture_output=True, check=True).stdout.decode()
+
+
+def test_node_cannot_call_in_the_name_of_another(start_cluster):
+    cluster = start_cluster(hosts=2)
+    permission_denied = "grpc-status: 7"
+    assert permission_denied in call_fetch_record(cluster, "host1", "host0")
+    assert permission_denied in call_fetch_record(cluster, "server0", "server0")
+    assert permission_denied not in call_fetch_record(cluster, "host0", "host0")
+
+
+def test_oldest_events_are_deleted(cluster):
+    cluster.create_volume("vol0")
+    for first_index in range(0, 10_100, 100):
+        # Each value holds format_version 1 and an empty event.
+        puts = "".join(f'put /sidewinder/events/{index:020} "\\x08\\x01\\x3a\\x00"\n'
+                       for index in range(first_index, first_index + 100))
+        run_etcdctl(cluster, "txn", stdin=f"\n{puts}\n\n".encode())
+    wait_until(lambda: len(cluster.run_json("events", "--limit", 0)) == 10_000, "10,000 events remain")
+    assert len(list_events(cluster, "volume_created")) == 1
+
+
+def test_small_fleet_survives_failovers(tmp_path):
+    options = "--hosts 20 --servers 6 --volumes 300 --clients 4 --processes 2 --steady-seconds 0.1"
+    arguments = fleet_scale.parse_arguments([*options.split(), "--output-directory", str(tmp_path)])
+    summary = fleet_scale.run_benchmark(arguments)
+    assert summary.failure_count == 0, str(summary)

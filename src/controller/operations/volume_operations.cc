@@ -9,6 +9,7 @@
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/repair_execution.h"
+#include "protocol/messages.h"
 
 namespace sidewinder {
 namespace {
@@ -44,12 +45,27 @@ absl::StatusOr<pb::VolumeRecord> StartMove(const ControllerContext& context, con
 absl::StatusOr<admin::Volume> ChangeLayout(const ControllerContext& context, const std::string& name,
                                            const RecordStore::VolumeMutation& mutate) {
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(name, mutate));
-  // A host's next heartbeat, and a server's next audit, repeat the calls that fail.
-  DeliverAssignments(context, volume).IgnoreError();
-  for (const auto& replica : volume.layout().replicas()) {
-    context.nodes.SetReplicaLabel(volume.layout(), replica).IgnoreError();
-  }
+  DeliverAssignments(context, volume).IgnoreError();  // The host's next heartbeat causes a retry.
   return DescribeUpdatedVolume(context, volume);
+}
+
+// A replica's label gets the new size before a guest can use it, so that a restore of etcd cannot shrink the
+// volume. The audit updates the label of a server that does not answer now.
+absl::Status PrepareGrowth(const ControllerContext& context, const admin::ResizeVolumeRequest& request) {
+  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
+  const uint64_t old_size_bytes = volume.layout().size_bytes();
+  SW_RETURN_IF_ERROR(GrowVolume(volume, request.size_bytes(), GetUnixMilliseconds()));
+  const Topology topology = context.cache.CopyTopology();
+  const Placer placer(topology, context.policy.overcommit_ratio, GetThreadRandom());
+  SW_RETURN_IF_ERROR(placer.CheckGrowth(volume, request.size_bytes() - old_size_bytes));
+  bool is_labelled = false;
+  absl::Status status;
+  for (const auto& replica : volume.layout().replicas()) {
+    if (!IsInSync(volume.membership(), replica.replica_id())) continue;
+    status = context.nodes.SetReplicaLabel(volume.layout(), replica);
+    is_labelled |= status.ok();
+  }
+  return is_labelled ? absl::OkStatus() : status;
 }
 
 // Attaches a detached volume for repair. The leader detaches it once it is idle and not held.
@@ -107,17 +123,13 @@ absl::StatusOr<admin::Volume> MoveVolume(const ControllerContext& context,
 
 absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
                                            const admin::ResizeVolumeRequest& request) {
+  SW_RETURN_IF_ERROR(PrepareGrowth(context, request));
   return ChangeLayout(context, request.name(), [&](pb::VolumeRecord& volume, Transaction& transaction) {
-    const uint64_t old_size_bytes = volume.layout().size_bytes();
-    SW_RETURN_IF_ERROR(GrowVolume(volume, request.size_bytes(), GetUnixMilliseconds()));
-    const std::string detail =
-        fmt::format("from {} to {}", FormatSize(old_size_bytes), FormatSize(request.size_bytes()));
+    const std::string detail = fmt::format("from {} to {}", FormatSize(volume.layout().size_bytes()),
+                                           FormatSize(request.size_bytes()));
     transaction.events.push_back(MakeEvent(
         {.kind = "volume_resized", .volume = request.name(), .detail = detail, .actor = context.actor}));
-    return context.cache.ReadIndex([&](const FleetIndex& index) {
-      return Placer(index.topology(), context.policy.overcommit_ratio, GetThreadRandom())
-          .CheckGrowth(volume, request.size_bytes() - old_size_bytes);
-    });
+    return GrowVolume(volume, request.size_bytes(), GetUnixMilliseconds());
   });
 }
 

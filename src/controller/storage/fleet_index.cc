@@ -24,7 +24,7 @@ void FleetIndex::PutEntry(const etcdserverpb::KeyValue& entry) {
     decode_errors_[entry.key()] = value.status();
     return;
   }
-  if (value->has_event()) value->mutable_event()->set_sequence(entry.create_revision());
+
   Entry& stored = entries_[entry.key()];
   stored = {std::make_shared<pb::StoredValue>(*std::move(value)), entry.create_revision(),
             entry.mod_revision()};
@@ -51,8 +51,11 @@ void FleetIndex::IndexEntry(const std::string& key, const Entry& entry, int sign
       return UpdateMap(topology_.hosts, value->host().name(), {value, &value->host()}, sign);
     case pb::StoredValue::kTombstone:
       return UpdateMap(tombstones_, key, {value, &value->tombstone()}, sign);
-    case pb::StoredValue::kEvent:
-      return UpdateMap(events_, key, {value, &value->event()}, sign);
+    case pb::StoredValue::kEvent: {
+      const auto event = std::make_shared<pb::Event>(value->event());
+      event->set_sequence(entry.create_revision);
+      return UpdateMap(events_, key, event, sign);
+    }
     case pb::StoredValue::kController:
       return UpdateMap(controllers_, key.substr(key.rfind('/') + 1),
                        {entry.create_revision, value->controller()}, sign);

@@ -1,0 +1,90 @@
+#include "controller/storage/stored_format.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "absl/strings/escaping.h"
+#include "control/grants.h"
+#include "control/ownership.h"
+#include "control/volume_health.h"
+#include "controller/storage/fleet_index.h"
+
+namespace sidewinder {
+namespace {
+
+using pb::admin::Replica;
+using pb::admin::Volume;
+
+// The fixture is the output of `etcdctl get --prefix /sidewinder/ -w json` on release 1.0, after server0 was
+// killed. Never regenerate it: every later release must read it.
+class StoredFormatTest : public testing::Test {
+ protected:
+  StoredFormatTest() {
+    const auto fixture = nlohmann::json::parse(std::ifstream(FIXTURE_DIRECTORY "/etcd-v1.json"));
+    for (const auto& item : fixture["kvs"]) {
+      etcdserverpb::KeyValue& entry = entries_.emplace_back();
+      absl::Base64Unescape(item["key"].get<std::string>(), entry.mutable_key());
+      absl::Base64Unescape(item["value"].get<std::string>(), entry.mutable_value());
+      entry.set_create_revision(item["create_revision"]);
+      entry.set_mod_revision(item["mod_revision"]);
+      index_.PutEntry(entry);
+    }
+  }
+
+  bool HasKey(const std::string& key) const { return index_.GetEntry(key).mod_revision() != 0; }
+
+  std::vector<etcdserverpb::KeyValue> entries_;
+  FleetIndex index_;
+};
+
+TEST_F(StoredFormatTest, KeysAndValuesAreUnchanged) {
+  ASSERT_TRUE(index_.CheckFormat().ok());
+  for (const auto& entry : entries_) EXPECT_EQ(index_.GetEntry(entry.key()).value(), entry.value());
+  for (const std::string& key :
+       {MakeVolumeKey("healthy"), MakeServerKey("server0"), MakeHostKey("host0"),
+        MakeControllerKey("controller0"), MakePresenceKey({"host0", Role::kHost}, "controller0")}) {
+    EXPECT_TRUE(HasKey(key)) << key;
+  }
+  ASSERT_EQ(index_.tombstones().size(), 1);
+  EXPECT_TRUE(HasKey(MakeTombstoneKey(*index_.tombstones().begin()->second)));
+  EXPECT_TRUE(HasKey(MakeEventKey(*index_.events().begin()->second)));
+}
+
+TEST_F(StoredFormatTest, HealthyVolumeGetsCleanGrant) {
+  pb::VolumeRecord volume = *index_.FindVolumeByName("healthy");
+  EXPECT_EQ(DescribeVolume(volume, index_.topology()).state(), Volume::HEALTHY);
+  ASSERT_TRUE(AssignHost(volume, "host0", AttachKind::kGuest, 0).ok());
+  pb::AcquireVolumeRequest request;
+  request.mutable_caller()->set_host("host0");
+  request.set_unix_microseconds(UINT64_MAX);
+  const pb::Grant grant = GrantVolume(volume, request, 0).value();
+  EXPECT_TRUE(grant.clean());
+  EXPECT_EQ(grant.layout().size_bytes(), 50 * kGiB);
+  EXPECT_EQ(grant.record().marks_size(), 2);
+}
+
+TEST_F(StoredFormatTest, DegradedVolumeKeepsItsState) {
+  const Volume volume = DescribeVolume(*index_.FindVolumeByName("degraded"), index_.topology());
+  EXPECT_EQ(volume.state(), Volume::DEGRADED);
+  EXPECT_EQ(volume.attachment().host(), "host0");
+  EXPECT_EQ(volume.ejection_count(), 1);
+  EXPECT_EQ(volume.iops_limit(), 1000);
+  EXPECT_EQ(volume.replicas(0).server(), "server0");
+  EXPECT_EQ(volume.replicas(0).state(), Replica::STALE);
+  EXPECT_EQ(volume.replicas(1).state(), Replica::IN_SYNC);
+}
+
+TEST_F(StoredFormatTest, DeletingEveryEntryEmptiesIndexes) {
+  EXPECT_EQ(index_.topology().GetServerProvisioning("server1").bytes, 550 * kGiB);
+  EXPECT_TRUE(index_.topology().IsServerUp("server1"));
+  for (const auto& entry : entries_) index_.DeleteEntry(entry.key());
+  EXPECT_EQ(index_.topology().GetServerProvisioning("server1").bytes, 0);
+  EXPECT_FALSE(index_.topology().IsServerUp("server1"));
+  EXPECT_THAT(index_.ListHostVolumes("host0"), testing::IsEmpty());
+  EXPECT_EQ(index_.GetLeader(), "");
+}
+
+}  // namespace
+}  // namespace sidewinder
