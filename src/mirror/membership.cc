@@ -116,11 +116,9 @@ void Membership::CommitRejoin() {
   context_.clock.WakeNow();
 }
 
-void Membership::RepeatReport() {
-  if (!unreported_record_ && rejoining_mask_ == 0) unreported_record_ = GetCommittedRecord();
-}
-
 void Membership::Advance() {
+  if (!unreported_record_ && rejoining_mask_ == 0 && std::exchange(needs_repeated_report_, false))
+    unreported_record_ = GetCommittedRecord();
   if (unreported_record_) {
     ReportToEtcd();
     if (IsProposed(ProposalKind::kRejoin)) return;

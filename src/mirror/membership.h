@@ -48,7 +48,7 @@ class Membership {
   bool IsRejoinStarted(const Replica& replica) const { return (rejoining_mask_ & replica.mask()) != 0; }
 
   // Reports the committed record again, since a restore of etcd replaces it with a superset.
-  void RepeatReport();
+  void RepeatReport() { needs_repeated_report_ = true; }
 
   void Advance();
 
@@ -88,6 +88,7 @@ class Membership {
   ReplicaMask rejoining_mask_ = 0;
   bool is_awaiting_etcd_ = false;
   std::optional<pb::MembershipRecord> unreported_record_;
+  bool needs_repeated_report_ = false;
   RetryingCall report_call_;
 };
 

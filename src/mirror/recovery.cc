@@ -195,12 +195,13 @@ bool Recovery::CanDecide(const pb::MembershipRecord& highest_record, ReplicaMask
   wait_reason_ = unfenced.empty() ? "every in-sync replica was declared lost"
                                   : "waiting for a replica that may hold the only current copy: " + unfenced;
   if ((member_mask & fenced_mask) == 0) return false;
-  if (unfenced.empty()) return true;
-  if (!witness_record_) return false;
+  if (!witness_record_) return unfenced.empty();
 
+  // Until etcd confirms the state file, any replica may show that the file is an old one.
+  const ReplicaMask awaited_mask = etcd_record_ ? member_mask : ~0U;
   const bool is_etcd_awaited = !etcd_record_ && !control_call_.HasFailed();
   MonotonicTime deadline = is_etcd_awaited ? open_time_ + context_.config.stall_timeout : open_time_;
-  for (const Replica* replica : context_.replicas.Select(member_mask & ~fenced_mask)) {
+  for (const Replica* replica : context_.replicas.Select(awaited_mask & ~fenced_mask)) {
     deadline =
         std::max(deadline, detector_.GetReplyDeadline(*replica, open_time_, member_mask & fenced_mask));
   }

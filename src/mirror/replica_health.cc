@@ -11,13 +11,27 @@ constexpr int kSlowLateReplySurplus = 2;
 // Late replies that are further apart belong to separate slow periods.
 constexpr Duration kMaxLateReplyGap = 3s;
 constexpr double kReadLatencyWeight = 0.125;
-constexpr Duration kPeakLatencyLifetime = 2s;
+// Each further loss of a TCP segment about triples its delay.
+constexpr int kSilenceLatencyFactor = 4;
+constexpr Duration kMaxSilenceTimeout = 1600ms;
+// Observations confirm a stall if they start this soon after the last progress, have no longer gap than this,
+// and continue until this close to the stall time.
+constexpr Duration kMaxObservationDelay = 125ms;
+constexpr Duration kMaxObservationGap = 250ms;
+constexpr Duration kMaxObservationAge = 50ms;
 
 }  // namespace
 
 void ReplicaHealth::RecordWriteProgress(MonotonicTime progress_time, MonotonicTime wait_start) {
-  if (wait_start < progress_time && progress_time >= GetStallTime(wait_start)) resume_time_ = progress_time;
+  if (wait_start < progress_time && progress_time >= GetEarliestStallTime(wait_start))
+    resume_time_ = progress_time;
   last_write_progress_time_ = std::max(last_write_progress_time_, progress_time);
+}
+
+void ReplicaHealth::RecordObservation(Duration round_trip, MonotonicTime current_time) {
+  peak_reply_latency_.AddSample(round_trip, current_time);
+  if (current_time - last_observation_time_ > kMaxObservationGap) first_observation_time_ = current_time;
+  last_observation_time_ = current_time - round_trip;
 }
 
 void ReplicaHealth::RecordReadProgress(MonotonicTime progress_time) {
@@ -25,6 +39,7 @@ void ReplicaHealth::RecordReadProgress(MonotonicTime progress_time) {
 }
 
 void ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime current_time) {
+  peak_reply_latency_.AddSample(latency, current_time);
   if (latency <= kHealthyLatency) {
     late_reply_surplus_ = std::max(late_reply_surplus_ - 1, 0);
     return;
@@ -35,23 +50,22 @@ void ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime current_t
   last_late_reply_time_ = current_time;
 }
 
-Duration ReplicaHealth::GetPeakReadLatency(MonotonicTime current_time) const {
-  return current_time - peak_read_time_ < kPeakLatencyLifetime ? peak_read_latency_ : Duration::zero();
-}
-
 void ReplicaHealth::RecordReadLatency(Duration latency, MonotonicTime current_time) {
-  // A similar latency renews the peak.
-  if (const Duration peak = GetPeakReadLatency(current_time); latency >= peak * 3 / 4) {
-    peak_read_latency_ = std::max(latency, peak);
-    peak_read_time_ = current_time;
-  }
+  peak_read_latency_.AddSample(latency, current_time);
   const double ratio = ToSeconds(std::max<Duration>(latency, 1us)) / ToSeconds(typical_read_latency_);
   typical_read_latency_ =
       std::chrono::duration_cast<Duration>(typical_read_latency_ * std::pow(ratio, kReadLatencyWeight));
 }
 
 MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start) const {
-  return std::max(wait_start, last_write_progress_time_) + stall_timeout_;
+  const MonotonicTime idle_start = std::max(wait_start, last_write_progress_time_);
+  const Duration silence_timeout =
+      std::min(kSilenceLatencyFactor * peak_reply_latency_.GetPeak(idle_start), kMaxSilenceTimeout);
+  const MonotonicTime silent_time = idle_start + std::max(stall_timeout_, silence_timeout);
+  const MonotonicTime confirmed_time =
+      std::max(idle_start, first_observation_time_ - kMaxObservationDelay) + stall_timeout_;
+  return last_observation_time_ >= confirmed_time - kMaxObservationAge ? std::min(confirmed_time, silent_time)
+                                                                       : silent_time;
 }
 
 MonotonicTime ReplicaHealth::GetSlowPeriodStart() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mirror/mirror_config.h"
+#include "mirror/recent_peak.h"
 
 namespace sidewinder {
 
@@ -13,19 +14,29 @@ class ReplicaHealth {
   // The disk completed a durable write, for any volume, at `progress_time`. `wait_start` is when this host
   // began to wait for the replica, or MonotonicTime::max().
   void RecordWriteProgress(MonotonicTime progress_time, MonotonicTime wait_start);
+  // The server has just answered a poll, which makes it probe the disk, or has refused a connection.
+  void RecordObservation(Duration round_trip, MonotonicTime current_time);
   void RecordReadProgress(MonotonicTime progress_time);
   void RecordWriteLatency(Duration latency, MonotonicTime current_time);
   void RecordReadLatency(Duration latency, MonotonicTime current_time);
 
-  // Returns the time at which the disk counts as stalled for a wait that began at `wait_start`.
+  // Returns the time at which the disk counts as stalled for a wait that began at `wait_start`. That takes
+  // stall_timeout if the server confirms the stall, and longer if it is silent and its replies were recently
+  // slow, as on a congested network.
   MonotonicTime GetStallTime(MonotonicTime wait_start) const;
+  MonotonicTime GetEarliestStallTime(MonotonicTime wait_start) const {
+    return std::max(wait_start, last_write_progress_time_) + stall_timeout_;
+  }
   // Returns since when most writes have exceeded kHealthyLatency, or MonotonicTime::max().
   MonotonicTime GetSlowPeriodStart() const;
   // A moving geometric mean, which tracks the median of a heavy-tailed distribution.
   Duration GetTypicalReadLatency() const { return typical_read_latency_; }
 
-  // The highest of about the last two seconds. Reads that a server answers from memory do not lower it.
-  Duration GetPeakReadLatency(MonotonicTime current_time) const;
+  // Reads that a server answers from memory do not lower this.
+  const RecentPeak& peak_read_latency() const { return peak_read_latency_; }
+  // Of writes and polls.
+  const RecentPeak& peak_reply_latency() const { return peak_reply_latency_; }
+  MonotonicTime last_write_progress_time() const { return last_write_progress_time_; }
   MonotonicTime last_read_progress_time() const { return last_read_progress_time_; }
   // When the disk last came out of a stall.
   MonotonicTime resume_time() const { return resume_time_; }
@@ -41,8 +52,11 @@ class ReplicaHealth {
   MonotonicTime first_late_reply_time_;
   int late_reply_surplus_ = 0;  // Recent late replies minus timely ones.
   Duration typical_read_latency_ = 250us;
-  Duration peak_read_latency_{};
-  MonotonicTime peak_read_time_;
+  RecentPeak peak_read_latency_{2s};
+  RecentPeak peak_reply_latency_{10s};
+  // The latest run of observations without a gap.
+  MonotonicTime first_observation_time_;
+  MonotonicTime last_observation_time_;
 };
 
 }  // namespace sidewinder

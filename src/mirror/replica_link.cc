@@ -7,6 +7,8 @@
 namespace sidewinder {
 namespace {
 
+// Progress that is this recent needs no poll, so a slow disk or network gets few.
+constexpr Duration kProgressLifetime = 100ms;
 // Polls that only check that the server is reachable.
 constexpr Duration kLivenessPollInterval = 1s;
 // TCP's retransmission back-off outlasts a partition, so a silent connection is replaced. A replica that no
@@ -80,6 +82,7 @@ void ReplicaLink::Disconnect(absl::Status reason) {
       GetBackoffDelay(10ms, failure_count_++, replica_.IsRequired() || !context_.is_serving ? 200ms : 1s);
   next_connect_time_ = current_time + context_.AddJitter(delay);
   has_open_result_ |= !absl::IsDeadlineExceeded(reason);
+  if (absl::IsUnavailable(reason)) replica_.health.RecordObservation(Duration::zero(), current_time);
   last_error_ = std::move(reason);
   is_polling_ = false;
   for (auto* channel : {&stream_channel_, &control_channel_})
@@ -153,6 +156,18 @@ MonotonicTime ReplicaLink::GetWriteWaitStart() const {
                   outstanding_record_count_ > 0 ? record_send_time_ : MonotonicTime::max());
 }
 
+MonotonicTime ReplicaLink::GetOverdueTime() const {
+  const auto get_time = [](MonotonicTime wait_start, MonotonicTime progress_time) {
+    return wait_start == MonotonicTime::max()
+               ? wait_start
+               : std::max(wait_start + kOverdueAge, progress_time + kProgressLifetime);
+  };
+  const ReplicaHealth& health = replica_.health;
+  return std::min(
+      get_time(GetWriteWaitStart(), health.last_write_progress_time()),
+      get_time(stream_channel_->GetOldestSendTime(CreditClass::kRead), health.last_read_progress_time()));
+}
+
 void ReplicaLink::PollProgress() {
   const MonotonicTime foreground_start =
       std::min(GetWriteWaitStart(), stream_channel_->GetOldestSendTime(CreditClass::kRead));
@@ -163,7 +178,7 @@ void ReplicaLink::PollProgress() {
 
   MonotonicTime poll_time = std::max(wait_start, poll_send_time_) + kLivenessPollInterval;
   if (foreground_start != MonotonicTime::max() && context_.observer.IsAwaited(replica_)) {
-    poll_time = std::max(foreground_start + kOverdueAge, poll_send_time_ + context_.config.poll_interval);
+    poll_time = std::max(GetOverdueTime(), poll_send_time_ + context_.config.poll_interval);
     // Frequent wake-ups also let the clock notice a pause of the host.
     context_.clock.WakeAfter(kOverdueAge);
   }
@@ -182,12 +197,17 @@ void ReplicaLink::HandleProgressReply(const Frame& reply) {
   replica_.health.RecordReadProgress(current_time - ConvertIdleTime(progress.read_idle_microseconds()));
   replica_.health.RecordWriteProgress(current_time - ConvertIdleTime(progress.write_idle_microseconds()),
                                       write_wait_start_);
+  replica_.health.RecordObservation(current_time - poll_send_time_, current_time);
   if (!first_poll_reply_time_) first_poll_reply_time_ = current_time;
 }
 
 absl::Status ReplicaLink::CheckTimeouts() {
+  // On a congested network, reconnecting early would only add handshakes.
+  const Duration peak_latency = replica_.health.peak_reply_latency().GetPeak(poll_send_time_);
   const Duration silence_timeout =
-      replica_.IsRequired() || !context_.is_serving ? kRequiredSilenceTimeout : kStaleSilenceTimeout;
+      replica_.IsRequired() || !context_.is_serving
+          ? std::min(kRequiredSilenceTimeout + 3 * peak_latency, kStaleSilenceTimeout)
+          : kStaleSilenceTimeout;
   if (is_polling_ &&
       context_.clock.CheckDeadline(std::max(poll_send_time_, last_stream_activity_time_) + silence_timeout)) {
     return absl::DeadlineExceededError("no reply to a progress poll");

@@ -47,6 +47,8 @@ class ReplicaLink final : private RequestChannel::Owner {
  private:
   void Connect();
   void HandleOpenReply(const Frame& reply);
+  // Returns when a foreground request is overdue on a disk that has shown no recent progress.
+  MonotonicTime GetOverdueTime() const;
   void PollProgress();
   void HandleProgressReply(const Frame& reply);
   void HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) override;

@@ -78,7 +78,8 @@ void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite
                                       MonotonicTime arrival_time, ReplicaMask survivor_mask,
                                       VerdictList& verdicts) const {
   const MonotonicTime stall_time = replica.health.GetStallTime(write.submit_time);
-  verdicts.push_back({Cause::kNoProgress, stall_time - kStallPrepareLead,
+  verdicts.push_back({Cause::kNoProgress,
+                      replica.health.GetEarliestStallTime(write.submit_time) - kStallPrepareLead,
                       std::max(stall_time, GetGraceEnd(survivor_mask)), survivor_mask, &write});
 
   // A replica that makes progress is ejected only if it is not healthy, and only for a survivor that keeps
@@ -121,7 +122,7 @@ std::string StallDetector::DescribeVerdict(const Replica& replica, const Ejectio
     case Cause::kNoProgress:
       return fmt::format(
           "no disk progress for {} ms{}; a write waited {} ms that {} stored",
-          get_age(replica.health.GetStallTime(write->submit_time) - context_.config.stall_timeout),
+          get_age(replica.health.GetEarliestStallTime(write->submit_time) - context_.config.stall_timeout),
           replica.link.IsOpen() ? "" : " and no connection", get_age(write->submit_time), survivor);
     case Cause::kRequestDeadline:
       return fmt::format("the disk makes progress, but a write waited {} ms while {} kept up",

@@ -27,6 +27,7 @@ const std::vector<FaultGenerator::FaultKind>& FaultGenerator::ListFaultKinds() {
       {"fault.partition_data_path", &FaultGenerator::PartitionDataPath},
       {"fault.partition_controller", &FaultGenerator::PartitionController},
       {"fault.reset_connections", &FaultGenerator::ResetConnections},
+      {"fault.congest_network", &FaultGenerator::CongestNetwork},
       {"fault.delay_calls", &FaultGenerator::DelayCalls},
       {"fault.roll_back_state_files", &FaultGenerator::RollBackStateFiles},
       {"fault.restore_etcd", &FaultGenerator::RestoreEtcd},

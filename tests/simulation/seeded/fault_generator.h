@@ -73,6 +73,7 @@ class FaultGenerator {
   bool PartitionDataPath();
   bool PartitionController();
   bool ResetConnections();
+  bool CongestNetwork();
   bool DelayCalls();
   bool RollBackStateFiles();
   bool RestoreEtcd();

@@ -43,6 +43,11 @@ bool AreMarksNeeded(World& world) {
   });
 }
 
+bool CanRollBackStateFiles(World& world) {
+  return !AreMarksNeeded(world) && world.controller().AreVolumesVerified() &&
+         world.impairments().GetRecoveryTime({kNetworkSubject}) != MonotonicTime::max();
+}
+
 bool CanDeclareLost(World& world, const std::string& server) {
   if (AreMarksNeeded(world)) return false;
   return !HoldsLastCopy(world, server) || (world.config().mirror.ejection_witness == EjectionWitness::kEtcd &&
@@ -52,10 +57,9 @@ bool CanDeclareLost(World& world, const std::string& server) {
 bool CanDamageDisks(World& world, const std::string& server) {
   constexpr double kLastCopyLossProbability = 0.05;
   // Verifying any volume after a restore of etcd may need a declaration that would also cover this one.
-  const auto is_verified = [&](const auto& entry) { return world.controller().IsVerified(entry.second); };
-  return !HoldsLastCopy(world, server) ||
-         (std::ranges::all_of(world.controller().etcd().volumes, is_verified) &&
-          world.scheduler().random().DrawBool(kLastCopyLossProbability));
+
+  return !HoldsLastCopy(world, server) || (world.controller().AreVolumesVerified() &&
+                                           world.scheduler().random().DrawBool(kLastCopyLossProbability));
 }
 
 bool HasIntactCopy(World& world, VolumeId volume_id) {

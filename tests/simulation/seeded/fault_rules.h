@@ -15,6 +15,7 @@ bool AreMarksNeeded(World& world);
 // Rule 2. An old state file is exposed only by a newer fence or record. So a host that restarts from one can
 // reach every server and etcd for this long.
 inline constexpr Duration kStateFileEvidencePeriod = 1500ms;
+bool CanRollBackStateFiles(World& world);
 
 // Rule 3. With the state file as the witness, declaring a server lost asserts that the other replicas are in
 // sync. So the operator does it only if that is true. With etcd as the witness there is no such condition.

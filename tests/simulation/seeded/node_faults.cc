@@ -58,6 +58,23 @@ bool FaultGenerator::ResetConnections() {
   return true;
 }
 
+bool FaultGenerator::CongestNetwork() {
+  SimulatedNetworkOptions& options = world_.network().options();
+  if (world_.impairments().GetRecoveryTime({kNetworkSubject}) == MonotonicTime::max()) return false;
+  const Duration duration = DrawFaultDuration();
+  world_.impairments().SetImpaired(kNetworkSubject, "loss", true);
+  ScheduleEnd(duration, [this, &options, normal_options = options] {
+    options = normal_options;
+    // A handshake takes three delays.
+    world_.scheduler().Schedule(3 * SimulatedNetwork::kMaxDelay, [&impairments = world_.impairments()] {
+      impairments.SetImpaired(kNetworkSubject, "loss", false);
+    });
+  });
+  options.loss_probability = random_.DrawElement({0.02, 0.15, 0.4});
+  options.max_latency = random_.DrawElement<Duration>({options.max_latency, 100ms});
+  return true;
+}
+
 bool FaultGenerator::DelayCalls() {
   world_.SetCallsDelayed(true);
   ScheduleEnd([this] { world_.SetCallsDelayed(false); });
@@ -65,7 +82,7 @@ bool FaultGenerator::DelayCalls() {
 }
 
 bool FaultGenerator::RollBackStateFiles() {
-  if (AreMarksNeeded(world_)) return false;
+  if (!CanRollBackStateFiles(world_)) return false;
   SimulatedHost& host = DrawHost();
   EndFaults();
   host.Crash();

@@ -82,8 +82,7 @@ void AdministerServers(SimulatedController& controller) {
   EtcdContent& etcd = controller.etcd();
   for (auto& [name, server] : etcd.servers) server.set_draining(false);
   etcd.servers.erase("lost");
-  if (std::ranges::any_of(etcd.volumes,
-                          [&](const auto& entry) { return !controller.IsVerified(entry.second); })) {
+  if (!controller.AreVolumesVerified()) {
     CountRareBranch("world.restore_needed_operator");
     etcd.servers["lost"].set_lost(true);
   }

@@ -8,6 +8,7 @@ namespace sidewinder {
 namespace {
 
 constexpr size_t kMaxSegmentSize = 64 * kKiB;
+constexpr Duration kMinRetransmissionTimeout = 200ms;
 constexpr Duration kKeepaliveInterval = 3s;  // Shorter than the real one, to keep runs short.
 
 }  // namespace
@@ -45,7 +46,12 @@ bool SimulatedLink::Joins(const std::string& first_node, const std::string& seco
 }
 
 Duration SimulatedLink::DrawLatency() const {
-  return scheduler_.random().DrawDuration(network_.options_.min_latency, network_.options_.max_latency);
+  const SimulatedNetworkOptions& options = network_.options_;
+  SeededRandom& random = scheduler_.random();
+  Duration latency = random.DrawDuration(options.min_latency, options.max_latency);
+  for (Duration timeout = kMinRetransmissionTimeout; random.DrawBool(options.loss_probability); timeout *= 2)
+    latency += timeout;
+  return std::min(latency, SimulatedNetwork::kMaxDelay);
 }
 
 bool SimulatedLink::CanReach(int side) const {

@@ -20,6 +20,8 @@ struct SimulatedNetworkOptions {
   size_t window_bytes = kMiB;
   // Of each direction of each connection. 0 means unlimited.
   uint64_t bytes_per_second = 0;
+  // The probability that a segment is lost. It is sent again after 200 ms, doubling with each further loss.
+  double loss_probability = 0;
   // The probability that a delivery is split at a random byte, applied again to the remainder.
   double split_probability = 0.2;
 };
@@ -30,6 +32,8 @@ class SimulatedLink;
 // In-memory TCP between named nodes. Must outlive its nodes and connections.
 class SimulatedNetwork {
  public:
+  static constexpr Duration kMaxDelay = 3s;  // Of one segment, retransmissions included.
+
   explicit SimulatedNetwork(Scheduler& scheduler, SimulatedNetworkOptions options = {})
       : scheduler_(scheduler), options_(options) {}
 

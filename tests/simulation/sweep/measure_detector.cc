@@ -18,6 +18,7 @@ constexpr uint64_t kMaxWritesPerTrial = 20'000;
 struct Options {
   WorldConfig world{.host_count = 1, .checks_timing = false};
   double request_rate = 3;
+  double loss_probability = 0;
   int burst_server_count = 0;
   bool has_constant_delay = false;
   bool has_pauses = false;
@@ -51,6 +52,7 @@ absl::Status RunTrial(const Options& options, uint64_t seed, Totals& totals) {
   SimulatedServer& last_server = world.servers().back();
   for (int index = 0; index < options.burst_server_count; ++index)
     world.servers()[index].SetFault(kReferenceBurst);
+  world.network().options().loss_probability = options.loss_probability;
   if (options.has_constant_delay) world.servers().front().SetFault(kConstantDelay);
   if (options.has_pauses) PauseRepeatedly(loop, world.servers().front());
   if (options.has_freeze) loop.ScheduleIo(1s, [&] { last_server.SetFault(FreezeFault{}); });
@@ -110,6 +112,8 @@ int main(int argc, char** argv) {
   app.add_option("--rate", options.request_rate, "Requests per second")->check(CLI::PositiveNumber);
   app.add_option("--burst-servers", options.burst_server_count, "Servers in the reference burst")
       ->check(CLI::Range(0, 2));
+  app.add_option("--loss", options.loss_probability, "Probability that a TCP segment is lost")
+      ->check(CLI::Range(0.0, 0.5));
   app.add_flag("--constant-delay", options.has_constant_delay, "Each operation of server0 takes 300 ms");
   app.add_flag("--pauses", options.has_pauses, "The disks of server0 pause for 300 ms about every 2 s");
   app.add_flag("--freeze", options.has_freeze, "The disks of server1 freeze after 1 s");

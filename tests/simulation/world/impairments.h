@@ -48,7 +48,9 @@ class Impairments {
   std::map<std::string, Subject> subjects_;
 };
 
-// A node's subject is its name.
+inline constexpr char kNetworkSubject[] = "network";
+
+// A node's subject is its name, and so is that of a volume's assignment.
 inline std::string MakeDiskSubject(const std::string& server, uint32_t disk_index) {
   return server + "/disk" + std::to_string(disk_index);
 }

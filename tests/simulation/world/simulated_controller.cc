@@ -197,8 +197,7 @@ void SimulatedController::RunRepairs() {
     CallServer(&SimulatedServer::DeleteReplica, {}, tombstone.replica(),
                [this, deleted_id = replica_id] { etcd_.tombstones.erase(deleted_id); });
   }
-  if (!std::ranges::all_of(fleet.volumes, [this](const SharedVolume& volume) { return IsVerified(*volume); }))
-    CollectInventory();
+  if (!AreVolumesVerified()) CollectInventory();
 }
 
 void SimulatedController::ApplyStep(const RepairStep& step) {
@@ -252,15 +251,14 @@ void SimulatedController::CollectInventory() {
 
 void SimulatedController::VerifyVolumes(const FleetInventory& inventory) {
   const Topology topology = BuildTopology();
-  bool has_unverified_volume = false;
+
   for (auto& [volume_id, volume] : etcd_.volumes) {
     if (IsVerified(volume)) continue;
     const absl::Status status = inventory.VerifyVolume(volume, topology, GetUnixMilliseconds());
     spdlog::info("etcd verification: {}: {}", status.ToString(), DescribeVolumeRecord(volume));
     if (status.ok()) world_.impairments().RecordIncident(volume.layout().name());
-    has_unverified_volume |= !status.ok();
   }
-  world_.impairments().SetImpaired(name(), "restore", has_unverified_volume);
+  world_.impairments().SetImpaired(name(), "restore", !AreVolumesVerified());
 }
 
 }  // namespace sidewinder

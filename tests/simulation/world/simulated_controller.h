@@ -33,6 +33,10 @@ class SimulatedController final : public SimulatedNode {
     return volume.restore_epoch() >= etcd_.cluster.restore_epoch();
   }
 
+  bool AreVolumesVerified() const {
+    return std::ranges::all_of(etcd_.volumes, [this](const auto& entry) { return IsVerified(entry.second); });
+  }
+
   pb::HeartbeatReply HandleServerHeartbeat(const pb::ServerHeartbeat& heartbeat);
   void HandleHostHeartbeat(SimulatedHost& host, const pb::HostStatus& status);
 

@@ -125,11 +125,19 @@ void SimulatedServer::FillDisk(uint32_t disk_index) {
   if (!IsRunning() || disks_[disk_index].service->GetDiskId() == 0 ||
       !filled_disk_indexes_.insert(disk_index).second)
     return;
+  was_ever_filled_ = true;
   spdlog::info("{} fills up", MakeDiskSubject(name(), disk_index));
   disks_[disk_index].last_fault_time = MonotonicTime::max();
   world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "full", true);
   disks_[disk_index].filler =
       std::make_unique<DiskFiller>(*disks_[disk_index].service, world_.network(), loop());
+}
+
+void SimulatedServer::ReplaceDisk(uint32_t disk_index, SparseImage contents) {
+  media_[disk_index].RestoreSnapshot(std::move(contents));
+  if (!was_ever_filled_) return;
+  filled_disk_indexes_.insert(disk_index);
+  world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "full", true);
 }
 
 void SimulatedServer::DeleteFillerReplicas() {

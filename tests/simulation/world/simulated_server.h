@@ -34,6 +34,9 @@ class SimulatedServer final : public SimulatedNode {
   // Allocates all free space of a mounted disk until ClearDiskFaults or a crash.
   void FillDisk(uint32_t disk_index);
 
+  // Requires !IsRunning().
+  void ReplaceDisk(uint32_t disk_index, SparseImage contents);
+
   // The calls of proto/server.proto.
   void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback);
   void DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback);
@@ -73,6 +76,7 @@ class SimulatedServer final : public SimulatedNode {
   std::optional<DiskGroup> group_;
   std::vector<OpenDisk> disks_;
   std::set<uint32_t> filled_disk_indexes_;
+  bool was_ever_filled_ = false;
   std::map<uint32_t, std::vector<ReplicaId>> created_replica_ids_;  // By disk index.
   SlidingWindow background_window_;
 };

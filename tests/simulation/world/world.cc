@@ -140,7 +140,7 @@ Duration World::DrawCallDelay() {
 void World::ReplaceDisk(SimulatedServer& server, uint32_t disk_index, SparseImage contents) {
   spdlog::info("{} is replaced", MakeDiskSubject(server.name(), disk_index));
   server.LosePower();
-  server.medium(disk_index).RestoreSnapshot(std::move(contents));
+  server.ReplaceDisk(disk_index, std::move(contents));
   for (const ReplicaId replica_id : server.ListCreatedReplicas(disk_index))
     damage_times_[replica_id] = scheduler_.GetTime();
 }
