@@ -38,12 +38,11 @@ void BlockCopier::StartCopies() {
 }
 
 void BlockCopier::HandleSourceReply(ByteRange range, const WriteCapture& capture, Frame reply) {
-  const Buffer data =
-      IsSuccessful(reply) ? ElideZeroes(capture.GetLatestContent(std::move(reply.payload))) : Buffer();
+  const bool has_data = IsSuccessful(reply) && !capture.has_failed_write();
+  const Buffer data = has_data ? ElideZeroes(capture.GetLatestContent(std::move(reply.payload))) : Buffer();
   FrameHeader header = MakeWriteHeader(range, data, context_.last_write_sequence);
   header.flags = kBackgroundFlag;
-  if (!IsSuccessful(reply) || capture.has_failed_write() || !target_.link.IsOpen() ||
-      !target_.link.HasCredit(header)) {
+  if (!has_data || !target_.link.IsOpen() || !target_.link.HasCredit(header)) {
     CountRareBranch("mirror.copy_abandoned");
     ++source_failure_count_;
     next_pass_time_ = context_.clock.GetTime() + kFailedPassDelay;

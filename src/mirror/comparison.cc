@@ -109,7 +109,9 @@ void Comparison::ReportOutcomes(const HashRequest& request) {
                          kBlockHashSize) == 0;
     });
     if (is_equal) return Outcome::kEqual;
-    return request.capture->HasWriteIn({offset, kBlockSize}) ? Outcome::kRaced : Outcome::kDifferent;
+    return request.capture->has_failed_write() || request.capture->HasWriteIn({offset, kBlockSize})
+               ? Outcome::kRaced
+               : Outcome::kDifferent;
   };
   for (ByteRange run{request.range.offset, 0}; run.end() < request.range.end();) {
     run = {run.end(), kBlockSize};

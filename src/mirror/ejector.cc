@@ -20,6 +20,16 @@ Ejector::SuspectList Ejector::FindSuspects() {
   return failing.empty() ? retiring : failing;
 }
 
+MonotonicTime Ejector::GetCommitTime(const SuspectList& suspects) const {
+  MonotonicTime commit_time = suspects.back().verdict.commit_time;
+  for (const auto& [replica, verdict] : suspects) {
+    if (verdict.blocked_write == nullptr) continue;
+    const MonotonicTime deadline = verdict.blocked_write->arrival_time + context_.config.request_deadline;
+    commit_time = std::min(commit_time, std::max(verdict.commit_time, deadline));
+  }
+  return commit_time;
+}
+
 void Ejector::Advance() {
   if (membership_.IsAwaitingEtcd()) return;
   const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
@@ -45,7 +55,7 @@ void Ejector::Advance() {
     if (has_failing_replica) ExcludeUnresponsiveSurvivors(survivor_mask);
     return;
   }
-  if (!context_.clock.CheckDeadline(accepted.back().verdict.commit_time)) return;
+  if (!context_.clock.CheckDeadline(GetCommitTime(accepted))) return;
   EjectionEvidence evidence;
   evidence.fill("it did not store a membership record in time");
   for (const Suspect& suspect : accepted)

@@ -24,6 +24,8 @@ class Ejector {
 
   // Returns the replicas whose prepare_time has come, most urgent first.
   SuspectList FindSuspects();
+  // When every verdict is due, unless a later suspect would hold an earlier one's write past its deadline.
+  MonotonicTime GetCommitTime(const SuspectList& suspects) const;
   void ExcludeUnresponsiveSurvivors(ReplicaMask survivor_mask);
 
   MirrorContext& context_;

@@ -117,25 +117,23 @@ void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
   if (read.outstanding_mask == 0) unsent_read_ids_.insert(attempt.read_id);
 }
 
-void ReadPath::HoldReply(const Attempt& attempt, PendingRead& read, Buffer data) {
+void ReadPath::AcceptData(const Attempt& attempt, PendingRead& read, Buffer data) {
   const ByteRange range = read.header.range();
-  if (attempt.capture) {
-    if (attempt.capture->has_failed_write()) return Restart(attempt.read_id);
-    data = attempt.capture->GetLatestContent(std::move(data));
-  }
-  if (attempt.needs_write_back) {
-    CountRareBranch(read.failed_mask != 0 ? "mirror.read_repaired" : "mirror.read_reconciled");
-    if (read.failed_mask != 0) ++context_.counters.repaired_read_count;
-    write_path_.Submit(range, ElideZeroes(data), read.arrival_time, [](const absl::Status&) {});
-  } else if (IsUnreconciled(read)) {
-    return Restart(attempt.read_id);
-  }
+  const WriteCapture* capture = attempt.capture.get();
+  if ((capture && capture->has_failed_write()) || (!attempt.needs_write_back && IsUnreconciled(read))) return;
+  read.data = capture ? capture->GetLatestContent(std::move(data)) : std::move(data);
+  read.source_mask = capture && capture->HasWriteIn(range) ? 0 : attempt.replica->mask();
+  if (!attempt.needs_write_back) return;
+  CountRareBranch(read.failed_mask != 0 ? "mirror.read_repaired" : "mirror.read_reconciled");
+  if (read.failed_mask != 0) ++context_.counters.repaired_read_count;
+  write_path_.Submit(range, ElideZeroes(read.data), read.arrival_time, [](const absl::Status&) {});
+}
 
-  const auto writes = write_path_.FindOverlappingWrites(range);
-  if (writes.empty()) return Complete(attempt.read_id, BufferList{std::move(data)});
-  read.data = std::move(data);
-  read.has_captured_data = attempt.capture && attempt.capture->HasWriteIn(range);
+void ReadPath::HoldReply(const Attempt& attempt, PendingRead& read, Buffer data) {
+  AcceptData(attempt, read, std::move(data));
+  const auto writes = write_path_.FindOverlappingWrites(read.header.range());
   read.error = absl::OkStatus();
+  if (writes.empty()) return ReleaseReply(attempt.read_id, read);
   read.awaited_write_count = writes.size();
   for (PendingWrite* write : writes) {
     write->arrival_time = std::min(write->arrival_time, read.arrival_time);
@@ -150,8 +148,12 @@ void ReadPath::HandleAwaitedWrite(uint64_t read_id, const absl::Status& status) 
   if (entry == reads_.end()) return;
   PendingRead& read = entry->second;
   read.error.Update(status);
-  if (--read.awaited_write_count > 0) return;
-  if (read.error.ok() || !(IsUnreconciled(read) || read.has_captured_data))
+  if (--read.awaited_write_count == 0) ReleaseReply(read_id, read);
+}
+
+void ReadPath::ReleaseReply(uint64_t read_id, PendingRead& read) {
+  if (read.data.empty()) return Restart(read_id);
+  if (read.error.ok() || read.source_mask == context_.replicas.GetRequiredMask())
     return Complete(read_id, BufferList{std::move(read.data)});
   // A failed write may be on one replica only. The data can be returned only after a successful write-back.
   if (read.is_retry) return Complete(read_id, read.error);

@@ -39,8 +39,8 @@ class ReadPath {
     bool is_retry = false;
     // Set while the reply is held.
     size_t awaited_write_count = 0;
-    bool has_captured_data = false;
-    Buffer data;
+    Buffer data;                  // Empty if the read has to be repeated.
+    ReplicaMask source_mask = 0;  // The replica that holds exactly `data`, if any.
   };
   struct Attempt {
     uint64_t read_id;
@@ -56,8 +56,11 @@ class ReadPath {
   void DispatchUnsentReads();
   void SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica);
   void HandleReply(const Attempt& attempt, Frame reply);
+  // Sets read.data if `data` is usable, and writes it back if the attempt requires that.
+  void AcceptData(const Attempt& attempt, PendingRead& read, Buffer data);
   void HoldReply(const Attempt& attempt, PendingRead& read, Buffer data);
   void HandleAwaitedWrite(uint64_t read_id, const absl::Status& status);
+  void ReleaseReply(uint64_t read_id, PendingRead& read);
   bool IsUnreconciled(const PendingRead& read) const;
   void Restart(uint64_t read_id);
   void Complete(uint64_t read_id, absl::StatusOr<BufferList> result);

@@ -22,6 +22,7 @@ class WriteCapture {
   // Returns the latest content, given the `data` that was read. Requires !has_failed_write().
   Buffer GetLatestContent(Buffer data) const;
 
+  // A failed write may or may not be in the data, so the latest content is then unknown.
   void RecordFailedWrite(ByteRange range) { has_failed_write_ |= range.Overlaps(range_); }
   bool has_failed_write() const { return has_failed_write_; }
 

@@ -138,8 +138,8 @@ void WritePath::FailWrites(const absl::Status& error) {
 std::shared_ptr<WriteCapture> WritePath::StartCapture(ByteRange range, ReplicaMask source_mask) {
   auto capture = std::make_shared<WriteCapture>(range);
   for (const PendingWrite* write : FindOverlappingWrites(range)) {
-    if (((write->unanswered_mask | write->failed_mask) & source_mask) != 0)
-      capture->AddWrite(write->range, write->data);
+    if ((write->unanswered_mask & source_mask) != 0) capture->AddWrite(write->range, write->data);
+    if ((write->failed_mask & source_mask) != 0) capture->RecordFailedWrite(write->range);
   }
   std::erase_if(captures_, [](const auto& other) { return other.expired(); });
   captures_.push_back(capture);

@@ -44,7 +44,7 @@ class WritePath {
   void Advance();
   void FailWrites(const absl::Status& error);
 
-  // Captures the writes to `range` that a replica of `source_mask` has not stored, and all later ones.
+  // Captures the writes to `range` that a replica of `source_mask` has not answered, and all later ones.
   std::shared_ptr<WriteCapture> StartCapture(ByteRange range, ReplicaMask source_mask);
 
   // The pointers are valid until a write completes.
