@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
+#include "control/layout_changes.h"
 
 namespace sidewinder {
 namespace {
@@ -56,7 +57,12 @@ absl::Status AssignHost(pb::VolumeRecord& volume, const std::string& host, Attac
   if (kind == AttachKind::kStandby) {
     volume.set_standby_host(host);
   } else {
-    if (host != volume.owner_host()) volume.clear_status();
+    if (host != volume.owner_host()) {
+      volume.clear_status();
+      // A mirror left on `host` from an earlier ownership then repeats its report, and learns that it is
+      // outdated.
+      RaiseLayoutRevision(volume, unix_milliseconds);
+    }
     volume.set_owner_host(host);
     volume.set_is_repair(kind == AttachKind::kRepair);
     volume.clear_standby_host();

@@ -37,6 +37,15 @@ int64_t GetSortKey(const admin::Volume& volume, admin::ListVolumesRequest::Order
   }
 }
 
+void AddEtcdCheck(admin::ClusterStatus& status) {
+  admin::HealthCheck& check = *status.add_checks();
+  check.set_code("ETCD_UNAVAILABLE");
+  check.set_severity(admin::HealthCheck::WARNING);
+  check.set_message("etcd does not answer, so attaches, rejoins and repairs wait");
+  check.set_action("restore a majority of the etcd members");
+  status.set_health(std::max(status.health(), check.severity()));
+}
+
 admin::Volume DescribeLiveVolume(const pb::VolumeRecord& record, const pb::AttachmentStatus* status,
                                  const Topology& topology, bool is_cache_current) {
   admin::Volume volume = DescribeVolume(record, topology, status);
@@ -99,6 +108,7 @@ absl::StatusOr<admin::ClusterStatus> FleetView::GetStatus(Freshness freshness) c
   SW_ASSIGN_OR_RETURN(const bool is_current, PrepareCache(freshness));
   admin::ClusterStatus status = SummarizeFleet(cache_.TakeSnapshot(), policy_);
   status.set_refreshed(is_current);
+  if (freshness == Freshness::kLive && !is_current) AddEtcdCheck(status);
   cache_.ReadIndex([&](const FleetIndex& index) {
     pb::TrafficRates traffic;
     for (const auto& [name, controller] : index.controllers()) {
