@@ -26,7 +26,7 @@ WORKLOADS = {
     "read-sequential": f"{READS} {SEQUENTIAL}",
     "reference": REFERENCE,
     "burst": f"{REFERENCE} --burst --rate 5000 --queue-depth 8192 --duration 10s",
-    "sparse-500g": f"{WRITES} --request-size 4K --disk-size 1T --volume-size 500G --warmup 0s",
+    "sparse-500g": f"{WRITES} --request-size 4K --disk-size 1T --volume-size 500G --warmup 0s --duration 2s",
 }
 METRICS = [
     "iops", "mib_per_second", "write_p50_ms", "write_p99_ms", "write_max_ms", "disk_bytes_per_byte",
@@ -36,6 +36,8 @@ METRICS = [
 
 def run_load(program: Path, directory: str, layout: str, options: str) -> dict[str, float]:
     command = [str(program), "load", "--directory", directory, "--layout", layout, *options.split()]
+    if "--duration" not in options:
+        command += ["--duration", "3s"]
     report: dict[str, float] = json.loads(subprocess.check_output(command))
     return report
 

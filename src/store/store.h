@@ -66,6 +66,7 @@ class Store {
   virtual const std::string& GetMetadata(ReplicaId replica_id) const = 0;
   virtual uint64_t GetLastWriteSequence(ReplicaId replica_id) const = 0;  // The maximum stored.
   // Sorted, disjoint ranges that contain every write since the last ClearIntent, torn writes included.
+  // They may extend past the end of the volume.
   virtual std::vector<ByteRange> GetIntentRanges(ReplicaId replica_id) const = 0;
   // The sorted, disjoint parts of `range` that may hold non-zero data.
   virtual std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const = 0;

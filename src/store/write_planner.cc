@@ -7,7 +7,7 @@ namespace sidewinder {
 namespace {
 
 // A smaller guest write is cheaper to write twice in batches than once with its own flush.
-constexpr uint64_t kMinDirectWriteSize = 128 * kKiB;
+constexpr uint64_t kMinDirectWriteSize = 64 * kKiB;
 
 constexpr uint64_t kMaxStreamGap = 8 * kMiB;
 constexpr uint64_t kMinStreamSize = 2 * kMiB;

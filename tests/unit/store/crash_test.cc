@@ -73,7 +73,7 @@ class CrashScenario {
 
   ByteRange DrawRange(uint64_t max_length) {
     const uint64_t alignment =
-        random_.DrawElement({kSectorSize, kBlockSize, 16 * kKiB, 128 * kKiB, 256 * kKiB});
+        random_.DrawElement({kSectorSize, kBlockSize, 16 * kKiB, 64 * kKiB, 256 * kKiB});
     const uint64_t length = std::min(max_length, alignment * random_.DrawElement({1, 1, 1, 2, 3, 11}));
     const uint64_t max_offset = random_.DrawBool(0.3) ? 32 * kKiB : kReplicaSize - length;
     return {AlignDown(random_.DrawInteger(0, max_offset), alignment), length};

@@ -89,14 +89,14 @@ class StoreHarness {
 
   Scheduler scheduler;
   SimulatedMedium medium;
-  std::optional<SimulatedLoop> loop;
-  std::optional<SimulatedDisk> disk;
+  std::unique_ptr<SimulatedLoop> loop;
+  std::unique_ptr<SimulatedDisk> disk;
   std::unique_ptr<Store> store;
 
  private:
   void StartProcess() {
-    loop.emplace(scheduler);
-    disk.emplace(*loop, medium);
+    loop = std::make_unique<SimulatedLoop>(scheduler);
+    disk = std::make_unique<SimulatedDisk>(*loop, medium);
   }
 
   void StopProcess() {
