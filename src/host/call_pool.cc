@@ -1,33 +1,52 @@
 #include "host/call_pool.h"
 
+#include <system_error>
 #include <thread>
 
 namespace sidewinder {
+namespace {
+
+constexpr Duration kIdleTimeout = 5s;
+
+}  // namespace
 
 CallPool::~CallPool() {
   std::unique_lock lock(mutex_);
+  is_stopping_ = true;
+  job_added_.notify_all();
   thread_exited_.wait(lock, [this] { return thread_count_ == 0; });
 }
 
 void CallPool::Enqueue(Job job) {
-  std::unique_lock lock(mutex_);
-  if (jobs_.size() == kMaxQueuedCallCount) return job(/*is_admitted=*/false);
+  const std::lock_guard lock(mutex_);
+  if (jobs_.size() + running_job_count_ >= thread_count_ && thread_count_ < kMaxThreadCount) TryStartThread();
+  if (thread_count_ == 0 || jobs_.size() == kMaxQueuedCallCount) return job(/*is_admitted=*/false);
   jobs_.push_back(std::move(job));
-  if (thread_count_ == kMaxThreadCount) return;
-  ++thread_count_;
-  lock.unlock();
-  std::thread(&CallPool::RunJobs, this).detach();
+  job_added_.notify_one();
+}
+
+void CallPool::TryStartThread() {
+  try {
+    std::thread(&CallPool::RunJobs, this).detach();
+    ++thread_count_;
+  } catch (const std::system_error&) {
+    // The process is at its task limit. Guests must keep running, so the call waits or fails instead.
+  }
 }
 
 void CallPool::RunJobs() {
   pthread_setname_np(pthread_self(), "control-call");
   std::unique_lock lock(mutex_);
-  while (!jobs_.empty()) {
+  while (true) {
+    job_added_.wait_for(lock, kIdleTimeout, [this] { return is_stopping_ || !jobs_.empty(); });
+    if (jobs_.empty()) break;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
+    ++running_job_count_;
     lock.unlock();
     std::exchange(job, nullptr)(/*is_admitted=*/true);
     lock.lock();
+    --running_job_count_;
   }
   --thread_count_;
   thread_exited_.notify_all();

@@ -8,7 +8,7 @@
 
 namespace sidewinder {
 
-// Runs blocking gRPC calls for the data threads. A thread exists only while there is work. Thread-safe.
+// Runs blocking gRPC calls for the data threads. Threads start on demand and exit when idle. Thread-safe.
 class CallPool {
  public:
   static constexpr size_t kMaxThreadCount = 64;
@@ -18,12 +18,12 @@ class CallPool {
   ~CallPool();
 
   // Runs `call` on a pool thread, then `callback` on `loop` with its result: a Status or a StatusOr, which is
-  // Unavailable if the queue is full.
+  // Unavailable if the queue is full or no thread can start.
   template <typename Call, typename Callback>
   void StartCall(UringEventLoop& loop, Call call, Callback callback) {
     Enqueue([inbox = loop.inbox(), call = std::move(call),
              callback = std::move(callback)](bool is_admitted) mutable {
-      auto result = is_admitted ? call() : absl::UnavailableError("the queue of control calls is full");
+      auto result = is_admitted ? call() : absl::UnavailableError("no thread is available for the call");
       inbox->Post([result = std::move(result), callback = std::move(callback)]() mutable {
         callback(std::move(result));
       });
@@ -34,12 +34,16 @@ class CallPool {
   using Job = absl::AnyInvocable<void(bool is_admitted)>;
 
   void Enqueue(Job job);
+  void TryStartThread();
   void RunJobs();
 
   std::mutex mutex_;
+  std::condition_variable job_added_;
   std::condition_variable thread_exited_;
   std::deque<Job> jobs_;
   size_t thread_count_ = 0;
+  size_t running_job_count_ = 0;
+  bool is_stopping_ = false;
 };
 
 }  // namespace sidewinder
