@@ -136,8 +136,8 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
             thaw_time, thaw_unix_time = time.monotonic(), time.time()
             cluster.run("fault", "clear", SHARED_SERVER)
             # Polling the volume list would query every host, and so disturb the guests' latency.
-            wait_until(lambda: len(list_rejoin_times(cluster)) == arguments.volumes, "all replicas rejoin",
-                       timeout=900, interval=1)
+            wait_until(lambda: len(list_rejoin_times(cluster)) == len(scenario.volumes),
+                       "all replicas rejoin", timeout=900, interval=1)
             load.start_phase("healthy")
             time.sleep(arguments.steady_seconds)
         load.drain_requests()
