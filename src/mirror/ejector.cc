@@ -13,11 +13,25 @@ Ejector::SuspectList Ejector::FindSuspects() {
     if (!verdict || !context_.clock.CheckDeadline(verdict->prepare_time)) continue;
     (verdict->cause == EjectionVerdict::Cause::kRetired ? retiring : failing).push_back({replica, *verdict});
   }
-  absl::c_stable_sort(failing, [](const Suspect& left, const Suspect& right) {
-    return left.verdict.commit_time < right.verdict.commit_time;
-  });
+  const auto get_rank = [this](const Suspect& suspect) {
+    return std::pair(suspect.replica->mask() != failed_survivor_mask_, suspect.verdict.commit_time);
+  };
+  absl::c_stable_sort(
+      failing, [&](const Suspect& left, const Suspect& right) { return get_rank(left) < get_rank(right); });
   // A working replica is not retired while another one is failing.
   return failing.empty() ? retiring : failing;
+}
+
+void Ejector::HandleConflict(const Suspect& suspect) {
+  CountRareBranch("mirror.conflicting_verdicts");
+  const ReplicaMask mask = suspect.replica->mask();
+  if (failed_survivor_mask_ == 0 && membership_.HasReduction() &&
+      (membership_.GetUnpreparedMask() & mask) != 0 &&
+      context_.clock.CheckDeadline(std::max(suspect.verdict.commit_time,
+                                            membership_.GetProposalTime() + context_.config.stall_timeout))) {
+    failed_survivor_mask_ = mask;
+    context_.clock.WakeNow();
+  }
 }
 
 MonotonicTime Ejector::GetCommitTime(const SuspectList& suspects) const {
@@ -38,7 +52,7 @@ void Ejector::Advance() {
   ReplicaMask survivor_mask = in_sync_mask & ~unresponsive_mask_;
   for (const Suspect& suspect : FindSuspects()) {
     if ((survivor_mask & suspect.verdict.survivor_mask) == 0) {
-      CountRareBranch("mirror.conflicting_verdicts");
+      HandleConflict(suspect);
       continue;
     }
     survivor_mask &= suspect.verdict.survivor_mask;
@@ -47,6 +61,7 @@ void Ejector::Advance() {
   }
   const bool has_failing_replica =
       !accepted.empty() && accepted.front().verdict.cause != EjectionVerdict::Cause::kRetired;
+  if (!has_failing_replica) failed_survivor_mask_ = 0;
   if (!has_failing_replica && std::exchange(unresponsive_mask_, 0) != 0) return context_.clock.WakeNow();
   if (accepted.empty()) return membership_.WithdrawReduction();
 
@@ -60,7 +75,7 @@ void Ejector::Advance() {
   evidence.fill("it did not store a membership record in time");
   for (const Suspect& suspect : accepted)
     evidence[suspect.replica->slot_index] = detector_.DescribeVerdict(*suspect.replica, suspect.verdict);
-  unresponsive_mask_ = 0;
+  unresponsive_mask_ = failed_survivor_mask_ = 0;
   membership_.CommitReduction(evidence);
 }
 

@@ -24,6 +24,8 @@ class Ejector {
 
   // Returns the replicas whose prepare_time has come, most urgent first.
   SuspectList FindSuspects();
+  // `suspect` is the only survivor of a more urgent verdict.
+  void HandleConflict(const Suspect& suspect);
   // When every verdict is due, unless a later suspect would hold an earlier one's write past its deadline.
   MonotonicTime GetCommitTime(const SuspectList& suspects) const;
   void ExcludeUnresponsiveSurvivors(ReplicaMask survivor_mask);
@@ -33,6 +35,9 @@ class Ejector {
   Membership& membership_;
   // With more than two replicas: those that held up the current reduction by not storing its record.
   ReplicaMask unresponsive_mask_ = 0;
+  // A survivor that did not store the record before a verdict against it was due. That verdict then goes
+  // first.
+  ReplicaMask failed_survivor_mask_ = 0;
 };
 
 }  // namespace sidewinder

@@ -166,7 +166,10 @@ std::string Recovery::DescribeUnfencedReplicas(const pb::MembershipRecord& highe
   std::set<ReplicaId> needed_ids(highest_record.in_sync_replica_ids().begin(),
                                  highest_record.in_sync_replica_ids().end());
   if (etcd_record_ && !witness_record_) {
-    needed_ids.insert(etcd_record_->in_sync_replica_ids().begin(), etcd_record_->in_sync_replica_ids().end());
+    // A restore of etcd can remove a replica of the granted set from the layout.
+    for (const ReplicaId replica_id : etcd_record_->in_sync_replica_ids()) {
+      if (is_restart_ || context_.replicas.Find(replica_id) != nullptr) needed_ids.insert(replica_id);
+    }
   }
   if (is_etcd_outdated_) {
     for (const Replica* replica : context_.replicas.Select()) needed_ids.insert(replica->id());
@@ -185,12 +188,17 @@ std::string Recovery::DescribeUnfencedReplicas(const pb::MembershipRecord& highe
   return absl::StrJoin(reasons, "; ");
 }
 
+ReplicaMask Recovery::GetMemberMask(const pb::MembershipRecord& highest_record) const {
+  return context_.replicas.GetRecordMask(highest_record) |
+         (witness_record_ ? context_.replicas.GetRecordMask(*witness_record_) : 0);
+}
+
 bool Recovery::CanDecide(const pb::MembershipRecord& highest_record, ReplicaMask fenced_mask) {
   if (!witness_record_ && !etcd_record_) {
     wait_reason_ = "waiting for a controller: the state file has no committed record";
     return false;
   }
-  const ReplicaMask member_mask = context_.replicas.GetRecordMask(highest_record);
+  const ReplicaMask member_mask = GetMemberMask(highest_record);
   const std::string unfenced = DescribeUnfencedReplicas(highest_record);
   wait_reason_ = unfenced.empty() ? "every in-sync replica was declared lost"
                                   : "waiting for a replica that may hold the only current copy: " + unfenced;
@@ -221,9 +229,12 @@ void Recovery::DecideInSyncSet() {
   const ReplicaMask fenced_mask = context_.replicas.GetMask(&Replica::IsUsable);
   if (!CanDecide(highest_record, fenced_mask)) return;
 
-  const ReplicaMask member_mask = context_.replicas.GetRecordMask(highest_record);
-  unverifiable_mask_ = witness_record_ ? 0 : FindUnverifiableReplicas(member_mask & fenced_mask);
-  kept_mask_ = member_mask & fenced_mask & ~unverifiable_mask_;
+  const ReplicaMask member_mask = GetMemberMask(highest_record);
+  const ReplicaMask candidate_mask = member_mask & fenced_mask;
+  unverifiable_mask_ = witness_record_ ? member_mask & ~context_.replicas.GetRecordMask(highest_record)
+                                       : FindUnverifiableReplicas(candidate_mask);
+  if ((candidate_mask & ~unverifiable_mask_) == 0) unverifiable_mask_ = 0;
+  kept_mask_ = candidate_mask & ~unverifiable_mask_;
   membership_.SetEjectionCount(highest_record.ejection_count());
   for (Replica* replica : context_.replicas.Select(member_mask)) replica->role = ReplicaRole::kInSync;
   for (Replica* replica : context_.replicas.Select(kept_mask_))
@@ -231,7 +242,8 @@ void Recovery::DecideInSyncSet() {
   for (const Replica* replica : context_.replicas.Select(unverifiable_mask_)) {
     CountRareBranch("mirror.unverifiable_replica");
     evidence_[replica->slot_index] =
-        "it restarted together with the previous host, and may lack the last writes";
+        witness_record_ ? "its ejection was prepared before the host stopped"
+                        : "it restarted together with the previous host, and may lack the last writes";
   }
 }
 
@@ -268,6 +280,7 @@ void Recovery::ReviseInSyncSet() {
   // If the kept replicas fail in turn, the dropped ones may replace them.
   if (prepared_mask == 0 && context_.clock.CheckDeadline(proposal_time + context_.config.stall_timeout)) {
     unresponsive_mask_ = 0;
+    if (witness_record_) unverifiable_mask_ = 0;
     context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
   }
   if ((kept_mask_ & ~replicas.GetMask(&Replica::is_lost)) == 0) unverifiable_mask_ = 0;

@@ -41,6 +41,8 @@ class Recovery {
   void DetectOutdatedGrant();
   // Returns the replicas that rule (a) still needs, as text, or an empty string if it holds.
   std::string DescribeUnfencedReplicas(const pb::MembershipRecord& highest_record) const;
+  // The witness's members count too: a higher record without them was prepared but never committed.
+  ReplicaMask GetMemberMask(const pb::MembershipRecord& highest_record) const;
   bool CanDecide(const pb::MembershipRecord& highest_record, ReplicaMask fenced_mask);
   void DecideInSyncSet();
   ReplicaMask FindUnverifiableReplicas(ReplicaMask candidate_mask) const;
@@ -62,8 +64,8 @@ class Recovery {
   std::optional<pb::MembershipRecord> etcd_record_;
   std::optional<pb::MembershipRecord> witness_record_;  // The last committed record, if it is known.
   ReplicaMask kept_mask_ = 0;                           // Non-zero once decided.
-  ReplicaMask unverifiable_mask_ = 0;
-  ReplicaMask unresponsive_mask_ = 0;  // Dropped for not storing the record.
+  ReplicaMask unverifiable_mask_ = 0;                   // Members that are kept only if no other one can be.
+  ReplicaMask unresponsive_mask_ = 0;                   // Dropped for not storing the record.
   EjectionEvidence evidence_;
   bool is_committed_ = false;
   std::string wait_reason_ = "waiting for a controller to grant the volume";

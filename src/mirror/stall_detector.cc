@@ -12,6 +12,7 @@ using Cause = EjectionVerdict::Cause;
 constexpr Duration kStallPrepareLead = 150ms;
 constexpr Duration kDeadlinePrepareLead = 900ms;
 constexpr Duration kSustainedLatencyPeriod = 3s;
+constexpr Duration kBlockedRepairTimeout = 2s;
 
 }  // namespace
 
@@ -65,10 +66,12 @@ void StallDetector::JudgeAvailability(const Replica& replica, ReplicaMask peer_m
              (!replica.CanRejoin() && !replica.IsInSync())) {
     verdicts.push_back({Cause::kRetired, current_time, current_time, peer_mask});
   } else if (!replica.link.IsOpen()) {
+    // A rejoin waits for every in-sync replica to store its record.
+    const bool blocks_repair = replica.is_lost || replicas.GetRequiredMask() != replicas.GetInSyncMask();
+    const Duration timeout = blocks_repair ? kBlockedRepairTimeout : context_.config.unavailable_timeout;
     for (const Replica* peer : replicas.Select(peer_mask)) {
       const MonotonicTime commit_time =
-          std::max(replica.link.transition_time(), peer->link.transition_time()) +
-          context_.config.unavailable_timeout;
+          std::max(replica.link.transition_time(), peer->link.transition_time()) + timeout;
       verdicts.push_back({Cause::kUnavailable, commit_time, commit_time, peer_mask});
     }
   }

@@ -89,6 +89,11 @@ void WritePath::CompleteIfAnswered(Entry entry) {
   if ((write.unanswered_mask & required_mask) != 0) return;
   if ((write.failed_mask & required_mask) == 0) return Complete(entry, absl::OkStatus());
   if ((context_.replicas.GetInSyncMask() & ~write.failed_mask) != 0) return;
+  // A failure can overtake an earlier write, and captures rely on overlapping writes leaving in order.
+  if (FindOverlappingWrites(write.range).front() != &write) {
+    needs_completion_pass_ = true;
+    return context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
+  }
   CountRareBranch("mirror.write_failed_everywhere");
   context_.RecordDivergence(write.range);
   for (const auto& capture : captures_) {
@@ -122,12 +127,12 @@ void WritePath::ExcludeReplica(Replica& replica) {
   }
   // The next open waits for the writes that the disk still holds, so none can land on top of resynced data.
   replica.link.Disconnect(absl::CancelledError("the replica is stale"));
-  has_excluded_replica_ = true;
+  needs_completion_pass_ = true;
   context_.clock.WakeNow();
 }
 
 void WritePath::Advance() {
-  if (!std::exchange(has_excluded_replica_, false)) return;
+  if (!std::exchange(needs_completion_pass_, false)) return;
   for (Entry entry = pending_writes_.begin(); entry != pending_writes_.end();) CompleteIfAnswered(entry++);
 }
 

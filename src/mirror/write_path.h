@@ -65,7 +65,7 @@ class WritePath {
   MirrorContext& context_;
   std::map<uint64_t, PendingWrite> pending_writes_;  // By sequence.
   std::vector<std::weak_ptr<WriteCapture>> captures_;
-  bool has_excluded_replica_ = false;
+  bool needs_completion_pass_ = false;
 };
 
 }  // namespace sidewinder

@@ -86,6 +86,14 @@ TEST_F(ResyncTest, MoveNeverDropsBelowTwoReplicas) {
   ExpectEqualReplicas();
 }
 
+TEST_F(ResyncTest, DeadReplicaOfAnIdleVolumeDoesNotHoldUpItsReplacement) {
+  server0_.Crash();
+  world_.RunFor(5s);
+  world_.controller().MoveReplica(kVolumeId,
+                                  world_.GetVolumeRecord(kVolumeId).layout().replicas(0).replica_id());
+  EXPECT_LT(WaitUntilSettled(), 3s);
+}
+
 TEST_F(ResyncTest, RolledBackDiskServesNothingAndIsRepaired) {
   Write();
   const SparseImage snapshot = server1_.medium(0).TakeSnapshot();

@@ -1,0 +1,105 @@
+#!/usr/bin/python3
+"""Plants each known protocol bug in a copy of the product, and requires the simulator to catch it."""
+
+import argparse
+import os
+import subprocess
+import sys
+
+from variant_builder import Substitution, open_variant_builder
+
+PLANTED_BUGS = {
+    "no_fence": Substitution(
+        "replica/local_replica.cc",
+        "if (!metadata_.has_fence() || GetVersion(stream.fence()) > GetVersion(metadata_.fence()))",
+        "if (true)",
+    ),
+    "open_without_drain": Substitution(
+        "replica/local_replica.cc", "if (operation_count_ == 0) return task();", "return task();"
+    ),
+    "no_survivor_record": Substitution(
+        "mirror/membership.cc", "*request.mutable_record() = proposal_->record;", ""
+    ),
+    "no_state_file_commit": Substitution(
+        "mirror/membership.cc",
+        "committed_record_->ejection_count(); StoreState();",
+        "committed_record_->ejection_count(); if (!context_.is_serving) StoreState();",
+    ),
+    "rejoin_without_etcd": Substitution(
+        "mirror/membership.cc",
+        "if (kind == ProposalKind::kRejoin) unreported_record_ = record;",
+        "if (kind == ProposalKind::kRejoin) RepeatReport();",
+    ),
+    "etcd_witness_ignored": Substitution(
+        "mirror/membership.cc", "context_.config.ejection_witness == EjectionWitness::kEtcd", "false"
+    ),
+    "takeover_fences_one_replica": Substitution(
+        "mirror/recovery.cc", "if (!witness_record_) return unfenced.empty();", ""
+    ),
+    "grant_always_clean": Substitution(
+        "control/grants.cc", "session.set_was_clean(volume.clean());", "session.set_was_clean(true);"
+    ),
+    "rollback_undetected": Substitution(
+        "base/write_mark.cc", "return mark.sequence <= last_mark.sequence;", "return true;"
+    ),
+    "no_reconciliation": Substitution(
+        "mirror/recovery.cc", "context_.unreconciled_blocks = std::move(intent_blocks);", "{}"
+    ),
+    "intent_cleared_too_early": Substitution(
+        "mirror/intent_cleaner.cc",
+        "*request.mutable_marks() = context_.GetMarks(in_sync_mask);",
+        "*request.mutable_marks() = context_.GetMarks(in_sync_mask); request.set_sequence(UINT64_MAX);",
+    ),
+    "blocked_write_not_dirty": Substitution(
+        "mirror/write_path.cc", "context_.RecordMissedWrite(replica, write.range);", "{}"
+    ),
+    "resync_overwrites_newer_data": Substitution(
+        "mirror/block_copier.cc", "capture.GetLatestContent(std::move(reply.payload))", "reply.payload"
+    ),
+    "read_returns_unacknowledged_write": Substitution(
+        "mirror/read_path.cc", "if (writes.empty()) return", "if (writes.empty() || !read.data.empty()) return"
+    ),
+    "journal_not_durable": Substitution(
+        "store/journal.cc",
+        "Durability::kDurable, batch->traffic_class",
+        "Durability::kVolatile, batch->traffic_class",
+    ),
+    "no_request_deadline": Substitution(
+        "mirror/stall_detector.cc", "arrival_time + context_.config.request_deadline", "arrival_time + 1h"
+    ),
+    "plain_deadline": Substitution(
+        "mirror/stall_detector.cc",
+        "std::max(stall_time, GetGraceEnd(survivor_mask)), survivor_mask, &write});",
+        """write.submit_time + context_.config.stall_timeout, survivor_mask, &write});
+        verdicts.back().prepare_time = verdicts.back().commit_time - kStallPrepareLead;""",
+    ),
+    "host_pause_is_evidence": Substitution(
+        "mirror/running_clock.cc", "kLatenessTolerance = 10ms", "kLatenessTolerance = 1h"
+    ),
+    "background_limit_too_high": Substitution(
+        "replica/replica_config.h", "background_fraction = 0.2", "background_fraction = 0.25"
+    ),
+}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--bug", action="append", choices=PLANTED_BUGS, help="default: all")
+    parser.add_argument("--seeds", type=int, default=10000, help="the most seeds to try per bug")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    arguments = parser.parse_args()
+    missed_count = 0
+    with open_variant_builder(arguments.jobs) as builder:
+        for name in arguments.bug or PLANTED_BUGS:
+            simulator = builder.build_variant("sidewinder-simulate", [PLANTED_BUGS[name]])
+            options = [f"--count={arguments.seeds}", f"--threads={arguments.jobs}", "--max-failures=1"]
+            output = subprocess.run([simulator, *options], stdout=subprocess.PIPE, text=True).stdout
+            is_caught = output.startswith("FAILED")
+            missed_count += not is_caught
+            first_line = output.partition("\n")[0].removeprefix("FAILED ")
+            print(f"{'caught' if is_caught else 'MISSED'} {name}: {first_line}", flush=True)
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
