@@ -92,8 +92,12 @@ run_asan_stage() {
 }
 
 run_tsan_stage() {
-  build_targets tsan unit_tests
-  run_ctest tsan --label-regex unit
+  # The other components are single-threaded.
+  local -r tests=({dashboard,disk,host,load,runtime,server,service,vhost_user}_test)
+  build_targets tsan "${tests[@]}"
+  # TSan cannot see the synchronization inside Debian's gRPC library, which these two suites call.
+  GTEST_FILTER='-RpcTest.*:HostServiceTest.*' run_ctest tsan \
+    --tests-regex "^($(IFS='|' && echo "${tests[*]}"))\$"
 }
 
 run_fuzz_stage() {

@@ -20,7 +20,7 @@ namespace admin = pb::admin;
 
 constexpr uint32_t kMaxVolumeCount = 100;
 constexpr uint32_t kMaxEventCount = 50;
-constexpr Duration kCacheLifetime = 500ms;
+constexpr Duration kMinCacheLifetime = 500ms;
 
 // Only what the grid shows, since a fleet has thousands of disks.
 Json SummarizeServer(const admin::Server& server) {
@@ -69,10 +69,13 @@ class SnapshotCache {
   absl::StatusOr<std::string> GetSnapshot(const httplib::Request& request) {
     SW_ASSIGN_OR_RETURN(const admin::ListVolumesRequest filter, ParseVolumeFilter(request));
     const std::lock_guard lock(mutex_);
-    if (filter.SerializeAsString() != filter_key_ || std::chrono::steady_clock::now() >= expiry_time_) {
+    const MonotonicTime start_time = std::chrono::steady_clock::now();
+    if (filter.SerializeAsString() != filter_key_ || start_time >= expiry_time_) {
       snapshot_ = BuildSnapshot(filter);
       filter_key_ = filter.SerializeAsString();
-      expiry_time_ = std::chrono::steady_clock::now() + kCacheLifetime;
+      // In a large fleet, this bounds an open page's cost to a quarter of a core.
+      const MonotonicTime end_time = std::chrono::steady_clock::now();
+      expiry_time_ = end_time + std::max(kMinCacheLifetime, 3 * (end_time - start_time));
     }
     return snapshot_;
   }

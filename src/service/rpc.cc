@@ -1,14 +1,21 @@
 #include "service/rpc.h"
 
 #include <fmt/format.h>
+#include <grpc/support/cpu.h>
 #include <grpcpp/grpcpp.h>
 #include <grpcpp/security/tls_credentials_options.h>
+#include <sched.h>
 
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "base/types.h"
 #include "base/units.h"
 #include "service/address.h"
+
+// These override the library's definitions. gRPC 1.51 keeps one idle thread per core and has no setting for
+// that, so 400 daemons on one large machine would use most of its process ids.
+unsigned gpr_cpu_num_cores() { return 4; }
+unsigned gpr_cpu_current_cpu() { return static_cast<unsigned>(sched_getcpu()) % gpr_cpu_num_cores(); }
 
 namespace sidewinder {
 namespace {

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import tempfile
 
 import pytest
 from selenium import webdriver
@@ -11,7 +12,9 @@ from harness import wait_until
 
 
 @pytest.fixture
-def browser():
+def browser(monkeypatch, exit_stack):
+    # Chromium leaves files in TMPDIR.
+    monkeypatch.setenv("TMPDIR", exit_stack.enter_context(tempfile.TemporaryDirectory()))
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
     for argument in ("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",

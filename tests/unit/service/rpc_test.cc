@@ -28,12 +28,6 @@ class AuthorizingService : public pb::ServerService::Service {
 
 class RpcTest : public testing::Test {
  protected:
-#ifdef __SANITIZE_THREAD__
-  void SetUp() override {
-    GTEST_SKIP() << "TSan cannot see the synchronization inside Debian's gRPC library";
-  }
-#endif
-
   std::unique_ptr<RpcServer> StartServer(const std::optional<TlsConfig>& tls, const std::string& address) {
     return RpcTransport(tls).StartServer(address, {&services_.emplace_back()}).value();
   }

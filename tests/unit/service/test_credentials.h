@@ -8,6 +8,8 @@ namespace sidewinder {
 // A CA that writes the certificates it issues to a temporary directory.
 class TestAuthority {
  public:
+  TestAuthority() : credentials_(CreateCertificateAuthority(24h)) {}
+
   const Credentials& credentials() const { return credentials_; }
 
   TlsConfig IssueFiles(const Identity& identity, Duration validity = 1h) const {
@@ -19,7 +21,7 @@ class TestAuthority {
 
  private:
   TemporaryDirectory directory_;
-  Credentials credentials_ = CreateCertificateAuthority(24h);
+  Credentials credentials_;
 };
 
 }  // namespace sidewinder
