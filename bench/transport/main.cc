@@ -21,6 +21,7 @@ struct Options {
   int connection_count = 1;
   int queue_depth = 128;
   uint64_t request_size = kBlockSize;
+  uint32_t max_poll_microseconds = kDefaultMaxPollDuration / 1us;
   double duration_seconds = 2;
 };
 
@@ -74,8 +75,8 @@ void RunBenchmark(const Options& options) {
     return options.uses_tls ? TransportOptions{.tls = authority.IssueCertificate(role, role)} : TransportOptions();
   };
   const auto connector = TcpConnector::Start(get_transport_options("host")).value();
-  Side server{LoopThread::Start("server").value()};
-  Side host{LoopThread::Start("host").value()};
+  Side server{LoopThread::Start("server", options.max_poll_microseconds * 1us).value()};
+  Side host{LoopThread::Start("host", options.max_poll_microseconds * 1us).value()};
   const auto accept = [&](DiskId, const PeerIdentity&, EstablishedSocket socket) {
     server.thread->Post([&, socket = std::move(socket)]() mutable {
       server.peers.emplace_back(CreateSocketConnection(server.thread->loop(), std::move(socket)), options.request_size,
@@ -113,6 +114,7 @@ int main(int argc, char** argv) {
   app.add_option("--connections", options.connection_count, "Number of connections")->check(CLI::PositiveNumber);
   app.add_option("--queue-depth", options.queue_depth, "Requests in flight per connection")->check(CLI::PositiveNumber);
   app.add_option("--request-size", options.request_size, "A multiple of 512")->check(CLI::Range(sidewinder::kSectorSize, sidewinder::kMaxDataLength));
+  app.add_option("--max-poll-microseconds", options.max_poll_microseconds, "0 disables polling");
   app.add_option("--seconds", options.duration_seconds, "Length of the timed part")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   sidewinder::RunBenchmark(options);

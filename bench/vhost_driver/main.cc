@@ -21,6 +21,7 @@ struct Options {
   uint64_t working_set = kGiB;
   double write_fraction = 0.5;
   double duration_seconds = 5;
+  bool skips_fill = false;
 };
 
 // The working set is divided into blocks of one request each. A slot uses only the blocks whose index is
@@ -110,7 +111,7 @@ class TimedLoad {
     if (completion.status != VIRTIO_BLK_S_OK)
       return absl::InternalError(
           fmt::format("request at sector={} has status={}", sector_index, completion.status));
-    if (slot.is_write) return absl::OkStatus();
+    if (slot.is_write || last_write_ids_[slot.block_index] == 0) return absl::OkStatus();
     for (const Sector& sector : GetSectors(completion.slot)) {
       if (DecodeSector(run_tag_, sector_index, sector) != last_write_ids_[slot.block_index])
         return absl::DataLossError(fmt::format("wrong data at sector={}: {}", sector_index,
@@ -136,7 +137,7 @@ absl::Status RunDriver(const Options& options) {
   Driver driver(/*queue_count=*/1, options.request_size);
   SW_RETURN_IF_ERROR(driver.Connect(options.socket_path));
   TimedLoad load(options, driver.GetQueue(0));
-  SW_RETURN_IF_ERROR(load.FillWorkingSet());
+  if (!options.skips_fill) SW_RETURN_IF_ERROR(load.FillWorkingSet());
   return load.RunAndReport();
 }
 
@@ -161,6 +162,7 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--seconds", options.duration_seconds, "Length of the timed part")
       ->check(CLI::PositiveNumber);
+  app.add_flag("--skip-fill", options.skips_fill, "Keep the existing data, whose reads are not checked");
   CLI11_PARSE(app, argc, argv);
   const absl::Status status = RunDriver(options);
   if (!status.ok()) fmt::print(stderr, "{}\n", status.ToString());

@@ -21,8 +21,9 @@ void BlockBrokenPipeSignal() {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<LoopThread>> LoopThread::Start(const std::string& name) {
-  SW_ASSIGN_OR_RETURN(std::unique_ptr<UringEventLoop> loop, UringEventLoop::Create());
+absl::StatusOr<std::unique_ptr<LoopThread>> LoopThread::Start(const std::string& name,
+                                                              Duration max_poll_duration) {
+  SW_ASSIGN_OR_RETURN(std::unique_ptr<UringEventLoop> loop, UringEventLoop::Create(max_poll_duration));
   return std::unique_ptr<LoopThread>(new LoopThread(std::move(loop), name));
 }
 

@@ -14,7 +14,8 @@ namespace sidewinder {
 class LoopThread {
  public:
   // The first 15 characters of `name` become the thread's name.
-  static absl::StatusOr<std::unique_ptr<LoopThread>> Start(const std::string& name);
+  static absl::StatusOr<std::unique_ptr<LoopThread>> Start(
+      const std::string& name, Duration max_poll_duration = kDefaultMaxPollDuration);
   // Runs the tasks posted so far, then stops the loop and joins the thread.
   ~LoopThread();
 

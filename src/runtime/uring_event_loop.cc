@@ -37,7 +37,7 @@ void CheckEnterResult(int result) {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<UringEventLoop>> UringEventLoop::Create() {
+absl::StatusOr<std::unique_ptr<UringEventLoop>> UringEventLoop::Create(Duration max_poll_duration) {
   FileDescriptor wakeup_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!wakeup_event.IsOpen()) return absl::ErrnoToStatus(errno, "eventfd");
   auto ring = std::make_unique<io_uring>();
@@ -50,11 +50,14 @@ absl::StatusOr<std::unique_ptr<UringEventLoop>> UringEventLoop::Create() {
         -result,
         "io_uring_setup (requires Linux 6.1, io_uring enabled and 12 KiB of RLIMIT_MEMLOCK per thread)");
   }
-  return std::unique_ptr<UringEventLoop>(new UringEventLoop(std::move(ring), std::move(wakeup_event)));
+  return std::unique_ptr<UringEventLoop>(
+      new UringEventLoop(std::move(ring), std::move(wakeup_event), max_poll_duration));
 }
 
-UringEventLoop::UringEventLoop(std::unique_ptr<io_uring> ring, FileDescriptor wakeup_event)
+UringEventLoop::UringEventLoop(std::unique_ptr<io_uring> ring, FileDescriptor wakeup_event,
+                               Duration max_poll_duration)
     : ring_(std::move(ring)),
+      polling_policy_(max_poll_duration),
       current_time_(ReadClock()),
       random_engine_(CreateRandomEngine()),
       timers_(std::make_unique<TimerQueue>()),
@@ -88,7 +91,7 @@ void UringEventLoop::DrainOperations() {
 
 void UringEventLoop::Run() {
   while (!std::exchange(is_stopping_, false)) {
-    SubmitAndWait(GetWaitTimeout());
+    WaitForEvents();
     // Read before the completions: after a pause of the process, no timer may expire ahead of pending input.
     current_time_ = ReadClock();
     RunCompletions();
@@ -124,6 +127,28 @@ Duration UringEventLoop::GetWaitTimeout() const {
   if (!posted_tasks_.empty() || !flush_tasks_.empty()) return 0s;
   const MonotonicTime time = ReadClock();
   return std::clamp(timers_->GetNextDeadline(), time, time + kMaxWaitTimeout) - time;
+}
+
+void UringEventLoop::WaitForEvents() {
+  const Duration timeout = GetWaitTimeout();
+  if (timeout == 0s) return SubmitAndWait(0s);
+  const MonotonicTime start_time = ReadClock();
+  const Duration poll_duration = std::min(timeout, polling_policy_.GetPollDuration());
+  if (poll_duration == 0s) {
+    SubmitAndWait(timeout);
+  } else if (!PollForCompletion(start_time + poll_duration)) {
+    SubmitAndWait(GetWaitTimeout());
+  }
+  polling_policy_.RecordWait(ReadClock() - start_time, io_uring_cq_ready(ring_.get()) > 0);
+}
+
+// After the submission, enters the kernel only when the ring's flags announce work.
+bool UringEventLoop::PollForCompletion(MonotonicTime deadline) {
+  CheckEnterResult(io_uring_submit(ring_.get()));
+  for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(ring_.get(), &entry) != 0;) {
+    if (ReadClock() >= deadline) return false;
+  }
+  return true;
 }
 
 void UringEventLoop::SubmitAndWait(Duration timeout) {

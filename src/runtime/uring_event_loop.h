@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/event_loop.h"
+#include "runtime/polling_policy.h"
 #include "runtime/task_inbox.h"
 
 struct io_uring;
@@ -27,7 +28,8 @@ class UringEventLoop final : public EventLoop {
     virtual void HandleCompletion(int result) = 0;
   };
 
-  static absl::StatusOr<std::unique_ptr<UringEventLoop>> Create();
+  static absl::StatusOr<std::unique_ptr<UringEventLoop>> Create(
+      Duration max_poll_duration = kDefaultMaxPollDuration);
   ~UringEventLoop() override;
 
   // Returns at the end of the iteration that calls Stop. May be called again.
@@ -53,8 +55,10 @@ class UringEventLoop final : public EventLoop {
   void AdjustWorkerLimit(int worker_count_change);
 
  private:
-  UringEventLoop(std::unique_ptr<io_uring> ring, FileDescriptor wakeup_event);
+  UringEventLoop(std::unique_ptr<io_uring> ring, FileDescriptor wakeup_event, Duration max_poll_duration);
 
+  void WaitForEvents();
+  bool PollForCompletion(MonotonicTime deadline);
   void SubmitAndWait(Duration timeout);
   Duration GetWaitTimeout() const;
   void RunCompletions();
@@ -66,6 +70,7 @@ class UringEventLoop final : public EventLoop {
   size_t operation_count_ = 0;
   std::vector<std::pair<Operation*, int>> completions_;
   int worker_limit_ = 1;
+  PollingPolicy polling_policy_;
   MonotonicTime current_time_;
   std::mt19937_64 random_engine_;
   std::unique_ptr<TimerQueue> timers_;
