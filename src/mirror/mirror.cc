@@ -215,6 +215,9 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     if (context_.is_serving) {
       if (!DrainRequests()) return;
       detach_record_ = membership_.GetCommittedRecord();
+    } else if (recovery_ && recovery_->HasConfirmedStateFile()) {
+      CountRareBranch("mirror.detach_during_restart");
+      detach_record_ = membership_.GetCommittedRecord();
     }
     // The state file goes first: once the clean flag is set, this host must not be able to restart.
     if (!is_stopped_) Stop();

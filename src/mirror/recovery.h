@@ -28,6 +28,11 @@ class Recovery {
   bool CanAttachInstead() const { return is_restart_ && kept_mask_ == 0; }
   // False while the state file may be an old one, whose marks can predate the repair of a rolled-back disk.
   bool AreMarksConfirmed() const { return etcd_record_.has_value(); }
+  // True if a detach can hand the committed record and the latest marks to etcd without having served.
+  bool HasConfirmedStateFile() const {
+    return AreMarksConfirmed() && witness_record_ &&
+           witness_record_->generation() == context_.fence.generation();
+  }
   const std::string& wait_reason() const { return wait_reason_; }
 
  private:

@@ -21,8 +21,7 @@ void Guest::Connect(SimulatedAttachment& attachment) {
   if (std::ranges::count(attachments_, &attachment) == 0) attachments_.push_back(&attachment);
 }
 
-void Guest::Disconnect(SimulatedAttachment& attachment) {
-  std::erase(attachments_, &attachment);
+void Guest::AbandonRequests(const SimulatedAttachment& attachment) {
   for (const auto& [request_id, request] : std::map(requests_)) {
     if (request->attachment == &attachment)
       RemoveRequest(request_id, absl::CancelledError("the guest was disconnected"));

@@ -41,8 +41,9 @@ class Guest {
   Guest(World& world, VolumeId volume_id);
 
   void Connect(SimulatedAttachment& attachment);
-  // Ends its outstanding requests with an unknown outcome.
-  void Disconnect(SimulatedAttachment& attachment);
+  void Disconnect(SimulatedAttachment& attachment) { std::erase(attachments_, &attachment); }
+  // Ends the attachment's outstanding requests. Their writes have taken effect by now, or never do.
+  void AbandonRequests(const SimulatedAttachment& attachment);
 
   std::shared_ptr<const GuestRequest> SubmitRequest(SimulatedAttachment& attachment, GuestRequest::Kind kind,
                                                     ByteRange range);

@@ -15,6 +15,11 @@ SimulatedAttachment::SimulatedAttachment(World& world, SimulatedHost& host, Simu
       attachment_(world.config().mirror, {host.loop(), host.network(), state_file, client_, client_, *this}) {
 }
 
+SimulatedAttachment::~SimulatedAttachment() {
+  world_.guest(volume_id_).Disconnect(*this);
+  world_.guest(volume_id_).AbandonRequests(*this);
+}
+
 std::string SimulatedAttachment::GetLabel() const {
   return host_.name() + "/" + state_file_.content().assignment().layout().name();
 }
@@ -24,7 +29,11 @@ absl::Status SimulatedAttachment::OpenGuestSockets() {
   return absl::OkStatus();
 }
 
-void SimulatedAttachment::CloseGuestSockets() { world_.guest(volume_id_).Disconnect(*this); }
+void SimulatedAttachment::CloseGuestSockets() {
+  world_.guest(volume_id_).Disconnect(*this);
+  // A serving mirror finishes what it has started.
+  if (state_file_.join_times().empty()) world_.guest(volume_id_).AbandonRequests(*this);
+}
 
 void SimulatedAttachment::HandleStatusChange() { host_.RequestHeartbeat(); }
 

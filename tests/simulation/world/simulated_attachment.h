@@ -11,7 +11,7 @@ namespace sidewinder {
 class SimulatedAttachment final : private AttachmentHandler {
  public:
   SimulatedAttachment(World& world, SimulatedHost& host, SimulatedStateFile& state_file);
-  ~SimulatedAttachment() override { CloseGuestSockets(); }
+  ~SimulatedAttachment() override;
 
   Attachment& product() { return attachment_; }
   BlockDevice& device() { return attachment_.device(); }
