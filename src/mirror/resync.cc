@@ -6,7 +6,7 @@
 namespace sidewinder {
 namespace {
 
-constexpr Duration kMissedWriteCheckInterval = 10ms;
+constexpr Duration kWriteCheckInterval = 10ms;
 
 }  // namespace
 
@@ -56,8 +56,18 @@ void Resync::Advance() {
     if (comparison_ || !target_.dirty_blocks.IsEmpty() || !copier_.IsIdle()) return TransferBlocks();
     StartJoining();
   }
-  if (target_.role == ReplicaRole::kJoining && target_.trailing_write_count == 0)
+  // A guest write makes its blocks clean when it is sent, so the target is current only once those writes are
+  // stored, or, if they failed, reconciled.
+  if (target_.role == ReplicaRole::kJoining && CheckWritesCompleted(join_sequence_) &&
+      target_.trailing_write_count == 0 && context_.unreconciled_blocks.IsEmpty()) {
     membership_.ProposeRejoin(target_);
+  }
+}
+
+bool Resync::CheckWritesCompleted(uint64_t sequence) {
+  if (write_path_.GetCompletedSequence() >= sequence) return true;
+  context_.clock.WakeAfter(kWriteCheckInterval);
+  return false;
 }
 
 bool Resync::PrepareComparison() {
@@ -65,11 +75,7 @@ bool Resync::PrepareComparison() {
   if (!comparison_) {
     if (target_.unverified_blocks.IsEmpty()) return true;
     const ReplicaMask source_mask = std::bit_floor(context_.replicas.GetMask(&Replica::IsReadable));
-    if (source_mask == 0) return false;
-    if (write_path_.GetCompletedSequence() < target_.last_missed_sequence) {
-      context_.clock.WakeAfter(kMissedWriteCheckInterval);
-      return false;
-    }
+    if (source_mask == 0 || !CheckWritesCompleted(target_.last_missed_sequence)) return false;
     is_comparison_prepared_ = false;
     comparison_.emplace(context_, write_path_, source_mask | target_.mask(),
                         target_.unverified_blocks.Clone(),
@@ -122,6 +128,7 @@ void Resync::StartJoining() {
     return context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
   }
   target_.role = ReplicaRole::kJoining;
+  join_sequence_ = context_.last_write_sequence;
 }
 
 }  // namespace sidewinder

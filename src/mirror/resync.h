@@ -32,6 +32,8 @@ class Resync {
   bool PrepareComparison();
   void TransferBlocks();
   void StartJoining();
+  // Returns true if every write up to `sequence` has completed, and otherwise requests a wake-up.
+  bool CheckWritesCompleted(uint64_t sequence);
 
   MirrorContext& context_;
   WritePath& write_path_;
@@ -40,6 +42,7 @@ class Resync {
   Admission admission_ = Admission::kNone;
   std::optional<Comparison> comparison_;
   bool is_comparison_prepared_ = false;
+  uint64_t join_sequence_ = 0;  // The last write that was submitted before the target was required.
   BlockCopier copier_;
   CallbackScope admission_scope_;
 };

@@ -94,6 +94,19 @@ TEST_F(RecoveryTest, TakeoverFencesARunningHost) {
   EXPECT_FALSE(read->status->ok());
 }
 
+TEST_F(RecoveryTest, PeerExposesARollbackWhoseMarksWereLostWithTheHost) {
+  Write();
+  world_.RunFor(20s);
+  const SparseImage snapshot = server0_.medium(0).TakeSnapshot();
+  Write();
+  host0_.LosePower();
+  world_.ReplaceDisk(server0_, 0, snapshot);
+  server0_.Start();
+  AttachToHost1(AttachKind::kTakeover);
+  Read();
+  ExpectEqualReplicas();
+}
+
 TEST_F(RecoveryTest, ReadMakesDivergedReplicasAgree) {
   DivergeReplicas();
   Read();
