@@ -1,0 +1,1 @@
+"""An independent check of the product's promises. It shares no code with the other checkers."""

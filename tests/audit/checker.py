@@ -1,0 +1,169 @@
+"""Checks a record against each promise. Each check_* function yields one message per violation."""
+
+import errno
+import itertools
+import math
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
+
+from .client import DISCONNECTED
+from .history import VolumeHistory, get_in_sync_replicas
+from .linearizability import check_linearizability
+from .record import read_entries
+
+WAIT_LIMIT = 2.0
+BACKGROUND_FRACTION = 0.2
+# An ejection may follow the end of its cause by one request's wait.
+EJECTION_DELAY = WAIT_LIMIT
+
+
+def measure_healthy_wait(history, wait):
+    """Returns the longest part of `wait`, in seconds, throughout which one in-sync replica was healthy."""
+    faults = history.list_faults(wait.start - WAIT_LIMIT, wait.end)
+    is_attaching = any(fault.kind == "attach" and history.name in fault.targets
+                       or fault.kind == "power-loss" and wait.host in fault.targets for fault in faults)
+    step_count = math.ceil((wait.end - wait.start) / 0.05)
+    healthy_since, longest = {}, 0
+    for step in range(step_count + 1):
+        time = wait.start + (wait.end - wait.start) * step / step_count
+        healthy_since = {server: healthy_since.get(server, time)
+                         for server in history.list_healthy_servers(wait.host, time, is_attaching)}
+        longest = max(longest, time - min(healthy_since.values(), default=time))
+    return longest
+
+
+def check_wait_limit(history):
+    for wait in history.waits:
+        if wait.healthy_seconds > WAIT_LIMIT:
+            stall_seconds = history.get_stall_seconds(wait.host, wait.start, wait.end)
+            yield (f"a {wait.operation} on {wait.host} waited from {wait.start:.3f} to {wait.end:.3f}, "
+                   f"{wait.healthy_seconds:.2f} s of that with a healthy in-sync replica; "
+                   f"the client was not scheduled for {stall_seconds:.2f} s")
+
+
+def check_errors(history):
+    """Allows an error only from a full disk, or from a host that has lost the volume."""
+    for request in history.requests:
+        if request.error in (0, DISCONNECTED):
+            continue
+        is_full = request.error == errno.ENOSPC and request.operation != "read" and any(
+            fault.kind == "full_disk" for fault in history.list_faults(request.start, request.end))
+        samples = history.list_enclosing_samples(request.start, request.end)
+        if not is_full and all(sample.host == request.host for sample in samples):
+            yield f"a {request.operation} on {request.host} got error {request.error} at {request.end:.3f}"
+
+
+def check_last_copy(history):
+    for sample in history.samples:
+        if not get_in_sync_replicas(sample):
+            yield f"no replica is in sync at {sample.end:.3f}"
+
+
+def check_ejections(history):
+    """Requires a fault on the server of each ejected replica. Slowness and host faults are no cause."""
+    for before, after in itertools.pairwise(history.samples):
+        in_sync = get_in_sync_replicas(before)
+        ejected = {replica.server for replica in after.replicas
+                   if replica.replica_id in in_sync and replica.state != "in_sync" and not replica.retiring}
+        if not ejected and after.ejection_count <= before.ejection_count:
+            continue
+        start = before.start - EJECTION_DELAY
+        impaired = {node for host in (before.host, after.host)
+                    for node in history.list_impaired_nodes(host, start, after.end)}
+        if ejected - impaired or impaired.isdisjoint(replica.server for replica in before.replicas):
+            yield (f"{sorted(ejected) or 'a replica'} was ejected without a fault between {before.start:.3f} "
+                   f"and {after.end:.3f}; the client was not scheduled for "
+                   f"{history.get_stall_seconds(after.host, start, after.end):.2f} s")
+
+
+def list_requests_during_outages(history):
+    """Yields each request that succeeded while nodes were not running, those nodes and its samples."""
+    outages = [fault for fault in history.faults if fault.kind == "not_running"]
+    for request in history.requests:
+        nodes = {node for outage in outages if outage.start < request.start and request.end < outage.end
+                 for node in outage.targets}
+        if nodes and request.error == 0:
+            if samples := history.list_enclosing_samples(request.start, request.end):
+                yield request, nodes, samples
+
+
+def check_saved_writes(history):
+    """A replica whose server cannot have stored an acknowledged write must have left the in-sync set."""
+    for request, stopped_nodes, samples in list_requests_during_outages(history):
+        servers = stopped_nodes.intersection(*(get_in_sync_replicas(sample).values() for sample in samples))
+        has_ejection = samples[0].ejection_count != samples[-1].ejection_count
+        if request.operation != "read" and servers and not has_ejection:
+            yield f"a write was acknowledged at {request.end:.3f} without the in-sync {sorted(servers)}"
+
+
+def check_stale_copies(history):
+    """No request may succeed while only the servers of stale replicas run."""
+    for request, stopped_nodes, samples in list_requests_during_outages(history):
+        if all(stopped_nodes.issuperset(get_in_sync_replicas(sample).values()) for sample in samples):
+            yield f"a {request.operation} succeeded at {request.end:.3f} with every in-sync server stopped"
+
+
+def check_convergence(history):
+    if not history.scrubs or not history.has_final_scan or not history.samples:
+        yield "the record lacks the state samples, the final scrub or the final read of the whole volume"
+    for scrub in history.scrubs:
+        if scrub.mismatch_bytes:
+            yield f"the in-sync replicas differ in {scrub.mismatch_bytes} bytes"
+
+
+VOLUME_CHECKS = {
+    "linearizability": lambda history: check_linearizability(history.requests),
+    "saved_writes": check_saved_writes,
+    "wait_limit": check_wait_limit,
+    "errors": check_errors,
+    "last_copy": check_last_copy,
+    "false_ejection": check_ejections,
+    "stale_copy": check_stale_copies,
+    "convergence": check_convergence,
+}
+
+
+def list_background_shares(record_directory):
+    """Yields (share, server, time): lower bounds of the resync share of some one-second window."""
+    recent_samples = defaultdict(list)
+    for last in read_entries(record_directory, "servers.jsonl"):
+        for first in recent_samples[last.name]:
+            capacity = last.bandwidth_bytes_per_second * math.ceil(last.end - first.start)
+            if last.guest_bytes_total > first.guest_bytes_total:
+                yield (last.resync_bytes_total - first.resync_bytes_total) / capacity, last.name, last.end
+        recent_samples[last.name] = recent_samples[last.name][-20:] + [last]
+
+
+def audit_volume(record_directory, name):
+    history = VolumeHistory(record_directory, name)
+    for wait in history.waits:
+        wait.healthy_seconds = measure_healthy_wait(history, wait)
+    violations = [(promise, f"{name}: {message}")
+                  for promise, check in VOLUME_CHECKS.items() for message in check(history)]
+    counts = Counter(request.operation if request.error == 0 else f"error {request.error}"
+                     for request in history.requests)
+    counts["ejections"] = sum(after.ejection_count - before.ejection_count
+                              for before, after in itertools.pairwise(history.samples))
+    return violations, counts, max((wait.healthy_seconds for wait in history.waits), default=0)
+
+
+def audit_record(record_directory):
+    """Returns the violation messages by promise, and statistics that show what the run exercised."""
+    names = sorted({path.name.split(".")[1] for path in record_directory.rglob("requests.*.jsonl")})
+    if not names:
+        raise ValueError(f"record_directory {record_directory} holds no requests")
+    with ProcessPoolExecutor(min(len(names), 8)) as executor:
+        messages, counts, waits = zip(*executor.map(audit_volume, itertools.repeat(record_directory), names))
+    violations = defaultdict(list)
+    for promise, message in itertools.chain(*messages):
+        violations[promise].append(message)
+    shares = list(list_background_shares(record_directory))
+    for share, server, time in shares:
+        if share > BACKGROUND_FRACTION:
+            violations["background_limit"].append(f"{server}: resync used {share:.1%} before {time:.3f}")
+    return dict(violations), {
+        **sum(counts, Counter()),
+        "longest_healthy_wait_seconds": round(max(waits), 3),
+        "highest_background_share": round(max(shares, default=[0])[0], 4),
+        "faults": dict(Counter(fault.kind for fault in read_entries(record_directory, "faults*.jsonl"))),
+    }

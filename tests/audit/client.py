@@ -1,0 +1,135 @@
+"""A guest that records every request and reply.
+
+One runs for each volume on every host, owner or not, so a host that serves after a takeover is exposed.
+"""
+
+import asyncio
+import itertools
+import random
+import secrets
+import signal
+import struct
+import time
+import zlib
+
+from .nbd_connection import NbdConnection
+from .record import RecordWriter
+
+SECTOR_SIZE = 512
+ZERO_VALUE = 0
+CORRUPT_VALUE = -1
+DISCONNECTED = -1  # In place of an error number: the request got no reply.
+STAMP = struct.Struct("<QII")  # Write id, sector index, checksum of the volume name.
+STAMPS_PER_SECTOR = SECTOR_SIZE // STAMP.size
+QUEUE_DEPTH = 16
+HOT_SECTOR_COUNT = 640
+SCAN_SECTOR_COUNT = 512
+
+
+def encode_sector(volume, sector, write_id):
+    return STAMP.pack(write_id, sector, zlib.crc32(volume.encode())) * STAMPS_PER_SECTOR
+
+
+def decode_sector(volume, sector, data):
+    """Returns the id of the write that produced `data`, ZERO_VALUE or CORRUPT_VALUE."""
+    write_id = STAMP.unpack_from(data)[0]
+    expected = encode_sector(volume, sector, write_id) if write_id else bytes(SECTOR_SIZE)
+    return write_id if data == expected else CORRUPT_VALUE
+
+
+class RecordingClient:
+    """`clock_error` is the delay after each connect; it orders requests of hosts whose clocks differ."""
+
+    def __init__(self, record_directory, volume, host, socket_path, iops, clock_error, seed):
+        client_id = secrets.randbits(30) + 1
+        self._record = RecordWriter(record_directory / f"requests.{volume}.{host}.{client_id}.jsonl")
+        self._request_ids = itertools.count(client_id << 32)
+        self._volume, self._host, self._socket_path = volume, host, socket_path
+        self._iops, self._clock_error = iops, clock_error
+        self._random = random.Random(f"{seed}/{volume}/{host}")
+        self._connection = NbdConnection()
+        self._connected = asyncio.Event()
+
+    async def run_until_terminated(self):
+        """Sends requests until SIGTERM. If connected, then reads the whole volume."""
+        terminated = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminated.set)
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(coroutine) for coroutine in (
+                self._maintain_connection(), self._record_scheduler_stalls(),
+                *(self._send_random_requests() for _ in range(QUEUE_DEPTH)))]
+            await terminated.wait()
+            if self._connected.is_set():
+                await asyncio.wait_for(self._read_whole_volume(), 120)
+            for task in tasks:
+                task.cancel()
+
+    async def _maintain_connection(self):
+        while True:
+            connection = NbdConnection()
+            try:
+                await connection.connect(self._socket_path, self._volume)
+            except (OSError, EOFError):
+                await asyncio.sleep(0.05)
+                continue
+            await asyncio.sleep(self._clock_error)
+            self._connection = connection
+            self._connected.set()
+            await connection.receive_task
+            self._connected.clear()
+
+    async def _record_scheduler_stalls(self):
+        while True:
+            due = time.time() + 0.02
+            await asyncio.sleep(0.02)
+            if time.time() - due > 0.1:
+                self._record.append(type="stall", host=self._host, start=due, end=time.time())
+
+    async def _read_whole_volume(self):
+        for sector in range(0, self._connection.size // SECTOR_SIZE, SCAN_SECTOR_COUNT):
+            await self._send_until_answered("read", sector, SCAN_SECTOR_COUNT, time.time())
+        self._record.append(type="final_scan")
+
+    async def _send_random_requests(self):
+        await self._connected.wait()
+        while True:
+            burst_factor = 10 if time.time() % 20 < 1 else 1
+            delay = self._random.expovariate(self._iops * burst_factor / QUEUE_DEPTH)
+            due = time.time() + delay
+            await asyncio.sleep(delay)
+            operation, = self._random.choices(["write", "read", "zero", "trim"], [56, 42, 1, 1])
+            count, = self._random.choices([1, 3, 8, 21, 64, 256, 2048], [10, 10, 50, 15, 12, 2.7, 0.3])
+            is_hot = count < HOT_SECTOR_COUNT and self._random.random() < 0.4
+            limit = HOT_SECTOR_COUNT if is_hot else self._connection.size // SECTOR_SIZE
+            sector = self._random.randrange(0, limit - count + 1, self._random.choice([1, 8, 8]))
+            await self._send_until_answered(operation, sector, count, due)
+
+    async def _send_until_answered(self, operation, sector, count, due):
+        """Repeats the request after a reconnect, as QEMU does. The wait counts from `due`."""
+        try:
+            while await self._connected.wait() and await self._send(operation, sector, count) == DISCONNECTED:
+                await asyncio.sleep(0.01)
+        finally:
+            if time.time() - due > 0.25:
+                self._record.append(type="wait", host=self._host, start=due, end=time.time(),
+                                    operation=operation)
+
+    async def _send(self, operation, sector, count):
+        request_id = next(self._request_ids)
+        payload = b""
+        if operation == "write":
+            payload = b"".join(encode_sector(self._volume, index, request_id)
+                               for index in range(sector, sector + count))
+        self._record.append(type="request", id=request_id, host=self._host, operation=operation,
+                            sector=sector, count=count, start=time.time())
+        try:
+            error, data = await self._connection.send_request(
+                operation, sector * SECTOR_SIZE, count * SECTOR_SIZE, payload)
+        except OSError:
+            error, data = DISCONNECTED, b""
+        end = time.time()
+        values = (decode_sector(self._volume, index, data[offset:offset + SECTOR_SIZE])
+                  for index, offset in enumerate(range(0, len(data), SECTOR_SIZE), sector))
+        self._record.append(type="reply", id=request_id, end=end, error=error,
+                            runs=[(value, len(list(run))) for value, run in itertools.groupby(values)])
+        return error

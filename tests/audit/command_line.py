@@ -1,0 +1,49 @@
+"""Runs the product's command line, the audit's only interface besides NBD."""
+
+import json
+import subprocess
+import time
+
+
+class CommandError(Exception):
+    """A command failed or timed out."""
+
+
+class CommandLine:
+    """`selector` is the option that selects the cluster, such as ["--cluster", DIRECTORY]."""
+
+    def __init__(self, executable, selector):
+        self._executable, self._selector = executable, selector
+
+    def run_command(self, *arguments, timeout=60):
+        words = [str(word) for word in (self._executable, *arguments, *self._selector)]
+        try:
+            result = subprocess.run(words, capture_output=True, text=True, timeout=timeout)
+        except subprocess.TimeoutExpired as error:
+            raise CommandError(str(error)) from None
+        if result.returncode != 0:
+            raise CommandError(f"{arguments} returned {result.returncode}: {result.stderr.strip()}")
+        return result.stdout
+
+    def query_json(self, *arguments, timeout=60):
+        return json.loads(self.run_command(*arguments, "--json", timeout=timeout))
+
+    def retry_command(self, *arguments, timeout=120):
+        deadline = time.monotonic() + timeout
+        while True:
+            try:
+                return self.run_command(*arguments, timeout=timeout)
+            except CommandError:
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(0.3)
+
+    def wait_until_healthy(self, timeout=240):
+        """Waits until every host confirms that its volumes have exactly two replicas, both in sync."""
+        deadline = time.monotonic() + timeout
+        while unhealthy := [volume for volume in json.loads(self.retry_command("volume", "list", "--json"))
+                            if volume["state"] != "healthy" or not volume["refreshed"]
+                            or len(volume["replicas"]) != 2]:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"volumes are not healthy after {timeout} s: {unhealthy}")
+            time.sleep(0.3)

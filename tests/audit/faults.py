@@ -1,0 +1,280 @@
+"""A seeded fault driver. It uses the command line, and the data directories of stopped servers."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .command_line import CommandError
+from .nbd_connection import NbdConnection
+from .record import RecordWriter
+
+DISK_FAULTS = {
+    "freeze": ["freeze"],
+    "freeze_writes": ["freeze", "--ops", "writes"],
+    "freeze_reads": ["freeze", "--ops", "reads"],
+    "freeze_disk": ["freeze", "--disk", 0],
+    "fail": ["fail"],
+    "fail_reads": ["fail", "--ops", "reads"],
+    "fail_randomly": ["fail", "--probability", 0.05],
+    "hang": ["hang", "--probability", 0.01],
+    "limit": ["limit", "--iops", 30],
+    "very_slow": ["slow", "--median", "1500ms", "--p99", "3s", "--max", "3s"],
+    "slow": ["slow", "--median", "20ms", "--p99", "300ms", "--max", "900ms"],
+}
+MEBIBYTE = 1 << 20
+
+
+async def write_until_full(socket_path, volume):
+    connection = NbdConnection()
+    await connection.connect(socket_path, volume)
+    for offset in range(0, connection.size, MEBIBYTE):
+        error, _ = await connection.send_request("write", offset, MEBIBYTE, b"\xee" * MEBIBYTE)
+        if error:
+            return
+
+
+class FaultDriver:
+    """Runs the scenarios that any cluster supports. Each `run_*_scenario` method is one scenario."""
+
+    def __init__(self, command_line, record_directory, seed):
+        self._cli = command_line
+        self._record = RecordWriter(record_directory / "faults.jsonl")
+        self._random = random.Random(seed)
+        self._servers, self._hosts, self._volumes = (
+            [row["name"] for row in command_line.query_json(noun, "list")]
+            for noun in ("server", "host", "volume"))
+
+    @classmethod
+    def list_scenarios(cls):
+        return [name[len("run_"):-len("_scenario")] for name in dir(cls) if name.endswith("_scenario")]
+
+    def run_scenarios(self, names, pass_count):
+        """Runs each scenario `pass_count` times. Half of them start before the repairs have ended."""
+        for _ in range(pass_count):
+            for name in self._random.sample(names, len(names)):
+                print(f"{time.time():.1f} {name}", flush=True)
+                for nodes in (self._servers, self._hosts, self._volumes):
+                    self._random.shuffle(nodes)  # A scenario uses the first elements.
+                getattr(self, f"run_{name}_scenario")()
+                self._sleep_randomly(0.2, 3)
+                if self._random.random() < 0.5:
+                    self._cli.wait_until_healthy()
+
+    def _sleep_randomly(self, minimum=3, maximum=5):
+        time.sleep(self._random.uniform(minimum, maximum))
+
+    @contextlib.contextmanager
+    def _record_fault(self, kind, *targets, **fields):
+        start = time.time()
+        try:
+            yield
+        finally:
+            self._record.append(kind=kind, targets=targets, start=start, end=time.time(), **fields)
+
+    @contextlib.contextmanager
+    def _inject_disk_fault(self, kind, *servers):
+        with self._record_fault(kind, *servers):
+            for server in servers:
+                self._cli.retry_command("fault", DISK_FAULTS[kind][0], server, *DISK_FAULTS[kind][1:])
+            yield
+            for server in servers:
+                self._cli.retry_command("fault", "clear", server)
+
+    def _try_command(self, *arguments):
+        """Runs an operator's command that the product may refuse in the present state."""
+        try:
+            self._cli.run_command(*arguments)
+        except CommandError as error:
+            print(f"  refused: {error}", flush=True)
+
+    def _get_volume(self, name):
+        self._cli.retry_command("status")
+        return self._cli.query_json("volume", "show", name)
+
+    def _move_volumes(self):
+        for name in self._volumes[:3]:
+            source = self._get_volume(name)["replicas"][self._random.randrange(2)]["server"]
+            self._try_command("volume", "move", name, "--from", source)
+
+    def _take_over_volumes(self):
+        """Attaches half of the volumes to the second host."""
+        def take_over_volume(name):
+            with self._record_fault("attach", name):
+                self._try_command("volume", "attach", name, "--host", self._hosts[1], "--takeover")
+
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(take_over_volume, self._volumes[::2]))
+
+    def run_freeze_scenario(self):
+        with self._inject_disk_fault("freeze", self._servers[0]):
+            self._sleep_randomly()
+
+    def run_disk_faults_scenario(self):
+        for kind in self._random.sample(list(DISK_FAULTS), 4):
+            with self._inject_disk_fault(kind, self._random.choice(self._servers)):
+                self._sleep_randomly()
+            self._sleep_randomly(0, 4)
+
+    def run_slow_scenario(self):
+        with self._inject_disk_fault("slow", *self._servers[:self._random.randint(1, len(self._servers))]):
+            self._sleep_randomly(6, 10)
+
+    def run_slow_survivor_scenario(self):
+        with self._inject_disk_fault("slow", *self._servers[1:]):
+            self.run_freeze_scenario()
+
+    def run_double_freeze_scenario(self):
+        with self._inject_disk_fault("freeze", self._servers[1]):
+            self._sleep_randomly(0, 1)
+            self.run_freeze_scenario()
+            self._sleep_randomly(0, 3)
+
+    def run_move_scenario(self):
+        self._move_volumes()
+        self._sleep_randomly(0, 2)
+        self.run_freeze_scenario()
+
+    def run_drain_scenario(self):
+        self._cli.retry_command("server", "drain", self._servers[0], "--wait", timeout=240)
+        self._cli.retry_command("server", "drain", self._servers[0], "--cancel")
+        self._try_command("server", "rebalance")
+
+    def run_resize_scenario(self):
+        with self._inject_disk_fault("freeze", self._servers[0]):
+            for name in self._volumes[:2]:
+                size = self._get_volume(name)["size_bytes"] + MEBIBYTE
+                self._cli.retry_command("volume", "resize", name, "--size", size)
+            self._sleep_randomly(0, 2)
+
+    def run_takeover_scenario(self):
+        self._take_over_volumes()
+
+
+class LocalFaultDriver(FaultDriver):
+    """Adds the scenarios that need the `cluster` commands."""
+
+    def __init__(self, command_line, record_directory, seed):
+        super().__init__(command_line, record_directory, seed)
+        nodes = command_line.query_json("cluster", "nodes")
+        self._data_directories = {node["name"]: Path(node["data_directory"]) for node in nodes}
+        self._control_nodes = [node["name"] for node in nodes if node["role"] in ("controller", "etcd")]
+
+    @contextlib.contextmanager
+    def _interrupt_nodes(self, *nodes, kinds=("kill", "pause", "power-loss", "stop")):
+        kind = self._random.choice(kinds)
+        start = time.time()
+        self._cli.run_command("cluster", kind, *nodes)
+        with self._record_fault("not_running", *nodes):
+            yield
+        self._cli.run_command("cluster", "resume" if kind == "pause" else "start", *nodes)
+        self._record.append(kind=kind, targets=nodes, start=start, end=time.time())
+
+    def _restart_nodes(self, *nodes, kinds=("kill", "power-loss")):
+        with self._interrupt_nodes(*nodes, kinds=kinds):
+            pass
+
+    @contextlib.contextmanager
+    def _partition_nodes(self, *sides):
+        first, second = self._random.sample(sides, 2)
+        options = self._random.choice([[], ["--one-way"]])
+        with self._record_fault("partition", *first, peers=second, options=options):
+            self._cli.run_command("cluster", "partition", ",".join(first), ",".join(second), *options)
+            yield
+            self._cli.run_command("cluster", "heal")
+
+    def run_server_outage_scenario(self):
+        with self._interrupt_nodes(self._servers[0]):
+            self._sleep_randomly()
+
+    def run_host_outage_scenario(self):
+        with self._interrupt_nodes(self._hosts[0]):
+            self._sleep_randomly(0, 3)
+
+    def run_total_power_loss_scenario(self):
+        hosts = self._hosts[:self._random.randint(0, len(self._hosts))]
+        self._restart_nodes(*self._servers, *hosts, kinds=["power-loss"])
+
+    def run_control_outage_scenario(self):
+        with self._interrupt_nodes(*self._control_nodes), self._interrupt_nodes(self._servers[0]):
+            self._sleep_randomly(0, 3)
+            self._restart_nodes(self._hosts[0], kinds=["kill"])
+            self._sleep_randomly()
+
+    def run_partition_scenario(self):
+        others = self._random.choice([self._hosts[:1], self._hosts + self._control_nodes])
+        with self._partition_nodes(self._servers[:1], others):
+            self._sleep_randomly()
+
+    def run_isolated_takeover_scenario(self):
+        unreachable = self._control_nodes + self._servers[:self._random.randint(0, len(self._servers))]
+        with self._partition_nodes(self._hosts[:1], unreachable):
+            self._sleep_randomly(0, 2)
+            self._take_over_volumes()
+            self._sleep_randomly()
+
+    def run_paused_takeover_scenario(self):
+        with self._interrupt_nodes(self._hosts[0], kinds=["pause", "kill"]):
+            self._take_over_volumes()
+            self._sleep_randomly(1, 2)
+
+    def run_stale_copy_scenario(self):
+        """Leaves only stale replicas reachable, and restarts the hosts."""
+        with contextlib.ExitStack() as survivor_outage:
+            with self._interrupt_nodes(self._servers[0]):
+                self._sleep_randomly(0.4, 3)
+                survivor_outage.enter_context(self._interrupt_nodes(*self._servers[1:]))
+            self._sleep_randomly(0, 2)
+            self._restart_nodes(*self._hosts)
+            self._sleep_randomly()
+
+    def run_crash_during_move_scenario(self):
+        self._move_volumes()
+        for _ in range(3):
+            self._sleep_randomly(0.2, 2)
+            self._restart_nodes(self._random.choice(self._servers + self._hosts + self._control_nodes))
+
+    def _replace_disks(self, kind, replacement):
+        """Restarts the first server from the directory `replacement`, once it holds no last copy."""
+        server = self._servers[0]
+        self._cli.wait_until_healthy()
+        with self._record_fault(kind, server):
+            with self._interrupt_nodes(server, kinds=["kill"]):
+                shutil.rmtree(self._data_directories[server])
+                replacement.rename(self._data_directories[server])
+                if self._random.random() < 0.5:
+                    self._restart_nodes(self._hosts[0], kinds=["kill"])
+            self._sleep_randomly()
+            self._cli.wait_until_healthy()
+
+    def run_old_disk_scenario(self):
+        data_directory = self._data_directories[self._servers[0]]
+        snapshot = data_directory.with_name("snapshot")
+        with self._interrupt_nodes(self._servers[0], kinds=["pause"]):
+            subprocess.run(["cp", "-a", "--sparse=always", data_directory, snapshot], check=True)
+        self._sleep_randomly(1, 3)
+        self._replace_disks("old_disk", snapshot)
+
+    def run_empty_disk_scenario(self):
+        empty_directory = self._data_directories[self._servers[0]].with_name("empty")
+        empty_directory.mkdir()
+        self._replace_disks("empty_disk", empty_directory)
+
+    def run_full_disk_scenario(self):
+        self._cli.wait_until_healthy()
+        servers = self._servers[:2]
+        with self._record_fault("full_disk", *servers):
+            self._cli.retry_command("volume", "create", "filler", "--size", "1G",
+                                    "--servers", ",".join(servers))
+            self._cli.retry_command("volume", "attach", "filler", "--host", self._hosts[0])
+            socket_path = self._get_volume("filler")["attachment"]["nbd_socket_path"]
+            asyncio.run(asyncio.wait_for(write_until_full(socket_path, "filler"), 120))
+            self._sleep_randomly()
+            self._cli.retry_command("volume", "detach", "filler")
+            self._cli.retry_command("volume", "delete", "filler", "--yes")
+            self._sleep_randomly()
+            self._cli.wait_until_healthy()

@@ -1,0 +1,78 @@
+"""One volume's part of a record, and what it implies about the replicas at a given time."""
+
+import bisect
+import math
+
+from .client import DISCONNECTED
+from .record import read_entries
+
+# The product must not treat these as failures.
+BENIGN_FAULTS = {"slow"}
+# Seconds for which a fault outlasts its command: delayed operations, and TCP's retransmission back-off.
+RESIDUAL_SECONDS = {"very_slow": 3, "packet_loss": 1}
+
+
+def is_control_node(name):
+    return name.startswith(("controller", "etcd"))
+
+
+def get_in_sync_replicas(sample):
+    """Returns the server of each in-sync replica by replica id."""
+    return {replica.replica_id: replica.server for replica in sample.replicas if replica.state == "in_sync"}
+
+
+class VolumeHistory:
+    def __init__(self, record_directory, name):
+        self.name = name
+        self.faults = read_entries(record_directory, "faults*.jsonl")
+        self.samples, self.scrubs = (
+            [entry for entry in read_entries(record_directory, pattern) if entry.name == name]
+            for pattern in ("volumes.jsonl", "scrubs.jsonl"))
+        entries = {"request": [], "reply": [], "wait": [], "stall": [], "final_scan": []}
+        for entry in read_entries(record_directory, f"requests.{name}.*.jsonl"):
+            entries[entry.type].append(entry)
+        self.requests, self.waits, self.stalls = entries["request"], entries["wait"], entries["stall"]
+        self.has_final_scan = bool(entries["final_scan"])
+        replies = {reply.id: (reply.end, reply.error, reply.runs) for reply in entries["reply"]}
+        for request in self.requests:
+            request.end, request.error, request.runs = replies.get(request.id, (math.inf, DISCONNECTED, []))
+
+    def list_faults(self, start, end):
+        """Returns the faults, except benign ones, that were in force at any time from `start` to `end`."""
+        return [fault for fault in self.faults if fault.kind not in BENIGN_FAULTS
+                and fault.start <= end and start <= fault.end + RESIDUAL_SECONDS.get(fault.kind, 0)]
+
+    def list_impaired_nodes(self, host, start, end):
+        """Returns the nodes that had a fault or were partitioned from `host` between `start` and `end`."""
+        nodes = set()
+        for fault in self.list_faults(start, end):
+            if fault.kind != "partition" or host in fault.peers:
+                nodes.update(fault.targets)
+            elif host in fault.targets:
+                nodes.update(fault.peers)
+        return nodes
+
+    def list_enclosing_samples(self, start, end):
+        """Returns the samples from the last before `start` to the first after `end`, if both exist."""
+        first = bisect.bisect_right(self.samples, start, key=lambda sample: sample.end) - 1
+        last = bisect.bisect_left(self.samples, end, key=lambda sample: sample.start)
+        return self.samples[first:last + 1] if first >= 0 and last < len(self.samples) else []
+
+    def list_healthy_servers(self, host, time, is_attaching):
+        """Returns the servers with a healthy in-sync replica from which `host` has to serve at `time`.
+
+        An attach without a clean detach or a state file needs the control plane and every replica.
+        """
+        samples = self.list_enclosing_samples(time, time)
+        impaired = self.list_impaired_nodes(host, time, time)
+        if not samples or host in impaired or any(sample.host != host for sample in samples):
+            return set()
+        servers = {replica.server for sample in samples for replica in sample.replicas}
+        if is_attaching and any(node in servers or is_control_node(node) for node in impaired):
+            return set()
+        return servers.intersection(*(get_in_sync_replicas(sample).values() for sample in samples)) - impaired
+
+    def get_stall_seconds(self, host, start, end):
+        """Returns for how long the client on `host` was not scheduled between `start` and `end`."""
+        return sum(max(0, min(end, stall.end) - max(start, stall.start))
+                   for stall in self.stalls if stall.host == host)

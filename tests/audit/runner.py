@@ -1,0 +1,75 @@
+"""Runs the clients, the observer and the fault driver together."""
+
+import asyncio
+import contextlib
+import multiprocessing
+import shutil
+import tempfile
+import time
+from pathlib import Path
+
+from .client import RecordingClient
+from .command_line import CommandLine
+from .faults import LocalFaultDriver
+from .observer import observe_cluster, record_final_state
+
+# The disks are small enough to fill, and the bandwidth is low enough for resyncs to reach their limit.
+CLUSTER_OPTIONS = ["--servers", 3, "--hosts", 2, "--disk-size", "512M", "--server-bandwidth", "100M",
+                   "--enable-partitions", "--enable-power-loss", "--set", "controller.overcommit_ratio=10"]
+
+
+def run_client(*arguments):
+    asyncio.run(RecordingClient(*arguments).run_until_terminated())
+
+
+@contextlib.contextmanager
+def run_clients(volumes, socket_directories, record_directory, iops, clock_error, seed):
+    """Runs a client process for each of `volumes` on each host of the dictionary `socket_directories`.
+
+    The first volume gets `iops`, the second half of that, the third a third, and so on.
+    """
+    processes = [
+        multiprocessing.Process(target=run_client, args=(
+            record_directory, volume["name"], host, directory / f"{volume['volume_id']}.nbd", iops / rank,
+            clock_error, seed))
+        for host, directory in socket_directories.items() for rank, volume in enumerate(volumes, 1)]
+    for process in processes:
+        process.start()
+    try:
+        yield
+    finally:
+        for process in processes:
+            process.terminate()
+        for process in processes:
+            process.join()
+    exit_codes = [process.exitcode for process in processes]
+    assert not any(exit_codes), f"a client failed; exit codes: {exit_codes}"
+
+
+@contextlib.contextmanager
+def start_local_cluster(executable, record_directory):
+    """Yields the command line and the directory of a new cluster. Saves its logs in `record_directory`."""
+    with tempfile.TemporaryDirectory(prefix="sw-") as directory:
+        command_line = CommandLine(executable, ["--cluster", directory])
+        try:
+            command_line.run_command("cluster", "up", *CLUSTER_OPTIONS, timeout=300)
+            yield command_line, Path(directory)
+        finally:
+            command_line.run_command("cluster", "down")
+            for log_file in Path(directory).glob("*/*.log"):
+                shutil.copy(log_file, record_directory)
+
+
+def record_local_run(executable, record_directory, scenarios, pass_count, volume_count, iops, seed):
+    record_directory.mkdir(parents=True)
+    with start_local_cluster(executable, record_directory) as (command_line, directory):
+        for index in range(volume_count):
+            command_line.run_command("volume", "create", f"vol{index}", "--size", "16M")
+            command_line.run_command("volume", "attach", f"vol{index}", "--host", f"host{index % 2}")
+        volumes = command_line.query_json("volume", "list")
+        socket_directories = {host: directory / host / "run/sockets" for host in ("host0", "host1")}
+        with (run_clients(volumes, socket_directories, record_directory, iops, 0, seed),
+              observe_cluster(command_line, record_directory)):
+            time.sleep(2)  # The record needs data and state samples from before the first fault.
+            LocalFaultDriver(command_line, record_directory, seed).run_scenarios(scenarios, pass_count)
+            record_final_state(command_line, record_directory)
