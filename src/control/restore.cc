@@ -39,6 +39,7 @@ void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::S
     FoundVolume& found = volumes_[stored.volume_id()];
     FoundReplica& replica = found.replicas[stored.replica_id()];
     if (!replica.label.ParseFromString(stored.label())) replica.label.Clear();
+    replica.record = stored.record();
     replica.location.set_replica_id(stored.replica_id());
     replica.location.set_server(server.name());
     replica.location.set_data_address(server.data_address());
@@ -79,6 +80,22 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   return absl::OkStatus();
 }
 
+// A replica that no server has was deleted at the end of a move if the highest record omits it and it has a
+// successor. Otherwise it may have vanished with a newer record.
+bool FleetInventory::WasReplaced(const pb::VolumeRecord& volume, const FoundVolume& found,
+                                 ReplicaId replica_id) {
+  const auto is_successor = [&](const auto& entry) {
+    const pb::MembershipRecord& record = entry.second.record;
+    return FindReplica(volume, entry.first) == nullptr && IsInSync(record, entry.first) &&
+           !IsInSync(record, replica_id);
+  };
+  const auto is_new = [&](ReplicaId member_id) { return FindReplica(volume, member_id) == nullptr; };
+  const IdList& member_ids = found.highest_record.in_sync_replica_ids();
+  return !ContainsId(member_ids, replica_id) &&
+         (member_ids.size() >= 2 || std::ranges::any_of(member_ids, is_new) ||
+          std::ranges::any_of(found.replicas, is_successor));
+}
+
 absl::Status FleetInventory::AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found,
                                          const Topology& topology) const {
   pb::VolumeLayout& layout = *volume.mutable_layout();
@@ -97,20 +114,12 @@ absl::Status FleetInventory::AdoptLayout(pb::VolumeRecord& volume, const FoundVo
         fmt::format("no server has listed replica_id={:016x} of volume {}", replica_id, name));
   };
 
-  // A replica that no server has, and that the highest record omits, was deleted at the end of a move. Its
-  // successor is in that record. Without a successor it may have vanished with a newer record, so it stays.
-  const bool has_two_members = found.highest_record.in_sync_replica_ids_size() >= 2;
-  const bool has_new_member =
-      std::ranges::any_of(found.highest_record.in_sync_replica_ids(),
-                          [&](ReplicaId id) { return FindReplica(volume, id) == nullptr; });
   auto& replicas = *layout.mutable_replicas();
   for (auto replica = replicas.begin(); replica != replicas.end();) {
     const ReplicaId replica_id = replica->replica_id();
     const bool is_found = found.replicas.contains(replica_id);
     if (!is_found && !IsComplete(topology)) return make_wait_error(replica_id);
-    const bool was_deleted =
-        !is_found && !IsInSync(found.highest_record, replica_id) && (has_two_members || has_new_member);
-    replica = was_deleted ? replicas.erase(replica) : replica + 1;
+    replica = !is_found && WasReplaced(volume, found, replica_id) ? replicas.erase(replica) : replica + 1;
   }
 
   const bool has_lost_server =
@@ -125,6 +134,13 @@ absl::Status FleetInventory::AdoptLayout(pb::VolumeRecord& volume, const FoundVo
       SetIdPresent(*layout.mutable_lost_replica_ids(), replica_id, true);
     } else {
       return make_wait_error(replica_id);
+    }
+  }
+  // The highest record may be a prepared ejection, so any replica that has been a member may be in sync.
+  for (const auto& [replica_id, replica] : found.replicas) {
+    if (replica.record.generation() != 0 && FindReplica(volume, replica_id) == nullptr &&
+        replicas.size() < kMaxReplicaCount) {
+      *replicas.Add() = replica.location;
     }
   }
   RetireSurplusReplicas(volume, found.highest_record);

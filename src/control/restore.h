@@ -36,6 +36,7 @@ class FleetInventory {
   struct FoundReplica {
     pb::ReplicaLocation location;
     pb::ReplicaLabel label;
+    pb::MembershipRecord record;
   };
   struct FoundVolume {
     std::map<ReplicaId, FoundReplica> replicas;
@@ -44,6 +45,7 @@ class FleetInventory {
     uint64_t highest_generation = 0;
   };
 
+  static bool WasReplaced(const pb::VolumeRecord& volume, const FoundVolume& found, ReplicaId replica_id);
   absl::Status AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found,
                            const Topology& topology) const;
   void AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found) const;

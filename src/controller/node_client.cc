@@ -76,6 +76,30 @@ absl::StatusOr<Reply> NodeClient::CallNode(const std::string& name,
                                                  std::string(status.message())));
 }
 
+bool NodeClient::IsHostConnected(const std::string& host) {
+  const std::lock_guard lock(mutex_);
+  const std::shared_ptr<grpc::Channel>& channel = connections_[{Role::kHost, host}].channel;
+  return channel && channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY;
+}
+
+bool NodeClient::ConnectToNextHost() {
+  if (unchecked_hosts_.empty()) {
+    cache_.ReadIndex([&](const FleetIndex& index) {
+      for (const auto& [host, count] : index.topology().host_presence_counts) {
+        unchecked_hosts_.push_back(host);
+      }
+    });
+  }
+  while (!unchecked_hosts_.empty()) {
+    const std::string host = std::move(unchecked_hosts_.back());
+    unchecked_hosts_.pop_back();
+    if (IsHostConnected(host)) continue;
+    GetHostStatus(host, {}, kQueryTimeout).IgnoreError();
+    return true;
+  }
+  return false;
+}
+
 void NodeClient::CancelCalls() {
   const std::lock_guard lock(mutex_);
   is_cancelled_ = true;

@@ -47,6 +47,11 @@ class NodeClient {
   absl::Status SetBackgroundLimit(const std::string& server, double background_fraction);
   absl::Status SetDiskFault(const std::string& server, const pb::DiskFaultRequest& fault);
 
+  // Connects to one host that is up and not connected, taking them in turn, and returns whether there was
+  // one.
+  // Thousands of TLS handshakes would not fit into one volume list. Only one thread may call it.
+  bool ConnectToNextHost();
+
   // Makes current and future calls fail.
   void CancelCalls();
 
@@ -63,11 +68,13 @@ class NodeClient {
   // Returns "" for an unknown node.
   std::string GetAddress(const Identity& node) const;
   absl::StatusOr<std::shared_ptr<grpc::Channel>> GetChannel(const Identity& node);
+  bool IsHostConnected(const std::string& host);
   pb::ReplicaRequest MakeLabelledRequest(const pb::VolumeLayout& layout,
                                          const pb::ReplicaLocation& replica) const;
 
   const RpcTransport& transport_;
   const FleetCache& cache_;
+  std::vector<std::string> unchecked_hosts_;  // Belongs to the caller of ConnectToNextHost.
   std::mutex mutex_;
   absl::flat_hash_map<std::pair<Role, std::string>, Connection> connections_;
   absl::flat_hash_set<grpc::ClientContext*> active_contexts_;

@@ -42,6 +42,7 @@ absl::Status RunController(const std::filesystem::path& config_path) {
   ControllerSession session(config.node.name, etcd_client, store);
   WorkQueue reconciliation_queue(NodeClient::kFanOut);
   LeaderLoop leader_loop(config.node.name, context);
+  PeriodicThread host_connector([&]() -> Duration { return nodes.ConnectToNextHost() ? 1ms : 5s; });
 
   const auto collect_metrics = [&](MetricsWriter& writer) {
     writer.AddGauge("sidewinder_controller_leader", "1 if this controller runs the repairs.",

@@ -58,6 +58,14 @@ TEST_F(RestoreTest, FollowsMoveAfterSnapshot) {
   EXPECT_EQ(volume_.layout().replicas(1).server(), "server2");
 }
 
+TEST_F(RestoreTest, AdoptsSuccessorThatPreparedEjectionOmits) {
+  ListServer(0);
+  ListServer(1, 2, MakeMembership(9, 4, {2}));
+  ListServer(2, 3, MakeMembership(9, 3, {2, 3}));
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(2, 3));
+}
+
 TEST_F(RestoreTest, VanishedMemberStaysInSet) {
   ListServer(0);
   ListServer(1, 2, MakeMembership(9, 1, {1, 2}));

@@ -1,0 +1,41 @@
+# An etcd that goes back in time
+
+## Problem
+
+A restored volume record can be wrong in every field that matters. With an old clean flag and an old in-sync set, an attach
+fences only the stale replica and serves it. An old owner gets its assignment again and fences the real one. An old layout
+names a deleted replica and lacks its successor. A missing record makes a serving host look like an intruder.
+
+## Detection
+
+| Option | Verdict |
+| --- | --- |
+| etcd's cluster id | Rejected unbuilt: copying the data directory back keeps it. |
+| Treat every gap in the controllers' activity as a restore | Rejected unbuilt: after any etcd outage, a cleanly detached volume with one server down could not be attached. |
+| Nodes echo the last revision that they were told | Kept. New writes can overtake an old mark, so a mark from before the controller's start is compared with the revision at that start. |
+| A running controller sees the revision fall | Kept. It fails the very call that shows it. |
+| A host or a fence is ahead of a freshly read record | Kept. It covers nodes that restarted and lost their mark. |
+| `controller declare-restore` | Kept for the rest. |
+
+The rest is real: if every node restarted and the only server that saw the later history is down, nothing can show the
+restore. A false detection costs one verification, so every rule errs that way. A controller also grants nothing for 2 s after
+its start, unless the volume is newer than that start, so that the marks arrive first.
+
+## Recovery
+
+The first plan was to keep granting, with every replica in the set and version 0. It fails after a move: the attach waits for
+ever for the deleted replica. So a restore now freezes each record until the leader has rebuilt it from the servers' listings
+and the hosts' attachments. Each replica carries a label with the volume's name and size, which also recovers volumes from an
+empty etcd. Generations, layout revisions and assignment sequences follow the wall clock, so they never repeat.
+
+The rebuilt set is a superset with version 0. The highest record on the replicas is not enough, since it may be a prepared
+ejection that was never committed.
+
+## Wrong guesses, all found by the simulator
+
+| Guess | What happened | Now |
+| --- | --- | --- |
+| Tombstones stay valid, because ids are never reused | After two restores, one deleted a replica that the first had adopted again | It runs only if the verified layout lacks the replica |
+| Old disk marks are harmless, because they are lower | One from a history that was rolled back and repaired flagged good replicas | Marks are dropped at a restore |
+| Labels can follow a resize | A restore in between shrank the volume | An in-sync replica gets the label first |
+| Without a recorded grant, the owner should retry | It retried for ever | The assigned owner is accepted in the stored generation |

@@ -1,0 +1,34 @@
+# Placement and repair
+
+## Creating a replica
+
+The first design recorded a pending replica in etcd, created it, and then committed it. That needs a state, a timeout and a
+clean-up, and a retried creation can bring back, empty, a replica that was since lost. Now the replica is created first under a
+new id, and one transaction names it. The price: a controller that crashes in between leaves an empty replica that nothing
+deletes, since an unknown replica may be all that is left of a volume after a restore of etcd.
+
+## Choosing disks
+
+Always taking the emptiest server would send every rebuild to a newly added one. The placer takes the emptiest of three random
+servers. For 60,000 volumes on 300 servers, the unit test finds every server within 2% of the mean and with at least 190 peers.
+
+Placing from the cache alone put four concurrent volumes on the same one of two disks. Each controller now counts its
+placements in flight.
+
+## One step at a time
+
+The planner is a pure function from a snapshot to at most one step per volume, and each step is a compare-and-swap on the layout
+revision and the assignment sequence. So the election only saves work. A lease would not be enough: a paused leader acts after
+it has expired, and etcd 3.4.23 can revoke all leases at once.
+
+A limit on the rate of rebuilds was rejected as the guard against storms: it would still copy a whole rack, only later.
+Rebuilds for unavailable servers stop while too many are unavailable, and their timers restart, so the last servers to return
+get the full delay.
+
+## What failed
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| Simulator, 2% of seeds | Replacements that failed in turn filled the four slots of a layout, and the volume stayed degraded | A stale replica is given up, the least useful first |
+| Simulator | A drain then took the last slot, leaving three retiring replicas | A missing second replica comes before any move |
+| Integration test | A disk rolled back to just before a detach passed the heartbeat's older mark, and the volume showed as healthy | The audit after each mount checks the marks of the detach |
