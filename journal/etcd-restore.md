@@ -39,3 +39,6 @@ ejection that was never committed.
 | Old disk marks are harmless, because they are lower | One from a history that was rolled back and repaired flagged good replicas | Marks are dropped at a restore |
 | Labels can follow a resize | A restore in between shrank the volume | An in-sync replica gets the label first |
 | Without a recorded grant, the owner should retry | It retried for ever | The assigned owner is accepted in the stored generation |
+
+An integration test found one more. After a restart of the whole cluster, the first audits began when the 2 s ended, and raced
+with the resending of the snapshot's assignments, so two detached volumes were attached again. Audits now start at once.

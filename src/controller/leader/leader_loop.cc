@@ -41,8 +41,8 @@ bool LeaderLoop::IsLeader() const {
 }
 
 Duration LeaderLoop::RunOnce() {
-  if (!context_.restore_detector.CheckStartupDelay(0).ok() || !context_.cache.SynchronizeWithEtcd() ||
-      !context_.cache.CheckReady().ok() || !IsLeader()) {
+  const bool is_starting = !context_.restore_detector.CheckStartupDelay(0).ok();
+  if (!context_.cache.SynchronizeWithEtcd() || !context_.cache.CheckReady().ok() || !IsLeader()) {
     return kMinPassInterval;
   }
   const MonotonicTime start_time = GetMonotonicTime();
@@ -53,6 +53,9 @@ Duration LeaderLoop::RunOnce() {
   last_pass_time_ = start_time;
   absl::erase_if(next_submit_times_, [&](const auto& entry) { return entry.second <= start_time; });
   const FleetSnapshot fleet = context_.cache.TakeSnapshot();
+  // An audit can show a restore of etcd, so it runs before anything acts on the records.
+  StartAudits(fleet.topology);
+  if (is_starting) return kMinPassInterval;
   if (NeedsRestoreRecovery(fleet))
     SubmitJob(jobs_, "recover from the restore", std::bind_front(RecoverFromRestore, context_));
   for (const RepairStep& step : term_->planner.PlanRepairs(fleet, start_time, GetUnixMilliseconds())) {
@@ -60,7 +63,6 @@ Duration LeaderLoop::RunOnce() {
               [this, step] { return ExecuteRepairStep(context_, step).status(); });
   }
   StartReclamation(fleet.topology);
-  StartAudits(fleet.topology);
   StartScrubs(fleet);
   RecordHealthChanges(fleet);
   TrimEvents();
