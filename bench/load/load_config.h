@@ -23,7 +23,7 @@ struct LoadConfig {
   // Open loop: Poisson arrivals per second over all volumes. Closed loop: 0 pauses, other values run.
   double rate = 1000;
   bool is_closed_loop = false;
-  int queue_depth = 2048;  // Requests in flight per volume: constant in a closed loop, otherwise a limit.
+  int queue_depth = 8192;  // Requests in flight per volume: constant in a closed loop, otherwise a limit.
 
   double write_fraction = 0.65;
   double zero_fraction = 0.01;      // Of writes: write-zeroes or trim.
