@@ -45,6 +45,14 @@ bool IsCurrentStatus(const pb::VolumeRecord& volume, const std::string& host,
          status.state() != pb::AttachmentStatus::STOPPED && status.state() != pb::AttachmentStatus::STANDBY;
 }
 
+// The delayed request of a crashed daemon can take a grant after the one under which its successor serves.
+bool IsOwnerOutdated(const pb::VolumeRecord& volume, const std::string& host,
+                     const pb::AttachmentStatus& status) {
+  return host == volume.owner_host() && status.generation() != 0 &&
+         status.generation() < volume.generation() && status.state() != pb::AttachmentStatus::OPENING &&
+         status.state() != pb::AttachmentStatus::STOPPED;
+}
+
 }  // namespace
 
 void RaiseAssignmentSequence(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
@@ -140,11 +148,12 @@ AttachmentAction CompareAttachment(const pb::VolumeRecord& volume, const std::st
       SummarizeStatus(status).SerializeAsString() != volume.status().SerializeAsString()) {
     return AttachmentAction::kStoreStatus;
   }
-  return AttachmentAction::kNone;
+  return IsOwnerOutdated(volume, host, status) ? AttachmentAction::kStoreStatus : AttachmentAction::kNone;
 }
 
 void StoreStatus(pb::VolumeRecord& volume, const std::string& host, const pb::AttachmentStatus& status) {
   if (IsCurrentStatus(volume, host, status)) *volume.mutable_status() = SummarizeStatus(status);
+  if (IsOwnerOutdated(volume, host, status)) RaiseLayoutRevision(volume, /*unix_milliseconds=*/0);
 }
 
 bool IsAttachmentDefunct(const pb::AttachmentStatus& status) {

@@ -48,7 +48,8 @@ AttachmentAction CompareAttachment(const pb::VolumeRecord& volume, const std::st
 
 void RaiseAssignmentSequence(pb::VolumeRecord& volume, uint64_t unix_milliseconds);
 
-// Ignores a report that is not of the owner's current generation.
+// Ignores a report that is not of the owner's current generation. For an owner in an older generation it
+// raises the layout revision: its mirror then repeats its report, is denied, and attaches again.
 void StoreStatus(pb::VolumeRecord& volume, const std::string& host, const pb::AttachmentStatus& status);
 
 // Whether to remove an attachment of a volume that etcd lacks. One that can still serve stays, because etcd
