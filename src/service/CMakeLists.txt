@@ -2,5 +2,5 @@ pkg_check_modules(toml REQUIRED IMPORTED_TARGET GLOBAL tomlplusplus)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 sidewinder_add_library(service
   DEPENDS sidewinder_base PkgConfig::grpc PkgConfig::toml PkgConfig::httplib prometheus-cpp-core OpenSSL::Crypto
-          protobuf::libprotobuf nlohmann_json::nlohmann_json
+          absl::synchronization protobuf::libprotobuf nlohmann_json::nlohmann_json
   TEST_DEPENDS grpc_server)

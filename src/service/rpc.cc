@@ -8,6 +8,7 @@
 
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
+#include "absl/synchronization/mutex.h"
 #include "base/types.h"
 #include "base/units.h"
 #include "service/address.h"
@@ -62,6 +63,8 @@ RpcServer::RpcServer(std::unique_ptr<grpc::Server> server) : server_(std::move(s
 RpcServer::~RpcServer() { server_->Shutdown(std::chrono::system_clock::now()); }
 
 RpcTransport::RpcTransport(const std::optional<TlsConfig>& tls) {
+  // Debian builds Abseil with deadlock detection, which takes a global lock for each of gRPC's mutexes.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   if (!tls) {
     channel_credentials_ = grpc::InsecureChannelCredentials();
     server_credentials_ = grpc::InsecureServerCredentials();
@@ -90,7 +93,7 @@ absl::StatusOr<std::unique_ptr<RpcServer>> RpcTransport::StartServer(
                              kKeepaliveMilliseconds / 2);
   builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
   // Idle threads up to this count are reused. With gRPC's default of 2, most concurrent calls start a thread.
-  builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 8);
+  builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, std::max(8, max_thread_count / 16));
   builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(max_thread_count));
   for (grpc::Service* service : services) builder.RegisterService(service);
   std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
