@@ -87,8 +87,8 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
         metric = f"sidewinder_host_{counter}_total"
         return int(metrics[metric] - initial_metrics[metric])
 
-    return VariantResult(seconds, get_increase("ejections"),
-                         100 * get_increase("hedged_reads") / max(1, get_increase("replica_reads")), cores_by_role)
+    hedged_read_percent = 100 * get_increase("hedged_reads") / max(1, get_increase("replica_reads"))
+    return VariantResult(seconds, get_increase("ejections"), hedged_read_percent, cores_by_role)
 
 
 def run_benchmark(arguments: argparse.Namespace) -> Summary:

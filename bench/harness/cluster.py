@@ -171,8 +171,7 @@ class Cluster:
                                    if node["role"] == role and node["running"]))
 
     def save_logs(self, output_directory: Path) -> None:
-        """Copies each node's log files to `output_directory`/NODE/, replacing its contents."""
-        shutil.rmtree(output_directory, ignore_errors=True)
+        """Copies each node's log files to `output_directory`/NODE/."""
         for log_path in self.directory.glob("*/*.log"):
             if log_path.is_file():
                 destination = output_directory / log_path.relative_to(self.directory)

@@ -1,6 +1,7 @@
 """Fixtures that start clusters, load and guests, and remove them after the test."""
 
 import re
+import shutil
 from contextlib import ExitStack
 
 import pytest
@@ -17,6 +18,7 @@ def pytest_runtest_makereport(item):
     if report.failed:
         for index, cluster in enumerate(item.stash.get(CLUSTERS_KEY, [])):
             log_directory = BUILD_DIRECTORY / "test-logs" / re.sub(r"\W", "_", f"{item.name}_{index}")
+            shutil.rmtree(log_directory, ignore_errors=True)
             cluster.save_logs(log_directory)
             report.sections.append(("node logs", str(log_directory)))
 
