@@ -13,16 +13,16 @@
 namespace sidewinder {
 namespace {
 
-constexpr uint64_t kMaxWritesPerTrial = 20'000;
-
 struct Options {
-  WorldConfig world{.host_count = 1, .checks_timing = false};
+  WorldConfig world{.host_count = 1, .medium = {.size = 8 * kGiB}, .checks_timing = false};
   double request_rate = 3;
   double loss_probability = 0;
   int burst_server_count = 0;
   bool has_constant_delay = false;
   bool has_pauses = false;
   bool has_freeze = false;
+  uint64_t hot_range_size = 2 * kMiB;
+  uint64_t trial_write_count = 20'000;
   uint64_t max_write_count = 100'000;
   uint64_t max_ejection_count = 200;
 };
@@ -60,10 +60,10 @@ absl::Status RunTrial(const Options& options, uint64_t seed, Totals& totals) {
   const Workload workload(world.scheduler(), guest,
                           {.mean_interval = std::chrono::duration_cast<Duration>(1s / options.request_rate),
                            .max_outstanding_count = 4096,
-                           .hot_range_size = 2 * kMiB});
+                           .hot_range_size = options.hot_range_size});
   const auto has_ejected = [&] { return world.GetCommittedRecord(guest.volume_id()).ejection_count() > 0; };
-  world.WaitUntil([&] { return has_ejected() || guest.statistics().write_count >= kMaxWritesPerTrial; },
-                  1000h);
+  world.WaitUntil(
+      [&] { return has_ejected() || guest.statistics().write_count >= options.trial_write_count; }, 1000h);
   const MonotonicTime end_time = loop.GetTime();
   world.WaitUntil([&] { return guest.GetOldestArrivalTime() > end_time; });
   if (!world.violation().empty()) return absl::InternalError(world.violation());
@@ -117,6 +117,9 @@ int main(int argc, char** argv) {
   app.add_flag("--constant-delay", options.has_constant_delay, "Each operation of server0 takes 300 ms");
   app.add_flag("--pauses", options.has_pauses, "The disks of server0 pause for 300 ms about every 2 s");
   app.add_flag("--freeze", options.has_freeze, "The disks of server1 freeze after 1 s");
+  app.add_option("--disk-bytes", options.world.medium.size);
+  app.add_option("--hot-range-bytes", options.hot_range_size)->check(CLI::PositiveNumber);
+  app.add_option("--writes-per-trial", options.trial_write_count)->check(CLI::PositiveNumber);
   app.add_option("--max-writes", options.max_write_count);
   app.add_option("--max-ejections", options.max_ejection_count);
   CLI11_PARSE(app, argc, argv);
