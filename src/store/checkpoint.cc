@@ -6,7 +6,6 @@
 namespace sidewinder {
 namespace {
 
-constexpr size_t kTableWriteConcurrency = 32;
 // Bounds the time that one busy replica adds to each checkpoint.
 constexpr size_t kMaxIntentRangeCount = 32768;
 // Upper bounds of encoded sizes.
@@ -62,7 +61,8 @@ pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& optio
   return checkpoint;
 }
 
-void WriteTablePages(RetryingDisk& disk, std::vector<TableWrite> writes, Task on_durable) {
+void WriteTablePages(RetryingDisk& disk, std::vector<TableWrite> writes, size_t concurrency,
+                     Task on_durable) {
   const size_t write_count = writes.size();
   if (write_count == 0) return on_durable();
   auto write_pages = [&disk, writes = std::move(writes)](size_t index, Task done) mutable {
@@ -70,7 +70,7 @@ void WriteTablePages(RetryingDisk& disk, std::vector<TableWrite> writes, Task on
                TrafficClass::kMetadata, RunOnSuccess(std::move(done)));
   };
   RunConcurrently(
-      write_count, kTableWriteConcurrency, std::move(write_pages),
+      write_count, concurrency, std::move(write_pages),
       [&disk, on_durable = std::move(on_durable)]() mutable { disk.Flush(std::move(on_durable)); });
 }
 
@@ -83,7 +83,7 @@ void WriteCheckpoint(StoreState& state, CheckpointOptions options, Task on_durab
   };
   auto write_table = [&state, writes = state.extents.table().TakeDirtyPages(),
                       commit = std::move(commit)]() mutable {
-    WriteTablePages(state.disk, std::move(writes), std::move(commit));
+    WriteTablePages(state.disk, std::move(writes), state.cache.GetMaxConcurrency(), std::move(commit));
   };
   state.cache.Drain(options.write_back_concurrency, [&state, write_table = std::move(write_table)]() mutable {
     state.disk.Flush(std::move(write_table));

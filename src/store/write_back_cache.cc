@@ -12,7 +12,8 @@ constexpr uint64_t kGroupSize = 64 * kBlockSize;
 constexpr size_t kStartDivisor = 32;
 constexpr size_t kBaseConcurrency = 4;
 constexpr size_t kMaxIdleConcurrency = 64;
-constexpr double kFullConcurrency = 2048;
+// Write-back runs at its maximum from here on. The rest of the capacity absorbs delays.
+constexpr double kUrgentFillRatio = 0.25;
 
 const Buffer& GetZeroBlock() {
   static thread_local const Buffer zero_block = Buffer::AllocateZeroed(kBlockSize);
@@ -129,13 +130,14 @@ void WriteBackCache::UnlockRange(ByteRange range) {
   StartWriteBack();
 }
 
+size_t WriteBackCache::GetMaxConcurrency() const {
+  return kMaxIdleConcurrency + 2 * client_.count_outstanding_writes();
+}
+
 size_t WriteBackCache::GetConcurrency() const {
-  const double fill_ratio = std::min(1.0, static_cast<double>(blocks_.size()) / capacity_block_count_);
-  const size_t backlog_limit = kBaseConcurrency + kFullConcurrency * fill_ratio * fill_ratio;
-  // Keeping up never takes more than a read and a write per outstanding write. So the caller's limit on its
-  // requests also limits the queue at the device.
-  const size_t demand_limit = kMaxIdleConcurrency + 2 * client_.count_outstanding_writes();
-  return std::max(min_concurrency_, std::min(backlog_limit, demand_limit));
+  const double urgency = blocks_.size() / (kUrgentFillRatio * capacity_block_count_);
+  const double share = urgency >= 1 || client_.has_waiting_writes() ? 1 : urgency * urgency;
+  return std::max<size_t>(min_concurrency_, kBaseConcurrency + share * GetMaxConcurrency());
 }
 
 void WriteBackCache::StartWriteBack() {

@@ -27,6 +27,7 @@ class WriteBackCache {
   struct Client {
     Task on_space_available = [] {};  // Runs whenever IsFull() becomes false through write-back.
     absl::AnyInvocable<size_t() const> count_outstanding_writes = [] { return 0; };
+    absl::AnyInvocable<bool() const> has_waiting_writes = [] { return false; };  // Waiting for space.
   };
 
   WriteBackCache(RetryingDisk& disk, uint64_t capacity_bytes);
@@ -48,6 +49,9 @@ class WriteBackCache {
   void LockRange(ByteRange range);
   void UnlockRange(ByteRange range);
 
+  // Keeping up never takes more than a read and a write per outstanding write. So the client's limit on its
+  // requests also limits the queue at the device.
+  size_t GetMaxConcurrency() const;
   // Starts the writes that the backlog calls for.
   void StartWriteBack();
   // Runs `on_drained`, possibly inside this call, once everything inserted so far has been written or

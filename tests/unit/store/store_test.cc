@@ -91,6 +91,19 @@ TEST_F(StoreTest, EveryRequestTakesOneDiskRound) {
   EXPECT_EQ(max_latency_, 300ms);
 }
 
+TEST_F(StoreTest, WriteBackKeepsUpWithABurstOnASlowDisk) {
+  SetConstantLatency(300ms);
+  const Buffer data = CreateFilledBuffer(kBlockSize, 1);
+  for (int step = 0; step < 2000; ++step) {
+    for (int count = 0; count < 40; ++count) {
+      store->Write(kReplica, scheduler.random().DrawIndex(100'000) * 2 * kBlockSize, data, {}, TimeRequest());
+    }
+    scheduler.RunFor(2ms);
+  }
+  ASSERT_TRUE(scheduler.RunUntil([&] { return outstanding_count_ == 0; }));
+  EXPECT_EQ(max_latency_, 300ms);
+}
+
 TEST_F(StoreTest, HungOperationsDelayNoOtherRequest) {
   SetConstantLatency(1ms);
   disk->options().get_extra_latency = [](const auto&) { return 1h; };
