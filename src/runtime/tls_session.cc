@@ -37,6 +37,8 @@ void TlsSession::ConfigureContext(SSL_CTX& context) {
   SW_CHECK(SSL_CTX_set_ciphersuites(&context, "TLS_AES_128_GCM_SHA256") == 1);
   // A session ticket would use the first nonces of the traffic key.
   SW_CHECK(SSL_CTX_set_num_tickets(&context, 0) == 1);
+  // The system configuration may enable kernel TLS, which would encrypt again with the same key and nonces.
+  SSL_CTX_clear_options(&context, SSL_OP_ENABLE_KTLS);
   SSL_CTX_set_keylog_callback(&context, StoreSecret);
 }
 

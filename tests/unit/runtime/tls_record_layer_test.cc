@@ -44,6 +44,13 @@ absl::StatusOr<Bytes> Decrypt(TlsRecordLayer& layer, std::span<const uint8_t> ci
   return plaintext;
 }
 
+TEST(TlsSessionTest, DisablesKernelTlsThatTheSystemConfigurationEnabled) {
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX_set_options(context.get(), SSL_OP_ENABLE_KTLS);
+  TlsSession::ConfigureContext(*context);
+  EXPECT_FALSE(SSL_CTX_get_options(context.get()) & SSL_OP_ENABLE_KTLS);
+}
+
 // The peer is an unmodified OpenSSL client.
 class OpenSslInteroperabilityTest : public testing::Test {
  protected:
