@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import random
 import shutil
 import subprocess
@@ -93,13 +94,17 @@ class FaultDriver:
             print(f"  refused: {error}", flush=True)
 
     def _get_volume(self, name):
-        self._cli.retry_command("status")
-        return self._cli.query_json("volume", "show", name)
+        return json.loads(self._cli.retry_command("volume", "show", name, "--json"))
 
     def _move_volumes(self):
         for name in self._volumes[:3]:
             source = self._get_volume(name)["replicas"][self._random.randrange(2)]["server"]
             self._try_command("volume", "move", name, "--from", source)
+
+    def _grow_volumes(self, names, added_bytes):
+        for name in names:
+            size = self._get_volume(name)["size_bytes"] + added_bytes
+            self._cli.retry_command("volume", "resize", name, "--size", size)
 
     def _take_over_volumes(self):
         """Attaches half of the volumes to the second host."""
@@ -146,9 +151,7 @@ class FaultDriver:
 
     def run_resize_scenario(self):
         with self._inject_disk_fault("freeze", self._servers[0]):
-            for name in self._volumes[:2]:
-                size = self._get_volume(name)["size_bytes"] + MEBIBYTE
-                self._cli.retry_command("volume", "resize", name, "--size", size)
+            self._grow_volumes(self._volumes[:2], MEBIBYTE)
             self._sleep_randomly(0, 2)
 
     def run_takeover_scenario(self):
@@ -273,6 +276,8 @@ class LocalFaultDriver(FaultDriver):
             self._cli.retry_command("volume", "attach", "filler", "--host", self._hosts[0])
             socket_path = self._get_volume("filler")["attachment"]["nbd_socket_path"]
             asyncio.run(asyncio.wait_for(write_until_full(socket_path, "filler"), 120))
+            self._grow_volumes(self._volumes, 2 * MEBIBYTE)
+            self._restart_nodes(*self._hosts, kinds=["kill"])  # Clients learn the size when they reconnect.
             self._sleep_randomly()
             self._cli.retry_command("volume", "detach", "filler")
             self._cli.retry_command("volume", "delete", "filler", "--yes")

@@ -33,19 +33,21 @@ def check_linearizability(requests):
             for sector in range(request.sector, request.sector + request.count):
                 writes[sector].append(access)
     for sector in sorted(reads):
-        message = check_zones(writes[sector], reads[sector]) or check_zeroes(writes[sector], reads[sector])
+        data_read = {value for _, _, value in reads[sector]} - {ZERO_VALUE}
+        sector_writes = [(start, end, value, is_acknowledged or value in data_read)
+                         for start, end, value, is_acknowledged in writes[sector]]
+        message = check_zones(sector_writes, reads[sector]) or check_zeroes(sector_writes, reads[sector])
         if message:
             yield f"sector {sector}: {message}"
 
 
 def check_zones(writes, reads):
-    values_read = {value for _, _, value in reads}
     write_starts = {value: start for start, _, value, _ in writes}
-    groups = {value: (end, start) for start, end, value, is_acknowledged in writes
-              if value != ZERO_VALUE and (is_acknowledged or value in values_read)}
+    groups = {value: (end, start) for start, end, value, took_effect in writes
+              if value != ZERO_VALUE and took_effect}
     # Zeroes do not identify their write, so each access with that value is a group of its own.
-    backward_zones = [(start, end, value) for start, end, value, is_acknowledged in writes
-                      if value == ZERO_VALUE and is_acknowledged]
+    backward_zones = [(start, end, value) for start, end, value, took_effect in writes
+                      if value == ZERO_VALUE and took_effect]
     for start, end, value in reads:
         if value == ZERO_VALUE:
             backward_zones.append((start, end, value))
@@ -69,8 +71,8 @@ def check_zeroes(writes, reads):
     """Checks that data does not revert to zeroes without a discard or write-zeroes request."""
     zero_writes = [(start, end) for start, end, value, _ in writes if value == ZERO_VALUE]
     data_accesses = sorted([(start, end) for start, end, value in reads if value != ZERO_VALUE]
-                           + [(start, end) for start, end, value, is_acknowledged in writes
-                              if value != ZERO_VALUE and is_acknowledged])
+                           + [(start, end) for start, end, value, took_effect in writes
+                              if value != ZERO_VALUE and took_effect])
     first_ends = list(itertools.accumulate((end for _, end in reversed(data_accesses)), min))[::-1]
     for read_start, read_end, value in reads:
         if value == ZERO_VALUE:

@@ -1,0 +1,127 @@
+"""The audit's checker accepts a correct record, and reports a planted violation of each promise."""
+
+import itertools
+import math
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from audit.checker import audit_record
+from audit.client import CORRUPT_VALUE, DISCONNECTED, ZERO_VALUE, decode_sector, encode_sector
+from audit.linearizability import check_linearizability
+from audit.record import RecordWriter
+
+
+class ExampleRecord:
+    """server0 is down from time 10 to 20 and stale from 11 to 30. server1 is down from 19 to 25."""
+
+    def __init__(self):
+        self.requests, self.faults = [dict(type="final_scan")], []
+        self.add_request("write", 1, 1)
+        self.add_request("read", 2, 1)
+        self.add_request("write", 10.1, 2, duration=0.6)
+        self.add_request("read", 19.5, 2, duration=6)
+        self.add_request("zero", 32, ZERO_VALUE)
+        self.add_request("read", 33, ZERO_VALUE)
+        self.add_fault("not_running", "server0", 10, 20)
+        self.add_fault("not_running", "server1", 19, 25)
+        self.add_fault("slow", "server1", 34, 39)
+        self.volumes = [
+            dict(name="vol0", host="host0", start=time, end=time + 0.01, ejection_count=int(time >= 11),
+                 replicas=[dict(replica_id=index, server=f"server{index}", state="in_sync", retiring=False)
+                           for index in range(2)]) for time in range(40)]
+        self.mark_stale(0, range(11, 30))
+        self.servers = [dict(name="server0", start=index / 2, end=index / 2, bandwidth_bytes_per_second=100,
+                             guest_bytes_total=index, resync_bytes_total=10 * index) for index in range(9)]
+        self.scrubs = [dict(name="vol0", mismatch_bytes=0)]
+
+    def add_request(self, operation, start, value, duration=0.01, error=0):
+        request_id = value if operation == "write" else 100 + len(self.requests)
+        common = dict(host="host0", operation=operation, start=start)
+        self.requests += [dict(type="request", id=request_id, sector=0, count=1, **common),
+                          dict(type="wait", end=start + duration, **common),
+                          dict(type="reply", id=request_id, end=start + duration, error=error,
+                               runs=[(value, 1)] if operation == "read" and not error else [])]
+
+    def add_fault(self, kind, target, start, end):
+        self.faults.append(dict(kind=kind, targets=[target], start=start, end=end))
+
+    def mark_stale(self, replica_index, times):
+        for time in times:
+            self.volumes[time]["replicas"][replica_index]["state"] = "stale"
+
+    def list_violated_promises(self, directory):
+        for name, entries in vars(self).items():
+            writer = RecordWriter(directory / f"{name}.jsonl".replace("requests", "requests.vol0.host0"))
+            for entry in entries:
+                writer.append(**entry)
+        return list(audit_record(directory)[0])
+
+
+PLANTED_VIOLATIONS = {
+    "linearizability/lost_write": lambda record: record.add_request("read", 31, 1),
+    "linearizability/data_becomes_zeroes": lambda record: record.add_request("read", 31, ZERO_VALUE),
+    "linearizability/lost_discard": lambda record: record.add_request("read", 34, 2),
+    "linearizability/future_value": lambda record: record.add_request("read", 3, 2),
+    "linearizability/corruption": lambda record: record.add_request("read", 3, CORRUPT_VALUE),
+    "saved_writes/early_acknowledgement": lambda record: record.add_fault("not_running", "server0", 0.5, 1.5),
+    "wait_limit/degraded": lambda record: record.add_request("read", 12, 2, duration=2.01),
+    "wait_limit/after_the_survivor_returns": lambda record: record.add_request("read", 24, 2, duration=3.2),
+    "errors/all_copies_stalled": lambda record: record.add_request("read", 19.5, 2, error=5),
+    "errors/disk_not_full": lambda record: record.add_request("write", 3, 3, error=28),
+    "last_copy/ejected": lambda record: record.mark_stale(1, [21]),
+    "false_ejection/slow_replica": lambda record: record.mark_stale(1, [36]),
+    "false_ejection/between_samples": lambda record: record.volumes[-1].update(ejection_count=2),
+    "stale_copy/read": lambda record: record.add_request("read", 22, 2),
+    "convergence/mismatch": lambda record: record.scrubs[0].update(mismatch_bytes=512),
+    "convergence/no_final_read": lambda record: record.requests.pop(0),
+    "background_limit/21_percent": lambda record: record.servers[-1].update(resync_bytes_total=81),
+}
+
+
+def test_accepts_a_correct_record(tmp_path):
+    assert ExampleRecord().list_violated_promises(tmp_path) == []
+
+
+@pytest.mark.parametrize("violation", PLANTED_VIOLATIONS)
+def test_reports_a_planted_violation(tmp_path, violation):
+    record = ExampleRecord()
+    PLANTED_VIOLATIONS[violation](record)
+    assert record.list_violated_promises(tmp_path) == [violation.split("/")[0]]
+
+
+def test_torn_and_misdirected_sectors_are_corrupt():
+    assert decode_sector("vol0", 1, encode_sector("vol0", 1, 7)) == 7
+    for data in (encode_sector("vol1", 1, 7), encode_sector("vol0", 2, 7),
+                 bytes(256) + encode_sector("vol0", 1, 7)[256:]):
+        assert decode_sector("vol0", 1, data) == CORRUPT_VALUE
+
+
+def search_linearization(requests, value=ZERO_VALUE):
+    """Returns whether some order of `requests`, without any of the unanswered ones, is valid."""
+    first_end = min((request.end for request in requests), default=math.inf)
+    for request in requests:
+        others = [other for other in requests if other is not request]
+        is_valid = request.start <= first_end and (request.operation != "read" or request.id == value)
+        if (is_valid and search_linearization(others, request.id)
+                or request.error and search_linearization(others, value)):
+            return True
+    return not requests
+
+
+def test_zone_check_agrees_with_exhaustive_search():
+    generator = random.Random(1)
+    outcomes = []
+    for _ in range(3000):
+        requests = []
+        for operation, index in itertools.product(["write", "read"], [1, 2, 3]):
+            value = index if operation == "write" else generator.randint(0, 3)
+            start = generator.uniform(0, 10)
+            requests.append(SimpleNamespace(
+                operation=operation, id=value, runs=[(value, 1)], sector=0, count=1, start=start,
+                end=start + generator.uniform(0, 8),
+                error=generator.choice([0, DISCONNECTED]) if operation == "write" else 0))
+        outcomes.append(search_linearization(requests))
+        assert outcomes[-1] == (not list(check_linearizability(requests))), requests
+    assert 300 < sum(outcomes) < 2700
