@@ -57,7 +57,7 @@ PLANTED_BUGS = {
         "mirror/block_copier.cc", "capture.GetLatestContent(std::move(reply.payload))", "reply.payload"
     ),
     "read_returns_unacknowledged_write": Substitution(
-        "mirror/read_path.cc", "if (writes.empty()) return", "if (writes.empty() || !read.data.empty()) return"
+        "mirror/read_path.cc", "if (writes.empty())", "if (writes.empty() || !read.data.empty())"
     ),
     "journal_not_durable": Substitution(
         "store/journal.cc",

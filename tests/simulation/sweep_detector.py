@@ -38,7 +38,7 @@ DESIGNS = {
     "disk progress, 100 ms probes": ([], "--probe-interval-ms 100"),
     "disk progress, 50 ms probes": ([], "--probe-interval-ms 50"),
     "disk progress, 25 ms probes": ([], "--probe-interval-ms 25"),
-    "progress of any of 8 disks, 50 ms probes": ([USE_ALL_DISKS], "--probe-interval-ms 50 --disks-per-server 8"),
+    "progress of any of 8 disks, 50 ms probes": ([USE_ALL_DISKS], "--disks-per-server 8"),
 }
 
 
@@ -73,7 +73,7 @@ def print_table(design, results):
 def draw_plot(results_by_design, path):
     figure = matplotlib.figure.Figure(figsize=(11, 4.5), layout="constrained")
     *single_conditions, combined_condition = HEALTHY_CONDITIONS
-    panels = {"Worst single condition": single_conditions, combined_condition.capitalize(): [combined_condition]}
+    panels = {"Worst single condition": single_conditions, "Burst and pauses": [combined_condition]}
     for axes, (title, conditions) in zip(figure.subplots(1, 2, sharey=True), panels.items()):
         for (design, results), marker in zip(results_by_design.items(), "sDv^o+x"):
             waits = [results["freeze", timeout]["max_latency_ms"] for timeout in STALL_TIMEOUTS_MS]
