@@ -12,7 +12,7 @@ from harness.benchmark import Summary, create_argument_parser, log_progress, sta
 
 OUTAGE_SECONDS = 8
 # The nodes that each phase pauses. One of the three etcd members is the leader in its phase.
-PAUSED_NODES = {
+PAUSED_NODES: dict[str, list[str]] = {
     "nothing": [],
     "controller0": ["controller0"],
     "etcd0": ["etcd0"],

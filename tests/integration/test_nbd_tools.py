@@ -90,7 +90,7 @@ def test_queued_writes_of_dropped_connection_never_follow_later_write(cluster, u
     cluster.run("volume", "limit", "vol0", "--iops", 1)
     old_client = nbd.NBD()
     old_client.connect_uri(uri)
-    for _ in range(1080):
+    for _ in range(8192 + 56):
         old_client.aio_pwrite(b"o" * 512, 0)
         while not old_client.aio_is_ready():
             old_client.poll(-1)

@@ -14,7 +14,8 @@ namespace sidewinder::nbd {
 // One client connection. It outlives the connection until the device has completed its requests.
 class Session final : private Connection::Receiver {
  public:
-  static constexpr size_t kMaxRequestCount = 1024;
+  // A busy volume on slow disks needs thousands of requests in flight to keep up with its guest.
+  static constexpr size_t kMaxRequestCount = 8192;
 
   class Owner {
    public:

@@ -142,10 +142,10 @@ TEST_F(TransmissionTest, InvalidMagicClosesConnectionWithOutstandingRequest) {
 
 TEST_F(TransmissionTest, LimitsOutstandingRequests) {
   TestClient& client = ConnectSimple();
-  SendRequests(client, EncodeRequest(kWrite, 0, 512), 3000);
+  SendRequests(client, EncodeRequest(kWrite, 0, 512), 20000);
   EXPECT_EQ(device.requests.size(), Session::kMaxRequestCount);
-  EXPECT_EQ(DrainDevice(), 3000 * 512);
-  EXPECT_EQ(client.input.size(), 3000 * sizeof(SimpleReply));
+  EXPECT_EQ(DrainDevice(), 20000 * 512);
+  EXPECT_EQ(client.input.size(), 20000 * sizeof(SimpleReply));
 }
 
 TEST_F(TransmissionTest, ClientsThatStopReadingHoldBoundedMemoryAndBlockNoOtherClient) {
