@@ -4,6 +4,7 @@ import json
 import random
 import socket
 import stat
+import struct
 import subprocess
 from pathlib import Path
 
@@ -86,19 +87,21 @@ def test_sockets_are_private_stable_and_removed_by_detach(cluster, uri):
 
 
 def test_queued_writes_of_dropped_connection_never_follow_later_write(cluster, uri):
-    # The limit keeps the last requests in the socket buffer until the client has gone.
-    cluster.run("volume", "limit", "vol0", "--iops", 1)
+    # No write completes, so the host stops parsing after 8,192 requests and cannot notice the disconnection.
+    servers = cluster.get_node_names("server")
+    cluster.run("cluster", "pause", *servers)
     old_client = nbd.NBD()
     old_client.connect_uri(uri)
-    for _ in range(8192 + 56):
-        old_client.aio_pwrite(b"o" * 512, 0)
-        while not old_client.aio_is_ready():
-            old_client.poll(-1)
+    write_request = struct.pack(">IHHQQI", 0x25609513, 0, 1, 0, 0, 512) + b"o" * 512
+    with socket.fromfd(old_client.aio_get_fd(), socket.AF_UNIX, socket.SOCK_STREAM) as connection:
+        connection.settimeout(60)
+        connection.sendall(write_request * 8192)
+        connection.sendall(write_request * 2)
     del old_client
 
     with connect_nbd(uri) as client:
         cookie = client.aio_pwrite(b"n" * 512, 0)
-        cluster.run("volume", "limit", "vol0", "--iops", 0)
+        cluster.run("cluster", "resume", *servers)
         while not client.aio_command_completed(cookie):
             client.poll(-1)
         client.pwrite(b"x" * 512, 512)
