@@ -13,7 +13,6 @@ WRITES = "--write-fraction 1 --hot-block-fraction 0"
 READS = "--write-fraction 0 --hot-block-fraction 0 --prefill"
 REFERENCE = "--volumes 16 --volume-size 128M --prefill"
 SEQUENTIAL = "--request-size 256K --sequential --queue-depth 32"
-# A workload with --disk-size gets a new sparse file. The others share one fully written file.
 WORKLOADS = {
     "write-4k": f"{WRITES} --prefill --request-size 4K",
     "write-4k-depth-1": f"{WRITES} --prefill --request-size 4K --queue-depth 1",
@@ -26,7 +25,6 @@ WORKLOADS = {
     "read-sequential": f"{READS} {SEQUENTIAL}",
     "reference": REFERENCE,
     "burst": f"{REFERENCE} --burst --rate 5000 --queue-depth 8192 --duration 10s",
-    "sparse-500g": f"{WRITES} --request-size 4K --disk-size 1T --volume-size 500G --warmup 0s --duration 2s",
 }
 METRICS = [
     "iops", "mib_per_second", "write_p50_ms", "write_p99_ms", "write_max_ms", "disk_bytes_per_byte",
@@ -43,9 +41,7 @@ def run_load(program: Path, directory: str, layout: str, options: str) -> dict[s
 
 
 def run_workload(program: Path, directory: str, layout: str, options: str) -> dict[str, float]:
-    if "--disk-size" in options:
-        with tempfile.TemporaryDirectory(dir=directory) as sparse_directory:
-            return run_load(program, sparse_directory, layout, options)
+    """Runs on a fully written file, and so first fills any holes in it."""
     disk_path = Path(directory) / "store-benchmark.disk"
     if not disk_path.exists() or disk_path.stat().st_blocks * 512 < 0.999 * disk_path.stat().st_size:
         run_load(program, directory, "raw", "--prefill --volume-size 4G --warmup 0s --duration 0s")

@@ -25,6 +25,7 @@ class Journal {
   // Part of the journal is reserved for metadata, and part of that for confirmations.
   bool HasSpaceForData() const;
   bool HasSpaceForMetadata() const;
+  double GetFillRatio() const { return 1 - static_cast<double>(free_segment_count_) / layout_.segment_count; }
   size_t GetMaxUnconfirmedCount() const { return layout_.segment_size / kBlockSize; }
 
   // Entries of one class and one loop iteration share a batch.

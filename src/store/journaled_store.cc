@@ -55,7 +55,7 @@ JournaledStore::JournaledStore(EventLoop& loop, Disk& disk, std::unique_ptr<Stor
   state_->disk.RetryOnError([this](const absl::Status& status) { HandleDiskError(status); });
   state_->cache.SetClient({[this] { AdmitWaitingRequests(); },
                            [this] { return pipeline_.mutations().size() + waiting_data_.size(); },
-                           [this] { return !waiting_data_.empty(); }});
+                           [this] { return journal_.GetFillRatio(); }});
   trimmer_.StartTrimming();
   ScheduleExtentRelease();
 }

@@ -135,9 +135,10 @@ size_t WriteBackCache::GetMaxConcurrency() const {
 }
 
 size_t WriteBackCache::GetConcurrency() const {
-  const double urgency = blocks_.size() / (kUrgentFillRatio * capacity_block_count_);
-  const double share = urgency >= 1 || client_.has_waiting_writes() ? 1 : urgency * urgency;
-  return std::max<size_t>(min_concurrency_, kBaseConcurrency + share * GetMaxConcurrency());
+  const double fill_ratio =
+      std::max(static_cast<double>(blocks_.size()) / capacity_block_count_, client_.get_journal_fill_ratio());
+  const double urgency = std::min(1.0, fill_ratio / kUrgentFillRatio);
+  return std::max<size_t>(min_concurrency_, kBaseConcurrency + urgency * urgency * GetMaxConcurrency());
 }
 
 void WriteBackCache::StartWriteBack() {

@@ -27,7 +27,8 @@ class WriteBackCache {
   struct Client {
     Task on_space_available = [] {};  // Runs whenever IsFull() becomes false through write-back.
     absl::AnyInvocable<size_t() const> count_outstanding_writes = [] { return 0; };
-    absl::AnyInvocable<bool() const> has_waiting_writes = [] { return false; };  // Waiting for space.
+    // From 0 to 1. Journal space too is only freed by write-back.
+    absl::AnyInvocable<double() const> get_journal_fill_ratio = [] { return 0.0; };
   };
 
   WriteBackCache(RetryingDisk& disk, uint64_t capacity_bytes);
