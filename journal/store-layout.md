@@ -16,12 +16,14 @@ pass the request deadline. It must also advance the disk's write mark, and stay 
 **Method.** `bench/store/compare_layouts.py`: one thread, a fully written 4 GiB file on ext4 on a virtio disk, 2 GiB
 of volumes, queue depth 128 (32 for 64 KiB and larger), three alternating runs of up to 3 s (burst: 10 s). Builds and
 other benchmarks shared the machine (load average 70-140 on 32 cores), so compare within a row. Cells are median
-(range). The runs precede the last change to write-back below.
+(range). The runs precede the last change to write-back below; after it, 4 KiB overwrites of 1 GiB gave 45k (45-47)
+IOPS against 46k (41-49) raw.
 
 | Workload | Raw | Journal | In place |
 | --- | --- | --- | --- |
 | 4 KiB random overwrite, k IOPS | 43 (41-45) | 44 (39-44) | 28 (27-30) |
 | 4 KiB random first write, k IOPS | 46 (40-48) | 47 (42-48) | 2.5 (1.9-4.5) |
+| The same over 500 GiB of a new sparse file, k IOPS | 8.8 (8.3-9.7) | 26 (20-30) | 5.6 (5.5-7.1) |
 | 512 B random overwrite, k IOPS | 34 (32-36) | 31 (26-33) | 26 (25-29) |
 | 64 KiB random overwrite, k IOPS | 12.7 (12.2-16.3) | 7.9 (6.5-10.0) | 7.7 (5.8-9.1) |
 | 4 KiB write at depth 1, median µs | 207 (203-4,000) | 227 (174-4,000) | 256 (223-266) |
@@ -43,7 +45,7 @@ It wins on bytes written, on recovery time and, within the noise, on the referen
 ## Decisions inside the journal layout
 
 - **Valid bits instead of zeroing.** 64 bits per extent make first writes and discards metadata changes. On a new
-  sparse file, random 4 KiB writes over 500 GiB ran at 25k IOPS against 8k raw (one run), and 297 MiB of data took
+  sparse file, 297 MiB of random 4 KiB writes over 500 GiB took
   356 MiB, journal and table included. Deleting that file took 70 s here, so the comparison script leaves it out.
 - **Extent size by disk size.** Scattered first writes use up 1 TiB of 1 MiB extents in minutes, while 256 KiB extents
   would need over 10 GB of memory on a 110 TB server. At most 5 million extents per disk serves both.
