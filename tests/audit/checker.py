@@ -19,9 +19,7 @@ EJECTION_DELAY = WAIT_LIMIT
 
 def measure_healthy_wait(history, wait):
     """Returns the longest part of `wait`, in seconds, throughout which one in-sync replica was healthy."""
-    faults = history.list_faults(wait.start - WAIT_LIMIT, wait.end)
-    is_attaching = any(fault.kind == "attach" and history.name in fault.targets
-                       or fault.kind == "power-loss" and wait.host in fault.targets for fault in faults)
+    is_attaching = history.is_waiting_for_attach(wait)
     step_count = math.ceil((wait.end - wait.start) / 0.05)
     healthy_since, longest = {}, 0
     for step in range(step_count + 1):
@@ -108,7 +106,7 @@ def check_convergence(history):
         yield "the record lacks the state samples, the final scrub or the final read of the whole volume"
     for scrub in history.scrubs:
         if scrub.mismatch_bytes:
-            yield f"the in-sync replicas differ in {scrub.mismatch_bytes} bytes"
+            yield f"the in-sync replicas differ in {scrub.mismatch_bytes} bytes at {scrub.end:.3f}"
 
 
 VOLUME_CHECKS = {

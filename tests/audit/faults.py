@@ -12,6 +12,7 @@ from pathlib import Path
 
 from .command_line import CommandError
 from .nbd_connection import NbdConnection
+from .observer import record_scrubs
 from .record import RecordWriter
 
 DISK_FAULTS = {
@@ -43,7 +44,7 @@ class FaultDriver:
     """Runs the scenarios that any cluster supports. Each `run_*_scenario` method is one scenario."""
 
     def __init__(self, command_line, record_directory, seed):
-        self._cli = command_line
+        self._cli, self._record_directory = command_line, record_directory
         self._record = RecordWriter(record_directory / "faults.jsonl")
         self._random = random.Random(seed)
         self._servers, self._hosts, self._volumes = (
@@ -64,7 +65,7 @@ class FaultDriver:
                 getattr(self, f"run_{name}_scenario")()
                 self._sleep_randomly(0.2, 3)
                 if self._random.random() < 0.5:
-                    self._cli.wait_until_healthy()
+                    record_scrubs(self._cli, self._record_directory)
 
     def _sleep_randomly(self, minimum=3, maximum=5):
         time.sleep(self._random.uniform(minimum, maximum))

@@ -31,7 +31,8 @@ class VolumeHistory:
         entries = {"request": [], "reply": [], "wait": [], "stall": [], "final_scan": []}
         for entry in read_entries(record_directory, f"requests.{name}.*.jsonl"):
             entries[entry.type].append(entry)
-        self.requests, self.waits, self.stalls = entries["request"], entries["wait"], entries["stall"]
+        self.requests = sorted(entries["request"], key=lambda request: request.start)
+        self.waits, self.stalls = entries["wait"], entries["stall"]
         self.has_final_scan = bool(entries["final_scan"])
         replies = {reply.id: (reply.end, reply.error, reply.runs) for reply in entries["reply"]}
         for request in self.requests:
@@ -57,6 +58,18 @@ class VolumeHistory:
         first = bisect.bisect_right(self.samples, start, key=lambda sample: sample.end) - 1
         last = bisect.bisect_left(self.samples, end, key=lambda sample: sample.start)
         return self.samples[first:last + 1] if first >= 0 and last < len(self.samples) else []
+
+    def is_waiting_for_attach(self, wait):
+        """Returns whether the host had served nothing since it lost power or took the volume over."""
+        fault_end = max((fault.end for fault in self.list_faults(0, wait.end)
+                         if fault.kind == "attach" and self.name in fault.targets
+                         or fault.kind == "power-loss" and wait.host in fault.targets), default=None)
+        if fault_end is None:
+            return False
+        first, last = (bisect.bisect(self.requests, time, key=lambda request: request.start)
+                       for time in (fault_end, wait.start))
+        return not any(request.host == wait.host and request.error == 0 and request.end < wait.start
+                       for request in self.requests[first:last])
 
     def list_healthy_servers(self, host, time, is_attaching):
         """Returns the servers with a healthy in-sync replica from which `host` has to serve at `time`.

@@ -43,12 +43,20 @@ def observe_cluster(command_line, record_directory):
             future.result()
 
 
-def record_final_state(command_line, record_directory):
-    """Waits for all repairs, then records a scrub of each volume, and the event log for diagnosis."""
+def record_scrubs(command_line, record_directory):
+    """Waits for all repairs, then records a scrub of each volume."""
+    def scrub_volume(volume):
+        result = json.loads(command_line.retry_command("volume", "scrub", volume["name"], "--json"))
+        record.append(name=volume["name"], end=time.time(), mismatch_bytes=result["mismatch_bytes"])
+
     command_line.wait_until_healthy()
     record = RecordWriter(record_directory / "scrubs.jsonl")
-    for volume in command_line.query_json("volume", "list"):
-        result = json.loads(command_line.retry_command("volume", "scrub", volume["name"], "--json"))
-        record.append(name=volume["name"], mismatch_bytes=result["mismatch_bytes"])
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(scrub_volume, json.loads(command_line.retry_command("volume", "list", "--json"))))
+
+
+def record_final_state(command_line, record_directory):
+    """Records the last scrubs, and the event log for diagnosis."""
+    record_scrubs(command_line, record_directory)
     events = command_line.retry_command("events", "--limit", 10000, "--json")
     (record_directory / "events.json").write_text(events)

@@ -57,7 +57,7 @@ def start_local_cluster(executable, record_directory):
         finally:
             command_line.run_command("cluster", "down")
             for log_file in Path(directory).glob("*/*.log"):
-                shutil.copy(log_file, record_directory)
+                shutil.copy(log_file, record_directory / f"{log_file.parent.name}.log")
 
 
 def record_local_run(executable, record_directory, scenarios, pass_count, volume_count, iops, seed):

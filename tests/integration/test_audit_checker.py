@@ -34,7 +34,7 @@ class ExampleRecord:
         self.mark_stale(0, range(11, 30))
         self.servers = [dict(name="server0", start=index / 2, end=index / 2, bandwidth_bytes_per_second=100,
                              guest_bytes_total=index, resync_bytes_total=10 * index) for index in range(9)]
-        self.scrubs = [dict(name="vol0", mismatch_bytes=0)]
+        self.scrubs = [dict(name="vol0", end=39, mismatch_bytes=0)]
 
     def add_request(self, operation, start, value, duration=0.01, error=0):
         request_id = value if operation == "write" else 100 + len(self.requests)
