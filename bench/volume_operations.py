@@ -82,7 +82,7 @@ class Round:
                 with connect_nbd(self._uri, timeout=60) as client:
                     client.pread(4096, 0)
             self._cluster.wait_until_healthy()
-            wait_until(lambda: self._cluster.get_volume(VOLUME)["unreconciled_bytes"] == 0,
+            wait_until(lambda: not self._cluster.get_volume(VOLUME)["unreconciled_bytes"],
                        "the volume is reconciled", timeout=600)
 
     def measure_discard(self) -> None:

@@ -44,7 +44,7 @@ class Measurement:
 def build_fio_command(target: Target, **options: object) -> list[str]:
     command = ["fio", "--thread", "--group_reporting", "--output-format=json", "--direct=1", "--randrepeat=0",
                f"--size={target.volume_size}"]
-    for job_options in [options, *({"name": "job", **job} for job in target.fio_jobs)]:
+    for job_options in [options, *(dict(name="job") | dict(job) for job in target.fio_jobs)]:
         command += [f"--{name}" if value is True else f"--{name}={value}"
                     for name, value in job_options.items()]
     return command
@@ -68,7 +68,7 @@ def run_clients(commands: Sequence[Sequence[str]], target: Target,
                 seconds: float) -> tuple[list[Any], dict[str, float]]:
     """Returns the JSON output of each command, and the cores in use for `seconds` after the warm-up."""
     clients = [subprocess.Popen(command, stdout=subprocess.PIPE, text=True) for command in commands]
-    pids_by_role = {"client": [client.pid for client in clients], **target.pids_by_role}
+    pids_by_role = dict(target.pids_by_role, client=[client.pid for client in clients])
 
     def read_seconds_after(delay: float) -> tuple[float, dict[str, float]]:
         time.sleep(delay)
