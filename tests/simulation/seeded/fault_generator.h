@@ -87,6 +87,7 @@ class FaultGenerator {
   bool ResizeVolume();
   bool ScrubVolume();
   bool DeclareServerLost();
+  bool LoseServerAndHosts(SimulatedServer& server);
 
   World& world_;
   SeededRandom& random_;

@@ -60,9 +60,28 @@ bool FaultGenerator::ScrubVolume() {
   return true;
 }
 
-// A server and every host are lost together. The server returns with empty disks.
 bool FaultGenerator::DeclareServerLost() {
   SimulatedServer& server = DrawServer();
+  if (random_.DrawBool()) return LoseServerAndHosts(server);
+  // First makes it the survivor of an ejection that etcd does not learn of.
+  SimulatedHost& host = DrawHost();
+  const auto set_isolated = [this, &host, &server](bool is_isolated) {
+    world_.SetBlocked(host, world_.controller(), is_isolated);
+    for (const SimulatedServer& other : world_.servers()) {
+      if (&other != &server) world_.SetBlocked(host, other, is_isolated);
+    }
+  };
+  set_isolated(true);
+  const Duration duration = random_.DrawDuration(500ms, 2s);
+  loop_.ScheduleIo(duration, [this, &server] {
+    if (!resume_condition_) LoseServerAndHosts(server);
+  });
+  ScheduleEnd(duration, std::bind_front(set_isolated, false));
+  return true;
+}
+
+// The server returns with empty disks.
+bool FaultGenerator::LoseServerAndHosts(SimulatedServer& server) {
   if (!CanDeclareLost(world_, server.name())) return false;
   for (SimulatedHost& host : world_.hosts()) StopNode(host, /*loses_power=*/true);
   for (int disk_index = 0; disk_index < world_.config().disks_per_server; ++disk_index)
