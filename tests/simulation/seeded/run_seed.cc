@@ -46,7 +46,7 @@ WorldConfig DrawWorldConfig(uint64_t seed) {
   return config;
 }
 
-WorkloadConfig DrawWorkloadConfig(SeededRandom& random) {
+WorkloadConfig DrawWorkloadConfig(SeededRandom& random, uint64_t disk_size) {
   WorkloadConfig config;
   config.max_batch_size = random.DrawElement({1, 1, 4, 16});
   config.mean_interval = random.DrawLogDuration(8ms, 200ms) * (config.max_batch_size + 1) / 2;
@@ -54,6 +54,7 @@ WorkloadConfig DrawWorkloadConfig(SeededRandom& random) {
   config.zeroes_fraction = random.DrawElement({0.0, 0.05, 0.3});
   config.unaligned_fraction = random.DrawElement({0.0, 0.2, 1.0});
   config.large_fraction = random.DrawElement({0.0, 0.0, 0.01});
+  if (disk_size > kSmallDiskSize) config.cold_fraction = random.DrawElement({0.02, 0.1, 0.3});
   config.hot_range_count = random.DrawElement({1, 2, 4});
   config.hot_range_size = random.DrawElement({8 * kKiB, 64 * kKiB, 400 * kKiB});
   return config;
@@ -153,7 +154,7 @@ SeedResult RunSeed(uint64_t seed) {
   SeededRandom& random = world.scheduler().random();
   std::deque<Workload> workloads;
   for (Guest& guest : world.guests())
-    workloads.emplace_back(world.scheduler(), guest, DrawWorkloadConfig(random));
+    workloads.emplace_back(world.scheduler(), guest, DrawWorkloadConfig(random, world.config().medium.size));
   FaultGenerator faults(world);
   const BranchRecorder recorder(result, world, faults);
 

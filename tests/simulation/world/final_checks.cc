@@ -9,11 +9,11 @@
 namespace sidewinder {
 namespace {
 
-// Cuts `ranges` into reads that a store accepts, and omits what lies beyond `size`.
-std::vector<ByteRange> SplitIntoReads(const std::vector<ByteRange>& ranges, uint64_t size) {
+// Cuts `ranges` into reads that a store accepts.
+std::vector<ByteRange> SplitIntoReads(const std::vector<ByteRange>& ranges) {
   std::vector<ByteRange> reads;
   for (const ByteRange& range : ranges) {
-    const uint64_t end = std::min(range.end(), size);
+    const uint64_t end = range.end();
     for (uint64_t offset = range.offset; offset < end; offset += kMiB)
       reads.push_back({offset, std::min(kMiB, end - offset)});
   }
@@ -42,7 +42,7 @@ absl::Status CheckStoredReplica(World& world, LinearizabilityChecker& checker,
     return absl::NotFoundError("the replica is missing");
   std::vector<ByteRange> ranges = store->GetAllocatedRanges(replica.replica_id(), {0, kMaxVolumeSize});
   std::ranges::copy(checker.ListWrittenRanges(), std::back_inserter(ranges));
-  for (const ByteRange& range : SplitIntoReads(ranges, kMaxVolumeSize)) {
+  for (const ByteRange& range : SplitIntoReads(ranges)) {
     SW_ASSIGN_OR_RETURN(const Buffer data, WaitForResult<Buffer>(world.scheduler(), [&](auto callback) {
                           store->Read(replica.replica_id(), range, TrafficClass::kGuest, callback);
                         }));
@@ -69,8 +69,9 @@ void StartCheckedScrub(World& world, VolumeId volume_id, StatusCallback callback
 void ReadBackVolume(World& world, VolumeId volume_id) {
   Guest& guest = world.guest(volume_id);
   SimulatedAttachment& owner = *world.FindOwner(volume_id);
-  for (const ByteRange& range : SplitIntoReads(guest.checker().ListWrittenRanges(), owner.device().GetSize()))
-    guest.SubmitRequest(owner, GuestRequest::Kind::kRead, range);
+  for (const ByteRange& range : SplitIntoReads(guest.checker().ListWrittenRanges())) {
+ if (!range.FitsIn(owner.device().GetSize())) return world.ReportViolation(fmt::format("not healed: vol{} has shrunk", volume_id));
+ guest.SubmitRequest(owner, GuestRequest::Kind::kRead, range); }
   // An earlier scrub may still be running.
   const auto scrub_status = std::make_shared<absl::Status>(absl::FailedPreconditionError("not started"));
   const auto is_finished = [&] {

@@ -169,20 +169,16 @@ void SimulatedController::MoveReplica(VolumeId volume_id, ReplicaId replica_id) 
 }
 
 void SimulatedController::ResizeVolume(VolumeId volume_id, uint64_t size_bytes) {
-  const auto grow_volume = [=, this] {
+  if (!IsRunning() || !IsVerified(etcd_.volumes.at(volume_id))) return;
+  pb::VolumeLayout layout = etcd_.volumes.at(volume_id).layout();
+  layout.set_size_bytes(size_bytes);
+  const auto handle_label = [=, this, remaining_count = std::make_shared<int>(layout.replicas_size())] {
+    if (--*remaining_count > 0) return;
     UpdateVolume(volume_id, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
-      GrowVolume(volume, size_bytes, unix_milliseconds).IgnoreError();
+      if (volume.layout().revision() == layout.revision()) GrowVolume(volume, size_bytes, unix_milliseconds).IgnoreError();
     });
   };
-  UpdateVolume(volume_id, [&](pb::VolumeRecord& volume, uint64_t) {
-    pb::VolumeLayout layout = volume.layout();
-    layout.set_size_bytes(size_bytes);
-    for (const auto& replica : layout.replicas()) {
-      const bool is_in_sync = IsInSync(volume.membership(), replica.replica_id());
-      CallServer(
-          &SimulatedServer::SetReplicaLabel, layout, replica, is_in_sync ? Task(grow_volume) : [] {});
-    }
-  });
+  for (const auto& replica : layout.replicas()) CallServer(&SimulatedServer::SetReplicaLabel, layout, replica, handle_label);
 }
 
 void SimulatedController::RunRepairs() {

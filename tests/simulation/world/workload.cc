@@ -51,6 +51,8 @@ ByteRange Workload::DrawRange(uint64_t volume_size, bool is_zeroing) {
   const uint64_t length = std::min(AlignUp(random_.DrawInteger(1, max_length), alignment), volume_size);
   uint64_t offset = hot_offsets_[random_.DrawIndex(hot_offsets_.size())];
   offset += random_.DrawIndex(config_.hot_range_size);
+  if (config_.cold_fraction > 0 && random_.DrawBool(config_.cold_fraction))
+    offset = random_.DrawIndex(volume_size);
   offset -= std::min(offset, length / 2);
   return {std::min(AlignDown(offset, alignment), volume_size - length), length};
 }

@@ -12,6 +12,7 @@ struct WorkloadConfig {
   double zeroes_fraction = 0;     // Of the writes.
   double unaligned_fraction = 0;  // Requests that are not aligned to kBlockSize.
   double large_fraction = 0;      // Requests that may need several frames.
+  double cold_fraction = 0;       // Requests anywhere in the volume, where the intent bitmap is clear.
   int hot_range_count = 3;
   uint64_t hot_range_size = 128 * kKiB;
 };
