@@ -6,7 +6,7 @@ import os
 import subprocess
 import sys
 
-from variant_builder import Substitution, open_variant_builder
+from variant_builder import Substitution, VariantBuilder, open_variant_builder
 
 PLANTED_BUGS = {
     "no_fence": Substitution(
@@ -82,6 +82,17 @@ PLANTED_BUGS = {
 }
 
 
+def find_failure(builder: VariantBuilder, bug: Substitution, seed_count: int, job_count: int) -> str | None:
+    """Returns the first failing seed or, if there is none, the first failing scripted scenario."""
+    seed_options = [f"--count={seed_count}", f"--threads={job_count}", "--max-failures=1"]
+    for target, options in ("sidewinder-simulate", seed_options), ("mirror_test", []):
+        command = [builder.build_variant(target, [bug]), *options]
+        for line in subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines():
+            if "FAILED" in line:
+                return line
+    return None
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bug", action="append", choices=PLANTED_BUGS, help="default: all")
@@ -91,13 +102,9 @@ def main() -> int:
     missed_count = 0
     with open_variant_builder(arguments.jobs) as builder:
         for name in arguments.bug or PLANTED_BUGS:
-            simulator = builder.build_variant("sidewinder-simulate", [PLANTED_BUGS[name]])
-            options = [f"--count={arguments.seeds}", f"--threads={arguments.jobs}", "--max-failures=1"]
-            output = subprocess.run([simulator, *options], stdout=subprocess.PIPE, text=True).stdout
-            is_caught = output.startswith("FAILED")
-            missed_count += not is_caught
-            first_line = output.partition("\n")[0].removeprefix("FAILED ")
-            print(f"{'caught' if is_caught else 'MISSED'} {name}: {first_line}", flush=True)
+            failure = find_failure(builder, PLANTED_BUGS[name], arguments.seeds, arguments.jobs)
+            missed_count += failure is None
+            print(f"caught {name}: {failure}" if failure else f"MISSED {name}", flush=True)
     return 1 if missed_count else 0
 
 
