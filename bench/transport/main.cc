@@ -1,5 +1,5 @@
-// Times the event loop, the sockets and TLS alone: one thread sends write frames over loopback in a closed loop,
-// and another acknowledges them.
+// Times the event loop, the sockets and TLS alone: one thread sends write frames over loopback in a closed
+// loop, and another acknowledges them.
 
 #include <fmt/format.h>
 
@@ -29,7 +29,9 @@ struct Options {
 class Peer final : public FrameChannel::Handler {
  public:
   Peer(std::unique_ptr<Connection> connection, uint64_t request_size, uint64_t& frame_count)
-      : channel_(std::move(connection), *this), data_(Buffer::AllocateZeroed(request_size)), frame_count_(frame_count) {}
+      : channel_(std::move(connection), *this),
+        data_(Buffer::AllocateZeroed(request_size)),
+        frame_count_(frame_count) {}
 
   void SendRequest() { channel_.Send({.type = FrameType::kWrite, .length = data_.size()}, data_); }
 
@@ -72,15 +74,16 @@ struct Side {
 void RunBenchmark(const Options& options) {
   const TestAuthority authority;
   const auto get_transport_options = [&](const std::string& role) {
-    return options.uses_tls ? TransportOptions{.tls = authority.IssueCertificate(role, role)} : TransportOptions();
+    return options.uses_tls ? TransportOptions{.tls = authority.IssueCertificate(role, role)}
+                            : TransportOptions();
   };
   const auto connector = TcpConnector::Start(get_transport_options("host")).value();
   Side server{LoopThread::Start("server", options.max_poll_microseconds * 1us).value()};
   Side host{LoopThread::Start("host", options.max_poll_microseconds * 1us).value()};
   const auto accept = [&](DiskId, const PeerIdentity&, EstablishedSocket socket) {
     server.thread->Post([&, socket = std::move(socket)]() mutable {
-      server.peers.emplace_back(CreateSocketConnection(server.thread->loop(), std::move(socket)), options.request_size,
-                                server.frame_count);
+      server.peers.emplace_back(CreateSocketConnection(server.thread->loop(), std::move(socket)),
+                                options.request_size, server.frame_count);
     });
   };
   const auto listener = DataListener::Listen("127.0.0.1:0", get_transport_options("server"), accept).value();
@@ -88,7 +91,8 @@ void RunBenchmark(const Options& options) {
     const auto network = connector->CreateNetwork(host.thread->loop());
     for (int index = 0; index < options.connection_count; ++index) {
       const DiskEndpoint endpoint{fmt::format("127.0.0.1:{}", listener->GetPort()), "server"};
-      Peer& peer = host.peers.emplace_back(network->Connect(endpoint), options.request_size, host.frame_count);
+      Peer& peer =
+          host.peers.emplace_back(network->Connect(endpoint), options.request_size, host.frame_count);
       for (int count = 0; count < options.queue_depth; ++count) peer.SendRequest();
     }
   });
@@ -99,7 +103,8 @@ void RunBenchmark(const Options& options) {
   const Side::Sample host_end = host.TakeSample(), server_end = server.TakeSample();
   const double request_count = host_end.frame_count - host_start.frame_count;
   fmt::print("{:.0f} requests/s, CPU per request: sender {:.2f} us, receiver {:.2f} us\n",
-             request_count / options.duration_seconds, (host_end.cpu_seconds - host_start.cpu_seconds) * 1e6 / request_count,
+             request_count / options.duration_seconds,
+             (host_end.cpu_seconds - host_start.cpu_seconds) * 1e6 / request_count,
              (server_end.cpu_seconds - server_start.cpu_seconds) * 1e6 / request_count);
 }
 
@@ -111,11 +116,15 @@ int main(int argc, char** argv) {
   CLI::App app("Times the data transport over loopback");
   app.option_defaults()->always_capture_default();
   app.add_flag("--tls", options.uses_tls, "Use mutual TLS");
-  app.add_option("--connections", options.connection_count, "Number of connections")->check(CLI::PositiveNumber);
-  app.add_option("--queue-depth", options.queue_depth, "Requests in flight per connection")->check(CLI::PositiveNumber);
-  app.add_option("--request-size", options.request_size, "A multiple of 512")->check(CLI::Range(sidewinder::kSectorSize, sidewinder::kMaxDataLength));
+  app.add_option("--connections", options.connection_count, "Number of connections")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--queue-depth", options.queue_depth, "Requests in flight per connection")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--request-size", options.request_size, "A multiple of 512")
+      ->check(CLI::Range(sidewinder::kSectorSize, sidewinder::kMaxDataLength));
   app.add_option("--max-poll-microseconds", options.max_poll_microseconds, "0 disables polling");
-  app.add_option("--seconds", options.duration_seconds, "Length of the timed part")->check(CLI::PositiveNumber);
+  app.add_option("--seconds", options.duration_seconds, "Length of the timed part")
+      ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   sidewinder::RunBenchmark(options);
 }
