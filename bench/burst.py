@@ -37,7 +37,7 @@ VARIANTS = {
 
 @dataclass(frozen=True)
 class VariantResult:
-    seconds: float
+    completed_iops: int
     ejection_count: int
     hedged_read_percent: float
     cores_by_role: dict[str, float]
@@ -75,7 +75,7 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
         time.sleep(generator.uniform(0.8, 1.2))
         if variant.has_pauses:
             cluster.run("fault", "freeze", generator.choice(servers), "--duration", "300ms")
-    seconds = time.monotonic() - start_time
+    completed_iops = round(status["phases"][name]["all"]["count"] / (time.monotonic() - start_time))
     cores_by_role = cpu_meter.measure_cores_by_role()
     load.drain_requests(timeout=300)
     for server in servers:
@@ -88,7 +88,7 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
         return int(metrics[metric] - initial_metrics[metric])
 
     hedged_read_percent = 100 * get_increase("hedged_reads") / max(1, get_increase("replica_reads"))
-    return VariantResult(seconds, get_increase("ejections"), hedged_read_percent, cores_by_role)
+    return VariantResult(completed_iops, get_increase("ejections"), hedged_read_percent, cores_by_role)
 
 
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
@@ -110,7 +110,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     summary.add_figure("burst writes", sum(report.get_latency("write", name)["count"] for name in results))
     for name, result in results.items():
         latency = report.get_latency("all", name)
-        summary.add_figure(f"{name}: IOPS", round(latency["count"] / result.seconds),
+        summary.add_figure(f"{name}: completed IOPS", result.completed_iops,
                            f"p50 {latency['p50_ms']:.0f} ms, p99 {latency['p99_ms']:.0f} ms")
         summary.add_cpu_usage(name, result.cores_by_role)
         summary.add_requirement(f"{name}: ejections", result.ejection_count)
