@@ -45,5 +45,5 @@ def start_reference_scenario(arguments: argparse.Namespace,
             arguments.volumes, get_servers=lambda index: (SHARED_SERVER, peers[index % len(peers)]))
         log_progress(f"attached {len(volumes)} volumes")
         with Load(volumes, rate=arguments.rate, seed=arguments.seed, threads=arguments.load_threads,
-                  working_set=arguments.working_set, prefill=True, **load_options) as load:
+                  working_set=arguments.working_set, prefill=True, connections=16, **load_options) as load:
             yield ReferenceScenario(cluster, load, volumes, peers)

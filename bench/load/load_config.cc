@@ -36,6 +36,7 @@ absl::Status ValidateLoadConfig(const LoadConfig& config) {
   absl::Status status = ValidateTargets(config.targets);
   status.Update(ValidateLoadRate(config.rate));
   status.Update(CheckRange("thread_count", config.thread_count, 1, 256));
+  status.Update(CheckRange("connection_count", config.connection_count, 1, 64));
   status.Update(CheckRange("queue_depth", config.queue_depth, 1, 65536));
   status.Update(CheckRange("write_fraction", config.write_fraction, 0, 1));
   status.Update(CheckRange("zero_fraction", config.zero_fraction, 0, 1));

@@ -23,7 +23,8 @@ struct LoadConfig {
   // Open loop: Poisson arrivals per second over all volumes. Closed loop: 0 pauses, other values run.
   double rate = 1000;
   bool is_closed_loop = false;
-  int queue_depth = 8192;  // Requests in flight per volume: constant in a closed loop, otherwise a limit.
+  int connection_count = 1;  // Of the busiest volume. The others have fewer, in proportion to their rates.
+  int queue_depth = 8192;    // Requests in flight per volume: constant in a closed loop, otherwise a limit.
 
   double write_fraction = 0.65;
   double zero_fraction = 0.01;      // Of writes: write-zeroes or trim.

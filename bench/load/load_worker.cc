@@ -4,15 +4,22 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <bit>
+
 #include "base/check.h"
 
 namespace sidewinder {
+namespace {
+
+constexpr uint64_t kWakeupTag = UINT64_MAX;
+
+}  // namespace
 
 LoadWorker::LoadWorker(const LoadConfig& config, HistoryWriter* history, int worker_index)
     : context_{config, history, epoll_create1(EPOLL_CLOEXEC)},
       random_(config.seed * 1000 + worker_index),
       wakeup_descriptor_(eventfd(0, EFD_CLOEXEC)) {
-  epoll_event event{.events = EPOLLIN, .data = {.ptr = nullptr}};
+  epoll_event event{.events = EPOLLIN, .data = {.u64 = kWakeupTag}};
   SW_CHECK(epoll_ctl(context_.epoll_descriptor, EPOLL_CTL_ADD, wakeup_descriptor_, &event) == 0);
 }
 
@@ -26,7 +33,7 @@ LoadWorker::~LoadWorker() {
 }
 
 void LoadWorker::AddVolume(size_t target_index, double share, ReadChecker& checker) {
-  volumes_.push_back(std::make_unique<VolumeDriver>(context_, target_index, share, checker));
+  volumes_.push_back(std::make_unique<VolumeDriver>(context_, volumes_.size(), target_index, share, checker));
   shares_.push_back(share);
   total_share_ += share;
 }
@@ -86,8 +93,9 @@ void LoadWorker::HandleEventsUntil(MonotonicTime deadline) {
   SW_CHECK(event_count >= 0 || errno == EINTR);
   bool has_task = false;
   for (int index = 0; index < event_count; ++index) {
-    if (auto* volume = static_cast<VolumeDriver*>(events[index].data.ptr)) {
-      volume->HandleEvents(events[index].events);
+    if (const uint64_t tag = events[index].data.u64; tag != kWakeupTag) {
+      const auto key = std::bit_cast<ConnectionKey>(tag);
+      volumes_[key.volume_index]->HandleEvents(key.connection_index, events[index].events);
     } else {
       has_task = true;
     }

@@ -24,6 +24,7 @@ void AddTrafficOptions(CLI::App& app, LoadConfig& config) {
   app.add_option("--rate", config.rate, "Requests per second over all volumes");
   app.add_flag("--closed-loop", config.is_closed_loop, "Keep --queue-depth requests in flight per volume");
   app.add_option("--queue-depth", config.queue_depth, "Requests in flight per volume; 16 in a closed loop");
+  app.add_option("--connections", config.connection_count, "Connections to the busiest volume");
   app.add_option("--threads", config.thread_count, "Worker threads");
   app.add_option("--seed", config.seed, "Random seed");
   app.add_option("--write-fraction", config.write_fraction, "Fraction of requests that write");

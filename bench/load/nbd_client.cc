@@ -18,17 +18,13 @@ bool HasUnreadData(int socket_descriptor) {
 
 }  // namespace
 
-NbdClient::NbdClient(const std::string& uri, int epoll_descriptor, void* epoll_tag)
+NbdClient::NbdClient(const std::string& uri, int epoll_descriptor, uint64_t epoll_tag)
     : epoll_descriptor_(epoll_descriptor), epoll_tag_(epoll_tag), handle_(nbd_create()) {
   SW_CHECK(handle_ != nullptr);
-  CheckResult(nbd_aio_connect_uri(handle_, uri.c_str()));
+  HandleResult(nbd_aio_connect_uri(handle_, uri.c_str()));
 }
 
 NbdClient::~NbdClient() { nbd_close(handle_); }
-
-bool NbdClient::IsReady() const {
-  return failure_.empty() && (nbd_aio_is_ready(handle_) || nbd_aio_is_processing(handle_));
-}
 
 uint64_t NbdClient::GetVolumeSize() const { return nbd_get_size(handle_); }
 
@@ -41,14 +37,14 @@ void NbdClient::Send(LoadRequest request) {
   switch (command.completion.request.operation) {
     case LoadOperation::kRead:
     case LoadOperation::kReadBack:
-      return CheckResult(nbd_aio_pread(handle_, data, length, offset, callback, 0));
+      return HandleResult(nbd_aio_pread(handle_, data, length, offset, callback, 0));
     case LoadOperation::kWrite:
     case LoadOperation::kPrefill:
-      return CheckResult(nbd_aio_pwrite(handle_, data, length, offset, callback, 0));
+      return HandleResult(nbd_aio_pwrite(handle_, data, length, offset, callback, 0));
     case LoadOperation::kWriteZeroes:
-      return CheckResult(nbd_aio_zero(handle_, length, offset, callback, 0));
+      return HandleResult(nbd_aio_zero(handle_, length, offset, callback, 0));
     case LoadOperation::kTrim:
-      return CheckResult(nbd_aio_trim(handle_, length, offset, callback, 0));
+      return HandleResult(nbd_aio_trim(handle_, length, offset, callback, 0));
   }
 }
 
@@ -59,23 +55,23 @@ int NbdClient::HandleCompletion(void* command, int* error_number) {
   return 1;  // Makes libnbd release the command.
 }
 
-void NbdClient::HandleEvents(uint32_t epoll_events) {
+std::vector<NbdClient::Completion> NbdClient::HandleEvents(uint32_t epoll_events) {
   const auto is_notifiable = [&](uint32_t event, unsigned direction) {
     return failure_.empty() && (epoll_events & (event | EPOLLHUP | EPOLLERR)) &&
            (nbd_aio_get_direction(handle_) & direction);
   };
   // A notification consumes one reply at most. One without data blocks libnbd's sending until the next reply.
   while (is_notifiable(EPOLLIN, LIBNBD_AIO_DIRECTION_READ)) {
-    CheckResult(nbd_aio_notify_read(handle_));
+    HandleResult(nbd_aio_notify_read(handle_));
     if (completed_commands_.size() == commands_.size() || !HasUnreadData(nbd_aio_get_fd(handle_))) break;
   }
-  if (is_notifiable(EPOLLOUT, LIBNBD_AIO_DIRECTION_WRITE)) CheckResult(nbd_aio_notify_write(handle_));
+  if (is_notifiable(EPOLLOUT, LIBNBD_AIO_DIRECTION_WRITE)) HandleResult(nbd_aio_notify_write(handle_));
+  return TakeCompletions();
 }
 
 void NbdClient::UpdateEpollRegistration() {
-  if (!failure_.empty()) return;
   const unsigned direction = nbd_aio_get_direction(handle_);
-  epoll_event event{.events = EPOLLERR, .data = {.ptr = epoll_tag_}};
+  epoll_event event{.events = EPOLLERR, .data = {.u64 = epoll_tag_}};
   if (direction & LIBNBD_AIO_DIRECTION_READ) event.events |= EPOLLIN;
   if (direction & LIBNBD_AIO_DIRECTION_WRITE) event.events |= EPOLLOUT;
   if (event.events == registered_events_) return;
@@ -105,12 +101,15 @@ std::vector<LoadRequest> NbdClient::Close() {
   return requests;
 }
 
-void NbdClient::CheckResult(int64_t result) {
+void NbdClient::HandleResult(int64_t result) {
   if (!failure_.empty()) return;
   if (result < 0) {
     failure_ = nbd_get_error();
   } else if (nbd_aio_is_dead(handle_) || nbd_aio_is_closed(handle_)) {
     failure_ = "the NBD server closed the connection";
+  } else {
+    has_connected_ = has_connected_ || nbd_aio_is_ready(handle_);
+    UpdateEpollRegistration();
   }
 }
 

@@ -18,24 +18,20 @@ class NbdClient {
     int error_number = 0;
   };
 
-  // Starts connecting. `epoll_tag` becomes the data.ptr of this connection's events.
-  NbdClient(const std::string& uri, int epoll_descriptor, void* epoll_tag);
+  // Starts connecting. `epoll_tag` becomes the data.u64 of this connection's events.
+  NbdClient(const std::string& uri, int epoll_descriptor, uint64_t epoll_tag);
   NbdClient(const NbdClient&) = delete;
   ~NbdClient();
 
-  bool IsReady() const;
+  bool IsReady() const { return has_connected_ && failure_.empty(); }
   // Non-empty once the connection has failed.
   const std::string& failure() const { return failure_; }
   // Requires IsReady().
   uint64_t GetVolumeSize() const;
 
   void Send(LoadRequest request);
-  void HandleEvents(uint32_t epoll_events);
-  // Must follow any sequence of Send and HandleEvents calls.
-  void UpdateEpollRegistration();
-
-  std::vector<Completion> TakeCompletions();
-  // Closes the connection and returns the requests that TakeCompletions has not returned, oldest first.
+  std::vector<Completion> HandleEvents(uint32_t epoll_events);
+  // Closes the connection and returns the requests that HandleEvents has not returned, oldest first.
   std::vector<LoadRequest> Close();
 
   size_t request_count() const { return commands_.size(); }
@@ -51,12 +47,16 @@ class NbdClient {
   };
 
   static int HandleCompletion(void* command, int* error_number);
-  void CheckResult(int64_t result);
+  // Follows every libnbd call that can change the connection's state.
+  void HandleResult(int64_t result);
+  void UpdateEpollRegistration();
+  std::vector<Completion> TakeCompletions();
 
   const int epoll_descriptor_;
-  void* const epoll_tag_;
+  const uint64_t epoll_tag_;
   nbd_handle* handle_;
   uint32_t registered_events_ = 0;
+  bool has_connected_ = false;
   std::string failure_;
   CommandList commands_;
   std::vector<CommandList::iterator> completed_commands_;

@@ -24,10 +24,14 @@ size_t CountActiveVolumes(const LoadConfig& config) {
 
 }  // namespace
 
+double GetVolumeWeight(const LoadConfig& config, size_t target_index) {
+  return config.is_closed_loop ? 1 : std::pow(target_index + 1, -config.volume_skew);
+}
+
 std::vector<double> ComputeVolumeShares(const LoadConfig& config) {
   std::vector<double> shares(config.targets.size());
   for (size_t index = 0; index < CountActiveVolumes(config); ++index) {
-    shares[index] = config.is_closed_loop ? 1 : std::pow(index + 1, -config.volume_skew);
+    shares[index] = GetVolumeWeight(config, index);
   }
   const double sum = std::accumulate(shares.begin(), shares.end(), 0.0);
   for (double& share : shares) share /= sum;

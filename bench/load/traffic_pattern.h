@@ -8,6 +8,8 @@
 
 namespace sidewinder {
 
+// Returns a target's rate relative to that of the busiest, unless it is idle.
+double GetVolumeWeight(const LoadConfig& config, size_t target_index);
 // Returns each target's fraction of the requests. The fractions sum to 1.
 std::vector<double> ComputeVolumeShares(const LoadConfig& config);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <system_error>
 
 namespace sidewinder {
@@ -13,22 +14,26 @@ constexpr uint64_t kMaxSweepLength = 256 * kKiB;
 
 }  // namespace
 
-VolumeDriver::VolumeDriver(WorkerContext& context, size_t target_index, double share, ReadChecker& checker)
+VolumeDriver::VolumeDriver(WorkerContext& context, uint32_t volume_index, size_t target_index, double share,
+                           ReadChecker& checker)
     : context_(context),
       target_(context.config.targets[target_index]),
       volume_tag_(ComputeVolumeTag(target_.name)),
+      volume_index_(volume_index),
+      connection_count_(
+          std::ceil(context.config.connection_count * GetVolumeWeight(context.config, target_index))),
       is_idle_(share == 0),
       checker_(checker),
       traffic_(context.config, target_index, share) {}
 
 uint64_t VolumeDriver::CountOutstandingRequests() const {
-  return backlog_.size() + resend_queue_.size() + (client_ ? client_->request_count() : 0);
+  return backlog_.size() + resend_queue_.size() + (client_ ? client_->CountRequests() : 0);
 }
 
 Duration VolumeDriver::GetMaxOutstandingAge() const {
   const MonotonicTime now = MonotonicTime::clock::now();
   if (!resend_queue_.empty()) return now - resend_queue_.front().due_time;
-  if (client_ && client_->request_count() > 0) return now - client_->oldest_request().due_time;
+  if (client_ && client_->CountRequests() > 0) return now - client_->GetOldestDueTime();
   return backlog_.empty() ? Duration::zero() : now - backlog_.front().due_time;
 }
 
@@ -41,10 +46,9 @@ void VolumeDriver::AddArrival(MonotonicTime due_time) {
   DispatchRequests();
 }
 
-void VolumeDriver::HandleEvents(uint32_t epoll_events) {
+void VolumeDriver::HandleEvents(uint32_t connection_index, uint32_t epoll_events) {
   if (!client_) return;
-  client_->HandleEvents(epoll_events);
-  for (auto& [request, error_number] : client_->TakeCompletions()) {
+  for (auto& [request, error_number] : client_->HandleEvents(connection_index, epoll_events)) {
     if (error_number != 0) {
       HandleError(std::move(request), error_number);
     } else if (request.IsRead()) {
@@ -58,7 +62,8 @@ void VolumeDriver::HandleEvents(uint32_t epoll_events) {
 
 void VolumeDriver::ConnectIfDisconnected() {
   if (client_) return;
-  client_ = std::make_unique<NbdClient>(target_.nbd_uri, context_.epoll_descriptor, this);
+  client_ = std::make_unique<NbdClientPool>(target_.nbd_uri, connection_count_, context_.epoll_descriptor,
+                                            volume_index_);
   DispatchRequests();
 }
 
@@ -67,7 +72,7 @@ void VolumeDriver::DispatchRequests() {
   if (!client_) return;
   const LoadConfig& config = context_.config;
   while (client_->IsReady()) {
-    const bool has_capacity = client_->request_count() < config.queue_depth + sweep_depth_;
+    const bool has_capacity = client_->CountRequests() < config.queue_depth + sweep_depth_;
     if (!resend_queue_.empty()) {
       SendAttempt(std::move(resend_queue_.front()));
       resend_queue_.pop_front();
@@ -82,8 +87,7 @@ void VolumeDriver::DispatchRequests() {
       break;
     }
   }
-  client_->UpdateEpollRegistration();
-  if (!client_->failure().empty()) Disconnect(client_->failure());
+  if (!client_->GetFailure().empty()) Disconnect(client_->GetFailure());
 }
 
 void VolumeDriver::StartSweep(LoadOperation operation) {

@@ -8,7 +8,7 @@
 #include "bench/load/history_writer.h"
 #include "bench/load/load_config.h"
 #include "bench/load/load_report.h"
-#include "bench/load/nbd_client.h"
+#include "bench/load/nbd_client_pool.h"
 #include "bench/load/traffic_pattern.h"
 
 namespace sidewinder {
@@ -27,7 +27,8 @@ struct WorkerContext {
 // Sends, resends, checks and times the requests of one volume. Used only by its worker's thread.
 class VolumeDriver {
  public:
-  VolumeDriver(WorkerContext& context, size_t target_index, double share, ReadChecker& checker);
+  VolumeDriver(WorkerContext& context, uint32_t volume_index, size_t target_index, double share,
+               ReadChecker& checker);
 
   const std::string& name() const { return target_.name; }
   bool is_connected() const { return is_connected_; }
@@ -37,7 +38,7 @@ class VolumeDriver {
   Duration GetMaxOutstandingAge() const;
 
   void AddArrival(MonotonicTime due_time);
-  void HandleEvents(uint32_t epoll_events);
+  void HandleEvents(uint32_t connection_index, uint32_t epoll_events);
   void ConnectIfDisconnected();
   // Sends as many requests as are due and fit the queue depth.
   void DispatchRequests();
@@ -69,11 +70,13 @@ class VolumeDriver {
   WorkerContext& context_;
   LoadTarget target_;
   const uint64_t volume_tag_;
+  const uint32_t volume_index_;  // Within the worker.
+  const uint32_t connection_count_;
   const bool is_idle_;
   ReadChecker& checker_;
   TrafficPattern traffic_;
 
-  std::unique_ptr<NbdClient> client_;  // Null between connection attempts.
+  std::unique_ptr<NbdClientPool> client_;  // Null between connection attempts.
   bool is_connected_ = false;
   bool is_takeover_expected_ = false;
   std::string last_connection_failure_;

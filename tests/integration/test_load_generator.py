@@ -27,7 +27,8 @@ class NbdServer:
         pid_file.unlink(missing_ok=True)
         self.process = subprocess.Popen([
             "qemu-nbd", "--persistent", "--discard=unmap", "--cache=unsafe", f"--socket={self.socket}",
-            f"--pid-file={pid_file}", "json:" + json.dumps({"driver": "raw", "file": block_device})])
+            "--shared=4", f"--pid-file={pid_file}",
+            "json:" + json.dumps({"driver": "raw", "file": block_device})])
         wait_until(pid_file.exists, "qemu-nbd listens")
 
     def stop(self):
@@ -44,9 +45,9 @@ def server(tmp_path_factory, exit_stack):
     return nbd_server
 
 
-@pytest.mark.parametrize("closed_loop", [False, True])
-def test_resends_after_server_restart(server, start_load, closed_loop):
-    load = start_load(server.volumes, closed_loop=closed_loop)
+@pytest.mark.parametrize("closed_loop, connections", [(False, 1), (True, 4)])
+def test_resends_after_server_restart(server, start_load, closed_loop, connections):
+    load = start_load(server.volumes, closed_loop=closed_loop, connections=connections)
     load.wait_for_writes(500)
     server.start()
     load.wait_for_writes(500)
