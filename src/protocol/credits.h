@@ -45,7 +45,7 @@ class Credits {
     uint64_t byte_count;
   };
   static constexpr std::array<Usage, kCreditClassCount> kLimits = {
-      {{2048, 32 * kMiB}, {1024, 16 * kMiB}, {256, 4 * kMiB}, {256, 0}}};
+      {{4096, 64 * kMiB}, {1024, 16 * kMiB}, {256, 4 * kMiB}, {256, 0}}};
 
   static size_t GetIndex(const FrameHeader& request) { return static_cast<size_t>(GetCreditClass(request)); }
   static uint64_t GetByteCount(const FrameHeader& request) {

@@ -133,7 +133,7 @@ TEST_F(StreamTest, RefusesInvalidRequestsAndStaysUsable) {
 
 TEST_F(StreamTest, ClosesAConnectionThatExceedsItsCredits) {
   server_.fault_disk().SetFault(FreezeFault{});
-  for (int index = 0; index < 2048; ++index) client_->SendRequest(MakeWriteRequest({0, kSectorSize}, 1));
+  for (int index = 0; index < 4096; ++index) client_->SendRequest(MakeWriteRequest({0, kSectorSize}, 1));
   server_.scheduler.RunFor(1s);
   EXPECT_FALSE(client_->IsClosed());
   client_->SendRequest(MakeWriteRequest({0, kSectorSize}, 1));
