@@ -1,0 +1,58 @@
+# Mass freeze and burst: first runs and bottlenecks
+
+These are single runs with TLS and disks on tmpfs, on 32 cores shared with other jobs (load average 70 to 330). The
+generator itself ran up to 945 ms late, so maxima are upper bounds. Current figures are in `docs/performance.md`.
+
+## Freezes
+
+400 volumes at 13,000 IOPS. No run had a wrong read or ejected a good replica.
+
+| Scenario | Hosts | Longest wait |
+| --- | --- | --- |
+| 60 s freeze | 400 | About 600 ms at the ejection; 1,011 ms 30 s later, in a run whose generator was up to 498 ms late |
+| 20 s freeze, control plane down | 27 | 584 ms |
+| 15 s freeze, survivors with the reference tails at 2× load | 27 | 1,058 ms |
+| Trickle; one hang in 1,000; writes frozen; reads frozen | 400 | 1,730; 1,730; 710; 449 ms |
+
+The 50 ms read target could not be judged: reads took 44 to 85 ms before any fault.
+
+Four 60 s outages run at once on the machine's one ext4 disk had waits of 5.2 to 5.5 s. The three timelines examined
+peak in the same wall-clock seconds, after their ejections, and I/O pressure was 93%, which points at the shared
+device. On tmpfs they took 405 to 909 ms, and a later single freeze on the disk took 868 ms.
+
+## The hottest volume limits the burst
+
+At 130,000 IOPS the busiest of 400 volumes takes 10,700, all on one disk per server. Scaled-down clusters hid this,
+because their hottest volume is smaller. It reproduces on two cores:
+
+```sh
+bench/burst.py --volumes 1 --hosts 1 --peer-servers 1 --disks-per-server 1 --rate 1070 --working-set 264M \
+  --load-threads 1 --writes 140000 --variants both-sides constant pauses
+```
+
+| Change, cumulative unless noted | Writes per variant | Reference tails | Constant 300 ms | Pauses |
+| --- | --- | --- | --- | --- |
+| Start: 1,024 requests per NBD connection | 70,000 | 8.3 s | 15.0 s | 8.2 s |
+| 8,192 requests per connection | 70,000 | 1.3 s | 4.8 s | |
+| 8,192 write credits instead of 2,048 (4,096 from here on) | 70,000 | 1.6 s | 6.2 s | 2.8 s |
+| Write-back cache of 512 MiB instead of 128 (reverted) | 70,000 | 2.1 s | 125 s | 4.4 s |
+| Write-back concurrency follows the outstanding writes | 140,000 | 5.5 s | 7.6 s | 5.7 s |
+| The generator uses 16 connections | 140,000 | 1.2 s | 4.5 s | 2.8 s |
+
+- Credits alone gained nothing, but 7,000 writes/s at 300 ms need 2,100.
+- The larger cache was a wrong guess that exposed a real defect. With the journal full, writers waited for a
+  checkpoint whose concurrency fell as the cache emptied, and nothing completed for 116 s. Write-back now runs at
+  full concurrency while a request waits for space.
+- Write-back was capped at 2,048 operations, or 6,800 a second at 300 ms. Lifting that showed no gain until the
+  generator's own limit was removed (`load-generator.md`).
+- In the last row the constant variant kept up for 15 s and then fell behind, at a load average of 180.
+
+## Other findings
+
+- Hedges were 18 to 33% of the reads under a constant 300 ms. Reads answered from memory kept the latency estimate
+  low, and the no-progress rule bypassed the budget. That rule now also requires a faster alternative. With it and
+  with prefilled volumes (not measured apart) they were 7.9%.
+- A request costs 310 to 400 µs of CPU over all processes at 16,000 IOPS on 50 hosts. In the hosts 65% is kernel
+  time, mostly wake-ups and loopback TCP. At that cost 130,000 IOPS need 40 cores. The one full-size attempt, on the
+  saturated machine, completed 40,000 IOPS and ejected replicas of the overloaded shared server.
+- A host has 48 threads on 32 cores, 32 of them gRPC's. 400 hosts use 19,000 of this machine's 32,768 pids.
