@@ -130,7 +130,7 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
       waiting_operations_.pop_front();
     }
     if (result >= 0 && !is_short) return operation->callback(absl::OkStatus());
-    operation->callback(absl::ErrnoToStatus(
+    operation->callback(MakeDiskError(
         result < 0 ? -result : EIO,
         fmt::format("{} of path={} offset={} length={}", kOpcodeNames[static_cast<int>(operation->opcode)],
                     file_.path.string(), operation->range.offset, operation->range.length)));
@@ -199,6 +199,12 @@ class FileDisk final : public Disk {
 
 std::unique_ptr<Disk> CreateFileDisk(UringEventLoop& loop, DiskFile file) {
   return std::make_unique<FileDisk>(loop, std::move(file));
+}
+
+absl::Status MakeDiskError(int error_number, std::string_view operation) {
+  const std::string message = fmt::format("{}: {}", operation, std::system_category().message(error_number));
+  if (error_number == ENOSPC || error_number == EDQUOT) return absl::ResourceExhaustedError(message);
+  return error_number == EOPNOTSUPP ? absl::UnimplementedError(message) : absl::InternalError(message);
 }
 
 }  // namespace sidewinder

@@ -16,4 +16,8 @@ namespace sidewinder {
 // metadata from a frozen device, so only disks on different threads are fully isolated.
 std::unique_ptr<Disk> CreateFileDisk(UringEventLoop& loop, DiskFile file);
 
+// Converts the errno of a failed operation. absl::ErrnoToStatus would report an offline device (ENODEV) as
+// NotFound, which means a blank disk to the store's callers, and a medium error (ENODATA) as a full disk.
+absl::Status MakeDiskError(int error_number, std::string_view operation);
+
 }  // namespace sidewinder

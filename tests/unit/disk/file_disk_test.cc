@@ -135,5 +135,12 @@ TEST_F(FrozenFileSystemTest, BlocksNeitherTheLoopNorAnotherDisk) {
   EXPECT_TRUE(loop.RunUntil([&] { return frozen_count == kManyWriteCount; }));
 }
 
+TEST(DiskErrorTest, DeviceErrorsMeanNeitherBlankNorFull) {
+  for (const int error_number : {EIO, ENODEV, ENXIO, ENOMEDIUM, ENODATA, ENOMEM}) {
+    EXPECT_TRUE(absl::IsInternal(MakeDiskError(error_number, "read"))) << "errno=" << error_number;
+  }
+  EXPECT_TRUE(absl::IsResourceExhausted(MakeDiskError(ENOSPC, "write")));
+}
+
 }  // namespace
 }  // namespace sidewinder
