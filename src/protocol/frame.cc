@@ -1,8 +1,9 @@
 #include "protocol/frame.h"
 
 #include <algorithm>
-#include <string_view>
+#include <functional>
 
+#include "absl/strings/ascii.h"
 #include "fmt/format.h"
 
 namespace sidewinder {
@@ -42,6 +43,14 @@ absl::Status ValidateRequestRange(const FrameHeader& header) {
   return absl::OkStatus();
 }
 
+// The result is ASCII, since it ends up in protobuf strings, and invalid UTF-8 makes a message unparsable.
+std::string GetErrorMessage(const Buffer& payload) {
+  constexpr size_t kMaxMessageSize = 256;
+  std::string message(payload.data(), payload.data() + std::min(payload.size(), kMaxMessageSize));
+  std::ranges::replace_if(message, std::not_fn(absl::ascii_isprint), '?');
+  return message;
+}
+
 }  // namespace
 
 absl::Status ValidateFrameHeader(const FrameHeader& header) {
@@ -66,9 +75,7 @@ absl::Status ValidateFrameHeader(const FrameHeader& header) {
 
 absl::Status GetReplyStatus(const Frame& reply) {
   if (reply.header.status == FrameStatus::kOk) return absl::OkStatus();
-  constexpr size_t kMaxMessageSize = 256;
-  const absl::string_view message(reinterpret_cast<const char*>(reply.payload.data()),
-                                  std::min(reply.payload.size(), kMaxMessageSize));
+  const std::string message = GetErrorMessage(reply.payload);
   switch (reply.header.status) {
     case FrameStatus::kNoSpace:
       return absl::ResourceExhaustedError(message);

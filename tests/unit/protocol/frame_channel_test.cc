@@ -71,5 +71,11 @@ TEST(RangeListTest, RoundTripsAndRefusesOverflow) {
   EXPECT_FALSE(DecodeRanges(range_list).ok());
 }
 
+TEST(ReplyStatusTest, ReplacesBytesThatAreNotPrintableAscii) {
+  constexpr uint8_t kPayload[] = {'a', '\n', 0xc3};
+  const Frame reply{{.status = FrameStatus::kIoError}, Buffer::CopyFrom(kPayload)};
+  EXPECT_EQ(GetReplyStatus(reply).message(), "a??");
+}
+
 }  // namespace
 }  // namespace sidewinder
