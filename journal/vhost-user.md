@@ -17,8 +17,10 @@ puts the guest's memory, which the guest can change at any time, into the host d
   32 MiB each time.
 - **A malformed descriptor chain stops its queue.** There may be no status byte to report an error in. An invalid request
   in a valid chain gets an error status.
-- **The guest is untrusted, QEMU is not.** Region sizes are checked against their files, but a front end that truncates
-  an unsealed file afterwards can crash the daemon with SIGBUS. Requiring seals would exclude hugetlbfs files.
+- **The guest is untrusted, QEMU is not.** Region sizes are checked against their files, and a SIGBUS handler stops
+  only the queues of a front end that truncates a file afterwards. Requiring seals instead would exclude hugetlbfs files,
+  and would not cover an exhausted pool of huge pages. A front end that clears `O_NONBLOCK` on its eventfds can still
+  block a data thread.
 
 ## What went wrong
 

@@ -51,13 +51,15 @@ absl::Status Driver::SendInflightRegion() {
               {inflight_region_.descriptors.at(0).get()});
 }
 
-absl::Status Driver::SendMemoryTable() {
+absl::Status Driver::SendMemoryTable(std::vector<MemoryRegion> regions, std::vector<int> descriptors) {
   constexpr uint64_t kBoundary = sizeof(DriverQueue::Layout) + kBlockSize;
-  std::string payload = EncodeValue(MemoryTableHeader{.region_count = 2});
-  for (const auto [offset, size] : {ByteRange{0, kBoundary}, {kBoundary, memory_.bytes.size() - kBoundary}})
-    payload += EncodeValue(
-        MemoryRegion{kGuestBaseAddress + offset, size, GetFrontendAddress(&memory_.bytes[offset]), offset});
-  return Send(MessageType::kSetMemoryTable, payload, {memory_file_.get(), memory_file_.get()});
+  for (const auto [offset, size] : {ByteRange{0, kBoundary}, {kBoundary, memory_.bytes.size() - kBoundary}}) {
+    regions.push_back({kGuestBaseAddress + offset, size, GetFrontendAddress(&memory_.bytes[offset]), offset});
+    descriptors.push_back(memory_file_.get());
+  }
+  std::string payload = EncodeValue(MemoryTableHeader{.region_count = static_cast<uint32_t>(regions.size())});
+  for (const MemoryRegion& region : regions) payload += EncodeValue(region);
+  return Send(MessageType::kSetMemoryTable, payload, std::move(descriptors));
 }
 
 absl::Status Driver::StartQueue(uint32_t queue_index) {

@@ -22,8 +22,8 @@ class Driver {
   DriverQueue& GetQueue(size_t queue_index) { return queues_[queue_index]; }
 
   // Describes guest memory as two adjacent regions, which meet inside the data buffer of slot 0 of queue 0 if
-  // that is larger than a page.
-  absl::Status SendMemoryTable();
+  // that is larger than a page. `regions` and their `descriptors` are sent in addition.
+  absl::Status SendMemoryTable(std::vector<MemoryRegion> regions = {}, std::vector<int> descriptors = {});
 
   absl::Status Send(MessageType type, const std::string& payload, std::vector<int> descriptors = {});
   absl::StatusOr<Message> ReceiveReply();

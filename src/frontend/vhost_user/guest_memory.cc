@@ -74,6 +74,10 @@ absl::StatusOr<void*> GuestMemory::TranslateFrontendRange(ByteRange range, size_
       "ring address={:#x} length={} is unaligned or outside guest memory", range.offset, range.length));
 }
 
+bool GuestMemory::HasFaulted() const {
+  return std::ranges::any_of(regions_, [](const auto& region) { return region.second.owner->HasFaulted(); });
+}
+
 void DirtyLog::MarkRange(ByteRange guest_range) const {
   constexpr uint64_t kPageSize = 4096;  // Fixed by the protocol.
   if (!is_enabled_) return;

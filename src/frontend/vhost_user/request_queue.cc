@@ -70,8 +70,9 @@ void RequestQueue::ProcessRequests() {
     const uint64_t output_size = chain.writable.size() - 1;
     batch_size += input.size();
     ++in_flight_count_;
+    const GuestMemory& memory = *chain.memory;
     device_.StartRequest(
-        input, output_size,
+        memory, input, output_size,
         scope_.Bind([this, chain = std::move(chain)](const absl::StatusOr<BufferList>& result) mutable {
           CompleteRequest(chain, result);
         }));
@@ -89,8 +90,9 @@ void RequestQueue::CompleteRequest(DescriptorChain& chain, const absl::StatusOr<
       offset += segment.bytes.size();
     }
   }
-  virtqueue_->CompleteRequest(chain.head_index, writable_size - chain.writable.size());
   --in_flight_count_;
+  if (chain.memory->HasFaulted()) return Fail(absl::DataLossError("an access to guest memory raised SIGBUS"));
+  virtqueue_->CompleteRequest(chain.head_index, writable_size - chain.writable.size());
   ScheduleNotification();
 }
 
@@ -111,7 +113,8 @@ void RequestQueue::Notify() {
 }
 
 void RequestQueue::Fail(const absl::Status& error) {
-  spdlog::warn("{} stops until the guest resets the device: {}", name_, std::string(error.message()));
+  if (!has_failed_)
+    spdlog::warn("{} stops until the guest resets the device: {}", name_, std::string(error.message()));
   has_failed_ = true;
   kick_watcher_.SetEnabled(false);
   ScheduleNotification();

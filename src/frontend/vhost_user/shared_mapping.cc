@@ -24,7 +24,7 @@ absl::StatusOr<SharedMapping> MapFileRegion(const FileDescriptor& file, FileRegi
   if (address == MAP_FAILED) return absl::ErrnoToStatus(errno, fmt::format("mmap of size={}", size));
   madvise(address, size, MADV_DONTDUMP);
   return SharedMapping{{static_cast<uint8_t*>(address) + (range.offset - file_offset), range.length},
-                       {address, [size](void* mapping) { munmap(mapping, size); }}};
+                       std::make_shared<GuardedMapping>(std::span(static_cast<uint8_t*>(address), size))};
 }
 
 absl::StatusOr<FileDescriptor> CreateSealedMemoryFile(uint64_t size) {

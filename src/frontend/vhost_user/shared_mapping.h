@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/types.h"
+#include "frontend/vhost_user/guarded_mapping.h"
 #include "frontend/vhost_user/vhost_user_protocol.h"
 #include "runtime/file_descriptor.h"
 
@@ -12,11 +13,10 @@ namespace sidewinder::vhost_user {
 // A part of a file that another process has mapped too. Stays mapped until the last copy is destroyed.
 struct SharedMapping {
   std::span<uint8_t> bytes;  // Page-aligned.
-  std::shared_ptr<void> owner;
+  std::shared_ptr<GuardedMapping> owner;
 };
 
-// Refuses a region that is not inside the file. The other process is trusted not to shrink the file
-// afterwards; QEMU's memory-backend-memfd is sealed against that.
+// Refuses a region that is not inside the file.
 absl::StatusOr<SharedMapping> MapFileRegion(const FileDescriptor& file, FileRegion region);
 
 // Returns a zero-filled anonymous file whose size cannot be changed.

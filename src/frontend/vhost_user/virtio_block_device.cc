@@ -91,7 +91,7 @@ absl::StatusOr<VirtioBlockDevice::Command> VirtioBlockDevice::ParseCommand(Guest
   return absl::UnimplementedError(fmt::format("unsupported request of type={}", header.type));
 }
 
-void VirtioBlockDevice::StartRequest(GuestBuffer& input, uint64_t output_size,
+void VirtioBlockDevice::StartRequest(const GuestMemory& memory, GuestBuffer& input, uint64_t output_size,
                                      ResultCallback<BufferList> callback) {
   const uint64_t byte_count = input.size() + output_size;
   ++request_count_;
@@ -113,15 +113,15 @@ void VirtioBlockDevice::StartRequest(GuestBuffer& input, uint64_t output_size,
   const absl::StatusOr<Command> command = ParseCommand(input, output_size);
   if (!command.ok()) return post_result(command.status());
   const ByteRange range = command->range;
+  // The only copy: every replica gets these bytes even if the guest changes its pages.
+  Buffer data = Buffer::Allocate(command->type == VIRTIO_BLK_T_OUT ? range.length : 0);
+  input.CopyTo(data.span());
+  if (memory.HasFaulted()) return post_result(absl::DataLossError("guest memory is inaccessible"));
   switch (command->type) {
     case VIRTIO_BLK_T_IN:
       return device_.Read(range, std::move(finish));
-    case VIRTIO_BLK_T_OUT: {
-      // The only copy: every replica gets these bytes even if the guest changes its pages.
-      Buffer data = Buffer::Allocate(range.length);
-      input.CopyTo(data.span());
+    case VIRTIO_BLK_T_OUT:
       return device_.Write(range.offset, std::move(data), create_status_callback());
-    }
     case VIRTIO_BLK_T_WRITE_ZEROES:
       return device_.WriteZeroes(range, create_status_callback());
     case VIRTIO_BLK_T_GET_ID:

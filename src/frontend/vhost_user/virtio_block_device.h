@@ -27,10 +27,11 @@ class VirtioBlockDevice {
 
   bool CanStartRequest() const;
 
-  // Copies `input` before it returns, and never accesses guest memory afterwards. `output_size` excludes the
+  // Copies `input` before it returns, and never accesses its `memory` afterwards. `output_size` excludes the
   // status byte. `callback` receives at most `output_size` bytes, or Unimplemented for an unsupported
   // request.
-  void StartRequest(GuestBuffer& input, uint64_t output_size, ResultCallback<BufferList> callback);
+  void StartRequest(const GuestMemory& memory, GuestBuffer& input, uint64_t output_size,
+                    ResultCallback<BufferList> callback);
 
  private:
   struct Command {

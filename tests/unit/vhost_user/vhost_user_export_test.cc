@@ -1,6 +1,7 @@
 #include "frontend/vhost_user/vhost_user_export.h"
 
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include "bench/vhost_driver/driver.h"
@@ -250,6 +251,32 @@ TEST_F(VhostUserExportTest, RefusesARegionThatExceedsItsFile) {
       EncodeValue(MemoryTableHeader{.region_count = 1}) + EncodeValue(MemoryRegion{.size = kMiB});
   ASSERT_TRUE(driver_.Send(MessageType::kSetMemoryTable, table, {file.get()}).ok());
   EXPECT_TRUE(absl::IsUnavailable(driver_.ReceiveReply().status()));
+}
+
+// Gives the request in slot 0 a data buffer in a file that is truncated after the export has mapped it.
+class TruncatedMemoryTest : public VhostUserExportTest {
+ protected:
+  void AddRequest(uint32_t type) {
+    const FileDescriptor file(memfd_create("unsealed", MFD_CLOEXEC));
+    ASSERT_EQ(ftruncate(file.get(), kDataSize), 0);
+    ASSERT_TRUE(driver_.SendMemoryTable({{.guest_address = 0, .size = kDataSize}}, {file.get()}).ok());
+    WaitForExport();
+    ASSERT_EQ(ftruncate(file.get(), kBlockSize), 0);
+    queue_.AddRequest(0, type, 0, kDataSize);
+    queue_.layout().requests[0].descriptors[1].addr = 0;
+  }
+};
+
+TEST_F(TruncatedMemoryTest, WriteDoesNotReachTheDevice) {
+  AddRequest(VIRTIO_BLK_T_OUT);
+  EXPECT_EQ(TakeDeviceRequests(0).size(), 0);
+}
+
+TEST_F(TruncatedMemoryTest, ReadIsNotReportedAsComplete) {
+  AddRequest(VIRTIO_BLK_T_IN);
+  Complete(TakeDeviceRequests(1)[0]);
+  WaitForExport();
+  EXPECT_EQ(queue_.TakeCompletion(), std::nullopt);
 }
 
 // The parameter corrupts the request in slot 0.

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <atomic>
+#include <csignal>
+#include <cstdint>
+#include <span>
+
+namespace sidewinder::vhost_user {
+
+// Owns the mapping of a file that another process controls. An access raises SIGBUS if that process has
+// truncated the file, or if its file system has no free page. The signal handler then replaces the whole
+// mapping with private zero pages, so that the access succeeds and only this guest is affected.
+class GuardedMapping {
+ public:
+  // `bytes` is the result of one mmap call.
+  explicit GuardedMapping(std::span<uint8_t> bytes);
+  GuardedMapping(const GuardedMapping&) = delete;
+  GuardedMapping& operator=(const GuardedMapping&) = delete;
+  ~GuardedMapping();
+
+  // If false, every earlier access reached the file.
+  bool HasFaulted() const {
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    return has_faulted_;
+  }
+
+ private:
+  static void HandleBusError(int signal_number, siginfo_t* information, void* context);
+  bool ReplaceWithZeroPages();
+
+  const std::span<uint8_t> bytes_;
+  std::atomic<bool> has_faulted_ = false;
+};
+
+}  // namespace sidewinder::vhost_user
