@@ -28,6 +28,19 @@ Buffer MergeSectors(const Buffer& older, const Buffer& newer, uint8_t newer_mask
   return merged;
 }
 
+// Writes one run of sectors at a time, and stops at the first error.
+void WriteCachedSectors(Disk& disk, CachedBlock block, StatusCallback callback) {
+  ByteRange last_run;
+  ForEachBitRun(block.sector_mask, kSectorSize, [&](ByteRange run) { last_run = run; });
+  block.sector_mask &= ~GetRangeMask(last_run, kSectorSize);
+  disk.Write(block.offset + last_run.offset, {block.data.Slice(last_run.offset, last_run.length)},
+             Durability::kVolatile, TrafficClass::kMetadata,
+             [&disk, block, callback = std::move(callback)](absl::Status status) mutable {
+               if (!status.ok() || block.sector_mask == 0) return callback(std::move(status));
+               WriteCachedSectors(disk, std::move(block), std::move(callback));
+             });
+}
+
 uint64_t GetBlockBit(uint64_t offset) { return GetRangeMask({offset, kBlockSize}, kBlockSize); }
 
 }  // namespace
@@ -180,22 +193,34 @@ void WriteBackCache::WriteBackBlock(uint64_t offset) {
 }
 
 void WriteBackCache::ReadMissingSectors(uint64_t offset) {
-  auto merge_result = [this, offset](const absl::StatusOr<Buffer>& result) {
-    Block& block = blocks_.at(offset);
-    // A later write or discard of the whole block ends the retries, so it repairs an unreadable sector.
-    if (!block.is_dirty || block.sector_mask == CachedBlock::kAllSectors) return absl::OkStatus();
-    if (!result.ok()) return result.status();
-    block.data =
-        MergeSectors(*result, block.data, std::exchange(block.sector_mask, CachedBlock::kAllSectors));
-    return absl::OkStatus();
-  };
-  auto read_block = [offset, merge_result](Disk& disk, StatusCallback done) {
+  auto read_block = [this, offset](Disk& disk, StatusCallback done) {
     disk.Read({offset, kBlockSize}, TrafficClass::kMetadata,
-              [merge_result, done = std::move(done)](absl::StatusOr<Buffer> result) mutable {
-                done(merge_result(result));
+              [this, offset, &disk, done = std::move(done)](absl::StatusOr<Buffer> data) mutable {
+                HandleMissingSectors(disk, offset, data, std::move(done));
               });
   };
   disk_.Run(read_block, RunOnSuccess([this, offset] { FinishOperation({offset, kBlockSize}); }));
+}
+
+void WriteBackCache::HandleMissingSectors(Disk& disk, uint64_t offset, const absl::StatusOr<Buffer>& data,
+                                          StatusCallback done) {
+  Block& block = blocks_.at(offset);
+  // A later write or discard of the whole block ends the retries, so it repairs an unreadable sector.
+  if (!block.is_dirty || block.sector_mask == CachedBlock::kAllSectors) return done(absl::OkStatus());
+  if (data.ok()) {
+    block.data = MergeSectors(*data, block.data, std::exchange(block.sector_mask, CachedBlock::kAllSectors));
+    return done(absl::OkStatus());
+  }
+  if (disk.GetSectorSize() != kSectorSize) return done(data.status());
+  // No checkpoint or mount can finish while the block is dirty, so the cached sectors are written alone.
+  const CachedBlock written{offset, block.data, block.sector_mask};
+  WriteCachedSectors(disk, written, [this, written, done = std::move(done)](absl::Status status) mutable {
+    Block& current = blocks_.at(written.offset);
+    const bool is_unchanged =
+        current.data.data() == written.data.data() && current.sector_mask == written.sector_mask;
+    if (status.ok() && is_unchanged) current.is_dirty = false;
+    done(std::move(status));
+  });
 }
 
 // Writes the block at `offset` together with its neighbours in `candidate_mask` that are ready too.

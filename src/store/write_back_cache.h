@@ -84,6 +84,8 @@ class WriteBackCache {
   size_t GetConcurrency() const;
   void WriteBackBlock(uint64_t offset);
   void ReadMissingSectors(uint64_t offset);
+  void HandleMissingSectors(Disk& disk, uint64_t offset, const absl::StatusOr<Buffer>& data,
+                            StatusCallback done);
   void WriteRun(uint64_t offset, uint64_t candidate_mask);
   void FinishOperation(ByteRange range);
 

@@ -295,5 +295,25 @@ TEST_F(SmallStoreTest, CheckpointHoldsTheMaximumOfReplicasAndIntent) {
   EXPECT_THAT(store->GetIntentRanges(100), ElementsAre(ByteRange{0, kMaxVolumeSize}));
 }
 
+TEST_F(StoreTest, UnreadableBlockUnderSectorWritesDoesNotPreventAMount) {
+  ASSERT_TRUE(Write(kReplica, 0, CreateFilledBuffer(kBlockSize, 1)).ok());
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  for (const uint64_t sector : {1, 5}) {
+    ASSERT_TRUE(Write(kReplica, sector * kSectorSize, CreateFilledBuffer(kSectorSize, 2)).ok());
+  }
+  Crash(/*loses_power=*/true);
+  disk->options().should_fail = [](const SimulatedDiskOperation& operation) {
+    return operation.kind == Kind::kRead && operation.range.offset == ChooseLayout(kTiB).GetExtentOffset(0);
+  };
+  ASSERT_TRUE(Mount().ok());
+  EXPECT_FALSE(Read(kReplica, {0, kBlockSize}).ok());
+
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  for (uint64_t sector = 0; sector < kBlockSize / kSectorSize; ++sector) {
+    EXPECT_TRUE(
+        IsFilledWith(kReplica, {sector * kSectorSize, kSectorSize}, sector == 1 || sector == 5 ? 2 : 1));
+  }
+}
+
 }  // namespace
 }  // namespace sidewinder
