@@ -31,4 +31,4 @@ Volatile writes do not count, since a controller's cache can accept them in a fr
 
 ## Cost
 
-An idle disk that freezes or dies is not noticed until something uses it.
+These rules alone never notice an idle disk that freezes or dies, so the daemon also polls each disk every 5 s.

@@ -8,8 +8,8 @@ a file, or a submission for which the file system reads its own metadata, can st
 ## Choice
 
 Each disk has its own thread and ring, and is opened on that thread. A pool of threads with several disks each was not
-built: it would batch better, but one blocked call would then stop the other disks of that thread. An idle disk sets no
-timer, so its thread wakes only for reports.
+built: it would batch better, but one blocked call would then stop the other disks of that thread. An idle disk's thread
+wakes only for reports and for a probe every 5 s.
 
 Nothing waits for a disk's thread without a deadline:
 

@@ -47,9 +47,13 @@ void DiskProber::HandleOperationStart() {
   if (!timer_.IsPending()) timer_.Start(probe_interval_, [this] { SendDueProbes(); });
 }
 
-pb::ProgressReply DiskProber::PollProgress() {
+void DiskProber::ProbeIfIdle() {
   for (const ProbeState& state : states_) ExtendDemand(state.kind);
   SendDueProbes();
+}
+
+pb::ProgressReply DiskProber::PollProgress() {
+  ProbeIfIdle();
 
   const MonotonicTime current_time = loop_.GetTime();
   pb::ProgressReply reply;

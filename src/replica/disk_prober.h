@@ -22,6 +22,8 @@ class DiskProber {
   // Must be called whenever a device operation starts.
   void HandleOperationStart();
 
+  // Probes the disk, unless it completes operations anyway.
+  void ProbeIfIdle();
   // Answers a host's poll, and keeps the answer current for the next one.
   pb::ProgressReply PollProgress();
 

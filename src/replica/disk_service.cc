@@ -68,6 +68,10 @@ class DiskServiceImpl final : public DiskService {
     return replicas;
   }
 
+  void ProbeIfIdle() override {
+    if (IsMounted()) mounted_->prober.ProbeIfIdle();
+  }
+
   void AcceptConnection(DiskId disk_id, std::unique_ptr<Connection> connection) override {
     if (IsMounted() && disk_id == GetDiskId()) {
       connections_.AddConnection(std::make_unique<DiskConnection>(std::move(connection), *mounted_));

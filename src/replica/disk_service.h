@@ -34,6 +34,8 @@ class DiskService {
   // Sets every field except `path`.
   virtual pb::DiskReport GetReport() const = 0;
   virtual std::vector<pb::StoredReplica> ListReplicas() const = 0;
+  // Makes later reports show whether an idle disk has stalled or failed. Has no effect before the mount.
+  virtual void ProbeIfIdle() = 0;
 
   // Takes a stream or control connection for `disk_id`. If that is not this disk's id, requests are answered
   // with kUnavailable while some disk of the group is not mounted, and with kNotFound otherwise.

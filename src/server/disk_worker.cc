@@ -10,6 +10,13 @@ namespace {
 
 constexpr uint32_t kMaxWaitingTaskCount = 4096;
 constexpr Duration kThreadStallDuration = 1s;
+constexpr Duration kMountRetryInterval = 5s;
+constexpr Duration kIdleProbeInterval = 5s;
+
+// Such a disk is not tried again: an operator may be restoring it, and a partial copy must not be mounted.
+bool IsContentRefused(const absl::Status& mount_status) {
+  return absl::IsDataLoss(mount_status) || absl::IsFailedPrecondition(mount_status);
+}
 
 absl::Status CreateDiskFile(const std::filesystem::path& path, uint64_t size) {
   std::error_code error;
@@ -29,20 +36,14 @@ DiskWorker::DiskWorker(const ServerConfig& config, uint32_t disk_index, std::uni
       thread_(std::move(thread)) {}
 
 void DiskWorker::StartMount(DiskGroup& group) {
-  thread_->Post([this, &group] {
-    if (const absl::Status status = OpenDisk(); !status.ok()) return HandleMountResult(status);
-    DiskServiceOptions options{config_.node.name, disk_index_, config_.disk_bandwidth_bytes_per_second,
-                               [this] { HandleStateChange(); }};
-    resources_.service = StartDiskService(resources_.loop, *resources_.disk, group, std::move(options),
-                                          std::bind_front(&DiskWorker::HandleMountResult, this));
-  });
+  thread_->Post([this, &group] { MountDisk(group); });
 }
 
 void DiskWorker::Stop() {
   thread_->Call([this] {
     is_stopped_ = true;
-    resources_.service.reset();
-    resources_.disk.reset();
+    timer_.Cancel();
+    CloseDisk();
   });
 }
 
@@ -90,6 +91,22 @@ std::optional<absl::Status> DiskWorker::GetMountResult() const {
   return mount_result_;
 }
 
+void DiskWorker::MountDisk(DiskGroup& group) {
+  if (const absl::Status status = OpenDisk(); !status.ok()) {
+    PublishMountResult(status);
+    return ScheduleMountRetry(group);
+  }
+  DiskServiceOptions options{config_.node.name, disk_index_, config_.disk_bandwidth_bytes_per_second,
+                             [this] { HandleStateChange(); }};
+  const auto handle_result = [this, &group](const absl::Status& status) {
+    PublishMountResult(status);
+    if (status.ok()) return ScheduleIdleProbe();
+    if (!IsContentRefused(status)) ScheduleMountRetry(group);
+  };
+  resources_.service =
+      StartDiskService(resources_.loop, *resources_.disk, group, std::move(options), handle_result);
+}
+
 absl::Status DiskWorker::OpenDisk() {
   if (config_.create_disk_size != 0) {
     SW_RETURN_IF_ERROR(CreateDiskFile(GetPath(), config_.create_disk_size));
@@ -106,7 +123,28 @@ absl::Status DiskWorker::OpenDisk() {
   return absl::OkStatus();
 }
 
-void DiskWorker::HandleMountResult(const absl::Status& status) {
+void DiskWorker::CloseDisk() {
+  resources_.service.reset();
+  resources_.fault_disk = nullptr;
+  resources_.disk.reset();
+}
+
+void DiskWorker::ScheduleMountRetry(DiskGroup& group) {
+  timer_.Start(kMountRetryInterval, [this, &group] {
+    CloseDisk();
+    MountDisk(group);
+  });
+}
+
+void DiskWorker::ScheduleIdleProbe() {
+  timer_.Start(kIdleProbeInterval, [this] {
+    resources_.service->ProbeIfIdle();
+    ScheduleIdleProbe();
+  });
+}
+
+void DiskWorker::PublishMountResult(const absl::Status& status) {
+  if (GetMountResult() == status) return;
   if (status.ok()) {
     spdlog::info("disk {} ({}) is mounted with disk_id={:016x}", disk_index_, GetPath().string(),
                  resources_.service->GetDiskId());

@@ -28,6 +28,7 @@ class DiskWorker {
   DiskWorker(const ServerConfig& config, uint32_t disk_index, std::unique_ptr<LoopThread> thread,
              std::function<void()> state_change_handler);
 
+  // Repeats the mount while the disk cannot be opened or has I/O errors.
   void StartMount(DiskGroup& group);
   // Closes the disk and its connections, and drops later tasks. Must precede destruction.
   void Stop();
@@ -46,8 +47,12 @@ class DiskWorker {
 
  private:
   const std::filesystem::path& GetPath() const { return config_.disk_paths[disk_index_]; }
+  void MountDisk(DiskGroup& group);
   absl::Status OpenDisk();
-  void HandleMountResult(const absl::Status& status);
+  void CloseDisk();
+  void ScheduleMountRetry(DiskGroup& group);
+  void ScheduleIdleProbe();
+  void PublishMountResult(const absl::Status& status);
   void HandleStateChange();
   void UpdateSnapshot();
 
@@ -63,8 +68,9 @@ class DiskWorker {
   std::optional<MonotonicTime> snapshot_request_time_;
   std::optional<absl::Status> mount_result_;
 
-  Resources resources_;      // Used only on the thread.
-  bool is_stopped_ = false;  // Used only on the thread.
+  Resources resources_;           // Used only on the thread.
+  Timer timer_{resources_.loop};  // For the next mount or idle probe. Used only on the thread.
+  bool is_stopped_ = false;       // Used only on the thread.
   const std::unique_ptr<LoopThread> thread_;
 };
 
