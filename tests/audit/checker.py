@@ -15,6 +15,12 @@ WAIT_LIMIT = 2.0
 BACKGROUND_FRACTION = 0.2
 # An ejection may follow the end of its cause by one request's wait.
 EJECTION_DELAY = WAIT_LIMIT
+# The kinds of fault that explain an error, by its number and by whether the request is a read.
+ERROR_CAUSES = {
+    (errno.ENOSPC, False): {"full_disk"},
+    (errno.EIO, False): {"fail", "fail_randomly"},
+    (errno.EIO, True): {"fail", "fail_randomly", "fail_reads"},
+}
 
 
 def measure_healthy_wait(history, wait):
@@ -40,14 +46,15 @@ def check_wait_limit(history):
 
 
 def check_errors(history):
-    """Allows an error only from a full disk, or from a host that has lost the volume."""
+    """Allows an error only if the disks of all in-sync replicas return it, or the host is fenced."""
     for request in history.requests:
         if request.error in (0, DISCONNECTED):
             continue
-        is_full = request.error == errno.ENOSPC and request.operation != "read" and any(
-            fault.kind == "full_disk" for fault in history.list_faults(request.start, request.end))
-        samples = history.list_enclosing_samples(request.start, request.end)
-        if not is_full and all(sample.host == request.host for sample in samples):
+        faults = history.list_faults(request.start, request.end)
+        causes = ERROR_CAUSES.get((request.error, request.operation == "read"), ())
+        failing = {server for fault in faults if fault.kind in causes for server in fault.targets}
+        if all(sample.host == request.host and not failing.issuperset(get_in_sync_replicas(sample).values())
+               for sample in history.list_enclosing_samples(request.start, request.end)):
             yield f"a {request.operation} on {request.host} got error {request.error} at {request.end:.3f}"
 
 

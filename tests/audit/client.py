@@ -105,9 +105,13 @@ class RecordingClient:
             await self._send_until_answered(operation, sector, count, due)
 
     async def _send_until_answered(self, operation, sector, count, due):
-        """Repeats the request after a reconnect, as QEMU does. The wait counts from `due`."""
+        """Repeats the request after a reconnect, as QEMU does. The wait counts from `due`.
+
+        Most repeats only read the range, since writing it again would hide replicas that differ.
+        """
         try:
             while await self._connected.wait() and await self._send(operation, sector, count) == DISCONNECTED:
+                operation = operation if self._random.random() < 0.25 else "read"
                 await asyncio.sleep(0.01)
         finally:
             if time.time() - due > 0.25:

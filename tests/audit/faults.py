@@ -28,6 +28,7 @@ DISK_FAULTS = {
     "very_slow": ["slow", "--median", "1500ms", "--p99", "3s", "--max", "3s"],
     "slow": ["slow", "--median", "20ms", "--p99", "300ms", "--max", "900ms"],
 }
+CRASHES = ("kill", "power-loss")
 MEBIBYTE = 1 << 20
 
 
@@ -87,10 +88,10 @@ class FaultDriver:
             for server in servers:
                 self._cli.retry_command("fault", "clear", server)
 
-    def _try_command(self, *arguments):
+    def _try_command(self, *arguments, timeout=60):
         """Runs an operator's command that the product may refuse in the present state."""
         try:
-            self._cli.run_command(*arguments)
+            self._cli.run_command(*arguments, timeout=timeout)
         except CommandError as error:
             print(f"  refused: {error}", flush=True)
 
@@ -107,11 +108,12 @@ class FaultDriver:
             size = self._get_volume(name)["size_bytes"] + added_bytes
             self._cli.retry_command("volume", "resize", name, "--size", size)
 
-    def _take_over_volumes(self):
+    def _take_over_volumes(self, timeout=60):
         """Attaches half of the volumes to the second host."""
         def take_over_volume(name):
             with self._record_fault("attach", name):
-                self._try_command("volume", "attach", name, "--host", self._hosts[1], "--takeover")
+                self._try_command("volume", "attach", name, "--host", self._hosts[1], "--takeover",
+                                  timeout=timeout)
 
         with ThreadPoolExecutor() as executor:
             list(executor.map(take_over_volume, self._volumes[::2]))
@@ -155,6 +157,17 @@ class FaultDriver:
             self._grow_volumes(self._volumes[:2], MEBIBYTE)
             self._sleep_randomly(0, 2)
 
+    def run_background_saturation_scenario(self):
+        self._cli.wait_until_healthy()
+        deadline = time.monotonic() + 8
+
+        def scrub_repeatedly(name):
+            while time.monotonic() < deadline:
+                self._cli.retry_command("volume", "scrub", name)
+
+        with ThreadPoolExecutor(len(self._volumes)) as executor:
+            list(executor.map(scrub_repeatedly, self._volumes))
+
     def run_takeover_scenario(self):
         self._take_over_volumes()
 
@@ -178,7 +191,7 @@ class LocalFaultDriver(FaultDriver):
         self._cli.run_command("cluster", "resume" if kind == "pause" else "start", *nodes)
         self._record.append(kind=kind, targets=nodes, start=start, end=time.time())
 
-    def _restart_nodes(self, *nodes, kinds=("kill", "power-loss")):
+    def _restart_nodes(self, *nodes, kinds=CRASHES):
         with self._interrupt_nodes(*nodes, kinds=kinds):
             pass
 
@@ -194,6 +207,22 @@ class LocalFaultDriver(FaultDriver):
     def run_server_outage_scenario(self):
         with self._interrupt_nodes(self._servers[0]):
             self._sleep_randomly()
+
+    def run_silence_while_slow_scenario(self):
+        with self._inject_disk_fault("slow", *self._servers):
+            self._sleep_randomly()
+            with self._interrupt_nodes(self._servers[0], kinds=["pause"]):
+                self._sleep_randomly()
+
+    def run_host_crash_while_slow_scenario(self):
+        """A server stalls while the hosts still reconcile their replicas."""
+        with self._inject_disk_fault("slow", *self._servers):
+            self._sleep_randomly(1, 2)
+            self._restart_nodes(*self._hosts, kinds=["kill"])
+            self._sleep_randomly(0, 2)
+            with self._random.choice([self._interrupt_nodes(self._servers[0], kinds=["pause"]),
+                                      self._inject_disk_fault("freeze", self._servers[0])]):
+                self._sleep_randomly()
 
     def run_host_outage_scenario(self):
         with self._interrupt_nodes(self._hosts[0]):
@@ -220,6 +249,25 @@ class LocalFaultDriver(FaultDriver):
             self._sleep_randomly(0, 2)
             self._take_over_volumes()
             self._sleep_randomly()
+
+    def run_split_takeover_scenario(self):
+        """The new host reaches only a server whose ejection etcd has not heard of."""
+        with self._partition_nodes(self._hosts[:1], self._control_nodes + self._servers[:1]):
+            self._sleep_randomly(2, 3)
+            with self._partition_nodes(self._hosts[1:], self._servers[1:]):
+                self._take_over_volumes(timeout=4)
+                self._sleep_randomly(1, 2)
+
+    def run_diverged_replicas_scenario(self):
+        """The hosts crash when their last writes have reached one replica only, before an ejection."""
+        for _ in range(3):
+            self._cli.wait_until_healthy()
+            with contextlib.ExitStack() as host_outage:
+                with self._interrupt_nodes(self._random.choice(self._servers), kinds=["kill"]):
+                    host_outage.enter_context(self._interrupt_nodes(*self._hosts, kinds=CRASHES))
+                self._sleep_randomly(0, 1)
+            self._sleep_randomly(1, 2)
+        record_scrubs(self._cli, self._record_directory)
 
     def run_paused_takeover_scenario(self):
         with self._interrupt_nodes(self._hosts[0], kinds=["pause", "kill"]):

@@ -10,6 +10,9 @@ from .record import read_entries
 BENIGN_FAULTS = {"slow"}
 # Seconds for which a fault outlasts its command: delayed operations, and TCP's retransmission back-off.
 RESIDUAL_SECONDS = {"very_slow": 3, "packet_loss": 1}
+# A control plane that returns grants nothing until etcd has a leader (2 s), the controller has waited for
+# evidence of a restore (2 s), and the host has sent its next heartbeat (1 s).
+CONTROL_STARTUP_SECONDS = 5
 
 
 def is_control_node(name):
@@ -81,7 +84,8 @@ class VolumeHistory:
         if not samples or host in impaired or any(sample.host != host for sample in samples):
             return set()
         servers = {replica.server for sample in samples for replica in sample.replicas}
-        if is_attaching and any(node in servers or is_control_node(node) for node in impaired):
+        recently_impaired = self.list_impaired_nodes(host, time - CONTROL_STARTUP_SECONDS, time)
+        if is_attaching and (servers & impaired or any(map(is_control_node, recently_impaired))):
             return set()
         return servers.intersection(*(get_in_sync_replicas(sample).values() for sample in samples)) - impaired
 

@@ -15,7 +15,6 @@ class NbdConnection:
     """Methods raise OSError or EOFError when the connection is lost."""
 
     def __init__(self):
-        self.is_open = False
         self._cookies = itertools.count()
         self._pending = {}
 
@@ -26,12 +25,11 @@ class NbdConnection:
         self._writer.write(struct.pack(">I8sII", CLIENT_FLAGS, b"IHAVEOPT", OPTION_EXPORT_NAME,
                                        len(export_name)) + export_name.encode())
         self.size, _ = struct.unpack(">QH", await self._reader.readexactly(10))
-        self.is_open = True
         self.receive_task = asyncio.create_task(self._receive_replies())
 
     async def send_request(self, operation, offset, length, payload=b""):
         """Returns the reply's error number and data."""
-        if not self.is_open:
+        if self._writer.is_closing():
             raise ConnectionResetError()
         cookie = next(self._cookies)
         reply = asyncio.get_running_loop().create_future()
@@ -55,5 +53,4 @@ class NbdConnection:
                 if not reply.cancelled():
                     reply.set_exception(ConnectionResetError())
         finally:
-            self.is_open = False
             self._writer.close()

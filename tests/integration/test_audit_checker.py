@@ -27,6 +27,10 @@ class ExampleRecord:
         self.add_fault("not_running", "server0", 10, 20)
         self.add_fault("not_running", "server1", 19, 25)
         self.add_fault("slow", "server1", 34, 39)
+        self.add_fault("fail", "server1", 5, 6)
+        self.add_fault("fail", "server1", 16, 17)
+        self.add_request("read", 16.5, 2, error=5)
+        self.add_fault("power-loss", "host0", 0, 0.1)
         self.volumes = [
             dict(name="vol0", host="host0", start=time, end=time + 0.01, ejection_count=int(time >= 11),
                  replicas=[dict(replica_id=index, server=f"server{index}", state="in_sync", retiring=False)
@@ -69,6 +73,7 @@ PLANTED_VIOLATIONS = {
     "wait_limit/degraded": lambda record: record.add_request("read", 12, 2, duration=2.01),
     "wait_limit/after_the_survivor_returns": lambda record: record.add_request("read", 24, 2, duration=3.2),
     "errors/all_copies_stalled": lambda record: record.add_request("read", 19.5, 2, error=5),
+    "errors/one_copy_works": lambda record: record.add_request("read", 5.5, 1, error=5),
     "errors/disk_not_full": lambda record: record.add_request("write", 3, 3, error=28),
     "last_copy/ejected": lambda record: record.mark_stale(1, [21]),
     "false_ejection/slow_replica": lambda record: record.mark_stale(1, [36]),
