@@ -2,25 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
-#include <random>
-
+#include "base/status_macros.h"
 #include "proto/node.grpc.pb.h"
 #include "service/failover_client.h"
+#include "service/heartbeat_loop.h"
 
 namespace sidewinder {
 namespace {
 
 constexpr Duration kCallTimeout = 2s;
-constexpr Duration kMinHeartbeatSpacing = 20ms;  // Merges the status changes of many volumes.
-constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr size_t kMaxEventsPerCall = 100;
-
-void SleepUnlessStopped(Duration duration, const std::stop_token& stop_token) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
-}
 
 }  // namespace
 
@@ -30,29 +22,14 @@ HostHeartbeatSender::HostHeartbeatSender(const HostContext& context, AttachmentR
       thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}
 
 void HostHeartbeatSender::RunLoop(const std::stop_token& stop_token) {
-  std::minstd_rand random_engine(std::random_device{}());
-  const auto add_jitter = [&](Duration delay) {
-    return delay * std::uniform_int_distribution(750, 1000)(random_engine) / 1000;
-  };
-  Duration retry_delay = kMinRetryDelay;
-  while (!stop_token.stop_requested()) {
-    absl::Status status = SendHeartbeat();
-    if (status.ok()) status = SendEvents();
-    const bool was_reachable = is_controller_reachable_.exchange(status.ok());
-    if (status.ok()) {
-      if (!was_reachable) spdlog::info("registered with a controller");
-      retry_delay = kMinRetryDelay;
-      SleepUnlessStopped(kMinHeartbeatSpacing, stop_token);
-      context_.reports.WaitForRequest(add_jitter(interval_), stop_token);
-    } else {
-      if (retry_delay == kMinRetryDelay) spdlog::warn("heartbeat failed; retrying: {}", status.ToString());
-      SleepUnlessStopped(add_jitter(retry_delay), stop_token);
-      retry_delay = std::min(retry_delay * 9 / 8, kMaxRetryDelay);
-    }
-  }
+  RunHeartbeatLoop(stop_token, context_.reports.heartbeat_trigger(), kMaxRetryDelay, [this] {
+    const absl::StatusOr<Duration> interval = SendHeartbeat();
+    is_controller_reachable_ = interval.ok();
+    return interval;
+  });
 }
 
-absl::Status HostHeartbeatSender::SendHeartbeat() {
+absl::StatusOr<Duration> HostHeartbeatSender::SendHeartbeat() {
   pb::HostHeartbeat heartbeat;
   pb::HostRegistration& registration = *heartbeat.mutable_registration();
   registration.set_name(context_.config.node.name);
@@ -65,8 +42,8 @@ absl::Status HostHeartbeatSender::SendHeartbeat() {
       context_.rpc.controllers.Call(&pb::NodeService::Stub::SendHostHeartbeat, heartbeat, kCallTimeout);
   if (!reply.ok()) return reply.status();
   control_mark_ = reply->control_mark();
-  interval_ = std::chrono::milliseconds(reply->interval_milliseconds());
-  return absl::OkStatus();
+  SW_RETURN_IF_ERROR(SendEvents());
+  return std::chrono::milliseconds(reply->interval_milliseconds());
 }
 
 absl::Status HostHeartbeatSender::SendEvents() {

@@ -8,8 +8,7 @@
 
 namespace sidewinder {
 
-// Sends the host's one heartbeat, and its events, from its own thread: at the controller's interval with
-// jitter, and at once after a status change.
+// Sends the host's one heartbeat, and its events, from its own thread.
 class HostHeartbeatSender {
  public:
   HostHeartbeatSender(const HostContext& context, AttachmentRegistry& registry);
@@ -18,13 +17,13 @@ class HostHeartbeatSender {
 
  private:
   void RunLoop(const std::stop_token& stop_token);
-  absl::Status SendHeartbeat();
+  // Also sends the events. Returns the time until the next heartbeat.
+  absl::StatusOr<Duration> SendHeartbeat();
   absl::Status SendEvents();
 
   const HostContext& context_;
   AttachmentRegistry& registry_;
   pb::ControlMark control_mark_;
-  Duration interval_{};
   std::atomic<bool> is_controller_reachable_ = false;
   std::jthread thread_;
 };

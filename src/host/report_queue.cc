@@ -2,12 +2,6 @@
 
 namespace sidewinder {
 
-void ReportQueue::RequestHeartbeat() {
-  const std::lock_guard lock(mutex_);
-  is_requested_ = true;
-  requested_.notify_one();
-}
-
 void ReportQueue::AddEvent(pb::Event event) {
   {
     const std::lock_guard lock(mutex_);
@@ -18,12 +12,6 @@ void ReportQueue::AddEvent(pb::Event event) {
     }
   }
   RequestHeartbeat();
-}
-
-void ReportQueue::WaitForRequest(Duration timeout, const std::stop_token& stop_token) {
-  std::unique_lock lock(mutex_);
-  requested_.wait_for(lock, stop_token, timeout, [this] { return is_requested_; });
-  is_requested_ = false;
 }
 
 std::vector<pb::Event> ReportQueue::PeekEvents(size_t max_count) const {

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <stop_token>
 #include <vector>
 
-#include "base/time.h"
 #include "proto/event.pb.h"
+#include "service/wakeup_signal.h"
 
 namespace sidewinder {
 
@@ -16,13 +14,11 @@ class ReportQueue {
  public:
   static constexpr size_t kMaxEventCount = 4096;
 
-  void RequestHeartbeat();
+  void RequestHeartbeat() { heartbeat_trigger_.Notify(); }
   // Also requests a heartbeat. Drops `event` if the queue is full.
   void AddEvent(pb::Event event);
 
-  // Returns when a heartbeat has been requested since the last return, after `timeout`, or on a stop request.
-  void WaitForRequest(Duration timeout, const std::stop_token& stop_token);
-
+  WakeupSignal& heartbeat_trigger() { return heartbeat_trigger_; }
   // Returns the oldest events, which stay queued until RemoveEvents.
   std::vector<pb::Event> PeekEvents(size_t max_count) const;
   void RemoveEvents(size_t count);
@@ -30,9 +26,8 @@ class ReportQueue {
   uint64_t GetDroppedEventCount() const;
 
  private:
+  WakeupSignal heartbeat_trigger_;
   mutable std::mutex mutex_;
-  std::condition_variable_any requested_;
-  bool is_requested_ = false;
   std::deque<pb::Event> events_;
   uint64_t dropped_event_count_ = 0;
 };

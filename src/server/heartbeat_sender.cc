@@ -3,14 +3,13 @@
 #include "proto/node.grpc.pb.h"
 #include "protocol/messages.h"
 #include "service/failover_client.h"
-#include "spdlog/spdlog.h"
+#include "service/heartbeat_loop.h"
 
 namespace sidewinder {
 namespace {
 
 constexpr Duration kCallTimeout = 2s;
-constexpr Duration kRetryInterval = 250ms;
-constexpr Duration kMinInterval = 20ms;  // Merges the notifications of disks that change together.
+constexpr Duration kMaxRetryDelay = 250ms;
 
 // Shared with the disk threads, whose checks may outlive the sender.
 struct CheckedMarks {
@@ -21,7 +20,7 @@ struct CheckedMarks {
 class HeartbeatSender {
  public:
   HeartbeatSender(const ServerConfig& config, const RpcTransport& transport, DiskPool& disks,
-                  HeartbeatTrigger& trigger)
+                  WakeupSignal& trigger)
       : disks_(disks),
         trigger_(trigger),
         controllers_(transport, config.node.controllers, Role::kController) {
@@ -34,16 +33,12 @@ class HeartbeatSender {
 
   void Run(const std::stop_token& stop_token) {
     const std::stop_callback cancel_calls(stop_token, [this] { controllers_.CancelCalls(); });
-    while (!stop_token.stop_requested()) {
-      const Duration interval = SendHeartbeat();
-      std::this_thread::sleep_for(kMinInterval);
-      trigger_.WaitFor(stop_token, interval - kMinInterval);
-    }
+    RunHeartbeatLoop(stop_token, trigger_, kMaxRetryDelay, [this] { return SendHeartbeat(); });
   }
 
  private:
   // Returns the time until the next heartbeat.
-  Duration SendHeartbeat() {
+  absl::StatusOr<Duration> SendHeartbeat() {
     // Marks come first, so that the report shows the flags that their checks have set.
     const std::map<DiskId, WriteMark> checked_marks = CopyCheckedMarks();
     heartbeat_.clear_checked_marks();
@@ -56,8 +51,7 @@ class HeartbeatSender {
 
     const auto reply =
         controllers_.Call(&pb::NodeService::Stub::SendServerHeartbeat, heartbeat_, kCallTimeout);
-    LogResultChange(reply.status());
-    if (!reply.ok()) return kRetryInterval;
+    if (!reply.ok()) return reply.status();
     *heartbeat_.mutable_control_mark() = reply->control_mark();
     for (const pb::DiskMark& stored : reply->stored_marks()) {
       const auto checked = checked_marks.find(stored.disk_id());
@@ -92,27 +86,17 @@ class HeartbeatSender {
     disks_.GetWorker(report->index()).PostTask(check_mark).IgnoreError();
   }
 
-  void LogResultChange(const absl::Status& status) {
-    if (std::exchange(last_result_code_, status.code()) == status.code() || absl::IsCancelled(status)) return;
-    if (status.ok()) {
-      spdlog::info("registered with a controller");
-    } else {
-      spdlog::warn("heartbeats fail, and the disks stay in service: {}", status.ToString());
-    }
-  }
-
   DiskPool& disks_;
-  HeartbeatTrigger& trigger_;
+  WakeupSignal& trigger_;
   FailoverClient controllers_;
   pb::ServerHeartbeat heartbeat_;
   const std::shared_ptr<CheckedMarks> checked_ = std::make_shared<CheckedMarks>();
-  std::optional<absl::StatusCode> last_result_code_;
 };
 
 }  // namespace
 
 std::jthread StartServerHeartbeats(const ServerConfig& config, const RpcTransport& transport, DiskPool& disks,
-                                   HeartbeatTrigger& trigger) {
+                                   WakeupSignal& trigger) {
   return std::jthread([&](const std::stop_token& stop_token) {
     HeartbeatSender(config, transport, disks, trigger).Run(stop_token);
   });

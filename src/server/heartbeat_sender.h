@@ -3,14 +3,14 @@
 #include <thread>
 
 #include "server/disk_pool.h"
-#include "server/heartbeat_trigger.h"
 #include "service/rpc.h"
+#include "service/wakeup_signal.h"
 
 namespace sidewinder {
 
 // Starts the thread that registers the server, reports its disks, and has them check the controller's marks.
 // Nothing else waits for it. Every argument must outlive the thread.
 std::jthread StartServerHeartbeats(const ServerConfig& config, const RpcTransport& transport, DiskPool& disks,
-                                   HeartbeatTrigger& trigger);
+                                   WakeupSignal& trigger);
 
 }  // namespace sidewinder

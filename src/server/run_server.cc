@@ -28,7 +28,7 @@ bool IsTerminationSignalPending() {
   return sigismember(&signals, SIGTERM) == 1 || sigismember(&signals, SIGINT) == 1;
 }
 
-absl::Status WaitForFirstMount(const DiskPool& disks, HeartbeatTrigger& trigger) {
+absl::Status WaitForFirstMount(const DiskPool& disks, WakeupSignal& trigger) {
   while (!IsTerminationSignalPending()) {
     if (const std::optional<absl::Status> result = disks.GetMountResult()) return *result;
     trigger.WaitFor({}, 100ms);
@@ -41,7 +41,7 @@ absl::Status WaitForFirstMount(const DiskPool& disks, HeartbeatTrigger& trigger)
 absl::Status RunServer(const std::filesystem::path& config_path) {
   SW_ASSIGN_OR_RETURN(const ServerConfig config, ReadServerConfig(config_path));
   SW_RETURN_IF_ERROR(InitializeDaemon(config.node));
-  HeartbeatTrigger trigger;
+  WakeupSignal trigger;
   SW_ASSIGN_OR_RETURN(const auto disks, DiskPool::Create(config, [&trigger] { trigger.Notify(); }));
 
   const RpcTransport transport(config.node.tls);

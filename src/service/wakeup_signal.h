@@ -8,8 +8,8 @@
 
 namespace sidewinder {
 
-// Lets the disk threads wake the heartbeat thread. Thread-safe. Notifications before a wait are merged.
-class HeartbeatTrigger {
+// Wakes one waiting thread. Thread-safe. Notifications before a wait are merged.
+class WakeupSignal {
  public:
   void Notify() {
     const std::lock_guard lock(mutex_);
@@ -17,6 +17,7 @@ class HeartbeatTrigger {
     condition_.notify_all();
   }
 
+  // Returns after a notification, a stop request or `timeout`.
   void WaitFor(const std::stop_token& stop_token, Duration timeout) {
     std::unique_lock lock(mutex_);
     condition_.wait_for(lock, stop_token, timeout, [this] { return is_notified_; });
