@@ -15,7 +15,7 @@
 namespace sidewinder {
 namespace {
 
-absl::Status CreateErrnoError(std::string_view operation, const std::filesystem::path& path) {
+absl::Status MakeErrnoError(std::string_view operation, const std::filesystem::path& path) {
   const int error_number = errno;
   if (error_number == EBUSY || error_number == EWOULDBLOCK) {
     return absl::FailedPreconditionError(
@@ -30,11 +30,11 @@ absl::Status ReadGeometry(DiskFile& file) {
   struct statfs file_system {};
   if (statx(descriptor, "", AT_EMPTY_PATH, STATX_TYPE | STATX_SIZE | STATX_DIOALIGN, &status) != 0 ||
       fstatfs(descriptor, &file_system) != 0)
-    return CreateErrnoError("inspect", file.path);
+    return MakeErrnoError("inspect", file.path);
   if (S_ISBLK(status.stx_mode)) {
     if (ioctl(descriptor, BLKGETSIZE64, &file.size) != 0 ||
         ioctl(descriptor, BLKSSZGET, &file.sector_size) != 0)
-      return CreateErrnoError("inspect", file.path);
+      return MakeErrnoError("inspect", file.path);
   } else if (S_ISREG(status.stx_mode)) {
     file.sector_size = std::max<uint32_t>(status.stx_dio_offset_align, kSectorSize);
     file.size = AlignDown(status.stx_size, file.sector_size);
@@ -54,14 +54,14 @@ absl::StatusOr<DiskFile> OpenDiskFile(const std::filesystem::path& path) {
   // O_EXCL refuses a mounted block device, and has no effect on a file.
   const int descriptor =
       RetryWhileInUse(EBUSY, [&] { return open(path.c_str(), O_RDWR | O_EXCL | O_CLOEXEC); });
-  if (descriptor < 0) return CreateErrnoError("open", path);
+  if (descriptor < 0) return MakeErrnoError("open", path);
   DiskFile file{.path = path, .descriptor = FileDescriptor(descriptor)};
   // Operations in flight hold the lock too, so no write of a killed server can land after this succeeds.
   if (RetryWhileInUse(EWOULDBLOCK, [&] { return flock(descriptor, LOCK_EX | LOCK_NB); }) != 0)
-    return CreateErrnoError("lock", path);
+    return MakeErrnoError("lock", path);
   SW_RETURN_IF_ERROR(ReadGeometry(file));
   if (!file.is_memory_backed && fcntl(descriptor, F_SETFL, O_DIRECT) != 0)
-    return CreateErrnoError("enable O_DIRECT on", path);
+    return MakeErrnoError("enable O_DIRECT on", path);
   return file;
 }
 
@@ -70,15 +70,15 @@ absl::Status CreateSparseFile(const std::filesystem::path& path, uint64_t size) 
   // The rename keeps a crash from leaving a file of the wrong size at `path`.
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (!file.IsOpen()) return CreateErrnoError("create", path);
+  if (!file.IsOpen()) return MakeErrnoError("create", path);
   if (ftruncate(file.get(), static_cast<off_t>(size)) != 0 || fsync(file.get()) != 0 ||
       renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) != 0) {
-    absl::Status status = CreateErrnoError(fmt::format("create size={}", size), path);
+    absl::Status status = MakeErrnoError(fmt::format("create size={}", size), path);
     unlink(temporary_path.c_str());
     return status;
   }
   const FileDescriptor directory(open((path.parent_path() / ".").c_str(), O_DIRECTORY | O_CLOEXEC));
-  return fsync(directory.get()) == 0 ? absl::OkStatus() : CreateErrnoError("sync the directory of", path);
+  return fsync(directory.get()) == 0 ? absl::OkStatus() : MakeErrnoError("sync the directory of", path);
 }
 
 }  // namespace sidewinder

@@ -19,8 +19,7 @@ struct Extent {
 
   // Requires that `other` overlaps the extent.
   Extent Intersect(ByteRange other) const {
-    const uint64_t offset = std::max(range.offset, other.offset);
-    const uint64_t length = std::min(range.end(), other.end()) - offset;
+    const auto [offset, length] = range.Intersect(other);
     return {{offset, length}, data.empty() ? Buffer() : data.Slice(offset - range.offset, length), sequence};
   }
 

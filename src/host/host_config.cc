@@ -44,7 +44,7 @@ MirrorConfig ReadMirrorConfig(ConfigReader& reader) {
 
 }  // namespace
 
-absl::StatusOr<HostConfig> LoadHostConfig(const std::filesystem::path& path) {
+absl::StatusOr<HostConfig> ReadHostConfig(const std::filesystem::path& path) {
   ConfigReader reader(path);
   HostConfig config;
   config.node = ReadNodeConfig(reader, Role::kHost);

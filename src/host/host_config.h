@@ -17,6 +17,6 @@ struct HostConfig {
   MirrorConfig mirror;
 };
 
-absl::StatusOr<HostConfig> LoadHostConfig(const std::filesystem::path& path);
+absl::StatusOr<HostConfig> ReadHostConfig(const std::filesystem::path& path);
 
 }  // namespace sidewinder

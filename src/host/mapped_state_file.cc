@@ -78,7 +78,7 @@ absl::Status MakeFileError(int error_number, std::string_view operation, const s
   return absl::ErrnoToStatus(error_number, fmt::format("cannot {} state file {}", operation, path.string()));
 }
 
-absl::Status MakeVoidError(const std::filesystem::path& path, std::string_view reason) {
+absl::Status MakeInvalidFileError(const std::filesystem::path& path, std::string_view reason) {
   return absl::DataLossError(fmt::format("state file {} {}", path.string(), reason));
 }
 
@@ -88,7 +88,7 @@ absl::Status CheckHeader(const std::filesystem::path& path, int descriptor, std:
   const ssize_t read_size = pread(descriptor, &header, sizeof(header), 0);
   if (read_size < 0) return MakeFileError(errno, "read", path);
   if (read_size != sizeof(header) || header.magic != expected_header.magic) {
-    return MakeVoidError(path, "has no valid header");
+    return MakeInvalidFileError(path, "has no valid header");
   }
   if (header.format_version != kFormatVersion) {
     return absl::UnimplementedError(
@@ -97,7 +97,7 @@ absl::Status CheckHeader(const std::filesystem::path& path, int descriptor, std:
                     path.string(), header.format_version, kFormatVersion));
   }
   return header.boot_id == expected_header.boot_id ? absl::OkStatus()
-                                                   : MakeVoidError(path, "is from another boot");
+                                                   : MakeInvalidFileError(path, "is from another boot");
 }
 
 }  // namespace
@@ -121,7 +121,7 @@ absl::StatusOr<std::unique_ptr<MappedStateFile>> MappedStateFile::Create(const s
     unlink(path.c_str());
     return file;
   }
-  // Until its last store the file is void. The magic follows the version, so that it is never "unknown".
+  // Until its last store the file is invalid. The magic follows the version, so that it is never "unknown".
   FileHeader& header = (*file)->layout_.header;
   header.format_version = kFormatVersion;
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -137,9 +137,9 @@ absl::StatusOr<std::unique_ptr<MappedStateFile>> MappedStateFile::Open(const std
   if (!descriptor.IsOpen()) return MakeFileError(errno, "open", path);
   SW_RETURN_IF_ERROR(CheckHeader(path, descriptor.get(), boot_id));
   if (lseek(descriptor.get(), 0, SEEK_END) != sizeof(Layout))
-    return MakeVoidError(path, "has the wrong size");
+    return MakeInvalidFileError(path, "has the wrong size");
   auto file = MapFile(path, descriptor.get());
-  if (file.ok() && !(*file)->LoadContent()) return MakeVoidError(path, "fails its checksum");
+  if (file.ok() && !(*file)->LoadContent()) return MakeInvalidFileError(path, "fails its checksum");
   return file;
 }
 

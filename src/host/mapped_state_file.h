@@ -19,8 +19,8 @@ class MappedStateFile final : public AttachmentStateFile {
   static absl::StatusOr<std::unique_ptr<MappedStateFile>> Create(const std::filesystem::path& path,
                                                                  std::string_view boot_id,
                                                                  const pb::Assignment& assignment);
-  // Returns DataLoss if the file is void (incomplete, corrupt or from another boot), and Unimplemented for an
-  // unknown format version. Does not modify the file.
+  // Returns DataLoss if the file is invalid (incomplete, corrupt or from another boot), and Unimplemented for
+  // an unknown format version. Does not modify the file.
   static absl::StatusOr<std::unique_ptr<MappedStateFile>> Open(const std::filesystem::path& path,
                                                                std::string_view boot_id);
   ~MappedStateFile() override;

@@ -49,7 +49,7 @@ absl::Status ServeVolumes(const HostContext& context) {
 }  // namespace
 
 absl::Status RunHost(const std::filesystem::path& config_path) {
-  SW_ASSIGN_OR_RETURN(const auto config, LoadHostConfig(config_path));
+  SW_ASSIGN_OR_RETURN(const auto config, ReadHostConfig(config_path));
   SW_RETURN_IF_ERROR(InitializeDaemon(config.node));
 
   SW_ASSIGN_OR_RETURN(const auto state_directory, StateDirectory::Open(config.run_directory));

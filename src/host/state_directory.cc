@@ -22,13 +22,13 @@ absl::StatusOr<StateDirectory> StateDirectory::Open(const std::filesystem::path&
 
 absl::StatusOr<std::vector<std::unique_ptr<MappedStateFile>>> StateDirectory::LoadFiles() const {
   std::vector<std::unique_ptr<MappedStateFile>> files;
-  std::vector<std::pair<std::filesystem::path, std::string>> void_files;
+  std::vector<std::pair<std::filesystem::path, std::string>> invalid_files;
   std::error_code error;
   for (const std::filesystem::path& path : std::filesystem::directory_iterator(path_, error)) {
     if (path.extension() != kExtension) continue;
     auto file = MappedStateFile::Open(path, boot_id_);
     if (absl::IsDataLoss(file.status())) {
-      void_files.emplace_back(path, file.status().message());
+      invalid_files.emplace_back(path, file.status().message());
     } else if (!file.ok()) {
       return file.status();
     } else if (path.filename() == GetFilePath((*file)->content().assignment()).filename()) {
@@ -39,7 +39,7 @@ absl::StatusOr<std::vector<std::unique_ptr<MappedStateFile>>> StateDirectory::Lo
   }
   if (error) return absl::ErrnoToStatus(error.value(), "cannot list run_directory " + path_.string());
 
-  for (const auto& [path, reason] : void_files) {
+  for (const auto& [path, reason] : invalid_files) {
     spdlog::warn("{}; deleting it", reason);
     if (unlink(path.c_str()) != 0) return absl::ErrnoToStatus(errno, "cannot delete " + path.string());
   }

@@ -22,14 +22,12 @@ inline constexpr size_t kBlockHashSize = 16;
 // Each request gets one reply with the same type and request_id, in any order unless stated here.
 enum class FrameType : uint8_t {
   // OpenRequest -> OpenReply. Durably raises the fence and ends older streams: their queued requests are
-  // dropped
-  // and their connections closed. Answers once their disk operations have finished.
+  // dropped and their connections closed. Answers once their disk operations have finished.
   kOpen = 1,
   // offset, length -> data.
   kRead = 2,
   // offset, length, sequence, data -> mark. Durable when acknowledged. Overlapping writes of a stream,
-  // background
-  // or not, are applied and answered in the order sent.
+  // background or not, are applied and answered in the order sent.
   kWrite = 3,
   // As kWrite, without a payload.
   kWriteZeroes = 4,
@@ -40,8 +38,7 @@ enum class FrameType : uint8_t {
   // ClearIntentRequest -> mark. The marks are durable before any region is cleared.
   kClearIntent = 7,
   // AcquireResyncRequest -> nothing. Answered when the disk admits this replica as a resync target. The
-  // admission
-  // lasts until kReleaseResync or the end of the stream.
+  // admission lasts until kReleaseResync or the end of the stream.
   kAcquireResync = 8,
   // Also withdraws a waiting kAcquireResync, which is then answered first.
   kReleaseResync = 9,

@@ -1,6 +1,5 @@
 #include "protocol/frame_channel.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace sidewinder {
@@ -25,27 +24,17 @@ void FrameChannel::Send(FrameHeader header, Buffer payload) {
   if (!payload.empty()) connection_->Send(std::move(payload));
 }
 
-bool FrameChannel::FillFrom(std::span<const uint8_t>& input, std::span<uint8_t> output) {
-  const size_t copy_size = std::min(input.size(), output.size() - filled_size_);
-  std::copy_n(input.data(), copy_size, output.data() + filled_size_);
-  input = input.subspan(copy_size);
-  filled_size_ += copy_size;
-  if (filled_size_ < output.size()) return false;
-  filled_size_ = 0;
-  return true;
-}
-
 void FrameChannel::HandleBytes(std::span<const uint8_t> bytes) {
   const std::shared_ptr<const bool> is_open = is_open_;
   while (*is_open) {
     if (!has_header_) {
-      if (!FillFrom(bytes, GetHeaderBytes(frame_.header))) return;
+      if (!assembler_.FillMessage(bytes, GetHeaderBytes(frame_.header))) return;
       if (absl::Status status = ValidateFrameHeader(frame_.header); !status.ok())
         return HandleClose(std::move(status));
       frame_.payload = Buffer::Allocate(frame_.header.payload_size);
       has_header_ = true;
     }
-    if (!FillFrom(bytes, frame_.payload.span())) return;
+    if (!assembler_.FillMessage(bytes, frame_.payload.span())) return;
     has_header_ = false;
     handler_.HandleFrame(std::exchange(frame_, {}));
   }

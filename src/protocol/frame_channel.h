@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/message_assembler.h"
 #include "base/network.h"
 #include "protocol/frame.h"
 
@@ -32,13 +33,10 @@ class FrameChannel final : private Connection::Receiver {
   void HandleSendProgress() override;
   void HandleClose(absl::Status reason) override;
 
-  // Moves bytes from `input` to the unfilled part of `output`. Returns true once `output` is full.
-  bool FillFrom(std::span<const uint8_t>& input, std::span<uint8_t> output);
-
   std::unique_ptr<Connection> connection_;
   Handler& handler_;
   Frame frame_;
-  size_t filled_size_ = 0;
+  MessageAssembler assembler_;
   bool has_header_ = false;
   // Shared with HandleBytes, which must stop if a handler destroys the channel.
   std::shared_ptr<bool> is_open_ = std::make_shared<bool>(true);

@@ -8,7 +8,7 @@
 namespace sidewinder {
 namespace {
 
-constexpr size_t kMaxOrderCount = 4096;
+constexpr size_t kMaxCommandCount = 4096;
 
 absl::Status ValidateRequest(const pb::ReplicaRequest& request) {
   if (request.replica_id() == 0) return absl::InvalidArgumentError("replica_id must not be 0");
@@ -42,7 +42,7 @@ absl::StatusOr<LocalReplica*> ReplicaTable::FindReplica(ReplicaId replica_id) co
 
 void ReplicaTable::CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback) {
   if (absl::Status status = ValidateRequest(request); !status.ok()) return callback(std::move(status));
-  QueueOrder(
+  QueueCommand(
       request.replica_id(), [=, this] { StartCreate(request); }, std::move(callback));
 }
 
@@ -55,36 +55,36 @@ void ReplicaTable::SetReplicaLabel(const pb::ReplicaRequest& request, StatusCall
 }
 
 void ReplicaTable::DeleteReplica(ReplicaId replica_id, StatusCallback callback) {
-  QueueOrder(
+  QueueCommand(
       replica_id, [=, this] { StartDelete(replica_id); }, std::move(callback));
 }
 
-void ReplicaTable::QueueOrder(ReplicaId replica_id, Task start, StatusCallback callback) {
-  if (order_count_ >= kMaxOrderCount) {
+void ReplicaTable::QueueCommand(ReplicaId replica_id, Task start, StatusCallback callback) {
+  if (command_count_ >= kMaxCommandCount) {
     return callback(absl::UnavailableError(
-        fmt::format("{} creations and deletions are waiting for the disk", order_count_)));
+        fmt::format("{} creations and deletions are waiting for the disk", command_count_)));
   }
-  ++order_count_;
-  std::deque<Order>& orders = orders_[replica_id];
-  orders.push_back({std::move(start), std::move(callback)});
-  if (orders.size() == 1) loop_.Post(scope_.Bind(std::move(orders.front().start)));
+  ++command_count_;
+  std::deque<Command>& commands = commands_[replica_id];
+  commands.push_back({std::move(start), std::move(callback)});
+  if (commands.size() == 1) loop_.Post(scope_.Bind(std::move(commands.front().start)));
 }
 
-void ReplicaTable::FinishOrder(ReplicaId replica_id, absl::Status status) {
-  std::deque<Order>& orders = orders_.at(replica_id);
-  orders.front().callback(std::move(status));
-  orders.pop_front();
-  --order_count_;
-  if (orders.empty()) {
-    orders_.erase(replica_id);
+void ReplicaTable::FinishCommand(ReplicaId replica_id, absl::Status status) {
+  std::deque<Command>& commands = commands_.at(replica_id);
+  commands.front().callback(std::move(status));
+  commands.pop_front();
+  --command_count_;
+  if (commands.empty()) {
+    commands_.erase(replica_id);
   } else {
-    loop_.Post(scope_.Bind(std::move(orders.front().start)));
+    loop_.Post(scope_.Bind(std::move(commands.front().start)));
   }
 }
 
 void ReplicaTable::StartCreate(const pb::ReplicaRequest& request) {
   const ReplicaId replica_id = request.replica_id();
-  if (replicas_.contains(replica_id)) return FinishOrder(replica_id, absl::OkStatus());
+  if (replicas_.contains(replica_id)) return FinishCommand(replica_id, absl::OkStatus());
   pb::ReplicaMetadata metadata;
   metadata.set_volume_id(request.volume_id());
   metadata.set_label(request.label());
@@ -95,7 +95,7 @@ void ReplicaTable::StartCreate(const pb::ReplicaRequest& request) {
                    ? absl::OkStatus()
                    : absl::UnavailableError(status.message());
     }
-    FinishOrder(replica_id, status.ok() ? LoadReplica(replica_id, /*is_new=*/true) : status);
+    FinishCommand(replica_id, status.ok() ? LoadReplica(replica_id, /*is_new=*/true) : status);
   });
 }
 
@@ -103,14 +103,14 @@ void ReplicaTable::StartCreate(const pb::ReplicaRequest& request) {
 void ReplicaTable::StartDelete(ReplicaId replica_id) {
   const auto delete_from_store = [this, replica_id] {
     store_.DeleteReplica(replica_id, [this, replica_id](const absl::Status& status) {
-      FinishOrder(replica_id, absl::IsNotFound(status) ? absl::OkStatus() : status);
+      FinishCommand(replica_id, absl::IsNotFound(status) ? absl::OkStatus() : status);
     });
   };
   auto entry = replicas_.extract(replica_id);
   if (entry.empty()) return delete_from_store();
-  Order& order = orders_.at(replica_id).front();
-  order.deleted_replica = std::move(entry.mapped());
-  order.deleted_replica->EndStreamAndDrain(delete_from_store);
+  Command& command = commands_.at(replica_id).front();
+  command.deleted_replica = std::move(entry.mapped());
+  command.deleted_replica->EndStreamAndDrain(delete_from_store);
 }
 
 void ReplicaTable::CheckMark(WriteMark mark, StatusCallback callback) {

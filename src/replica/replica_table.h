@@ -10,7 +10,7 @@
 
 namespace sidewinder {
 
-// The replicas of one store, and the controller's orders about them. See DiskService for the contracts.
+// The replicas of one store, and the controller's commands about them. See DiskService for the contracts.
 // A callback may run inside the call, and must not use the table.
 class ReplicaTable {
  public:
@@ -28,15 +28,15 @@ class ReplicaTable {
   void CheckMark(WriteMark mark, StatusCallback callback);
 
  private:
-  struct Order {
-    Task start;  // Leads to FinishOrder.
+  struct Command {
+    Task start;  // Leads to FinishCommand.
     StatusCallback callback;
     std::unique_ptr<LocalReplica> deleted_replica;  // Kept until its operations have finished.
   };
 
-  // The orders for one replica run one at a time.
-  void QueueOrder(ReplicaId replica_id, Task start, StatusCallback callback);
-  void FinishOrder(ReplicaId replica_id, absl::Status status);
+  // The commands for one replica run one at a time.
+  void QueueCommand(ReplicaId replica_id, Task start, StatusCallback callback);
+  void FinishCommand(ReplicaId replica_id, absl::Status status);
   void StartCreate(const pb::ReplicaRequest& request);
   void StartDelete(ReplicaId replica_id);
   absl::Status LoadReplica(ReplicaId replica_id, bool is_new);
@@ -44,8 +44,8 @@ class ReplicaTable {
   EventLoop& loop_;
   Store& store_;
   std::map<ReplicaId, std::unique_ptr<LocalReplica>> replicas_;
-  std::map<ReplicaId, std::deque<Order>> orders_;
-  size_t order_count_ = 0;
+  std::map<ReplicaId, std::deque<Command>> commands_;
+  size_t command_count_ = 0;
   size_t pending_flag_count_ = 0;
   absl::Status check_status_;
   StatusCallback check_callback_;

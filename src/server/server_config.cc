@@ -4,6 +4,7 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "fmt/format.h"
+#include "store/layout.h"
 
 namespace sidewinder {
 namespace {
@@ -26,7 +27,6 @@ std::vector<std::filesystem::path> ReadDiskPaths(ConfigReader& reader) {
 }
 
 uint64_t ReadCreateDiskSize(ConfigReader& reader) {
-  constexpr uint64_t kMinDiskSize = 16 * kMiB;
   const std::string key = "create_disk_size";
   const uint64_t size = reader.GetSize(key, 0);
   if (reader.HasKey(key) && (size < kMinDiskSize || size % kBlockSize != 0)) {

@@ -82,7 +82,7 @@ void ExtentMap::ForEachExtent(ReplicaNumber replica_number, ByteRange range,
     const auto mapping = replica->second.lower_bound(offset / layout_.extent_size);
     if (mapping == replica->second.end()) return;
     const ByteRange extent_range{mapping->first * layout_.extent_size, layout_.extent_size};
-    if (extent_range.Overlaps(range)) visit(IntersectRanges(extent_range, range), mapping->second);
+    if (extent_range.Overlaps(range)) visit(extent_range.Intersect(range), mapping->second);
     offset = extent_range.end();
   }
 }
@@ -99,7 +99,7 @@ std::vector<ByteRange> ExtentMap::GetValidRanges(ReplicaNumber replica_number, B
   ForEachExtent(replica_number, range, [&](ByteRange part, ExtentIndex extent) {
     const uint64_t extent_start = AlignDown(part.offset, layout_.extent_size);
     ForEachBitRun(GetValidUnits(extent) & GetRangeMask(part, unit_size), unit_size, [&](ByteRange run) {
-      AppendRange(ranges, IntersectRanges({extent_start + run.offset, run.length}, part));
+      AppendRange(ranges, part.Intersect({extent_start + run.offset, run.length}));
     });
   });
   return ranges;

@@ -20,7 +20,7 @@ void CheckRange(ByteRange range, uint64_t max_length) {
   SW_CHECK(range.IsAligned(kSectorSize) && range.FitsIn(kMaxVolumeSize));
 }
 
-absl::Status CreateNotFoundError(ReplicaId replica_id) {
+absl::Status MakeNotFoundError(ReplicaId replica_id) {
   return absl::NotFoundError(fmt::format("replica_id={:016x} is not on this disk", replica_id));
 }
 
@@ -100,7 +100,7 @@ std::vector<ByteRange> JournaledStore::GetAllocatedRanges(ReplicaId replica_id, 
   std::vector<ByteRange> parts = state_->extents.GetValidRanges(handle.replica_number, range);
   for (const Mutation& mutation : pipeline_.mutations()) {
     if (mutation.handle == &handle && mutation.IsWrite() && mutation.range.Overlaps(range)) {
-      parts.push_back(IntersectRanges(mutation.range, range));
+      parts.push_back(mutation.range.Intersect(range));
     }
   }
   std::ranges::sort(parts, {}, &ByteRange::offset);
@@ -124,7 +124,7 @@ void JournaledStore::SetMetadata(ReplicaId replica_id, std::string metadata, Sta
 
 void JournaledStore::ClearIntent(ReplicaId replica_id, uint64_t sequence, StatusCallback callback) {
   ReplicaHandle* handle = FindUsableHandle(replica_id);
-  if (handle == nullptr) return PostResult(std::move(callback), CreateNotFoundError(replica_id));
+  if (handle == nullptr) return PostResult(std::move(callback), MakeNotFoundError(replica_id));
   auto has_write = [handle](ByteRange region) { return handle->order.HasOverlap(region); };
   if (handle->replica->intent.ClearRegions(sequence, has_write) > 0) checkpoints_.HandleChange();
   PostResult(std::move(callback), absl::OkStatus());
@@ -134,7 +134,7 @@ void JournaledStore::Read(ReplicaId replica_id, ByteRange range, TrafficClass tr
                           ResultCallback<Buffer> callback) {
   CheckRange(range, kMaxTransferSize);
   const ReplicaHandle* handle = FindUsableHandle(replica_id);
-  if (handle == nullptr) return PostResult(std::move(callback), CreateNotFoundError(replica_id));
+  if (handle == nullptr) return PostResult(std::move(callback), MakeNotFoundError(replica_id));
   if (!OverlapsFailedMutation(*handle, range))
     return reader_.ReadRange(handle->replica_number, range, traffic_class, std::move(callback));
   CountRareBranch("store.read_waits_for_retry");
@@ -236,7 +236,7 @@ void JournaledStore::AdmitRequest(Request& request) {
 
 absl::Status JournaledStore::PlanData(const Request& request, Mutation& mutation) {
   mutation.handle = FindUsableHandle(request.replica_id);
-  if (mutation.handle == nullptr) return CreateNotFoundError(request.replica_id);
+  if (mutation.handle == nullptr) return MakeNotFoundError(request.replica_id);
   if (LacksExtents(request)) {
     CountRareBranch("store.full");
     return absl::ResourceExhaustedError(
@@ -258,7 +258,7 @@ absl::Status JournaledStore::PlanMetadata(const Request& request, Mutation& muta
   if (request.type == RecordType::kCreateReplica) SW_RETURN_IF_ERROR(AddHandle(replica_id));
   const bool is_known = request.type == RecordType::kSetMetadata ? FindUsableHandle(replica_id) != nullptr
                                                                  : handles_.contains(replica_id);
-  if (!is_known) return CreateNotFoundError(replica_id);
+  if (!is_known) return MakeNotFoundError(replica_id);
   ReplicaHandle& handle = handles_.at(replica_id);
   handle.is_deleting = request.type == RecordType::kDeleteReplica;
   mutation.handle = &handle;

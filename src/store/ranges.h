@@ -20,12 +20,6 @@ constexpr ByteRange AlignInward(ByteRange range, uint64_t alignment) {
   return {offset, AlignDown(range.end() - offset, alignment)};
 }
 
-// Requires that the ranges overlap.
-constexpr ByteRange IntersectRanges(ByteRange first, ByteRange second) {
-  const uint64_t offset = std::max(first.offset, second.offset);
-  return {offset, std::min(first.end(), second.end()) - offset};
-}
-
 // Splits `range` at the multiples of `alignment` and calls `visit` with each part.
 template <typename Visitor>
 void ForEachPart(ByteRange range, uint64_t alignment, Visitor visit) {

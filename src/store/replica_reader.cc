@@ -15,7 +15,7 @@ struct PartSnapshot {
   // `source` holds the bytes of the disk range `source_range`.
   void CopyOverlap(ByteRange source_range, const uint8_t* source) const {
     if (!source_range.Overlaps(disk_range)) return;
-    const ByteRange overlap = IntersectRanges(source_range, disk_range);
+    const ByteRange overlap = source_range.Intersect(disk_range);
     std::copy_n(source + (overlap.offset - source_range.offset), overlap.length,
                 output + (overlap.offset - disk_range.offset));
   }
@@ -45,7 +45,7 @@ PartSnapshot TakeSnapshot(const StoreState& state, ByteRange part, ExtentIndex e
   PartSnapshot snapshot{.disk_range = {state.layout.GetDiskOffset(extent, part.offset), part.length}};
   const ByteRange blocks = AlignOutward(snapshot.disk_range, kBlockSize);
   ForEachBitRun(valid_units, unit_size, [&](ByteRange run) {
-    snapshot.valid_ranges.push_back(IntersectRanges({extent_offset + run.offset, run.length}, blocks));
+    snapshot.valid_ranges.push_back(blocks.Intersect({extent_offset + run.offset, run.length}));
   });
   snapshot.cached_blocks = state.cache.FindBlocks(blocks);
   // A discarded block stays cached while its write-back is in flight.

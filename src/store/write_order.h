@@ -43,7 +43,7 @@ class WriteOrder {
     for (auto interval = intervals_.upper_bound(range.offset);
          interval != intervals_.end() && interval->second.offset < range.end(); ++interval) {
       const auto& [offset, write] = interval->second;
-      visit(IntersectRanges(range, {offset, interval->first - offset}), *write);
+      visit(range.Intersect({offset, interval->first - offset}), *write);
     }
   }
 

@@ -3,8 +3,8 @@
 #include <string>
 
 #include "base/block_device.h"
+#include "base/message_assembler.h"
 #include "base/network.h"
-#include "frontend/nbd/message_assembler.h"
 #include "frontend/nbd/nbd_protocol.h"
 
 namespace sidewinder::nbd {

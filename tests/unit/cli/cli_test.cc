@@ -6,7 +6,8 @@
 #include "cli/guest_arguments.h"
 #include "cli/output.h"
 #include "cli/progress.h"
-#include "tests/unit/service/temporary_directory.h"
+#include "service/files.h"
+#include "tests/support/temporary_directory.h"
 
 namespace sidewinder {
 namespace {

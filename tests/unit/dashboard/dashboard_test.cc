@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 #include <httplib.h>
 
+#include "tests/support/temporary_directory.h"
 #include "tests/unit/service/loopback_address.h"
-#include "tests/unit/service/temporary_directory.h"
 
 namespace sidewinder {
 namespace {

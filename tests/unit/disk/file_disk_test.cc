@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include "tests/support/temporary_directory.h"
 #include "tests/unit/disk/blocking_disk.h"
 #include "tests/unit/runtime/test_loop.h"
 

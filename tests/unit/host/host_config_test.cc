@@ -2,13 +2,13 @@
 
 #include <gmock/gmock.h>
 
-#include "tests/unit/service/temporary_directory.h"
+#include "tests/support/temporary_directory.h"
 
 namespace sidewinder {
 namespace {
 
 absl::StatusOr<HostConfig> LoadWithKeys(const std::string& keys) {
-  return LoadHostConfig(TemporaryDirectory().WriteFile("host.toml", R"(
+  return ReadHostConfig(TemporaryDirectory().WriteFile("host.toml", R"(
     name = "host0"
     listen_address = "127.0.0.1:7410"
     controllers = ["127.0.0.1:7400"]

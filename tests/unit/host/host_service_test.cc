@@ -6,7 +6,7 @@
 
 #include "service/certificates.h"
 #include "service/failover_client.h"
-#include "tests/unit/service/temporary_directory.h"
+#include "tests/support/temporary_directory.h"
 
 namespace sidewinder {
 namespace {

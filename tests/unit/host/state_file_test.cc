@@ -7,7 +7,8 @@
 
 #include "base/time.h"
 #include "host/state_directory.h"
-#include "tests/unit/service/temporary_directory.h"
+#include "service/files.h"
+#include "tests/support/temporary_directory.h"
 
 namespace sidewinder {
 namespace {
@@ -62,7 +63,7 @@ TEST_F(StateFileTest, KeepsStateAndMarksUntilErased) {
   EXPECT_EQ(file->content().assignment().layout().volume_id(), 7);
 }
 
-TEST_F(StateFileTest, FileFromAnotherBootOrTruncatedIsVoid) {
+TEST_F(StateFileTest, FileFromAnotherBootOrTruncatedIsInvalid) {
   CreateFile();
   EXPECT_TRUE(absl::IsDataLoss(MappedStateFile::Open(path, "another-boot").status()));
   for (const size_t size : {4096, 20, 0}) {
@@ -113,7 +114,7 @@ TEST_F(StateFileTest, SigkillLeavesLastCompleteStore) {
   }
 }
 
-TEST_F(StateFileTest, DirectoryLoadsValidFilesAndDeletesVoidOnes) {
+TEST_F(StateFileTest, DirectoryLoadsValidFilesAndDeletesInvalidOnes) {
   const StateDirectory state_directory = StateDirectory::Open(directory).value();
   CreateFile();  // With another boot id.
   ASSERT_TRUE(state_directory.CreateFile(MakeAssignment(8)).ok());

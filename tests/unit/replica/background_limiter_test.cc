@@ -67,7 +67,7 @@ TEST(BackgroundLimiterTest, SmallOperationsPayAMinimumAtTheDisk) {
   EXPECT_GT(BackgroundLoad(1, kBandwidth, kGiB, {4 * kKiB, 8 * kKiB, 16 * kKiB, 32 * kKiB}).RunFor(3s), 0.85);
 }
 
-TEST(BackgroundLimiterTest, FrozenDiskNeitherBlocksOthersNorExceedsTheLimitAtTheThaw) {
+TEST(BackgroundLimiterTest, FrozenDiskNeitherBlocksOthersNorExceedsTheLimitWhenItResumes) {
   BackgroundLoad load(2, kGiB, kBandwidth, {64 * kKiB});
   load.server.fault_disk(0).SetFault(FreezeFault{}, 3s);
   EXPECT_GT(load.RunFor(3s), 0.8);

@@ -65,7 +65,7 @@ TEST(ResyncAdmissionTest, SmallResyncDoesNotWaitForARebuild) {
   EXPECT_THAT(scenario.admitted_ids, ElementsAre(1, 2));
 }
 
-TEST(ResyncAdmissionTest, StuckHostBlocksNoOther) {
+TEST(ResyncAdmissionTest, InactiveHostBlocksNoOther) {
   AdmissionScenario scenario;
   scenario.StartResync(1, kGiB, /*is_stuck=*/true);
   scenario.StartResync(2, kGiB);

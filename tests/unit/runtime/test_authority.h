@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "runtime/transport_options.h"
-#include "tests/unit/runtime/test_loop.h"
+#include "tests/support/temporary_directory.h"
 
 namespace sidewinder {
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <cstdlib>
-#include <filesystem>
 #include <functional>
 
 #include "base/check.h"
@@ -31,22 +29,6 @@ class TestLoop {
 
  private:
   const std::unique_ptr<UringEventLoop> loop_ = UringEventLoop::Create().value();
-};
-
-class TemporaryDirectory {
- public:
-  explicit TemporaryDirectory(const std::filesystem::path& parent = std::filesystem::temp_directory_path())
-      : path_(parent / "sidewinder-XXXXXX") {
-    SW_CHECK(mkdtemp(path_.data()) != nullptr);
-  }
-  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
-
-  std::filesystem::path operator/(const std::string& name) const {
-    return std::filesystem::path(path_) / name;
-  }
-
- private:
-  std::string path_;
 };
 
 }  // namespace sidewinder

@@ -10,6 +10,7 @@
 #include "runtime/tcp_socket.h"
 #include "tests/unit/runtime/recording_peer.h"
 #include "tests/unit/runtime/test_authority.h"
+#include "tests/unit/runtime/test_loop.h"
 
 namespace sidewinder {
 namespace {

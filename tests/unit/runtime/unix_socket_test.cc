@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "tests/support/temporary_directory.h"
 #include "tests/unit/runtime/recording_peer.h"
 #include "tests/unit/runtime/test_loop.h"
 

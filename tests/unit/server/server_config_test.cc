@@ -1,27 +1,21 @@
 #include "server/server_config.h"
 
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include "fmt/format.h"
-#include "service/files.h"
+#include "tests/support/temporary_directory.h"
 
 namespace sidewinder {
 namespace {
 
 absl::StatusOr<ServerConfig> ParseConfig(const std::string& lines) {
-  const std::string path = fmt::format("{}/server-{}.toml", testing::TempDir(), getpid());
-  EXPECT_TRUE(ReplaceFile(path, R"(
+  return ReadServerConfig(TemporaryDirectory().WriteFile("server.toml", R"(
     name = "server0"
     listen_address = "127.0.0.1:1"
     data_listen_address = "127.0.0.1:2"
     controllers = ["127.0.0.1:3"]
     transport = "plaintext"
-  )" + lines)
-                  .ok());
-  auto config = ReadServerConfig(path);
-  std::filesystem::remove(path);
-  return config;
+  )" + lines));
 }
 
 TEST(ServerConfigTest, DefaultsAreSafe) {

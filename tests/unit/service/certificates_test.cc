@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "service/files.h"
 #include "tests/unit/service/test_credentials.h"
 
 namespace sidewinder {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "service/node_config.h"
-#include "tests/unit/service/temporary_directory.h"
+#include "tests/support/temporary_directory.h"
 
 namespace sidewinder {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "service/certificates.h"
-#include "tests/unit/service/temporary_directory.h"
+#include "tests/support/temporary_directory.h"
 
 namespace sidewinder {
 

@@ -42,7 +42,7 @@ void CheckRandomOperations(uint64_t seed, size_t max_region_count) {
     const uint64_t sequence = step + random.DrawIndex(10);
     if (random.DrawBool(0.9)) {
       const ByteRange regions = map.AddRange(range, sequence);
-      ASSERT_EQ(IntersectRanges(regions, range), range);
+      ASSERT_EQ(regions.Intersect(range), range);
       for (ByteState& byte : std::span(bytes).subspan(range.offset, range.length)) {
         byte.max_sequence = std::max(byte.max_sequence.value_or(0), sequence);
       }

@@ -7,7 +7,7 @@
 #include "bench/vhost_driver/driver.h"
 #include "runtime/loop_thread.h"
 #include "tests/support/fake_block_device.h"
-#include "tests/unit/runtime/test_loop.h"
+#include "tests/support/temporary_directory.h"
 
 namespace sidewinder::vhost_user {
 namespace {

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 
-namespace sidewinder::nbd {
+namespace sidewinder {
 
 // Collects one message at a time from a byte stream that is split at arbitrary offsets.
 class MessageAssembler {
@@ -25,4 +25,4 @@ class MessageAssembler {
   size_t filled_size_ = 0;
 };
 
-}  // namespace sidewinder::nbd
+}  // namespace sidewinder

@@ -2,26 +2,27 @@
 
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <string>
 
 #include "base/check.h"
-#include "service/files.h"
 
 namespace sidewinder {
 
 class TemporaryDirectory {
  public:
-  TemporaryDirectory() {
-    std::string pattern = std::filesystem::temp_directory_path() / "sidewinder-test-XXXXXX";
+  explicit TemporaryDirectory(const std::filesystem::path& parent = std::filesystem::temp_directory_path()) {
+    std::string pattern = parent / "sidewinder-test-XXXXXX";
     SW_CHECK(mkdtemp(pattern.data()) != nullptr);
     path_ = pattern;
   }
   ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
 
   const std::filesystem::path& path() const { return path_; }
+  std::filesystem::path operator/(const std::string& name) const { return path_ / name; }
 
   std::filesystem::path WriteFile(const std::string& name, const std::string& content) const {
-    SW_CHECK(ReplaceFile(path_ / name, content).ok());
+    SW_CHECK(std::ofstream(path_ / name) << content << std::flush);
     return path_ / name;
   }
 
