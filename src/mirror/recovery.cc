@@ -70,11 +70,9 @@ void Recovery::Restart(const pb::MirrorState& state) {
   context_.ApplyLayout();
   if (state.has_record()) {
     witness_record_ = state.record();
-    for (Replica* replica : context_.replicas.Select()) {
+    for (Replica* replica : context_.replicas.Select())
       replica->mark = context_.environment.state_file.LoadMark(replica->id());
-      if (replica->mark.mount_id == 0)
-        replica->mark = FindMark(state.record().marks(), replica->id()).value_or(WriteMark{});
-    }
+    AdoptMissingMarks(state.record());
     // Replicas may now have other slots, so the record keeps the marks while the slots are overwritten.
     *witness_record_->mutable_marks() = context_.GetMarks(~0U);
     membership_.SetEjectionCount(state.record().ejection_count());
@@ -130,6 +128,13 @@ pb::MembershipRecord Recovery::GetHighestRecord() const {
   return highest;
 }
 
+void Recovery::AdoptMissingMarks(const pb::MembershipRecord& record) {
+  for (Replica* replica : context_.replicas.Select()) {
+    if (replica->mark.mount_id == 0)
+      replica->mark = FindMark(record.marks(), replica->id()).value_or(WriteMark{});
+  }
+}
+
 void Recovery::CheckMarks(const pb::MembershipRecord& record) {
   for (const pb::ReplicaMark& entry : record.marks()) {
     Replica* replica = context_.replicas.Find(entry.replica_id());
@@ -137,7 +142,6 @@ void Recovery::CheckMarks(const pb::MembershipRecord& record) {
     const WriteMark mark = DecodeMark(entry.mark());
     if (replica->link.IsOpen() && !IsMarkSuperseded(mark, *FindMark(record.marks(), replica->id()), *replica))
       replica->CheckMark(mark);
-    if (replica->mark.mount_id == 0) replica->mark = mark;
   }
 }
 
@@ -206,10 +210,13 @@ bool Recovery::CanDecide(const pb::MembershipRecord& highest_record, ReplicaMask
   if (!witness_record_) return unfenced.empty();
 
   // Until etcd confirms the state file, any replica may show that the file is an old one.
-  const ReplicaMask awaited_mask = etcd_record_ ? member_mask : ~0U;
+  const ReplicaSet::List awaited_replicas =
+      context_.replicas.Select((etcd_record_ ? member_mask : ~0U) & ~fenced_mask);
+  if (awaited_replicas.empty() && unfenced.empty()) return true;
+  wait_reason_ = "waiting briefly for the other replicas and etcd";
   const bool is_etcd_awaited = !etcd_record_ && !control_call_.HasFailed();
   MonotonicTime deadline = is_etcd_awaited ? open_time_ + context_.config.stall_timeout : open_time_;
-  for (const Replica* replica : context_.replicas.Select(awaited_mask & ~fenced_mask)) {
+  for (const Replica* replica : awaited_replicas) {
     deadline =
         std::max(deadline, detector_.GetReplyDeadline(*replica, open_time_, member_mask & fenced_mask));
   }
@@ -236,6 +243,10 @@ void Recovery::DecideInSyncSet() {
   if ((candidate_mask & ~unverifiable_mask_) == 0) unverifiable_mask_ = 0;
   kept_mask_ = candidate_mask & ~unverifiable_mask_;
   membership_.SetEjectionCount(highest_record.ejection_count());
+  // Only now, since a record that was the highest earlier may predate the repair of a replica that was not
+  // yet open.
+  if (witness_record_) AdoptMissingMarks(*witness_record_);
+  AdoptMissingMarks(highest_record);
   for (Replica* replica : context_.replicas.Select(member_mask)) replica->role = ReplicaRole::kInSync;
   for (Replica* replica : context_.replicas.Select(kept_mask_))
     context_.RecordMark(*replica, replica->mount_history.back());

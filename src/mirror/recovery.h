@@ -41,6 +41,7 @@ class Recovery {
   void FetchEtcdRecord();
 
   pb::MembershipRecord GetHighestRecord() const;
+  void AdoptMissingMarks(const pb::MembershipRecord& record);
   void CheckMarks(const pb::MembershipRecord& record);
   void HandleFetchedRecord(const pb::MembershipRecord& record);
   void DetectOutdatedGrant();

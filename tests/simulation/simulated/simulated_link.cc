@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/check.h"
-
 namespace sidewinder {
 namespace {
 
@@ -18,7 +16,11 @@ class SimulatedLink::LinkConnection final : public Connection {
   LinkConnection(std::shared_ptr<SimulatedLink> link, int side) : link_(std::move(link)), side_(side) {}
   ~LinkConnection() override { link_->CloseSide(side_); }
 
-  void SetReceiver(Receiver* receiver) override { link_->sides_[side_].receiver = receiver; }
+  void SetReceiver(Receiver* receiver) override {
+    link_->sides_[side_].receiver = receiver;
+    link_->ScheduleDelivery(side_);
+  }
+
   void Send(Buffer buffer) override { SendCopy(buffer.span()); }
   void SendCopy(std::span<const uint8_t> bytes) override { link_->QueueBytes(side_, bytes); }
   size_t GetUnsentByteCount() const override { return link_->sides_[side_].unsent_size; }
@@ -150,7 +152,8 @@ void SimulatedLink::ScheduleDelivery(int side) {
   Side& target = sides_[side];
   if (target.inbound.empty() || !CanReach(side)) return;
   if (target.has_lost_power && CanReach(1 - side)) return Reset("connection reset by peer");
-  if (target.loop == nullptr || (target.is_receive_paused && !target.inbound.front().bytes.empty())) return;
+  if (target.loop == nullptr || target.receiver == nullptr) return;
+  if (target.is_receive_paused && !target.inbound.front().bytes.empty()) return;
   if (std::exchange(target.is_delivery_scheduled, true)) return;
   target.loop->ScheduleIo(target.inbound.front().arrival_time - scheduler_.GetTime(),
                           [link = shared_from_this(), side] {
@@ -165,7 +168,6 @@ void SimulatedLink::DeliverSegments(int side) {
   Side& target = sides_[side];
   while (target.loop != nullptr && !target.inbound.empty() && CanReach(side) &&
          target.inbound.front().arrival_time <= scheduler_.GetTime()) {
-    SW_CHECK(target.receiver != nullptr);
     Segment& segment = target.inbound.front();
     if (segment.bytes.empty()) {
       target.loop = nullptr;

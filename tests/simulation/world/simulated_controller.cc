@@ -113,6 +113,10 @@ void SimulatedController::UpdateVolume(VolumeId volume_id,
     spdlog::info("etcd: {}", DescribeVolumeRecord(volume));
     CountRareBranch("world.etcd_transaction");
   }
+  if (revision != volume.layout().revision() && volume.layout().size_bytes() != world_.config().volume_size) {
+    for (const auto& replica : volume.layout().replicas())
+      CallServer(&SimulatedServer::SetReplicaLabel, volume.layout(), replica, [] {});
+  }
   for (const std::string& host : {volume.owner_host(), volume.standby_host()}) {
     if (has_new_assignment && !host.empty()) SendAssignment(world_.FindHost(host), volume);
   }
@@ -175,10 +179,12 @@ void SimulatedController::ResizeVolume(VolumeId volume_id, uint64_t size_bytes) 
   const auto handle_label = [=, this, remaining_count = std::make_shared<int>(layout.replicas_size())] {
     if (--*remaining_count > 0) return;
     UpdateVolume(volume_id, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
-      if (volume.layout().revision() == layout.revision()) GrowVolume(volume, size_bytes, unix_milliseconds).IgnoreError();
+      if (volume.layout().revision() == layout.revision())
+        GrowVolume(volume, size_bytes, unix_milliseconds).IgnoreError();
     });
   };
-  for (const auto& replica : layout.replicas()) CallServer(&SimulatedServer::SetReplicaLabel, layout, replica, handle_label);
+  for (const auto& replica : layout.replicas())
+    CallServer(&SimulatedServer::SetReplicaLabel, layout, replica, handle_label);
 }
 
 void SimulatedController::RunRepairs() {

@@ -221,6 +221,9 @@ void SimulatedServer::CheckStoredMark(const pb::DiskMark& stored_mark) {
   disk.service->CheckMark(DecodeMark(stored_mark.mark()), [&disk, stored_mark](const absl::Status& status) {
     if (status.ok()) disk.checked_mark = stored_mark;
   });
+  for (const pb::StoredReplica& replica : disk.service->ListReplicas()) {
+    if (replica.rolled_back()) world_.RecordFlaggedReplica(replica.replica_id());
+  }
 }
 
 }  // namespace sidewinder

@@ -85,7 +85,8 @@ bool World::IsSettled(VolumeId volume_id) {
   SimulatedAttachment* owner = FindOwner(volume_id);
   if (owner == nullptr || guest(volume_id).attachments() != std::vector{owner} ||
       volume.transition() != pb::VolumeRecord::NONE || volume.layout().replicas_size() != 2 ||
-      !controller_.IsVerified(volume) || volume.membership().in_sync_replica_ids_size() != 2) {
+      HasRetiringReplica(volume) || !controller_.IsVerified(volume) ||
+      volume.membership().in_sync_replica_ids_size() != 2) {
     return false;
   }
   const pb::AttachmentStatus status = owner->product().GetStatus();
@@ -147,7 +148,15 @@ void World::ReplaceDisk(SimulatedServer& server, uint32_t disk_index, SparseImag
 
 void World::RecordReplicaInUse(ReplicaId replica_id, MonotonicTime time) {
   const auto damage = damage_times_.find(replica_id);
-  if (damage != damage_times_.end() && damage->second < time) damage_times_.erase(damage);
+  if (damage == damage_times_.end() || damage->second >= time) return;
+  damage_times_.erase(damage);
+  repaired_replica_ids_.insert(replica_id);
+}
+
+void World::RecordFlaggedReplica(ReplicaId replica_id) {
+  if (repaired_replica_ids_.contains(replica_id) &&
+      damage_times_.emplace(replica_id, scheduler_.GetTime()).second)
+    CountRareBranch("world.repaired_replica_flagged");
 }
 
 void World::RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record) {

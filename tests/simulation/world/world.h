@@ -60,6 +60,11 @@ class World {
   // The replica was in sync for a write that arrived at `time`, so damage from before then has been repaired.
   void RecordReplicaInUse(ReplicaId replica_id, MonotonicTime time);
 
+  // A server has flagged the replica by the controller's mark. If it was repaired before that check and the
+  // disk was mounted again in between, nothing shows that the mark predates the repair, so it counts as
+  // damaged again.
+  void RecordFlaggedReplica(ReplicaId replica_id);
+
   void RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record);
   // The true in-sync set.
   const pb::MembershipRecord& GetCommittedRecord(VolumeId volume_id) { return committed_records_[volume_id]; }
@@ -88,6 +93,7 @@ class World {
   std::string violation_;
   bool are_calls_delayed_ = false;
   std::map<ReplicaId, MonotonicTime> damage_times_;
+  std::set<ReplicaId> repaired_replica_ids_;
   std::map<VolumeId, pb::MembershipRecord> committed_records_;
   std::map<VolumeId, pb::MembershipRecord> stored_records_;
   std::vector<MirrorEvent> mirror_events_;
