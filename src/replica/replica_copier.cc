@@ -7,6 +7,9 @@
 namespace sidewinder {
 namespace {
 
+// Bounds the time and memory that one listing of allocated ranges takes.
+constexpr uint64_t kListingWindowSize = 4 * kGiB;
+
 Frame MakeRequest(FrameType type, ByteRange range, Buffer payload = {}) {
   return {{.type = type, .flags = kBackgroundFlag, .offset = range.offset, .length = range.length},
           std::move(payload)};
@@ -29,9 +32,7 @@ void ReplicaCopier::CopyReplica(ReplicaId source_id, ReplicaId target_id, Status
   if (absl::Status status = FindWritableTarget(source_id, target_id).status(); !status.ok()) {
     return callback(std::move(status));
   }
-  const std::vector<ByteRange> ranges = disk_.store->GetAllocatedRanges(source_id, {0, kMaxVolumeSize});
-  Copy& copy =
-      copies_[target_id] = {source_id, target_id, std::move(callback), {ranges.begin(), ranges.end()}};
+  Copy& copy = copies_[target_id] = {source_id, target_id, std::move(callback)};
   copy.stream_key =
       disk_.scheduler.AddStream(std::bind_front(&ReplicaCopier::StartRequest, this, std::ref(copy)));
   CopyNextRange(copy);
@@ -46,9 +47,19 @@ absl::StatusOr<LocalReplica*> ReplicaCopier::FindWritableTarget(ReplicaId source
       fmt::format("a host has opened the target replica_id={:016x}", target_id));
 }
 
+void ReplicaCopier::ListNextRanges(Copy& copy) const {
+  for (; copy.remaining_ranges.empty() && copy.listed_size < kMaxVolumeSize;
+       copy.listed_size += kListingWindowSize) {
+    const auto ranges =
+        disk_.store->GetAllocatedRanges(copy.source_id, {copy.listed_size, kListingWindowSize});
+    copy.remaining_ranges.assign(ranges.begin(), ranges.end());
+  }
+}
+
 void ReplicaCopier::CopyNextRange(Copy& copy) {
   const absl::StatusOr<LocalReplica*> target = FindWritableTarget(copy.source_id, copy.target_id);
   if (!target.ok()) return FinishCopy(copy, target.status());
+  ListNextRanges(copy);
   if (copy.remaining_ranges.empty()) {
     return (*target)->SetCopySource(copy.source_id,
                                     std::bind_front(&ReplicaCopier::FinishCopy, this, std::ref(copy)));

@@ -21,12 +21,15 @@ class ReplicaCopier {
     ReplicaId source_id;
     ReplicaId target_id;
     StatusCallback callback;
-    std::deque<ByteRange> remaining_ranges;
+    uint64_t listed_size = 0;
+    std::deque<ByteRange> remaining_ranges;  // Allocated, below `listed_size` and not yet copied.
     RequestScheduler::StreamKey stream_key = 0;
   };
 
   // Fails if either replica is missing or a host has opened the target.
   absl::StatusOr<LocalReplica*> FindWritableTarget(ReplicaId source_id, ReplicaId target_id) const;
+  // Leaves `remaining_ranges` empty only at the end of the source.
+  void ListNextRanges(Copy& copy) const;
   void CopyNextRange(Copy& copy);
   void StartRequest(Copy& copy, Frame request, const RequestScheduler::StartedRequest& started);
   void FinishCopy(Copy& copy, absl::Status status);
