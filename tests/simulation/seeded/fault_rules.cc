@@ -50,8 +50,12 @@ bool CanRollBackStateFiles(World& world) {
 
 bool CanDeclareLost(World& world, const std::string& server) {
   if (AreMarksNeeded(world)) return false;
-  return !HoldsLastCopy(world, server) || (world.config().mirror.ejection_witness == EjectionWitness::kEtcd &&
-                                           world.scheduler().random().DrawBool(0.3));
+  if (!HoldsLastCopy(world, server)) return true;
+  const auto is_restored = [](const auto& entry) { return entry.second.membership().generation() == 0; };
+  return world.config().mirror.ejection_witness == EjectionWitness::kEtcd &&
+         world.controller().AreVolumesVerified() &&
+         std::ranges::none_of(world.controller().etcd().volumes, is_restored) &&
+         world.scheduler().random().DrawBool(0.3);
 }
 
 bool CanDamageDisks(World& world, const std::string& server) {

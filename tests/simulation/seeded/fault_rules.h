@@ -18,7 +18,8 @@ inline constexpr Duration kStateFileEvidencePeriod = 1500ms;
 bool CanRollBackStateFiles(World& world);
 
 // Rule 3. With the state file as the witness, declaring a server lost asserts that the other replicas are in
-// sync. So the operator does it only if that is true. With etcd as the witness there is no such condition.
+// sync. So the operator does it only if that is true. With etcd as the witness that applies only after a
+// restore of etcd.
 bool CanDeclareLost(World& world, const std::string& server);
 
 // A disk of this size fills up and wraps its journal within a run. Its journal is too small to absorb a
