@@ -86,7 +86,7 @@ def draw_plot(results_by_design, path):
         axes.set(title=title, xlabel="Longest wait in a freeze (ms)")
         axes.grid(alpha=0.3)
     figure.axes[0].set_ylabel("False ejections per million writes")
-    figure.axes[0].legend(loc=(0.29, 0.28), fontsize="small")
+    figure.axes[0].legend(loc=(0.3, 0.1), fontsize="small")
     figure.savefig(path, dpi=100)
 
 
