@@ -27,10 +27,10 @@ void AdvanceCounters(pb::RequestCounters& counters) {
 FakeNode::FakeNode(std::string name, const TlsConfig& tls, std::vector<std::string> controllers,
                    FleetCounters& counters)
     : name_(std::move(name)),
-      transport_(tls),
+      tls_(tls),
       controllers_(std::move(controllers)),
       counters_(counters),
-      client_(std::make_shared<FailoverClient>(transport_, controllers_, Role::kController)) {}
+      client_(std::make_shared<FailoverClient>(RpcTransport(tls_), controllers_, Role::kController)) {}
 
 void FakeNode::StartHeartbeats(const std::string& control_address) {
   control_address_ = control_address;
@@ -39,7 +39,9 @@ void FakeNode::StartHeartbeats(const std::string& control_address) {
 }
 
 void FakeNode::ResetConnections() {
-  client_ = std::make_shared<FailoverClient>(transport_, controllers_, Role::kController);
+  // gRPC 1.51 can lose the certificates of a transport whose last channel closes while another opens. In a real
+// node, the server keeps them in use.
+client_ = std::make_shared<FailoverClient>(RpcTransport(tls_), controllers_, Role::kController);
   ScheduleReport();
 }
 

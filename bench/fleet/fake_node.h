@@ -55,7 +55,7 @@ class FakeNode {
   Duration RunOnce();
 
   const std::string name_;
-  const RpcTransport transport_;
+  const TlsConfig tls_;
   const std::vector<std::string> controllers_;
   FleetCounters& counters_;
   std::atomic<std::shared_ptr<FailoverClient>> client_;
