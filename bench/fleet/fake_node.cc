@@ -39,9 +39,10 @@ void FakeNode::StartHeartbeats(const std::string& control_address) {
 }
 
 void FakeNode::ResetConnections() {
-  // gRPC 1.51 can lose the certificates of a transport whose last channel closes while another opens. In a real
-// node, the server keeps them in use.
-client_ = std::make_shared<FailoverClient>(RpcTransport(tls_), controllers_, Role::kController);
+  // gRPC 1.51 can lose the certificates of a transport whose last channel closes while another opens. In a
+  // real
+  // node, the server keeps them in use.
+  client_ = std::make_shared<FailoverClient>(RpcTransport(tls_), controllers_, Role::kController);
   ScheduleReport();
 }
 
