@@ -93,7 +93,8 @@ absl::StatusOr<pb::Grant> GrantVolume(pb::VolumeRecord& volume, const pb::Acquir
   if (host.empty() || (host != volume.owner_host() && host != volume.standby_host())) {
     return MakeNotOwnerError(volume, host);
   }
-  if (host != volume.owner_host() || volume.transition() != pb::VolumeRecord::NONE) {
+  // A handover waits for the owner to finish its guest's requests, which may still need a grant.
+  if (host != volume.owner_host() || volume.transition() == pb::VolumeRecord::DETACH) {
     return absl::UnavailableError(fmt::format("volume {} is changing its owner", volume.layout().name()));
   }
   if (volume.session().host() == host && volume.session().session_id() == request.session_id()) {

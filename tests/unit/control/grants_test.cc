@@ -99,6 +99,17 @@ TEST(OwnershipTest, HandoverNeverAssignsTwoOwners) {
   EXPECT_EQ(volume.owner_host(), "host1");
 }
 
+TEST(OwnershipTest, OwnerGetsItsGrantAfterTheNextHandoverHasBegun) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  AttachTestHost(volume, "host0");
+  ASSERT_TRUE(AssignHost(volume, "host1", AttachKind::kStandby, kTestTime).ok());
+  ASSERT_TRUE(BeginHandover(volume, "host1", kTestTime).ok());
+  FinishTransition(volume, volume.assignment_sequence(), kTestTime);
+  ASSERT_TRUE(BeginHandover(volume, "host0", kTestTime).ok());
+  EXPECT_TRUE(GrantVolume(volume, MakeAcquireRequest("host1", 20), kTestTime).ok());
+  EXPECT_TRUE(absl::IsUnavailable(GrantVolume(volume, MakeAcquireRequest("host0", 21), kTestTime).status()));
+}
+
 TEST(OwnershipTest, HeartbeatNeedsWorkOnlyIfItDiffers) {
   pb::VolumeRecord volume = MakeTestVolume();
   pb::AttachmentStatus status;
