@@ -208,6 +208,26 @@ class LocalFaultDriver(FaultDriver):
         with self._interrupt_nodes(self._servers[0]):
             self._sleep_randomly()
 
+    def run_live_migration_scenario(self):
+        """Guests write on both hosts, so the ownership alternates, also during a server's outage."""
+        owners = {name: self._get_volume(name)["host"] for name in self._volumes[:3]}
+        for name, owner in owners.items():
+            standby = next(host for host in self._hosts if host != owner)
+            self._cli.retry_command("volume", "attach", name, "--host", standby, "--standby")
+        self._sleep_randomly(1, 3)
+        self.run_server_outage_scenario()
+        for name, owner in owners.items():
+            self._cli.retry_command("volume", "detach", name, "--host", owner)
+
+    def run_degraded_reattach_scenario(self):
+        with self._interrupt_nodes(self._servers[0]):
+            self._sleep_randomly(1, 2)
+            for name in self._volumes[:2]:
+                with self._record_fault("attach", name):
+                    self._cli.retry_command("volume", "detach", name, "--force")
+        for name in self._volumes[:2]:
+            self._cli.retry_command("volume", "attach", name, "--host", self._hosts[0])
+
     def run_silence_while_slow_scenario(self):
         with self._inject_disk_fault("slow", *self._servers):
             self._sleep_randomly()
