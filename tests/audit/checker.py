@@ -66,14 +66,17 @@ def check_last_copy(history):
 
 def check_ejections(history):
     """Requires a fault on the server of each ejected replica. Slowness and host faults are no cause."""
+    last_serving = None  # A stalled attach shows etcd's set, which may lack the previous host's ejection.
     for before, after in itertools.pairwise(history.samples):
+        if last_serving is None or before.state != "stalled":
+            last_serving = before
         in_sync = get_in_sync_replicas(before)
         ejected = {replica.server for replica in after.replicas
                    if replica.replica_id in in_sync and replica.state != "in_sync" and not replica.retiring}
         if not ejected and after.ejection_count <= before.ejection_count:
             continue
-        start = before.start - EJECTION_DELAY
-        impaired = {node for host in (before.host, after.host)
+        start = last_serving.start - EJECTION_DELAY
+        impaired = {node for host in (last_serving.host, after.host)
                     for node in history.list_impaired_nodes(host, start, after.end)}
         if ejected - impaired or impaired.isdisjoint(replica.server for replica in before.replicas):
             yield (f"{sorted(ejected) or 'a replica'} was ejected without a fault between {before.start:.3f} "

@@ -32,7 +32,8 @@ class ExampleRecord:
         self.add_request("read", 16.5, 2, error=5)
         self.add_fault("power-loss", "host0", 0, 0.1)
         self.volumes = [
-            dict(name="vol0", host="host0", start=time, end=time + 0.01, ejection_count=int(time >= 11),
+            dict(name="vol0", host="host0", state="healthy", start=time, end=time + 0.01,
+                 ejection_count=int(time >= 11),
                  replicas=[dict(replica_id=index, server=f"server{index}", state="in_sync", retiring=False)
                            for index in range(2)]) for time in range(40)]
         self.mark_stale(0, range(11, 30))
