@@ -1,0 +1,75 @@
+# The independent audit
+
+**Problem.** The product's checkers were written with the product, and could share its mistakes. `tests/audit` was
+written from the promises and the manuals, without reading them.
+
+## Defects found
+
+**Live migration could deadlock.** With guests writing on both hosts, all 21 migrations of one run hung within seconds,
+until the driver detached one side. The standby requested the next handover before the new owner had its grant. The
+controller refused grants during a handover, and the owner could not end the handover before its mirror had opened and
+finished the guest's write. The owner now gets its grant during a handover. The same seed's longest wait fell from 11.0 s
+to 1.0 s. Test: `OwnerGetsItsGrantAfterTheNextHandoverHasBegun`.
+
+**Kernel TLS would have reused nonces.** Found by reading, not reproduced: the test machine has no kernel TLS. If the
+system's OpenSSL configuration enables it, the kernel gets the traffic key and encrypts the record layer's output again,
+from sequence 0. The option is now cleared. Test: `DisablesKernelTlsThatTheSystemConfigurationEnabled`.
+
+## Reports that changed the checker
+
+Each was traced in the logs, and the same record was then checked again.
+
+| Report | Cause | Change |
+| --- | --- | --- |
+| A 5.5 s wait after a host's power loss | The attach waited for a server that was down, as designed. The checker took an attach to end after 2 s. | An attach ends with the first successful request. |
+| A 3.7 s wait after a host's power loss | etcd and the controller had just started: 2 s of election, 2 s of waiting for evidence of a restore, one heartbeat. | An attach allows a returning control plane 5 s. |
+| 1,109 requests got EIO | The volume was degraded, and its last replica's disk returned EIO. | Allowed only then. The manual now says so. |
+| Two ejections after a takeover | The partitioned old host made them, and the new host showed them first. | The old host's faults count while the attach is stalled. |
+| Two ejections at 20% packet loss on a host | Writes had waited 1.7 s. The fault was recorded against the host only. | It is recorded against its servers too. |
+
+## Does it find bugs?
+
+The checker's tests plant 17 violations in a record. Comparing it with an exhaustive search of 3,000 histories exposed one
+omission in it. Nine of the simulator's planted bugs were also built into the real daemons. The first version missed four.
+
+| Planted bug | Detected by | What it took |
+| --- | --- | --- |
+| `rollback_undetected`, `resync_overwrites_newer_data` | linearizability | |
+| `no_request_deadline` | a 3.2 s wait | |
+| `plain_deadline` | 10 false ejections | |
+| `journal_not_durable` | the volumes never recovered from a power loss | |
+| `blocked_write_not_dirty` | linearizability, scrub | A killed server: a frozen disk stores the write late anyway. Scrubs now run between scenarios, before overwrites erase the evidence. |
+| `no_reconciliation` | linearizability, scrub | Reading an unanswered write's range. The client had repeated the write, as QEMU does, which repaired the replicas. |
+| `takeover_fences_one_replica` | linearizability | Two partitions at once, so that each host reaches a different replica. |
+| `background_limit_too_high` (25%) | a share of 20.5% | Continuous scrubs. The resyncs of small volumes were too short. Sampled counters give only a lower bound. |
+
+## Separate machines
+
+Nine virtual machines: three with etcd and a controller, three servers, two hosts and the observer. They were set up from
+the deployment guide's certificate commands and example files, without the package and systemd. One server used loop
+devices with 512 and 4,096-byte sectors; its power losses dropped no cached data. Traffic passed through tunnels, with
+round trips of 2 ms or more, and processor speeds may differ by a factor of two.
+
+| Faults, besides the driver's | Requests | Ejections | Longest wait with a healthy replica | Highest background share |
+| --- | --- | --- | --- | --- |
+| Partitions, one-way too; pauses; 15% loss; a 40 IOPS disk; power loss of each role | 188,100 | 100 | 1.73 s | 18.7% |
+| The same kinds during the driver's; 1–50% loss; slow control nodes; power loss of all eight | 136,882 | 120 | 1.71 s | 18.7% |
+| Old and then blank raw devices | 59,006 | 31 | 0.95 s | 18.7% |
+
+No run, there or on one machine, lost a write or returned wrong data. A partition or power loss of a server normally cost
+0.5 s. One partition cost 1.6 s, since it came 9 s after an outage of all servers, and silence after slow replies is
+given longer. Local runs had a load average of 100–270 on 32 cores, and no violation was due to scheduling.
+
+## Reviews
+
+**A host reboot together with an empty disk waits for `declare-lost`.** The test is right to require that. The lost state
+file and the lost replica may have held the only records of the other replica's ejection. The membership model finds a stale
+read if a missing replica counts as fenced. The test still requires the latest data and the repair afterwards.
+
+**The TLS record layer against RFC 8446.** Key derivation (7.1–7.3), nonces (5.3), associated data and length limits (5.2),
+padding (5.4) and the key usage limit (5.5) are correct. No plaintext is delivered before its tag is verified, in constant
+time. Secrets are not wiped from memory. These deviations cannot affect two Sidewinder nodes:
+
+- A `KeyUpdate` that requests another (4.6.3) or is fragmented (5.1), and a session ticket (4.6.1), close the connection.
+- No alert is sent, not even `close_notify` (6.1). Frames carry their length, so truncation is only a disconnect.
+- A record of an unexpected outer type fails authentication instead of raising `unexpected_message`.
