@@ -42,7 +42,8 @@ JournaledStore::JournaledStore(EventLoop& loop, Disk& disk, std::unique_ptr<Stor
       state_(std::move(state)),
       journal_(loop, state_->disk, state_->layout, state_->journal_seed, sequences_,
                [this] { AdmitWaitingRequests(); }),
-      pipeline_(*state_, journal_, sequences_, [this](const Mutation& mutation) { HandleApplied(mutation); }),
+      pipeline_(loop, *state_, journal_, sequences_,
+                [this](const Mutation& mutation) { HandleApplied(mutation); }),
       reader_(loop, disk, *state_),
       trimmer_(loop, disk, state_->layout, state_->extents.allocator(), [this] { AdmitWaitingRequests(); }),
       checkpoints_(loop, *state_, journal_, sequences_, [this] {

@@ -4,10 +4,28 @@
 #include "store/write_planner.h"
 
 namespace sidewinder {
+namespace {
 
-MutationPipeline::MutationPipeline(StoreState& state, Journal& journal, SequenceTracker& sequences,
+// Discarding 1 GiB of data takes about 2 ms. A whole volume at once would block the event loop for longer
+// than the stall timeout.
+constexpr uint64_t kDiscardBytesPerIteration = kGiB;
+constexpr uint64_t kMaxImmediateDiscardSize = kMiB;
+
+bool IsLargeDiscard(const Mutation& mutation) {
+  return mutation.entries.front().record.type == RecordType::kWriteZeroes &&
+         mutation.range.length > kMaxImmediateDiscardSize;
+}
+
+}  // namespace
+
+MutationPipeline::MutationPipeline(EventLoop& loop, StoreState& state, Journal& journal,
+                                   SequenceTracker& sequences,
                                    absl::AnyInvocable<void(const Mutation&)> on_applied)
-    : state_(state), journal_(journal), sequences_(sequences), on_applied_(std::move(on_applied)) {}
+    : state_(state),
+      journal_(journal),
+      sequences_(sequences),
+      on_applied_(std::move(on_applied)),
+      discard_timer_(loop) {}
 
 void MutationPipeline::SubmitMutation(Mutation new_mutation) {
   Mutation& mutation = mutations_.emplace_back(std::move(new_mutation));
@@ -61,9 +79,29 @@ void MutationPipeline::HandleDurable(Mutation& mutation) {
     journal_.AppendConfirmation(entry.record.sequence, RunOnSuccess(unlock_range));
   }
   if (mutation.predecessor_count > 0) return;
-  ready_mutations_.assign(1, &mutation);
-  for (size_t index = 0; index < ready_mutations_.size(); ++index) ApplyMutation(*ready_mutations_[index]);
+  ready_mutations_.push_back(&mutation);
+  ApplyReadyMutations();
+}
+
+void MutationPipeline::ApplyReadyMutations() {
+  // ApplyMutation appends successors, which would invalidate an iterator.
+  for (size_t index = 0; index < ready_mutations_.size();) {
+    Mutation* mutation = ready_mutations_[index++];
+    IsLargeDiscard(*mutation) ? deferred_discards_.push_back(mutation) : ApplyMutation(*mutation);
+  }
+  ready_mutations_.clear();
+  if (!deferred_discards_.empty() && !discard_timer_.IsPending())
+    discard_timer_.Start(0s, [this] { ApplyDeferredDiscards(); });
   state_.cache.StartWriteBack();
+}
+
+void MutationPipeline::ApplyDeferredDiscards() {
+  for (uint64_t byte_count = 0; !deferred_discards_.empty() && byte_count < kDiscardBytesPerIteration;
+       deferred_discards_.pop_front()) {
+    byte_count += deferred_discards_.front()->range.length;
+    ApplyMutation(*deferred_discards_.front());
+  }
+  ApplyReadyMutations();
 }
 
 void MutationPipeline::ApplyMutation(Mutation& mutation) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "store/journal.h"
 #include "store/mutation.h"
 
@@ -10,7 +12,7 @@ namespace sidewinder {
 class MutationPipeline {
  public:
   // `on_applied` runs before the mutation's own callback.
-  MutationPipeline(StoreState& state, Journal& journal, SequenceTracker& sequences,
+  MutationPipeline(EventLoop& loop, StoreState& state, Journal& journal, SequenceTracker& sequences,
                    absl::AnyInvocable<void(const Mutation&)> on_applied);
 
   // Assigns the records their sequences. Their extents must be pinned, and are unpinned when they are
@@ -25,6 +27,8 @@ class MutationPipeline {
   void StartDirectWrites(Mutation& mutation);
   AttemptCallback AddPendingWrite(Mutation& mutation);
   void HandleDurable(Mutation& mutation);
+  void ApplyReadyMutations();
+  void ApplyDeferredDiscards();
   void ApplyMutation(Mutation& mutation);
   void FailMutation(Mutation& mutation, const absl::Status& status);
 
@@ -33,7 +37,10 @@ class MutationPipeline {
   SequenceTracker& sequences_;
   absl::AnyInvocable<void(const Mutation&)> on_applied_;
   std::list<Mutation> mutations_;
+  // Both hold durable mutations that have no predecessor.
   std::vector<Mutation*> ready_mutations_;
+  std::deque<Mutation*> deferred_discards_;
+  Timer discard_timer_;
   DurableRecordSet durable_records_;
   size_t unconfirmed_count_ = 0;
   uint64_t failure_count_ = 0;

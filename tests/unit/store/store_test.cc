@@ -72,6 +72,27 @@ TEST_F(StoreTest, RejectsInvalidReplicaOperations) {
   EXPECT_THAT(store->ListReplicas(), ElementsAre(kReplica));
 }
 
+TEST_F(StoreTest, LargeDiscardsYieldToTheEventLoopAndKeepTheirOrder) {
+  constexpr int kDiscardCount = 50;
+  constexpr uint64_t kLastOffset = (kDiscardCount - 1) * kGiB;
+  ASSERT_TRUE(Write(kReplica, kLastOffset, CreateFilledBuffer(2 * kBlockSize, 1)).ok());
+  SetConstantLatency(100ms);
+  bool has_yielded = true;
+  for (int index = 0; index < kDiscardCount; ++index) {
+    store->WriteZeroes(kReplica, {index * kGiB, kGiB}, {},
+                       [&, done = TimeRequest()](const absl::Status& status) {
+                         EXPECT_TRUE(std::exchange(has_yielded, false));
+                         loop->ScheduleIo(0s, [&] { has_yielded = true; });
+                         done(status);
+                       });
+  }
+  ASSERT_TRUE(Write(kReplica, kLastOffset, CreateFilledBuffer(kBlockSize, 2)).ok());
+  EXPECT_EQ(outstanding_count_, 0);
+  EXPECT_LT(max_latency_, 200ms);
+  EXPECT_TRUE(IsFilledWith(kReplica, {kLastOffset, kBlockSize}, 2));
+  EXPECT_TRUE(IsFilledWith(kReplica, {kLastOffset + kBlockSize, kBlockSize}, 0));
+}
+
 TEST_F(StoreTest, EveryRequestTakesOneDiskRound) {
   SetConstantLatency(300ms);
   SeededRandom& random = scheduler.random();
