@@ -16,7 +16,7 @@ const absl::Status& GetStatus(const absl::StatusOr<Result>& result) {
 
 template <typename Callback>
 Callback RequestTracker::TrackRequest(RequestCounters* counters, uint64_t byte_count, Callback callback) {
-  ++outstanding_count_;
+  loop_.RecordQueueDepth(++outstanding_count_);
   return [this, counters, byte_count, start_time = loop_.GetTime(),
           callback = std::move(callback)](auto result) mutable {
     --outstanding_count_;

@@ -28,6 +28,9 @@ class EventLoop {
   virtual TimerId StartTimer(MonotonicTime deadline, Task task) = 0;
   // Has no effect if the timer has fired.
   virtual void CancelTimer(TimerId timer_id) = 0;
+
+  // A hint for how to wait: a request has arrived, and its volume or disk has `request_count` outstanding.
+  virtual void RecordQueueDepth(size_t /*request_count*/) {}
 };
 
 // A one-shot timer that is cancelled on destruction.

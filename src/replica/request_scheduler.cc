@@ -52,6 +52,7 @@ void RequestScheduler::FinishRequest(const StartedRequest& started) {
   if (started.credit_class == CreditClass::kBackground) {
     limiter_.Release(started.byte_count);
   } else {
+    --started_guest_request_count_;
     GuestClass& guest_class = GetGuestClass(started.credit_class);
     guest_class.window.FinishOperation(started.operation, loop_.GetTime());
     limiter_.RecordGuestLatency(loop_.GetTime() - started.operation.start_time);
@@ -94,6 +95,7 @@ void RequestScheduler::StartGuestRequest(GuestClass& guest_class, StreamState& s
   const uint64_t byte_count = GetChargedBytes(request.header);
   const DeviceWindow::Operation operation = guest_class.window.StartOperation(byte_count, loop_.GetTime());
   stream.outstanding_costs[static_cast<size_t>(credit_class)] += operation.cost;
+  loop_.RecordQueueDepth(++started_guest_request_count_);
   stream.start_handler(std::move(request), {stream.key, credit_class, byte_count, operation});
 }
 

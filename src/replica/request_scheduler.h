@@ -68,6 +68,7 @@ class RequestScheduler {
   StreamKey last_stream_key_ = 0;
   std::map<StreamKey, StreamState> streams_;
   std::array<GuestClass, 2> guest_classes_{{{CreditClass::kWrite}, {CreditClass::kRead}}};
+  size_t started_guest_request_count_ = 0;
   std::deque<StreamState*> background_streams_;  // In round-robin order.
   MonotonicTime last_background_start_time_;
   Timer yield_timer_;

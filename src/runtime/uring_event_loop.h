@@ -44,6 +44,7 @@ class UringEventLoop final : public EventLoop {
   void Post(Task task) override { posted_tasks_.push_back(std::move(task)); }
   TimerId StartTimer(MonotonicTime deadline, Task task) override;
   void CancelTimer(TimerId timer_id) override;
+  void RecordQueueDepth(size_t request_count) override { polling_policy_.RecordQueueDepth(request_count); }
 
   // Runs `task` after the posted tasks and timers of this iteration, so that it sees all of their output.
   void PostFlush(Task task) { flush_tasks_.push_back(std::move(task)); }

@@ -30,6 +30,15 @@ TEST(PollingPolicyTest, DoesNotPollForSparseRequestsOrTimers) {
   EXPECT_EQ(CountPolledWaits(policy, {100us}, /*has_completion=*/false), 0);
 }
 
+TEST(PollingPolicyTest, PollsOnlyBrieflyWhileTheQueueIsDeep) {
+  PollingPolicy policy(250us);
+  for (size_t request_count = 1; request_count <= 32; ++request_count) policy.RecordQueueDepth(request_count);
+  EXPECT_EQ(CountPolledWaits(policy, {100us}), 0);
+  EXPECT_GT(CountPolledWaits(policy, {10us}), 900);
+  for (int index = 0; index < 100; ++index) policy.RecordQueueDepth(1);
+  EXPECT_GT(CountPolledWaits(policy, {100us}), 900);
+}
+
 TEST(PollingPolicyTest, ZeroDurationDisablesPolling) {
   PollingPolicy policy(0s);
   EXPECT_EQ(CountPolledWaits(policy, {0s}), 0);
