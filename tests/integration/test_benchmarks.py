@@ -6,11 +6,14 @@ import pytest
 
 import burst
 import chaos
+import data_path
+import large_discard
 import mass_freeze
 import partial_stall
 import resync_storm
 import server_outage
 import startup
+import volume_operations
 from harness import BUILD_DIRECTORY
 
 SMALL_SCENARIO = "--volumes 20 --hosts 4 --peer-servers 2 --disks-per-server 2 --rate 300 --load-threads 1"
@@ -61,3 +64,20 @@ def test_partial_stall(check_benchmark, variant):
 @pytest.mark.parametrize("seed", [1, 2])
 def test_chaos(check_benchmark, seed):
     check_benchmark(chaos, f"--seed {seed} --seconds 0 --rounds 4 --rate 500")
+
+
+def test_large_discard_does_not_disturb_a_neighbor(check_benchmark):
+    check_benchmark(large_discard, "--volume-gib 3")
+
+
+def test_data_path_measures_every_case(tmp_path):
+    options = "--systems nbd-tls vhost-plaintext --rounds 1 --seconds 1 --volume-mib 32".split()
+    table = data_path.run_benchmark(data_path.parse_arguments([*options, f"--output-directory={tmp_path}"]))
+    assert {row.partition(",")[0] for row in table.samples} == data_path.CASES.keys()
+    assert table.samples["write, k IOPS"]["vhost-plaintext"][0] > 0
+
+
+def test_volume_operations_keep_the_data():
+    table = volume_operations.run_benchmark(
+        volume_operations.parse_arguments("--rounds 1 --seconds 1 --data-mib 32".split()))
+    assert table.samples["degraded 4 KiB writes, k IOPS"][volume_operations.COLUMN][0] > 0
