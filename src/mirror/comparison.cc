@@ -9,6 +9,8 @@ namespace sidewinder {
 namespace {
 
 constexpr int kMaxOutstandingRanges = 8;
+// Bounds the size of one allocation reply, and how long it occupies the server's and the host's thread.
+constexpr uint64_t kAllocationWindowSize = 4 * kGiB;
 
 BlockSet ExtractBlocksOutside(BlockSet& blocks, const BlockSet& kept_blocks) {
   BlockSet extracted_blocks = blocks.Clone();
@@ -31,11 +33,8 @@ Comparison::Comparison(MirrorContext& context, WritePath& write_path, ReplicaMas
       handle_outcome_(std::move(handle_outcome)),
       allocated_everywhere_(remaining_blocks_.Clone()),
       missing_allocation_count_(std::popcount(replica_mask)) {
-  for (Replica* replica : context_.replicas.Select(replica_mask_)) {
-    replica->link.Send(
-        {.type = FrameType::kGetAllocation, .flags = kBackgroundFlag, .length = kMaxVolumeSize}, {},
-        scope_.Bind([this](const FrameHeader&, const Frame& reply) { HandleAllocationReply(reply); }));
-  }
+  for (Replica* replica : context_.replicas.Select(replica_mask_))
+    RequestAllocation(*replica, FindNextWindow(0).value_or(0), BlockSet());
 }
 
 bool Comparison::IsInterrupted() const {
@@ -46,14 +45,36 @@ bool Comparison::IsInterrupted() const {
          (replica_mask_ & ~unchanged_mask) != 0;
 }
 
-void Comparison::HandleAllocationReply(const Frame& reply) {
+std::optional<uint64_t> Comparison::FindNextWindow(uint64_t offset) const {
+  const std::optional<ByteRange> block = remaining_blocks_.FindRun(offset, kBlockSize);
+  if (!block) return std::nullopt;
+  return AlignDown(block->offset, kAllocationWindowSize);
+}
+
+void Comparison::RequestAllocation(Replica& replica, uint64_t window_offset, BlockSet allocated_blocks) {
+  replica.link.Send({.type = FrameType::kGetAllocation,
+                     .flags = kBackgroundFlag,
+                     .offset = window_offset,
+                     .length = kAllocationWindowSize},
+                    {},
+                    scope_.Bind([this, &replica, blocks = std::move(allocated_blocks)](
+                                    const FrameHeader& request, const Frame& reply) mutable {
+                      HandleAllocationReply(replica, request.range(), reply, std::move(blocks));
+                    }));
+}
+
+void Comparison::HandleAllocationReply(Replica& replica, ByteRange window, const Frame& reply,
+                                       BlockSet allocated_blocks) {
   context_.clock.WakeNow();
   const auto ranges = ParseRanges(reply.payload);
   if (!IsSuccessful(reply) || !ranges.ok()) {
     has_allocation_error_ = true;
     return;
   }
-  const BlockSet allocated_blocks(*ranges);
+  for (const ByteRange range : *ranges) allocated_blocks.Add(range);
+  if (const std::optional<uint64_t> next_offset = FindNextWindow(window.end())) {
+    return RequestAllocation(replica, *next_offset, std::move(allocated_blocks));
+  }
   allocated_anywhere_.Add(allocated_blocks);
   allocated_everywhere_.Intersect(allocated_blocks);
   if (--missing_allocation_count_ > 0 || IsInterrupted()) return;

@@ -47,7 +47,12 @@ class Comparison {
     std::vector<Buffer> hashes;  // Empty where the read failed.
   };
 
-  void HandleAllocationReply(const Frame& reply);
+  // Returns the offset of the first allocation window at or after `offset` that has blocks to compare.
+  std::optional<uint64_t> FindNextWindow(uint64_t offset) const;
+  // `allocated_blocks` holds the results of the replica's earlier windows.
+  void RequestAllocation(Replica& replica, uint64_t window_offset, BlockSet allocated_blocks);
+  void HandleAllocationReply(Replica& replica, ByteRange window, const Frame& reply,
+                             BlockSet allocated_blocks);
   void HandleHashReply(HashRequest& request, Frame reply);
   void ReportOutcomes(const HashRequest& request);
 

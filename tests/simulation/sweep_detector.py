@@ -29,7 +29,6 @@ FREEZE_CONDITIONS = {
     "freeze during a burst": "--freeze --rate 100 --burst-servers 2",
 }
 IGNORE_POLLS = Substitution("mirror/replica_link.cc", "progress.write_idle_microseconds()", "UINT64_MAX")
-USE_ALL_DISKS = IGNORE_POLLS._replace(new_text="progress.server_write_idle_microseconds()")
 # Each is (source substitutions, options).
 DESIGNS = {
     "plain deadline": ([PLANTED_BUGS["plain_deadline"]], ""),
@@ -38,7 +37,6 @@ DESIGNS = {
     "disk progress, 100 ms probes": ([], "--probe-interval-ms 100"),
     "disk progress, 50 ms probes": ([], "--probe-interval-ms 50"),
     "disk progress, 25 ms probes": ([], "--probe-interval-ms 25"),
-    "progress of any of 8 disks, 50 ms probes": ([USE_ALL_DISKS], "--disks-per-server 8"),
 }
 
 
@@ -75,7 +73,7 @@ def draw_plot(results_by_design, path):
     *single_conditions, combined_condition = HEALTHY_CONDITIONS
     panels = {"Worst single condition": single_conditions, "Burst and pauses": [combined_condition]}
     for axes, (title, conditions) in zip(figure.subplots(1, 2, sharey=True), panels.items()):
-        for (design, results), marker in zip(results_by_design.items(), "sDv^o+x"):
+        for (design, results), marker in zip(results_by_design.items(), "sDv^o+"):
             waits = [results["freeze", timeout]["max_latency_ms"] for timeout in STALL_TIMEOUTS_MS]
             rates = [
                 max(get_ejections_per_million(results[condition, timeout]) for condition in conditions)

@@ -70,8 +70,10 @@ void ReadBackVolume(World& world, VolumeId volume_id) {
   Guest& guest = world.guest(volume_id);
   SimulatedAttachment& owner = *world.FindOwner(volume_id);
   for (const ByteRange& range : SplitIntoReads(guest.checker().ListWrittenRanges())) {
- if (!range.FitsIn(owner.device().GetSize())) return world.ReportViolation(fmt::format("not healed: vol{} has shrunk", volume_id));
- guest.SubmitRequest(owner, GuestRequest::Kind::kRead, range); }
+    if (!range.FitsIn(owner.device().GetSize()))
+      return world.ReportViolation(fmt::format("not healed: vol{} has shrunk", volume_id));
+    guest.SubmitRequest(owner, GuestRequest::Kind::kRead, range);
+  }
   // An earlier scrub may still be running.
   const auto scrub_status = std::make_shared<absl::Status>(absl::FailedPreconditionError("not started"));
   const auto is_finished = [&] {

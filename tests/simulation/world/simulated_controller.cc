@@ -109,11 +109,13 @@ void SimulatedController::UpdateVolume(VolumeId volume_id,
   if (sequence != volume.assignment_sequence()) world_.impairments().RecordIncident(volume.layout().name());
   const bool has_new_assignment =
       sequence != volume.assignment_sequence() || revision != volume.layout().revision();
-  if (has_new_assignment || membership_position != get_membership_position()) {
+  const bool has_changed = has_new_assignment || membership_position != get_membership_position();
+  if (has_changed) {
     spdlog::info("etcd: {}", DescribeVolumeRecord(volume));
     CountRareBranch("world.etcd_transaction");
   }
-  if (revision != volume.layout().revision() && volume.layout().size_bytes() != world_.config().volume_size) {
+  // Stands for the leader's audit, which corrects outdated labels.
+  if (has_changed && volume.layout().size_bytes() != world_.config().volume_size) {
     for (const auto& replica : volume.layout().replicas())
       CallServer(&SimulatedServer::SetReplicaLabel, volume.layout(), replica, [] {});
   }

@@ -118,5 +118,16 @@ TEST_F(ResyncTest, EmptyDiskIsRebuilt) {
   ExpectEqualReplicas();
 }
 
+TEST_F(ResyncTest, RebuildCopiesTheBlocksOfEveryAllocationWindow) {
+  Write({4 * kGiB - kBlockSize, 2 * kBlockSize});
+  Write({50 * kGiB - kBlockSize, kBlockSize});
+  world_.ReplaceDisk(server1_, 0, {});
+  server1_.Start();
+  Write();
+  WaitUntilSettled();
+  EXPECT_EQ(GetCopiedBytes(), 4 * kBlockSize);
+  ExpectEqualReplicas();
+}
+
 }  // namespace
 }  // namespace sidewinder
