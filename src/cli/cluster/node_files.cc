@@ -106,7 +106,7 @@ toml::table MakeDaemonConfig(const ClusterPaths& paths, const ClusterManifest& m
   if (node.role == Role::kController) {
     config.insert("etcd_endpoints", ListRpcAddresses(manifest, Role::kEtcd));
     config.insert("dashboard_address", manifest.GetListenAddress(node, "dashboard"));
-    config.insert("overcommit_ratio", 20);  // Test volumes are large and nearly empty.
+    config.insert("overcommit_ratio", 10000);  // Test volumes are large and nearly empty.
     return config;
   }
   config.insert("controllers", ListRpcAddresses(manifest, Role::kController));
