@@ -5,6 +5,7 @@ cd "$(dirname "$(readlink -f "$0")")"
 
 readonly PYTHON=/usr/bin/python3 # The interpreter that sees Debian's packages.
 readonly TEST_STAGES=(lint unit integration tidy asan tsan fuzz)
+readonly REPORT_DIRECTORY=$PWD/build/test-reports
 CORE_COUNT=$(nproc)
 readonly CORE_COUNT
 
@@ -37,9 +38,13 @@ install_packages() {
   "${apt_get[@]}" install -y --no-install-recommends "${missing_packages[@]}"
 }
 
+configure_preset() {
+  cmake --preset "$1" --log-level=WARNING >/dev/null
+}
+
 # Builds the targets $2... of the CMake preset $1.
 build_targets() {
-  cmake --preset "$1" --log-level=WARNING >/dev/null
+  configure_preset "$1"
   cmake --build --preset "$1" --parallel "$CORE_COUNT" --target "${@:2}"
 }
 
@@ -52,7 +57,7 @@ build_product() {
 run_ctest() {
   # The sanitizers of Debian 12 crash under the address space randomization of newer kernels.
   setarch --addr-no-randomize ctest --test-dir "build/$1" --parallel "$CORE_COUNT" --output-on-failure \
-    --no-tests=error --timeout 1800 "${@:2}"
+    --no-tests=error --timeout 1800 --output-junit "$report_file" "${@:2}"
 }
 
 # Prints the NUL-terminated paths of the source files that match the `find` expression $@.
@@ -77,13 +82,28 @@ run_unit_stage() {
 run_integration_stage() {
   build_targets release all
   # Each test runs a whole cluster.
-  "$PYTHON" -m pytest tests/integration --numprocesses "$(((CORE_COUNT + 3) / 4))" --durations 10 -ra
+  "$PYTHON" -m pytest tests/integration --numprocesses "$(((CORE_COUNT + 3) / 4))" --durations 10 -ra \
+    --junitxml "$report_file"
+}
+
+# Runs clang-tidy with the options $@ on the NUL-terminated paths of its standard input. The preset `fuzz`
+# is the only one that defines every target. The generated headers are those of the release build.
+run_clang_tidy() {
+  xargs -0 -n 1 -P "$CORE_COUNT" clang-tidy -p build/fuzz --quiet "$@" \
+    --extra-arg={-fno-caret-diagnostics,-I"$PWD",-I"$PWD/src",-isystem"$PWD/build/release"}
 }
 
 run_tidy_stage() {
-  build_targets release all
-  list_sources -name '*.cc' \( -path './src/*' -o -path './bench/*' \) |
-    xargs -0 -n 1 -P "$CORE_COUNT" clang-tidy -p build/release --quiet --extra-arg=-fno-caret-diagnostics
+  configure_preset fuzz
+  # One translation unit per target, largest first, and then the files that belong to no target.
+  {
+    jq -r '.[].file | select(contains("/build/fuzz/proto/") | not)' build/fuzz/compile_commands.json |
+      xargs -d '\n' ls --zero -S
+    list_sources -name '*.cc' -path './experiments/*'
+  } | run_clang_tidy
+  # This check ignores included files, and a unity translation unit includes every source file.
+  list_sources -name '*.cc' | xargs -0 grep -lZE '^ *using [[:alnum:]_:]+;' |
+    run_clang_tidy --checks='-*,misc-unused-using-decls'
 }
 
 run_asan_stage() {
@@ -107,18 +127,26 @@ run_fuzz_stage() {
 
 run_tests() {
   (($# > 0)) || set -- "${TEST_STAGES[@]}"
-  local stage start_seconds
+  local stage failed_stages=()
   for stage; do
     declare -F "run_${stage}_stage" >/dev/null || fail_with_usage "unknown test stage \"$stage\""
   done
   build_product
   install_packages test
+  rm -rf "$REPORT_DIRECTORY"
+  mkdir -p "$REPORT_DIRECTORY"
+  set +e # A failed stage does not stop the others. `||` would also disable -e inside the stage.
   for stage; do
     echo "== Stage $stage"
-    start_seconds=$SECONDS
-    "run_${stage}_stage"
-    echo "== Stage $stage passed in $((SECONDS - start_seconds)) s"
+    TIMEFORMAT="== Stage $stage took %0R s (CPU time: %0U s user, %0S s system)"
+    time (
+      set -e
+      report_file=$REPORT_DIRECTORY/$stage.xml
+      "run_${stage}_stage"
+    )
+    ((PIPESTATUS[0] == 0)) || failed_stages+=("$stage")
   done
+  "$PYTHON" tests/summarize_reports.py "$REPORT_DIRECTORY" "${failed_stages[@]}"
 }
 
 case "$*" in

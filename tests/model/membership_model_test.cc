@@ -35,7 +35,7 @@ enum class Phase : uint8_t { kIdle, kOpening, kAttaching, kServing, kReducing, k
 struct Record {
   uint8_t generation, incarnation, epoch;
   Mask in_sync;
-  auto operator<=>(const Record&) const = default;
+  auto operator<=>(const Record&) const = default;  // NOLINT(modernize-use-nullptr): false positive
 };
 
 struct Host {

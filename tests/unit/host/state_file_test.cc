@@ -104,9 +104,11 @@ TEST_F(StateFileTest, SigkillLeavesLastCompleteStore) {
 
     const pid_t child_pid = fork();
     ASSERT_GE(child_pid, 0);
-    for (uint64_t next_generation = generation + 1; child_pid == 0; ++next_generation) {
-      (*file)->StoreMark(0, 42, {1, next_generation});
-      (*file)->StoreState(MakeState(next_generation));
+    if (child_pid == 0) {
+      for (uint64_t next_generation = generation + 1;; ++next_generation) {
+        (*file)->StoreMark(0, 42, {1, next_generation});
+        (*file)->StoreState(MakeState(next_generation));
+      }
     }
     std::this_thread::sleep_for(2ms);
     kill(child_pid, SIGKILL);

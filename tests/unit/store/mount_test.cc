@@ -11,14 +11,14 @@ namespace {
 using Kind = SimulatedDiskOperation::Kind;
 using absl::StatusCode;
 
-constexpr ReplicaId kReplica = 7;
+constexpr ReplicaId kReplicaId = 7;
 
 class MountTest : public testing::Test, public StoreHarness {
  protected:
-  void CreateStore() { SW_CHECK(Format().ok() && Mount().ok() && CreateReplica(kReplica).ok()); }
+  void CreateStore() { SW_CHECK(Format().ok() && Mount().ok() && CreateReplica(kReplicaId).ok()); }
 
   void WriteBlock(uint64_t offset, uint8_t value) {
-    ASSERT_TRUE(Write(kReplica, offset, CreateFilledBuffer(kBlockSize, value)).ok());
+    ASSERT_TRUE(Write(kReplicaId, offset, CreateFilledBuffer(kBlockSize, value)).ok());
   }
 
   void FlipBits(uint64_t offset, uint8_t mask = 1) {
@@ -124,7 +124,7 @@ TEST_F(MountTest, NewFormatIgnoresTheRemainsOfAnOldStore) {
   medium.WriteBytes(0, Buffer::AllocateZeroed(kHeaderAreaSize).span());
   CreateStore();
   ASSERT_TRUE(LosePowerAndMount().ok());
-  EXPECT_TRUE(IsFilledWith(kReplica, {0, kBlockSize}, 0));
+  EXPECT_TRUE(IsFilledWith(kReplicaId, {0, kBlockSize}, 0));
 }
 
 TEST_F(MountTest, CopyThatLacksOneWriteDoesNotCoverItsMark) {
@@ -148,12 +148,12 @@ TEST_F(MountTest, CopyThatLacksOneWriteDoesNotCoverItsMark) {
 TEST_F(MountTest, CopyThatLacksADelayedWriteDoesNotCoverItsMark) {
   CreateStore();
   disk->options().should_fail = [](const auto&) { return true; };
-  ASSERT_FALSE(Write(kReplica, 0, CreateFilledBuffer(kBlockSize, 1)).ok());
+  ASSERT_FALSE(Write(kReplicaId, 0, CreateFilledBuffer(kBlockSize, 1)).ok());
   disk->options().should_fail = nullptr;
   WriteBlock(kMiB, 2);
   const WriteMark copied_mark = store->GetWriteMark();
   const SparseImage copy = medium.TakeSnapshot();
-  ASSERT_TRUE(IsFilledWith(kReplica, {0, kBlockSize}, 1));
+  ASSERT_TRUE(IsFilledWith(kReplicaId, {0, kBlockSize}, 1));
   const WriteMark later_mark = store->GetWriteMark();
 
   RestoreSnapshot(copy);

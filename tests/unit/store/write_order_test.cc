@@ -10,21 +10,21 @@
 namespace sidewinder {
 namespace {
 
-constexpr uint64_t kSpaceSize = 64;
+constexpr uint64_t kOrderedSpaceSize = 64;
 
 struct TestWrite {
   ByteRange range;
   std::set<const TestWrite*> predecessors;
 };
 
-void CheckRandomOperations(uint64_t seed) {
+void CheckRandomWrites(uint64_t seed) {
   SeededRandom random(seed);
   WriteOrder<TestWrite> order;
   std::list<TestWrite> writes;
-  std::vector<const TestWrite*> latest_writes(kSpaceSize);
+  std::vector<const TestWrite*> latest_writes(kOrderedSpaceSize);
   for (int step = 0; step < 300; ++step) {
     const uint64_t length = random.DrawElement({1, 2, 3, 8, 30});
-    const ByteRange range{random.DrawInteger(0, kSpaceSize - length), length};
+    const ByteRange range{random.DrawInteger(0, kOrderedSpaceSize - length), length};
     std::set<const TestWrite*> expected(latest_writes.begin() + range.offset,
                                         latest_writes.begin() + range.end());
     expected.erase(nullptr);
@@ -42,8 +42,8 @@ void CheckRandomOperations(uint64_t seed) {
       for (TestWrite& other : writes) other.predecessors.erase(&finished);
       return true;
     });
-    std::vector<const TestWrite*> actual(kSpaceSize);
-    order.ForEachOverlap({0, kSpaceSize}, [&](ByteRange part, const TestWrite& latest) {
+    std::vector<const TestWrite*> actual(kOrderedSpaceSize);
+    order.ForEachOverlap({0, kOrderedSpaceSize}, [&](ByteRange part, const TestWrite& latest) {
       std::fill_n(actual.begin() + part.offset, part.length, &latest);
     });
     ASSERT_EQ(actual, latest_writes);
@@ -53,7 +53,7 @@ void CheckRandomOperations(uint64_t seed) {
 
 TEST(WriteOrderTest, MatchesAModel) {
   for (uint64_t seed = 0; seed < 200; ++seed)
-    ASSERT_NO_FATAL_FAILURE(CheckRandomOperations(seed)) << "seed=" << seed;
+    ASSERT_NO_FATAL_FAILURE(CheckRandomWrites(seed)) << "seed=" << seed;
 }
 
 }  // namespace
