@@ -32,7 +32,8 @@ class Disk {
   // A volatile write of zeroes that frees the space where the medium can: a file gets a hole. On a device
   // without that ability it costs as much as writing the range.
   virtual void WriteZeroes(ByteRange range, TrafficClass traffic_class, StatusCallback callback) = 0;
-  // Makes durable every write that completed before the call.
+  // Makes durable every write that completed before the call. A failure may affect volatile writes as a
+  // power loss does.
   virtual void Flush(StatusCallback callback) = 0;
 };
 

@@ -61,18 +61,39 @@ pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& optio
   return checkpoint;
 }
 
-void WriteTablePages(RetryingDisk& disk, std::vector<TableWrite> writes, size_t concurrency,
-                     Task on_durable) {
-  const size_t write_count = writes.size();
-  if (write_count == 0) return on_durable();
-  auto write_pages = [&disk, writes = std::move(writes)](size_t index, Task done) mutable {
-    disk.Write(writes[index].offset, std::move(writes[index].pages), Durability::kVolatile,
-               TrafficClass::kMetadata, RunOnSuccess(std::move(done)));
-  };
-  RunConcurrently(
-      write_count, concurrency, std::move(write_pages),
-      [&disk, on_durable = std::move(on_durable)]() mutable { disk.Flush(std::move(on_durable)); });
-}
+// The volatile writes of one checkpoint. The methods are its steps, and repeat after a failed flush.
+struct CheckpointFlusher : std::enable_shared_from_this<CheckpointFlusher> {
+  CheckpointFlusher(StoreState& state, Task on_durable)
+      : state(state),
+        table_writes(state.extents.table().TakeDirtyPages()),
+        on_durable(std::move(on_durable)) {}
+
+  void FlushData() {
+    state.cache.FlushDisk([self = shared_from_this()](FlushResult result) {
+      result == FlushResult::kDurable ? self->WriteTablePages() : self->FlushData();
+    });
+  }
+
+  void WriteTablePages() {
+    if (table_writes.empty()) return on_durable();
+    auto write_pages = [this](size_t index, Task done) {
+      state.disk.Write(table_writes[index].offset, table_writes[index].pages, Durability::kVolatile,
+                       TrafficClass::kMetadata, RunOnSuccess(std::move(done)));
+    };
+    RunConcurrently(table_writes.size(), state.cache.GetMaxConcurrency(), write_pages,
+                    [self = shared_from_this()] { self->FlushTable(); });
+  }
+
+  void FlushTable() {
+    state.cache.FlushDisk([self = shared_from_this()](FlushResult result) {
+      result == FlushResult::kDurable ? self->on_durable() : self->WriteTablePages();
+    });
+  }
+
+  StoreState& state;
+  const std::vector<TableWrite> table_writes;
+  Task on_durable;
+};
 
 }  // namespace
 
@@ -81,13 +102,8 @@ void WriteCheckpoint(StoreState& state, CheckpointOptions options, Task on_durab
                  on_durable = std::move(on_durable)]() mutable {
     CommitCheckpoint(state, std::move(checkpoint), std::move(on_durable));
   };
-  auto write_table = [&state, writes = state.extents.table().TakeDirtyPages(),
-                      commit = std::move(commit)]() mutable {
-    WriteTablePages(state.disk, std::move(writes), state.cache.GetMaxConcurrency(), std::move(commit));
-  };
-  state.cache.Drain(options.write_back_concurrency, [&state, write_table = std::move(write_table)]() mutable {
-    state.disk.Flush(std::move(write_table));
-  });
+  const auto flusher = std::make_shared<CheckpointFlusher>(state, std::move(commit));
+  state.cache.Drain(options.write_back_concurrency, [flusher] { flusher->FlushData(); });
 }
 
 void CommitCheckpoint(StoreState& state, pb::Checkpoint checkpoint, Task on_durable) {

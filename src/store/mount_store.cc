@@ -37,7 +37,7 @@ class Mount {
   // A killed process may have left writes in the disk's cache. What the mount reads must not change later.
   void FlushDisk(std::weak_ptr<void> self) {
     state_->disk.AbortOnError(std::move(self), [this](absl::Status status) { callback_(std::move(status)); });
-    state_->disk.Flush([this] { ReadCheckpoints(); });
+    state_->disk.Flush([this](FlushResult) { ReadCheckpoints(); });
   }
 
  private:

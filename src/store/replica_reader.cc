@@ -48,7 +48,7 @@ PartSnapshot TakeSnapshot(const StoreState& state, ByteRange part, ExtentIndex e
     snapshot.valid_ranges.push_back(blocks.Intersect({extent_offset + run.offset, run.length}));
   });
   snapshot.cached_blocks = state.cache.FindBlocks(blocks);
-  // A discarded block stays cached while its write-back is in flight.
+  // A block that is discarded during its write-back stays cached until the next flush.
   std::erase_if(snapshot.cached_blocks, [&](const CachedBlock& block) {
     return (valid_units & GetRangeMask({block.offset - extent_offset, kBlockSize}, unit_size)) == 0;
   });

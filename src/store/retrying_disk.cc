@@ -45,9 +45,12 @@ void RetryingDisk::Write(uint64_t offset, BufferList data, Durability durability
   Run(std::move(operation), std::move(callback));
 }
 
-void RetryingDisk::Flush(Task on_success) {
+void RetryingDisk::Flush(FlushCallback callback) {
   Run([](Disk& disk, StatusCallback done) { disk.Flush(std::move(done)); },
-      RunOnSuccess(std::move(on_success)));
+      [result = FlushResult::kDurable, callback = std::move(callback)](const absl::Status& status) mutable {
+        if (status.ok()) return callback(result);
+        result = FlushResult::kCacheLost;
+      });
 }
 
 void RetryingDisk::StartAttempt(std::unique_ptr<Request> request) {

@@ -19,6 +19,12 @@ AttemptCallback RunOnSuccess(Function task) {
   };
 }
 
+enum class FlushResult : uint8_t {
+  kDurable,
+  kCacheLost,  // An attempt failed, so the disk may have dropped volatile writes.
+};
+using FlushCallback = absl::AnyInvocable<void(FlushResult)>;
+
 // Repeats each disk operation until it succeeds. A failed write may have reached the medium, so completing it
 // is the only way to know what the disk holds, and the store never has to roll back its state.
 class RetryingDisk {
@@ -38,7 +44,7 @@ class RetryingDisk {
   void Read(ByteRange range, absl::AnyInvocable<void(Buffer)> on_success);
   void Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
              AttemptCallback callback);
-  void Flush(Task on_success);
+  void Flush(FlushCallback callback);
 
  private:
   struct Request {

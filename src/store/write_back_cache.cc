@@ -1,5 +1,7 @@
 #include "store/write_back_cache.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/coverage.h"
 #include "store/ranges.h"
@@ -68,6 +70,9 @@ void WriteBackCache::InsertBlock(ByteRange range, Buffer data) {
   if (is_new) {
     groups_[offset / kGroupSize].cached_mask |= GetBlockBit(offset);
     block.oldest_drain_count = drain_count_;
+  } else if (block.IsWritten()) {
+    --written_block_count_;
+    block.oldest_drain_count = drain_count_;
   }
   const bool replaces_block = is_new || sector_mask == CachedBlock::kAllSectors;
   block.data = replaces_block ? std::move(data) : MergeSectors(block.data, data, sector_mask);
@@ -80,13 +85,17 @@ void WriteBackCache::InsertBlock(ByteRange range, Buffer data) {
 void WriteBackCache::DiscardRange(ByteRange range) {
   ForEachCachedOffset(range, [&](uint64_t offset) {
     const auto block = blocks_.find(offset);
+    if (!block->second.is_busy) return EraseBlock(block);
     block->second.is_dirty = false;
-    if (!block->second.is_busy) EraseBlock(block);
   });
 }
 
 void WriteBackCache::EraseBlock(BlockMap::iterator block) {
-  if (block->second.oldest_drain_count != drain_count_) --undrained_block_count_;
+  if (block->second.IsWritten()) {
+    --written_block_count_;
+  } else if (block->second.oldest_drain_count != drain_count_) {
+    --undrained_block_count_;
+  }
   const auto group = groups_.find(block->first / kGroupSize);
   group->second.cached_mask &= ~GetBlockBit(block->first);
   EraseGroupIfEmpty(group);
@@ -148,14 +157,14 @@ size_t WriteBackCache::GetMaxConcurrency() const {
 }
 
 size_t WriteBackCache::GetConcurrency() const {
-  const double fill_ratio =
-      std::max(static_cast<double>(blocks_.size()) / capacity_block_count_, client_.get_journal_fill_ratio());
+  const double fill_ratio = std::max(static_cast<double>(CountUnwrittenBlocks()) / capacity_block_count_,
+                                     client_.get_journal_fill_ratio());
   const double urgency = std::min(1.0, fill_ratio / kUrgentFillRatio);
   return std::max<size_t>(min_concurrency_, kBaseConcurrency + urgency * urgency * GetMaxConcurrency());
 }
 
 void WriteBackCache::StartWriteBack() {
-  const size_t backlog = std::max(blocks_.size(), dirty_offsets_.size());
+  const size_t backlog = std::max(CountUnwrittenBlocks(), dirty_offsets_.size());
   if (undrained_block_count_ > 0 || backlog >= capacity_block_count_ / kStartDivisor) is_writing_back_ = true;
   while (is_writing_back_ && !dirty_offsets_.empty() && in_flight_count_ < GetConcurrency()) {
     const uint64_t offset = dirty_offsets_.front();
@@ -172,16 +181,51 @@ void WriteBackCache::StartWriteBack() {
 void WriteBackCache::Drain(size_t min_concurrency, Task on_drained) {
   SW_CHECK(!on_drained_);
   ++drain_count_;
-  undrained_block_count_ = blocks_.size();
+  undrained_block_count_ = CountUnwrittenBlocks();
   min_concurrency_ = min_concurrency;
   on_drained_ = std::move(on_drained);
+  StartWriteBack();
+}
+
+void WriteBackCache::FlushDisk(FlushCallback callback) {
+  ++flush_count_;
+  disk_.Flush([this, callback = std::move(callback)](FlushResult result) mutable {
+    if (result == FlushResult::kCacheLost) return RewriteBlocks(std::bind_front(std::move(callback), result));
+    EraseFlushedBlocks();
+    callback(result);
+  });
+}
+
+void WriteBackCache::EraseFlushedBlocks() {
+  for (auto next = blocks_.begin(); next != blocks_.end();) {
+    const auto block = next++;
+    if (block->second.IsWritten() && block->second.written_flush_count < flush_count_) EraseBlock(block);
+  }
+}
+
+// Skips locked blocks, which were inserted after the lock and so have never been written.
+void WriteBackCache::RewriteBlocks(Task on_written) {
+  SW_CHECK(!on_drained_);
+  CountRareBranch("store.rewrite_after_failed_flush");
+  ++flush_count_;
+  dirty_offsets_.clear();
+  for (auto& [offset, block] : blocks_) {
+    if ((groups_.at(offset / kGroupSize).locked_mask & GetBlockBit(offset)) != 0) continue;
+    block.is_dirty = true;
+    block.oldest_drain_count = block.dirty_drain_count = drain_count_ - 1;
+    dirty_offsets_.push_back(offset);
+  }
+  std::ranges::sort(dirty_offsets_);
+  written_block_count_ = 0;
+  undrained_block_count_ = dirty_offsets_.size();
+  on_drained_ = std::move(on_written);
   StartWriteBack();
 }
 
 // A busy or locked block is queued again when that state ends.
 void WriteBackCache::WriteBackBlock(uint64_t offset) {
   const auto block = blocks_.find(offset);
-  if (block == blocks_.end() || block->second.is_busy) return;
+  if (block == blocks_.end() || block->second.is_busy || !block->second.is_dirty) return;
   const Group& group = groups_.at(offset / kGroupSize);
   if ((group.locked_mask & GetBlockBit(offset)) != 0) return CountRareBranch("store.write_back_locked");
   ++in_flight_count_;
@@ -246,13 +290,15 @@ void WriteBackCache::HandleMissingSectors(Disk& disk, uint64_t offset, const abs
   if (disk.GetSectorSize() != kSectorSize) return done(data.status());
   // No checkpoint or mount can finish while the block is dirty, so the cached sectors are written alone.
   const CachedBlock written{offset, block.data, block.sector_mask};
-  WriteCachedSectors(disk, written, [this, written, done = std::move(done)](absl::Status status) mutable {
-    Block& current = blocks_.at(written.offset);
-    const bool is_unchanged =
-        current.data.data() == written.data.data() && current.sector_mask == written.sector_mask;
-    if (status.ok() && is_unchanged) current.is_dirty = false;
-    done(std::move(status));
-  });
+  WriteCachedSectors(
+      disk, written,
+      [this, written, flush_count = flush_count_, done = std::move(done)](absl::Status status) mutable {
+        Block& current = blocks_.at(written.offset);
+        const bool is_unchanged =
+            current.data.data() == written.data.data() && current.sector_mask == written.sector_mask;
+        if (status.ok() && is_unchanged && flush_count == flush_count_) current.is_dirty = false;
+        done(std::move(status));
+      });
 }
 
 // Writes the block at `offset` together with its neighbours in `candidate_mask` that are ready too.
@@ -263,7 +309,8 @@ void WriteBackCache::WriteRun(uint64_t offset, uint64_t candidate_mask) {
       return nullptr;
     }
     Block& block = blocks_.at(block_offset);
-    return !block.is_busy && block.sector_mask == CachedBlock::kAllSectors ? &block : nullptr;
+    return block.is_dirty && !block.is_busy && block.sector_mask == CachedBlock::kAllSectors ? &block
+                                                                                             : nullptr;
   };
   ByteRange range{offset, 0};
   while (find_ready_block(range.offset - kBlockSize) != nullptr) range.offset -= kBlockSize;
@@ -282,11 +329,12 @@ void WriteBackCache::FinishOperation(ByteRange range) {
   --in_flight_count_;
   const bool was_full = IsFull();
   for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockSize) {
-    const auto position = blocks_.find(offset);
-    Block& block = position->second;
+    Block& block = blocks_.at(offset);
     block.is_busy = false;
     if (!block.is_dirty) {
-      EraseBlock(position);
+      if (block.oldest_drain_count != drain_count_) --undrained_block_count_;
+      block.written_flush_count = flush_count_;
+      ++written_block_count_;
       continue;
     }
     const bool delays_drain = block.dirty_drain_count != drain_count_;

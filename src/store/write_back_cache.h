@@ -17,8 +17,9 @@ struct CachedBlock {
   uint8_t sector_mask = 0;  // The sectors of `data` that supersede the disk's.
 };
 
-// Holds data that is durable in the journal until it has been written in place, oldest first. A block has at
-// most one disk operation in flight, so the disk cannot reorder its versions.
+// Holds data that is durable in the journal until it has been written in place, oldest first, and flushed.
+// A block has at most one disk operation in flight, so the disk cannot reorder its versions. The capacity
+// bounds the unwritten blocks. The journal bounds the written ones, because it is freed only after a flush.
 //
 // Ranges are disk ranges. Write-back concurrency grows with the backlog: it leaves a fast or busy disk to
 // guest requests, and still keeps up with them on a disk with high latency.
@@ -34,7 +35,7 @@ class WriteBackCache {
   WriteBackCache(RetryingDisk& disk, uint64_t capacity_bytes);
 
   void SetClient(Client client) { client_ = std::move(client); }
-  bool IsFull() const { return blocks_.size() >= capacity_block_count_; }
+  bool IsFull() const { return CountUnwrittenBlocks() >= capacity_block_count_; }
 
   // `blocks` holds the blocks that `range` touches. Neither call starts any I/O.
   void InsertData(ByteRange range, const Buffer& blocks);
@@ -58,9 +59,15 @@ class WriteBackCache {
   // Runs `on_drained`, possibly inside this call, once everything inserted so far has been written or
   // discarded. The writes are volatile. One drain at a time.
   void Drain(size_t min_concurrency, Task on_drained);
+  // Flushes the disk, and drops the blocks that are durable as a result. If the disk may have lost its cache,
+  // writes the blocks again instead, and the caller must flush again. Not during a drain or another flush.
+  void FlushDisk(FlushCallback callback);
 
  private:
   struct Block {
+    bool IsWritten() const { return !is_dirty && !is_busy; }
+
+    uint64_t written_flush_count = 0;  // `flush_count_` when IsWritten() became true.
     Buffer data;
     uint8_t sector_mask = 0;
     bool is_dirty = false;  // `data` is newer than what was last sent to the disk.
@@ -80,6 +87,9 @@ class WriteBackCache {
   using BlockMap = absl::flat_hash_map<uint64_t, Block>;
   using GroupMap = absl::flat_hash_map<uint64_t, Group>;
 
+  size_t CountUnwrittenBlocks() const { return blocks_.size() - written_block_count_; }
+  void EraseFlushedBlocks();
+  void RewriteBlocks(Task on_written);
   void InsertBlock(ByteRange range, Buffer data);
   void EraseBlock(BlockMap::iterator block);
   void EraseGroupIfEmpty(GroupMap::iterator group);
@@ -103,6 +113,8 @@ class WriteBackCache {
   std::deque<uint64_t> dirty_offsets_;  // May also name blocks that have since been written or discarded.
   size_t in_flight_count_ = 0;
   bool is_writing_back_ = false;
+  size_t written_block_count_ = 0;
+  uint64_t flush_count_ = 0;  // Raised when a flush or a rewrite starts.
 
   uint32_t drain_count_ = 0;
   size_t undrained_block_count_ = 0;

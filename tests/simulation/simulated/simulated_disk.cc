@@ -32,6 +32,10 @@ void FillWithGarbage(ByteRange range, uint8_t* output) {
 
 void SimulatedMedium::LosePower() {
   SW_CHECK(!is_open_);
+  DropCache();
+}
+
+void SimulatedMedium::DropCache() {
   for (SparseImage* image : {&overwritten_cache_, &cache_}) {
     for (const Extent& extent : image->RemoveRange({0, options_.size})) {
       for (Extent& part : TearExtent(extent)) durable_.StoreExtent(std::move(part));
@@ -167,7 +171,7 @@ void SimulatedDisk::Flush(StatusCallback callback) {
   const Outcome outcome = DrawOutcome({Kind::kFlush});
   loop_.ScheduleIo(outcome.latency, scope_.Bind([this, call_time = loop_.GetTime(), status = outcome.status,
                                                  callback = std::move(callback)]() mutable {
-    if (status.ok()) medium_.FlushCache(call_time);
+    status.ok() ? medium_.FlushCache(call_time) : medium_.DropCache();
     callback(status);
   }));
 }

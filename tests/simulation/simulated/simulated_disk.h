@@ -40,6 +40,7 @@ class SimulatedMedium {
 
   void ApplyWrite(Extent extent, Durability durability);
   void FlushCache(MonotonicTime call_time);
+  void DropCache();
   // Returns none, all or a random subset of the sectors of `extent`.
   std::vector<Extent> TearExtent(const Extent& extent);
 
@@ -67,7 +68,8 @@ struct SimulatedDiskOptions {
   // The following are optional, and are called once at the start of each operation.
   std::function<void(const SimulatedDiskOperation&)> observe_operation;
   std::function<Duration(const SimulatedDiskOperation&)> get_extra_latency;
-  // A write that fails is applied to a random subset of its sectors.
+  // A write that fails is applied to a random subset of its sectors. A flush that fails affects the cache as
+  // a power loss does.
   std::function<bool(const SimulatedDiskOperation&)> should_fail;
 };
 

@@ -60,6 +60,31 @@ class SmallStoreTest : public StoreTest {
   SmallStoreTest() : StoreTest(kMinDiskSize) {}
 };
 
+TEST_F(StoreTest, FailedFlushThatDropsTheDiskCacheLosesNoData) {
+  constexpr uint64_t kWriteCount = 200;
+  const auto count_intact_blocks = [&](uint8_t value) {
+    uint64_t intact_count = 0;
+    for (uint64_t index = 0; index < kWriteCount; ++index)
+      intact_count += IsFilledWith(kReplica, {value * kGiB + index * kMiB, kBlockSize}, value);
+    return intact_count;
+  };
+  // The first flush of a checkpoint covers the data, and the second the table.
+  for (const uint8_t failing_flush_number : {1, 2}) {
+    int flush_count = 0;
+    disk->options().should_fail = [&](const auto& operation) {
+      return operation.kind == Kind::kFlush && ++flush_count == failing_flush_number;
+    };
+    const uint8_t value = failing_flush_number;
+    for (uint64_t index = 0; index < kWriteCount; ++index)
+      ASSERT_TRUE(Write(kReplica, value * kGiB + index * kMiB, CreateFilledBuffer(kBlockSize, value)).ok());
+    scheduler.RunFor(20s);
+    EXPECT_GT(flush_count, failing_flush_number);
+    EXPECT_EQ(count_intact_blocks(value), kWriteCount);
+    ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+    EXPECT_EQ(count_intact_blocks(value), kWriteCount);
+  }
+}
+
 TEST_F(StoreTest, RejectsInvalidReplicaOperations) {
   EXPECT_TRUE(absl::IsAlreadyExists(CreateReplica(kReplica, "other")));
   EXPECT_TRUE(absl::IsInvalidArgument(SetMetadata(kReplica, std::string(Store::kMaxMetadataSize + 1, 'x'))));
