@@ -4,6 +4,12 @@
 #include "protocol/messages.h"
 
 namespace sidewinder {
+namespace {
+
+constexpr int kMaxPassesPerHedgeDelay = 8;
+constexpr Duration kMinHedgeRetryInterval = 5ms;
+
+}  // namespace
 
 void ReadPath::Read(ByteRange range, MonotonicTime arrival_time, ResultCallback<BufferList> callback) {
   router_.CountRead();
@@ -30,10 +36,9 @@ void ReadPath::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<By
 void ReadPath::Start(PendingRead read) {
   const uint64_t read_id = next_read_id_++;
   reads_.emplace_hint(reads_.end(), read_id, std::move(read));
-  if (!unsent_read_ids_.empty() || !Dispatch(read_id)) {
-    unsent_read_ids_.insert(read_id);
-    context_.clock.WakeNow();
-  }
+  if (unsent_read_ids_.empty() && Dispatch(read_id)) return;
+  if (unsent_read_ids_.empty() || !AcceptsAnyReplica(*unsent_read_ids_.rbegin())) context_.clock.WakeNow();
+  unsent_read_ids_.insert(read_id);
 }
 
 bool ReadPath::Dispatch(uint64_t read_id) {
@@ -49,8 +54,14 @@ bool ReadPath::Dispatch(uint64_t read_id) {
 }
 
 void ReadPath::DispatchUnsentReads() {
-  for (const uint64_t read_id : std::exchange(unsent_read_ids_, {})) {
-    if (!Dispatch(read_id)) unsent_read_ids_.insert(read_id);
+  // Dispatch can run a callback that changes the set.
+  for (auto position = unsent_read_ids_.begin(); position != unsent_read_ids_.end();) {
+    const uint64_t read_id = unsent_read_ids_.extract(position).value();
+    if (!Dispatch(read_id)) {
+      unsent_read_ids_.insert(read_id);
+      if (AcceptsAnyReplica(read_id)) return;
+    }
+    position = unsent_read_ids_.upper_bound(read_id);
   }
 }
 
@@ -80,16 +91,21 @@ void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica
 void ReadPath::Advance() {
   DispatchUnsentReads();
   const Duration hedge_delay = router_.GetHedgeDelay();
+  const MonotonicTime current_time = context_.clock.GetTime();
+  // Slow disks hold thousands of reads. One pass for the deadline of each would cost quadratic time.
+  const Duration pass_interval = hedge_delay / kMaxPassesPerHedgeDelay;
   for (auto& [read_id, read] : reads_) {
     if (read.outstanding_mask == 0 || read.awaited_write_count > 0) continue;
-    if (!context_.clock.CheckDeadline(read.send_time + hedge_delay)) continue;
+    if (const MonotonicTime hedge_time = read.send_time + hedge_delay; hedge_time > current_time) {
+      context_.clock.WakeAt(std::max(hedge_time, current_time + pass_interval));
+      continue;
+    }
     Replica* replica = router_.SelectReplica(read.header, read.outstanding_mask | read.failed_mask);
     if (replica == nullptr) continue;
     if (router_.AcquireHedge(read.send_time, read.outstanding_mask, *replica)) {
       SendAttempt(read_id, read, *replica);
     } else {
-      constexpr Duration kHedgeRetryInterval = 5ms;
-      context_.clock.WakeAfter(kHedgeRetryInterval);
+      context_.clock.WakeAfter(std::max(kMinHedgeRetryInterval, pass_interval));
     }
   }
 }

@@ -53,7 +53,9 @@ class ReadPath {
   void Start(PendingRead read);
   // Sends a read that has no outstanding attempt. Returns false if it has to wait for a replica.
   bool Dispatch(uint64_t read_id);
+  // Stops at the first waiting read that accepts any replica, so its cost does not grow with the backlog.
   void DispatchUnsentReads();
+  bool AcceptsAnyReplica(uint64_t read_id) const { return reads_.at(read_id).failed_mask == 0; }
   void SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica);
   void HandleReply(const Attempt& attempt, Frame reply);
   // Sets read.data if `data` is usable, and writes it back if the attempt requires that.

@@ -35,6 +35,7 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
     }
     recipient_mask |= replica->mask();
   }
+  pending_ranges_.AddRange(range, sequence);
   pending_writes_.emplace_hint(pending_writes_.end(), sequence,
                                PendingWrite{.range = range,
                                             .data = std::move(data),
@@ -105,6 +106,7 @@ void WritePath::CompleteIfAnswered(Entry entry) {
 void WritePath::Complete(Entry entry, const absl::Status& status) {
   auto node = pending_writes_.extract(entry);
   PendingWrite& write = node.mapped();
+  pending_ranges_.RemoveRange(write.range, node.key());
   for (Replica* replica : context_.replicas.Select(write.unanswered_mask)) ++replica->trailing_write_count;
   write.callback(status);
   for (StatusCallback& waiter : write.waiters) waiter(status);
@@ -153,9 +155,8 @@ std::shared_ptr<WriteCapture> WritePath::StartCapture(ByteRange range, ReplicaMa
 
 absl::InlinedVector<PendingWrite*, 4> WritePath::FindOverlappingWrites(ByteRange range) {
   absl::InlinedVector<PendingWrite*, 4> writes;
-  for (auto& [sequence, write] : pending_writes_) {
-    if (write.range.Overlaps(range)) writes.push_back(&write);
-  }
+  for (const uint64_t sequence : pending_ranges_.FindOverlaps(range))
+    writes.push_back(&pending_writes_.at(sequence));
   return writes;
 }
 

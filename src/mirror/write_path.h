@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "mirror/mirror_context.h"
+#include "mirror/range_index.h"
 #include "mirror/write_capture.h"
 
 namespace sidewinder {
@@ -47,7 +48,7 @@ class WritePath {
   // Captures the writes to `range` that a replica of `source_mask` has not answered, and all later ones.
   std::shared_ptr<WriteCapture> StartCapture(ByteRange range, ReplicaMask source_mask);
 
-  // The pointers are valid until a write completes.
+  // In submission order. The pointers are valid until a write completes.
   absl::InlinedVector<PendingWrite*, 4> FindOverlappingWrites(ByteRange range);
   // In submission order.
   const std::map<uint64_t, PendingWrite>& pending_writes() const { return pending_writes_; }
@@ -64,6 +65,7 @@ class WritePath {
 
   MirrorContext& context_;
   std::map<uint64_t, PendingWrite> pending_writes_;  // By sequence.
+  RangeIndex pending_ranges_;
   std::vector<std::weak_ptr<WriteCapture>> captures_;
   bool needs_completion_pass_ = false;
 };
