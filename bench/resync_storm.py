@@ -41,10 +41,7 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     add_scenario_arguments(parser)
     parser.add_argument("--freeze-seconds", type=float, default=60, help="length of the freeze")
     parser.add_argument("--steady-seconds", type=float, default=15, help="load at the start and at the end")
-    parser.add_argument("--server-bandwidth", default="1G", help="bytes per second of each server")
-    arguments = parser.parse_args(command_line)
-    arguments.set = [f"server.bandwidth={arguments.server_bandwidth}", *arguments.set]
-    return arguments
+    return parser.parse_args(command_line)
 
 
 def sample_server(address: str, stop_event: threading.Event) -> list[Sample]:

@@ -26,6 +26,7 @@ def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--hosts", type=int, default=400, help="number of host processes")
     parser.add_argument("--peer-servers", type=int, default=4, help="servers that hold the second replicas")
     parser.add_argument("--disks-per-server", type=int, default=24, help="number of disks")
+    parser.add_argument("--server-bandwidth", default="3G", help="bytes per second of each server")
     parser.add_argument("--rate", type=float, default=13000, help="requests per second at the normal peak")
     parser.add_argument("--load-threads", type=int, default=8, help="threads of the load generator")
     parser.add_argument("--working-set", default="8M", help="mean bytes per volume that requests touch")
@@ -39,6 +40,7 @@ def describe_scenario(arguments: argparse.Namespace) -> str:
 def start_reference_scenario(arguments: argparse.Namespace,
                              **load_options: object) -> Iterator[ReferenceScenario]:
     peers = [f"server{index + 1}" for index in range(arguments.peer_servers)]
+    arguments.set = [f"server.bandwidth={arguments.server_bandwidth}", *arguments.set]
     with start_benchmark_cluster(arguments, servers=1 + len(peers), hosts=arguments.hosts,
                                  disks_per_server=arguments.disks_per_server, disk_size="8T") as cluster:
         volumes = cluster.create_attached_volumes(

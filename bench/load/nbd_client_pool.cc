@@ -24,7 +24,12 @@ const std::string& NbdClientPool::GetFailure() const {
 }
 
 void NbdClientPool::Send(LoadRequest request) {
-  std::ranges::min_element(clients_, {}, &NbdClient::request_count)->Send(std::move(request));
+  // Filling one connection before the next lets requests and replies share system calls.
+  constexpr size_t kRequestsPerLevel = 128;
+  const auto get_load_level = [](const NbdClient& client) {
+    return client.request_count() / kRequestsPerLevel;
+  };
+  std::ranges::min_element(clients_, {}, get_load_level)->Send(std::move(request));
 }
 
 std::vector<NbdClient::Completion> NbdClientPool::HandleEvents(uint32_t connection_index,
