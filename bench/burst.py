@@ -77,6 +77,7 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
             cluster.run("fault", "freeze", generator.choice(servers), "--duration", "300ms")
     completed_iops = round(status["phases"][name]["all"]["count"] / (time.monotonic() - start_time))
     cores_by_role = cpu_meter.measure_cores_by_role()
+    log_progress(f"completed {completed_iops:,} IOPS on {sum(cores_by_role.values()):.1f} cores")
     load.drain_requests(timeout=300)
     for server in servers:
         cluster.run("fault", "clear", server)
