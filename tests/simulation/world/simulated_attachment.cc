@@ -58,7 +58,7 @@ bool SimulatedAttachment::IsServiceOwed(MonotonicTime arrival_time) const {
   const Impairments& impairments = world_.impairments();
   const std::string& controller = world_.controller().name();
   const pb::VolumeRecord& volume = world_.GetVolumeRecord(volume_id_);
-  const bool is_owner = volume.owner_host() == host_.name() &&
+  const bool is_owner = volume.owner_host() == host_.name() && !volume.is_repair() &&
                         volume.transition() == pb::VolumeRecord::NONE &&
                         volume.generation() == state_file_.content().mirror_state().generation() &&
                         volume.assignment_sequence() == attachment_.assignment().sequence();
