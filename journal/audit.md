@@ -27,6 +27,9 @@ Each was traced in the logs, and the same record was then checked again.
 | Two ejections after a takeover | The partitioned old host made them, and the new host showed them first. | The old host's faults count while the attach is stalled. |
 | Two ejections at 20% packet loss on a host | Writes had waited 1.7 s. The fault was recorded against the host only. | It is recorded against its servers too. |
 
+One run ended because the driver froze a volume's last in-sync replica and then required a resize, which needs that
+replica. The driver now accepts the refusal.
+
 ## Does it find bugs?
 
 The checker's tests plant 17 violations in a record. Comparing it with an exhaustive search of 3,000 histories exposed one

@@ -106,7 +106,7 @@ class FaultDriver:
     def _grow_volumes(self, names, added_bytes):
         for name in names:
             size = self._get_volume(name)["size_bytes"] + added_bytes
-            self._cli.retry_command("volume", "resize", name, "--size", size)
+            self._try_command("volume", "resize", name, "--size", size)
 
     def _take_over_volumes(self, timeout=60):
         """Attaches half of the volumes to the second host."""
