@@ -28,7 +28,7 @@ def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--disks-per-server", type=int, default=24, help="number of disks")
     parser.add_argument("--server-bandwidth", default="3G", help="bytes per second of each server")
     parser.add_argument("--rate", type=float, default=13000, help="requests per second at the normal peak")
-    parser.add_argument("--load-threads", type=int, default=8, help="threads of the load generator")
+    parser.add_argument("--load-threads", type=int, default=12, help="threads of the load generator")
     parser.add_argument("--working-set", default="8M", help="mean bytes per volume that requests touch")
 
 

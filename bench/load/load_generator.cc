@@ -68,13 +68,15 @@ absl::Status LoadGenerator::WaitForConnections() {
   return status.ok() ? wait_status : status;
 }
 
-// One volume at a time, so that the disks are not overloaded.
+// As many volumes at a time as there are threads, so that the disks are not overloaded.
 absl::Status LoadGenerator::PrefillVolumes() {
   if (!config_.prefills_working_set) return absl::OkStatus();
-  for (const LoadTarget& target : config_.targets) {
+  for (size_t started_count = 0; const LoadTarget& target : config_.targets) {
     absl::Status status =
         VisitVolume(target.name, [](VolumeDriver& volume) { volume.StartSweep(LoadOperation::kPrefill); });
-    status.Update(WaitForVolumes("prefilling", std::mem_fn(&VolumeDriver::sweep_remaining_bytes)));
+    if (++started_count % workers_.size() == 0 || started_count == config_.targets.size()) {
+      status.Update(WaitForVolumes("prefilling", std::mem_fn(&VolumeDriver::sweep_remaining_bytes)));
+    }
     if (!status.ok()) return status;
   }
   return absl::OkStatus();

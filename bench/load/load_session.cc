@@ -18,10 +18,11 @@ void PrintJsonLine(const nlohmann::json& json) {
   std::cout << json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) << std::endl;
 }
 
+// Checks for input even after `deadline`, so that slow timeline samples cannot starve the commands.
 bool WaitForInput(MonotonicTime deadline) {
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - MonotonicTime::clock::now());
   pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
-  return timeout > 0ms && poll(&input, 1, timeout.count()) > 0;
+  return poll(&input, 1, std::max(timeout, 0ms).count()) > 0;
 }
 
 class LoadSession {
