@@ -73,6 +73,13 @@ struct EffectSampler {
   uint64_t byte_count;
 };
 
+// A busy slow disk completes operations in batches, as with interrupt coalescing. One timer wake-up for each
+// would cost more CPU time than the operation. See journal/scale-benchmarks.md.
+Duration GetMinReleaseInterval(const DiskFault& fault) {
+  const auto* slow_fault = std::get_if<SlowFault>(&fault);
+  return slow_fault != nullptr ? std::min<Duration>(slow_fault->median / 10, 2ms) : Duration::zero();
+}
+
 }  // namespace
 
 FaultInjectingDisk::FaultInjectingDisk(EventLoop& loop, std::unique_ptr<Disk> disk)
@@ -128,7 +135,9 @@ void FaultInjectingDisk::AdvanceOperation(Operation operation, size_t first_stag
 
 void FaultInjectingDisk::ScheduleRelease(Stage& stage) {
   if (stage.operations.empty() || stage.operations.begin()->first == kEndOfFault) return;
-  stage.release_timer.Start(stage.operations.begin()->first - loop_.GetTime(), [this, &stage] {
+  const MonotonicTime release_time = std::max(stage.operations.begin()->first, stage.earliest_release_time);
+  stage.release_timer.Start(release_time - loop_.GetTime(), [this, &stage] {
+    stage.earliest_release_time = loop_.GetTime() + GetMinReleaseInterval(stage.fault);
     auto& operations = stage.operations;
     while (!operations.empty() && operations.begin()->first <= loop_.GetTime())
       AdvanceOperation(std::move(operations.extract(operations.begin()).mapped()), stage.fault.index() + 1);

@@ -50,6 +50,7 @@ class FaultInjectingDisk final : public Disk {
 
     DiskFault fault;
     std::multimap<MonotonicTime, Operation> operations;  // By release time.
+    MonotonicTime earliest_release_time;
     Timer release_timer;
     Timer expiry_timer;
   };
