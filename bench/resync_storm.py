@@ -41,6 +41,8 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     add_scenario_arguments(parser)
     parser.add_argument("--freeze-seconds", type=float, default=60, help="length of the freeze")
     parser.add_argument("--steady-seconds", type=float, default=15, help="load at the start and at the end")
+    parser.add_argument("--disk-delay", nargs=2, metavar=("MEDIAN", "P99"),
+                        help="log-normal delay on every disk, to give memory-backed disks a device's latency")
     return parser.parse_args(command_line)
 
 
@@ -120,6 +122,10 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     history_file = arguments.output_directory / "history.csv"
     with start_reference_scenario(arguments, history_file=history_file) as scenario:
         cluster, load = scenario.cluster, scenario.load
+        if arguments.disk_delay:
+            median, p99 = arguments.disk_delay
+            for server in (SHARED_SERVER, *scenario.peer_servers):
+                cluster.run("fault", "slow", server, "--median", median, "--p99", p99)
         time.sleep(arguments.steady_seconds)
         log_progress(f"freezing {SHARED_SERVER}")
         load.start_phase("freeze")
@@ -131,7 +137,8 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
             log_progress("waiting for the resync")
             load.start_phase("resync")
             thaw_time, thaw_unix_time = time.monotonic(), time.time()
-            cluster.run("fault", "clear", SHARED_SERVER)
+            # Replaces the freeze. `fault clear` would also remove the disk delay.
+            cluster.run("fault", "freeze", SHARED_SERVER, "--duration", "1ms")
             # Polling the volume list would query every host, and so disturb the guests' latency.
             wait_until(lambda: len(list_rejoin_times(cluster)) == len(scenario.volumes),
                        "all replicas rejoin", timeout=900, interval=1)
