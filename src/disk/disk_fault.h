@@ -18,7 +18,7 @@ struct FreezeFault {
   OperationFilter operations = OperationFilter::kAll;
 };
 
-// Adds a log-normal delay to each operation. On a busy disk, batching adds up to 2 ms more.
+// Adds a log-normal delay to each operation. On a busy disk, batching changes it by up to 1 ms.
 struct SlowFault {
   Duration median{};
   Duration p99{};

@@ -77,7 +77,7 @@ struct EffectSampler {
 // would cost more CPU time than the operation. See journal/scale-benchmarks.md.
 Duration GetMinReleaseInterval(const DiskFault& fault) {
   const auto* slow_fault = std::get_if<SlowFault>(&fault);
-  return slow_fault != nullptr ? std::min<Duration>(slow_fault->median / 10, 2ms) : Duration::zero();
+  return slow_fault != nullptr ? std::min<Duration>(slow_fault->median / 12, 2ms) : Duration::zero();
 }
 
 }  // namespace
@@ -137,9 +137,11 @@ void FaultInjectingDisk::ScheduleRelease(Stage& stage) {
   if (stage.operations.empty() || stage.operations.begin()->first == kEndOfFault) return;
   const MonotonicTime release_time = std::max(stage.operations.begin()->first, stage.earliest_release_time);
   stage.release_timer.Start(release_time - loop_.GetTime(), [this, &stage] {
-    stage.earliest_release_time = loop_.GetTime() + GetMinReleaseInterval(stage.fault);
+    const Duration interval = GetMinReleaseInterval(stage.fault);
+    stage.earliest_release_time = loop_.GetTime() + interval;
+    const MonotonicTime batch_end_time = loop_.GetTime() + interval / 2;  // Keeps the mean delay.
     auto& operations = stage.operations;
-    while (!operations.empty() && operations.begin()->first <= loop_.GetTime())
+    while (!operations.empty() && operations.begin()->first <= batch_end_time)
       AdvanceOperation(std::move(operations.extract(operations.begin()).mapped()), stage.fault.index() + 1);
     ScheduleRelease(stage);
   });
