@@ -1,11 +1,64 @@
 #include "base/write_mark.h"
 
+#include <algorithm>
+#include <array>
+#include <bit>
+
 namespace sidewinder {
+namespace {
+
+using HoleBitmapBytes = std::array<char, sizeof(HoleBitmap)>;
+
+constexpr uint64_t kSequenceStep = 1 << 16;
+constexpr uint64_t kMaxHoleCount = kSequenceStep - 1;  // Stands for this many or more.
+
+uint64_t GetHoleCount(const WriteMark& mark) { return -mark.sequence % kSequenceStep; }
+uint64_t GetHighestRecord(const WriteMark& mark) {
+  return (mark.sequence + GetHoleCount(mark)) / kSequenceStep;
+}
+
+bool IsSubset(const WriteMark& mark, const WriteMark& last_mark) {
+  if (mark.sequence > last_mark.sequence) return false;
+  // Aligns `mark` with the window of `last_mark`. The records above its highest one become holes.
+  const uint64_t distance = GetHighestRecord(last_mark) - GetHighestRecord(mark);
+  const HoleBitmap aligned_holes = ~(~mark.holes << distance);
+  if ((last_mark.holes & ~aligned_holes).any()) return false;
+  // Below the window, `last_mark` must not have more holes than `mark`.
+  return GetHoleCount(mark) == kMaxHoleCount || GetHoleCount(last_mark) - last_mark.holes.count() <=
+                                                    GetHoleCount(mark) + distance - aligned_holes.count();
+}
+
+}  // namespace
+
+std::string EncodeHoleBitmap(const HoleBitmap& holes) {
+  const auto bytes = std::bit_cast<HoleBitmapBytes>(holes);
+  return {bytes.data(), std::string_view(bytes.data(), bytes.size()).find_last_not_of('\0') + 1};
+}
+
+HoleBitmap DecodeHoleBitmap(std::string_view bytes) {
+  HoleBitmapBytes padded_bytes{};
+  bytes.copy(padded_bytes.data(), padded_bytes.size());
+  return std::bit_cast<HoleBitmap>(padded_bytes);
+}
+
+void DurableRecordSet::AddRecord(uint64_t sequence) {
+  if (sequence > max_sequence_) {
+    window_ <<= sequence - max_sequence_;
+    max_sequence_ = sequence;
+  }
+  if (max_sequence_ - sequence < window_.size()) window_.set(max_sequence_ - sequence);
+  ++record_count_;
+}
+
+WriteMark DurableRecordSet::GetMark(uint64_t mount_id) const {
+  const uint64_t hole_count = std::min(max_sequence_ - record_count_, kMaxHoleCount);
+  return {mount_id, max_sequence_ * kSequenceStep - hole_count, ~window_};
+}
 
 bool IsMarkCovered(WriteMark mark, std::span<const WriteMark> mount_history) {
   if (mark.mount_id == 0) return true;
   for (const WriteMark& last_mark : mount_history) {
-    if (last_mark.mount_id == mark.mount_id) return mark.sequence <= last_mark.sequence;
+    if (last_mark.mount_id == mark.mount_id) return IsSubset(mark, last_mark);
   }
   return !mount_history.empty() &&
          GetMountCount(mark.mount_id) < GetMountCount(mount_history.front().mount_id);

@@ -1,9 +1,19 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <span>
+#include <string>
+#include <string_view>
 
 namespace sidewinder {
+
+// Bit i is set if the journal record i positions below the highest durable one is not durable.
+using HoleBitmap = std::bitset<256>;
+
+// The stored form is little-endian, without trailing zero bytes. Decoding ignores excess bytes.
+std::string EncodeHoleBitmap(const HoleBitmap& holes);
+HoleBitmap DecodeHoleBitmap(std::string_view bytes);
 
 // A point in one disk's write history, used to detect a disk that returns without writes that it
 // acknowledged. Acknowledgements and heartbeats carry the current mark; their receivers later check that the
@@ -12,8 +22,10 @@ struct WriteMark {
   // The disk's mount count in the upper 32 bits and a random number in the lower 32, so a rolled-back disk
   // does not repeat an id. 0 means "no mark".
   uint64_t mount_id = 0;
-  // Increases with each durable write of that mount.
+  // Increases with each durable write of that mount: 65,536 times the highest durable record, minus the
+  // number of lower records that are not durable.
   uint64_t sequence = 0;
+  HoleBitmap holes{};
 
   bool operator==(const WriteMark&) const = default;
 };
@@ -23,6 +35,26 @@ constexpr uint64_t MakeMountId(uint64_t mount_count, uint64_t random) {
   return mount_count << 32 | (random & 0xffffffff);
 }
 
+// The growing set of one mount's durable journal records, which complete in any order.
+class DurableRecordSet {
+ public:
+  // Starts with the records from 1 to `last_sequence`.
+  explicit DurableRecordSet(uint64_t last_sequence = 0)
+      : max_sequence_(last_sequence), record_count_(last_sequence) {}
+
+  // Requires that `sequence` is not in the set.
+  void AddRecord(uint64_t sequence);
+  WriteMark GetMark(uint64_t mount_id) const;
+
+ private:
+  uint64_t max_sequence_;
+  uint64_t record_count_;
+  HoleBitmap window_ = ~HoleBitmap();  // The complement of WriteMark::holes.
+};
+
+// True if the disk has every record of `mark`. Exact for the 256 highest record sequences of the mark's
+// mount; lower records are only counted. A crash keeps every durable record, so it uncovers no mark.
+//
 // `mount_history` holds the last mark of each recent mount, oldest first, and ends with the current mark.
 // A mark that is older than the whole history counts as covered.
 bool IsMarkCovered(WriteMark mark, std::span<const WriteMark> mount_history);

@@ -40,7 +40,7 @@ void AdvanceMark(pb::ServerRecord& server, const pb::DiskReport& disk, const pb:
     return checked.disk_id() == disk.disk_id() && DecodeMark(checked.mark()) == DecodeMark(stored->mark());
   };
   if (stored->mark().mount_id() == disk.mark().mount_id()) {
-    stored->mutable_mark()->set_sequence(std::max(stored->mark().sequence(), disk.mark().sequence()));
+    if (disk.mark().sequence() > stored->mark().sequence()) *stored->mutable_mark() = disk.mark();
   } else if (std::ranges::any_of(heartbeat.checked_marks(), is_stored_mark)) {
     *stored->mutable_mark() = disk.mark();
   } else {

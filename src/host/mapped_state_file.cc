@@ -145,7 +145,7 @@ absl::StatusOr<std::unique_ptr<MappedStateFile>> MappedStateFile::Open(const std
 
 absl::StatusOr<std::unique_ptr<MappedStateFile>> MappedStateFile::MapFile(const std::filesystem::path& path,
                                                                           int descriptor) {
-  static_assert(offsetof(Layout, marks) == 48 && offsetof(Layout, content) == 400 && sizeof(Layout) == 65976);
+  static_assert(offsetof(Layout, marks) == 48 && offsetof(Layout, content) == 656 && sizeof(Layout) == 66232);
   void* address =
       mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, descriptor, 0);
   if (address == MAP_FAILED) return MakeFileError(errno, "map", path);

@@ -84,7 +84,7 @@ struct FrameHeader {
   bool IsReply() const { return (flags & kReplyFlag) != 0; }
   bool IsWrite() const { return type == FrameType::kWrite || type == FrameType::kWriteZeroes; }
 };
-static_assert(sizeof(FrameHeader) == 56 && std::endian::native == std::endian::little);
+static_assert(sizeof(FrameHeader) == 88 && std::endian::native == std::endian::little);
 
 struct Frame {
   FrameHeader header;

@@ -52,6 +52,7 @@ pb::WriteMark EncodeMark(WriteMark mark) {
   pb::WriteMark message;
   message.set_mount_id(mark.mount_id);
   message.set_sequence(mark.sequence);
+  message.set_holes(EncodeHoleBitmap(mark.holes));
   return message;
 }
 

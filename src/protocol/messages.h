@@ -22,7 +22,9 @@ absl::StatusOr<std::vector<ByteRange>> DecodeRanges(const pb::RangeList& range_l
 absl::StatusOr<std::vector<ByteRange>> ParseRanges(const Buffer& payload);
 
 pb::WriteMark EncodeMark(WriteMark mark);
-inline WriteMark DecodeMark(const pb::WriteMark& mark) { return {mark.mount_id(), mark.sequence()}; }
+inline WriteMark DecodeMark(const pb::WriteMark& mark) {
+  return {mark.mount_id(), mark.sequence(), DecodeHoleBitmap(mark.holes())};
+}
 
 inline auto GetVersion(const pb::MembershipRecord& record) {
   return std::tuple(record.generation(), record.incarnation(), record.epoch());

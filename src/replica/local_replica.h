@@ -15,8 +15,8 @@ namespace sidewinder {
 class LocalReplica {
  public:
   // Callers enforce these, so that the metadata fits into the store. Its other fields take under 128 bytes.
-  static constexpr size_t kMaxStoreRecordRequestSize = 448;
-  static constexpr size_t kMaxClearIntentRequestSize = 240;
+  static constexpr size_t kMaxStoreRecordRequestSize = 412;
+  static constexpr size_t kMaxClearIntentRequestSize = 284;
   static constexpr size_t kMaxLabelSize = 200;
   static_assert(kMaxStoreRecordRequestSize + kMaxClearIntentRequestSize + kMaxLabelSize + 128 <=
                 Store::kMaxMetadataSize);

@@ -44,6 +44,7 @@ pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& optio
     pb::Checkpoint::Mount& mount = *checkpoint.add_mounts();
     mount.set_mount_id(mark.mount_id);
     mount.set_mark_sequence(mark.sequence);
+    mount.set_mark_holes(EncodeHoleBitmap(mark.holes));
   }
   checkpoint.set_journal_seed(state.journal_seed);
   checkpoint.set_journal_epoch(options.journal_epoch);
@@ -123,7 +124,7 @@ absl::Status LoadCheckpoint(const pb::Checkpoint& checkpoint, StoreState& state)
   state.journal_seed = checkpoint.journal_seed();
   state.last_replica_number = checkpoint.last_replica_number();
   for (const pb::Checkpoint::Mount& mount : checkpoint.mounts()) {
-    state.mounts.push_back({mount.mount_id(), mount.mark_sequence()});
+    state.mounts.push_back({mount.mount_id(), mount.mark_sequence(), DecodeHoleBitmap(mount.mark_holes())});
   }
   for (const pb::Checkpoint::Replica& message : checkpoint.replicas()) {
     if (message.replica_number() > state.last_replica_number ||

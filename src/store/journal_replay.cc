@@ -3,7 +3,6 @@
 #include "base/coverage.h"
 #include "base/status_macros.h"
 #include "fmt/core.h"
-#include "store/sequence_tracker.h"
 
 namespace sidewinder {
 
@@ -29,7 +28,7 @@ std::vector<JournalRecord> JournalReplay::ListUnconfirmedWrites() const {
   return records;
 }
 
-absl::StatusOr<uint64_t> JournalReplay::ApplyRecords(StoreState& state) const {
+absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
   SW_RETURN_IF_ERROR(CheckCompleteness());
   DurableRecordSet durable_records(applied_sequence_);
   for (const JournalEntry& entry : entries_) {
@@ -49,7 +48,7 @@ absl::StatusOr<uint64_t> JournalReplay::ApplyRecords(StoreState& state) const {
     ApplyEntry(state, entry);
     durable_records.AddRecord(record.sequence);
   }
-  return durable_records.GetMarkSequence();
+  return durable_records.GetMark(state.mounts.back().mount_id);
 }
 
 bool JournalReplay::IsUnconfirmed(const JournalRecord& record) const {

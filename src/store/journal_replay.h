@@ -15,8 +15,8 @@ class JournalReplay {
   std::vector<JournalRecord> ListUnconfirmedWrites() const;
   void ConfirmWrite(uint64_t sequence) { confirmed_sequences_.insert(sequence); }
 
-  // Returns the WriteMark sequence of the mount that wrote the records.
-  absl::StatusOr<uint64_t> ApplyRecords(StoreState& state) const;
+  // Returns the last mark of the mount that wrote the records.
+  absl::StatusOr<WriteMark> ApplyRecords(StoreState& state) const;
 
  private:
   bool IsUnconfirmed(const JournalRecord& record) const;

@@ -68,7 +68,7 @@ StoreUsage JournaledStore::GetUsage() const {
 }
 
 WriteMark JournaledStore::GetWriteMark() const {
-  return {state_->mounts.back().mount_id, pipeline_.GetMarkSequence()};
+  return pipeline_.durable_records().GetMark(state_->mounts.back().mount_id);
 }
 
 std::vector<WriteMark> JournaledStore::GetMountHistory() const {

@@ -127,9 +127,9 @@ class Mount {
   }
 
   void ReplayJournal() {
-    const absl::StatusOr<uint64_t> mark_sequence = replay_->ApplyRecords(*state_);
-    if (!mark_sequence.ok()) return callback_(mark_sequence.status());
-    state_->mounts.back().sequence = *mark_sequence;
+    const absl::StatusOr<WriteMark> last_mark = replay_->ApplyRecords(*state_);
+    if (!last_mark.ok()) return callback_(last_mark.status());
+    state_->mounts.back() = *last_mark;
     StoreVerifiedWrites();
   }
 

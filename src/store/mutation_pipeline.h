@@ -21,7 +21,7 @@ class MutationPipeline {
 
   bool AcceptsDirectWrites() const { return unconfirmed_count_ < journal_.GetMaxUnconfirmedCount(); }
   const std::list<Mutation>& mutations() const { return mutations_; }
-  uint64_t GetMarkSequence() const { return durable_records_.GetMarkSequence(); }
+  const DurableRecordSet& durable_records() const { return durable_records_; }
 
  private:
   void StartDirectWrites(Mutation& mutation);

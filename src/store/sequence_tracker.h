@@ -1,34 +1,9 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <deque>
 
 namespace sidewinder {
-
-// Summarizes a growing set of durable records as a WriteMark sequence that orders sets by their highest
-// record, and then by their size. A crash keeps a superset of the records known to be durable, so its mark is
-// never lower, whatever holes it has. A copy of the disk has a lower mark than any set with a later record.
-class DurableRecordSet {
- public:
-  // Starts with the records from 1 to `last_sequence`.
-  explicit DurableRecordSet(uint64_t last_sequence = 0)
-      : max_sequence_(last_sequence), record_count_(last_sequence) {}
-
-  void AddRecord(uint64_t sequence) {
-    max_sequence_ = std::max(max_sequence_, sequence);
-    ++record_count_;
-  }
-
-  uint64_t GetMarkSequence() const {
-    constexpr uint64_t kStep = 1 << 16;
-    return max_sequence_ * kStep - std::min(max_sequence_ - record_count_, kStep - 1);
-  }
-
- private:
-  uint64_t max_sequence_;
-  uint64_t record_count_;
-};
 
 // Numbers the journal records of one mount, and tracks which have completed: are durable and applied.
 class SequenceTracker {

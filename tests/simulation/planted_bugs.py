@@ -40,7 +40,7 @@ PLANTED_BUGS = {
         "control/grants.cc", "session.set_was_clean(volume.clean());", "session.set_was_clean(true);"
     ),
     "rollback_undetected": Substitution(
-        "base/write_mark.cc", "return mark.sequence <= last_mark.sequence;", "return true;"
+        "base/write_mark.cc", "return IsSubset(mark, last_mark);", "return IsSubset({}, last_mark);"
     ),
     "no_reconciliation": Substitution(
         "mirror/recovery.cc", "context_.unreconciled_blocks = std::move(intent_blocks);", "{}"

@@ -153,7 +153,8 @@ void SimulatedDisk::StartWrite(const SimulatedDiskOperation& operation, Buffer d
   const uint64_t write_id = next_write_id_++;
   if (!outcome.status.ok()) {
     for (auto& part : medium_.TearExtent(extent)) medium_.ApplyWrite(std::move(part), Durability::kVolatile);
-  } else if (medium_.random_.DrawBool(kEarlyEffectProbability)) {
+  } else if (options_.should_apply_early ? options_.should_apply_early(operation)
+                                         : medium_.random_.DrawBool(kEarlyEffectProbability)) {
     medium_.ApplyWrite(std::move(extent), operation.durability);
   } else {
     unapplied_writes_.emplace(write_id, std::move(extent));

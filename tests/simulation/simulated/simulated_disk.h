@@ -71,6 +71,8 @@ struct SimulatedDiskOptions {
   // A write that fails is applied to a random subset of its sectors. A flush that fails affects the cache as
   // a power loss does.
   std::function<bool(const SimulatedDiskOperation&)> should_fail;
+  // Whether a write reaches the medium at its start instead of at its completion. The default is random.
+  std::function<bool(const SimulatedDiskOperation&)> should_apply_early;
 };
 
 // One process's handle on a medium. Destroying it is a crash of that process: callbacks are dropped, and a

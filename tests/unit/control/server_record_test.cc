@@ -16,11 +16,12 @@ pb::ServerHeartbeat MakeHeartbeat(DiskId disk_id, WriteMark mark) {
 
 TEST(ServerRecordTest, MarkOfEarlierMountStaysUntilChecked) {
   pb::ServerRecord server;
-  ApplyServerHeartbeat(server, MakeHeartbeat(1000, {1, 50}));
+  ApplyServerHeartbeat(server, MakeHeartbeat(1000, {1, 30, 0b10}));
+  ApplyServerHeartbeat(server, MakeHeartbeat(1000, {1, 50, 0b100}));
   ApplyServerHeartbeat(server, MakeHeartbeat(1000, {1, 40}));
   pb::ServerHeartbeat remounted = MakeHeartbeat(1000, {2, 3});
   ApplyServerHeartbeat(server, remounted);
-  EXPECT_EQ(DecodeMark(server.marks(0).mark()), (WriteMark{1, 50}));
+  EXPECT_EQ(DecodeMark(server.marks(0).mark()), (WriteMark{1, 50, 0b100}));
 
   *remounted.mutable_checked_marks() = server.marks();
   ApplyServerHeartbeat(server, remounted);

@@ -49,11 +49,11 @@ TEST_F(StateFileTest, KeepsStateAndMarksUntilErased) {
   auto file = CreateFile();
   EXPECT_FALSE(file->LoadState());
   file->StoreState(MakeState(5));
-  file->StoreMark(3, 42, {1, 2});
+  file->StoreMark(3, 42, {1, 2, ~HoleBitmap(1)});
 
   file = MappedStateFile::Open(path, kBootId).value();
   EXPECT_EQ(file->LoadState().value().generation(), 5);
-  EXPECT_EQ(file->LoadMark(42), (WriteMark{1, 2}));
+  EXPECT_EQ(file->LoadMark(42), (WriteMark{1, 2, ~HoleBitmap(1)}));
   EXPECT_EQ(file->LoadMark(43), WriteMark{});
   file->EraseState();
 
@@ -79,7 +79,7 @@ TEST_F(StateFileTest, CorruptionNeverYieldsAnotherValue) {
     file->StoreMark(0, 42, {1, generation});
   }
   int refused_count = 0;
-  for (size_t offset = 0; offset < 600; ++offset) {
+  for (size_t offset = 0; offset < 856; ++offset) {
     FlipByte(path, offset);
     if (const auto reopened = MappedStateFile::Open(path, kBootId); reopened.ok()) {
       EXPECT_EQ((*reopened)->LoadState().value().generation(), 3) << "offset=" << offset;

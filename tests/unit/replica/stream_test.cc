@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <xxhash.h>
 
+#include "replica/local_replica.h"
 #include "tests/unit/replica/test_server.h"
 
 namespace sidewinder {
@@ -112,6 +113,30 @@ TEST_F(StreamTest, ClearIntentKeepsLaterWritesAndStoresMarks) {
   EXPECT_EQ(ranges[0].offset, kGiB);
   server_.RestartProcess();
   EXPECT_EQ(server_.ConnectClient()->OpenStream(MakeStreamId(1, 3)).intent_base_marks_size(), 1);
+}
+
+TEST(RequestSizeTest, LimitsAdmitTheLargestMarksOfEveryReplica) {
+  pb::StoreRecordRequest request;
+  *request.mutable_stream() = MakeStreamId(UINT64_MAX, UINT64_MAX);
+  request.mutable_stream()->mutable_fence()->set_incarnation(UINT64_MAX);
+  request.set_rolled_back(true);
+  pb::MembershipRecord& record = *request.mutable_record();
+  record.set_generation(UINT64_MAX);
+  record.set_incarnation(UINT64_MAX);
+  record.set_epoch(UINT64_MAX);
+  record.set_ejection_count(UINT64_MAX);
+  while (std::cmp_less(record.marks_size(), kMaxReplicaCount)) {
+    record.add_in_sync_replica_ids(1);
+    pb::ReplicaMark& entry = *record.add_marks();
+    entry.set_replica_id(1);
+    *entry.mutable_mark() = EncodeMark({1, UINT64_MAX, ~HoleBitmap()});
+  }
+  EXPECT_LE(request.ByteSizeLong(), LocalReplica::kMaxStoreRecordRequestSize);
+
+  pb::ClearIntentRequest clear;
+  clear.set_sequence(UINT64_MAX);
+  *clear.mutable_marks() = record.marks();
+  EXPECT_LE(clear.ByteSizeLong(), LocalReplica::kMaxClearIntentRequestSize);
 }
 
 TEST_F(StreamTest, RefusesInvalidRequestsAndStaysUsable) {
