@@ -25,3 +25,23 @@ over preferring one replica as the source of reconciliation, since a hedged read
 **Wrong guess.** The marks stored with the peer's last intent clear looked like more evidence. But a rebuilt replica never covers
 a mark from its lost history, and that mark survives until the next clear, so it could condemn the last good copy. These marks
 now decide only whether an intent bitmap is valid, where a false alarm costs a full comparison and nothing else.
+
+## Snapshots of a running disk
+
+The first mark was one number, ordered by the highest durable record. Simulator seed 22867 restored a snapshot taken while
+record 10 was in flight and record 11 was on the medium. Record 10 was acknowledged first, so the snapshot covered its mark, and
+the guest read stale data. The options were compared on paper, and only the last was built.
+
+| Option | Drawback |
+| --- | --- |
+| Acknowledge in record order, or after a later record | One slow operation delays the whole disk, or a write takes two rounds. |
+| The host keeps each acknowledged record above a watermark | Exact, but the state file and membership records then hold sets without a size limit. |
+| Distrust a mount that ended with holes, and compare the intent ranges | An ordinary power loss ejects replicas. It protects neither a last copy nor two replicas that both have holes. The peer may already have cleared the write's intent. |
+| **Each mark has a bitmap of the highest 256 records** | 32 more bytes per frame. Lower records are only counted, which leaves [one missed case](../docs/disk-format.md#write-marks). |
+
+Coverage became a subset test, so every holder of marks gained it with no change to the mirror. 256 bits is what fits: a replica's
+1 KiB of metadata holds up to eight marks. Five scenarios of `JournalHoleTest` gave stale data before the change.
+
+**Not fixed.** The controller's old mark flags a repaired replica again if its disk is remounted before the server reaches a
+controller. Storing the mount of the repair would avoid that. But if the mark's mount is not in the disk's history, nothing shows
+which of the two mounts came first, so a second rollback could pass as a repair. A needless comparison is the safer error.
