@@ -14,7 +14,7 @@ Volatile writes do not count, since a controller's cache can accept them in a fr
 | State of reads, or of durable writes | Next probe |
 | --- | --- |
 | Work outstanding, no completion | after `probe_interval` |
-| Polled, or asked by another disk, and no probe unanswered | after `probe_interval` |
+| Polled, and no probe unanswered | after `probe_interval` |
 | Only a probe unanswered, or the last result was an error | after 250 ms |
 | No completion for over 1 s | after half of that time |
 | None of these | none, and no timer |
@@ -22,8 +22,9 @@ Volatile writes do not count, since a controller's cache can accept them in a fr
 ## Rejected
 
 - **Probes as outstanding work.** On a disk with a constant 300 ms delay a probe is then always outstanding, and
-  probing never ends. Planting this rule fails `SlowServerHasNoEventsOnceIdle`. For the same reason only real work, and
-  not a probe, makes a disk ask the server's other disks for evidence.
+  probing never ends. Planting this rule fails `SlowServerHasNoEventsOnceIdle`.
+- **Probing a blocked disk's neighbours.** The stall detector did not use the result. The code is in
+  [experiments/cross_disk_evidence](../experiments/cross_disk_evidence/README.md).
 - **A small fixed number of outstanding probes.** If those few hang, the disk looks stalled for ever. With geometric
   back-off a freeze of ten minutes gets fewer than 100 probes, and probing resumes after any completion.
 - **Probing both kinds at the full rate whenever polled.** By arithmetic, 20 read probes a second would take 40% of a

@@ -6,11 +6,8 @@
 
 namespace sidewinder {
 
-DiskGroup::DiskGroup(ReplicaConfig config, uint32_t disk_count, PostFunction post_to_disk)
-    : config_(config),
-      post_to_disk_(std::move(post_to_disk)),
-      members_(disk_count),
-      background_fraction_(config.background_fraction) {}
+DiskGroup::DiskGroup(ReplicaConfig config, uint32_t disk_count)
+    : config_(config), members_(disk_count), background_fraction_(config.background_fraction) {}
 
 absl::Status DiskGroup::RegisterDisk(uint32_t disk_index, DiskId disk_id, uint64_t bandwidth) {
   const std::lock_guard lock(registration_mutex_);
@@ -37,33 +34,6 @@ absl::StatusOr<uint32_t> DiskGroup::FindDiskIndex(DiskId disk_id) const {
     return absl::NotFoundError(fmt::format("the server has no disk_id={:016x}", disk_id));
   return absl::UnavailableError(fmt::format(
       "disk_id={:016x} is not mounted; the server has {} unmounted disks", disk_id, unmounted_count));
-}
-
-MonotonicTime DiskGroup::GetLastWriteTime() const {
-  MonotonicTime last_time;
-  for (const Member& member : members_) last_time = std::max(last_time, member.last_write_time.load());
-  return last_time;
-}
-
-uint32_t DiskGroup::CountDisksWithOutstandingWrite() const {
-  return std::ranges::count_if(members_,
-                               [](const Member& member) { return member.has_outstanding_write.load(); });
-}
-
-void DiskGroup::RequestProbes(uint32_t requester_index, MonotonicTime current_time) {
-  MonotonicTime last_request_time = last_probe_request_time_;
-  if (current_time < std::max(last_request_time, GetLastWriteTime()) + config_.probe_interval ||
-      !last_probe_request_time_.compare_exchange_strong(last_request_time, current_time)) {
-    return;
-  }
-  for (uint32_t index = 0; index < members_.size(); ++index) {
-    Member& member = members_[index];
-    // A disk with an outstanding write probes itself.
-    if (index == requester_index || member.disk_id == 0 || member.has_outstanding_write) continue;
-    post_to_disk_(index, [&member] {
-      if (member.probe_handler) member.probe_handler();
-    });
-  }
 }
 
 uint64_t DiskGroup::GetServerBandwidth() const {

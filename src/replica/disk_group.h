@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <functional>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -14,21 +13,13 @@ namespace sidewinder {
 // The state that the disks of one server process share. Thread-safe, and no call waits for a disk.
 class DiskGroup {
  public:
-  // Runs `task` later on the event loop of disk `disk_index`, unless the group has been destroyed. Called
-  // from the thread of any disk.
-  using PostFunction = std::function<void(uint32_t disk_index, Task task)>;
-
   // Written only by the thread of its disk.
-  struct alignas(64) Member {
+  struct Member {
     std::atomic<DiskId> disk_id{0};  // 0 until mounted.
     std::atomic<uint64_t> bandwidth_bytes_per_second{0};
-    Task probe_handler;  // Read only by that thread, too.
-
-    alignas(64) std::atomic<MonotonicTime> last_write_time{};
-    std::atomic<bool> has_outstanding_write{false};
   };
 
-  DiskGroup(ReplicaConfig config, uint32_t disk_count, PostFunction post_to_disk);
+  DiskGroup(ReplicaConfig config, uint32_t disk_count);
 
   const ReplicaConfig& config() const { return config_; }
   Member& GetMember(uint32_t disk_index) { return members_.at(disk_index); }
@@ -37,11 +28,6 @@ class DiskGroup {
   absl::Status RegisterDisk(uint32_t disk_index, DiskId disk_id, uint64_t bandwidth);
   // Fails with Unavailable while some disk is not mounted, and otherwise with NotFound.
   absl::StatusOr<uint32_t> FindDiskIndex(DiskId disk_id) const;
-
-  MonotonicTime GetLastWriteTime() const;
-  uint32_t CountDisksWithOutstandingWrite() const;
-  // Has the other disks probed unless one has just completed a write, at most once per probe interval.
-  void RequestProbes(uint32_t requester_index, MonotonicTime current_time);
 
   uint64_t GetServerBandwidth() const;
   double GetBackgroundFraction() const { return background_fraction_; }
@@ -56,9 +42,7 @@ class DiskGroup {
 
  private:
   const ReplicaConfig config_;
-  const PostFunction post_to_disk_;
   std::vector<Member> members_;
-  std::atomic<MonotonicTime> last_probe_request_time_{};
   std::atomic<double> background_fraction_;
   std::mutex registration_mutex_;
   std::mutex budget_mutex_;

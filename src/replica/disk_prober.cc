@@ -18,51 +18,29 @@ Duration GetWaitDuration(const DeviceActivity& activity, MonotonicTime current_t
   return activity.outstanding_count > 0 ? current_time - activity.wait_start_time : Duration::zero();
 }
 
-// `past_time` may come from a thread whose cached clock is ahead.
-uint64_t GetElapsedMicroseconds(MonotonicTime past_time, MonotonicTime current_time) {
-  return std::max(current_time - past_time, Duration::zero()) / 1us;
-}
-
 }  // namespace
 
-DiskProber::DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store, DiskGroup& group,
-                       uint32_t disk_index)
-    : loop_(loop),
-      disk_(disk),
-      store_(store),
-      group_(group),
-      disk_index_(disk_index),
-      probe_interval_(group.config().probe_interval),
-      timer_(loop) {
-  group_.GetMember(disk_index_).probe_handler = [this] {
-    CountRareBranch("replica.probe_for_other_disk");
-    ExtendDemand(ProbeKind::kDurableWrite);
-    SendDueProbes();
-  };
-}
-
-DiskProber::~DiskProber() { group_.GetMember(disk_index_).probe_handler = nullptr; }
+DiskProber::DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store, Duration probe_interval)
+    : loop_(loop), disk_(disk), store_(store), probe_interval_(probe_interval), timer_(loop) {}
 
 void DiskProber::HandleOperationStart() {
   if (!timer_.IsPending()) timer_.Start(probe_interval_, [this] { SendDueProbes(); });
 }
 
 void DiskProber::ProbeIfIdle() {
-  for (const ProbeState& state : states_) ExtendDemand(state.kind);
+  for (ProbeState& state : states_) state.demand_end_time = loop_.GetTime() + 2 * probe_interval_;
   SendDueProbes();
 }
 
 pb::ProgressReply DiskProber::PollProgress() {
   ProbeIfIdle();
 
-  const MonotonicTime current_time = loop_.GetTime();
+  const auto get_idle_microseconds = [this](ProbeKind kind) {
+    return (loop_.GetTime() - disk_.GetActivity(kind).last_success_time) / 1us;
+  };
   pb::ProgressReply reply;
-  reply.set_read_idle_microseconds(
-      GetElapsedMicroseconds(disk_.GetActivity(ProbeKind::kRead).last_success_time, current_time));
-  reply.set_write_idle_microseconds(
-      GetElapsedMicroseconds(disk_.GetActivity(ProbeKind::kDurableWrite).last_success_time, current_time));
-  reply.set_server_write_idle_microseconds(GetElapsedMicroseconds(group_.GetLastWriteTime(), current_time));
-  reply.set_blocked_disk_count(group_.CountDisksWithOutstandingWrite());
+  reply.set_read_idle_microseconds(get_idle_microseconds(ProbeKind::kRead));
+  reply.set_write_idle_microseconds(get_idle_microseconds(ProbeKind::kDurableWrite));
   return reply;
 }
 
@@ -83,10 +61,6 @@ absl::Status DiskProber::GetPersistentError() const {
     }
   }
   return absl::OkStatus();
-}
-
-void DiskProber::ExtendDemand(ProbeKind kind) {
-  states_[static_cast<size_t>(kind)].demand_end_time = loop_.GetTime() + 2 * probe_interval_;
 }
 
 std::optional<MonotonicTime> DiskProber::GetNextProbeTime(const ProbeState& state) const {
@@ -119,7 +93,6 @@ void DiskProber::SendDueProbes() {
     }
   }
   if (timer_delay) timer_.Start(*timer_delay, [this] { SendDueProbes(); });
-  if (NeedsEvidenceFromOtherDisks()) group_.RequestProbes(disk_index_, current_time);
   ReportStateChange();
 }
 
@@ -130,14 +103,6 @@ void DiskProber::ReportStateChange() {
   was_stalled_ = is_stalled;
   was_failed_ = is_failed;
   if (state_change_handler_) state_change_handler_();
-}
-
-// Only work counts, so that slow disks do not keep probing each other.
-bool DiskProber::NeedsEvidenceFromOtherDisks() const {
-  const ProbeState& state = states_[static_cast<size_t>(ProbeKind::kDurableWrite)];
-  const Duration wait_duration = GetWaitDuration(disk_.GetActivity(state.kind), loop_.GetTime());
-  return HasWork(state) && wait_duration >= probe_interval_ &&
-         (wait_duration < kStallDuration || loop_.GetTime() < state.demand_end_time);
 }
 
 // Probes are not work, or a disk slower than the interval would be probed for ever.

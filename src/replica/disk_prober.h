@@ -1,11 +1,11 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 
 #include "base/event_loop.h"
 #include "proto/data.pb.h"
-#include "replica/disk_group.h"
 #include "replica/monitored_disk.h"
 #include "store/store.h"
 
@@ -16,8 +16,7 @@ namespace sidewinder {
 // no probe and no timer. See journal/disk-probes.md.
 class DiskProber {
  public:
-  DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store, DiskGroup& group, uint32_t disk_index);
-  ~DiskProber();
+  DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store, Duration probe_interval);
 
   // Must be called whenever a device operation starts.
   void HandleOperationStart();
@@ -44,10 +43,8 @@ class DiskProber {
     MonotonicTime demand_end_time;  // Until then the disk is probed even if it has no work.
   };
 
-  void ExtendDemand(ProbeKind kind);
   std::optional<MonotonicTime> GetNextProbeTime(const ProbeState& state) const;
   void SendDueProbes();
-  bool NeedsEvidenceFromOtherDisks() const;
   bool HasWork(const ProbeState& state) const;
   void SendProbe(ProbeState& state);
   void ReportStateChange();
@@ -55,8 +52,6 @@ class DiskProber {
   EventLoop& loop_;
   const MonitoredDisk& disk_;
   Store& store_;
-  DiskGroup& group_;
-  const uint32_t disk_index_;
   const Duration probe_interval_;
   std::array<ProbeState, 2> states_{{{ProbeKind::kRead}, {ProbeKind::kDurableWrite}}};  // By ProbeKind.
   uint64_t probe_count_ = 0;

@@ -19,7 +19,7 @@ class DiskServiceImpl final : public DiskService {
         group_(group),
         options_(std::move(options)),
         member_(group.GetMember(options_.disk_index)),
-        disk_(loop, disk, member_),
+        disk_(loop, disk),
         mounter_(loop, disk_, options_.server, options_.bandwidth_bytes_per_second,
                  [this, callback =
                             std::move(mount_callback)](absl::StatusOr<std::unique_ptr<Store>> store) mutable {
@@ -114,7 +114,7 @@ class DiskServiceImpl final : public DiskService {
     const StoreIdentity identity = store->GetIdentity();
     const uint64_t bandwidth = options_.bandwidth_bytes_per_second != 0 ? options_.bandwidth_bytes_per_second
                                                                         : identity.bandwidth_bytes_per_second;
-    mounted_.emplace(loop_, disk_, std::move(store), group_, options_.disk_index, bandwidth);
+    mounted_.emplace(loop_, disk_, std::move(store), group_, bandwidth);
     SW_RETURN_IF_ERROR(mounted_->replica_table.LoadReplicas());
     mounted_->prober.SetStateChangeHandler(options_.state_change_handler);
     copier_.emplace(loop_, *mounted_);

@@ -42,7 +42,6 @@ void MonitoredDisk::RecordStart(const Operation& operation) {
     DeviceActivity& activity = activities_[static_cast<size_t>(*operation.kind)];
     if (!activity.unanswered_start_time) activity.unanswered_start_time = loop_.GetTime();
     if (activity.outstanding_count++ == 0) activity.wait_start_time = loop_.GetTime();
-    PublishWriteProgress();
   }
   if (start_handler_) start_handler_(operation.traffic_class, operation.byte_count);
 }
@@ -67,13 +66,6 @@ void MonitoredDisk::RecordCompletion(const Operation& operation, const absl::Sta
     if (activity.consecutive_error_count++ == 0) activity.first_error_time = current_time;
     activity.last_error = status;
   }
-  PublishWriteProgress();
-}
-
-void MonitoredDisk::PublishWriteProgress() {
-  const DeviceActivity& writes = GetActivity(ProbeKind::kDurableWrite);
-  member_.last_write_time.store(writes.last_success_time, std::memory_order_relaxed);
-  member_.has_outstanding_write.store(writes.outstanding_count > 0, std::memory_order_relaxed);
 }
 
 }  // namespace sidewinder

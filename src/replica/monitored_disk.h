@@ -5,7 +5,6 @@
 
 #include "base/event_loop.h"
 #include "disk/disk.h"
-#include "replica/disk_group.h"
 #include "store/store.h"
 
 namespace sidewinder {
@@ -30,9 +29,7 @@ class MonitoredDisk final : public Disk {
   // Runs inside each call that starts an operation, so it must not use the disk or the store.
   using StartHandler = absl::AnyInvocable<void(TrafficClass traffic_class, uint64_t byte_count)>;
 
-  // Publishes write progress in `member`.
-  MonitoredDisk(EventLoop& loop, Disk& disk, DiskGroup::Member& member)
-      : loop_(loop), disk_(disk), member_(member) {}
+  MonitoredDisk(EventLoop& loop, Disk& disk) : loop_(loop), disk_(disk) {}
 
   void SetStartHandler(StartHandler handler) { start_handler_ = std::move(handler); }
 
@@ -61,11 +58,9 @@ class MonitoredDisk final : public Disk {
   void RecordStart(const Operation& operation);
   void RecordCompletion(const Operation& operation, const absl::Status& status);
   StatusCallback TrackOperation(Operation operation, StatusCallback callback);
-  void PublishWriteProgress();
 
   EventLoop& loop_;
   Disk& disk_;
-  DiskGroup::Member& member_;
   StartHandler start_handler_;
   std::array<DeviceActivity, 2> activities_;  // By ProbeKind.
   std::array<uint64_t, 3> byte_counts_{};     // By TrafficClass.

@@ -12,9 +12,9 @@ namespace sidewinder {
 // What the connections of one disk share.
 struct MountedDisk {
   MountedDisk(EventLoop& loop, const MonitoredDisk& disk, std::unique_ptr<Store> mounted_store,
-              DiskGroup& group, uint32_t disk_index, uint64_t bandwidth)
+              DiskGroup& group, uint64_t bandwidth)
       : store(std::move(mounted_store)),
-        prober(loop, disk, *store, group, disk_index),
+        prober(loop, disk, *store, group.config().probe_interval),
         replica_table(loop, *store),
         scheduler(loop, group, bandwidth),
         admission(loop, group.config()) {}

@@ -25,15 +25,10 @@ absl::StatusOr<std::unique_ptr<DiskPool>> DiskPool::Create(
 
 DiskPool::DiskPool(const ServerConfig& config, std::unique_ptr<LoopThread> missing_disk_thread)
     : config_(config),
-      group_(config.replica, config.disk_paths.size(),
-             [this](uint32_t disk_index, Task task) {
-               auto run_task = [task = std::move(task)](DiskWorker::Resources&) mutable { task(); };
-               GetWorker(disk_index).PostTask(std::move(run_task)).IgnoreError();
-             }),
+      group_(config.replica, config.disk_paths.size()),
       missing_disk_thread_(std::move(missing_disk_thread)) {}
 
 DiskPool::~DiskPool() {
-  // Disks post tasks to each other, so all must stop before any thread ends.
   for (const auto& worker : workers_) worker->Stop();
   missing_disk_thread_->Call([this] { missing_disk_connections_ = {}; });
 }

@@ -19,8 +19,7 @@ SimulatedServer::SimulatedServer(World& world, std::string name) : SimulatedNode
 }
 
 void SimulatedServer::CreateProcess() {
-  group_.emplace(world_.config().replica, media_.size(),
-                 [this](uint32_t, Task task) { loop().Post(std::move(task)); });
+  group_.emplace(world_.config().replica, media_.size());
   disks_.resize(media_.size());
   for (uint32_t disk_index = 0; disk_index < disks_.size(); ++disk_index) MountDisk(disk_index);
   network().Listen([this](DiskId disk_id, std::unique_ptr<Connection> connection) {

@@ -44,22 +44,19 @@ TEST_F(DiskProberTest, SlowServerHasNoEventsOnceIdle) {
   EXPECT_FALSE(server_.scheduler.RunNextEvent());
 }
 
-TEST_F(DiskProberTest, WriteFreezeOfOneDiskLeavesReadsAndOtherDisksProgressing) {
+TEST_F(DiskProberTest, WriteFreezeLeavesReadsProgressing) {
   server_.fault_disk().SetFault(FreezeFault{OperationFilter::kWrites});
   SendWrite();
   const pb::ProgressReply progress = PollFor(1500ms);
   EXPECT_GE(progress.write_idle_microseconds(), 1'500'000u);
   EXPECT_LT(progress.read_idle_microseconds(), 60'000u);
-  EXPECT_LT(progress.server_write_idle_microseconds(), 110'000u);
   EXPECT_EQ(GetReport().state(), pb::DiskReport::STALLED);
 }
 
-TEST_F(DiskProberTest, ServerFreezeBlocksEveryDiskWithFewProbes) {
+TEST_F(DiskProberTest, LongServerFreezeCausesFewProbes) {
   SetServerFault(FreezeFault{});
   SendWrite();
-  const pb::ProgressReply progress = PollFor(150ms);
-  EXPECT_EQ(progress.blocked_disk_count(), kDiskCount);
-  EXPECT_GE(progress.server_write_idle_microseconds(), 150'000u);
+  EXPECT_GE(PollFor(150ms).write_idle_microseconds(), 150'000u);
   PollFor(600s);
   EXPECT_LT(GetReport().probes_total(), 100u);
 

@@ -54,7 +54,7 @@ class RequestSchedulerTest : public testing::Test {
   SimulatedLoop loop_{scheduler_};
   SimulatedMedium medium_{scheduler_};
   FaultInjectingDisk disk_{loop_, std::make_unique<SimulatedDisk>(loop_, medium_)};
-  DiskGroup group_{{.server_bandwidth_bytes_per_second = kGiB}, 1, nullptr};
+  DiskGroup group_{{.server_bandwidth_bytes_per_second = kGiB}, 1};
   RequestScheduler requests_{loop_, group_, kGiB};
 };
 

@@ -235,9 +235,7 @@ class TestServer {
 
   struct Process {
     Process(Scheduler& scheduler, const TestServerOptions& options)
-        : loop(scheduler), group(options.config, options.disk_count, [this](uint32_t, Task task) {
-            loop.Post(std::move(task));
-          }) {}
+        : loop(scheduler), group(options.config, options.disk_count) {}
 
     SimulatedLoop loop;
     DiskGroup group;
