@@ -4,6 +4,8 @@
 
 #include <atomic>
 
+#include "base/thread_start.h"
+
 namespace sidewinder {
 
 WorkQueue::~WorkQueue() {
@@ -16,7 +18,13 @@ void WorkQueue::SubmitLatest(const std::string& key, Job job) {
   if (!is_new || running_keys_.contains(key)) return;
   ready_keys_.push_back(key);
   if (threads_.size() < std::min(max_thread_count_, ready_keys_.size() + running_keys_.size())) {
-    threads_.emplace_back([this](const std::stop_token& stop) { RunJobs(stop); });
+    const absl::Status status =
+        TryStartThread([this] { threads_.emplace_back(std::bind_front(&WorkQueue::RunJobs, this)); });
+    if (threads_.empty()) {
+      spdlog::warn("{}: {}", key, status.ToString());
+      ready_keys_.clear();
+      waiting_jobs_.clear();
+    }
   }
   job_added_.notify_one();
 }
@@ -58,7 +66,7 @@ void RunInParallel(size_t count, size_t max_thread_count, const std::function<vo
   };
   std::vector<std::jthread> threads;
   while (threads.size() + 1 < std::min(count, max_thread_count) && next_index < count) {
-    threads.emplace_back(run_remaining);
+    if (!TryStartThread([&] { threads.emplace_back(run_remaining); }).ok()) break;
   }
   run_remaining();
 }

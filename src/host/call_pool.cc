@@ -1,7 +1,8 @@
 #include "host/call_pool.h"
 
-#include <system_error>
 #include <thread>
+
+#include "base/thread_start.h"
 
 namespace sidewinder {
 namespace {
@@ -19,19 +20,13 @@ CallPool::~CallPool() {
 
 void CallPool::Enqueue(Job job) {
   const std::lock_guard lock(mutex_);
-  if (jobs_.size() + running_job_count_ >= thread_count_ && thread_count_ < kMaxThreadCount) TryStartThread();
+  if (jobs_.size() + running_job_count_ >= thread_count_ && thread_count_ < kMaxThreadCount) {
+    // At the task limit guests must keep running, so the call waits or fails instead.
+    if (TryStartThread([this] { std::thread(&CallPool::RunJobs, this).detach(); }).ok()) ++thread_count_;
+  }
   if (thread_count_ == 0 || jobs_.size() == kMaxQueuedCallCount) return job(/*is_admitted=*/false);
   jobs_.push_back(std::move(job));
   job_added_.notify_one();
-}
-
-void CallPool::TryStartThread() {
-  try {
-    std::thread(&CallPool::RunJobs, this).detach();
-    ++thread_count_;
-  } catch (const std::system_error&) {
-    // The process is at its task limit. Guests must keep running, so the call waits or fails instead.
-  }
 }
 
 void CallPool::RunJobs() {

@@ -34,7 +34,6 @@ class CallPool {
   using Job = absl::AnyInvocable<void(bool is_admitted)>;
 
   void Enqueue(Job job);
-  void TryStartThread();
   void RunJobs();
 
   std::mutex mutex_;

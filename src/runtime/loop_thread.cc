@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/status_macros.h"
+#include "base/thread_start.h"
 
 namespace sidewinder {
 namespace {
@@ -24,7 +25,9 @@ void BlockBrokenPipeSignal() {
 absl::StatusOr<std::unique_ptr<LoopThread>> LoopThread::Start(const std::string& name,
                                                               Duration max_poll_duration) {
   SW_ASSIGN_OR_RETURN(std::unique_ptr<UringEventLoop> loop, UringEventLoop::Create(max_poll_duration));
-  return std::unique_ptr<LoopThread>(new LoopThread(std::move(loop), name));
+  std::unique_ptr<LoopThread> thread;
+  SW_RETURN_IF_ERROR(TryStartThread([&] { thread.reset(new LoopThread(std::move(loop), name)); }));
+  return thread;
 }
 
 LoopThread::LoopThread(std::unique_ptr<UringEventLoop> loop, const std::string& name)

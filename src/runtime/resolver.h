@@ -29,6 +29,7 @@ class Resolver {
     std::future<void> lookup;  // Valid while in progress. Its destructor joins the thread.
   };
 
+  std::future<void> StartLookup(const std::string& address);
   void HandleLookupResult(const std::string& address, const Result& result);
 
   UringEventLoop& loop_;

@@ -4,6 +4,8 @@
 
 #include <latch>
 
+#include "tests/support/thread_start_failure.h"
+
 namespace sidewinder {
 namespace {
 
@@ -32,6 +34,24 @@ TEST(WorkQueueTest, RunsOnlyLatestJobOfBusyKeyAndDoesNotDelayOtherKeys) {
   });
   finished.wait();
   EXPECT_THAT(job_numbers, testing::ElementsAre(1, 3));
+}
+
+TEST(WorkQueueTest, SurvivesTheTaskLimit) {
+  std::latch finished(1);
+  WorkQueue queue(4);
+  const auto job = [&] {
+    finished.count_down();
+    return absl::OkStatus();
+  };
+  {
+    const ScopedThreadStartFailure failure;
+    size_t call_count = 0;
+    RunInParallel(5, 5, [&](size_t) { ++call_count; });
+    EXPECT_EQ(call_count, 5);
+    queue.SubmitIfIdle("key", job);
+  }
+  queue.SubmitIfIdle("key", job);
+  finished.wait();
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 
 #include "runtime/descriptor_watcher.h"
 #include "runtime/loop_thread.h"
+#include "runtime/resolver.h"
+#include "tests/support/thread_start_failure.h"
 #include "tests/unit/runtime/test_loop.h"
 
 namespace sidewinder {
@@ -87,6 +89,19 @@ TEST(LoopThreadTest, RunsEveryTaskOfEveryThreadInOrderBeforeItStops) {
     }
   }
   EXPECT_THAT(next_indexes, testing::Each(kTaskCount));
+}
+
+TEST(EventLoopTest, TaskLimitFailsThreadStartAndNameLookup) {
+  const std::unique_ptr<LoopThread> thread = LoopThread::Start("first").value();
+  const ScopedThreadStartFailure failure;
+  EXPECT_TRUE(absl::IsResourceExhausted(LoopThread::Start("second").status()));
+  absl::Status lookup_status;
+  thread->Call([&] {
+    Resolver resolver(thread->loop(),
+                      [&](const auto&, const auto& result) { lookup_status = result.status(); });
+    resolver.Resolve("localhost:1");
+  });
+  EXPECT_TRUE(absl::IsUnavailable(lookup_status));
 }
 
 }  // namespace
