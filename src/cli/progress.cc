@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/units.h"
+#include "service/call_outcome.h"
 
 namespace sidewinder {
 namespace {
@@ -68,7 +69,7 @@ absl::Status WaitForCompletion(const Arguments& arguments,
       if (const auto estimate = estimator.AddSample(current_time, progress->remaining_amount)) {
         text += ", about " + FormatDuration(std::chrono::ceil<std::chrono::seconds>(*estimate));
       }
-    } else if (!absl::IsUnavailable(progress.status()) && !absl::IsDeadlineExceeded(progress.status())) {
+    } else if (!IsOutcomeUnknown(progress.status())) {
       return progress.status();
     }
     if (arguments.IsGiven("--timeout") && current_time - start_time >= arguments.GetDuration("--timeout")) {

@@ -2,6 +2,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "controller/storage/fleet_cache.h"
+#include "service/call_outcome.h"
 #include "service/identity.h"
 
 namespace grpc {
@@ -80,10 +81,5 @@ class NodeClient {
   absl::flat_hash_set<grpc::ClientContext*> active_contexts_;
   bool is_cancelled_ = false;
 };
-
-// True if the callee may not have received the call, or may still execute it.
-inline bool IsOutcomeUnknown(const absl::Status& status) {
-  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsCancelled(status);
-}
 
 }  // namespace sidewinder

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <thread>
 
-#include "base/time.h"
+#include "service/wakeup_signal.h"
 
 namespace sidewinder {
 
@@ -14,25 +13,14 @@ class PeriodicThread {
  public:
   explicit PeriodicThread(std::function<Duration()> run_once)
       : thread_([this, run_once = std::move(run_once)](const std::stop_token& stop) {
-          while (!stop.stop_requested()) {
-            const Duration delay = run_once();
-            std::unique_lock lock(mutex_);
-            woken_.wait_for(lock, stop, delay, [this] { return is_woken_; });
-            is_woken_ = false;
-          }
+          while (!stop.stop_requested()) wakeup_.WaitFor(stop, run_once());
         }) {}
 
   // Ends the current or the next sleep.
-  void WakeUp() {
-    const std::lock_guard lock(mutex_);
-    is_woken_ = true;
-    woken_.notify_one();
-  }
+  void WakeUp() { wakeup_.Notify(); }
 
  private:
-  std::mutex mutex_;
-  std::condition_variable_any woken_;
-  bool is_woken_ = false;
+  WakeupSignal wakeup_;
   std::jthread thread_;
 };
 

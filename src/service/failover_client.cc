@@ -29,10 +29,6 @@ grpc_connectivity_state WaitForConnectResult(grpc::Channel& channel) {
 
 }  // namespace
 
-bool IsServerFailure(const absl::Status& status) {
-  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsCancelled(status);
-}
-
 FailoverClient::FailoverClient(const RpcTransport& transport, const std::vector<std::string>& addresses,
                                Role peer_role)
     : addresses_(addresses), peer_role_(peer_role) {
@@ -56,15 +52,15 @@ absl::Status FailoverClient::RunAttempts(Duration timeout, const Attempt& attemp
     if (!index) {
       // gRPC reveals why a connection failed only through a call.
       status = RunAttempt(candidates.front(), kConnectStagger, attempt);
-      if (!IsServerFailure(status)) return status;
+      if (!IsOutcomeUnknown(status)) return status;
       return absl::UnavailableError(
           fmt::format("no {} is reachable at {} ({})", GetRoleName(peer_role_), fmt::join(addresses_, ", "),
                       absl::IsDeadlineExceeded(status) ? "the connection attempt is unanswered"
                                                        : std::string(status.message())));
     }
     status = RunAttempt(*index, timeout, attempt);
-    preferred_index_ = IsServerFailure(status) ? (*index + 1) % channels_.size() : *index;
-    if (!IsServerFailure(status)) break;
+    preferred_index_ = IsOutcomeUnknown(status) ? (*index + 1) % channels_.size() : *index;
+    if (!IsOutcomeUnknown(status)) break;
     std::erase(candidates, *index);
   }
   return status;

@@ -8,12 +8,10 @@
 #include <set>
 
 #include "base/time.h"
+#include "service/call_outcome.h"
 #include "service/rpc.h"
 
 namespace sidewinder {
-
-// True if a call was not refused but went unanswered: the server is unreachable, late or shutting down.
-bool IsServerFailure(const absl::Status& status);
 
 // Calls any one of several equivalent gRPC servers, such as the controllers. It starts at a random server and
 // stays with the last one that answered. Thread-safe. Calls block, so never use it on a data-path thread.

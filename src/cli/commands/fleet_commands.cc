@@ -120,7 +120,7 @@ absl::Status ListEvents(const Arguments& arguments, AdminClient& client) {
     const absl::StatusOr<admin::ListEventsReply> next_reply = client.Call(&AdminStub::ListEvents, request);
     if (next_reply.ok()) {
       reply = *next_reply;
-    } else if (!IsServerFailure(next_reply.status())) {
+    } else if (!IsOutcomeUnknown(next_reply.status())) {
       return next_reply.status();
     }
   }
