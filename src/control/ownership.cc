@@ -93,6 +93,25 @@ void BeginDetach(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
   RaiseAssignmentSequence(volume, unix_milliseconds);
 }
 
+std::vector<std::string> ApplyDetachRequest(pb::VolumeRecord& volume, const std::string& host,
+                                            uint64_t request_id, uint64_t unix_milliseconds) {
+  std::vector<std::string> detached_hosts;
+  if (volume.is_repair() || WasRequestApplied(volume, request_id)) return detached_hosts;
+  RememberRequest(volume, request_id);
+  const auto is_selected = [&](const std::string& name) {
+    return !name.empty() && (host.empty() || host == name);
+  };
+  if (is_selected(volume.standby_host())) {
+    detached_hosts.push_back(volume.standby_host());
+    RemoveStandby(volume, unix_milliseconds);
+  }
+  if (is_selected(volume.owner_host()) && volume.transition() != pb::VolumeRecord::DETACH) {
+    detached_hosts.push_back(volume.owner_host());
+    BeginDetach(volume, unix_milliseconds);
+  }
+  return detached_hosts;
+}
+
 absl::Status BeginHandover(pb::VolumeRecord& volume, const std::string& host, uint64_t unix_milliseconds) {
   if (host.empty() || (host != volume.owner_host() && host != volume.standby_host())) {
     return absl::PermissionDeniedError(fmt::format(

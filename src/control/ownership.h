@@ -23,6 +23,11 @@ void RemoveStandby(pb::VolumeRecord& volume, uint64_t unix_milliseconds);
 // Starts the transition DETACH, unless there is no owner. Then call RemoveAssignment on the owner.
 void BeginDetach(pb::VolumeRecord& volume, uint64_t unix_milliseconds);
 
+// Removes the standby and begins the owner's detach, or only that of `host` if it is not empty. Returns the
+// affected hosts. Ignores a repair attachment and a `request_id` that was already applied.
+std::vector<std::string> ApplyDetachRequest(pb::VolumeRecord& volume, const std::string& host,
+                                            uint64_t request_id, uint64_t unix_milliseconds);
+
 // Starts the transition HANDOVER if `host` is the standby and no transition runs. Then send the owner its
 // assignment, and wait for its state STANDBY. PermissionDenied if `host` is neither owner nor standby.
 absl::Status BeginHandover(pb::VolumeRecord& volume, const std::string& host, uint64_t unix_milliseconds);

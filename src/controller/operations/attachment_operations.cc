@@ -61,13 +61,8 @@ absl::StatusOr<pb::VolumeRecord> RecordAttachment(const ControllerContext& conte
 
 absl::Status RecordDetach(const ControllerContext& context, const admin::DetachVolumeRequest& request,
                           pb::VolumeRecord& volume, Transaction& transaction) {
-  for (const std::string& host : {volume.standby_host(), volume.owner_host()}) {
-    if (host.empty() || volume.is_repair() || (!request.host().empty() && request.host() != host)) continue;
-    if (host == volume.owner_host()) {
-      BeginDetach(volume, GetUnixMilliseconds());
-    } else {
-      RemoveStandby(volume, GetUnixMilliseconds());
-    }
+  for (const std::string& host :
+       ApplyDetachRequest(volume, request.host(), request.request_id(), GetUnixMilliseconds())) {
     transaction.events.push_back(MakeEvent({.kind = "volume_detached",
                                             .volume = request.name(),
                                             .host = host,

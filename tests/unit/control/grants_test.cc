@@ -126,5 +126,16 @@ TEST(OwnershipTest, HeartbeatNeedsWorkOnlyIfItDiffers) {
   EXPECT_EQ(CompareAttachment(volume, "host0", status), AttachmentAction::kSendAssignment);
 }
 
+TEST(GrantsTest, DelayedDetachRequestDoesNotDetachLaterOwner) {
+  constexpr uint64_t kRequestId = 7;
+  pb::VolumeRecord volume = MakeTestVolume();
+  AttachTestHost(volume, "host0");
+  EXPECT_THAT(ApplyDetachRequest(volume, "", kRequestId, kTestTime), ElementsAre("host0"));
+  FinishTransition(volume, volume.assignment_sequence(), kTestTime);
+  AttachTestHost(volume, "host1");
+  EXPECT_THAT(ApplyDetachRequest(volume, "", kRequestId, kTestTime), ElementsAre());
+  EXPECT_TRUE(MakeAssignment(volume, "host1").has_value());
+}
+
 }  // namespace
 }  // namespace sidewinder
