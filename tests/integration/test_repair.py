@@ -177,3 +177,18 @@ def test_salvage_copies_stale_replica_and_leaves_original(cluster):
     cluster.run("cluster", "kill", "server0")
     assert attach_and_read(cluster, "copy") == b"o" * BLOCK_SIZE
     assert attach_and_read(cluster, "vol0") == b"n" * BLOCK_SIZE
+
+
+def test_salvage_outlasts_the_timeout_of_an_admin_call(cluster):
+    cluster.create_volume("vol0", servers=("server0", "server1"))
+    write_and_detach(cluster, "vol0", b"o" * (18 << 20))
+    cluster.run("cluster", "kill", "server0")
+    write_and_detach(cluster, "vol0", b"n" * BLOCK_SIZE)
+    cluster.run("cluster", "kill", "server1")
+    wait_until(lambda: cluster.run_json("status")["down_server_count"] == 2, "both servers are down")
+    cluster.run("cluster", "start", "server0")
+    wait_until(lambda: cluster.run_json("status")["up_disk_count"] == 4, "server0 is up")
+    cluster.run("fault", "limit", "server0", "--bandwidth", "1M")  # Reading and writing 18 MiB takes 36 s.
+    cluster.run("volume", "salvage", "vol0", "--new-name", "copy", "--allow-data-loss")
+    cluster.run("fault", "clear", "server0")
+    assert attach_and_read(cluster, "copy") == b"o" * BLOCK_SIZE

@@ -19,7 +19,8 @@ namespace admin = pb::admin;
 using admin::Volume;
 using enum ValueType;
 
-constexpr Duration kScrubTimeout = 7 * 24h;
+// For calls that read a whole volume.
+constexpr Duration kBulkTimeout = 7 * 24h;
 
 template <typename Request>
 Request MakeRequest(const Arguments& arguments) {
@@ -109,7 +110,7 @@ absl::Status MoveVolume(const Arguments& arguments, AdminClient& client) {
 
 absl::Status ScrubVolume(const Arguments& arguments, AdminClient& client) {
   std::future<absl::StatusOr<admin::ScrubReport>> result = std::async(std::launch::async, [&] {
-    return client.Call(&AdminStub::ScrubVolume, MakeRequest<admin::VolumeRequest>(arguments), kScrubTimeout);
+    return client.Call(&AdminStub::ScrubVolume, MakeRequest<admin::VolumeRequest>(arguments), kBulkTimeout);
   });
   const absl::Status wait_status = WaitForCompletion(arguments, [&]() -> absl::StatusOr<Progress> {
     if (result.wait_for(500ms) == std::future_status::ready) return Progress{.is_complete = true};
@@ -148,7 +149,7 @@ absl::Status SalvageVolume(const Arguments& arguments, AdminClient& client) {
   auto request = MakeRequest<admin::SalvageVolumeRequest>(arguments);
   request.set_new_name(arguments.GetText("--new-name"));
   request.set_allow_data_loss(arguments.IsGiven("--allow-data-loss"));
-  SW_ASSIGN_OR_RETURN(const auto reply, client.Call(&AdminStub::SalvageVolume, request));
+  SW_ASSIGN_OR_RETURN(const auto reply, client.Call(&AdminStub::SalvageVolume, request, kBulkTimeout));
   return PrintMessage(arguments, reply,
                       fmt::format("Created volume {}.\nwarning: {}", reply.volume().name(), reply.warning()));
 }
