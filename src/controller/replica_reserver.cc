@@ -5,19 +5,52 @@
 
 namespace sidewinder {
 
-absl::StatusOr<Reservation> ReplicaReserver::ReserveReplica(const PlacementRequest& request) {
+absl::StatusOr<std::vector<Reservation>> ReplicaReserver::ReserveReplicas(
+    const std::vector<PlacementRequest>& requests) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(reservations_, [](const auto& reservation) { return reservation.expired(); });
-  const auto place = [&](const FleetIndex& index) {
-    Placer placer(index.topology(), overcommit_ratio_, GetThreadRandom());
-    for (const auto& reservation : reservations_) {
-      if (const Reservation pending = reservation.lock()) placer.CountPendingReplica(*pending);
-    }
-    return placer.PlaceReplica(request);
+  std::vector<Reservation> reservations;
+  for (PlacementRequest request : requests) {
+    for (const Reservation& peer : reservations) request.peer_servers.push_back(peer->location.server());
+    const auto place_replica = [&, pending = ListReservations()](const FleetIndex& index) {
+      return MakePlacer(index.topology(), pending).PlaceReplica(request);
+    };
+    SW_ASSIGN_OR_RETURN(const pb::ReplicaLocation location, cache_.ReadIndex(place_replica));
+    reservations.push_back(AddReservation(location, request.size_bytes));
+  }
+  return reservations;
+}
+
+absl::StatusOr<std::vector<Reservation>> ReplicaReserver::ReserveGrowth(const pb::VolumeRecord& volume,
+                                                                        uint64_t added_bytes) {
+  const std::lock_guard lock(mutex_);
+  const auto check_growth = [&, pending = ListReservations()](const FleetIndex& index) {
+    return MakePlacer(index.topology(), pending).CheckGrowth(volume, added_bytes);
   };
-  SW_ASSIGN_OR_RETURN(const pb::ReplicaLocation location, cache_.ReadIndex(place));
-  const Reservation reservation =
-      std::make_shared<PendingReplica>(PendingReplica{location, request.size_bytes});
+  SW_RETURN_IF_ERROR(cache_.ReadIndex(check_growth));
+  std::vector<Reservation> reservations;
+  for (const pb::ReplicaLocation* replica : ListKeptReplicas(volume))
+    reservations.push_back(AddReservation(*replica, added_bytes));
+  return reservations;
+}
+
+Placer ReplicaReserver::MakePlacer(const Topology& topology,
+                                   const std::vector<Reservation>& reservations) const {
+  Placer placer(topology, overcommit_ratio_, GetThreadRandom());
+  for (const Reservation& reservation : reservations) placer.CountPendingReplica(*reservation);
+  return placer;
+}
+
+std::vector<Reservation> ReplicaReserver::ListReservations() {
+  std::vector<Reservation> pending;
+  for (const auto& entry : reservations_) {
+    if (Reservation reservation = entry.lock()) pending.push_back(std::move(reservation));
+  }
+  reservations_.assign(pending.begin(), pending.end());
+  return pending;
+}
+
+Reservation ReplicaReserver::AddReservation(const pb::ReplicaLocation& location, uint64_t size_bytes) {
+  Reservation reservation = std::make_shared<PendingReplica>(PendingReplica{location, size_bytes});
   reservations_.push_back(reservation);
   return reservation;
 }

@@ -15,9 +15,19 @@ class ReplicaReserver {
   ReplicaReserver(const FleetCache& cache, double overcommit_ratio)
       : cache_(cache), overcommit_ratio_(overcommit_ratio) {}
 
-  absl::StatusOr<Reservation> ReserveReplica(const PlacementRequest& request);
+  // Reserves one replica per request, each in another failure domain, or none.
+  absl::StatusOr<std::vector<Reservation>> ReserveReplicas(const std::vector<PlacementRequest>& requests);
+  // Reserves `added_bytes` on the disk of each replica of `volume`.
+  absl::StatusOr<std::vector<Reservation>> ReserveGrowth(const pb::VolumeRecord& volume,
+                                                         uint64_t added_bytes);
 
  private:
+  // Both require mutex_.
+  std::vector<Reservation> ListReservations();
+  Reservation AddReservation(const pb::ReplicaLocation& location, uint64_t size_bytes);
+
+  Placer MakePlacer(const Topology& topology, const std::vector<Reservation>& reservations) const;
+
   const FleetCache& cache_;
   const double overcommit_ratio_;
   std::mutex mutex_;

@@ -128,3 +128,15 @@ def test_small_fleet_survives_failovers(tmp_path):
     arguments = fleet_scale.parse_arguments([*options.split(), "--output-directory", str(tmp_path)])
     summary = fleet_scale.run_benchmark(arguments)
     assert summary.failure_count == 0, str(summary)
+
+
+def test_concurrent_creates_and_resizes_respect_the_overcommit_limit(start_cluster):
+    cluster = start_cluster(servers=2, disks_per_server=1, disk_size="100G",
+                            set=["controller.overcommit_ratio=1"])
+    names = [f"vol{index}" for index in range(8)]
+    for name in names:
+        cluster.create_volume(name, "1M")
+    cluster.run("fault", "slow", "server0", "--median", "200ms", "--p99", "200ms")
+    creates = [("volume", "create", f"new-{name}", "--size", "60G") for name in names]
+    assert count_successes(cluster, creates) == 1
+    assert count_successes(cluster, [("volume", "resize", name, "--size", "30G") for name in names]) == 1

@@ -46,18 +46,17 @@ void DiscardReplicas(const ControllerContext& context, const pb::VolumeLayout& l
 // A server may have failed since its last heartbeat, so automatic placement tries others.
 absl::StatusOr<pb::VolumeLayout> CreateReplicas(const ControllerContext& context,
                                                 const admin::CreateVolumeRequest& request,
-                                                std::array<Reservation, 2>& reservations) {
+                                                std::vector<Reservation>& reservations) {
   std::vector<std::string> failed_servers;
   while (true) {
-    PlacementRequest placement{.size_bytes = request.size_bytes(), .excluded_servers = failed_servers};
+    std::vector placements(
+        2, PlacementRequest{.size_bytes = request.size_bytes(), .excluded_servers = failed_servers});
+    for (int index = 0; index < request.servers_size(); ++index)
+      placements[index].required_server = request.servers(index);
+    reservations.clear();
+    SW_ASSIGN_OR_RETURN(reservations, context.reserver.ReserveReplicas(placements));
     pb::VolumeLayout layout = MakeEmptyLayout(request.name(), request.size_bytes());
-    reservations = {};
-    for (int index = 0; index < 2; ++index) {
-      if (!request.servers().empty()) placement.required_server = request.servers(index);
-      SW_ASSIGN_OR_RETURN(reservations[index], context.reserver.ReserveReplica(placement));
-      *layout.add_replicas() = reservations[index]->location;
-      placement.peer_servers.push_back(layout.replicas(index).server());
-    }
+    for (const Reservation& reservation : reservations) *layout.add_replicas() = reservation->location;
     absl::Status status;
     for (const auto& replica : layout.replicas()) {
       status = context.nodes.CreateReplica(layout, replica);
@@ -143,7 +142,7 @@ absl::StatusOr<admin::Volume> CreateVolume(const ControllerContext& context,
   }
   SW_ASSIGN_OR_RETURN(auto volume, FindCreatedVolume(context, request.name(), request.request_id()));
   if (!volume) {
-    std::array<Reservation, 2> reservations;
+    std::vector<Reservation> reservations;
     SW_ASSIGN_OR_RETURN(const pb::VolumeLayout layout, CreateReplicas(context, request, reservations));
     const std::string detail = fmt::format("{} on {} and {}", FormatSize(layout.size_bytes()),
                                            layout.replicas(0).server(), layout.replicas(1).server());

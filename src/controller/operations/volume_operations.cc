@@ -33,10 +33,10 @@ absl::StatusOr<pb::VolumeRecord> StartMove(const ControllerContext& context, con
   PlacementRequest placement = MakeReplacementRequest(volume, (*old_replica)->replica_id());
   placement.excluded_servers = {request.from_server()};
   placement.required_server = request.to_server();
-  SW_ASSIGN_OR_RETURN(const Reservation reservation, context.reserver.ReserveReplica(placement));
+  SW_ASSIGN_OR_RETURN(const auto reservations, context.reserver.ReserveReplicas({placement}));
   const RepairStep step{.kind = RepairStep::Kind::kReplace,
                         .volume = std::make_shared<pb::VolumeRecord>(volume),
-                        .replica = reservation->location,
+                        .replica = reservations.front()->location,
                         .old_replica_id = (*old_replica)->replica_id(),
                         .reason = "requested"};
   return ExecuteRepairStep(context, step, request.request_id());
@@ -51,13 +51,7 @@ absl::StatusOr<admin::Volume> ChangeLayout(const ControllerContext& context, con
 
 // A replica's label gets the new size before a guest can use it, so that a restore of etcd cannot shrink the
 // volume. The audit updates the label of a server that does not answer now.
-absl::Status PrepareGrowth(const ControllerContext& context, const admin::ResizeVolumeRequest& request) {
-  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
-  const uint64_t old_size_bytes = volume.layout().size_bytes();
-  SW_RETURN_IF_ERROR(GrowVolume(volume, request.size_bytes(), GetUnixMilliseconds()));
-  const Topology topology = context.cache.CopyTopology();
-  const Placer placer(topology, context.policy.overcommit_ratio, GetThreadRandom());
-  SW_RETURN_IF_ERROR(placer.CheckGrowth(volume, request.size_bytes() - old_size_bytes));
+absl::Status UpdateReplicaLabels(const ControllerContext& context, const pb::VolumeRecord& volume) {
   bool is_labelled = false;
   absl::Status status;
   for (const auto& replica : volume.layout().replicas()) {
@@ -123,7 +117,12 @@ absl::StatusOr<admin::Volume> MoveVolume(const ControllerContext& context,
 
 absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
                                            const admin::ResizeVolumeRequest& request) {
-  SW_RETURN_IF_ERROR(PrepareGrowth(context, request));
+  SW_ASSIGN_OR_RETURN(pb::VolumeRecord grown, context.store.ReadVolume(request.name()));
+  const uint64_t old_size_bytes = grown.layout().size_bytes();
+  SW_RETURN_IF_ERROR(GrowVolume(grown, request.size_bytes(), GetUnixMilliseconds()));
+  SW_ASSIGN_OR_RETURN(const std::vector<Reservation> reservations,
+                      context.reserver.ReserveGrowth(grown, request.size_bytes() - old_size_bytes));
+  SW_RETURN_IF_ERROR(UpdateReplicaLabels(context, grown));
   return ChangeLayout(context, request.name(), [&](pb::VolumeRecord& volume, Transaction& transaction) {
     const std::string detail = fmt::format("from {} to {}", FormatSize(volume.layout().size_bytes()),
                                            FormatSize(request.size_bytes()));
