@@ -182,8 +182,7 @@ class NodeService final : public pb::NodeService::Service {
       absl::StatusCode unknown_volume_code = absl::StatusCode::kPermissionDenied) {
     SW_RETURN_IF_ERROR(AuthorizeNode(call, Role::kHost, caller.host()));
     // A volume that was recovered after a restore may have another name than the caller knows.
-    const SharedVolume cached = context_.cache.ReadIndex(
-        [&](const FleetIndex& index) { return index.FindVolumeById(caller.volume_id()); });
+    const SharedVolume cached = context_.cache.FindVolumeById(caller.volume_id());
     pb::VolumeLayout layout;
     layout.set_volume_id(caller.volume_id());
     layout.set_name(cached ? cached->layout().name() : caller.volume());

@@ -1,6 +1,7 @@
 """Several controllers and etcd members: failover, races and the stored format."""
 
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -140,3 +141,19 @@ def test_concurrent_creates_and_resizes_respect_the_overcommit_limit(start_clust
     creates = [("volume", "create", f"new-{name}", "--size", "60G") for name in names]
     assert count_successes(cluster, creates) == 1
     assert count_successes(cluster, [("volume", "resize", name, "--size", "30G") for name in names]) == 1
+
+
+def test_replica_without_a_volume_is_reported_and_kept(cluster):
+    for name in ("vol0", "orphan"):
+        cluster.create_volume(name, servers=("server0", "server1"))
+    run_etcdctl(cluster, "del", "/sidewinder/volumes/orphan")
+
+    def remount_and_list_events():  # Each mount causes an audit.
+        cluster.run("cluster", "kill", "server0")
+        cluster.run("cluster", "up")
+        time.sleep(1)
+        return [event for event in list_events(cluster, "replica_orphaned") if event["server"] == "server0"]
+
+    wait_until(remount_and_list_events, "the replica is reported")
+    assert [event["volume"] for event in remount_and_list_events()] == ["orphan"]
+    assert count_stored_replicas(cluster) == 4

@@ -84,11 +84,13 @@ void LeaderLoop::StartAudits(const Topology& topology) {
       audit = {trigger, GetMonotonicTime() + kAuditInterval, std::make_shared<std::atomic<bool>>()};
     }
     if (*audit.has_succeeded || !topology.IsServerUp(name)) continue;
-    SubmitJob(audits_, "audit server " + name, [this, name = name, has_succeeded = audit.has_succeeded] {
-      const absl::Status status = AuditServer(context_, name);
+    const auto run_audit = [this, name = name, has_succeeded = audit.has_succeeded,
+                            &orphan_counts = orphan_counts_[name]] {
+      const absl::Status status = AuditServer(context_, name, orphan_counts);
       *has_succeeded = status.ok();
       return status;
-    });
+    };
+    SubmitJob(audits_, "audit server " + name, run_audit);
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "control/repair_planner.h"
 #include "controller/context.h"
+#include "controller/leader/server_audit.h"
 #include "controller/work_queue.h"
 
 namespace sidewinder {
@@ -46,6 +47,7 @@ class LeaderLoop {
   std::optional<Term> term_;
   MonotonicTime last_pass_time_;
   absl::flat_hash_map<std::string, MonotonicTime> next_submit_times_;
+  std::map<std::string, OrphanAuditCounts> orphan_counts_;  // Each value belongs to its server's audit job.
   WorkQueue jobs_;
   WorkQueue audits_;
   WorkQueue scrubs_;

@@ -42,12 +42,33 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
                                                 volume.restore_epoch());
 }
 
+// Reports at the second audit, because the first may have overlapped the replica's creation or deletion.
+void ReportOrphans(const ControllerContext& context, const std::string& server,
+                   const pb::ListReplicasReply& listing, OrphanAuditCounts& orphan_counts) {
+  OrphanAuditCounts previous_counts = std::exchange(orphan_counts, {});
+  for (const pb::StoredReplica& stored : listing.replicas()) {
+    const ReplicaId replica_id = stored.replica_id();
+    const SharedVolume volume = context.cache.FindVolumeById(stored.volume_id());
+    if (volume && FindReplica(*volume, replica_id) != nullptr) continue;
+    orphan_counts[replica_id] = previous_counts[replica_id] + 1;
+    if (orphan_counts[replica_id] != 2) continue;
+    pb::ReplicaLabel label;
+    if (!label.ParseFromString(stored.label())) label.Clear();
+    const std::string detail =
+        fmt::format("no volume names replica_id={:016x} on disk_id={:016x}", replica_id, stored.disk_id());
+    context.store.RecordEvent(MakeEvent(
+        {.kind = "replica_orphaned", .volume = label.volume_name(), .server = server, .detail = detail}));
+  }
+}
+
 }  // namespace
 
-absl::Status AuditServer(const ControllerContext& context, const std::string& server) {
+absl::Status AuditServer(const ControllerContext& context, const std::string& server,
+                         OrphanAuditCounts& orphan_counts) {
   // A replica exists before a layout names it, so one that a later listing lacks is missing.
   const FleetSnapshot fleet = context.cache.TakeSnapshot();
   SW_ASSIGN_OR_RETURN(const ServerInventory inventory, context.nodes.ListReplicas(server));
+  ReportOrphans(context, server, inventory.replicas, orphan_counts);
   absl::flat_hash_map<ReplicaId, const pb::StoredReplica*> stored_replicas;
   for (const auto& stored : inventory.replicas.replicas()) stored_replicas[stored.replica_id()] = &stored;
   absl::Status status;
@@ -65,8 +86,7 @@ absl::Status AuditServer(const ControllerContext& context, const std::string& se
 absl::Status ReclaimReplicas(const ControllerContext& context, const std::vector<pb::Tombstone>& tombstones) {
   for (const pb::Tombstone& tombstone : tombstones) {
     // After a restore of etcd, the verification may put the replica back into its layout.
-    const SharedVolume volume = context.cache.ReadIndex(
-        [&](const FleetIndex& index) { return index.FindVolumeById(tombstone.volume_id()); });
+    const SharedVolume volume = context.cache.FindVolumeById(tombstone.volume_id());
     if (volume && volume->restore_epoch() < context.cache.GetRestoreEpoch()) continue;
     if (!volume || FindReplica(*volume, tombstone.replica().replica_id()) == nullptr) {
       const absl::Status status = context.nodes.DeleteReplica(tombstone.replica());

@@ -26,6 +26,9 @@ class FleetCache {
   }
   FleetSnapshot TakeSnapshot() const { return ReadIndex(std::mem_fn(&FleetIndex::TakeSnapshot)); }
   Topology CopyTopology() const { return ReadIndex(std::mem_fn(&FleetIndex::topology)); }
+  SharedVolume FindVolumeById(VolumeId volume_id) const {
+    return ReadIndex([&](const FleetIndex& index) { return index.FindVolumeById(volume_id); });
+  }
   uint64_t GetRestoreEpoch() const {
     return ReadIndex([](const FleetIndex& index) { return index.topology().cluster.restore_epoch(); });
   }
