@@ -15,6 +15,10 @@ to 1.0 s. Test: `OwnerGetsItsGrantAfterTheNextHandoverHasBegun`.
 system's OpenSSL configuration enables it, the kernel gets the traffic key and encrypts the record layer's output again,
 from sequence 0. The option is now cleared. Test: `DisablesKernelTlsThatTheSystemConfigurationEnabled`.
 
+**Open: a host crash during a burst can eject a slow replica.** Seen once in about 25 runs of `host_crash_while_slow`. The
+ejection had only been prepared, but the restarted host follows the highest record. No data was at risk. The volume's
+`ejection_count` rose by two. The checker still reports this as `false_ejection`.
+
 ## Reports that changed the checker
 
 Each was traced in the logs, and the same record was then checked again.
