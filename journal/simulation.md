@@ -108,7 +108,7 @@ Seeds 1 to 200,000 at commit 627f639 checked 127,199,022 guest requests in 1,766
 | Seed | Cause | State |
 | --- | --- | --- |
 | 22867 | Stale read. A disk was rolled back to a snapshot of the running disk. A write mark is ordered by its highest record, so a snapshot that lacks an in-flight write but holds a later record covers that write's mark. | Open; an exact check needs the holes in the mount history. |
-| 76523 | A volume shrank after five resizes and three restores of etcd. Only the replica labels hold the size then, and the simulated controller may have overwritten one with an older size; this was not confirmed. | Open |
+| 76523 | A volume shrank after five resizes and three restores of etcd. Only the replica labels hold the size then, and calls made from a restored record overwrote both with an older size. Concurrent resizes could do the same. | Fixed: a server never lowers a label's size. |
 | 155911 | An idle mirror lacked the wake-up that flags a rolled-back replica after a restart. | Fixed |
 | 127771 | The check expected guest service from a volume that was attached for repair. | Check corrected |
 

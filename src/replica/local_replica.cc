@@ -98,7 +98,11 @@ absl::Status LocalReplica::CheckUpdateCapacity() const {
 
 void LocalReplica::SetLabel(VolumeId volume_id, const std::string& label, StatusCallback callback) {
   metadata_.set_volume_id(volume_id);
-  metadata_.set_label(label);
+  const auto get_volume_size = [](const std::string& bytes) {
+    pb::ReplicaLabel parsed;
+    return parsed.ParseFromString(bytes) ? parsed.size_bytes() : 0;
+  };
+  if (get_volume_size(label) >= get_volume_size(metadata_.label())) metadata_.set_label(label);
   StoreMetadata(std::move(callback));
 }
 

@@ -86,6 +86,21 @@ TEST(ReplicaTableTest, LabelIsDurableAndNeverCreatesAReplica) {
   EXPECT_EQ(server.service().ListReplicas().at(0).label(), "vol0");
 }
 
+TEST(ReplicaTableTest, DelayedLabelDoesNotLowerTheVolumeSize) {
+  TestServer server;
+  server.OpenNewReplica(1);
+  pb::ReplicaRequest request = MakeReplicaRequest(1);
+  pb::ReplicaLabel label;
+  for (const uint64_t size_bytes : {kGiB, 3 * kGiB, 2 * kGiB}) {
+    label.set_size_bytes(size_bytes);
+    request.set_label(label.SerializeAsString());
+    EXPECT_TRUE(server.CallService(&DiskService::SetReplicaLabel, request).ok());
+  }
+  server.RestartProcess();
+  ASSERT_TRUE(label.ParseFromString(server.service().ListReplicas().at(0).label()));
+  EXPECT_EQ(label.size_bytes(), 3 * kGiB);
+}
+
 TEST(ReplicaTableTest, UncoveredMarkDurablyFlagsReplicasThatNoHostHasChecked) {
   TestServer server;
   const auto client = server.OpenNewReplica(1);
