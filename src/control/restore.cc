@@ -25,6 +25,12 @@ void RetireSurplusReplicas(pb::VolumeRecord& volume, const pb::MembershipRecord&
   }
 }
 
+absl::Status MakeUnlistedReplicaError(const pb::VolumeRecord& volume, ReplicaId replica_id) {
+  CountRareBranch("control.restore_waits_for_server");
+  return absl::UnavailableError(fmt::format("no server has listed replica_id={:016x} of volume {}",
+                                            replica_id, volume.layout().name()));
+}
+
 }  // namespace
 
 void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::ServerReport& report,
@@ -108,19 +114,28 @@ absl::Status FleetInventory::AdoptLayout(pb::VolumeRecord& volume, const FoundVo
   for (const auto& [replica_id, replica] : found.replicas) {
     layout.set_size_bytes(std::max(layout.size_bytes(), replica.label.size_bytes()));
   }
-  const auto make_wait_error = [&](ReplicaId replica_id) {
-    CountRareBranch("control.restore_waits_for_server");
-    return absl::UnavailableError(
-        fmt::format("no server has listed replica_id={:016x} of volume {}", replica_id, name));
-  };
+  SW_RETURN_IF_ERROR(RemoveReplacedReplicas(volume, found, topology));
+  SW_RETURN_IF_ERROR(AddFoundReplicas(volume, found, topology));
+  RetireSurplusReplicas(volume, found.highest_record);
+  return absl::OkStatus();
+}
 
-  auto& replicas = *layout.mutable_replicas();
+absl::Status FleetInventory::RemoveReplacedReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
+                                                    const Topology& topology) const {
+  auto& replicas = *volume.mutable_layout()->mutable_replicas();
   for (auto replica = replicas.begin(); replica != replicas.end();) {
     const ReplicaId replica_id = replica->replica_id();
     const bool is_found = found.replicas.contains(replica_id);
-    if (!is_found && !IsComplete(topology)) return make_wait_error(replica_id);
+    if (!is_found && !IsComplete(topology)) return MakeUnlistedReplicaError(volume, replica_id);
     replica = !is_found && WasReplaced(volume, found, replica_id) ? replicas.erase(replica) : replica + 1;
   }
+  return absl::OkStatus();
+}
+
+absl::Status FleetInventory::AddFoundReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
+                                              const Topology& topology) const {
+  pb::VolumeLayout& layout = *volume.mutable_layout();
+  auto& replicas = *layout.mutable_replicas();
 
   const bool has_lost_server =
       std::ranges::any_of(topology.servers, [](const auto& entry) { return entry.second->lost(); });
@@ -133,7 +148,7 @@ absl::Status FleetInventory::AdoptLayout(pb::VolumeRecord& volume, const FoundVo
     } else if (has_lost_server && IsComplete(topology)) {
       SetIdPresent(*layout.mutable_lost_replica_ids(), replica_id, true);
     } else {
-      return make_wait_error(replica_id);
+      return MakeUnlistedReplicaError(volume, replica_id);
     }
   }
   // The highest record may be a prepared ejection, so any replica that has been a member may be in sync.
@@ -143,7 +158,6 @@ absl::Status FleetInventory::AdoptLayout(pb::VolumeRecord& volume, const FoundVo
       *replicas.Add() = replica.location;
     }
   }
-  RetireSurplusReplicas(volume, found.highest_record);
   return absl::OkStatus();
 }
 
@@ -178,8 +192,8 @@ void FleetInventory::AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& fou
     volume.clear_is_repair();
     volume.clear_transition();
   } else if (owner != found.attachments.end()) {
-    volume.set_assignment_sequence(volume.assignment_sequence() +
-                                   1);  // Ends a handover that was in progress.
+    // Ends a handover that was in progress.
+    volume.set_assignment_sequence(volume.assignment_sequence() + 1);
   }
   volume.clear_status();
 }

@@ -48,6 +48,10 @@ class FleetInventory {
   static bool WasReplaced(const pb::VolumeRecord& volume, const FoundVolume& found, ReplicaId replica_id);
   absl::Status AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found,
                            const Topology& topology) const;
+  absl::Status RemoveReplacedReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
+                                      const Topology& topology) const;
+  absl::Status AddFoundReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
+                                const Topology& topology) const;
   void AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found) const;
   static void AdoptMembership(pb::VolumeRecord& volume, const FoundVolume& found);
 

@@ -24,7 +24,7 @@ void Membership::StoreState() {
 
 pb::MembershipRecord Membership::GetCommittedRecord() const {
   pb::MembershipRecord record = *committed_record_;
-  *record.mutable_marks() = context_.GetMarks(~0U);
+  *record.mutable_marks() = context_.GetMarks(kAllReplicasMask);
   return record;
 }
 
@@ -37,7 +37,7 @@ void Membership::Propose(ProposalKind kind, ReplicaMask mask) {
   for (const Replica* replica : replicas.Select(mask)) record.add_in_sync_replica_ids(replica->id());
   record.set_ejection_count(ejection_count_ +
                             std::popcount(replicas.GetInSyncMask() & ~mask & ~replicas.GetSurplusMask()));
-  *record.mutable_marks() = context_.GetMarks(~0U);
+  *record.mutable_marks() = context_.GetMarks(kAllReplicasMask);
   if (kind == ProposalKind::kRejoin) unreported_record_ = record;
   proposal_ = {
       .kind = kind, .mask = mask, .record = std::move(record), .start_time = context_.clock.GetTime()};

@@ -74,7 +74,7 @@ void Recovery::Restart(const pb::MirrorState& state) {
       replica->mark = context_.environment.state_file.LoadMark(replica->id());
     AdoptMissingMarks(state.record());
     // Replicas may now have other slots, so the record keeps the marks while the slots are overwritten.
-    *witness_record_->mutable_marks() = context_.GetMarks(~0U);
+    *witness_record_->mutable_marks() = context_.GetMarks(kAllReplicasMask);
     membership_.SetEjectionCount(state.record().ejection_count());
   }
   membership_.SetWitnessRecord(witness_record_);
@@ -211,7 +211,7 @@ bool Recovery::CanDecide(const pb::MembershipRecord& highest_record, ReplicaMask
 
   // Until etcd confirms the state file, any replica may show that the file is an old one.
   const ReplicaSet::List awaited_replicas =
-      context_.replicas.Select((etcd_record_ ? member_mask : ~0U) & ~fenced_mask);
+      context_.replicas.Select((etcd_record_ ? member_mask : kAllReplicasMask) & ~fenced_mask);
   if (awaited_replicas.empty() && unfenced.empty()) return true;
   wait_reason_ = "waiting briefly for the other replicas and etcd";
   const bool is_etcd_awaited = !etcd_record_ && !control_call_.HasFailed();

@@ -12,6 +12,7 @@ namespace sidewinder {
 
 // A set of replicas, one bit per slot.
 using ReplicaMask = unsigned;
+inline constexpr ReplicaMask kAllReplicasMask = ~0U;
 
 enum class ReplicaRole {
   kStale,    // Receives no writes.
@@ -33,6 +34,7 @@ struct Replica {
   bool IsRequired() const { return role >= ReplicaRole::kJoining; }
   bool CanRejoin() const { return !is_removed && !is_lost; }
   bool IsRolledBack() const { return has_uncovered_mark || open_reply.rolled_back(); }
+  bool HasLostData() const { return is_missing || IsRolledBack(); }
   bool NeedsRolledBackFlag() const { return has_uncovered_mark && !open_reply.rolled_back(); }
   // True if the stream is open and the replica has everything that it acknowledged.
   bool IsUsable() const { return link.IsOpen() && !IsRolledBack(); }
@@ -101,7 +103,7 @@ class ReplicaSet {
   void Erase(const Replica& replica) { slots_[replica.slot_index].reset(); }
   Replica* Find(ReplicaId replica_id) const;
 
-  List Select(ReplicaMask mask = ~0U) const {
+  List Select(ReplicaMask mask = kAllReplicasMask) const {
     List replicas;
     for (const auto& replica : slots_) {
       if (replica && (replica->mask() & mask) != 0) replicas.push_back(replica.get());

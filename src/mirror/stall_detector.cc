@@ -27,7 +27,7 @@ std::optional<EjectionVerdict> StallDetector::JudgeReplica(const Replica& replic
   const auto get_survivor_mask = [&](const PendingWrite& write) {
     const bool blocks_reads = !write.waiters.empty() && (write.unanswered_mask & replica.mask()) != 0;
     return peer_mask & ~write.unanswered_mask &
-           (replica.IsInSync() && !blocks_reads ? ~write.failed_mask : ~0U);
+           (replica.IsInSync() && !blocks_reads ? ~write.failed_mask : kAllReplicasMask);
   };
   const PendingWrite* oldest_write = nullptr;
   MonotonicTime arrival_time = MonotonicTime::max();
@@ -60,7 +60,7 @@ void StallDetector::JudgeAvailability(const Replica& replica, ReplicaMask peer_m
   const MonotonicTime current_time = context_.clock.GetTime();
   const ReplicaMask surplus_mask = replicas.GetSurplusMask();
   const bool are_successors_working = (replicas.GetInSyncMask() & ~surplus_mask & ~peer_mask) == 0;
-  if (replica.is_missing || replica.IsRolledBack()) {
+  if (replica.HasLostData()) {
     verdicts.push_back({Cause::kDataLost, current_time, current_time, peer_mask});
   } else if (((surplus_mask & replica.mask()) != 0 && are_successors_working) ||
              (!replica.CanRejoin() && !replica.IsInSync())) {
@@ -110,7 +110,7 @@ MonotonicTime StallDetector::GetGraceEnd(ReplicaMask survivor_mask) const {
 
 MonotonicTime StallDetector::GetReplyDeadline(const Replica& replica, MonotonicTime send_time,
                                               ReplicaMask answered_mask) const {
-  if (replica.is_missing || replica.IsRolledBack()) return send_time;
+  if (replica.HasLostData()) return send_time;
   return std::max(std::min(replica.health.GetStallTime(send_time), send_time + kHealthyLatency),
                   GetGraceEnd(answered_mask));
 }
