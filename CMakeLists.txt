@@ -6,8 +6,13 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(SIDEWINDER_SANITIZERS "" CACHE STRING "Argument of -fsanitize=, or empty")
+# A cold build takes a third of the CPU time; see journal/test-duration.md.
+option(CMAKE_UNITY_BUILD "Compile each target as one translation unit" ON)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer)
+# GCC treats the source files of a unity build as headers.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
 if(SIDEWINDER_SANITIZERS)
   add_compile_options(-fsanitize=${SIDEWINDER_SANITIZERS} -fno-sanitize-recover=all)
@@ -26,3 +31,12 @@ foreach(component_list IN LISTS component_lists)
   cmake_path(GET component_list PARENT_PATH component_directory)
   add_subdirectory(${component_directory})
 endforeach()
+
+# Optimizing these directories takes longer than running their tests.
+if(SIDEWINDER_SANITIZERS)
+  foreach(directory proto src/attachment src/cli src/controller src/dashboard src/host src/server src/service)
+    get_directory_property(targets DIRECTORY ${directory} BUILDSYSTEM_TARGETS)
+    list(FILTER targets EXCLUDE REGEX "^proto_")  # The simulator spends time in the message classes.
+    set_property(TARGET ${targets} APPEND PROPERTY COMPILE_OPTIONS -O0)
+  endforeach()
+endif()

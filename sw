@@ -39,7 +39,7 @@ install_packages() {
 }
 
 configure_preset() {
-  cmake --preset "$1" --log-level=WARNING >/dev/null
+  cmake --preset "$@" --log-level=WARNING >/dev/null
 }
 
 # Builds the targets $2... of the CMake preset $1.
@@ -81,15 +81,17 @@ run_unit_stage() {
 
 run_integration_stage() {
   build_targets release all
-  # Each test runs a whole cluster.
-  "$PYTHON" -m pytest tests/integration --numprocesses "$(((CORE_COUNT + 3) / 4))" --durations 10 -ra \
-    --junitxml "$report_file"
+  local -r worker_count=$((CORE_COUNT / 4 + 2)) # Each runs a whole cluster, and mostly waits.
+  # A busy disk can stall for 500 ms, which correctly ejects a replica that a test expects to stay.
+  if (($(df --block-size=1G --output=avail /dev/shm | tail -n 1) > 2 * worker_count)); then
+    export TMPDIR=${TMPDIR:-/dev/shm}
+  fi
+  "$PYTHON" -m pytest tests/integration --numprocesses "$worker_count" --durations 10 -ra --junitxml "$report_file"
 }
 
-# Runs clang-tidy with the options $@ on the NUL-terminated paths of its standard input. The preset `fuzz`
-# is the only one that defines every target. The generated headers are those of the release build.
+# Runs clang-tidy with the options $@ on the NUL-terminated paths of its standard input.
 run_clang_tidy() {
-  xargs -0 -n 1 -P "$CORE_COUNT" clang-tidy -p build/fuzz --quiet "$@" \
+  xargs -0 -n 1 -P "$CORE_COUNT" clang-tidy --quiet "$@" \
     --extra-arg={-fno-caret-diagnostics,-I"$PWD",-I"$PWD/src",-isystem"$PWD/build/release"}
 }
 
@@ -100,10 +102,11 @@ run_tidy_stage() {
     jq -r '.[].file | select(contains("/build/fuzz/proto/") | not)' build/fuzz/compile_commands.json |
       xargs -d '\n' ls --zero -S
     list_sources -name '*.cc' -path './experiments/*'
-  } | run_clang_tidy
+  } | run_clang_tidy -p build/fuzz
   # This check ignores included files, and a unity translation unit includes every source file.
+  configure_preset fuzz -B build/per-file -DCMAKE_UNITY_BUILD=OFF
   list_sources -name '*.cc' | xargs -0 grep -lZE '^ *using [[:alnum:]_:]+;' |
-    run_clang_tidy --checks='-*,misc-unused-using-decls'
+    run_clang_tidy -p build/per-file --checks='-*,misc-unused-using-decls'
 }
 
 run_asan_stage() {

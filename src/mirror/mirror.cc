@@ -175,8 +175,8 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     recovery_->Advance(/*has_waiting_request=*/!queued_requests_.empty());
     if (!context_.is_serving) return;
     recovery_.reset();
- context_.clock.WakeNow();  // ReportRollback may have waited for this.
- context_.EmitEvent(MirrorEvent::Kind::kServing, nullptr,
+    context_.clock.WakeNow();  // ReportRollback may have waited for this.
+    context_.EmitEvent(MirrorEvent::Kind::kServing, nullptr,
                        fmt::format("generation={} incarnation={}", context_.fence.generation(),
                                    context_.fence.incarnation()));
     ReleaseQueuedRequests(absl::OkStatus());

@@ -15,7 +15,7 @@ from harness import BUILD_DIRECTORY, wait_until
 
 @pytest.fixture(scope="module")
 def package_root():
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:  # TMPDIR may be mounted with noexec.
         os.chmod(directory, 0o755)
         subprocess.check_call(["cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory])
         root = Path(directory) / "root"
