@@ -242,7 +242,8 @@ void Recovery::DecideInSyncSet() {
                                        : FindUnverifiableReplicas(candidate_mask);
   if ((candidate_mask & ~unverifiable_mask_) == 0) unverifiable_mask_ = 0;
   kept_mask_ = candidate_mask & ~unverifiable_mask_;
-  membership_.SetEjectionCount(highest_record.ejection_count());
+  // A prepared record already counts the ejection that the commit is about to count.
+  membership_.SetEjectionCount(witness_record_.value_or(highest_record).ejection_count());
   // Only now, since a record that was the highest earlier may predate the repair of a replica that was not
   // yet open.
   if (witness_record_) AdoptMissingMarks(*witness_record_);

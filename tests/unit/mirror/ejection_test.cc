@@ -60,6 +60,18 @@ TEST_F(EjectionTest, PreparedEjectionIsWithdrawnWhenTheDiskResumes) {
   EXPECT_EQ(GetStatus().ejection_count(), 0);
 }
 
+TEST_F(EjectionTest, EjectionPreparedBeforeAHostRestartCountsOnce) {
+  server1_.SetFault(FreezeFault{});
+  StartWrite();
+  world_.RunFor(kStallTimeout - 20ms);
+  ASSERT_EQ(GetStatus().mirror_counters().prepared_ejection_count(), 1);
+  RestartHost();
+  world_.RunFor(5s);
+  server1_.ClearFaults();
+  WaitUntilSettled();
+  EXPECT_EQ(GetStatus().ejection_count(), 1);
+}
+
 TEST_F(EjectionTest, RequestsWaitWhileBothReplicasAreFrozen) {
   server0_.SetFault(FreezeFault{});
   server1_.SetFault(FreezeFault{});
