@@ -46,6 +46,7 @@ void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::S
     FoundReplica& replica = found.replicas[stored.replica_id()];
     if (!replica.label.ParseFromString(stored.label())) replica.label.Clear();
     replica.record = stored.record();
+    replica.fence_generation = stored.fence().generation();
     replica.location.set_replica_id(stored.replica_id());
     replica.location.set_server(server.name());
     replica.location.set_data_address(server.data_address());
@@ -152,8 +153,11 @@ absl::Status FleetInventory::AddFoundReplicas(pb::VolumeRecord& volume, const Fo
     }
   }
   // The highest record may be a prepared ejection, so any replica that has been a member may be in sync.
+  // The latest owner may also complete a rejoin that etcd stored before the restore.
   for (const auto& [replica_id, replica] : found.replicas) {
-    if (replica.record.generation() != 0 && FindReplica(volume, replica_id) == nullptr &&
+    const bool may_rejoin =
+        replica.fence_generation != 0 && replica.fence_generation == found.highest_generation;
+    if ((replica.record.generation() != 0 || may_rejoin) && FindReplica(volume, replica_id) == nullptr &&
         replicas.size() < kMaxReplicaCount) {
       *replicas.Add() = replica.location;
     }

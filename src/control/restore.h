@@ -37,6 +37,7 @@ class FleetInventory {
     pb::ReplicaLocation location;
     pb::ReplicaLabel label;
     pb::MembershipRecord record;
+    uint64_t fence_generation = 0;
   };
   struct FoundVolume {
     std::map<ReplicaId, FoundReplica> replicas;

@@ -12,7 +12,8 @@ class RestoreTest : public testing::Test {
   RestoreTest() { topology_.cluster.set_restore_epoch(kTestTime); }
 
   // `replica_id` 0 lists an empty server.
-  void ListServer(int server_index, ReplicaId replica_id = 0, const pb::MembershipRecord& record = {}) {
+  void ListServer(int server_index, ReplicaId replica_id = 0, const pb::MembershipRecord& record = {},
+                  uint64_t fence_generation = 0) {
     pb::ListReplicasReply listing;
     if (replica_id != 0) {
       pb::StoredReplica& stored = *listing.add_replicas();
@@ -20,7 +21,7 @@ class RestoreTest : public testing::Test {
       stored.set_replica_id(replica_id);
       stored.set_volume_id(volume_.layout().volume_id());
       stored.set_label(MakeReplicaLabel(volume_.layout(), 0));
-      stored.mutable_fence()->set_generation(record.generation());
+      stored.mutable_fence()->set_generation(std::max(record.generation(), fence_generation));
       *stored.mutable_record() = record;
     }
     const pb::ServerRecord& server = *topology_.FindServer(GetServerName(server_index));
@@ -64,6 +65,15 @@ TEST_F(RestoreTest, AdoptsSuccessorThatPreparedEjectionOmits) {
   ListServer(2, 3, MakeMembership(9, 3, {2, 3}));
   ASSERT_TRUE(VerifyVolume().ok());
   EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(2, 3));
+}
+
+TEST_F(RestoreTest, AdoptsReplicaThatTheLatestOwnerMayBeRejoining) {
+  ListServer(0, 1, MakeMembership(9, 1, {1, 2}));
+  ListServer(1, 2, MakeMembership(9, 1, {1, 2}));
+  ListServer(2, 3, {}, /*fence_generation=*/8);
+  ListServer(2, 4, {}, /*fence_generation=*/9);
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(1, 2, 4));
 }
 
 TEST_F(RestoreTest, VanishedMemberStaysInSet) {
