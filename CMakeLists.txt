@@ -6,7 +6,7 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(SIDEWINDER_SANITIZERS "" CACHE STRING "Argument of -fsanitize=, or empty")
-# A cold build takes a third of the CPU time; see journal/test-duration.md.
+# A cold build takes less than half the CPU time; see journal/test-duration.md.
 option(CMAKE_UNITY_BUILD "Compile each target as one translation unit" ON)
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
 

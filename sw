@@ -96,7 +96,7 @@ run_clang_tidy() {
 }
 
 run_tidy_stage() {
-  configure_preset fuzz
+  configure_preset fuzz # Only this preset defines every target. The release build has the generated headers.
   # One translation unit per target, largest first, and then the files that belong to no target.
   {
     jq -r '.[].file | select(contains("/build/fuzz/proto/") | not)' build/fuzz/compile_commands.json |

@@ -103,7 +103,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     const MonotonicTime arrival_time = context_.clock.GetTime();
     if (context_.is_serving) return start(arrival_time, std::move(callback));
     context_.clock.WakeNow();
-    queued_requests_.push_back([this, arrival_time, callback = std::move(callback),
+    queued_requests_.push_back([arrival_time, callback = std::move(callback),
                                 start = std::move(start)](const absl::Status& status) mutable {
       if (!status.ok()) return callback(status);
       start(arrival_time, std::move(callback));
