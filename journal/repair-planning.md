@@ -32,3 +32,4 @@ get the full delay.
 | Simulator, 2% of seeds | Replacements that failed in turn filled the four slots of a layout, and the volume stayed degraded | A stale replica is given up, the least useful first |
 | Simulator | A drain then took the last slot, leaving three retiring replicas | A missing second replica comes before any move |
 | Integration test | A disk rolled back to just before a detach passed the heartbeat's older mark, and the volume showed as healthy | The audit after each mount checks the marks of the detach |
+| Integration test | A placement that had reached the cache was also counted as in flight, which unbalanced disks and refused volumes that fit | A reservation stops counting once the cache has its replica |

@@ -4,18 +4,27 @@
 #include "controller/environment.h"
 
 namespace sidewinder {
+namespace {
+
+bool IsInIndex(const ReservedSpace& space, const FleetIndex& index) {
+  const SharedVolume volume = index.FindVolumeById(space.volume_id);
+  return volume != nullptr && volume->layout().size_bytes() >= space.volume_size_bytes &&
+         FindReplica(*volume, space.location.replica_id()) != nullptr;
+}
+
+}  // namespace
 
 absl::StatusOr<std::vector<Reservation>> ReplicaReserver::ReserveReplicas(
-    const std::vector<PlacementRequest>& requests) {
+    VolumeId volume_id, const std::vector<PlacementRequest>& requests) {
   const std::lock_guard lock(mutex_);
   std::vector<Reservation> reservations;
   for (PlacementRequest request : requests) {
     for (const Reservation& peer : reservations) request.peer_servers.push_back(peer->location.server());
     const auto place_replica = [&, pending = ListReservations()](const FleetIndex& index) {
-      return MakePlacer(index.topology(), pending).PlaceReplica(request);
+      return MakePlacer(index, pending).PlaceReplica(request);
     };
     SW_ASSIGN_OR_RETURN(const pb::ReplicaLocation location, cache_.ReadIndex(place_replica));
-    reservations.push_back(AddReservation(location, request.size_bytes));
+    reservations.push_back(AddReservation({{location, request.size_bytes}, volume_id, request.size_bytes}));
   }
   return reservations;
 }
@@ -24,19 +33,24 @@ absl::StatusOr<std::vector<Reservation>> ReplicaReserver::ReserveGrowth(const pb
                                                                         uint64_t added_bytes) {
   const std::lock_guard lock(mutex_);
   const auto check_growth = [&, pending = ListReservations()](const FleetIndex& index) {
-    return MakePlacer(index.topology(), pending).CheckGrowth(volume, added_bytes);
+    return MakePlacer(index, pending).CheckGrowth(volume, added_bytes);
   };
   SW_RETURN_IF_ERROR(cache_.ReadIndex(check_growth));
   std::vector<Reservation> reservations;
-  for (const pb::ReplicaLocation* replica : ListKeptReplicas(volume))
-    reservations.push_back(AddReservation(*replica, added_bytes));
+  const pb::VolumeLayout& layout = volume.layout();
+  for (const pb::ReplicaLocation* replica : ListKeptReplicas(volume)) {
+    reservations.push_back(
+        AddReservation({{*replica, added_bytes}, layout.volume_id(), layout.size_bytes()}));
+  }
   return reservations;
 }
 
-Placer ReplicaReserver::MakePlacer(const Topology& topology,
+Placer ReplicaReserver::MakePlacer(const FleetIndex& index,
                                    const std::vector<Reservation>& reservations) const {
-  Placer placer(topology, overcommit_ratio_, GetThreadRandom());
-  for (const Reservation& reservation : reservations) placer.CountPendingReplica(*reservation);
+  Placer placer(index.topology(), overcommit_ratio_, GetThreadRandom());
+  for (const Reservation& reservation : reservations) {
+    if (!IsInIndex(*reservation, index)) placer.CountPendingReplica(*reservation);
+  }
   return placer;
 }
 
@@ -49,8 +63,8 @@ std::vector<Reservation> ReplicaReserver::ListReservations() {
   return pending;
 }
 
-Reservation ReplicaReserver::AddReservation(const pb::ReplicaLocation& location, uint64_t size_bytes) {
-  Reservation reservation = std::make_shared<PendingReplica>(PendingReplica{location, size_bytes});
+Reservation ReplicaReserver::AddReservation(const ReservedSpace& space) {
+  Reservation reservation = std::make_shared<ReservedSpace>(space);
   reservations_.push_back(reservation);
   return reservation;
 }

@@ -1,6 +1,7 @@
 """Planned work on a running cluster: moves, drains, restarts, scrubs and capacity."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -109,6 +110,17 @@ def test_schedule_scrubs_attached_and_detached_volumes(start_cluster, start_load
     for event in list_events(cluster, "volume_scrubbed"):
         assert event["detail"].endswith("mismatch_bytes=0")
     load.stop().check()
+
+
+def test_concurrent_creations_may_fill_overcommit_limit(start_cluster):
+    cluster = start_cluster(servers=2, disks_per_server=1, disk_size="100G",
+                            set=["controller.overcommit_ratio=2"])
+    names = [f"vol{index}" for index in range(8)]  # Counting any one of them twice exceeds the limit.
+    with ThreadPoolExecutor(len(names)) as executor:
+        for _ in range(50):
+            list(executor.map(lambda name: cluster.create_volume(name, "24G"), names))
+            list(executor.map(lambda name: cluster.run("volume", "delete", name, "--yes"), names))
+    assert len(list_events(cluster, "volume_created")) == 50 * len(names)
 
 
 def test_overcommit_limit_warns_and_then_refuses(start_cluster):

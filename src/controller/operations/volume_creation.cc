@@ -53,9 +53,9 @@ absl::StatusOr<pb::VolumeLayout> CreateReplicas(const ControllerContext& context
         2, PlacementRequest{.size_bytes = request.size_bytes(), .excluded_servers = failed_servers});
     for (int index = 0; index < request.servers_size(); ++index)
       placements[index].required_server = request.servers(index);
-    reservations.clear();
-    SW_ASSIGN_OR_RETURN(reservations, context.reserver.ReserveReplicas(placements));
     pb::VolumeLayout layout = MakeEmptyLayout(request.name(), request.size_bytes());
+    reservations.clear();
+    SW_ASSIGN_OR_RETURN(reservations, context.reserver.ReserveReplicas(layout.volume_id(), placements));
     for (const Reservation& reservation : reservations) *layout.add_replicas() = reservation->location;
     absl::Status status;
     for (const auto& replica : layout.replicas()) {

@@ -33,7 +33,8 @@ absl::StatusOr<pb::VolumeRecord> StartMove(const ControllerContext& context, con
   PlacementRequest placement = MakeReplacementRequest(volume, (*old_replica)->replica_id());
   placement.excluded_servers = {request.from_server()};
   placement.required_server = request.to_server();
-  SW_ASSIGN_OR_RETURN(const auto reservations, context.reserver.ReserveReplicas({placement}));
+  SW_ASSIGN_OR_RETURN(const auto reservations,
+                      context.reserver.ReserveReplicas(volume.layout().volume_id(), {placement}));
   const RepairStep step{.kind = RepairStep::Kind::kReplace,
                         .volume = std::make_shared<pb::VolumeRecord>(volume),
                         .replica = reservations.front()->location,
