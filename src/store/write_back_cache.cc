@@ -229,46 +229,11 @@ void WriteBackCache::WriteBackBlock(uint64_t offset) {
   const Group& group = groups_.at(offset / kGroupSize);
   if ((group.locked_mask & GetBlockBit(offset)) != 0) return CountRareBranch("store.write_back_locked");
   ++in_flight_count_;
-  const uint64_t candidate_mask = group.cached_mask & ~group.locked_mask;
-  if (block->second.sector_mask == CachedBlock::kAllSectors) return WriteRun(offset, candidate_mask);
-  block->second.is_busy = true;
-  Block* next_block =
-      (candidate_mask & GetBlockBit(offset) << 1) != 0 ? &blocks_.at(offset + kBlockSize) : nullptr;
-  if (next_block == nullptr || next_block->is_busy || !next_block->LacksSectors())
-    return ReadMissingSectors(offset);
-  next_block->is_busy = true;
-  ReadBlockPair(offset);
-}
-
-// An unaligned write leaves two partial blocks. One read completes both, so that one write stores both.
-void WriteBackCache::ReadBlockPair(uint64_t offset) {
-  const ByteRange range{offset, 2 * kBlockSize};
-  auto data = std::make_shared<absl::StatusOr<Buffer>>();
-  auto read_once = [range, data](Disk& disk, StatusCallback done) {
-    disk.Read(range, TrafficClass::kMetadata,
-              [data, done = std::move(done)](absl::StatusOr<Buffer> result) mutable {
-                *data = std::move(result);
-                done(absl::OkStatus());
-              });
-  };
-  disk_.Run(read_once, RunOnSuccess([this, range, data] { HandleBlockPair(range, *data); }));
-}
-
-void WriteBackCache::HandleBlockPair(ByteRange range, const absl::StatusOr<Buffer>& data) {
-  if (!data.ok()) {
-    CountRareBranch("store.block_pair_unreadable");
-    ++in_flight_count_;
-    return ForEachPart(range, kBlockSize, [this](ByteRange part) { ReadMissingSectors(part.offset); });
+  if (block->second.sector_mask == CachedBlock::kAllSectors) {
+    return WriteRun(offset, group.cached_mask & ~group.locked_mask);
   }
-  ForEachPart(range, kBlockSize, [&](ByteRange part) {
-    blocks_.at(part.offset).FillMissingSectors(data->Slice(part.offset - range.offset, kBlockSize));
-  });
-  FinishOperation(range);
-}
-
-void WriteBackCache::Block::FillMissingSectors(const Buffer& disk_data) {
-  if (LacksSectors())
-    data = MergeSectors(disk_data, data, std::exchange(sector_mask, CachedBlock::kAllSectors));
+  block->second.is_busy = true;
+  ReadMissingSectors(offset);
 }
 
 void WriteBackCache::ReadMissingSectors(uint64_t offset) {
@@ -284,9 +249,12 @@ void WriteBackCache::ReadMissingSectors(uint64_t offset) {
 void WriteBackCache::HandleMissingSectors(Disk& disk, uint64_t offset, const absl::StatusOr<Buffer>& data,
                                           StatusCallback done) {
   Block& block = blocks_.at(offset);
-  if (data.ok()) block.FillMissingSectors(*data);
   // A later write or discard of the whole block ends the retries, so it repairs an unreadable sector.
-  if (!block.LacksSectors()) return done(absl::OkStatus());
+  if (!block.is_dirty || block.sector_mask == CachedBlock::kAllSectors) return done(absl::OkStatus());
+  if (data.ok()) {
+    block.data = MergeSectors(*data, block.data, std::exchange(block.sector_mask, CachedBlock::kAllSectors));
+    return done(absl::OkStatus());
+  }
   if (disk.GetSectorSize() != kSectorSize) return done(data.status());
   // No checkpoint or mount can finish while the block is dirty, so the cached sectors are written alone.
   const CachedBlock written{offset, block.data, block.sector_mask};

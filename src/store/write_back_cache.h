@@ -75,9 +75,6 @@ class WriteBackCache {
     // `drain_count_` at the oldest insertion that has not reached the disk, and when `is_dirty` was set.
     uint32_t oldest_drain_count = 0;
     uint32_t dirty_drain_count = 0;
-
-    bool LacksSectors() const { return is_dirty && sector_mask != CachedBlock::kAllSectors; }
-    void FillMissingSectors(const Buffer& disk_data);
   };
   // Bit masks over 64 consecutive blocks, so that a range operation need not look up each block.
   struct Group {
@@ -96,8 +93,6 @@ class WriteBackCache {
   void ForEachCachedOffset(ByteRange range, absl::FunctionRef<void(uint64_t)> visit) const;
   size_t GetConcurrency() const;
   void WriteBackBlock(uint64_t offset);
-  void ReadBlockPair(uint64_t offset);
-  void HandleBlockPair(ByteRange range, const absl::StatusOr<Buffer>& data);
   void ReadMissingSectors(uint64_t offset);
   void HandleMissingSectors(Disk& disk, uint64_t offset, const absl::StatusOr<Buffer>& data,
                             StatusCallback done);

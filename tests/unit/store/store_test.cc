@@ -341,26 +341,6 @@ TEST_F(SmallStoreTest, CheckpointHoldsTheMaximumOfReplicasAndIntent) {
   EXPECT_THAT(store->GetIntentRanges(100), ElementsAre(ByteRange{0, kMaxVolumeSize}));
 }
 
-TEST_F(StoreTest, UnalignedWriteIsCompletedWithOneRead) {
-  ASSERT_TRUE(Write(kReplica, 0, CreateFilledBuffer(2 * kBlockSize, 1)).ok());
-  scheduler.RunFor(10s);
-  operations_.clear();
-  ASSERT_TRUE(Write(kReplica, kSectorSize, CreateFilledBuffer(kBlockSize, 2)).ok());
-  scheduler.RunFor(10s);
-  EXPECT_EQ(std::ranges::count(operations_, Kind::kRead, &SimulatedDiskOperation::kind), 1);
-
-  disk->options().should_fail = [](const SimulatedDiskOperation& operation) {
-    return operation.kind == Kind::kRead;
-  };
-  ASSERT_TRUE(Write(kReplica, 2 * kSectorSize, CreateFilledBuffer(kBlockSize, 3)).ok());
-  scheduler.RunFor(10s);
-  ASSERT_TRUE(LosePowerAndMount().ok());
-  EXPECT_TRUE(IsFilledWith(kReplica, {0, kSectorSize}, 1));
-  EXPECT_TRUE(IsFilledWith(kReplica, {kSectorSize, kSectorSize}, 2));
-  EXPECT_TRUE(IsFilledWith(kReplica, {2 * kSectorSize, kBlockSize}, 3));
-  EXPECT_TRUE(IsFilledWith(kReplica, {10 * kSectorSize, 6 * kSectorSize}, 1));
-}
-
 TEST_F(StoreTest, UnreadableBlockUnderSectorWritesDoesNotPreventAMount) {
   ASSERT_TRUE(Write(kReplica, 0, CreateFilledBuffer(kBlockSize, 1)).ok());
   ASSERT_TRUE(LosePowerAndMount().ok());
