@@ -36,7 +36,7 @@ one bounded read per iteration. epoll has those properties too, but a server nee
 A loop polls before it sleeps only while over 80% of its recent waits ended with an event within the poll duration.
 fio through NBD with TLS, one host and two servers, three runs:
 
-| Case | No polling | 50 µs | 250 µs (chosen) |
+| Case | No polling | 50 µs | 250 µs (first choice) |
 | --- | --- | --- | --- |
 | tmpfs, read at depth 1, µs | 181 | 149 | 159 |
 | tmpfs, write at depth 1, µs | 299 | 279 | 223 |
@@ -49,7 +49,8 @@ fio through NBD with TLS, one host and two servers, three runs:
 | Transport alone, depth 128, sender's µs per frame | 1.5 (1.2–1.6) | 1.5 (1.4–1.5) | 1.8 (1.7–1.9) |
 
 50 µs costs nothing measurable, but is shorter than any round trip to a real disk. 250 µs trades CPU time for latency
-on a busy thread, and costs a lightly loaded one nothing.
+on a busy thread, and costs a lightly loaded one nothing. [data-path.md](data-path.md) repeats this on an idle
+machine and revises the choice.
 
 Tried and dropped:
 

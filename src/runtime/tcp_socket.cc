@@ -18,7 +18,7 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbeCount = 3;
-// BBR paces large writes with timers, which cost the sending thread a third of its throughput. Every kernel
+// BBR paces large writes with timers, which slow the sending thread; see journal/data-path.md. Every kernel
 // lets every user select Reno. A route's `congctl lock` overrides this.
 constexpr std::string_view kCongestionControl = "reno";
 
