@@ -57,7 +57,8 @@ No healing:
 | control | A restore refused the owner's reports for ever, or left out a replica that the next attach waited for. |
 | control | An owner could keep serving under an outdated generation until its next ejection. |
 
-Besides the two of the long run below, one finding is open. If a disk is rolled back, repaired and mounted again, all before its server reaches a controller,
+Besides the one of the long run below, one finding is open.
+If a disk is rolled back, repaired and mounted again, all before its server reaches a controller,
 the controller's old mark flags the repaired replica. That costs a full comparison, or makes I/O wait if it is the last
 copy. The branch `world.repaired_replica_flagged` counts it, and such a volume is not required to heal.
 
@@ -103,82 +104,90 @@ that bug and a scripted scenario catches it.
 
 ## The long run
 
-Seeds 1 to 200,000 at commit 627f639 checked 127,199,022 guest requests in 1,766,570,650 events. 4 failed:
+Seeds 1 to 200,000 ran three times. A change of the code changes what a seed does, so each run was a new sample.
 
-| Seed | Cause | State |
-| --- | --- | --- |
-| 22867 | Stale read. A disk was rolled back to a snapshot of the running disk. A write mark is ordered by its highest record, so a snapshot that lacks an in-flight write but holds a later record covers that write's mark. | Open; an exact check needs the holes in the mount history. |
-| 76523 | A volume shrank after five resizes and three restores of etcd. Only the replica labels hold the size then, and calls made from a restored record overwrote both with an older size. Concurrent resizes could do the same. | Fixed: a server never lowers a label's size. |
-| 155911 | An idle mirror lacked the wake-up that flags a rolled-back replica after a restart. | Fixed |
-| 127771 | The check expected guest service from a volume that was attached for repair. | Check corrected |
+| Commit | Seed | Cause | State |
+| --- | --- | --- | --- |
+| 627f639 | 22867 | Stale read after a rollback to a [snapshot of the running disk](old-disks.md#snapshots-of-a-running-disk). A fresh build of that commit passes the seed, for an unknown reason; `JournalHoleTest` reproduces the bug. | Fixed |
+| | 76523 | Delayed calls overwrote both replicas' labels with the size before a resize, and a restore of etcd then shrank the volume. | Fixed: a server never lowers a label's size. |
+| | 127771 | The check expected guest service from a volume that was attached for repair. | Check corrected |
+| | 155911 | An idle mirror lacked the wake-up that flags a rolled-back replica after a restart. | Fixed |
+| 3e5c239 | 37046 | A restore of etcd dropped a rejoining replica from the layout. The owner then made it the only current copy, so etcd refused every report. | Fixed: a restore adopts the replicas that the latest owner has opened. |
+| 029a968 | 51418, 98131 | A request waited over 2 s after a restart of the host daemon, with one replica slow but progressing. | Open |
 
-Each of the 31 fault kinds ran in 15,136 to 37,742 seeds. Branches that no seed reached:
-`replica.receive_pause_changes`, `store.batch_outlived_checkpoint`, `store.block_pair_unreadable`, `store.intent_unit_changed`.
+After a restart, the open, the membership record and the first write each wait up to 1 s for such a replica. With a disk delay
+of median 600 ms and p99 5 s, the first write took over 2 s in 82 of 1,000 scripted restarts, and at most 2,885 ms. Constant
+delays of 300 to 1,200 ms gave at most 1,350 ms. One deadline for all three steps would keep the bound, but has to be measured
+against false ejections.
+
+The last run checked 127,359,397 guest requests in 1,757,037,161 events, and had no wrong answer. Each of the 31 fault
+kinds ran in 15,234 to 37,885 seeds. Branches that no seed reached: `replica.receive_pause_changes`,
+`store.batch_outlived_checkpoint`, `store.duplicate_table_entry`, `store.intent_unit_changed`.
 
 | Branch | Seeds | Hits |
 | --- | --- | --- |
-| `control.delayed_acquire` | 556 | 639 |
-| `control.full_layout` | 8,894 | 17,957 |
-| `control.outdated_record` | 1,310 | 1,470 |
-| `control.removed_replica_reported` | 302 | 461 |
-| `control.repeated_acquire` | 999 | 1,124 |
-| `control.restore_adopts_owner` | 15,024 | 62,411 |
-| `control.restore_adopts_replica` | 1,290 | 2,202 |
-| `control.restore_waits_for_server` | 15,438 | 140,032 |
-| `control.unchecked_disk_mark` | 85,667 | 783,498 |
-| `control.unknown_generation` | 396 | 1,341 |
-| `mirror.attach_record_retried` | 3,542 | 3,818 |
-| `mirror.conflicting_verdicts` | 1,492 | 17,199 |
-| `mirror.copy_abandoned` | 16,588 | 236,786 |
-| `mirror.detach_during_restart` | 304 | 316 |
-| `mirror.difference_reconciled` | 13,201 | 39,952 |
-| `mirror.ejection_withdrawn` | 48,329 | 96,505 |
-| `mirror.full_comparison` | 91,486 | 322,894 |
-| `mirror.grant_outdated` | 12 | 12 |
-| `mirror.link_timeout` | 31,355 | 66,336 |
-| `mirror.read_failed_everywhere` | 6,507 | 73,388 |
-| `mirror.read_reconciled` | 49,401 | 577,642 |
-| `mirror.read_repaired` | 4,907 | 14,205 |
-| `mirror.read_restarted` | 1,967 | 10,286 |
-| `mirror.reduction_prepared` | 182,744 | 1,093,254 |
-| `mirror.state_file_outdated` | 7,762 | 9,669 |
-| `mirror.stream_refused` | 163 | 169 |
-| `mirror.target_write_failed` | 81,981 | 2,750,323 |
-| `mirror.unresponsive_survivor` | 51 | 53 |
-| `mirror.unverifiable_replica` | 15,071 | 19,791 |
-| `mirror.write_failed_everywhere` | 9,246 | 153,934 |
-| `mirror.write_resent` | 39,119 | 1,332,862 |
-| `replica.admitted_resync_inactive` | 37,781 | 131,171 |
-| `replica.background_backs_off` | 148,178 | 3,682,119 |
-| `replica.background_yields` | 142 | 3,553 |
-| `replica.device_window_shrinks` | 4,280 | 61,423 |
-| `replica.drain_waits` | 64,129 | 174,668 |
-| `replica.flagged_by_controller_mark` | 16,841 | 52,817 |
-| `replica.guest_write_behind_background_write` | 49,506 | 1,142,302 |
-| `replica.open_fenced` | 32,006 | 89,412 |
-| `replica.probe_for_other_disk` | 31,604 | 286,360 |
-| `replica.record_fenced` | 5,498 | 8,343 |
-| `replica.stream_displaced` | 95,305 | 422,112 |
-| `store.duplicate_table_entry` | 1 | 1 |
-| `store.full` | 8,175 | 44,871 |
-| `store.predecessor_failed` | 15,292 | 2,615,032 |
-| `store.read_waits_for_retry` | 7,880 | 419,527 |
-| `store.replay_hole` | 5,095 | 6,782 |
-| `store.replay_remapped_extent` | 114 | 301 |
-| `store.replay_torn_direct_write` | 523 | 1,135 |
-| `store.replay_verified_direct_write` | 3,266 | 8,973 |
-| `store.request_waits_for_space` | 5,280 | 62,785 |
-| `store.retry_succeeded` | 21,445 | 424,584 |
-| `store.write_back_locked` | 7,217 | 114,014 |
-| `world.attach_needed_operator` | 10,697 | 13,377 |
-| `world.ejected` | 130,658 | 310,674 |
-| `world.etcd_transaction` | 186,958 | 3,782,038 |
-| `world.fenced` | 34,103 | 85,231 |
-| `world.last_copy_destroyed` | 6,100 | 7,143 |
-| `world.rejoined` | 144,855 | 455,053 |
-| `world.repaired_replica_flagged` | 12 | 13 |
-| `world.restore_needed_operator` | 18 | 33 |
-| `world.retired` | 48,196 | 147,289 |
-| `world.rolled_back` | 23,584 | 62,806 |
-| `world.scrub_finished` | 196,297 | 391,359 |
-| `world.serving` | 133,760 | 597,453 |
+| `control.delayed_acquire` | 579 | 689 |
+| `control.full_layout` | 8,847 | 17,746 |
+| `control.outdated_record` | 1,368 | 1,506 |
+| `control.removed_replica_reported` | 183 | 292 |
+| `control.repeated_acquire` | 1,000 | 1,120 |
+| `control.restore_adopts_owner` | 15,136 | 62,369 |
+| `control.restore_adopts_replica` | 1,243 | 2,151 |
+| `control.restore_waits_for_server` | 15,336 | 140,257 |
+| `control.unchecked_disk_mark` | 85,215 | 777,894 |
+| `control.unknown_generation` | 370 | 1,241 |
+| `mirror.attach_record_retried` | 3,573 | 3,856 |
+| `mirror.conflicting_verdicts` | 1,356 | 12,359 |
+| `mirror.copy_abandoned` | 16,242 | 225,584 |
+| `mirror.detach_during_restart` | 320 | 338 |
+| `mirror.difference_reconciled` | 13,208 | 40,230 |
+| `mirror.ejection_withdrawn` | 48,209 | 96,457 |
+| `mirror.full_comparison` | 91,239 | 321,635 |
+| `mirror.grant_outdated` | 14 | 14 |
+| `mirror.link_timeout` | 31,282 | 65,455 |
+| `mirror.read_failed_everywhere` | 6,230 | 68,367 |
+| `mirror.read_reconciled` | 49,388 | 575,611 |
+| `mirror.read_repaired` | 4,481 | 12,629 |
+| `mirror.read_restarted` | 1,933 | 10,220 |
+| `mirror.reduction_prepared` | 182,732 | 1,089,560 |
+| `mirror.state_file_outdated` | 7,687 | 9,521 |
+| `mirror.stream_refused` | 175 | 176 |
+| `mirror.target_write_failed` | 81,941 | 2,705,446 |
+| `mirror.unresponsive_survivor` | 55 | 57 |
+| `mirror.unverifiable_replica` | 14,806 | 19,276 |
+| `mirror.write_failed_everywhere` | 9,120 | 156,221 |
+| `mirror.write_resent` | 38,958 | 1,309,867 |
+| `replica.admitted_resync_inactive` | 37,047 | 129,958 |
+| `replica.background_backs_off` | 148,057 | 3,651,578 |
+| `replica.background_yields` | 152 | 4,036 |
+| `replica.device_window_shrinks` | 4,304 | 63,659 |
+| `replica.drain_waits` | 63,696 | 174,080 |
+| `replica.flagged_by_controller_mark` | 16,412 | 51,300 |
+| `replica.guest_write_behind_background_write` | 49,258 | 1,124,387 |
+| `replica.open_fenced` | 32,091 | 89,544 |
+| `replica.record_fenced` | 5,498 | 8,405 |
+| `replica.stream_displaced` | 95,593 | 423,884 |
+| `store.block_pair_unreadable` | 480 | 1,277 |
+| `store.full` | 8,231 | 45,699 |
+| `store.predecessor_failed` | 15,285 | 2,634,565 |
+| `store.read_waits_for_retry` | 7,734 | 416,870 |
+| `store.replay_hole` | 5,117 | 6,776 |
+| `store.replay_remapped_extent` | 93 | 189 |
+| `store.replay_torn_direct_write` | 482 | 997 |
+| `store.replay_verified_direct_write` | 3,157 | 8,450 |
+| `store.request_waits_for_space` | 5,283 | 60,939 |
+| `store.retry_succeeded` | 21,359 | 432,162 |
+| `store.rewrite_after_failed_flush` | 2,075 | 3,287 |
+| `store.write_back_locked` | 6,569 | 100,818 |
+| `world.attach_needed_operator` | 10,734 | 13,424 |
+| `world.ejected` | 130,384 | 309,166 |
+| `world.etcd_transaction` | 186,968 | 3,770,322 |
+| `world.fenced` | 34,279 | 85,416 |
+| `world.last_copy_destroyed` | 6,091 | 7,193 |
+| `world.rejoined` | 144,660 | 454,172 |
+| `world.repaired_replica_flagged` | 7 | 8 |
+| `world.restore_needed_operator` | 7 | 13 |
+| `world.retired` | 48,146 | 148,094 |
+| `world.rolled_back` | 23,374 | 62,452 |
+| `world.scrub_finished` | 196,236 | 392,216 |
+| `world.serving` | 133,533 | 594,269 |
