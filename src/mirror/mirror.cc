@@ -103,6 +103,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     const MonotonicTime arrival_time = context_.clock.GetTime();
     if (context_.is_serving) return start(arrival_time, std::move(callback));
     context_.clock.WakeNow();
+    if (queued_requests_.empty()) oldest_queued_arrival_time_ = arrival_time;
     queued_requests_.push_back([arrival_time, callback = std::move(callback),
                                 start = std::move(start)](const absl::Status& status) mutable {
       if (!status.ok()) return callback(status);
@@ -119,6 +120,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
 
   // Starts the requests if `status` is OK, and otherwise fails them.
   void ReleaseQueuedRequests(const absl::Status& status) {
+    oldest_queued_arrival_time_.reset();
     for (StatusCallback& request : std::exchange(queued_requests_, {})) request(status);
   }
 
@@ -172,7 +174,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   }
 
   void AdvanceRecovery() {
-    recovery_->Advance(/*has_waiting_request=*/!queued_requests_.empty());
+    recovery_->Advance(oldest_queued_arrival_time_);
     if (!context_.is_serving) return;
     recovery_.reset();
     context_.clock.WakeNow();  // ReportRollback may have waited for this.
@@ -292,6 +294,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   std::array<std::optional<Resync>, kMaxReplicaCount> resyncs_;  // By slot.
 
   std::vector<StatusCallback> queued_requests_;
+  std::optional<MonotonicTime> oldest_queued_arrival_time_;
   bool is_state_file_outdated_ = false;
   bool is_stopped_ = false;
   std::optional<std::string> ownership_loss_;

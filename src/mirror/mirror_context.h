@@ -55,6 +55,7 @@ struct MirrorContext {
   ReplicaSet replicas;
   MirrorCounters counters;
   bool is_serving = false;
+  MonotonicTime serving_start_time;
   uint64_t last_stream_number = 0;
   uint64_t last_write_sequence = 0;
 

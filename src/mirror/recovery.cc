@@ -109,13 +109,26 @@ void Recovery::FetchEtcdRecord() {
   }
 }
 
-void Recovery::Advance(bool has_waiting_request) {
+ReplicaMask Recovery::FindLaggingReplicas() const {
+  const ReplicaMask answered_mask = membership_.HasReduction()
+                                        ? kept_mask_ & ~membership_.GetUnpreparedMask()
+                                        : context_.replicas.GetMask(&Replica::IsUsable);
+  return answered_mask == 0 ? 0 : ~answered_mask;
+}
+
+void Recovery::Advance(std::optional<MonotonicTime> arrival_time) {
+  const MonotonicTime current_time = context_.clock.GetTime();
+  for (Replica* replica : context_.replicas.Select(lagging_mask_))
+    replica->attach_lag += current_time - last_advance_time_;
   if (kept_mask_ == 0) {
     FetchEtcdRecord();
     if (HasFence()) DecideInSyncSet();
   }
-  if (kept_mask_ != 0 && !is_committed_ && PrepareInSyncSet(has_waiting_request)) CommitInSyncSet();
+  if (kept_mask_ != 0 && !is_committed_ && PrepareInSyncSet(arrival_time)) CommitInSyncSet();
+  lagging_mask_ = FindLaggingReplicas();
+  last_advance_time_ = current_time;
   context_.is_serving = is_committed_ && !membership_.IsAwaitingEtcd();
+  context_.serving_start_time = current_time;
 }
 
 pb::MembershipRecord Recovery::GetHighestRecord() const {
@@ -279,13 +292,17 @@ ReplicaMask Recovery::FindUnverifiableReplicas(ReplicaMask candidate_mask) const
   });
 }
 
-void Recovery::ReviseInSyncSet() {
+void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
   const ReplicaSet& replicas = context_.replicas;
   const MonotonicTime proposal_time = membership_.GetProposalTime();
   const ReplicaMask prepared_mask = kept_mask_ & ~membership_.GetUnpreparedMask();
   for (const Replica* replica : replicas.Select(prepared_mask == 0 ? 0 : kept_mask_ & ~prepared_mask)) {
-    if (!context_.clock.CheckDeadline(detector_.GetReplyDeadline(*replica, proposal_time, prepared_mask)))
-      continue;
+    MonotonicTime deadline = detector_.GetReplyDeadline(*replica, proposal_time, prepared_mask);
+    // attach_lag already includes the wait for this record.
+    if (arrival_time)
+      deadline =
+          std::min(deadline, detector_.GetRequestDeadline(*replica, *arrival_time, context_.clock.GetTime()));
+    if (!context_.clock.CheckDeadline(deadline)) continue;
     CountRareBranch("mirror.attach_record_retried");
     unresponsive_mask_ |= replica->mask();
   }
@@ -300,17 +317,16 @@ void Recovery::ReviseInSyncSet() {
       (kept_mask_ | replicas.GetMask(&Replica::IsWorking)) & ~unverifiable_mask_ & ~unresponsive_mask_;
 }
 
-bool Recovery::PrepareInSyncSet(bool has_waiting_request) {
+bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
   wait_reason_ = "waiting for the replicas to store the membership record";
-  if (membership_.HasReduction()) ReviseInSyncSet();
+  if (membership_.HasReduction()) ReviseInSyncSet(arrival_time);
   membership_.PrepareReduction(kept_mask_);
   if (membership_.GetUnpreparedMask() != 0) return false;
   const auto is_connecting = [](const Replica& replica) {
     return replica.IsInSync() && replica.link.IsConnecting();
   };
   return context_.replicas.GetMask(is_connecting) == 0 ||
-         context_.clock.CheckDeadline(open_time_ +
-                                      (has_waiting_request ? kHealthyLatency : kIdleHandshakeTimeout));
+         context_.clock.CheckDeadline(open_time_ + (arrival_time ? kHealthyLatency : kIdleHandshakeTimeout));
 }
 
 void Recovery::CommitInSyncSet() {

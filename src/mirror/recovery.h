@@ -19,8 +19,8 @@ class Recovery {
   // Restarts from the state file if it holds a state, and attaches otherwise.
   Recovery(MirrorContext& context, const StallDetector& detector, Membership& membership);
 
-  // Sets context.is_serving when it is done.
-  void Advance(bool has_waiting_request);
+  // Sets context.is_serving when it is done. `arrival_time` is that of the oldest waiting guest request.
+  void Advance(std::optional<MonotonicTime> arrival_time);
 
   // True once context.fence is in the state file, so that replicas may be opened.
   bool HasFence() const { return context_.fence.generation() != 0; }
@@ -53,9 +53,11 @@ class Recovery {
   void DecideInSyncSet();
   ReplicaMask FindUnverifiableReplicas(ReplicaMask candidate_mask) const;
   // Adds members that have been fenced since the decision, and drops those that do not store the record.
-  void ReviseInSyncSet();
+  void ReviseInSyncSet(std::optional<MonotonicTime> arrival_time);
   // Returns true once the record may be committed.
-  bool PrepareInSyncSet(bool has_waiting_request);
+  bool PrepareInSyncSet(std::optional<MonotonicTime> arrival_time);
+  // Returns the replicas that have not answered the current step, once another one has.
+  ReplicaMask FindLaggingReplicas() const;
   void CommitInSyncSet();
   void LoadIntentBitmaps();
 
@@ -72,6 +74,8 @@ class Recovery {
   ReplicaMask kept_mask_ = 0;                           // Non-zero once decided.
   ReplicaMask unverifiable_mask_ = 0;                   // Members that are kept only if no other one can be.
   ReplicaMask unresponsive_mask_ = 0;                   // Dropped for not storing the record.
+  ReplicaMask lagging_mask_ = 0;                        // Since last_advance_time_.
+  MonotonicTime last_advance_time_;
   EjectionEvidence evidence_;
   bool is_committed_ = false;
   std::string wait_reason_ = "waiting for a controller to grant the volume";

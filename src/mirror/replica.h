@@ -63,6 +63,9 @@ struct Replica {
   ReplicaHealth health;
   ReplicaLink link;
 
+  // How long the attach waited for this replica after another one had answered.
+  Duration attach_lag{};
+
   // From the last open.
   pb::OpenReply open_reply;
   std::vector<WriteMark> mount_history;

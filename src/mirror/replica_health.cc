@@ -59,8 +59,8 @@ void ReplicaHealth::RecordReadLatency(Duration latency, MonotonicTime current_ti
 
 MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start) const {
   const MonotonicTime idle_start = std::max(wait_start, last_write_progress_time_);
-  const Duration silence_timeout =
-      std::min(kSilenceLatencyFactor * peak_reply_latency_.GetPeak(idle_start), kMaxSilenceTimeout);
+  const Duration silence_timeout = std::clamp(kSilenceLatencyFactor * peak_reply_latency_.GetPeak(idle_start),
+                                              kHealthyLatency, kMaxSilenceTimeout);
   const MonotonicTime silent_time = idle_start + std::max(stall_timeout_, silence_timeout);
   const MonotonicTime confirmed_time =
       std::max(idle_start, first_observation_time_ - kMaxObservationDelay) + stall_timeout_;

@@ -90,15 +90,22 @@ void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite
   const MonotonicTime slow_period_start = replica.health.GetSlowPeriodStart();
   const bool is_sustained =
       slow_period_start <= replica.health.last_late_reply_time() - kSustainedLatencyPeriod;
-  const MonotonicTime deadline =
-      is_sustained ? write.submit_time : arrival_time + context_.config.request_deadline;
+  const MonotonicTime deadline = is_sustained ? write.submit_time + kHealthyLatency
+                                              : GetRequestDeadline(replica, arrival_time, write.submit_time);
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
     if (survivor->link.GetOldestRequestAge(CreditClass::kWrite) > kHealthyLatency) continue;
-    const MonotonicTime commit_time = std::max(
-        deadline, std::max(write.submit_time, survivor->health.last_late_reply_time()) + kHealthyLatency);
+    const MonotonicTime commit_time =
+        std::max(deadline, survivor->health.last_late_reply_time() + kHealthyLatency);
     verdicts.push_back({is_sustained ? Cause::kSustainedLatency : Cause::kRequestDeadline,
                         commit_time - kDeadlinePrepareLead, commit_time, survivor->mask(), &write});
   }
+}
+
+MonotonicTime StallDetector::GetRequestDeadline(const Replica& replica, MonotonicTime arrival_time,
+                                                MonotonicTime send_time) const {
+  const bool has_awaited_attach = !context_.is_serving || arrival_time <= context_.serving_start_time;
+  return std::max(arrival_time + context_.config.request_deadline,
+                  send_time + kHealthyLatency - (has_awaited_attach ? replica.attach_lag : Duration::zero()));
 }
 
 MonotonicTime StallDetector::GetGraceEnd(ReplicaMask survivor_mask) const {

@@ -43,6 +43,12 @@ class StallDetector {
   MonotonicTime GetReplyDeadline(const Replica& replica, MonotonicTime send_time,
                                  ReplicaMask answered_mask) const;
 
+  // Returns when a guest request stops waiting for a replica that makes progress. The replica gets at least
+  // kHealthyLatency from `send_time`, less the time for which it has already held up that request during the
+  // attach.
+  MonotonicTime GetRequestDeadline(const Replica& replica, MonotonicTime arrival_time,
+                                   MonotonicTime send_time) const;
+
   std::string DescribeVerdict(const Replica& replica, const EjectionVerdict& verdict) const;
 
  private:

@@ -72,6 +72,25 @@ TEST_F(EjectionTest, EjectionPreparedBeforeAHostRestartCountsOnce) {
   EXPECT_EQ(GetStatus().ejection_count(), 1);
 }
 
+TEST_F(EjectionTest, ServerThatIsSilentForUnderASecondStays) {
+  server1_.SetPaused(true);
+  const Request write = StartWrite();
+  world_.RunFor(900ms);
+  server1_.SetPaused(false);
+  FinishRequest(write);
+  EXPECT_THAT(ListEjections(), IsEmpty());
+}
+
+TEST_F(EjectionTest, OpenRecordAndWriteAfterARestartShareOneDeadline) {
+  for (int restart_index = 0; restart_index < 200; ++restart_index) {
+    server1_.SetFault(SlowFault{600ms, 5s, {}});
+    RestartHost();
+    ASSERT_LT(Write(), 2s) << "restart_index=" << restart_index;
+    server1_.ClearFaults();
+    WaitUntilSettled();
+  }
+}
+
 TEST_F(EjectionTest, RequestsWaitWhileBothReplicasAreFrozen) {
   server0_.SetFault(FreezeFault{});
   server1_.SetFault(FreezeFault{});
