@@ -17,7 +17,7 @@ from sequence 0. The option is now cleared. Test: `DisablesKernelTlsThatTheSyste
 
 **Open: a host crash during a burst can eject a slow replica.** Seen once in about 25 runs of `host_crash_while_slow`. The
 ejection had only been prepared, but the restarted host follows the highest record. No data was at risk. The volume's
-`ejection_count` rose by two. The checker still reports this as `false_ejection`.
+`ejection_count` rose by two, which is fixed. `membership.md` says why the ejection stays. The checker still reports this as `false_ejection`.
 
 ## Reports that changed the checker
 

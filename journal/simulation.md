@@ -57,7 +57,7 @@ No healing:
 | control | A restore refused the owner's reports for ever, or left out a replica that the next attach waited for. |
 | control | An owner could keep serving under an outdated generation until its next ejection. |
 
-Besides the one of the long run below, one finding is open.
+One finding is open.
 If a disk is rolled back, repaired and mounted again, all before its server reaches a controller,
 the controller's old mark flags the repaired replica. That costs a full comparison, or makes I/O wait if it is the last
 copy. The branch `world.repaired_replica_flagged` counts it, and such a volume is not required to heal.
@@ -113,12 +113,12 @@ Seeds 1 to 200,000 ran three times. A change of the code changes what a seed doe
 | | 127771 | The check expected guest service from a volume that was attached for repair. | Check corrected |
 | | 155911 | An idle mirror lacked the wake-up that flags a rolled-back replica after a restart. | Fixed |
 | 3e5c239 | 37046 | A restore of etcd dropped a rejoining replica from the layout. The owner then made it the only current copy, so etcd refused every report. | Fixed: a restore adopts the replicas that the latest owner has opened. |
-| 029a968 | 51418, 98131 | A request waited over 2 s after a restart of the host daemon, with one replica slow but progressing. | Open |
+| 029a968 | 51418, 98131 | A request waited over 2 s after a restart of the host daemon, with one replica slow but progressing. | Fixed, see below. |
 
-After a restart, the open, the membership record and the first write each wait up to 1 s for such a replica. With a disk delay
+After a restart, the open, the membership record and the first write each waited up to 1 s for such a replica. With a disk delay
 of median 600 ms and p99 5 s, the first write took over 2 s in 82 of 1,000 scripted restarts, and at most 2,885 ms. Constant
-delays of 300 to 1,200 ms gave at most 1,350 ms. One deadline for all three steps would keep the bound, but has to be measured
-against false ejections.
+delays of 300 to 1,200 ms gave at most 1,350 ms. A plain shared deadline would eject one of two equally slow replicas. So
+the replica's 1 s is reduced only by the time for which it alone has held up the attach. 200 scripted restarts now stay under 2 s.
 
 The last run checked 127,359,397 guest requests in 1,757,037,161 events, and had no wrong answer. Each of the 31 fault
 kinds ran in 15,234 to 37,885 seeds. Branches that no seed reached: `replica.receive_pause_changes`,
