@@ -43,4 +43,5 @@ and zeroed ranges carry no data.
 **The goal of a guest p99 within 1.25 times is not shown.** In the first run the benchmark polled `volume list`, which
 queries all 400 hosts, during the resync only; it now polls the event log. The second run gave 2.4 times. Thirteen of the
 smaller runs gave 0.8 to 20 times. All nodes shared the same saturated cores, so resync's CPU time probably delayed
-guests in a way that separate machines would not, but no profile confirms this. Repeat it on a quiet machine.
+guests in a way that separate machines would not, but no profile confirms this. `scale-benchmarks.md` has
+the runs on an idle machine.

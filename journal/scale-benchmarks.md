@@ -1,6 +1,6 @@
 # Mass freeze and burst: first runs and bottlenecks
 
-These are single runs with TLS and disks on tmpfs, on 32 cores shared with other jobs (load average 70 to 330). The
+The first three sections are single runs with TLS and disks on tmpfs, on 32 cores shared with other jobs (load average 70 to 330). The
 generator itself ran up to 945 ms late, so maxima are upper bounds. Current figures are in `docs/performance.md`.
 
 ## Freezes
@@ -56,3 +56,43 @@ bench/burst.py --volumes 1 --hosts 1 --peer-servers 1 --disks-per-server 1 --rat
   time, mostly wake-ups and loopback TCP. At that cost 130,000 IOPS need 40 cores. The one full-size attempt, on the
   saturated machine, completed 40,000 IOPS and ejected replicas of the overloaded shared server.
 - A host has 48 threads on 32 cores, 32 of them gRPC's. 400 hosts use 19,000 of this machine's 32,768 pids.
+
+## Quadratic scans in the mirror
+
+The 4.5 s at a constant 300 ms was not CPU starvation. With raised priority the run still fell behind, to 6.8 s, and the
+host thread's profile was mostly tree iteration. About 2,100 writes and 1,100 reads are outstanding there, and three
+scans grew with that number, so any backlog increased itself:
+
+| Scan | Replacement |
+| --- | --- |
+| Each read reply searched all pending writes for overlaps | `RangeIndex` |
+| Each read reply retried all reads that lacked credit, and each such read woke the mirror | The retry stops at the first read that must wait |
+| Each read's hedge deadline caused a pass over all requests | Deadlines share a pass, at an eighth of the hedge delay |
+
+Afterwards, on an idle machine: 604 ms at a constant 300 ms, 1,240 ms with the reference tails and 1,377 ms with pauses.
+The three changes were not measured apart, and the old code was not run on the idle machine.
+
+## The full burst on 32 idle cores
+
+- The first two attempts never reported. When a timeline sample took longer than its interval, the generator stopped
+  reading commands. It now polls its input after every sample.
+- Copying into and clearing new pages took 11 to 20% of the CPU, because a fresh virtual machine faults in its memory
+  on first use. After a 48 GiB tmpfs file had been written and deleted, the copy fell from 9% to 1.7%.
+- The slow-disk fault woke its thread once per operation. It now releases batches, at most 2 ms apart. Releasing only
+  late raised the median from 20 to 22 ms, so a batch is centered on its delays. The generator also fills one connection
+  before it uses the next. Neither gain was measured apart, and together they were not enough:
+
+| Hosts | Peer servers | Offered IOPS | Completed | Cores | CPU per request |
+| --- | --- | --- | --- | --- | --- |
+| 400 | 4 | 130,000 | 90,000 | 32.0 | 355 µs |
+| 27, one thread each | 2 | 130,000 | 112,600 | 29.9 | 265 µs |
+| 14, one thread each; half the volumes and disks | 2 | 65,000 | 64,600 | 19.7 | 305 µs |
+
+With 400 hosts, wake-ups and context switches are about 22% of the samples and AES-GCM is 5%. No function of the product
+reached 0.5% in the first profiles.
+
+## Guest p99 during a resync
+
+On an idle machine it is 3.2 to 4.3 times the healthy 2 ms, and 1.42 times with a disk delay of 1 ms (p99 5 ms). On a busy
+machine the default gave 13.8 ms, no event loop polling 13.1 ms, and 64 KiB copies without polling 23 ms. Those three runs
+were too noisy to justify a change.
