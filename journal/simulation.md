@@ -114,13 +114,15 @@ Seeds 1 to 200,000 ran three times. A change of the code changes what a seed doe
 | | 155911 | An idle mirror lacked the wake-up that flags a rolled-back replica after a restart. | Fixed |
 | 3e5c239 | 37046 | A restore of etcd dropped a rejoining replica from the layout. The owner then made it the only current copy, so etcd refused every report. | Fixed: a restore adopts the replicas that the latest owner has opened. |
 | 029a968 | 51418, 98131 | A request waited over 2 s after a restart of the host daemon, with one replica slow but progressing. | Fixed, see below. |
+| ca7ad9a | 20294 | The last replica's server lost power after TCP had acknowledged a poll. After slow replies, the host waited over 2 s before it reconnected. | Fixed: an unanswered poll is repeated each second, which draws a reset. |
+| ca7ad9a | 196973 | An old state file from a degraded period passed for a rejoin in progress, and its marks flagged both repaired replicas. | Fixed: a rejoin cannot raise the ejection count. |
 
 After a restart, the open, the membership record and the first write each waited up to 1 s for such a replica. With a disk delay
 of median 600 ms and p99 5 s, the first write took over 2 s in 82 of 1,000 scripted restarts, and at most 2,885 ms. Constant
 delays of 300 to 1,200 ms gave at most 1,350 ms. A plain shared deadline would eject one of two equally slow replicas. So
 the replica's 1 s is reduced only by the time for which it alone has held up the attach. 200 scripted restarts now stay under 2 s.
 
-The last run checked 127,359,397 guest requests in 1,757,037,161 events, and had no wrong answer. Each of the 31 fault
+The run at 029a968 checked 127,359,397 guest requests in 1,757,037,161 events, and had no wrong answer. Each of the 31 fault
 kinds ran in 15,234 to 37,885 seeds. Branches that no seed reached: `replica.receive_pause_changes`,
 `store.batch_outlived_checkpoint`, `store.duplicate_table_entry`, `store.intent_unit_changed`.
 

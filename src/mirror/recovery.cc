@@ -160,8 +160,12 @@ void Recovery::CheckMarks(const pb::MembershipRecord& record) {
 
 void Recovery::HandleFetchedRecord(const pb::MembershipRecord& record) {
   // Only a rejoin reaches etcd before the state file.
+  const auto is_rejoin = [&] {
+    return IsStrictSuperset(record, *witness_record_) &&
+           record.ejection_count() == witness_record_->ejection_count();
+  };
   if (witness_record_ && CanAttachInstead() && GetVersion(record) > GetVersion(*witness_record_) &&
-      !IsStrictSuperset(record, *witness_record_)) {
+      !is_rejoin()) {
     return context_.observer.HandleLaterOwner(context_.fence.generation());
   }
   etcd_record_ = record;

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kProgressLifetime = 100ms;
 // Polls that only check that the server is reachable.
 constexpr Duration kLivenessPollInterval = 1s;
+// A server that lost power after receiving a poll resets the connection only when it gets more bytes.
+constexpr Duration kPollRepeatInterval = 1s;
+constexpr uint64_t kRepeatedPollSequence = 1;
 // TCP's retransmission back-off outlasts a partition, so a silent connection is replaced. A replica that no
 // guest waits for gets longer, which spares an overloaded server the handshakes.
 constexpr Duration kRequiredSilenceTimeout = 1500ms;
@@ -44,6 +47,7 @@ void ReplicaLink::Advance() {
     Connect();
   }
   PollProgress();
+  RepeatUnansweredPoll();
   if (absl::Status status = CheckTimeouts(); !status.ok()) {
     CountRareBranch("mirror.link_timeout");
     Disconnect(std::move(status));
@@ -131,7 +135,10 @@ void ReplicaLink::StoreRecord(pb::StoreRecordRequest request, ReplyCallback call
 }
 
 void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) {
-  if (request.type == FrameType::kGetProgress) return HandleProgressReply(reply);
+  if (request.type == FrameType::kGetProgress) {
+    if (request.sequence != kRepeatedPollSequence) HandleProgressReply(reply);
+    return;
+  }
   const MonotonicTime current_time = context_.clock.GetTime();
   if (request.type != FrameType::kStoreRecord) last_stream_activity_time_ = current_time;
   if (request.type == FrameType::kOpen) return HandleOpenReply(reply);
@@ -186,6 +193,16 @@ void ReplicaLink::PollProgress() {
   is_polling_ = true;
   poll_send_time_ = context_.clock.GetTime();
   control_channel_->Send({.type = FrameType::kGetProgress}, {}, [](const FrameHeader&, const Frame&) {});
+}
+
+void ReplicaLink::RepeatUnansweredPoll() {
+  if (!is_polling_ ||
+      !context_.clock.CheckDeadline(std::max(poll_send_time_, poll_repeat_time_) + kPollRepeatInterval))
+    return;
+  poll_repeat_time_ = context_.clock.GetTime();
+  control_channel_->Send({.type = FrameType::kGetProgress, .sequence = kRepeatedPollSequence}, {},
+                         [](const FrameHeader&, const Frame&) {});
+  context_.clock.WakeAfter(kPollRepeatInterval);
 }
 
 void ReplicaLink::HandleProgressReply(const Frame& reply) {

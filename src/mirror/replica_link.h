@@ -50,6 +50,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   // Returns when a foreground request is overdue on a disk that has shown no recent progress.
   MonotonicTime GetOverdueTime() const;
   void PollProgress();
+  void RepeatUnansweredPoll();
   void HandleProgressReply(const Frame& reply);
   void HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) override;
   absl::Status CheckTimeouts();
@@ -71,6 +72,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   MonotonicTime next_connect_time_;
   MonotonicTime record_send_time_;
   MonotonicTime poll_send_time_;
+  MonotonicTime poll_repeat_time_;
   std::optional<MonotonicTime> first_poll_reply_time_;
   MonotonicTime last_stream_activity_time_;
   MonotonicTime write_wait_start_;  // GetWriteWaitStart() as of the last Advance.

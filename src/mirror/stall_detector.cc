@@ -22,10 +22,15 @@ std::optional<EjectionVerdict> StallDetector::JudgeReplica(const Replica& replic
   VerdictList verdicts;
   JudgeAvailability(replica, peer_mask, verdicts);
 
+  // A write that failed on a peer waits for this replica to store the peer's ejection.
+  const auto is_blocked = [&](const PendingWrite& write) {
+    return (write.unanswered_mask & replica.mask()) != 0 ||
+           (write.failed_mask != 0 && !write.waiters.empty() && replica.link.IsStalled());
+  };
   // A survivor must have stored the write. It may have failed it instead if the suspect is only joining, or
   // if the suspect's silence also blocks reads, which the survivor can serve.
   const auto get_survivor_mask = [&](const PendingWrite& write) {
-    const bool blocks_reads = !write.waiters.empty() && (write.unanswered_mask & replica.mask()) != 0;
+    const bool blocks_reads = !write.waiters.empty() && is_blocked(write);
     return peer_mask & ~write.unanswered_mask &
            (replica.IsInSync() && !blocks_reads ? ~write.failed_mask : kAllReplicasMask);
   };
@@ -37,7 +42,7 @@ std::optional<EjectionVerdict> StallDetector::JudgeReplica(const Replica& replic
     if ((write.failed_mask & replica.mask()) != 0) {
       return EjectionVerdict{Cause::kWriteError, write.submit_time, write.submit_time, survivor_mask, &write};
     }
-    if ((write.unanswered_mask & replica.mask()) == 0) continue;
+    if (!is_blocked(write)) continue;
     if (oldest_write == nullptr) oldest_write = &write;
     arrival_time = std::min(arrival_time, write.arrival_time);
   }

@@ -105,3 +105,15 @@ def test_metrics_count_requests_and_ejections_beyond_detach(start_cluster):
     assert metrics["sidewinder_host_request_duration_seconds_count"] == 5
     assert metrics["sidewinder_host_request_bytes_total"] == 5 * 4096
     assert metrics["sidewinder_host_ejections_total"] == metrics["sidewinder_host_rejoins_total"] == 1
+
+
+def test_attach_waits_for_forced_detach_on_same_host(start_cluster):
+    cluster = start_cluster(servers=2)
+    volumes = cluster.create_attached_volumes(1, size="1G")
+    for server in ("server0", "server1"):
+        cluster.run("fault", "freeze", server, "--duration", "3s")
+    with connect_nbd(volumes["vol0"]) as client:
+        client.aio_pwrite(b"w" * 512, 0)
+        cluster.run("volume", "detach", "vol0", "--force")
+    with connect_nbd(cluster.attach_volume("vol0")) as client:
+        assert client.pread(512, MIB) == bytes(512)

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "control/ownership.h"
@@ -59,6 +61,19 @@ absl::StatusOr<pb::VolumeRecord> RecordAttachment(const ControllerContext& conte
   });
 }
 
+// After a forced detach, the host reports Unavailable until it has finished that attachment's requests.
+absl::StatusOr<pb::AttachmentStatus> DeliverAttachment(const ControllerContext& context,
+                                                       pb::VolumeRecord& volume) {
+  constexpr Duration kRetryTimeout = 6s;
+  constexpr Duration kRetryInterval = 100ms;
+  const MonotonicTime deadline = MonotonicTime::clock::now() + kRetryTimeout;
+  while (true) {
+    absl::StatusOr<pb::AttachmentStatus> status = DeliverAssignments(context, volume, kHostWaitTime);
+    if (!absl::IsUnavailable(status.status()) || MonotonicTime::clock::now() >= deadline) return status;
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
 absl::Status RecordDetach(const ControllerContext& context, const admin::DetachVolumeRequest& request,
                           pb::VolumeRecord& volume, Transaction& transaction) {
   for (const std::string& host :
@@ -88,7 +103,7 @@ absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
   if (displaces_owner(volume)) SW_RETURN_IF_ERROR(DetachOwnerIf(context, request.name(), displaces_owner));
 
   SW_ASSIGN_OR_RETURN(volume, RecordAttachment(context, request));
-  const absl::StatusOr<pb::AttachmentStatus> status = DeliverAssignments(context, volume, kHostWaitTime);
+  const absl::StatusOr<pb::AttachmentStatus> status = DeliverAttachment(context, volume);
   if (status.ok()) return DescribeUpdatedVolume(context, volume, &*status);
   if (!IsOutcomeUnknown(status.status())) {  // The host has refused.
     admin::DetachVolumeRequest undo;

@@ -91,6 +91,31 @@ TEST_F(EjectionTest, OpenRecordAndWriteAfterARestartShareOneDeadline) {
   }
 }
 
+TEST_F(EjectionTest, LastReplicaIsReopenedSoonAfterASilentReboot) {
+  EjectServer1();
+  server0_.SetFault(SlowFault{900ms, 900ms, {}});
+  Write();
+  server0_.SetPaused(true);
+  const Request write = StartWrite();
+  world_.RunFor(300ms);
+  server0_.LosePower();
+  server0_.Start();
+  EXPECT_FALSE(KeepsWaiting(write, 2s));
+}
+
+TEST_F(EjectionTest, ReadDoesNotWaitForAWriteThatOnlyAStalledReplicaStored) {
+  server0_.SetFault(FreezeFault{});
+  server0_.SetFault(FailFault{});
+  StartWrite();
+  world_.RunFor(20ms);
+  server1_.SetFault(FreezeFault{});
+  server0_.PauseDisks(1ms);  // Replaces the freeze, so the write now fails.
+  world_.RunFor(20ms);
+  server0_.ClearFaults();
+  world_.RunFor(100ms);
+  EXPECT_LT(Read(), 2s);
+}
+
 TEST_F(EjectionTest, RequestsWaitWhileBothReplicasAreFrozen) {
   server0_.SetFault(FreezeFault{});
   server1_.SetFault(FreezeFault{});
