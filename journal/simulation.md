@@ -114,8 +114,9 @@ Seeds 1 to 200,000 ran three times. A change of the code changes what a seed doe
 | | 155911 | An idle mirror lacked the wake-up that flags a rolled-back replica after a restart. | Fixed |
 | 3e5c239 | 37046 | A restore of etcd dropped a rejoining replica from the layout. The owner then made it the only current copy, so etcd refused every report. | Fixed: a restore adopts the replicas that the latest owner has opened. |
 | 029a968 | 51418, 98131 | A request waited over 2 s after a restart of the host daemon, with one replica slow but progressing. | Fixed, see below. |
-| ca7ad9a | 20294 | The last replica's server lost power after TCP had acknowledged a poll. After slow replies, the host waited over 2 s before it reconnected. | Fixed: an unanswered poll is repeated each second, which draws a reset. |
+| ca7ad9a | 20294 | The last replica's server lost power after receiving an open. The control connection reached its next boot, so polls were answered while the stream was dead. | Fixed: a silent stream is pinged each second, which draws a reset. The first fix repeated the poll; the seed passed only because its timing changed, which a test that passed without the fix exposed. |
 | ca7ad9a | 196973 | An old state file from a degraded period passed for a rejoin in progress, and its marks flagged both repaired replicas. | Fixed: a rejoin cannot raise the ejection count. |
+| With those fixes | 81380 | A write failed on A and was stored on B, which was then cut off before it stored A's ejection. Reads waited for that write. | Fixed: B is ejected, and the write fails. |
 
 After a restart, the open, the membership record and the first write each waited up to 1 s for such a replica. With a disk delay
 of median 600 ms and p99 5 s, the first write took over 2 s in 82 of 1,000 scripted restarts, and at most 2,885 ms. Constant

@@ -11,9 +11,9 @@ namespace {
 constexpr Duration kProgressLifetime = 100ms;
 // Polls that only check that the server is reachable.
 constexpr Duration kLivenessPollInterval = 1s;
-// A server that lost power after receiving a poll resets the connection only when it gets more bytes.
-constexpr Duration kPollRepeatInterval = 1s;
-constexpr uint64_t kRepeatedPollSequence = 1;
+// A server that lost power after receiving a request resets the connection only when it gets more bytes.
+constexpr Duration kPingInterval = 1s;
+constexpr uint64_t kPingSequence = 1;
 // TCP's retransmission back-off outlasts a partition, so a silent connection is replaced. A replica that no
 // guest waits for gets longer, which spares an overloaded server the handshakes.
 constexpr Duration kRequiredSilenceTimeout = 1500ms;
@@ -47,7 +47,7 @@ void ReplicaLink::Advance() {
     Connect();
   }
   PollProgress();
-  RepeatUnansweredPoll();
+  PingSilentStream();
   if (absl::Status status = CheckTimeouts(); !status.ok()) {
     CountRareBranch("mirror.link_timeout");
     Disconnect(std::move(status));
@@ -136,7 +136,7 @@ void ReplicaLink::StoreRecord(pb::StoreRecordRequest request, ReplyCallback call
 
 void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) {
   if (request.type == FrameType::kGetProgress) {
-    if (request.sequence != kRepeatedPollSequence) HandleProgressReply(reply);
+    if (request.sequence != kPingSequence) HandleProgressReply(reply);
     return;
   }
   const MonotonicTime current_time = context_.clock.GetTime();
@@ -195,14 +195,20 @@ void ReplicaLink::PollProgress() {
   control_channel_->Send({.type = FrameType::kGetProgress}, {}, [](const FrameHeader&, const Frame&) {});
 }
 
-void ReplicaLink::RepeatUnansweredPoll() {
-  if (!is_polling_ ||
-      !context_.clock.CheckDeadline(std::max(poll_send_time_, poll_repeat_time_) + kPollRepeatInterval))
+void ReplicaLink::PingSilentStream() {
+  const MonotonicTime silence_start = GetStreamSilenceStart();
+  if (silence_start == MonotonicTime::max() ||
+      !context_.clock.CheckDeadline(std::max(silence_start, ping_send_time_) + kPingInterval))
     return;
-  poll_repeat_time_ = context_.clock.GetTime();
-  control_channel_->Send({.type = FrameType::kGetProgress, .sequence = kRepeatedPollSequence}, {},
-                         [](const FrameHeader&, const Frame&) {});
-  context_.clock.WakeAfter(kPollRepeatInterval);
+  ping_send_time_ = context_.clock.GetTime();
+  stream_channel_->Send({.type = FrameType::kGetProgress, .sequence = kPingSequence}, {},
+                        [](const FrameHeader&, const Frame&) {});
+  context_.clock.WakeAfter(kPingInterval);
+}
+
+MonotonicTime ReplicaLink::GetStreamSilenceStart() const {
+  return std::max(last_stream_activity_time_,
+                  std::min(GetWriteWaitStart(), stream_channel_->GetOldestSendTime(CreditClass::kRead)));
 }
 
 void ReplicaLink::HandleProgressReply(const Frame& reply) {
@@ -229,10 +235,8 @@ absl::Status ReplicaLink::CheckTimeouts() {
       context_.clock.CheckDeadline(std::max(poll_send_time_, last_stream_activity_time_) + silence_timeout)) {
     return absl::DeadlineExceededError("no reply to a progress poll");
   }
-  const MonotonicTime wait_start =
-      std::min(GetWriteWaitStart(), stream_channel_->GetOldestSendTime(CreditClass::kRead));
-  if (wait_start != MonotonicTime::max() &&
-      context_.clock.CheckDeadline(std::max(wait_start, last_stream_activity_time_) + kStreamTimeout)) {
+  const MonotonicTime silence_start = GetStreamSilenceStart();
+  if (silence_start != MonotonicTime::max() && context_.clock.CheckDeadline(silence_start + kStreamTimeout)) {
     return absl::DeadlineExceededError("no reply on the stream");
   }
   return absl::OkStatus();

@@ -50,7 +50,9 @@ class ReplicaLink final : private RequestChannel::Owner {
   // Returns when a foreground request is overdue on a disk that has shown no recent progress.
   MonotonicTime GetOverdueTime() const;
   void PollProgress();
-  void RepeatUnansweredPoll();
+  void PingSilentStream();
+  // Returns since when the stream connection owes a reply and has sent none, or MonotonicTime::max().
+  MonotonicTime GetStreamSilenceStart() const;
   void HandleProgressReply(const Frame& reply);
   void HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) override;
   absl::Status CheckTimeouts();
@@ -72,7 +74,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   MonotonicTime next_connect_time_;
   MonotonicTime record_send_time_;
   MonotonicTime poll_send_time_;
-  MonotonicTime poll_repeat_time_;
+  MonotonicTime ping_send_time_;
   std::optional<MonotonicTime> first_poll_reply_time_;
   MonotonicTime last_stream_activity_time_;
   MonotonicTime write_wait_start_;  // GetWriteWaitStart() as of the last Advance.

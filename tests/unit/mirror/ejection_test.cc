@@ -91,16 +91,23 @@ TEST_F(EjectionTest, OpenRecordAndWriteAfterARestartShareOneDeadline) {
   }
 }
 
-TEST_F(EjectionTest, LastReplicaIsReopenedSoonAfterASilentReboot) {
+class UnevenNetworkTest : public Scenario {
+ protected:
+  UnevenNetworkTest() : Scenario({.network = {.max_latency = 20ms}}) {}
+};
+
+TEST_F(UnevenNetworkTest, LastReplicaIsReopenedSoonAfterASilentReboot) {
   EjectServer1();
-  server0_.SetFault(SlowFault{900ms, 900ms, {}});
-  Write();
-  server0_.SetPaused(true);
-  const Request write = StartWrite();
-  world_.RunFor(300ms);
-  server0_.LosePower();
-  server0_.Start();
-  EXPECT_FALSE(KeepsWaiting(write, 2s));
+  // Some delays end after the stream connection has delivered the open, and before the control connection is
+  // accepted.
+  for (Duration delay = 0ms; delay < 80ms; delay += 100us) {
+    server0_.SetFault(FreezeFault{});
+    RestartHost();
+    world_.RunFor(delay);
+    server0_.LosePower();
+    server0_.Start();
+    ASSERT_LT(Write(), 2s);
+  }
 }
 
 TEST_F(EjectionTest, ReadDoesNotWaitForAWriteThatOnlyAStalledReplicaStored) {
