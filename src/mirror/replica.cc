@@ -71,7 +71,10 @@ ReplicaMask ReplicaSet::GetRecordMask(const pb::MembershipRecord& record) const 
 ReplicaMask ReplicaSet::GetSurplusMask() const {
   const ReplicaMask retiring =
       GetMask([](const Replica& replica) { return replica.location.retiring() || replica.is_removed; });
-  return std::popcount(GetInSyncMask() & ~retiring) >= 2 ? retiring : 0;
+  if (std::popcount(GetInSyncMask() & ~retiring) >= 2) return retiring;
+  // A full layout needs a free slot for the next replacement.
+  const ReplicaMask last_retiring = std::bit_floor(retiring);
+  return std::popcount(GetInSyncMask() | last_retiring) == kMaxReplicaCount ? last_retiring : 0;
 }
 
 bool ReplicaSet::IsFullyRedundant() const {

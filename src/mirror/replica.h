@@ -126,7 +126,7 @@ class ReplicaSet {
   ReplicaMask GetInSyncMask() const { return GetMask(&Replica::IsInSync); }
   ReplicaMask GetRequiredMask() const { return GetMask(&Replica::IsRequired); }
   ReplicaMask GetRecordMask(const pb::MembershipRecord& record) const;
-  // Returns the retiring replicas if two others are in sync, and otherwise 0.
+  // Returns the retiring replicas that the volume no longer needs.
   ReplicaMask GetSurplusMask() const;
   // True if at least two replicas are in sync, and every other one is surplus.
   bool IsFullyRedundant() const;

@@ -53,6 +53,8 @@ std::optional<EjectionVerdict> StallDetector::JudgeReplica(const Replica& replic
   MonotonicTime prepare_time = MonotonicTime::max();
   for (const EjectionVerdict& verdict : verdicts) {
     if (!earliest || verdict.commit_time < earliest->commit_time) earliest = verdict;
+    if (verdict.commit_time == earliest->commit_time && verdict.cause == earliest->cause)
+      earliest->survivor_mask |= verdict.survivor_mask;
     prepare_time = std::min(prepare_time, verdict.prepare_time);
     earliest->prepare_time = prepare_time;
   }
