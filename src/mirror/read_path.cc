@@ -1,6 +1,7 @@
 #include "mirror/read_path.h"
 
 #include "base/coverage.h"
+#include "base/refusal.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -163,7 +164,8 @@ void ReadPath::HandleAwaitedWrite(uint64_t read_id, const absl::Status& status) 
   const auto entry = reads_.find(read_id);
   if (entry == reads_.end()) return;
   PendingRead& read = entry->second;
-  read.error.Update(status);
+  // Data that came from a replica cannot contain a refused write.
+  if (!IsRefusal(status) || read.source_mask == 0) read.error.Update(status);
   if (--read.awaited_write_count == 0) ReleaseReply(read_id, read);
 }
 

@@ -1,6 +1,7 @@
 #include "mirror/write_path.h"
 
 #include "base/coverage.h"
+#include "base/refusal.h"
 
 namespace sidewinder {
 
@@ -36,13 +37,16 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
     recipient_mask |= replica->mask();
   }
   pending_ranges_.AddRange(range, sequence);
-  pending_writes_.emplace_hint(pending_writes_.end(), sequence,
-                               PendingWrite{.range = range,
-                                            .data = std::move(data),
-                                            .submit_time = context_.clock.GetTime(),
-                                            .arrival_time = arrival_time,
-                                            .unanswered_mask = recipient_mask,
-                                            .callback = std::move(callback)});
+  pending_writes_.emplace_hint(
+      pending_writes_.end(), sequence,
+      PendingWrite{
+          .range = range,
+          .data = std::move(data),
+          .submit_time = context_.clock.GetTime(),
+          .arrival_time = arrival_time,
+          .unanswered_mask = recipient_mask,
+          .unrefused_mask = context_.min_clear_sequence == sequence ? ~ReplicaMask{0} : recipient_mask,
+          .callback = std::move(callback)});
   context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
 }
 
@@ -53,8 +57,9 @@ void WritePath::SendWrite(Replica& replica, const FrameHeader& header, const Buf
 }
 
 void WritePath::ResendWrites(Replica& replica) {
-  for (const auto& [sequence, write] : pending_writes_) {
+  for (auto& [sequence, write] : pending_writes_) {
     if ((write.unanswered_mask & replica.mask()) == 0) continue;
+    write.unrefused_mask = ~ReplicaMask{0};
     CountRareBranch("mirror.write_resent");
     SendWrite(replica, MakeWriteHeader(write.range, write.data, sequence), write.data);
   }
@@ -76,6 +81,7 @@ void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const 
   if (!IsSuccessful(reply)) {
     write.failed_mask |= replica.mask();
     write.error = GetReplyStatus(reply);
+    if (IsRefusal(write.error)) write.unrefused_mask &= ~replica.mask();
   } else if (replica.IsRequired()) {
     const MonotonicTime current_time = context_.clock.GetTime();
     replica.health.RecordWriteLatency(current_time - write.submit_time, current_time);
@@ -96,11 +102,12 @@ void WritePath::CompleteIfAnswered(Entry entry) {
     return context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
   }
   CountRareBranch("mirror.write_failed_everywhere");
-  context_.RecordDivergence(write.range);
+  const bool is_refused = write.unrefused_mask == 0;
+  if (!is_refused) context_.RecordDivergence(write.range);
   for (const auto& capture : captures_) {
     if (!capture.expired()) capture.lock()->RecordFailedWrite(write.range);
   }
-  Complete(entry, write.error);
+  Complete(entry, SetRefusal(write.error, is_refused));
 }
 
 void WritePath::Complete(Entry entry, const absl::Status& status) {

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "absl/strings/ascii.h"
+#include "base/refusal.h"
 #include "fmt/format.h"
 
 namespace sidewinder {
@@ -60,7 +61,7 @@ absl::Status ValidateFrameHeader(const FrameHeader& header) {
   }
   if (header.type < FrameType::kOpen || header.type > FrameType::kGetProgress ||
       header.status > FrameStatus::kUnsupportedVersion ||
-      (header.flags & ~(kBackgroundFlag | kReplyFlag)) != 0) {
+      (header.flags & ~(kBackgroundFlag | kReplyFlag | (header.IsReply() ? kRefusalFlag : 0))) != 0) {
     return absl::InvalidArgumentError(fmt::format("frame has an unknown type={}, status={} or flags={:#x}",
                                                   static_cast<int>(header.type),
                                                   static_cast<int>(header.status), header.flags));
@@ -78,7 +79,7 @@ absl::Status GetReplyStatus(const Frame& reply) {
   const std::string message = GetErrorMessage(reply.payload);
   switch (reply.header.status) {
     case FrameStatus::kNoSpace:
-      return absl::ResourceExhaustedError(message);
+      return SetRefusal(absl::ResourceExhaustedError(message), (reply.header.flags & kRefusalFlag) != 0);
     case FrameStatus::kFenced:
       return absl::AbortedError("the replica has a newer stream");
     case FrameStatus::kNotFound:

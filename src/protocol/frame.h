@@ -63,6 +63,8 @@ enum class FrameStatus : uint8_t {
 // Resync, rebuild, reconciliation or scrub traffic: the server meters it. Valid on kRead to kHash.
 inline constexpr uint8_t kBackgroundFlag = 1;
 inline constexpr uint8_t kReplyFlag = 2;
+// On a kNoSpace reply: the write has had no effect and will have none.
+inline constexpr uint8_t kRefusalFlag = 4;
 
 // The wire layout, little-endian. `payload_size` bytes follow. An error reply other than kFenced to a kOpen
 // may carry a text message as its payload.

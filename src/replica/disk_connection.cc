@@ -1,6 +1,7 @@
 #include "replica/disk_connection.h"
 
 #include "base/coverage.h"
+#include "base/refusal.h"
 #include "fmt/format.h"
 #include "protocol/messages.h"
 
@@ -14,7 +15,9 @@ void DiskConnection::SendResult(const FrameHeader& request, absl::StatusOr<Buffe
     return SendReply(request, FrameStatus::kOk, disk_.store->GetWriteMark(), *std::move(payload));
   }
   const bool is_full = absl::IsResourceExhausted(payload.status());
-  SendError(request, is_full ? FrameStatus::kNoSpace : FrameStatus::kIoError, payload.status().message());
+  FrameHeader header = request;
+  if (IsRefusal(payload.status())) header.flags |= kRefusalFlag;
+  SendError(header, is_full ? FrameStatus::kNoSpace : FrameStatus::kIoError, payload.status().message());
 }
 
 void DiskConnection::SendStatus(const FrameHeader& request, const absl::Status& status) {

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "base/refusal.h"
 #include "base/status_macros.h"
 #include "fmt/core.h"
 #include "store/write_planner.h"
@@ -240,8 +241,9 @@ absl::Status JournaledStore::PlanData(const Request& request, Mutation& mutation
   if (mutation.handle == nullptr) return MakeNotFoundError(request.replica_id);
   if (LacksExtents(request)) {
     CountRareBranch("store.full");
-    return absl::ResourceExhaustedError(
-        fmt::format("the disk is full: capacity_bytes={}", GetUsage().capacity_bytes));
+    return SetRefusal(absl::ResourceExhaustedError(
+                          fmt::format("the disk is full: capacity_bytes={}", GetUsage().capacity_bytes)),
+                      true);
   }
   mutation.range = request.range;
   mutation.traffic_class = request.options.traffic_class;

@@ -25,6 +25,21 @@ TEST_F(DataPathTest, ReadsAreHedgedAroundAFrozenReplicaWithoutEjection) {
   EXPECT_THAT(ListEjections(), IsEmpty());
 }
 
+class FullDiskTest : public Scenario {
+ protected:
+  FullDiskTest() : Scenario({.medium = {.size = 64 * kMiB, .garbage_offset = kMiB}}) {}
+};
+
+TEST_F(FullDiskTest, ReadSucceedsOverAWriteThatEveryReplicaRefused) {
+  const ByteRange partly_allocated{16 * kMiB - kBlockSize, 2 * kBlockSize};
+  Write({partly_allocated.offset, kBlockSize});
+  for (SimulatedServer& server : world_.servers()) server.FillDisk(0);
+  world_.RunFor(20s);
+  const Request write = StartWrite(partly_allocated);
+  Read(partly_allocated);
+  EXPECT_TRUE(absl::IsResourceExhausted(write->status.value()));
+}
+
 TEST_F(DataPathTest, HedgingAddsFewReadsWhenBothReplicasAreSlow) {
   Write({0, 4 * kMiB});
   world_.RunFor(60s);
