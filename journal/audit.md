@@ -19,6 +19,13 @@ from sequence 0. The option is now cleared. Test: `DisablesKernelTlsThatTheSyste
 ejection had only been prepared, but the restarted host follows the highest record. No data was at risk. The volume's
 `ejection_count` rose by two, which is fixed. `membership.md` says why the ejection stays. The checker still reports this as `false_ejection`.
 
+**An attach just after a forced detach reported an error but took effect.** Found when the audit was repeated before the release (seed 116).
+The host was still draining the old attachment. The controller now waits for it. Test: `test_attach_waits_for_forced_detach_on_same_host`.
+
+**A read got ENOSPC.** Found in the same repeats, once. A write that both full disks refused made its range unreconciled, so a read of
+that range needed a write-back, which was refused too. Servers now mark a refusal, which changes nothing and needs no reconciliation.
+Test: `ReadSucceedsOverAWriteThatEveryReplicaRefused`.
+
 ## Reports that changed the checker
 
 Each was traced in the logs, and the same record was then checked again.

@@ -20,6 +20,10 @@ virtual and showed 8–14% stolen CPU time. We did not trace a pause on a server
 | `stall_timeout` | 0.5 s | ejects |
 | **1 s, the definition of a healthy replica** | 1.0 s | does not |
 
+A second run on 113 other machines, with 1 s, had no ejection up to 300,000 IOPS, against 19 before, and none for lack of progress at any
+rate. At 400,000 it had 101 for waits over 1 s, against 47 of all kinds before, and its slowest machine fell further behind (24 s against
+8.5 s). One run each cannot separate the code from the machines.
+
 Frozen disks and a killed server still cost 0.5 s, since polls or refused connections confirm them.
 
 **Attaching.** Through 120,000 command-line calls, each with its own TLS handshake, 57,528 volumes were attached when the script's 330 s

@@ -1,0 +1,62 @@
+# Journal
+
+One file per decision: the problem, each option's numbers, and what went wrong.
+
+## Baseline
+
+The tag `baseline` is commit 8876db6, the first on which a Linux guest ran through a freeze and the outage scenarios passed. The
+demo and the input checks were first verified on later commits.
+
+| At `baseline`, on a busy machine with disks on tmpfs | Result |
+| --- | --- |
+| 50 volumes on 10 hosts, 60 s outage: longest wait for freeze; SIGSTOP; SIGKILL; EIO | 648; 572; 909; 405 ms |
+| From the server's return until all are healthy | 2.2–3.6 s |
+| Create and attach 500 GiB | at most 179 ms |
+| Start 20 servers | 1.3 s, 123 MiB |
+
+[Performance](../docs/performance.md) and [data path performance](../docs/data-path-performance.md) compare it with the current code.
+
+## Protocol
+
+- [Membership with moves](membership.md)
+- [Which witness commits an ejection](ejection-witness.md)
+- [Telling a stalled replica from a slow one](stall-detector.md)
+- [Disk progress and probes](disk-probes.md)
+- [Detecting a disk that lost acknowledged writes](old-disks.md)
+- [Ordering resync copies against guest writes](resync-ordering.md)
+- [Two connections per replica](connections.md)
+
+## Server
+
+- [Store layout: journal or in place](store-layout.md)
+- [Granularity of the write intent](intent-granularity.md)
+- [Metering background traffic](background-limit.md)
+- [Resync admission and the resync storm](resync-admission.md)
+- [How much work a server keeps at a device](device-window.md)
+- [The server's threads](server-threads.md)
+
+## Host and data path
+
+- [Closing the data path's gaps](data-path.md)
+- [The event loop and the real disk](event-loop.md)
+- [TLS on the data path](tls-data-path.md)
+- [The vhost-user-blk back end](vhost-user.md)
+- [Host daemon](host-daemon.md)
+- [Live migration](live-migration.md)
+
+## Control plane
+
+- [The control plane at fleet size](control-plane-scale.md)
+- [Placement and repair](repair-planning.md)
+- [An etcd that goes back in time](etcd-restore.md)
+- [The local cluster](local-cluster.md)
+
+## Testing and measuring
+
+- [Deterministic simulation](simulation.md)
+- [Chaos run on real processes](chaos-run.md)
+- [The independent audit](audit.md)
+- [Load generator](load-generator.md)
+- [Mass freeze and burst: first runs and bottlenecks](scale-benchmarks.md)
+- [The fleet on real machines](real-fleet.md)
+- [Duration of the test suite](test-duration.md)
