@@ -74,6 +74,13 @@ No run, there or on one machine, lost a write or returned wrong data. A partitio
 0.5 s. One partition cost 1.6 s, since it came 9 s after an outage of all servers, and silence after slow replies is
 given longer. Local runs had a load average of 100–270 on 32 cores, and no violation was due to scheduling.
 
+## The last repeats
+
+| Commit | Where | Requests | Longest wait with a healthy replica | Highest background share | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 63ca7ce | Nine machines, with the second set of faults above | 139,894 | 1.70 s | 18.8% | none |
+| 8e9226e, which adds the ENOSPC fix | Three local clusters, every scenario, seeds 114–116 | 809,680 | 1.70 s | 18.8% | none |
+
 ## Reviews
 
 **A host reboot together with an empty disk waits for `declare-lost`.** The test is right to require that. The lost state

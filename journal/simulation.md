@@ -125,6 +125,9 @@ of median 600 ms and p99 5 s, the first write took over 2 s in 82 of 1,000 scrip
 delays of 300 to 1,200 ms gave at most 1,350 ms. A plain shared deadline would eject one of two equally slow replicas. So
 the replica's 1 s is reduced only by the time for which it alone has held up the attach. 200 scripted restarts now stay under 2 s.
 
+At 8e9226e all 200,000 seeds pass, with 126,929,683 guest requests. A change of timing changes what each seed does, and most such changes
+exposed one or two new waits per 200,000 seeds, so more of them are likely to exist.
+
 The run at 029a968 checked 127,359,397 guest requests in 1,757,037,161 events, and had no wrong answer. Each of the 31 fault
 kinds ran in 15,234 to 37,885 seeds. Branches that no seed reached: `replica.receive_pause_changes`,
 `store.batch_outlived_checkpoint`, `store.duplicate_table_entry`, `store.intent_unit_changed`.
