@@ -24,7 +24,8 @@ The host was still draining the old attachment. The controller now waits for it.
 
 **A read got ENOSPC.** Found in the same repeats, once. A write that both full disks refused made its range unreconciled, so a read of
 that range needed a write-back, which was refused too. Servers now mark a refusal, which changes nothing and needs no reconciliation.
-Test: `ReadSucceedsOverAWriteThatEveryReplicaRefused`.
+Test: `ReadSucceedsOverAWriteThatEveryReplicaRefused`. The first version required only the write's recipients to refuse. A resync copy can
+carry a pending write to another replica, so every replica must now have refused it. That was found by reading and not reproduced.
 
 ## Reports that changed the checker
 

@@ -102,7 +102,8 @@ void WritePath::CompleteIfAnswered(Entry entry) {
     return context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
   }
   CountRareBranch("mirror.write_failed_everywhere");
-  const bool is_refused = write.unrefused_mask == 0;
+  // A replica that was not a recipient may have got the data through a resync copy.
+  const bool is_refused = write.unrefused_mask == 0 && context_.replicas.Select(~write.failed_mask).empty();
   if (!is_refused) context_.RecordDivergence(write.range);
   for (const auto& capture : captures_) {
     if (!capture.expired()) capture.lock()->RecordFailedWrite(write.range);
