@@ -15,7 +15,8 @@ FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequen
 void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback) {
   const uint64_t sequence = ++context_.last_write_sequence;
   context_.has_intent = true;
-  if (context_.unreconciled_blocks.Overlaps(range)) {
+  const bool reconciles_blocks = context_.unreconciled_blocks.Overlaps(range);
+  if (reconciles_blocks) {
     context_.unreconciled_blocks.Remove(range);
     context_.min_clear_sequence = sequence;
   }
@@ -39,14 +40,13 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
   pending_ranges_.AddRange(range, sequence);
   pending_writes_.emplace_hint(
       pending_writes_.end(), sequence,
-      PendingWrite{
-          .range = range,
-          .data = std::move(data),
-          .submit_time = context_.clock.GetTime(),
-          .arrival_time = arrival_time,
-          .unanswered_mask = recipient_mask,
-          .unrefused_mask = context_.min_clear_sequence == sequence ? ~ReplicaMask{0} : recipient_mask,
-          .callback = std::move(callback)});
+      PendingWrite{.range = range,
+                   .data = std::move(data),
+                   .submit_time = context_.clock.GetTime(),
+                   .arrival_time = arrival_time,
+                   .unanswered_mask = recipient_mask,
+                   .unrefused_mask = reconciles_blocks ? kAllReplicasMask : recipient_mask,
+                   .callback = std::move(callback)});
   context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
 }
 
@@ -59,7 +59,7 @@ void WritePath::SendWrite(Replica& replica, const FrameHeader& header, const Buf
 void WritePath::ResendWrites(Replica& replica) {
   for (auto& [sequence, write] : pending_writes_) {
     if ((write.unanswered_mask & replica.mask()) == 0) continue;
-    write.unrefused_mask = ~ReplicaMask{0};
+    write.unrefused_mask = kAllReplicasMask;
     CountRareBranch("mirror.write_resent");
     SendWrite(replica, MakeWriteHeader(write.range, write.data, sequence), write.data);
   }
