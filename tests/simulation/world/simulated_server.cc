@@ -50,8 +50,9 @@ void SimulatedServer::MountDisk(uint32_t disk_index) {
   SimulatedDiskOptions options = world_.config().disk;
   options.observe_operation = std::bind_front(&SimulatedServer::CheckBackgroundLimit, this);
   OpenDisk& disk = disks_[disk_index];
-  disk.disk = std::make_unique<FaultInjectingDisk>(
-      loop(), std::make_unique<SimulatedDisk>(loop(), media_[disk_index], options));
+  auto device = std::make_unique<SimulatedDisk>(loop(), media_[disk_index], options);
+  disk.device = device.get();
+  disk.disk = std::make_unique<FaultInjectingDisk>(loop(), std::move(device));
   disk.service = StartDiskService(
       loop(), *disk.disk, *group_,
       {name(), disk_index, world_.config().disk_bytes_per_second, [this] { SendHeartbeat(); }},
@@ -118,6 +119,14 @@ void SimulatedServer::ClearFaults() {
 
 void SimulatedServer::PauseDisks(Duration duration) {
   for (OpenDisk& disk : disks_) disk.disk->SetFault(FreezeFault{}, duration);
+}
+
+void SimulatedServer::HangNextWrite(uint32_t disk_index) {
+  world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "fault", true);
+  disks_[disk_index].device->options().get_extra_latency =
+      [delay = Duration(1h)](const SimulatedDiskOperation& operation) mutable {
+        return operation.kind == SimulatedDiskOperation::Kind::kWrite ? std::exchange(delay, {}) : Duration();
+      };
 }
 
 void SimulatedServer::FillDisk(uint32_t disk_index) {

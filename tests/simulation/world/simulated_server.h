@@ -30,6 +30,8 @@ class SimulatedServer final : public SimulatedNode {
   void ClearFaults();
   // Freezes every disk for `duration`, on top of other faults. Requires IsRunning(), and no timing checks.
   void PauseDisks(Duration duration);
+  // Delays the disk's next write by an hour, and no other operation. Requires IsRunning().
+  void HangNextWrite(uint32_t disk_index);
 
   // Allocates all free space of a mounted disk until ClearDiskFaults or a crash.
   void FillDisk(uint32_t disk_index);
@@ -53,6 +55,7 @@ class SimulatedServer final : public SimulatedNode {
  private:
   struct OpenDisk {
     std::unique_ptr<FaultInjectingDisk> disk;
+    SimulatedDisk* device = nullptr;  // Owned by `disk`.
     std::unique_ptr<DiskService> service;
     std::unique_ptr<DiskFiller> filler;
     std::optional<pb::DiskMark> checked_mark;

@@ -40,6 +40,31 @@ TEST_F(FullDiskTest, ReadSucceedsOverAWriteThatEveryReplicaRefused) {
   EXPECT_TRUE(absl::IsResourceExhausted(write->status.value()));
 }
 
+TEST_F(FullDiskTest, RefusedWriteDoesNotStayOnAResyncTargetThatCopiedIt) {
+  constexpr ByteRange kAllocated{0, kMiB};
+  constexpr uint64_t kWriteSize = 32 * kKiB;
+  Write(kAllocated);
+  server0_.FillDisk(0);
+  world_.RunFor(20s);
+  server1_.Crash();
+  Write(kAllocated);
+
+  // The full journal delays the refusal, while the disk still serves the reads of a resync.
+  server0_.SetFault(FreezeFault{OperationFilter::kWrites});
+  for (uint64_t index = 0; index < 500; ++index)
+    StartWrite({index * kWriteSize % kAllocated.length, kWriteSize});
+  const Request write = StartWrite({16 * kMiB, kBlockSize});
+  server1_.Start();
+  ASSERT_TRUE(world_.WaitUntil(
+      [&] { return GetStatus().mirror_counters().resync_copied_bytes() == kAllocated.length + kBlockSize; }));
+  ASSERT_FALSE(write->status.has_value());
+
+  server0_.PauseDisks(1ms);  // Replaces the freeze, and leaves the disk full.
+  ASSERT_FALSE(KeepsWaiting(write));
+  EXPECT_TRUE(absl::IsResourceExhausted(*write->status));
+  ExpectEqualReplicas();
+}
+
 TEST_F(DataPathTest, HedgingAddsFewReadsWhenBothReplicasAreSlow) {
   Write({0, 4 * kMiB});
   world_.RunFor(60s);

@@ -1,0 +1,66 @@
+#include "control/layout_changes.h"
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+// Both replicas are being moved. server0 and server1 are retiring, server2 has joined, and host0 cannot reach
+// server3. server4 takes no replica while it drains.
+class FourReplicaTest : public Scenario {
+ protected:
+  FourReplicaTest() : Scenario({.server_count = 5}) {}
+
+  void SetUp() override {
+    Write();
+    world_.RunFor(2s);
+    SetDraining("server4", true);
+    world_.SetBlocked(host0_, server2_, true);
+    world_.SetBlocked(host0_, server3_, true);
+    for (const int index : {0, 1}) {
+      world_.controller().MoveReplica(kVolumeId, GetVolume().layout().replicas(index).replica_id());
+      ASSERT_TRUE(world_.WaitUntil([&] { return GetVolume().layout().replicas_size() == 3 + index; }));
+    }
+    world_.SetBlocked(host0_, server2_, false);
+    ASSERT_TRUE(WaitForInSyncCount(3));
+  }
+
+  const pb::VolumeRecord& GetVolume() { return world_.GetVolumeRecord(kVolumeId); }
+
+  bool WaitForInSyncCount(int count) {
+    return world_.WaitUntil(
+        [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == count; });
+  }
+
+  void SetDraining(const std::string& server, bool is_draining) {
+    world_.controller().etcd().servers.at(server).set_draining(is_draining);
+  }
+
+  SimulatedServer& server2_ = world_.servers()[2];
+  SimulatedServer& server3_ = world_.servers()[3];
+};
+
+TEST_F(FourReplicaTest, SecondSurvivorReplacesAFirstThatHangsOnTheRecord) {
+  world_.RunFor(20s);
+  server2_.HangNextWrite(0);
+  const Request write = StartWrite();
+  world_.RunFor(100ms);
+  server0_.HangNextWrite(0);
+  EXPECT_LT(FinishRequest(write), 2s);
+  EXPECT_THAT(ListEjections(), testing::Contains("server0: it did not store a membership record in time"));
+}
+
+TEST_F(FourReplicaTest, FullLayoutWithThreeRetiringReplicasFreesASlot) {
+  world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+    for (pb::ReplicaLocation& replica : *volume.mutable_layout()->mutable_replicas())
+      replica.set_retiring(replica.server() != server3_.name());
+    RaiseLayoutRevision(volume, unix_milliseconds);
+  });
+  world_.SetBlocked(host0_, server3_, false);
+  world_.RunFor(20s);
+  SetDraining("server4", false);
+  ExpectEqualReplicas();
+  EXPECT_THAT(ListEjections(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace sidewinder
