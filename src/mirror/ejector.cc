@@ -44,6 +44,15 @@ MonotonicTime Ejector::GetCommitTime(const SuspectList& suspects) const {
   return commit_time;
 }
 
+MonotonicTime Ejector::GetFinalizeTime(const SuspectList& suspects) const {
+  MonotonicTime finalize_time = GetCommitTime(suspects);
+  for (const auto& [replica, verdict] : suspects) {
+    if (verdict.blocked_write != nullptr)
+      finalize_time = std::min(finalize_time, verdict.blocked_write->arrival_time + kHealthyLatency);
+  }
+  return finalize_time;
+}
+
 void Ejector::Advance() {
   if (membership_.IsAwaitingEtcd()) return;
   const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
@@ -65,12 +74,14 @@ void Ejector::Advance() {
   if (!has_failing_replica && std::exchange(unresponsive_mask_, 0) != 0) return context_.clock.WakeNow();
   if (accepted.empty()) return membership_.WithdrawReduction();
 
-  membership_.PrepareReduction(in_sync_mask & ~ejected_mask);
+  const bool is_final = context_.clock.CheckDeadline(GetFinalizeTime(accepted));
+  membership_.PrepareReduction(in_sync_mask & ~ejected_mask,
+                               is_final ? RecordKind::kFinal : RecordKind::kTentative);
   if (membership_.GetUnpreparedMask() != 0) {
     if (has_failing_replica) ExcludeUnresponsiveSurvivors(survivor_mask);
     return;
   }
-  if (!context_.clock.CheckDeadline(GetCommitTime(accepted))) return;
+  if (!is_final || !context_.clock.CheckDeadline(GetCommitTime(accepted))) return;
   EjectionEvidence evidence;
   evidence.fill("it did not store a membership record in time");
   for (const Suspect& suspect : accepted)

@@ -28,27 +28,44 @@ pb::MembershipRecord Membership::GetCommittedRecord() const {
   return record;
 }
 
-void Membership::Propose(ProposalKind kind, ReplicaMask mask) {
+void Membership::Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_kind) {
   const ReplicaSet& replicas = context_.replicas;
   pb::MembershipRecord record;
   record.set_generation(context_.fence.generation());
   record.set_incarnation(context_.fence.incarnation());
   record.set_epoch(++last_epoch_);
   for (const Replica* replica : replicas.Select(mask)) record.add_in_sync_replica_ids(replica->id());
-  record.set_ejection_count(ejection_count_ +
-                            std::popcount(replicas.GetInSyncMask() & ~mask & ~replicas.GetSurplusMask()));
+  const ReplicaMask ejected_mask = replicas.GetInSyncMask() & ~mask & ~replicas.GetSurplusMask();
+  record.set_ejection_count(ejection_count_ + std::popcount(ejected_mask));
+  if (record_kind == RecordKind::kTentative) {
+    for (const Replica* replica : replicas.Select(ejected_mask))
+      record.add_suspect_replica_ids(replica->id());
+  }
   *record.mutable_marks() = context_.GetMarks(kAllReplicasMask);
   if (kind == ProposalKind::kRejoin) unreported_record_ = record;
-  proposal_ = {
-      .kind = kind, .mask = mask, .record = std::move(record), .start_time = context_.clock.GetTime()};
+  proposal_ = {.kind = kind,
+               .mask = mask,
+               .record = std::move(record),
+               .first_epoch = last_epoch_,
+               .start_time = context_.clock.GetTime()};
 }
 
-void Membership::PrepareReduction(ReplicaMask mask) {
+void Membership::PrepareReduction(ReplicaMask mask, RecordKind record_kind) {
   SW_CHECK(mask != 0 && (mask & ~context_.replicas.GetInSyncMask()) == 0 && !is_awaiting_etcd_);
-  if (IsProposed(ProposalKind::kReduction) && proposal_->mask == mask) return;
+  if (IsProposed(ProposalKind::kReduction) && proposal_->mask == mask) {
+    if (record_kind == RecordKind::kFinal && IsTentative()) FinalizeReduction();
+    return;
+  }
   CountRareBranch("mirror.reduction_prepared");
   if (context_.is_serving) ++context_.counters.prepared_ejection_count;
-  Propose(ProposalKind::kReduction, mask);
+  Propose(ProposalKind::kReduction, mask, record_kind);
+}
+
+void Membership::FinalizeReduction() {
+  CountRareBranch("mirror.reduction_finalized");
+  proposal_->record.clear_suspect_replica_ids();
+  proposal_->record.set_epoch(++last_epoch_);
+  proposal_->sent_mask = proposal_->received_mask = 0;
 }
 
 void Membership::WithdrawReduction() {
@@ -72,7 +89,7 @@ void Membership::CommitProposal() {
 }
 
 void Membership::CommitReduction(const EjectionEvidence& evidence) {
-  SW_CHECK(IsProposed(ProposalKind::kReduction) && GetUnpreparedMask() == 0);
+  SW_CHECK(IsProposed(ProposalKind::kReduction) && !IsTentative() && GetUnpreparedMask() == 0);
   const ReplicaSet& replicas = context_.replicas;
   const ReplicaMask excluded_mask = ~proposal_->mask;
   const ReplicaMask surplus_mask = replicas.GetSurplusMask();
@@ -135,21 +152,33 @@ void Membership::Advance() {
 void Membership::StoreOnReplicas() {
   if (!context_.clock.CheckDeadline(proposal_->retry_time)) return;
   for (Replica* replica : context_.replicas.Select(proposal_->mask & ~proposal_->sent_mask)) {
-    if (!replica->IsUsable()) continue;
-    proposal_->sent_mask |= replica->mask();
-    pb::StoreRecordRequest request;
-    *request.mutable_record() = proposal_->record;
-    replica->link.StoreRecord(std::move(request),
-                              [this, replica, epoch = last_epoch_](const FrameHeader&, const Frame& reply) {
-                                if (!proposal_ || proposal_->record.epoch() != epoch) return;
-                                if (IsSuccessful(reply)) {
-                                  proposal_->stored_mask |= replica->mask();
-                                } else {
-                                  proposal_->sent_mask &= ~replica->mask();
-                                  proposal_->retry_time = context_.clock.GetTime() + kRecordRetryInterval;
-                                }
-                              });
+    if (replica->IsUsable()) SendRecord(*replica);
   }
+}
+
+void Membership::SendRecord(Replica& replica) {
+  const ReplicaMask mask = replica.mask();
+  const uint64_t epoch = last_epoch_;
+  proposal_->sent_mask |= mask;
+  pb::StoreRecordRequest request;
+  *request.mutable_record() = proposal_->record;
+  replica.link.StoreRecord(std::move(request), [this, mask, epoch](const FrameHeader&, const Frame& reply) {
+    if (!proposal_ || epoch < proposal_->first_epoch) return;
+    if (IsSuccessful(reply)) proposal_->stored_mask |= mask;
+    if (epoch != last_epoch_) return;
+    if (IsSuccessful(reply)) {
+      proposal_->received_mask |= mask;
+    } else {
+      proposal_->sent_mask &= ~mask;
+      proposal_->retry_time = context_.clock.GetTime() + kRecordRetryInterval;
+    }
+  });
+  if (epoch == proposal_->first_epoch) return;
+  replica.link.AwaitRecordReceipt([this, mask, epoch](const FrameHeader&, const Frame& reply) {
+    if (!proposal_ || epoch != last_epoch_ || !IsSuccessful(reply)) return;
+    proposal_->received_mask |= mask;
+    context_.clock.WakeNow();
+  });
 }
 
 void Membership::ReportToEtcd() {

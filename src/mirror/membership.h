@@ -12,12 +12,19 @@ namespace sidewinder {
 // Why each replica leaves the in-sync set, by slot.
 using EjectionEvidence = std::array<std::string, kMaxReplicaCount>;
 
+enum class RecordKind { kTentative, kFinal };
+
 // Stores membership records on their holders, in the only safe orders:
 //
 //   reduction (attach, ejection):  the remaining replicas, then the state file (the commit), then etcd
 //   rejoin:                        etcd, then all replicas, then the state file (the commit)
 //
 // So etcd's set always contains the true in-sync set. Other components decide when a change is due.
+//
+// A reduction may start with a tentative record, which names the replicas that it would eject. Its commit
+// then needs either record on each member's disk, and the final one in the memory of each member's server. So
+// a server that still holds the tentative record, and has not restarted, proves that the commit did not
+// happen.
 class Membership {
  public:
   Membership(MirrorContext& context, WritePath& write_path)
@@ -31,13 +38,15 @@ class Membership {
   void SetEjectionCount(uint64_t ejection_count) { ejection_count_ = ejection_count; }
 
   // Starts storing `mask`, a non-empty subset of the in-sync replicas, on its members. Commits nothing, and
-  // replaces any other proposal. Has no effect if that reduction is already proposed.
-  void PrepareReduction(ReplicaMask mask);
+  // replaces any other proposal. If that reduction is already proposed, it can only become final.
+  void PrepareReduction(ReplicaMask mask, RecordKind record_kind = RecordKind::kFinal);
   bool HasReduction() const { return IsProposed(ProposalKind::kReduction); }
-  // Returns the members that have not stored the proposed reduction.
-  ReplicaMask GetUnpreparedMask() const { return proposal_->mask & ~proposal_->stored_mask; }
+  // Returns the members that have not stored the proposed reduction, or have not received its latest record.
+  ReplicaMask GetUnpreparedMask() const {
+    return proposal_->mask & ~(proposal_->stored_mask & proposal_->received_mask);
+  }
   MonotonicTime GetProposalTime() const { return proposal_->start_time; }
-  // Requires GetUnpreparedMask() == 0.
+  // Requires a final record and GetUnpreparedMask() == 0.
   void CommitReduction(const EjectionEvidence& evidence);
   // Supersedes a proposed reduction, so that a later attach does not act on it.
   void WithdrawReduction();
@@ -65,15 +74,20 @@ class Membership {
     ProposalKind kind;
     ReplicaMask mask;
     pb::MembershipRecord record;
+    uint64_t first_epoch;  // Below the record's if it replaced a tentative one.
     MonotonicTime start_time;
     MonotonicTime retry_time;
     ReplicaMask sent_mask = 0;
-    ReplicaMask stored_mask = 0;
+    ReplicaMask received_mask = 0;
+    ReplicaMask stored_mask = 0;  // Hold `record` or its tentative predecessor durably.
   };
 
   bool IsProposed(ProposalKind kind) const { return proposal_ && proposal_->kind == kind; }
-  void Propose(ProposalKind kind, ReplicaMask mask);
+  bool IsTentative() const { return !proposal_->record.suspect_replica_ids().empty(); }
+  void Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_kind = RecordKind::kFinal);
+  void FinalizeReduction();
   void StoreOnReplicas();
+  void SendRecord(Replica& replica);
   void CommitProposal();
   void CommitRejoin();
   void ExcludeLeavingReplicas();

@@ -25,15 +25,28 @@ std::optional<WriteMark> FindMark(const MarkList& marks, ReplicaId replica_id) {
   return std::nullopt;
 }
 
+bool NamesCurrentMount(const MarkList& marks, const Replica& replica) {
+  return FindMark(marks, replica.id()).value_or(WriteMark{}).mount_id ==
+         replica.mount_history.back().mount_id;
+}
+
 // True if an earlier owner wrote to the current mount of the replica's disk, which then cannot have lost
 // anything.
 bool IsMountedSincePreviousOwner(const Replica& replica) {
-  const auto names_current_mount = [&](const MarkList& marks) {
-    return FindMark(marks, replica.id()).value_or(WriteMark{}).mount_id ==
-           replica.mount_history.back().mount_id;
-  };
-  return names_current_mount(replica.open_reply.record().marks()) ||
-         names_current_mount(replica.open_reply.intent_base_marks());
+  return NamesCurrentMount(replica.open_reply.record().marks(), replica) ||
+         NamesCurrentMount(replica.open_reply.intent_base_marks(), replica);
+}
+
+// A tentative record counts as withdrawn, since the fence keeps its final record out. But a disk that was
+// mounted again may have lost the final record, so the ejection may have been committed.
+pb::MembershipRecord GetEffectiveRecord(const Replica& replica) {
+  pb::MembershipRecord record = replica.open_reply.record();
+  if (record.suspect_replica_ids().empty() || !NamesCurrentMount(record.marks(), replica)) return record;
+  CountRareBranch("mirror.tentative_record_discarded");
+  record.mutable_in_sync_replica_ids()->MergeFrom(record.suspect_replica_ids());
+  record.set_ejection_count(record.ejection_count() - record.suspect_replica_ids_size());
+  record.clear_suspect_replica_ids();
+  return record;
 }
 
 // A grant lists the controller's mark of a disk after the last owner's mark of the replica. If the owner used
@@ -137,7 +150,7 @@ pb::MembershipRecord Recovery::GetHighestRecord() const {
     if (GetVersion(record) > GetVersion(highest)) highest = record;
   };
   if (etcd_record_) observe_record(*etcd_record_);
-  for (const Replica* replica : context_.replicas.Select()) observe_record(replica->open_reply.record());
+  for (const Replica* replica : context_.replicas.Select()) observe_record(GetEffectiveRecord(*replica));
   return highest;
 }
 

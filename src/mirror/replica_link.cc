@@ -134,10 +134,15 @@ void ReplicaLink::StoreRecord(pb::StoreRecordRequest request, ReplyCallback call
   context_.clock.WakeAfter(kOverdueAge);
 }
 
+void ReplicaLink::AwaitRecordReceipt(ReplyCallback callback) {
+  control_channel_->Send({.type = FrameType::kGetProgress, .sequence = kPingSequence}, {},
+                         std::move(callback));
+}
+
 void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) {
   if (request.type == FrameType::kGetProgress) {
     if (request.sequence != kPingSequence) HandleProgressReply(reply);
-    return;
+    return callback(request, std::move(reply));
   }
   const MonotonicTime current_time = context_.clock.GetTime();
   if (request.type != FrameType::kStoreRecord) last_stream_activity_time_ = current_time;

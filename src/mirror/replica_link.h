@@ -26,10 +26,13 @@ class ReplicaLink final : private RequestChannel::Owner {
   // Answers every request as disconnected before it returns. A later Advance opens a new stream.
   void Disconnect(absl::Status reason) override;
 
-  // These three require IsOpen().
+  // These four require IsOpen().
   bool HasCredit(const FrameHeader& header) const { return stream_channel_->HasCredit(header); }
   void Send(const FrameHeader& header, Buffer payload, ReplyCallback callback);
   void StoreRecord(pb::StoreRecordRequest request, ReplyCallback callback);
+  // Succeeds, without disk I/O, once the server has every earlier StoreRecord of this stream in memory. A
+  // server answers a rejected record first, which ends the stream.
+  void AwaitRecordReceipt(ReplyCallback callback);
 
   bool IsOpen() const { return is_open_; }
   // True until the first open succeeds or is refused, or the server reports a stalled disk.

@@ -20,6 +20,9 @@ struct Bounds {
   int attach_count = 2;
   int restart_count = 0;
   int change_count = 3;
+  // Adds tentative records, one server restart, and a host restart from the state file before the last
+  // commit.
+  bool has_tentative_records = false;
 };
 
 enum class PlantedBug {
@@ -28,13 +31,17 @@ enum class PlantedBug {
   kEtcdAcceptsRemovedReplica,
   kRemovalIgnoresRecord,
   kUncleanGrantIsWitness,
-  kAttachFencesTwo
+  kAttachFencesTwo,
+  kRestartTrustsStateFile,
+  kCommitSkipsConfirmation,
+  kServerRestartIgnored
 };
 enum class Phase : uint8_t { kIdle, kOpening, kAttaching, kServing, kReducing, kRejoining };
 
 struct Record {
   uint8_t generation, incarnation, epoch;
   Mask in_sync;
+  Mask suspects;  // Non-zero in a tentative record, until the server that holds it restarts.
   auto operator<=>(const Record&) const = default;  // NOLINT(modernize-use-nullptr): false positive
 };
 
@@ -42,16 +49,19 @@ struct Host {
   Phase phase;
   uint8_t generation, incarnation, epoch;
   Record file_record;  // An empty set means that the state file has no record.
-  Record proposal;     // In kOpening: the highest record seen.
-  Record report;       // On its way to etcd; outlives the process.
+  Record old_file_record;
+  Record proposal;  // In kOpening: the highest record seen.
+  Record report;    // On its way to etcd; outlives the process.
   Mask streams, stored, readable, required, etcd_set;
+  Mask stored_tentatively;
+  bool has_old_file;
 };
 
 struct State {
   std::array<Host, 2> hosts;
-  std::array<Record, 3> fences, records;
+  std::array<Record, 3> fences, records, durable_records;
   Record etcd_record;
-  uint8_t generation, clean, restart_count, change_count;
+  uint8_t generation, clean, restart_count, change_count, server_restart_count;
   Mask layout, deleted, stale;
 };
 
@@ -72,6 +82,7 @@ class Search {
       if ((state.etcd_record.in_sync & state.deleted) != 0) return "in-sync replica deleted";
       for (host_index_ = 0; host_index_ < 2; ++host_index_) ExploreHost(state, state.hosts[host_index_]);
       ExploreController(state);
+      ExploreServerRestarts(state);
     }
     std::cout << visited_.size() << " states\n";
     return "";
@@ -106,10 +117,27 @@ class Search {
     }
   }
 
-  static void Propose(Host& host, Phase phase, Mask in_sync) {
+  void ExploreServerRestarts(const State& state) {
+    if (!bounds_.has_tentative_records || state.server_restart_count > 0) return;
+    for (int index = 0; index < 3; ++index) {
+      State next = state;
+      ++next.server_restart_count;
+      if (bug_ != PlantedBug::kServerRestartIgnored) next.durable_records[index].suspects = 0;
+      next.records[index] = next.durable_records[index];
+      for (Host& host : next.hosts) host.streams &= ~(1 << index);
+      AddState(next);
+    }
+  }
+
+  static void Propose(Host& host, Phase phase, Mask in_sync, Mask suspects = 0) {
     host.phase = phase;
-    host.stored = 0;
-    host.proposal = {host.generation, host.incarnation, ++host.epoch, in_sync};
+    host.stored = host.stored_tentatively = 0;
+    host.proposal = {host.generation, host.incarnation, ++host.epoch, in_sync, suspects};
+  }
+
+  static Record RestoreSuspects(Record record) {
+    record.in_sync |= std::exchange(record.suspects, 0);
+    return record;
   }
 
   void ExploreHost(const State& state, const Host& current) {
@@ -140,16 +168,21 @@ class Search {
               if (std::exchange(next.clean, 0) != 0 || bug_ == PlantedBug::kUncleanGrantIsWitness)
                 host.file_record = next.etcd_record;
             });
-    AddStep(current.phase != Phase::kIdle && state.restart_count < bounds_.restart_count,
-            [](State& next, Host& host) {
-              ++next.restart_count;
-              host = {.phase = Phase::kOpening,
-                      .generation = host.generation,
-                      .incarnation = static_cast<uint8_t>(host.incarnation + 1),
-                      .file_record = host.file_record,
-                      .proposal = host.file_record,
-                      .report = host.report};
-            });
+    for (const bool has_old_file : {false, true}) {
+      const Record file_record = has_old_file ? current.old_file_record : current.file_record;
+      AddStep(current.phase != Phase::kIdle && state.restart_count < bounds_.restart_count &&
+                  (!has_old_file || file_record.in_sync != 0),
+              [&](State& next, Host& host) {
+                ++next.restart_count;
+                host = {.phase = Phase::kOpening,
+                        .generation = host.generation,
+                        .incarnation = static_cast<uint8_t>(host.incarnation + 1),
+                        .file_record = file_record,
+                        .proposal = file_record,
+                        .report = host.report,
+                        .has_old_file = has_old_file};
+              });
+    }
     AddStep(current.phase == Phase::kOpening && current.generation == state.generation,
             [](State& next, Host& host) {
               host.etcd_set = next.etcd_record.in_sync;
@@ -172,7 +205,9 @@ class Search {
               next.fences[index] = fence;
               next.hosts[1 - host_index_].streams &= ~replica;
               host.streams |= replica;
-              if (host.phase == Phase::kOpening) host.proposal = std::max(host.proposal, next.records[index]);
+              next.durable_records[index] = next.records[index];
+              if (host.phase == Phase::kOpening)
+                host.proposal = std::max(host.proposal, RestoreSuspects(next.records[index]));
             });
     const bool awaits_etcd = current.phase == Phase::kRejoining && state.etcd_record != current.proposal &&
                              current.stored == 0 && bug_ != PlantedBug::kRejoinSkipsEtcd;
@@ -180,6 +215,9 @@ class Search {
                 Contains(current.proposal.in_sync & current.streams, replica),
             [&](State& next, Host& host) {
               next.records[index] = host.proposal;
+              // After a tentative record, the commit waits only until the final one is in the server's
+              // memory.
+              if (!Contains(host.stored_tentatively, replica)) next.durable_records[index] = host.proposal;
               host.stored |= replica;
             });
     const bool can_resync =
@@ -199,28 +237,45 @@ class Search {
         current.etcd_set != 0 &&
         (Contains(current.streams, current.etcd_set) ||
          (bug_ == PlantedBug::kAttachFencesTwo && std::popcount(current.streams) == 2));
-    const bool can_decide =
-        current.phase == Phase::kOpening && (has_fenced_etcd_set || current.file_record.in_sync != 0);
+    // No rule can recognize an old state file without the replica that holds the later record.
+    const bool can_decide = current.phase == Phase::kOpening &&
+                            (has_fenced_etcd_set || current.file_record.in_sync != 0) &&
+                            (!current.has_old_file || Contains(current.streams, state.layout));
+    const bool trusts_file = bug_ == PlantedBug::kRestartTrustsStateFile && can_decide &&
+                             Contains(current.streams, state.layout) &&
+                             state.etcd_record == current.file_record;
+    const Mask members = trusts_file ? current.file_record.in_sync : current.proposal.in_sync;
     for (Mask kept = 1; kept <= kAllReplicas; ++kept) {
       const bool can_retry = current.phase == Phase::kAttaching && kept != current.proposal.in_sync;
-      AddStep((can_decide || can_retry) && Contains(current.proposal.in_sync & current.streams, kept),
+      AddStep((can_decide || can_retry) && Contains(members & current.streams, kept),
               [&](State&, Host& host) {
                 Propose(host, Phase::kAttaching, kept);
                 host.etcd_set = 0;
+                host.has_old_file = false;
               });
       AddStep(current.phase >= Phase::kServing && state.change_count < bounds_.change_count &&
                   kept != current.required && Contains(current.readable, kept),
               [&](State& next, Host& host) {
                 ++next.change_count;
-                Propose(host, Phase::kReducing, kept);
+                Propose(host, Phase::kReducing, kept,
+                        bounds_.has_tentative_records ? host.readable & ~kept : 0);
               });
     }
-    AddStep(current.stored != 0 && current.stored == current.proposal.in_sync, [](State&, Host& host) {
-      if (host.phase != Phase::kRejoining) host.report = host.proposal;
-      host.readable = host.required = std::exchange(host.stored, 0);
-      host.file_record = std::exchange(host.proposal, {});
-      host.phase = Phase::kServing;
+    AddStep(current.proposal.suspects != 0, [](State&, Host& host) {
+      const Mask stored = host.stored;
+      Propose(host, Phase::kReducing, host.proposal.in_sync);
+      host.stored_tentatively = stored;
     });
+    const bool is_final = current.proposal.suspects == 0 || bug_ == PlantedBug::kCommitSkipsConfirmation;
+    AddStep(is_final && current.stored != 0 && current.stored == current.proposal.in_sync,
+            [&](State&, Host& host) {
+              host.proposal.suspects = host.stored_tentatively = 0;
+              if (bounds_.has_tentative_records) host.old_file_record = host.file_record;
+              if (host.phase != Phase::kRejoining) host.report = host.proposal;
+              host.readable = host.required = std::exchange(host.stored, 0);
+              host.file_record = std::exchange(host.proposal, {});
+              host.phase = Phase::kServing;
+            });
   }
 
   const PlantedBug bug_;
@@ -233,6 +288,24 @@ class Search {
 TEST(MembershipModelTest, ProtocolIsSafe) {
   for (const Bounds bounds : {Bounds{2, 0, 3}, Bounds{1, 1, 3}, Bounds{2, 1, 1}}) {
     EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
+  }
+}
+
+constexpr Bounds kTentativeRestartBounds{1, 1, 2, true};
+constexpr Bounds kTentativeTakeoverBounds{2, 0, 2, true};
+
+TEST(MembershipModelTest, TentativeRecordsAreSafe) {
+  for (const Bounds bounds : {kTentativeRestartBounds, kTentativeTakeoverBounds}) {
+    EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
+  }
+}
+
+TEST(MembershipModelTest, FindsPlantedBugsOfTentativeRecords) {
+  EXPECT_EQ(Search(PlantedBug::kRestartTrustsStateFile, kTentativeRestartBounds).FindViolation(),
+            "stale read");
+  for (const Bounds bounds : {kTentativeRestartBounds, kTentativeTakeoverBounds}) {
+    EXPECT_EQ(Search(PlantedBug::kCommitSkipsConfirmation, bounds).FindViolation(), "stale read");
+    EXPECT_EQ(Search(PlantedBug::kServerRestartIgnored, bounds).FindViolation(), "stale read");
   }
 }
 

@@ -1,0 +1,105 @@
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+class PreparedEjectionTest : public Scenario {
+ protected:
+  // Ends shortly before the commit of server1's ejection.
+  Request PrepareEjection() {
+    Write();
+    server1_.SetFault(FreezeFault{});
+    Request write = StartWrite();
+    world_.RunFor(MirrorConfig{}.stall_timeout - 20ms);
+    EXPECT_EQ(GetStatus().mirror_counters().prepared_ejection_count(), 1);
+    return write;
+  }
+
+  // Leaves the acknowledged write on server0 only, and no trace of the commit in etcd.
+  void CommitUnreportedEjection(const Request& write) {
+    world_.SetBlocked(host0_, world_.controller(), true);
+    FinishRequest(write);
+    host0_.Crash();
+    server1_.LosePower();
+    server1_.Start();
+    world_.RunFor(10s);
+    world_.SetBlocked(host0_, world_.controller(), false);
+  }
+
+  void ExpectNoEjection() {
+    Write();
+    WaitUntilSettled();
+    EXPECT_THAT(ListEjections(), testing::IsEmpty());
+    EXPECT_EQ(GetStatus().ejection_count(), 0);
+    ExpectEqualReplicas();
+  }
+};
+
+TEST_F(PreparedEjectionTest, RestartKeepsTheSuspect) {
+  PrepareEjection();
+  RestartHost();
+  server1_.ClearFaults();
+  ExpectNoEjection();
+}
+
+TEST_F(PreparedEjectionTest, TakeoverKeepsTheSuspect) {
+  PrepareEjection();
+  host0_.LosePower();
+  server1_.ClearFaults();
+  AttachToHost1(AttachKind::kTakeover);
+  ExpectNoEjection();
+}
+
+TEST_F(PreparedEjectionTest, RestartsDuringABurstEjectNothing) {
+  const Workload workload(world_.scheduler(), guest_, {.mean_interval = 10ms});
+  for (int restart_index = 0; restart_index < 500; ++restart_index) {
+    for (SimulatedServer& server : world_.servers()) server.SetFault(kReferenceBurst, true);
+    world_.RunFor(1500ms);
+    RestartHost();
+    for (SimulatedServer& server : world_.servers()) server.ClearFaults();
+    world_.RunFor(1100ms);
+    WaitUntilSettled();
+  }
+  EXPECT_THAT(ListEjections(), testing::IsEmpty());
+}
+
+TEST_F(PreparedEjectionTest, CommitDoesNotWaitForTheSurvivorsDisk) {
+  const Request write = PrepareEjection();
+  server0_.SetFault(kConstantDelay);
+  EXPECT_LT(FinishRequest(write), MirrorConfig{}.stall_timeout + 2ms);
+}
+
+TEST_F(PreparedEjectionTest, CommitWaitsUntilTheSurvivorHasReceivedTheFinalRecord) {
+  const Request write = PrepareEjection();
+  server0_.SetPaused(true);
+  EXPECT_TRUE(KeepsWaiting(write, 300ms));
+  server0_.SetPaused(false);
+  EXPECT_FALSE(KeepsWaiting(write, 10ms));
+}
+
+TEST_F(PreparedEjectionTest, StateFileFromBeforeTheCommitDoesNotRestoreTheSuspect) {
+  const Request write = PrepareEjection();
+  SimulatedHost::StateFiles state_files = host0_.state_files();
+  CommitUnreportedEjection(write);
+  host0_.state_files() = std::move(state_files);
+  host0_.Start();
+  Read();
+  EXPECT_THAT(ListEjections(), testing::SizeIs(2));  // At the commit, and again at the restart.
+  ExpectEqualReplicas();
+}
+
+TEST_F(PreparedEjectionTest, SurvivorThatLostTheFinalRecordDoesNotRestoreTheSuspect) {
+  const Request write = PrepareEjection();
+  server0_.SetFault(FreezeFault{});
+  CommitUnreportedEjection(write);
+  host0_.LosePower();
+  server0_.LosePower();
+  server0_.Start();
+  AttachToHost1(AttachKind::kTakeover);
+  Read();
+  EXPECT_EQ(world_.GetCommittedRecord(kVolumeId).ejection_count(), 1);
+  ExpectEqualReplicas();
+}
+
+}  // namespace
+}  // namespace sidewinder
