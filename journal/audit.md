@@ -15,9 +15,10 @@ to 1.0 s. Test: `OwnerGetsItsGrantAfterTheNextHandoverHasBegun`.
 system's OpenSSL configuration enables it, the kernel gets the traffic key and encrypts the record layer's output again,
 from sequence 0. The option is now cleared. Test: `DisablesKernelTlsThatTheSystemConfigurationEnabled`.
 
-**Open: a host crash during a burst can eject a slow replica.** Seen once in about 25 runs of `host_crash_while_slow`. The
-ejection had only been prepared, but the restarted host follows the highest record. No data was at risk. The volume's
-`ejection_count` rose by two, which is fixed. `membership.md` says why the ejection stays. The checker still reports this as `false_ejection`.
+**A host crash during a burst could eject a slow replica.** Seen once in about 25 runs of `host_crash_while_slow`. The
+ejection had only been prepared, but the restarted host followed the highest record. No data was at risk. The volume's
+`ejection_count` rose by two, too. A prepared record is now [tentative](membership.md#a-prepared-ejection-and-a-restart).
+Tests: `PreparedEjectionTest`.
 
 **An attach just after a forced detach reported an error but took effect.** Found when the audit was repeated before the release (seed 116).
 The host was still draining the old attachment. The controller now waits for it. Test: `test_attach_waits_for_forced_detach_on_same_host`.
@@ -25,7 +26,8 @@ The host was still draining the old attachment. The controller now waits for it.
 **A read got ENOSPC.** Found in the same repeats, once. A write that both full disks refused made its range unreconciled, so a read of
 that range needed a write-back, which was refused too. Servers now mark a refusal, which changes nothing and needs no reconciliation.
 Test: `ReadSucceedsOverAWriteThatEveryReplicaRefused`. The first version required only the write's recipients to refuse. A resync copy can
-carry a pending write to another replica, so every replica must now have refused it. That was found by reading and not reproduced.
+carry a pending write to another replica, so every replica must now have refused it. That was found by reading, and later reproduced by
+`RefusedWriteDoesNotStayOnAResyncTargetThatCopiedIt`: a full journal delays the refusal while the resync reads.
 
 ## Reports that changed the checker
 

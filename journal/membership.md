@@ -20,7 +20,44 @@ lose the right to attach with one replica.
 The test suite runs the first three. Each of five planted bugs is found. Two are rules that moves add: etcd must refuse a record that
 names a replica outside the layout, and a replica may leave the layout only in a transaction that sees a record without it.
 
-**A prepared ejection survives a restart.** A restarted host that finds `{A}` on A and `{A, B}` in its state file could conclude that the
-ejection was never committed, and keep B. It ejects B instead. The same two records result from an old state file and an ejection that
-etcd has not heard of, and keeping B would then serve stale data. The audit saw the needless ejection once in about 25 runs of a host crash
-during the burst.
+## A prepared ejection and a restart
+
+**Problem.** A restarted host that found `{A}` on A and `{A, B}` in its state file ejected B, even if the ejection had only been
+prepared and B was merely slow. The audit saw that once in about 25 runs of a host crash during the burst.
+
+The commit was a store to the state file alone. So two histories left the same bytes on every holder: a crash just before the
+commit; and a copy of the state file, the commit, an acknowledged write, a crash before the report to etcd, and a restore of the copy.
+No rule that only changes the recovery can keep B in the first history and drop it in the second.
+
+| Option | Against |
+| --- | --- |
+| Trust the state file once all replicas are fenced and etcd agrees with it | The second history: the model finds a stale read (`kRestartTrustsStateFile`). It would not help a takeover either. |
+| Also note the prepared record in the state file | The same history, with the copy taken while the ejection is prepared. |
+| Keep B if its last write sequence is not below A's | B may have refused an earlier write, or be a resync target. |
+| Keep B, but reconcile from A only | B can neither serve reads nor survive until that ends, which is an ejection under another name. |
+| Store the record only at the timeout, or a second one durably | Adds the survivor's disk latency, up to 900 ms in the burst, to a deadline of 1,700 ms. |
+| **A tentative record on the survivor's disk, then a final one in its memory** | One more round trip and one more record store per ejection. |
+
+The first option and the last were run through the model, and the others were rejected on paper.
+
+A server already keeps a record in memory as soon as it arrives, and answers a progress poll without disk I/O, in order. So a poll
+after the final record is the receipt, and servers did not change. A tentative record names the suspects. If a fenced replica still
+holds it, on the mount that its marks name, no final record ever arrived, and it reads as a withdrawal. A host of an older version ignores
+the suspects and completes the ejection.
+
+The record becomes final at the commit time, or once the blocked request has waited 1 s. The suspect is then not healthy, and the
+round trip overlaps the remaining 700 ms instead of following them. Only an ejection that is due within 1 s waits for the round trip.
+
+| Model with a server restart and an old state file: attaches / restarts / set changes | 1 / 1 / 2 | 2 / 0 / 2 |
+| --- | --- | --- |
+| States; all safe | 1,745,317 | 4,437,609 |
+
+It finds a stale read if the commit does not wait for the receipt, or if the server's restart is ignored.
+
+In the simulator, 500 host restarts during the burst, at 100 requests per second, ejected 5 replicas before the change and none after
+it. In 2,000 restarts with the burst continuing through the open, no prepared ejection was completed, but 2 replicas were ejected for
+not answering the open in time. An open is a drain and a store, which can take two of the burst's 900 ms delays.
+
+**Wrong guesses.** The first version timed the receipt from the start of the proposal. A tentative proposal can last for seconds, so of
+two survivors the one that answered later was ejected at once. The first test of a lost final record also passed with the mount
+check removed, since the stale replica's server had restarted too, and its lower write sequence exposed it.

@@ -117,8 +117,8 @@ Seeds 1 to 200,000 ran three times. A change of the code changes what a seed doe
 | ca7ad9a | 20294 | The last replica's server lost power after receiving an open. The control connection reached its next boot, so polls were answered while the stream was dead. | Fixed: a silent stream is pinged each second, which draws a reset. The first fix repeated the poll; the seed passed only because its timing changed, which a test that passed without the fix exposed. |
 | ca7ad9a | 196973 | An old state file from a degraded period passed for a rejoin in progress, and its marks flagged both repaired replicas. | Fixed: a rejoin cannot raise the ejection count. |
 | With those fixes | 81380 | A write failed on A and was stored on B, which was then cut off before it stored A's ejection. Reads waited for that write. | Fixed: B is ejected, and the write fails. |
-| 217571e | 64425 | With four replicas, a verdict named only the first of two possible survivors, and that one hung. | Fixed: it names both. A first guess, that new proposals restarted the wait, changed nothing and was reverted. |
-| 217571e | 69907 | Repeated drains left four replicas in sync, three of them retiring, and no slot for the next. | Fixed: the host retires one. |
+| 217571e | 64425 | With four replicas, a verdict named only the first of two possible survivors, and that one hung. | Fixed: it names both (`FourReplicaTest`). A first guess, that new proposals restarted the wait, changed nothing and was reverted. |
+| 217571e | 69907 | Repeated drains left four replicas in sync, three of them retiring, and no slot for the next. | Fixed: the host retires one (`FourReplicaTest`). |
 
 After a restart, the open, the membership record and the first write each waited up to 1 s for such a replica. With a disk delay
 of median 600 ms and p99 5 s, the first write took over 2 s in 82 of 1,000 scripted restarts, and at most 2,885 ms. Constant

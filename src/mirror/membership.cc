@@ -8,6 +8,8 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kRecordRetryInterval = 50ms;
+// Replies are timed from the start of a proposal. A tentative one can be old, so its members get more time.
+constexpr Duration kMaxFinalizedProposalAge = 200ms;
 // An ejection after this long in sync counts as a first one.
 constexpr Duration kEjectionHistoryWindow = 120s;
 
@@ -63,6 +65,9 @@ void Membership::PrepareReduction(ReplicaMask mask, RecordKind record_kind) {
 
 void Membership::FinalizeReduction() {
   CountRareBranch("mirror.reduction_finalized");
+  if (GetUnpreparedMask() == 0)
+    proposal_->start_time =
+        std::max(proposal_->start_time, context_.clock.GetTime() - kMaxFinalizedProposalAge);
   proposal_->record.clear_suspect_replica_ids();
   proposal_->record.set_epoch(++last_epoch_);
   proposal_->sent_mask = proposal_->received_mask = 0;

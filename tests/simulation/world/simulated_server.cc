@@ -121,12 +121,10 @@ void SimulatedServer::PauseDisks(Duration duration) {
   for (OpenDisk& disk : disks_) disk.disk->SetFault(FreezeFault{}, duration);
 }
 
-void SimulatedServer::HangNextWrite(uint32_t disk_index) {
+void SimulatedServer::SetExtraLatency(uint32_t disk_index,
+                                      std::function<Duration(const SimulatedDiskOperation&)> get_latency) {
   world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "fault", true);
-  disks_[disk_index].device->options().get_extra_latency =
-      [delay = Duration(1h)](const SimulatedDiskOperation& operation) mutable {
-        return operation.kind == SimulatedDiskOperation::Kind::kWrite ? std::exchange(delay, {}) : Duration();
-      };
+  disks_[disk_index].device->options().get_extra_latency = std::move(get_latency);
 }
 
 void SimulatedServer::FillDisk(uint32_t disk_index) {

@@ -30,8 +30,9 @@ class SimulatedServer final : public SimulatedNode {
   void ClearFaults();
   // Freezes every disk for `duration`, on top of other faults. Requires IsRunning(), and no timing checks.
   void PauseDisks(Duration duration);
-  // Delays the disk's next write by an hour, and no other operation. Requires IsRunning().
-  void HangNextWrite(uint32_t disk_index);
+  // Unlike a fault, a later call does not affect operations that have started. Requires IsRunning().
+  void SetExtraLatency(uint32_t disk_index,
+                       std::function<Duration(const SimulatedDiskOperation&)> get_latency);
 
   // Allocates all free space of a mounted disk until ClearDiskFaults or a crash.
   void FillDisk(uint32_t disk_index);

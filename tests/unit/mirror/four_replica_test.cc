@@ -35,18 +35,58 @@ class FourReplicaTest : public Scenario {
     world_.controller().etcd().servers.at(server).set_draining(is_draining);
   }
 
+  static void HangNextWrite(SimulatedServer& server) {
+    server.SetExtraLatency(0, [delay = Duration(1h)](const SimulatedDiskOperation& operation) mutable {
+      return operation.kind == SimulatedDiskOperation::Kind::kWrite ? std::exchange(delay, {}) : Duration();
+    });
+  }
+
   SimulatedServer& server2_ = world_.servers()[2];
   SimulatedServer& server3_ = world_.servers()[3];
 };
 
 TEST_F(FourReplicaTest, SecondSurvivorReplacesAFirstThatHangsOnTheRecord) {
   world_.RunFor(20s);
-  server2_.HangNextWrite(0);
+  HangNextWrite(server2_);
   const Request write = StartWrite();
   world_.RunFor(100ms);
-  server0_.HangNextWrite(0);
+  HangNextWrite(server0_);
   EXPECT_LT(FinishRequest(write), 2s);
   EXPECT_THAT(ListEjections(), testing::Contains("server0: it did not store a membership record in time"));
+}
+
+TEST_F(FourReplicaTest, SecondSurvivorReplacesAFirstThatMissesTheFinalRecord) {
+  server2_.SetPaused(true);
+  const Request write = StartWrite();
+  world_.RunFor(900ms);
+  server0_.SetPaused(true);
+  EXPECT_LT(FinishRequest(write), 2s);
+}
+
+TEST_F(FourReplicaTest, SurvivorsGetTimeToReceiveTheFinalRecordOfAnOldProposal) {
+  uint64_t offset = 0;
+  const auto write_with_latency = [&](Duration latency) {
+    server2_.SetExtraLatency(0, [latency](const SimulatedDiskOperation&) { return latency; });
+    for (int count = 0; count < 60; ++count) {
+      StartWrite({offset += kBlockSize, kBlockSize});
+      world_.RunFor(50ms);
+    }
+    return GetStatus().mirror_counters().prepared_ejection_count();
+  };
+  for (const Duration latency : {300ms, 600ms}) write_with_latency(latency);
+  // Some write is always late enough to keep the ejection prepared, and none takes 1 s.
+  const uint64_t prepared_count = write_with_latency(900ms);
+  ASSERT_GT(prepared_count, 0);
+  ASSERT_EQ(write_with_latency(900ms), prepared_count);
+
+  HangNextWrite(server2_);
+  const Request write = StartWrite();
+  world_.RunFor(990ms);
+  server0_.SetPaused(true);
+  world_.RunFor(100ms);
+  server0_.SetPaused(false);
+  FinishRequest(write);
+  EXPECT_THAT(ListEjections(), testing::ElementsAre(testing::StartsWith("server2")));
 }
 
 TEST_F(FourReplicaTest, FullLayoutWithThreeRetiringReplicasFreesASlot) {

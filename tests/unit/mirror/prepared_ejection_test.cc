@@ -15,14 +15,21 @@ class PreparedEjectionTest : public Scenario {
     return write;
   }
 
-  // Leaves the acknowledged write on server0 only, and no trace of the commit in etcd.
-  void CommitUnreportedEjection(const Request& write) {
+  // The same, with a write that never reaches server1 and a host that cannot report to etcd.
+  Request PrepareEjectionInAPartition() {
+    Write();
+    world_.SetBlocked(host0_, server1_, true);
     world_.SetBlocked(host0_, world_.controller(), true);
-    FinishRequest(write);
+    Request write = StartWrite();
+    world_.RunFor(kHealthyLatency - 20ms);
+    EXPECT_EQ(GetStatus().mirror_counters().prepared_ejection_count(), 1);
+    return write;
+  }
+
+  void CrashHostAndEndPartition() {
     host0_.Crash();
-    server1_.LosePower();
-    server1_.Start();
-    world_.RunFor(10s);
+    world_.network().ResetConnections("host0", "server1");
+    world_.SetBlocked(host0_, server1_, false);
     world_.SetBlocked(host0_, world_.controller(), false);
   }
 
@@ -78,9 +85,10 @@ TEST_F(PreparedEjectionTest, CommitWaitsUntilTheSurvivorHasReceivedTheFinalRecor
 }
 
 TEST_F(PreparedEjectionTest, StateFileFromBeforeTheCommitDoesNotRestoreTheSuspect) {
-  const Request write = PrepareEjection();
+  const Request write = PrepareEjectionInAPartition();
   SimulatedHost::StateFiles state_files = host0_.state_files();
-  CommitUnreportedEjection(write);
+  FinishRequest(write);
+  CrashHostAndEndPartition();
   host0_.state_files() = std::move(state_files);
   host0_.Start();
   Read();
@@ -89,9 +97,10 @@ TEST_F(PreparedEjectionTest, StateFileFromBeforeTheCommitDoesNotRestoreTheSuspec
 }
 
 TEST_F(PreparedEjectionTest, SurvivorThatLostTheFinalRecordDoesNotRestoreTheSuspect) {
-  const Request write = PrepareEjection();
+  const Request write = PrepareEjectionInAPartition();
   server0_.SetFault(FreezeFault{});
-  CommitUnreportedEjection(write);
+  FinishRequest(write);
+  CrashHostAndEndPartition();
   host0_.LosePower();
   server0_.LosePower();
   server0_.Start();
