@@ -4,6 +4,7 @@
 import argparse
 import bisect
 import csv
+import os
 import statistics
 import threading
 import time
@@ -81,6 +82,11 @@ def find_busiest_second(samples: list[Sample], get_bytes: Callable[[Sample], flo
     return max(get_bytes(last) - get_bytes(first) for first, last in zip(first_samples, samples))
 
 
+def read_steal_clock() -> tuple[float, float]:
+    """Returns the monotonic time, and the CPU seconds that the hypervisor has withheld from this machine."""
+    return time.monotonic(), int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def count_written_bytes(history_file: Path, start_time: float, end_time: float) -> int:
     """Returns the size of the distinct blocks with a write outstanding between the two monotonic times."""
     blocks: dict[str, set[int]] = {}
@@ -117,6 +123,14 @@ def add_guest_latency(summary: Summary, report: LoadReport) -> None:
                        100 * p99_ms["resync"] / p99_ms["healthy"], 125)
 
 
+def add_stolen_cores(summary: Summary, readings: list[tuple[float, float]]) -> None:
+    """One stolen core raises the p99 more than the resync does, so unequal phases distort their ratio."""
+    resync_cores, healthy_cores = ((end[1] - start[1]) / (end[0] - start[0])
+                                   for start, end in zip(readings, readings[1:]))
+    summary.add_figure("CPU cores lost to the hypervisor in the resync", resync_cores,
+                       f"{healthy_cores:.1f} when healthy")
+
+
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     history_file = arguments.output_directory / "history.csv"
@@ -136,6 +150,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
         with sample_servers(cluster) as samples:
             log_progress("waiting for the resync")
             load.start_phase("resync")
+            steal_readings = [read_steal_clock()]
             thaw_time, thaw_unix_time = time.monotonic(), time.time()
             # Replaces the freeze. `fault clear` would also remove the disk delay.
             cluster.run("fault", "freeze", SHARED_SERVER, "--duration", "1ms")
@@ -143,7 +158,9 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
             wait_until(lambda: len(list_rejoin_times(cluster)) == len(scenario.volumes),
                        "all replicas rejoin", timeout=900, interval=1)
             load.start_phase("healthy")
+            steal_readings.append(read_steal_clock())
             time.sleep(arguments.steady_seconds)
+            steal_readings.append(read_steal_clock())
         load.drain_requests()
         cluster.wait_until_healthy()
         target = cluster.list_servers()[SHARED_SERVER]
@@ -162,6 +179,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     summary = Summary(title)
     summary.add_load_correctness(report)
     add_guest_latency(summary, report)
+    add_stolen_cores(summary, steal_readings)
     add_limit_requirements(summary, samples, bandwidth)
     summary.add_figure("distinct blocks written in the freeze, MiB", written_bytes / MIB,
                        f"{shortest_seconds:.1f} s at the limit")

@@ -101,7 +101,11 @@ void Attachment::Reconcile() {
   if (std::string summary = SummarizeStatus(status); summary != reported_summary_) {
     spdlog::info("volume={} {}", GetName(), summary);
     reported_summary_ = std::move(summary);
-    environment_.handler.HandleStatusChange();
+    // All hosts of a returning server start their resyncs at once, so that waits for the periodic heartbeat.
+    const bool is_resync_start =
+        std::exchange(reported_state_, status.state()) == pb::AttachmentStatus::DEGRADED &&
+        status.state() == pb::AttachmentStatus::RESYNCING;
+    if (!is_resync_start) environment_.handler.HandleStatusChange();
   }
   const bool is_steady = status.state() == pb::AttachmentStatus::HEALTHY || !mirror_;
   ScheduleReconcile(mirror_phase_ == MirrorPhase::kDraining ? kDrainCheckInterval

@@ -75,6 +75,7 @@ class Attachment {
 
   std::optional<MonotonicTime> removal_start_time_;
   std::string reported_summary_;
+  pb::AttachmentStatus::State reported_state_ = pb::AttachmentStatus::STANDBY;
   Timer reconcile_timer_;
 };
 

@@ -9,11 +9,15 @@ namespace {
 // overtake it.
 constexpr int kMaxOutstandingCopies = 64;
 constexpr uint64_t kMaxOutstandingBytes = kMiB;
+// The window is refilled once a quarter of it is free, so that small copies share messages and wake-ups.
+constexpr int kRefillCopyCount = kMaxOutstandingCopies * 3 / 4;
+constexpr uint64_t kRefillByteCount = kMaxOutstandingBytes * 3 / 4;
 constexpr Duration kFailedPassDelay = 250ms;
 
 }  // namespace
 
 void BlockCopier::StartCopies() {
+  if (outstanding_count_ > kRefillCopyCount || outstanding_bytes_ > kRefillByteCount) return;
   const ReplicaSet::List sources = context_.replicas.Select(context_.replicas.GetMask(&Replica::IsReadable));
   if (sources.empty() || target_.role != ReplicaRole::kTarget || !target_.link.IsOpen()) return;
   while (outstanding_count_ < kMaxOutstandingCopies && outstanding_bytes_ < kMaxOutstandingBytes) {

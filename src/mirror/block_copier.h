@@ -12,7 +12,7 @@ class BlockCopier {
   BlockCopier(MirrorContext& context, WritePath& write_path, Replica& target)
       : context_(context), write_path_(write_path), target_(target) {}
 
-  // Fills the copy window. Each finished copy refills it.
+  // Fills the copy window, unless it is nearly full. Finished copies refill it.
   void StartCopies();
   bool IsIdle() const { return outstanding_count_ == 0; }
 

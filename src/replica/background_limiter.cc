@@ -7,8 +7,10 @@ namespace {
 
 // A disk holds at most this share of a second's budget, which is all that it takes from others if it freezes.
 constexpr double kMaxOutstandingShare = 0.1;
-constexpr Duration kMinRetryDelay = 1ms;  // Batches small operations.
-constexpr Duration kStartDelay = 1s;      // The previous process may have used the current second's budget.
+// Batches small operations, since a wake-up costs more CPU time than a small copy.
+constexpr Duration kMinRetryDelay = 4ms;
+static_assert(kMinRetryDelay < kPacingCredit, "a retry must not lose budget");
+constexpr Duration kStartDelay = 1s;  // The previous process may have used the current second's budget.
 constexpr Duration kServerBudgetPollInterval = 20ms;
 
 // Reserved with each operation for the headers and padding that the store may add, and refunded if unused.

@@ -58,4 +58,11 @@ void DiskGroup::ReleaseBackground(uint64_t reserved_bytes, uint64_t actual_bytes
   budget_.Release(reserved_bytes, actual_bytes, GetBackgroundLimit(GetServerBandwidth()), current_time);
 }
 
+MonotonicTime DiskGroup::ReserveAdmission(MonotonicTime current_time) {
+  const std::lock_guard lock(budget_mutex_);
+  const MonotonicTime admission_time = std::max(next_admission_time_, current_time);
+  next_admission_time_ = admission_time + kAdmissionInterval;
+  return admission_time;
+}
+
 }  // namespace sidewinder

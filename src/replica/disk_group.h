@@ -13,6 +13,10 @@ namespace sidewinder {
 // The state that the disks of one server process share. Thread-safe, and no call waits for a disk.
 class DiskGroup {
  public:
+  // Between two admissions on one server. A resync ends with several RPCs and etcd writes, and without this
+  // interval the small ones end by the hundreds per second. See journal/resync-latency.md.
+  static constexpr Duration kAdmissionInterval = 12ms;
+
   // Written only by the thread of its disk.
   struct Member {
     std::atomic<DiskId> disk_id{0};  // 0 until mounted.
@@ -40,6 +44,9 @@ class DiskGroup {
   std::optional<MonotonicTime> ReserveBackground(uint64_t byte_count, MonotonicTime current_time);
   void ReleaseBackground(uint64_t reserved_bytes, uint64_t actual_bytes, MonotonicTime current_time);
 
+  // Returns the time at which the calling disk may admit one resync. Times follow call order.
+  MonotonicTime ReserveAdmission(MonotonicTime current_time);
+
  private:
   const ReplicaConfig config_;
   std::vector<Member> members_;
@@ -47,6 +54,7 @@ class DiskGroup {
   std::mutex registration_mutex_;
   std::mutex budget_mutex_;
   WindowBudget budget_;
+  MonotonicTime next_admission_time_;
 };
 
 }  // namespace sidewinder

@@ -17,7 +17,7 @@ struct MountedDisk {
         prober(loop, disk, *store, group.config().probe_interval),
         replica_table(loop, *store),
         scheduler(loop, group, bandwidth),
-        admission(loop, group.config()) {}
+        admission(loop, group) {}
 
   const std::unique_ptr<Store> store;
   DiskProber prober;

@@ -43,6 +43,16 @@ bool ResyncAdmission::CanAdmit(const Entry& entry) const {
   return active_count < config_.max_resyncs_per_disk || may_overtake;
 }
 
+bool ResyncAdmission::TryAcquireAdmission() {
+  if (!reserved_time_) reserved_time_ = group_.ReserveAdmission(loop_.GetTime());
+  if (*reserved_time_ > loop_.GetTime()) {
+    admission_timer_.Start(*reserved_time_ - loop_.GetTime(), [this] { AdmitCandidates(); });
+    return false;
+  }
+  reserved_time_.reset();
+  return true;
+}
+
 void ResyncAdmission::ScheduleAdmission() {
   admission_timer_.Start(Duration::zero(), [this] { AdmitCandidates(); });
 }
@@ -53,7 +63,7 @@ void ResyncAdmission::AdmitCandidates() {
     for (auto entry = waiting_.begin(); entry != waiting_.end(); ++entry) {
       if (CanAdmit(*entry) && (best == waiting_.end() || GetRank(*entry) < GetRank(*best))) best = entry;
     }
-    if (best == waiting_.end()) break;
+    if (best == waiting_.end() || !TryAcquireAdmission()) break;
     admitted_.splice(admitted_.end(), waiting_, best);
     best->start_time = loop_.GetTime();
     best->candidate.admit_handler();

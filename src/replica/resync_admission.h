@@ -1,9 +1,10 @@
 #pragma once
 
 #include <list>
+#include <optional>
 
 #include "base/event_loop.h"
-#include "replica/replica_config.h"
+#include "replica/disk_group.h"
 
 namespace sidewinder {
 
@@ -21,8 +22,8 @@ class ResyncAdmission {
     absl::AnyInvocable<bool()> poll_activity;
   };
 
-  ResyncAdmission(EventLoop& loop, const ReplicaConfig& config)
-      : loop_(loop), config_(config), admission_timer_(loop), activity_timer_(loop) {}
+  ResyncAdmission(EventLoop& loop, DiskGroup& group)
+      : loop_(loop), group_(group), config_(group.config()), admission_timer_(loop), activity_timer_(loop) {}
 
   // Requires that the replica is neither waiting nor admitted.
   void AddCandidate(Candidate candidate);
@@ -42,14 +43,18 @@ class ResyncAdmission {
   // Lower values go first.
   double GetRank(const Entry& entry) const;
   bool CanAdmit(const Entry& entry) const;
+  // Returns true if the server allows one admission now, and otherwise schedules a retry.
+  bool TryAcquireAdmission();
   void ScheduleAdmission();
   void AdmitCandidates();
   void PollActivity();
 
   EventLoop& loop_;
+  DiskGroup& group_;
   const ReplicaConfig& config_;
   std::list<Entry> waiting_;  // In arrival order.
   std::list<Entry> admitted_;
+  std::optional<MonotonicTime> reserved_time_;  // A disk holds one reservation, so disks take turns.
   Timer admission_timer_;
   Timer activity_timer_;
 };

@@ -35,7 +35,10 @@ void SimulatedAttachment::CloseGuestSockets() {
   if (state_file_.join_times().empty()) world_.guest(volume_id_).AbandonRequests(*this);
 }
 
-void SimulatedAttachment::HandleStatusChange() { host_.RequestHeartbeat(); }
+void SimulatedAttachment::HandleStatusChange() {
+  ++status_change_count_;
+  host_.RequestHeartbeat();
+}
 
 void SimulatedAttachment::HandleRemoved() { host_.EraseAttachment(volume_id_); }
 

@@ -52,6 +52,20 @@ TEST_F(ResyncTest, KeepsItsProgressAcrossAHostRestart) {
   ExpectEqualReplicas();
 }
 
+TEST_F(ResyncTest, RequestsAHeartbeatAtItsEndButNotAtItsStart) {
+  EjectServer1();
+  Write({0, 4 * kMiB});
+  world_.RunFor(1s);
+  const SimulatedAttachment& attachment = *world_.FindOwner(kVolumeId);
+  const int initial_count = attachment.status_change_count();
+  server1_.ClearFaults();
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetCopiedBytes() >= 2 * kMiB; }));
+  EXPECT_EQ(attachment.status_change_count(), initial_count);
+  WaitUntilSettled();
+  world_.RunFor(10ms);
+  EXPECT_EQ(attachment.status_change_count(), initial_count + 1);
+}
+
 TEST_F(ResyncTest, RejoinWaitsForEtcd) {
   EjectServer1();
   world_.controller().Crash();

@@ -25,7 +25,7 @@ class AdmissionScenario {
 
   void EndAdmittedStream() {
     clients.erase(admitted_ids.back());
-    server.scheduler.RunFor(10ms);
+    server.scheduler.RunFor(DiskGroup::kAdmissionInterval);
   }
 
   TestServer server;
@@ -72,6 +72,46 @@ TEST(ResyncAdmissionTest, InactiveHostBlocksNoOther) {
   EXPECT_THAT(scenario.admitted_ids, ElementsAre(1));
   scenario.server.scheduler.RunFor(1s);
   EXPECT_THAT(scenario.admitted_ids, ElementsAre(1, 2));
+}
+
+TEST(ResyncAdmissionTest, DisksOfOneServerTakeTurnsAtTheAdmissionInterval) {
+  constexpr uint32_t kDiskCount = 4;
+  TestServer server({.disk_count = kDiskCount});
+  std::vector<std::unique_ptr<TestClient>> clients;
+  for (uint32_t index = 0; index < 3 * kDiskCount; ++index)
+    clients.push_back(server.OpenNewReplica(index + 1, index % kDiskCount));
+
+  std::vector<MonotonicTime> admission_times;
+  std::vector<uint32_t> disk_indexes;
+  for (uint32_t index = 0; index < clients.size(); ++index) {
+    clients[index]->SendRequest(MakeAcquireRequest(kBlockSize), [&, index](const Frame&) {
+      admission_times.push_back(server.scheduler.GetTime());
+      disk_indexes.push_back(index % kDiskCount);
+      clients[index]->SendRequest({{.type = FrameType::kReleaseResync}});
+    });
+  }
+  server.scheduler.RunFor(1s);
+
+  ASSERT_EQ(admission_times.size(), clients.size());
+  for (size_t index = 1; index < admission_times.size(); ++index) {
+    EXPECT_NEAR(ToSeconds(admission_times[index] - admission_times[index - 1]),
+                ToSeconds(DiskGroup::kAdmissionInterval), ToSeconds(2ms));
+  }
+  // The first disk may reserve its second turn before the others have received a request.
+  EXPECT_THAT(std::span(disk_indexes).first(kDiskCount + 1), testing::IsSupersetOf({0u, 1u, 2u, 3u}));
+}
+
+TEST(ResyncAdmissionTest, WithdrawnRequestsDoNotDelayLaterAdmissions) {
+  TestServer server;
+  const auto client = server.OpenNewReplica(1);
+  for (int index = 0; index < 100; ++index) {
+    client->SendRequest(MakeAcquireRequest(kGiB));
+    server.scheduler.RunFor(1ms);
+    client->RunRequest({{.type = FrameType::kReleaseResync}});
+  }
+  const auto acquire = client->SendRequest(MakeAcquireRequest(kGiB));
+  server.scheduler.RunFor(2 * DiskGroup::kAdmissionInterval);
+  EXPECT_TRUE(acquire->has_value());
 }
 
 TEST(ResyncAdmissionTest, ReleaseAnswersAWaitingAcquireFirst) {
