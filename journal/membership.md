@@ -59,5 +59,6 @@ it. In 2,000 restarts with the burst continuing through the open, no prepared ej
 not answering the open in time. An open is a drain and a store, which can take two of the burst's 900 ms delays.
 
 **Wrong guesses.** The first version timed the receipt from the start of the proposal. A tentative proposal can last for seconds, so of
-two survivors the one that answered later was ejected at once. The first test of a lost final record also passed with the mount
+two survivors the one that answered later was ejected at once. It also restored every suspect, so an attach waited for ever for one
+that a restore of etcd had dropped from the layout (seed 1040640). The first test of a lost final record also passed with the mount
 check removed, since the stale replica's server had restarted too, and its lower write sequence exposed it.

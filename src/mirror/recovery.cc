@@ -39,13 +39,15 @@ bool IsMountedSincePreviousOwner(const Replica& replica) {
 
 // A tentative record counts as withdrawn, since the fence keeps its final record out. But a disk that was
 // mounted again may have lost the final record, so the ejection may have been committed.
-pb::MembershipRecord GetEffectiveRecord(const Replica& replica) {
+pb::MembershipRecord GetEffectiveRecord(const Replica& replica, const ReplicaSet& replicas) {
   pb::MembershipRecord record = replica.open_reply.record();
   if (record.suspect_replica_ids().empty() || !NamesCurrentMount(record.marks(), replica)) return record;
   CountRareBranch("mirror.tentative_record_discarded");
-  record.mutable_in_sync_replica_ids()->MergeFrom(record.suspect_replica_ids());
-  record.set_ejection_count(record.ejection_count() - record.suspect_replica_ids_size());
-  record.clear_suspect_replica_ids();
+  for (const ReplicaId replica_id : record.suspect_replica_ids()) {
+    if (replicas.Find(replica_id) == nullptr) continue;  // A restore of etcd removed it from the layout.
+    record.add_in_sync_replica_ids(replica_id);
+    record.set_ejection_count(record.ejection_count() - 1);
+  }
   return record;
 }
 
@@ -150,7 +152,8 @@ pb::MembershipRecord Recovery::GetHighestRecord() const {
     if (GetVersion(record) > GetVersion(highest)) highest = record;
   };
   if (etcd_record_) observe_record(*etcd_record_);
-  for (const Replica* replica : context_.replicas.Select()) observe_record(GetEffectiveRecord(*replica));
+  for (const Replica* replica : context_.replicas.Select())
+    observe_record(GetEffectiveRecord(*replica, context_.replicas));
   return highest;
 }
 

@@ -26,7 +26,7 @@ PLANTED_BUGS = {
         "committed_record_->ejection_count(); if (!context_.is_serving) StoreState();",
     ),
     "commit_before_final_record": Substitution(
-        "mirror/membership.cc", "proposal_->sent_mask = proposal_->received_mask = 0;", ""
+        "mirror/membership.cc", "= proposal_->received_mask = 0;", "= 0;"
     ),
     "tentative_record_outlives_mount": Substitution(
         "mirror/recovery.cc", "|| !NamesCurrentMount(record.marks(), replica)", ""

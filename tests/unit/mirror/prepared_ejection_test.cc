@@ -1,3 +1,4 @@
+#include "control/layout_changes.h"
 #include "tests/unit/mirror/scenario.h"
 
 namespace sidewinder {
@@ -5,17 +6,20 @@ namespace {
 
 class PreparedEjectionTest : public Scenario {
  protected:
-  // Ends shortly before the commit of server1's ejection.
-  Request PrepareEjection() {
+  PreparedEjectionTest() : Scenario({.server_count = 3}) {}
+
+  // Ends shortly before the commit of the ejection of `server`.
+  Request PrepareEjection(SimulatedServer& server) {
     Write();
-    server1_.SetFault(FreezeFault{});
+    const uint64_t prepared_count = GetStatus().mirror_counters().prepared_ejection_count();
+    server.SetFault(FreezeFault{});
     Request write = StartWrite();
     world_.RunFor(MirrorConfig{}.stall_timeout - 20ms);
-    EXPECT_EQ(GetStatus().mirror_counters().prepared_ejection_count(), 1);
+    EXPECT_EQ(GetStatus().mirror_counters().prepared_ejection_count(), prepared_count + 1);
     return write;
   }
 
-  // The same, with a write that never reaches server1 and a host that cannot report to etcd.
+  // The same for server1, with a write that never reaches it and a host that cannot report to etcd.
   Request PrepareEjectionInAPartition() {
     Write();
     world_.SetBlocked(host0_, server1_, true);
@@ -43,18 +47,38 @@ class PreparedEjectionTest : public Scenario {
 };
 
 TEST_F(PreparedEjectionTest, RestartKeepsTheSuspect) {
-  PrepareEjection();
+  PrepareEjection(server1_);
   RestartHost();
   server1_.ClearFaults();
   ExpectNoEjection();
 }
 
 TEST_F(PreparedEjectionTest, TakeoverKeepsTheSuspect) {
-  PrepareEjection();
+  PrepareEjection(server1_);
   host0_.LosePower();
   server1_.ClearFaults();
   AttachToHost1(AttachKind::kTakeover);
   ExpectNoEjection();
+}
+
+TEST_F(PreparedEjectionTest, AttachDoesNotWaitForASuspectThatARestoreOfEtcdOmits) {
+  world_.RunFor(2s);
+  const EtcdContent snapshot = world_.controller().etcd();
+  const ReplicaId moved_replica_id = world_.GetVolumeRecord(kVolumeId).layout().replicas(1).replica_id();
+  world_.controller().MoveReplica(kVolumeId, moved_replica_id);
+  world_.RunFor(10s);
+  SimulatedServer& server2 = world_.servers()[2];
+  PrepareEjection(server2);
+  host0_.LosePower();
+  world_.ReplaceDisk(server2, 0, {});
+  server2.Start();
+  world_.controller().RestoreEtcd(snapshot);
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
+  world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+    EXPECT_TRUE(MarkReplicaLost(volume, moved_replica_id, unix_milliseconds));
+  });
+  AttachToHost1(AttachKind::kTakeover);
+  Read();
 }
 
 TEST_F(PreparedEjectionTest, RestartsDuringABurstEjectNothing) {
@@ -71,13 +95,13 @@ TEST_F(PreparedEjectionTest, RestartsDuringABurstEjectNothing) {
 }
 
 TEST_F(PreparedEjectionTest, CommitDoesNotWaitForTheSurvivorsDisk) {
-  const Request write = PrepareEjection();
+  const Request write = PrepareEjection(server1_);
   server0_.SetFault(kConstantDelay);
   EXPECT_LT(FinishRequest(write), MirrorConfig{}.stall_timeout + 2ms);
 }
 
 TEST_F(PreparedEjectionTest, CommitWaitsUntilTheSurvivorHasReceivedTheFinalRecord) {
-  const Request write = PrepareEjection();
+  const Request write = PrepareEjection(server1_);
   server0_.SetPaused(true);
   EXPECT_TRUE(KeepsWaiting(write, 300ms));
   server0_.SetPaused(false);
