@@ -75,27 +75,29 @@ copy. The branch `world.repaired_replica_flagged` counts it, and such a volume i
 
 ## Planted bugs
 
-Each line gives the seed that failed first in a parallel run from seed 1.
+Each line gives the seed that failed first in a parallel run from seed 1, at cf59394.
 
 | Bug | Seed | Violation |
 | --- | --- | --- |
-| `no_fence` | 145 | wrong read |
-| `open_without_drain` | 2495 | wrong read |
-| `no_survivor_record` | 577 | wrong read |
-| `no_state_file_commit` | 52 | wrong read |
-| `rejoin_without_etcd` | 211 | not healed |
-| `etcd_witness_ignored` | 667 | wrong read |
-| `takeover_fences_one_replica` | 769 | wrong read |
-| `grant_always_clean` | 1312 | wrong read |
+| `no_fence` | 58 | wrong read |
+| `open_without_drain` | 4088 | wrong read |
+| `no_survivor_record` | 18 | wrong read |
+| `no_state_file_commit` | 84 | I/O error |
+| `commit_before_final_record` | 185 | wrong read |
+| `tentative_record_outlives_mount` | 3472 | wrong read |
+| `rejoin_without_etcd` | 273 | not healed |
+| `etcd_witness_ignored` | 2831 | wrong read |
+| `takeover_fences_one_replica` | 2464 | wrong read |
+| `grant_always_clean` | 781 | wrong read |
 | `rollback_undetected` | 13 | wrong read |
-| `no_reconciliation` | 157 | wrong read |
-| `intent_cleared_too_early` | 4683 | wrong read |
-| `blocked_write_not_dirty` | 33 | wrong read |
-| `resync_overwrites_newer_data` | 2 | wrong read |
-| `read_returns_unacknowledged_write` | 4 | wrong read |
-| `journal_not_durable` | 6 | mount failure |
-| `no_request_deadline` | 25 | wait over 2 s |
-| `plain_deadline` | 619 | false ejection |
+| `no_reconciliation` | 40 | wrong read |
+| `intent_cleared_too_early` | 1179 | scrub mismatch |
+| `blocked_write_not_dirty` | 12 | wrong read |
+| `resync_overwrites_newer_data` | 72 | wrong read |
+| `read_returns_unacknowledged_write` | 39 | wrong read |
+| `journal_not_durable` | 3 | mount failure |
+| `no_request_deadline` | 397 | wait over 2 s |
+| `plain_deadline` | 513 | false ejection |
 | `host_pause_is_evidence` | none | `EjectionTest.PauseOfTheHostIsNoEvidence` |
 | `background_limit_too_high` | 28 | background limit |
 
@@ -119,6 +121,8 @@ Seeds 1 to 200,000 ran three times. A change of the code changes what a seed doe
 | With those fixes | 81380 | A write failed on A and was stored on B, which was then cut off before it stored A's ejection. Reads waited for that write. | Fixed: B is ejected, and the write fails. |
 | 217571e | 64425 | With four replicas, a verdict named only the first of two possible survivors, and that one hung. | Fixed: it names both (`FourReplicaTest`). A first guess, that new proposals restarted the wait, changed nothing and was reverted. |
 | 217571e | 69907 | Repeated drains left four replicas in sync, three of them retiring, and no slot for the next. | Fixed: the host retires one (`FourReplicaTest`). |
+| cf59394 (65,000 seeds from 1,000,001) | 1040640 | An attach waited for ever for the suspect of a tentative record, which a restore of etcd had dropped from the layout. | Fixed: only suspects in the layout are restored (`PreparedEjectionTest`). |
+| 3232098 (from 1,100,001) | 1100572 | A's ejection was prepared on B, and a power loss of every node dropped the withdrawal. B's disk was then wiped, so the attach waits. | Open, no wrong answer. The wait is as designed. From the trace, the check expects healing because `GetHighestStoredRecord` counts a withdrawal that was only in a server's memory. |
 
 After a restart, the open, the membership record and the first write each waited up to 1 s for such a replica. With a disk delay
 of median 600 ms and p99 5 s, the first write took over 2 s in 82 of 1,000 scripted restarts, and at most 2,885 ms. Constant
