@@ -124,7 +124,7 @@ def add_guest_latency(summary: Summary, report: LoadReport) -> None:
 
 
 def add_stolen_cores(summary: Summary, readings: list[tuple[float, float]]) -> None:
-    """One stolen core raises the p99 more than the resync does, so unequal phases distort their ratio."""
+    """Stolen CPU time raises the p99, so a difference between the phases distorts their ratio."""
     resync_cores, healthy_cores = ((end[1] - start[1]) / (end[0] - start[0])
                                    for start, end in zip(readings, readings[1:]))
     summary.add_figure("CPU cores lost to the hypervisor in the resync", resync_cores,

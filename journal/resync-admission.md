@@ -40,8 +40,7 @@ Three rules were added by reasoning and have unit tests, but no measurement of t
 Fewer bytes are copied than were written, because a guest write during resync reaches the target and cleans its blocks,
 and zeroed ranges carry no data.
 
-**The goal of a guest p99 within 1.25 times is not shown.** In the first run the benchmark polled `volume list`, which
+**These runs missed the goal of a guest p99 within 1.25 times.** In the first run the benchmark polled `volume list`, which
 queries all 400 hosts, during the resync only; it now polls the event log. The second run gave 2.4 times. Thirteen of the
-smaller runs gave 0.8 to 20 times. All nodes shared the same saturated cores, so resync's CPU time probably delayed
-guests in a way that separate machines would not, but no profile confirms this. `scale-benchmarks.md` has
-the runs on an idle machine.
+smaller runs gave 0.8 to 20 times. All nodes shared the same saturated cores. `resync-latency.md` has the cause,
+and the interval between a server's admissions that followed from it. The tables here are from before that change.
