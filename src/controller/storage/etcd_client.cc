@@ -11,6 +11,7 @@ namespace {
 
 constexpr int kScanPageSize = 10'000;
 constexpr Duration kWatchLifetime = 24h;
+constexpr Duration kMaxBatchDelay = 10ms;
 
 // As a key it precedes all others; as the end of a range it means no end.
 std::string MakeZeroKey() { return std::string(1, '\0'); }
@@ -19,7 +20,8 @@ std::string MakeZeroKey() { return std::string(1, '\0'); }
 
 EtcdClient::EtcdClient(const RpcTransport& transport, const std::vector<std::string>& endpoints)
     : members_(std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd)),
-      watch_members_(std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd)) {}
+      watch_members_(std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd)),
+      batcher_(std::bind_front(&EtcdClient::RunTransaction, this), kMaxBatchDelay) {}
 
 EtcdClient::~EtcdClient() = default;
 

@@ -7,6 +7,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/time.h"
+#include "controller/storage/transaction_batcher.h"
 #include "proto/etcd.pb.h"
 
 namespace grpc {
@@ -30,6 +31,10 @@ class EtcdClient {
 
   absl::StatusOr<int64_t> ReadRevision(Duration timeout = kDefaultTimeout);
   absl::StatusOr<etcd::TxnResponse> RunTransaction(const etcd::TxnRequest& request);
+  // May share an etcd request with concurrent calls. TransactionBatcher states the requirements.
+  absl::StatusOr<etcd::TxnResponse> RunCompareAndSwap(const etcd::TxnRequest& request) {
+    return batcher_.RunTransaction(request);
+  }
   // Visits every key at one revision, and returns that revision.
   absl::StatusOr<int64_t> ScanKeys(const std::function<void(const etcd::KeyValue&)>& visit_entry);
 
@@ -59,6 +64,7 @@ class EtcdClient {
 
   const std::unique_ptr<FailoverClient> members_;
   const std::unique_ptr<FailoverClient> watch_members_;
+  TransactionBatcher batcher_;
   std::atomic<uint64_t> error_count_ = 0;
   std::mutex mutex_;  // Guards changes to the members below.
   std::atomic<uint64_t> regression_count_ = 0;

@@ -43,7 +43,7 @@ absl::StatusOr<Transaction> CommitMutation(EtcdClient& client, const std::string
     const absl::Status status = mutate(transaction);
     etcd::TxnRequest request = MakeConditionalRequest(key, expected_entry.mod_revision());
     if (status.ok()) AddChanges(key, expected_entry.value(), transaction, request);
-    SW_ASSIGN_OR_RETURN(const etcd::TxnResponse response, client.RunTransaction(request));
+    SW_ASSIGN_OR_RETURN(const etcd::TxnResponse response, client.RunCompareAndSwap(request));
     if (response.succeeded()) {
       SW_RETURN_IF_ERROR(status);
       transaction.revision = response.header().revision();
