@@ -8,7 +8,6 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
 from harness import SIDEWINDER_EXECUTABLE, Load, LoadReport
 from harness.deployment import list_node_directories, place_nodes, start_node, write_deployment
@@ -31,19 +30,20 @@ def start_nodes(options: argparse.Namespace) -> None:
 
 
 def attach_volumes(options: argparse.Namespace) -> None:
-    def run_json(*arguments: str) -> Any:
-        return json.loads(subprocess.check_output([SIDEWINDER_EXECUTABLE, *arguments, "--json",
-                                                   "--config", options.directory / "admin/admin.toml"]))
-
-    def create_and_attach(index: int) -> tuple[str, str]:
-        host = hosts[index % len(hosts)]
-        name = f"{host}-vol{index // len(hosts)}"
-        run_json("volume", "create", name, "--size", f"{50 * (1 + index % 10)}G")
-        return name, run_json("volume", "attach", name, "--host", host)["nbd_uri"]
+    def provision_host(host_index: int) -> dict[str, str]:
+        host = hosts[host_index]
+        arguments = [f"{host}-vol{index}={50 * (1 + (index * len(hosts) + host_index) % 10)}G"
+                     for index in range(options.volumes_per_host)]
+        output = subprocess.check_output(
+            [SIDEWINDER_EXECUTABLE, "volume", "provision", *arguments, "--host", host, "--json",
+             "--config", options.directory / "admin/admin.toml"])
+        return {volume["name"]: volume["nbd_uri"] for volume in json.loads(output)}
 
     hosts = [path.name for path in list_node_directories(options.directory, options.machine, "host")]
     with ThreadPoolExecutor(max_workers=2) as executor:
-        volumes = dict(executor.map(create_and_attach, range(len(hosts) * options.volumes_per_host)))
+        uris_by_host = list(executor.map(provision_host, range(len(hosts))))
+    # The load generator's rates fall in this order, so it alternates between the hosts.
+    volumes = dict(item for items in zip(*(uris.items() for uris in uris_by_host)) for item in items)
     (options.output_directory / "volumes.json").write_text(json.dumps(volumes))
 
 

@@ -12,6 +12,7 @@ Three stateless controllers serve 4,000 hosts, 300 servers and 60,000 volumes. A
 | Lost calls | A heartbeat carries the host's whole state. The controller compares it with its cache and repeats the call. | Assignments in the reply: a second path into the host, which races with the first. |
 | Reads | One watch feeds a parsed copy of etcd. One linearizable read of the revision makes it current. | Scans, of about 60,000 records each. |
 | Writes | Compare-and-swap against the cached revision, which takes one round trip. | A read first. |
+| Concurrent writes | Nested in one etcd transaction; see the last section. | A timer per batch, which delays a lone request. |
 
 ## Measurements
 
@@ -53,3 +54,43 @@ crashes of three controllers in 20 stops, and none with the filter disabled.
 **One fake host of 4,000 never reconnected** in run 2: gRPC reported that it had no certificates. The likely cause is a race when
 a provider's last channel closes while another opens, which a real node's server rules out. Fake nodes now take a new provider
 when they reconnect. The failure was not reproduced.
+
+## Creating and attaching volumes
+
+All 60,000 had taken 297 s. The same code took 154 s on the machine used below, so compare only within this section.
+
+**Wrong guesses:** placement scans, compare-and-swap conflicts, the cache's lock. None showed in a profile. A volume takes about
+five etcd writes and two reads, and each was its own gRPC call, consensus round and three watch messages. etcd used more CPU
+than the controllers (19 ms against 17 ms per volume). In the controllers, a third of the time went to futex calls, mostly
+thread wake-ups, and the project's own code had 7%.
+
+12,000 volumes on 600 hosts, one run each unless two are shown:
+
+| | Time | etcd CPU per volume | Controller CPU per volume |
+| --- | --- | --- | --- |
+| Before | 15.4 s | 9.8 ms | 10.0 ms |
+| Wake only the requests whose revision the cache has reached | 14.4 s | 10.1 ms | 9.1 ms |
+| **Nest concurrent transactions in one request** | 11.2 s | 3.1 ms | 8.1 ms |
+| Both | 11.2 s, 10.3 s | 3.2 ms, 3.0 ms | 7.8 ms, 7.7 ms |
+
+Selective wake-ups were dropped: batching removes most of the notifications. A batch is sent when none is in flight, or after
+10 ms, so an idle controller adds no delay and a hung etcd member holds up no other request. A lone request is sent unnested,
+because etcd puts a nested read through consensus.
+
+At full size the time fell from 154 s to 66 s, etcd's CPU to 4.2 ms per volume and the controllers' to 9.5 ms (one run each). That
+overstates the gain. The old run dropped from 650 to 300 volumes a second for 100 s with half the cores idle. A build ran at idle
+priority meanwhile, and we did not isolate the cause. What remains is flat: gRPC's cost per call, for about ten calls per volume.
+
+**The command line.** A call costs a controller 7.5 ms, of which about a third is in OpenSSL. gRPC 1.51 gives no access to its
+TLS contexts, and a third of the client's own 41 ms is dynamic linking. `volume provision` therefore shares one process and one
+connection between volumes. It is a new command, so that the JSON of `create` and `attach` does not depend on the argument count.
+
+| Commands; concurrent | Volumes per second | Controller CPU per volume |
+| --- | --- | --- |
+| `create` and `attach`; 24, 250 | 135, 166 | 25 ms, 20 ms |
+| `provision` of 15; 24, 200 | 749, 1,340 | 6.5 ms, 5.9 ms |
+
+The clients shared the machine, so they limit the first row. A command that has no connection after 150 ms also connects to the
+next controller, which could triple the handshakes under overload. 250 concurrent commands did not show that.
+
+**`volume list --json`** converts volumes on eight threads in the client: 2.0–2.4 s became 1.7–1.8 s.

@@ -27,4 +27,6 @@ rate. At 400,000 it had 101 for waits over 1 s, against 47 of all kinds before, 
 Frozen disks and a killed server still cost 0.5 s, since polls or refused connections confirm them.
 
 **Attaching.** Through 120,000 command-line calls, each with its own TLS handshake, 57,528 volumes were attached when the script's 330 s
-limit ended it. The rest followed in a second call. We took no profile of that phase.
+limit ended it. The rest followed in a second call. We took no profile of that phase. A later one on one machine
+(`control-plane-scale.md`) led to batched etcd transactions and to one `volume provision` per host, 4,000 commands in all. The
+full fleet has not run with them.

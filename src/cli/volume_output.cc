@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "cli/guest_arguments.h"
 #include "cli/output.h"
+#include "controller/work_queue.h"
 
 namespace sidewinder {
 namespace {
@@ -21,6 +22,22 @@ Json ConvertVolumeToJson(const Volume& volume, const Endpoint& endpoint) {
   document["host"] = endpoint.host().empty() ? Json() : Json(endpoint.host());
   document["nbd_uri"] = endpoint.nbd_uri().empty() ? Json() : Json(endpoint.nbd_uri());
   return document;
+}
+
+// One volume at a time: a JSON tree of a whole fleet would take hundreds of megabytes. The conversion takes
+// most of a list's time in the client, so it runs on several threads.
+absl::Status PrintVolumesAsJson(const pb::admin::ListVolumesReply& reply) {
+  constexpr size_t kMaxThreadCount = 8;
+  std::vector<std::string> lines(reply.volumes_size());
+  RunInParallel(lines.size(), std::min<size_t>(kMaxThreadCount, std::thread::hardware_concurrency()),
+                [&](size_t index) {
+                  const Volume& volume = reply.volumes(index);
+                  lines[index] = SerializeJson(ConvertVolumeToJson(volume, volume.attachment()));
+                });
+  fmt::print("[");
+  for (const char* separator = "\n"; const std::string& line : lines)
+    fmt::print("{}{}", std::exchange(separator, ",\n"), line);
+  return PrintLine("]");
 }
 
 std::vector<std::string> ListReplicaFlags(const Replica& replica) {
@@ -104,15 +121,7 @@ absl::Status PrintVolume(const Arguments& arguments, const Volume& volume, const
 }
 
 absl::Status PrintVolumeList(const Arguments& arguments, const pb::admin::ListVolumesReply& reply) {
-  if (arguments.IsGiven("--json")) {
-    // One volume at a time: a JSON tree of a whole fleet would take hundreds of megabytes.
-    fmt::print("[");
-    for (const char* separator = "\n"; const Volume& volume : reply.volumes()) {
-      fmt::print("{}{}", std::exchange(separator, ",\n"),
-                 SerializeJson(ConvertVolumeToJson(volume, volume.attachment())));
-    }
-    return PrintLine("]");
-  }
+  if (arguments.IsGiven("--json")) return PrintVolumesAsJson(reply);
   std::vector<TableRow> rows = {{"NAME", "SIZE", "STATE", "HOST", "EJECTIONS", "TO RESYNC", "REPLICAS"}};
   for (const Volume& volume : reply.volumes()) {
     const uint64_t remaining_bytes = SumResyncRemainingBytes(volume);

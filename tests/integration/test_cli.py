@@ -93,6 +93,21 @@ def test_lists_mark_paused_nodes(start_cluster):
     assert "not refreshed" in cluster.run("volume", "list").stdout
 
 
+def test_provision_attaches_in_order_and_stops_at_the_first_failure(cluster):
+    volumes = cluster.run_json("volume", "provision", "b=1G", "a=2G", "--host", "host0")
+    assert [(volume["name"], volume["size_bytes"]) for volume in volumes] == [("b", 1 << 30), ("a", 2 << 30)]
+    for volume in volumes:
+        write_block(volume["nbd_uri"])
+
+    for arguments, expected_text in [
+            ("c=1G a=1G d=1G --host host0", "cannot create volume a, after provisioning 1 of 3"),
+            ("e=1G f=1G --host host9", "cannot attach the new volume e, after provisioning 0 of 2")]:
+        result = cluster.run("volume", "provision", *arguments.split(), check=False)
+        assert result.returncode == 1 and expected_text in result.stderr
+    hosts = {name: volume["host"] for name, volume in cluster.list_volumes().items()}
+    assert hosts == {"a": "host0", "b": "host0", "c": "host0", "e": None}
+
+
 def test_events_follow_across_controller_restart(cluster, exit_stack):
     process = exit_stack.enter_context(subprocess.Popen(
         ["timeout", "120", SIDEWINDER_EXECUTABLE, "events", "--follow", "--json", "--kind", "volume_created",
