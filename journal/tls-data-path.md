@@ -51,3 +51,14 @@ configuration preferred P-384 for the key exchange.
 
 Resumption was not built. It would let a peer skip the certificate check, and a ticket would use the first nonces of
 the traffic key before the record layer takes over.
+
+A host with 100 volumes then still took up to 1.3 s to serve. On a faster machine it took 0.47–0.61 s, of which the one
+connector thread worked for 0.32–0.47 s. A handshake costs 0.8–1.2 ms in the host and 1.4–1.6 ms in the server. Without sockets
+it costs 0.7 ms per side, of which 0.27 ms is elliptic-curve arithmetic and 0.14 ms certificate decoding.
+
+| Option | Result |
+| --- | --- |
+| An OpenSSL provider that hides the unused decoders | 0.56–0.66 ms per side instead of 0.67–0.78 ms. Rejected: more security-relevant code for 0.13 ms. |
+| Resumption | Not built. A restarted host or server has no sessions, and a host's replicas rarely share a server. |
+| Two; three connector threads, round-robin | 0.41–0.43 s; 0.34–0.38 s. Three cost a host with 15 volumes 3 MB, near its limit of 64 MB. |
+| **Three, where the next is used only beyond 64 waiting connections** | 0.33–0.45 s in nine restarts, and no more memory with 15 volumes. |

@@ -16,7 +16,7 @@ namespace {
 // The address comes first, so that the attempts that wait for one lookup are adjacent.
 using AttemptKey = std::pair<std::string, uint64_t>;
 
-// The connection attempts in progress, at most one per connection. Belongs to the connector's thread.
+// The connection attempts in progress, at most one per connection. Belongs to one worker's thread.
 class AttemptTable {
  public:
   AttemptTable(UringEventLoop& loop, std::unique_ptr<TlsContext> tls_context, Duration timeout)
@@ -85,84 +85,114 @@ class AttemptTable {
   std::map<AttemptKey, Attempt> attempts_;
 };
 
-// A connection whose socket is established on the connector's thread.
-class ClientConnection final : public SocketConnection {
+// A thread and its attempts.
+class ConnectorWorker {
  public:
-  ClientConnection(UringEventLoop& loop, LoopThread& connector_thread, AttemptTable& attempts,
-                   const DiskEndpoint& endpoint)
-      : SocketConnection(loop), connector_thread_(connector_thread), attempts_(attempts) {
-    static std::atomic<uint64_t> next_attempt_id;
-    attempt_key_.emplace(endpoint.address, next_attempt_id++);
-    auto handle_result = scope_.Bind(std::bind_front(&ClientConnection::HandleResult, this));
-    auto post_result = [inbox = loop.inbox(), handle_result](absl::StatusOr<EstablishedSocket> socket) {
-      inbox->Post([handle_result = handle_result, socket = std::move(socket)]() mutable {
-        handle_result(std::move(socket));
-      });
-    };
-    connector_thread_.Post([&attempts, key = *attempt_key_, endpoint, post_result] {
-      attempts.StartAttempt(key, endpoint, post_result);
-    });
-  }
-
-  ~ClientConnection() override {
-    if (attempt_key_)
-      connector_thread_.Post([&attempts = attempts_, key = *attempt_key_] { attempts.CancelAttempt(key); });
-  }
-
- private:
-  void HandleResult(absl::StatusOr<EstablishedSocket> socket) {
-    attempt_key_.reset();
-    socket.ok() ? Establish(*std::move(socket)) : Close(socket.status());
-  }
-
-  LoopThread& connector_thread_;
-  AttemptTable& attempts_;
-  std::optional<AttemptKey> attempt_key_;
-  CallbackScope scope_;
-};
-
-class TcpNetwork final : public Network {
- public:
-  TcpNetwork(UringEventLoop& loop, LoopThread& connector_thread, AttemptTable& attempts)
-      : loop_(loop), connector_thread_(connector_thread), attempts_(attempts) {}
-
-  std::unique_ptr<Connection> Connect(const DiskEndpoint& endpoint) override {
-    return std::make_unique<ClientConnection>(loop_, connector_thread_, attempts_, endpoint);
-  }
-
- private:
-  UringEventLoop& loop_;
-  LoopThread& connector_thread_;
-  AttemptTable& attempts_;
-};
-
-class ThreadedTcpConnector final : public TcpConnector {
- public:
-  ThreadedTcpConnector(std::unique_ptr<LoopThread> thread, std::unique_ptr<TlsContext> tls_context,
-                       Duration timeout)
+  ConnectorWorker(std::unique_ptr<LoopThread> thread, std::unique_ptr<TlsContext> tls_context,
+                  Duration timeout)
       : thread_(std::move(thread)),
         attempts_(std::in_place, thread_->loop(), std::move(tls_context), timeout) {}
 
-  ~ThreadedTcpConnector() override {
+  ~ConnectorWorker() {
     thread_->Call([this] { attempts_.reset(); });
   }
 
-  std::unique_ptr<Network> CreateNetwork(UringEventLoop& loop) override {
-    return std::make_unique<TcpNetwork>(loop, *thread_, *attempts_);
+  // Thread-safe. Runs `task(AttemptTable&)` on the worker's thread.
+  void PostTask(auto task) {
+    thread_->Post([this, task = std::move(task)] { task(*attempts_); });
   }
+
+  std::atomic<size_t> waiting_connection_count = 0;
 
  private:
   const std::unique_ptr<LoopThread> thread_;
   std::optional<AttemptTable> attempts_;
 };
 
+using ConnectorWorkers = std::vector<std::unique_ptr<ConnectorWorker>>;
+
+// A thread that has run handshakes keeps about 1.5 MB, so only a backlog goes beyond the first worker.
+ConnectorWorker& ChooseWorker(const ConnectorWorkers& workers) {
+  constexpr size_t kBacklogSize = 64;
+  return **std::ranges::min_element(
+      workers, {}, [](const auto& worker) { return worker->waiting_connection_count / kBacklogSize; });
+}
+
+// A connection whose socket is established on a worker's thread.
+class ClientConnection final : public SocketConnection {
+ public:
+  ClientConnection(UringEventLoop& loop, ConnectorWorker& worker, const DiskEndpoint& endpoint)
+      : SocketConnection(loop), worker_(worker) {
+    static std::atomic<uint64_t> next_attempt_id;
+    attempt_key_.emplace(endpoint.address, next_attempt_id++);
+    ++worker_.waiting_connection_count;
+    auto handle_result = scope_.Bind(std::bind_front(&ClientConnection::HandleResult, this));
+    auto post_result = [inbox = loop.inbox(), handle_result](absl::StatusOr<EstablishedSocket> socket) {
+      inbox->Post([handle_result = handle_result, socket = std::move(socket)]() mutable {
+        handle_result(std::move(socket));
+      });
+    };
+    worker_.PostTask([key = *attempt_key_, endpoint, post_result](AttemptTable& attempts) {
+      attempts.StartAttempt(key, endpoint, post_result);
+    });
+  }
+
+  ~ClientConnection() override {
+    if (!attempt_key_) return;
+    --worker_.waiting_connection_count;
+    worker_.PostTask([key = *attempt_key_](AttemptTable& attempts) { attempts.CancelAttempt(key); });
+  }
+
+ private:
+  void HandleResult(absl::StatusOr<EstablishedSocket> socket) {
+    attempt_key_.reset();
+    --worker_.waiting_connection_count;
+    socket.ok() ? Establish(*std::move(socket)) : Close(socket.status());
+  }
+
+  ConnectorWorker& worker_;
+  std::optional<AttemptKey> attempt_key_;
+  CallbackScope scope_;
+};
+
+class TcpNetwork final : public Network {
+ public:
+  TcpNetwork(UringEventLoop& loop, const ConnectorWorkers& workers) : loop_(loop), workers_(workers) {}
+
+  std::unique_ptr<Connection> Connect(const DiskEndpoint& endpoint) override {
+    return std::make_unique<ClientConnection>(loop_, ChooseWorker(workers_), endpoint);
+  }
+
+ private:
+  UringEventLoop& loop_;
+  const ConnectorWorkers& workers_;
+};
+
+class ThreadedTcpConnector final : public TcpConnector {
+ public:
+  explicit ThreadedTcpConnector(ConnectorWorkers workers) : workers_(std::move(workers)) {}
+
+  std::unique_ptr<Network> CreateNetwork(UringEventLoop& loop) override {
+    return std::make_unique<TcpNetwork>(loop, workers_);
+  }
+
+ private:
+  const ConnectorWorkers workers_;
+};
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<TcpConnector>> TcpConnector::Start(const TransportOptions& options) {
-  SW_ASSIGN_OR_RETURN(std::unique_ptr<TlsContext> tls_context, TlsContext::Create(options));
-  SW_ASSIGN_OR_RETURN(std::unique_ptr<LoopThread> thread, LoopThread::Start("connector"));
-  return std::make_unique<ThreadedTcpConnector>(std::move(thread), std::move(tls_context),
-                                                options.handshake_timeout);
+  // A restarted host opens four connections per volume at once, and a TLS handshake is bound by the CPU.
+  constexpr size_t kTlsConnectorCount = 3;
+  ConnectorWorkers workers;
+  while (workers.size() < (options.tls ? kTlsConnectorCount : 1)) {
+    SW_ASSIGN_OR_RETURN(std::unique_ptr<TlsContext> tls_context, TlsContext::Create(options));
+    SW_ASSIGN_OR_RETURN(std::unique_ptr<LoopThread> thread, LoopThread::Start("connector"));
+    workers.push_back(std::make_unique<ConnectorWorker>(std::move(thread), std::move(tls_context),
+                                                        options.handshake_timeout));
+  }
+  return std::make_unique<ThreadedTcpConnector>(std::move(workers));
 }
 
 }  // namespace sidewinder

@@ -9,7 +9,7 @@
 namespace sidewinder {
 
 // The client side of the data transport; one per process. Resolves names and runs handshakes concurrently on
-// its own thread. With TLS, the peer must have the role "server" and the name in DiskEndpoint::server.
+// its own threads. With TLS, the peer must have the role "server" and the name in DiskEndpoint::server.
 class TcpConnector {
  public:
   static absl::StatusOr<std::unique_ptr<TcpConnector>> Start(const TransportOptions& options);

@@ -151,6 +151,13 @@ TEST_P(ConnectionTest, SilentPeersDelayNoOtherHandshake) {
   EXPECT_TRUE(loop_.RunUntil([&] { return server.received == "request"; }));
 }
 
+TEST_P(ConnectionTest, EstablishesABacklogThatSpansTheConnectorThreads) {
+  constexpr int kConnectionCount = 200;
+  for (int count = 0; count < kConnectionCount; ++count) Connect().Send("request");
+  EXPECT_TRUE(loop_.RunUntil(
+      [&] { return std::ranges::count(servers_, "request", &RecordingPeer::received) == kConnectionCount; }));
+}
+
 TEST_P(ConnectionTest, ResolvesHostNames) {
   for (int count = 0; count < 2; ++count) {
     Connect(fmt::format("localhost:{}", listener_->GetPort()));
