@@ -49,6 +49,14 @@ void AddOptions(CLI::App& app, StoreBenchmarkConfig& config, const LayoutFactori
   AddDurationOption(app, "--duration", config.duration, "Length of the measurement");
 }
 
+std::map<ReplicaId, uint64_t> ParseReplicaSizes(const std::vector<std::string>& replicas) {
+  std::map<ReplicaId, uint64_t> sizes;
+  for (const std::string& text : replicas)
+    sizes[std::strtoull(text.c_str(), nullptr, 16)] =
+        GetValueOrThrow(ParseSize(text.substr(text.find('=') + 1)));
+  return sizes;
+}
+
 }  // namespace
 
 int RunStoreBenchmark(int argument_count, char** arguments, const LayoutFactories& layouts) try {
@@ -60,6 +68,11 @@ int RunStoreBenchmark(int argument_count, char** arguments, const LayoutFactorie
   app.add_subcommand("load", "Throughput, latency, write amplification and recovery time of a layout");
   app.add_subcommand("scale", "Mount time, memory and discard time with fully allocated volumes");
   app.add_subcommand("intent", "Size of the write intent after --duration at --rate, by granularity");
+  std::string disk_name;
+  std::vector<std::string> replicas;
+  CLI::App& allocate = *app.add_subcommand("allocate", "Prepares a disk for bench/server_restart.py");
+  allocate.add_option("--disk", disk_name, "A stopped server's disk file in --directory")->required();
+  allocate.add_option("--replica", replicas, "HEXADECIMAL_ID=BYTES of each replica on the disk");
   CLI11_PARSE(app, argument_count, arguments);
   if (config.load.request_size % kSectorSize != 0 || config.volume_size % kMiB != 0) {
     throw std::runtime_error(
@@ -70,6 +83,7 @@ int RunStoreBenchmark(int argument_count, char** arguments, const LayoutFactorie
   if (app.got_subcommand("load")) RunLoadBenchmark(config, layouts.at(config.layout));
   if (app.got_subcommand("scale")) RunScaleBenchmark(config);
   if (app.got_subcommand("intent")) RunIntentBenchmark(config);
+  if (allocate.parsed()) AllocateReplicasFully(config.directory / disk_name, ParseReplicaSizes(replicas));
   return 0;
 } catch (const std::runtime_error& error) {
   std::cerr << "error: " << error.what() << "\n";

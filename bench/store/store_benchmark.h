@@ -29,6 +29,11 @@ void RunLoadBenchmark(const StoreBenchmarkConfig& config, const LayoutFactory& c
 void RunScaleBenchmark(const StoreBenchmarkConfig& config);
 void RunIntentBenchmark(const StoreBenchmarkConfig& config);
 
+// Marks every extent of the empty replicas on a stopped server's disk as allocated and valid, by writing the
+// extent table directly. They still read as zeroes, provided that the file never held data.
+void AllocateReplicasFully(const std::filesystem::path& disk_path,
+                           const std::map<ReplicaId, uint64_t>& replica_sizes);
+
 // Parses the command line, and returns the exit status.
 int RunStoreBenchmark(int argument_count, char** arguments, const LayoutFactories& layouts);
 

@@ -12,6 +12,7 @@ import mass_freeze
 import partial_stall
 import resync_storm
 import server_outage
+import server_restart
 import startup
 import volume_operations
 from harness import BUILD_DIRECTORY
@@ -45,6 +46,10 @@ def test_server_outage(check_benchmark, outage):
                          ids=["plain", "control_plane_down", "survivor_burst"])
 def test_mass_freeze(check_benchmark, variant):
     check_benchmark(mass_freeze, f"{SMALL_SCENARIO} --freeze-seconds 4 --steady-seconds 1 {variant}")
+
+
+def test_fully_allocated_server_restarts(check_benchmark):
+    check_benchmark(server_restart, "--volumes 3 --hosts 2 --disks 2 --rate 300 --rounds 2")
 
 
 def test_resync_storm(check_benchmark):

@@ -1,0 +1,112 @@
+#!/usr/bin/python3
+"""A server whose replicas are fully allocated receives SIGKILL under load, and starts again.
+
+The disks are sparse files: the extent tables and the journals are real, and only the working set holds data.
+The other server dies at the same time and stays down, so the restarted one answers every read.
+"""
+
+import argparse
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Optional, Sequence
+
+from harness import BUILD_DIRECTORY, Cluster, Load
+from harness.benchmark import Summary, create_argument_parser, log_progress, start_benchmark_cluster
+from harness.cpu_usage import read_resident_bytes
+
+SERVER = "server0"
+PEER_SERVER = "server1"
+DISK_SIZE = "4880G"  # About the largest disk with extents of 1 MiB, so it has the largest extent table.
+LOAD_SECONDS = 3
+
+
+def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Namespace:
+    parser = create_argument_parser("server_restart", __doc__)
+    parser.add_argument("--volumes", type=int, default=400, help="volume count; sizes are 50 to 500 GiB")
+    parser.add_argument("--hosts", type=int, default=400, help="host count")
+    parser.add_argument("--disks", type=int, default=24, help="disk count of each server")
+    parser.add_argument("--rate", type=float, default=13_000, help="requests per second before the kill")
+    parser.add_argument("--rounds", type=int, default=3, help="restart count")
+    return parser.parse_args(command_line)
+
+
+def create_volumes(cluster: Cluster, volume_count: int) -> None:
+    """Largest first, which fills the disks evenly."""
+    for index in sorted(range(volume_count), key=lambda index: -(index % 10)):
+        cluster.create_volume(f"vol{index}", f"{50 * (1 + index % 10)}G")
+
+
+def allocate_replicas(cluster: Cluster, disk_count: int) -> int:
+    """Returns the bytes allocated on SERVER."""
+    volumes = cluster.list_volumes().values()
+
+    def allocate_disk(disk_index: int) -> None:
+        options = [f"--replica={replica['replica_id']}={volume['size_bytes']}"
+                   for volume in volumes for replica in volume["replicas"]
+                   if (replica["server"], replica["disk"]) == (SERVER, disk_index)]
+        subprocess.run([BUILD_DIRECTORY / "bin/sidewinder-store-benchmark", "allocate", *options,
+                        "--directory", data_directory, "--disk", f"disk{disk_index}.img"], check=True)
+
+    data_directory = Path(cluster.list_nodes()[SERVER]["data_directory"])
+    cluster.run("cluster", "stop", SERVER)
+    with ThreadPoolExecutor(max_workers=8) as executor:
+        list(executor.map(allocate_disk, range(disk_count)))
+    cluster.run("cluster", "start", SERVER)
+    cluster.wait_until_healthy()
+    return sum(volume["size_bytes"] for volume in volumes)
+
+
+def attach_volumes(cluster: Cluster, volume_count: int, host_count: int) -> dict[str, str]:
+    def attach(index: int) -> tuple[str, str]:
+        return f"vol{index}", cluster.attach_volume(f"vol{index}", f"host{index % host_count}")
+
+    with ThreadPoolExecutor(max_workers=8) as executor:
+        return dict(executor.map(attach, range(volume_count)))
+
+
+def measure_restart(cluster: Cluster, load: Load, rate: float) -> float:
+    """Returns the seconds from the start command until every range ever written has been read and checked."""
+    cluster.wait_until_healthy()
+    load.set_rate(rate)
+    time.sleep(LOAD_SECONDS)
+    cluster.run("cluster", "kill", PEER_SERVER, SERVER)
+    load.set_rate(0)
+    start_time = time.monotonic()
+    cluster.run("cluster", "start", SERVER)
+    load.read_back()
+    return time.monotonic() - start_time
+
+
+def run_benchmark(arguments: argparse.Namespace) -> Summary:
+    summary = Summary("Restart of a server with {disks} disks and {volumes} fully allocated replicas"
+                      .format(**vars(arguments)))
+    with start_benchmark_cluster(arguments, servers=2, hosts=arguments.hosts, disk_size=DISK_SIZE,
+                                 disks_per_server=arguments.disks) as cluster:
+        create_volumes(cluster, arguments.volumes)
+        volume_bytes = allocate_replicas(cluster, arguments.disks)
+        volumes = attach_volumes(cluster, arguments.volumes, arguments.hosts)
+        with Load(volumes, rate=0, seed=arguments.seed, working_set="1M", prefill=True,
+                  zero_fraction=0) as load:
+            for index in range(1, arguments.rounds + 1):
+                log_progress(f"restart {index}")
+                seconds = measure_restart(cluster, load, arguments.rate)
+                resident_bytes = read_resident_bytes(cluster.list_nodes()[SERVER]["pid"])
+                summary.add_target(f"restart {index}: until all replicas are read, s", seconds, 10)
+                summary.add_figure(f"restart {index}: server memory, MiB per TB",
+                                   resident_bytes / 2**20 / (volume_bytes / 1e12),
+                                   f"{resident_bytes / 2**20:,.0f} MiB in all")
+                cluster.run("cluster", "start", PEER_SERVER)
+            report = load.stop()
+        allocated_bytes = cluster.list_servers()[SERVER]["allocated_bytes"]
+    summary.add_figure("allocated, TB", allocated_bytes / 1e12)
+    summary.add_requirement("bytes of the replicas not allocated", volume_bytes - allocated_bytes)
+    summary.add_figure("read back per restart, MiB",
+                       report.document["read_back_bytes"] / 2**20 / arguments.rounds)
+    summary.add_load_correctness(report)
+    return summary
+
+
+if __name__ == "__main__":
+    run_benchmark(parse_arguments()).print_and_exit()

@@ -1,0 +1,21 @@
+# Measuring the restart of a full server
+
+**Problem.** A server with 400 full-size replicas must restart within 10 s. Only the mount of one disk had been timed, without
+the daemon, a journal or hosts. No test machine holds 118 TB.
+
+| Way to fill the disks | Result |
+| --- | --- |
+| One write per extent through the store, dropping the data, as `sidewinder-store-benchmark scale` does | Not tried: 113 million writes, and their write intent would make the hosts reconcile every volume. |
+| **Write the extent tables directly, in random order** | With 400 hosts, all preparation takes 43 s. The sparse files read as zeroes, so the read checker works unchanged. |
+
+The peer server is killed too and stays down. Otherwise it would answer the reads, and the time would be that of a resync.
+Disks of 4,880 GiB are the worst case: a slightly larger one gets 2 MiB extents and half the table.
+
+| Disks; hosts | Until every replica is read and checked | Memory |
+| --- | --- | --- |
+| 2 on tmpfs, with 34 replicas; 4 | 1.7 s, 1.7 s | 33–34 MiB per TB |
+| 24 on tmpfs; 400 | 4.9 s, 4.1 s, 3.8 s | 29 MiB per TB |
+| 24 on one ext4 disk; 40 | 3.4 s, 3.3 s, 3.3 s | 29 MiB per TB |
+
+The mount needed no change. It takes about one core-second per disk, and the disks mount in parallel, so a server with very few
+cores would miss the target. That was not run.
