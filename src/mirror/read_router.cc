@@ -11,6 +11,9 @@ constexpr Duration kMaxHedgeDelay = 400ms;
 // as slow.
 constexpr Duration kMinReadStallTime = 25ms;
 constexpr double kHedgeBudgetPerRead = 0.05;
+constexpr double kMaxHedgeBudget = 8;
+// Saved budget would let every nearly idle volume hedge all of its reads in a burst.
+constexpr Duration kHedgeBudgetLifetime = 10s;
 // One read in this many goes to the slower replica, to keep its latency estimate current.
 constexpr uint64_t kExplorationInterval = 64;
 
@@ -37,7 +40,10 @@ Replica* ReadRouter::SelectReplica(const FrameHeader& request, ReplicaMask exclu
 
 void ReadRouter::CountRead() {
   ++context_.counters.read_count;
-  hedge_budget_ = std::min(hedge_budget_ + kHedgeBudgetPerRead, kMaxHedgeBudget);
+  const MonotonicTime current_time = context_.clock.GetTime();
+  const Duration gap = current_time - std::exchange(last_read_time_, current_time);
+  const double retained_fraction = std::max(0.0, 1 - ToSeconds(gap) / ToSeconds(kHedgeBudgetLifetime));
+  hedge_budget_ = std::min(hedge_budget_ * retained_fraction + kHedgeBudgetPerRead, kMaxHedgeBudget);
 }
 
 Duration ReadRouter::GetHedgeDelay() const {

@@ -20,10 +20,9 @@ class ReadRouter {
   bool AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_mask, const Replica& target);
 
  private:
-  static constexpr double kMaxHedgeBudget = 8;
-
   MirrorContext& context_;
-  double hedge_budget_ = kMaxHedgeBudget;
+  double hedge_budget_ = 0;
+  MonotonicTime last_read_time_;
   uint64_t selection_count_ = 0;
 };
 

@@ -10,7 +10,10 @@ constexpr int kMaxLateReplySurplus = 8;
 constexpr int kSlowLateReplySurplus = 2;
 // Late replies that are further apart belong to separate slow periods.
 constexpr Duration kMaxLateReplyGap = 3s;
-constexpr double kReadLatencyWeight = 0.125;
+// A latency sample weighs more the older the estimate is, so a nearly idle volume adapts in one request.
+constexpr double kMinSampleWeight = 0.125;
+constexpr Duration kLatencyEstimateLifetime = 2s;
+constexpr Duration kReadSampleLifetime = 1s;
 // Each further loss of a TCP segment about triples its delay.
 constexpr int kSilenceLatencyFactor = 4;
 constexpr Duration kMaxSilenceTimeout = 1600ms;
@@ -40,6 +43,8 @@ void ReplicaHealth::RecordReadProgress(MonotonicTime progress_time) {
 
 void ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime current_time) {
   peak_reply_latency_.AddSample(latency, current_time);
+  if (current_time - last_read_reply_time_ > kReadSampleLifetime)
+    UpdateTypicalReadLatency(latency, current_time);
   if (latency <= kHealthyLatency) {
     late_reply_surplus_ = std::max(late_reply_surplus_ - 1, 0);
     return;
@@ -52,9 +57,17 @@ void ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime current_t
 
 void ReplicaHealth::RecordReadLatency(Duration latency, MonotonicTime current_time) {
   peak_read_latency_.AddSample(latency, current_time);
+  last_read_reply_time_ = current_time;
+  UpdateTypicalReadLatency(latency, current_time);
+}
+
+void ReplicaHealth::UpdateTypicalReadLatency(Duration latency, MonotonicTime current_time) {
+  const Duration age = current_time - std::exchange(last_latency_sample_time_, current_time);
+  const double weight =
+      std::clamp(ToSeconds(age) / ToSeconds(kLatencyEstimateLifetime), kMinSampleWeight, 1.0);
   const double ratio = ToSeconds(std::max<Duration>(latency, 1us)) / ToSeconds(typical_read_latency_);
   typical_read_latency_ =
-      std::chrono::duration_cast<Duration>(typical_read_latency_ * std::pow(ratio, kReadLatencyWeight));
+      std::chrono::duration_cast<Duration>(typical_read_latency_ * std::pow(ratio, weight));
 }
 
 MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start) const {

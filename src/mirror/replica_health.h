@@ -29,7 +29,8 @@ class ReplicaHealth {
   }
   // Returns since when most writes have exceeded kHealthyLatency, or MonotonicTime::max().
   MonotonicTime GetSlowPeriodStart() const;
-  // A moving geometric mean, which tracks the median of a heavy-tailed distribution.
+  // A moving geometric mean, which tracks the median of a heavy-tailed distribution. Writes stand in for
+  // reads on a replica that has had none recently.
   Duration GetTypicalReadLatency() const { return typical_read_latency_; }
 
   // Reads that a server answers from memory do not lower this.
@@ -44,6 +45,8 @@ class ReplicaHealth {
   MonotonicTime last_late_reply_time() const { return last_late_reply_time_; }
 
  private:
+  void UpdateTypicalReadLatency(Duration latency, MonotonicTime current_time);
+
   const Duration stall_timeout_;
   MonotonicTime last_write_progress_time_;
   MonotonicTime last_read_progress_time_;
@@ -52,6 +55,8 @@ class ReplicaHealth {
   MonotonicTime first_late_reply_time_;
   int late_reply_surplus_ = 0;  // Recent late replies minus timely ones.
   Duration typical_read_latency_ = 250us;
+  MonotonicTime last_latency_sample_time_;
+  MonotonicTime last_read_reply_time_;
   RecentPeak peak_read_latency_{2s};
   RecentPeak peak_reply_latency_{10s};
   // The latest run of observations without a gap.

@@ -81,6 +81,39 @@ TEST_F(DataPathTest, HedgingAddsFewReadsWhenBothReplicasAreSlow) {
   }
 }
 
+TEST_F(DataPathTest, NearlyIdleVolumeLearnsFromOneWriteThatReplicasAreSlow) {
+  for (SimulatedServer& server : world_.servers()) server.SetFault(SlowFault{40ms, 40ms});
+  Write({kMiB, kBlockSize});
+  for (int count = 0; count < 10; ++count) {
+    world_.RunFor(20s);
+    EXPECT_GE(Read(), 40ms);
+  }
+  EXPECT_EQ(GetStatus().mirror_counters().hedged_read_count(), 0);
+}
+
+TEST_F(DataPathTest, NearlyIdleVolumeReadsFromTheReplicaWithTheFasterWrites) {
+  for (SimulatedServer& server : world_.servers()) {
+    server.SetFault(kConstantDelay);
+    Write({kMiB, kBlockSize});
+    EXPECT_LT(Read(), 10ms);
+    server.ClearFaults();
+    world_.RunFor(20s);
+  }
+  EXPECT_EQ(GetStatus().mirror_counters().hedged_read_count(), 0);
+}
+
+TEST_F(DataPathTest, NearlyIdleVolumeHedgesAroundAFrozenReplica) {
+  for (SimulatedServer& server : world_.servers()) {
+    Write({kMiB, kBlockSize});
+    world_.RunFor(20s);
+    server.SetFault(FreezeFault{});
+    EXPECT_LT(Read(), 50ms);
+    server.ClearFaults();
+    world_.RunFor(20s);
+  }
+  EXPECT_GT(GetStatus().mirror_counters().hedged_read_count(), 0);
+}
+
 TEST_F(DataPathTest, FailedReadIsServedByTheOtherReplicaAndRepaired) {
   for (SimulatedServer& server : world_.servers()) {
     server.SetFault(FailFault{OperationFilter::kReads});
