@@ -22,7 +22,10 @@ Callback RequestTracker::TrackRequest(RequestCounters* counters, uint64_t byte_c
     --outstanding_count_;
     const absl::Status& status = GetStatus(result);
     if (!status.ok() && absl::IsAborted(status)) return aborted_callbacks_.push_back(std::move(callback));
-    if (counters != nullptr) counters->RecordRequest(byte_count, loop_.GetTime() - start_time, status.ok());
+    const Duration latency = loop_.GetTime() - start_time;
+    latency_.AddSample(latency);
+    loop_.RecordMedianLatency(latency_.GetMedian());
+    if (counters != nullptr) counters->RecordRequest(byte_count, latency, status.ok());
     callback(std::move(result));
   };
 }

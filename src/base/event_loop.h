@@ -31,6 +31,8 @@ class EventLoop {
 
   // A hint for how to wait: a request has arrived, and its volume or disk has `request_count` outstanding.
   virtual void RecordQueueDepth(size_t /*request_count*/) {}
+  // A hint for how to wait: a request has completed, and its volume or disk has this median latency.
+  virtual void RecordMedianLatency(Duration /*latency*/) {}
 };
 
 // A one-shot timer that is cancelled on destruction.

@@ -55,7 +55,10 @@ void RequestScheduler::FinishRequest(const StartedRequest& started) {
     --started_guest_request_count_;
     GuestClass& guest_class = GetGuestClass(started.credit_class);
     guest_class.window.FinishOperation(started.operation, loop_.GetTime());
-    limiter_.RecordGuestLatency(loop_.GetTime() - started.operation.start_time);
+    const Duration latency = loop_.GetTime() - started.operation.start_time;
+    limiter_.RecordGuestLatency(latency);
+    guest_latency_.AddSample(latency);
+    loop_.RecordMedianLatency(guest_latency_.GetMedian());
     if (const auto entry = streams_.find(started.stream_key); entry != streams_.end()) {
       entry->second.outstanding_costs[static_cast<size_t>(started.credit_class)] -= started.operation.cost;
       StartOrQueueGuestRequests(guest_class, entry->second);

@@ -33,11 +33,11 @@ class LoopThread {
   }
 
  private:
-  LoopThread(std::unique_ptr<UringEventLoop> loop, const std::string& name);
+  LoopThread(UringEventLoop& loop, std::jthread thread);
 
   UringEventLoop& loop_;  // Owned by the thread.
   const std::shared_ptr<TaskInbox> inbox_;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 }  // namespace sidewinder

@@ -74,6 +74,7 @@ void SocketConnection::Receive() {
       recv(socket_.descriptor.get(), scratch.input.data(), scratch.input.size(), MSG_DONTWAIT);
   if (size < 0 && errno == EAGAIN) return;
   if (size <= 0) return Close(size == 0 ? CreatePeerClosedError() : CreateSocketError("recv", errno));
+  loop_.RecordTransfer(size);
   const std::span<const uint8_t> bytes(scratch.input.data(), size);
   if (!socket_.tls) return receiver_->HandleBytes(bytes);
 
@@ -94,7 +95,9 @@ void SocketConnection::Flush() {
     return Close(std::move(status));
   is_flush_pending_ = GetUnsentByteCount() > 0;
   write_watcher_->SetEnabled(is_flush_pending_);
-  if (GetUnsentByteCount() < previous_byte_count) receiver_->HandleSendProgress();
+  if (GetUnsentByteCount() >= previous_byte_count) return;
+  loop_.RecordTransfer(previous_byte_count - GetUnsentByteCount());
+  receiver_->HandleSendProgress();
 }
 
 absl::Status SocketConnection::SendPlaintext() {

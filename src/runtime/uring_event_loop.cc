@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/check.h"
 #include "runtime/descriptor_watcher.h"
@@ -41,9 +42,11 @@ absl::StatusOr<std::unique_ptr<UringEventLoop>> UringEventLoop::Create(Duration 
   FileDescriptor wakeup_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!wakeup_event.IsOpen()) return absl::ErrnoToStatus(errno, "eventfd");
   auto ring = std::make_unique<io_uring>();
+  // With DEFER_TASKRUN, an event wakes the thread only while it waits on the ring, and not in WaitForBatch.
   io_uring_params parameters{.cq_entries = kCompletionQueueSize,
                              .flags = IORING_SETUP_CQSIZE | IORING_SETUP_SUBMIT_ALL |
-                                      IORING_SETUP_COOP_TASKRUN | IORING_SETUP_TASKRUN_FLAG};
+                                      IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN |
+                                      IORING_SETUP_TASKRUN_FLAG};
   if (const int result = io_uring_queue_init_params(kSubmissionQueueSize, ring.get(), &parameters);
       result < 0) {
     return absl::ErrnoToStatus(
@@ -91,9 +94,11 @@ void UringEventLoop::DrainOperations() {
 
 void UringEventLoop::Run() {
   while (!std::exchange(is_stopping_, false)) {
-    WaitForEvents();
+    const bool has_batch = WaitForBatch();
+    if (!has_batch) WaitForEvents();
     // Read before the completions: after a pause of the process, no timer may expire ahead of pending input.
-    current_time_ = ReadClock();
+    const MonotonicTime previous_time = std::exchange(current_time_, ReadClock());
+    batching_policy_.StartIteration(current_time_, has_batch ? 0s : current_time_ - previous_time);
     RunCompletions();
     RunPostedTasks();
     timers_->RunExpired(current_time_);
@@ -129,11 +134,22 @@ Duration UringEventLoop::GetWaitTimeout() const {
   return std::clamp(timers_->GetNextDeadline(), time, time + kMaxWaitTimeout) - time;
 }
 
+// Lets events accumulate until the iteration interval ends. Returns true if there is work by then.
+bool UringEventLoop::WaitForBatch() {
+  const Duration interval = batching_policy_.GetIterationInterval();
+  if (interval == 0s || !posted_tasks_.empty() || !flush_tasks_.empty()) return false;
+  CheckEnterResult(io_uring_submit(ring_.get()));
+  std::this_thread::sleep_for(current_time_ + interval - ReadClock());
+  SubmitAndWait(0s);
+  return io_uring_cq_ready(ring_.get()) > 0 || GetWaitTimeout() == 0s;
+}
+
 void UringEventLoop::WaitForEvents() {
   const Duration timeout = GetWaitTimeout();
   if (timeout == 0s) return SubmitAndWait(0s);
   const MonotonicTime start_time = ReadClock();
-  const Duration poll_duration = std::min(timeout, polling_policy_.GetPollDuration());
+  const Duration poll_duration =
+      batching_policy_.AreRequestsSlow() ? 0s : std::min(timeout, polling_policy_.GetPollDuration());
   if (poll_duration == 0s) {
     SubmitAndWait(timeout);
   } else if (!PollForCompletion(start_time + poll_duration)) {

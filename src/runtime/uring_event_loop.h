@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/event_loop.h"
+#include "runtime/batching_policy.h"
 #include "runtime/polling_policy.h"
 #include "runtime/task_inbox.h"
 
@@ -28,6 +29,7 @@ class UringEventLoop final : public EventLoop {
     virtual void HandleCompletion(int result) = 0;
   };
 
+  // Only the calling thread may use and destroy the loop.
   static absl::StatusOr<std::unique_ptr<UringEventLoop>> Create(
       Duration max_poll_duration = kDefaultMaxPollDuration);
   ~UringEventLoop() override;
@@ -45,6 +47,9 @@ class UringEventLoop final : public EventLoop {
   TimerId StartTimer(MonotonicTime deadline, Task task) override;
   void CancelTimer(TimerId timer_id) override;
   void RecordQueueDepth(size_t request_count) override { polling_policy_.RecordQueueDepth(request_count); }
+  void RecordMedianLatency(Duration latency) override { batching_policy_.RecordMedianLatency(latency); }
+  // A hint for how to wait: a socket has sent or received `byte_count` bytes.
+  void RecordTransfer(size_t byte_count) { batching_policy_.RecordTransfer(byte_count); }
 
   // Runs `task` after the posted tasks and timers of this iteration, so that it sees all of their output.
   void PostFlush(Task task) { flush_tasks_.push_back(std::move(task)); }
@@ -58,6 +63,7 @@ class UringEventLoop final : public EventLoop {
  private:
   UringEventLoop(std::unique_ptr<io_uring> ring, FileDescriptor wakeup_event, Duration max_poll_duration);
 
+  bool WaitForBatch();
   void WaitForEvents();
   bool PollForCompletion(MonotonicTime deadline);
   void SubmitAndWait(Duration timeout);
@@ -72,6 +78,7 @@ class UringEventLoop final : public EventLoop {
   std::vector<std::pair<Operation*, int>> completions_;
   int worker_limit_ = 1;
   PollingPolicy polling_policy_;
+  BatchingPolicy batching_policy_;
   MonotonicTime current_time_;
   std::mt19937_64 random_engine_;
   std::unique_ptr<TimerQueue> timers_;

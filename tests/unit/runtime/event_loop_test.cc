@@ -55,6 +55,36 @@ TEST(EventLoopTest, DrainsMoreInputThanTheRingsHoldBeforeATimer) {
   EXPECT_EQ(callback_count, kWatcherCount);
 }
 
+// The kernel defers the completions of descriptors that become ready later, and runs only some per call.
+TEST(EventLoopTest, DrainsInputThatArrivedBetweenIterationsBeforeATimer) {
+  constexpr int kWatcherCount = 2000;
+  TestLoop loop;
+  const FileDescriptor event(eventfd(0, 0));
+  int callback_count = 0;
+  std::deque<DescriptorWatcher> watchers;
+  for (int index = 0; index < kWatcherCount; ++index)
+    watchers.emplace_back(*loop, event.get(), Readiness::kReadable, [&] { ++callback_count; })
+        .SetEnabled(true);
+  loop.RunIteration();
+  ASSERT_EQ(eventfd_write(event.get(), 1), 0);
+  loop.RunIteration();
+  EXPECT_EQ(callback_count, kWatcherCount);
+}
+
+TEST(EventLoopTest, SpacesIterationsWhileRequestsAreSlow) {
+  TestLoop loop;
+  const FileDescriptor event(eventfd(1, 0));
+  MonotonicTime previous_time;
+  int spaced_count = 0;
+  DescriptorWatcher watcher(*loop, event.get(), Readiness::kReadable, [&] {
+    loop->RecordMedianLatency(30ms);
+    const Duration gap = loop->GetTime() - std::exchange(previous_time, loop->GetTime());
+    spaced_count = gap >= 5ms ? spaced_count + 1 : 0;
+  });
+  watcher.SetEnabled(true);
+  EXPECT_TRUE(loop.RunUntil([&] { return spaced_count >= 20; }));
+}
+
 TEST(EventLoopTest, TaskThatKeepsPostingDoesNotStarveTimers) {
   TestLoop loop;
   int run_count = 0;
