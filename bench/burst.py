@@ -11,7 +11,8 @@ from typing import Optional, Sequence
 from harness.benchmark import Summary, create_argument_parser, log_progress
 from harness.cpu_usage import CpuMeter
 from harness.reference_scenario import (REFERENCE_BURST_DELAYS, SHARED_SERVER, ReferenceScenario,
-                                        add_scenario_arguments, describe_scenario, start_reference_scenario)
+                                        add_scenario_arguments, describe_scenario, prepare_burst,
+                                        start_reference_scenario)
 from harness.timeline import save_timeline
 
 IDLE_RATE_PER_DISK = 2
@@ -50,8 +51,9 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     parser.add_argument("--burst-factor", type=float, default=10, help="multiplies --rate")
     parser.add_argument("--writes", type=int, default=2_500_000, help="writes in each busy variant")
     parser.add_argument("--idle-writes", type=int, default=750, help="writes in each idle variant")
-    # The fault layer supplies the latency. One physical disk could not serve the burst of all 120.
-    parser.set_defaults(data_directory=Path("/dev/shm"))
+    # The fault layer supplies the latency; one physical disk could not serve the burst of all 48. With one
+    # peer, both servers hold 400 replicas and take a whole server's burst.
+    parser.set_defaults(data_directory=Path("/dev/shm"), peer_servers=1)
     return parser.parse_args(command_line)
 
 
@@ -94,6 +96,7 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
 
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
     with start_reference_scenario(arguments) as scenario:
+        prepare_burst(scenario, arguments)
         results = {}
         for name in arguments.variants:
             # Each burst starts from latency estimates that reflect fast disks.

@@ -9,7 +9,8 @@ from harness import LoadReport
 from harness.benchmark import Summary, create_argument_parser, log_progress
 from harness.cpu_usage import CpuMeter
 from harness.reference_scenario import (REFERENCE_BURST_DELAYS, SHARED_SERVER, ReferenceScenario,
-                                        add_scenario_arguments, describe_scenario, start_reference_scenario)
+                                        add_scenario_arguments, describe_scenario, prepare_burst,
+                                        start_reference_scenario)
 from harness.timeline import save_timeline
 
 BURST_SECONDS_AFTER_FREEZE = 10
@@ -71,6 +72,8 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     with start_reference_scenario(arguments, idle_volumes=idle_count,
                                   read_only_volumes=read_only_count) as scenario:
         cluster, load = scenario.cluster, scenario.load
+        if arguments.survivor_burst:
+            prepare_burst(scenario, arguments)
         cpu_meter = CpuMeter(cluster, load)
         time.sleep(arguments.steady_seconds)
         cores_by_role = cpu_meter.measure_cores_by_role()

@@ -4,7 +4,6 @@
 import argparse
 import bisect
 import csv
-import os
 import statistics
 import threading
 import time
@@ -16,6 +15,7 @@ from typing import Callable, Iterator, Optional, Sequence
 
 from harness import Cluster, LoadReport, wait_until
 from harness.benchmark import Summary, create_argument_parser, log_progress
+from harness.cpu_usage import read_stolen_seconds
 from harness.metrics import scrape_metrics
 from harness.reference_scenario import (SHARED_SERVER, add_scenario_arguments, describe_scenario,
                                         start_reference_scenario)
@@ -83,8 +83,7 @@ def find_busiest_second(samples: list[Sample], get_bytes: Callable[[Sample], flo
 
 
 def read_steal_clock() -> tuple[float, float]:
-    """Returns the monotonic time, and the CPU seconds that the hypervisor has withheld from this machine."""
-    return time.monotonic(), int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+    return time.monotonic(), read_stolen_seconds()
 
 
 def count_written_bytes(history_file: Path, start_time: float, end_time: float) -> int:

@@ -19,8 +19,13 @@ def read_resident_bytes(pid: int) -> int:
     return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
 
 
+def read_stolen_seconds() -> float:
+    """Returns the CPU time that the hypervisor has withheld from this machine."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 class CpuMeter:
-    """Measures from its construction. Every node must keep running."""
+    """Measures from its construction. Every node must keep running. Stolen time counts as a role."""
 
     def __init__(self, cluster: Cluster, load: Load) -> None:
         self._nodes = list(cluster.list_nodes().values())
@@ -29,12 +34,14 @@ class CpuMeter:
         self._start_seconds = self._read_seconds_by_role()
 
     def _read_seconds_by_role(self) -> dict[str, float]:
-        seconds: dict[str, float] = defaultdict(float, generator=self._load.get_status()["cpu_seconds"])
+        seconds: dict[str, float] = defaultdict(float, generator=self._load.get_status()["cpu_seconds"],
+                                                stolen=read_stolen_seconds())
         for node in self._nodes:
             seconds[node["role"]] += read_cpu_seconds(node["pid"])
         return seconds
 
     def measure_cores_by_role(self) -> dict[str, float]:
+        seconds_by_role = self._read_seconds_by_role()
         elapsed_seconds = time.monotonic() - self._start_time
         return {role: (seconds - self._start_seconds[role]) / elapsed_seconds
-                for role, seconds in self._read_seconds_by_role().items()}
+                for role, seconds in seconds_by_role.items()}

@@ -1,16 +1,23 @@
 """The reference deployment of the scale benchmarks: one server's replicas, their peers and their hosts."""
 
 import argparse
-from contextlib import contextmanager
+import os
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
 from typing import Iterator
 
 from .benchmark import log_progress, start_benchmark_cluster
 from .cluster import Cluster
 from .load import Load
+from .polling import wait_until
 
 SHARED_SERVER = "server0"  # Holds one replica of every volume.
 REFERENCE_BURST_DELAYS = ("--median", "20ms", "--p99", "300ms", "--max", "900ms")
+HOST_NICE_VALUE = 8  # A sixth of the default weight. With less, the busiest host starves instead.
+JOURNAL_BYTES_PER_REQUEST_RATE = 64_000  # A request adds 8 KB to a journal, which holds up to 8 s of them.
 
 
 @dataclass(frozen=True)
@@ -34,6 +41,45 @@ def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
 
 def describe_scenario(arguments: argparse.Namespace) -> str:
     return f"{arguments.volumes} volumes on {arguments.hosts} hosts, {arguments.rate:,.0f} IOPS"
+
+
+def lower_host_weights(cluster: Cluster) -> None:
+    """Keeps hundreds of hosts from starving the servers and the load generator on their shared machine.
+
+    Linux shares CPU time equally between sessions ("The autogroup feature" in sched(7)), and each node has
+    its own. All disk threads of a server would thus weigh as much as one nearly idle host.
+    """
+    def set_nice_value(path: Path) -> bool:
+        with suppress(BlockingIOError):  # The kernel accepts ten changes a second from unprivileged users.
+            return path.write_text(str(HOST_NICE_VALUE)) > 0
+        return False
+
+    for node in cluster.list_nodes().values():
+        if node["role"] == "host":
+            for path in Path(f"/proc/{node['pid']}").glob("autogroup"):
+                wait_until(partial(set_nice_value, path), f"{path} is written")
+
+
+def preallocate_journals(scenario: ReferenceScenario, burst_rate: float) -> None:
+    """Allocates the part of each disk file that the journal uses at `burst_rate` requests a second.
+
+    A device needs no allocation. On tmpfs it would take several cores in the first seconds of the burst.
+    """
+    def allocate_file(path: Path, byte_count: int) -> None:
+        with path.open("r+b") as disk_file:
+            os.posix_fallocate(disk_file.fileno(), 0, byte_count)
+
+    with ThreadPoolExecutor(max_workers=4) as executor:
+        for servers in ([SHARED_SERVER], scenario.peer_servers):
+            paths = [path for server in servers
+                     for path in (scenario.cluster.directory / server).glob("data/disk*.img")]
+            byte_count = int(burst_rate * JOURNAL_BYTES_PER_REQUEST_RATE / len(paths))
+            list(executor.map(allocate_file, paths, [byte_count] * len(paths)))
+
+
+def prepare_burst(scenario: ReferenceScenario, arguments: argparse.Namespace) -> None:
+    preallocate_journals(scenario, arguments.rate * arguments.burst_factor)
+    lower_host_weights(scenario.cluster)
 
 
 @contextmanager

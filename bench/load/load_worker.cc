@@ -12,6 +12,9 @@ namespace sidewinder {
 namespace {
 
 constexpr uint64_t kWakeupTag = UINT64_MAX;
+// One wake-up per request would double the generator's CPU time in a burst. The delay counts as latency.
+constexpr Duration kMinBatchedLatency = 16ms;
+constexpr Duration kBatchInterval = 1ms;
 
 }  // namespace
 
@@ -80,6 +83,8 @@ void LoadWorker::RunEventLoop() {
       next_connect_time = now + context_.config.reconnect_interval;
     }
     GenerateArrivals(now);
+    if (context_.latency.GetMedian() > kMinBatchedLatency)
+      std::this_thread::sleep_until(now + kBatchInterval);
     HandleEventsUntil(std::min(next_arrival_time_, next_connect_time));
   }
 }

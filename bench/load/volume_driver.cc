@@ -225,6 +225,7 @@ void VolumeDriver::CompleteRead(const LoadRequest& request) {
 void VolumeDriver::RecordLatency(const LoadRequest& request,
                                  LatencyHistogram RequestLatencies::*request_class) {
   const Duration latency = MonotonicTime::clock::now() - request.due_time;
+  context_.latency.AddSample(latency);
   (context_.interval_latencies.*request_class).Record(latency);
   (context_.phase_latencies[request.phase_index].*request_class).Record(latency);
 }

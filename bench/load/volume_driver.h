@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/moving_median.h"
 #include "bench/load/history_writer.h"
 #include "bench/load/load_config.h"
 #include "bench/load/load_report.h"
@@ -21,6 +22,7 @@ struct WorkerContext {
   double rate = 0;  // Over all workers.
   LoadCounters counters;
   RequestLatencies interval_latencies;
+  MovingMedian latency;
   std::vector<RequestLatencies> phase_latencies{1};  // The last one is the current phase.
 };
 
