@@ -62,12 +62,15 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
     cluster, load, variant = scenario.cluster, scenario.load, VARIANTS[name]
     servers = [SHARED_SERVER] + ([] if variant.is_one_sided else scenario.peer_servers)
     generator = random.Random(arguments.seed)
+    rate = (IDLE_RATE_PER_DISK * arguments.disks_per_server if variant.is_idle
+            else arguments.rate * arguments.burst_factor)
+    if variant.is_idle:
+        load.set_rate(0)  # The reads during the scrape would outnumber those of the variant.
     initial_metrics = cluster.sum_metrics("host")
     cpu_meter = CpuMeter(cluster, load)
     load.start_phase(name)
     start_time = time.monotonic()
-    load.set_rate(IDLE_RATE_PER_DISK * arguments.disks_per_server if variant.is_idle
-                  else arguments.rate * arguments.burst_factor)
+    load.set_rate(rate)
     for server in servers:
         cluster.run("fault", "slow", server, *variant.delays)
     write_count = arguments.idle_writes if variant.is_idle else arguments.writes

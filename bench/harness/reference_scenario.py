@@ -16,7 +16,8 @@ from .polling import wait_until
 
 SHARED_SERVER = "server0"  # Holds one replica of every volume.
 REFERENCE_BURST_DELAYS = ("--median", "20ms", "--p99", "300ms", "--max", "900ms")
-HOST_NICE_VALUE = 8  # A sixth of the default weight. With less, the busiest host starves instead.
+BUSY_HOST_COUNT = 8  # The hosts of the busiest volumes, which keep their weight.
+HOST_NICE_VALUE = 10  # A ninth of the default weight.
 JOURNAL_BYTES_PER_REQUEST_RATE = 64_000  # A request adds 8 KB to a journal, which holds up to 8 s of them.
 
 
@@ -54,10 +55,10 @@ def lower_host_weights(cluster: Cluster) -> None:
             return path.write_text(str(HOST_NICE_VALUE)) > 0
         return False
 
-    for node in cluster.list_nodes().values():
-        if node["role"] == "host":
-            for path in Path(f"/proc/{node['pid']}").glob("autogroup"):
-                wait_until(partial(set_nice_value, path), f"{path} is written")
+    hosts = [node for node in cluster.list_nodes().values() if node["role"] == "host"]
+    for host in hosts[BUSY_HOST_COUNT:]:
+        for path in Path(f"/proc/{host['pid']}").glob("autogroup"):
+            wait_until(partial(set_nice_value, path), f"{path} is written")
 
 
 def preallocate_journals(scenario: ReferenceScenario, burst_rate: float) -> None:
