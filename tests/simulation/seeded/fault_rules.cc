@@ -71,7 +71,7 @@ bool HasIntactCopy(World& world, VolumeId volume_id) {
     return !std::ranges::all_of(record.in_sync_replica_ids(), std::bind_front(&World::IsDamaged, &world));
   };
   const pb::MembershipRecord& committed = world.GetCommittedRecord(volume_id);
-  const pb::MembershipRecord& prepared = world.GetHighestStoredRecord(volume_id);
+  const pb::MembershipRecord prepared = world.GetHighestStoredRecord(volume_id);
   // An attach cannot tell whether a prepared ejection was committed.
   const bool is_opening = world.GetVolumeRecord(volume_id).status().state() == pb::AttachmentStatus::OPENING;
   return has_intact_member(committed) &&

@@ -63,7 +63,11 @@ void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status&
   const std::string subject = MakeDiskSubject(name(), disk_index);
   spdlog::info("{} mount: {}", subject, status.ToString());
   world_.impairments().SetImpaired(subject, "unmounted", !status.ok());
-  if (status.ok()) return SendHeartbeat();
+  if (status.ok()) {
+    for (const pb::StoredReplica& replica : disks_[disk_index].service->ListReplicas())
+      world_.RecordStoredRecord(replica);
+    return SendHeartbeat();
+  }
   if (disks_[disk_index].last_fault_time == MonotonicTime{})
     return world_.ReportViolation(fmt::format("mount failure: {}: {}", subject, status.ToString()));
   // An operator restarts a server whose mount met an injected I/O error.

@@ -168,8 +168,18 @@ void World::RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record)
 }
 
 void World::RecordStoredRecord(const pb::StoredReplica& replica) {
-  pb::MembershipRecord& highest_record = stored_records_[replica.volume_id()];
-  if (GetVersion(replica.record()) > GetVersion(highest_record)) highest_record = replica.record();
+  spdlog::info("replica_id={:016x} holds {}", replica.replica_id(), DescribeMembership(replica.record()));
+  pb::MembershipRecord& record = stored_records_[replica.volume_id()][replica.replica_id()];
+  if (!IsDamaged(replica.replica_id()) || GetVersion(replica.record()) > GetVersion(record))
+    record = replica.record();
+}
+
+pb::MembershipRecord World::GetHighestStoredRecord(VolumeId volume_id) {
+  pb::MembershipRecord highest_record;
+  for (const auto& [replica_id, record] : stored_records_[volume_id]) {
+    if (GetVersion(record) > GetVersion(highest_record)) highest_record = record;
+  }
+  return highest_record;
 }
 
 void World::RecordMirrorEvent(const MirrorEvent& event) {

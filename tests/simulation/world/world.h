@@ -69,11 +69,11 @@ class World {
   // The true in-sync set.
   const pb::MembershipRecord& GetCommittedRecord(VolumeId volume_id) { return committed_records_[volume_id]; }
 
+  // Called when a server crashes and when it mounts a disk.
   void RecordStoredRecord(const pb::StoredReplica& replica);
-  // The highest record that a server held when it crashed. It may be an ejection that was never committed.
-  const pb::MembershipRecord& GetHighestStoredRecord(VolumeId volume_id) {
-    return stored_records_[volume_id];
-  }
+  // The highest record that a server held when it crashed, unless the next mount of the undamaged disk showed
+  // that it was not durable. It may be an ejection that was never committed.
+  pb::MembershipRecord GetHighestStoredRecord(VolumeId volume_id);
 
   void RecordMirrorEvent(const MirrorEvent& event);
   const std::vector<MirrorEvent>& mirror_events() const { return mirror_events_; }
@@ -95,7 +95,7 @@ class World {
   std::map<ReplicaId, MonotonicTime> damage_times_;
   std::set<ReplicaId> repaired_replica_ids_;
   std::map<VolumeId, pb::MembershipRecord> committed_records_;
-  std::map<VolumeId, pb::MembershipRecord> stored_records_;
+  std::map<VolumeId, std::map<ReplicaId, pb::MembershipRecord>> stored_records_;
   std::vector<MirrorEvent> mirror_events_;
   std::deque<Guest> guests_;
   SimulatedController controller_{*this, "controller"};
