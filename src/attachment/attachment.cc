@@ -31,6 +31,7 @@ absl::Status Attachment::ApplyAssignment(const pb::Assignment& update) {
     pb::Assignment merged = update;
     *merged.mutable_layout() = assignment().layout();
     environment_.state_file.StoreAssignment(merged);
+    if (mirror_) mirror_->RecheckGeneration();
   }
   ApplyLayout(update.layout());
   absl::Status status = UpdateSockets();

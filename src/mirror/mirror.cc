@@ -62,6 +62,10 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     if (context_.is_serving) membership_.RepeatReport();
   }
 
+  void RecheckGeneration() override {
+    if (recovery_) recovery_->RequestGenerationCheck();
+  }
+
   void CancelQueuedRequests() override { ReleaseQueuedRequests(MakeStoppedError()); }
 
   void Detach(StatusCallback callback) override {

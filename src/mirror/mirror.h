@@ -34,6 +34,10 @@ class Mirror : public BlockDevice {
   // Applies a new size or replica list. Ignored unless the revision is higher.
   virtual void UpdateLayout(const pb::VolumeLayout& layout) = 0;
 
+  // Call it when the assignment changes. A mirror that is opening asks etcd whether its generation is still
+  // the latest, and is fenced otherwise.
+  virtual void RecheckGeneration() = 0;
+
   // Fails the requests that wait for the mirror to serve. Call it when their guest is disconnected, so that
   // they cannot overwrite what another owner writes meanwhile. Their callbacks run inside this call.
   virtual void CancelQueuedRequests() = 0;

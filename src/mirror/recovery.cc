@@ -17,6 +17,8 @@ using MarkList = google::protobuf::RepeatedPtrField<pb::ReplicaMark>;
 constexpr uint64_t kSequenceGap = 1 << 24;
 // A restarted host performs the TLS handshakes of all its volumes at once, so early silence is weak evidence.
 constexpr Duration kIdleHandshakeTimeout = 3s;
+// A delayed request of a crashed daemon can take a later grant without a change of the assignment.
+constexpr Duration kGenerationCheckInterval = 30s;
 
 std::optional<WriteMark> FindMark(const MarkList& marks, ReplicaId replica_id) {
   for (const pb::ReplicaMark& entry : marks) {
@@ -68,7 +70,11 @@ bool IsStrictSuperset(const pb::MembershipRecord& superset, const pb::Membership
 }  // namespace
 
 Recovery::Recovery(MirrorContext& context, const StallDetector& detector, Membership& membership)
-    : context_(context), detector_(detector), membership_(membership), control_call_(context) {
+    : context_(context),
+      detector_(detector),
+      membership_(membership),
+      control_call_(context),
+      generation_check_time_(context.clock.GetTime() + kGenerationCheckInterval) {
   context_.fence.Clear();
   context_.fence.set_session_id(context_.environment.loop.GenerateRandom() | 1);
   if (const auto state = context_.environment.state_file.LoadState()) Restart(*state);
@@ -124,6 +130,23 @@ void Recovery::FetchEtcdRecord() {
   }
 }
 
+void Recovery::RequestGenerationCheck() {
+  generation_check_time_ = context_.clock.GetTime();
+  context_.clock.WakeNow();
+}
+
+void Recovery::CheckGeneration() {
+  if (!etcd_record_ || !context_.clock.CheckDeadline(generation_check_time_) || !control_call_.IsDue())
+    return;
+  context_.environment.control_plane.FetchRecord(
+      context_.fence.generation(),
+      control_call_.StartAttempt([this, check_time = generation_check_time_](const auto&) {
+        // A request that arrived during the call needs another one.
+        if (generation_check_time_ == check_time)
+          generation_check_time_ = context_.clock.GetTime() + kGenerationCheckInterval;
+      }));
+}
+
 ReplicaMask Recovery::FindLaggingReplicas() const {
   const ReplicaMask answered_mask = membership_.HasReduction()
                                         ? kept_mask_ & ~membership_.GetUnpreparedMask()
@@ -140,6 +163,7 @@ void Recovery::Advance(std::optional<MonotonicTime> arrival_time) {
     if (HasFence()) DecideInSyncSet();
   }
   if (kept_mask_ != 0 && !is_committed_ && PrepareInSyncSet(arrival_time)) CommitInSyncSet();
+  if (!is_committed_) CheckGeneration();
   lagging_mask_ = FindLaggingReplicas();
   last_advance_time_ = current_time;
   context_.is_serving = is_committed_ && !membership_.IsAwaitingEtcd();
@@ -341,7 +365,12 @@ bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
   wait_reason_ = "waiting for the replicas to store the membership record";
   if (membership_.HasReduction()) ReviseInSyncSet(arrival_time);
   membership_.PrepareReduction(kept_mask_);
-  if (membership_.GetUnpreparedMask() != 0) return false;
+  if (membership_.GetUnpreparedMask() != 0) {
+    for (const Replica* replica : context_.replicas.Select(membership_.GetUnpreparedMask())) {
+      if (!replica->IsUsable()) wait_reason_ += "; " + replica->DescribeUnavailability();
+    }
+    return false;
+  }
   const auto is_connecting = [](const Replica& replica) {
     return replica.IsInSync() && replica.link.IsConnecting();
   };

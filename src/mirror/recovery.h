@@ -22,6 +22,8 @@ class Recovery {
   // Sets context.is_serving when it is done. `arrival_time` is that of the oldest waiting guest request.
   void Advance(std::optional<MonotonicTime> arrival_time);
 
+  void RequestGenerationCheck();
+
   // True once context.fence is in the state file, so that replicas may be opened.
   bool HasFence() const { return context_.fence.generation() != 0; }
   // True if this is a restart that has not yet proposed a record, so that it can be replaced by an attach.
@@ -39,6 +41,8 @@ class Recovery {
   void Restart(const pb::MirrorState& state);
   void HandleGrant(const pb::Grant& grant);
   void FetchEtcdRecord();
+  // A later grant may never reach a replica, and etcd takes no status from an outdated generation.
+  void CheckGeneration();
 
   pb::MembershipRecord GetHighestRecord() const;
   void AdoptMissingMarks(const pb::MembershipRecord& record);
@@ -69,6 +73,7 @@ class Recovery {
   uint64_t previous_generation_ = 0;
   bool is_etcd_outdated_ = false;
   MonotonicTime open_time_;
+  MonotonicTime generation_check_time_;
   std::optional<pb::MembershipRecord> etcd_record_;
   std::optional<pb::MembershipRecord> witness_record_;  // The last committed record, if it is known.
   ReplicaMask kept_mask_ = 0;                           // Non-zero once decided.

@@ -37,7 +37,7 @@ class ControlPlane {
 
   // The attach transaction. A repeat with the same `session_id` returns the same grant.
   virtual void AcquireVolume(uint64_t session_id, ResultCallback<pb::Grant> callback) = 0;
-  // A linearizable read for an owner that restarts. PermissionDenied also if `generation` has detached.
+  // A linearizable read for an owner that is opening. PermissionDenied also if `generation` has detached.
   virtual void FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) = 0;
   // Succeeds if etcd now holds `record`. Fails with FailedPrecondition if it holds a higher version of the
   // same generation, or if `record` names a replica that is no longer in the layout.

@@ -1,3 +1,4 @@
+#include "control/grants.h"
 #include "tests/unit/mirror/scenario.h"
 
 namespace sidewinder {
@@ -33,6 +34,29 @@ class RecoveryTest : public Scenario {
     EjectServer1();
     server0_.Crash();
     server1_.ClearFaults();
+  }
+
+  // Leaves host1 with a grant, waiting for server1.
+  void StartWaitingAttach() {
+    server1_.Crash();
+    AttachToHost1(AttachKind::kTakeover);
+    ExpectWaitReasonInEtcd(1s);
+  }
+
+  // No replica learns of this generation, so none can fence its predecessor.
+  void GrantUnusedGeneration(const SimulatedHost& host) {
+    pb::AcquireVolumeRequest request;
+    request.mutable_caller()->set_host(host.name());
+    request.set_unix_microseconds(world_.scheduler().GetElapsedTime() / 1us);
+    world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+      EXPECT_TRUE(GrantVolume(volume, request, unix_milliseconds).ok());
+    });
+  }
+
+  // etcd takes a status only from the latest generation.
+  void ExpectWaitReasonInEtcd(Duration timeout) {
+    world_.RunFor(timeout);
+    EXPECT_THAT(world_.GetVolumeRecord(kVolumeId).status().wait_reason(), HasSubstr("server1"));
   }
 };
 
@@ -92,6 +116,50 @@ TEST_F(RecoveryTest, TakeoverFencesARunningHost) {
   host0_.SetPaused(false);
   ASSERT_FALSE(KeepsWaiting(read, 1s));
   EXPECT_FALSE(read->status->ok());
+}
+
+TEST_F(RecoveryTest, WaitingAttachDropsItsGenerationAfterTheHostLostAndRegainedTheVolume) {
+  StartWaitingAttach();
+  host0_.LosePower();
+  world_.SetBlocked(host1_, world_.controller(), true);
+  world_.SetBlocked(world_.controller(), host1_, true);
+  world_.AttachVolume(kVolumeId, host0_, AttachKind::kTakeover);
+  GrantUnusedGeneration(host0_);
+  world_.RunFor(5s);
+  world_.SetBlocked(host1_, world_.controller(), false);
+  world_.SetBlocked(world_.controller(), host1_, false);
+  world_.AttachVolume(kVolumeId, host1_, AttachKind::kTakeover);
+  ExpectWaitReasonInEtcd(1s);
+}
+
+TEST_F(RecoveryTest, WaitingAttachDropsAGenerationThatADelayedRequestSuperseded) {
+  StartWaitingAttach();
+  GrantUnusedGeneration(host1_);
+  ExpectWaitReasonInEtcd(31s);
+}
+
+TEST_F(RecoveryTest, WaitingAttachKeepsItsGenerationWhenAStandbyIsAdded) {
+  StartWaitingAttach();
+  const uint64_t generation = GetStatus().generation();
+  const Request read = StartRead();
+  world_.AttachVolume(kVolumeId, host0_, AttachKind::kStandby);
+  EXPECT_TRUE(KeepsWaiting(read, 60s));
+  server1_.Start();
+  FinishRequest(read);
+  EXPECT_EQ(GetStatus().generation(), generation);
+}
+
+TEST_F(RecoveryTest, AttachNamesAReplicaThatVanishesBeforeItStoresTheRecord) {
+  EjectServer1();
+  world_.RunFor(1s);
+  host0_.LosePower();
+  server0_.SetFault(kConstantDelay);
+  AttachToHost1(AttachKind::kTakeover);
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().wait_reason().ends_with("membership record"); }));
+  world_.ReplaceDisk(server0_, 0, {});
+  server0_.Start();
+  EXPECT_TRUE(KeepsWaiting(StartRead()));
+  EXPECT_THAT(GetStatus().wait_reason(), HasSubstr("server0 no longer has the replica"));
 }
 
 TEST_F(RecoveryTest, PeerExposesARollbackWhoseMarksWereLostWithTheHost) {
