@@ -20,8 +20,8 @@ struct Bounds {
   int attach_count = 2;
   int restart_count = 0;
   int change_count = 3;
-  // Adds tentative records, one server restart, and a host restart from the state file before the last
-  // commit.
+  // Adds tentative records, hosts of an old version that ignore their suspects, one server restart, and a
+  // host restart from the state file before the last commit.
   bool has_tentative_records = false;
 };
 
@@ -200,15 +200,18 @@ class Search {
     const Mask replica = 1 << index;
     const Record fence{current.generation, current.incarnation};
     // A removed replica stays on its server for an arbitrary time.
-    AddStep(Contains(state.layout | state.deleted, replica) && state.fences[index] <= fence,
-            [&](State& next, Host& host) {
-              next.fences[index] = fence;
-              next.hosts[1 - host_index_].streams &= ~replica;
-              host.streams |= replica;
-              next.durable_records[index] = next.records[index];
-              if (host.phase == Phase::kOpening)
-                host.proposal = std::max(host.proposal, RestoreSuspects(next.records[index]));
-            });
+    const bool can_open = Contains(state.layout | state.deleted, replica) && state.fences[index] <= fence;
+    for (const bool is_old_version : {false, true}) {
+      Record record = state.records[index];
+      AddStep(can_open && (!is_old_version || record.suspects != 0), [&](State& next, Host& host) {
+        next.fences[index] = fence;
+        next.hosts[1 - host_index_].streams &= ~replica;
+        host.streams |= replica;
+        next.durable_records[index] = record;
+        if (is_old_version) record.suspects = 0;
+        if (host.phase == Phase::kOpening) host.proposal = std::max(host.proposal, RestoreSuspects(record));
+      });
+    }
     const bool awaits_etcd = current.phase == Phase::kRejoining && state.etcd_record != current.proposal &&
                              current.stored == 0 && bug_ != PlantedBug::kRejoinSkipsEtcd;
     AddStep(current.phase != Phase::kOpening && !awaits_etcd &&
@@ -253,13 +256,14 @@ class Search {
                 host.etcd_set = 0;
                 host.has_old_file = false;
               });
-      AddStep(current.phase >= Phase::kServing && state.change_count < bounds_.change_count &&
-                  kept != current.required && Contains(current.readable, kept),
-              [&](State& next, Host& host) {
-                ++next.change_count;
-                Propose(host, Phase::kReducing, kept,
-                        bounds_.has_tentative_records ? host.readable & ~kept : 0);
-              });
+      const bool can_reduce = current.phase >= Phase::kServing && state.change_count < bounds_.change_count &&
+                              kept != current.required && Contains(current.readable, kept);
+      for (const bool is_tentative : {false, true}) {
+        AddStep(can_reduce && (!is_tentative || bounds_.has_tentative_records), [&](State& next, Host& host) {
+          ++next.change_count;
+          Propose(host, Phase::kReducing, kept, is_tentative ? host.readable & ~kept : 0);
+        });
+      }
     }
     AddStep(current.proposal.suspects != 0, [](State&, Host& host) {
       const Mask stored = host.stored;

@@ -37,6 +37,17 @@ class PreparedEjectionTest : public Scenario {
     world_.SetBlocked(host0_, world_.controller(), false);
   }
 
+  // Leaves server0 with the tentative record and with an acknowledged write that server1 lacks.
+  void LoseFinalRecordAndHost() {
+    const Request write = PrepareEjectionInAPartition();
+    server0_.SetFault(FreezeFault{});
+    FinishRequest(write);
+    CrashHostAndEndPartition();
+    host0_.LosePower();
+    server0_.LosePower();
+    server0_.Start();
+  }
+
   void ExpectNoEjection() {
     Write();
     WaitUntilSettled();
@@ -121,17 +132,49 @@ TEST_F(PreparedEjectionTest, StateFileFromBeforeTheCommitDoesNotRestoreTheSuspec
 }
 
 TEST_F(PreparedEjectionTest, SurvivorThatLostTheFinalRecordDoesNotRestoreTheSuspect) {
-  const Request write = PrepareEjectionInAPartition();
-  server0_.SetFault(FreezeFault{});
-  FinishRequest(write);
-  CrashHostAndEndPartition();
-  host0_.LosePower();
-  server0_.LosePower();
-  server0_.Start();
+  LoseFinalRecordAndHost();
   AttachToHost1(AttachKind::kTakeover);
   Read();
   EXPECT_EQ(world_.GetCommittedRecord(kVolumeId).ejection_count(), 1);
   ExpectEqualReplicas();
+}
+
+TEST_F(PreparedEjectionTest, RestoreOfEtcdAfterALostFinalRecordDoesNotRestoreTheSuspect) {
+  const EtcdContent snapshot = world_.controller().etcd();
+  LoseFinalRecordAndHost();
+  world_.controller().RestoreEtcd(snapshot);
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
+  AttachToHost1(AttachKind::kTakeover);
+  Read();
+  EXPECT_EQ(world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size(), 1);
+  ExpectEqualReplicas();
+}
+
+TEST_F(PreparedEjectionTest, FinalRecordThatArrivesAfterATakeoverCommitsNothing) {
+  const Request write = PrepareEjectionInAPartition();
+  world_.SetBlocked(world_.controller(), host0_, true);
+  world_.SetBlocked(host0_, server0_, true);
+  world_.RunFor(30ms);
+  AttachToHost1(AttachKind::kTakeover);
+  world_.RunFor(100ms);
+  world_.SetBlocked(host0_, server0_, false);
+  ASSERT_FALSE(KeepsWaiting(write));
+  EXPECT_FALSE(write->status->ok());
+  EXPECT_THAT(ListEjections(), testing::IsEmpty());
+}
+
+TEST_F(PreparedEjectionTest, AttachWaitsForADeadSuspectOnlyUntilItIsDeclaredLost) {
+  PrepareEjection(server1_);
+  host0_.LosePower();
+  server1_.LosePower();
+  AttachToHost1(AttachKind::kTakeover);
+  const Request read = StartRead();
+  EXPECT_TRUE(KeepsWaiting(read, 5s));
+  world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+    EXPECT_TRUE(MarkReplicaLost(volume, volume.layout().replicas(1).replica_id(), unix_milliseconds));
+  });
+  FinishRequest(read);
+  EXPECT_EQ(GetStatus().ejection_count(), 1);
 }
 
 }  // namespace

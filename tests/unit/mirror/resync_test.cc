@@ -32,13 +32,17 @@ TEST_F(ResyncTest, DiscardWhileOutCostsOnlyTheAllocatedBlocks) {
 }
 
 TEST_F(ResyncTest, ConvergesWhileTheGuestWritesFasterThanTheLimit) {
-  const Workload workload(world_.scheduler(), guest_, {.mean_interval = 1ms, .hot_range_size = 4 * kMiB});
+  std::optional<Workload> workload(std::in_place, world_.scheduler(), guest_,
+                                   WorkloadConfig{.mean_interval = 1ms, .hot_range_size = 4 * kMiB});
   EjectServer1();
   world_.RunFor(2s);
   server1_.ClearFaults();
   guest_.statistics() = {};
   EXPECT_GT(WaitUntilSettled(), 1s);
   EXPECT_LT(guest_.statistics().max_latency, 20ms);
+  workload.reset();
+  world_.RunFor(1s);
+  ExpectEqualReplicas();
 }
 
 TEST_F(ResyncTest, KeepsItsProgressAcrossAHostRestart) {
