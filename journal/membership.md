@@ -51,6 +51,7 @@ round trip overlaps the remaining 700 ms instead of following them. Only an ejec
 | Model with a server restart and an old state file: attaches / restarts / set changes | 1 / 1 / 2 | 2 / 0 / 2 |
 | --- | --- | --- |
 | States; all safe | 1,745,317 | 4,437,609 |
+| With hosts that ignore the suspects, and final records without a tentative one; all safe | 1,993,691 | 5,238,494 |
 
 It finds a stale read if the commit does not wait for the receipt, or if the server's restart is ignored.
 
@@ -62,3 +63,16 @@ not answering the open in time. An open is a drain and a store, which can take t
 two survivors the one that answered later was ejected at once. It also restored every suspect, so an attach waited for ever for one
 that a restore of etcd had dropped from the layout (seed 1040640). The first test of a lost final record also passed with the mount
 check removed, since the stale replica's server had restarted too, and its lower write sequence exposed it.
+
+### Review
+
+A separate review looked for lost writes and stale reads, and found none.
+
+| Case | Why it is safe | Evidence |
+| --- | --- | --- |
+| The survivor loses power before the final record is durable | The tentative record is durable, and counts as final on any later mount. | Model, `PreparedEjectionTest` |
+| A takeover between the two records | The server rejects the final record before it answers the poll, which ends the stream. | Model, `PreparedEjectionTest` |
+| An old host reads a tentative record | It ejects a current replica, and copies no field into its own record. | Model; no run of mixed binaries |
+| An old server stores one | Its code for records and polls is unchanged, and it keeps unknown fields. The largest request grows from 404 to 406 of 412 bytes. | By reading |
+| A restore of etcd | It leaves a replica out of the set only on the word of a serving owner. It may count a tentative ejection in `ejection_count`. | `PreparedEjectionTest` |
+| Declare-lost and salvage | They use etcd's set, which never holds a tentative record. | `PreparedEjectionTest`; salvage by reading |

@@ -122,8 +122,8 @@ Seeds 1 to 200,000 ran three times. A change of the code changes what a seed doe
 | 217571e | 64425 | With four replicas, a verdict named only the first of two possible survivors, and that one hung. | Fixed: it names both (`FourReplicaTest`). A first guess, that new proposals restarted the wait, changed nothing and was reverted. |
 | 217571e | 69907 | Repeated drains left four replicas in sync, three of them retiring, and no slot for the next. | Fixed: the host retires one (`FourReplicaTest`). |
 | cf59394 (65,000 seeds from 1,000,001) | 1040640 | An attach waited for ever for the suspect of a tentative record, which a restore of etcd had dropped from the layout. | Fixed: only suspects in the layout are restored (`PreparedEjectionTest`). |
-| 3232098 (25,000 seeds from 1,100,001) | 1100572 | A's ejection was prepared on B, and a power loss of every node dropped the withdrawal. B's disk was then wiped, so the attach waits. | Open, no wrong answer. The wait is as designed. From the trace, the check expects healing because `GetHighestStoredRecord` counts a withdrawal that was only in a server's memory. |
-| | 1122779 | A host lost the volume and got it back while it was still opening, and kept its old generation. It waited for a wiped replica, and the simulated operator never declared that lost, apparently because etcd takes no status from an old generation. | Open, no wrong answer. A waiting attach could ask etcd for its generation again when its assignment changes. |
+| 3232098 (25,000 seeds from 1,100,001) | 1100572 | A's ejection was prepared on B, and a power loss of every node dropped the withdrawal. B's disk was then wiped, so the attach waits. | Check corrected. Both servers held the withdrawal (epoch 3) at the power loss, and mounted epochs 1 and 2. The same disks result from a committed ejection, so the wait is right (`PreparedEjectionTest`). The check now replaces a replica's record by what the next mount finds, so a prepared ejection that was not durable no longer excuses a wait either. |
+| | 1122779 | A host lost the volume and got it back while it was still opening, and kept its old generation, which no replica could fence. It waited for a wiped replica. etcd takes no status from an old generation, so the simulated operator never declared that lost. | Fixed: an opening mirror asks etcd again when its assignment changes, and every 30 s for a grant that a delayed request took (`RecoveryTest`). It is then fenced. Taking a new grant in place was rejected, since a queued write could land on another owner's. |
 
 After a restart, the open, the membership record and the first write each waited up to 1 s for such a replica. With a disk delay
 of median 600 ms and p99 5 s, the first write took over 2 s in 82 of 1,000 scripted restarts, and at most 2,885 ms. Constant

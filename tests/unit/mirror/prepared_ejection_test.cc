@@ -48,6 +48,26 @@ class PreparedEjectionTest : public Scenario {
     server0_.Start();
   }
 
+  // A takeover reads the tentative record from a later mount of server0, whose disk is then wiped.
+  void ExpectWaitAfterLossOfOpenedSurvivor() {
+    world_.RunFor(1s);
+    server0_.SetFault(kConstantDelay);
+    AttachToHost1(AttachKind::kTakeover);
+    ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().wait_reason().ends_with("membership record"); }));
+    world_.ReplaceDisk(server0_, 0, {});
+    server0_.Start();
+    DeclareReplicaLost(0);
+    EXPECT_TRUE(KeepsWaiting(StartRead()));
+    EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr("server0 no longer has the replica"));
+  }
+
+  void DeclareReplicaLost(int layout_index) {
+    world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+      EXPECT_TRUE(
+          MarkReplicaLost(volume, volume.layout().replicas(layout_index).replica_id(), unix_milliseconds));
+    });
+  }
+
   void ExpectNoEjection() {
     Write();
     WaitUntilSettled();
@@ -170,11 +190,28 @@ TEST_F(PreparedEjectionTest, AttachWaitsForADeadSuspectOnlyUntilItIsDeclaredLost
   AttachToHost1(AttachKind::kTakeover);
   const Request read = StartRead();
   EXPECT_TRUE(KeepsWaiting(read, 5s));
-  world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
-    EXPECT_TRUE(MarkReplicaLost(volume, volume.layout().replicas(1).replica_id(), unix_milliseconds));
-  });
+  DeclareReplicaLost(1);
   FinishRequest(read);
   EXPECT_EQ(GetStatus().ejection_count(), 1);
+}
+
+TEST_F(PreparedEjectionTest, AttachThatSawACommittedEjectionWaitsAfterItsSurvivorIsLost) {
+  LoseFinalRecordAndHost();
+  ExpectWaitAfterLossOfOpenedSurvivor();
+}
+
+// The attach cannot tell this history from the previous test's.
+TEST_F(PreparedEjectionTest, AttachThatSawAPreparedEjectionWaitsUntilItIsRepeated) {
+  PrepareEjection(server1_);
+  host0_.LosePower();
+  server0_.LosePower();
+  server0_.Start();
+  server1_.ClearFaults();
+  ExpectWaitAfterLossOfOpenedSurvivor();
+  world_.controller().UpdateVolume(kVolumeId, BeginDetach);
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.GetVolumeRecord(kVolumeId).owner_host().empty(); }));
+  AttachToHost1(AttachKind::kGuest);
+  Read();
 }
 
 }  // namespace

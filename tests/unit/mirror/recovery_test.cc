@@ -149,19 +149,6 @@ TEST_F(RecoveryTest, WaitingAttachKeepsItsGenerationWhenAStandbyIsAdded) {
   EXPECT_EQ(GetStatus().generation(), generation);
 }
 
-TEST_F(RecoveryTest, AttachNamesAReplicaThatVanishesBeforeItStoresTheRecord) {
-  EjectServer1();
-  world_.RunFor(1s);
-  host0_.LosePower();
-  server0_.SetFault(kConstantDelay);
-  AttachToHost1(AttachKind::kTakeover);
-  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().wait_reason().ends_with("membership record"); }));
-  world_.ReplaceDisk(server0_, 0, {});
-  server0_.Start();
-  EXPECT_TRUE(KeepsWaiting(StartRead()));
-  EXPECT_THAT(GetStatus().wait_reason(), HasSubstr("server0 no longer has the replica"));
-}
-
 TEST_F(RecoveryTest, PeerExposesARollbackWhoseMarksWereLostWithTheHost) {
   Write();
   world_.RunFor(20s);
