@@ -11,8 +11,7 @@ from typing import Optional, Sequence
 from harness.benchmark import Summary, create_argument_parser, log_progress
 from harness.cpu_usage import CpuMeter
 from harness.reference_scenario import (REFERENCE_BURST_DELAYS, SHARED_SERVER, ReferenceScenario,
-                                        add_scenario_arguments, describe_scenario, prepare_burst,
-                                        start_reference_scenario)
+                                        add_scenario_arguments, describe_scenario, start_reference_scenario)
 from harness.timeline import save_timeline
 
 IDLE_RATE_PER_DISK = 2
@@ -98,8 +97,7 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
 
 
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
-    with start_reference_scenario(arguments) as scenario:
-        prepare_burst(scenario, arguments)
+    with start_reference_scenario(arguments, arguments.burst_factor) as scenario:
         results = {}
         for name in arguments.variants:
             # Each burst starts from latency estimates that reflect fast disks.

@@ -9,8 +9,7 @@ from harness import LoadReport
 from harness.benchmark import Summary, create_argument_parser, log_progress
 from harness.cpu_usage import CpuMeter
 from harness.reference_scenario import (REFERENCE_BURST_DELAYS, SHARED_SERVER, ReferenceScenario,
-                                        add_scenario_arguments, describe_scenario, prepare_burst,
-                                        start_reference_scenario)
+                                        add_scenario_arguments, describe_scenario, start_reference_scenario)
 from harness.timeline import save_timeline
 
 BURST_SECONDS_AFTER_FREEZE = 10
@@ -26,6 +25,8 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     parser.add_argument("--burst-factor", type=float, default=10, help="multiplies --rate in that burst")
     parser.add_argument("--control-plane-down", action="store_true",
                         help="the controller and etcd are down from the freeze until the thaw")
+    if parser.parse_args(command_line).survivor_burst:
+        parser.set_defaults(peer_servers=1)  # It takes a whole server's burst.
     return parser.parse_args(command_line)
 
 
@@ -69,11 +70,10 @@ def add_latencies(summary: Summary, report: LoadReport, has_targets: bool) -> No
 
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
     idle_count = read_only_count = arguments.volumes // 20
-    with start_reference_scenario(arguments, idle_volumes=idle_count,
+    burst_factor = arguments.burst_factor if arguments.survivor_burst else 0
+    with start_reference_scenario(arguments, burst_factor, idle_volumes=idle_count,
                                   read_only_volumes=read_only_count) as scenario:
         cluster, load = scenario.cluster, scenario.load
-        if arguments.survivor_burst:
-            prepare_burst(scenario, arguments)
         cpu_meter = CpuMeter(cluster, load)
         time.sleep(arguments.steady_seconds)
         cores_by_role = cpu_meter.measure_cores_by_role()
