@@ -14,16 +14,18 @@ demo and the input checks were first verified on later commits.
 | Create and attach 500 GiB | at most 179 ms |
 | Start 20 servers | 1.3 s, 123 MiB |
 
-[Performance](../docs/performance.md) and [data path performance](../docs/data-path-performance.md) compare it with the current code.
+In the mass freeze, three alternating runs gave `baseline` a longest write of 603, 541 and 563 ms and a longest read of 121, 56 and
+80 ms, against 508–512 and 18–20 ms at ce02782. [Data path performance](../docs/data-path-performance.md) also compares with it.
 
 ## Protocol
 
-- [Membership with moves](membership.md)
+- [Membership with moves and tentative records](membership.md)
 - [Which witness commits an ejection](ejection-witness.md)
 - [Telling a stalled replica from a slow one](stall-detector.md)
 - [Disk progress and probes](disk-probes.md)
 - [Detecting a disk that lost acknowledged writes](old-disks.md)
 - [Ordering resync copies against guest writes](resync-ordering.md)
+- [Hedging on nearly idle volumes](idle-hedging.md)
 - [Two connections per replica](connections.md)
 
 ## Server
@@ -32,6 +34,7 @@ demo and the input checks were first verified on later commits.
 - [Granularity of the write intent](intent-granularity.md)
 - [Metering background traffic](background-limit.md)
 - [Resync admission and the resync storm](resync-admission.md)
+- [Guest latency during a resync storm](resync-latency.md)
 - [How much work a server keeps at a device](device-window.md)
 - [The server's threads](server-threads.md)
 
@@ -39,6 +42,7 @@ demo and the input checks were first verified on later commits.
 
 - [Closing the data path's gaps](data-path.md)
 - [The event loop and the real disk](event-loop.md)
+- [Fitting the full burst: event batching](event-batching.md)
 - [TLS on the data path](tls-data-path.md)
 - [The vhost-user-blk back end](vhost-user.md)
 - [Host daemon](host-daemon.md)
@@ -58,5 +62,6 @@ demo and the input checks were first verified on later commits.
 - [The independent audit](audit.md)
 - [Load generator](load-generator.md)
 - [Mass freeze and burst: first runs and bottlenecks](scale-benchmarks.md)
+- [The restart of a full server](server-restart.md)
 - [The fleet on real machines](real-fleet.md)
 - [Duration of the test suite](test-duration.md)
