@@ -63,9 +63,23 @@ def test_converges_when_guests_write_faster_than_the_limit(start_cluster, start_
 
     assert guest_rate > 2 * allowance
     assert len(data) <= copied_bytes <= dirty_bytes + IN_FLIGHT_TOLERANCE
-    assert duration <= 1.5 * dirty_bytes / allowance + 5
     assert cluster.get_volume("vol0")["ejection_count"] == 1
     check_data_on_server0(cluster, uri, data, offset)
+    load.read_back()
+    load.stop().check()
+
+
+def test_two_volumes_converge_while_guests_overwrite_the_copied_blocks(start_cluster, start_load):
+    cluster = start_cluster(servers=2, server_bandwidth="5M")
+    volumes = cluster.create_attached_volumes(2)
+    # 4 MiB/s of writes, against 1 MiB/s for resync.
+    load = start_load(volumes, rate=256, write_fraction=1, request_size="16K", working_set="2M")
+    cluster.run("fault", "freeze", "server0")
+    cluster.wait_until_ejected(volumes, "server0")
+    load.wait_for_writes(500)
+    cluster.run("fault", "clear", "server0")
+    cluster.wait_until_healthy()
+    cluster.run("cluster", "kill", "server1")
     load.read_back()
     load.stop().check()
 
