@@ -168,6 +168,10 @@ MonotonicTime ReplicaLink::GetWriteWaitStart() const {
                   outstanding_record_count_ > 0 ? record_send_time_ : MonotonicTime::max());
 }
 
+MonotonicTime ReplicaLink::GetForegroundWaitStart() const {
+  return std::min(GetWriteWaitStart(), stream_channel_->GetOldestSendTime(CreditClass::kRead));
+}
+
 MonotonicTime ReplicaLink::GetOverdueTime() const {
   const auto get_time = [](MonotonicTime wait_start, MonotonicTime progress_time) {
     return wait_start == MonotonicTime::max()
@@ -181,8 +185,7 @@ MonotonicTime ReplicaLink::GetOverdueTime() const {
 }
 
 void ReplicaLink::PollProgress() {
-  const MonotonicTime foreground_start =
-      std::min(GetWriteWaitStart(), stream_channel_->GetOldestSendTime(CreditClass::kRead));
+  const MonotonicTime foreground_start = GetForegroundWaitStart();
   const MonotonicTime wait_start =
       std::min({foreground_start, stream_channel_->GetOldestSendTime(CreditClass::kBackground),
                 stream_channel_->GetOldestSendTime(CreditClass::kControl)});
@@ -212,8 +215,7 @@ void ReplicaLink::PingSilentStream() {
 }
 
 MonotonicTime ReplicaLink::GetStreamSilenceStart() const {
-  return std::max(last_stream_activity_time_,
-                  std::min(GetWriteWaitStart(), stream_channel_->GetOldestSendTime(CreditClass::kRead)));
+  return std::max(last_stream_activity_time_, GetForegroundWaitStart());
 }
 
 void ReplicaLink::HandleProgressReply(const Frame& reply) {

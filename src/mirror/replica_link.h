@@ -61,6 +61,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   absl::Status CheckTimeouts();
   // Returns since when a durable write has been awaited, or MonotonicTime::max().
   MonotonicTime GetWriteWaitStart() const;
+  // The same for a durable write or a guest read.
+  MonotonicTime GetForegroundWaitStart() const;
 
   MirrorContext& context_;
   Replica& replica_;
