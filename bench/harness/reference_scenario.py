@@ -52,5 +52,5 @@ def start_reference_scenario(arguments: argparse.Namespace, burst_factor: float 
                 preallocate_journals(cluster, servers, arguments.rate * burst_factor)
             lower_host_weights(cluster)
         with Load(volumes, rate=arguments.rate, seed=arguments.seed, threads=arguments.load_threads,
-                  working_set=arguments.working_set, prefill=True, connections=16, **load_options) as load:
+                  working_set=arguments.working_set, prefill=True, connections=48, **load_options) as load:
             yield ReferenceScenario(cluster, load, volumes, peers)
