@@ -83,6 +83,35 @@ given longer. Local runs had a load average of 100–270 on 32 cores, and no vio
 | --- | --- | --- | --- | --- | --- |
 | 63ca7ce | Nine machines, with the second set of faults above | 139,894 | 1.70 s | 18.8% | none |
 | 8e9226e, which adds the ENOSPC fix | Three local clusters, every scenario, seeds 114–116 | 809,680 | 1.70 s | 18.8% | none |
+| 40ff2d6 | Four local clusters on tmpfs, every scenario, seeds 201–204 | 1,038,679 | 1.70 s | 18.7% | none |
+
+## Host restarts during a burst
+
+The checker never excused an ejection by a host's restart or by slowness. But `host_crash_while_slow` stalls a server within
+2 s of its only restart, and that fault could hide a false ejection there. `reopen_while_slow` has four crashes, a takeover and no
+other fault. It finds the defect in the previous release, each time with "its ejection was prepared before the host stopped".
+
+| Binary | Seeds 205 and 206: passes | Restarts of a volume | False ejections | Longest wait with a healthy replica |
+| --- | --- | --- | --- | --- |
+| Previous release | 12 and 12 | 576 | 5 | 1.55 s |
+| 40ff2d6 | 15 and 12 | 648 | 0 | 1.33 s |
+
+A limit of one ejection per faulty server between two samples was rejected: a disk with random errors was ejected, rejoined and
+was ejected again within 60 ms.
+
+## A rolling upgrade
+
+A script, not kept, replaced two controllers, three servers and two hosts one at a time, from the previous release to 40ff2d6,
+under the audit's clients and checker. It froze servers for 3 s in the mixed states, 18 times per run, and scrubbed after each.
+Both hosts were upgraded while degraded, and degraded volumes were taken over in both directions between an old and a new host.
+`volume provision` ran against old, mixed and new controllers.
+
+| Order | Requests | Ejections | Longest wait, restarts included | Violations |
+| --- | --- | --- | --- | --- |
+| Controllers, servers, hosts | 208,372 | 72 | 0.51 s | none |
+| Hosts, servers, controllers; also five host crashes during a burst on old servers | 178,828 | 72 | 1.46 s, in the burst | none |
+
+No step made an old host read a tentative record; only the membership model covers that.
 
 ## Reviews
 

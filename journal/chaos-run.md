@@ -26,6 +26,7 @@ TLS, disks on tmpfs, on a shared machine with a load average of 70 to 330.
 | 11, 21, 23 | 1 to 4 min | All lost their connections within the same seconds, when another job exhausted the machine's pids; the partition relay needs two threads per connection. In another cluster 24 hosts aborted then, so a host now survives a failed thread start. |
 | 22 | 618 s, 55 rounds | Passed: 416 commands, 269 ejections, 297,401 requests, longest bounded wait 1,718 ms. |
 | 11 | 1,807 s, 188 rounds | Passed: 1,318 commands, 907 ejections, 1,732,165 requests, longest bounded wait 1,725 ms. |
+| 31 | 730 s, 79 rounds | Passed at 40ff2d6, with a load average near 20: 600 commands, 340 ejections, 717,505 requests, longest bounded wait 1,705 ms. |
 
-Commands count both the start and the end of a fault. In the last run 125 more were refused, because disk faults and
+Commands count both the start and the end of a fault. In the 1,807 s run 125 more were refused, and 53 with seed 31, because disk faults and
 takeovers need nodes that other faults had disabled.

@@ -244,6 +244,17 @@ class LocalFaultDriver(FaultDriver):
                                       self._inject_disk_fault("freeze", self._servers[0])]):
                 self._sleep_randomly()
 
+    def run_reopen_while_slow_scenario(self):
+        """The hosts crash or are taken over with ejections prepared. No fault can explain an ejection."""
+        self._cli.wait_until_healthy()
+        with self._inject_disk_fault("slow", *self._servers):
+            for _ in range(4):
+                self._sleep_randomly(2, 3)
+                self._restart_nodes(*self._hosts, kinds=["kill"])
+            self._sleep_randomly(2, 3)
+            self._take_over_volumes()
+            self._sleep_randomly()
+
     def run_host_outage_scenario(self):
         with self._interrupt_nodes(self._hosts[0]):
             self._sleep_randomly(0, 3)
