@@ -53,19 +53,14 @@ TEST(EventLoopTest, DrainsMoreInputThanTheRingsHoldBeforeATimer) {
         .SetEnabled(true);
   loop.RunIteration();
   EXPECT_EQ(callback_count, kWatcherCount);
-}
 
-// The kernel defers the completions of descriptors that become ready later, and runs only some per call.
-TEST(EventLoopTest, DrainsInputThatArrivedBetweenIterationsBeforeATimer) {
-  constexpr int kWatcherCount = 2000;
-  TestLoop loop;
-  const FileDescriptor event(eventfd(0, 0));
-  int callback_count = 0;
-  std::deque<DescriptorWatcher> watchers;
-  for (int index = 0; index < kWatcherCount; ++index)
-    watchers.emplace_back(*loop, event.get(), Readiness::kReadable, [&] { ++callback_count; })
-        .SetEnabled(true);
+  // The kernel defers the completions of descriptors that become ready later, and runs only some per call.
+  eventfd_t value = 0;
+  ASSERT_EQ(eventfd_read(event.get(), &value), 0);
+  loop.RunIteration();  // Consumes the polls that were submitted before the read.
+  callback_count = 0;
   loop.RunIteration();
+  ASSERT_EQ(callback_count, 0);
   ASSERT_EQ(eventfd_write(event.get(), 1), 0);
   loop.RunIteration();
   EXPECT_EQ(callback_count, kWatcherCount);
