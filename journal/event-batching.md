@@ -60,7 +60,25 @@ Wrong guesses:
 - A lower weight for every host starved the busiest one: waits of 3.7–4.0 s at a 23rd of the default, and 2.9 s in the pauses at a sixth.
 - 24 generator threads instead of 12 cost 0.8 cores more.
 
+## What each part gains
+
+Release 1.0.0's daemons under the changed benchmark complete 127,000–129,000 IOPS, so most of the gain in throughput is the benchmark's.
+They need 28–29 cores, and each of four runs ejected a replica. Batching saves a tenth of all CPU time and a sixth of the hosts' (11.1–11.6
+against 13.5–14.0 cores), and none of five runs with tails on both sides ejected one.
+
+Before the three runs in the docs there were three more at full size, none of which ejected a good replica:
+
+| Run | Longest wait | Then |
+| --- | --- | --- |
+| All variants; every host at a sixth of the weight | 2,910 ms in the pauses | The busiest hosts keep their weight. |
+| All variants; the generator has 16 connections for the busiest volume | 2,364 ms in one transient at a constant 300 ms, with the generator 374 ms late | A repeat of that variant had 795 ms, and showed a core in libnbd's lists. It now has 48. The trigger was not found. |
+| `mass_freeze.py --survivor-burst` with four peers and 6.9 stolen cores | 2,619 ms | One peer. A trial with a 12 s freeze had 1,587 ms. |
+
 ## What remains
 
 A request still costs about 190 µs over all processes, and the burst needs 23–26 of 32 cores. The profile is flat, and half of it is the
 kernel. The customer's 15 volumes per host (`--hosts 27`) need 22.8. A machine that loses several cores to other tenants fails the run.
+
+Small writes on fast disks may have become slower. Batching is off there, but `DEFER_TASKRUN` is not. On tmpfs at depth 128, two alternating series gave
+medians of 70 against 76 and 64 against 69 k/s, the second well inside the old range of 59–75. Run side by side, the old code had 61–65, the
+new 58–66, and the new without that flag 60–69. The cause, if there is one, was not found.

@@ -34,7 +34,7 @@ Each control machine spent about two cores on its controller, one on etcd and on
 
 ## Batching does not remove the backlog
 
-**Wrong guess.** [Event batching](event-batching.md) cut the CPU time per request by a quarter on one overloaded machine, so it was expected to
+**Wrong guess.** [Event batching](event-batching.md) cut the CPU time per request by a tenth on one overloaded machine, so it was expected to
 remove the backlogs at 8,000 IOPS per host machine. We ran the daemons from before it (a4057af) and after it (90d7f6b) alternately on 113 machines,
 with the same data and the same generator: 20 s at 300,000 IOPS, 30 s at 400,000, and 20 s more with a server frozen.
 

@@ -2,6 +2,7 @@
 
 The first three sections are single runs with TLS and disks on tmpfs, on 32 cores shared with other jobs (load average 70 to 330). The
 generator itself ran up to 945 ms late, so maxima are upper bounds. Current figures are in `docs/performance.md`.
+[event-batching.md](event-batching.md) and [resync-latency.md](resync-latency.md) continue the last two sections.
 
 ## Freezes
 
