@@ -63,6 +63,7 @@ def test_converges_when_guests_write_faster_than_the_limit(start_cluster, start_
 
     assert guest_rate > 2 * allowance
     assert len(data) <= copied_bytes <= dirty_bytes + IN_FLIGHT_TOLERANCE
+    assert duration <= 1.5 * dirty_bytes / allowance + 5
     assert cluster.get_volume("vol0")["ejection_count"] == 1
     check_data_on_server0(cluster, uri, data, offset)
     load.read_back()
