@@ -12,11 +12,11 @@ import time
 import urllib.request
 from collections import Counter
 from contextlib import ExitStack, contextmanager
-from pathlib import Path
 from typing import Iterator, Optional, Sequence
 
 from harness import BUILD_DIRECTORY, Cluster, CommandError, Load, wait_until
 from harness.benchmark import Summary, create_argument_parser, log_progress, start_benchmark_cluster
+from harness.cpu_usage import read_cpu_seconds, read_resident_bytes
 from harness.options import format_options
 
 FROZEN_SERVER = "fake0-server0"
@@ -37,9 +37,7 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
 
 def read_process_usage(pid: int) -> tuple[float, float]:
     """Returns CPU seconds and resident MiB."""
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return ((int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
-            int(fields[21]) * os.sysconf("SC_PAGE_SIZE") / 2**20)
+    return read_cpu_seconds(pid), read_resident_bytes(pid) / 2**20
 
 
 class FleetRun:
