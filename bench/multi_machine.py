@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import SIDEWINDER_EXECUTABLE, Load, LoadReport
+from harness.cluster import get_volume_size_gib
 from harness.deployment import list_node_directories, place_nodes, start_node, write_deployment
 
 
@@ -32,7 +33,7 @@ def start_nodes(options: argparse.Namespace) -> None:
 def attach_volumes(options: argparse.Namespace) -> None:
     def provision_host(host_index: int) -> dict[str, str]:
         host = hosts[host_index]
-        arguments = [f"{host}-vol{index}={50 * (1 + (index * len(hosts) + host_index) % 10)}G"
+        arguments = [f"{host}-vol{index}={get_volume_size_gib(index * len(hosts) + host_index)}G"
                      for index in range(options.volumes_per_host)]
         output = subprocess.check_output(
             [SIDEWINDER_EXECUTABLE, "volume", "provision", *arguments, "--host", host, "--json",

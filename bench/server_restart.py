@@ -14,6 +14,7 @@ from typing import Optional, Sequence
 
 from harness import BUILD_DIRECTORY, Cluster, Load
 from harness.benchmark import Summary, create_argument_parser, log_progress, start_benchmark_cluster
+from harness.cluster import get_volume_size_gib
 from harness.cpu_usage import read_resident_bytes
 
 SERVER = "server0"
@@ -34,8 +35,8 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
 
 def create_volumes(cluster: Cluster, volume_count: int) -> None:
     """Largest first, which fills the disks evenly."""
-    for index in sorted(range(volume_count), key=lambda index: -(index % 10)):
-        cluster.create_volume(f"vol{index}", f"{50 * (1 + index % 10)}G")
+    for index in sorted(range(volume_count), key=get_volume_size_gib, reverse=True):
+        cluster.create_volume(f"vol{index}", f"{get_volume_size_gib(index)}G")
 
 
 def allocate_replicas(cluster: Cluster, disk_count: int) -> int:

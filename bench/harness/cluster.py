@@ -21,6 +21,11 @@ JsonObject = dict[str, Any]
 CLEANUP_SCRIPT = 'read -r _; "$0" cluster down --cluster "$1"; rm -rf --one-file-system -- "$1"'
 
 
+def get_volume_size_gib(volume_index: int) -> int:
+    """The reference sizes: 50 to 500 GiB in turn."""
+    return 50 * (1 + volume_index % 10)
+
+
 class CommandError(Exception):
     """A `sidewinder` command returned a non-zero exit status."""
 
@@ -111,7 +116,7 @@ class Cluster:
 
         def create_and_attach(index: int) -> tuple[str, str]:
             name = f"vol{index}"
-            self.create_volume(name, size or f"{50 * (1 + index % 10)}G", get_servers(index))
+            self.create_volume(name, size or f"{get_volume_size_gib(index)}G", get_servers(index))
             return name, self.attach_volume(name, hosts[index % len(hosts)])
 
         with ThreadPoolExecutor(max_workers=8) as executor:
