@@ -31,6 +31,10 @@ empty etcd. Generations, layout revisions and assignment sequences follow the wa
 The rebuilt set is a superset with version 0. The highest record on the replicas is not enough, since it may be a prepared
 ejection that was never committed.
 
+For the same reason the rebuilt `ejection_count` leaves out the suspects of a tentative record. It first took the record's count,
+and since etcd keeps the maximum, a withdrawn ejection stayed counted. A listing cannot show whether a final record was committed, so
+that one counts, and the first record that an owner reports replaces the rebuilt count, even with a lower one.
+
 ## Wrong guesses, all found by the simulator
 
 | Guess | What happened | Now |

@@ -74,5 +74,5 @@ A separate review looked for lost writes and stale reads, and found none.
 | A takeover between the two records | The server rejects the final record before it answers the poll, which ends the stream. | Model, `PreparedEjectionTest` |
 | An old host reads a tentative record | It ejects a current replica, and copies no field into its own record. | Model; no run of mixed binaries |
 | An old server stores one | Its code for records and polls is unchanged, and it keeps unknown fields. The largest request grows from 404 to 406 of 412 bytes. | By reading |
-| A restore of etcd | It leaves a replica out of the set only on the word of a serving owner. It may count a tentative ejection in `ejection_count`. | `PreparedEjectionTest` |
+| A restore of etcd | It leaves a replica out of the set only on the word of a serving owner. It does not count a tentative record's suspects in `ejection_count`. | `PreparedEjectionTest`, `RestoreScenarioTest` |
 | Declare-lost and salvage | They use etcd's set, which never holds a tentative record. | `PreparedEjectionTest`; salvage by reading |

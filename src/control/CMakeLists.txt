@@ -1,1 +1,1 @@
-sidewinder_add_library(control DEPENDS sidewinder_protocol proto_records proto_admin)
+sidewinder_add_library(control DEPENDS sidewinder_protocol proto_records proto_admin TEST_DEPENDS sidewinder_world)

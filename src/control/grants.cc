@@ -56,7 +56,10 @@ absl::Status CheckMembers(const pb::VolumeRecord& volume, const pb::MembershipRe
 
 absl::Status ReplaceMembership(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
   SW_RETURN_IF_ERROR(CheckMembers(volume, record));
-  const uint64_t ejection_count = std::max(volume.membership().ejection_count(), record.ejection_count());
+  // A restore stores version 0, with the count of a final record that the owner may since have withdrawn.
+  const uint64_t stored_count =
+      volume.membership().generation() == 0 ? 0 : volume.membership().ejection_count();
+  const uint64_t ejection_count = std::max(stored_count, record.ejection_count());
   *volume.mutable_membership() = record;
   volume.clear_rolled_back_replica_ids();
   volume.mutable_membership()->set_ejection_count(ejection_count);

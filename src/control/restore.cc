@@ -215,8 +215,10 @@ void FleetInventory::AdoptMembership(pb::VolumeRecord& volume, const FoundVolume
     }
   }
   pb::MembershipRecord membership;
-  membership.set_ejection_count(
-      std::max(volume.membership().ejection_count(), found.highest_record.ejection_count()));
+  // A tentative record's count includes its suspects. If their ejection was committed, an owner reports it.
+  const uint64_t ejection_count =
+      found.highest_record.ejection_count() - found.highest_record.suspect_replica_ids_size();
+  membership.set_ejection_count(std::max(volume.membership().ejection_count(), ejection_count));
   for (const auto& replica : volume.layout().replicas()) {
     const ReplicaId replica_id = replica.replica_id();
     if (IsInSync(found.highest_record, replica_id) || !stale_replica_ids.contains(replica_id)) {

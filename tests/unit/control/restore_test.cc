@@ -67,6 +67,18 @@ TEST_F(RestoreTest, AdoptsSuccessorThatPreparedEjectionOmits) {
   EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(2, 3));
 }
 
+TEST_F(RestoreTest, OwnerCorrectsTheCountOfAFinalRecordThatItWithdrew) {
+  const uint64_t generation = AttachTestHost(volume_, "host0").generation();
+  pb::MembershipRecord final_record = MakeMembership(generation, 2, {1});
+  final_record.set_ejection_count(1);
+  ListServer(0, 1, final_record);
+  ListServer(1, 2, MakeMembership(generation, 1, {1, 2}));
+  ASSERT_TRUE(VerifyVolume().ok());
+
+  ASSERT_TRUE(StoreMembership(volume_, "host0", MakeMembership(generation, 3, {1, 2})).ok());
+  EXPECT_EQ(volume_.membership().ejection_count(), 0);
+}
+
 TEST_F(RestoreTest, AdoptsReplicaThatTheLatestOwnerMayBeRejoining) {
   ListServer(0, 1, MakeMembership(9, 1, {1, 2}));
   ListServer(1, 2, MakeMembership(9, 1, {1, 2}));

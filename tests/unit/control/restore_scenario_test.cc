@@ -1,0 +1,70 @@
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+class RestoreScenarioTest : public Scenario {
+ protected:
+  RestoreScenarioTest() { Write(); }
+
+  // Returns the write that waits for server1.
+  Request PrepareEjectionOfServer1(Duration wait_time) {
+    Request write = StartWrite();
+    world_.RunFor(wait_time);
+    EXPECT_EQ(GetStatus().mirror_counters().prepared_ejection_count(), 1);
+    return write;
+  }
+
+  void RestoreEtcd() {
+    world_.controller().RestoreEtcd(snapshot_);
+    ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
+  }
+
+  uint64_t GetStoredEjectionCount() {
+    return world_.GetVolumeRecord(kVolumeId).membership().ejection_count();
+  }
+
+  const EtcdContent snapshot_ = world_.controller().etcd();
+};
+
+TEST_F(RestoreScenarioTest, TentativeEjectionIsNotCounted) {
+  server1_.SetFault(FreezeFault{});
+  PrepareEjectionOfServer1(MirrorConfig{}.stall_timeout - 20ms);
+  host0_.LosePower();
+  server1_.ClearFaults();
+  RestoreEtcd();
+  EXPECT_EQ(GetStoredEjectionCount(), 0);
+
+  AttachToHost1(AttachKind::kTakeover);
+  Write();
+  WaitUntilSettled();
+  EXPECT_THAT(ListEjections(), testing::IsEmpty());
+  EXPECT_EQ(GetStoredEjectionCount(), 0);
+}
+
+TEST_F(RestoreScenarioTest, CommittedEjectionIsCounted) {
+  EjectServer1();
+  host0_.LosePower();
+  server1_.ClearFaults();
+  RestoreEtcd();
+  EXPECT_EQ(GetStoredEjectionCount(), 1);
+}
+
+// The server's restart hides whether the tentative record was committed, until the next owner decides.
+TEST_F(RestoreScenarioTest, EjectionWhoseFinalRecordWasLostIsCountedAtTheNextAttach) {
+  server1_.SetFault(FreezeFault{});
+  const Request write = PrepareEjectionOfServer1(MirrorConfig{}.stall_timeout - 20ms);
+  server0_.SetFault(FreezeFault{});
+  FinishRequest(write);
+  host0_.LosePower();
+  server0_.LosePower();
+  server0_.Start();
+  server1_.ClearFaults();
+  RestoreEtcd();
+  AttachToHost1(AttachKind::kTakeover);
+  WaitUntilSettled();
+  EXPECT_EQ(GetStoredEjectionCount(), 1);
+}
+
+}  // namespace
+}  // namespace sidewinder
