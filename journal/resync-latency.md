@@ -61,6 +61,10 @@ target 80 to 120 ms after the thaw, of the 980 that the p99 allows. It stays as 
 The price is A's: the mean time degraded after the thaw rose from 1.1 s to 2.5 s, and the time until all are healthy from 5 s
 to 7 s. `status` can show `degraded` for one heartbeat interval after a resync has started.
 
+A rate limit on status reports in place of C was rejected unbuilt. A host has reported nothing since the ejection, so a limit would
+pass its report at the thaw: the 400 heartbeats that C removes. Delaying every report would merge the start of a resync with its
+rejoin only if the delay covered A's 4.8 s, but an ejection must show within 2 s, and 4,000 hosts send a periodic heartbeat only every 4 s.
+
 ## Wrong guesses
 
 - **Head-of-line blocking behind copies.** Yielding to the event loop after every 64 KiB gained nothing. Neither did a
