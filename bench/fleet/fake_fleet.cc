@@ -10,11 +10,11 @@
 #include "control/placement.h"
 #include "controller/environment.h"
 #include "controller/node_client.h"
-#include "controller/work_queue.h"
 #include "proto/admin.grpc.pb.h"
 #include "service/certificates.h"
 #include "service/daemon.h"
 #include "service/files.h"
+#include "service/parallel.h"
 
 namespace sidewinder {
 namespace {

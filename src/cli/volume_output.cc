@@ -3,12 +3,13 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "absl/strings/ascii.h"
 #include "base/units.h"
 #include "cli/guest_arguments.h"
 #include "cli/output.h"
-#include "controller/work_queue.h"
+#include "service/parallel.h"
 
 namespace sidewinder {
 namespace {

@@ -4,7 +4,7 @@
 #include "base/units.h"
 #include "control/cluster_health.h"
 #include "control/traffic.h"
-#include "controller/work_queue.h"
+#include "service/parallel.h"
 
 namespace sidewinder {
 namespace {

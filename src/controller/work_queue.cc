@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <atomic>
-
 #include "base/thread_start.h"
 
 namespace sidewinder {
@@ -57,18 +55,6 @@ void WorkQueue::RunJobs(const std::stop_token& stop) {
     running_keys_.erase(key);
     if (waiting_jobs_.contains(key)) ready_keys_.push_back(key);
   }
-}
-
-void RunInParallel(size_t count, size_t max_thread_count, const std::function<void(size_t)>& run) {
-  std::atomic<size_t> next_index = 0;
-  const auto run_remaining = [&] {
-    for (size_t index = next_index++; index < count; index = next_index++) run(index);
-  };
-  std::vector<std::jthread> threads;
-  while (threads.size() + 1 < std::min(count, max_thread_count) && next_index < count) {
-    if (!TryStartThread([&] { threads.emplace_back(run_remaining); }).ok()) break;
-  }
-  run_remaining();
 }
 
 }  // namespace sidewinder

@@ -5,7 +5,7 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "control/restore.h"
-#include "controller/work_queue.h"
+#include "service/parallel.h"
 
 namespace sidewinder {
 namespace {

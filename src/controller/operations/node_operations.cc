@@ -12,7 +12,7 @@
 #include "controller/fleet_view.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
-#include "controller/work_queue.h"
+#include "service/parallel.h"
 
 namespace sidewinder {
 namespace {

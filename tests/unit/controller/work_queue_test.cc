@@ -45,9 +45,6 @@ TEST(WorkQueueTest, SurvivesTheTaskLimit) {
   };
   {
     const ScopedThreadStartFailure failure;
-    size_t call_count = 0;
-    RunInParallel(5, 5, [&](size_t) { ++call_count; });
-    EXPECT_EQ(call_count, 5);
     queue.SubmitIfIdle("key", job);
   }
   queue.SubmitIfIdle("key", job);

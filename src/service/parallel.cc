@@ -1,0 +1,23 @@
+#include "service/parallel.h"
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+
+#include "base/thread_start.h"
+
+namespace sidewinder {
+
+void RunInParallel(size_t count, size_t max_thread_count, const std::function<void(size_t)>& run) {
+  std::atomic<size_t> next_index = 0;
+  const auto run_remaining = [&] {
+    for (size_t index = next_index++; index < count; index = next_index++) run(index);
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() + 1 < std::min(count, max_thread_count) && next_index < count) {
+    if (!TryStartThread([&] { threads.emplace_back(run_remaining); }).ok()) break;
+  }
+  run_remaining();
+}
+
+}  // namespace sidewinder
