@@ -24,6 +24,19 @@ bool MatchesRecordFilters(const admin::ListVolumesRequest& request, const pb::Vo
          (request.server().empty() || HasReplicaOn(volume, request.server()));
 }
 
+// An empty list for a misspelled name would suggest that the node holds no volume.
+absl::Status CheckFilterNodesExist(const admin::ListVolumesRequest& request, const Topology& topology) {
+  if (!request.host().empty()) {
+    SW_RETURN_IF_ERROR(ValidateName("host", request.host()));
+    if (!topology.hosts.contains(request.host())) return MakeNotFoundError("host", request.host());
+  }
+  if (!request.server().empty()) {
+    SW_RETURN_IF_ERROR(ValidateName("server", request.server()));
+    if (!topology.servers.contains(request.server())) return MakeNotFoundError("server", request.server());
+  }
+  return absl::OkStatus();
+}
+
 int64_t GetSortKey(const admin::Volume& volume, admin::ListVolumesRequest::Order order) {
   switch (order) {
     case admin::ListVolumesRequest::STATE:
@@ -138,6 +151,8 @@ absl::StatusOr<admin::ListVolumesReply> FleetView::ListVolumes(const admin::List
   FleetSnapshot fleet = cache_.TakeSnapshot();
   std::erase_if(fleet.volumes,
                 [&](const SharedVolume& volume) { return !MatchesRecordFilters(request, *volume); });
+  // A cache that is not current may lack a new node.
+  if (is_current && fleet.volumes.empty()) SW_RETURN_IF_ERROR(CheckFilterNodesExist(request, fleet.topology));
   std::vector<LiveVolume> live_volumes(fleet.volumes.size());
   if (freshness == Freshness::kLive) live_volumes = QueryOwners(fleet.volumes, fleet.topology);
 

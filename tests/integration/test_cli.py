@@ -108,6 +108,30 @@ def test_provision_attaches_in_order_and_stops_at_the_first_failure(cluster):
     assert hosts == {"a": "host0", "b": "host0", "c": "host0", "e": None}
 
 
+def test_provision_resumes_only_with_its_own_volumes(start_cluster):
+    cluster = start_cluster(hosts=2)
+    uri = cluster.run_json("volume", "provision", "attached=1G", "used=1G", "--host", "host0")[0]["nbd_uri"]
+    cluster.run("volume", "detach", "used")
+    cluster.create_volume("created", "1G")
+    generation = cluster.get_volume("attached")["generation"]
+
+    for arguments, expected_text in [
+            ("attached=1G --host host0", "--resume"),
+            ("attached=2G --host host0 --resume", "size_bytes=1073741824, not 2147483648"),
+            ("attached=1G --host host1 --resume", "is attached to host0"),
+            ("used=1G --host host0 --resume", "may hold data")]:
+        result = cluster.run("volume", "provision", *arguments.split(), check=False)
+        assert result.returncode == 1 and expected_text in result.stderr
+
+    volumes = cluster.run_json("volume", "provision", "attached=1G", "created=1G", "new=1G",
+                               "--host", "host0", "--resume")
+    assert [volume["name"] for volume in volumes] == ["attached", "created", "new"]
+    assert (volumes[0]["nbd_uri"], volumes[0]["generation"]) == (uri, generation)
+    for volume in volumes:
+        write_block(volume["nbd_uri"])
+    assert cluster.get_volume("used")["host"] is None
+
+
 def test_events_follow_across_controller_restart(cluster, exit_stack):
     process = exit_stack.enter_context(subprocess.Popen(
         ["timeout", "120", SIDEWINDER_EXECUTABLE, "events", "--follow", "--json", "--kind", "volume_created",

@@ -13,6 +13,7 @@ Command DefineEventsCommand();
 Command DefineFaultCommand();
 Command DefineStatusCommand();
 Command DefineVolumeCommand();
+Command DefineProvisionCommand();
 
 // The parents of these commands run the daemons.
 std::vector<Command> DefineControllerSubcommands();

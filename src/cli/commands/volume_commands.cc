@@ -11,7 +11,6 @@
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/volume_output.h"
-#include "control/volume_record.h"
 
 namespace sidewinder {
 namespace {
@@ -52,49 +51,6 @@ absl::Status AttachVolume(const Arguments& arguments, AdminClient& client) {
   request.set_standby(arguments.IsGiven("--standby"));
   SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::AttachVolume, request));
   return PrintAttachment(arguments, volume, request.standby() ? volume.standby() : volume.attachment());
-}
-
-// `text` is NAME=SIZE.
-absl::StatusOr<admin::CreateVolumeRequest> ParseCreateRequest(const std::string& text) {
-  const size_t separator = text.find('=');
-  if (separator == std::string::npos)
-    return absl::InvalidArgumentError(fmt::format("VOLUME: {:?} is not NAME=SIZE, as in vol0=50G", text));
-  admin::CreateVolumeRequest request;
-  request.set_name(text.substr(0, separator));
-  request.set_request_id(GenerateRequestId());
-  SW_RETURN_IF_ERROR(ValidateName("volume", request.name()));
-  SW_ASSIGN_OR_RETURN(const uint64_t size_bytes, ParseSize(text.substr(separator + 1)));
-  SW_RETURN_IF_ERROR(ValidateVolumeSize(size_bytes));
-  request.set_size_bytes(size_bytes);
-  return request;
-}
-
-absl::Status ProvisionVolumes(const Arguments& arguments, AdminClient& client) {
-  std::vector<admin::CreateVolumeRequest> requests;
-  for (const std::string& text : arguments.GetValues("VOLUME")) {
-    SW_ASSIGN_OR_RETURN(requests.emplace_back(), ParseCreateRequest(text));
-    if (std::ranges::count(requests, requests.back().name(), &admin::CreateVolumeRequest::name) > 1)
-      return absl::InvalidArgumentError(fmt::format("VOLUME: {} is given twice", requests.back().name()));
-  }
-  admin::ListVolumesReply attached;
-  for (const admin::CreateVolumeRequest& create : requests) {
-    admin::AttachVolumeRequest attach;
-    attach.set_name(create.name());
-    attach.set_host(arguments.GetText("--host"));
-    attach.set_request_id(GenerateRequestId());
-    absl::StatusOr<Volume> volume = client.Call(&AdminStub::CreateVolume, create);
-    const bool was_created = volume.ok();
-    if (was_created) volume = client.Call(&AdminStub::AttachVolume, attach);
-    if (!volume.ok()) {
-      return absl::Status(
-          volume.status().code(),
-          fmt::format("cannot {} volume {}, after provisioning {} of {}: {}",
-                      was_created ? "attach the new" : "create", create.name(), attached.volumes_size(),
-                      requests.size(), std::string(volume.status().message())));
-    }
-    *attached.add_volumes() = *std::move(volume);
-  }
-  return PrintVolumeList(arguments, attached);
 }
 
 absl::Status HandOverVolume(const Arguments& arguments, AdminClient& client) {
@@ -273,11 +229,7 @@ Command DefineVolumeCommand() {
                MakeOption("--frontend", kText, "Front end of the printed QEMU arguments and libvirt XML")
                    .SetChoices({"nbd", "vhost-user"})
                    .SetDefault("nbd")}),
-          {"provision",
-           "Create volumes and attach them to one host",
-           BindAdminClient(ProvisionVolumes),
-           {MakePositional("VOLUME", "NAME=SIZE, such as vol0=50G; may be repeated").SetRepeated(),
-            MakeOption("--host", kText, "Host that runs the guests").SetRequired()}},
+          DefineProvisionCommand(),
           DefineSubcommand("handover", "Pass ownership to the standby host now", HandOverVolume,
                            {MakeOption("--host", kText, "New owner").SetRequired()}),
           DefineSubcommand("detach", "Stop serving a volume", DetachVolume,
