@@ -1,5 +1,7 @@
 #include "mirror/read_path.h"
 
+#include <cstring>
+
 #include "base/coverage.h"
 #include "base/refusal.h"
 #include "protocol/messages.h"
@@ -9,6 +11,18 @@ namespace {
 
 constexpr int kMaxPassesPerHedgeDelay = 8;
 constexpr Duration kMinHedgeRetryInterval = 5ms;
+
+// Returns true if a sector of `data`, which was read from `range`, equals what `write` puts there.
+bool HasSectorOfWrite(ByteRange range, const Buffer& data, const PendingWrite& write) {
+  static constexpr std::array<uint8_t, kSectorSize> kZeroSector{};
+  const ByteRange overlap = range.Intersect(write.range);
+  for (uint64_t offset = overlap.offset; offset < overlap.end(); offset += kSectorSize) {
+    const uint8_t* written =
+        write.data.empty() ? kZeroSector.data() : write.data.data() + (offset - write.range.offset);
+    if (std::memcmp(written, data.data() + (offset - range.offset), kSectorSize) == 0) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -148,7 +162,13 @@ void ReadPath::AcceptData(const Attempt& attempt, PendingRead& read, Buffer data
 
 void ReadPath::HoldReply(const Attempt& attempt, PendingRead& read, Buffer data) {
   AcceptData(attempt, read, std::move(data));
-  const auto writes = write_path_.FindOverlappingWrites(read.header.range());
+  auto writes = write_path_.FindOverlappingWrites(read.header.range());
+  if (!read.data.empty()) {
+    const auto is_absent = [&](const PendingWrite* write) {
+      return !HasSectorOfWrite(read.header.range(), read.data, *write);
+    };
+    writes.erase(std::remove_if(writes.begin(), writes.end(), is_absent), writes.end());
+  }
   read.error = absl::OkStatus();
   if (writes.empty()) return ReleaseReply(attempt.read_id, read);
   read.awaited_write_count = writes.size();

@@ -10,8 +10,8 @@ namespace sidewinder {
 
 // Serves reads and allocation queries from the in-sync replicas.
 //
-// Reads are linearizable per sector because a reply is held until every overlapping write that it could
-// contain is acknowledged. A read of unreconciled blocks, or one that failed on a replica, also writes its
+// Reads are linearizable per sector because a reply is held until every overlapping write whose data it
+// contains is acknowledged. A read of unreconciled blocks, or one that failed on a replica, also writes its
 // data back to all replicas before it returns.
 class ReadPath {
  public:

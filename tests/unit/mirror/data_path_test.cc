@@ -134,6 +134,13 @@ TEST_F(DataPathTest, WriteThatFailsOnBothReplicasEjectsNeither) {
   EXPECT_THAT(ListEjections(), IsEmpty());
 }
 
+TEST_F(DataPathTest, ReadOfOlderDataDoesNotWaitForAnOverlappingWrite) {
+  for (SimulatedServer& server : world_.servers()) server.SetFault(FreezeFault{OperationFilter::kWrites});
+  const Request write = StartWrite();
+  EXPECT_FALSE(KeepsWaiting(StartRead(), 10ms));
+  EXPECT_FALSE(write->status.has_value());
+}
+
 TEST_F(DataPathTest, ReadDoesNotReturnAnUnacknowledgedWrite) {
   server1_.SetFault(FreezeFault{});
   const Request write = StartWrite();
