@@ -23,8 +23,7 @@ Callback RequestTracker::TrackRequest(RequestCounters* counters, uint64_t byte_c
     const absl::Status& status = GetStatus(result);
     if (!status.ok() && absl::IsAborted(status)) return aborted_callbacks_.push_back(std::move(callback));
     const Duration latency = loop_.GetTime() - start_time;
-    latency_.AddSample(latency);
-    loop_.RecordMedianLatency(latency_.GetMedian());
+    loop_.RecordLatency(this, latency);
     if (counters != nullptr) counters->RecordRequest(byte_count, latency, status.ok());
     callback(std::move(result));
   };

@@ -3,7 +3,6 @@
 #include "attachment/volume_counters.h"
 #include "base/block_device.h"
 #include "base/event_loop.h"
-#include "base/moving_median.h"
 
 namespace sidewinder {
 
@@ -35,7 +34,6 @@ class RequestTracker final : public BlockDevice {
   BlockDevice& device_;
   VolumeCounters& counters_;
   size_t outstanding_count_ = 0;
-  MovingMedian latency_;
   std::vector<StatusCallback> aborted_callbacks_;
 };
 

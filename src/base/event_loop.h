@@ -14,6 +14,9 @@ class EventLoop {
  public:
   using TimerId = uint64_t;  // Never 0.
 
+  // While requests are slow, the loop may delay events and timers by this much to handle them in batches.
+  static constexpr Duration kMaxBatchInterval = 16ms;
+
   virtual ~EventLoop() = default;
 
   // May be cached for one loop iteration. Always at least one hour after MonotonicTime{}.
@@ -31,8 +34,8 @@ class EventLoop {
 
   // A hint for how to wait: a request has arrived, and its volume or disk has `request_count` outstanding.
   virtual void RecordQueueDepth(size_t /*request_count*/) {}
-  // A hint for how to wait: a request has completed, and its volume or disk has this median latency.
-  virtual void RecordMedianLatency(Duration /*latency*/) {}
+  // A hint for how to wait: a request has completed. `source` identifies its volume or disk.
+  virtual void RecordLatency(const void* /*source*/, Duration /*latency*/) {}
 };
 
 // A one-shot timer that is cancelled on destruction.

@@ -5,8 +5,9 @@
 namespace sidewinder {
 namespace {
 
-// Timer lateness up to this value is ordinary scheduling delay.
-constexpr Duration kLatenessTolerance = 10ms;
+// Timer lateness up to this value is batching or ordinary scheduling delay.
+constexpr Duration kLatenessTolerance = 20ms;
+static_assert(kLatenessTolerance > EventLoop::kMaxBatchInterval);
 
 }  // namespace
 

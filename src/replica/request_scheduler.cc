@@ -57,8 +57,7 @@ void RequestScheduler::FinishRequest(const StartedRequest& started) {
     guest_class.window.FinishOperation(started.operation, loop_.GetTime());
     const Duration latency = loop_.GetTime() - started.operation.start_time;
     limiter_.RecordGuestLatency(latency);
-    guest_latency_.AddSample(latency);
-    loop_.RecordMedianLatency(guest_latency_.GetMedian());
+    loop_.RecordLatency(this, latency);
     if (const auto entry = streams_.find(started.stream_key); entry != streams_.end()) {
       entry->second.outstanding_costs[static_cast<size_t>(started.credit_class)] -= started.operation.cost;
       StartOrQueueGuestRequests(guest_class, entry->second);

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "base/event_loop.h"
-#include "base/moving_median.h"
 #include "replica/background_limiter.h"
 #include "replica/device_window.h"
 #include "replica/stream_queue.h"
@@ -70,7 +69,6 @@ class RequestScheduler {
   std::map<StreamKey, StreamState> streams_;
   std::array<GuestClass, 2> guest_classes_{{{CreditClass::kWrite}, {CreditClass::kRead}}};
   size_t started_guest_request_count_ = 0;
-  MovingMedian guest_latency_;
   std::deque<StreamState*> background_streams_;  // In round-robin order.
   MonotonicTime last_background_start_time_;
   Timer yield_timer_;

@@ -74,13 +74,19 @@ void SocketConnection::Receive() {
       recv(socket_.descriptor.get(), scratch.input.data(), scratch.input.size(), MSG_DONTWAIT);
   if (size < 0 && errno == EAGAIN) return;
   if (size <= 0) return Close(size == 0 ? CreatePeerClosedError() : CreateSocketError("recv", errno));
-  loop_.RecordTransfer(size);
+  RecordTransfer(size, size == kMaxTransferSize);
   const std::span<const uint8_t> bytes(scratch.input.data(), size);
   if (!socket_.tls) return receiver_->HandleBytes(bytes);
 
   const absl::StatusOr<std::span<uint8_t>> plaintext = socket_.tls->Decrypt(bytes, scratch.tls_output);
   if (!plaintext.ok()) return Close(plaintext.status());
   if (!plaintext->empty()) receiver_->HandleBytes(*plaintext);
+}
+
+// TCP's buffers grow to hold a whole batch. Those of a Unix socket stay at about 200 KB.
+void SocketConnection::RecordTransfer(size_t byte_count, bool has_remainder) {
+  if (socket_.is_unix_socket) loop_.RecordUnixSocketTransfer(byte_count);
+  if (has_remainder) loop_.SkipBatchInterval();
 }
 
 void SocketConnection::ScheduleFlush() {
@@ -96,7 +102,7 @@ void SocketConnection::Flush() {
   is_flush_pending_ = GetUnsentByteCount() > 0;
   write_watcher_->SetEnabled(is_flush_pending_);
   if (GetUnsentByteCount() >= previous_byte_count) return;
-  loop_.RecordTransfer(previous_byte_count - GetUnsentByteCount());
+  RecordTransfer(previous_byte_count - GetUnsentByteCount(), is_flush_pending_);
   receiver_->HandleSendProgress();
 }
 
@@ -130,8 +136,8 @@ std::unique_ptr<Connection> CreateSocketConnection(UringEventLoop& loop, Establi
   return connection;
 }
 
-std::unique_ptr<Connection> CreateSocketConnection(UringEventLoop& loop, FileDescriptor socket) {
-  return CreateSocketConnection(loop, EstablishedSocket{.descriptor = std::move(socket)});
+std::unique_ptr<Connection> CreateSocketConnection(UringEventLoop& loop, FileDescriptor unix_socket) {
+  return CreateSocketConnection(loop, {.descriptor = std::move(unix_socket), .is_unix_socket = true});
 }
 
 }  // namespace sidewinder

@@ -17,6 +17,7 @@ namespace sidewinder {
 struct EstablishedSocket {
   FileDescriptor descriptor;
   std::unique_ptr<TlsRecordLayer> tls;  // Null for plaintext.
+  bool is_unix_socket = false;
 };
 
 // A Connection over a stream socket. Transfers a bounded number of bytes per loop iteration, so that a busy
@@ -38,6 +39,7 @@ class SocketConnection : public Connection {
 
  private:
   void Receive();
+  void RecordTransfer(size_t byte_count, bool has_remainder);
   void ScheduleFlush();
   void Flush();
   absl::Status SendPlaintext();
@@ -57,6 +59,6 @@ class SocketConnection : public Connection {
 
 // Both must be called on the thread of `loop`.
 std::unique_ptr<Connection> CreateSocketConnection(UringEventLoop& loop, EstablishedSocket socket);
-std::unique_ptr<Connection> CreateSocketConnection(UringEventLoop& loop, FileDescriptor socket);
+std::unique_ptr<Connection> CreateSocketConnection(UringEventLoop& loop, FileDescriptor unix_socket);
 
 }  // namespace sidewinder

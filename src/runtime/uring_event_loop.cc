@@ -137,9 +137,15 @@ Duration UringEventLoop::GetWaitTimeout() const {
 // Lets events accumulate until the iteration interval ends. Returns true if there is work by then.
 bool UringEventLoop::WaitForBatch() {
   const Duration interval = batching_policy_.GetIterationInterval();
-  if (interval == 0s || !posted_tasks_.empty() || !flush_tasks_.empty()) return false;
+  const bool has_work =
+      std::exchange(skips_batch_interval_, false) || !posted_tasks_.empty() || !flush_tasks_.empty();
+  if (interval == 0s || has_work) return false;
   CheckEnterResult(io_uring_submit(ring_.get()));
-  std::this_thread::sleep_for(current_time_ + interval - ReadClock());
+  const MonotonicTime end_time = current_time_ + interval;
+  if (const Duration remaining = end_time - ReadClock(); remaining > 0s) {
+    std::this_thread::sleep_for(remaining);
+    batching_policy_.RecordWakeUpDelay(ReadClock() - end_time);
+  }
   SubmitAndWait(0s);
   return io_uring_cq_ready(ring_.get()) > 0 || GetWaitTimeout() == 0s;
 }

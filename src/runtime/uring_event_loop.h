@@ -47,9 +47,13 @@ class UringEventLoop final : public EventLoop {
   TimerId StartTimer(MonotonicTime deadline, Task task) override;
   void CancelTimer(TimerId timer_id) override;
   void RecordQueueDepth(size_t request_count) override { polling_policy_.RecordQueueDepth(request_count); }
-  void RecordMedianLatency(Duration latency) override { batching_policy_.RecordMedianLatency(latency); }
-  // A hint for how to wait: a socket has sent or received `byte_count` bytes.
-  void RecordTransfer(size_t byte_count) { batching_policy_.RecordTransfer(byte_count); }
+  void RecordLatency(const void* source, Duration latency) override {
+    batching_policy_.RecordLatency(source, latency);
+  }
+  // A hint for how to wait: a Unix socket has sent or received `byte_count` bytes.
+  void RecordUnixSocketTransfer(size_t byte_count) { batching_policy_.RecordUnixSocketTransfer(byte_count); }
+  // A hint for how to wait: a socket has more to transfer, so the next iteration must not wait for a batch.
+  void SkipBatchInterval() { skips_batch_interval_ = true; }
 
   // Runs `task` after the posted tasks and timers of this iteration, so that it sees all of their output.
   void PostFlush(Task task) { flush_tasks_.push_back(std::move(task)); }
@@ -79,6 +83,7 @@ class UringEventLoop final : public EventLoop {
   int worker_limit_ = 1;
   PollingPolicy polling_policy_;
   BatchingPolicy batching_policy_;
+  bool skips_batch_interval_ = false;
   MonotonicTime current_time_;
   std::mt19937_64 random_engine_;
   std::unique_ptr<TimerQueue> timers_;

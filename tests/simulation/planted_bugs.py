@@ -80,7 +80,7 @@ PLANTED_BUGS = {
         verdicts.back().prepare_time = verdicts.back().commit_time - kStallPrepareLead;""",
     ),
     "host_pause_is_evidence": Substitution(
-        "mirror/running_clock.cc", "kLatenessTolerance = 10ms", "kLatenessTolerance = 1h"
+        "mirror/running_clock.cc", "kLatenessTolerance = 20ms", "kLatenessTolerance = 1h"
     ),
     "background_limit_too_high": Substitution(
         "replica/replica_config.h", "background_fraction = 0.2", "background_fraction = 0.25"

@@ -9,28 +9,45 @@ namespace {
 
 class BatchingPolicyTest : public testing::Test {
  protected:
-  // Runs one second of iterations, and returns the final interval.
+  // Runs one second of iterations with one source per latency, and returns the final interval.
   Duration RunIterations(const std::vector<Duration>& latencies, Duration event_gap = 100us,
                          uint64_t transfer_size = kBlockSize) {
     for (const MonotonicTime end_time = current_time_ + 1s; current_time_ < end_time;) {
       current_time_ += std::max(event_gap, policy_.GetIterationInterval());
       policy_.StartIteration(current_time_, event_gap);
-      for (const Duration latency : latencies) policy_.RecordMedianLatency(latency);
-      policy_.RecordTransfer(transfer_size);
+      for (const Duration& latency : latencies) policy_.RecordLatency(&latency, latency);
+      policy_.RecordUnixSocketTransfer(transfer_size);
+      policy_.RecordWakeUpDelay(wake_up_delay_);
     }
     return policy_.GetIterationInterval();
   }
 
   BatchingPolicy policy_;
   MonotonicTime current_time_;
+  Duration wake_up_delay_ = 60us;
 };
 
 TEST_F(BatchingPolicyTest, IntervalIsABoundedFractionOfTheLatency) {
-  EXPECT_EQ(RunIterations({24ms}), 4ms);
-  EXPECT_EQ(RunIterations({100ms}), 8ms);
+  EXPECT_EQ(RunIterations({24ms}), 2ms);
+  EXPECT_EQ(RunIterations({900ms}), Duration(100ms) / 12);
   EXPECT_TRUE(policy_.AreRequestsSlow());
   EXPECT_EQ(RunIterations({7ms}), 0s);
   EXPECT_FALSE(policy_.AreRequestsSlow());
+}
+
+TEST_F(BatchingPolicyTest, IntervalGrowsWhileTheThreadWaitsForACpu) {
+  wake_up_delay_ = 2ms;
+  EXPECT_EQ(RunIterations({24ms}), 8ms);
+  EXPECT_EQ(RunIterations({900ms}), 16ms);
+  EXPECT_EQ(RunIterations({7ms}), 0s);
+  wake_up_delay_ = 60us;
+  EXPECT_EQ(RunIterations({24ms}), 2ms);
+}
+
+TEST_F(BatchingPolicyTest, CacheHitsDoNotHideASlowDisk) {
+  for (int index = 0; index < 100; ++index) policy_.RecordLatency(this, index < 60 ? 0ms : 30ms);
+  policy_.StartIteration(current_time_ + 1s, 0s);
+  EXPECT_TRUE(policy_.AreRequestsSlow());
 }
 
 TEST_F(BatchingPolicyTest, FastVolumeIsNotDelayedByASlowOne) {

@@ -72,7 +72,7 @@ TEST(EventLoopTest, SpacesIterationsWhileRequestsAreSlow) {
   MonotonicTime previous_time;
   int spaced_count = 0;
   DescriptorWatcher watcher(*loop, event.get(), Readiness::kReadable, [&] {
-    loop->RecordMedianLatency(30ms);
+    loop->RecordLatency(nullptr, 60ms);
     const Duration gap = loop->GetTime() - std::exchange(previous_time, loop->GetTime());
     spaced_count = gap >= 5ms ? spaced_count + 1 : 0;
   });

@@ -1,0 +1,67 @@
+#include "runtime/batching_policy.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/event_loop.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kBatchingPeriod = 100ms;
+constexpr Duration kMinSlowLatency = 8ms;
+constexpr Duration kMaxLatencySample = 100ms;
+// The interval is the latency over the first divisor on an idle machine, and over the second under overload.
+constexpr int kIdleLatencyDivisor = 12;
+constexpr int kOverloadLatencyDivisor = 3;
+// The timer slack and the wake-up of an idle CPU. Any further delay is a wait for a CPU.
+constexpr Duration kIdleWakeUpDelay = 100us;
+constexpr int kCpuWaitFactor = 64;
+// The interval shrinks before a Unix socket's buffer fills, since it would then limit the bandwidth.
+constexpr uint64_t kLargeTransferSize = 96 * kKiB;
+constexpr Duration kIntervalStep = 1ms;
+// Below this, the intervals that end without an event add more wake-ups than the others save.
+constexpr double kMinShortGapFraction = 0.65;
+constexpr int kAveragedSampleCount = 32;
+
+}  // namespace
+
+Duration BatchingPolicy::GetIterationInterval() const {
+  return short_gap_fraction_ > kMinShortGapFraction ? interval_ : 0s;
+}
+
+void BatchingPolicy::RecordLatency(const void* source, Duration latency) {
+  LatencySum& sum = latency_sums_[source];
+  sum.total += std::min(latency, kMaxLatencySample);
+  ++sum.sample_count;
+}
+
+void BatchingPolicy::RecordWakeUpDelay(Duration delay) {
+  wake_up_delay_ += (std::min(delay, EventLoop::kMaxBatchInterval) - wake_up_delay_) / kAveragedSampleCount;
+}
+
+void BatchingPolicy::RecordUnixSocketTransfer(uint64_t byte_count) {
+  has_large_transfer_ |= byte_count >= kLargeTransferSize;
+}
+
+void BatchingPolicy::StartIteration(MonotonicTime current_time, Duration event_gap) {
+  short_gap_fraction_ += ((event_gap < interval_ ? 1 : 0) - short_gap_fraction_) / kAveragedSampleCount;
+  if (current_time - period_start_time_ >= kBatchingPeriod) {
+    period_start_time_ = current_time;
+    max_interval_ = ComputeMaxInterval();
+    latency_sums_.clear();
+  }
+  interval_ = std::min(std::exchange(has_large_transfer_, false) ? interval_ / 2 : interval_ + kIntervalStep,
+                       max_interval_);
+}
+
+Duration BatchingPolicy::ComputeMaxInterval() const {
+  Duration latency = Duration::max();
+  for (const auto& [source, sum] : latency_sums_) latency = std::min(latency, sum.total / sum.sample_count);
+  if (latency_sums_.empty() || latency < kMinSlowLatency) return 0s;
+  const Duration cpu_wait = std::max<Duration>(wake_up_delay_ - kIdleWakeUpDelay, 0s);
+  return std::min({latency / kIdleLatencyDivisor + kCpuWaitFactor * cpu_wait,
+                   latency / kOverloadLatencyDivisor, EventLoop::kMaxBatchInterval});
+}
+
+}  // namespace sidewinder
