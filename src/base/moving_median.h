@@ -10,6 +10,10 @@ namespace sidewinder {
 // sixteenth, however far away it is.
 class MovingMedian {
  public:
+  MovingMedian() = default;
+  explicit MovingMedian(Duration initial_value)
+      : median_(std::clamp(initial_value, kMinMedian, kMaxMedian)) {}
+
   void AddSample(Duration sample) {
     const Duration step = sample > median_ ? median_ / kStepDivisor : -median_ / (kStepDivisor + 1);
     median_ = std::clamp(median_ + step, kMinMedian, kMaxMedian);

@@ -127,14 +127,15 @@ void ReadPath::Advance() {
 
 void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
   Replica& replica = *attempt.replica;
+  const auto entry = reads_.find(attempt.read_id);
+  const bool is_awaited = entry != reads_.end() && entry->second.awaited_write_count == 0;
   if (!IsDisconnected(reply)) {
     // An error counts as a slow read, which steers later reads to the other replica.
     const MonotonicTime current_time = context_.clock.GetTime();
     replica.health.RecordReadLatency(IsSuccessful(reply) ? current_time - attempt.send_time : kHealthyLatency,
-                                     current_time);
+                                     is_awaited && IsSuccessful(reply), current_time);
   }
-  const auto entry = reads_.find(attempt.read_id);
-  if (entry == reads_.end() || entry->second.awaited_write_count > 0) return;
+  if (!is_awaited) return;
   PendingRead& read = entry->second;
   read.outstanding_mask &= ~replica.mask();
   if (IsSuccessful(reply) && replica.IsInSync()) {

@@ -14,7 +14,8 @@ constexpr double kHedgeBudgetPerRead = 0.05;
 constexpr double kMaxHedgeBudget = 8;
 // Saved budget would let every nearly idle volume hedge all of its reads in a burst.
 constexpr Duration kHedgeBudgetLifetime = 10s;
-// One read in this many goes to the slower replica, to keep its latency estimate current.
+// One read in this many goes to the slower replica, to keep its latency estimate current. A disk that its
+// server reports as slow needs none.
 constexpr uint64_t kExplorationInterval = 64;
 
 }  // namespace
@@ -25,9 +26,10 @@ Replica* ReadRouter::SelectReplica(const FrameHeader& request, ReplicaMask exclu
   Duration best_cost = Duration::max();
   for (Replica* replica : context_.replicas.Select(~excluded_mask)) {
     if (!replica->IsReadable() || !replica->link.HasCredit(request)) continue;
-    const Duration typical_latency = replica->health.GetTypicalReadLatency();
+    const Duration disk_latency = replica->health.disk_latency();
+    const Duration typical_latency = std::max(disk_latency, replica->health.GetMedianReadLatency());
     const Duration oldest_age = replica->link.GetOldestRequestAge(CreditClass::kRead);
-    const Duration cost = is_exploring && oldest_age == Duration::zero()
+    const Duration cost = is_exploring && oldest_age == 0s && disk_latency == 0s
                               ? -typical_latency
                               : std::max(typical_latency, oldest_age);
     if (cost < best_cost) {
@@ -47,12 +49,23 @@ void ReadRouter::CountRead() {
 }
 
 Duration ReadRouter::GetHedgeDelay() const {
-  Duration delay = kMaxHedgeDelay;
+  const MonotonicTime current_time = context_.clock.GetTime();
+  Duration min_median_latency = kMaxHedgeDelay;
+  Duration max_disk_latency{};
+  bool has_recent_read = false;
+  bool are_all_disks_slow = true;
   for (const Replica* replica : context_.replicas.Select()) {
-    if (replica->IsInSync())
-      delay = std::min(delay, kHedgeLatencyFactor * replica->health.GetTypicalReadLatency());
+    if (!replica->IsInSync()) continue;
+    const ReplicaHealth& health = replica->health;
+    min_median_latency = std::min(min_median_latency, health.GetMedianReadLatency());
+    max_disk_latency = std::max(max_disk_latency, health.disk_latency());
+    has_recent_read |= health.peak_read_latency().GetPeak(current_time) > 0s;
+    are_all_disks_slow &= health.disk_latency() > 0s;
   }
-  return std::max(delay, kMinHedgeDelay);
+  // Neither one slow disk, nor old samples, nor writes alone may delay the hedge around a frozen replica.
+  const Duration latency =
+      std::max(has_recent_read ? min_median_latency : 0s, are_all_disks_slow ? max_disk_latency : 0s);
+  return std::clamp(kHedgeLatencyFactor * latency, kMinHedgeDelay, kMaxHedgeDelay);
 }
 
 bool ReadRouter::AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_mask, const Replica& target) {

@@ -17,6 +17,8 @@ class RecentPeak {
     current_.peak = std::max(current_.peak, sample);
   }
 
+  void Reset() { previous_ = current_ = {}; }
+
   Duration GetPeak(MonotonicTime current_time) const {
     Duration peak{};
     for (const Bucket& bucket : {previous_, current_}) {

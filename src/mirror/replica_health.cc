@@ -1,7 +1,6 @@
 #include "mirror/replica_health.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace sidewinder {
 namespace {
@@ -10,9 +9,7 @@ constexpr int kMaxLateReplySurplus = 8;
 constexpr int kSlowLateReplySurplus = 2;
 // Late replies that are further apart belong to separate slow periods.
 constexpr Duration kMaxLateReplyGap = 3s;
-// A latency sample weighs more the older the estimate is, so a nearly idle volume adapts in one request.
-constexpr double kMinSampleWeight = 0.125;
-constexpr Duration kLatencyEstimateLifetime = 2s;
+// A sample replaces a median that is older than this, so a nearly idle volume adapts in one request.
 constexpr Duration kReadSampleLifetime = 1s;
 // Each further loss of a TCP segment about triples its delay.
 constexpr int kSilenceLatencyFactor = 4;
@@ -43,8 +40,7 @@ void ReplicaHealth::RecordReadProgress(MonotonicTime progress_time) {
 
 void ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime current_time) {
   peak_reply_latency_.AddSample(latency, current_time);
-  if (current_time - last_read_reply_time_ > kReadSampleLifetime)
-    UpdateTypicalReadLatency(latency, current_time);
+  if (current_time - last_read_reply_time_ > kReadSampleLifetime) read_latency_ = MovingMedian(latency);
   if (latency <= kHealthyLatency) {
     late_reply_surplus_ = std::max(late_reply_surplus_ - 1, 0);
     return;
@@ -55,19 +51,19 @@ void ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime current_t
   last_late_reply_time_ = current_time;
 }
 
-void ReplicaHealth::RecordReadLatency(Duration latency, MonotonicTime current_time) {
-  peak_read_latency_.AddSample(latency, current_time);
-  last_read_reply_time_ = current_time;
-  UpdateTypicalReadLatency(latency, current_time);
+void ReplicaHealth::RecordReadLatency(Duration latency, bool is_delivered, MonotonicTime current_time) {
+  if (is_delivered && latency <= kHealthyLatency) peak_read_latency_.AddSample(latency, current_time);
+  if (current_time - std::exchange(last_read_reply_time_, current_time) > kReadSampleLifetime) {
+    read_latency_ = MovingMedian(latency);
+  } else {
+    read_latency_.AddSample(latency);
+  }
 }
 
-void ReplicaHealth::UpdateTypicalReadLatency(Duration latency, MonotonicTime current_time) {
-  const Duration age = current_time - std::exchange(last_latency_sample_time_, current_time);
-  const double weight =
-      std::clamp(ToSeconds(age) / ToSeconds(kLatencyEstimateLifetime), kMinSampleWeight, 1.0);
-  const double ratio = ToSeconds(std::max<Duration>(latency, 1us)) / ToSeconds(typical_read_latency_);
-  typical_read_latency_ =
-      std::chrono::duration_cast<Duration>(typical_read_latency_ * std::pow(ratio, weight));
+void ReplicaHealth::RecordDiskLatency(Duration latency) {
+  if (std::exchange(disk_latency_, latency) == latency) return;
+  read_latency_ = MovingMedian(latency);
+  peak_read_latency_.Reset();
 }
 
 MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start) const {

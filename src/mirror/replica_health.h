@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/moving_median.h"
 #include "mirror/mirror_config.h"
 #include "mirror/recent_peak.h"
 
@@ -18,7 +19,10 @@ class ReplicaHealth {
   void RecordObservation(Duration round_trip, MonotonicTime current_time);
   void RecordReadProgress(MonotonicTime progress_time);
   void RecordWriteLatency(Duration latency, MonotonicTime current_time);
-  void RecordReadLatency(Duration latency, MonotonicTime current_time);
+  // `is_delivered` is false for an error, and for a reply that another replica's has preceded.
+  void RecordReadLatency(Duration latency, bool is_delivered, MonotonicTime current_time);
+  // The server's ReadLatency. A change discards the host's own, older, samples of read latency.
+  void RecordDiskLatency(Duration latency);
 
   // Returns the time at which the disk counts as stalled for a wait that began at `wait_start`. That takes
   // stall_timeout if the server confirms the stall, and longer if it is silent and its replies were recently
@@ -29,11 +33,13 @@ class ReplicaHealth {
   }
   // Returns since when most writes have exceeded kHealthyLatency, or MonotonicTime::max().
   MonotonicTime GetSlowPeriodStart() const;
-  // A moving geometric mean, which tracks the median of a heavy-tailed distribution. Writes stand in for
-  // reads on a replica that has had none recently.
-  Duration GetTypicalReadLatency() const { return typical_read_latency_; }
+  // Writes stand in for reads on a replica that has had none recently.
+  Duration GetMedianReadLatency() const { return read_latency_.GetMedian(); }
 
-  // Reads that a server answers from memory do not lower this.
+  // Zero unless the server reports a slow disk.
+  Duration disk_latency() const { return disk_latency_; }
+  // Of delivered reads within kHealthyLatency, which excludes the late replies after a freeze. Reads that a
+  // server answers from memory do not lower this.
   const RecentPeak& peak_read_latency() const { return peak_read_latency_; }
   // Of writes and polls.
   const RecentPeak& peak_reply_latency() const { return peak_reply_latency_; }
@@ -45,8 +51,6 @@ class ReplicaHealth {
   MonotonicTime last_late_reply_time() const { return last_late_reply_time_; }
 
  private:
-  void UpdateTypicalReadLatency(Duration latency, MonotonicTime current_time);
-
   const Duration stall_timeout_;
   MonotonicTime last_write_progress_time_;
   MonotonicTime last_read_progress_time_;
@@ -54,8 +58,8 @@ class ReplicaHealth {
   MonotonicTime last_late_reply_time_;
   MonotonicTime first_late_reply_time_;
   int late_reply_surplus_ = 0;  // Recent late replies minus timely ones.
-  Duration typical_read_latency_ = 250us;
-  MonotonicTime last_latency_sample_time_;
+  Duration disk_latency_{};
+  MovingMedian read_latency_;
   MonotonicTime last_read_reply_time_;
   RecentPeak peak_read_latency_{2s};
   RecentPeak peak_reply_latency_{10s};

@@ -23,7 +23,7 @@ constexpr Duration kStreamTimeout = 15s;
 // A stream that lasted this long resets the reconnect back-off.
 constexpr Duration kStableStreamAge = 1s;
 
-Duration ConvertIdleTime(uint64_t microseconds) {
+Duration ConvertMicroseconds(uint64_t microseconds) {
   constexpr uint64_t kMaxMicroseconds = 600'000'000;
   return std::chrono::microseconds(std::min(microseconds, kMaxMicroseconds));
 }
@@ -89,6 +89,7 @@ void ReplicaLink::Disconnect(absl::Status reason) {
   if (absl::IsUnavailable(reason)) replica_.health.RecordObservation(Duration::zero(), current_time);
   last_error_ = std::move(reason);
   is_polling_ = false;
+  replica_.health.RecordDiskLatency(Duration::zero());
   for (auto* channel : {&stream_channel_, &control_channel_})
     std::exchange(*channel, nullptr)->FailRequests();
   context_.observer.HandleStreamClosed(replica_);
@@ -112,6 +113,7 @@ void ReplicaLink::HandleOpenReply(const Frame& reply) {
   last_error_ = absl::OkStatus();
   transition_time_ = context_.clock.GetTime();
   replica_.health.RecordWriteProgress(transition_time_, write_wait_start_);
+  if (replica_.open_reply.supports_watch_read_latency()) WatchReadLatency({});
   context_.observer.HandleStreamOpened(replica_);
   context_.clock.WakeNow();
 }
@@ -144,6 +146,7 @@ void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCall
     if (request.sequence != kPingSequence) HandleProgressReply(reply);
     return callback(request, std::move(reply));
   }
+  if (request.type == FrameType::kWatchReadLatency) return HandleReadLatencyReply(reply);
   const MonotonicTime current_time = context_.clock.GetTime();
   if (request.type != FrameType::kStoreRecord) last_stream_activity_time_ = current_time;
   if (request.type == FrameType::kOpen) return HandleOpenReply(reply);
@@ -224,11 +227,26 @@ void ReplicaLink::HandleProgressReply(const Frame& reply) {
   pb::ProgressReply progress;
   if (!IsSuccessful(reply) || !ParseMessage(reply.payload, progress)) return;
   const MonotonicTime current_time = context_.clock.GetTime();
-  replica_.health.RecordReadProgress(current_time - ConvertIdleTime(progress.read_idle_microseconds()));
-  replica_.health.RecordWriteProgress(current_time - ConvertIdleTime(progress.write_idle_microseconds()),
+  replica_.health.RecordReadProgress(current_time - ConvertMicroseconds(progress.read_idle_microseconds()));
+  replica_.health.RecordWriteProgress(current_time - ConvertMicroseconds(progress.write_idle_microseconds()),
                                       write_wait_start_);
   replica_.health.RecordObservation(current_time - poll_send_time_, current_time);
   if (!first_poll_reply_time_) first_poll_reply_time_ = current_time;
+}
+
+void ReplicaLink::WatchReadLatency(const pb::ReadLatency& known_latency) {
+  control_channel_->Send({.type = FrameType::kWatchReadLatency}, SerializeMessage(known_latency),
+                         [](const FrameHeader&, const Frame&) {});
+}
+
+void ReplicaLink::HandleReadLatencyReply(const Frame& reply) {
+  if (!IsSuccessful(reply)) return Disconnect(GetReplyStatus(reply));
+  pb::ReadLatency latency;
+  if (!ParseMessage(reply.payload, latency))
+    return Disconnect(absl::InvalidArgumentError("malformed read latency reply"));
+  replica_.health.RecordDiskLatency(ConvertMicroseconds(latency.microseconds()));
+  WatchReadLatency(latency);
+  context_.clock.WakeNow();  // Hedges may be due earlier.
 }
 
 absl::Status ReplicaLink::CheckTimeouts() {

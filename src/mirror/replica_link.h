@@ -57,6 +57,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   // Returns since when the stream connection owes a reply and has sent none, or MonotonicTime::max().
   MonotonicTime GetStreamSilenceStart() const;
   void HandleProgressReply(const Frame& reply);
+  void WatchReadLatency(const pb::ReadLatency& known_latency);
+  void HandleReadLatencyReply(const Frame& reply);
   void HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) override;
   absl::Status CheckTimeouts();
   // Returns since when a durable write has been awaited, or MonotonicTime::max().

@@ -59,7 +59,7 @@ absl::Status ValidateFrameHeader(const FrameHeader& header) {
     return absl::InvalidArgumentError(
         fmt::format("frame magic={:#x}, expected {:#x}", header.magic, kFrameMagic));
   }
-  if (header.type < FrameType::kOpen || header.type > FrameType::kGetProgress ||
+  if (header.type < FrameType::kOpen || header.type > FrameType::kWatchReadLatency ||
       header.status > FrameStatus::kUnsupportedVersion ||
       (header.flags & ~(kBackgroundFlag | kReplyFlag | (header.IsReply() ? kRefusalFlag : 0))) != 0) {
     return absl::InvalidArgumentError(fmt::format("frame has an unknown type={}, status={} or flags={:#x}",

@@ -18,7 +18,7 @@ inline constexpr uint64_t kMaxReplyPayloadSize = 64 * kMiB;  // Fits the range l
 inline constexpr size_t kBlockHashSize = 16;
 
 // A host has two connections per replica. The stream connection starts with kOpen and carries data. The
-// control connection carries only kStoreRecord and kGetProgress, which therefore never queue behind data.
+// control connection carries only kStoreRecord and the types after it, which thus never queue behind data.
 // Each request gets one reply with the same type and request_id, in any order unless stated here.
 enum class FrameType : uint8_t {
   // OpenRequest -> OpenReply. Durably raises the fence and ends older streams: their queued requests are
@@ -46,6 +46,9 @@ enum class FrameType : uint8_t {
   kStoreRecord = 10,
   // Nothing -> ProgressReply. Answered at once, without an open. Makes the server probe an idle disk.
   kGetProgress = 11,
+  // ReadLatency -> ReadLatency. Answered once the disk's value differs from the request's, without an open.
+  // At most one per connection is outstanding. Requires OpenReply::supports_watch_read_latency.
+  kWatchReadLatency = 12,
 };
 
 enum class FrameStatus : uint8_t {

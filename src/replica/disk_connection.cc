@@ -32,6 +32,8 @@ void DiskConnection::HandleRequest(Frame request) {
       return HandleStoreRecord(request);
     case FrameType::kGetProgress:
       return SendReply(request.header, FrameStatus::kOk, {}, SerializeMessage(disk_.prober.PollProgress()));
+    case FrameType::kWatchReadLatency:
+      return HandleWatchReadLatency(request);
     default:
       if (stream_ && stream_->replica().IsOpen()) return HandleStreamRequest(std::move(request));
       return SendError(
@@ -85,8 +87,11 @@ void DiskConnection::HandleOpen(const Frame& request) {
 
   replica->OpenStream(
       message.stream(), [this] { Close(); },
-      [this, header](const absl::StatusOr<pb::OpenReply>& reply) {
-        if (reply.ok()) return SendResult(header, SerializeMessage(*reply));
+      [this, header](absl::StatusOr<pb::OpenReply> reply) {
+        if (reply.ok()) {
+          reply->set_supports_watch_read_latency(true);
+          return SendResult(header, SerializeMessage(*reply));
+        }
         stream_.reset();
         SendStatus(header, reply.status());
       });
@@ -115,6 +120,28 @@ void DiskConnection::HandleClearIntent(const Frame& request) {
       AdmitMetadataUpdate(request.header, stream_->replica())) {
     stream_->replica().ClearIntent(message, MakeReplyCallback(request.header));
   }
+}
+
+void DiskConnection::HandleWatchReadLatency(const Frame& request) {
+  if (latency_watch_) {
+    return SendError(request.header, FrameStatus::kInvalidRequest,
+                     fmt::format("the connection already has the watch request_id={}",
+                                 latency_watch_->request.request_id));
+  }
+  pb::ReadLatency known_latency;
+  if (!ParseRequest(request, known_latency)) return;
+  if (!latency_subscription_)
+    latency_subscription_.emplace(disk_.latency_monitor, [this] { AnswerWatchIfChanged(); });
+  latency_watch_ = {request.header, known_latency.microseconds()};
+  AnswerWatchIfChanged();
+}
+
+void DiskConnection::AnswerWatchIfChanged() {
+  pb::ReadLatency latency;
+  latency.set_microseconds(disk_.latency_monitor.GetLatency() / 1us);
+  if (!latency_watch_ || latency_watch_->known_microseconds == latency.microseconds()) return;
+  SendReply(std::exchange(latency_watch_, std::nullopt)->request, FrameStatus::kOk, {},
+            SerializeMessage(latency));
 }
 
 bool DiskConnection::ParseRequest(const Frame& request, google::protobuf::MessageLite& message,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "replica/host_connection.h"
 #include "replica/mounted_disk.h"
@@ -16,6 +17,11 @@ class DiskConnection final : public HostConnection {
   bool HasStream() const override { return stream_ != nullptr; }
 
  private:
+  struct LatencyWatch {
+    FrameHeader request;
+    uint64_t known_microseconds;
+  };
+
   // Answers with the result of a store operation. Success carries the disk's write mark.
   void SendResult(const FrameHeader& request, absl::StatusOr<Buffer> payload);
   void SendStatus(const FrameHeader& request, const absl::Status& status);
@@ -25,6 +31,8 @@ class DiskConnection final : public HostConnection {
   void HandleOpen(const Frame& request);
   void HandleStoreRecord(const Frame& request);
   void HandleClearIntent(const Frame& request);
+  void HandleWatchReadLatency(const Frame& request);
+  void AnswerWatchIfChanged();
 
   // On failure, these three answer the request.
   bool ParseRequest(const Frame& request, google::protobuf::MessageLite& message,
@@ -36,6 +44,8 @@ class DiskConnection final : public HostConnection {
 
   MountedDisk& disk_;
   std::unique_ptr<Stream> stream_;
+  std::optional<LatencyWatch> latency_watch_;
+  std::optional<ReadLatencyMonitor::Subscription> latency_subscription_;  // From the first watch on.
   CallbackScope scope_;
 };
 

@@ -6,8 +6,11 @@
 
 namespace sidewinder {
 
-DiskGroup::DiskGroup(ReplicaConfig config, uint32_t disk_count)
-    : config_(config), members_(disk_count), background_fraction_(config.background_fraction) {}
+DiskGroup::DiskGroup(ReplicaConfig config, uint32_t disk_count, LatencyChangeHandler latency_change_handler)
+    : config_(config),
+      latency_change_handler_(std::move(latency_change_handler)),
+      members_(disk_count),
+      background_fraction_(config.background_fraction) {}
 
 absl::Status DiskGroup::RegisterDisk(uint32_t disk_index, DiskId disk_id, uint64_t bandwidth) {
   const std::lock_guard lock(registration_mutex_);
@@ -34,6 +37,14 @@ absl::StatusOr<uint32_t> DiskGroup::FindDiskIndex(DiskId disk_id) const {
     return absl::NotFoundError(fmt::format("the server has no disk_id={:016x}", disk_id));
   return absl::UnavailableError(fmt::format(
       "disk_id={:016x} is not mounted; the server has {} unmounted disks", disk_id, unmounted_count));
+}
+
+void DiskGroup::NotifyLatencyChange(bool is_slow) const {
+  if (latency_change_handler_) latency_change_handler_(is_slow);
+}
+
+int DiskGroup::CountSlowDisks() const {
+  return std::ranges::count_if(members_, [](const Member& member) { return member.is_slow.load(); });
 }
 
 uint64_t DiskGroup::GetServerBandwidth() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -21,9 +22,13 @@ class DiskGroup {
   struct Member {
     std::atomic<DiskId> disk_id{0};  // 0 until mounted.
     std::atomic<uint64_t> bandwidth_bytes_per_second{0};
+    std::atomic<bool> is_slow{false};
   };
+  // Runs on the thread of a disk whose `is_slow` has changed. Must pass the value to
+  // DiskService::HandleNeighborLatencyChange of each disk, on that disk's thread, and must not block.
+  using LatencyChangeHandler = std::function<void(bool is_slow)>;
 
-  DiskGroup(ReplicaConfig config, uint32_t disk_count);
+  DiskGroup(ReplicaConfig config, uint32_t disk_count, LatencyChangeHandler latency_change_handler = nullptr);
 
   const ReplicaConfig& config() const { return config_; }
   Member& GetMember(uint32_t disk_index) { return members_.at(disk_index); }
@@ -32,6 +37,9 @@ class DiskGroup {
   absl::Status RegisterDisk(uint32_t disk_index, DiskId disk_id, uint64_t bandwidth);
   // Fails with Unavailable while some disk is not mounted, and otherwise with NotFound.
   absl::StatusOr<uint32_t> FindDiskIndex(DiskId disk_id) const;
+
+  void NotifyLatencyChange(bool is_slow) const;
+  int CountSlowDisks() const;
 
   uint64_t GetServerBandwidth() const;
   double GetBackgroundFraction() const { return background_fraction_; }
@@ -49,6 +57,7 @@ class DiskGroup {
 
  private:
   const ReplicaConfig config_;
+  const LatencyChangeHandler latency_change_handler_;
   std::vector<Member> members_;
   std::atomic<double> background_fraction_;
   std::mutex registration_mutex_;

@@ -85,7 +85,7 @@ void DiskProber::SendDueProbes() {
   std::optional<Duration> timer_delay;
   for (ProbeState& state : states_) {
     if (const auto probe_time = GetNextProbeTime(state); probe_time && *probe_time <= current_time) {
-      SendProbe(state);
+      SendProbe(state, [](const absl::Status&) {});
     }
     // At most one interval, since HandleOperationStart keeps a pending timer.
     if (const auto probe_time = GetNextProbeTime(state)) {
@@ -110,12 +110,20 @@ bool DiskProber::HasWork(const ProbeState& state) const {
   return disk_.GetActivity(state.kind).outstanding_count > state.outstanding_count;
 }
 
-void DiskProber::SendProbe(ProbeState& state) {
+void DiskProber::SendReadProbe(StatusCallback callback) {
+  SendProbe(states_[static_cast<size_t>(ProbeKind::kRead)], std::move(callback));
+}
+
+void DiskProber::SendProbe(ProbeState& state, StatusCallback callback) {
   state.last_probe_time = loop_.GetTime();
-  if (state.outstanding_count >= kMaxOutstandingProbeCount) return;
+  if (state.outstanding_count >= kMaxOutstandingProbeCount)
+    return callback(absl::ResourceExhaustedError("too many outstanding probes"));
   ++state.outstanding_count;
   ++probe_count_;
-  store_.Probe(state.kind, [&state](const absl::Status&) { --state.outstanding_count; });
+  store_.Probe(state.kind, [&state, callback = std::move(callback)](absl::Status status) mutable {
+    --state.outstanding_count;
+    callback(std::move(status));
+  });
 }
 
 }  // namespace sidewinder

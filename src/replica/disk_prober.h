@@ -25,6 +25,8 @@ class DiskProber {
   void ProbeIfIdle();
   // Answers a host's poll, and keeps the answer current for the next one.
   pb::ProgressReply PollProgress();
+  // Sends one probe now, in addition to those that are due.
+  void SendReadProbe(StatusCallback callback);
 
   // These two are for operators and the controller. Hosts judge by PollProgress.
   bool IsStalled() const;
@@ -46,7 +48,7 @@ class DiskProber {
   std::optional<MonotonicTime> GetNextProbeTime(const ProbeState& state) const;
   void SendDueProbes();
   bool HasWork(const ProbeState& state) const;
-  void SendProbe(ProbeState& state);
+  void SendProbe(ProbeState& state, StatusCallback callback);
   void ReportStateChange();
 
   EventLoop& loop_;

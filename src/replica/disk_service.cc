@@ -72,6 +72,10 @@ class DiskServiceImpl final : public DiskService {
     if (IsMounted()) mounted_->prober.ProbeIfIdle();
   }
 
+  void HandleNeighborLatencyChange(bool is_slow) override {
+    if (IsMounted()) mounted_->latency_monitor.HandleNeighborChange(is_slow);
+  }
+
   void AcceptConnection(DiskId disk_id, std::unique_ptr<Connection> connection) override {
     if (IsMounted() && disk_id == GetDiskId()) {
       connections_.AddConnection(std::make_unique<DiskConnection>(std::move(connection), *mounted_));
@@ -114,7 +118,7 @@ class DiskServiceImpl final : public DiskService {
     const StoreIdentity identity = store->GetIdentity();
     const uint64_t bandwidth = options_.bandwidth_bytes_per_second != 0 ? options_.bandwidth_bytes_per_second
                                                                         : identity.bandwidth_bytes_per_second;
-    mounted_.emplace(loop_, disk_, std::move(store), group_, bandwidth);
+    mounted_.emplace(loop_, disk_, std::move(store), group_, options_.disk_index, bandwidth);
     SW_RETURN_IF_ERROR(mounted_->replica_table.LoadReplicas());
     mounted_->prober.SetStateChangeHandler(options_.state_change_handler);
     copier_.emplace(loop_, *mounted_);
@@ -123,6 +127,8 @@ class DiskServiceImpl final : public DiskService {
       if (traffic_class == TrafficClass::kBackground)
         mounted_->scheduler.limiter().RecordDeviceBytes(byte_count);
     });
+    disk_.SetLatencyHandler(
+        [this](Duration latency) { mounted_->latency_monitor.RecordOperationLatency(latency); });
     return group_.RegisterDisk(options_.disk_index, identity.disk_id, bandwidth);
   }
 

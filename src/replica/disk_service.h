@@ -36,6 +36,8 @@ class DiskService {
   virtual std::vector<pb::StoredReplica> ListReplicas() const = 0;
   // Makes later reports show whether an idle disk has stalled or failed. Has no effect before the mount.
   virtual void ProbeIfIdle() = 0;
+  // See DiskGroup::LatencyChangeHandler. Has no effect before the mount.
+  virtual void HandleNeighborLatencyChange(bool is_slow) = 0;
 
   // Takes a stream or control connection for `disk_id`. If that is not this disk's id, requests are answered
   // with kUnavailable while some disk of the group is not mounted, and with kNotFound otherwise.

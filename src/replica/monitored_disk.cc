@@ -3,7 +3,7 @@
 namespace sidewinder {
 
 void MonitoredDisk::Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) {
-  const Operation operation{ProbeKind::kRead, traffic_class, range.length};
+  Operation operation{ProbeKind::kRead, traffic_class, range.length};
   RecordStart(operation);
   disk_.Read(range, traffic_class,
              [this, operation, callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
@@ -37,11 +37,12 @@ StatusCallback MonitoredDisk::TrackOperation(Operation operation, StatusCallback
   };
 }
 
-void MonitoredDisk::RecordStart(const Operation& operation) {
+void MonitoredDisk::RecordStart(Operation& operation) {
   if (operation.kind) {
     DeviceActivity& activity = activities_[static_cast<size_t>(*operation.kind)];
-    if (!activity.unanswered_start_time) activity.unanswered_start_time = loop_.GetTime();
-    if (activity.outstanding_count++ == 0) activity.wait_start_time = loop_.GetTime();
+    operation.start_time = loop_.GetTime();
+    if (!activity.unanswered_start_time) activity.unanswered_start_time = operation.start_time;
+    if (activity.outstanding_count++ == 0) activity.wait_start_time = operation.start_time;
   }
   if (start_handler_) start_handler_(operation.traffic_class, operation.byte_count);
 }
@@ -62,6 +63,7 @@ void MonitoredDisk::RecordCompletion(const Operation& operation, const absl::Sta
   if (status.ok()) {
     activity.last_success_time = current_time;
     activity.consecutive_error_count = 0;
+    if (latency_handler_) latency_handler_(current_time - operation.start_time);
   } else {
     if (activity.consecutive_error_count++ == 0) activity.first_error_time = current_time;
     activity.last_error = status;

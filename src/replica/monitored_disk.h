@@ -28,10 +28,13 @@ class MonitoredDisk final : public Disk {
  public:
   // Runs inside each call that starts an operation, so it must not use the disk or the store.
   using StartHandler = absl::AnyInvocable<void(TrafficClass traffic_class, uint64_t byte_count)>;
+  // Runs for each successful read, durable write and flush, under the same restriction.
+  using LatencyHandler = absl::AnyInvocable<void(Duration latency)>;
 
   MonitoredDisk(EventLoop& loop, Disk& disk) : loop_(loop), disk_(disk) {}
 
   void SetStartHandler(StartHandler handler) { start_handler_ = std::move(handler); }
+  void SetLatencyHandler(LatencyHandler handler) { latency_handler_ = std::move(handler); }
 
   const DeviceActivity& GetActivity(ProbeKind kind) const { return activities_[static_cast<size_t>(kind)]; }
   // Counts successful reads and writes.
@@ -53,15 +56,17 @@ class MonitoredDisk final : public Disk {
     std::optional<ProbeKind> kind;  // Empty for a volatile write, which a cache can complete in a freeze.
     TrafficClass traffic_class;
     uint64_t byte_count;
+    MonotonicTime start_time;  // Set by RecordStart if `kind` is.
   };
 
-  void RecordStart(const Operation& operation);
+  void RecordStart(Operation& operation);
   void RecordCompletion(const Operation& operation, const absl::Status& status);
   StatusCallback TrackOperation(Operation operation, StatusCallback callback);
 
   EventLoop& loop_;
   Disk& disk_;
   StartHandler start_handler_;
+  LatencyHandler latency_handler_;
   std::array<DeviceActivity, 2> activities_;  // By ProbeKind.
   std::array<uint64_t, 3> byte_counts_{};     // By TrafficClass.
   uint64_t error_count_ = 0;

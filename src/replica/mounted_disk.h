@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "replica/disk_prober.h"
+#include "replica/read_latency_monitor.h"
 #include "replica/replica_table.h"
 #include "replica/request_scheduler.h"
 #include "replica/resync_admission.h"
@@ -12,15 +13,17 @@ namespace sidewinder {
 // What the connections of one disk share.
 struct MountedDisk {
   MountedDisk(EventLoop& loop, const MonitoredDisk& disk, std::unique_ptr<Store> mounted_store,
-              DiskGroup& group, uint64_t bandwidth)
+              DiskGroup& group, uint32_t disk_index, uint64_t bandwidth)
       : store(std::move(mounted_store)),
         prober(loop, disk, *store, group.config().probe_interval),
+        latency_monitor(loop, prober, group, disk_index),
         replica_table(loop, *store),
         scheduler(loop, group, bandwidth),
         admission(loop, group) {}
 
   const std::unique_ptr<Store> store;
   DiskProber prober;
+  ReadLatencyMonitor latency_monitor;
   ReplicaTable replica_table;
   RequestScheduler scheduler;
   ResyncAdmission admission;

@@ -25,7 +25,8 @@ absl::StatusOr<std::unique_ptr<DiskPool>> DiskPool::Create(
 
 DiskPool::DiskPool(const ServerConfig& config, std::unique_ptr<LoopThread> missing_disk_thread)
     : config_(config),
-      group_(config.replica, config.disk_paths.size()),
+      group_(config.replica, config.disk_paths.size(),
+             [this](bool is_slow) { BroadcastLatencyChange(is_slow); }),
       missing_disk_thread_(std::move(missing_disk_thread)) {}
 
 DiskPool::~DiskPool() {
@@ -67,6 +68,13 @@ void DiskPool::AcceptConnection(DiskId disk_id, EstablishedSocket socket) {
     missing_disk_connections_.AddConnection(std::make_unique<MissingDiskConnection>(
         CreateSocketConnection(missing_disk_thread_->loop(), std::move(socket)), group_, disk_id));
   });
+}
+
+void DiskPool::BroadcastLatencyChange(bool is_slow) {
+  const auto notify = [is_slow](DiskWorker::Resources& resources) {
+    if (resources.service) resources.service->HandleNeighborLatencyChange(is_slow);
+  };
+  for (const auto& worker : workers_) worker->PostTask(notify).IgnoreError();
 }
 
 pb::ServerReport DiskPool::GetReport() {

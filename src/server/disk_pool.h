@@ -35,6 +35,8 @@ class DiskPool {
  private:
   DiskPool(const ServerConfig& config, std::unique_ptr<LoopThread> missing_disk_thread);
 
+  void BroadcastLatencyChange(bool is_slow);
+
   const ServerConfig& config_;
   DiskGroup group_;
   std::vector<std::unique_ptr<DiskWorker>> workers_;

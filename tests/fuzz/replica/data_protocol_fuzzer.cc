@@ -16,7 +16,7 @@ pb::StreamId ConsumeStreamId(FuzzedDataProvider& input) {
 }
 
 Frame ConsumeFrame(FuzzedDataProvider& input) {
-  const auto type = static_cast<FrameType>(input.ConsumeIntegralInRange(1, 11));
+  const auto type = static_cast<FrameType>(input.ConsumeIntegralInRange(1, 12));
   const uint8_t flags = input.ConsumeBool() ? kBackgroundFlag : 0;
   const ByteRange range{input.ConsumeIntegral<uint8_t>() * kSectorSize << input.ConsumeIntegralInRange(0, 27),
                         input.ConsumeIntegralInRange(1, 512) * kSectorSize};

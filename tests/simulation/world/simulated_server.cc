@@ -19,7 +19,9 @@ SimulatedServer::SimulatedServer(World& world, std::string name) : SimulatedNode
 }
 
 void SimulatedServer::CreateProcess() {
-  group_.emplace(world_.config().replica, media_.size());
+  group_.emplace(world_.config().replica, media_.size(), [this](bool is_slow) {
+    for (OpenDisk& disk : disks_) disk.service->HandleNeighborLatencyChange(is_slow);
+  });
   disks_.resize(media_.size());
   for (uint32_t disk_index = 0; disk_index < disks_.size(); ++disk_index) MountDisk(disk_index);
   network().Listen([this](DiskId disk_id, std::unique_ptr<Connection> connection) {

@@ -104,14 +104,18 @@ TEST_F(DataPathTest, NearlyIdleVolumeReadsFromTheReplicaWithTheFasterWrites) {
 
 TEST_F(DataPathTest, NearlyIdleVolumeHedgesAroundAFrozenReplica) {
   for (SimulatedServer& server : world_.servers()) {
+    // A slower write on the other replica routes the read to `server`.
+    SimulatedServer& other_server = &server == &server0_ ? server1_ : server0_;
+    other_server.SetFault(SlowFault{2ms, 2ms});
     Write({kMiB, kBlockSize});
+    other_server.ClearFaults();
     world_.RunFor(20s);
     server.SetFault(FreezeFault{});
     EXPECT_LT(Read(), 50ms);
     server.ClearFaults();
     world_.RunFor(20s);
   }
-  EXPECT_GT(GetStatus().mirror_counters().hedged_read_count(), 0);
+  EXPECT_EQ(GetStatus().mirror_counters().hedged_read_count(), 2);
 }
 
 TEST_F(DataPathTest, FailedReadIsServedByTheOtherReplicaAndRepaired) {

@@ -235,7 +235,9 @@ class TestServer {
 
   struct Process {
     Process(Scheduler& scheduler, const TestServerOptions& options)
-        : loop(scheduler), group(options.config, options.disk_count) {}
+        : loop(scheduler), group(options.config, options.disk_count, [this](bool is_slow) {
+            for (DiskStack& disk : disks) disk.service->HandleNeighborLatencyChange(is_slow);
+          }) {}
 
     SimulatedLoop loop;
     DiskGroup group;

@@ -1,0 +1,131 @@
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+// Volume i has its replicas on disk (i - 1) % kDiskCount of both servers.
+class IdleHedgingTest : public Scenario {
+ protected:
+  static constexpr int kDiskCount = 24;
+  static constexpr int kVolumeCount = 96;
+  static constexpr ByteRange kUnreadBlock{kMiB, kBlockSize};
+  static constexpr SlowFault kConstant40Ms{40ms, 40ms};
+
+  // The wait lets the servers write their caches back, so that a read reaches the disk.
+  IdleHedgingTest() : Scenario({.disks_per_server = kDiskCount, .volume_count = kVolumeCount}) {
+    for (const Guest& guest : world_.guests()) Submit(guest.volume_id(), GuestRequest::Kind::kWrite, kBlock);
+    world_.RunFor(60s);
+  }
+
+  Request Submit(VolumeId volume_id, GuestRequest::Kind kind, ByteRange range) {
+    return world_.guest(volume_id).SubmitRequest(*world_.FindOwner(volume_id), kind, range);
+  }
+
+  void WriteToNeighborDisk() {
+    for (int count = 0; count < 5; ++count)
+      FinishRequest(Submit(2, GuestRequest::Kind::kWrite, kUnreadBlock));
+  }
+
+  // Runs 48 requests a second on random volumes, and returns the fraction of the reads that were hedged.
+  double MeasureHedgedFraction() {
+    SeededRandom& random = world_.scheduler().random();
+    int read_count = 0;
+    for (int count = 0; count < 1200; ++count) {
+      const VolumeId volume_id = 1 + random.DrawIndex(kVolumeCount);
+      if (random.DrawBool(0.65)) {
+        Submit(volume_id, GuestRequest::Kind::kWrite, kUnreadBlock);
+      } else {
+        Submit(volume_id, GuestRequest::Kind::kRead, kBlock);
+        ++read_count;
+      }
+      world_.RunFor(21ms);
+    }
+    double hedged_read_count = 0;
+    for (const Guest& guest : world_.guests())
+      hedged_read_count +=
+          world_.FindOwner(guest.volume_id())->product().GetCounters().mirror.hedged_read_count;
+    return hedged_read_count / read_count;
+  }
+};
+
+TEST_F(IdleHedgingTest, BurstOnBothSidesAddsFewReads) {
+  for (SimulatedServer& server : world_.servers()) server.SetFault(kReferenceBurst);
+  EXPECT_LT(MeasureHedgedFraction(), 0.06);
+}
+
+TEST_F(IdleHedgingTest, FirstReadIsNotHedgedToAnEquallySlowReplica) {
+  for (SimulatedServer& server : world_.servers()) server.SetFault(kConstant40Ms);
+  WriteToNeighborDisk();
+  world_.RunFor(500ms);
+  EXPECT_GE(Read(), 40ms);
+  EXPECT_EQ(GetStatus().mirror_counters().hedged_read_count(), 0);
+}
+
+// Both instances are equal until the fault, so in one of them it hits the replica that the volume prefers.
+class IdleHedgingPerServerTest : public IdleHedgingTest, public testing::WithParamInterface<int> {
+ protected:
+  Duration ReadDuringFreeze() {
+    faulty_server_.SetDiskFault(0, FreezeFault{OperationFilter::kReads});
+    return Read();
+  }
+
+  SimulatedServer& faulty_server_ = world_.servers()[GetParam()];
+};
+INSTANTIATE_TEST_SUITE_P(, IdleHedgingPerServerTest, testing::Values(0, 1));
+
+TEST_P(IdleHedgingPerServerTest, FirstReadAvoidsTheSlowServer) {
+  faulty_server_.SetFault(kConstant40Ms);
+  WriteToNeighborDisk();
+  world_.RunFor(500ms);
+  EXPECT_LT(Read(), 10ms);
+  EXPECT_EQ(GetStatus().mirror_counters().hedged_read_count(), 0);
+}
+
+TEST_P(IdleHedgingPerServerTest, SlowNeighborDisksDoNotDelayAHedge) {
+  for (SimulatedServer& server : world_.servers()) {
+    for (int disk_index = 1; disk_index < kDiskCount; ++disk_index)
+      server.SetDiskFault(disk_index, kConstant40Ms);
+  }
+  WriteToNeighborDisk();
+  world_.RunFor(500ms);
+  EXPECT_LT(ReadDuringFreeze(), 50ms);
+}
+
+TEST_P(IdleHedgingPerServerTest, SlowWritesDoNotDelayAHedge) {
+  for (SimulatedServer& server : world_.servers()) {
+    server.SetExtraLatency(0, [](const SimulatedDiskOperation& operation) {
+      return operation.kind == SimulatedDiskOperation::Kind::kRead ? 0ms : 40ms;
+    });
+  }
+  for (int count = 0; count < 20; ++count) Write(kUnreadBlock);
+  EXPECT_LT(ReadDuringFreeze(), 50ms);
+}
+
+TEST_P(IdleHedgingPerServerTest, BurstThatEndedWithoutTrafficDoesNotDelayAHedge) {
+  for (SimulatedServer& server : world_.servers()) server.SetFault(kConstant40Ms);
+  for (int count = 0; count < 20; ++count) {
+    Write(kUnreadBlock);
+    Read();
+  }
+  world_.RunFor(60s);
+  for (SimulatedServer& server : world_.servers()) server.ClearFaults();
+  world_.RunFor(3s);
+  EXPECT_LT(ReadDuringFreeze(), 50ms);
+}
+
+TEST_P(IdleHedgingPerServerTest, LateRepliesAfterAThawDoNotDelayAHedge) {
+  for (const Duration freeze_duration : {300ms, 5000ms}) {
+    for (int index = 0; index < 2; ++index) {
+      SimulatedServer& server = world_.servers()[(GetParam() + index) % 2];
+      server.SetFault(FreezeFault{});
+      const std::array reads{StartRead(), StartRead(), StartRead(), StartRead()};
+      for (const Request& read : reads) EXPECT_LT(FinishRequest(read), 50ms);
+      world_.RunFor(freeze_duration);
+      server.ClearFaults();
+      world_.RunFor(20ms);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace sidewinder
