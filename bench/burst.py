@@ -97,7 +97,7 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
 
 
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
-    with start_reference_scenario(arguments, arguments.burst_factor) as scenario:
+    with start_reference_scenario(arguments) as scenario:
         results = {}
         for name in arguments.variants:
             # Each burst starts from latency estimates that reflect fast disks.

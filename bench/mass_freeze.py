@@ -25,8 +25,6 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     parser.add_argument("--burst-factor", type=float, default=10, help="multiplies --rate in that burst")
     parser.add_argument("--control-plane-down", action="store_true",
                         help="the controller and etcd are down from the freeze until the thaw")
-    if parser.parse_args(command_line).survivor_burst:
-        parser.set_defaults(peer_servers=1)  # It takes a whole server's burst.
     return parser.parse_args(command_line)
 
 
@@ -70,8 +68,7 @@ def add_latencies(summary: Summary, report: LoadReport, has_targets: bool) -> No
 
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
     idle_count = read_only_count = arguments.volumes // 20
-    burst_factor = arguments.burst_factor if arguments.survivor_burst else 0
-    with start_reference_scenario(arguments, burst_factor, idle_volumes=idle_count,
+    with start_reference_scenario(arguments, idle_volumes=idle_count,
                                   read_only_volumes=read_only_count) as scenario:
         cluster, load = scenario.cluster, scenario.load
         cpu_meter = CpuMeter(cluster, load)

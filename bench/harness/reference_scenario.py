@@ -8,7 +8,6 @@ from typing import Iterator
 from .benchmark import log_progress, start_benchmark_cluster
 from .cluster import Cluster
 from .load import Load
-from .shared_machine import lower_host_weights, preallocate_journals
 
 SHARED_SERVER = "server0"  # Holds one replica of every volume.
 REFERENCE_BURST_DELAYS = ("--median", "20ms", "--p99", "300ms", "--max", "900ms")
@@ -30,6 +29,7 @@ def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--server-bandwidth", default="3G", help="bytes per second of each server")
     parser.add_argument("--rate", type=float, default=13000, help="requests per second at the normal peak")
     parser.add_argument("--load-threads", type=int, default=12, help="threads of the load generator")
+    parser.add_argument("--connections", type=int, default=16, help="NBD connections of the busiest volume")
     parser.add_argument("--working-set", default="8M", help="mean bytes per volume that requests touch")
 
 
@@ -38,7 +38,7 @@ def describe_scenario(arguments: argparse.Namespace) -> str:
 
 
 @contextmanager
-def start_reference_scenario(arguments: argparse.Namespace, burst_factor: float = 0,
+def start_reference_scenario(arguments: argparse.Namespace,
                              **load_options: object) -> Iterator[ReferenceScenario]:
     peers = [f"server{index + 1}" for index in range(arguments.peer_servers)]
     arguments.set = [f"server.bandwidth={arguments.server_bandwidth}", *arguments.set]
@@ -47,10 +47,7 @@ def start_reference_scenario(arguments: argparse.Namespace, burst_factor: float 
         volumes = cluster.create_attached_volumes(
             arguments.volumes, get_servers=lambda index: (SHARED_SERVER, peers[index % len(peers)]))
         log_progress(f"attached {len(volumes)} volumes")
-        if burst_factor:
-            for servers in ([SHARED_SERVER], peers):
-                preallocate_journals(cluster, servers, arguments.rate * burst_factor)
-            lower_host_weights(cluster)
         with Load(volumes, rate=arguments.rate, seed=arguments.seed, threads=arguments.load_threads,
-                  working_set=arguments.working_set, prefill=True, connections=48, **load_options) as load:
+                  working_set=arguments.working_set, prefill=True, connections=arguments.connections,
+                  **load_options) as load:
             yield ReferenceScenario(cluster, load, volumes, peers)

@@ -25,7 +25,7 @@ const std::string& NbdClientPool::GetFailure() const {
 
 void NbdClientPool::Send(LoadRequest request) {
   // Filling one connection before the next lets requests and replies share system calls.
-  constexpr size_t kRequestsPerLevel = 64;
+  constexpr size_t kRequestsPerLevel = 128;
   const auto get_load_level = [](const NbdClient& client) {
     return client.request_count() / kRequestsPerLevel;
   };
