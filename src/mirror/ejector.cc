@@ -44,13 +44,20 @@ MonotonicTime Ejector::GetCommitTime(const SuspectList& suspects) const {
   return commit_time;
 }
 
-MonotonicTime Ejector::GetFinalizeTime(const SuspectList& suspects) const {
-  MonotonicTime finalize_time = GetCommitTime(suspects);
+std::optional<MonotonicTime> Ejector::FindArrivalTime(const SuspectList& suspects) {
+  std::optional<MonotonicTime> arrival_time;
   for (const auto& [replica, verdict] : suspects) {
     if (verdict.blocked_write != nullptr)
-      finalize_time = std::min(finalize_time, verdict.blocked_write->arrival_time + kHealthyLatency);
+      arrival_time =
+          std::min(arrival_time.value_or(MonotonicTime::max()), verdict.blocked_write->arrival_time);
   }
-  return finalize_time;
+  return arrival_time;
+}
+
+MonotonicTime Ejector::GetFinalizeTime(const SuspectList& suspects) const {
+  const std::optional<MonotonicTime> arrival_time = FindArrivalTime(suspects);
+  return std::min(GetCommitTime(suspects),
+                  arrival_time ? *arrival_time + kHealthyLatency : MonotonicTime::max());
 }
 
 void Ejector::Advance() {
@@ -78,7 +85,7 @@ void Ejector::Advance() {
   membership_.PrepareReduction(in_sync_mask & ~ejected_mask,
                                is_final ? RecordKind::kFinal : RecordKind::kTentative);
   if (membership_.GetUnpreparedMask() != 0) {
-    if (has_failing_replica) ExcludeUnresponsiveSurvivors(survivor_mask);
+    if (has_failing_replica) ExcludeUnresponsiveSurvivors(accepted, survivor_mask);
     return;
   }
   if (!is_final || !context_.clock.CheckDeadline(GetCommitTime(accepted))) return;
@@ -90,14 +97,14 @@ void Ejector::Advance() {
   membership_.CommitReduction(evidence);
 }
 
-void Ejector::ExcludeUnresponsiveSurvivors(ReplicaMask survivor_mask) {
+void Ejector::ExcludeUnresponsiveSurvivors(const SuspectList& suspects, ReplicaMask survivor_mask) {
   const ReplicaMask unprepared_mask = membership_.GetUnpreparedMask();
   const ReplicaMask prepared_mask = survivor_mask & ~unprepared_mask;
   if (prepared_mask == 0) return;
+  const StallDetector::RecordWait wait{membership_.GetProposalTime(), prepared_mask,
+                                       membership_.GetStoreLatency(), FindArrivalTime(suspects)};
   for (const Replica* replica : context_.replicas.Select(unprepared_mask)) {
-    if (!context_.clock.CheckDeadline(
-            detector_.GetReplyDeadline(*replica, membership_.GetProposalTime(), prepared_mask)))
-      continue;
+    if (!context_.clock.CheckDeadline(detector_.GetRecordDeadline(*replica, wait))) continue;
     CountRareBranch("mirror.unresponsive_survivor");
     unresponsive_mask_ |= replica->mask();
     context_.clock.WakeNow();

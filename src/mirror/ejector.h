@@ -28,10 +28,12 @@ class Ejector {
   void HandleConflict(const Suspect& suspect);
   // When every verdict is due, unless a later suspect would hold an earlier one's write past its deadline.
   MonotonicTime GetCommitTime(const SuspectList& suspects) const;
+  // Returns the arrival of the oldest guest request that waits for a suspect.
+  static std::optional<MonotonicTime> FindArrivalTime(const SuspectList& suspects);
   // Returns when the record becomes final, after which a restart completes the ejection: at the commit, or as
   // soon as a suspect is known not to be healthy, so that the survivor's round trip fits within 2 s.
   MonotonicTime GetFinalizeTime(const SuspectList& suspects) const;
-  void ExcludeUnresponsiveSurvivors(ReplicaMask survivor_mask);
+  void ExcludeUnresponsiveSurvivors(const SuspectList& suspects, ReplicaMask survivor_mask);
 
   MirrorContext& context_;
   const StallDetector& detector_;

@@ -167,9 +167,13 @@ void Membership::SendRecord(Replica& replica) {
   proposal_->sent_mask |= mask;
   pb::StoreRecordRequest request;
   *request.mutable_record() = proposal_->record;
-  replica.link.StoreRecord(std::move(request), [this, mask, epoch](const FrameHeader&, const Frame& reply) {
+  replica.link.StoreRecord(std::move(request), [this, mask, epoch, send_time = context_.clock.GetTime()](
+                                                   const FrameHeader&, const Frame& reply) {
     if (!proposal_ || epoch < proposal_->first_epoch) return;
-    if (IsSuccessful(reply)) proposal_->stored_mask |= mask;
+    if (IsSuccessful(reply)) {
+      proposal_->stored_mask |= mask;
+      proposal_->store_latency = std::min(proposal_->store_latency, context_.clock.GetTime() - send_time);
+    }
     if (epoch != last_epoch_) return;
     if (IsSuccessful(reply)) {
       proposal_->received_mask |= mask;

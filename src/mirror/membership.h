@@ -46,6 +46,8 @@ class Membership {
     return proposal_->mask & ~(proposal_->stored_mask & proposal_->received_mask);
   }
   MonotonicTime GetProposalTime() const { return proposal_->start_time; }
+  // Returns how long the fastest member took to store the proposal. Requires that one has.
+  Duration GetStoreLatency() const { return proposal_->store_latency; }
   // Requires a final record and GetUnpreparedMask() == 0.
   void CommitReduction(const EjectionEvidence& evidence);
   // Supersedes a proposed reduction, so that a later attach does not act on it.
@@ -77,6 +79,7 @@ class Membership {
     uint64_t first_epoch;  // Below the record's if it replaced a tentative one.
     MonotonicTime start_time;
     MonotonicTime retry_time;
+    Duration store_latency = Duration::max();
     ReplicaMask sent_mask = 0;
     ReplicaMask received_mask = 0;
     ReplicaMask stored_mask = 0;  // Hold `record` or its tentative predecessor durably.

@@ -35,9 +35,10 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   uint64_t GetSize() const override { return context_.layout.size_bytes(); }
 
   void Read(ByteRange range, ResultCallback<BufferList> callback) override {
-    AdmitRequest(std::move(callback), [this, range](MonotonicTime arrival_time, auto done) {
-      SubmitGuestRead(read_path_, range, arrival_time, std::move(done));
-    });
+    AdmitRequest(undecided_requests_, std::move(callback),
+                 [this, range](MonotonicTime arrival_time, auto done) {
+                   StartRead(range, arrival_time, std::move(done));
+                 });
   }
 
   void Write(uint64_t offset, Buffer data, StatusCallback callback) override {
@@ -50,7 +51,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   }
 
   void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override {
-    AdmitRequest(std::move(callback), [this, range](MonotonicTime, auto done) {
+    AdmitRequest(uncommitted_requests_, std::move(callback), [this, range](MonotonicTime, auto done) {
       read_path_.GetAllocatedRanges(range, std::move(done));
     });
   }
@@ -75,7 +76,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   }
 
   void Scrub(ResultCallback<ScrubResult> callback) override {
-    AdmitRequest(std::move(callback), [this](MonotonicTime, auto done) {
+    AdmitRequest(uncommitted_requests_, std::move(callback), [this](MonotonicTime, auto done) {
       if (absl::Status status = scrubber_.CheckPreconditions(); !status.ok())
         return PostError(std::move(done), std::move(status));
       scrubber_.Start(std::move(done));
@@ -92,6 +93,9 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   }
 
  private:
+  // Each entry continues its request if the status is OK, and otherwise fails it.
+  using RequestQueue = std::vector<StatusCallback>;
+
   bool HasFence() const { return !recovery_ || recovery_->HasFence(); }
 
   template <typename Callback>
@@ -100,32 +104,66 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
         [callback = std::move(callback), error = std::move(error)]() mutable { callback(error); }));
   }
 
-  // Starts the request's clock, and calls start(arrival_time, callback) as soon as the mirror serves.
+  // Starts the request's clock, and calls start(arrival_time, callback) at once if the mirror serves, and
+  // otherwise when `queue` is released.
   template <typename Callback, typename Start>
-  void AdmitRequest(Callback callback, Start start) {
+  void AdmitRequest(RequestQueue& queue, Callback callback, Start start) {
     if (is_stopped_ || !detach_callbacks_.empty()) return PostError(std::move(callback), MakeStoppedError());
     const MonotonicTime arrival_time = context_.clock.GetTime();
     if (context_.is_serving) return start(arrival_time, std::move(callback));
     context_.clock.WakeNow();
-    if (queued_requests_.empty()) oldest_queued_arrival_time_ = arrival_time;
-    queued_requests_.push_back([arrival_time, callback = std::move(callback),
-                                start = std::move(start)](const absl::Status& status) mutable {
+    if (!oldest_queued_arrival_time_) oldest_queued_arrival_time_ = arrival_time;
+    queue.push_back([arrival_time, callback = std::move(callback),
+                     start = std::move(start)](const absl::Status& status) mutable {
       if (!status.ok()) return callback(status);
       start(arrival_time, std::move(callback));
     });
   }
 
   void AdmitWrite(ByteRange range, Buffer data, StatusCallback callback) {
-    AdmitRequest(std::move(callback),
-                 [this, range, data = std::move(data)](MonotonicTime arrival_time, auto done) mutable {
-                   SubmitGuestWrite(write_path_, range, std::move(data), arrival_time, std::move(done));
-                 });
+    AdmitRequest(
+        undecided_requests_, std::move(callback),
+        [this, range, data = std::move(data)](MonotonicTime arrival_time, StatusCallback done) mutable {
+          if (!context_.is_serving) done = DeferUntilServing(std::move(done));
+          SubmitGuestWrite(write_path_, range, std::move(data), arrival_time, std::move(done));
+        });
   }
 
-  // Starts the requests if `status` is OK, and otherwise fails them.
+  void StartRead(ByteRange range, MonotonicTime arrival_time, ResultCallback<BufferList> callback) {
+    if (context_.is_serving) return SubmitGuestRead(read_path_, range, arrival_time, std::move(callback));
+    const ReplicaMask known_mask = context_.replicas.GetMask(&Replica::is_difference_known);
+    ResultCallback<BufferList> validate_result =
+        [=, this, callback = std::move(callback)](absl::StatusOr<BufferList> data) mutable {
+          if (!context_.is_serving || (context_.replicas.GetInSyncMask() & ~known_mask) == 0)
+            return callback(std::move(data));
+          // A replica that was kept since may hold another version of these blocks.
+          CountRareBranch("mirror.early_read_repeated");
+          StartRead(range, arrival_time, std::move(callback));
+        };
+    SubmitGuestRead(read_path_, range, arrival_time, DeferUntilServing(std::move(validate_result)));
+  }
+
+  // Returns a callback that passes its result to `callback` once the in-sync set is committed.
+  template <typename Result>
+  absl::AnyInvocable<void(Result)> DeferUntilServing(absl::AnyInvocable<void(Result)> callback) {
+    return [this, callback = std::move(callback)](Result result) mutable {
+      if (context_.is_serving) return callback(std::move(result));
+      CountRareBranch("mirror.early_result_deferred");
+      uncommitted_requests_.push_back(
+          [callback = std::move(callback), result = std::move(result)](const absl::Status& status) mutable {
+            callback(status.ok() ? std::move(result) : Result(status));
+          });
+    };
+  }
+
+  static void ReleaseQueue(RequestQueue& queue, const absl::Status& status) {
+    for (StatusCallback& request : std::exchange(queue, {})) request(status);
+  }
+
   void ReleaseQueuedRequests(const absl::Status& status) {
     oldest_queued_arrival_time_.reset();
-    for (StatusCallback& request : std::exchange(queued_requests_, {})) request(status);
+    ReleaseQueue(undecided_requests_, status);
+    ReleaseQueue(uncommitted_requests_, status);
   }
 
   void Advance() {
@@ -143,10 +181,9 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
       AdvanceResyncs();
     }
     membership_.Advance();
-    if (!context_.is_serving) return;
     write_path_.Advance();
     read_path_.Advance();
-    if (!detach_callbacks_.empty()) return;
+    if (!context_.is_serving || !detach_callbacks_.empty()) return;
     reconciler_.Advance();
     scrubber_.Advance();
     intent_cleaner_.Advance();
@@ -179,7 +216,10 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
 
   void AdvanceRecovery() {
     recovery_->Advance(oldest_queued_arrival_time_);
-    if (!context_.is_serving) return;
+    if (!context_.is_serving) {
+      if (recovery_->CanStartRequests()) ReleaseQueue(undecided_requests_, absl::OkStatus());
+      return;
+    }
     recovery_.reset();
     context_.clock.WakeNow();  // ReportRollback may have waited for this.
     context_.EmitEvent(MirrorEvent::Kind::kServing, nullptr,
@@ -297,7 +337,8 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   std::optional<Recovery> recovery_;
   std::array<std::optional<Resync>, kMaxReplicaCount> resyncs_;  // By slot.
 
-  std::vector<StatusCallback> queued_requests_;
+  RequestQueue undecided_requests_;    // Reads and writes that wait for Recovery::CanStartRequests.
+  RequestQueue uncommitted_requests_;  // Their results, and other requests, until the mirror serves.
   std::optional<MonotonicTime> oldest_queued_arrival_time_;
   bool is_state_file_outdated_ = false;
   bool is_stopped_ = false;

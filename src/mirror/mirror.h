@@ -38,8 +38,9 @@ class Mirror : public BlockDevice {
   // the latest, and is fenced otherwise.
   virtual void RecheckGeneration() = 0;
 
-  // Fails the requests that wait for the mirror to serve. Call it when their guest is disconnected, so that
-  // they cannot overwrite what another owner writes meanwhile. Their callbacks run inside this call.
+  // Fails the requests that wait for the mirror to serve and are not outstanding on a replica. Call it when
+  // their guest is disconnected, so that they cannot overwrite what another owner writes meanwhile. Their
+  // callbacks run inside this call.
   virtual void CancelQueuedRequests() = 0;
 
   // Refuses new requests, gives the outstanding ones 3 s, erases the state and reports the detach, retrying

@@ -147,27 +147,15 @@ void Recovery::CheckGeneration() {
       }));
 }
 
-ReplicaMask Recovery::FindLaggingReplicas() const {
-  const ReplicaMask answered_mask = membership_.HasReduction()
-                                        ? kept_mask_ & ~membership_.GetUnpreparedMask()
-                                        : context_.replicas.GetMask(&Replica::IsUsable);
-  return answered_mask == 0 ? 0 : ~answered_mask;
-}
-
 void Recovery::Advance(std::optional<MonotonicTime> arrival_time) {
-  const MonotonicTime current_time = context_.clock.GetTime();
-  for (Replica* replica : context_.replicas.Select(lagging_mask_))
-    replica->attach_lag += current_time - last_advance_time_;
-  if (kept_mask_ == 0) {
+  if (!HasDecided()) {
     FetchEtcdRecord();
     if (HasFence()) DecideInSyncSet();
   }
-  if (kept_mask_ != 0 && !is_committed_ && PrepareInSyncSet(arrival_time)) CommitInSyncSet();
+  if (HasDecided() && !is_committed_ && PrepareInSyncSet(arrival_time)) CommitInSyncSet();
   if (!is_committed_) CheckGeneration();
-  lagging_mask_ = FindLaggingReplicas();
-  last_advance_time_ = current_time;
   context_.is_serving = is_committed_ && !membership_.IsAwaitingEtcd();
-  context_.serving_start_time = current_time;
+  context_.serving_start_time = context_.clock.GetTime();
 }
 
 pb::MembershipRecord Recovery::GetHighestRecord() const {
@@ -265,6 +253,7 @@ bool Recovery::CanDecide(const pb::MembershipRecord& highest_record, ReplicaMask
                                   : "waiting for a replica that may hold the only current copy: " + unfenced;
   if ((member_mask & fenced_mask) == 0) return false;
   if (!witness_record_) return unfenced.empty();
+  if (!first_fence_time_) first_fence_time_ = context_.clock.GetTime();
 
   // Until etcd confirms the state file, any replica may show that the file is an old one.
   const ReplicaSet::List awaited_replicas =
@@ -314,6 +303,29 @@ void Recovery::DecideInSyncSet() {
         witness_record_ ? "its ejection was prepared before the host stopped"
                         : "it restarted together with the previous host, and may lack the last writes";
   }
+  if (first_fence_time_) context_.attach_lag = context_.clock.GetTime() - *first_fence_time_;
+  InitializeDataPath();
+}
+
+void Recovery::InitializeDataPath() {
+  const MarkList& base_marks = context_.replicas.Select(kept_mask_).front()->open_reply.intent_base_marks();
+  // A replica that enters the layout later may miss writes. It gets no base mark, and so is compared in full.
+  for (Replica* replica : context_.replicas.Select()) {
+    replica->intent_base_mark = base_marks.empty() ? WriteMark{} : FindMark(base_marks, replica->id());
+    context_.last_write_sequence =
+        std::max(context_.last_write_sequence, replica->open_reply.last_write_sequence() + kSequenceGap);
+  }
+}
+
+void Recovery::LoadIntentBitmaps() {
+  const ReplicaSet& replicas = context_.replicas;
+  for (Replica* replica : replicas.Select(kept_mask_ & ~replicas.GetMask(&Replica::is_difference_known))) {
+    intent_blocks_.Add(std::exchange(replica->intent_blocks, {}));
+    replica->is_difference_known = true;
+    context_.has_intent |= !intent_blocks_.IsEmpty();
+    if (std::popcount(replicas.GetMask(&Replica::is_difference_known)) > 1)
+      context_.unreconciled_blocks.Add(intent_blocks_);
+  }
 }
 
 // The marks of the last writes are lost with the previous host, so a disk that was mounted again since may be
@@ -340,30 +352,37 @@ void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
   const ReplicaSet& replicas = context_.replicas;
   const MonotonicTime proposal_time = membership_.GetProposalTime();
   const ReplicaMask prepared_mask = kept_mask_ & ~membership_.GetUnpreparedMask();
+  const StallDetector::RecordWait wait{proposal_time, prepared_mask, membership_.GetStoreLatency(),
+                                       arrival_time};
   for (const Replica* replica : replicas.Select(prepared_mask == 0 ? 0 : kept_mask_ & ~prepared_mask)) {
-    MonotonicTime deadline = detector_.GetReplyDeadline(*replica, proposal_time, prepared_mask);
-    // attach_lag already includes the wait for this record.
-    if (arrival_time)
-      deadline =
-          std::min(deadline, detector_.GetRequestDeadline(*replica, *arrival_time, context_.clock.GetTime()));
-    if (!context_.clock.CheckDeadline(deadline)) continue;
+    if (!context_.clock.CheckDeadline(detector_.GetRecordDeadline(*replica, wait))) continue;
     CountRareBranch("mirror.attach_record_retried");
     unresponsive_mask_ |= replica->mask();
   }
+  if ((kept_mask_ & unresponsive_mask_) != 0)
+    context_.attach_lag += context_.clock.GetTime() - proposal_time - wait.store_latency;
+  // Adding a member takes another record, for which a request that has waited this long has no time.
+  bool can_add_members =
+      !arrival_time || context_.clock.GetTime() < std::max(*arrival_time, open_time_) + kHealthyLatency;
   // If the kept replicas fail in turn, the dropped ones may replace them.
   if (prepared_mask == 0 && context_.clock.CheckDeadline(proposal_time + context_.config.stall_timeout)) {
+    can_add_members = true;
     unresponsive_mask_ = 0;
     if (witness_record_) unverifiable_mask_ = 0;
     context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
   }
   if ((kept_mask_ & ~replicas.GetMask(&Replica::is_lost)) == 0) unverifiable_mask_ = 0;
-  kept_mask_ =
-      (kept_mask_ | replicas.GetMask(&Replica::IsWorking)) & ~unverifiable_mask_ & ~unresponsive_mask_;
+  const auto can_keep = [](const Replica& replica) {
+    return replica.IsInSync() && replica.IsUsable() && !replica.link.IsStalled();
+  };
+  if (can_add_members) kept_mask_ |= replicas.GetMask(can_keep);
+  kept_mask_ &= ~unverifiable_mask_ & ~unresponsive_mask_;
 }
 
 bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
   wait_reason_ = "waiting for the replicas to store the membership record";
   if (membership_.HasReduction()) ReviseInSyncSet(arrival_time);
+  LoadIntentBitmaps();
   membership_.PrepareReduction(kept_mask_);
   if (membership_.GetUnpreparedMask() != 0) {
     for (const Replica* replica : context_.replicas.Select(membership_.GetUnpreparedMask())) {
@@ -379,32 +398,15 @@ bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
 }
 
 void Recovery::CommitInSyncSet() {
-  LoadIntentBitmaps();
-  for (const Replica* replica : context_.replicas.Select()) {
-    context_.last_write_sequence =
-        std::max(context_.last_write_sequence, replica->open_reply.last_write_sequence() + kSequenceGap);
+  for (Replica* replica : context_.replicas.Select(~kept_mask_)) {
+    replica->unverified_blocks.Add(intent_blocks_);
+    replica->is_difference_known = false;
     std::string& evidence = evidence_[replica->slot_index];
     if (evidence.empty()) evidence = "at attach: " + replica->DescribeUnavailability();
   }
   membership_.CommitReduction(evidence_);
   is_committed_ = true;
   wait_reason_ = "waiting for etcd to store the membership record";
-}
-
-void Recovery::LoadIntentBitmaps() {
-  const ReplicaSet::List kept_replicas = context_.replicas.Select(kept_mask_);
-  BlockSet intent_blocks;
-  for (Replica* replica : kept_replicas) {
-    intent_blocks.Add(std::exchange(replica->intent_blocks, {}));
-    replica->is_difference_known = true;
-  }
-  const MarkList& base_marks = kept_replicas.front()->open_reply.intent_base_marks();
-  for (Replica* replica : context_.replicas.Select(~kept_mask_)) {
-    replica->unverified_blocks.Add(intent_blocks);
-    replica->intent_base_mark = base_marks.empty() ? WriteMark{} : FindMark(base_marks, replica->id());
-  }
-  context_.has_intent = !intent_blocks.IsEmpty();
-  if (kept_replicas.size() > 1) context_.unreconciled_blocks = std::move(intent_blocks);
 }
 
 }  // namespace sidewinder

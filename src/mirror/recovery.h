@@ -26,8 +26,12 @@ class Recovery {
 
   // True once context.fence is in the state file, so that replicas may be opened.
   bool HasFence() const { return context_.fence.generation() != 0; }
+  // True once guest requests may start, in parallel with the record. Their results count only after the
+  // commit, and a read's only if no replica of the committed set has become readable since its start. Without
+  // a witness, a write would raise the sequence that exposes an unverifiable replica to the next attach.
+  bool CanStartRequests() const { return HasDecided() && (witness_record_ || unverifiable_mask_ == 0); }
   // True if this is a restart that has not yet proposed a record, so that it can be replaced by an attach.
-  bool CanAttachInstead() const { return is_restart_ && kept_mask_ == 0; }
+  bool CanAttachInstead() const { return is_restart_ && !HasDecided(); }
   // False while the state file may be an old one, whose marks can predate the repair of a rolled-back disk.
   bool AreMarksConfirmed() const { return etcd_record_.has_value(); }
   // True if a detach can hand the committed record and the latest marks to etcd without having served.
@@ -38,6 +42,7 @@ class Recovery {
   const std::string& wait_reason() const { return wait_reason_; }
 
  private:
+  bool HasDecided() const { return kept_mask_ != 0; }
   void Restart(const pb::MirrorState& state);
   void HandleGrant(const pb::Grant& grant);
   void FetchEtcdRecord();
@@ -60,10 +65,11 @@ class Recovery {
   void ReviseInSyncSet(std::optional<MonotonicTime> arrival_time);
   // Returns true once the record may be committed.
   bool PrepareInSyncSet(std::optional<MonotonicTime> arrival_time);
-  // Returns the replicas that have not answered the current step, once another one has.
-  ReplicaMask FindLaggingReplicas() const;
-  void CommitInSyncSet();
+  // Prepares the write sequence and the resync of every replica, so that guest requests can start.
+  void InitializeDataPath();
+  // Makes the kept replicas readable.
   void LoadIntentBitmaps();
+  void CommitInSyncSet();
 
   MirrorContext& context_;
   const StallDetector& detector_;
@@ -79,8 +85,8 @@ class Recovery {
   ReplicaMask kept_mask_ = 0;                           // Non-zero once decided.
   ReplicaMask unverifiable_mask_ = 0;                   // Members that are kept only if no other one can be.
   ReplicaMask unresponsive_mask_ = 0;                   // Dropped for not storing the record.
-  ReplicaMask lagging_mask_ = 0;                        // Since last_advance_time_.
-  MonotonicTime last_advance_time_;
+  std::optional<MonotonicTime> first_fence_time_;       // Since when rule (b) holds.
+  BlockSet intent_blocks_;                              // Of every replica that has been kept.
   EjectionEvidence evidence_;
   bool is_committed_ = false;
   std::string wait_reason_ = "waiting for a controller to grant the volume";

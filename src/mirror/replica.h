@@ -38,7 +38,7 @@ struct Replica {
   bool NeedsRolledBackFlag() const { return has_uncovered_mark && !open_reply.rolled_back(); }
   // True if the stream is open and the replica has everything that it acknowledged.
   bool IsUsable() const { return link.IsOpen() && !IsRolledBack(); }
-  bool IsReadable() const { return IsInSync() && IsUsable(); }
+  bool IsReadable() const { return IsInSync() && IsUsable() && is_difference_known; }
   bool IsWorking() const { return IsReadable() && !link.IsStalled(); }
   uint64_t GetResyncByteCount() const {
     return dirty_blocks.GetByteCount() + unverified_blocks.GetByteCount();
@@ -63,9 +63,6 @@ struct Replica {
   ReplicaHealth health;
   ReplicaLink link;
 
-  // How long the attach waited for this replica after another one had answered.
-  Duration attach_lag{};
-
   // From the last open.
   pb::OpenReply open_reply;
   std::vector<WriteMark> mount_history;
@@ -80,7 +77,8 @@ struct Replica {
   BlockSet unverified_blocks;  // To be compared.
   // A comparison is conclusive only once the writes up to this one have completed on the source.
   uint64_t last_missed_sequence = 0;
-  // False until the sets also account for what the replica held before this mirror started.
+  // False until these sets, or MirrorContext::unreconciled_blocks, account for what the replica held before
+  // this mirror started.
   bool is_difference_known = false;
   // The point of this replica against which the source's intent bitmap was cleared: WriteMark{} if it never
   // was cleared, and nothing if it is not valid against this replica.

@@ -13,6 +13,11 @@ constexpr Duration kStallPrepareLead = 150ms;
 constexpr Duration kDeadlinePrepareLead = 900ms;
 constexpr Duration kSustainedLatencyPeriod = 3s;
 constexpr Duration kBlockedRepairTimeout = 2s;
+// Two timeouts of kHealthyLatency do not fit into a guest's 2 s, so the second is shortened, at most to this.
+// It exceeds a 300 ms pause.
+constexpr Duration kMinSecondTimeout = 350ms;
+// A guest's 2 s, less a margin for the network and for the variance of a disk's latency.
+constexpr Duration kMaxPlannedWait = 1900ms;
 
 }  // namespace
 
@@ -97,8 +102,10 @@ void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite
   const MonotonicTime slow_period_start = replica.health.GetSlowPeriodStart();
   const bool is_sustained =
       slow_period_start <= replica.health.last_late_reply_time() - kSustainedLatencyPeriod;
-  const MonotonicTime deadline = is_sustained ? write.submit_time + kHealthyLatency
-                                              : GetRequestDeadline(replica, arrival_time, write.submit_time);
+  const MonotonicTime deadline = is_sustained
+                                     ? write.submit_time + kHealthyLatency
+                                     : std::max(arrival_time + context_.config.request_deadline,
+                                                write.submit_time + GetMinReplyTimeout(arrival_time));
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
     if (survivor->link.GetOldestRequestAge(CreditClass::kWrite) > kHealthyLatency) continue;
     const MonotonicTime commit_time =
@@ -108,11 +115,9 @@ void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite
   }
 }
 
-MonotonicTime StallDetector::GetRequestDeadline(const Replica& replica, MonotonicTime arrival_time,
-                                                MonotonicTime send_time) const {
-  const bool has_awaited_attach = !context_.is_serving || arrival_time <= context_.serving_start_time;
-  return std::max(arrival_time + context_.config.request_deadline,
-                  send_time + kHealthyLatency - (has_awaited_attach ? replica.attach_lag : Duration::zero()));
+Duration StallDetector::GetMinReplyTimeout(MonotonicTime arrival_time) const {
+  if (context_.is_serving && arrival_time > context_.serving_start_time) return kHealthyLatency;
+  return std::max(kHealthyLatency - context_.attach_lag, kMinSecondTimeout);
 }
 
 MonotonicTime StallDetector::GetGraceEnd(ReplicaMask survivor_mask) const {
@@ -127,6 +132,17 @@ MonotonicTime StallDetector::GetReplyDeadline(const Replica& replica, MonotonicT
   if (replica.HasLostData()) return send_time;
   return std::max(std::min(replica.health.GetStallTime(send_time), send_time + kHealthyLatency),
                   GetGraceEnd(answered_mask));
+}
+
+MonotonicTime StallDetector::GetRecordDeadline(const Replica& replica, const RecordWait& wait) const {
+  const MonotonicTime reply_deadline = GetReplyDeadline(replica, wait.proposal_time, wait.prepared_mask);
+  // With a slower survivor, a shorter timeout would eject equally slow replicas and still miss the 2 s.
+  if (!wait.arrival_time || wait.store_latency > kMinSecondTimeout) return reply_deadline;
+  const Duration max_wait = std::min(context_.config.request_deadline, kMaxPlannedWait - wait.store_latency);
+  const Duration min_timeout =
+      context_.is_serving ? kMinSecondTimeout : GetMinReplyTimeout(*wait.arrival_time);
+  return std::min(reply_deadline, std::max({*wait.arrival_time + max_wait, wait.proposal_time + min_timeout,
+                                            GetGraceEnd(wait.prepared_mask)}));
 }
 
 std::string StallDetector::DescribeVerdict(const Replica& replica, const EjectionVerdict& verdict) const {

@@ -43,11 +43,16 @@ class StallDetector {
   MonotonicTime GetReplyDeadline(const Replica& replica, MonotonicTime send_time,
                                  ReplicaMask answered_mask) const;
 
-  // Returns when a guest request stops waiting for a replica that makes progress. The replica gets at least
-  // kHealthyLatency from `send_time`, less the time for which it has already held up that request during the
-  // attach.
-  MonotonicTime GetRequestDeadline(const Replica& replica, MonotonicTime arrival_time,
-                                   MonotonicTime send_time) const;
+  struct RecordWait {
+    MonotonicTime proposal_time;
+    ReplicaMask prepared_mask;                  // Not empty.
+    Duration store_latency;                     // Of the fastest member.
+    std::optional<MonotonicTime> arrival_time;  // Of the oldest guest request that waits for the record.
+  };
+  // Returns how long to wait for `replica` to store a proposed record. If an earlier timeout has used up part
+  // of a guest request's 2 s, this one ends in time for the other members to store a record without
+  // `replica`.
+  MonotonicTime GetRecordDeadline(const Replica& replica, const RecordWait& wait) const;
 
   std::string DescribeVerdict(const Replica& replica, const EjectionVerdict& verdict) const;
 
@@ -57,6 +62,9 @@ class StallDetector {
   void JudgeAvailability(const Replica& replica, ReplicaMask peer_mask, VerdictList& verdicts) const;
   void JudgeBlockedWrite(const Replica& replica, const PendingWrite& write, MonotonicTime arrival_time,
                          ReplicaMask survivor_mask, VerdictList& verdicts) const;
+  // Returns how long a replica gets to answer even if the request that arrived at `arrival_time` is past its
+  // deadline: kHealthyLatency, less what the attach has already spent on waiting for replicas.
+  Duration GetMinReplyTimeout(MonotonicTime arrival_time) const;
   // After every replica was stalled, the others get kHealthyLatency from when the first one resumed.
   MonotonicTime GetGraceEnd(ReplicaMask survivor_mask) const;
 

@@ -49,7 +49,14 @@ PLANTED_BUGS = {
         "base/write_mark.cc", "return IsSubset(mark, last_mark);", "return IsSubset({}, last_mark);"
     ),
     "no_reconciliation": Substitution(
-        "mirror/recovery.cc", "context_.unreconciled_blocks = std::move(intent_blocks);", "{}"
+        "mirror/recovery.cc", "context_.unreconciled_blocks.Add(intent_blocks_);", "{}"
+    ),
+    "early_result_before_commit": Substitution(
+        "mirror/mirror.cc", "if (context_.is_serving) return callback(std::move(result));",
+        "if (!is_stopped_) return callback(std::move(result));",
+    ),
+    "early_read_not_repeated": Substitution(
+        "mirror/mirror.cc", "(context_.replicas.GetInSyncMask() & ~known_mask) == 0", "known_mask != 0"
     ),
     "intent_cleared_too_early": Substitution(
         "mirror/intent_cleaner.cc",

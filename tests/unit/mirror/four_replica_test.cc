@@ -35,12 +35,6 @@ class FourReplicaTest : public Scenario {
     world_.controller().etcd().servers.at(server).set_draining(is_draining);
   }
 
-  static void HangNextWrite(SimulatedServer& server) {
-    server.SetExtraLatency(0, [delay = Duration(1h)](const SimulatedDiskOperation& operation) mutable {
-      return operation.kind == SimulatedDiskOperation::Kind::kWrite ? std::exchange(delay, {}) : Duration();
-    });
-  }
-
   SimulatedServer& server2_ = world_.servers()[2];
   SimulatedServer& server3_ = world_.servers()[3];
 };

@@ -162,10 +162,49 @@ TEST_F(RecoveryTest, PeerExposesARollbackWhoseMarksWereLostWithTheHost) {
   ExpectEqualReplicas();
 }
 
+TEST_F(RecoveryTest, WriteOfAnInterruptedAttachDoesNotHideARollback) {
+  const ByteRange second_block{kBlockSize, kBlockSize};
+  Write();
+  world_.RunFor(20s);
+  const SparseImage snapshot = server0_.medium(0).TakeSnapshot();
+  Write();
+  world_.controller().Crash();
+  host0_.LosePower();
+  world_.ReplaceDisk(server0_, 0, snapshot);
+  server0_.Start();
+  world_.RunFor(1s);
+  world_.SetBlocked(server0_, world_.controller(), true);
+  world_.controller().Start();
+  server1_.SetFault(kConstantDelay);
+  AttachToHost1(AttachKind::kTakeover);
+  StartWrite(second_block);
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().wait_reason().ends_with("membership record"); }));
+  world_.RunFor(100ms);
+  host1_.LosePower();
+  server1_.LosePower();
+  for (SimulatedNode* node : std::initializer_list<SimulatedNode*>{&server1_, &host1_}) node->Start();
+  ASSERT_TRUE(world_.WaitUntil([&] { return host1_.FindAttachment(kVolumeId) != nullptr; }));
+  Read();
+  EXPECT_THAT(ListEjections(), testing::ElementsAre(testing::StartsWith("server0")));
+}
+
 TEST_F(RecoveryTest, ReadMakesDivergedReplicasAgree) {
   DivergeReplicas();
   Read();
   CheckStoredReplicas(world_, {kVolumeId});
+}
+
+TEST_F(RecoveryTest, ReadBeforeTheCommitIsRepeatedIfAnotherReplicaIsKept) {
+  DivergeReplicas();
+  server1_.SetFault(FreezeFault{});
+  const Request read = StartRead();
+  world_.RunFor(100ms);
+  server0_.SetFault(FreezeFault{OperationFilter::kWrites});
+  EXPECT_TRUE(KeepsWaiting(read, 2s));
+  server1_.ClearFaults();
+  FinishRequest(read);
+  EXPECT_THAT(ListEjections(), testing::ElementsAre(testing::StartsWith("server0")));
+  Read();
 }
 
 TEST_F(RecoveryTest, DivergedReplicasAreReconciledInTheBackground) {

@@ -46,6 +46,12 @@ class Scenario : public testing::Test {
     Write();
   }
 
+  static void HangNextWrite(SimulatedServer& server) {
+    server.SetExtraLatency(0, [delay = Duration(1h)](const SimulatedDiskOperation& operation) mutable {
+      return operation.kind == SimulatedDiskOperation::Kind::kWrite ? std::exchange(delay, {}) : Duration();
+    });
+  }
+
   void RestartHost() {
     host0_.Crash();
     host0_.Start();

@@ -1,0 +1,164 @@
+// Sweeps the times at which replicas stop answering, with slow survivors, against the 2 s bound.
+#include "store/layout.h"
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+enum class Silence { kServerPaused, kDiskFrozen, kWriteHangs };
+// A read of a block that was written just before a restart is followed by a write-back.
+enum class Access { kWrite, kRead, kUnreconciledRead };
+
+struct TimedSilence {
+  Duration start_time;
+  Silence kind;
+};
+
+struct WaitCase {
+  int replica_count = 3;
+  bool restarts_host = true;
+  Duration disk_latency;
+  Access access = Access::kWrite;
+  Duration open_delay{};               // Of server0.
+  std::vector<TimedSilence> silences;  // Of server0, then server1.
+};
+
+constexpr std::array kSilences = {Silence::kServerPaused, Silence::kDiskFrozen, Silence::kWriteHangs};
+
+// One request at time 0. With three replicas, the volume is in the middle of a move.
+class WaitScenario : public Scenario {
+ public:
+  explicit WaitScenario(const WaitCase& wait_case) : Scenario(MakeConfig()), case_(wait_case) {
+    if (case_.replica_count == 3) StartMoveWithThreeInSyncReplicas();
+  }
+
+  void TestBody() override {
+    Write();
+    for (SimulatedServer& server : world_.servers()) SlowDown(server);
+    std::vector<std::string> silent_servers;
+    std::string description =
+        fmt::format("disk_latency={}ms open_delay={}ms access={}", case_.disk_latency / 1ms,
+                    case_.open_delay / 1ms, static_cast<int>(case_.access));
+    for (const TimedSilence silence : case_.silences) {
+      SimulatedServer& server = world_.servers()[silent_servers.size()];
+      world_.scheduler().Schedule(silence.start_time, [&server, silence] { Impair(server, silence.kind); });
+      silent_servers.push_back(server.name());
+      description +=
+          fmt::format(" silence={} at {}ms", static_cast<int>(silence.kind), silence.start_time / 1ms);
+    }
+    SCOPED_TRACE(description);
+    if (case_.open_delay > 0s) {
+      world_.SetBlocked(host0_, server0_, true);
+      world_.scheduler().Schedule(case_.open_delay, [this] { world_.SetBlocked(host0_, server0_, false); });
+    }
+    if (case_.restarts_host) RestartHost();
+    const ByteRange range{case_.access == Access::kRead ? 64 * kMiB : 0, kBlockSize};
+    const Request request = case_.access == Access::kWrite ? StartWrite(range) : StartRead(range);
+    ASSERT_FALSE(KeepsWaiting(request, Guest::kPromisedLatency));
+    EXPECT_EQ(request->status, absl::OkStatus());
+    for (const std::string& ejection : ListEjections())
+      EXPECT_THAT(silent_servers, testing::Contains(ejection.substr(0, ejection.find(':')))) << ejection;
+    TearDown();
+  }
+
+ private:
+  static WorldConfig MakeConfig() {
+    SetUpTestSuite();
+    return {.server_count = 4};
+  }
+
+  // A disk that completes nothing for stall_timeout is not healthy, so a slower one still answers probes.
+  void SlowDown(SimulatedServer& server) const {
+    const Duration latency = case_.disk_latency;
+    if (latency < world_.config().mirror.stall_timeout)
+      return server.SetFault(SlowFault{latency, latency}, /*keeps_disks_healthy=*/true);
+    server.SetExtraLatency(0, [latency](const SimulatedDiskOperation& operation) {
+      return operation.range.offset == kProbeOffset ? Duration::zero() : latency;
+    });
+  }
+
+  static void Impair(SimulatedServer& server, Silence kind) {
+    if (kind == Silence::kServerPaused) return server.SetPaused(true);
+    if (kind == Silence::kDiskFrozen) return server.SetFault(FreezeFault{});
+    HangNextWrite(server);
+  }
+
+  // Both replicas are retiring, and the replacement on server3 is unreachable.
+  void StartMoveWithThreeInSyncReplicas() {
+    world_.RunFor(2s);
+    world_.SetBlocked(host0_, world_.servers()[3], true);
+    for (const int index : {0, 1}) {
+      world_.SetBlocked(host0_, world_.servers()[2], index == 0);
+      const pb::VolumeLayout layout = world_.GetVolumeRecord(kVolumeId).layout();
+      world_.controller().MoveReplica(kVolumeId, layout.replicas(index).replica_id());
+      world_.WaitUntil(
+          [&] { return world_.GetVolumeRecord(kVolumeId).layout().replicas_size() == 3 + index; });
+    }
+    EXPECT_TRUE(world_.WaitUntil(
+        [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 3; }));
+  }
+
+  const WaitCase case_;
+};
+
+// Runs `wait_case` with one more silence, of every kind and at every time at which the request can wait.
+void SweepSilence(WaitCase wait_case) {
+  wait_case.silences.emplace_back();
+  for (const Silence kind : kSilences) {
+    for (Duration start_time = 0ms; start_time < 1900ms; start_time += 110ms) {
+      wait_case.silences.back() = {start_time, kind};
+      WaitScenario(wait_case).TestBody();
+    }
+  }
+}
+
+void SweepTwoSilences(WaitCase wait_case) {
+  for (const Silence kind : kSilences) {
+    for (const Duration start_time :
+         {Duration::zero(), wait_case.disk_latency + 10ms, 2 * wait_case.disk_latency + 10ms}) {
+      wait_case.silences = {{start_time, kind}};
+      SweepSilence(wait_case);
+    }
+  }
+}
+
+TEST(BoundedWaitTest, RestartWithTwoSilentReplicasAndAFastSurvivor) {
+  for (const Access access : {Access::kWrite, Access::kUnreconciledRead})
+    SweepTwoSilences({.disk_latency = 2ms, .access = access});
+}
+
+TEST(BoundedWaitTest, RestartWithTwoSilentReplicasAndASlowSurvivor) {
+  for (const Access access : {Access::kWrite, Access::kRead, Access::kUnreconciledRead})
+    SweepTwoSilences({.disk_latency = 300ms, .access = access});
+}
+
+TEST(BoundedWaitTest, RestartWithAReplicaThatOpensLateAndGoesSilent) {
+  for (const Duration open_delay : {300ms, 650ms, 950ms}) {
+    for (const Access access : {Access::kWrite, Access::kUnreconciledRead})
+      SweepSilence({.replica_count = 2, .disk_latency = 300ms, .access = access, .open_delay = open_delay});
+  }
+}
+
+TEST(BoundedWaitTest, WriteWithTwoSilentReplicasAndASlowSurvivor) {
+  SweepTwoSilences({.restarts_host = false, .disk_latency = 300ms});
+}
+
+TEST(BoundedWaitTest, RestartTakesTwoDiskRounds) {
+  for (const int replica_count : {2, 3}) {
+    for (const Access access : {Access::kWrite, Access::kRead})
+      WaitScenario({.replica_count = replica_count, .disk_latency = 950ms, .access = access}).TestBody();
+  }
+}
+
+TEST(BoundedWaitTest, RestartWithoutOneReplicaTakesOneDiskRoundAfterItsTimeout) {
+  for (const Access access : {Access::kWrite, Access::kRead}) {
+    WaitScenario({.replica_count = 2,
+                  .disk_latency = 950ms,
+                  .access = access,
+                  .silences = {{0ms, Silence::kServerPaused}}})
+        .TestBody();
+  }
+}
+
+}  // namespace
+}  // namespace sidewinder
