@@ -19,7 +19,8 @@ constexpr Duration kIdleWakeUpDelay = 100us;
 constexpr int kCpuWaitFactor = 64;
 // The interval shrinks before a Unix socket's buffer fills, since it would then limit the bandwidth.
 constexpr uint64_t kLargeTransferSize = 96 * kKiB;
-constexpr Duration kIntervalStep = 1ms;
+// It grows with time, not with iterations, since those of a backlogged socket follow each other closely.
+constexpr int kGrowthDivisor = 4;
 // Below this, the intervals that end without an event add more wake-ups than the others save.
 constexpr double kMinShortGapFraction = 0.65;
 constexpr int kAveragedSampleCount = 32;
@@ -51,8 +52,9 @@ void BatchingPolicy::StartIteration(MonotonicTime current_time, Duration event_g
     max_interval_ = ComputeMaxInterval();
     latency_sums_.clear();
   }
-  interval_ = std::min(std::exchange(has_large_transfer_, false) ? interval_ / 2 : interval_ + kIntervalStep,
-                       max_interval_);
+  const Duration step = (current_time - std::exchange(iteration_start_time_, current_time)) / kGrowthDivisor;
+  interval_ =
+      std::min(std::exchange(has_large_transfer_, false) ? interval_ / 2 : interval_ + step, max_interval_);
 }
 
 Duration BatchingPolicy::ComputeMaxInterval() const {

@@ -41,6 +41,7 @@ class BatchingPolicy {
   Duration wake_up_delay_{};
   bool has_large_transfer_ = false;
   MonotonicTime period_start_time_;
+  MonotonicTime iteration_start_time_;
   absl::flat_hash_map<const void*, LatencySum> latency_sums_;  // Of the current period.
 };
 

@@ -69,5 +69,16 @@ TEST_F(BatchingPolicyTest, StopsWhileTransfersFillASocket) {
   EXPECT_EQ(RunIterations({24ms}, 100us, 200 * kKiB), 0s);
 }
 
+TEST_F(BatchingPolicyTest, SmallTransfersBetweenLargeOnesStartNoLongSleep) {
+  ASSERT_GT(RunIterations({100ms}), 0s);
+  for (int index = 0; index < 200; ++index) {
+    policy_.RecordLatency(this, 100ms);
+    policy_.RecordUnixSocketTransfer(index % 3 == 0 ? 200 * kKiB : kBlockSize);
+    current_time_ += std::max<Duration>(100us, policy_.GetIterationInterval());
+    policy_.StartIteration(current_time_, 0s);
+  }
+  EXPECT_LT(policy_.GetIterationInterval(), 200us);
+}
+
 }  // namespace
 }  // namespace sidewinder
