@@ -8,21 +8,23 @@
 
 namespace sidewinder {
 
-WriteId ReadChecker::BeginWrite(ByteRange range, bool is_zeroing) {
+WriteId ReadChecker::BeginWrite(ByteRange range, bool is_zeroing, MonotonicTime now) {
   const WriteId write_id = ++last_write_id_;
-  const Version version{write_id, is_zeroing ? kZeroValue : write_id, ++current_time_, kNever};
+  const Version version{write_id, is_zeroing ? kZeroValue : write_id, ++current_time_, kNever,
+                        now + kBlockedWriteAge};
   for (auto [extent, end] = IsolateRange(range); extent != end; ++extent) {
     extent->second.versions.push_back(version);
   }
   return write_id;
 }
 
-void ReadChecker::EndWrite(ByteRange range, WriteId write_id) {
+void ReadChecker::EndWrite(ByteRange range, WriteId write_id, MonotonicTime now) {
   ++current_time_;
   for (auto extent = extents_.lower_bound(range.offset); extent->first < range.end(); ++extent) {
     for (Version& version : extent->second.versions) {
       if (version.write_id != write_id) continue;
       version.first_end_time = std::min(version.first_end_time, current_time_);
+      if (now <= version.blocked_time) version.blocked_time = MonotonicTime::max();
     }
   }
 }
@@ -34,7 +36,8 @@ ReadChecker::Timestamp ReadChecker::BeginRead() {
 
 void ReadChecker::CancelRead(Timestamp begin_time) { read_begin_times_.erase(begin_time); }
 
-ReadVerdict ReadChecker::EndRead(Timestamp begin_time, ByteRange range, std::span<const SectorValue> values) {
+ReadVerdict ReadChecker::EndRead(Timestamp begin_time, ByteRange range, std::span<const SectorValue> values,
+                                 MonotonicTime now) {
   ++current_time_;
   ReadVerdict verdict;
   for (auto [extent, end] = IsolateRange(range); extent != end; ++extent) {
@@ -46,7 +49,8 @@ ReadVerdict ReadChecker::EndRead(Timestamp begin_time, ByteRange range, std::spa
     if (index < end_index) SplitAt(range.offset + index * kSectorSize);
 
     Versions& versions = extent->second.versions;
-    for (const Version& version : versions) verdict.overlaps_write |= version.first_end_time > begin_time;
+    for (const Version& version : versions)
+      verdict.overlaps_blocked_write |= version.first_end_time > begin_time && now > version.blocked_time;
     if (!RecordValue(versions, values[first_index], begin_time) && !verdict.wrong_sector_index) {
       verdict.wrong_sector_index = first_index;
       verdict.allowed_values = DescribeReadableValues(versions, begin_time);

@@ -9,6 +9,7 @@
 
 #include "absl/container/btree_set.h"
 #include "absl/container/inlined_vector.h"
+#include "base/time.h"
 #include "bench/load/sector_content.h"
 
 namespace sidewinder {
@@ -16,7 +17,8 @@ namespace sidewinder {
 struct ReadVerdict {
   std::optional<size_t> wrong_sector_index;  // The first one, relative to the start of the read.
   std::string allowed_values;                // What that sector could have held.
-  bool overlaps_write = false;               // A sector had an unacknowledged write during the read.
+  // A sector had an unacknowledged write during the read, and that write has waited over kBlockedWriteAge.
+  bool overlaps_blocked_write = false;
 };
 
 // Checks online that each sector of one volume behaves as a linearizable register. Call Begin* before sending
@@ -29,13 +31,17 @@ class ReadChecker {
  public:
   using Timestamp = uint64_t;  // Logical: orders the calls on this object.
 
-  WriteId BeginWrite(ByteRange range, bool is_zeroing);
-  void EndWrite(ByteRange range, WriteId write_id);
+  static constexpr Duration kBlockedWriteAge = 50ms;
+
+  // `now` affects only ReadVerdict::overlaps_blocked_write.
+  WriteId BeginWrite(ByteRange range, bool is_zeroing, MonotonicTime now = {});
+  void EndWrite(ByteRange range, WriteId write_id, MonotonicTime now = {});
 
   Timestamp BeginRead();
   void CancelRead(Timestamp begin_time);
   // `values` has one element per sector of `range`.
-  ReadVerdict EndRead(Timestamp begin_time, ByteRange range, std::span<const SectorValue> values);
+  ReadVerdict EndRead(Timestamp begin_time, ByteRange range, std::span<const SectorValue> values,
+                      MonotonicTime now = {});
 
   std::vector<ByteRange> ListWrittenRanges() const;
 
@@ -52,6 +58,7 @@ class ReadChecker {
     SectorValue value = kZeroValue;
     Timestamp last_begin_time = 0;
     Timestamp first_end_time = 0;
+    MonotonicTime blocked_time = MonotonicTime::max();  // The maximum if the write ended before it.
   };
   using Versions = absl::InlinedVector<Version, 2>;
 

@@ -158,7 +158,7 @@ void VolumeDriver::SendAttempt(LoadRequest request) {
   if (request.IsRead()) {
     request.read_begin_time = checker_.BeginRead();
   } else {
-    request.write_ids.push_back(checker_.BeginWrite(request.range, request.IsZeroing()));
+    request.write_ids.push_back(checker_.BeginWrite(request.range, request.IsZeroing(), request.send_time));
   }
   if (!request.IsRead() && !request.IsZeroing()) {
     for (size_t index = 0; index < request.sector_count(); ++index) {
@@ -188,7 +188,8 @@ void VolumeDriver::AbandonAttempt(const LoadRequest& request, int error_number) 
 
 void VolumeDriver::CompleteWrite(const LoadRequest& request) {
   // An earlier attempt must not take effect after the acknowledgement of the last one.
-  for (const WriteId write_id : request.write_ids) checker_.EndWrite(request.range, write_id);
+  for (const WriteId write_id : request.write_ids)
+    checker_.EndWrite(request.range, write_id, MonotonicTime::clock::now());
   if (request.IsSweep()) {
     FinishSweepRequest(request);
   } else {
@@ -203,7 +204,8 @@ void VolumeDriver::CompleteRead(const LoadRequest& request) {
   for (size_t index = 0; index < values.size(); ++index) {
     values[index] = DecodeSector(volume_tag_, request.first_sector_index() + index, request.sectors[index]);
   }
-  const ReadVerdict verdict = checker_.EndRead(request.read_begin_time, request.range, values);
+  const ReadVerdict verdict =
+      checker_.EndRead(request.read_begin_time, request.range, values, MonotonicTime::clock::now());
   if (const std::optional<size_t> index = verdict.wrong_sector_index) {
     const uint64_t sector_index = request.first_sector_index() + *index;
     ++context_.counters.wrong_read_count;
@@ -216,8 +218,8 @@ void VolumeDriver::CompleteRead(const LoadRequest& request) {
     FinishSweepRequest(request);
   } else {
     context_.counters.read_bytes += request.range.length;
-    RecordLatency(request,
-                  verdict.overlaps_write ? &RequestLatencies::overlapping_read : &RequestLatencies::read);
+    RecordLatency(request, verdict.overlaps_blocked_write ? &RequestLatencies::overlapping_read
+                                                          : &RequestLatencies::read);
   }
   if (context_.history) context_.history->RecordAttempt(name(), request, 0, values);
 }

@@ -18,8 +18,9 @@ class ReadCheckerTest : public testing::Test {
     checker_.EndWrite(range, write_id);
     return write_id;
   }
-  ReadVerdict Read(const std::vector<SectorValue>& values) {
-    return checker_.EndRead(checker_.BeginRead(), {0, values.size() * kSectorSize}, values);
+  ReadVerdict Read(const std::vector<SectorValue>& values, Duration end_time = {}) {
+    return checker_.EndRead(checker_.BeginRead(), {0, values.size() * kSectorSize}, values,
+                            MonotonicTime(end_time));
   }
   bool IsReadAccepted(SectorValue value) { return !Read({value}).wrong_sector_index; }
 
@@ -51,11 +52,23 @@ TEST_F(ReadCheckerTest, RejectsLostZeroing) {
   EXPECT_TRUE(IsReadAccepted(kZeroValue));
 }
 
-TEST_F(ReadCheckerTest, ReportsOverlapOnlyWithUnacknowledgedWriteOfSameSector) {
+TEST_F(ReadCheckerTest, ReportsOverlapOnlyWithBlockedWriteOfSameSector) {
   const WriteId write_id = Write();
   checker_.BeginWrite({kSectorSize, kSectorSize}, false);
-  EXPECT_FALSE(Read({write_id}).overlaps_write);
-  EXPECT_TRUE(Read({write_id, kZeroValue}).overlaps_write);
+  EXPECT_FALSE(Read({write_id, kZeroValue}, 50ms).overlaps_blocked_write);
+  EXPECT_FALSE(Read({write_id}, 51ms).overlaps_blocked_write);
+  EXPECT_TRUE(Read({write_id, kZeroValue}, 51ms).overlaps_blocked_write);
+}
+
+TEST_F(ReadCheckerTest, SlowReadOverlapsAnEndedWriteOnlyIfThatWasBlocked) {
+  for (const Duration write_latency : {1ms, 51ms}) {
+    const ReadChecker::Timestamp begin_time = checker_.BeginRead();
+    const WriteId write_id = checker_.BeginWrite(kSector, false);
+    checker_.EndWrite(kSector, write_id, MonotonicTime(write_latency));
+    EXPECT_EQ(checker_.EndRead(begin_time, kSector, {&write_id, 1}, MonotonicTime(1s)).overlaps_blocked_write,
+              write_latency == 51ms);
+    EXPECT_FALSE(Read({write_id}, 1s).overlaps_blocked_write);
+  }
 }
 
 TEST_F(ReadCheckerTest, SerializationKeepsExpectedContents) {
