@@ -15,6 +15,8 @@ from harness.reference_scenario import (REFERENCE_BURST_DELAYS, SHARED_SERVER, R
 from harness.timeline import save_timeline
 
 IDLE_RATE_PER_DISK = 2
+TARGET_WRITE_COUNT = 10_000_000
+ABORT_WAIT_MS = 5000  # A longer wait shows that the machine cannot sustain the rate.
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,7 @@ VARIANTS = {
 
 @dataclass(frozen=True)
 class VariantResult:
+    write_count: int  # Completed before the variant ended.
     completed_iops: int
     ejection_count: int
     hedged_read_percent: float
@@ -56,6 +59,10 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     return parser.parse_args(command_line)
 
 
+def get_required_write_count(variant: Variant, arguments: argparse.Namespace) -> int:
+    return int(arguments.idle_writes if variant.is_idle else arguments.writes)
+
+
 def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Namespace) -> VariantResult:
     log_progress(f"running {name}")
     cluster, load, variant = scenario.cluster, scenario.load, VARIANTS[name]
@@ -72,10 +79,14 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
     load.set_rate(rate)
     for server in servers:
         cluster.run("fault", "slow", server, *variant.delays)
-    write_count = arguments.idle_writes if variant.is_idle else arguments.writes
-    while (status := load.get_status())["phases"][name]["write"]["count"] < write_count:
-        if status["max_outstanding_age_ms"] > 5000:
-            break  # The machine cannot sustain the rate; the summary reports the wait.
+    while True:
+        status = load.get_status()
+        write_count = status["phases"][name]["write"]["count"]
+        if write_count >= get_required_write_count(variant, arguments):
+            break
+        if status["max_outstanding_age_ms"] > ABORT_WAIT_MS:
+            log_progress(f"aborting {name}: a request has waited over {ABORT_WAIT_MS} ms")
+            break  # Fails the requirement on write_count.
         time.sleep(generator.uniform(0.8, 1.2))
         if variant.has_pauses:
             cluster.run("fault", "freeze", generator.choice(servers), "--duration", "300ms")
@@ -93,7 +104,8 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
         return int(metrics[metric] - initial_metrics[metric])
 
     hedged_read_percent = 100 * get_increase("hedged_reads") / max(1, get_increase("replica_reads"))
-    return VariantResult(completed_iops, get_increase("ejections"), hedged_read_percent, cores_by_role)
+    return VariantResult(write_count, completed_iops, get_increase("ejections"), hedged_read_percent,
+                         cores_by_role)
 
 
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
@@ -107,16 +119,25 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
             results[name] = run_variant(scenario, name, arguments)
         scenario.load.read_back()
         report = scenario.load.stop()
+        ejections = scenario.cluster.list_ejections()
 
     title = f"Burst: {describe_scenario(arguments)} x {arguments.burst_factor:g}"
     save_timeline(report, title, arguments.output_directory)
     summary = Summary(title)
     summary.add_load_correctness(report)
-    summary.add_figure("burst writes", sum(report.get_latency("write", name)["count"] for name in results))
+    summary.add_wait_requirement(report)
+    summary.add_requirement("whole run: ejections", len(ejections))
+    summary.add_minimum_target("burst writes", sum(result.write_count for result in results.values()),
+                               TARGET_WRITE_COUNT)
     for name, result in results.items():
         latency = report.get_latency("all", name)
-        summary.add_figure(f"{name}: completed IOPS", result.completed_iops,
-                           f"p50 {latency['p50_ms']:.0f} ms, p99 {latency['p99_ms']:.0f} ms")
+        summary.add_minimum_requirement(f"{name}: writes", result.write_count,
+                                        get_required_write_count(VARIANTS[name], arguments))
+        if VARIANTS[name].is_idle:  # The count of so few Poisson arrivals varies by over 5%.
+            summary.add_figure(f"{name}: completed IOPS", result.completed_iops)
+        else:
+            summary.add_rate_target(name, result.completed_iops, arguments.rate * arguments.burst_factor)
+        summary.add_figure(f"{name}: p99, ms", latency["p99_ms"], f"p50 {latency['p50_ms']:.0f} ms")
         summary.add_cpu_usage(name, result.cores_by_role)
         summary.add_requirement(f"{name}: ejections", result.ejection_count)
         summary.add_wait_requirement(report, name)

@@ -2,21 +2,20 @@
 """Idle cost and restart time of a host with 15 volumes, and the duration of a live migration's handover."""
 
 import argparse
-import os
 import statistics
 import time
-from pathlib import Path
 
 from harness import Cluster, Load, connect_nbd
 from harness.benchmark import Summary, create_argument_parser, start_benchmark_cluster
+from harness.cpu_usage import read_cpu_seconds, read_resident_bytes
+from harness.load import RateMeter
+from harness.reference_scenario import REFERENCE_BURST_DELAYS
+from harness.timeline import save_timeline
 
 IDLE_SECONDS = 20
 REPEAT_COUNT = 10
-
-
-def read_cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+BURST_RATE = 5000
+BURST_SECONDS = 10
 
 
 def measure_idle_host(cluster: Cluster, summary: Summary, label: str) -> None:
@@ -24,9 +23,8 @@ def measure_idle_host(cluster: Cluster, summary: Summary, label: str) -> None:
     start_cpu_seconds = read_cpu_seconds(pid)
     time.sleep(IDLE_SECONDS)
     cpu_percent = 100 * (read_cpu_seconds(pid) - start_cpu_seconds) / IDLE_SECONDS
-    resident_bytes = int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
     summary.add_target(f"idle {label}: CPU, % of a core", cpu_percent, 1)
-    summary.add_target(f"idle {label}: resident memory, MB", resident_bytes / 1e6, 64)
+    summary.add_target(f"idle {label}: resident memory, MB", read_resident_bytes(pid) / 1e6, 64)
 
 
 def measure_handovers(cluster: Cluster, summary: Summary) -> None:
@@ -59,8 +57,23 @@ def restart_host(cluster: Cluster, load: Load) -> None:
     load.wait_for_writes(3000)
 
 
+def run_burst(cluster: Cluster, load: Load, summary: Summary) -> None:
+    servers = cluster.get_node_names("server")
+    for server in servers:
+        cluster.run("fault", "slow", server, *REFERENCE_BURST_DELAYS)
+    load.start_phase("burst")
+    load.set_rate(BURST_RATE)
+    rate_meter = RateMeter(load)
+    time.sleep(BURST_SECONDS)
+    summary.add_rate_target("burst", rate_meter.measure_completed_iops(), BURST_RATE)
+    load.drain_requests()
+    for server in servers:
+        cluster.run("fault", "clear", server)
+
+
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
-    summary = Summary("Host daemon with 15 volumes")
+    title = "Host daemon with 15 volumes"
+    summary = Summary(title)
     with start_benchmark_cluster(arguments, hosts=2) as cluster:
         volumes = {}
         for name in (f"vol{index}" for index in range(15)):
@@ -71,11 +84,18 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
         with Load(volumes, rate=500, seed=arguments.seed) as load:
             restart_host(cluster, load)
             load.read_back()
+            load.drain_requests()
+            measure_idle_host(cluster, summary, "after a restart")
+            run_burst(cluster, load, summary)
+            measure_idle_host(cluster, summary, "after a burst")
+            load.read_back()
             report = load.stop()
-        measure_idle_host(cluster, summary, "after load")
         summary.add_requirement("ejections", len(cluster.list_ejections()))
+    save_timeline(report, title, arguments.output_directory)
     summary.add_load_correctness(report)
-    summary.add_target("SIGKILL without control plane: longest wait, ms", report.max_latency_ms, 1000)
+    summary.add_wait_requirement(report, "burst")
+    summary.add_target("SIGKILL without control plane: longest wait, ms",
+                       report.get_latency("all", "initial")["max_ms"], 1000)
     return summary
 
 

@@ -3,16 +3,25 @@
 
 import argparse
 import time
-from typing import Optional, Sequence
+from contextlib import suppress
+from typing import NamedTuple, Optional, Sequence
 
 from harness import LoadReport
 from harness.benchmark import Summary, create_argument_parser, log_progress
 from harness.cpu_usage import CpuMeter
+from harness.load import RateMeter
+from harness.metrics import scrape_metrics
 from harness.reference_scenario import (REFERENCE_BURST_DELAYS, SHARED_SERVER, ReferenceScenario,
                                         add_scenario_arguments, describe_scenario, start_reference_scenario)
 from harness.timeline import save_timeline
 
-BURST_SECONDS_AFTER_FREEZE = 10
+VOLUMES_PER_IDLE_VOLUME = 20  # Equally many are read-only.
+STATE_CHECK_FRACTIONS = (0.3, 0.6, 0.9)  # Of --freeze-seconds.
+
+
+class StateViolations(NamedTuple):
+    degraded_unwritten_volume_count: int
+    volume_without_replica_count: int  # Volumes without an in-sync replica that can serve them.
 
 
 def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Namespace:
@@ -21,34 +30,80 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     parser.add_argument("--freeze-seconds", type=float, default=60, help="length of the freeze")
     parser.add_argument("--steady-seconds", type=float, default=10, help="load at the start and at the end")
     parser.add_argument("--survivor-burst", action="store_true",
-                        help="the freeze starts in a burst, and the survivors are slow until the thaw")
+                        help="a burst with slow survivors lasts through the freeze and the resync")
     parser.add_argument("--burst-factor", type=float, default=10, help="multiplies --rate in that burst")
+    parser.add_argument("--max-resync-burst-seconds", type=float, default=60,
+                        help="a resync that takes longer ends at --rate, still with slow survivors")
     parser.add_argument("--control-plane-down", action="store_true",
                         help="the controller and etcd are down from the freeze until the thaw")
     return parser.parse_args(command_line)
 
 
-def freeze_shared_server(scenario: ReferenceScenario, arguments: argparse.Namespace) -> None:
-    """Returns at the thaw."""
-    cluster, load = scenario.cluster, scenario.load
-    if arguments.survivor_burst:
-        load.start_phase("burst")
-        for server in scenario.peer_servers:
-            cluster.run("fault", "slow", server, *REFERENCE_BURST_DELAYS,
-                        "--duration", f"{arguments.steady_seconds + arguments.freeze_seconds}s")
-        load.set_rate(arguments.rate * arguments.burst_factor)
-        time.sleep(arguments.steady_seconds)
+def list_unwritten_volumes(scenario: ReferenceScenario) -> list[str]:
+    """Returns the read-only and the idle volumes, which are the last ones."""
+    volume_count = len(scenario.volumes)
+    return list(scenario.volumes)[volume_count - 2 * (volume_count // VOLUMES_PER_IDLE_VOLUME):]
+
+
+def check_states_at_controller(scenario: ReferenceScenario) -> StateViolations:
+    volumes = scenario.cluster.list_volumes()
+    return StateViolations(
+        sum(volumes[name]["state"] != "healthy" for name in list_unwritten_volumes(scenario)),
+        sum(not any(replica["state"] == "in_sync" and replica["server"] != SHARED_SERVER
+                    for replica in volume["replicas"]) for volume in volumes.values()))
+
+
+def check_states_at_hosts(scenario: ReferenceScenario) -> StateViolations:
+    """Needs no control plane. Hosts export only counts by state, so this is exact with one volume each."""
+    hosts = [node for node in scenario.cluster.list_nodes().values() if node["role"] == "host"]
+    unwritten_volumes = list_unwritten_volumes(scenario)
+    degraded_count = serving_count = 0
+    for index, host in enumerate(hosts):
+        metrics = scrape_metrics(host["metrics_address"])
+        counts = {state: int(metrics[f'sidewinder_host_volumes{{state="{state}"}}'])
+                  for state in ("healthy", "degraded", "resyncing")}
+        unwritten_count = sum(name in unwritten_volumes for name in list(scenario.volumes)[index::len(hosts)])
+        degraded_count += max(0, unwritten_count - counts["healthy"])
+        serving_count += sum(counts.values())
+    return StateViolations(degraded_count, len(scenario.volumes) - serving_count)
+
+
+def start_survivor_burst(scenario: ReferenceScenario, arguments: argparse.Namespace) -> None:
+    scenario.load.start_phase("burst")
+    for server in scenario.peer_servers:
+        scenario.cluster.run("fault", "slow", server, *REFERENCE_BURST_DELAYS)
+    scenario.load.set_rate(arguments.rate * arguments.burst_factor)
+    time.sleep(arguments.steady_seconds)
+
+
+def freeze_shared_server(scenario: ReferenceScenario, arguments: argparse.Namespace) -> list[StateViolations]:
+    """Returns at the thaw, with the results of the state checks during the freeze."""
+    cluster = scenario.cluster
     if arguments.control_plane_down:
         cluster.run("cluster", "kill", "etcd0")
     log_progress(f"freezing {SHARED_SERVER}")
-    load.start_phase("freeze")
+    scenario.load.start_phase("freeze")
     cluster.run("fault", "freeze", SHARED_SERVER, "--duration", f"{arguments.freeze_seconds}s")
-    thaw_time = time.monotonic() + arguments.freeze_seconds
+    freeze_time = time.monotonic()
     if arguments.control_plane_down:
         cluster.run("cluster", "kill", "controller0")  # Was needed to deliver the fault.
-    time.sleep(min(BURST_SECONDS_AFTER_FREEZE, arguments.freeze_seconds))
-    load.set_rate(arguments.rate)
-    time.sleep(max(0, thaw_time - time.monotonic()))
+
+    def sleep_until(freeze_fraction: float) -> None:
+        time.sleep(max(0, freeze_time + freeze_fraction * arguments.freeze_seconds - time.monotonic()))
+
+    check_states = check_states_at_hosts if arguments.control_plane_down else check_states_at_controller
+    violations = []
+    for fraction in STATE_CHECK_FRACTIONS:
+        sleep_until(fraction)
+        violations.append(check_states(scenario))
+    sleep_until(1)
+    return violations
+
+
+def continue_burst_in_resync(scenario: ReferenceScenario, arguments: argparse.Namespace) -> None:
+    """Returns when all volumes are healthy, or after --max-resync-burst-seconds."""
+    with suppress(TimeoutError):
+        scenario.cluster.wait_until_healthy(timeout=arguments.max_resync_burst_seconds, interval=1)
 
 
 def add_latencies(summary: Summary, report: LoadReport, has_targets: bool) -> None:
@@ -67,21 +122,36 @@ def add_latencies(summary: Summary, report: LoadReport, has_targets: bool) -> No
 
 
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
-    idle_count = read_only_count = arguments.volumes // 20
+    idle_count = read_only_count = arguments.volumes // VOLUMES_PER_IDLE_VOLUME
     with start_reference_scenario(arguments, idle_volumes=idle_count,
                                   read_only_volumes=read_only_count) as scenario:
         cluster, load = scenario.cluster, scenario.load
         cpu_meter = CpuMeter(cluster, load)
         time.sleep(arguments.steady_seconds)
         cores_by_role = cpu_meter.measure_cores_by_role()
-        freeze_shared_server(scenario, arguments)
+        if arguments.survivor_burst:
+            start_survivor_burst(scenario, arguments)
+        rate_meter = RateMeter(load)
+        violations = freeze_shared_server(scenario, arguments)
         thaw_time = time.monotonic()
+        completed_iops = {"freeze": rate_meter.measure_completed_iops()}
         log_progress("waiting for the resync")
         load.start_phase("resync")
+        rate_meter = RateMeter(load)
         if arguments.control_plane_down:
             cluster.run("cluster", "start", "etcd0", "controller0")
-        cluster.wait_until_healthy(timeout=900)
+        if arguments.survivor_burst:
+            continue_burst_in_resync(scenario, arguments)
+        else:
+            cluster.wait_until_healthy(timeout=900)
+        completed_iops["resync"] = rate_meter.measure_completed_iops()
+        resync_burst_seconds = time.monotonic() - thaw_time
+        if arguments.survivor_burst:
+            load.set_rate(arguments.rate)
+            cluster.wait_until_healthy(timeout=900)
         resync_seconds = time.monotonic() - thaw_time
+        for server in scenario.peer_servers:
+            cluster.run("fault", "clear", server)
         load.start_phase("healthy")
         time.sleep(arguments.steady_seconds)
         load.drain_requests()
@@ -96,16 +166,25 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
              + f", survivors in a {arguments.burst_factor:g}x burst" * arguments.survivor_burst
              + ", control plane down" * arguments.control_plane_down)
     save_timeline(report, title, arguments.output_directory)
-    unwritten_volumes = list(scenario.volumes)[arguments.volumes - idle_count - read_only_count:]
+    unwritten_volumes = list_unwritten_volumes(scenario)
     summary = Summary(title)
     summary.add_load_correctness(report)
     summary.add_cpu_usage("initial", cores_by_role)
     add_latencies(summary, report, has_targets=not arguments.survivor_burst)
+    for phase, iops in completed_iops.items():
+        summary.add_rate_target(phase, iops,
+                                arguments.rate * (arguments.burst_factor if arguments.survivor_burst else 1))
+    summary.add_requirement("freeze: idle or read-only volumes not healthy",
+                            max(check.degraded_unwritten_volume_count for check in violations))
+    summary.add_requirement("freeze: volumes without an in-sync replica",
+                            max(check.volume_without_replica_count for check in violations))
     summary.add_requirement("ejections", len(ejections), arguments.volumes - len(unwritten_volumes))
     summary.add_requirement("ejections of good replicas",
                             sum(ejection["server"] != SHARED_SERVER for ejection in ejections))
     summary.add_requirement("ejections in idle or read-only volumes",
                             sum(ejection["volume"] in unwritten_volumes for ejection in ejections))
+    if arguments.survivor_burst:
+        summary.add_figure("from the thaw until the burst ends, s", resync_burst_seconds)
     summary.add_figure("from the thaw until all are healthy, s", resync_seconds,
                        f"{shared_server['resync_bytes_total'] >> 20} MiB at a bandwidth of "
                        f"{shared_server['bandwidth_bytes_per_second'] >> 20} MiB/s")

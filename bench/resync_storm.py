@@ -13,18 +13,19 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable, Iterator, Optional, Sequence
 
-from harness import Cluster, LoadReport, wait_until
+from harness import Cluster, wait_until
 from harness.benchmark import Summary, create_argument_parser, log_progress
 from harness.cpu_usage import read_stolen_seconds
 from harness.metrics import scrape_metrics
-from harness.reference_scenario import (SHARED_SERVER, add_scenario_arguments, describe_scenario,
-                                        start_reference_scenario)
+from harness.reference_scenario import (SHARED_SERVER, ReferenceScenario, add_scenario_arguments,
+                                        describe_scenario, start_reference_scenario)
 from harness.timeline import save_timeline
 
 BLOCK_SIZE = 4096
 MIB = 1 << 20
 LIMIT_PERCENT = 20
-SAMPLE_INTERVAL_SECONDS = 0.04
+# For a server that carries the whole resync. The upper bound of a second adds two intervals to it.
+SAMPLE_INTERVAL_SECONDS = 0.01
 
 
 @dataclass(frozen=True)
@@ -44,12 +45,25 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     parser.add_argument("--steady-seconds", type=float, default=15, help="load at the start and at the end")
     parser.add_argument("--disk-delay", nargs=2, metavar=("MEDIAN", "P99"),
                         help="log-normal delay on every disk, to give memory-backed disks a device's latency")
+    parser.add_argument("--disk-bandwidth", metavar="RATE",
+                        help="bytes per second of every disk, such as 128M; requests then queue")
     return parser.parse_args(command_line)
 
 
-def sample_server(address: str, stop_event: threading.Event) -> list[Sample]:
-    samples = []
-    while not stop_event.wait(SAMPLE_INTERVAL_SECONDS):
+def configure_disks(scenario: ReferenceScenario, arguments: argparse.Namespace) -> None:
+    for server in (SHARED_SERVER, *scenario.peer_servers):
+        if arguments.disk_delay:
+            median, p99 = arguments.disk_delay
+            scenario.cluster.run("fault", "slow", server, "--median", median, "--p99", p99)
+        if arguments.disk_bandwidth:
+            for disk in range(arguments.disks_per_server):
+                scenario.cluster.run("fault", "limit", server, "--disk", disk,
+                                     "--bandwidth", arguments.disk_bandwidth)
+
+
+def sample_server(address: str, interval: float, stop_event: threading.Event) -> list[Sample]:
+    samples: list[Sample] = []
+    while not stop_event.wait(samples[-1].start_time + interval - time.monotonic() if samples else 0):
         start_time = time.monotonic()
         metrics = scrape_metrics(address).items()
         samples.append(Sample(start_time, time.monotonic(),
@@ -59,14 +73,16 @@ def sample_server(address: str, stop_event: threading.Event) -> list[Sample]:
 
 
 @contextmanager
-def sample_servers(cluster: Cluster) -> Iterator[dict[str, list[Sample]]]:
+def sample_servers(scenario: ReferenceScenario) -> Iterator[dict[str, list[Sample]]]:
     """Yields a dictionary that holds each server's samples once the context has ended."""
     samples: dict[str, list[Sample]] = {}
     stop_event = threading.Event()
-    servers = [node for node in cluster.list_nodes().values() if node["role"] == "server"]
-    with ThreadPoolExecutor(len(servers)) as executor:
-        futures = {node["name"]: executor.submit(sample_server, node["metrics_address"], stop_event)
-                   for node in servers}
+    nodes = scenario.cluster.list_nodes()
+    intervals = dict.fromkeys(scenario.peer_servers, SAMPLE_INTERVAL_SECONDS * len(scenario.peer_servers))
+    intervals[SHARED_SERVER] = SAMPLE_INTERVAL_SECONDS
+    with ThreadPoolExecutor(len(intervals)) as executor:
+        futures = {name: executor.submit(sample_server, nodes[name]["metrics_address"], interval, stop_event)
+                   for name, interval in intervals.items()}
         try:
             yield samples
         finally:
@@ -74,12 +90,19 @@ def sample_servers(cluster: Cluster) -> Iterator[dict[str, list[Sample]]]:
     samples.update({name: future.result() for name, future in futures.items()})
 
 
-def find_busiest_second(samples: list[Sample], get_bytes: Callable[[Sample], float]) -> float:
-    """Returns the most bytes between two samples that are certainly at most one second apart."""
+def bound_busiest_second(samples: list[Sample], get_bytes: Callable[[Sample], float]) -> tuple[float, float]:
+    """Returns a lower and an upper bound of the most bytes in any one second."""
     start_times = [sample.start_time for sample in samples]
-    first_samples = [samples[bisect.bisect_left(start_times, last.end_time - 1, hi=index)]
-                     for index, last in enumerate(samples)]
-    return max(get_bytes(last) - get_bytes(first) for first, last in zip(first_samples, samples))
+    end_times = [sample.end_time for sample in samples]
+    lower_bound = upper_bound = 0.0
+    for index, (first, second) in enumerate(zip(samples, samples[1:])):
+        # The last sample that is certainly at most one second after `first`.
+        inner = samples[max(index, bisect.bisect_right(end_times, first.start_time + 1) - 1)]
+        # The first one that certainly follows every second which starts between `first` and `second`.
+        outer = samples[bisect.bisect_left(start_times, second.end_time + 1, hi=len(samples) - 1)]
+        lower_bound = max(lower_bound, get_bytes(inner) - get_bytes(first))
+        upper_bound = max(upper_bound, get_bytes(outer) - get_bytes(first))
+    return lower_bound, upper_bound
 
 
 def read_steal_clock() -> tuple[float, float]:
@@ -99,6 +122,19 @@ def count_written_bytes(history_file: Path, start_time: float, end_time: float) 
     return BLOCK_SIZE * sum(map(len, blocks.values()))
 
 
+def compute_p99_ms(history_file: Path, periods: dict[str, tuple[float, float]]) -> dict[str, float]:
+    """Returns the p99 of the guest requests that became due in each period of monotonic time."""
+    latencies: dict[str, list[float]] = {name: [] for name in periods}
+    with history_file.open() as history:
+        for row in csv.DictReader(history):
+            due_time = float(row["due_time"])
+            for name, (start_time, end_time) in periods.items():
+                if start_time <= due_time < end_time:
+                    latencies[name].append(1000 * (float(row["end_time"]) - due_time))
+    return {name: statistics.quantiles(values, n=100, method="inclusive")[-1]
+            for name, values in latencies.items()}
+
+
 def list_rejoin_times(cluster: Cluster) -> list[float]:
     """Returns the Unix time of each volume's last rejoin."""
     events = cluster.run_json("events", "--kind", "replica_rejoined", "--limit", 0)
@@ -110,16 +146,18 @@ def add_limit_requirements(summary: Summary, samples: dict[str, list[Sample]], b
                                                       "disk layer": lambda sample: sample.device_bytes}
     for role, names in (("target", {SHARED_SERVER}), ("sources", samples.keys() - {SHARED_SERVER})):
         for counter_name, get_bytes in counters.items():
-            byte_count = max(find_busiest_second(samples[name], get_bytes) for name in names)
-            summary.add_requirement(f"{role}, {counter_name}: busiest second, % of bandwidth",
-                                    100 * byte_count / bandwidth, LIMIT_PERCENT)
+            lower_bounds, upper_bounds = zip(*(bound_busiest_second(samples[name], get_bytes)
+                                               for name in names))
+            label = f"{role}, {counter_name}: busiest second, %"
+            summary.add_requirement(f"{label}, at least", 100 * max(lower_bounds) / bandwidth, LIMIT_PERCENT)
+            # A late sample raises this bound, so it needs an idle machine.
+            summary.add_target(f"{label}, at most", 100 * max(upper_bounds) / bandwidth, LIMIT_PERCENT)
 
 
-def add_guest_latency(summary: Summary, report: LoadReport) -> None:
-    summary.add_wait_requirement(report)
-    p99_ms = {phase: report.get_latency("all", phase)["p99_ms"] for phase in ("resync", "healthy")}
-    summary.add_target(f"guest p99, % of healthy ({p99_ms['resync']:.2f} / {p99_ms['healthy']:.2f} ms)",
-                       100 * p99_ms["resync"] / p99_ms["healthy"], 125)
+def add_guest_latency(summary: Summary, p99_ms: dict[str, float]) -> None:
+    for baseline in ("initial", "healthy"):
+        summary.add_target(f"guest p99, % of {baseline} ({p99_ms['resync']:.2f} / {p99_ms[baseline]:.2f} ms)",
+                           100 * p99_ms["resync"] / p99_ms[baseline], 125)
 
 
 def add_stolen_cores(summary: Summary, readings: list[tuple[float, float]]) -> None:
@@ -135,41 +173,47 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     history_file = arguments.output_directory / "history.csv"
     with start_reference_scenario(arguments, history_file=history_file) as scenario:
         cluster, load = scenario.cluster, scenario.load
-        if arguments.disk_delay:
-            median, p99 = arguments.disk_delay
-            for server in (SHARED_SERVER, *scenario.peer_servers):
-                cluster.run("fault", "slow", server, "--median", median, "--p99", p99)
-        time.sleep(arguments.steady_seconds)
-        log_progress(f"freezing {SHARED_SERVER}")
-        load.start_phase("freeze")
-        cluster.run("fault", "freeze", SHARED_SERVER)
-        freeze_time = time.monotonic()
-        time.sleep(arguments.freeze_seconds)
-        cluster.wait_until_ejected(scenario.volumes, SHARED_SERVER)
-        with sample_servers(cluster) as samples:
+        configure_disks(scenario, arguments)
+        # Sampling costs the servers CPU time, so it covers the baselines too.
+        with sample_servers(scenario) as samples:
+            initial_time = time.monotonic()
+            time.sleep(arguments.steady_seconds)
+            periods = {"initial": (initial_time, time.monotonic())}
+            log_progress(f"freezing {SHARED_SERVER}")
+            load.start_phase("freeze")
+            cluster.run("fault", "freeze", SHARED_SERVER)
+            freeze_time = time.monotonic()
+            time.sleep(arguments.freeze_seconds)
+            cluster.wait_until_ejected(scenario.volumes, SHARED_SERVER)
             log_progress("waiting for the resync")
             load.start_phase("resync")
             steal_readings = [read_steal_clock()]
             thaw_time, thaw_unix_time = time.monotonic(), time.time()
-            # Replaces the freeze. `fault clear` would also remove the disk delay.
+            # Replaces the freeze. `fault clear` would also remove the faults of configure_disks.
             cluster.run("fault", "freeze", SHARED_SERVER, "--duration", "1ms")
             # Polling the volume list would query every host, and so disturb the guests' latency.
             wait_until(lambda: len(list_rejoin_times(cluster)) == len(scenario.volumes),
                        "all replicas rejoin", timeout=900, interval=1)
             load.start_phase("healthy")
             steal_readings.append(read_steal_clock())
+            healthy_time = time.monotonic()
             time.sleep(arguments.steady_seconds)
+            periods["healthy"] = (healthy_time, time.monotonic())
             steal_readings.append(read_steal_clock())
         load.drain_requests()
         cluster.wait_until_healthy()
         target = cluster.list_servers()[SHARED_SERVER]
         rejoin_seconds = [rejoin_time - thaw_unix_time for rejoin_time in list_rejoin_times(cluster)]
+        # The generator's phase also has the healthy time until the next poll.
+        periods["resync"] = (thaw_time, thaw_time + max(rejoin_seconds))
+        ejections = cluster.list_ejections()
         log_progress(f"reading back from {SHARED_SERVER} alone")
         cluster.run("cluster", "kill", *scenario.peer_servers)
         load.read_back()
         report = load.stop()
 
     written_bytes = count_written_bytes(history_file, freeze_time, thaw_time)
+    p99_ms = compute_p99_ms(history_file, periods)
     history_file.unlink()
     bandwidth = target["bandwidth_bytes_per_second"]
     shortest_seconds = written_bytes / (bandwidth * LIMIT_PERCENT / 100)
@@ -177,7 +221,12 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     save_timeline(report, title, arguments.output_directory)
     summary = Summary(title)
     summary.add_load_correctness(report)
-    add_guest_latency(summary, report)
+    summary.add_wait_requirement(report)
+    summary.add_requirement("ejections of good replicas",
+                            sum(ejection["server"] != SHARED_SERVER for ejection in ejections))
+    summary.add_requirement("ejections after the thaw",
+                            sum(event["unix_microseconds"] / 1e6 > thaw_unix_time for event in ejections))
+    add_guest_latency(summary, p99_ms)
     add_stolen_cores(summary, steal_readings)
     add_limit_requirements(summary, samples, bandwidth)
     summary.add_figure("distinct blocks written in the freeze, MiB", written_bytes / MIB,

@@ -10,6 +10,9 @@ from .cluster import Cluster
 from .load import MAX_GUEST_WAIT_MS, LoadReport
 from .paths import BUILD_DIRECTORY
 
+FAILED_REQUIREMENT_EXIT_STATUS = 1
+MISSED_TARGET_EXIT_STATUS = 3  # argparse uses 2.
+
 
 def create_argument_parser(name: str, description: Optional[str]) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description,
@@ -40,11 +43,12 @@ def log_progress(message: str) -> None:
 
 
 class Summary:
-    """The last lines of a benchmark. A failed requirement fails the run; a missed target is only marked."""
+    """The last lines of a benchmark. A requirement holds at every size; a target needs an idle machine."""
 
     def __init__(self, title: str) -> None:
         self._lines = [title]
         self.failure_count = 0
+        self.miss_count = 0
 
     def __str__(self) -> str:
         return "\n".join(self._lines)
@@ -55,10 +59,22 @@ class Summary:
 
     def add_target(self, name: str, value: float, maximum: float) -> None:
         self.add_figure(name, value, f"{'met' if value <= maximum else 'MISSED'} (target <= {maximum})")
+        self.miss_count += value > maximum
+
+    def add_minimum_target(self, name: str, value: float, minimum: int) -> None:
+        self.add_figure(name, value, f"{'met' if value >= minimum else 'MISSED'} (target >= {minimum:,})")
+        self.miss_count += value < minimum
+
+    def add_rate_target(self, phase: str, completed_iops: float, offered_iops: float) -> None:
+        self.add_minimum_target(f"{phase}: completed IOPS", round(completed_iops), round(0.95 * offered_iops))
 
     def add_requirement(self, name: str, value: float, maximum: float = 0) -> None:
         self.add_figure(name, value, f"{'ok' if value <= maximum else 'FAILED'} (required <= {maximum})")
         self.failure_count += value > maximum
+
+    def add_minimum_requirement(self, name: str, value: float, minimum: int) -> None:
+        self.add_figure(name, value, f"{'ok' if value >= minimum else 'FAILED'} (required >= {minimum:,})")
+        self.failure_count += value < minimum
 
     def add_cpu_usage(self, phase: str, cores_by_role: dict[str, float]) -> None:
         self.add_figure(f"{phase}: CPU cores", sum(cores_by_role.values()),
@@ -77,4 +93,6 @@ class Summary:
 
     def print_and_exit(self) -> None:
         print(self)
-        raise SystemExit(1 if self.failure_count else 0)
+        if self.failure_count:
+            raise SystemExit(FAILED_REQUIREMENT_EXIT_STATUS)
+        raise SystemExit(MISSED_TARGET_EXIT_STATUS if self.miss_count else 0)

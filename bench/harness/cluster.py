@@ -124,7 +124,8 @@ class Cluster:
         self.wait_until_healthy(uris)
         return uris
 
-    def wait_until_healthy(self, names: Optional[Collection[str]] = None, timeout: float = 120) -> None:
+    def wait_until_healthy(self, names: Optional[Collection[str]] = None, timeout: float = 120,
+                           interval: float = 0.1) -> None:
         """Waits until a controller confirms that the volumes in `names` (default: all) are healthy."""
         def list_unhealthy() -> list[JsonObject]:
             return [volume for name, volume in self.list_volumes().items() if (names is None or name in names)
@@ -137,7 +138,7 @@ class Cluster:
                 return False  # The control plane is starting.
 
         try:
-            wait_until(is_healthy, "the volumes are healthy", timeout)
+            wait_until(is_healthy, "the volumes are healthy", timeout, interval)
         except TimeoutError as error:
             unhealthy = list_unhealthy()
             raise TimeoutError(f"{error}; {len(unhealthy)} are not, including {unhealthy[:3]}") from None

@@ -127,6 +127,19 @@ class Load:
         return report
 
 
+class RateMeter:
+    """Measures from its construction."""
+
+    def __init__(self, load: Load) -> None:
+        self._load = load
+        self._start_status = load.get_status()
+
+    def measure_completed_iops(self) -> float:
+        start, end = self._start_status, self._load.get_status()
+        request_count = end["total"]["all"]["count"] - start["total"]["all"]["count"]
+        return float(request_count / (end["elapsed_seconds"] - start["elapsed_seconds"]))
+
+
 def read_back(volumes: Mapping[str, str], state_file: Path) -> None:
     """Raises AssertionError unless `volumes` hold every acknowledged write recorded in `state_file`."""
     with Load(volumes, rate=0, state_file=state_file) as load:

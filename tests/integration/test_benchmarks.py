@@ -1,5 +1,6 @@
 """Short runs of the benchmarks. Their requirements apply; their speed targets do not."""
 
+import re
 import tempfile
 
 import pytest
@@ -15,22 +16,41 @@ import server_outage
 import server_restart
 import startup
 import volume_operations
-from harness import BUILD_DIRECTORY
+from harness import BUILD_DIRECTORY, MAX_GUEST_WAIT_MS, wait_until
+from harness.benchmark import Summary
 
 SMALL_SCENARIO = "--volumes 20 --hosts 4 --peer-servers 2 --disks-per-server 2 --rate 300 --load-threads 1"
 
 
 @pytest.fixture
-def check_benchmark(request):
-    def check(benchmark, options):
+def run_benchmark(request):
+    def run(benchmark, options):
         arguments = benchmark.parse_arguments([
             *options.split(), "--data-directory", tempfile.gettempdir(),
             "--output-directory", str(BUILD_DIRECTORY / "test-logs" / request.node.name)])
         summary = benchmark.run_benchmark(arguments)
         print(summary)
-        assert summary.failure_count == 0
+        return summary
+
+    return run
+
+
+@pytest.fixture
+def check_benchmark(run_benchmark):
+    def check(benchmark, options):
+        assert run_benchmark(benchmark, options).failure_count == 0
 
     return check
+
+
+@pytest.mark.parametrize("target_value, required_value, exit_status", [(1, 1, 0), (2, 1, 3), (2, 2, 1)])
+def test_exit_status_distinguishes_a_missed_target(target_value, required_value, exit_status):
+    summary = Summary("title")
+    summary.add_target("target", target_value, maximum=1)
+    summary.add_requirement("requirement", required_value, maximum=1)
+    with pytest.raises(SystemExit) as error:
+        summary.print_and_exit()
+    assert error.value.code == exit_status
 
 
 def test_large_cluster_and_volumes_use_little_space(check_benchmark):
@@ -52,13 +72,39 @@ def test_fully_allocated_server_restarts(check_benchmark):
     check_benchmark(server_restart, "--volumes 3 --hosts 2 --disks 2 --rate 300 --rounds 2")
 
 
-def test_resync_storm(check_benchmark):
+@pytest.mark.parametrize("variant", ["", "--peer-servers 1 --disk-bandwidth 50M"], ids=["plain", "limited"])
+def test_resync_storm(check_benchmark, variant):
     check_benchmark(resync_storm, f"{SMALL_SCENARIO} --freeze-seconds 4 --steady-seconds 1 "
-                                  "--server-bandwidth 10M")
+                                  f"--server-bandwidth 10M {variant}")
+
+
+def test_upper_bound_of_the_busiest_second_includes_bytes_between_samples():
+    transfer_times = (0.29, 1.21)  # Within one second, but no two samples within one second enclose both.
+    samples = [resync_storm.Sample(time, time + 0.01, sum(time > other for other in transfer_times), 0)
+               for time in (0.3 * index for index in range(10))]
+    assert resync_storm.bound_busiest_second(samples, lambda sample: sample.request_bytes) == (1, 2)
 
 
 def test_burst_causes_no_ejection(check_benchmark):
     check_benchmark(burst, f"{SMALL_SCENARIO} --burst-factor 3 --writes 1500 --idle-writes 8")
+
+
+def test_burst_fails_on_a_stall_between_variants(run_benchmark, monkeypatch):
+    def run_variant_after_stalls(scenario, name, arguments, run_variant=burst.run_variant):
+        for server in ("server0", "server1", "server2"):
+            scenario.cluster.run("fault", "freeze", server)
+        wait_until(lambda: scenario.load.get_status()["max_outstanding_age_ms"] > MAX_GUEST_WAIT_MS)
+        for server in scenario.peer_servers:
+            scenario.cluster.run("fault", "clear", server)
+        scenario.cluster.wait_until_ejected(["vol0"], "server0")
+        scenario.cluster.run("fault", "clear", "server0")
+        scenario.cluster.wait_until_healthy()
+        return run_variant(scenario, name, arguments)
+
+    monkeypatch.setattr(burst, "run_variant", run_variant_after_stalls)
+    summary = run_benchmark(burst, f"{SMALL_SCENARIO} --burst-factor 1 --writes 10 --variants one-side")
+    assert re.search("whole run: longest wait.*FAILED", str(summary))
+    assert re.search("whole run: ejections.*FAILED", str(summary))
 
 
 @pytest.mark.parametrize("variant", partial_stall.FAULT_COMMANDS)
