@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/messages.h"
+#include "tests/simulation/world/record_observer.h"
 #include "tests/simulation/world/world.h"
 
 namespace sidewinder {
@@ -25,8 +26,10 @@ void SimulatedServer::CreateProcess() {
   disks_.resize(media_.size());
   for (uint32_t disk_index = 0; disk_index < disks_.size(); ++disk_index) MountDisk(disk_index);
   network().Listen([this](DiskId disk_id, std::unique_ptr<Connection> connection) {
-    disks_[group_->FindDiskIndex(disk_id).value_or(0)].service->AcceptConnection(disk_id,
-                                                                                 std::move(connection));
+    const uint32_t disk_index = group_->FindDiskIndex(disk_id).value_or(0);
+    connection = ObserveAcknowledgedRecords(
+        std::move(connection), std::bind_front(&SimulatedServer::RecordAcknowledgement, this, disk_index));
+    disks_[disk_index].service->AcceptConnection(disk_id, std::move(connection));
   });
   RunPeriodically(SimulatedController::kHeartbeatInterval, [this] {
     SendHeartbeat();
@@ -66,8 +69,12 @@ void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status&
   spdlog::info("{} mount: {}", subject, status.ToString());
   world_.impairments().SetImpaired(subject, "unmounted", !status.ok());
   if (status.ok()) {
-    for (const pb::StoredReplica& replica : disks_[disk_index].service->ListReplicas())
+    for (const pb::StoredReplica& replica : disks_[disk_index].service->ListReplicas()) {
       world_.RecordStoredRecord(replica);
+      if (GetVersion(replica.record()) < GetVersion(acknowledged_records_[disk_index][replica.replica_id()]))
+        world_.ReportViolation(
+            fmt::format("acknowledged record lost: {} replica_id={:016x}", subject, replica.replica_id()));
+    }
     return SendHeartbeat();
   }
   if (disks_[disk_index].last_fault_time == MonotonicTime{})
@@ -78,6 +85,11 @@ void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status&
     Crash();
     Start();
   });
+}
+
+void SimulatedServer::RecordAcknowledgement(uint32_t disk_index, const pb::StoreRecordRequest& request) {
+  pb::MembershipRecord& record = acknowledged_records_[disk_index][request.stream().replica_id()];
+  if (GetVersion(request.record()) > GetVersion(record)) record = request.record();
 }
 
 void SimulatedServer::CheckBackgroundLimit(const SimulatedDiskOperation& operation) {
@@ -147,6 +159,7 @@ void SimulatedServer::FillDisk(uint32_t disk_index) {
 
 void SimulatedServer::ReplaceDisk(uint32_t disk_index, SparseImage contents) {
   media_[disk_index].RestoreSnapshot(std::move(contents));
+  acknowledged_records_.erase(disk_index);
   if (!was_ever_filled_) return;
   filled_disk_indexes_.insert(disk_index);
   world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "full", true);

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "disk/fault_injecting_disk.h"
+#include "proto/data.pb.h"
 #include "proto/node.pb.h"
 #include "replica/disk_service.h"
 #include "tests/simulation/checkers/sliding_window.h"
@@ -69,6 +70,7 @@ class SimulatedServer final : public SimulatedNode {
 
   void MountDisk(uint32_t disk_index);
   void HandleMountResult(uint32_t disk_index, const absl::Status& status);
+  void RecordAcknowledgement(uint32_t disk_index, const pb::StoreRecordRequest& request);
   void CheckBackgroundLimit(const SimulatedDiskOperation& operation);
   void CallDiskService(void (DiskService::*method)(const pb::ReplicaRequest&, StatusCallback),
                        const pb::ReplicaRequest& request, StatusCallback callback);
@@ -82,6 +84,8 @@ class SimulatedServer final : public SimulatedNode {
   std::set<uint32_t> filled_disk_indexes_;
   bool was_ever_filled_ = false;
   std::map<uint32_t, std::vector<ReplicaId>> created_replica_ids_;  // By disk index.
+  // The highest of each replica, by disk index, since the disk was last replaced.
+  std::map<uint32_t, std::map<ReplicaId, pb::MembershipRecord>> acknowledged_records_;
   SlidingWindow background_window_;
 };
 

@@ -84,6 +84,17 @@ TEST_F(PreparedEjectionTest, RestartKeepsTheSuspect) {
   ExpectNoEjection();
 }
 
+TEST_F(PreparedEjectionTest, WithdrawalSurvivesRestartsOfTheSurvivorAndTheHost) {
+  const Request write = PrepareEjection(server1_);
+  server1_.ClearFaults();
+  FinishRequest(write);
+  world_.RunFor(100ms);
+  server0_.LosePower();
+  server0_.Start();
+  RestartHost();
+  ExpectNoEjection();
+}
+
 TEST_F(PreparedEjectionTest, TakeoverKeepsTheSuspect) {
   PrepareEjection(server1_);
   host0_.LosePower();
