@@ -203,7 +203,11 @@ void ReplicaLink::PollProgress() {
   if (is_polling_ || !context_.clock.CheckDeadline(poll_time)) return;
   is_polling_ = true;
   poll_send_time_ = context_.clock.GetTime();
-  control_channel_->Send({.type = FrameType::kGetProgress}, {}, [](const FrameHeader&, const Frame&) {});
+  pb::ProgressRequest request;
+  request.set_skips_read_probe(stream_channel_->GetOldestSendTime(CreditClass::kRead) ==
+                               MonotonicTime::max());
+  control_channel_->Send({.type = FrameType::kGetProgress}, SerializeMessage(request),
+                         [](const FrameHeader&, const Frame&) {});
 }
 
 void ReplicaLink::PingSilentStream() {

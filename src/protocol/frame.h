@@ -44,7 +44,7 @@ enum class FrameType : uint8_t {
   kReleaseResync = 9,
   // StoreRecordRequest -> mark. Refused with kFenced unless the request names the replica's current stream.
   kStoreRecord = 10,
-  // Nothing -> ProgressReply. Answered at once, without an open. Makes the server probe an idle disk.
+  // ProgressRequest -> ProgressReply. Answered at once, without an open. Makes the server probe an idle disk.
   kGetProgress = 11,
   // ReadLatency -> ReadLatency. Answered once the disk's value differs from the request's, without an open.
   // At most one per connection is outstanding. Requires OpenReply::supports_watch_read_latency.

@@ -31,7 +31,7 @@ void DiskConnection::HandleRequest(Frame request) {
     case FrameType::kStoreRecord:
       return HandleStoreRecord(request);
     case FrameType::kGetProgress:
-      return SendReply(request.header, FrameStatus::kOk, {}, SerializeMessage(disk_.prober.PollProgress()));
+      return HandleGetProgress(request);
     case FrameType::kWatchReadLatency:
       return HandleWatchReadLatency(request);
     default:
@@ -120,6 +120,12 @@ void DiskConnection::HandleClearIntent(const Frame& request) {
       AdmitMetadataUpdate(request.header, stream_->replica())) {
     stream_->replica().ClearIntent(message, MakeReplyCallback(request.header));
   }
+}
+
+void DiskConnection::HandleGetProgress(const Frame& request) {
+  pb::ProgressRequest message;
+  if (!ParseRequest(request, message)) return;
+  SendReply(request.header, FrameStatus::kOk, {}, SerializeMessage(disk_.prober.PollProgress(message)));
 }
 
 void DiskConnection::HandleWatchReadLatency(const Frame& request) {

@@ -27,13 +27,16 @@ void DiskProber::HandleOperationStart() {
   if (!timer_.IsPending()) timer_.Start(probe_interval_, [this] { SendDueProbes(); });
 }
 
-void DiskProber::ProbeIfIdle() {
-  for (ProbeState& state : states_) state.demand_end_time = loop_.GetTime() + 2 * probe_interval_;
+void DiskProber::ProbeIfIdle(bool skips_read_probe) {
+  for (ProbeState& state : states_) {
+    if (state.kind != ProbeKind::kRead || !skips_read_probe)
+      state.demand_end_time = loop_.GetTime() + 2 * probe_interval_;
+  }
   SendDueProbes();
 }
 
-pb::ProgressReply DiskProber::PollProgress() {
-  ProbeIfIdle();
+pb::ProgressReply DiskProber::PollProgress(const pb::ProgressRequest& request) {
+  ProbeIfIdle(request.skips_read_probe());
 
   const auto get_idle_microseconds = [this](ProbeKind kind) {
     return (loop_.GetTime() - disk_.GetActivity(kind).last_success_time) / 1us;

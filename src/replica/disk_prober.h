@@ -22,9 +22,9 @@ class DiskProber {
   void HandleOperationStart();
 
   // Probes the disk, unless it completes operations anyway.
-  void ProbeIfIdle();
+  void ProbeIfIdle(bool skips_read_probe = false);
   // Answers a host's poll, and keeps the answer current for the next one.
-  pb::ProgressReply PollProgress();
+  pb::ProgressReply PollProgress(const pb::ProgressRequest& request);
   // Sends one probe now, in addition to those that are due.
   void SendReadProbe(StatusCallback callback);
 

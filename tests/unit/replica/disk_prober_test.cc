@@ -36,6 +36,18 @@ TEST_F(DiskProberTest, PolledIdleDiskShowsProgress) {
   EXPECT_LT(progress.write_idle_microseconds(), 60'000u);
 }
 
+TEST_F(DiskProberTest, PollOfAHostThatWaitsForNoReadProbesOnlyWrites) {
+  server_.scheduler.RunFor(60s);
+  pb::ProgressRequest request;
+  request.set_skips_read_probe(true);
+  const Frame poll = MakeMessageRequest(FrameType::kGetProgress, request);
+  control_->RunRequest(poll);
+  server_.scheduler.RunFor(25ms);
+  const auto progress = ParseReply<pb::ProgressReply>(control_->RunRequest(poll));
+  EXPECT_GT(progress.read_idle_microseconds(), 60'000'000u);
+  EXPECT_LT(progress.write_idle_microseconds(), 60'000u);
+}
+
 TEST_F(DiskProberTest, SlowServerHasNoEventsOnceIdle) {
   SetServerFault(SlowFault{300ms, 300ms});
   SendWrite();
