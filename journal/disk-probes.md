@@ -14,7 +14,7 @@ Volatile writes do not count, since a controller's cache can accept them in a fr
 | State of reads, or of durable writes | Next probe |
 | --- | --- |
 | Work outstanding, no completion | after `probe_interval` |
-| Polled, and no probe unanswered | after `probe_interval` |
+| Polled, and no probe unanswered; for reads, only if the host waits for one | after `probe_interval` |
 | Only a probe unanswered, or the last result was an error | after 250 ms |
 | No completion for over 1 s | after half of that time |
 | None of these | none, and no timer |
