@@ -89,6 +89,8 @@ absl::StatusOr<std::unique_ptr<RpcServer>> RpcTransport::StartServer(
   builder.AddListeningPort(listen_address, server_credentials_);
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  // Bandwidth probes would add a ping in each direction to every heartbeat.
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS,
                              kKeepaliveMilliseconds / 2);
   builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
@@ -119,6 +121,7 @@ std::shared_ptr<grpc::Channel> RpcTransport::CreateChannel(const std::string& ad
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   return grpc::CreateCustomChannel("dns:///" + address, channel_credentials_, arguments);
 }
 
