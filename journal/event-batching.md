@@ -8,7 +8,7 @@ a request cost 290 µs of CPU and 4.5 context switches. 520 threads each woke fo
 Figures are single runs of `bench/burst.py --variants both-sides` for 7–20 s. Other tenants moved them by 10% and more, so only large
 differences count. [docs/performance.md](../docs/performance.md) has the alternating runs.
 
-## Choice
+## First design
 
 While a request takes 40 ms anyway, a few more cost little. Each volume and disk reports its median latency to its loop. Above 8 ms, the
 loop sleeps until a sixth of that latency has passed since its last iteration. Under overload the latency rises, so the batches grow and
@@ -45,7 +45,7 @@ interval after a transfer of 96 KiB, and adds 1 ms after each other iteration. W
 servers from batching (31,000 of their 40,000 sleeps a second were unbatched), and the run failed at 28 cores. With 1 ms, a divisor of 6
 and a limit of 8 ms it passed at 25.9; those three were changed together with the hosts' weight below.
 
-## What was the shared machine, not the product
+## Changes to the benchmark, since withdrawn
 
 | Finding | Evidence | Change in the benchmark |
 | --- | --- | --- |
@@ -74,11 +74,51 @@ Before the three runs in the docs there were three more at full size, none of wh
 | All variants; the generator has 16 connections for the busiest volume | 2,364 ms in one transient at a constant 300 ms, with the generator 374 ms late | A repeat of that variant had 795 ms, and showed a core in libnbd's lists. It now has 48. The trigger was not found. |
 | `mass_freeze.py --survivor-burst` with four peers and 6.9 stolen cores | 2,619 ms | One peer. A trial with a 12 s freeze had 1,587 ms. |
 
-## What remains
+## The benchmark changes were the wrong remedy
 
-A request still costs about 190 µs over all processes, and the burst needs 23–26 of 32 cores. The profile is flat, and half of it is the
-kernel. The customer's 15 volumes per host (`--hosts 27`) need 22.8. A machine that loses several cores to other tenants fails the run.
+With all of the above, one of three full runs still ejected a replica, and a later short run had six ejections and a wait of 4.3 s. An
+independent review found the host weights and the 48 connections weaker than the original benchmark. The weights moved starvation from the
+servers to the hosts, which discount it. The connections hid a regression: one volume at 10,700 IOPS on a single connection, with a constant
+300 ms, waited 5.1–5.3 s against 0.8 s for 1.0.0. The weights, the preallocation and the connections are gone again. The single peer (stricter
+in load) and the generator's 1 ms batches were accepted.
 
-Small writes on fast disks may have become slower. Batching is off there, but `DEFER_TASKRUN` is not. On tmpfs at depth 128, two alternating series gave
-medians of 70 against 76 and 64 against 69 k/s, the second well inside the old range of 59–75. Run side by side, the old code had 61–65, the
-new 58–66, and the new without that flag 60–69. The cause, if there is one, was not found.
+Scheduler statistics showed the cause of the failures. With a fifth of the machine idle, the disk threads waited twice as long as they ran, and the
+busiest was runnable 90–100% of the time. It could not drain a backlog.
+
+To compare rules, we switched them every 1.4 s in one running burst, three times each. Figures are cores of the data and disk threads.
+
+| Rule, each added to the one before | Hosts | Servers | Servers' wait for a CPU | Wake-ups per second | p50, ms |
+| --- | --- | --- | --- | --- | --- |
+| The lowest moving median of a period / 6, at most 8 ms | 11.2 | 9.8 | 26.3 | 125,000 | 53 |
+| Only Unix sockets shorten the interval | 11.0 | 9.8 | 24.5 | 128,000 | 50 |
+| The last median instead of the lowest | 9.9 | 9.0 | 10.7 | 91,000 | 53 |
+| From 3 ms of latency; a divisor of 3 | 9.0 | 8.0 | 4.9 | 68,000 | 56 |
+| At most 16 ms | 7.5 | 7.6 | 2.4 | 42,000 | 62 |
+
+Completions come in clusters, so the moving median swung widely, and its minimum kept switching batching off. Each source now reports a mean per
+period. Long intervals cost latency that an idle machine should not pay, so the interval follows the measured wake-up delay. In a second run:
+
+| Interval, with a mean per period | Hosts | Servers | Servers' wait | p50, ms |
+| --- | --- | --- | --- | --- |
+| Latency / 12 | 11.7 | 9.5 | 13.7 | 51 |
+| Latency / 6 | 9.1 | 8.6 | 3.7 | 55 |
+| Latency / 12 + 32 × the wait for a CPU, up to latency / 3 and 16 ms | 8.2 | 8.0 | 2.1 | 57 |
+| **The same with 64 ×** | 7.5 | 7.6 | 1.2 | 62 |
+| Always latency / 3, up to 16 ms | 7.3 | 7.2 | 0.8 | 68 |
+| The same up to 24 ms | 6.8 | 6.9 | 0.6 | 69 |
+
+24 ms would need a larger tolerance in `RunningClock`, which went from 10 to 20 ms.
+
+**One connection.** The interval grew by 1 ms after every small transfer, even between the large ones of a backlogged socket. It now grows by a
+quarter of the elapsed time. A connection may hold 96 MiB instead of 64, since that volume has about 50 MB in flight at 300 ms. Together they give 0.5 s at
+10,700 IOPS. At 12,000 the client's library is the limit: 0.7–1.2 s, and once 2.4 s on a busy machine, against 0.9–1.5 s for 1.0.0.
+
+**Reads that ejected.** All six ejections of that short run were for writes that had waited only 1.1–1.3 s. A slow read waited for every overlapping
+write, later ones too, and passed its deadline on to them. With 900 ms tails that left 100 ms of slack. A read now waits only for a write whose data it
+contains. The longest wait in the pauses fell from 1.6 to 1.3–1.4 s, together with the new intervals.
+
+**Heartbeats.** gRPC's bandwidth probes added a ping in each direction to every heartbeat. Without them an idle host takes 31% less CPU time and its
+controller 42% less, which is 0.8 cores at 400 hosts.
+
+No gain, in quarter-size bursts side by side (6.0–6.1 cores each): link-time optimization, jemalloc's `tcache_max`, `cache_oblivious` and
+`dirty_decay_ms`. Waiting in `io_uring_enter` instead of sleeping saved 0–3%, and sleeps aligned to a millisecond 5%, but the latter would hide the wake-up delay.
