@@ -66,6 +66,8 @@ Each disk reported about once per transition: 148 reports for the 144 transition
   operations did not.
 - If both replicas are slow and one then freezes, a read waits eight times the reported latency, 160 ms for the reference tails.
   The same holds between the end of a burst and its report.
+- On fast disks the cost is within the noise of three alternating 2 s runs of `bench/data_path.py`. Writes per core were 21.1-21.6 k before and
+  21.0-24.2 k after. Reads per server core were 83-100 k and 80-89 k.
 - Busy volumes hedge less too, in one short run with 27 hosts: 1.3% with tails on both sides, 0.8% on one side, 3.8% at a constant
   300 ms and 3.0% with pauses. Earlier runs had 2.4-5.2%.
 
