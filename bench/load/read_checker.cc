@@ -12,8 +12,8 @@ WriteId ReadChecker::BeginWrite(ByteRange range, bool is_zeroing, MonotonicTime 
   const WriteId write_id = ++last_write_id_;
   const Version version{write_id, is_zeroing ? kZeroValue : write_id, ++current_time_, kNever,
                         now + kBlockedWriteAge};
-  for (auto [extent, end] = IsolateRange(range); extent != end; ++extent) {
-    extent->second.versions.push_back(version);
+  for (auto extent = IsolateRange(range); extent->first < range.end(); ++extent) {
+    extent->second->versions.push_back(version);
   }
   return write_id;
 }
@@ -21,7 +21,7 @@ WriteId ReadChecker::BeginWrite(ByteRange range, bool is_zeroing, MonotonicTime 
 void ReadChecker::EndWrite(ByteRange range, WriteId write_id, MonotonicTime now) {
   ++current_time_;
   for (auto extent = extents_.lower_bound(range.offset); extent->first < range.end(); ++extent) {
-    for (Version& version : extent->second.versions) {
+    for (Version& version : extent->second->versions) {
       if (version.write_id != write_id) continue;
       version.first_end_time = std::min(version.first_end_time, current_time_);
       if (now <= version.blocked_time) version.blocked_time = MonotonicTime::max();
@@ -40,15 +40,15 @@ ReadVerdict ReadChecker::EndRead(Timestamp begin_time, ByteRange range, std::spa
                                  MonotonicTime now) {
   ++current_time_;
   ReadVerdict verdict;
-  for (auto [extent, end] = IsolateRange(range); extent != end; ++extent) {
+  for (auto extent = IsolateRange(range); extent->first < range.end(); ++extent) {
     // Sectors that returned different values have different histories from here on.
     const size_t first_index = (extent->first - range.offset) / kSectorSize;
-    const size_t end_index = (extent->second.end_offset - range.offset) / kSectorSize;
+    const size_t end_index = (extent->second->end_offset - range.offset) / kSectorSize;
     size_t index = first_index + 1;
     while (index < end_index && values[index] == values[first_index]) ++index;
-    if (index < end_index) SplitAt(range.offset + index * kSectorSize);
+    if (index < end_index) extent = std::prev(SplitExtent(extent, range.offset + index * kSectorSize));
 
-    Versions& versions = extent->second.versions;
+    Versions& versions = extent->second->versions;
     for (const Version& version : versions)
       verdict.overlaps_blocked_write |= version.first_end_time > begin_time && now > version.blocked_time;
     if (!RecordValue(versions, values[first_index], begin_time) && !verdict.wrong_sector_index) {
@@ -112,21 +112,20 @@ void ReadChecker::PruneVersions(Versions& versions) const {
   versions.erase(std::remove_if(versions.begin(), versions.end(), is_obsolete), versions.end());
 }
 
-ReadChecker::ExtentMap::iterator ReadChecker::SplitAt(uint64_t offset) {
-  const auto next = extents_.upper_bound(offset);
-  const auto containing = std::prev(next);
-  if (containing->first == offset) return containing;
-  const auto inserted = extents_.emplace_hint(next, offset, containing->second);
-  containing->second.end_offset = offset;
-  return inserted;
+auto ReadChecker::SplitExtent(ExtentMap::iterator extent, uint64_t offset) -> ExtentMap::iterator {
+  if (extent->first == offset) return extent;
+  ExtentPointer upper_part = extent->second;
+  extent->second->end_offset = offset;
+  return extents_.emplace_hint(std::next(extent), offset, std::move(upper_part));
 }
 
-auto ReadChecker::IsolateRange(ByteRange range) -> std::pair<ExtentMap::iterator, ExtentMap::iterator> {
-  const auto first = SplitAt(range.offset);
-  const auto end = SplitAt(range.end());
+auto ReadChecker::IsolateRange(ByteRange range) -> ExtentMap::iterator {
+  auto extent = SplitExtent(std::prev(extents_.upper_bound(range.offset)), range.offset);
   Extent* previous = nullptr;
-  for (auto extent = first; extent != end;) {
-    Extent& current = extent->second;
+  std::ptrdiff_t extent_count = 0;
+  while (extent->first < range.end()) {
+    Extent& current = *extent->second;
+    if (current.end_offset > range.end()) extent = std::prev(SplitExtent(extent, range.end()));
     PruneVersions(current.versions);
     if (previous != nullptr && previous->versions.size() == 1 && current.versions.size() == 1 &&
         previous->versions[0].write_id == current.versions[0].write_id) {
@@ -135,17 +134,18 @@ auto ReadChecker::IsolateRange(ByteRange range) -> std::pair<ExtentMap::iterator
     } else {
       previous = &current;
       ++extent;
+      ++extent_count;
     }
   }
-  return {first, end};
+  return std::prev(extent, extent_count);
 }
 
 std::vector<ByteRange> ReadChecker::ListWrittenRanges() const {
   std::vector<ByteRange> ranges;
   for (const auto& [offset, extent] : extents_) {
-    if (extent.versions.back().write_id == 0) continue;
+    if (extent->versions.back().write_id == 0) continue;
     if (ranges.empty() || ranges.back().end() != offset) ranges.push_back({offset, 0});
-    ranges.back().length += extent.end_offset - offset;
+    ranges.back().length += extent->end_offset - offset;
   }
   return ranges;
 }
@@ -153,8 +153,8 @@ std::vector<ByteRange> ReadChecker::ListWrittenRanges() const {
 void ReadChecker::Serialize(std::ostream& output) const {
   output << current_time_ << ' ' << last_write_id_ << '\n';
   for (const auto& [offset, extent] : extents_) {
-    output << extent.end_offset << ' ' << extent.versions.size();
-    for (const Version& version : extent.versions) {
+    output << extent->end_offset << ' ' << extent->versions.size();
+    for (const Version& version : extent->versions) {
       output << ' ' << version.write_id << ' ' << version.value << ' ' << version.last_begin_time << ' '
              << version.first_end_time;
     }
@@ -166,8 +166,7 @@ void ReadChecker::Deserialize(std::istream& input) {
   input >> current_time_ >> last_write_id_;
   extents_.clear();
   for (uint64_t offset = 0; input && offset != UINT64_MAX;) {
-    Extent& extent = extents_[offset];
-    extent.versions.clear();
+    Extent& extent = *extents_.emplace(offset, Extent{.versions = {}}).first->second;
     size_t version_count = 0;
     input >> extent.end_offset >> version_count;
     if (extent.end_offset <= offset || version_count == 0) input.setstate(std::ios::failbit);

@@ -1,12 +1,13 @@
 #pragma once
 
 #include <iosfwd>
-#include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/inlined_vector.h"
 #include "base/time.h"
@@ -67,17 +68,25 @@ class ReadChecker {
     uint64_t end_offset = 0;
     Versions versions = {Version{}};
   };
-  using ExtentMap = std::map<uint64_t, Extent>;
+  // Keeps the tree's nodes dense, so that a search misses the CPU cache less often. A copy is deep.
+  struct ExtentPointer : std::unique_ptr<Extent> {
+    explicit ExtentPointer(const Extent& extent) : unique_ptr(std::make_unique<Extent>(extent)) {}
+    ExtentPointer(const ExtentPointer& other) : ExtentPointer(*other) {}
+    ExtentPointer(ExtentPointer&&) = default;
+    ExtentPointer& operator=(ExtentPointer&&) = default;
+  };
+  using ExtentMap = absl::btree_map<uint64_t, ExtentPointer>;
 
   static bool IsReadable(const Versions& versions, const Version& version, Timestamp begin_time);
   static std::string DescribeReadableValues(const Versions& versions, Timestamp begin_time);
   bool RecordValue(Versions& versions, SectorValue value, Timestamp begin_time) const;
   void PruneVersions(Versions& versions) const;
-  ExtentMap::iterator SplitAt(uint64_t offset);
-  // Returns the extents that cover exactly `range`, pruned and merged, as [first, second).
-  std::pair<ExtentMap::iterator, ExtentMap::iterator> IsolateRange(ByteRange range);
+  // Returns the part of `extent` that starts at `offset`. Invalidates all other iterators.
+  ExtentMap::iterator SplitExtent(ExtentMap::iterator extent, uint64_t offset);
+  // Returns the first of the extents that cover exactly `range`, pruned and merged.
+  ExtentMap::iterator IsolateRange(ByteRange range);
 
-  ExtentMap extents_ = {{0, Extent{.end_offset = UINT64_MAX}}};  // By offset, without gaps.
+  ExtentMap extents_ = {{0, ExtentPointer({.end_offset = UINT64_MAX})}};  // By offset, without gaps.
   absl::btree_set<Timestamp> read_begin_times_;
   Timestamp current_time_ = 0;
   WriteId last_write_id_ = 0;
