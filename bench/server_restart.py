@@ -16,11 +16,13 @@ from harness import BUILD_DIRECTORY, Cluster, Load
 from harness.benchmark import Summary, create_argument_parser, log_progress, start_benchmark_cluster
 from harness.cluster import get_volume_size_gib
 from harness.cpu_usage import read_resident_bytes
+from harness.metrics import scrape_metrics
+from harness.reference_scenario import REFERENCE_BURST_DELAYS
+from harness.timeline import save_timeline
 
 SERVER = "server0"
 PEER_SERVER = "server1"
 DISK_SIZE = "4880G"  # About the largest disk with extents of 1 MiB, so it has the largest extent table.
-LOAD_SECONDS = 3
 
 
 def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Namespace:
@@ -29,6 +31,11 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     parser.add_argument("--hosts", type=int, default=400, help="host count")
     parser.add_argument("--disks", type=int, default=24, help="disk count of each server")
     parser.add_argument("--rate", type=float, default=13_000, help="requests per second before the kill")
+    parser.add_argument("--load-seconds", type=float, default=3, help="load before each kill")
+    parser.add_argument("--load-threads", type=int, help="threads of the load generator")
+    parser.add_argument("--working-set", default="1M", help="mean bytes per volume that requests touch")
+    parser.add_argument("--slow-disks", action="store_true",
+                        help="the reference tails delay checkpoints until the kill, so the journals grow")
     parser.add_argument("--rounds", type=int, default=3, help="restart count")
     return parser.parse_args(command_line)
 
@@ -67,40 +74,57 @@ def attach_volumes(cluster: Cluster, volume_count: int, host_count: int) -> dict
         return dict(executor.map(attach, range(volume_count)))
 
 
-def measure_restart(cluster: Cluster, load: Load, rate: float) -> float:
-    """Returns the seconds from the start command until every range ever written has been read and checked."""
+def kill_servers_under_load(cluster: Cluster, load: Load, arguments: argparse.Namespace) -> None:
     cluster.wait_until_healthy()
-    load.set_rate(rate)
-    time.sleep(LOAD_SECONDS)
+    if arguments.slow_disks:
+        cluster.run("fault", "slow", SERVER, *REFERENCE_BURST_DELAYS)
+    load.set_rate(arguments.rate)
+    time.sleep(arguments.load_seconds)
     cluster.run("cluster", "kill", PEER_SERVER, SERVER)
     load.set_rate(0)
+
+
+def measure_restart(cluster: Cluster, load: Load) -> float:
+    """Returns the seconds from the start command until every range ever written has been read and checked."""
     start_time = time.monotonic()
     cluster.run("cluster", "start", SERVER)
     load.read_back()
     return time.monotonic() - start_time
 
 
+def read_metadata_bytes(cluster: Cluster) -> float:
+    """Returns SERVER's metadata traffic since its start: mostly its extent tables and the journal replay."""
+    metrics = scrape_metrics(cluster.list_nodes()[SERVER]["metrics_address"])
+    return sum(value for series, value in metrics.items() if 'class="metadata"' in series)
+
+
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
-    summary = Summary("Restart of a server with {disks} disks and {volumes} fully allocated replicas"
-                      .format(**vars(arguments)))
+    title = ("Restart of a server with {disks} disks and {volumes} fully allocated replicas"
+             .format(**vars(arguments)))
+    summary = Summary(title)
     with start_benchmark_cluster(arguments, servers=2, hosts=arguments.hosts, disk_size=DISK_SIZE,
                                  disks_per_server=arguments.disks) as cluster:
         create_volumes(cluster, arguments.volumes)
         volume_bytes = allocate_replicas(cluster, arguments.disks)
         volumes = attach_volumes(cluster, arguments.volumes, arguments.hosts)
-        with Load(volumes, rate=0, seed=arguments.seed, working_set="1M", prefill=True,
-                  zero_fraction=0) as load:
+        with Load(volumes, rate=0, seed=arguments.seed, working_set=arguments.working_set, prefill=True,
+                  zero_fraction=0, threads=arguments.load_threads) as load:
             for index in range(1, arguments.rounds + 1):
                 log_progress(f"restart {index}")
-                seconds = measure_restart(cluster, load, arguments.rate)
+                load.start_phase(f"restart-{index}")
+                kill_servers_under_load(cluster, load, arguments)
+                seconds = measure_restart(cluster, load)
                 resident_bytes = read_resident_bytes(cluster.list_nodes()[SERVER]["pid"])
                 summary.add_target(f"restart {index}: until all replicas are read, s", seconds, 10)
+                summary.add_figure(f"restart {index}: metadata read and written, MiB",
+                                   read_metadata_bytes(cluster) / 2**20)
                 summary.add_figure(f"restart {index}: server memory, MiB per TB",
                                    resident_bytes / 2**20 / (volume_bytes / 1e12),
                                    f"{resident_bytes / 2**20:,.0f} MiB in all")
                 cluster.run("cluster", "start", PEER_SERVER)
             report = load.stop()
         allocated_bytes = cluster.list_servers()[SERVER]["allocated_bytes"]
+    save_timeline(report, title, arguments.output_directory)
     summary.add_figure("allocated, TB", allocated_bytes / 1e12)
     summary.add_requirement("bytes of the replicas not allocated", volume_bytes - allocated_bytes)
     summary.add_figure("read back per restart, MiB",

@@ -68,8 +68,9 @@ def test_mass_freeze(check_benchmark, variant):
     check_benchmark(mass_freeze, f"{SMALL_SCENARIO} --freeze-seconds 4 --steady-seconds 1 {variant}")
 
 
-def test_fully_allocated_server_restarts(check_benchmark):
-    check_benchmark(server_restart, "--volumes 3 --hosts 2 --disks 2 --rate 300 --rounds 2")
+@pytest.mark.parametrize("variant", ["--rounds 2", "--rounds 1 --slow-disks"], ids=["plain", "slow_disks"])
+def test_fully_allocated_server_restarts(check_benchmark, variant):
+    check_benchmark(server_restart, f"--volumes 3 --hosts 2 --disks 2 --rate 300 {variant}")
 
 
 @pytest.mark.parametrize("variant", ["", "--peer-servers 1 --disk-bandwidth 50M"], ids=["plain", "limited"])
