@@ -1,16 +1,18 @@
 #!/usr/bin/python3
 """The control plane at fleet size: real controllers and etcd, and hosts and servers without a data path.
 
-One real host and two real servers run verified load throughout.
+A few real hosts and two real servers run verified load throughout.
 """
 
 import argparse
 import json
+import math
 import os
 import subprocess
 import time
 import urllib.request
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from typing import Iterator, Optional, Sequence
 
@@ -18,8 +20,12 @@ from harness import BUILD_DIRECTORY, Cluster, CommandError, Load, wait_until
 from harness.benchmark import Summary, create_argument_parser, log_progress, start_benchmark_cluster
 from harness.cpu_usage import read_cpu_seconds, read_resident_bytes
 from harness.options import format_options
+from harness.timeline import save_timeline
 
 FROZEN_SERVER = "fake0-server0"
+VOLUMES_PER_REAL_HOST = 15
+TARGET_BACKLOG_SECONDS = 30
+BACKLOG_TIMEOUT_SECONDS = 120
 
 
 def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Namespace:
@@ -32,6 +38,10 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
                         help="processes that share the nodes; TLS handshakes limit each to about 100")
     parser.add_argument("--etcd-members", type=int, default=3, choices=(3, 5), help="etcd member count")
     parser.add_argument("--steady-seconds", type=float, default=20, help="duration of the CPU measurement")
+    parser.add_argument("--quiet-seconds", type=float, default=5,
+                        help="a backlog has ended once no call fails or takes over 1 s for this long")
+    parser.add_argument("--real-hosts", type=int, default=4, help="real host count, with 15 volumes each")
+    parser.add_argument("--real-rate", type=float, default=2000, help="requests per second of the real hosts")
     return parser.parse_args(command_line)
 
 
@@ -41,8 +51,11 @@ def read_process_usage(pid: int) -> tuple[float, float]:
 
 
 class FleetRun:
-    def __init__(self, cluster: Cluster, processes: list["subprocess.Popen[str]"], summary: Summary) -> None:
+    def __init__(self, arguments: argparse.Namespace, cluster: Cluster, load: Load,
+                 processes: list["subprocess.Popen[str]"], summary: Summary) -> None:
+        self._arguments = arguments
         self._cluster = cluster
+        self._load = load
         self._processes = processes
         self._summary = summary
 
@@ -84,13 +97,39 @@ class FleetRun:
         wait_until(lambda: not self.send_command()["pending_count"], "every node has reported", 120, 0.01)
         wait_until(is_reached, f"{degraded_volume_count} volumes are degraded", 120, 0.01)
 
+    def _measure_backlog(self, phase: str, fault_time: float) -> None:
+        """The backlog ends when no report or job waits, and --quiet-seconds without a slow call follow."""
+        def count_late_calls() -> int:
+            counters = self.send_command()
+            return counters["failed_call_count"] + counters["slow_report_count"]
+
+        def find_backlog_end_time() -> Optional[float]:
+            late_call_count = count_late_calls()
+            if (self.send_command()["pending_count"]
+                    or self._cluster.sum_metrics("controller")["sidewinder_controller_jobs"]
+                    or self._cluster.sum_metrics("host")["sidewinder_host_controller_reachable"]
+                    < self._arguments.real_hosts):
+                return None
+            end_time = time.monotonic()
+            time.sleep(self._arguments.quiet_seconds)
+            return end_time if count_late_calls() == late_call_count else None
+
+        name = f"{phase}: backlog ends, s"
+        try:
+            end_time = wait_until(find_backlog_end_time, timeout=BACKLOG_TIMEOUT_SECONDS)
+            self._summary.add_target(name, end_time - fault_time, TARGET_BACKLOG_SECONDS)
+        except TimeoutError:
+            self._summary.add_requirement(name, math.inf, BACKLOG_TIMEOUT_SECONDS)
+
     def populate_fleet(self) -> None:
         self._wait_for_status()
+        self._load.start_phase("populate")
         with self._measure_time("create and attach all volumes", 300):
             self.send_command("populate")
             self._wait_for_status()
 
     def measure_steady_state(self, seconds: float) -> None:
+        self._load.start_phase("steady")
         nodes = self._cluster.list_nodes()
         start_usage = {name: read_process_usage(node["pid"]) for name, node in nodes.items()}
         time.sleep(seconds)
@@ -112,20 +151,33 @@ class FleetRun:
         with self._measure_time(f"{phase}: all ejections visible", target_seconds):
             ejection_count = self.send_command(f"eject {FROZEN_SERVER}")["replica_count"]
             self._wait_for_status(ejection_count)
-        self._summary.add_figure(f"{phase}: ejections", ejection_count)
+        mean_count = 2 * self._arguments.volumes // self._arguments.servers
+        tolerance = max(mean_count // 10, 30)  # Placement is less even in a small fleet.
+        self._summary.add_minimum_requirement(f"{phase}: ejections", ejection_count, mean_count - tolerance)
         self.send_command(f"rejoin {FROZEN_SERVER}")
         self._wait_for_status()
 
     def measure_reconnection(self) -> None:
-        with self._measure_time("all hosts reconnect"):
-            self.send_command("reconnect")
+        """The real hosts restart under load, which replaces their connections to controllers and servers."""
+        real_hosts = self._cluster.get_node_names("host")
+        self._load.start_phase("reconnect")
+        start_time = time.monotonic()
+        with self._measure_time("all hosts reconnect"), ThreadPoolExecutor(1) as executor:
+            reconnection = executor.submit(self.send_command, "reconnect")
+            self._cluster.run("cluster", "kill", *real_hosts)
+            self._cluster.run("cluster", "start", *real_hosts)
+            reconnection.result()
             self._wait_for_status()
+        self._measure_backlog("reconnect", start_time)
 
     def measure_node_loss(self, phase: str, name: str) -> None:
         """Ejects at the moment of the kill, so the time includes the failover."""
+        self._load.start_phase(phase.replace(" ", "-"))
+        start_time = time.monotonic()
         self._cluster.run("cluster", "kill", name)
         self.measure_ejections(phase)
         self.measure_queries(phase)
+        self._measure_backlog(phase, start_time)
         self._cluster.run("cluster", "start", name)
 
 
@@ -149,6 +201,7 @@ def run_scenarios(arguments: argparse.Namespace, cluster: Cluster, run: FleetRun
     run.measure_node_loss("etcd leader killed", wait_until(lambda: find_etcd_leader(cluster)))
     run.measure_node_loss("controller killed", cluster.run_json("status")["leader"])
     wait_until(lambda: not cluster.sum_metrics("controller")["sidewinder_controller_jobs"], "no job is left")
+    run.measure_ejections("after the faults", 2)
     counters = run.send_command()
     summary.add_figure("heartbeats", counters["heartbeat_count"])
     summary.add_figure("calls that nodes had to repeat", counters["failed_call_count"])
@@ -167,17 +220,23 @@ def start_fake_nodes(arguments: argparse.Namespace, cluster: Cluster, index: int
 
 
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
-    summary = Summary("Fleet: {hosts} hosts, {servers} servers, {volumes} volumes".format(**vars(arguments)))
-    with start_benchmark_cluster(arguments, servers=2, controllers=3,
-                                 etcd_members=arguments.etcd_members) as cluster, ExitStack() as stack:
-        load = stack.enter_context(Load(cluster.create_attached_volumes(1), rate=50))
+    title = "Fleet: {hosts} hosts, {servers} servers, {volumes} volumes".format(**vars(arguments))
+    summary = Summary(title)
+    with start_benchmark_cluster(arguments, servers=2, hosts=arguments.real_hosts, controllers=3,
+                                 disk_size="4T", etcd_members=arguments.etcd_members) as cluster, \
+            ExitStack() as stack:
+        volumes = cluster.create_attached_volumes(VOLUMES_PER_REAL_HOST * arguments.real_hosts)
+        load = stack.enter_context(Load(volumes, rate=arguments.real_rate))
         processes = [stack.enter_context(start_fake_nodes(arguments, cluster, index))
                      for index in range(arguments.processes)]
-        run_scenarios(arguments, cluster, FleetRun(cluster, processes, summary), summary)
+        run_scenarios(arguments, cluster, FleetRun(arguments, cluster, load, processes, summary), summary)
+        load.read_back()
         report = load.stop()
-        summary.add_requirement("ejections on the real host", cluster.get_volume("vol0")["ejection_count"])
+        summary.add_requirement("ejections on the real hosts",
+                                sum(cluster.get_volume(name)["ejection_count"] for name in volumes))
         summary.add_wait_requirement(report)
         summary.add_load_correctness(report)
+    save_timeline(report, title, arguments.output_directory)
     return summary
 
 

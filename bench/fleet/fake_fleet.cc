@@ -55,10 +55,11 @@ class FakeFleet {
       return absl::InvalidArgumentError("unknown command " + command);
     }
     fmt::print(R"({{"replica_count":{},"heartbeat_count":{},"failed_call_count":{},)"
-               R"("denied_call_count":{},"pending_count":{}}})"
+               R"("denied_call_count":{},"pending_count":{},"slow_report_count":{}}})"
                "\n",
                replica_count, counters_.heartbeat_count.load(), counters_.failed_call_count.load(),
-               counters_.denied_call_count.load(), counters_.pending_count.load());
+               counters_.denied_call_count.load(), counters_.pending_count.load(),
+               counters_.slow_report_count.load());
     std::fflush(stdout);
     return absl::OkStatus();
   }

@@ -13,6 +13,7 @@ using Controller = pb::NodeService::Stub;
 using ReplicaReport = pb::AttachmentStatus::Replica;
 
 constexpr Duration kRetryInterval = 500ms;
+constexpr Duration kSlowReportLatency = 1s;
 constexpr uint64_t kRequestsPerHeartbeat = 66;  // 2 million IOPS over 60,000 volumes.
 
 void AdvanceCounters(pb::RequestCounters& counters) {
@@ -53,7 +54,9 @@ void FakeNode::ScheduleReport() {
 
 Duration FakeNode::RunOnce() {
   const int change_count = change_count_;
+  const MonotonicTime start_time = MonotonicTime::clock::now();
   const absl::StatusOr<pb::HeartbeatReply> reply = SendReports();
+  counters_.slow_report_count += MonotonicTime::clock::now() - start_time > kSlowReportLatency;
   if (!reply.ok()) return kRetryInterval;
   if (change_count > 0 && (change_count_ -= change_count) == 0) --counters_.pending_count;
   ++counters_.heartbeat_count;

@@ -14,6 +14,8 @@ namespace sidewinder {
 
 struct FleetCounters {
   std::atomic<uint64_t> heartbeat_count = 0;
+  std::atomic<uint64_t> slow_report_count =
+      0;  // Heartbeats that took over 1 s, with the reports before them.
   std::atomic<uint64_t> failed_call_count = 0;
   std::atomic<uint64_t> denied_call_count = 0;  // Each would have stopped a real volume.
   std::atomic<int64_t> pending_count = 0;       // Nodes with a change that no controller has accepted.

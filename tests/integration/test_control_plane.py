@@ -125,7 +125,8 @@ def test_oldest_events_are_deleted(cluster):
 
 
 def test_small_fleet_survives_failovers(tmp_path):
-    options = "--hosts 20 --servers 6 --volumes 300 --clients 4 --processes 2 --steady-seconds 0.1"
+    options = ("--hosts 20 --servers 6 --volumes 300 --clients 4 --processes 2 --steady-seconds 0.1 "
+               "--quiet-seconds 0.5 --real-hosts 2 --real-rate 50")
     arguments = fleet_scale.parse_arguments([*options.split(), "--output-directory", str(tmp_path)])
     summary = fleet_scale.run_benchmark(arguments)
     assert summary.failure_count == 0, str(summary)
