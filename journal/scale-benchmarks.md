@@ -97,3 +97,44 @@ reached 0.5% in the first profiles.
 On an idle machine it is 3.2 to 4.3 times the healthy 2 ms, and 1.42 times with a disk delay of 1 ms (p99 5 ms). On a busy
 machine the default gave 13.8 ms, no event loop polling 13.1 ms, and 64 KiB copies without polling 23 ms. Those three runs
 were too noisy to justify a change.
+
+## Checks that the benchmarks lacked
+
+A review found runs that should have failed and passed. Each new check was tried on a planted fault, with 20 volumes (300 in the fleet).
+
+| Gap | Check now | Planted fault and result |
+| --- | --- | --- |
+| A missed target exited with 0 | Exit status 3 | The burst at 85% of its rate: 716 IOPS against 855 |
+| The burst ignored the time between variants | The whole run's wait and ejections | Freezes before a variant: 3,021 ms and 20 ejections |
+| An aborted variant could pass | Its write count | A 7 s freeze: 0 of 1,500 writes |
+| The survivors' burst covered 10 s of the freeze | It lasts until the resync ends, or for 60 s after the thaw | |
+| A read was exempt from 50 ms if it overlapped any write | Only if that write had waited 50 ms by the end of the read | Unit test: a 1 s read beside a 1 ms write counts |
+| No state was checked during the freeze | Three checks, at the hosts if the control plane is down | A write to an idle volume: 1 degraded. Frozen survivors: 18 without a replica. |
+| The resync storm ignored ejections | None of a good replica, and none after the thaw | A frozen source: 20. A second freeze of the target: 19. |
+| Its p99 included up to 1 s of healthy time | Computed from the history, up to the last rejoin | |
+| Samples every 40 ms undercounted the busiest second | Samples every 10 ms, and an upper bound | A limit of 22%: between 21.1 and 21.8% |
+| One real host, outside the fleet's reconnect | Four, which restart under load during it | A frozen real server: 12 ejections |
+| Any count passed as 400 ejections | At least 360 | An unknown server: 0 |
+| "No lasting backlog" was not measured | Time until nothing waits and no call takes over 1 s for 5 s | etcd paused repeatedly for 32 s: 36 s against 30 |
+
+- The upper bound of the busiest second is 0.4 points above the lower one at 10 ms. At 40 ms it would add 8% to a true 19%, and always fail.
+  One late sample raises it too, so it is a target, and the lower bound remains the requirement.
+- The first seconds on tmpfs are a lenient baseline for the p99: 2.0 ms, against 1.0 ms after the resync (27 hosts). Both are targets.
+- A host's idle memory had been measured only after a restart: 57 MB. After 10 s at 5,000 IOPS with the reference tails it is 62 MB.
+
+## Restart with large journals
+
+`bench/server_restart.py --slow-disks` kills the server after 10 s of the burst's load per disk. The restart itself has no added delay,
+because faults end with the process. Two restarts each:
+
+| Disks and replicas | IOPS | Metadata read and written per disk, MiB | Restart, s |
+| --- | --- | --- | --- |
+| 6 on tmpfs, 100; no delay, 3 s of load | 3,250 | 92, 87 | 2.3, 2.2 |
+| 6 on tmpfs, 100 | 32,500 | 236, 274 | 2.7, 2.8 |
+| 2 on one shared ext4 disk, 34 | 10,800 | 228, 271 | 2.9, 2.8 |
+
+## The read checker's search
+
+The checker took 0.8 cores of the burst, in `std::map` searches that missed the CPU cache. It now keeps pointers in a B-tree, and finds the
+end of a range by iteration instead of a second search. A single-threaded replay of the reference sizes and skew on 400 volumes, on a busy
+machine, took 8.3, 7.0 and 8.4 µs per request before, and 3.4, 3.1 and 2.9 µs after, alternating. The two changes were not measured apart.
