@@ -76,3 +76,36 @@ A separate review looked for lost writes and stale reads, and found none.
 | An old server stores one | Its code for records and polls is unchanged, and it keeps unknown fields. The largest request grows from 404 to 406 of 412 bytes. | By reading |
 | A restore of etcd | It leaves a replica out of the set only on the word of a serving owner. It does not count a tentative record's suspects in `ejection_count`. | `PreparedEjectionTest`, `RestoreScenarioTest` |
 | Declare-lost and salvage | They use etcd's set, which never holds a tentative record. | `PreparedEjectionTest`; salvage by reading |
+
+## Two timeouts in one wait
+
+**Problem.** Seed 2023995: a restart waited 1 s for one replica's open and 1 s for another's record, and only then started the guest's read.
+A sweep of the class (`BoundedWaitTest`) varies the kind and the time of each silence. Its first version failed in 80 of 648 restarts with 2 ms
+disks, and in 287 of 972 with 300 ms disks. It also failed in 17 of 324 ejections without a restart, which no seed had shown. With 950 ms disks a
+restart missed the 2 s without any fault, since the open, the record and the request were three rounds.
+
+Both timeouts cannot stay at 1 s. Every member must store the record, and the record cannot omit the first replica before its timeout. A second
+replica that stops just then is indistinguishable from a healthy one until 2 s have passed.
+
+| Option | Against |
+| --- | --- |
+| Poll the opened replicas during the wait | A replica that stops at 0.99 s, or hangs one write, gains nothing from it. |
+| Store the record while an open is still awaited | The second replica can stop just after storing it. With an old state file, the record also outranks the later one on the unopened replica. |
+| Skip the record if the set is unchanged | etcd may hold a rejoin that the state file lacks, and only a new record supersedes it on the replicas. |
+| One deadline for the whole open | It ejects one of two equally slow replicas. |
+| **Start requests at the decision, and shorten only a second timeout** | Results must be held back, and sometimes a read repeated. |
+
+The first four were rejected on paper. The chosen one changes no membership rule, so the model is unchanged: records are stored in the same order, and
+no guest gets an answer before the commit. A write that starts early is an unacknowledged write, which the intent bitmaps cover. A read uses only replicas
+whose intent is loaded, and is repeated if the committed set has another one.
+
+A second timeout ends at `request_deadline`, or earlier by the survivor's measured latency, so that one more record fits. It is never below 350 ms. A survivor
+slower than that cannot meet the 2 s anyway, so its peers keep their full second. The overlap by itself takes one disk round out of every restart.
+The shorter timeout by itself fixes the ejections without a restart.
+
+**Wrong guesses.**
+
+- The first version counted only the wait for an open as a first timeout. A replica that stops after its open still gave the next one a full second:
+  111 of 972 cases failed. A minimum of 400 ms does not fit either, since two 300 ms rounds and 1 s leave no margin.
+- It also started writes while a replica was unverifiable. If the attach then died, the write had raised that replica's sequence above its intact peer's, and
+  the next attach served the old disk. 20,000 seeds missed this. Reading the code found it, and `WriteOfAnInterruptedAttachDoesNotHideARollback` reproduces it.

@@ -23,3 +23,36 @@ scrub, where it tells a real mismatch from a racing write.
   erase its dirty bit. A block is cleaned when its write is *sent*, and dirtied again on failure.
 
 **Dirty map.** A Roaring bitmap of 4 KiB blocks is exact and needs at most 16 MiB for 500 GiB, so it has no coarser fallback.
+
+## Progress across a restart of the host
+
+**Problem.** The dirty map dies with the host. The next owner compared both intent bitmaps in full, at the background limit,
+so it hashed everything that had been copied. An offset alone is not enough: guests keep writing below it, the target gets those
+writes without being waited for, and the source's intent bits there are already set.
+
+| Option (compared by reasoning; only the last was built) | Against |
+| --- | --- |
+| An offset in the state file | It is lost with the machine, and cannot name the writes in flight without a store on every write. |
+| Require the target for writes below the offset | A guest would wait for the target. |
+| Clear the finished intent bits on both replicas | The source's bitmap also serves other stale replicas, and is durable, so a mistake is too. A server of release 1.0.0 would ignore a range in `ClearIntent` and clear everything. It does not help a rebuild, which compares the whole volume. |
+| An offset in the target's metadata | After a mount the sequences of the intent regions are gone, so it is of no more use than one in memory. |
+| **An offset and a write sequence in the memory of both servers** | A restart of the host and of a server still costs the hashing. |
+
+**Safety.** A progress `(end_offset, sequence)` says that below `end_offset` the replicas differ only where one of them has a write above
+`sequence`.
+
+1. The host takes the lowest dirty, unverified or unreconciled offset and its completed sequence at one instant. It sends them once the
+   target has answered everything that was sent before that instant, and only on the same two streams.
+2. Each server sets the sequence of the intent regions that have no higher write to 0. Any later write, of any owner, makes it non-zero.
+   An open reports those regions. So nothing depends on sequences growing from one owner to the next.
+3. A clear of the intent, or a `rolled_back` flag, drops the progress. A restart of the server does too, which covers every replaced disk.
+4. The next owner needs the same random id from both servers, and the source in its committed set. It subtracts the part only from what it
+   inherited: the intent bitmaps, or the whole volume. What the target misses after the attach is in other sets.
+
+If any condition fails, the host compares as before. The intent bitmaps and every stored format are unchanged.
+
+**Limits.** A source keeps the progress of one target. One guest write that overflows the target's credits holds the offset
+until the copier's next pass.
+
+**Wrong guess.** The first tests allowed for the age of the progress and the copies in flight only. The region that is being copied
+always has a later write, so up to 4 MiB more are compared.

@@ -124,7 +124,7 @@ Seeds 1 to 200,000 ran three times. A change of the code changes what a seed doe
 | cf59394 (65,000 seeds from 1,000,001) | 1040640 | An attach waited for ever for the suspect of a tentative record, which a restore of etcd had dropped from the layout. | Fixed: only suspects in the layout are restored (`PreparedEjectionTest`). |
 | 3232098 (25,000 seeds from 1,100,001) | 1100572 | A's ejection was prepared on B, and a power loss of every node dropped the withdrawal. B's disk was then wiped, so the attach waits. | Check corrected. Both servers held the withdrawal (epoch 3) at the power loss, and mounted epochs 1 and 2. The same disks result from a committed ejection, so the wait is right (`PreparedEjectionTest`). The check now replaces a replica's record by what the next mount finds, so a prepared ejection that was not durable no longer excuses a wait either. |
 | | 1122779 | A host lost the volume and got it back while it was still opening, and kept its old generation, which no replica could fence. It waited for a wiped replica. etcd takes no status from an old generation, so the simulated operator never declared that lost. | Fixed: an opening mirror asks etcd again when its assignment changes, and every 30 s for a grant that a delayed request took (`RecoveryTest`). It is then fenced. Taking a new grant in place was rejected, since a queued write could land on another owner's. |
-| 4b189be (100,000 seeds from 2,000,001; 63 million requests) | 2023995 | A host restarted with three replicas in sync. One was silent for the open, and a second lost power before the record, so a read waited 2,003 ms. | **Open.** Each silent replica gets 1 s, since a healthy one may take that long; a shared deadline would eject a merely slow replica. `docs/guarantees.md` states the limit. |
+| 4b189be (100,000 seeds from 2,000,001; 63 million requests) | 2023995 | A host restarted with three replicas in sync. One was silent for the open, and a second lost power before the record, so a read waited 2,003 ms. | Fixed: [requests overlap the record, and a second timeout is shorter](membership.md#two-timeouts-in-one-wait) (`BoundedWaitTest`). |
 
 On seeds 1 to 10,000, the corrected check excuses a volume from healing in 311 seeds, and the old one in 312. Five planted bugs were
 run again and caught: `rejoin_without_etcd`, `tentative_record_outlives_mount`, `commit_before_final_record`, `no_survivor_record`
@@ -133,7 +133,7 @@ and `takeover_fences_one_replica`. With both changes, 40,000 seeds from 1,200,00
 After a restart, the open, the membership record and the first write each waited up to 1 s for such a replica. With a disk delay
 of median 600 ms and p99 5 s, the first write took over 2 s in 82 of 1,000 scripted restarts, and at most 2,885 ms. Constant
 delays of 300 to 1,200 ms gave at most 1,350 ms. A plain shared deadline would eject one of two equally slow replicas. So
-the replica's 1 s is reduced only by the time for which it alone has held up the attach. 200 scripted restarts now stay under 2 s.
+a replica's 1 s is reduced only by the time for which the attach has waited after another one answered. 200 scripted restarts now stay under 2 s.
 
 At 8e9226e all 200,000 seeds pass, with 126,929,683 guest requests. A change of timing changes what each seed does, and most such changes
 exposed one or two new waits per 200,000 seeds, so more of them are likely to exist.
