@@ -138,7 +138,9 @@ MonotonicTime StallDetector::GetRecordDeadline(const Replica& replica, const Rec
   const MonotonicTime reply_deadline = GetReplyDeadline(replica, wait.proposal_time, wait.prepared_mask);
   // With a slower survivor, a shorter timeout would eject equally slow replicas and still miss the 2 s.
   if (!wait.arrival_time || wait.store_latency > kMinSecondTimeout) return reply_deadline;
-  const Duration max_wait = std::min(context_.config.request_deadline, kMaxPlannedWait - wait.store_latency);
+  // Each member but the survivor may yet miss the next record, and then needs a timeout too.
+  const Duration reserve = wait.store_latency + (std::popcount(wait.prepared_mask) - 1) * kMinSecondTimeout;
+  const Duration max_wait = std::min(context_.config.request_deadline, kMaxPlannedWait - reserve);
   const Duration min_timeout =
       context_.is_serving ? kMinSecondTimeout : GetMinReplyTimeout(*wait.arrival_time);
   return std::min(reply_deadline, std::max({*wait.arrival_time + max_wait, wait.proposal_time + min_timeout,

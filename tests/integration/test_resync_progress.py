@@ -92,13 +92,13 @@ def test_two_volumes_converge_while_guests_overwrite_the_copied_blocks(start_clu
 def test_interrupted_resync_does_not_repeat_the_finished_part(start_cluster, node, interruption, record_property):
     cluster = start_cluster(servers=2, server_bandwidth="30M", enable_power_loss=True)
     uri = cluster.create_attached_volumes(1)["vol0"]
-    data = os.urandom(40 * MIB)
+    data = os.urandom(32 * MIB)
     with connect_nbd(uri) as handle:
         handle.pwrite(os.urandom(len(data)), 0)  # Allocation alone then does not show which blocks differ.
     write_while_server0_is_down(cluster, uri, data, 0)
     cluster.run("cluster", "start", "server0")
 
-    wait_until(lambda: get_copied_bytes(cluster) >= 20 * MIB, "20 MiB are copied")
+    wait_until(lambda: get_copied_bytes(cluster) >= 16 * MIB, "16 MiB are copied")
     if node == "host0":
         # The host's counter restarts with the host, so the copies must stop before it is read.
         cluster.run("fault", "freeze", "server1")

@@ -83,6 +83,22 @@ TEST_F(FourReplicaTest, SurvivorsGetTimeToReceiveTheFinalRecordOfAnOldProposal) 
   EXPECT_THAT(ListEjections(), testing::ElementsAre(testing::StartsWith("server2")));
 }
 
+TEST_F(FourReplicaTest, RestartSurvivesThreeReplicasThatGoSilentInTurn) {
+  world_.SetBlocked(host0_, server3_, false);
+  // The retirement of server0 and server1 follows at once.
+  ASSERT_TRUE(world_.scheduler().RunUntil(
+      [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 4; }));
+  server0_.SetPaused(true);
+  RestartHost();
+  const Request write = StartWrite();
+  world_.RunFor(900ms);
+  server1_.SetPaused(true);
+  world_.RunFor(500ms);
+  server2_.SetPaused(true);
+  EXPECT_LT(FinishRequest(write), 2s);
+  EXPECT_EQ(world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size(), 1);
+}
+
 TEST_F(FourReplicaTest, FullLayoutWithThreeRetiringReplicasFreesASlot) {
   world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
     for (pb::ReplicaLocation& replica : *volume.mutable_layout()->mutable_replicas())
