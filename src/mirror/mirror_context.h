@@ -56,7 +56,7 @@ struct MirrorContext {
   MirrorCounters counters;
   bool is_serving = false;
   MonotonicTime serving_start_time;
-  // How long the attach has waited for replicas to open or to time out, after another one had answered.
+  // How long the attach has waited for late opens, and for records that it then had to replace.
   Duration attach_lag{};
   uint64_t last_stream_number = 0;
   uint64_t last_write_sequence = 0;

@@ -364,13 +364,12 @@ void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
     CountRareBranch("mirror.attach_record_retried");
     unresponsive_mask_ |= replica->mask();
   }
-  if ((kept_mask_ & unresponsive_mask_) != 0)
-    context_.attach_lag += context_.clock.GetTime() - proposal_time - wait.store_latency;
   // Adding a member takes another record, for which a request that has waited this long has no time.
   bool can_add_members =
       !arrival_time || context_.clock.GetTime() < std::max(*arrival_time, open_time_) + kHealthyLatency;
   // If the kept replicas fail in turn, the dropped ones may replace them.
-  if (prepared_mask == 0 && context_.clock.CheckDeadline(proposal_time + context_.config.stall_timeout)) {
+  if (prepared_mask == 0 &&
+      context_.clock.CheckDeadline(detector_.GetFallbackTime(proposal_time, arrival_time))) {
     can_add_members = true;
     unresponsive_mask_ = 0;
     if (witness_record_) unverifiable_mask_ = 0;
@@ -380,8 +379,11 @@ void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
   const auto can_keep = [](const Replica& replica) {
     return replica.IsInSync() && replica.IsUsable() && !replica.link.IsStalled();
   };
-  if (can_add_members) kept_mask_ |= replicas.GetMask(can_keep);
-  kept_mask_ &= ~unverifiable_mask_ & ~unresponsive_mask_;
+  const ReplicaMask candidate_mask = kept_mask_ | (can_add_members ? replicas.GetMask(can_keep) : 0);
+  const ReplicaMask revised_mask = candidate_mask & ~unverifiable_mask_ & ~unresponsive_mask_;
+  if (std::exchange(kept_mask_, revised_mask) == revised_mask) return;
+  context_.attach_lag +=
+      context_.clock.GetTime() - proposal_time - (prepared_mask != 0 ? wait.store_latency : Duration::zero());
 }
 
 bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {

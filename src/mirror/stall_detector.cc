@@ -147,6 +147,15 @@ MonotonicTime StallDetector::GetRecordDeadline(const Replica& replica, const Rec
                                             GetGraceEnd(wait.prepared_mask)}));
 }
 
+MonotonicTime StallDetector::GetFallbackTime(MonotonicTime proposal_time,
+                                             std::optional<MonotonicTime> arrival_time) const {
+  const MonotonicTime stall_time = proposal_time + context_.config.stall_timeout;
+  if (!arrival_time) return stall_time;
+  // A second timeout and one more record may follow.
+  const MonotonicTime latest_time = *arrival_time + kMaxPlannedWait - 2 * kMinSecondTimeout;
+  return std::min(stall_time, std::max(latest_time, proposal_time + kMinSecondTimeout));
+}
+
 std::string StallDetector::DescribeVerdict(const Replica& replica, const EjectionVerdict& verdict) const {
   const auto get_age = [&](MonotonicTime time) { return (context_.clock.GetTime() - time) / 1ms; };
   const PendingWrite* write = verdict.blocked_write;

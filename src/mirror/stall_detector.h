@@ -54,6 +54,10 @@ class StallDetector {
   // `replica`.
   MonotonicTime GetRecordDeadline(const Replica& replica, const RecordWait& wait) const;
 
+  // Returns how long an attach waits for the first member to store its record, before it tries the replicas
+  // that it has left out.
+  MonotonicTime GetFallbackTime(MonotonicTime proposal_time, std::optional<MonotonicTime> arrival_time) const;
+
   std::string DescribeVerdict(const Replica& replica, const EjectionVerdict& verdict) const;
 
  private:

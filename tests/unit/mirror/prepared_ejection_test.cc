@@ -6,7 +6,8 @@ namespace {
 
 class PreparedEjectionTest : public Scenario {
  protected:
-  PreparedEjectionTest() : Scenario({.server_count = 3}) {}
+  explicit PreparedEjectionTest(const MirrorConfig& mirror = {})
+      : Scenario({.server_count = 3, .mirror = mirror}) {}
 
   // Ends shortly before the commit of the ejection of `server`.
   Request PrepareEjection(SimulatedServer& server) {
@@ -14,7 +15,7 @@ class PreparedEjectionTest : public Scenario {
     const uint64_t prepared_count = GetStatus().mirror_counters().prepared_ejection_count();
     server.SetFault(FreezeFault{});
     Request write = StartWrite();
-    world_.RunFor(MirrorConfig{}.stall_timeout - 20ms);
+    world_.RunFor(world_.config().mirror.stall_timeout - 20ms);
     EXPECT_EQ(GetStatus().mirror_counters().prepared_ejection_count(), prepared_count + 1);
     return write;
   }
@@ -93,6 +94,30 @@ TEST_F(PreparedEjectionTest, WithdrawalSurvivesRestartsOfTheSurvivorAndTheHost) 
   server0_.Start();
   RestartHost();
   ExpectNoEjection();
+}
+
+class LongStallTimeoutTest : public PreparedEjectionTest {
+ protected:
+  LongStallTimeoutTest() : PreparedEjectionTest({.stall_timeout = 900ms}) {}
+};
+
+TEST_F(LongStallTimeoutTest, SuspectReplacesASurvivorThatOpensLateAndGoesSilent) {
+  PrepareEjection(server1_);
+  host0_.Crash();
+  server0_.Crash();  // The tentative record then counts as final.
+  server0_.Start();
+  server1_.ClearFaults();
+  world_.RunFor(2s);
+  server0_.SetFault(SlowFault{400ms, 400ms});
+  world_.SetBlocked(host0_, server0_, true);
+  host0_.Start();
+  const Request write = StartWrite();
+  world_.RunFor(590ms);
+  world_.SetBlocked(host0_, server0_, false);
+  world_.RunFor(450ms);
+  server0_.SetPaused(true);
+  EXPECT_LT(FinishRequest(write), 2s);
+  EXPECT_THAT(ListEjections(), testing::ElementsAre(testing::StartsWith("server0")));
 }
 
 TEST_F(PreparedEjectionTest, TakeoverKeepsTheSuspect) {
