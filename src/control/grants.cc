@@ -69,6 +69,21 @@ absl::Status ReplaceMembership(pb::VolumeRecord& volume, const pb::MembershipRec
   return absl::OkStatus();
 }
 
+void AdoptLaterMarks(pb::MembershipRecord& record, const pb::MembershipRecord& source_record) {
+  const auto get_position = [](const pb::ReplicaMark& entry) {
+    return std::pair(GetMountCount(entry.mark().mount_id()), entry.mark().sequence());
+  };
+  auto& marks = *record.mutable_marks();
+  for (const pb::ReplicaMark& source_entry : source_record.marks()) {
+    const auto entry = std::ranges::find(marks, source_entry.replica_id(), &pb::ReplicaMark::replica_id);
+    if (entry == marks.end()) {
+      *marks.Add() = source_entry;
+    } else if (get_position(source_entry) > get_position(*entry)) {
+      *entry = source_entry;
+    }
+  }
+}
+
 absl::Status StartSession(pb::VolumeRecord& volume, const pb::AcquireVolumeRequest& request) {
   if (volume.session().host() == request.caller().host() &&
       request.unix_microseconds() < volume.session().request_unix_microseconds()) {
@@ -153,8 +168,13 @@ absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host
                                const pb::MembershipRecord& record) {
   SW_RETURN_IF_ERROR(CheckGeneration(volume, host, record.generation()));
   if (volume.clean()) return absl::OkStatus();
-  if (GetVersion(record) >= GetVersion(volume.membership()))
+  if (GetVersion(record) >= GetVersion(volume.membership())) {
     SW_RETURN_IF_ERROR(ReplaceMembership(volume, record));
+  } else {
+    // etcd holds an uncommitted rejoin, whose marks predate the last writes.
+    CountRareBranch("control.detach_during_rejoin");
+    AdoptLaterMarks(*volume.mutable_membership(), record);
+  }
   volume.set_clean(true);
   volume.clear_status();
   return absl::OkStatus();

@@ -42,8 +42,7 @@ class ControlPlane {
   // Succeeds if etcd now holds `record`. Fails with FailedPrecondition if it holds a higher version of the
   // same generation, or if `record` names a replica that is no longer in the layout.
   virtual void ReportRecord(const pb::MembershipRecord& record, StatusCallback callback) = 0;
-  // Sets the clean flag, and stores `record` unless etcd holds a higher version; an equal version has newer
-  // marks.
+  // Sets the clean flag, and stores `record`. If etcd holds a higher version, it takes only the later marks.
   virtual void ReportDetach(const pb::MembershipRecord& record, StatusCallback callback) = 0;
 };
 

@@ -45,6 +45,10 @@ PLANTED_BUGS = {
     "grant_always_clean": Substitution(
         "control/grants.cc", "session.set_was_clean(volume.clean());", "session.set_was_clean(true);"
     ),
+    "detach_drops_marks": Substitution(
+        "control/grants.cc", "AdoptLaterMarks(*volume.mutable_membership(), record);",
+        "AdoptLaterMarks(*volume.mutable_membership(), {});",
+    ),
     "rollback_undetected": Substitution(
         "base/write_mark.cc", "return IsSubset(mark, last_mark);", "return IsSubset({}, last_mark);"
     ),

@@ -188,6 +188,27 @@ TEST_F(RecoveryTest, WriteOfAnInterruptedAttachDoesNotHideARollback) {
   EXPECT_THAT(ListEjections(), testing::ElementsAre(testing::StartsWith("server0")));
 }
 
+TEST_F(RecoveryTest, DetachDuringARejoinKeepsTheMarksThatExposeARollback) {
+  EjectServer1();
+  world_.RunFor(100ms);
+  world_.SetBlocked(world_.controller(), host0_, true);
+  server1_.ClearFaults();
+  const pb::VolumeRecord& volume = world_.GetVolumeRecord(kVolumeId);
+  ASSERT_TRUE(world_.WaitUntil([&] { return volume.membership().in_sync_replica_ids_size() == 2; }));
+  const SparseImage snapshot = server1_.medium(0).TakeSnapshot();
+  world_.SetBlocked(server1_, world_.controller(), true);
+  Write();
+  server0_.SetFault(FreezeFault{});
+  world_.controller().UpdateVolume(kVolumeId, BeginDetach);
+  world_.SetBlocked(world_.controller(), host0_, false);
+  ASSERT_TRUE(world_.WaitUntil([&] { return volume.owner_host().empty(); }));
+  server0_.Crash();
+  world_.ReplaceDisk(server1_, 0, snapshot);
+  server1_.Start();
+  AttachToHost1(AttachKind::kGuest);
+  ExpectReadToWaitForServer0();
+}
+
 TEST_F(RecoveryTest, ReadMakesDivergedReplicasAgree) {
   DivergeReplicas();
   Read();
