@@ -125,6 +125,8 @@ Seeds 1 to 200,000 ran three times. A change of the code changes what a seed doe
 | 3232098 (25,000 seeds from 1,100,001) | 1100572 | A's ejection was prepared on B, and a power loss of every node dropped the withdrawal. B's disk was then wiped, so the attach waits. | Check corrected. Both servers held the withdrawal (epoch 3) at the power loss, and mounted epochs 1 and 2. The same disks result from a committed ejection, so the wait is right (`PreparedEjectionTest`). The check now replaces a replica's record by what the next mount finds, so a prepared ejection that was not durable no longer excuses a wait either. |
 | | 1122779 | A host lost the volume and got it back while it was still opening, and kept its old generation, which no replica could fence. It waited for a wiped replica. etcd takes no status from an old generation, so the simulated operator never declared that lost. | Fixed: an opening mirror asks etcd again when its assignment changes, and every 30 s for a grant that a delayed request took (`RecoveryTest`). It is then fenced. Taking a new grant in place was rejected, since a queued write could land on another owner's. |
 | 4b189be (100,000 seeds from 2,000,001; 63 million requests) | 2023995 | A host restarted with three replicas in sync. One was silent for the open, and a second lost power before the record, so a read waited 2,003 ms. | Fixed: [requests overlap the record, and a second timeout is shorter](membership.md#two-timeouts-in-one-wait) (`BoundedWaitTest`). |
+| With that fix (100,000 seeds from 3,000,001) | 3038285 | A restart completed a prepared ejection. Its survivor opened late and then lost power, and the healthy suspect was tried only after a `stall_timeout` of 905 ms. | Fixed: the fallback starts in time for the 2 s, and counts as a first timeout (`LongStallTimeoutTest`). |
+| | 3081170 | **Lost write.** A volume detached while etcd held an uncommitted rejoin. etcd ignored the lower record and its marks, but set the clean flag, so the next owner served a rolled-back disk. | Fixed: etcd takes the later marks (`DetachDuringARejoinKeepsTheMarksThatExposeARollback`). |
 
 On seeds 1 to 10,000, the corrected check excuses a volume from healing in 311 seeds, and the old one in 312. Five planted bugs were
 run again and caught: `rejoin_without_etcd`, `tentative_record_outlives_mount`, `commit_before_final_record`, `no_survivor_record`

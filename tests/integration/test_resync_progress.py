@@ -89,7 +89,7 @@ def test_two_volumes_converge_while_guests_overwrite_the_copied_blocks(start_clu
 
 @pytest.mark.parametrize("interruption", ["kill", "power-loss"])
 @pytest.mark.parametrize("node", ["server0", "server1", "host0"], ids=["target", "source", "host"])
-def test_interrupted_resync_does_not_repeat_the_finished_part(start_cluster, node, interruption, record_property):
+def test_interrupted_resync_keeps_its_progress(start_cluster, node, interruption, record_property):
     cluster = start_cluster(servers=2, server_bandwidth="30M", enable_power_loss=True)
     uri = cluster.create_attached_volumes(1)["vol0"]
     data = os.urandom(32 * MIB)

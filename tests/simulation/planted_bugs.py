@@ -46,7 +46,8 @@ PLANTED_BUGS = {
         "control/grants.cc", "session.set_was_clean(volume.clean());", "session.set_was_clean(true);"
     ),
     "detach_drops_marks": Substitution(
-        "control/grants.cc", "AdoptLaterMarks(*volume.mutable_membership(), record);",
+        "control/grants.cc",
+        "AdoptLaterMarks(*volume.mutable_membership(), record);",
         "AdoptLaterMarks(*volume.mutable_membership(), {});",
     ),
     "rollback_undetected": Substitution(
@@ -56,7 +57,8 @@ PLANTED_BUGS = {
         "mirror/recovery.cc", "context_.unreconciled_blocks.Add(intent_blocks_);", "{}"
     ),
     "early_result_before_commit": Substitution(
-        "mirror/mirror.cc", "if (context_.is_serving) return callback(std::move(result));",
+        "mirror/mirror.cc",
+        "if (context_.is_serving) return callback(std::move(result));",
         "if (!is_stopped_) return callback(std::move(result));",
     ),
     "early_read_not_repeated": Substitution(
@@ -80,7 +82,9 @@ PLANTED_BUGS = {
         "mirror/progress_recorder.cc", "&target_.unverified_blocks,", ""
     ),
     "progress_of_one_server": Substitution(
-        "mirror/progress_recorder.cc", "source_report.progress().id() != target_report.progress().id()", "false"
+        "mirror/progress_recorder.cc",
+        "source_report.progress().id() != target_report.progress().id()",
+        "false",
     ),
     "progress_outlives_clear": Substitution(
         "replica/local_replica.cc",
