@@ -10,7 +10,8 @@ p99 300 ms, maximum 900 ms) or in a 300 ms pause must not be. No detector can ac
 `tests/simulation/sweep_detector.py` runs the shipped mirror, server and store in virtual time. The alternative designs
 are source substitutions in that script. Each point is one volume for at least 60,000 writes or until 200 ejections, so
 0 means fewer than about 17 per million. "Busy" is 1,000 requests/s and "nearly idle" is 3, with 65% writes. Pauses stop
-all disks of one server for 300 ms about every 2 s.
+all disks of one server for 300 ms about every 2 s. The tables are from the second sweep, at commit c52b1ec; the first
+gave the same ranking and the same choice.
 
 ![False ejections against the longest wait](../docs/images/stall-detector.png)
 
@@ -21,43 +22,47 @@ The worst single condition, which was always a burst on a nearly idle disk:
 
 | Design | 325 | 350 | 375 | 400 | 450 | 500 | 600 | 800 | 950 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Plain deadline | 17,466 | 13,479 | 14,267 | 10,785 | 8,338 | 6,140 | 3,399 | 1,616 | 0 |
-| Per-volume no-progress timer | 10,543 | 10,262 | 7,383 | 5,940 | 3,990 | 2,769 | 1,274 | 383 | 0 |
-| Disk progress, 200 ms probes | 790 | 527 | 374 | 203 | 79 | 0 | 0 | 0 | 0 |
-| Disk progress, 100 ms probes | 60 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
-| Disk progress, 50 or 25 ms probes; any of 8 disks | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Plain deadline | 16,845 | 16,214 | 13,162 | 11,399 | 9,266 | 6,876 | 3,818 | 1,532 | 0 |
+| Per-volume no-progress timer | 9,587 | 8,780 | 7,349 | 6,014 | 4,024 | 2,836 | 1,331 | 382 | 0 |
+| Disk progress, 200 ms probes | 846 | 470 | 347 | 132 | 92 | 0 | 0 | 0 | 0 |
+| Disk progress, 100 ms probes | 27 | 14 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Disk progress, 50 ms probes | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Disk progress, 25 ms probes | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
 
 A constant 300 ms and pauses alone caused no ejection with any design. On a busy volume only the plain deadline ejected
-(1,541 per million at 500 ms), because the volume's own replies show progress.
+(1,563 per million at 500 ms), because the volume's own replies show progress.
 
 A burst and pauses together, on a nearly idle disk:
 
 | Design | 325 | 350 | 375 | 400 | 450 | 500 | 600 | 800 | 950 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Plain deadline | 18,000 | 13,789 | 9,732 | 8,355 | 6,419 | 3,858 | 2,465 | 960 | 218 |
-| Per-volume no-progress timer | 16,226 | 10,012 | 7,905 | 6,053 | 3,259 | 2,498 | 1,028 | 216 | 0 |
-| Disk progress, 200 ms probes | 10,109 | 5,670 | 3,679 | 2,583 | 1,207 | 325 | 32 | 0 | 0 |
-| Disk progress, 100 ms probes | 9,190 | 4,558 | 3,092 | 1,367 | 107 | 47 | 0 | 0 | 0 |
-| **Disk progress, 50 ms probes** | 8,590 | 3,193 | 810 | 332 | 0 | **0** | 0 | 0 | 0 |
-| Disk progress, 25 ms probes | 6,439 | 999 | 141 | 15 | 0 | 0 | 0 | 0 | 0 |
-| Progress of any of 8 disks, 50 ms probes | 5,306 | 761 | 32 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Plain deadline | 17,446 | 14,312 | 9,765 | 8,066 | 4,948 | 3,960 | 2,011 | 953 | 49 |
+| Per-volume no-progress timer | 16,381 | 10,469 | 7,891 | 5,593 | 3,247 | 2,287 | 747 | 183 | 76 |
+| Disk progress, 200 ms probes | 11,219 | 6,587 | 3,647 | 2,855 | 972 | 301 | 0 | 0 | 0 |
+| Disk progress, 100 ms probes | 9,559 | 5,143 | 2,972 | 1,010 | 140 | 32 | 0 | 0 | 0 |
+| **Disk progress, 50 ms probes** | 7,726 | 2,748 | 853 | 245 | 0 | 0 | 0 | 0 | 0 |
+| Disk progress, 25 ms probes | 6,220 | 953 | 73 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Progress of any of 8 disks, 50 ms probes (first sweep only) | 5,306 | 761 | 32 | 0 | 0 | 0 | 0 | 0 | 0 |
 
 ## Choice
 
 `stall_timeout` is 500 ms and `probe_interval` is 50 ms. That is 175 ms more than any single condition needs, and 50 ms
-more than the combined one. With both servers in the burst, the longest wait in 200 freezes was 1,143 ms.
+more than the combined one. With both servers in the burst, the longest wait in 200 freezes was 1,304 ms (1,143 ms in the first sweep).
 
-At these defaults (`sidewinder-measure-detector --seed 7`):
+At these defaults (`sidewinder-measure-detector --seed 7`, commit 24b6660):
 
-| Condition | Writes | Ejections | Longest wait | Hedged reads |
-| --- | --- | --- | --- | --- |
-| Burst on both, busy | 1,812,300 | 0 | 1,082 ms | 4.7% |
-| Burst on one, busy | 1,805,721 | 0 | 901 ms | 0.9% |
-| Burst on both, nearly idle | 1,800,020 | 0 | 901 ms | 6.3% |
-| Burst on one, nearly idle | 1,800,009 | 0 | 901 ms | 1.4% |
-| Constant 300 ms | 500,018 | 0 | 301 ms | 1.5% |
-| 300 ms pauses | 500,000 | 0 | 301 ms | 0.3% |
-| Burst and pauses | 1,800,011 | 0 | 1,197 ms | 1.4% |
+| Condition | Writes | Ejections | Longest wait | Hedged reads | Hedged at the first sweep |
+| --- | --- | --- | --- | --- | --- |
+| Burst on both, busy | 1,810,610 | 0 | 1,005 ms | 0.5% | 4.7% |
+| Burst on one, busy | 1,803,631 | 0 | 902 ms | 0.0% | 0.9% |
+| Burst on both, nearly idle | 1,800,008 | 0 | 902 ms | 0.6% | 6.3% |
+| Burst on one, nearly idle | 1,800,008 | 0 | 902 ms | 0.0% | 1.4% |
+| Constant 300 ms | 500,014 | 0 | 302 ms | 0.0% | 1.5% |
+| 300 ms pauses | 500,004 | 0 | 301 ms | 5.3% | 0.3% |
+| Burst and pauses | 1,811,453 | **1** | 1,200 ms | 0.0% | 1.4% |
+
+The combined condition ejected once, against never at the first sweep. Its cause was not traced. The sweep's 60,000 writes per point cannot
+resolve such a rate, so 500 ms has less slack there than the table's zeroes suggest.
 
 Evidence across disks was expected to gain much, since a controller freeze stops all of them. It gains 50 ms, and only
 in the combined condition: a whole-server pause stops all disks too, so the 300 ms floor stays. It would also need a
