@@ -88,10 +88,10 @@ FaultInjectingDisk::FaultInjectingDisk(EventLoop& loop, std::unique_ptr<Disk> di
 void FaultInjectingDisk::SetFault(const DiskFault& fault, std::optional<Duration> duration) {
   SW_CHECK(ValidateFault(fault).ok());
   const size_t stage_index = fault.index();
-  std::vector<Operation> operations = RemoveStage(stage_index);
+  OperationList operations = RemoveStage(stage_index);
   Stage& stage = stages_.try_emplace(stage_index, loop_, fault).first->second;
   if (duration) stage.expiry_timer.Start(*duration, [this, stage_index] { EndFault(stage_index); });
-  for (Operation& operation : operations) AdvanceOperation(std::move(operation), stage_index);
+  for (auto& operation : operations) AdvanceOperation(std::move(operation), stage_index);
 }
 
 void FaultInjectingDisk::ClearFaults() {
@@ -99,8 +99,8 @@ void FaultInjectingDisk::ClearFaults() {
   while (!stages_.empty()) EndFault(stages_.rbegin()->first);
 }
 
-std::vector<FaultInjectingDisk::Operation> FaultInjectingDisk::RemoveStage(size_t stage_index) {
-  std::vector<Operation> operations;
+FaultInjectingDisk::OperationList FaultInjectingDisk::RemoveStage(size_t stage_index) {
+  OperationList operations;
   if (auto node = stages_.extract(stage_index)) {
     for (auto& [release_time, operation] : node.mapped().operations)
       operations.push_back(std::move(operation));
@@ -109,19 +109,19 @@ std::vector<FaultInjectingDisk::Operation> FaultInjectingDisk::RemoveStage(size_
 }
 
 void FaultInjectingDisk::EndFault(size_t stage_index) {
-  std::vector<Operation> operations = RemoveStage(stage_index);
+  OperationList operations = RemoveStage(stage_index);
   std::shuffle(operations.begin(), operations.end(), LoopRandomEngine{loop_});
-  for (Operation& operation : operations) AdvanceOperation(std::move(operation), stage_index + 1);
+  for (auto& operation : operations) AdvanceOperation(std::move(operation), stage_index + 1);
 }
 
-void FaultInjectingDisk::AdvanceOperation(Operation operation, size_t first_stage_index) {
-  EffectSampler sampler{{loop_}, loop_.GetTime(), operation.is_write, operation.byte_count};
+void FaultInjectingDisk::AdvanceOperation(std::unique_ptr<Operation> operation, size_t first_stage_index) {
+  EffectSampler sampler{{loop_}, loop_.GetTime(), operation->is_write, operation->byte_count};
   for (auto entry = stages_.lower_bound(first_stage_index); entry != stages_.end(); ++entry) {
     Stage& stage = entry->second;
     const FaultEffect effect = std::visit(sampler, stage.fault);
     if (effect.fails) {
-      return loop_.Post(scope_.Bind([dispatch = std::move(operation.dispatch)]() mutable {
-        dispatch(absl::ErrnoToStatus(EIO, "disk operation"));
+      return loop_.Post(scope_.Bind([operation = std::move(operation)] {
+        operation->Dispatch(absl::ErrnoToStatus(EIO, "disk operation"));
       }));
     }
     if (effect.release_time > sampler.current_time) {
@@ -130,7 +130,7 @@ void FaultInjectingDisk::AdvanceOperation(Operation operation, size_t first_stag
       return;
     }
   }
-  operation.dispatch(absl::OkStatus());
+  operation->Dispatch(absl::OkStatus());
 }
 
 void FaultInjectingDisk::ScheduleRelease(Stage& stage) {
@@ -161,11 +161,20 @@ template <typename Callback, typename Forward>
 void FaultInjectingDisk::StartOperation(bool is_write, uint64_t byte_count, Callback callback,
                                         Forward forward) {
   if (stages_.empty()) return forward(std::move(callback));
-  auto dispatch = [callback = std::move(callback),
-                   forward = std::move(forward)](const absl::Status& status) mutable {
-    status.ok() ? forward(std::move(callback)) : callback(status);
+  struct TypedOperation final : Operation {
+    TypedOperation(Callback callback, Forward forward)
+        : callback(std::move(callback)), forward(std::move(forward)) {}
+    void Dispatch(const absl::Status& status) override {
+      status.ok() ? forward(std::move(callback)) : callback(status);
+    }
+
+    Callback callback;
+    Forward forward;
   };
-  AdvanceOperation({is_write, byte_count, std::move(dispatch)}, 0);
+  auto operation = std::make_unique<TypedOperation>(std::move(callback), std::move(forward));
+  operation->is_write = is_write;
+  operation->byte_count = byte_count;
+  AdvanceOperation(std::move(operation), 0);
 }
 
 void FaultInjectingDisk::Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "absl/container/btree_map.h"
 #include "base/event_loop.h"
 #include "disk/disk.h"
 #include "disk/disk_fault.h"
@@ -37,11 +38,14 @@ class FaultInjectingDisk final : public Disk {
 
  private:
   struct Operation {
+    virtual ~Operation() = default;
+    // Passes the operation to the underlying disk if given OK, otherwise completes it with the error.
+    virtual void Dispatch(const absl::Status& status) = 0;
+
     bool is_write = false;
     uint64_t byte_count = 0;
-    // Passes the operation to the underlying disk if given OK, otherwise completes it with the error.
-    StatusCallback dispatch;
   };
+  using OperationList = std::vector<std::unique_ptr<Operation>>;
 
   // An active fault and the operations that wait in it.
   struct Stage {
@@ -49,7 +53,7 @@ class FaultInjectingDisk final : public Disk {
         : fault(std::move(fault)), release_timer(loop), expiry_timer(loop) {}
 
     DiskFault fault;
-    std::multimap<MonotonicTime, Operation> operations;  // By release time.
+    absl::btree_multimap<MonotonicTime, std::unique_ptr<Operation>> operations;  // By release time.
     MonotonicTime earliest_release_time;
     Timer release_timer;
     Timer expiry_timer;
@@ -59,10 +63,10 @@ class FaultInjectingDisk final : public Disk {
   template <typename Callback, typename Forward>
   void StartOperation(bool is_write, uint64_t byte_count, Callback callback, Forward forward);
   // Runs `operation` through the stages whose index is at least `first_stage_index`.
-  void AdvanceOperation(Operation operation, size_t first_stage_index);
+  void AdvanceOperation(std::unique_ptr<Operation> operation, size_t first_stage_index);
   void ScheduleRelease(Stage& stage);
   // Returns the operations that waited in the stage.
-  std::vector<Operation> RemoveStage(size_t stage_index);
+  OperationList RemoveStage(size_t stage_index);
   void EndFault(size_t stage_index);
   void CountBytes(TrafficClass traffic_class, uint64_t byte_count);
 
