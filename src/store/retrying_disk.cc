@@ -20,10 +20,6 @@ void RetryingDisk::RetryOnError(AttemptCallback on_error) {
   on_error_ = std::move(on_error);
 }
 
-void RetryingDisk::Run(Operation operation, AttemptCallback callback) {
-  StartAttempt(std::make_unique<Request>(Request{std::move(operation), std::move(callback), owner_.lock()}));
-}
-
 void RetryingDisk::Read(ByteRange range, absl::AnyInvocable<void(Buffer)> on_success) {
   auto data = std::make_shared<Buffer>();
   Run(
@@ -37,14 +33,6 @@ void RetryingDisk::Read(ByteRange range, absl::AnyInvocable<void(Buffer)> on_suc
       RunOnSuccess([data, on_success = std::move(on_success)]() mutable { on_success(std::move(*data)); }));
 }
 
-void RetryingDisk::Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
-                         AttemptCallback callback) {
-  auto operation = [=, data = std::move(data)](Disk& disk, StatusCallback done) {
-    disk.Write(offset, data, durability, traffic_class, std::move(done));
-  };
-  Run(std::move(operation), std::move(callback));
-}
-
 void RetryingDisk::Flush(FlushCallback callback) {
   Run([](Disk& disk, StatusCallback done) { disk.Flush(std::move(done)); },
       [result = FlushResult::kDurable, callback = std::move(callback)](const absl::Status& status) mutable {
@@ -55,8 +43,8 @@ void RetryingDisk::Flush(FlushCallback callback) {
 
 void RetryingDisk::StartAttempt(std::unique_ptr<Request> request) {
   ++in_flight_count_;
-  Operation& operation = request->operation;
-  operation(disk_, [this, request = std::move(request)](absl::Status status) mutable {
+  Request& started_request = *request;
+  started_request.StartOperation(disk_, [this, request = std::move(request)](absl::Status status) mutable {
     FinishAttempt(std::move(request), status);
   });
 }
@@ -68,7 +56,7 @@ void RetryingDisk::FinishAttempt(std::unique_ptr<Request> request, const absl::S
     if (in_flight_count_ == 0) on_abort_(abort_status_);
     return;
   }
-  request->callback(status);
+  request->ReportAttempt(status);
   if (!status.ok()) {
     request->has_failed = true;
     failed_requests_.push_back(std::move(request));

@@ -13,7 +13,7 @@ using AttemptCallback = absl::AnyInvocable<void(const absl::Status&)>;
 
 // Adapts a task that only continues after the successful attempt.
 template <typename Function>
-AttemptCallback RunOnSuccess(Function task) {
+auto RunOnSuccess(Function task) {
   return [task = std::move(task)](const absl::Status& status) mutable {
     if (status.ok()) task();
   };
@@ -29,9 +29,6 @@ using FlushCallback = absl::AnyInvocable<void(FlushResult)>;
 // is the only way to know what the disk holds, and the store never has to roll back its state.
 class RetryingDisk {
  public:
-  // Starts one attempt.
-  using Operation = absl::AnyInvocable<void(Disk&, StatusCallback)>;
-
   RetryingDisk(EventLoop& loop, Disk& disk) : disk_(disk), retry_timer_(loop) {}
 
   // For mounting. Operations in flight keep `owner` alive. After the first error no callback runs, except
@@ -40,18 +37,44 @@ class RetryingDisk {
   // For normal operation. `on_error` runs after each failed attempt.
   void RetryOnError(AttemptCallback on_error);
 
-  void Run(Operation operation, AttemptCallback callback);
+  // `operation` takes a Disk& and a StatusCallback, and starts one attempt. `callback` is as AttemptCallback.
+  // They share one allocation.
+  template <typename Operation, typename Callback>
+  void Run(Operation operation, Callback callback) {
+    auto request =
+        std::make_unique<TypedRequest<Operation, Callback>>(std::move(operation), std::move(callback));
+    request->owner = owner_.lock();
+    StartAttempt(std::move(request));
+  }
   void Read(ByteRange range, absl::AnyInvocable<void(Buffer)> on_success);
+  template <typename Callback>
   void Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
-             AttemptCallback callback);
+             Callback callback) {
+    auto operation = [=, data = std::move(data)](Disk& disk, StatusCallback done) {
+      disk.Write(offset, data, durability, traffic_class, std::move(done));
+    };
+    Run(std::move(operation), std::move(callback));
+  }
   void Flush(FlushCallback callback);
 
  private:
   struct Request {
-    Operation operation;
-    AttemptCallback callback;
+    virtual ~Request() = default;
+    virtual void StartOperation(Disk& disk, StatusCallback done) = 0;
+    virtual void ReportAttempt(const absl::Status& status) = 0;
+
     std::shared_ptr<void> owner;
     bool has_failed = false;
+  };
+  template <typename Operation, typename Callback>
+  struct TypedRequest final : Request {
+    TypedRequest(Operation operation, Callback callback)
+        : operation(std::move(operation)), callback(std::move(callback)) {}
+    void StartOperation(Disk& disk, StatusCallback done) override { operation(disk, std::move(done)); }
+    void ReportAttempt(const absl::Status& status) override { callback(status); }
+
+    Operation operation;
+    Callback callback;
   };
 
   void StartAttempt(std::unique_ptr<Request> request);
