@@ -104,7 +104,8 @@ void WriteCheckpoint(StoreState& state, CheckpointOptions options, Task on_durab
     CommitCheckpoint(state, std::move(checkpoint), std::move(on_durable));
   };
   const auto flusher = std::make_shared<CheckpointFlusher>(state, std::move(commit));
-  state.cache.Drain(options.write_back_concurrency, [flusher] { flusher->FlushData(); });
+  state.cache.StartDrain(options.write_back_concurrency);
+  flusher->FlushData();
 }
 
 void CommitCheckpoint(StoreState& state, pb::Checkpoint checkpoint, Task on_durable) {

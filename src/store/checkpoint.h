@@ -7,7 +7,7 @@ namespace sidewinder {
 struct CheckpointOptions {
   uint64_t journal_epoch = 0;     // Every record after `applied_sequence` is in this epoch or a later one.
   uint64_t applied_sequence = 0;  // Every record up to this one has been applied to the state.
-  size_t write_back_concurrency = 0;  // See WriteBackCache::Drain.
+  size_t write_back_concurrency = 0;  // See WriteBackCache::StartDrain.
 };
 
 // Makes the state at the time of the call durable: first the cached data, then the table entries that make

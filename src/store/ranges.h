@@ -30,6 +30,13 @@ void ForEachPart(ByteRange range, uint64_t alignment, Visitor visit) {
   }
 }
 
+// Calls `visit` with the non-empty parts of `range` before and after `inner_range`, which lies inside it.
+template <typename Visitor>
+void ForEachRemainder(ByteRange range, ByteRange inner_range, Visitor visit) {
+  if (range.offset < inner_range.offset) visit(ByteRange{range.offset, inner_range.offset - range.offset});
+  if (inner_range.end() < range.end()) visit(ByteRange{inner_range.end(), range.end() - inner_range.end()});
+}
+
 // Merges `range` with the last element if they touch. Ranges must be appended in order of offset.
 inline void AppendRange(std::vector<ByteRange>& ranges, ByteRange range) {
   if (ranges.empty() || ranges.back().end() < range.offset) return ranges.push_back(range);

@@ -10,7 +10,7 @@ struct PartSnapshot {
   ByteRange disk_range;
   uint8_t* output = nullptr;
   std::vector<ByteRange> valid_ranges;
-  std::vector<CachedBlock> cached_blocks;
+  std::vector<CachedRun> cached_runs;
 
   // `source` holds the bytes of the disk range `source_range`.
   void CopyOverlap(ByteRange source_range, const uint8_t* source) const {
@@ -21,9 +21,13 @@ struct PartSnapshot {
   }
 
   void CopyCachedBlocks() const {
-    for (const CachedBlock& block : cached_blocks) {
-      ForEachBitRun(block.sector_mask, kSectorSize, [&](ByteRange run) {
-        CopyOverlap({block.offset + run.offset, run.length}, block.data.data() + run.offset);
+    for (const CachedRun& run : cached_runs) {
+      if (!run.IsPartial()) {
+        CopyOverlap(run.range(), run.data.data());
+        continue;
+      }
+      ForEachBitRun(run.sector_mask, kSectorSize, [&](ByteRange sectors) {
+        CopyOverlap({run.offset + sectors.offset, sectors.length}, run.data.data() + sectors.offset);
       });
     }
   }
@@ -31,8 +35,8 @@ struct PartSnapshot {
   bool NeedsDiskRead() const {
     uint64_t uncached_size = 0;
     for (const ByteRange range : valid_ranges) uncached_size += range.length;
-    for (const CachedBlock& block : cached_blocks) {
-      if (block.sector_mask == CachedBlock::kAllSectors) uncached_size -= kBlockSize;
+    for (const CachedRun& run : cached_runs) {
+      if (!run.IsPartial()) uncached_size -= run.data.size();
     }
     return uncached_size > 0;
   }
@@ -47,11 +51,8 @@ PartSnapshot TakeSnapshot(const StoreState& state, ByteRange part, ExtentIndex e
   ForEachBitRun(valid_units, unit_size, [&](ByteRange run) {
     snapshot.valid_ranges.push_back(blocks.Intersect({extent_offset + run.offset, run.length}));
   });
-  snapshot.cached_blocks = state.cache.FindBlocks(blocks);
-  // A block that is discarded during its write-back stays cached until the next flush.
-  std::erase_if(snapshot.cached_blocks, [&](const CachedBlock& block) {
-    return (valid_units & GetRangeMask({block.offset - extent_offset, kBlockSize}, unit_size)) == 0;
-  });
+  // The cache alone does not decide: a block that is discarded during its write-back stays until a flush.
+  for (const ByteRange range : snapshot.valid_ranges) state.cache.FindRuns(range, snapshot.cached_runs);
   return snapshot;
 }
 

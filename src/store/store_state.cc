@@ -7,18 +7,15 @@ namespace {
 
 constexpr uint64_t kMaxCacheSize = 128 * kMiB;
 constexpr size_t kExtentsPerReleaseStep = 2048;
+static_assert(kBlockGroupSize % kMinExtentSize == 0, "a journal record must lie in one block group");
 
 // The parts of the first and the last unit that a first write leaves out must not show the extent's old data.
 void ZeroUnitRemainders(StoreState& state, ByteRange range, ExtentIndex extent) {
   const uint64_t unit_size = state.layout.GetUnitSize();
-  const ByteRange units = AlignOutward(range, unit_size);
-  for (const ByteRange remainder : {ByteRange{units.offset, range.offset - units.offset},
-                                    ByteRange{range.end(), units.end() - range.end()}}) {
-    if (remainder.length > 0 &&
-        (state.extents.GetValidUnits(extent) & GetRangeMask(remainder, unit_size)) == 0) {
-      state.cache.InsertZeroes({state.layout.GetDiskOffset(extent, remainder.offset), remainder.length});
-    }
-  }
+  ForEachRemainder(AlignOutward(range, unit_size), range, [&](ByteRange remainder) {
+    if ((state.extents.GetValidUnits(extent) & GetRangeMask(remainder, unit_size)) != 0) return;
+    state.cache.InsertZeroes({state.layout.GetDiskOffset(extent, remainder.offset), remainder.length});
+  });
 }
 
 void ApplyWrite(StoreState& state, const JournalEntry& entry) {
@@ -38,12 +35,10 @@ void ZeroExtentPart(StoreState& state, ByteRange range, ExtentIndex extent) {
   const uint64_t unit_size = state.layout.GetUnitSize();
   const uint64_t valid_units = state.extents.GetValidUnits(extent);
   const ByteRange units = AlignInward(range, unit_size);
-  for (const ByteRange remainder : {ByteRange{range.offset, units.offset - range.offset},
-                                    ByteRange{units.end(), range.end() - units.end()}}) {
-    if (remainder.length > 0 && (valid_units & GetRangeMask(remainder, unit_size)) != 0) {
-      state.cache.InsertZeroes({state.layout.GetDiskOffset(extent, remainder.offset), remainder.length});
-    }
-  }
+  ForEachRemainder(range, units, [&](ByteRange remainder) {
+    if ((valid_units & GetRangeMask(remainder, unit_size)) == 0) return;
+    state.cache.InsertZeroes({state.layout.GetDiskOffset(extent, remainder.offset), remainder.length});
+  });
   if (units.length == 0) return;
   state.cache.DiscardRange({state.layout.GetDiskOffset(extent, units.offset), units.length});
   state.extents.SetValidUnits(extent, valid_units & ~GetRangeMask(units, unit_size));

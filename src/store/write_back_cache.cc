@@ -4,34 +4,27 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
-#include "store/ranges.h"
 
 namespace sidewinder {
 namespace {
 
-constexpr uint64_t kGroupSize = 64 * kBlockSize;
 // Write-back starts at this fraction of the capacity. The delay merges hot and adjacent blocks.
 constexpr size_t kStartDivisor = 32;
+// Written blocks of this fraction of the capacity start a flush.
+constexpr size_t kFlushDivisor = 32;
 constexpr size_t kBaseConcurrency = 4;
 constexpr size_t kMaxIdleConcurrency = 64;
 // Write-back runs at its maximum from here on. The rest of the capacity absorbs delays.
 constexpr double kUrgentFillRatio = 0.25;
+constexpr uint64_t kZeroBufferSize = 32 * kKiB;
 
-const Buffer& GetZeroBlock() {
-  static thread_local const Buffer zero_block = Buffer::AllocateZeroed(kBlockSize);
-  return zero_block;
-}
-
-Buffer MergeSectors(const Buffer& older, const Buffer& newer, uint8_t newer_mask) {
-  Buffer merged = Buffer::CopyFrom(older.span());
-  ForEachBitRun(newer_mask, kSectorSize, [&](ByteRange run) {
-    std::copy_n(newer.data() + run.offset, run.length, merged.data() + run.offset);
-  });
-  return merged;
+const Buffer& GetZeroBuffer() {
+  static thread_local const Buffer zero_buffer = Buffer::AllocateZeroed(kZeroBufferSize);
+  return zero_buffer;
 }
 
 // Writes one run of sectors at a time, and stops at the first error.
-void WriteCachedSectors(Disk& disk, CachedBlock block, StatusCallback callback) {
+void WriteCachedSectors(Disk& disk, CachedRun block, StatusCallback callback) {
   ByteRange last_run;
   ForEachBitRun(block.sector_mask, kSectorSize, [&](ByteRange run) { last_run = run; });
   block.sector_mask &= ~GetRangeMask(last_run, kSectorSize);
@@ -43,112 +36,100 @@ void WriteCachedSectors(Disk& disk, CachedBlock block, StatusCallback callback) 
              });
 }
 
-uint64_t GetBlockBit(uint64_t offset) { return GetRangeMask({offset, kBlockSize}, kBlockSize); }
+uint64_t GetGroupOffset(uint64_t offset) { return AlignDown(offset, kBlockGroupSize); }
+uint64_t GetBlockMask(ByteRange range) { return GetRangeMask(range, kBlockSize); }
+
+void EraseBlocks(CachedRuns& runs, uint64_t group_offset, uint64_t mask) {
+  ForEachBitRun(mask, kBlockSize, [&](ByteRange run) {
+    runs.EraseRange({group_offset + run.offset, run.length});
+  });
+}
 
 }  // namespace
 
 WriteBackCache::WriteBackCache(RetryingDisk& disk, uint64_t capacity_bytes)
     : disk_(disk), capacity_block_count_(capacity_bytes / kBlockSize) {}
 
+template <typename Update>
+void WriteBackCache::UpdateGroup(uint64_t offset, Update update) {
+  const auto position = groups_.try_emplace(GetGroupOffset(offset)).first;
+  Group& group = position->second;
+  AddToCounts(group, -1);
+  update(group);
+  group.undrained_dirty_mask &= group.dirty_mask;
+  group.undrained_busy_mask &= group.busy_mask;
+  group.flushing_mask &= group.GetWrittenMask();
+  AddToCounts(group, 1);
+  if (group.queue_entry_count > 0) return;
+  if (group.GetReadyMask() != 0) {
+    ++group.queue_entry_count;
+    queue_.push_back({position->first});
+  } else if ((group.runs.cached_mask() | group.locked_mask) == 0) {
+    groups_.erase(position);
+  }
+}
+
+void WriteBackCache::AddToCounts(const Group& group, int sign) {
+  unwritten_block_count_ += sign * std::popcount(group.GetUnwrittenMask());
+  written_block_count_ += sign * std::popcount(group.GetWrittenMask());
+  undrained_block_count_ += sign * std::popcount(group.GetUndrainedMask());
+}
+
+void WriteBackCache::PrioritizeUndrained(Group& group, uint64_t offset, uint64_t mask) {
+  if ((group.undrained_dirty_mask & mask) == 0) return;
+  ++group.queue_entry_count;
+  queue_.push_front({GetGroupOffset(offset), mask});
+}
+
 void WriteBackCache::InsertData(ByteRange range, const Buffer& blocks) {
-  uint64_t buffer_offset = 0;
-  ForEachPart(range, kBlockSize, [&](ByteRange part) {
-    InsertBlock(part, blocks.Slice(buffer_offset, kBlockSize));
-    buffer_offset += kBlockSize;
+  UpdateGroup(range.offset, [&](Group& group) {
+    group.runs.StoreSectors(range, blocks);
+    group.dirty_mask |= GetBlockMask(range);
   });
 }
 
 void WriteBackCache::InsertZeroes(ByteRange range) {
-  ForEachPart(range, kBlockSize, [&](ByteRange part) { InsertBlock(part, GetZeroBlock()); });
-}
-
-void WriteBackCache::InsertBlock(ByteRange range, Buffer data) {
-  const uint64_t offset = AlignDown(range.offset, kBlockSize);
-  const uint8_t sector_mask = GetRangeMask({range.offset - offset, range.length}, kSectorSize);
-  const auto [position, is_new] = blocks_.try_emplace(offset);
-  Block& block = position->second;
-  if (is_new) {
-    groups_[offset / kGroupSize].cached_mask |= GetBlockBit(offset);
-    block.oldest_drain_count = drain_count_;
-  } else if (block.IsWritten()) {
-    --written_block_count_;
-    block.oldest_drain_count = drain_count_;
-  }
-  const bool replaces_block = is_new || sector_mask == CachedBlock::kAllSectors;
-  block.data = replaces_block ? std::move(data) : MergeSectors(block.data, data, sector_mask);
-  block.sector_mask |= sector_mask;
-  if (std::exchange(block.is_dirty, true)) return;
-  block.dirty_drain_count = drain_count_;
-  if (!block.is_busy) dirty_offsets_.push_back(offset);
+  ForEachPart(range, kZeroBufferSize, [&](ByteRange part) { InsertData(part, GetZeroBuffer()); });
 }
 
 void WriteBackCache::DiscardRange(ByteRange range) {
-  ForEachCachedOffset(range, [&](uint64_t offset) {
-    const auto block = blocks_.find(offset);
-    if (!block->second.is_busy) return EraseBlock(block);
-    block->second.is_dirty = false;
+  ForEachPart(range, kBlockGroupSize, [&](ByteRange part) {
+    if (!groups_.contains(GetGroupOffset(part.offset))) return;
+    UpdateGroup(part.offset, [&](Group& group) {
+      group.dirty_mask &= ~GetBlockMask(part);
+      EraseBlocks(group.runs, GetGroupOffset(part.offset), GetBlockMask(part) & ~group.busy_mask);
+    });
   });
 }
 
-void WriteBackCache::EraseBlock(BlockMap::iterator block) {
-  if (block->second.IsWritten()) {
-    --written_block_count_;
-  } else if (block->second.oldest_drain_count != drain_count_) {
-    --undrained_block_count_;
-  }
-  const auto group = groups_.find(block->first / kGroupSize);
-  group->second.cached_mask &= ~GetBlockBit(block->first);
-  EraseGroupIfEmpty(group);
-  blocks_.erase(block);
-}
-
-void WriteBackCache::EraseGroupIfEmpty(GroupMap::iterator group) {
-  if ((group->second.cached_mask | group->second.locked_mask) == 0) groups_.erase(group);
-}
-
-void WriteBackCache::ForEachCachedOffset(ByteRange range, absl::FunctionRef<void(uint64_t)> visit) const {
-  ForEachPart(range, kGroupSize, [&](ByteRange part) {
-    const auto group = groups_.find(part.offset / kGroupSize);
+void WriteBackCache::FindRuns(ByteRange range, std::vector<CachedRun>& runs) const {
+  ForEachPart(range, kBlockGroupSize, [&](ByteRange part) {
+    const auto group = groups_.find(GetGroupOffset(part.offset));
     if (group == groups_.end()) return;
-    for (uint64_t mask = group->second.cached_mask & GetRangeMask(part, kBlockSize); mask != 0;
-         mask &= mask - 1) {
-      visit(AlignDown(part.offset, kGroupSize) + std::countr_zero(mask) * kBlockSize);
-    }
+    group->second.runs.ForEachRun(part, [&](CachedRun run) { runs.push_back(std::move(run)); });
   });
-}
-
-std::vector<CachedBlock> WriteBackCache::FindBlocks(ByteRange range) const {
-  std::vector<CachedBlock> found_blocks;
-  ForEachCachedOffset(range, [&](uint64_t offset) {
-    const Block& block = blocks_.at(offset);
-    found_blocks.push_back({offset, block.data, block.sector_mask});
-  });
-  return found_blocks;
 }
 
 bool WriteBackCache::IsRangeIdle(ByteRange range) const {
   uint64_t used_mask = 0;
-  ForEachPart(range, kGroupSize, [&](ByteRange part) {
-    const auto group = groups_.find(part.offset / kGroupSize);
+  ForEachPart(range, kBlockGroupSize, [&](ByteRange part) {
+    const auto group = groups_.find(GetGroupOffset(part.offset));
     if (group == groups_.end()) return;
-    used_mask |= (group->second.cached_mask | group->second.locked_mask) & GetRangeMask(part, kBlockSize);
+    used_mask |= (group->second.runs.cached_mask() | group->second.locked_mask) & GetBlockMask(part);
   });
   return used_mask == 0;
 }
 
 void WriteBackCache::LockRange(ByteRange range) {
-  ForEachPart(range, kGroupSize, [&](ByteRange part) {
-    groups_[part.offset / kGroupSize].locked_mask |= GetRangeMask(part, kBlockSize);
-  });
+  UpdateGroup(range.offset, [&](Group& group) { group.locked_mask |= GetBlockMask(range); });
 }
 
 void WriteBackCache::UnlockRange(ByteRange range) {
-  ForEachPart(range, kGroupSize, [&](ByteRange part) {
-    const auto group = groups_.find(part.offset / kGroupSize);
-    group->second.locked_mask &= ~GetRangeMask(part, kBlockSize);
-    EraseGroupIfEmpty(group);
+  UpdateGroup(range.offset, [&](Group& group) {
+    if ((group.dirty_mask & GetBlockMask(range)) != 0) CountRareBranch("store.write_back_locked");
+    group.locked_mask &= ~GetBlockMask(range);
+    PrioritizeUndrained(group, range.offset, GetBlockMask(range));
   });
-  ForEachCachedOffset(range, [&](uint64_t offset) { dirty_offsets_.push_front(offset); });
   StartWriteBack();
 }
 
@@ -157,83 +138,47 @@ size_t WriteBackCache::GetMaxConcurrency() const {
 }
 
 size_t WriteBackCache::GetConcurrency() const {
-  const double fill_ratio = std::max(static_cast<double>(CountUnwrittenBlocks()) / capacity_block_count_,
+  const double fill_ratio = std::max(static_cast<double>(unwritten_block_count_) / capacity_block_count_,
                                      client_.get_journal_fill_ratio());
   const double urgency = std::min(1.0, fill_ratio / kUrgentFillRatio);
   return std::max<size_t>(min_concurrency_, kBaseConcurrency + urgency * urgency * GetMaxConcurrency());
 }
 
 void WriteBackCache::StartWriteBack() {
-  const size_t backlog = std::max(CountUnwrittenBlocks(), dirty_offsets_.size());
+  const size_t backlog = std::max(unwritten_block_count_, queue_.size());
   if (undrained_block_count_ > 0 || backlog >= capacity_block_count_ / kStartDivisor) is_writing_back_ = true;
-  while (is_writing_back_ && !dirty_offsets_.empty() && in_flight_count_ < GetConcurrency()) {
-    const uint64_t offset = dirty_offsets_.front();
-    dirty_offsets_.pop_front();
-    WriteBackBlock(offset);
-  }
-  if (dirty_offsets_.empty()) is_writing_back_ = false;
-  if (on_drained_ && undrained_block_count_ == 0) {
-    min_concurrency_ = 0;
-    std::exchange(on_drained_, nullptr)();
-  }
+  while (is_writing_back_ && !queue_.empty() && in_flight_count_ < GetConcurrency()) StartNextOperation();
+  if (queue_.empty()) is_writing_back_ = false;
+  StartFlushIfDue();
 }
 
-void WriteBackCache::Drain(size_t min_concurrency, Task on_drained) {
-  SW_CHECK(!on_drained_);
-  ++drain_count_;
-  undrained_block_count_ = CountUnwrittenBlocks();
-  min_concurrency_ = min_concurrency;
-  on_drained_ = std::move(on_drained);
-  StartWriteBack();
-}
-
-void WriteBackCache::FlushDisk(FlushCallback callback) {
-  ++flush_count_;
-  disk_.Flush([this, callback = std::move(callback)](FlushResult result) mutable {
-    if (result == FlushResult::kCacheLost) return RewriteBlocks(std::bind_front(std::move(callback), result));
-    EraseFlushedBlocks();
-    callback(result);
+// Starts on the first ready blocks of the front entry, and removes the entry once it has no others.
+void WriteBackCache::StartNextOperation() {
+  QueueEntry& entry = queue_.front();
+  UpdateGroup(entry.group_offset, [&](Group& group) {
+    if (const uint64_t ready_mask = group.GetReadyMask() & entry.remaining_mask; ready_mask != 0) {
+      const int first_block = std::countr_zero(ready_mask);
+      const int whole_block_count = std::countr_one((ready_mask & ~group.runs.partial_mask()) >> first_block);
+      const ByteRange range{entry.group_offset + first_block * kBlockSize,
+                            std::max(whole_block_count, 1) * kBlockSize};
+      ++in_flight_count_;
+      group.busy_mask |= GetBlockMask(range);
+      group.undrained_busy_mask |= group.undrained_dirty_mask & GetBlockMask(range);
+      entry.remaining_mask = ready_mask & ~GetBlockMask(range);
+      whole_block_count > 0 ? WriteBlocks(group, range) : ReadMissingSectors(range.offset);
+      if (entry.remaining_mask != 0) return;
+    }
+    --group.queue_entry_count;
+    queue_.pop_front();
   });
 }
 
-void WriteBackCache::EraseFlushedBlocks() {
-  for (auto next = blocks_.begin(); next != blocks_.end();) {
-    const auto block = next++;
-    if (block->second.IsWritten() && block->second.written_flush_count < flush_count_) EraseBlock(block);
-  }
-}
-
-// Skips locked blocks, which were inserted after the lock and so have never been written.
-void WriteBackCache::RewriteBlocks(Task on_written) {
-  SW_CHECK(!on_drained_);
-  CountRareBranch("store.rewrite_after_failed_flush");
-  ++flush_count_;
-  dirty_offsets_.clear();
-  for (auto& [offset, block] : blocks_) {
-    if ((groups_.at(offset / kGroupSize).locked_mask & GetBlockBit(offset)) != 0) continue;
-    block.is_dirty = true;
-    block.oldest_drain_count = block.dirty_drain_count = drain_count_ - 1;
-    dirty_offsets_.push_back(offset);
-  }
-  std::ranges::sort(dirty_offsets_);
-  written_block_count_ = 0;
-  undrained_block_count_ = dirty_offsets_.size();
-  on_drained_ = std::move(on_written);
-  StartWriteBack();
-}
-
-// A busy or locked block is queued again when that state ends.
-void WriteBackCache::WriteBackBlock(uint64_t offset) {
-  const auto block = blocks_.find(offset);
-  if (block == blocks_.end() || block->second.is_busy || !block->second.is_dirty) return;
-  const Group& group = groups_.at(offset / kGroupSize);
-  if ((group.locked_mask & GetBlockBit(offset)) != 0) return CountRareBranch("store.write_back_locked");
-  ++in_flight_count_;
-  if (block->second.sector_mask == CachedBlock::kAllSectors) {
-    return WriteRun(offset, group.cached_mask & ~group.locked_mask);
-  }
-  block->second.is_busy = true;
-  ReadMissingSectors(offset);
+void WriteBackCache::WriteBlocks(Group& group, ByteRange range) {
+  group.dirty_mask &= ~GetBlockMask(range);
+  BufferList data;
+  group.runs.ForEachRun(range, [&](CachedRun run) { data.push_back(std::move(run.data)); });
+  disk_.Write(range.offset, std::move(data), Durability::kVolatile, TrafficClass::kMetadata,
+              RunOnSuccess([this, range] { FinishOperation(range); }));
 }
 
 void WriteBackCache::ReadMissingSectors(uint64_t offset) {
@@ -248,70 +193,104 @@ void WriteBackCache::ReadMissingSectors(uint64_t offset) {
 
 void WriteBackCache::HandleMissingSectors(Disk& disk, uint64_t offset, const absl::StatusOr<Buffer>& data,
                                           StatusCallback done) {
-  Block& block = blocks_.at(offset);
+  const uint64_t block_mask = GetBlockMask({offset, kBlockSize});
+  const Group& current = groups_.at(GetGroupOffset(offset));
   // A later write or discard of the whole block ends the retries, so it repairs an unreadable sector.
-  if (!block.is_dirty || block.sector_mask == CachedBlock::kAllSectors) return done(absl::OkStatus());
+  if ((current.dirty_mask & current.runs.partial_mask() & block_mask) == 0) return done(absl::OkStatus());
   if (data.ok()) {
-    block.data = MergeSectors(*data, block.data, std::exchange(block.sector_mask, CachedBlock::kAllSectors));
+    UpdateGroup(offset, [&](Group& group) { group.runs.CompleteBlock(offset, *data); });
     return done(absl::OkStatus());
   }
   if (disk.GetSectorSize() != kSectorSize) return done(data.status());
   // No checkpoint or mount can finish while the block is dirty, so the cached sectors are written alone.
-  const CachedBlock written{offset, block.data, block.sector_mask};
-  WriteCachedSectors(
-      disk, written,
-      [this, written, flush_count = flush_count_, done = std::move(done)](absl::Status status) mutable {
-        Block& current = blocks_.at(written.offset);
-        const bool is_unchanged =
-            current.data.data() == written.data.data() && current.sector_mask == written.sector_mask;
-        if (status.ok() && is_unchanged && flush_count == flush_count_) current.is_dirty = false;
-        done(std::move(status));
-      });
-}
-
-// Writes the block at `offset` together with its neighbours in `candidate_mask` that are ready too.
-void WriteBackCache::WriteRun(uint64_t offset, uint64_t candidate_mask) {
-  const uint64_t group_index = offset / kGroupSize;
-  auto find_ready_block = [&](uint64_t block_offset) -> Block* {
-    if (block_offset / kGroupSize != group_index || (candidate_mask & GetBlockBit(block_offset)) == 0) {
-      return nullptr;
-    }
-    Block& block = blocks_.at(block_offset);
-    return block.is_dirty && !block.is_busy && block.sector_mask == CachedBlock::kAllSectors ? &block
-                                                                                             : nullptr;
+  const CachedRun written = current.runs.GetBlock(offset);
+  auto finish = [this, written, block_mask, rewrite_count = rewrite_count_,
+                 done = std::move(done)](absl::Status status) mutable {
+    UpdateGroup(written.offset, [&](Group& group) {
+      const CachedRun block = group.runs.GetBlock(written.offset);
+      const bool is_unchanged =
+          block.data.data() == written.data.data() && block.sector_mask == written.sector_mask;
+      if (status.ok() && is_unchanged && rewrite_count == rewrite_count_) group.dirty_mask &= ~block_mask;
+    });
+    done(std::move(status));
   };
-  ByteRange range{offset, 0};
-  while (find_ready_block(range.offset - kBlockSize) != nullptr) range.offset -= kBlockSize;
-  BufferList data;
-  while (Block* block = find_ready_block(range.end())) {
-    block->is_busy = true;
-    block->is_dirty = false;
-    data.push_back(block->data);
-    range.length += kBlockSize;
-  }
-  disk_.Write(range.offset, std::move(data), Durability::kVolatile, TrafficClass::kMetadata,
-              RunOnSuccess([this, range] { FinishOperation(range); }));
+  WriteCachedSectors(disk, written, std::move(finish));
 }
 
 void WriteBackCache::FinishOperation(ByteRange range) {
   --in_flight_count_;
   const bool was_full = IsFull();
-  for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockSize) {
-    Block& block = blocks_.at(offset);
-    block.is_busy = false;
-    if (!block.is_dirty) {
-      if (block.oldest_drain_count != drain_count_) --undrained_block_count_;
-      block.written_flush_count = flush_count_;
-      ++written_block_count_;
-      continue;
-    }
-    const bool delays_drain = block.dirty_drain_count != drain_count_;
-    if (block.oldest_drain_count != drain_count_ && !delays_drain) --undrained_block_count_;
-    block.oldest_drain_count = block.dirty_drain_count;
-    dirty_offsets_.insert(delays_drain ? dirty_offsets_.begin() : dirty_offsets_.end(), offset);
-  }
+  UpdateGroup(range.offset, [&](Group& group) {
+    const bool is_listed = group.GetWrittenMask() != group.flushing_mask;
+    if (!is_listed) written_group_offsets_.push_back(GetGroupOffset(range.offset));
+    group.busy_mask &= ~GetBlockMask(range);
+    PrioritizeUndrained(group, range.offset, GetBlockMask(range));
+  });
   if (was_full && !IsFull()) client_.on_space_available();
   StartWriteBack();
+}
+
+void WriteBackCache::StartDrain(size_t min_concurrency) {
+  for (auto& [group_offset, group] : groups_) {
+    group.undrained_dirty_mask = group.dirty_mask;
+    group.undrained_busy_mask = group.busy_mask;
+  }
+  undrained_block_count_ = unwritten_block_count_;
+  min_concurrency_ = min_concurrency;
+}
+
+void WriteBackCache::FlushDisk(FlushCallback callback) {
+  SW_CHECK(!on_flushed_);
+  on_flushed_ = std::move(callback);
+  StartWriteBack();
+}
+
+void WriteBackCache::StartFlushIfDue() {
+  if (is_flushing_) return;
+  FlushCallback callback;
+  if (on_flushed_ && undrained_block_count_ == 0) {
+    callback = std::exchange(on_flushed_, nullptr);
+    min_concurrency_ = 0;
+  } else if (written_block_count_ < capacity_block_count_ / kFlushDivisor ||
+             unreported_result_ ==
+                 FlushResult::kCacheLost) {  // More failures could prolong a drain for ever.
+    return;
+  }
+  is_flushing_ = true;
+  for (const uint64_t group_offset : written_group_offsets_) {
+    const auto group = groups_.find(group_offset);
+    if (group != groups_.end()) group->second.flushing_mask = group->second.GetWrittenMask();
+  }
+  disk_.Flush([this, group_offsets = std::exchange(written_group_offsets_, {}),
+               callback = std::move(callback)](FlushResult result) mutable {
+    is_flushing_ = false;
+    result == FlushResult::kDurable ? EraseFlushedBlocks(group_offsets) : RewriteBlocks();
+    if (callback) callback(std::exchange(unreported_result_, FlushResult::kDurable));
+    StartWriteBack();
+  });
+}
+
+void WriteBackCache::EraseFlushedBlocks(const std::vector<uint64_t>& group_offsets) {
+  for (const uint64_t offset : group_offsets) {
+    UpdateGroup(offset, [&](Group& group) { EraseBlocks(group.runs, offset, group.flushing_mask); });
+  }
+}
+
+// Skips locked blocks, which were inserted after the lock and so have never been written.
+void WriteBackCache::RewriteBlocks() {
+  CountRareBranch("store.rewrite_after_failed_flush");
+  unreported_result_ = FlushResult::kCacheLost;
+  ++rewrite_count_;
+  std::vector<uint64_t> group_offsets;
+  for (const auto& [group_offset, group] : groups_) group_offsets.push_back(group_offset);
+  std::ranges::sort(group_offsets);
+  for (const uint64_t group_offset : group_offsets) {
+    UpdateGroup(group_offset, [](Group& group) {
+      const uint64_t mask = group.runs.cached_mask() & ~group.locked_mask;
+      group.dirty_mask |= mask;
+      group.undrained_dirty_mask |= mask;
+    });
+  }
 }
 
 }  // namespace sidewinder

@@ -4,22 +4,15 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/functional/function_ref.h"
+#include "store/cached_runs.h"
 #include "store/retrying_disk.h"
 
 namespace sidewinder {
 
-struct CachedBlock {
-  static constexpr uint8_t kAllSectors = 0xff;
-
-  uint64_t offset = 0;
-  Buffer data;
-  uint8_t sector_mask = 0;  // The sectors of `data` that supersede the disk's.
-};
-
 // Holds data that is durable in the journal until it has been written in place, oldest first, and flushed.
 // A block has at most one disk operation in flight, so the disk cannot reorder its versions. The capacity
-// bounds the unwritten blocks. The journal bounds the written ones, because it is freed only after a flush.
+// bounds the unwritten blocks. The cache flushes the disk by itself to drop the written ones, since a
+// checkpoint takes seconds on a slow disk.
 //
 // Ranges are disk ranges. Write-back concurrency grows with the backlog: it leaves a fast or busy disk to
 // guest requests, and still keeps up with them on a disk with high latency.
@@ -35,18 +28,20 @@ class WriteBackCache {
   WriteBackCache(RetryingDisk& disk, uint64_t capacity_bytes);
 
   void SetClient(Client client) { client_ = std::move(client); }
-  bool IsFull() const { return CountUnwrittenBlocks() >= capacity_block_count_; }
+  bool IsFull() const { return unwritten_block_count_ >= capacity_block_count_; }
 
-  // `blocks` holds the blocks that `range` touches. Neither call starts any I/O.
+  // Neither call starts any I/O. For data, `range` lies in one block group, and `blocks` starts with the
+  // blocks that it touches.
   void InsertData(ByteRange range, const Buffer& blocks);
   void InsertZeroes(ByteRange range);
   // Drops the data of a block-aligned range that need not reach the disk any more.
   void DiscardRange(ByteRange range);
 
-  // In order of offset.
-  std::vector<CachedBlock> FindBlocks(ByteRange range) const;
+  // Appends the cached parts of a block-aligned range to `runs`, in order of offset.
+  void FindRuns(ByteRange range, std::vector<CachedRun>& runs) const;
 
-  // A locked range is not written back. Locking requires IsRangeIdle: no block is cached or locked.
+  // A locked range is not written back. It must lie in one block group, and be idle: no block is cached or
+  // locked.
   bool IsRangeIdle(ByteRange range) const;
   void LockRange(ByteRange range);
   void UnlockRange(ByteRange range);
@@ -54,67 +49,77 @@ class WriteBackCache {
   // Keeping up never takes more than a read and a write per outstanding write. So the client's limit on its
   // requests also limits the queue at the device.
   size_t GetMaxConcurrency() const;
-  // Starts the writes that the backlog calls for.
+  // Starts the writes and the flush that the backlog calls for.
   void StartWriteBack();
-  // Runs `on_drained`, possibly inside this call, once everything inserted so far has been written or
-  // discarded. The writes are volatile. One drain at a time.
-  void Drain(size_t min_concurrency, Task on_drained);
-  // Flushes the disk, and drops the blocks that are durable as a result. If the disk may have lost its cache,
-  // writes the blocks again instead, and the caller must flush again. Not during a drain or another flush.
+  // Makes the next FlushDisk wait until everything inserted so far has been written or discarded.
+  void StartDrain(size_t min_concurrency);
+  // Flushes the disk after the drain. Reports kCacheLost if any flush has failed since the last report. The
+  // cache then drains again, and the caller must repeat its own volatile writes and this call. One at a time.
   void FlushDisk(FlushCallback callback);
 
  private:
-  struct Block {
-    bool IsWritten() const { return !is_dirty && !is_busy; }
-
-    uint64_t written_flush_count = 0;  // `flush_count_` when IsWritten() became true.
-    Buffer data;
-    uint8_t sector_mask = 0;
-    bool is_dirty = false;  // `data` is newer than what was last sent to the disk.
-    bool is_busy = false;   // A disk operation is in flight.
-    // `drain_count_` at the oldest insertion that has not reached the disk, and when `is_dirty` was set.
-    uint32_t oldest_drain_count = 0;
-    uint32_t dirty_drain_count = 0;
-  };
-  // Bit masks over 64 consecutive blocks, so that a range operation need not look up each block.
+  // Each mask has one bit per block.
   struct Group {
-    uint64_t cached_mask = 0;
-    uint64_t locked_mask = 0;
-  };
-  using BlockMap = absl::flat_hash_map<uint64_t, Block>;
-  using GroupMap = absl::flat_hash_map<uint64_t, Group>;
+    uint64_t GetUnwrittenMask() const { return dirty_mask | busy_mask; }
+    uint64_t GetWrittenMask() const { return runs.cached_mask() & ~GetUnwrittenMask(); }
+    uint64_t GetReadyMask() const { return dirty_mask & ~busy_mask & ~locked_mask; }
+    uint64_t GetUndrainedMask() const { return undrained_dirty_mask | undrained_busy_mask; }
 
-  size_t CountUnwrittenBlocks() const { return blocks_.size() - written_block_count_; }
-  void EraseFlushedBlocks();
-  void RewriteBlocks(Task on_written);
-  void InsertBlock(ByteRange range, Buffer data);
-  void EraseBlock(BlockMap::iterator block);
-  void EraseGroupIfEmpty(GroupMap::iterator group);
-  void ForEachCachedOffset(ByteRange range, absl::FunctionRef<void(uint64_t)> visit) const;
+    uint64_t dirty_mask = 0;  // The data is newer than what was last sent to the disk.
+    uint64_t busy_mask = 0;   // A disk operation is in flight.
+    uint64_t locked_mask = 0;
+    // The parts of `dirty_mask` and `busy_mask` that the drain waits for.
+    uint64_t undrained_dirty_mask = 0;
+    uint64_t undrained_busy_mask = 0;
+    uint64_t flushing_mask = 0;  // Written before the flush in flight started.
+    uint32_t queue_entry_count = 0;
+    CachedRuns runs;
+  };
+  // One pass over a group in ascending order, so that a hot group cannot stay at the front of the queue.
+  struct QueueEntry {
+    uint64_t group_offset = 0;
+    uint64_t remaining_mask = ~uint64_t{0};
+  };
+
+  // Calls `update` with the group that holds `offset`, and then brings the counts and the queue up to date.
+  // `update` must not call it again.
+  template <typename Update>
+  void UpdateGroup(uint64_t offset, Update update);
+  void AddToCounts(const Group& group, int sign);
+  // Queues the group first if the drain waits for a block of `mask`.
+  void PrioritizeUndrained(Group& group, uint64_t offset, uint64_t mask);
+
   size_t GetConcurrency() const;
-  void WriteBackBlock(uint64_t offset);
+  void StartNextOperation();
+  void WriteBlocks(Group& group, ByteRange range);
   void ReadMissingSectors(uint64_t offset);
   void HandleMissingSectors(Disk& disk, uint64_t offset, const absl::StatusOr<Buffer>& data,
                             StatusCallback done);
-  void WriteRun(uint64_t offset, uint64_t candidate_mask);
   void FinishOperation(ByteRange range);
+
+  void StartFlushIfDue();
+  void EraseFlushedBlocks(const std::vector<uint64_t>& group_offsets);
+  void RewriteBlocks();
 
   RetryingDisk& disk_;
   const size_t capacity_block_count_;
   Client client_;
 
-  BlockMap blocks_;                     // By offset.
-  GroupMap groups_;                     // By offset / kGroupSize.
-  std::deque<uint64_t> dirty_offsets_;  // May also name blocks that have since been written or discarded.
-  size_t in_flight_count_ = 0;
-  bool is_writing_back_ = false;
+  absl::flat_hash_map<uint64_t, Group> groups_;  // By offset.
+  size_t unwritten_block_count_ = 0;
   size_t written_block_count_ = 0;
-  uint64_t flush_count_ = 0;  // Raised when a flush or a rewrite starts.
-
-  uint32_t drain_count_ = 0;
   size_t undrained_block_count_ = 0;
+
+  std::deque<QueueEntry> queue_;  // Has an entry for each group with a ready block.
+  size_t in_flight_count_ = 0;
   size_t min_concurrency_ = 0;
-  Task on_drained_;
+  bool is_writing_back_ = false;
+
+  std::vector<uint64_t> written_group_offsets_;  // Of the blocks written since the last flush started.
+  bool is_flushing_ = false;  // Flushes never overlap, since a success must not precede news of a failure.
+  FlushCallback on_flushed_;  // Of a FlushDisk whose flush has not started.
+  FlushResult unreported_result_ = FlushResult::kDurable;
+  uint64_t rewrite_count_ = 0;
 };
 
 }  // namespace sidewinder

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "store/ranges.h"
 #include "tests/unit/store/store_harness.h"
 
 namespace sidewinder {
@@ -83,6 +84,46 @@ TEST_F(StoreTest, FailedFlushThatDropsTheDiskCacheLosesNoData) {
     ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
     EXPECT_EQ(count_intact_blocks(value), kWriteCount);
   }
+}
+
+TEST_F(StoreTest, WrittenBlocksLeaveMemoryWithoutACheckpoint) {
+  // No checkpoint can pass this record.
+  disk->options().get_extra_latency = [](const auto&) { return 1h; };
+  store->Write(kReplica, kTiB, CreateFilledBuffer(kBlockSize, 2), {}, [](absl::Status) { ADD_FAILURE(); });
+  scheduler.RunFor(1ms);
+  disk->options().get_extra_latency = nullptr;
+  constexpr uint64_t kRequestSize = 16 * kKiB;
+  WriteSequentially(64 * kMiB, kRequestSize);
+  uint64_t cached_size = 0;
+  ForEachPart({0, 64 * kMiB}, kRequestSize, [&](ByteRange range) {
+    operations_.clear();
+    ASSERT_TRUE(IsFilledWith(kReplica, range, 1));
+    if (std::ranges::count(operations_, Kind::kRead, &SimulatedDiskOperation::kind) == 0)
+      cached_size += range.length;
+  });
+  EXPECT_LE(cached_size, 10 * kMiB);
+}
+
+TEST_F(StoreTest, TablePagesAreWrittenAgainAfterAFailedFlushOfTheCache) {
+  WriteSequentially(12 * kMiB, 256 * kKiB);
+  const uint64_t table_offset = ChooseLayout(kTiB).GetTablePageOffset(0);
+  int table_write_count = 0;
+  disk->options().should_apply_early = [](const auto&) { return true; };
+  disk->options().get_extra_latency = [&](const auto& operation) {
+    return operation.range.offset == table_offset && ++table_write_count == 1 ? 10s : 0s;
+  };
+  ASSERT_TRUE(scheduler.RunUntil([&] { return table_write_count == 1; }));
+  int flush_count = 0;
+  disk->options().should_fail = [&](const auto& operation) {
+    return operation.kind == Kind::kFlush && ++flush_count == 1;
+  };
+  WriteSequentially(12 * kMiB, 16 * kKiB);  // Overwrites change no table page.
+  ASSERT_GT(flush_count, 0);
+  ASSERT_EQ(table_write_count, 1);
+  scheduler.RunFor(30s);
+  EXPECT_EQ(table_write_count, 2);
+  ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+  ForEachPart({0, 12 * kMiB}, kMiB, [&](ByteRange range) { EXPECT_TRUE(IsFilledWith(kReplica, range, 1)); });
 }
 
 TEST_F(StoreTest, RejectsInvalidReplicaOperations) {
