@@ -109,3 +109,6 @@ The shorter timeout by itself fixes the ejections without a restart.
   111 of 972 cases failed. A minimum of 400 ms does not fit either, since two 300 ms rounds and 1 s leave no margin.
 - It also started writes while a replica was unverifiable. If the attach then died, the write had raised that replica's sequence above its intact peer's, and
   the next attach served the old disk. 20,000 seeds missed this. Reading the code found it, and `WriteOfAnInterruptedAttachDoesNotHideARollback` reproduces it.
+- The write sequence was taken from the replicas that were open at the decision. Writes of interrupted restarts can leave another one far ahead, and a
+  later rollback of it then looked like the newer copy. Every open now raises the sequence. A replica that is ahead of writes already started enters the
+  record only once it has answered them, so that its mark covers them (`CompoundFaultTest`). The model has no sequences or rollbacks, and cannot show this.

@@ -294,6 +294,9 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   }
 
   void HandleStreamOpened(Replica& replica) override {
+    // FindUnverifiableReplicas relies on each write having a higher sequence than any replica held before.
+    context_.last_write_sequence =
+        std::max(context_.last_write_sequence, replica.open_reply.last_write_sequence());
     // The server cannot tell which writes of older streams are still unacknowledged.
     context_.min_clear_sequence = context_.last_write_sequence;
     if (replica.IsRequired() && replica.IsUsable()) write_path_.ResendWrites(replica);

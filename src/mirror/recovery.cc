@@ -315,6 +315,7 @@ void Recovery::InitializeDataPath() {
     context_.last_write_sequence =
         std::max(context_.last_write_sequence, replica->open_reply.last_write_sequence() + kSequenceGap);
   }
+  initial_write_sequence_ = context_.last_write_sequence;
   for (const Replica* source : context_.replicas.Select(kept_mask_)) {
     const pb::ResyncProgressReport& report = source->open_reply.resync_report();
     Replica* target = context_.replicas.Find(report.progress().target_replica_id());
@@ -353,6 +354,13 @@ ReplicaMask Recovery::FindUnverifiableReplicas(ReplicaMask candidate_mask) const
   });
 }
 
+// A replica that opens late can hold a higher sequence than the writes that have started. If it lost them,
+// only its mark in the record would show that.
+bool Recovery::NeedsLaterMark(const Replica& replica) const {
+  return !replica.is_difference_known && replica.open_reply.last_write_sequence() > initial_write_sequence_ &&
+         replica.link.IsWriteAwaited();
+}
+
 void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
   const ReplicaSet& replicas = context_.replicas;
   const MonotonicTime proposal_time = membership_.GetProposalTime();
@@ -376,8 +384,8 @@ void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
     context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
   }
   if ((kept_mask_ & ~replicas.GetMask(&Replica::is_lost)) == 0) unverifiable_mask_ = 0;
-  const auto can_keep = [](const Replica& replica) {
-    return replica.IsInSync() && replica.IsUsable() && !replica.link.IsStalled();
+  const auto can_keep = [this](const Replica& replica) {
+    return replica.IsInSync() && replica.IsUsable() && !replica.link.IsStalled() && !NeedsLaterMark(replica);
   };
   const ReplicaMask candidate_mask = kept_mask_ | (can_add_members ? replicas.GetMask(can_keep) : 0);
   const ReplicaMask revised_mask = candidate_mask & ~unverifiable_mask_ & ~unresponsive_mask_;

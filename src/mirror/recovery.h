@@ -65,6 +65,8 @@ class Recovery {
   void ReviseInSyncSet(std::optional<MonotonicTime> arrival_time);
   // Returns true once the record may be committed.
   bool PrepareInSyncSet(std::optional<MonotonicTime> arrival_time);
+  // True if `replica` must answer its outstanding writes before a record may name it.
+  bool NeedsLaterMark(const Replica& replica) const;
   // Prepares the write sequence and the resync of every replica, so that guest requests can start.
   void InitializeDataPath();
   // Makes the kept replicas readable.
@@ -87,6 +89,7 @@ class Recovery {
   ReplicaMask unresponsive_mask_ = 0;                   // Dropped for not storing the record.
   std::optional<MonotonicTime> first_fence_time_;       // Since when rule (b) holds.
   BlockSet intent_blocks_;                              // Of every replica that has been kept.
+  uint64_t initial_write_sequence_ = 0;                 // Precedes this mirror's first write.
   EjectionEvidence evidence_;
   bool is_committed_ = false;
   std::string wait_reason_ = "waiting for a controller to grant the volume";

@@ -39,6 +39,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   bool IsConnecting() const;
   // True if a write, record or open has waited for stall_timeout without progress on the disk.
   bool IsStalled() const;
+  // True if a write, record or open is unanswered.
+  bool IsWriteAwaited() const { return GetWriteWaitStart() != MonotonicTime::max(); }
   // Returns zero if no request of the class is outstanding.
   Duration GetOldestRequestAge(CreditClass credit_class) const;
   uint64_t stream_number() const { return stream_.stream_number(); }
