@@ -309,6 +309,8 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     }
   }
 
+  void HandleDivergence(ByteRange range) override { read_path_.InvalidateReads(range); }
+
   void HandleLaterOwner(uint64_t generation) override {
     if (generation == context_.fence.generation() && recovery_ && recovery_->CanAttachInstead()) {
       is_state_file_outdated_ = true;

@@ -62,7 +62,10 @@ void MirrorContext::RecordMissedWrite(Replica& replica, ByteRange range) {
 void MirrorContext::RecordDivergence(ByteRange range) {
   ++divergence_count;
   for (Replica* replica : replicas.Select(~replicas.GetRequiredMask())) RecordMissedWrite(*replica, range);
-  if (std::popcount(replicas.GetRequiredMask()) > 1) unreconciled_blocks.Add(range);
+  if (std::popcount(replicas.GetRequiredMask()) > 1) {
+    unreconciled_blocks.Add(range);
+    observer.HandleDivergence(range);
+  }
   clock.WakeNow();
 }
 

@@ -14,6 +14,8 @@ class ComponentObserver {
   virtual ~ComponentObserver() = default;
   virtual void HandleStreamOpened(Replica& replica) = 0;
   virtual void HandleStreamClosed(Replica& replica) = 0;
+  // The required replicas may differ in `range`, since a write to it has failed.
+  virtual void HandleDivergence(ByteRange range) = 0;
   // A fence or record of `generation` exists that is not lower than this mirror's fence.
   virtual void HandleLaterOwner(uint64_t generation) = 0;
   virtual void HandleOwnershipLost(std::string reason) = 0;

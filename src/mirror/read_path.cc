@@ -152,7 +152,9 @@ void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
 void ReadPath::AcceptData(const Attempt& attempt, PendingRead& read, Buffer data) {
   const ByteRange range = read.header.range();
   const WriteCapture* capture = attempt.capture.get();
-  if ((capture && capture->has_failed_write()) || (!attempt.needs_write_back && IsUnreconciled(read))) return;
+  if (read.is_invalidated || (capture && capture->has_failed_write()) ||
+      (!attempt.needs_write_back && IsUnreconciled(read)))
+    return;
   read.data = capture ? capture->GetLatestContent(std::move(data)) : std::move(data);
   read.source_mask = capture && capture->HasWriteIn(range) ? 0 : attempt.replica->mask();
   if (!attempt.needs_write_back) return;
@@ -210,6 +212,11 @@ void ReadPath::Restart(uint64_t read_id) {
 
 void ReadPath::Complete(uint64_t read_id, absl::StatusOr<BufferList> result) {
   reads_.extract(read_id).mapped().callback(std::move(result));
+}
+
+void ReadPath::InvalidateReads(ByteRange range) {
+  for (auto& [read_id, read] : reads_)
+    read.is_invalidated |= read.outstanding_mask != 0 && read.header.range().Overlaps(range);
 }
 
 void ReadPath::FailReads(const absl::Status& error) {

@@ -24,6 +24,9 @@ class ReadPath {
 
   // Hedges overdue reads, and sends those that had no replica.
   void Advance();
+  // Repeats the outstanding reads of `range`. Their data may be on one replica only, even if a later write
+  // takes the blocks out of the unreconciled set.
+  void InvalidateReads(ByteRange range);
   void FailReads(const absl::Status& error);
   bool IsIdle() const { return reads_.empty(); }
 
@@ -37,6 +40,7 @@ class ReadPath {
     ReplicaMask failed_mask = 0;
     absl::Status error;
     bool is_retry = false;
+    bool is_invalidated = false;
     // Set while the reply is held.
     size_t awaited_write_count = 0;
     Buffer data;                  // Empty if the read has to be repeated.
