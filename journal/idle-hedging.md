@@ -77,6 +77,9 @@ Each disk reported about once per transition: 148 reports for the 144 transition
   remove that lag.
 - The first full-size run showed 2.5%. Reading 400 hosts' counters takes about a second, and the peak load still ran meanwhile. The
   benchmark now pauses the load first.
+- A hedge delay of at most 400 ms seemed to fit the 2 s. It does not after a restart with three replicas on 300 ms disks, two of which go
+  silent: 31 of 381 scripted cases missed it. `BoundedWaitTest` reads only cached or unallocated blocks, and starts before any report.
+  A read that has waited for an attach, or needs a write-back, is now hedged after 25 ms (`RestartSweepTest`, at most 1,981 ms).
 
 ## Upgrade from 1.0.0
 

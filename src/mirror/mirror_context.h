@@ -43,6 +43,10 @@ struct MirrorContext {
   // Notes that the replicas may hold different bytes in `range`, none of them acknowledged.
   void RecordDivergence(ByteRange range);
 
+  // True if the attach has used part of the 2 s of a request that arrived at `arrival_time`.
+  bool HasAwaitedAttach(MonotonicTime arrival_time) const {
+    return !is_serving || arrival_time <= serving_start_time;
+  }
   ByteRange GetVolumeRange() const { return {0, AlignUp(layout.size_bytes(), kBlockSize)}; }
   // Returns a random duration between half of `delay` and `delay`.
   Duration AddJitter(Duration delay) const;

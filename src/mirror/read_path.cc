@@ -11,6 +11,8 @@ namespace {
 
 constexpr int kMaxPassesPerHedgeDelay = 8;
 constexpr Duration kMinHedgeRetryInterval = 5ms;
+// An urgent read has no time for the hedge delay of a slow disk, and needs no hedge budget.
+constexpr Duration kUrgentHedgeDelay = 25ms;
 
 // Returns true if a sector of `data`, which was read from `range`, equals what `write` puts there.
 bool HasSectorOfWrite(ByteRange range, const Buffer& data, const PendingWrite& write) {
@@ -90,6 +92,7 @@ void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica
   Attempt attempt{read_id, &replica, read.send_time};
   if (read.header.type == FrameType::kRead) {
     attempt.needs_write_back = IsUnreconciled(read) || read.failed_mask != 0;
+    read.is_urgent |= attempt.needs_write_back || context_.HasAwaitedAttach(read.arrival_time);
     // Blocks leave the unreconciled set when a write to them is submitted, but differ until it completes.
     if (attempt.needs_write_back || write_path_.GetCompletedSequence() < context_.min_clear_sequence)
       attempt.capture = write_path_.StartCapture(read.header.range(), replica.mask());
@@ -100,7 +103,7 @@ void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica
     // A disconnection can occur inside another component, so its retries wait for Advance.
     if (!is_disconnected && !unsent_read_ids_.empty()) DispatchUnsentReads();
   });
-  context_.clock.WakeAt(read.send_time + router_.GetHedgeDelay());
+  context_.clock.WakeAt(read.send_time + (read.is_urgent ? kUrgentHedgeDelay : router_.GetHedgeDelay()));
 }
 
 void ReadPath::Advance() {
@@ -111,13 +114,16 @@ void ReadPath::Advance() {
   const Duration pass_interval = hedge_delay / kMaxPassesPerHedgeDelay;
   for (auto& [read_id, read] : reads_) {
     if (read.outstanding_mask == 0 || read.awaited_write_count > 0) continue;
-    if (const MonotonicTime hedge_time = read.send_time + hedge_delay; hedge_time > current_time) {
-      context_.clock.WakeAt(std::max(hedge_time, current_time + pass_interval));
+    const MonotonicTime hedge_time = read.send_time + (read.is_urgent ? kUrgentHedgeDelay : hedge_delay);
+    if (hedge_time > current_time) {
+      context_.clock.WakeAt(
+          std::max(hedge_time, current_time + (read.is_urgent ? kMinHedgeRetryInterval : pass_interval)));
       continue;
     }
     Replica* replica = router_.SelectReplica(read.header, read.outstanding_mask | read.failed_mask);
     if (replica == nullptr) continue;
-    if (router_.AcquireHedge(read.send_time, read.outstanding_mask, *replica)) {
+    if (read.is_urgent || router_.AcquireHedge(read.send_time, read.outstanding_mask, *replica)) {
+      ++context_.counters.hedged_read_count;
       SendAttempt(read_id, read, *replica);
     } else {
       context_.clock.WakeAfter(std::max(kMinHedgeRetryInterval, pass_interval));

@@ -41,6 +41,7 @@ class ReadPath {
     absl::Status error;
     bool is_retry = false;
     bool is_invalidated = false;
+    bool is_urgent = false;  // An attach or a write-back takes part of its 2 s.
     // Set while the reply is held.
     size_t awaited_write_count = 0;
     Buffer data;                  // Empty if the read has to be repeated.

@@ -79,7 +79,6 @@ bool ReadRouter::AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_m
       std::max({kMinReadStallTime, GetHedgeDelay(), target.health.peak_read_latency().GetPeak(current_time)});
   if (hedge_budget_ < 1 && !is_stalled && current_time - send_time < kMaxHedgeDelay) return false;
   hedge_budget_ = std::max(hedge_budget_ - 1, 0.0);
-  ++context_.counters.hedged_read_count;
   return true;
 }
 

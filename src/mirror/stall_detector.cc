@@ -116,7 +116,7 @@ void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite
 }
 
 Duration StallDetector::GetMinReplyTimeout(MonotonicTime arrival_time) const {
-  if (context_.is_serving && arrival_time > context_.serving_start_time) return kHealthyLatency;
+  if (!context_.HasAwaitedAttach(arrival_time)) return kHealthyLatency;
   return std::max(kHealthyLatency - context_.attach_lag, kMinSecondTimeout);
 }
 
