@@ -64,6 +64,8 @@ PLANTED_BUGS = {
     "early_read_not_repeated": Substitution(
         "mirror/mirror.cc", "(context_.replicas.GetInSyncMask() & ~known_mask) == 0", "known_mask != 0"
     ),
+    "late_replica_kept_without_mark": Substitution("mirror/recovery.cc", "&& !NeedsLaterMark(replica)", ""),
+    "read_outlives_failed_write": Substitution("mirror/read_path.cc", "read.is_invalidated ||", ""),
     "intent_cleared_too_early": Substitution(
         "mirror/intent_cleaner.cc",
         "*request.mutable_marks() = context_.GetMarks(in_sync_mask);",

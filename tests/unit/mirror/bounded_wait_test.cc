@@ -83,21 +83,6 @@ class WaitScenario : public Scenario {
     HangNextWrite(server);
   }
 
-  // Both replicas are retiring, and the replacement on server3 is unreachable.
-  void StartMoveWithThreeInSyncReplicas() {
-    world_.RunFor(2s);
-    world_.SetBlocked(host0_, world_.servers()[3], true);
-    for (const int index : {0, 1}) {
-      world_.SetBlocked(host0_, world_.servers()[2], index == 0);
-      const pb::VolumeLayout layout = world_.GetVolumeRecord(kVolumeId).layout();
-      world_.controller().MoveReplica(kVolumeId, layout.replicas(index).replica_id());
-      world_.WaitUntil(
-          [&] { return world_.GetVolumeRecord(kVolumeId).layout().replicas_size() == 3 + index; });
-    }
-    EXPECT_TRUE(world_.WaitUntil(
-        [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 3; }));
-  }
-
   const WaitCase case_;
 };
 

@@ -52,6 +52,21 @@ class Scenario : public testing::Test {
     });
   }
 
+  // Both replicas are retiring, and the replacement on server3 is unreachable. Requires four servers.
+  void StartMoveWithThreeInSyncReplicas() {
+    world_.RunFor(2s);
+    world_.SetBlocked(host0_, world_.servers()[3], true);
+    for (const int index : {0, 1}) {
+      world_.SetBlocked(host0_, world_.servers()[2], index == 0);
+      const pb::VolumeLayout layout = world_.GetVolumeRecord(kVolumeId).layout();
+      world_.controller().MoveReplica(kVolumeId, layout.replicas(index).replica_id());
+      world_.WaitUntil(
+          [&] { return world_.GetVolumeRecord(kVolumeId).layout().replicas_size() == 3 + index; });
+    }
+    EXPECT_TRUE(world_.WaitUntil(
+        [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 3; }));
+  }
+
   void RestartHost() {
     host0_.Crash();
     host0_.Start();
