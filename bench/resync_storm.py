@@ -171,6 +171,8 @@ def add_stolen_cores(summary: Summary, readings: list[tuple[float, float]]) -> N
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     history_file = arguments.output_directory / "history.csv"
+    if arguments.disk_bandwidth:  # A server measures that of a real disk when it formats it.
+        arguments.set = [f"server.disk_bandwidth={arguments.disk_bandwidth}", *arguments.set]
     with start_reference_scenario(arguments, history_file=history_file) as scenario:
         cluster, load = scenario.cluster, scenario.load
         configure_disks(scenario, arguments)
