@@ -99,3 +99,16 @@ Three of five miss 1.25. Each miss lost more CPU time in the resync than afterwa
 are noise too. In run 2 the latency rose 1.5 s before the thaw. The best estimate is the 1.14 to 1.19 of the 32-core rows under
 Options, whose phases lost about the same. What remains is 2.4 cores of copying and rejoins, and about 30 ms at the thaw
 in which 400 replicas reopen.
+
+## Disks with a bandwidth limit
+
+With `--peer-servers 1 --disk-bandwidth 128M`, guests queue at the device too. One run each:
+
+| Case | p99 in the resync; before; after, ms | All healthy; allowed, s |
+| --- | --- | --- |
+| The servers assume 500 MiB/s per disk (a mistake in the benchmark), 400 hosts, 60 s | 5.3; 1.9; 2.1 | 7.2; 10.8 |
+| They know the 128 MiB/s, 100 hosts, 35 s | 5.8; 5.3; 5.8 | 10.9; 9.3 |
+| The same with copies of 64 KiB and limiter sleeps of 2 ms | 5.6; 5.9; 4.6 | 10.5; 9.3 |
+
+Smaller copies gain nothing. About one request in a hundred waits up to 8 ms with or without a resync, probably behind write-back, so the healthy p99
+is either 2 or 5–6 ms. The allowed time assumes the server's limit, which the limits of single disks keep these runs from reaching.

@@ -40,16 +40,16 @@ A burst and pauses together, on a nearly idle disk:
 | Per-volume no-progress timer | 16,381 | 10,469 | 7,891 | 5,593 | 3,247 | 2,287 | 747 | 183 | 76 |
 | Disk progress, 200 ms probes | 11,219 | 6,587 | 3,647 | 2,855 | 972 | 301 | 0 | 0 | 0 |
 | Disk progress, 100 ms probes | 9,559 | 5,143 | 2,972 | 1,010 | 140 | 32 | 0 | 0 | 0 |
-| **Disk progress, 50 ms probes** | 7,726 | 2,748 | 853 | 245 | 0 | 0 | 0 | 0 | 0 |
-| Disk progress, 25 ms probes | 6,220 | 953 | 73 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Disk progress, 50 ms probes | 7,726 | 2,748 | 853 | 245 | 0 | 0 | 0 | 0 | 0 |
+| **Disk progress, 25 ms probes** | 6,220 | 953 | 73 | 0 | 0 | 0 | 0 | 0 | 0 |
 | Progress of any of 8 disks, 50 ms probes (first sweep only) | 5,306 | 761 | 32 | 0 | 0 | 0 | 0 | 0 | 0 |
 
 ## Choice
 
-`stall_timeout` is 500 ms and `probe_interval` is 50 ms. That is 175 ms more than any single condition needs, and 50 ms
+`stall_timeout` is 500 ms and `probe_interval` is 25 ms. That is 175 ms more than any single condition needs, and 100 ms
 more than the combined one. With both servers in the burst, the longest wait in 200 freezes was 1,304 ms (1,143 ms in the first sweep).
 
-At these defaults (`sidewinder-measure-detector --seed 7`, commit 24b6660):
+With the earlier default of 50 ms probes (`sidewinder-measure-detector --seed 7`, commit 24b6660):
 
 | Condition | Writes | Ejections | Longest wait | Hedged reads | Hedged at the first sweep |
 | --- | --- | --- | --- | --- | --- |
@@ -61,8 +61,15 @@ At these defaults (`sidewinder-measure-detector --seed 7`, commit 24b6660):
 | 300 ms pauses | 500,004 | 0 | 301 ms | 5.3% | 0.3% |
 | Burst and pauses | 1,811,453 | **1** | 1,200 ms | 0.0% | 1.4% |
 
-The combined condition ejected once, against never at the first sweep. Its cause was not traced. The sweep's 60,000 writes per point cannot
-resolve such a rate, so 500 ms has less slack there than the table's zeroes suggest.
+The combined condition ejected once. A pause leaves 200 ms in which every probe must be slow, and the sweep's 60,000 writes per point could not
+resolve that rate. Longer runs of that condition, from seed 101 on, led to the shorter interval:
+
+| `probe_interval` | At 500 ms | At 425 ms, with the burst on both servers |
+| --- | --- | --- |
+| 50 ms | 1 ejection in 10 million writes | 86 in 2.0 million |
+| **25 ms** | 0 in 30 million | 1 in 2.1 million |
+
+The price is twice the probes on a disk that completes nothing. A longer `stall_timeout` would have cost every freeze.
 
 Evidence across disks was expected to gain much, since a controller freeze stops all of them. It gains 50 ms, and only
 in the combined condition: a whole-server pause stops all disks too, so the 300 ms floor stays. It would also need a

@@ -22,7 +22,7 @@ enum class AdmissionOrder : uint8_t {
 // The policies of a storage server. The same for all of its disks.
 struct ReplicaConfig {
   // A disk that completes nothing gets one probe per interval.
-  Duration probe_interval = 50ms;
+  Duration probe_interval = 25ms;
   // 0 means the sum over the mounted disks.
   uint64_t server_bandwidth_bytes_per_second = 0;
   // The share of the server's and of each disk's bandwidth that background traffic may use.
