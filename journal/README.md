@@ -37,6 +37,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Guest latency during a resync storm](resync-latency.md)
 - [How much work a server keeps at a device](device-window.md)
 - [The server's threads](server-threads.md)
+- [A server's CPU time and memory in a burst](server-cpu.md)
 
 ## Host and data path
 
