@@ -262,7 +262,9 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     if (context_.is_serving) {
       if (!DrainRequests()) return;
       detach_record_ = membership_.GetCommittedRecord();
-    } else if (recovery_ && recovery_->HasConfirmedStateFile()) {
+    } else if (recovery_ && recovery_->HasOwnRecord()) {
+      // Stopping erases the marks, which may be the only evidence of a rollback.
+      if (!recovery_->AreMarksConfirmed()) return;
       CountRareBranch("mirror.detach_during_restart");
       detach_record_ = membership_.GetCommittedRecord();
     }

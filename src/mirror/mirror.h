@@ -44,8 +44,8 @@ class Mirror : public BlockDevice {
   virtual void CancelQueuedRequests() = 0;
 
   // Refuses new requests, gives the outstanding ones 3 s, erases the state and reports the detach, retrying
-  // until etcd has it. A mirror whose attach has not committed stops without a report, which leaves the
-  // volume unclean.
+  // until etcd has it. A restart first waits for etcd to confirm its state file. A mirror whose attach has
+  // not committed stops without a report, which leaves the volume unclean.
   virtual void Detach(StatusCallback callback) = 0;
 
   // Compares the in-sync replicas as background traffic. FailedPrecondition if fewer than two are in sync or

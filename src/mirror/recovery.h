@@ -34,10 +34,10 @@ class Recovery {
   bool CanAttachInstead() const { return is_restart_ && !HasDecided(); }
   // False while the state file may be an old one, whose marks can predate the repair of a rolled-back disk.
   bool AreMarksConfirmed() const { return etcd_record_.has_value(); }
-  // True if a detach can hand the committed record and the latest marks to etcd without having served.
-  bool HasConfirmedStateFile() const {
-    return AreMarksConfirmed() && witness_record_ &&
-           witness_record_->generation() == context_.fence.generation();
+  // True if the state file has a committed record of this generation, and so the latest marks. Once they are
+  // confirmed, a detach can hand both to etcd without having served.
+  bool HasOwnRecord() const {
+    return witness_record_ && witness_record_->generation() == context_.fence.generation();
   }
   const std::string& wait_reason() const { return wait_reason_; }
 

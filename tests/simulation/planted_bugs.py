@@ -88,11 +88,6 @@ PLANTED_BUGS = {
         "source_report.progress().id() != target_report.progress().id()",
         "false",
     ),
-    "progress_outlives_clear": Substitution(
-        "replica/local_replica.cc",
-        "resync_progress_.reset(); max_untracked_sequence_ = std::max",
-        "max_untracked_sequence_ = std::max",
-    ),
     "blocked_write_not_dirty": Substitution(
         "mirror/write_path.cc", "context_.RecordMissedWrite(replica, write.range);", "{}"
     ),

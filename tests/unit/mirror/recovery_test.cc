@@ -209,6 +209,24 @@ TEST_F(RecoveryTest, DetachDuringARejoinKeepsTheMarksThatExposeARollback) {
   ExpectReadToWaitForServer0();
 }
 
+TEST_F(RecoveryTest, DetachDuringARestartKeepsTheMarksUntilEtcdAnswers) {
+  EjectServer1();
+  world_.RunFor(2s);
+  world_.SetBlocked(server0_, world_.controller(), true);
+  const SparseImage snapshot = server0_.medium(0).TakeSnapshot();
+  Write();
+  world_.SetBlocked(host0_, world_.controller(), true);
+  world_.ReplaceDisk(server0_, 0, snapshot);
+  RestartHost();
+  world_.controller().UpdateVolume(kVolumeId, BeginDetach);
+  world_.RunFor(3s);
+  world_.SetBlocked(host0_, world_.controller(), false);
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.GetVolumeRecord(kVolumeId).owner_host().empty(); }));
+  server0_.Start();
+  AttachToHost1(AttachKind::kGuest);
+  EXPECT_TRUE(KeepsWaiting(StartRead()));
+}
+
 TEST_F(RecoveryTest, ReadMakesDivergedReplicasAgree) {
   DivergeReplicas();
   Read();

@@ -134,6 +134,14 @@ TEST_F(ResyncTest, ProgressEndsWithTheMountOfTheSource) {
   ExpectEqualReplicas();
 }
 
+TEST_F(ResyncTest, ProgressEndsWithTheMountOfTheTarget) {
+  CopyThreeQuarters();
+  RestartHostAfterWriteThatMisses(server0_);
+  server1_.Crash();
+  server1_.Start();
+  ExpectEqualReplicas();
+}
+
 TEST_F(ResyncTest, ProgressOmitsAWriteThatTheTargetHasNotReceived) {
   CopyThreeQuarters();
   world_.SetBlocked(host0_, server1_, true);
