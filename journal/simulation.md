@@ -127,7 +127,9 @@ Seeds 1 to 200,000 ran three times. A change of the code changes what a seed doe
 | 4b189be (100,000 seeds from 2,000,001; 63 million requests) | 2023995 | A host restarted with three replicas in sync. One was silent for the open, and a second lost power before the record, so a read waited 2,003 ms. | Fixed: [requests overlap the record, and a second timeout is shorter](membership.md#two-timeouts-in-one-wait) (`BoundedWaitTest`). |
 | With that fix (100,000 seeds from 3,000,001) | 3038285 | A restart completed a prepared ejection. Its survivor opened late and then lost power, and the healthy suspect was tried only after a `stall_timeout` of 905 ms. | Fixed: the fallback starts in time for the 2 s, and counts as a first timeout (`LongStallTimeoutTest`). |
 | | 3081170 | **Lost write.** A volume detached while etcd held an uncommitted rejoin. etcd ignored the lower record and its marks, but set the clean flag, so the next owner served a rolled-back disk. | Fixed: etcd takes the later marks (`DetachDuringARejoinKeepsTheMarksThatExposeARollback`). |
-| With those fixes (from 4,000,001) | 4115337 | **Lost write.** A restarted host was told to detach before etcd had confirmed its state file, and erased the only marks that exposed a rollback of the last copy. | Fixed: the detach waits for etcd's answer (`DetachDuringARestartKeepsTheMarksUntilEtcdAnswers`). |
+| With those fixes (160,000 seeds from 4,000,001) | 4115337 | **Lost write.** A restarted host was told to detach before etcd had confirmed its state file, and erased the only marks that exposed a rollback of the last copy. | Fixed: the detach waits for etcd's answer (`DetachDuringARestartKeepsTheMarksUntilEtcdAnswers`). |
+
+With the last of these fixes, 30,000 seeds from 5,000,001 pass. Two lost writes in 260,000 seeds suggest that more are left.
 
 On seeds 1 to 10,000, the corrected check excuses a volume from healing in 311 seeds, and the old one in 312. Five planted bugs were
 run again and caught: `rejoin_without_etcd`, `tentative_record_outlives_mount`, `commit_before_final_record`, `no_survivor_record`
