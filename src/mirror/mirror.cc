@@ -264,7 +264,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
       detach_record_ = membership_.GetCommittedRecord();
     } else if (recovery_ && recovery_->HasOwnRecord()) {
       // Stopping erases the marks, which may be the only evidence of a rollback.
-      if (!recovery_->AreMarksConfirmed()) return;
+      if (!recovery_->AreMarksConfirmed()) return recovery_->RequestConfirmation();
       CountRareBranch("mirror.detach_during_restart");
       detach_record_ = membership_.GetCommittedRecord();
     }

@@ -148,10 +148,8 @@ void Recovery::CheckGeneration() {
 }
 
 void Recovery::Advance(std::optional<MonotonicTime> arrival_time) {
-  if (!HasDecided()) {
-    FetchEtcdRecord();
-    if (HasFence()) DecideInSyncSet();
-  }
+  if (NeedsEtcdRecord()) FetchEtcdRecord();
+  if (!HasDecided() && HasFence()) DecideInSyncSet();
   if (HasDecided() && !is_committed_ && PrepareInSyncSet(arrival_time)) CommitInSyncSet();
   if (!is_committed_) CheckGeneration();
   context_.is_serving = is_committed_ && !membership_.IsAwaitingEtcd();
@@ -192,7 +190,7 @@ void Recovery::HandleFetchedRecord(const pb::MembershipRecord& record) {
     return IsStrictSuperset(record, *witness_record_) &&
            record.ejection_count() == witness_record_->ejection_count();
   };
-  if (witness_record_ && CanAttachInstead() && GetVersion(record) > GetVersion(*witness_record_) &&
+  if (witness_record_ && NeedsEtcdRecord() && GetVersion(record) > GetVersion(*witness_record_) &&
       !is_rejoin()) {
     return context_.observer.HandleLaterOwner(context_.fence.generation());
   }

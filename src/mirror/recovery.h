@@ -39,10 +39,13 @@ class Recovery {
   bool HasOwnRecord() const {
     return witness_record_ && witness_record_->generation() == context_.fence.generation();
   }
+  // Keeps asking etcd to confirm the state file, even once the in-sync set is decided.
+  void RequestConfirmation() { is_confirmation_requested_ = true; }
   const std::string& wait_reason() const { return wait_reason_; }
 
  private:
   bool HasDecided() const { return kept_mask_ != 0; }
+  bool NeedsEtcdRecord() const { return !HasDecided() || (is_confirmation_requested_ && !is_committed_); }
   void Restart(const pb::MirrorState& state);
   void HandleGrant(const pb::Grant& grant);
   void FetchEtcdRecord();
@@ -92,6 +95,7 @@ class Recovery {
   uint64_t initial_write_sequence_ = 0;                 // Precedes this mirror's first write.
   EjectionEvidence evidence_;
   bool is_committed_ = false;
+  bool is_confirmation_requested_ = false;
   std::string wait_reason_ = "waiting for a controller to grant the volume";
 };
 

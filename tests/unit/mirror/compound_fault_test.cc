@@ -1,4 +1,5 @@
 // Sequences of faults that random seeds rarely draw.
+#include "control/grants.h"
 #include "tests/unit/mirror/scenario.h"
 
 namespace sidewinder {
@@ -109,6 +110,20 @@ TEST_F(CompoundFaultTest, WriteBeforeALateOpenSurvivesARollbackOfThatReplica) {
   EXPECT_THAT(ListEjections(), testing::IsEmpty());
   EXPECT_TRUE(KeepsWaiting(StartReadAfterRollbackOfServer1(snapshot)));
   EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr("server1 lacks writes"));
+}
+
+TEST_F(CompoundFaultTest, DetachOfARestartThatDecidedWithoutEtcdNeedsNoReplica) {
+  Write();
+  world_.controller().Crash();
+  for (SimulatedServer& server : world_.servers()) server.SetFault(kConstantDelay);
+  RestartHost();
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().wait_reason().ends_with("membership record"); }));
+  for (SimulatedServer& server : world_.servers()) server.SetPaused(true);
+  world_.RunFor(10s);
+  world_.controller().Start();
+  world_.controller().UpdateVolume(kVolumeId, BeginDetach);
+  EXPECT_TRUE(world_.WaitUntil([&] { return world_.GetVolumeRecord(kVolumeId).owner_host().empty(); }));
+  EXPECT_TRUE(world_.GetVolumeRecord(kVolumeId).clean());
 }
 
 // One case of a sweep: a restart in the middle of a move, with a read of an unreconciled block.
