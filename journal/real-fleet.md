@@ -32,7 +32,7 @@ limit ended it. The rest followed in a second call. We took no profile of that p
 both, 4,000 real hosts and 300 servers on 113 machines had 60,000 healthy volumes after 118 s. We did not time the two changes apart here.
 Each control machine spent about two cores on its controller, one on etcd and one on the tunnel.
 
-## Batching does not remove the backlog
+## The first design of batching does not remove the backlog
 
 **Wrong guess.** [Event batching](event-batching.md) cut the CPU time per request by a tenth on one overloaded machine, so it was expected to
 remove the backlogs at 8,000 IOPS per host machine. We ran the daemons from before it (a4057af) and after it (90d7f6b) alternately on 113 machines,
@@ -67,6 +67,8 @@ The worst machine completed about 7,700 of its 8,000 IOPS, with a median of 161 
 ejections were by hosts on a machine that exceeded 2 s. Each server has its own tunnel connection, so one replica can be over a second late while the
 other keeps up, and a host cannot tell that from a slow server. We changed nothing. A network without tunnels remains untested.
 
+With that code the bound held at 350,000 IOPS (1.1 s, one run), and at 400,000 a frozen server gave 22 s, 1.6 s and 9.4 s.
+
 ## The first load on new machines
 
 The warm-up went from idle to 250,000 IOPS on empty volumes. The two servers with the most ejections had no idle time for 8–12 s and 18–26 MB unread in their
@@ -78,4 +80,76 @@ sockets. Waits reached 6.8 s, and 2,322 replicas were ejected: 1,123 for lack of
 | Old code, the same machines 25 minutes later | 0.61 | 4.8 s, on one machine with 27% stolen time | 12 |
 | New code, after that | 0.60 | 1.0 s | 0 |
 
-So empty volumes alone do not cause it. We suspect the hypervisor's cost of backing tmpfs pages on first use, but have no profile of the first run.
+So empty volumes alone do not cause it. We suspected the hypervisor's cost of backing pages on first use, and tested that on 113 other machines with
+cd1c51f, whose servers have a smaller heap. The failure returned: 1,973 ejections (886 for lack of progress, 1,051 at the deadline, 36 for sustained latency), and
+41 machines over 2 s. Two host machines, A and B below, had 1.8 of their 4 cores stolen, and waited 33 s and 8.7 s. The other 48 waited up to 4.5 s.
+
+**Control without daemons.** Before they started, each server machine wrote 256 MiB to tmpfs, deleted it and wrote it again. The first pass ran at 217 MiB/s
+(166–325) and the second at 1,515 (1,093–2,506). The guest accounts the difference as the writer's own CPU time, not as stolen time. The third of the servers
+with the slowest first pass then had 886 ejections, the middle third 848 and the fastest 239.
+
+**Intervention.** 23 minutes later we emptied all disks and repeated the load. Half of the servers deleted their old files. The other half kept them and
+held 2 GiB more, so that their new pages had never been used. Figures are for the first 6 s: medians from `/proc`, and means from `perf record -a -g`.
+
+| Server machine, 3 cores | First load, all 60 | Repeat, 30 on new memory | Repeat, 30 on reused memory |
+| --- | --- | --- | --- |
+| Growth of tmpfs; of anonymous memory, MiB/s | 135; 13 | 131; 14 | 134; 9 |
+| Page faults of the daemon per second | 3,500 | 4,400 | 3,500 |
+| Cores of the daemon | 1.29 | 1.23 | 0.65 |
+| Cores in tmpfs | 1.03 | 0.99 | 0.17 |
+| Of those, in `post_alloc_hook`, which clears a new page | 0.74 | 0.73 | under 0.03 |
+| Cores in page faults | 0.15 | 0.12 | 0.02 |
+| System; stolen; idle cores | 1.86; 0.45; 0.13 | 1.79; 0.43; 0.28 | 1.35; 0.16; 0.86 |
+| Ejections in 25 s by the 48 host machines | 1,687 | 1,022 | 0 |
+| Ejections by A and B | 286 | 60 | 83, all by B |
+
+That confirms the cause. The repeat's longest wait was 7.2 s on the 48 machines and 22 s on B.
+
+**Wrong guess.** The smaller heap was expected to help. Nine tenths of the new pages are the contents of the tmpfs disks, which real disks would not keep in memory.
+Prioritizing polls would not help either: they have their own connection, and the writes themselves took over 1 s. We changed neither the product nor the
+benchmark, since [preallocation was withdrawn](event-batching.md#the-benchmark-changes-were-the-wrong-remedy) as weakening another benchmark.
+
+## The newer code shortens the backlog
+
+Between those two loads, cd1c51f ran twice through 6,000, 7,000 and 8,000 IOPS per host machine, each followed by 12 s with a frozen server and, after the first two, 25 s at 1,000.
+In the first run A and B lost 1.5–2.1 cores throughout, and never caught up: waits of 139 s and 74 s. A's busiest connections had round trips of 0.7–1.2 s and
+3 MB queued, and its generator's backlog took 0.8 cores. B showed 18–28% stolen time even without load. The second run left both out, because they were still draining, so
+its freezes may have lengthened A's waits.
+
+Then the daemons from before [the second design of batching](event-batching.md#the-benchmark-changes-were-the-wrong-remedy) (20c500e) alternated with cd1c51f, on the same
+data and with the same generator: 15 s at 6,000, 15 s at 7,000 and 25 s at 8,000. A had recovered to 0.2–0.6 stolen cores. B missed two runs while it drained, so it has its own row.
+
+| 49 machines | Old 1 | New 1 | Old 2 | New 2 | Old 3 | New 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6,000 IOPS: longest wait, s; ejections | 1.8; 3 | 0.6; 0 | 0.7; 0 | 0.7; 0 | 1.0; 0 | 1.1; 0 |
+| 7,000 IOPS | 3.0; 21 | 1.1; 0 | 1.5; 0 | 2.0; 3 | 1.7; 1 | 1.3; 0 |
+| 8,000 IOPS | 12.0; 37 | 3.5; 6 | 12.5; 30 | 1.9; 2 | 4.6; 15 | 4.3; 5 |
+| At 8,000: machines over 2 s | 4 | 1 | 2 | 0 | 3 | 1 |
+| Median machine's p99, ms | 99 | 90 | 94 | 85 | 92 | 87 |
+| Cores of its 16 hosts | 1.25 | 1.21 | 1.24 | 1.22 | 1.24 | 1.21 |
+| Cores of a server | 0.67 | 0.66 | 0.67 | 0.66 | 0.67 | 0.66 |
+| Resident memory of a server, MiB | 338 | 181 | 339 | 180 | 338 | 180 |
+| B, whole run: longest wait, s; ejections | 79; 339 | | 36; 198 | 74; 384 | | 59; 369 |
+
+At 8,000 IOPS the new code had shorter waits and a third or less of the ejections in each pair, for only 2–3% less CPU time on the hosts. The versions differ by
+more than batching, and we did not separate the changes. Neither helps a machine that lacks 40% of its CPU time. Every restart returned to 12,000 healthy volumes within 35 s.
+
+## Were the ejected replicas healthy?
+
+An ejection's message gives the wait on the host's own clock, which would also count a write that the host had not sent or a reply that it had not read. So the cd1c51f
+hosts ran with [a patch](../experiments/ejection_trace/README.md) that logs the socket's state. These are their ejections outside the freezes:
+
+| Ejections | Evidence | Over 1 s? |
+| --- | --- | --- |
+| 5,366 | The kernel had accepted a write at least 1 s before the socket was last seen without its reply. | yes |
+| 19 | The write was over 1 s old, and had waited behind a full socket. | yes, in the network |
+| 9 | The write had been in the kernel for over 1 s, and the socket had unread bytes. The loop reads before it runs timers, so they arrived in that iteration. | yes, by inference |
+| 2 | Sustained latency. The last write had 985 and 998 ms, but TCP's round trip was 1.3–1.5 s. | yes |
+| 1 | Silence. The write was 1,003 ms old, of which 997 in the kernel. | **unknown** |
+
+One more, during a restart, was of a replica that did not answer at attach, which the guarantees list as an exception. The 20c500e hosts had no trace.
+
+**Open defect.** The silence timeout starts at a write's `submit_time`, which is the start of the loop iteration, but the write leaves at that iteration's end. In 1,415 such
+ejections the difference had a median of 0 ms and a maximum of 44 ms. `RunningClock` discounts only what exceeds about 70 ms: its 50 ms wake-up and its 20 ms tolerance. So a starved
+host can eject a replica that answers neither writes nor polls for 930–1,000 ms. That costs a resync and no data. Starting the timeout at the flush, or adding 70 ms to its minimum
+in `ReplicaHealth::GetStallTime`, would close the gap. We did neither: both lengthen the wait for a silent server, on which the 2 s budgets with two silent replicas depend.
