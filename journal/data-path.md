@@ -78,3 +78,51 @@ The first comparison ran at load averages of 55–105. Vitastor's cost per reque
 | k reads/s per core | 25.5 (25.4–25.8) | 27.9 (26.4–29.3) | 27.7 (26.0–28.6) |
 | Write at depth 1, µs | 1,278 (1,244–1,776) | 1,065 (1,026–1,091) | 1,172 (1,067–1,510) |
 | Read at depth 1, µs | 199 (187–208) | 181 (177–280) | 304 (176–363) |
+
+## No reproducible loss since 1.0.0
+
+After [event batching](event-batching.md), two short series on tmpfs showed 7–8% fewer random writes than release 1.0.0 (a4057af).
+We suspected `IORING_SETUP_DEFER_TASKRUN`, and also built the new code with 1.0.0's `COOP_TASKRUN` instead. Three longer series ran on
+otherwise idle 32-core virtual machines, with `bench/data_path.py --data-directory /dev/shm --systems nbd-tls vhost-tls`.
+
+| Series | New commit | Pairs | Method |
+| --- | --- | --- | --- |
+| 1 | efe5858 | 19 | `--volume-mib 256 --seconds 2 --cases write`. A new cluster per run, and the builds in random order, about 12 s apart. |
+| 2 | efe5858 | 10 | `--volume-mib 1024 --seconds 2`, three cases. A new cluster per run, and 1.0.0 always first, 30 s apart. |
+| 3 | a1c6f46 | 16 | The script's functions, with 1024 MiB and 1 s. One running cluster per build, replaced after two pairs; the same vhost-user driver for all; random order, about 2 s apart. |
+
+Cells are the median (range). A change is the geometric mean of the pairs' ratios to 1.0.0, with its 95% confidence interval.
+
+| Series | Figure | 1.0.0 | New | Change, % | With `COOP_TASKRUN`, % |
+| --- | --- | --- | --- | --- | --- |
+| 1 | NBD, k writes/s | 81 (67–99) | 79 (68–101) | −2 ± 5 | −4 ± 3 |
+| 1 | NBD, k writes/s per core | 23.4 (21–29) | 23.3 (22–30) | −1 ± 4 | −2 ± 3 |
+| 1 | vhost-user, k writes/s | 80 (67–88) | 78 (71–90) | 0 ± 3 | −1 ± 3 |
+| 1 | vhost-user, k writes/s per core | 33.2 (28–37) | 32.7 (29–37) | 0 ± 3 | −1 ± 3 |
+| 2 | NBD, k writes/s | 63 (44–80) | 63 (37–75) | −6 ± 22 | |
+| 2 | NBD, k writes/s per core | 21.0 (18–25) | 20.6 (13–25) | −7 ± 18 | |
+| 2 | NBD, k reads/s | 104 (86–139) | 93 (83–109) | −10 ± 12 | |
+| 2 | NBD, k reads/s per core | 34.1 (29–44) | 30.6 (27–37) | −8 ± 11 | |
+| 2 | NBD, write at depth 1, µs | 120 (106–150) | 126 (102–184) | +12 ± 14 | |
+| 2 | vhost-user, k writes/s | 72 (67–89) | 65 (57–85) | −9 ± 7 | |
+| 2 | vhost-user, k writes/s per core | 30.6 (29–38) | 28.6 (26–37) | −6 ± 6 | |
+| 2 | vhost-user, k reads/s | 110 (95–132) | 110 (79–132) | −1 ± 14 | |
+| 2 | vhost-user, k reads/s per core | 68.1 (57–78) | 67.2 (54–83) | −2 ± 12 | |
+| 2 | vhost-user, write at depth 1, µs | 100 (89–117) | 120 (85–209) | +21 ± 18 | |
+| 3 | NBD, k writes/s | 68 (48–74) | 69 (44–77) | +2 ± 6 | −3 ± 6 |
+| 3 | NBD, k writes/s per core | 22.2 (16–24) | 22.1 (15–24) | +1 ± 6 | −1 ± 5 |
+| 3 | NBD, k reads/s | 111 (91–135) | 114 (81–137) | 0 ± 6 | |
+| 3 | NBD, k reads/s per core | 35.4 (29–43) | 36.3 (28–42) | −1 ± 6 | |
+| 3 | NBD, write at depth 1, µs | 119 (103–235) | 120 (103–297) | +1 ± 8 | +4 ± 7 |
+| 3 | vhost-user, k writes/s | 71 (49–79) | 69 (48–80) | −1 ± 6 | +1 ± 5 |
+| 3 | vhost-user, k writes/s per core | 30.8 (23–36) | 30.5 (23–35) | −1 ± 4 | +1 ± 5 |
+| 3 | vhost-user, k reads/s | 104 (75–126) | 113 (82–133) | +7 ± 5 | |
+| 3 | vhost-user, k reads/s per core | 67.0 (45–81) | 68.2 (50–81) | +4 ± 4 | |
+| 3 | vhost-user, write at depth 1, µs | 105 (93–165) | 102 (89–154) | 0 ± 10 | 0 ± 8 |
+
+The guess was wrong: `COOP_TASKRUN` gains nothing, so the event loop is unchanged. Series 1 and 3 show no loss, but cannot exclude one of
+a few percent.
+
+Series 2 does show a loss through vhost-user. It probably is drift: the hypervisor withheld up to 5 s of CPU time per run, against 0.4 s
+in series 1, and its pairs were furthest apart. That is not proven. Series 1 had the same commit but a smaller volume and no reads, and series 3
+had the same workload but also the later savings in the server's CPU time.
