@@ -42,6 +42,10 @@ the guest read stale data. The options were compared on paper, and only the last
 Coverage became a subset test, so every holder of marks gained it with no change to the mirror. 256 bits is what fits: a replica's
 1 KiB of metadata holds up to eight marks. Five scenarios of `JournalHoleTest` gave stale data before the change.
 
+**The controller's mark can be outdated.** In seed 10096522 a restarted host checked and used a disk that had lost only unacknowledged writes, while
+the controller was down. The next attach got the controller's older mark and condemned the last copy, so the volume waited. An in-sync record on the
+replica that names the current mount now supersedes that mark, as one in etcd already did.
+
 **Not fixed.** The controller's old mark flags a repaired replica again if its disk is remounted before the server reaches a
 controller. Storing the mount of the repair would avoid that. But if the mark's mount is not in the disk's history, nothing shows
 which of the two mounts came first, so a second rollback could pass as a repair. A needless comparison is the safer error.

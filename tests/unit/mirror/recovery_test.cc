@@ -149,6 +149,34 @@ TEST_F(RecoveryTest, WaitingAttachKeepsItsGenerationWhenAStandbyIsAdded) {
   EXPECT_EQ(GetStatus().generation(), generation);
 }
 
+TEST_F(RecoveryTest, AttachKeepsAReplicaThatARestartCheckedAfterARollback) {
+  Write();
+  world_.RunFor(20s);
+  const SparseImage snapshot = server1_.medium(0).TakeSnapshot();
+  // Only the controller learns that server1 has stored this write.
+  world_.SetBlocked(server1_, host0_, true);
+  server0_.SetFault(FreezeFault{});
+  StartWrite();
+  world_.RunFor(5s);
+  world_.controller().Crash();
+  host0_.Crash();
+  world_.ReplaceDisk(server1_, 0, snapshot);
+  world_.SetBlocked(server1_, host0_, false);
+  server0_.ClearFaults();
+  server1_.Start();
+  world_.RunFor(1s);
+  host0_.Start();
+  Write();
+
+  // The next grant carries the controller's mark from before the rollback.
+  host0_.LosePower();
+  world_.SetBlocked(server1_, world_.controller(), true);
+  world_.controller().Start();
+  AttachToHost1(AttachKind::kTakeover);
+  Read();
+  EXPECT_THAT(ListEjections(), IsEmpty());
+}
+
 TEST_F(RecoveryTest, PeerExposesARollbackWhoseMarksWereLostWithTheHost) {
   Write();
   world_.RunFor(20s);
