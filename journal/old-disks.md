@@ -43,8 +43,9 @@ Coverage became a subset test, so every holder of marks gained it with no change
 1 KiB of metadata holds up to eight marks. Five scenarios of `JournalHoleTest` gave stale data before the change.
 
 **The controller's mark can be outdated.** In seed 10096522 a restarted host checked and used a disk that had lost only unacknowledged writes, while
-the controller was down. The next attach got the controller's older mark and condemned the last copy, so the volume waited. An in-sync record on the
-replica that names the current mount now supersedes that mark, as one in etcd already did.
+the controller was down. The next attach got the controller's older mark and condemned the last copy, so the volume waited. We first let a record on the
+replica supersede that mark, as one in etcd does. Seed 20016364 showed the same with a running host, which stores no record. The server now reports whether a
+host has written since the mount. A host writes only to a replica that covers its marks, or that durably has the `rolled_back` flag.
 
 **Not fixed.** The controller's old mark flags a repaired replica again if its disk is remounted before the server reaches a
 controller. Storing the mount of the repair would avoid that. But if the mark's mount is not in the disk's history, nothing shows

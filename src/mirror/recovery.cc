@@ -55,12 +55,10 @@ pb::MembershipRecord GetEffectiveRecord(const Replica& replica, const ReplicaSet
 
 // A grant lists the controller's mark of a disk after the last owner's mark of the replica. If the owner used
 // a later mount, it has already checked the replica, and repaired any rollback that `disk_mark` shows.
-// If that owner could not reach etcd, only the record on the replica names the later mount.
+// etcd may not know of that mount, but a write to it shows the same.
 bool IsMarkSuperseded(WriteMark disk_mark, WriteMark owner_mark, const Replica& replica) {
   if (disk_mark == owner_mark) return false;
-  const pb::MembershipRecord& stored_record = replica.open_reply.record();
-  if (IsInSync(stored_record, replica.id()) && NamesCurrentMount(stored_record.marks(), replica))
-    owner_mark = replica.mount_history.back();
+  if (replica.open_reply.is_written_since_mount()) owner_mark = replica.mount_history.back();
   return disk_mark.mount_id != owner_mark.mount_id &&
          (owner_mark.mount_id == replica.mount_history.back().mount_id ||
           GetMountCount(owner_mark.mount_id) >= GetMountCount(disk_mark.mount_id));

@@ -64,6 +64,7 @@ void LocalReplica::FinishOpen(const absl::Status& status) {
   *reply.mutable_intent_base_marks() = metadata_.intent_base_marks();
   for (const WriteMark mark : store_.GetMountHistory()) *reply.add_mount_history() = EncodeMark(mark);
   reply.set_last_write_sequence(store_.GetLastWriteSequence(id_));
+  reply.set_is_written_since_mount(reply.last_write_sequence() > mount_write_sequence_);
   reply.set_rolled_back(metadata_.rolled_back());
   if (resync_progress_) {
     *reply.mutable_resync_report()->mutable_progress() = *resync_progress_;

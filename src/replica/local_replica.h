@@ -22,7 +22,11 @@ class LocalReplica {
                 Store::kMaxMetadataSize);
 
   LocalReplica(Store& store, ReplicaId id, pb::ReplicaMetadata metadata, bool is_new)
-      : store_(store), id_(id), metadata_(std::move(metadata)), is_checked_(is_new) {}
+      : store_(store),
+        id_(id),
+        metadata_(std::move(metadata)),
+        is_checked_(is_new),
+        mount_write_sequence_(is_new ? 0 : store.GetLastWriteSequence(id)) {}
 
   ReplicaId id() const { return id_; }
   const pb::ReplicaMetadata& metadata() const { return metadata_; }
@@ -64,6 +68,7 @@ class LocalReplica {
   const ReplicaId id_;
   pb::ReplicaMetadata metadata_;
   bool is_checked_;
+  const uint64_t mount_write_sequence_;
   bool is_open_ = false;
   uint64_t closed_stream_count_ = 0;  // Identifies the current stream in callbacks.
   Task end_handler_;
