@@ -46,3 +46,10 @@ that one counts, and the first record that an owner reports replaces the rebuilt
 
 An integration test found one more. After a restart of the whole cluster, the first audits began when the 2 s ended, and raced
 with the resending of the snapshot's assignments, so two detached volumes were attached again. Audits now start at once.
+
+## Calls that outlive a restore
+
+| Seed | What happened | Change |
+| --- | --- | --- |
+| 20063587 | A restore brought back a replica whose deletion was still in flight. It rejoined, and was then deleted. | A deletion carries etcd's record. The server keeps a replica that is in sync in a higher one. |
+| 20061099 | A restore turned an owner into a repair attachment, which disconnected its guest. A former standby then read through it, and a write of that guest landed afterwards. | An attachment without guest sockets serves no forwarded read. |

@@ -184,9 +184,11 @@ absl::Status NodeClient::CopyReplica(ReplicaId source_replica_id, const pb::Repl
   return CallNode(target.server(), &ServerStub::CopyReplica, request, kBulkTimeout).status();
 }
 
-absl::Status NodeClient::DeleteReplica(const pb::ReplicaLocation& replica) {
-  return CallNode(replica.server(), &ServerStub::DeleteReplica, MakeReplicaRequest(replica), kCommandTimeout)
-      .status();
+absl::Status NodeClient::DeleteReplica(const pb::ReplicaLocation& replica,
+                                       const pb::MembershipRecord& membership) {
+  pb::ReplicaRequest request = MakeReplicaRequest(replica);
+  *request.mutable_membership() = membership;
+  return CallNode(replica.server(), &ServerStub::DeleteReplica, request, kCommandTimeout).status();
 }
 
 absl::Status NodeClient::SetBackgroundLimit(const std::string& server, double background_fraction) {

@@ -92,7 +92,7 @@ class DiskServiceImpl final : public DiskService {
 
   void DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback) override {
     if (!IsMounted()) return FailUnmounted(std::move(callback));
-    mounted_->replica_table.DeleteReplica(request.replica_id(), DeferCallback(std::move(callback)));
+    mounted_->replica_table.DeleteReplica(request, DeferCallback(std::move(callback)));
   }
 
   void SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback) override {

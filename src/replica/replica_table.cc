@@ -3,6 +3,7 @@
 #include "absl/algorithm/container.h"
 #include "base/status_macros.h"
 #include "fmt/format.h"
+#include "protocol/messages.h"
 #include "spdlog/spdlog.h"
 
 namespace sidewinder {
@@ -54,7 +55,17 @@ void ReplicaTable::SetReplicaLabel(const pb::ReplicaRequest& request, StatusCall
   (*replica)->SetLabel(request.volume_id(), request.label(), std::move(callback));
 }
 
-void ReplicaTable::DeleteReplica(ReplicaId replica_id, StatusCallback callback) {
+void ReplicaTable::DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback) {
+  const ReplicaId replica_id = request.replica_id();
+  // A delayed request can outlive a restore of etcd that brings the replica back. A restored record has no
+  // version.
+  if (const auto replica = FindReplica(replica_id); replica.ok() && request.membership().generation() != 0) {
+    const pb::MembershipRecord& record = (*replica)->metadata().record();
+    if (IsInSync(record, replica_id) && GetVersion(record) > GetVersion(request.membership())) {
+      return callback(absl::FailedPreconditionError(
+          fmt::format("replica_id={:016x} has rejoined since its removal", replica_id)));
+    }
+  }
   QueueCommand(
       replica_id, [=, this] { StartDelete(replica_id); }, std::move(callback));
 }

@@ -23,7 +23,7 @@ class ReplicaTable {
   absl::StatusOr<LocalReplica*> FindReplica(ReplicaId replica_id) const;
 
   void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback);
-  void DeleteReplica(ReplicaId replica_id, StatusCallback callback);
+  void DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback);
   void SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback);
   void CheckMark(WriteMark mark, StatusCallback callback);
 

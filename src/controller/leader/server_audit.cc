@@ -89,7 +89,8 @@ absl::Status ReclaimReplicas(const ControllerContext& context, const std::vector
     const SharedVolume volume = context.cache.FindVolumeById(tombstone.volume_id());
     if (volume && volume->restore_epoch() < context.cache.GetRestoreEpoch()) continue;
     if (!volume || FindReplica(*volume, tombstone.replica().replica_id()) == nullptr) {
-      const absl::Status status = context.nodes.DeleteReplica(tombstone.replica());
+      const absl::Status status = context.nodes.DeleteReplica(
+          tombstone.replica(), volume ? volume->membership() : pb::MembershipRecord());
       // NotFound means that the server or the disk was removed.
       if (!absl::IsNotFound(status)) SW_RETURN_IF_ERROR(status);
     }

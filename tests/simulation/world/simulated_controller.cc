@@ -147,6 +147,8 @@ void SimulatedController::CallServer(ServerMethod method, const pb::VolumeLayout
   request.set_replica_id(replica.replica_id());
   request.set_volume_id(layout.volume_id());
   request.set_label(MakeReplicaLabel(layout, etcd_.cluster.restore_epoch()));
+  if (method == &SimulatedServer::DeleteReplica)
+    *request.mutable_membership() = etcd_.volumes.at(layout.volume_id()).membership();
   SimulatedServer& server = world_.FindServer(replica.server());
   CallNode<absl::Status>(server, std::bind_front(method, &server, request),
                          [handle_success = std::move(handle_success)](const absl::Status& status) mutable {
@@ -198,7 +200,7 @@ void SimulatedController::RunRepairs() {
   for (const auto& [replica_id, tombstone] : etcd_.tombstones) {
     const pb::VolumeRecord& volume = etcd_.volumes.at(tombstone.volume_id());
     if (!IsVerified(volume) || FindReplica(volume, replica_id) != nullptr) continue;
-    CallServer(&SimulatedServer::DeleteReplica, {}, tombstone.replica(),
+    CallServer(&SimulatedServer::DeleteReplica, volume.layout(), tombstone.replica(),
                [this, deleted_id = replica_id] { etcd_.tombstones.erase(deleted_id); });
   }
   if (!AreVolumesVerified()) CollectInventory();

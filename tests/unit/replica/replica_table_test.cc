@@ -54,6 +54,25 @@ TEST(ReplicaTableTest, CreateAndDeleteAreIdempotent) {
   EXPECT_TRUE(server.service().ListReplicas().empty());
 }
 
+TEST(ReplicaTableTest, DelayedDeletionKeepsAReplicaThatHasRejoined) {
+  TestServer server;
+  const auto client = server.OpenNewReplica(1);
+  pb::StoreRecordRequest rejoin;
+  *rejoin.mutable_stream() = MakeStreamId(1);
+  rejoin.mutable_record()->set_generation(1);
+  rejoin.mutable_record()->set_epoch(7);
+  rejoin.mutable_record()->add_in_sync_replica_ids(1);
+  ASSERT_EQ(client->GetRequestStatus(MakeMessageRequest(FrameType::kStoreRecord, rejoin)), FrameStatus::kOk);
+
+  pb::ReplicaRequest request = MakeReplicaRequest(1);
+  request.mutable_membership()->set_generation(1);
+  request.mutable_membership()->set_epoch(3);
+  EXPECT_TRUE(absl::IsFailedPrecondition(server.CallService(&DiskService::DeleteReplica, request)));
+  request.mutable_membership()->set_epoch(8);
+  EXPECT_TRUE(server.CallService(&DiskService::DeleteReplica, request).ok());
+  EXPECT_TRUE(server.service().ListReplicas().empty());
+}
+
 TEST(ReplicaTableTest, CreateSucceedsWhenRetriedAfterADiskError) {
   TestServer server;
   server.fault_disk().SetFault(FailFault{}, 1s);
