@@ -24,7 +24,10 @@ scrub, where it tells a real mismatch from a racing write.
 
 **Dirty map.** A Roaring bitmap of 4 KiB blocks is exact and needs at most 16 MiB for 500 GiB, so it has no coarser fallback.
 
-## Progress across a restart of the host
+## Progress across a restart of the host (withdrawn)
+
+The design below was built and withdrawn before any release. With it, seed 20058319 ended with replicas that differed by 147,456 bytes after a
+rejoin. It saved only repeated hashing. The code is in [experiments/resync_progress](../experiments/resync_progress/README.md).
 
 **Problem.** The dirty map dies with the host. The next owner compared both intent bitmaps in full, at the background limit,
 so it hashed everything that had been copied. An offset alone is not enough: guests keep writing below it, the target gets those

@@ -317,11 +317,6 @@ void Recovery::InitializeDataPath() {
         std::max(context_.last_write_sequence, replica->open_reply.last_write_sequence() + kSequenceGap);
   }
   initial_write_sequence_ = context_.last_write_sequence;
-  for (const Replica* source : context_.replicas.Select(kept_mask_)) {
-    const pb::ResyncProgressReport& report = source->open_reply.resync_report();
-    Replica* target = context_.replicas.Find(report.progress().target_replica_id());
-    if (target != nullptr && target != source) target->source_report = report;
-  }
 }
 
 void Recovery::LoadIntentBitmaps() {
@@ -415,9 +410,7 @@ bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
 
 void Recovery::CommitInSyncSet() {
   for (Replica* replica : context_.replicas.Select(~kept_mask_)) {
-    replica->source_intent_blocks = intent_blocks_.Clone();
-    const Replica* source = context_.replicas.Find(replica->source_report.progress().source_replica_id());
-    if (source == nullptr || (source->mask() & kept_mask_) == 0) replica->source_report.Clear();
+    replica->unverified_blocks.Add(intent_blocks_);
     replica->is_difference_known = false;
     std::string& evidence = evidence_[replica->slot_index];
     if (evidence.empty()) evidence = "at attach: " + replica->DescribeUnavailability();

@@ -41,8 +41,7 @@ struct Replica {
   bool IsReadable() const { return IsInSync() && IsUsable() && is_difference_known; }
   bool IsWorking() const { return IsReadable() && !link.IsStalled(); }
   uint64_t GetResyncByteCount() const {
-    return dirty_blocks.GetByteCount() + unverified_blocks.GetByteCount() +
-           source_intent_blocks.GetByteCount();
+    return dirty_blocks.GetByteCount() + unverified_blocks.GetByteCount();
   }
 
   // Returns false, and changes nothing, if `reply` is malformed.
@@ -84,10 +83,6 @@ struct Replica {
   // The point of this replica against which the source's intent bitmap was cleared: WriteMark{} if it never
   // was cleared, and nothing if it is not valid against this replica.
   std::optional<WriteMark> intent_base_mark;
-  // From the attach, until the first resync: the intent of the in-sync replicas, and one's report on an
-  // earlier resync.
-  BlockSet source_intent_blocks;
-  pb::ResyncProgressReport source_report;
   bool is_full_comparison_started = false;
   bool is_flag_update_outstanding = false;
   uint64_t resync_copied_bytes = 0;  // Since it was last in sync.

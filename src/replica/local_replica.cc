@@ -66,11 +66,6 @@ void LocalReplica::FinishOpen(const absl::Status& status) {
   reply.set_last_write_sequence(store_.GetLastWriteSequence(id_));
   reply.set_is_written_since_mount(reply.last_write_sequence() > mount_write_sequence_);
   reply.set_rolled_back(metadata_.rolled_back());
-  if (resync_progress_) {
-    *reply.mutable_resync_report()->mutable_progress() = *resync_progress_;
-    *reply.mutable_resync_report()->mutable_written_ranges() =
-        EncodeRanges(store_.GetRecentIntentRanges(id_));
-  }
   std::exchange(open_callback_, nullptr)(std::move(reply));
 }
 
@@ -123,22 +118,10 @@ void LocalReplica::StoreRecord(const pb::StoreRecordRequest& request, StatusCall
     *metadata_.mutable_record() = request.record();
   }
   if (request.has_rolled_back()) metadata_.set_rolled_back(request.rolled_back());
-  if (request.has_resync_progress()) SetResyncProgress(request.resync_progress());
-  if (request.rolled_back()) resync_progress_.reset();
   StoreMetadata(std::move(callback));
 }
 
-void LocalReplica::SetResyncProgress(const pb::ResyncProgress& progress) {
-  // A clear, or the progress of another target, can overtake it.
-  if (progress.sequence() < max_untracked_sequence_) return;
-  max_untracked_sequence_ = progress.sequence();
-  store_.ResetRecentIntent(id_, progress.sequence());
-  resync_progress_ = progress;
-}
-
 void LocalReplica::ClearIntent(const pb::ClearIntentRequest& request, StatusCallback callback) {
-  resync_progress_.reset();
-  max_untracked_sequence_ = std::max(max_untracked_sequence_, request.sequence());
   *metadata_.mutable_intent_base_marks() = request.marks();
   StoreMetadata([this, sequence = request.sequence(), stream_index = closed_stream_count_,
                  callback = std::move(callback)](absl::Status status) mutable {
@@ -155,7 +138,6 @@ void LocalReplica::ClearIntent(const pb::ClearIntentRequest& request, StatusCall
 void LocalReplica::FlagRolledBack(StatusCallback callback) {
   CountRareBranch("replica.flagged_by_controller_mark");
   metadata_.set_rolled_back(true);
-  resync_progress_.reset();
   StoreMetadata(std::move(callback));
 }
 

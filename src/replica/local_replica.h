@@ -61,7 +61,6 @@ class LocalReplica {
 
  private:
   void StoreMetadata(StatusCallback callback);
-  void SetResyncProgress(const pb::ResyncProgress& progress);
   void FinishOpen(const absl::Status& status);
 
   Store& store_;
@@ -76,8 +75,6 @@ class LocalReplica {
   uint64_t operation_count_ = 0;  // Metadata updates included.
   uint64_t metadata_update_count_ = 0;
   Task drain_task_;
-  std::optional<pb::ResyncProgress> resync_progress_;
-  uint64_t max_untracked_sequence_ = 0;  // Store::GetRecentIntentRanges may lack writes up to this one.
 };
 
 }  // namespace sidewinder

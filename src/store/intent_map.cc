@@ -50,18 +50,6 @@ std::vector<ByteRange> IntentMap::GetRanges(size_t max_range_count) const {
   return ranges;
 }
 
-void IntentMap::ResetSequences(uint64_t sequence) {
-  for (auto& [offset, region] : regions_) {
-    if (region.max_sequence <= sequence) region.max_sequence = 0;
-  }
-}
-
-std::vector<ByteRange> IntentMap::GetRecentRanges() const {
-  IntentMap recent_map = *this;
-  absl::erase_if(recent_map.regions_, [](const auto& region) { return region.second.max_sequence == 0; });
-  return recent_map.GetRanges();
-}
-
 bool IntentMap::HasAllBits(ByteRange range, uint64_t Region::*units) const {
   bool has_all_bits = true;
   ForEachPart(range, GetRegionSize(), [&](ByteRange part) {

@@ -28,11 +28,6 @@ class IntentMap {
   // Returns how many were removed.
   size_t ClearRegions(uint64_t sequence, absl::FunctionRef<bool(ByteRange)> is_busy);
 
-  // Sets the sequence of each region that has none above `sequence` to 0, as a mount does.
-  void ResetSequences(uint64_t sequence);
-  // Returns the sorted, disjoint ranges of the regions whose sequence is not 0.
-  std::vector<ByteRange> GetRecentRanges() const;
-
   bool ContainsOffset(uint64_t offset) const { return HasAllBits({offset, 1}, &Region::written_units); }
   bool IsDurable(ByteRange range) const { return HasAllBits(range, &Region::durable_units); }
   // Sorted and disjoint. Widens the ranges until there are at most `max_range_count`, which is at least 1.

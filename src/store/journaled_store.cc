@@ -97,10 +97,6 @@ std::vector<ByteRange> JournaledStore::GetIntentRanges(ReplicaId replica_id) con
   return GetHandle(replica_id).replica->intent.GetRanges();
 }
 
-std::vector<ByteRange> JournaledStore::GetRecentIntentRanges(ReplicaId replica_id) const {
-  return GetHandle(replica_id).replica->intent.GetRecentRanges();
-}
-
 std::vector<ByteRange> JournaledStore::GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const {
   const ReplicaHandle& handle = GetHandle(replica_id);
   std::vector<ByteRange> parts = state_->extents.GetValidRanges(handle.replica_number, range);
@@ -134,10 +130,6 @@ void JournaledStore::ClearIntent(ReplicaId replica_id, uint64_t sequence, Status
   auto has_write = [handle](ByteRange region) { return handle->order.HasOverlap(region); };
   if (handle->replica->intent.ClearRegions(sequence, has_write) > 0) checkpoints_.HandleChange();
   PostResult(std::move(callback), absl::OkStatus());
-}
-
-void JournaledStore::ResetRecentIntent(ReplicaId replica_id, uint64_t sequence) {
-  if (ReplicaHandle* handle = FindUsableHandle(replica_id)) handle->replica->intent.ResetSequences(sequence);
 }
 
 void JournaledStore::Read(ReplicaId replica_id, ByteRange range, TrafficClass traffic_class,

@@ -26,11 +26,9 @@ class JournaledStore final : public Store {
   const std::string& GetMetadata(ReplicaId replica_id) const override;
   uint64_t GetLastWriteSequence(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetIntentRanges(ReplicaId replica_id) const override;
-  std::vector<ByteRange> GetRecentIntentRanges(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const override;
   void SetMetadata(ReplicaId replica_id, std::string metadata, StatusCallback callback) override;
   void ClearIntent(ReplicaId replica_id, uint64_t sequence, StatusCallback callback) override;
-  void ResetRecentIntent(ReplicaId replica_id, uint64_t sequence) override;
 
   void Read(ReplicaId replica_id, ByteRange range, TrafficClass traffic_class,
             ResultCallback<Buffer> callback) override;

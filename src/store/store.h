@@ -68,9 +68,6 @@ class Store {
   // Sorted, disjoint ranges that contain every write since the last ClearIntent, torn writes included.
   // They may extend past the end of the volume.
   virtual std::vector<ByteRange> GetIntentRanges(ReplicaId replica_id) const = 0;
-  // The part of those ranges that contains every write of this mount, except those with sequence 0 and those
-  // that ResetRecentIntent has covered.
-  virtual std::vector<ByteRange> GetRecentIntentRanges(ReplicaId replica_id) const = 0;
   // The sorted, disjoint parts of `range` that may hold non-zero data.
   virtual std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const = 0;
 
@@ -79,9 +76,6 @@ class Store {
   // Clears the intent of each region, unless it has a write outstanding or was written in this mount with a
   // sequence above `sequence`. A crash may undo the clear.
   virtual void ClearIntent(ReplicaId replica_id, uint64_t sequence, StatusCallback callback) = 0;
-  // Covers the writes so far that have a sequence of at most `sequence`. Changes no intent, and stores
-  // nothing.
-  virtual void ResetRecentIntent(ReplicaId replica_id, uint64_t sequence) = 0;
 
   // Reads and writes are at most 1 MiB; WriteZeroes has no limit and frees whole extents.
   virtual void Read(ReplicaId replica_id, ByteRange range, TrafficClass traffic_class,

@@ -71,23 +71,6 @@ PLANTED_BUGS = {
         "*request.mutable_marks() = context_.GetMarks(in_sync_mask);",
         "*request.mutable_marks() = context_.GetMarks(in_sync_mask); request.set_sequence(UINT64_MAX);",
     ),
-    "progress_ignores_source_writes": Substitution(
-        "mirror/progress_recorder.cc", "{&source_report, &target_report}", "{&target_report}"
-    ),
-    "progress_ignores_target_writes": Substitution(
-        "mirror/progress_recorder.cc", "{&source_report, &target_report}", "{&source_report}"
-    ),
-    "progress_ignores_outstanding_writes": Substitution(
-        "mirror/progress_recorder.cc", "oldest_age >= current_time - candidate_->time", "oldest_age > 1h"
-    ),
-    "progress_ignores_unverified_blocks": Substitution(
-        "mirror/progress_recorder.cc", "&target_.unverified_blocks,", ""
-    ),
-    "progress_of_one_server": Substitution(
-        "mirror/progress_recorder.cc",
-        "source_report.progress().id() != target_report.progress().id()",
-        "false",
-    ),
     "blocked_write_not_dirty": Substitution(
         "mirror/write_path.cc", "context_.RecordMissedWrite(replica, write.range);", "{}"
     ),

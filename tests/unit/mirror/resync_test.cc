@@ -9,30 +9,6 @@ class ResyncTest : public Scenario {
       : Scenario({.server_count = 3, .volume_size = 50 * kGiB, .disk_bytes_per_second = 10 * kMiB}) {}
 
   uint64_t GetCopiedBytes() { return GetStatus().mirror_counters().resync_copied_bytes(); }
-  uint64_t GetComparedBytes() { return GetStatus().mirror_counters().compared_bytes(); }
-
-  // Ends when a resync of server1 has copied 36 of 48 MiB, all allocated on both replicas.
-  void CopyThreeQuarters() {
-    Write({0, 48 * kMiB});
-    EjectServer1();
-    Write({0, 48 * kMiB});
-    server1_.ClearFaults();
-    ASSERT_TRUE(world_.WaitUntil([&] { return GetCopiedBytes() >= 36 * kMiB; }));
-  }
-
-  // Restarts the host after an unacknowledged write to the finished part has not reached `server`.
-  void RestartHostAfterWriteThatMisses(SimulatedServer& server) {
-    world_.SetBlocked(host0_, server, true);
-    StartWrite();
-    world_.RunFor(10ms);
-    host0_.Crash();
-    world_.network().ResetConnections("host0", server.name());
-    world_.SetBlocked(host0_, server, false);
-    host0_.Start();
-  }
-
-  // The progress is up to 1 MiB old at 2 MiB/s, 1 MiB of copies is in flight, and a region has 4 MiB.
-  static constexpr uint64_t kMaxRepeatedBytes = 6 * kMiB;
 };
 
 TEST_F(ResyncTest, CopiesExactlyTheBlocksWrittenWhileOut) {
@@ -77,77 +53,6 @@ TEST_F(ResyncTest, KeepsItsProgressAcrossAHostRestart) {
   RestartHost();
   WaitUntilSettled();
   EXPECT_LE(GetCopiedBytes(), 2 * kMiB);
-  ExpectEqualReplicas();
-}
-
-TEST_F(ResyncTest, RestartedHostDoesNotCompareTheFinishedPart) {
-  CopyThreeQuarters();
-  RestartHost();
-  WaitUntilSettled();
-  EXPECT_LE(GetComparedBytes(), 12 * kMiB + kMaxRepeatedBytes);
-  ExpectEqualReplicas();
-}
-
-TEST_F(ResyncTest, NextOwnerDoesNotCompareTheFinishedPart) {
-  CopyThreeQuarters();
-  host0_.LosePower();
-  AttachToHost1(AttachKind::kTakeover);
-  WaitUntilSettled();
-  EXPECT_LE(GetComparedBytes(), 12 * kMiB + kMaxRepeatedBytes);
-  ExpectEqualReplicas();
-}
-
-TEST_F(ResyncTest, RestartedHostDoesNotCompareTheFinishedPartOfAMove) {
-  Write({0, 48 * kMiB});
-  world_.RunFor(20s);
-  world_.controller().MoveReplica(kVolumeId,
-                                  world_.GetVolumeRecord(kVolumeId).layout().replicas(0).replica_id());
-  ASSERT_TRUE(world_.WaitUntil([&] { return GetCopiedBytes() >= 36 * kMiB; }));
-  RestartHost();
-  WaitUntilSettled();
-  EXPECT_LE(GetComparedBytes(), kMaxRepeatedBytes);
-  ExpectEqualReplicas();
-}
-
-TEST_F(ResyncTest, FinishedPartIsComparedWhereOnlyTheSourceHasAWrite) {
-  CopyThreeQuarters();
-  RestartHostAfterWriteThatMisses(server1_);
-  ExpectEqualReplicas();
-}
-
-TEST_F(ResyncTest, FinishedPartIsComparedWhereOnlyTheTargetHasAWrite) {
-  CopyThreeQuarters();
-  RestartHostAfterWriteThatMisses(server0_);
-  ExpectEqualReplicas();
-}
-
-TEST_F(ResyncTest, ProgressEndsWithTheMountOfTheSource) {
-  CopyThreeQuarters();
-  world_.SetBlocked(host0_, server1_, true);
-  Write();
-  host0_.Crash();
-  server0_.Crash();
-  server0_.Start();
-  world_.network().ResetConnections("host0", "server1");
-  world_.SetBlocked(host0_, server1_, false);
-  host0_.Start();
-  ExpectEqualReplicas();
-}
-
-TEST_F(ResyncTest, ProgressEndsWithTheMountOfTheTarget) {
-  CopyThreeQuarters();
-  RestartHostAfterWriteThatMisses(server0_);
-  server1_.Crash();
-  server1_.Start();
-  ExpectEqualReplicas();
-}
-
-TEST_F(ResyncTest, ProgressOmitsAWriteThatTheTargetHasNotReceived) {
-  CopyThreeQuarters();
-  world_.SetBlocked(host0_, server1_, true);
-  Write();
-  world_.RunFor(1200ms);
-  RestartHostAfterWriteThatMisses(server1_);
   ExpectEqualReplicas();
 }
 

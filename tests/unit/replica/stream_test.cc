@@ -115,60 +115,6 @@ TEST_F(StreamTest, ClearIntentKeepsLaterWritesAndStoresMarks) {
   EXPECT_EQ(server_.ConnectClient()->OpenStream(MakeStreamId(1, 3)).intent_base_marks_size(), 1);
 }
 
-class ResyncProgressTest : public StreamTest {
- protected:
-  void StoreProgress(uint64_t sequence) {
-    pb::StoreRecordRequest request;
-    *request.mutable_stream() = MakeStreamId(1);
-    request.mutable_resync_progress()->set_sequence(sequence);
-    EXPECT_EQ(client_->GetRequestStatus(MakeMessageRequest(FrameType::kStoreRecord, request)),
-              FrameStatus::kOk);
-  }
-
-  void ClearIntent(uint64_t sequence) {
-    pb::ClearIntentRequest request;
-    request.set_sequence(sequence);
-    EXPECT_EQ(client_->GetRequestStatus(MakeMessageRequest(FrameType::kClearIntent, request)),
-              FrameStatus::kOk);
-  }
-
-  pb::OpenReply OpenAsNextOwner() { return server_.ConnectClient()->OpenStream(MakeStreamId(1, 2)); }
-};
-
-TEST_F(ResyncProgressTest, ReportsHigherSequencesAndLaterWrites) {
-  client_->RunRequest(MakeWriteRequest(kFirstBlock, 1, 0, 10));
-  client_->RunRequest(MakeWriteRequest({kGiB, kBlockSize}, 1, 0, 11));
-  StoreProgress(10);
-  client_->RunRequest(MakeWriteRequest({2 * kGiB, kBlockSize}, 1, 0, 5));
-
-  const pb::OpenReply reply = OpenAsNextOwner();
-  EXPECT_EQ(reply.resync_report().progress().sequence(), 10);
-  EXPECT_EQ(DecodeRanges(reply.intent_ranges()).value().size(), 3);
-  const std::vector<ByteRange> ranges = DecodeRanges(reply.resync_report().written_ranges()).value();
-  ASSERT_EQ(ranges.size(), 2);
-  EXPECT_EQ(ranges[0].offset, kGiB);
-  EXPECT_EQ(ranges[1].offset, 2 * kGiB);
-}
-
-TEST_F(ResyncProgressTest, ClearDropsItEvenIfTheClearOvertakesIt) {
-  StoreProgress(9);
-  ClearIntent(11);
-  StoreProgress(10);
-  EXPECT_FALSE(OpenAsNextOwner().has_resync_report());
-}
-
-TEST_F(ResyncProgressTest, LowerSequenceIsIgnored) {
-  StoreProgress(11);
-  StoreProgress(10);
-  EXPECT_EQ(OpenAsNextOwner().resync_report().progress().sequence(), 11);
-}
-
-TEST_F(ResyncProgressTest, RolledBackFlagDropsIt) {
-  StoreProgress(10);
-  client_->RunRequest(MakeRecordRequest(MakeStreamId(1), 1, true));
-  EXPECT_FALSE(OpenAsNextOwner().has_resync_report());
-}
-
 TEST(RequestSizeTest, LimitsAdmitTheLargestMarksOfEveryReplica) {
   pb::StoreRecordRequest request;
   *request.mutable_stream() = MakeStreamId(UINT64_MAX, UINT64_MAX);
