@@ -59,3 +59,23 @@ until the copier's next pass.
 
 **Wrong guess.** The first tests allowed for the age of the progress and the copies in flight only. The region that is being copied
 always has a later write, so up to 4 MiB more are compared.
+
+**Root cause of seed 20058319.** Step 2 of the safety argument is false for a server that restarted *before* the progress was taken. A mount
+sets the sequence of every intent region to 0, so the server cannot report an earlier write whose sequence is above the progress.
+`ProgressRecorder` checked only for a restart between taking a progress and sending it.
+
+| Time | Event |
+| --- | --- |
+| 13.47 s | The target stores write 67109254 at offset 2,080,157,696. The source never stores it, so it stays pending and its blocks stay clean. |
+| 13.70 s | The target's server loses power. It mounts again at 14.63 s. |
+| 14.68 s | Both servers accept a progress with sequence 67109239 and `end_offset` 2,080,305,152. |
+| 15.63 s | Another host takes over, and the write is never acknowledged. |
+| 16.30 s | Both servers report no written range. The new owner skips the write's 147,456 bytes below `end_offset`, and the target rejoins. |
+
+In this seed the replicas differ by an unacknowledged write, so reads of those blocks depend on the replica. An untested fix is to take a
+progress only once the completed sequence has reached `min_clear_sequence`.
+
+**The code without the feature is not affected**, by reading. The next owner compares the target's whole durable intent, which contains that write.
+The only other user of a region's sequence is the clear of the intent. Each opened stream raises `min_clear_sequence` to the last submitted
+write, and `IntentCleaner` sends no clear until that write and all earlier ones have completed. The clear travels on the stream, so it
+cannot reach a later mount.
