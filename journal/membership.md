@@ -112,3 +112,6 @@ The shorter timeout by itself fixes the ejections without a restart.
 - The write sequence was taken from the replicas that were open at the decision. Writes of interrupted restarts can leave another one far ahead, and a
   later rollback of it then looked like the newer copy. Every open now raises the sequence. A replica that is ahead of writes already started enters the
   record only once it has answered them, so that its mark covers them (`CompoundFaultTest`). The model has no sequences or rollbacks, and cannot show this.
+- An early read was checked against the in-sync set at its end. A replica that opened late could have its older version written back by another read,
+  and then be dropped or ejected. The first read returned data that later reads did not. The check now uses the set that the attach committed, and, if two
+  early reads overlap, every replica that was ever kept. Only such a read pays one more disk round (`EarlyReadIsNotReverted*`).

@@ -26,6 +26,10 @@ over preferring one replica as the source of reconciliation, since a hedged read
 a mark from its lost history, and that mark survives until the next clear, so it could condemn the last good copy. These marks
 now decide only whether an intent bitmap is valid, where a false alarm costs a full comparison and nothing else.
 
+**A mark in two slots.** After two moves, a restart can give a replica a higher slot of the state file. If the new holder of its old slot stayed silent, the
+next restart loaded the outdated mark there, and served a rolled-back disk (seed 4934, `MarkInAPreviousSlotDoesNotHideARollback`). A restart now moves
+the marks into the record and empties the slots.
+
 ## Snapshots of a running disk
 
 The first mark was one number, ordered by the highest durable record. Simulator seed 22867 restored a snapshot taken while

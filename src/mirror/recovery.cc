@@ -97,12 +97,15 @@ void Recovery::Restart(const pb::MirrorState& state) {
     for (Replica* replica : context_.replicas.Select())
       replica->mark = context_.environment.state_file.LoadMark(replica->id());
     AdoptMissingMarks(state.record());
-    // Replicas may now have other slots, so the record keeps the marks while the slots are overwritten.
+    // Replicas may now have other slots, so the record keeps the marks and the slots are emptied.
     *witness_record_->mutable_marks() = context_.GetMarks(kAllReplicasMask);
     membership_.SetEjectionCount(state.record().ejection_count());
   }
   membership_.SetWitnessRecord(witness_record_);
   membership_.StoreState();
+  // The next restart could otherwise load an outdated mark from a replica's previous slot.
+  for (int slot_index = 0; slot_index < kMaxReplicaCount; ++slot_index)
+    context_.environment.state_file.StoreMark(slot_index, 0, {});
 }
 
 void Recovery::HandleGrant(const pb::Grant& grant) {

@@ -27,8 +27,9 @@ class Recovery {
   // True once context.fence is in the state file, so that replicas may be opened.
   bool HasFence() const { return context_.fence.generation() != 0; }
   // True once guest requests may start, in parallel with the record. Their results count only after the
-  // commit, and a read's only if no replica of the committed set has become readable since its start. Without
-  // a witness, a write would raise the sequence that exposes an unverifiable replica to the next attach.
+  // commit, and a read's only if no replica whose data may remain has become readable since its start.
+  // Without a witness, a write would raise the sequence that exposes an unverifiable replica to the next
+  // attach.
   bool CanStartRequests() const { return HasDecided() && (witness_record_ || unverifiable_mask_ == 0); }
   // True if this is a restart that has not yet proposed a record, so that it can be replaced by an attach.
   bool CanAttachInstead() const { return is_restart_ && !HasDecided(); }

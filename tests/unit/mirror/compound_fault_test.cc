@@ -22,6 +22,30 @@ class CompoundFaultTest : public Scenario {
     world_.SetBlocked(host0_, server, true);
   }
 
+  // Returns when the restart has decided without server1. Only kBlock differs, and only it is cached.
+  void RestartWithALaterWriteOnServer0() {
+    Write({0, 64 * kKiB});
+    world_.SetBlocked(host0_, server1_, true);
+    StartWrite();
+    world_.RunFor(10ms);
+    server0_.SetFault(kConstantDelay);
+    RestartHostWithout(server1_);
+    ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().wait_reason().ends_with("membership record"); }));
+  }
+
+  void OpenServer1() {
+    world_.SetBlocked(host0_, server1_, false);
+    ASSERT_TRUE(world_.scheduler().RunUntil([&] { return GetStatus().replicas(1).is_connected(); }, 1s));
+  }
+
+  static void DelayNextGuestRead(SimulatedServer& server, Duration delay) {
+    server.SetExtraLatency(0, [delay](const SimulatedDiskOperation& operation) mutable {
+      const bool is_guest_read = operation.kind == SimulatedDiskOperation::Kind::kRead &&
+                                 operation.traffic_class == TrafficClass::kGuest;
+      return is_guest_read ? std::exchange(delay, {}) : Duration();
+    });
+  }
+
   // Two restarts each send a write to server1 alone, and end before their commit.
   void RaiseWriteSequenceOfServer1() {
     Write();
@@ -83,6 +107,36 @@ TEST_F(CompoundFaultTest, ReadOfAFailedWriteIsNotRevertedByARestart) {
   Read();
 }
 
+TEST_F(CompoundFaultTest, EarlyReadIsNotRevertedByAWriteBackFromAReplicaThatIsDroppedAgain) {
+  RestartWithALaterWriteOnServer0();
+  const Request first_read = StartRead();
+  world_.RunFor(10ms);
+  OpenServer1();
+  server1_.SetFault(FreezeFault{OperationFilter::kWrites});
+  world_.RunFor(1ms);
+  Read();
+  FinishRequest(first_read);
+  EXPECT_THAT(ListEjections(), testing::ElementsAre(testing::StartsWith("server1")));
+  Read();
+}
+
+TEST_F(CompoundFaultTest, EarlyReadIsNotRevertedByAWriteBackFromAReplicaThatIsEjectedAfterTheCommit) {
+  RestartWithALaterWriteOnServer0();
+  DelayNextGuestRead(server0_, 3s);
+  DelayNextGuestRead(server1_, 3s);
+  const Request first_read = StartRead({0, 2 * kBlockSize});
+  world_.RunFor(10ms);
+  OpenServer1();
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().state() != pb::AttachmentStatus::OPENING; }));
+  ASSERT_THAT(ListEjections(), testing::IsEmpty());
+  Read();
+  server1_.Crash();
+  Write({kMiB, kBlockSize});
+  ASSERT_FALSE(first_read->status.has_value());
+  FinishRequest(first_read);
+  Read();
+}
+
 TEST_F(CompoundFaultTest, WritesOfInterruptedRestartsDoNotHideALaterRollback) {
   RaiseWriteSequenceOfServer1();
   RestartHostWithout(server1_);
@@ -124,6 +178,48 @@ TEST_F(CompoundFaultTest, DetachOfARestartThatDecidedWithoutEtcdNeedsNoReplica) 
   world_.controller().UpdateVolume(kVolumeId, BeginDetach);
   EXPECT_TRUE(world_.WaitUntil([&] { return world_.GetVolumeRecord(kVolumeId).owner_host().empty(); }));
   EXPECT_TRUE(world_.GetVolumeRecord(kVolumeId).clean());
+}
+
+class MovedReplicaTest : public Scenario {
+ protected:
+  MovedReplicaTest() : Scenario({.server_count = 4}) {}
+
+  pb::ReplicaLocation GetLocation(int index) {
+    return world_.GetVolumeRecord(kVolumeId).layout().replicas(index);
+  }
+
+  SimulatedServer& GetServer(int index) {
+    return *std::ranges::find(world_.servers(), GetLocation(index).server(), &SimulatedServer::name);
+  }
+
+  void MoveReplica(int index) {
+    const ReplicaId replica_id = GetLocation(index).replica_id();
+    world_.controller().MoveReplica(kVolumeId, replica_id);
+    ASSERT_TRUE(world_.WaitUntil(
+        [&] { return FindReplica(world_.GetVolumeRecord(kVolumeId), replica_id) == nullptr; }));
+    world_.RunFor(5s);
+  }
+};
+
+TEST_F(MovedReplicaTest, MarkInAPreviousSlotDoesNotHideARollback) {
+  world_.RunFor(2s);
+  // The last replica of the layout gets slot 0, and slot 1 after a restart.
+  MoveReplica(0);
+  MoveReplica(1);
+  Write();
+  SimulatedServer& survivor = GetServer(1);
+  GetServer(0).Crash();
+  world_.controller().Crash();
+  RestartHost();
+  Write();
+  const SparseImage snapshot = survivor.medium(0).TakeSnapshot();
+  Write();
+  host0_.Crash();
+  world_.ReplaceDisk(survivor, 0, snapshot);
+  survivor.Start();
+  host0_.Start();
+  EXPECT_TRUE(KeepsWaiting(StartRead()));
+  EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr("lacks writes"));
 }
 
 // One case of a sweep: a restart in the middle of a move, with a read of an unreconciled block.
