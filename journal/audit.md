@@ -40,6 +40,7 @@ Each was traced in the logs, and the same record was then checked again.
 | 1,109 requests got EIO | The volume was degraded, and its last replica's disk returned EIO. | Allowed only then. The manual now says so. |
 | Two ejections after a takeover | The partitioned old host made them, and the new host showed them first. | The old host's faults count while the attach is stalled. |
 | Two ejections at 20% packet loss on a host | Writes had waited 1.7 s. The fault was recorded against the host only. | It is recorded against its servers too. |
+| 1,115 writes acknowledged without an in-sync server | The host had ejected it, with the control plane down. The next sample came from a stalled takeover, which shows etcd's set. | The ejection count is taken from after that attach. |
 
 One run ended because the driver froze a volume's last in-sync replica and then required a resize, which needs that
 replica. The driver now accepts the refusal.
@@ -112,6 +113,29 @@ Both hosts were upgraded while degraded, and degraded volumes were taken over in
 | Hosts, servers, controllers; also five host crashes during a burst on old servers | 178,828 | 72 | 1.46 s, in the burst | none |
 
 No step made an old host read a tentative record; only the membership model covers that.
+
+## After the changes to recovery
+
+All on one machine, on tmpfs, with a load average of up to 88 on 32 cores. The scripts for the last three kinds were not kept.
+
+| Commit | Runs | Requests | Faults | Ejections | Longest wait with a healthy replica |
+| --- | --- | --- | --- | --- | --- |
+| caeb235 | Every scenario, seeds 301–306 | 1,471,227 | 433 | 508 | 1.74 s |
+| | Two passes of 14 restart, takeover, rollback and move scenarios, seeds 307 and 308 | 426,324 | 194 | 130 | 1.61 s |
+| | Rolling upgrade from 1.0.0 in both orders, with freezes, host restarts and takeovers in the mixed states | 222,295 | 78 | 112 | 0.54 s |
+| | Host restarts around a short resync, four runs | 56,480 | 135 | 120 | 1.02 s |
+| | 180 restarts and takeovers during moves and rollback repairs of full 96 MiB volumes, four runs | 45,269 | 280 | 36 | 1.01 s |
+| caeb235 with half of the early-read fix | All but the short resyncs again, seeds 401–410, 421 and 422 | 2,085,805 | 814 | 752 | 1.74 s |
+
+Of each four runs, one kept a host of release 1.0.0 and one a server. The highest background share was 18.9% or less. No run lost a
+write or returned wrong data. There were two reports:
+
+- Seed 401 gave the 1,115 writes of the table above.
+- Four ejections followed a host's power loss that came 2.5 to 2.8 s after a server's restart. The attach cannot verify such a replica until a membership
+  change or an intent clear names its new mount, and a resync defers the clear. The manual had said that a write suffices, and was corrected.
+
+These runs missed two wrong reads: [an early read that a write-back reverted](membership.md#two-timeouts-in-one-wait), found by reading, and
+[an outdated mark in the state file](old-disks.md), found by the simulator.
 
 ## Reviews
 

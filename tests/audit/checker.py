@@ -95,11 +95,20 @@ def list_requests_during_outages(history):
                 yield request, nodes, samples
 
 
+def get_later_ejection_count(history, samples):
+    """Skips a later owner's stalled attach, since etcd's count may lack the previous host's ejection."""
+    last = samples[-1]
+    if last.state == "stalled" and last.generation != samples[0].generation:
+        last = next((sample for sample in history.samples
+                     if sample.start > last.start and sample.state != "stalled"), last)
+    return last.ejection_count
+
+
 def check_saved_writes(history):
     """A replica whose server cannot have stored an acknowledged write must have left the in-sync set."""
     for request, stopped_nodes, samples in list_requests_during_outages(history):
         servers = stopped_nodes.intersection(*(get_in_sync_replicas(sample).values() for sample in samples))
-        has_ejection = samples[0].ejection_count != samples[-1].ejection_count
+        has_ejection = samples[0].ejection_count != get_later_ejection_count(history, samples)
         if request.operation != "read" and servers and not has_ejection:
             yield f"a write was acknowledged at {request.end:.3f} without the in-sync {sorted(servers)}"
 

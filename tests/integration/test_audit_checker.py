@@ -32,7 +32,7 @@ class ExampleRecord:
         self.add_request("read", 16.5, 2, error=5)
         self.add_fault("power-loss", "host0", 0, 0.1)
         self.volumes = [
-            dict(name="vol0", host="host0", state="healthy", start=time, end=time + 0.01,
+            dict(name="vol0", host="host0", state="healthy", generation=1, start=time, end=time + 0.01,
                  ejection_count=int(time >= 11),
                  replicas=[dict(replica_id=index, server=f"server{index}", state="in_sync", retiring=False)
                            for index in range(2)]) for time in range(40)]
@@ -95,6 +95,17 @@ def test_reports_a_planted_violation(tmp_path, violation):
     record = ExampleRecord()
     PLANTED_VIOLATIONS[violation](record)
     assert record.list_violated_promises(tmp_path) == [violation.split("/")[0]]
+
+
+@pytest.mark.parametrize("is_ejected", [True, False])
+def test_saved_writes_looks_past_a_stalled_takeover(tmp_path, is_ejected):
+    record = ExampleRecord()
+    record.add_fault("not_running", "server0", 35.1, 35.9)
+    record.add_request("write", 35.5, 3)
+    record.volumes[36].update(state="stalled", generation=2)
+    for sample in record.volumes[37:]:
+        sample.update(generation=2, ejection_count=1 + is_ejected)
+    assert record.list_violated_promises(tmp_path) == ([] if is_ejected else ["saved_writes"])
 
 
 def test_torn_and_misdirected_sectors_are_corrupt():
