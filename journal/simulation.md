@@ -128,8 +128,14 @@ Seeds 1 to 200,000 ran three times. A change of the code changes what a seed doe
 | With that fix (100,000 seeds from 3,000,001) | 3038285 | A restart completed a prepared ejection. Its survivor opened late and then lost power, and the healthy suspect was tried only after a `stall_timeout` of 905 ms. | Fixed: the fallback starts in time for the 2 s, and counts as a first timeout (`LongStallTimeoutTest`). |
 | | 3081170 | **Lost write.** A volume detached while etcd held an uncommitted rejoin. etcd ignored the lower record and its marks, but set the clean flag, so the next owner served a rolled-back disk. | Fixed: etcd takes the later marks (`DetachDuringARejoinKeepsTheMarksThatExposeARollback`). |
 | With those fixes (160,000 seeds from 4,000,001) | 4115337 | **Lost write.** A restarted host was told to detach before etcd had confirmed its state file, and erased the only marks that exposed a rollback of the last copy. | Fixed: the detach waits for etcd's answer (`DetachDuringARestartKeepsTheMarksUntilEtcdAnswers`). |
+| a1c6f46 (300,000 seeds from 10,000,001) | 10096522 | An attach waited for a disk whose harmless rollback an earlier owner had checked. | Fixed ([old disks](old-disks.md)). |
+| 8c78668 (about 65,000 seeds from 20,000,001) | 20016364 | The same without a restart. | Fixed. |
+| | 20058319 | **Replicas differed** after a resync that used its recorded progress. | The feature was [withdrawn](resync-ordering.md). |
+| | 20061099 | **Wrong read.** A disconnected guest's write landed after a forwarded read. | Fixed ([etcd restore](etcd-restore.md)). |
+| | 20063587 | A delayed deletion removed an in-sync replica. | Fixed (the same page). |
 
-With the last of these fixes, 30,000 seeds from 5,000,001 pass. Two lost writes in 260,000 seeds suggest that more are left.
+Then 150,000 seeds from 30,000,001 passed at 155f60e, and 30,000 from 40,000,001 at e46df9c. Every few hundred thousand seeds have so far found
+another defect, each with several faults at once, so more are probably left.
 
 On seeds 1 to 10,000, the corrected check excuses a volume from healing in 311 seeds, and the old one in 312. Five planted bugs were
 run again and caught: `rejoin_without_etcd`, `tentative_record_outlives_mount`, `commit_before_final_record`, `no_survivor_record`
