@@ -80,7 +80,9 @@ Recovery::Recovery(MirrorContext& context, const StallDetector& detector, Member
       generation_check_time_(context.clock.GetTime() + kGenerationCheckInterval) {
   context_.fence.Clear();
   context_.fence.set_session_id(context_.environment.loop.GenerateRandom() | 1);
-  if (const auto state = context_.environment.state_file.LoadState()) Restart(*state);
+  // An attach without a record starts again, since only a grant carries the controller's marks of the disks.
+  if (const auto state = context_.environment.state_file.LoadState(); state && state->has_record())
+    Restart(*state);
   context_.ApplyLayout();
   context_.clock.WakeNow();
 }
@@ -92,15 +94,13 @@ void Recovery::Restart(const pb::MirrorState& state) {
   context_.fence.set_incarnation(state.incarnation() + 1);
   context_.AdoptLayout(state.layout());
   context_.ApplyLayout();
-  if (state.has_record()) {
-    witness_record_ = state.record();
-    for (Replica* replica : context_.replicas.Select())
-      replica->mark = context_.environment.state_file.LoadMark(replica->id());
-    AdoptMissingMarks(state.record());
-    // Replicas may now have other slots, so the record keeps the marks and the slots are emptied.
-    *witness_record_->mutable_marks() = context_.GetMarks(kAllReplicasMask);
-    membership_.SetEjectionCount(state.record().ejection_count());
-  }
+  witness_record_ = state.record();
+  for (Replica* replica : context_.replicas.Select())
+    replica->mark = context_.environment.state_file.LoadMark(replica->id());
+  AdoptMissingMarks(state.record());
+  // Replicas may now have other slots, so the record keeps the marks and the slots are emptied.
+  *witness_record_->mutable_marks() = context_.GetMarks(kAllReplicasMask);
+  membership_.SetEjectionCount(state.record().ejection_count());
   membership_.SetWitnessRecord(witness_record_);
   membership_.StoreState();
   // The next restart could otherwise load an outdated mark from a replica's previous slot.
@@ -221,7 +221,7 @@ std::string Recovery::DescribeUnfencedReplicas(const pb::MembershipRecord& highe
   if (etcd_record_ && !witness_record_) {
     // A restore of etcd can remove a replica of the granted set from the layout.
     for (const ReplicaId replica_id : etcd_record_->in_sync_replica_ids()) {
-      if (is_restart_ || context_.replicas.Find(replica_id) != nullptr) needed_ids.insert(replica_id);
+      if (context_.replicas.Find(replica_id) != nullptr) needed_ids.insert(replica_id);
     }
   }
   if (is_etcd_outdated_) {

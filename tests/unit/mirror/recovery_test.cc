@@ -177,6 +177,27 @@ TEST_F(RecoveryTest, AttachKeepsAReplicaThatARestartCheckedAfterARollback) {
   EXPECT_THAT(ListEjections(), IsEmpty());
 }
 
+TEST_F(RecoveryTest, RestartOfAWaitingTakeoverStillDetectsARollback) {
+  Write();
+  EjectServer1();
+  world_.RunFor(2s);
+  const SparseImage snapshot = server0_.medium(0).TakeSnapshot();
+  Write();
+  world_.RunFor(20s);
+  host0_.LosePower();
+  world_.ReplaceDisk(server0_, 0, snapshot);
+  // Only the controller's mark shows the rollback, and the server does not learn of it.
+  world_.SetBlocked(server0_, world_.controller(), true);
+  AttachToHost1(AttachKind::kTakeover);
+  world_.RunFor(2s);
+  host1_.Crash();
+  host1_.Start();
+  world_.RunFor(2s);
+  server1_.ClearFaults();
+  server0_.Start();
+  EXPECT_TRUE(KeepsWaiting(StartRead()));
+}
+
 TEST_F(RecoveryTest, PeerExposesARollbackWhoseMarksWereLostWithTheHost) {
   Write();
   world_.RunFor(20s);
