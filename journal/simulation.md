@@ -137,9 +137,10 @@ Seeds 1 to 200,000 ran three times. A change of the code changes what a seed doe
 Then 150,000 seeds from 30,000,001 passed at 155f60e, and 30,000 from 40,000,001 at e46df9c. A review then found that a restart during a waiting takeover
 lost the controller's marks (`RestartOfAWaitingTakeoverStillDetectsARollback`).
 
-With that fix, **seed 50020165 fails**, of 40,000 from 50,000,001, and is not fixed. etcd acknowledges the rejoin of a new replica and is then restored to
+With that fix, seed 50020165 failed, of 40,000 from 50,000,001. etcd acknowledges the rejoin of a new replica and is then restored to
 before that replica existed, while its server and the host are cut off from the controller. The host commits the rejoin and ejects the other replica. It
-serves correctly, but etcd refuses every later record, so the volume stays degraded. The controller would have to adopt the replica when its server returns.
+serves correctly, but etcd refuses every later record, so the volume stays degraded. Such a report now makes the controller verify the volume again. The same
+40,000 seeds then pass, 10 of them through that branch.
 
 Every few hundred thousand seeds have so far found
 another defect, each with several faults at once, so more are probably left.

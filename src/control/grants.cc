@@ -149,6 +149,18 @@ absl::StatusOr<pb::MembershipRecord> FetchMembership(const pb::VolumeRecord& vol
   return volume.membership();
 }
 
+bool RevokeVerification(pb::VolumeRecord& volume, const std::string& host,
+                        const pb::MembershipRecord& record) {
+  const auto is_known = [&](ReplicaId replica_id) { return FindReplica(volume, replica_id) != nullptr; };
+  if (volume.restore_epoch() == 0 || volume.membership().generation() != 0 ||
+      !CheckGeneration(volume, host, record.generation()).ok() ||
+      std::ranges::all_of(record.in_sync_replica_ids(), is_known))
+    return false;
+  CountRareBranch("control.verification_revoked");
+  volume.clear_restore_epoch();
+  return true;
+}
+
 absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
                              const pb::MembershipRecord& record) {
   SW_RETURN_IF_ERROR(CheckGeneration(volume, host, record.generation()));

@@ -18,6 +18,10 @@ void AddDiskMarks(pb::Grant& grant, const pb::ServerRecord& server);
 
 absl::StatusOr<pb::MembershipRecord> FetchMembership(const pb::VolumeRecord& volume, const std::string& host,
                                                      uint64_t generation);
+// If the first report after a restore of etcd names a replica that the verification did not find, makes
+// `volume` unverified again and returns true. The caller then stores `volume` and refuses the report.
+bool RevokeVerification(pb::VolumeRecord& volume, const std::string& host,
+                        const pb::MembershipRecord& record);
 absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
                              const pb::MembershipRecord& record);
 absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host,

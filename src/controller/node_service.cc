@@ -70,10 +70,15 @@ class NodeService final : public pb::NodeService::Service {
 
   grpc::Status ReportRecord(grpc::ServerContext* call, const pb::ReportRecordRequest* request,
                             pb::NodeReply*) override {
+    bool is_revoked = false;
     const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
-      return StoreMembership(volume, request->caller().host(), request->record());
+      is_revoked = RevokeVerification(volume, request->caller().host(), request->record());
+      return is_revoked ? absl::OkStatus()
+                        : StoreMembership(volume, request->caller().host(), request->record());
     };
-    return ToGrpcStatus(UpdateServedVolume(*call, request->caller(), store));
+    const absl::Status status = UpdateServedVolume(*call, request->caller(), store);
+    return ToGrpcStatus(is_revoked ? absl::UnavailableError("the record names a replica that etcd has lost")
+                                   : status);
   }
 
   grpc::Status ReportDetach(grpc::ServerContext* call, const pb::ReportRecordRequest* request,

@@ -27,6 +27,19 @@ TEST(GrantsTest, DelayedRequestDoesNotDisplaceNewerSession) {
   EXPECT_EQ(volume.generation(), grant.generation());
 }
 
+TEST(GrantsTest, UnknownMemberAfterARestoreRevokesTheVerification) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  const uint64_t generation = AttachTestHost(volume, "host0").generation();
+  const pb::MembershipRecord record = MakeMembership(generation, 3, {99});
+  volume.mutable_membership()->clear_generation();
+  EXPECT_FALSE(RevokeVerification(volume, "host0", record));
+  volume.set_restore_epoch(5);
+  EXPECT_FALSE(RevokeVerification(volume, "host0", MakeMembership(generation, 3, {1})));
+  EXPECT_FALSE(RevokeVerification(volume, "host1", record));
+  EXPECT_TRUE(RevokeVerification(volume, "host0", record));
+  EXPECT_EQ(volume.restore_epoch(), 0);
+}
+
 TEST(GrantsTest, OtherHostCanNeitherAcquireNorReport) {
   pb::VolumeRecord volume = MakeTestVolume();
   const pb::MembershipRecord record = MakeMembership(AttachTestHost(volume, "host0").generation(), 1, {1});
