@@ -122,3 +122,9 @@ controller 42% less, which is 0.8 cores at 400 hosts.
 
 No gain, in quarter-size bursts side by side (6.0–6.1 cores each): link-time optimization, jemalloc's `tcache_max`, `cache_oblivious` and
 `dirty_decay_ms`. Waiting in `io_uring_enter` instead of sleeping saved 0–3%, and sleeps aligned to a millisecond 5%, but the latter would hide the wake-up delay.
+
+## Result
+
+Without weights or preallocation, three full runs had no ejection and needed 21–23 cores ([figures](../docs/performance.md#burst)). A short run with four peers
+waited 1.3 s. Confined to 24 cores and before the [server's savings](server-cpu.md), short runs waited 1.3 s (with the weights), 2.1 s, 1.4 s (link-time
+optimization), 1.5 s (jemalloc options) and 3.2 s (huge pages). So the slack is about a quarter of the machine.
