@@ -150,3 +150,5 @@ time. Secrets are not wiped from memory. These deviations cannot affect two Side
 - A `KeyUpdate` that requests another (4.6.3) or is fragmented (5.1), and a session ticket (4.6.1), close the connection.
 - No alert is sent, not even `close_notify` (6.1). Frames carry their length, so truncation is only a disconnect.
 - A record of an unexpected outer type fails authentication instead of raising `unexpected_message`.
+
+At 553e41a, seeds 501–504 had no violation: 1,007,772 requests, 219 faults, and a longest wait of 1.71 s with a healthy replica.

@@ -53,3 +53,9 @@ with the resending of the snapshot's assignments, so two detached volumes were a
 | --- | --- | --- |
 | 20063587 | A restore brought back a replica whose deletion was still in flight. It rejoined, and was then deleted. | A deletion carries etcd's record. The server keeps a replica that is in sync in a higher one. |
 | 20061099 | A restore turned an owner into a repair attachment, which disconnected its guest. A former standby then read through it, and a write of that guest landed afterwards. | An attachment without guest sockets serves no forwarded read. |
+
+## Open question
+
+An attach that finds a fence above its grant's `previous_generation` requires every replica, but keeps that finding only in memory. If its host crashes while it
+waits, the next grant names the crashed attach as the previous one, and may not require them. This comes from reading the code, and is not reproduced.
+`controller declare-restore` after each restore should close the gap.
