@@ -174,7 +174,7 @@ TEST_F(RecoveryTest, AttachKeepsAReplicaThatARestartCheckedAfterARollback) {
   world_.controller().Start();
   AttachToHost1(AttachKind::kTakeover);
   Read();
-  EXPECT_THAT(ListEjections(), IsEmpty());
+  EXPECT_THAT(ListEjections(), testing::IsEmpty());
 }
 
 TEST_F(RecoveryTest, RestartOfAWaitingTakeoverStillDetectsARollback) {
