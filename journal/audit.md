@@ -131,8 +131,9 @@ Of each four runs, one kept a host of release 1.0.0 and one a server. The highes
 write or returned wrong data. There were two reports:
 
 - Seed 401 gave the 1,115 writes of the table above.
-- Four ejections followed a host's power loss that came 2.5 to 2.8 s after a server's restart. The attach cannot verify such a replica until a membership
-  change or an intent clear names its new mount, and a resync defers the clear. The manual had said that a write suffices, and was corrected.
+- Four ejections followed a host's power loss that came 2.5 to 2.8 s after a server's restart. The attach could not verify such a replica until a membership
+  change or an intent clear named its new mount, and a resync defers the clear. The manual said that a write suffices. We first changed the manual, which was wrong. The attach
+  now trusts a mount that a host has written to (`TakeoverKeepsAReplicaThatWasWrittenAfterItsServerRestarted`).
 
 These runs missed two wrong reads: [an early read that a write-back reverted](membership.md#two-timeouts-in-one-wait), found by reading, and
 [an outdated mark in the state file](old-disks.md), found by the simulator.

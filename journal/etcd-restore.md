@@ -54,8 +54,16 @@ with the resending of the snapshot's assignments, so two detached volumes were a
 | 20063587 | A restore brought back a replica whose deletion was still in flight. It rejoined, and was then deleted. | A deletion carries etcd's record. The server keeps a replica that is in sync in a higher one. |
 | 20061099 | A restore turned an owner into a repair attachment, which disconnected its guest. A former standby then read through it, and a write of that guest landed afterwards. | An attachment without guest sockets serves no forwarded read. |
 
-## Open question
+## A restore that only a replica's record shows
 
-An attach that finds a fence above its grant's `previous_generation` requires every replica, but keeps that finding only in memory. If its host crashes while it
-waits, the next grant names the crashed attach as the previous one, and may not require them. This comes from reading the code, and is not reproduced.
-`controller declare-restore` after each restore should close the gap.
+An attach took a fence above its grant's `previous_generation` as its only evidence of an undetected restore. That misses a restore within one
+generation, and the attach itself overwrites the fence, so a second attach after a crash saw nothing. A scripted test gave a stale read: etcd's old set
+named one replica, that replica held a prepared ejection of its peer, and the peer was down with the later writes.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the finding in the state file | Rejected unbuilt: it is lost with the machine, and misses the same generation. |
+| Require every replica whenever one has a later record than etcd | Rejected unbuilt: after an ordinary host loss, a degraded volume could wait for its dead server. |
+| **Compare members plus ejections** | Only a rejoin raises that sum, and etcd sees each rejoin first. The evidence stays in the replica's record. |
+
+It added no detection in 10,000 seeds, whose restores are all declared, so it costs no availability there.

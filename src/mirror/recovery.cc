@@ -32,10 +32,11 @@ bool NamesCurrentMount(const MarkList& marks, const Replica& replica) {
          replica.mount_history.back().mount_id;
 }
 
-// True if an earlier owner wrote to the current mount of the replica's disk, which then cannot have lost
-// anything.
-bool IsMountedSincePreviousOwner(const Replica& replica) {
-  return NamesCurrentMount(replica.open_reply.record().marks(), replica) ||
+// True if an earlier owner wrote to the current mount of the replica's disk. It checked its marks first, and
+// the disk cannot have lost anything since.
+bool IsMountVerified(const Replica& replica) {
+  return replica.open_reply.is_written_since_mount() ||
+         NamesCurrentMount(replica.open_reply.record().marks(), replica) ||
          NamesCurrentMount(replica.open_reply.intent_base_marks(), replica);
 }
 
@@ -62,6 +63,16 @@ bool IsMarkSuperseded(WriteMark disk_mark, WriteMark owner_mark, const Replica& 
   return disk_mark.mount_id != owner_mark.mount_id &&
          (owner_mark.mount_id == replica.mount_history.back().mount_id ||
           GetMountCount(owner_mark.mount_id) >= GetMountCount(disk_mark.mount_id));
+}
+
+// Every rejoin reaches etcd first, and nothing else raises the sum of a record's members and ejections. A
+// record of generation 0 has a count that no owner reported.
+bool FollowsUnknownRejoin(const pb::MembershipRecord& record, const pb::MembershipRecord& etcd_record) {
+  const auto get_sum = [](const pb::MembershipRecord& entry) {
+    return entry.in_sync_replica_ids_size() + entry.ejection_count();
+  };
+  return etcd_record.generation() != 0 && GetVersion(record) > GetVersion(etcd_record) &&
+         get_sum(record) > get_sum(etcd_record);
 }
 
 bool IsStrictSuperset(const pb::MembershipRecord& superset, const pb::MembershipRecord& subset) {
@@ -204,10 +215,12 @@ void Recovery::HandleFetchedRecord(const pb::MembershipRecord& record) {
 }
 
 void Recovery::DetectOutdatedGrant() {
-  const auto has_later_fence = [&](const Replica& replica) {
-    return replica.open_reply.previous_fence().generation() > previous_generation_;
+  // This attach overwrites the fence, but the record remains for the next one.
+  const auto has_later_history = [&](const Replica& replica) {
+    return replica.open_reply.previous_fence().generation() > previous_generation_ ||
+           FollowsUnknownRejoin(replica.open_reply.record(), *etcd_record_);
   };
-  if (is_restart_ || is_etcd_outdated_ || context_.replicas.GetMask(has_later_fence) == 0) return;
+  if (is_restart_ || is_etcd_outdated_ || context_.replicas.GetMask(has_later_history) == 0) return;
   CountRareBranch("mirror.grant_outdated");
   is_etcd_outdated_ = true;
   witness_record_.reset();
@@ -342,7 +355,7 @@ ReplicaMask Recovery::FindUnverifiableReplicas(ReplicaMask candidate_mask) const
   bool has_trusted_intent = false;
   for (const Replica* replica : replicas.Select(candidate_mask)) {
     highest_sequence = std::max(highest_sequence, replica->open_reply.last_write_sequence());
-    if (IsMountedSincePreviousOwner(*replica)) {
+    if (IsMountVerified(*replica)) {
       has_trusted_intent |= !replica->intent_blocks.IsEmpty();
     } else {
       remounted_mask |= replica->mask();

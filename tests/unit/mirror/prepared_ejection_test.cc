@@ -148,6 +148,36 @@ TEST_F(PreparedEjectionTest, AttachDoesNotWaitForASuspectThatARestoreOfEtcdOmits
   Read();
 }
 
+TEST_F(PreparedEjectionTest, EjectionCountExposesARestoreOfEtcdThatNoNodeReports) {
+  EjectServer1();
+  world_.RunFor(2s);
+  const pb::VolumeRecord degraded_volume = world_.GetVolumeRecord(kVolumeId);
+  server1_.ClearFaults();
+  WaitUntilSettled();
+  // server0 keeps a record that names only itself, but is then the replica that is ejected.
+  const Request write = PrepareEjection(server1_);
+  server0_.LosePower();
+  server1_.ClearFaults();
+  FinishRequest(write);
+  Write();
+  host0_.LosePower();
+  server1_.Crash();
+  server0_.Start();
+  world_.controller().UpdateVolume(kVolumeId,
+                                   [&](pb::VolumeRecord& volume, uint64_t) { volume = degraded_volume; });
+
+  AttachToHost1(AttachKind::kTakeover);
+  EXPECT_TRUE(KeepsWaiting(StartRead()));
+  // The next attach finds only the previous attach's fence on server0.
+  host1_.Crash();
+  host1_.Start();
+  ASSERT_TRUE(world_.WaitUntil([&] { return host1_.FindAttachment(kVolumeId) != nullptr; }));
+  const Request read = StartRead();
+  EXPECT_TRUE(KeepsWaiting(read));
+  server1_.Start();
+  FinishRequest(read);
+}
+
 TEST_F(PreparedEjectionTest, RestartsDuringABurstEjectNothing) {
   const Workload workload(world_.scheduler(), guest_, {.mean_interval = 10ms});
   for (int restart_index = 0; restart_index < 500; ++restart_index) {

@@ -211,6 +211,17 @@ TEST_F(RecoveryTest, PeerExposesARollbackWhoseMarksWereLostWithTheHost) {
   ExpectEqualReplicas();
 }
 
+TEST_F(RecoveryTest, TakeoverKeepsAReplicaThatWasWrittenAfterItsServerRestarted) {
+  Write();
+  server1_.Crash();
+  server1_.Start();
+  Write();
+  host0_.LosePower();
+  AttachToHost1(AttachKind::kTakeover);
+  Read();
+  EXPECT_THAT(ListEjections(), testing::IsEmpty());
+}
+
 TEST_F(RecoveryTest, WriteOfAnInterruptedAttachDoesNotHideARollback) {
   const ByteRange second_block{kBlockSize, kBlockSize};
   Write();
