@@ -149,7 +149,13 @@ hosts ran with [a patch](../experiments/ejection_trace/README.md) that logs the 
 
 One more, during a restart, was of a replica that did not answer at attach, which the guarantees list as an exception. The 20c500e hosts had no trace.
 
-**Open defect.** The silence timeout starts at a write's `submit_time`, which is the start of the loop iteration, but the write leaves at that iteration's end. In 1,415 such
+**The host's own delay.** The silence timeout started at a write's `submit_time`, which is the start of the loop iteration, but the write leaves at that iteration's end. In 1,415 such
 ejections the difference had a median of 0 ms and a maximum of 44 ms. `RunningClock` discounts only what exceeds about 70 ms: its 50 ms wake-up and its 20 ms tolerance. So a starved
-host can eject a replica that answers neither writes nor polls for 930–1,000 ms. That costs a resync and no data. Starting the timeout at the flush, or adding 70 ms to its minimum
-in `ReplicaHealth::GetStallTime`, would close the gap. We did neither: both lengthen the wait for a silent server, on which the 2 s budgets with two silent replicas depend.
+host could eject a replica that answered neither writes nor polls for 930–1,000 ms.
+
+| Option (only the last was built) | Against |
+| --- | --- |
+| Always add 70 ms | It lengthens every wait for a silent server, on which the 2 s budgets with two silent replicas depend. |
+| Stop the clock during each iteration | On a busy loop, no timeout would ever end. |
+| Stamp each request again at the flush | One more task per write. |
+| **Add the loop's longest recent iteration, up to 70 ms** | One more clock read per iteration. A host that is not starved adds microseconds. |

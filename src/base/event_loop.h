@@ -32,6 +32,9 @@ class EventLoop {
   // Has no effect if the timer has fired.
   virtual void CancelTimer(TimerId timer_id) = 0;
 
+  // The longest time, in at least the last 2 s, from GetTime() until that iteration's output was sent.
+  virtual Duration GetPeakSendDelay() const = 0;
+
   // A hint for how to wait: a request has arrived, and its volume or disk has `request_count` outstanding.
   virtual void RecordQueueDepth(size_t /*request_count*/) {}
   // A hint for how to wait: a request has completed. `source` identifies its volume or disk.

@@ -47,6 +47,8 @@ struct MirrorContext {
   bool HasAwaitedAttach(MonotonicTime arrival_time) const {
     return !is_serving || arrival_time <= serving_start_time;
   }
+  // Returns how long after its time on `clock` a healthy replica has answered a request.
+  Duration GetReplyTimeout() const { return kHealthyLatency + clock.GetSendDelay(ReplicaLink::kOverdueAge); }
   ByteRange GetVolumeRange() const { return {0, AlignUp(layout.size_bytes(), kBlockSize)}; }
   // Returns a random duration between half of `delay` and `delay`.
   Duration AddJitter(Duration delay) const;

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/moving_median.h"
+#include "base/recent_peak.h"
 #include "mirror/mirror_config.h"
-#include "mirror/recent_peak.h"
 
 namespace sidewinder {
 
@@ -25,9 +25,9 @@ class ReplicaHealth {
   void RecordDiskLatency(Duration latency);
 
   // Returns the time at which the disk counts as stalled for a wait that began at `wait_start`. That takes
-  // stall_timeout if the server confirms the stall, and longer if it is silent and its replies were recently
-  // slow, as on a congested network.
-  MonotonicTime GetStallTime(MonotonicTime wait_start) const;
+  // stall_timeout if the server confirms the stall. A silent server gets `reply_timeout`, or longer if its
+  // replies were recently slow, as on a congested network.
+  MonotonicTime GetStallTime(MonotonicTime wait_start, Duration reply_timeout) const;
   MonotonicTime GetEarliestStallTime(MonotonicTime wait_start) const {
     return std::max(wait_start, last_write_progress_time_) + stall_timeout_;
   }

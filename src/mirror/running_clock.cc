@@ -21,6 +21,10 @@ Duration RunningClock::GetCurrentPause() const {
 
 MonotonicTime RunningClock::GetTime() const { return loop_.GetTime() - total_pause_ - GetCurrentPause(); }
 
+Duration RunningClock::GetSendDelay(Duration wakeup_delay) const {
+  return std::min(loop_.GetPeakSendDelay(), wakeup_delay + kLatenessTolerance);
+}
+
 void RunningClock::WakeAt(MonotonicTime time) {
   if (time >= wakeup_time_) return;
   const MonotonicTime current_time = GetTime();

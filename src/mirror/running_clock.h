@@ -11,6 +11,9 @@ class RunningClock {
   RunningClock(EventLoop& loop, Task handle_wakeup);
 
   MonotonicTime GetTime() const;
+  // Returns how much later than its time on this clock a recent request may have left the host. Requires that
+  // a wake-up followed each request within `wakeup_delay`, since the clock discounts a longer delay.
+  Duration GetSendDelay(Duration wakeup_delay) const;
 
   // Each ensures that handle_wakeup runs no later than the given time. A wake-up consumes all requests.
   void WakeAt(MonotonicTime time);

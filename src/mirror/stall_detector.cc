@@ -92,7 +92,7 @@ void StallDetector::JudgeAvailability(const Replica& replica, ReplicaMask peer_m
 void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite& write,
                                       MonotonicTime arrival_time, ReplicaMask survivor_mask,
                                       VerdictList& verdicts) const {
-  const MonotonicTime stall_time = replica.health.GetStallTime(write.submit_time);
+  const MonotonicTime stall_time = replica.link.GetStallTime(write.submit_time);
   verdicts.push_back({Cause::kNoProgress,
                       replica.health.GetEarliestStallTime(write.submit_time) - kStallPrepareLead,
                       std::max(stall_time, GetGraceEnd(survivor_mask)), survivor_mask, &write});
@@ -103,7 +103,7 @@ void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite
   const bool is_sustained =
       slow_period_start <= replica.health.last_late_reply_time() - kSustainedLatencyPeriod;
   const MonotonicTime deadline = is_sustained
-                                     ? write.submit_time + kHealthyLatency
+                                     ? write.submit_time + context_.GetReplyTimeout()
                                      : std::max(arrival_time + context_.config.request_deadline,
                                                 write.submit_time + GetMinReplyTimeout(arrival_time));
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
@@ -116,8 +116,8 @@ void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite
 }
 
 Duration StallDetector::GetMinReplyTimeout(MonotonicTime arrival_time) const {
-  if (!context_.HasAwaitedAttach(arrival_time)) return kHealthyLatency;
-  return std::max(kHealthyLatency - context_.attach_lag, kMinSecondTimeout);
+  if (!context_.HasAwaitedAttach(arrival_time)) return context_.GetReplyTimeout();
+  return std::max(context_.GetReplyTimeout() - context_.attach_lag, kMinSecondTimeout);
 }
 
 MonotonicTime StallDetector::GetGraceEnd(ReplicaMask survivor_mask) const {
@@ -130,7 +130,7 @@ MonotonicTime StallDetector::GetGraceEnd(ReplicaMask survivor_mask) const {
 MonotonicTime StallDetector::GetReplyDeadline(const Replica& replica, MonotonicTime send_time,
                                               ReplicaMask answered_mask) const {
   if (replica.HasLostData()) return send_time;
-  return std::max(std::min(replica.health.GetStallTime(send_time), send_time + kHealthyLatency),
+  return std::max(std::min(replica.link.GetStallTime(send_time), send_time + context_.GetReplyTimeout()),
                   GetGraceEnd(answered_mask));
 }
 

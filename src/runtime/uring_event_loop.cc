@@ -104,6 +104,8 @@ void UringEventLoop::Run() {
     timers_->RunExpired(current_time_);
     RunPostedTasks();
     RunTasks(flush_tasks_);
+    const MonotonicTime send_time = ReadClock();
+    peak_send_delay_.AddSample(send_time - current_time_, send_time);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/event_loop.h"
+#include "base/recent_peak.h"
 #include "runtime/batching_policy.h"
 #include "runtime/polling_policy.h"
 #include "runtime/task_inbox.h"
@@ -46,6 +47,7 @@ class UringEventLoop final : public EventLoop {
   void Post(Task task) override { posted_tasks_.push_back(std::move(task)); }
   TimerId StartTimer(MonotonicTime deadline, Task task) override;
   void CancelTimer(TimerId timer_id) override;
+  Duration GetPeakSendDelay() const override { return peak_send_delay_.GetPeak(current_time_); }
   void RecordQueueDepth(size_t request_count) override { polling_policy_.RecordQueueDepth(request_count); }
   void RecordLatency(const void* source, Duration latency) override {
     batching_policy_.RecordLatency(source, latency);
@@ -85,6 +87,7 @@ class UringEventLoop final : public EventLoop {
   BatchingPolicy batching_policy_;
   bool skips_batch_interval_ = false;
   MonotonicTime current_time_;
+  RecentPeak peak_send_delay_{2s};
   std::mt19937_64 random_engine_;
   std::unique_ptr<TimerQueue> timers_;
   std::vector<Task> posted_tasks_;

@@ -90,6 +90,9 @@ class SimulatedLoop final : public EventLoop {
   void Post(Task task) override;
   TimerId StartTimer(MonotonicTime deadline, Task task) override;
   void CancelTimer(TimerId timer_id) override;
+  Duration GetPeakSendDelay() const override { return peak_send_delay_; }
+  // Sets what the loop reports. Sending is never delayed.
+  void SetPeakSendDelay(Duration delay) { peak_send_delay_ = delay; }
 
   // Runs `task` as an I/O completion: before the timers and posted tasks that are due at the same time.
   void ScheduleIo(Duration delay, Task task);
@@ -108,6 +111,7 @@ class SimulatedLoop final : public EventLoop {
   friend class Scheduler;
 
   Scheduler& scheduler_;
+  Duration peak_send_delay_{};
   bool is_paused_ = false;
   bool has_crashed_ = false;
   std::vector<Scheduler::EventId> deferred_event_ids_;

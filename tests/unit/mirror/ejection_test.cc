@@ -81,6 +81,23 @@ TEST_F(EjectionTest, ServerThatIsSilentForUnderASecondStays) {
   EXPECT_THAT(ListEjections(), IsEmpty());
 }
 
+TEST_F(EjectionTest, DelayOfTheHostInSendingDoesNotCountAsSilence) {
+  constexpr Duration kSendDelay = 60ms;
+  host0_.loop().SetPeakSendDelay(kSendDelay);
+  server1_.SetPaused(true);
+  const Request write = StartWrite();
+  world_.RunFor(kSendDelay + kHealthyLatency - 10ms);
+  server1_.SetPaused(false);
+  FinishRequest(write);
+  EXPECT_THAT(ListEjections(), IsEmpty());
+}
+
+TEST_F(EjectionTest, EarlierPauseOfTheHostHardlyDelaysAnEjection) {
+  host0_.loop().SetPeakSendDelay(5s);
+  server1_.SetPaused(true);
+  EXPECT_LT(Write(), kHealthyLatency + 100ms);
+}
+
 TEST_F(EjectionTest, OpenRecordAndWriteAfterARestartShareOneDeadline) {
   for (int restart_index = 0; restart_index < 200; ++restart_index) {
     server1_.SetFault(SlowFault{600ms, 5s, {}});

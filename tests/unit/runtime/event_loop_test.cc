@@ -2,6 +2,7 @@
 #include <sys/eventfd.h>
 
 #include <deque>
+#include <thread>
 
 #include "runtime/descriptor_watcher.h"
 #include "runtime/loop_thread.h"
@@ -27,6 +28,13 @@ TEST(EventLoopTest, RunsTimersInDeadlineOrderAndNeverEarly) {
   loop->CancelTimer(loop->StartTimer(start_time, [] { FAIL(); }));
   loop.RunFor(4ms);
   EXPECT_THAT(fired_delays, ElementsAre(1ms, 2ms, 3ms));
+}
+
+TEST(EventLoopTest, ReportsHowLateAnIterationSentItsOutput) {
+  TestLoop loop;
+  loop->PostFlush([] { std::this_thread::sleep_for(30ms); });
+  loop.RunFor(1ms);
+  EXPECT_GE(loop->GetPeakSendDelay(), 30ms);
 }
 
 TEST(EventLoopTest, RunsInputThenPostedTasksThenTimersThenFlushes) {
