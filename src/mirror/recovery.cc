@@ -233,6 +233,7 @@ std::string Recovery::DescribeUnfencedReplicas(const pb::MembershipRecord& highe
                                  highest_record.in_sync_replica_ids().end());
   if (etcd_record_ && !witness_record_) {
     // A restore of etcd can remove a replica of the granted set from the layout.
+    if (GetVersion(highest_record) == GetVersion(*etcd_record_)) needed_ids.clear();
     for (const ReplicaId replica_id : etcd_record_->in_sync_replica_ids()) {
       if (context_.replicas.Find(replica_id) != nullptr) needed_ids.insert(replica_id);
     }

@@ -148,6 +148,28 @@ TEST_F(PreparedEjectionTest, AttachDoesNotWaitForASuspectThatARestoreOfEtcdOmits
   Read();
 }
 
+TEST_F(PreparedEjectionTest, AttachDoesNotWaitForAJoiningReplicaThatARestoreOfEtcdOmits) {
+  world_.RunFor(2s);
+  const EtcdContent snapshot = world_.controller().etcd();
+  const pb::VolumeRecord& volume = world_.GetVolumeRecord(kVolumeId);
+  SimulatedServer& server2 = world_.servers()[2];
+  world_.SetBlocked(host0_, server2, true);
+  world_.controller().MoveReplica(kVolumeId, volume.layout().replicas(1).replica_id());
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().replicas_size() == 3; }));
+  // Only etcd stores the rejoin.
+  world_.SetBlocked(world_.controller(), host0_, true);
+  world_.SetBlocked(host0_, server2, false);
+  ASSERT_TRUE(world_.WaitUntil([&] { return volume.membership().in_sync_replica_ids_size() == 3; }));
+  host0_.LosePower();
+  world_.ReplaceDisk(server2, 0, {});
+  server2.Start();
+  AttachToHost1(AttachKind::kTakeover);
+  const Request read = StartRead();
+  EXPECT_TRUE(KeepsWaiting(read, 1s));
+  world_.controller().RestoreEtcd(snapshot);
+  FinishRequest(read);
+}
+
 TEST_F(PreparedEjectionTest, EjectionCountExposesARestoreOfEtcdThatNoNodeReports) {
   EjectServer1();
   world_.RunFor(2s);
