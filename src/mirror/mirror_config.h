@@ -19,6 +19,8 @@ struct MirrorConfig {
   Duration poll_interval = 25ms;
   // An unavailable replica is ejected after this long even if no write waits for it.
   Duration unavailable_timeout = 90s;
+  // How often a resync records its progress. Not a setting: only the simulator varies it.
+  Duration resync_checkpoint_interval = 250ms;
   // kEtcd makes every commit wait for etcd, so declaring a server lost can never lose a write. It is off
   // because an ejection then blocks while the control plane is down. Turn it on where a safe forced attach
   // matters more than the 2 s bound. See journal/ejection-witness.md.

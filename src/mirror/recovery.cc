@@ -427,7 +427,9 @@ bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
 
 void Recovery::CommitInSyncSet() {
   for (Replica* replica : context_.replicas.Select(~kept_mask_)) {
-    replica->unverified_blocks.Add(intent_blocks_);
+    replica->source_intent_blocks = intent_blocks_.Clone();
+    for (const Replica* source : context_.replicas.Select(kept_mask_))
+      replica->AddSourceTrackers(*source, initial_write_sequence_);
     replica->is_difference_known = false;
     std::string& evidence = evidence_[replica->slot_index];
     if (evidence.empty()) evidence = "at attach: " + replica->DescribeUnavailability();

@@ -11,6 +11,7 @@ namespace sidewinder {
 Replica::Replica(MirrorContext& context, pb::ReplicaLocation replica_location, int slot)
     : location(std::move(replica_location)),
       slot_index(slot),
+      creation_sequence(context.last_write_sequence),
       health(context.config.stall_timeout),
       link(context, *this) {}
 
@@ -43,6 +44,11 @@ void Replica::StoreRolledBackFlag(bool rolled_back) {
     if (!IsSuccessful(reply)) return link.Disconnect(GetReplyStatus(reply));
     open_reply.set_rolled_back(rolled_back);
   });
+}
+
+void Replica::AddSourceTrackers(const Replica& source, uint64_t initial_write_sequence) {
+  if (creation_sequence > initial_write_sequence) return;
+  std::ranges::copy(source.open_reply.write_trackers(), std::back_inserter(source_trackers));
 }
 
 std::string Replica::DescribeUnavailability() const {

@@ -41,7 +41,8 @@ struct Replica {
   bool IsReadable() const { return IsInSync() && IsUsable() && is_difference_known; }
   bool IsWorking() const { return IsReadable() && !link.IsStalled(); }
   uint64_t GetResyncByteCount() const {
-    return dirty_blocks.GetByteCount() + unverified_blocks.GetByteCount();
+    return dirty_blocks.GetByteCount() + unverified_blocks.GetByteCount() +
+           source_intent_blocks.GetByteCount();
   }
 
   // Returns false, and changes nothing, if `reply` is malformed.
@@ -51,11 +52,16 @@ struct Replica {
   // Makes one attempt to store the replica's rolled_back flag, unless one is outstanding. Requires an open
   // stream.
   void StoreRolledBackFlag(bool rolled_back);
+  // Keeps the write trackers of an in-sync `source` for the first resync. `initial_write_sequence` precedes
+  // this mirror's first write.
+  void AddSourceTrackers(const Replica& source, uint64_t initial_write_sequence);
   // Returns the server's name and why the replica does not answer.
   std::string DescribeUnavailability() const;
 
   pb::ReplicaLocation location;
   const int slot_index;
+  // Writes up to this sequence predate this object, so its block sets do not account for them.
+  const uint64_t creation_sequence;
   ReplicaRole role = ReplicaRole::kStale;
   bool is_removed = false;  // No longer in the layout.
   bool is_lost = false;     // Declared by an operator. etcd refuses its rejoin.
@@ -83,6 +89,9 @@ struct Replica {
   // The point of this replica against which the source's intent bitmap was cleared: WriteMark{} if it never
   // was cleared, and nothing if it is not valid against this replica.
   std::optional<WriteMark> intent_base_mark;
+  // What the in-sync replicas reported to the attach. The first resync consumes both.
+  BlockSet source_intent_blocks;
+  std::vector<pb::WriteTracker> source_trackers;
   bool is_full_comparison_started = false;
   bool is_flag_update_outstanding = false;
   uint64_t resync_copied_bytes = 0;  // Since it was last in sync.

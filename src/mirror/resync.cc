@@ -22,7 +22,8 @@ Resync::Resync(MirrorContext& context, WritePath& write_path, Membership& member
       write_path_(write_path),
       membership_(membership),
       target_(target),
-      copier_(context, write_path, target) {
+      copier_(context, write_path, target),
+      progress_recorder_(context, write_path, target) {
   DetermineDifference();
   target_.last_missed_sequence = context_.last_write_sequence;
   target_.has_uncovered_mark = false;
@@ -34,18 +35,27 @@ Resync::Resync(MirrorContext& context, WritePath& write_path, Membership& member
 void Resync::DetermineDifference() {
   bool needs_full_comparison =
       target_.has_uncovered_mark || (target_.IsRolledBack() && !target_.is_full_comparison_started);
+  BlockSet blocks = std::exchange(target_.source_intent_blocks, {});
   if (!std::exchange(target_.is_difference_known, true)) {
     const std::optional<WriteMark>& base_mark = target_.intent_base_mark;
     const bool are_bitmaps_valid =
         base_mark && (base_mark->mount_id == 0 ? target_.open_reply.intent_base_marks().empty()
                                                : IsMarkCovered(*base_mark, target_.mount_history));
     needs_full_comparison |= !are_bitmaps_valid;
-    target_.unverified_blocks.Add(std::exchange(target_.intent_blocks, {}));
+    blocks.Add(std::exchange(target_.intent_blocks, {}));
   }
-  if (!needs_full_comparison) return;
-  CountRareBranch("mirror.full_comparison");
-  target_.unverified_blocks.Add(context_.GetVolumeRange());
-  target_.is_full_comparison_started = true;
+  if (needs_full_comparison) {
+    CountRareBranch("mirror.full_comparison");
+    blocks.Add(context_.GetVolumeRange());
+    target_.is_full_comparison_started = true;
+  }
+  const BlockSet resynced_blocks = FindResyncedBlocks(target_, std::exchange(target_.source_trackers, {}));
+  if (!resynced_blocks.IsEmpty() && !target_.has_uncovered_mark) {
+    CountRareBranch("mirror.resync_progress_used");
+    // Not from the target's own sets, which hold what it has missed since the attach.
+    blocks.Remove(resynced_blocks);
+  }
+  target_.unverified_blocks.Add(blocks);
 }
 
 void Resync::Advance() {
@@ -101,6 +111,7 @@ void Resync::TransferBlocks() {
   if (admission_ == Admission::kGranted) {
     if (comparison_) comparison_->StartHashing();
     copier_.StartCopies();
+    progress_recorder_.Advance();
   } else if (admission_ == Admission::kNone) {
     admission_ = Admission::kRequested;
     pb::AcquireResyncRequest request;

@@ -5,11 +5,13 @@
 #include "mirror/block_copier.h"
 #include "mirror/comparison.h"
 #include "mirror/membership.h"
+#include "mirror/progress_recorder.h"
 
 namespace sidewinder {
 
 // Brings one stale replica back over one stream: admission by its server, comparison, copying, and the
-// rejoin. Progress is kept in the Replica, so a new Resync continues where an interrupted one stopped.
+// rejoin. Progress is kept in the Replica, so a new Resync continues where an interrupted one stopped, and on
+// the servers for a later mirror.
 class Resync {
  public:
   static bool CanStart(const MirrorContext& context, const Replica& replica);
@@ -44,6 +46,7 @@ class Resync {
   bool is_comparison_prepared_ = false;
   uint64_t join_sequence_ = 0;  // The last write that was submitted before the target was required.
   BlockCopier copier_;
+  ProgressRecorder progress_recorder_;
   CallbackScope admission_scope_;
 };
 

@@ -110,6 +110,15 @@ void DiskConnection::HandleStoreRecord(const Frame& request) {
     CountRareBranch("replica.record_fenced");
     return SendReply(request.header, FrameStatus::kFenced);
   }
+  if (message.has_resync_checkpoint()) {
+    if (message.has_record() || message.has_rolled_back()) {
+      return SendError(request.header, FrameStatus::kInvalidRequest,
+                       "resync_checkpoint cannot be combined with record or rolled_back");
+    }
+    replica->write_trackers().ApplyCheckpoint(message.resync_checkpoint());
+    // The host would take a mark for progress of the disk.
+    return SendReply(request.header, FrameStatus::kOk);
+  }
   if (!AdmitMetadataUpdate(request.header, *replica)) return;
   replica->StoreRecord(message, MakeReplyCallback(request.header));
 }

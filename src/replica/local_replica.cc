@@ -66,6 +66,7 @@ void LocalReplica::FinishOpen(const absl::Status& status) {
   reply.set_last_write_sequence(store_.GetLastWriteSequence(id_));
   reply.set_is_written_since_mount(reply.last_write_sequence() > mount_write_sequence_);
   reply.set_rolled_back(metadata_.rolled_back());
+  *reply.mutable_write_trackers() = write_trackers_.GetReports();
   std::exchange(open_callback_, nullptr)(std::move(reply));
 }
 
@@ -118,10 +119,13 @@ void LocalReplica::StoreRecord(const pb::StoreRecordRequest& request, StatusCall
     *metadata_.mutable_record() = request.record();
   }
   if (request.has_rolled_back()) metadata_.set_rolled_back(request.rolled_back());
+  // The host that confirmed a tracker may have trusted this replica's intent.
+  if (request.rolled_back()) write_trackers_.Clear();
   StoreMetadata(std::move(callback));
 }
 
 void LocalReplica::ClearIntent(const pb::ClearIntentRequest& request, StatusCallback callback) {
+  write_trackers_.Clear();  // Every resync has ended.
   *metadata_.mutable_intent_base_marks() = request.marks();
   StoreMetadata([this, sequence = request.sequence(), stream_index = closed_stream_count_,
                  callback = std::move(callback)](absl::Status status) mutable {

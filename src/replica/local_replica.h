@@ -4,6 +4,7 @@
 
 #include "proto/data.pb.h"
 #include "proto/replica.pb.h"
+#include "replica/write_trackers.h"
 #include "store/store.h"
 
 namespace sidewinder {
@@ -30,6 +31,7 @@ class LocalReplica {
 
   ReplicaId id() const { return id_; }
   const pb::ReplicaMetadata& metadata() const { return metadata_; }
+  WriteTrackers& write_trackers() { return write_trackers_; }
   bool IsOpen() const { return is_open_; }
   bool IsCurrentStream(const pb::StreamId& stream) const;
   bool IsFenced(const pb::StreamId& stream) const;
@@ -75,6 +77,7 @@ class LocalReplica {
   uint64_t operation_count_ = 0;  // Metadata updates included.
   uint64_t metadata_update_count_ = 0;
   Task drain_task_;
+  WriteTrackers write_trackers_;
 };
 
 }  // namespace sidewinder

@@ -19,6 +19,7 @@ void StartStoreOperation(Store& store, LocalReplica& replica, Frame request, Cal
   const TrafficClass traffic_class = header.IsBackground() ? TrafficClass::kBackground : TrafficClass::kGuest;
   if (!header.IsWrite()) return store.Read(replica.id(), header.range(), traffic_class, std::move(finish));
 
+  replica.write_trackers().RecordWrite(header.range());
   const StoreWriteOptions options{header.sequence, traffic_class};
   StatusCallback finish_write = [finish = std::move(finish)](const absl::Status& status) {
     status.ok() ? finish(Buffer()) : finish(status);

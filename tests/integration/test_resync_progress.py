@@ -11,6 +11,8 @@ MIB = 1 << 20
 BACKGROUND_FRACTION = 0.2
 # The host has about 1 MiB of copies in flight. They may be repeated, or stored without being counted.
 IN_FLIGHT_TOLERANCE = 2 * MIB
+# A restarted host also compares the copies of the last 500 ms, at 6 MiB/s.
+PROGRESS_TOLERANCE = 3 * MIB + IN_FLIGHT_TOLERANCE
 
 
 def get_copied_bytes(cluster):
@@ -87,7 +89,7 @@ def test_two_volumes_converge_while_guests_overwrite_the_copied_blocks(start_clu
 
 @pytest.mark.parametrize("interruption", ["kill", "power-loss"])
 @pytest.mark.parametrize("node", ["server0", "server1", "host0"], ids=["target", "source", "host"])
-def test_interrupted_resync_does_not_copy_blocks_again(start_cluster, node, interruption, record_property):
+def test_interrupted_resync_keeps_its_progress(start_cluster, node, interruption, record_property):
     cluster = start_cluster(servers=2, server_bandwidth="30M", enable_power_loss=True)
     uri = cluster.create_attached_volumes(1)["vol0"]
     data = os.urandom(32 * MIB)
@@ -96,7 +98,7 @@ def test_interrupted_resync_does_not_copy_blocks_again(start_cluster, node, inte
     write_while_server0_is_down(cluster, uri, data, 0)
     cluster.run("cluster", "start", "server0")
 
-    wait_until(lambda: get_copied_bytes(cluster) >= 12 * MIB, "12 MiB are copied")
+    wait_until(lambda: get_copied_bytes(cluster) >= 16 * MIB, "16 MiB are copied")
     if node == "host0":
         # The host's counter restarts with the host, so the copies must stop before it is read.
         cluster.run("fault", "freeze", "server1")
@@ -115,5 +117,5 @@ def test_interrupted_resync_does_not_copy_blocks_again(start_cluster, node, inte
     record_property("figures", f"{interrupted_bytes=} {copied_bytes=} {compared_bytes=}")
     assert copied_bytes == pytest.approx(len(data), abs=IN_FLIGHT_TOLERANCE)
     # Only a host that has lost its dirty map compares hashes.
-    assert compared_bytes <= (len(data) if node == "host0" else 0)
+    assert compared_bytes <= (len(data) - interrupted_bytes + PROGRESS_TOLERANCE if node == "host0" else 0)
     check_data_on_server0(cluster, uri, data, 0)

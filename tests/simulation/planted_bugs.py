@@ -71,6 +71,42 @@ PLANTED_BUGS = {
         "*request.mutable_marks() = context_.GetMarks(in_sync_mask);",
         "*request.mutable_marks() = context_.GetMarks(in_sync_mask); request.set_sequence(UINT64_MAX);",
     ),
+    "progress_ignores_source_writes": Substitution(
+        "mirror/progress_recorder.cc", "{&source_tracker, &target_tracker}", "{&target_tracker}"
+    ),
+    "progress_ignores_target_writes": Substitution(
+        "mirror/progress_recorder.cc", "{&source_tracker, &target_tracker}", "{&source_tracker}"
+    ),
+    "progress_ignores_pending_writes": Substitution(
+        "mirror/progress_recorder.cc",
+        "write_path_.GetCompletedSequence() >= snapshot_->last_write_sequence &&",
+        "",
+    ),
+    "progress_ignores_target_requests": Substitution(
+        "mirror/progress_recorder.cc",
+        "oldest_age < context_.clock.GetTime() - snapshot_->time",
+        "oldest_age < 1h",
+    ),
+    "progress_ignores_failed_writes": Substitution(
+        "mirror/progress_recorder.cc", "snapshot_->divergence_count != context_.divergence_count", "false"
+    ),
+    "progress_ignores_dirty_blocks": Substitution(
+        "mirror/progress_recorder.cc", "&target_.dirty_blocks,", ""
+    ),
+    "progress_ignores_unverified_blocks": Substitution(
+        "mirror/progress_recorder.cc", "&target_.unverified_blocks,", ""
+    ),
+    "progress_of_different_trackers": Substitution(
+        "mirror/progress_recorder.cc", "source_tracker.id() == target_tracker.id()", "true"
+    ),
+    "progress_snapshot_before_trackers": Substitution(
+        "mirror/progress_recorder.cc", "++started_count_ == 2", "++started_count_ == 1"
+    ),
+    "progress_hides_missed_writes": Substitution(
+        "mirror/resync.cc",
+        "blocks.Remove(resynced_blocks);",
+        "blocks.Remove(resynced_blocks); target_.unverified_blocks.Remove(resynced_blocks);",
+    ),
     "blocked_write_not_dirty": Substitution(
         "mirror/write_path.cc", "context_.RecordMissedWrite(replica, write.range);", "{}"
     ),

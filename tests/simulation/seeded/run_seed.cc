@@ -40,6 +40,8 @@ WorldConfig DrawWorldConfig(uint64_t seed) {
   if (random.DrawBool(0.3)) config.replica.server_bandwidth_bytes_per_second = config.disk_bytes_per_second;
   config.replica.max_resyncs_per_disk = random.DrawElement({1, 2});
   if (random.DrawBool(0.4)) config.control.rebuild_delay = config.control.failed_disk_rebuild_delay = 1s;
+  // Most simulated resyncs are shorter than the default.
+  if (random.DrawBool(0.8)) config.mirror.resync_checkpoint_interval = random.DrawLogDuration(200us, 50ms);
   spdlog::info("seed={} volume_size={} disk_bytes_per_second={} stall_timeout={}ms is_etcd_witness={}", seed,
                config.volume_size, config.disk_bytes_per_second, config.mirror.stall_timeout / 1ms,
                config.mirror.ejection_witness == EjectionWitness::kEtcd);
