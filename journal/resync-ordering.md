@@ -24,45 +24,26 @@ scrub, where it tells a real mismatch from a racing write.
 
 **Dirty map.** A Roaring bitmap of 4 KiB blocks is exact and needs at most 16 MiB for 500 GiB, so it has no coarser fallback.
 
-## Progress across a restart of the host (withdrawn)
-
-The design below was built and withdrawn before any release. With it, seed 20058319 ended with replicas that differed by 147,456 bytes after a
-rejoin. It saved only repeated hashing. The code is in [experiments/resync_progress](../experiments/resync_progress/README.md).
+## Progress across a restart of the host
 
 **Problem.** The dirty map dies with the host. The next owner compared both intent bitmaps in full, at the background limit,
 so it hashed everything that had been copied. An offset alone is not enough: guests keep writing below it, the target gets those
 writes without being waited for, and the source's intent bits there are already set.
 
-| Option (compared by reasoning; only the last was built) | Against |
+| Option (only the last two were built) | Against |
 | --- | --- |
 | An offset in the state file | It is lost with the machine, and cannot name the writes in flight without a store on every write. |
 | Require the target for writes below the offset | A guest would wait for the target. |
 | Clear the finished intent bits on both replicas | The source's bitmap also serves other stale replicas, and is durable, so a mistake is too. A server of release 1.0.0 would ignore a range in `ClearIntent` and clear everything. It does not help a rebuild, which compares the whole volume. |
-| An offset in the target's metadata | After a mount the sequences of the intent regions are gone, so it is of no more use than one in memory. |
-| **An offset and a write sequence in the memory of both servers** | A restart of the host and of a server still costs the hashing. |
+| An offset in the target's metadata | After a mount nothing says what was written since, so it is of no more use than one in memory. |
+| An offset and a write sequence in the memory of both servers | **It let replicas diverge**; see below. |
+| **An offset and a tracker of later writes in the memory of both servers** | A restart of the host and of a server still costs the hashing. |
 
-**Safety.** A progress `(end_offset, sequence)` says that below `end_offset` the replicas differ only where one of them has a write above
-`sequence`.
+### The first design, and why it was withdrawn
 
-1. The host takes the lowest dirty, unverified or unreconciled offset and its completed sequence at one instant. It sends them once the
-   target has answered everything that was sent before that instant, and only on the same two streams.
-2. Each server sets the sequence of the intent regions that have no higher write to 0. Any later write, of any owner, makes it non-zero.
-   An open reports those regions. So nothing depends on sequences growing from one owner to the next.
-3. A clear of the intent, or a `rolled_back` flag, drops the progress. A restart of the server does too, which covers every replaced disk.
-4. The next owner needs the same random id from both servers, and the source in its committed set. It subtracts the part only from what it
-   inherited: the intent bitmaps, or the whole volume. What the target misses after the attach is in other sets.
-
-If any condition fails, the host compares as before. The intent bitmaps and every stored format are unchanged.
-
-**Limits.** A source keeps the progress of one target. One guest write that overflows the target's credits holds the offset
-until the copier's next pass.
-
-**Wrong guess.** The first tests allowed for the age of the progress and the copies in flight only. The region that is being copied
-always has a later write, so up to 4 MiB more are compared.
-
-**Root cause of seed 20058319.** Step 2 of the safety argument is false for a server that restarted *before* the progress was taken. A mount
-sets the sequence of every intent region to 0, so the server cannot report an earlier write whose sequence is above the progress.
-`ProgressRecorder` checked only for a restart between taking a progress and sending it.
+A progress `(end_offset, sequence)` said that below `end_offset` the replicas differ only where one has a write above `sequence`. Each server
+answered that from the sequences of its intent regions. With it, seed 20058319 ended with replicas that differed by 147,456 bytes after a rejoin.
+The commit "Withdraw the resync progress that servers kept for a restarted host" has the code.
 
 | Time | Event |
 | --- | --- |
@@ -72,10 +53,50 @@ sets the sequence of every intent region to 0, so the server cannot report an ea
 | 15.63 s | Another host takes over, and the write is never acknowledged. |
 | 16.30 s | Both servers report no written range. The new owner skips the write's 147,456 bytes below `end_offset`, and the target rejoins. |
 
-In this seed the replicas differ by an unacknowledged write, so reads of those blocks depend on the replica. An untested fix is to take a
-progress only once the completed sequence has reached `min_clear_sequence`.
+**Root cause.** The design asked a server about its past. A mount sets the sequence of every intent region to 0, so a server that restarted *before*
+the progress was taken could not report an earlier write above it. The recorder checked only for a restart between taking a progress and sending it.
+`ProgressOmitsAPendingWriteThatTheTargetStoredBeforeItsRestart` scripts this, and fails with that code by a scrub mismatch of 4,096 bytes.
 
-**The code without the feature is not affected**, by reading. The next owner compares the target's whole durable intent, which contains that write.
-The only other user of a region's sequence is the clear of the intent. Each opened stream raises `min_clear_sequence` to the last submitted
-write, and `IntentCleaner` sends no clear until that write and all earlier ones have completed. The clear travels on the stream, so it
-cannot reach a later mount.
+Two repairs were considered and not built. The host could wait for `min_clear_sequence`, but the server's answer would still be right only by the host's
+timing. The server could refuse a sequence below the highest one of its mount, but a torn overwrite can change data without leaving a sequence.
+
+### Safety of the trackers
+
+A server is now asked only about what it has seen: the writes that started after a message that it holds in memory. No sequence reaches it, and the store is unchanged.
+
+1. A checkpoint starts a tracker with a random id on the source and on the target. It records every write before the store gets it.
+2. After both have answered, the host takes a snapshot: the lowest dirty, unverified or unreconciled offset. Below it, the replicas are equal once the writes
+   that are outstanding at that instant have succeeded. The rejoin relies on the same invariant.
+3. The host confirms the tracker with that offset once those writes have completed and the target has answered everything sent before the snapshot. It does not
+   if a write has failed everywhere, or if either stream has ended. Any other write that fails on one of the two ends its stream before it can count as answered.
+4. So a block below the offset that neither tracker lists has every write from before the snapshot on both replicas, and no later one on either.
+
+| Case | Why it holds |
+| --- | --- |
+| A server restarts before step 1 | A write that it stored earlier is either complete, dirty, or pending. A pending one holds up step 3. |
+| It restarts later, or its disk is replaced or rolled back | It has no tracker with that id. |
+| A confirmation reaches one server only | It states a fact about the tracker, which the other still holds as its candidate. |
+| A fenced owner still writes to one replica; any number of later owners | A tracker records every stream, and an open reports it only after the previous stream has drained. |
+| The next owner writes before the target opens | The blocks are subtracted only from what it inherited: the intent bitmaps, or the whole volume. A replica that entered the layout after its first write gets no source tracker. |
+| Three or four replicas | Trackers are per target. Only those of the committed in-sync set count, whose own differences are unreconciled blocks. |
+| A rollback is found later | The host that confirmed may have trusted wrong bitmaps. An uncovered mark ignores the trackers, and the `rolled_back` flag drops them. |
+| Release 1.0.0 | Its server reports no tracker. Its host ignores them, and its writes are recorded. |
+
+If any condition fails, the host compares as before.
+
+### Measurements
+
+Real daemons on one machine, with a resync limit of 40 MiB/s. All 256 MiB are allocated on both replicas and dirty. A guest writes up to 100 random 4 KiB blocks
+a second until the host is killed with 193-196 MiB copied. Old and new alternated, and each run read all data back from the target alone.
+
+| Code | Hashed after the restart | Copied after it | From the kill to healthy |
+| --- | --- | --- | --- |
+| Without progress, three runs | 256 MiB each | 57-60 MiB | 8.5, 8.7, 8.4 s |
+| Trackers, three runs | 79.6, 72.9, 79.2 MiB | 59-61 MiB | 3.8, 3.7, 4.0 s |
+| Trackers, with 1.0.0 as target, source or host; one run each | 256 MiB each | 60-61 MiB | 8.5, 8.6, 8.5 s |
+
+In the scripted restart with 12 of 48 MiB left, the first design hashes 16 MiB, since it reports whole intent regions. It hashes all 48 MiB if its last message reaches one
+server only. The trackers stay within 14 MiB in both cases.
+
+**Limits.** The progress is one offset, so a guest write that overflows the target's credits, or a write that stays pending, keeps the previous tracker in use while its list grows.
+A confirmed tracker is one to two intervals old. The interval is 250 ms, and a checkpoint needs no disk I/O.

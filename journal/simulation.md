@@ -130,7 +130,7 @@ Seeds 1 to 200,000 ran three times. A change of the code changes what a seed doe
 | With those fixes (160,000 seeds from 4,000,001) | 4115337 | **Lost write.** A restarted host was told to detach before etcd had confirmed its state file, and erased the only marks that exposed a rollback of the last copy. | Fixed: the detach waits for etcd's answer (`DetachDuringARestartKeepsTheMarksUntilEtcdAnswers`). |
 | a1c6f46 (300,000 seeds from 10,000,001) | 10096522 | An attach waited for a disk whose harmless rollback an earlier owner had checked. | Fixed ([old disks](old-disks.md)). |
 | 8c78668 (about 65,000 seeds from 20,000,001) | 20016364 | The same without a restart. | Fixed. |
-| | 20058319 | **Replicas differed** after a resync that used its recorded progress. | The feature was [withdrawn](resync-ordering.md). |
+| | 20058319 | **Replicas differed** after a resync that used its recorded progress. | The feature was withdrawn, and then [redesigned](resync-ordering.md). |
 | | 20061099 | **Wrong read.** A disconnected guest's write landed after a forwarded read. | Fixed ([etcd restore](etcd-restore.md)). |
 | | 20063587 | A delayed deletion removed an in-sync replica. | Fixed (the same page). |
 
