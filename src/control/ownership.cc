@@ -39,6 +39,26 @@ pb::AttachmentStatus SummarizeStatus(const pb::AttachmentStatus& status) {
   return summary;
 }
 
+// Guest writes change the progress of every stale replica between any two heartbeats, so small changes would
+// cost one etcd write per heartbeat and degraded volume.
+bool IsStoredStatusOutdated(const pb::AttachmentStatus& stored, const pb::AttachmentStatus& status) {
+  constexpr uint64_t kProgressResolution = kMiB;
+  const auto select_value = [](uint64_t stored_value, uint64_t value) {
+    const uint64_t difference = std::max(stored_value, value) - std::min(stored_value, value);
+    return difference < kProgressResolution ? stored_value : value;
+  };
+  pb::AttachmentStatus summary = SummarizeStatus(status);
+  for (int index = 0; index < std::min(summary.replicas_size(), stored.replicas_size()); ++index) {
+    const pb::AttachmentStatus::Replica& stored_replica = stored.replicas(index);
+    pb::AttachmentStatus::Replica& replica = *summary.mutable_replicas(index);
+    replica.set_resync_remaining_bytes(
+        select_value(stored_replica.resync_remaining_bytes(), replica.resync_remaining_bytes()));
+    replica.set_resync_copied_bytes(
+        select_value(stored_replica.resync_copied_bytes(), replica.resync_copied_bytes()));
+  }
+  return summary.SerializeAsString() != stored.SerializeAsString();
+}
+
 bool IsCurrentStatus(const pb::VolumeRecord& volume, const std::string& host,
                      const pb::AttachmentStatus& status) {
   return host == volume.owner_host() && status.generation() == volume.generation() && !volume.clean() &&
@@ -163,10 +183,8 @@ AttachmentAction CompareAttachment(const pb::VolumeRecord& volume, const std::st
       revision < volume.layout().revision()) {
     return AttachmentAction::kSendAssignment;
   }
-  if (IsCurrentStatus(volume, host, status) &&
-      SummarizeStatus(status).SerializeAsString() != volume.status().SerializeAsString()) {
+  if (IsCurrentStatus(volume, host, status) && IsStoredStatusOutdated(volume.status(), status))
     return AttachmentAction::kStoreStatus;
-  }
   return IsOwnerOutdated(volume, host, status) ? AttachmentAction::kStoreStatus : AttachmentAction::kNone;
 }
 

@@ -139,6 +139,29 @@ TEST(OwnershipTest, HeartbeatNeedsWorkOnlyIfItDiffers) {
   EXPECT_EQ(CompareAttachment(volume, "host0", status), AttachmentAction::kSendAssignment);
 }
 
+TEST(OwnershipTest, ResyncProgressIsStoredOncePerMebibyte) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  pb::AttachmentStatus status;
+  status.set_generation(AttachTestHost(volume, "host0").generation());
+  status.set_state(pb::AttachmentStatus::DEGRADED);
+  *status.mutable_assignment() = *MakeAssignment(volume, "host0");
+  pb::AttachmentStatus::Replica& replica = *status.add_replicas();
+  replica.set_resync_remaining_bytes(10 * kMiB);
+  StoreStatus(volume, "host0", status);
+  const auto compare_progress = [&](uint64_t remaining_bytes, uint64_t copied_bytes) {
+    replica.set_resync_remaining_bytes(remaining_bytes);
+    replica.set_resync_copied_bytes(copied_bytes);
+    return CompareAttachment(volume, "host0", status);
+  };
+  EXPECT_EQ(compare_progress(11 * kMiB, 0), AttachmentAction::kStoreStatus);
+  EXPECT_EQ(compare_progress(9 * kMiB, 0), AttachmentAction::kStoreStatus);
+  EXPECT_EQ(compare_progress(10 * kMiB, kMiB), AttachmentAction::kStoreStatus);
+  EXPECT_EQ(compare_progress(11 * kMiB - 1, 0), AttachmentAction::kNone);
+  EXPECT_EQ(compare_progress(9 * kMiB + 1, kMiB - 1), AttachmentAction::kNone);
+  replica.set_state(pb::AttachmentStatus::Replica::RESYNCING);
+  EXPECT_EQ(CompareAttachment(volume, "host0", status), AttachmentAction::kStoreStatus);
+}
+
 TEST(GrantsTest, DelayedDetachRequestDoesNotDetachLaterOwner) {
   constexpr uint64_t kRequestId = 7;
   pb::VolumeRecord volume = MakeTestVolume();
