@@ -108,7 +108,8 @@ void Attachment::Reconcile() {
         status.state() == pb::AttachmentStatus::RESYNCING;
     if (!is_resync_start) environment_.handler.HandleStatusChange();
   }
-  const bool is_steady = status.state() == pb::AttachmentStatus::HEALTHY || !mirror_;
+  const bool is_steady = status.state() == pb::AttachmentStatus::HEALTHY ||
+                         status.state() == pb::AttachmentStatus::RESYNCING || !mirror_;
   ScheduleReconcile(mirror_phase_ == MirrorPhase::kDraining ? kDrainCheckInterval
                     : is_steady                             ? kSteadyCheckInterval
                                                             : kUnsteadyCheckInterval);
