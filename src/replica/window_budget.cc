@@ -7,7 +7,7 @@ namespace {
 
 // Slack for observers whose sampling times are imprecise.
 constexpr Duration kWindow = 1020ms;
-constexpr double kPacingFraction = 0.95;
+constexpr double kPacingFraction = 0.93;
 
 }  // namespace
 
