@@ -141,6 +141,15 @@ def list_rejoin_times(cluster: Cluster) -> list[float]:
     return list({event["volume"]: event["unix_microseconds"] / 1e6 for event in events}.values())
 
 
+def compute_busiest_disk_seconds(cluster: Cluster, server: str) -> float:
+    """Returns the longest time that one disk of `server` needs for its background bytes at its own limit."""
+    metrics = scrape_metrics(cluster.list_nodes()[server]["metrics_address"])
+    prefix = "sidewinder_server_resync_bytes_total"
+    return max(byte_count / (metrics["sidewinder_server_disk_bandwidth_bytes_per_second"
+                                     + series.removeprefix(prefix)] * LIMIT_PERCENT / 100)
+               for series, byte_count in metrics.items() if series.startswith(prefix))
+
+
 def add_limit_requirements(summary: Summary, samples: dict[str, list[Sample]], bandwidth: int) -> None:
     counters: dict[str, Callable[[Sample], float]] = {"requests": lambda sample: sample.request_bytes,
                                                       "disk layer": lambda sample: sample.device_bytes}
@@ -205,6 +214,8 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
         load.drain_requests()
         cluster.wait_until_healthy()
         target = cluster.list_servers()[SHARED_SERVER]
+        target_disk_seconds, *source_disk_seconds = (compute_busiest_disk_seconds(cluster, server)
+                                                     for server in (SHARED_SERVER, *scenario.peer_servers))
         rejoin_seconds = [rejoin_time - thaw_unix_time for rejoin_time in list_rejoin_times(cluster)]
         # The generator's phase also has the healthy time until the next poll.
         periods["resync"] = (thaw_time, thaw_time + max(rejoin_seconds))
@@ -234,6 +245,8 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     summary.add_figure("distinct blocks written in the freeze, MiB", written_bytes / MIB,
                        f"{shortest_seconds:.1f} s at the limit")
     summary.add_target("bytes copied, % of those", 100 * target["resync_bytes_total"] / written_bytes, 125)
+    summary.add_figure("the target's busiest disk at its own limit, s", target_disk_seconds,
+                       f"{max(source_disk_seconds):.1f} for the sources")
     summary.add_target("from the thaw until all are healthy, s", max(rejoin_seconds),
                        round(1.5 * shortest_seconds + 5, 1))
     summary.add_figure("mean time degraded after the thaw, s", statistics.mean(rejoin_seconds),
