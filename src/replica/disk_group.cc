@@ -76,4 +76,16 @@ MonotonicTime DiskGroup::ReserveAdmission(MonotonicTime current_time) {
   return admission_time;
 }
 
+Duration DiskGroup::ExtendAdmissionWindow(uint64_t byte_count, MonotonicTime current_time) {
+  const Duration cost = AdmissionWindow::ComputeCost(byte_count, GetBackgroundLimit(GetServerBandwidth()));
+  const std::lock_guard lock(budget_mutex_);
+  admission_window_.AddResync(cost, current_time);
+  return cost;
+}
+
+MonotonicTime DiskGroup::GetAdmissionWindowEnd() {
+  const std::lock_guard lock(budget_mutex_);
+  return admission_window_.GetEndTime();
+}
+
 }  // namespace sidewinder

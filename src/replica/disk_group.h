@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "replica/admission_window.h"
 #include "replica/replica_config.h"
 #include "replica/window_budget.h"
 
@@ -16,7 +17,7 @@ class DiskGroup {
  public:
   // Between two admissions on one server. A resync ends with several RPCs and etcd writes, and without this
   // interval the small ones end by the hundreds per second. See journal/resync-latency.md.
-  static constexpr Duration kAdmissionInterval = 12ms;
+  static constexpr Duration kAdmissionInterval = 8ms;
 
   // Written only by the thread of its disk.
   struct Member {
@@ -54,6 +55,9 @@ class DiskGroup {
 
   // Returns the time at which the calling disk may admit one resync. Times follow call order.
   MonotonicTime ReserveAdmission(MonotonicTime current_time);
+  // The server-wide AdmissionWindow. Returns the cost of the resync.
+  Duration ExtendAdmissionWindow(uint64_t byte_count, MonotonicTime current_time);
+  MonotonicTime GetAdmissionWindowEnd();
 
  private:
   const ReplicaConfig config_;
@@ -64,6 +68,7 @@ class DiskGroup {
   std::mutex budget_mutex_;
   WindowBudget budget_;
   MonotonicTime next_admission_time_;
+  AdmissionWindow admission_window_;
 };
 
 }  // namespace sidewinder

@@ -84,7 +84,8 @@ TEST(ResyncAdmissionTest, DisksOfOneServerTakeTurnsAtTheAdmissionInterval) {
   std::vector<MonotonicTime> admission_times;
   std::vector<uint32_t> disk_indexes;
   for (uint32_t index = 0; index < clients.size(); ++index) {
-    clients[index]->SendRequest(MakeAcquireRequest(kBlockSize), [&, index](const Frame&) {
+    // Large resyncs leave their disks no idle time, so only the interval delays them.
+    clients[index]->SendRequest(MakeAcquireRequest(kGiB), [&, index](const Frame&) {
       admission_times.push_back(server.scheduler.GetTime());
       disk_indexes.push_back(index % kDiskCount);
       clients[index]->SendRequest({{.type = FrameType::kReleaseResync}});
@@ -99,6 +100,69 @@ TEST(ResyncAdmissionTest, DisksOfOneServerTakeTurnsAtTheAdmissionInterval) {
   }
   // The first disk may reserve its second turn before the others have received a request.
   EXPECT_THAT(std::span(disk_indexes).first(kDiskCount + 1), testing::IsSupersetOf({0u, 1u, 2u, 3u}));
+}
+
+// Requests resyncs of `sizes` together, on 24 disks in turn, and returns the delay of each admission. Each
+// resync releases its admission at once.
+std::vector<Duration> MeasureAdmissionDelays(const std::vector<uint64_t>& sizes) {
+  constexpr uint32_t kDiskCount = 24;
+  TestServer server({.disk_count = kDiskCount,
+                     .disk_bandwidth = 500 * kMiB,
+                     .config = {.server_bandwidth_bytes_per_second = 3 * kGiB}});
+  std::vector<std::unique_ptr<TestClient>> clients;
+  for (uint32_t index = 0; index < sizes.size(); ++index)
+    clients.push_back(server.OpenNewReplica(index + 1, index % kDiskCount));
+  std::vector<Duration> delays(sizes.size(), Duration::max());
+  const MonotonicTime start_time = server.scheduler.GetTime();
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    clients[index]->SendRequest(MakeAcquireRequest(sizes[index]), [&, index](const Frame&) {
+      delays[index] = server.scheduler.GetTime() - start_time;
+      clients[index]->SendRequest({{.type = FrameType::kReleaseResync}});
+    });
+  }
+  server.scheduler.RunFor(11s);
+  return delays;
+}
+
+TEST(ResyncAdmissionTest, StormIsSpreadEvenlyOverItsWindow) {
+  const std::vector<Duration> delays = MeasureAdmissionDelays(std::vector<uint64_t>(400, 6 * kMiB));
+  for (Duration start = 0s; start < 9s; start += 1s) {
+    const auto is_in_second = [start](Duration delay) { return delay >= start && delay < start + 1s; };
+    EXPECT_NEAR(std::ranges::count_if(delays, is_in_second), 400 / 9.6, 15) << ToSeconds(start);
+  }
+  EXPECT_LT(std::ranges::max(delays), 9700ms);
+}
+
+TEST(ResyncAdmissionTest, StormAfterAShortOutageIsAdmittedWithinFourSeconds) {
+  EXPECT_LT(std::ranges::max(MeasureAdmissionDelays(std::vector<uint64_t>(400, 64 * kKiB))), 4s);
+}
+
+TEST(ResyncAdmissionTest, DiskThatNeedsTheWholeWindowIsNotDelayed) {
+  std::vector<uint64_t> sizes(400, 6 * kMiB);
+  sizes.front() = kGiB;
+  EXPECT_LT(MeasureAdmissionDelays(sizes).front(), 3s);
+}
+
+TEST(ResyncAdmissionTest, RebuildDoesNotLengthenTheWindowOfFewResyncs) {
+  EXPECT_LT(std::ranges::max(MeasureAdmissionDelays({500 * kGiB, kMiB, kMiB})),
+            4 * AdmissionWindow::kMaxLengthPerResync);
+}
+
+TEST(ResyncAdmissionTest, RepeatedRequestsCannotPostponeAWaitingResyncIndefinitely) {
+  TestServer server({.disk_count = 2});
+  const auto repeating_client = server.OpenNewReplica(1, 0);
+  const auto client = server.OpenNewReplica(2, 1);
+  const auto repeat_requests = [&](Duration duration) {
+    for (Duration elapsed = 0s; elapsed < duration; elapsed += 5ms) {
+      repeating_client->SendRequest(MakeAcquireRequest(kGiB));
+      repeating_client->SendRequest({{.type = FrameType::kReleaseResync}});
+      server.scheduler.RunFor(5ms);
+    }
+  };
+  repeat_requests(9s);
+  const auto acquire = client->SendRequest(MakeAcquireRequest(kBlockSize));
+  repeat_requests(AdmissionWindow::kMaxLength);
+  EXPECT_TRUE(acquire->has_value());
 }
 
 TEST(ResyncAdmissionTest, WithdrawnRequestsDoNotDelayLaterAdmissions) {
