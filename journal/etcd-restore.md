@@ -55,6 +55,23 @@ with the resending of the snapshot's assignments, so two detached volumes were a
 | 60218207 | A grant named a joining replica that a wipe and a restore then removed from the layout. The attach waited for it for ever. | A member that only the grant names is needed only while it is in the layout. |
 | 20061099 | A restore turned an owner into a repair attachment, which disconnected its guest. A former standby then read through it, and a write of that guest landed afterwards. | An attachment without guest sockets serves no forwarded read. |
 
+## A replica that joins during the verification
+
+etcd acknowledges a rejoin and is restored before any other replica has that record. If the new replica's server and the host do not answer, the verification
+rebuilds the layout without it. The host then commits the rejoin, and etcd refuses every later record (seed 50020165). So an owner's first report after a
+verification revokes it if it names an unknown replica. The next verification finds the replica in its peers' records, and adopts it or waits for its server.
+
+A detach can be that first report. It was refused for ever, since a stopped mirror cannot change its record. The other options were compared on paper.
+
+| A detach that names an unknown replica | Verdict |
+| --- | --- |
+| Store it without that replica | The set can become empty, and otherwise a current copy is dropped. |
+| End it without the clean flag | etcd's set still lacks a member. If that is the only current one, the next attach serves a stale replica. |
+| **Revoke the verification, and let the host retry** | The detach ends clean, but waits for the replica's server. |
+
+A replica that the verification has declared lost is not unknown; each retry would otherwise freeze the volume again. The rule is a step of storing any
+record, so no caller can omit it. Without it, both cases of `LostRejoinTest` and `test_restore_during_rejoin.py` fail.
+
 ## A restore that only a replica's record shows
 
 An attach took a fence above its grant's `previous_generation` as its only evidence of an undetected restore. That misses a restore within one

@@ -54,7 +54,25 @@ absl::Status CheckMembers(const pb::VolumeRecord& volume, const pb::MembershipRe
   return absl::OkStatus();
 }
 
+// The verification after a restore of etcd can miss a replica that was joining. The owner's first report then
+// names it, and only another verification can adopt it.
+absl::Status RevokeIncompleteVerification(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
+  if (volume.restore_epoch() == 0 || volume.membership().generation() != 0) return absl::OkStatus();
+  for (const ReplicaId replica_id : record.in_sync_replica_ids()) {
+    if (FindReplica(volume, replica_id) != nullptr ||
+        ContainsId(volume.layout().lost_replica_ids(), replica_id))
+      continue;
+    CountRareBranch("control.verification_revoked");
+    volume.clear_restore_epoch();
+    return absl::UnavailableError(
+        fmt::format("replica_id={:016x} of volume {} is unknown since the restore of etcd", replica_id,
+                    volume.layout().name()));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ReplaceMembership(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
+  SW_RETURN_IF_ERROR(RevokeIncompleteVerification(volume, record));
   SW_RETURN_IF_ERROR(CheckMembers(volume, record));
   // A restore stores version 0, with the count of a final record that the owner may since have withdrawn.
   const uint64_t stored_count =
@@ -147,18 +165,6 @@ absl::StatusOr<pb::MembershipRecord> FetchMembership(const pb::VolumeRecord& vol
   SW_RETURN_IF_ERROR(CheckGeneration(volume, host, generation));
   SW_RETURN_IF_ERROR(CheckNotDetached(volume));
   return volume.membership();
-}
-
-bool RevokeVerification(pb::VolumeRecord& volume, const std::string& host,
-                        const pb::MembershipRecord& record) {
-  const auto is_known = [&](ReplicaId replica_id) { return FindReplica(volume, replica_id) != nullptr; };
-  if (volume.restore_epoch() == 0 || volume.membership().generation() != 0 ||
-      !CheckGeneration(volume, host, record.generation()).ok() ||
-      std::ranges::all_of(record.in_sync_replica_ids(), is_known))
-    return false;
-  CountRareBranch("control.verification_revoked");
-  volume.clear_restore_epoch();
-  return true;
 }
 
 absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,

@@ -18,10 +18,9 @@ void AddDiskMarks(pb::Grant& grant, const pb::ServerRecord& server);
 
 absl::StatusOr<pb::MembershipRecord> FetchMembership(const pb::VolumeRecord& volume, const std::string& host,
                                                      uint64_t generation);
-// If the first report after a restore of etcd names a replica that the verification did not find, makes
-// `volume` unverified again and returns true. The caller then stores `volume` and refuses the report.
-bool RevokeVerification(pb::VolumeRecord& volume, const std::string& host,
-                        const pb::MembershipRecord& record);
+
+// The caller must store `volume` even if one of these two fails: a report that names a replica which the
+// verification after a restore of etcd has missed gets Unavailable, and makes `volume` unverified again.
 absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
                              const pb::MembershipRecord& record);
 absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host,

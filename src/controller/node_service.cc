@@ -21,6 +21,9 @@ constexpr int kHostHeartbeatsPerSecond = 1000;
 constexpr int kServerHeartbeatsPerSecond = 100;
 constexpr int kMaxReportedEventCount = 100;
 constexpr size_t kMaxEventBytes = 4096;
+// PermissionDenied would stop a running guest, although the volume may be missing only from a restored
+// snapshot.
+constexpr absl::StatusCode kUnknownServedVolumeCode = absl::StatusCode::kUnavailable;
 
 absl::Status AuthorizeNode(const grpc::ServerContext& call, Role role, const std::string& name) {
   SW_RETURN_IF_ERROR(RequireNode(call, role, name));
@@ -65,28 +68,18 @@ class NodeService final : public pb::NodeService::Service {
       SW_ASSIGN_OR_RETURN(*record, FetchMembership(volume, request->caller().host(), request->generation()));
       return absl::OkStatus();
     };
-    return ToGrpcStatus(UpdateServedVolume(*call, request->caller(), fetch));
+    return ToGrpcStatus(
+        UpdateCallerVolume(*call, request->caller(), fetch, kUnknownServedVolumeCode).status());
   }
 
   grpc::Status ReportRecord(grpc::ServerContext* call, const pb::ReportRecordRequest* request,
                             pb::NodeReply*) override {
-    bool is_revoked = false;
-    const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
-      is_revoked = RevokeVerification(volume, request->caller().host(), request->record());
-      return is_revoked ? absl::OkStatus()
-                        : StoreMembership(volume, request->caller().host(), request->record());
-    };
-    const absl::Status status = UpdateServedVolume(*call, request->caller(), store);
-    return ToGrpcStatus(is_revoked ? absl::UnavailableError("the record names a replica that etcd has lost")
-                                   : status);
+    return ToGrpcStatus(StoreReport(*call, *request, StoreMembership, kUnknownServedVolumeCode));
   }
 
   grpc::Status ReportDetach(grpc::ServerContext* call, const pb::ReportRecordRequest* request,
                             pb::NodeReply*) override {
-    const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
-      return StoreDetachReport(volume, request->caller().host(), request->record());
-    };
-    return ToGrpcStatus(UpdateCallerVolume(*call, request->caller(), store).status());
+    return ToGrpcStatus(StoreReport(*call, *request, StoreDetachReport, absl::StatusCode::kPermissionDenied));
   }
 
   grpc::Status RequestHandover(grpc::ServerContext* call, const pb::HandoverRequest* request,
@@ -197,11 +190,16 @@ class NodeService final : public pb::NodeService::Service {
     return volume;
   }
 
-  // PermissionDenied would stop a running guest, although the volume may be missing only from a restored
-  // snapshot.
-  absl::Status UpdateServedVolume(const grpc::ServerContext& call, const pb::VolumeCaller& caller,
-                                  const RecordStore::VolumeMutation& mutate) {
-    return UpdateCallerVolume(call, caller, mutate, absl::StatusCode::kUnavailable).status();
+  // Commits the volume even if `store_report` refuses the record; see grants.h.
+  absl::Status StoreReport(const grpc::ServerContext& call, const pb::ReportRecordRequest& request,
+                           decltype(StoreMembership)& store_report, absl::StatusCode unknown_volume_code) {
+    absl::Status report_status;
+    const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
+      report_status = store_report(volume, request.caller().host(), request.record());
+      return absl::OkStatus();
+    };
+    SW_RETURN_IF_ERROR(UpdateCallerVolume(call, request.caller(), store, unknown_volume_code).status());
+    return report_status;
   }
 
   void AddServerMarks(pb::Grant& grant) const {

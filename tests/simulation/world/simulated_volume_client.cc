@@ -47,7 +47,6 @@ void SimulatedVolumeClient::FetchRecord(uint64_t generation, ResultCallback<pb::
 
 void SimulatedVolumeClient::ReportRecord(const pb::MembershipRecord& record, StatusCallback callback) {
   CallController(std::move(callback), [record](pb::VolumeRecord& volume, const std::string& host, uint64_t) {
-    if (RevokeVerification(volume, host, record)) return absl::UnavailableError("etcd has lost a replica");
     return StoreMembership(volume, host, record);
   });
 }

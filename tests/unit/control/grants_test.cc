@@ -28,16 +28,29 @@ TEST(GrantsTest, DelayedRequestDoesNotDisplaceNewerSession) {
 }
 
 TEST(GrantsTest, UnknownMemberAfterARestoreRevokesTheVerification) {
-  pb::VolumeRecord volume = MakeTestVolume();
-  const uint64_t generation = AttachTestHost(volume, "host0").generation();
-  const pb::MembershipRecord record = MakeMembership(generation, 3, {99});
-  volume.mutable_membership()->clear_generation();
-  EXPECT_FALSE(RevokeVerification(volume, "host0", record));
-  volume.set_restore_epoch(5);
-  EXPECT_FALSE(RevokeVerification(volume, "host0", MakeMembership(generation, 3, {1})));
-  EXPECT_FALSE(RevokeVerification(volume, "host1", record));
-  EXPECT_TRUE(RevokeVerification(volume, "host0", record));
-  EXPECT_EQ(volume.restore_epoch(), 0);
+  for (const auto store_report : {StoreMembership, StoreDetachReport}) {
+    pb::VolumeRecord volume = MakeTestVolume();
+    const uint64_t generation = AttachTestHost(volume, "host0").generation();
+    const pb::MembershipRecord record = MakeMembership(generation, 3, {99});
+    volume.mutable_membership()->clear_generation();
+    EXPECT_TRUE(absl::IsFailedPrecondition(store_report(volume, "host0", record)));
+
+    volume.set_restore_epoch(5);
+    volume.mutable_layout()->add_lost_replica_ids(98);
+    EXPECT_TRUE(absl::IsPermissionDenied(store_report(volume, "host1", record)));
+    EXPECT_TRUE(
+        absl::IsFailedPrecondition(store_report(volume, "host0", MakeMembership(generation, 3, {98}))));
+    EXPECT_EQ(volume.restore_epoch(), 5);
+
+    pb::VolumeRecord reported_volume = volume;
+    EXPECT_TRUE(StoreMembership(reported_volume, "host0", MakeMembership(generation, 2, {1})).ok());
+    EXPECT_TRUE(absl::IsFailedPrecondition(store_report(reported_volume, "host0", record)));
+    EXPECT_EQ(reported_volume.restore_epoch(), 5);
+
+    EXPECT_TRUE(absl::IsUnavailable(store_report(volume, "host0", record)));
+    EXPECT_EQ(volume.restore_epoch(), 0);
+    EXPECT_FALSE(volume.clean());
+  }
 }
 
 TEST(GrantsTest, OtherHostCanNeitherAcquireNorReport) {
