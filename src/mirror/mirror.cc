@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "fmt/format.h"
+#include "mirror/early_read_validator.h"
 #include "mirror/ejector.h"
 #include "mirror/intent_cleaner.h"
 #include "mirror/reconciler.h"
@@ -132,23 +133,16 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   void StartRead(ByteRange range, MonotonicTime arrival_time, ResultCallback<BufferList> callback) {
     if (context_.is_serving) return SubmitGuestRead(read_path_, range, arrival_time, std::move(callback));
     const ReplicaMask known_mask = context_.replicas.GetMask(&Replica::is_difference_known);
-    if (early_read_blocks_.Overlaps(range)) overlapping_read_blocks_.Add(range);
-    early_read_blocks_.Add(range);
+    early_read_validator_->RecordRead(range);
     ResultCallback<BufferList> validate_result =
-        [=, this, callback = std::move(callback)](absl::StatusOr<BufferList> data) mutable {
-          if (!context_.is_serving || (GetSourceMask(range) & ~known_mask) == 0)
+        [=, this, validator = early_read_validator_,
+         callback = std::move(callback)](absl::StatusOr<BufferList> data) mutable {
+          if (!context_.is_serving || validator->IsResultValid(range, known_mask))
             return callback(std::move(data));
-          // A replica that was kept since may hold another version of these blocks.
           CountRareBranch("mirror.early_read_repeated");
           StartRead(range, arrival_time, std::move(callback));
         };
     SubmitGuestRead(read_path_, range, arrival_time, DeferUntilServing(std::move(validate_result)));
-  }
-
-  // Returns the replicas whose version of `range` may have been written back, even if they have been ejected
-  // since. From one that the attach kept and then dropped, only an overlapping read can have done that.
-  ReplicaMask GetSourceMask(ByteRange range) const {
-    return initial_in_sync_mask_ | (overlapping_read_blocks_.Overlaps(range) ? early_source_mask_ : 0);
   }
 
   // Returns a callback that passes its result to `callback` once the in-sync set is committed.
@@ -226,12 +220,12 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   void AdvanceRecovery() {
     recovery_->Advance(oldest_queued_arrival_time_);
     if (!context_.is_serving) {
-      early_source_mask_ |= context_.replicas.GetMask(&Replica::is_difference_known);
+      early_read_validator_->RecordKnownReplicas(context_.replicas.GetMask(&Replica::is_difference_known));
       if (recovery_->CanStartRequests()) ReleaseQueue(undecided_requests_, absl::OkStatus());
       return;
     }
     recovery_.reset();
-    initial_in_sync_mask_ = context_.replicas.GetInSyncMask();
+    std::exchange(early_read_validator_, nullptr)->RecordCommit(context_.replicas.GetInSyncMask());
     context_.clock.WakeNow();  // ReportRollback may have waited for this.
     context_.EmitEvent(MirrorEvent::Kind::kServing, nullptr,
                        fmt::format("generation={} incarnation={}", context_.fence.generation(),
@@ -298,6 +292,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     is_stopped_ = true;
     context_.is_serving = false;
     recovery_.reset();
+    early_read_validator_.reset();
     DisconnectReplicas();
     context_.environment.state_file.EraseState();
     read_path_.FailReads(MakeStoppedError());
@@ -358,11 +353,8 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   RequestQueue undecided_requests_;    // Reads and writes that wait for Recovery::CanStartRequests.
   RequestQueue uncommitted_requests_;  // Their results, and other requests, until the mirror serves.
   std::optional<MonotonicTime> oldest_queued_arrival_time_;
-  // Before the mirror serves: the blocks read at least once and at least twice, and every readable replica.
-  BlockSet early_read_blocks_;
-  BlockSet overlapping_read_blocks_;
-  ReplicaMask early_source_mask_ = 0;
-  ReplicaMask initial_in_sync_mask_ = 0;  // As committed by the attach.
+  // Null once the mirror serves or has stopped. Each early read shares it until that read ends.
+  std::shared_ptr<EarlyReadValidator> early_read_validator_ = std::make_shared<EarlyReadValidator>();
   bool is_state_file_outdated_ = false;
   bool is_stopped_ = false;
   std::optional<std::string> ownership_loss_;
