@@ -111,7 +111,42 @@ The shorter timeout by itself fixes the ejections without a restart.
   the next attach served the old disk. 20,000 seeds missed this. Reading the code found it, and `WriteOfAnInterruptedAttachDoesNotHideARollback` reproduces it.
 - The write sequence was taken from the replicas that were open at the decision. Writes of interrupted restarts can leave another one far ahead, and a
   later rollback of it then looked like the newer copy. Every open now raises the sequence. A replica that is ahead of writes already started enters the
-  record only once it has answered them, so that its mark covers them (`CompoundFaultTest`). The model has no sequences or rollbacks, and cannot show this.
+  record only once it has answered them, so that its mark covers them (`CompoundFaultTest`). The membership model has no sequences or rollbacks, and cannot show this.
 - An early read was checked against the in-sync set at its end. A replica that opened late could have its older version written back by another read,
   and then be dropped or ejected. The first read returned data that later reads did not. The check now uses the set that the attach committed, and, if two
   early reads overlap, every replica that was ever kept. Only such a read pays one more disk round (`EarlyReadIsNotReverted*`).
+
+### Models of the early requests
+
+**Problem.** Reviews, not tests, found the last three wrong guesses above, so the rule needed an exhaustive check.
+
+| Option | Against |
+| --- | --- |
+| Enumerate schedules of the real mirror | Rejected unbuilt: a scenario takes 7 to 20 ms, so 30 s cover a few thousand schedules. |
+| Add requests to the membership model | Rejected unbuilt: it already has millions of states without them. |
+| **Two small models, one for a block's data and one for the write sequences** | They repeat the mirror's logic. Only `EarlyReadValidator` is the shipped code. |
+
+The data model has no records. An attach may commit any subset of the replicas that it ever kept, and the next owner's members are any subset of the
+committed set. A read may use a capture or a write-back at any time, since another block of its range can require that.
+
+| Replicas / concurrent reads / new writes | 2 / 2 / 1 | 2 / 3 / 0 | 3 / 1 / 1 | 3 / 2 / 0 | 2 / 2 / 2 | 3 / 2 / 1 |
+| --- | --- | --- | --- | --- | --- | --- |
+| States; all linearizable | 809,799 | 1,854,137 | 400,824 | 1,104,559 | 4,227,957 | 15,581,584 |
+
+The test suite runs the first four, in 13 s. The first version had 7,179,995 states for 3 / 1 / 1. Sorting the replicas, erasing versions that can no longer
+be read, and merging a write's replies into one step gave the factor of 18 together. The sequence model has 652,787 states with two writes, which the suite
+runs, and 13,260,995 with three. Its first version, with mounts and the marks of both replicas, had 930,887 for one write.
+
+The models find all five forms of the three defects, and six other planted bugs. For the two reverted reads, the shortest counterexamples have the same
+steps as `EarlyReadIsNotReverted*`.
+
+**A new defect.** Only the third replica has an unacknowledged write, so the two that the attach keeps first have no intent bit. An early read fails on one
+and is repaired from the other. The attach then keeps the third replica and commits it alone, which empties the unreconciled set. A second read overtakes
+the repair on that disk and returns the version that the repair then replaces. Reads used a capture only during a write to unreconciled blocks; now they do
+during every write-back. `EarlyWriteBackTest` gave the wrong read before the change.
+
+**A limit that is older than early requests.** The sequence model first let a disk apply writes in any order. A snapshot then has write 2 but not write 1,
+which is acknowledged afterwards. If the disk is rolled back to it, the host machine is lost and the intact peer restarts too, all before a heartbeat carries
+a later mark, the snapshot's sequence is not below the peer's and it is served. A scripted scenario gave that stale read. It is not fixed. Distrusting a
+journal with holes would help only if the peer's sequence is at least as high. Otherwise either disk can be the old one, and a block does not store its sequence.
+The model now applies writes in order.

@@ -1,3 +1,5 @@
-add_executable(membership_model_test membership_model_test.cc)
-target_link_libraries(membership_model_test PRIVATE absl::flat_hash_set GTest::gtest_main)
-add_test(NAME membership_model_test COMMAND membership_model_test)
+foreach(model early_request membership write_sequence)
+  add_executable(${model}_model_test ${model}_model_test.cc)
+  target_link_libraries(${model}_model_test PRIVATE sidewinder_mirror absl::flat_hash_set GTest::gtest_main)
+  add_test(NAME ${model}_model_test COMMAND ${model}_model_test)
+endforeach()
