@@ -134,11 +134,11 @@ committed set. A read may use a capture or a write-back at any time, since anoth
 | States; all linearizable | 809,799 | 1,854,137 | 400,824 | 1,104,559 | 4,227,957 | 15,581,584 |
 
 The test suite runs the first four, in 13 s. The first version had 7,179,995 states for 3 / 1 / 1. Sorting the replicas, erasing versions that can no longer
-be read, and merging a write's replies into one step gave the factor of 18 together. The sequence model has 652,787 states with two writes, which the suite
+be read, and merging a write's replies into one step gave most of the factor of 18. The sequence model has 652,787 states with two writes, which the suite
 runs, and 13,260,995 with three. Its first version, with mounts and the marks of both replicas, had 930,887 for one write.
 
-The models find all five forms of the three defects, and six other planted bugs. For the two reverted reads, the shortest counterexamples have the same
-steps as `EarlyReadIsNotReverted*`.
+The models find all five forms of the three defects, and six other planted bugs. For the two reverted reads, the shortest counterexamples follow
+`EarlyReadIsNotReverted*`.
 
 **A new defect.** Only the third replica has an unacknowledged write, so the two that the attach keeps first have no intent bit. An early read fails on one
 and is repaired from the other. The attach then keeps the third replica and commits it alone, which empties the unreconciled set. A second read overtakes

@@ -62,7 +62,7 @@ PLANTED_BUGS = {
         "if (!is_stopped_) return callback(std::move(result));",
     ),
     "early_read_not_repeated": Substitution(
-        "mirror/early_read_validator.cc", "(source_mask & ~known_mask) == 0", "(source_mask | known_mask) != 0"
+        "mirror/early_read_validator.cc", "(source_mask & ~known_mask) == 0", "(source_mask & 0) == 0"
     ),
     "late_replica_kept_without_mark": Substitution("mirror/recovery.cc", "&& !NeedsLaterMark(replica)", ""),
     "read_outlives_failed_write": Substitution("mirror/read_path.cc", "read.is_invalidated ||", ""),
