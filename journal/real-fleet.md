@@ -159,3 +159,6 @@ host could eject a replica that answered neither writes nor polls for 930–1,00
 | Stop the clock during each iteration | On a busy loop, no timeout would ever end. |
 | Stamp each request again at the flush | One more task per write. |
 | **Add the loop's longest recent iteration, up to 70 ms** | One more clock read per iteration. A host that is not starved adds microseconds. |
+
+The first version extended only the 1 s timeouts, and did so during an attach too. A review showed that `stall_timeout` had the same gap, and that 70 ms more broke the 2 s in
+two restart cases. The delay now moves the start of every timeout of a serving mirror, and none of an attach. `BoundedWaitTest` runs with the longest delay.

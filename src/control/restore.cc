@@ -31,7 +31,24 @@ absl::Status MakeUnlistedReplicaError(const pb::VolumeRecord& volume, ReplicaId 
                                             replica_id, volume.layout().name()));
 }
 
+bool IsServing(const pb::AttachmentStatus& status) {
+  return status.state() == pb::AttachmentStatus::HEALTHY ||
+         status.state() == pb::AttachmentStatus::DEGRADED ||
+         status.state() == pb::AttachmentStatus::RESYNCING;
+}
+
 }  // namespace
+
+bool IsReplicaAheadOfEtcd(const pb::VolumeRecord& volume, const pb::StoredReplica& stored) {
+  const pb::MembershipRecord& record = stored.record();
+  const auto is_known = [&](ReplicaId replica_id) { return FindReplica(volume, replica_id) != nullptr; };
+  const bool has_unknown_member = volume.membership().generation() != 0 &&
+                                  GetVersion(record) > GetVersion(volume.membership()) &&
+                                  !(std::ranges::all_of(record.in_sync_replica_ids(), is_known) &&
+                                    std::ranges::all_of(record.suspect_replica_ids(), is_known));
+  return stored.fence().generation() > volume.generation() || has_unknown_member ||
+         FollowsUnknownRejoin(record, volume.membership());
+}
 
 void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::ServerReport& report,
                                const pb::ListReplicasReply& replicas) {
@@ -81,6 +98,12 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   SW_RETURN_IF_ERROR(AdoptLayout(rebuilt, found, topology));
   RaiseLayoutRevision(rebuilt, unix_milliseconds);
   AdoptHosts(rebuilt, found);
+  // Only a serving owner can rule out that an unlisted server holds the survivor of a later ejection.
+  const auto owner = found.attachments.find(rebuilt.owner_host());
+  if (!IsComplete(topology) && (owner == found.attachments.end() || !IsServing(owner->second))) {
+    return absl::UnavailableError(fmt::format(
+        "volume {} has no serving owner, and a server has not listed its replicas", volume.layout().name()));
+  }
   AdoptMembership(rebuilt, found);
   rebuilt.set_restore_epoch(topology.cluster.restore_epoch());
   volume = std::move(rebuilt);
@@ -207,8 +230,7 @@ void FleetInventory::AdoptMembership(pb::VolumeRecord& volume, const FoundVolume
   // left out only on the word of a serving owner.
   std::set<ReplicaId> stale_replica_ids;
   const auto owner = found.attachments.find(volume.owner_host());
-  if (owner != found.attachments.end() && (owner->second.state() == pb::AttachmentStatus::HEALTHY ||
-                                           owner->second.state() == pb::AttachmentStatus::DEGRADED)) {
+  if (owner != found.attachments.end() && IsServing(owner->second)) {
     for (const auto& replica : owner->second.replicas()) {
       if (replica.state() == pb::AttachmentStatus::Replica::STALE)
         stale_replica_ids.insert(replica.replica_id());

@@ -10,6 +10,9 @@
 // has been rebuilt from what the servers and hosts hold. See journal/etcd-restore.md.
 namespace sidewinder {
 
+// True if `stored` has history that `volume` lacks. Conclusive only if `volume` was read after the listing.
+bool IsReplicaAheadOfEtcd(const pb::VolumeRecord& volume, const pb::StoredReplica& stored);
+
 // What the nodes hold. Collect it after the restore was recorded, when no set can grow any more.
 class FleetInventory {
  public:

@@ -47,8 +47,11 @@ struct MirrorContext {
   bool HasAwaitedAttach(MonotonicTime arrival_time) const {
     return !is_serving || arrival_time <= serving_start_time;
   }
-  // Returns how long after its time on `clock` a healthy replica has answered a request.
-  Duration GetReplyTimeout() const { return kHealthyLatency + clock.GetSendDelay(ReplicaLink::kOverdueAge); }
+  // Returns by when a request of `submit_time` has left the host. The 2 s of an attach have no room for that.
+  MonotonicTime GetSendTime(MonotonicTime submit_time) const {
+    return HasAwaitedAttach(submit_time) ? submit_time
+                                         : submit_time + clock.GetSendDelay(ReplicaLink::kOverdueAge);
+  }
   ByteRange GetVolumeRange() const { return {0, AlignUp(layout.size_bytes(), kBlockSize)}; }
   // Returns a random duration between half of `delay` and `delay`.
   Duration AddJitter(Duration delay) const;

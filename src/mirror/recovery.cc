@@ -65,16 +65,6 @@ bool IsMarkSuperseded(WriteMark disk_mark, WriteMark owner_mark, const Replica& 
           GetMountCount(owner_mark.mount_id) >= GetMountCount(disk_mark.mount_id));
 }
 
-// Every rejoin reaches etcd first, and nothing else raises the sum of a record's members and ejections. A
-// record of generation 0 has a count that no owner reported.
-bool FollowsUnknownRejoin(const pb::MembershipRecord& record, const pb::MembershipRecord& etcd_record) {
-  const auto get_sum = [](const pb::MembershipRecord& entry) {
-    return entry.in_sync_replica_ids_size() + entry.ejection_count();
-  };
-  return etcd_record.generation() != 0 && GetVersion(record) > GetVersion(etcd_record) &&
-         get_sum(record) > get_sum(etcd_record);
-}
-
 bool IsStrictSuperset(const pb::MembershipRecord& superset, const pb::MembershipRecord& subset) {
   return superset.in_sync_replica_ids_size() > subset.in_sync_replica_ids_size() &&
          absl::c_all_of(subset.in_sync_replica_ids(),

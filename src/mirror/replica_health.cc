@@ -66,10 +66,10 @@ void ReplicaHealth::RecordDiskLatency(Duration latency) {
   peak_read_latency_.Reset();
 }
 
-MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start, Duration reply_timeout) const {
+MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start) const {
   const MonotonicTime idle_start = std::max(wait_start, last_write_progress_time_);
   const Duration silence_timeout = std::clamp(kSilenceLatencyFactor * peak_reply_latency_.GetPeak(idle_start),
-                                              reply_timeout, kMaxSilenceTimeout);
+                                              kHealthyLatency, kMaxSilenceTimeout);
   const MonotonicTime silent_time = idle_start + std::max(stall_timeout_, silence_timeout);
   const MonotonicTime confirmed_time =
       std::max(idle_start, first_observation_time_ - kMaxObservationDelay) + stall_timeout_;

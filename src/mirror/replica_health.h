@@ -25,9 +25,9 @@ class ReplicaHealth {
   void RecordDiskLatency(Duration latency);
 
   // Returns the time at which the disk counts as stalled for a wait that began at `wait_start`. That takes
-  // stall_timeout if the server confirms the stall. A silent server gets `reply_timeout`, or longer if its
-  // replies were recently slow, as on a congested network.
-  MonotonicTime GetStallTime(MonotonicTime wait_start, Duration reply_timeout) const;
+  // stall_timeout if the server confirms the stall, and longer if it is silent and its replies were recently
+  // slow, as on a congested network.
+  MonotonicTime GetStallTime(MonotonicTime wait_start) const;
   MonotonicTime GetEarliestStallTime(MonotonicTime wait_start) const {
     return std::max(wait_start, last_write_progress_time_) + stall_timeout_;
   }

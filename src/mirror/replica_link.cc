@@ -271,18 +271,16 @@ absl::Status ReplicaLink::CheckTimeouts() {
   return absl::OkStatus();
 }
 
-MonotonicTime ReplicaLink::GetStallTime(MonotonicTime wait_start) const {
-  return replica_.health.GetStallTime(wait_start, context_.GetReplyTimeout());
-}
-
 bool ReplicaLink::IsConnecting() const {
   return !has_open_result_ &&
-         (!first_poll_reply_time_ || context_.clock.GetTime() < GetStallTime(*first_poll_reply_time_));
+         (!first_poll_reply_time_ ||
+          context_.clock.GetTime() < replica_.health.GetStallTime(*first_poll_reply_time_));
 }
 
 bool ReplicaLink::IsStalled() const {
   const MonotonicTime wait_start = GetWriteWaitStart();
-  return wait_start != MonotonicTime::max() && context_.clock.GetTime() >= GetStallTime(wait_start);
+  return wait_start != MonotonicTime::max() &&
+         context_.clock.GetTime() >= replica_.health.GetStallTime(context_.GetSendTime(wait_start));
 }
 
 Duration ReplicaLink::GetOldestRequestAge(CreditClass credit_class) const {

@@ -37,8 +37,6 @@ class ReplicaLink final : private RequestChannel::Owner {
   bool IsOpen() const { return is_open_; }
   // True until the first open succeeds or is refused, or the server reports a stalled disk.
   bool IsConnecting() const;
-  // Returns when the disk counts as stalled for a wait that began at `wait_start`.
-  MonotonicTime GetStallTime(MonotonicTime wait_start) const;
   // True if a write, record or open has waited for stall_timeout without progress on the disk.
   bool IsStalled() const;
   // True if a write, record or open is unanswered.

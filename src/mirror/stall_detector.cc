@@ -92,7 +92,9 @@ void StallDetector::JudgeAvailability(const Replica& replica, ReplicaMask peer_m
 void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite& write,
                                       MonotonicTime arrival_time, ReplicaMask survivor_mask,
                                       VerdictList& verdicts) const {
-  const MonotonicTime stall_time = replica.link.GetStallTime(write.submit_time);
+  const MonotonicTime send_time =
+      context_.HasAwaitedAttach(arrival_time) ? write.submit_time : context_.GetSendTime(write.submit_time);
+  const MonotonicTime stall_time = replica.health.GetStallTime(send_time);
   verdicts.push_back({Cause::kNoProgress,
                       replica.health.GetEarliestStallTime(write.submit_time) - kStallPrepareLead,
                       std::max(stall_time, GetGraceEnd(survivor_mask)), survivor_mask, &write});
@@ -102,10 +104,9 @@ void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite
   const MonotonicTime slow_period_start = replica.health.GetSlowPeriodStart();
   const bool is_sustained =
       slow_period_start <= replica.health.last_late_reply_time() - kSustainedLatencyPeriod;
-  const MonotonicTime deadline = is_sustained
-                                     ? write.submit_time + context_.GetReplyTimeout()
-                                     : std::max(arrival_time + context_.config.request_deadline,
-                                                write.submit_time + GetMinReplyTimeout(arrival_time));
+  const MonotonicTime deadline = is_sustained ? send_time + kHealthyLatency
+                                              : std::max(arrival_time + context_.config.request_deadline,
+                                                         send_time + GetMinReplyTimeout(arrival_time));
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
     if (survivor->link.GetOldestRequestAge(CreditClass::kWrite) > kHealthyLatency) continue;
     const MonotonicTime commit_time =
@@ -116,8 +117,8 @@ void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite
 }
 
 Duration StallDetector::GetMinReplyTimeout(MonotonicTime arrival_time) const {
-  if (!context_.HasAwaitedAttach(arrival_time)) return context_.GetReplyTimeout();
-  return std::max(context_.GetReplyTimeout() - context_.attach_lag, kMinSecondTimeout);
+  if (!context_.HasAwaitedAttach(arrival_time)) return kHealthyLatency;
+  return std::max(kHealthyLatency - context_.attach_lag, kMinSecondTimeout);
 }
 
 MonotonicTime StallDetector::GetGraceEnd(ReplicaMask survivor_mask) const {
@@ -127,10 +128,11 @@ MonotonicTime StallDetector::GetGraceEnd(ReplicaMask survivor_mask) const {
   return resume_time + kHealthyLatency;
 }
 
-MonotonicTime StallDetector::GetReplyDeadline(const Replica& replica, MonotonicTime send_time,
+MonotonicTime StallDetector::GetReplyDeadline(const Replica& replica, MonotonicTime submit_time,
                                               ReplicaMask answered_mask) const {
-  if (replica.HasLostData()) return send_time;
-  return std::max(std::min(replica.link.GetStallTime(send_time), send_time + context_.GetReplyTimeout()),
+  if (replica.HasLostData()) return submit_time;
+  const MonotonicTime send_time = context_.GetSendTime(submit_time);
+  return std::max(std::min(replica.health.GetStallTime(send_time), send_time + kHealthyLatency),
                   GetGraceEnd(answered_mask));
 }
 

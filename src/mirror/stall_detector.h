@@ -38,9 +38,9 @@ class StallDetector {
   // or no other replica has shown that it works.
   std::optional<EjectionVerdict> JudgeReplica(const Replica& replica) const;
 
-  // Returns how long to wait for `replica` to answer an open or a record that was sent at `send_time`, given
+  // Returns how long to wait for `replica` to answer an open or a record of `submit_time`, given
   // that the replicas of `answered_mask` have answered.
-  MonotonicTime GetReplyDeadline(const Replica& replica, MonotonicTime send_time,
+  MonotonicTime GetReplyDeadline(const Replica& replica, MonotonicTime submit_time,
                                  ReplicaMask answered_mask) const;
 
   struct RecordWait {
@@ -67,7 +67,7 @@ class StallDetector {
   void JudgeBlockedWrite(const Replica& replica, const PendingWrite& write, MonotonicTime arrival_time,
                          ReplicaMask survivor_mask, VerdictList& verdicts) const;
   // Returns how long a replica gets to answer even if the request that arrived at `arrival_time` is past its
-  // deadline: the reply timeout, less what the attach has already spent on waiting for replicas.
+  // deadline: kHealthyLatency, less what the attach has already spent on waiting for replicas.
   Duration GetMinReplyTimeout(MonotonicTime arrival_time) const;
   // After every replica was stalled, the others get kHealthyLatency from when the first one resumed.
   MonotonicTime GetGraceEnd(ReplicaMask survivor_mask) const;

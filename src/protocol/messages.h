@@ -31,6 +31,17 @@ inline auto GetVersion(const pb::MembershipRecord& record) {
 }
 inline auto GetVersion(const pb::Fence& fence) { return std::tuple(fence.generation(), fence.incarnation()); }
 
+// Every rejoin reaches etcd first, and nothing else raises the sum of a record's members and ejections. A
+// record of generation 0 has a count that no owner reported.
+inline bool FollowsUnknownRejoin(const pb::MembershipRecord& record,
+                                 const pb::MembershipRecord& etcd_record) {
+  const auto get_sum = [](const pb::MembershipRecord& entry) {
+    return entry.in_sync_replica_ids_size() + entry.ejection_count();
+  };
+  return etcd_record.generation() != 0 && GetVersion(record) > GetVersion(etcd_record) &&
+         get_sum(record) > get_sum(etcd_record);
+}
+
 bool IsInSync(const pb::MembershipRecord& record, ReplicaId replica_id);
 
 }  // namespace sidewinder

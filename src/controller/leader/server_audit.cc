@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
+#include "control/restore.h"
 #include "control/server_record.h"
 
 namespace sidewinder {
@@ -12,14 +13,16 @@ namespace {
 absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeRecord& cached,
                           const pb::ReplicaLocation& replica, const pb::StoredReplica* stored) {
   const bool is_missing = stored == nullptr;
-  const uint64_t fence_generation = is_missing ? 0 : stored->fence().generation();
+  const auto is_ahead_of = [&](const pb::VolumeRecord& volume) {
+    return !is_missing && IsReplicaAheadOfEtcd(volume, *stored);
+  };
   pb::ReplicaLabel label;
   if (!is_missing && label.ParseFromString(stored->label()) &&
       label.size_bytes() < cached.layout().size_bytes()) {
     SW_RETURN_IF_ERROR(context.nodes.SetReplicaLabel(cached.layout(), replica));
   }
   if (pb::VolumeRecord copy = cached;
-      !ApplyReplicaAudit(copy, replica.replica_id(), stored) && fence_generation <= cached.generation()) {
+      !ApplyReplicaAudit(copy, replica.replica_id(), stored) && !is_ahead_of(cached)) {
     return absl::OkStatus();
   }
   const auto apply_audit = [&](pb::VolumeRecord& volume, Transaction& transaction) {
@@ -36,10 +39,10 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
   };
   SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume,
                       context.store.UpdateVolume(cached.layout(), apply_audit));
-  if (fence_generation <= volume.generation()) return absl::OkStatus();
-  return context.restore_detector.RecordRestore(fmt::format("server {} holds a newer generation of volume {}",
-                                                            replica.server(), volume.layout().name()),
-                                                volume.restore_epoch());
+  if (!is_ahead_of(volume)) return absl::OkStatus();
+  return context.restore_detector.RecordRestore(
+      fmt::format("server {} holds later history of volume {}", replica.server(), volume.layout().name()),
+      volume.restore_epoch());
 }
 
 // Reports at the second audit, because the first may have overlapped the replica's creation or deletion.

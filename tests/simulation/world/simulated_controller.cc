@@ -191,7 +191,22 @@ void SimulatedController::ResizeVolume(VolumeId volume_id, uint64_t size_bytes) 
     CallServer(&SimulatedServer::SetReplicaLabel, layout, replica, handle_label);
 }
 
+void SimulatedController::AuditServer(SimulatedServer& server) {
+  if (!server.IsRunning() || !world_.network().IsReachable(server.name(), name())) return;
+  for (const auto listing = server.ListReplicas(); const auto& stored : listing.replicas()) {
+    const auto volume = etcd_.volumes.find(stored.volume_id());
+    if (volume == etcd_.volumes.end() || !IsVerified(volume->second) ||
+        FindReplica(volume->second, stored.replica_id()) == nullptr ||
+        !IsReplicaAheadOfEtcd(volume->second, stored))
+      continue;
+    CountRareBranch("world.audit_detects_restore");
+    world_.impairments().SetImpaired(name(), "restore", true);
+    etcd_.cluster.set_restore_epoch(GetUnixMilliseconds());
+  }
+}
+
 void SimulatedController::RunRepairs() {
+  for (SimulatedServer& server : world_.servers()) AuditServer(server);
   FleetSnapshot fleet{BuildTopology()};
   for (const auto& [volume_id, volume] : etcd_.volumes)
     fleet.volumes.push_back(std::make_shared<pb::VolumeRecord>(volume));

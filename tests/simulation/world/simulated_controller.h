@@ -65,6 +65,8 @@ class SimulatedController final : public SimulatedNode {
   void SendAssignment(SimulatedHost& host, const pb::VolumeRecord& volume);
   void CallServer(ServerMethod method, const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
                   Task handle_success);
+  // Stands for the detection of a restore by the leader's audit.
+  void AuditServer(SimulatedServer& server);
   void RunRepairs();
   void ApplyStep(const RepairStep& step);
   void CollectInventory();

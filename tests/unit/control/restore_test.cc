@@ -35,12 +35,14 @@ class RestoreTest : public testing::Test {
   FleetInventory inventory_;
 };
 
-TEST_F(RestoreTest, WaitsForBothServersAndDistrustsCleanFlag) {
+TEST_F(RestoreTest, WaitsForEveryServerAndDistrustsCleanFlag) {
   ListServer(0, 1);
   EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
   EXPECT_FALSE(topology_.IsVerified(volume_));
 
   ListServer(1, 2, MakeMembership(9, 1, {2}));
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume())) << "server2 may hold a later replica";
+  ListServer(2);
   ASSERT_TRUE(VerifyVolume().ok());
   EXPECT_TRUE(topology_.IsVerified(volume_));
   EXPECT_FALSE(volume_.clean());
@@ -73,6 +75,7 @@ TEST_F(RestoreTest, OwnerCorrectsTheCountOfAFinalRecordThatItWithdrew) {
   final_record.set_ejection_count(1);
   ListServer(0, 1, final_record);
   ListServer(1, 2, MakeMembership(generation, 1, {1, 2}));
+  ListServer(2);
   ASSERT_TRUE(VerifyVolume().ok());
 
   ASSERT_TRUE(StoreMembership(volume_, "host0", MakeMembership(generation, 3, {1, 2})).ok());
@@ -100,6 +103,7 @@ TEST_F(RestoreTest, VanishedMemberStaysInSet) {
 TEST_F(RestoreTest, RecoversVolumeFromLabels) {
   ListServer(0, 1);
   ListServer(1, 2);
+  ListServer(2);
   EXPECT_THAT(inventory_.ListUnknownVolumes({500}, topology_), testing::IsEmpty());
   volume_ = inventory_.ListUnknownVolumes({}, topology_).at(0);
   ASSERT_TRUE(VerifyVolume().ok());

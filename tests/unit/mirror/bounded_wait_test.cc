@@ -52,6 +52,7 @@ class WaitScenario : public Scenario {
       world_.scheduler().Schedule(case_.open_delay, [this] { world_.SetBlocked(host0_, server0_, false); });
     }
     if (case_.restarts_host) RestartHost();
+    host0_.loop().SetPeakSendDelay(1s);  // Gives the longest timeouts.
     const ByteRange range{case_.access == Access::kRead ? 64 * kMiB : 0, kBlockSize};
     const Request request = case_.access == Access::kWrite ? StartWrite(range) : StartRead(range);
     ASSERT_FALSE(KeepsWaiting(request, Guest::kPromisedLatency));

@@ -92,6 +92,23 @@ TEST_F(EjectionTest, DelayOfTheHostInSendingDoesNotCountAsSilence) {
   EXPECT_THAT(ListEjections(), IsEmpty());
 }
 
+// The disk pauses for less than stall_timeout from when the write arrives, which is 60 ms after its
+// submission.
+TEST_F(EjectionTest, DelayOfTheHostInSendingDoesNotCountAsAStall) {
+  constexpr Duration kSendDelay = 60ms;
+  world_.RunFor(20s);
+  host0_.loop().SetPeakSendDelay(kSendDelay);
+  world_.SetBlocked(host0_, server1_, true);
+  const Request write = StartWrite();
+  world_.RunFor(kSendDelay);
+  server1_.SetFault(FreezeFault{});
+  world_.SetBlocked(host0_, server1_, false);
+  world_.RunFor(world_.config().mirror.stall_timeout - 30ms);
+  server1_.ClearFaults();
+  FinishRequest(write);
+  EXPECT_THAT(ListEjections(), IsEmpty());
+}
+
 TEST_F(EjectionTest, EarlierPauseOfTheHostHardlyDelaysAnEjection) {
   host0_.loop().SetPeakSendDelay(5s);
   server1_.SetPaused(true);

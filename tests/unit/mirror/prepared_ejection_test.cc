@@ -184,6 +184,7 @@ TEST_F(PreparedEjectionTest, EjectionCountExposesARestoreOfEtcdThatNoNodeReports
   Write();
   host0_.LosePower();
   server1_.Crash();
+  world_.SetBlocked(server0_, world_.controller(), true);
   server0_.Start();
   world_.controller().UpdateVolume(kVolumeId,
                                    [&](pb::VolumeRecord& volume, uint64_t) { volume = degraded_volume; });

@@ -1,0 +1,132 @@
+// Restores of etcd to a layout that lacks the replica with the latest writes.
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+class RestoredLayoutTest : public Scenario {
+ protected:
+  RestoredLayoutTest() : Scenario({.server_count = 3}) {}
+
+  void SetPartitioned(SimulatedNode& first, SimulatedNode& second, bool is_partitioned) {
+    world_.SetBlocked(first, second, is_partitioned);
+    world_.SetBlocked(second, first, is_partitioned);
+  }
+
+  // A restart keeps only server2's replica, whose rejoin only etcd has stored. It then holds the only copy of
+  // an acknowledged write, and stops together with the host.
+  void LoseSurvivorOfAnUnstoredRejoin() {
+    world_.SetBlocked(host0_, server2_, true);
+    world_.controller().MoveReplica(kVolumeId, volume_.layout().replicas(1).replica_id());
+    ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().replicas_size() == 3; }));
+    world_.SetBlocked(world_.controller(), host0_, true);
+    world_.SetBlocked(host0_, server2_, false);
+    ASSERT_TRUE(world_.WaitUntil([&] { return volume_.membership().in_sync_replica_ids_size() == 3; }));
+    host0_.Crash();
+    world_.SetBlocked(world_.controller(), host0_, false);
+    world_.SetBlocked(host0_, server0_, true);
+    world_.SetBlocked(host0_, server1_, true);
+    host0_.Start();
+    world_.RunFor(200ms);
+    world_.SetBlocked(host0_, world_.controller(), true);
+    Write();
+    host0_.LosePower();
+    server2_.Crash();
+  }
+
+  // server0 keeps a prepared ejection of `server`, but is then the replica that is ejected.
+  void EjectServer0AfterAPreparedEjection(SimulatedServer& server) {
+    server.SetFault(FreezeFault{});
+    const Request write = StartWrite();
+    world_.RunFor(world_.config().mirror.stall_timeout - 20ms);
+    server0_.LosePower();
+    server.ClearFaults();
+    FinishRequest(write);
+    Write();
+  }
+
+  void RestoreEtcdWithoutDeclaration(const EtcdContent& snapshot) {
+    world_.controller().Crash();
+    world_.controller().etcd() = snapshot;
+    world_.controller().Start();
+  }
+
+  // The world reports stale data as a violation.
+  void ReadOnHost1() {
+    ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
+    AttachToHost1(AttachKind::kTakeover);
+    Read();
+  }
+
+  void ExpectVerificationToWaitForServer2() {
+    EXPECT_FALSE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }, 30s));
+    server2_.Start();
+    ReadOnHost1();
+  }
+
+  SimulatedServer& server2_ = world_.servers()[2];
+  const pb::VolumeRecord& volume_ = world_.GetVolumeRecord(kVolumeId);
+};
+
+TEST_F(RestoredLayoutTest, WaitingAttachStillNeedsAGrantedSurvivorThatADeclaredRestoreOmits) {
+  Write();
+  world_.RunFor(2s);
+  const EtcdContent snapshot = world_.controller().etcd();
+  LoseSurvivorOfAnUnstoredRejoin();
+  AttachToHost1(AttachKind::kTakeover);
+  const Request read = StartRead();
+  EXPECT_TRUE(KeepsWaiting(read, 2s));
+  SetPartitioned(host1_, world_.controller(), true);
+  world_.controller().RestoreEtcd(snapshot);
+  world_.RunFor(2s);
+  world_.AttachVolume(kVolumeId, host1_, AttachKind::kTakeover);
+  SetPartitioned(host1_, world_.controller(), false);
+  EXPECT_TRUE(KeepsWaiting(read));
+}
+
+TEST_F(RestoredLayoutTest, DeclaredRestoreWaitsForAServerThatTheSnapshotDoesNotUse) {
+  Write();
+  world_.RunFor(2s);
+  const EtcdContent snapshot = world_.controller().etcd();
+  LoseSurvivorOfAnUnstoredRejoin();
+  world_.controller().RestoreEtcd(snapshot);
+  ExpectVerificationToWaitForServer2();
+}
+
+TEST_F(RestoredLayoutTest, DeclaredRestoreWaitsForTheSuspectOfAPreparedEjection) {
+  Write();
+  world_.RunFor(2s);
+  const EtcdContent snapshot = world_.controller().etcd();
+  server1_.Crash();
+  Write();
+  world_.controller().MoveReplica(kVolumeId, volume_.layout().replicas(1).replica_id());
+  world_.RunFor(10s);
+  EjectServer0AfterAPreparedEjection(server2_);
+  host0_.LosePower();
+  server2_.Crash();
+  server0_.Start();
+  server1_.Start();
+  world_.controller().RestoreEtcd(snapshot);
+  ExpectVerificationToWaitForServer2();
+}
+
+// Every server is running at the attach, and the attach detects the restore.
+TEST_F(RestoredLayoutTest, DetectedRestoreNeedsAReplicaThatTheSnapshotLacks) {
+  server1_.Crash();
+  Write();
+  world_.RunFor(2s);
+  const EtcdContent snapshot = world_.controller().etcd();
+  world_.controller().MoveReplica(kVolumeId, volume_.layout().replicas(1).replica_id());
+  world_.RunFor(10s);
+  EjectServer0AfterAPreparedEjection(server2_);
+  for (SimulatedNode* node : std::initializer_list<SimulatedNode*>{&host0_, &host1_, &server2_})
+    node->LosePower();
+  RestoreEtcdWithoutDeclaration(snapshot);
+  for (SimulatedServer& server : world_.servers()) server.Start();
+  host1_.Start();
+  world_.RunFor(10s);
+  ReadOnHost1();
+}
+
+}  // namespace
+}  // namespace sidewinder
