@@ -30,6 +30,10 @@ now decide only whether an intent bitmap is valid, where a false alarm costs a f
 next restart loaded the outdated mark there, and served a rolled-back disk (seed 4934, `MarkInAPreviousSlotDoesNotHideARollback`). A restart now moves
 the marks into the record and empties the slots.
 
+**Reads need marks too.** A store retries a failed write, and a read can then return it. The host ignored the marks of read replies, so a rollback to before
+the retry went unnoticed, and the next read returned the older data (seed 61096550, `RollbackOfAFailedWriteThatAReadReturnedIsDetected`). It now keeps them. They do not count
+as write progress, since a frozen disk still answers reads of holes.
+
 ## Snapshots of a running disk
 
 The first mark was one number, ordered by the highest durable record. Simulator seed 22867 restored a snapshot taken while

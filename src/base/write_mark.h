@@ -28,6 +28,10 @@ struct WriteMark {
   HoleBitmap holes{};
 
   bool operator==(const WriteMark&) const = default;
+  // Requires that `other` is not from a later mount.
+  bool IsLaterThan(const WriteMark& other) const {
+    return mount_id != other.mount_id || sequence > other.sequence;
+  }
 };
 
 constexpr uint64_t GetMountCount(uint64_t mount_id) { return mount_id >> 32; }

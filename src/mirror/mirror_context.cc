@@ -32,12 +32,10 @@ void MirrorContext::ApplyLayout() {
     replica->is_lost = std::ranges::count(layout.lost_replica_ids(), replica->id()) > 0;
 }
 
-bool MirrorContext::RecordMark(Replica& replica, WriteMark mark) {
-  if (replica.has_uncovered_mark) return false;
-  if (mark.mount_id == replica.mark.mount_id && mark.sequence <= replica.mark.sequence) return false;
+void MirrorContext::RecordMark(Replica& replica, WriteMark mark) {
+  if (replica.has_uncovered_mark || !mark.IsLaterThan(replica.mark)) return;
   replica.mark = mark;
   environment.state_file.StoreMark(replica.slot_index, replica.id(), mark);
-  return true;
 }
 
 google::protobuf::RepeatedPtrField<pb::ReplicaMark> MirrorContext::GetMarks(ReplicaMask mask) const {

@@ -34,8 +34,8 @@ struct MirrorContext {
   // Adds and updates replicas from `layout`, and sets is_removed on those that it lacks.
   void ApplyLayout();
 
-  // Notes a mark from a reply. Returns true if it is higher than the replica's previous one.
-  bool RecordMark(Replica& replica, WriteMark mark);
+  // Notes a mark from a reply. Only a later one replaces the replica's.
+  void RecordMark(Replica& replica, WriteMark mark);
   google::protobuf::RepeatedPtrField<pb::ReplicaMark> GetMarks(ReplicaMask mask) const;
 
   // Notes that `replica`, which is not required, may lack a write to `range`.

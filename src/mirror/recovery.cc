@@ -284,8 +284,8 @@ void Recovery::DecideInSyncSet() {
     return context_.observer.HandleLaterOwner(highest_record.generation());
   }
   // A record that is superseded may hold a mark from before a replica was rebuilt. etcd sees every rejoin
-  // first.
-  if (etcd_record_) CheckMarks(*etcd_record_);
+  // first, unless it was restored.
+  if (etcd_record_ && !FollowsUnknownRejoin(highest_record, *etcd_record_)) CheckMarks(*etcd_record_);
   if (etcd_record_ || witness_record_) CheckMarks(highest_record);
   const ReplicaMask fenced_mask = context_.replicas.GetMask(&Replica::IsUsable);
   if (!CanDecide(highest_record, fenced_mask)) return;

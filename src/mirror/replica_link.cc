@@ -112,6 +112,7 @@ void ReplicaLink::HandleOpenReply(const Frame& reply) {
   has_open_result_ = true;
   last_error_ = absl::OkStatus();
   transition_time_ = context_.clock.GetTime();
+  progress_mark_ = replica_.mount_history.back();
   replica_.health.RecordWriteProgress(transition_time_, write_wait_start_);
   if (replica_.open_reply.supports_watch_read_latency()) WatchReadLatency({});
   context_.observer.HandleStreamOpened(replica_);
@@ -147,22 +148,28 @@ void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCall
     return callback(request, std::move(reply));
   }
   if (request.type == FrameType::kWatchReadLatency) return HandleReadLatencyReply(reply);
-  const MonotonicTime current_time = context_.clock.GetTime();
-  if (request.type != FrameType::kStoreRecord) last_stream_activity_time_ = current_time;
+  if (request.type != FrameType::kStoreRecord) last_stream_activity_time_ = context_.clock.GetTime();
   if (request.type == FrameType::kOpen) return HandleOpenReply(reply);
 
   if (EndsStream(reply.header.status)) {
     CountRareBranch("mirror.stream_refused");
     Disconnect(GetReplyStatus(reply));
     reply.header.status = FrameStatus::kUnavailable;
-  } else if (IsSuccessful(reply) && request.type == FrameType::kRead) {
-    replica_.health.RecordReadProgress(current_time);
   } else if (IsSuccessful(reply) && reply.header.mark.mount_id != 0) {
-    // A server may answer without disk I/O, so only a higher mark is progress.
-    if (context_.RecordMark(replica_, reply.header.mark))
-      replica_.health.RecordWriteProgress(current_time, write_wait_start_);
+    // A read's mark matters too: it can return a failed write that the server has stored since.
+    context_.RecordMark(replica_, reply.header.mark);
+    RecordProgress(request.type, reply.header.mark);
   }
   callback(request, std::move(reply));
+}
+
+void ReplicaLink::RecordProgress(FrameType request_type, const WriteMark& mark) {
+  const MonotonicTime current_time = context_.clock.GetTime();
+  if (request_type == FrameType::kRead) return replica_.health.RecordReadProgress(current_time);
+  // A server may answer without disk I/O, so only a later mark is progress.
+  if (!mark.IsLaterThan(progress_mark_)) return;
+  progress_mark_ = mark;
+  replica_.health.RecordWriteProgress(current_time, write_wait_start_);
 }
 
 MonotonicTime ReplicaLink::GetWriteWaitStart() const {

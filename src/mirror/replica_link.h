@@ -62,6 +62,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   void WatchReadLatency(const pb::ReadLatency& known_latency);
   void HandleReadLatencyReply(const Frame& reply);
   void HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) override;
+  void RecordProgress(FrameType request_type, const WriteMark& mark);
   absl::Status CheckTimeouts();
   // Returns since when a durable write has been awaited, or MonotonicTime::max().
   MonotonicTime GetWriteWaitStart() const;
@@ -73,6 +74,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   std::unique_ptr<RequestChannel> stream_channel_;
   std::unique_ptr<RequestChannel> control_channel_;
   pb::StreamId stream_;
+  WriteMark progress_mark_;  // Of the last reply that counted as write progress.
   absl::Status last_error_;
   bool is_open_ = false;
   bool has_open_result_ = false;

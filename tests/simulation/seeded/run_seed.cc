@@ -168,6 +168,10 @@ SeedResult RunSeed(uint64_t seed) {
   WaitUntilHealed(world);
   workloads.clear();
   CheckFinalState(world);
+  for (const char* branch : {"world.audit_detects_restore", "mirror.grant_outdated"}) {
+    if (result.branch_counts.contains(branch) && !result.branch_counts.contains("fault.restore_etcd"))
+      world.ReportViolation(std::string(branch) + " without a restore of etcd");
+  }
 
   result.violation = world.violation();
   result.event_count = world.scheduler().GetEventCount();

@@ -198,6 +198,22 @@ TEST_F(RecoveryTest, RestartOfAWaitingTakeoverStillDetectsARollback) {
   EXPECT_TRUE(KeepsWaiting(StartRead()));
 }
 
+TEST_F(RecoveryTest, RollbackOfAFailedWriteThatAReadReturnedIsDetected) {
+  EjectServer1();
+  world_.RunFor(20s);
+  world_.SetBlocked(server0_, world_.controller(), true);
+  const SparseImage snapshot = server0_.medium(0).TakeSnapshot();
+  server0_.SetFault(FailFault{OperationFilter::kWrites});
+  const Request failed_write = StartWrite();
+  ASSERT_FALSE(KeepsWaiting(failed_write));
+  ASSERT_FALSE(failed_write->status->ok());
+  server0_.ClearFaults();  // Its store retries the write, which then becomes visible.
+  Read();
+  world_.ReplaceDisk(server0_, 0, snapshot);
+  server0_.Start();
+  EXPECT_TRUE(KeepsWaiting(StartRead()));
+}
+
 TEST_F(RecoveryTest, PeerExposesARollbackWhoseMarksWereLostWithTheHost) {
   Write();
   world_.RunFor(20s);

@@ -128,5 +128,36 @@ TEST_F(RestoredLayoutTest, DetectedRestoreNeedsAReplicaThatTheSnapshotLacks) {
   ReadOnHost1();
 }
 
+TEST_F(RestoredLayoutTest, GrantFromBeforeARestoreDoesNotFlagAReplicaThatWasRepairedSince) {
+  world_.RunFor(2s);
+  const EtcdContent snapshot = world_.controller().etcd();
+  const SparseImage disk_snapshot = server0_.medium(0).TakeSnapshot();
+  Write();
+  world_.ReplaceDisk(server0_, 0, disk_snapshot);
+  server0_.Start();
+  ASSERT_TRUE(world_.WaitUntil([&] { return volume_.membership().in_sync_replica_ids_size() == 1; }));
+  // host1 gets a grant with the mark that server0 lost, and uses it only after the repair.
+  host0_.SetPaused(true);
+  for (SimulatedServer& server : world_.servers()) world_.SetBlocked(host1_, server, true);
+  SetPartitioned(host0_, world_.controller(), true);
+  AttachToHost1(AttachKind::kTakeover);
+  world_.RunFor(100ms);
+  host1_.SetPaused(true);
+  world_.controller().RestoreEtcd(snapshot);
+  SetPartitioned(host0_, world_.controller(), false);
+  host0_.SetPaused(false);
+  ASSERT_TRUE(
+      world_.WaitUntil([&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 2; }));
+  const auto count_rollbacks = [&] {
+    return std::ranges::count(world_.mirror_events(), MirrorEvent::Kind::kRolledBack, &MirrorEvent::kind);
+  };
+  const auto rollback_count = count_rollbacks();
+  SetPartitioned(host1_, world_.controller(), true);
+  for (SimulatedServer& server : world_.servers()) world_.SetBlocked(host1_, server, false);
+  host1_.SetPaused(false);
+  world_.RunFor(5s);
+  EXPECT_EQ(count_rollbacks(), rollback_count);
+}
+
 }  // namespace
 }  // namespace sidewinder
