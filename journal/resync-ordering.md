@@ -95,8 +95,23 @@ a second until the host is killed with 193-196 MiB copied. Old and new alternate
 | Trackers, three runs | 79.6, 72.9, 79.2 MiB | 59-61 MiB | 3.8, 3.7, 4.0 s |
 | Trackers, with 1.0.0 as target, source or host; one run each | 256 MiB each | 60-61 MiB | 8.5, 8.6, 8.5 s |
 
-In the scripted restart with 12 of 48 MiB left, the first design hashes 16 MiB, since it reports whole intent regions. It hashes all 48 MiB if its last message reaches one
-server only. The trackers stay within 14 MiB in both cases.
+In the scripted restart with 8 of 16 MiB left, the first design hashes 12 MiB, since it reports whole intent regions. It hashes all 16 MiB if its last message reaches one
+server only. The trackers stay within 10 MiB in both cases.
+
+### Simulation
+
+| Run | Seeds | Seeds that recorded / used a progress | Failed |
+| --- | --- | --- | --- |
+| The seeded simulator, from 70,000,001 | 200,000 | 87,549 / 8,863 | 70010926 |
+| A temporary generator, from 71,000,001: always server crashes, host crashes or takeovers, and a cause of resyncs, also aimed at confirmations | 100,000 | 76,824 / 25,147 | 71047704 |
+
+The second run also hashed the skipped blocks in half of the resyncs that had any. That checked 23,002 allocated ranges, and none differed.
+Neither failure is a difference between replicas. In both, a replacement began just after the 4 s that the run allows for recovery, and aborted the final scrub.
+Both had delayed control plane calls, which take up to 5 s, so the likely cause is an outdated heartbeat.
+
+Each of the ten `progress_*` planted bugs fails a test in `resync_progress_test.cc`. 3,000 seeds caught only five: not the one that ignores pending writes, which is the
+first design's defect. Two bugs passed the first scripted tests too, and needed their own: a write that fails on the source after a checkpoint, and one that overtakes a checkpoint.
 
 **Limits.** The progress is one offset, so a guest write that overflows the target's credits, or a write that stays pending, keeps the previous tracker in use while its list grows.
-A confirmed tracker is one to two intervals old. The interval is 250 ms, and a checkpoint needs no disk I/O.
+A confirmed tracker is one to two intervals old. The interval is 250 ms, and a checkpoint needs no disk I/O. A first test of an interrupted comparison
+expected that age and failed: a confirmation also waits for the 2 MiB of hash requests in flight, so at 2 MiB/s the progress is up to 4 MiB old.

@@ -10,7 +10,10 @@ class ResyncProgressTest : public Scenario {
   static constexpr uint64_t kMaxRepeatedBytes = 2 * kMiB;
 
   ResyncProgressTest()
-      : Scenario({.server_count = 3, .volume_size = 50 * kGiB, .disk_bytes_per_second = 10 * kMiB}) {}
+      : Scenario({.server_count = 3,
+                  .volume_size = 50 * kGiB,
+                  .disk_bytes_per_second = 10 * kMiB,
+                  .medium = {.size = 64 * kMiB}}) {}
 
   uint64_t GetCopiedBytes() { return GetStatus().mirror_counters().resync_copied_bytes(); }
   uint64_t GetComparedBytes() { return GetStatus().mirror_counters().compared_bytes(); }
@@ -18,13 +21,13 @@ class ResyncProgressTest : public Scenario {
     ASSERT_TRUE(world_.WaitUntil([&] { return GetCopiedBytes() >= byte_count; }));
   }
 
-  // Ends when a resync of server1 has copied 36 of 48 MiB, all allocated on both replicas.
-  void CopyThreeQuarters() {
-    Write({0, 48 * kMiB});
+  // Ends when a resync of server1 has copied 8 of 16 MiB, all allocated on both replicas.
+  void CopyHalf() {
+    Write({0, 16 * kMiB});
     EjectServer1();
-    Write({0, 48 * kMiB});
+    Write({0, 16 * kMiB});
     server1_.ClearFaults();
-    WaitUntilCopied(36 * kMiB);
+    WaitUntilCopied(8 * kMiB);
   }
 
   // Discards what the host has sent to `server`, and ends the server's faults.
@@ -64,83 +67,97 @@ class ResyncProgressTest : public Scenario {
 };
 
 TEST_F(ResyncProgressTest, RestartedHostDoesNotCompareTheFinishedPart) {
-  CopyThreeQuarters();
+  CopyHalf();
   RestartHost();
   WaitUntilSettled();
-  EXPECT_LE(GetComparedBytes(), 12 * kMiB + kMaxRepeatedBytes);
+  EXPECT_LE(GetComparedBytes(), 8 * kMiB + kMaxRepeatedBytes);
   ExpectScrubbedEqualReplicas();
 }
 
 TEST_F(ResyncProgressTest, NextOwnerDoesNotCompareTheFinishedPart) {
-  CopyThreeQuarters();
+  CopyHalf();
   host0_.LosePower();
   AttachToHost1(AttachKind::kTakeover);
   WaitUntilSettled();
-  EXPECT_LE(GetComparedBytes(), 12 * kMiB + kMaxRepeatedBytes);
+  EXPECT_LE(GetComparedBytes(), 8 * kMiB + kMaxRepeatedBytes);
   ExpectScrubbedEqualReplicas();
 }
 
 TEST_F(ResyncProgressTest, SuccessiveOwnersDoNotCompareTheFinishedPart) {
-  CopyThreeQuarters();
+  CopyHalf();
   for (const Duration uptime : {100ms, 400ms, 700ms}) {
     RestartHost();
     world_.RunFor(uptime);
   }
   RestartHost();
   WaitUntilSettled();
-  EXPECT_LE(GetComparedBytes(), 12 * kMiB + kMaxRepeatedBytes);
+  EXPECT_LE(GetComparedBytes(), 8 * kMiB + kMaxRepeatedBytes);
   ExpectScrubbedEqualReplicas();
 }
 
 TEST_F(ResyncProgressTest, RestartedHostDoesNotCompareTheFinishedPartOfAMove) {
-  Write({0, 48 * kMiB});
+  Write({0, 16 * kMiB});
   world_.RunFor(20s);
   world_.controller().MoveReplica(kVolumeId,
                                   world_.GetVolumeRecord(kVolumeId).layout().replicas(0).replica_id());
-  WaitUntilCopied(36 * kMiB);
+  WaitUntilCopied(8 * kMiB);
   RestartHost();
   WaitUntilSettled();
   EXPECT_LE(GetComparedBytes(), kMaxRepeatedBytes);
   ExpectScrubbedEqualReplicas();
 }
 
+TEST_F(ResyncProgressTest, RestartedHostContinuesAComparison) {
+  CopyHalf();
+  server1_.Crash();
+  server1_.Start();
+  RestartHost();
+  world_.RunFor(1s);
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetComparedBytes() >= 7 * kMiB; }));
+  RestartHost();
+  WaitUntilSettled();
+  // A confirmation waits for 2 MiB of hash requests, and the progress is up to two confirmations old.
+  EXPECT_LE(GetComparedBytes(), 9 * kMiB + 4 * kMiB);
+  ExpectScrubbedEqualReplicas();
+}
+
 TEST_F(ResyncProgressTest, CheckpointThatReachesOneServerKeepsTheProgress) {
-  CopyThreeQuarters();
+  CopyHalf();
   world_.SetBlocked(host0_, server0_, true);
   world_.RunFor(1s);
   RestartHostAndReconnect(server0_);
   WaitUntilSettled();
-  EXPECT_LE(GetComparedBytes(), 12 * kMiB + kMaxRepeatedBytes);
+  EXPECT_LE(GetComparedBytes(), 8 * kMiB + kMaxRepeatedBytes);
   ExpectScrubbedEqualReplicas();
 }
 
 TEST_F(ResyncProgressTest, ProgressIsRecordedAgainAfterBothServersRestart) {
-  CopyThreeQuarters();
+  CopyHalf();
   for (SimulatedServer* server : {&server0_, &server1_}) {
     server->LosePower();
     server->Start();
   }
-  WaitUntilCopied(42 * kMiB);
+  WaitUntilCopied(12 * kMiB);
   RestartHost();
   WaitUntilSettled();
-  EXPECT_LE(GetComparedBytes(), 6 * kMiB + kMaxRepeatedBytes);
+  EXPECT_LE(GetComparedBytes(), 4 * kMiB + kMaxRepeatedBytes);
   ExpectScrubbedEqualReplicas();
 }
 
 TEST_F(ResyncProgressTest, FinishedPartIsComparedWhereOnlyTheSourceHasAWrite) {
-  CopyThreeQuarters();
+  CopyHalf();
   RestartHostAfterWriteThatMisses(server1_);
   ExpectScrubbedEqualReplicas();
 }
 
 TEST_F(ResyncProgressTest, FinishedPartIsComparedWhereOnlyTheTargetHasAWrite) {
-  CopyThreeQuarters();
+  CopyHalf();
   RestartHostAfterWriteThatMisses(server0_);
   ExpectScrubbedEqualReplicas();
 }
 
 TEST_F(ResyncProgressTest, FinishedPartIsComparedWhereTheTargetMissesZeroesOfTheNextOwner) {
-  CopyThreeQuarters();
+  CopyHalf();
   world_.SetBlocked(host0_, server1_, true);
   RestartHost();
   world_.RunFor(2s);
@@ -150,7 +167,7 @@ TEST_F(ResyncProgressTest, FinishedPartIsComparedWhereTheTargetMissesZeroesOfThe
 }
 
 TEST_F(ResyncProgressTest, ProgressEndsWithTheMountOfTheSource) {
-  CopyThreeQuarters();
+  CopyHalf();
   world_.SetBlocked(host0_, server1_, true);
   Write();
   server0_.Crash();
@@ -160,7 +177,7 @@ TEST_F(ResyncProgressTest, ProgressEndsWithTheMountOfTheSource) {
 }
 
 TEST_F(ResyncProgressTest, ProgressEndsWithTheMountOfTheTarget) {
-  CopyThreeQuarters();
+  CopyHalf();
   RestartHostAfterWriteThatMisses(server0_);
   server1_.Crash();
   server1_.Start();
@@ -168,7 +185,7 @@ TEST_F(ResyncProgressTest, ProgressEndsWithTheMountOfTheTarget) {
 }
 
 TEST_F(ResyncProgressTest, ProgressOmitsAWriteThatTheTargetHasNotReceived) {
-  CopyThreeQuarters();
+  CopyHalf();
   world_.SetBlocked(host0_, server1_, true);
   Write();
   world_.RunFor(1200ms);
@@ -176,8 +193,22 @@ TEST_F(ResyncProgressTest, ProgressOmitsAWriteThatTheTargetHasNotReceived) {
   ExpectScrubbedEqualReplicas();
 }
 
+TEST_F(ResyncProgressTest, ProgressOmitsAWriteThatOvertakesACheckpoint) {
+  CopyHalf();
+  world_.SetBlocked(host0_, server0_, true);
+  world_.RunFor(1s);
+  world_.SetBlocked(host0_, server1_, true);
+  StartWrite();
+  world_.RunFor(10ms);
+  // The stream connection delivers the write before the control connection delivers the checkpoint.
+  world_.SetBlocked(host0_, server0_, false);
+  world_.RunFor(100ms);
+  RestartHostAndReconnect(server1_);
+  ExpectScrubbedEqualReplicas();
+}
+
 TEST_F(ResyncProgressTest, ProgressOmitsCopiesThatAreQueuedOnTheTarget) {
-  CopyThreeQuarters();
+  CopyHalf();
   server1_.SetFault(FreezeFault{});
   world_.RunFor(2s);
   RestartHostAndReconnect(server1_);
@@ -185,16 +216,30 @@ TEST_F(ResyncProgressTest, ProgressOmitsCopiesThatAreQueuedOnTheTarget) {
 }
 
 TEST_F(ResyncProgressTest, ProgressOmitsAWriteThatIsQueuedForTheSource) {
-  CopyThreeQuarters();
+  CopyHalf();
   StartWriteThatIsQueuedForTheSource();
   world_.RunFor(2s);
   RestartHostAndReconnect(server0_);
   ExpectScrubbedEqualReplicas();
 }
 
+TEST_F(ResyncProgressTest, ProgressOmitsAWriteThatFailsOnTheSourceAfterACheckpoint) {
+  CopyHalf();
+  server0_.SetFault(SlowFault{1s, 1s});
+  server0_.SetFault(FailFault{OperationFilter::kWrites});
+  // These fill the source's journal, so the last write fails without ever taking effect there.
+  for (uint64_t offset = 0; offset < 8 * kMiB; offset += 32 * kKiB) StartWrite({kGiB + offset, 32 * kKiB});
+  world_.RunFor(10ms);
+  const Request write = StartWrite();
+  world_.RunFor(2s);
+  ASSERT_FALSE(write->status.value_or(absl::OkStatus()).ok());
+  RestartHostAndReconnect(server0_);
+  ExpectScrubbedEqualReplicas();
+}
+
 // After its mount, the target's server cannot tell that write from an acknowledged one.
 TEST_F(ResyncProgressTest, ProgressOmitsAPendingWriteThatTheTargetStoredBeforeItsRestart) {
-  CopyThreeQuarters();
+  CopyHalf();
   StartWriteThatIsQueuedForTheSource();
   server1_.LosePower();
   server1_.Start();
