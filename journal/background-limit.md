@@ -47,3 +47,6 @@ exceeds twice its usual value plus 1 ms, its background rate falls by 30% per 10
   a run at 10 MiB/s came to 19.5%, and a test that thaws 24 disks together reached 1.9 times the limit. Each operation now
   reserves 8 KiB more than it carries, and what the device did not use is refunded at completion. The tables above are
   from before this change.
+- Pacing at 95% gave a busiest second of 19.0%, and the benchmark's upper bound, which adds two sampling intervals and their
+  lateness, reached 20.1% and 20.6% with stolen cores. Pacing is now at 93%, which makes a resync at the limit 2% longer. Since
+  the [admission window](resync-latency.md#spreading-the-storm) the default storm no longer reaches the limit, so that run does not test it.

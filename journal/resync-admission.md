@@ -43,4 +43,4 @@ and zeroed ranges carry no data.
 **These runs missed the goal of a guest p99 within 1.25 times.** In the first run the benchmark polled `volume list`, which
 queries all 400 hosts, during the resync only; it now polls the event log. The second run gave 2.4 times. Thirteen of the
 smaller runs gave 0.8 to 20 times. All nodes shared the same saturated cores. `resync-latency.md` has the cause,
-and the interval between a server's admissions that followed from it. The tables here are from before that change.
+and the interval and the window for a server's admissions that followed from it. The tables here are from before those changes.

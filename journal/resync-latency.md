@@ -81,7 +81,7 @@ The p99 is about 1 ms, so anything else on the machine dominates it. One or two 
 the stolen cores of both phases. A build under `chrt --idle` also disturbs it: with scheduler autogroups, that policy yields
 only within its own session.
 
-## Result
+## Result of A, B and C
 
 Every run of `bench/resync_storm.py --data-directory /dev/shm` with A, B and C, in order. Builds and simulations shared the
 machine in all but the third. The old code was not run alternately with these.
@@ -100,6 +100,85 @@ are noise too. In run 2 the latency rose 1.5 s before the thaw. The best estimat
 Options, whose phases lost about the same. What remains is 2.4 cores of copying and rejoins, and about 30 ms at the thaw
 in which 400 replicas reopen.
 
+## Spreading the storm
+
+A, B and C left ratios of 1.1 to 1.4. Counting the requests above 1.25 times the healthy p99 showed where they were. The target
+allows 1%. In a quiet resync they were 1.7%, against 0.6% when healthy.
+
+- **Which requests:** all alike. Reads and writes, small and large, and busy and quiet volumes rose in proportion, and so did the
+  generator's own delay. So guests do not wait for their own volume's resync, nor for the target.
+- **When:** 70% of the excess fell in the three seconds in which copies ran at the limit, and 13% in the 100 ms after the thaw.
+  Smallest first copied 150 MiB/s at the start and 590 MiB/s near the end.
+- **Why:** run-queue waits over 0.3 ms of the data, disk and generator threads rose from 46 to 885 a second, while the busy cores rose
+  only from 10 to 14 of 32. The kernel put a woken thread behind a running one, mostly another data or disk thread, with a median
+  of 15 cores idle. The harm grows faster than the load, so the peak matters more than the total.
+- **Unnoticed before:** every heartbeat of a degraded or resyncing volume caused an etcd write, because guest writes change its
+  remaining bytes. That was 400 writes a second, during the freeze too.
+
+Single resyncs differ too much to compare small changes, since the machine's median latency moves between 0.5 and 1.0 ms by itself.
+So for the next table each finished resync copied its blocks again, at 257 MiB/s in all, and the settings changed every 0.6 s in
+random order. Figures are the p99 in ms and the busy cores. Compare only within a column.
+
+| Setting | 11 rounds, 0.3-0.7 cores stolen | 18 rounds, 1.1-1.9 stolen | 24 rounds, 0.2-0.3 stolen |
+| --- | --- | --- | --- |
+| Copies paused | 2.04; 9.2 | 3.29; 10.1 | 1.54; 9.3 |
+| The same with status checks every 100 ms, as before | 1.60; 9.3 | | |
+| Copies | 3.03; 11.9 | 5.28; 13.4 | |
+| Copies at the limit, 580 MiB/s | 4.20; 13.2 | | |
+| **D: progress stored once per MiB** (also in the later rows of the last two columns) | | 4.47; 12.4 | 2.34; 12.3 |
+| Copies of 64 KiB, in a window of 256 KiB | 2.79; 12.2 | | |
+| The same with limiter sleeps of 1 ms | 3.35; 12.9 | | |
+| The window refilled only when empty | 3.19; 12.1 | | |
+| Limiter sleeps of 9 ms (also in the later rows of the last two columns) | 2.95; 11.4 | 4.59; 12.0 | 2.16; 12.1 |
+| Scheduler slices of 100 µs for the event loops | 2.57; 11.6 | 5.35; 12.2 | 2.13; 11.9 |
+| `sched_yield` after an iteration of over 150 µs | 2.80; 11.8 | 3.92; 11.4 | 2.12; 12.2 |
+| No polling | 3.01; 11.7 | | 2.10; 11.5 |
+
+Only the copy rate and D stand out from the noise. The scheduler hints were the main guess, and were wrong: the gains of the first
+column did not repeat. `experiments/resync_scheduling` has the switches. Lower priorities for control threads were not built. Control
+threads caused a third of the long waits, `nice` acts only within a daemon's autogroup, and `SCHED_IDLE` could starve heartbeats.
+
+Three changes were kept:
+
+- **D** saves a core. `status` and the dashboard can lag by 1 MiB per replica; `volume list` and `volume wait` ask the host.
+- **E:** a resyncing volume checks its status every 2 s, like a healthy one. That saves 4,000 wake-ups a second and 0.1 cores, and
+  does not show in the p99.
+- **F: an admission window.** Each resync that arrives lengthens its server's window by 8 ms plus its bytes at 60% of the limit, up to
+  24 ms per resync and 10 s in all. Each disk divides the time that it would be idle among its waiting resyncs, and admits each at a
+  random point of its share. An admitted resync runs at full speed, so its copies still batch. A disk without idle time is not
+  delayed, and A's interval fell from 12 to 8 ms. With 11 ms and 75%, the mean time degraded was 3.5 s instead of 3.2 s.
+
+F was not measured without D and E. Slowing all copies instead would lengthen long resyncs, and would leave the busiest disk
+for the end. **F helps only storms that need less than about 10 s at the limit.** A longer one still copies at the limit, where the p99 is that of
+the row for 580 MiB/s if guests and servers share their cores.
+
+Four alternating runs each, on a machine that ran nothing else and lost no cores:
+
+| | Before | With D, E and F |
+| --- | --- | --- |
+| p99 in the resync, ms | 2.41, 2.14, 2.11, 2.04 | 2.13, 2.00, 2.00, 1.99 |
+| Ratio to the p99 before the freeze | 1.20, 1.13, 1.12, 1.21 | 1.00, 1.06, 1.09, 1.20 |
+| Ratio to the p99 afterwards | **1.32**, 1.18, 1.18, **1.27** | 1.24, 1.11, 1.19, 1.19 |
+| Busiest second, upper bound | 19.5-19.6% | 13.4-16.2% |
+| All healthy, of 10.8 s | 6.8-7.4 s | 9.6 s |
+| Mean time degraded | 2.5-2.6 s | 3.2 s |
+
+The margin is small, and the ranges overlap. On the shared machine one full run gave 1.08 and 1.15. Three resyncs after a short freeze
+at a higher load gave 1.14, 0.96 and **1.28**, the last with 0.4 stolen cores in the resync and 0.2 afterwards.
+
+What remains is about 2 cores of copying and rejoins, and the thaw, whose 70-90 slow requests are a fifteenth of what the p99 allows. There the
+target's 24 threads complete the held writes together, and much of their time is jemalloc's `madvise` with its TLB shootdowns.
+
+Other cases, one run each on the shared machine:
+
+| Case | All healthy; mean time degraded before, s | With D, E and F | Allowed |
+| --- | --- | --- | --- |
+| `--freeze-seconds 2` | 5.0; 2.5 | 3.8; 1.8 | 5.4 |
+| One volume at 2,000 IOPS, frozen for 20 s | 2.2 | 2.3 | 5.4 |
+
+The single volume's ratios were 0.75 and 0.89 before, and **1.49 and 1.40** after, with 0.2 stolen cores. F does not delay it, and its
+resync has only 4,600 requests.
+
 ## Disks with a bandwidth limit
 
 With `--peer-servers 1 --disk-bandwidth 128M`, guests queue at the device too. One run each:
@@ -111,4 +190,10 @@ With `--peer-servers 1 --disk-bandwidth 128M`, guests queue at the device too. O
 | The same with copies of 64 KiB and limiter sleeps of 2 ms | 5.6; 5.9; 4.6 | 10.5; 9.3 |
 
 Smaller copies gain nothing. About one request in a hundred waits up to 8 ms with or without a resync, probably behind write-back, so the healthy p99
-is either 2 or 5–6 ms. The allowed time assumes the server's limit, which the limits of single disks keep these runs from reaching.
+is either 2 or 5–6 ms.
+
+The miss of the allowed time was first blamed on its formula, which knows only the server's limit. The benchmark now prints what the busiest disk needs
+at its own limit: 6.3-6.9 s, which fits. The system lost the rest, because that disk took its turns at A's interval like the other 23, and its 17 turns
+took about 4 s before its largest resync could begin. With F the other disks leave it their turns. With `--hosts 100 --freeze-seconds 35`, all were healthy after 8.5 and 8.3 s,
+against 10.8 and 9.8 s before. The worst p99 ratio was **1.37**, and 1.79 before; all four runs lost 0.8-5.5 cores.
+The formula is still unreachable once one disk needs more than the allowed time.
