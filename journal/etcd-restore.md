@@ -68,10 +68,10 @@ A detach can be that first report. It was refused for ever, since a stopped mirr
 | --- | --- |
 | Store it without that replica | The set can become empty, and otherwise a current copy is dropped. |
 | End it without the clean flag | etcd's set still lacks a member. If that is the only current one, the next attach serves a stale replica. |
-| **Revoke the verification, and let the host retry** | The detach ends clean, but waits for the replica's server. |
+| Revoke the verification, and let the host retry | Built first. An old state file can name a deleted replica, and the two steps then repeat for ever (seed 62157899). |
+| **Revoke the verification, and end the detach without the clean flag** | The next verification has no serving owner, so it waits for every server and finds the replica. |
 
-A replica that the verification has declared lost is not unknown; each retry would otherwise freeze the volume again. The rule is a step of storing any
-record, so no caller can omit it. Without it, both cases of `LostRejoinTest` and `test_restore_during_rejoin.py` fail.
+A replica that the verification has declared lost is not unknown; each retry would otherwise freeze the volume again. Without the rule, both cases of `LostRejoinTest` and `test_restore_during_rejoin.py` fail.
 
 ## A restore that only a replica's record shows
 

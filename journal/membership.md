@@ -105,6 +105,8 @@ The shorter timeout by itself fixes the ejections without a restart.
 
 **Wrong guesses.**
 
+- The survivor's measured latency was taken for that of its next record. In seed 62139450 it entered a 300 ms burst in between, and a write took 2,002 ms. The second
+  timeout now leaves at least 350 ms, which shortens it from 700 ms to 650 ms with a fast survivor.
 - The first version counted only the wait for an open as a first timeout. A replica that stops after its open still gave the next one a full second:
   111 of 972 cases failed. A minimum of 400 ms does not fit either, since two 300 ms rounds and 1 s leave no margin.
 - It also started writes while a replica was unverifiable. If the attach then died, the write had raised that replica's sequence above its intact peer's, and

@@ -33,3 +33,9 @@ get the full delay.
 | Simulator | A drain then took the last slot, leaving three retiring replicas | A missing second replica comes before any move |
 | Integration test | A disk rolled back to just before a detach passed the heartbeat's older mark, and the volume showed as healthy | The audit after each mount checks the marks of the detach |
 | Integration test | A placement that had reached the cache was also counted as in flight, which unbalanced disks and refused volumes that fit | A reservation stops counting once the cache has its replica |
+
+## A heartbeat from an earlier process
+
+In seed 62186912, a heartbeat from before a disk's replacement arrived after the new process's. The new disk then looked missing, and a healthy replica was moved. A heartbeat now
+carries its time, and the record the start of the registered process. One that precedes that start by under 30 s is ignored. Comparing the two starts instead would ignore a server
+for ever after its clock was set back, and a counter would cost an etcd write per heartbeat.

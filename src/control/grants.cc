@@ -72,7 +72,6 @@ absl::Status RevokeIncompleteVerification(pb::VolumeRecord& volume, const pb::Me
 }
 
 absl::Status ReplaceMembership(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
-  SW_RETURN_IF_ERROR(RevokeIncompleteVerification(volume, record));
   SW_RETURN_IF_ERROR(CheckMembers(volume, record));
   // A restore stores version 0, with the count of a final record that the owner may since have withdrawn.
   const uint64_t stored_count =
@@ -179,6 +178,7 @@ absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
                     record.incarnation(), record.epoch(), volume.layout().name(),
                     volume.membership().incarnation(), volume.membership().epoch()));
   }
+  SW_RETURN_IF_ERROR(RevokeIncompleteVerification(volume, record));
   return ReplaceMembership(volume, record);
 }
 
@@ -186,6 +186,9 @@ absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host
                                const pb::MembershipRecord& record) {
   SW_RETURN_IF_ERROR(CheckGeneration(volume, host, record.generation()));
   if (volume.clean()) return absl::OkStatus();
+  // A stopped mirror cannot change its record, so the detach ends without the clean flag. The next
+  // verification then has no serving owner, and waits for every server.
+  if (!RevokeIncompleteVerification(volume, record).ok()) return absl::OkStatus();
   if (GetVersion(record) >= GetVersion(volume.membership())) {
     SW_RETURN_IF_ERROR(ReplaceMembership(volume, record));
   } else {

@@ -19,8 +19,8 @@ void AddDiskMarks(pb::Grant& grant, const pb::ServerRecord& server);
 absl::StatusOr<pb::MembershipRecord> FetchMembership(const pb::VolumeRecord& volume, const std::string& host,
                                                      uint64_t generation);
 
-// The caller must store `volume` even if one of these two fails: a report that names a replica which the
-// verification after a restore of etcd has missed gets Unavailable, and makes `volume` unverified again.
+// A record that names a replica which the verification after a restore of etcd has missed makes `volume`
+// unverified again. StoreMembership then returns Unavailable, so the caller must store `volume` in any case.
 absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
                              const pb::MembershipRecord& record);
 absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host,

@@ -1,6 +1,7 @@
 #include "control/server_record.h"
 
 #include "base/coverage.h"
+#include "base/time.h"
 #include "control/volume_record.h"
 #include "protocol/messages.h"
 
@@ -8,6 +9,16 @@ namespace sidewinder {
 namespace {
 
 constexpr int kMaxRemovedDiskMarkCount = 32;
+// Exceeds any delay of a call, and bounds how long a server whose clock was set back is ignored.
+constexpr Duration kMaxHeartbeatDelay = 30s;
+
+// Such a heartbeat can list disks that have been replaced since, and so make their successors look missing.
+bool IsFromEarlierProcess(const pb::ServerHeartbeat& heartbeat, const pb::ServerRegistration& stored) {
+  const uint64_t start_time = stored.start_unix_microseconds();
+  return heartbeat.registration().start_unix_microseconds() != start_time &&
+         heartbeat.unix_microseconds() < start_time &&
+         std::cmp_less(start_time - heartbeat.unix_microseconds(), kMaxHeartbeatDelay / 1us);
+}
 
 pb::DiskReport SummarizeDisk(const pb::DiskReport& disk, const pb::ServerReport& report,
                              const pb::ServerReport& previous_report) {
@@ -59,6 +70,8 @@ void TrimMarks(pb::ServerRecord& server) {
 }  // namespace
 
 void ApplyServerHeartbeat(pb::ServerRecord& server, const pb::ServerHeartbeat& heartbeat) {
+  if (IsFromEarlierProcess(heartbeat, server.registration()))
+    return CountRareBranch("control.delayed_heartbeat");
   *server.mutable_registration() = heartbeat.registration();
   pb::ServerReport summary;
   summary.set_bandwidth_bytes_per_second(heartbeat.report().bandwidth_bytes_per_second());

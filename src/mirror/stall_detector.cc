@@ -18,6 +18,8 @@ constexpr Duration kBlockedRepairTimeout = 2s;
 constexpr Duration kMinSecondTimeout = 350ms;
 // A guest's 2 s, less a margin for the network and for the variance of a disk's latency.
 constexpr Duration kMaxPlannedWait = 1900ms;
+// A survivor that was fast can be in a 300 ms burst or pause by the next record.
+constexpr Duration kMinRecordReserve = 250ms;
 
 }  // namespace
 
@@ -142,7 +144,8 @@ MonotonicTime StallDetector::GetRecordDeadline(const Replica& replica, const Rec
   if (!wait.arrival_time || wait.store_latency > kMinSecondTimeout) return reply_deadline;
   // Each member but the survivor may yet miss the next record, and then needs a timeout too.
   const Duration reserve = wait.store_latency + (std::popcount(wait.prepared_mask) - 1) * kMinSecondTimeout;
-  const Duration max_wait = std::min(context_.config.request_deadline, kMaxPlannedWait - reserve);
+  const Duration max_wait =
+      std::min(context_.config.request_deadline, kMaxPlannedWait - std::max(reserve, kMinRecordReserve));
   const Duration min_timeout =
       context_.is_serving ? kMinSecondTimeout : GetMinReplyTimeout(*wait.arrival_time);
   return std::min(reply_deadline, std::max({*wait.arrival_time + max_wait, wait.proposal_time + min_timeout,

@@ -29,6 +29,7 @@ class HeartbeatSender {
     registration.set_control_address(config.node.rpc.advertise_address);
     registration.set_data_address(config.data.advertise_address);
     registration.set_failure_domain(config.failure_domain);
+    registration.set_start_unix_microseconds(absl::ToUnixMicros(absl::Now()));
   }
 
   void Run(const std::stop_token& stop_token) {
@@ -48,6 +49,7 @@ class HeartbeatSender {
       *entry.mutable_mark() = EncodeMark(mark);
     }
     *heartbeat_.mutable_report() = disks_.GetReport();
+    heartbeat_.set_unix_microseconds(absl::ToUnixMicros(absl::Now()));
 
     const auto reply =
         controllers_.Call(&pb::NodeService::Stub::SendServerHeartbeat, heartbeat_, kCallTimeout);

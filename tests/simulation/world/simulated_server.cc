@@ -20,6 +20,7 @@ SimulatedServer::SimulatedServer(World& world, std::string name) : SimulatedNode
 }
 
 void SimulatedServer::CreateProcess() {
+  start_time_ = world_.scheduler().GetElapsedTime();
   group_.emplace(world_.config().replica, media_.size(), [this](bool is_slow) {
     for (OpenDisk& disk : disks_) disk.service->HandleNeighborLatencyChange(is_slow);
   });
@@ -215,6 +216,7 @@ pb::ListReplicasReply SimulatedServer::ListReplicas() const {
 
 pb::ServerRegistration SimulatedServer::GetRegistration() const {
   pb::ServerRegistration registration;
+  registration.set_start_unix_microseconds(start_time_ / 1us);
   registration.set_name(name());
   registration.set_data_address(name());
   return registration;
@@ -223,6 +225,7 @@ pb::ServerRegistration SimulatedServer::GetRegistration() const {
 void SimulatedServer::SendHeartbeat() {
   pb::ServerHeartbeat heartbeat;
   *heartbeat.mutable_registration() = GetRegistration();
+  heartbeat.set_unix_microseconds(world_.scheduler().GetElapsedTime() / 1us);
   *heartbeat.mutable_report() = GetReport();
   for (const OpenDisk& disk : disks_) {
     if (disk.checked_mark) *heartbeat.add_checked_marks() = *disk.checked_mark;

@@ -87,6 +87,7 @@ class SimulatedServer final : public SimulatedNode {
   // The highest of each replica, by disk index, since the disk was last replaced.
   std::map<uint32_t, std::map<ReplicaId, pb::MembershipRecord>> acknowledged_records_;
   SlidingWindow background_window_;
+  Duration start_time_{};  // Of the process, in elapsed time.
 };
 
 }  // namespace sidewinder

@@ -47,7 +47,8 @@ TEST(GrantsTest, UnknownMemberAfterARestoreRevokesTheVerification) {
     EXPECT_TRUE(absl::IsFailedPrecondition(store_report(reported_volume, "host0", record)));
     EXPECT_EQ(reported_volume.restore_epoch(), 5);
 
-    EXPECT_TRUE(absl::IsUnavailable(store_report(volume, "host0", record)));
+    EXPECT_EQ(store_report(volume, "host0", record).code(),
+              store_report == StoreMembership ? absl::StatusCode::kUnavailable : absl::StatusCode::kOk);
     EXPECT_EQ(volume.restore_epoch(), 0);
     EXPECT_FALSE(volume.clean());
   }

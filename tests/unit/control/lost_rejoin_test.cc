@@ -53,14 +53,14 @@ TEST_F(LostRejoinTest, ReportOfTheOwnerHealsTheVolume) {
   ExpectEqualReplicas();
 }
 
-TEST_F(LostRejoinTest, DetachIsCleanAndNamesTheNewReplica) {
+TEST_F(LostRejoinTest, DetachEndsWithASetThatNamesTheNewReplica) {
   world_.controller().UpdateVolume(kVolumeId, BeginDetach);
   // The mirror stops before it can report its record.
   EXPECT_FALSE(host0_.RemoveAssignment(kVolumeId, GetVolume().assignment_sequence()).ok());
   world_.RunFor(5s);
   SetControllerBlocked(false);
   ASSERT_TRUE(world_.WaitUntil([&] { return GetVolume().owner_host().empty(); }));
-  EXPECT_TRUE(GetVolume().clean());
+  EXPECT_FALSE(GetVolume().clean());
   EXPECT_TRUE(IsInSync(GetVolume().membership(), new_replica_id_));
 
   AttachToHost1(AttachKind::kGuest);

@@ -14,6 +14,23 @@ pb::ServerHeartbeat MakeHeartbeat(DiskId disk_id, WriteMark mark) {
   return heartbeat;
 }
 
+TEST(ServerRecordTest, DelayedHeartbeatOfAnEarlierProcessIsIgnored) {
+  pb::ServerRecord server;
+  const auto report_disk = [&](DiskId disk_id, Duration start_time, Duration send_time) {
+    pb::ServerHeartbeat heartbeat = MakeHeartbeat(disk_id, {});
+    heartbeat.mutable_registration()->set_start_unix_microseconds(start_time / 1us);
+    heartbeat.set_unix_microseconds(send_time / 1us);
+    ApplyServerHeartbeat(server, heartbeat);
+    return FindDiskById(server.report(), disk_id) != nullptr;
+  };
+  EXPECT_TRUE(report_disk(1, 1h, 1h));
+  EXPECT_TRUE(report_disk(2, 2h, 2h));
+  EXPECT_FALSE(report_disk(1, 1h, 2h - 1s));
+  EXPECT_TRUE(report_disk(3, 2h, 2h - 1s)) << "the clock of the registered process was set back";
+  EXPECT_TRUE(report_disk(4, 2h - 5s, 2h + 1s)) << "the clock was set back before a restart";
+  EXPECT_TRUE(report_disk(5, 1h, 1h)) << "the clock was set back by more than any call is delayed";
+}
+
 TEST(ServerRecordTest, MarkOfEarlierMountStaysUntilChecked) {
   pb::ServerRecord server;
   ApplyServerHeartbeat(server, MakeHeartbeat(1000, {1, 30, 0b10}));

@@ -20,6 +20,7 @@ struct WaitCase {
   Duration disk_latency;
   Access access = Access::kWrite;
   Duration open_delay{};               // Of server0.
+  Duration slowdown_time{};            // If set, only server2 slows down, at this time.
   std::vector<TimedSilence> silences;  // Of server0, then server1.
 };
 
@@ -34,7 +35,11 @@ class WaitScenario : public Scenario {
 
   void TestBody() override {
     Write();
-    for (SimulatedServer& server : world_.servers()) SlowDown(server);
+    if (case_.slowdown_time == 0s) {
+      for (SimulatedServer& server : world_.servers()) SlowDown(server);
+    } else {
+      world_.scheduler().Schedule(case_.slowdown_time, [this] { SlowDown(world_.servers()[2]); });
+    }
     std::vector<std::string> silent_servers;
     std::string description =
         fmt::format("disk_latency={}ms open_delay={}ms access={}", case_.disk_latency / 1ms,
@@ -127,6 +132,10 @@ TEST(BoundedWaitTest, RestartWithAReplicaThatOpensLateAndGoesSilent) {
 
 TEST(BoundedWaitTest, WriteWithTwoSilentReplicasAndASlowSurvivor) {
   SweepTwoSilences({.restarts_host = false, .disk_latency = 300ms});
+}
+
+TEST(BoundedWaitTest, WriteWithTwoSilentReplicasAndASurvivorThatSlowsDown) {
+  SweepTwoSilences({.restarts_host = false, .disk_latency = 300ms, .slowdown_time = 1500ms});
 }
 
 TEST(BoundedWaitTest, RestartTakesTwoDiskRounds) {

@@ -8,6 +8,8 @@ class RestoredLayoutTest : public Scenario {
  protected:
   RestoredLayoutTest() : Scenario({.server_count = 3}) {}
 
+  const pb::VolumeRecord& GetVolume() { return world_.GetVolumeRecord(kVolumeId); }
+
   void SetPartitioned(SimulatedNode& first, SimulatedNode& second, bool is_partitioned) {
     world_.SetBlocked(first, second, is_partitioned);
     world_.SetBlocked(second, first, is_partitioned);
@@ -17,11 +19,11 @@ class RestoredLayoutTest : public Scenario {
   // an acknowledged write, and stops together with the host.
   void LoseSurvivorOfAnUnstoredRejoin() {
     world_.SetBlocked(host0_, server2_, true);
-    world_.controller().MoveReplica(kVolumeId, volume_.layout().replicas(1).replica_id());
+    world_.controller().MoveReplica(kVolumeId, GetVolume().layout().replicas(1).replica_id());
     ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().replicas_size() == 3; }));
     world_.SetBlocked(world_.controller(), host0_, true);
     world_.SetBlocked(host0_, server2_, false);
-    ASSERT_TRUE(world_.WaitUntil([&] { return volume_.membership().in_sync_replica_ids_size() == 3; }));
+    ASSERT_TRUE(world_.WaitUntil([&] { return GetVolume().membership().in_sync_replica_ids_size() == 3; }));
     host0_.Crash();
     world_.SetBlocked(world_.controller(), host0_, false);
     world_.SetBlocked(host0_, server0_, true);
@@ -65,7 +67,6 @@ class RestoredLayoutTest : public Scenario {
   }
 
   SimulatedServer& server2_ = world_.servers()[2];
-  const pb::VolumeRecord& volume_ = world_.GetVolumeRecord(kVolumeId);
 };
 
 TEST_F(RestoredLayoutTest, WaitingAttachStillNeedsAGrantedSurvivorThatADeclaredRestoreOmits) {
@@ -99,7 +100,7 @@ TEST_F(RestoredLayoutTest, DeclaredRestoreWaitsForTheSuspectOfAPreparedEjection)
   const EtcdContent snapshot = world_.controller().etcd();
   server1_.Crash();
   Write();
-  world_.controller().MoveReplica(kVolumeId, volume_.layout().replicas(1).replica_id());
+  world_.controller().MoveReplica(kVolumeId, GetVolume().layout().replicas(1).replica_id());
   world_.RunFor(10s);
   EjectServer0AfterAPreparedEjection(server2_);
   host0_.LosePower();
@@ -116,7 +117,7 @@ TEST_F(RestoredLayoutTest, DetectedRestoreNeedsAReplicaThatTheSnapshotLacks) {
   Write();
   world_.RunFor(2s);
   const EtcdContent snapshot = world_.controller().etcd();
-  world_.controller().MoveReplica(kVolumeId, volume_.layout().replicas(1).replica_id());
+  world_.controller().MoveReplica(kVolumeId, GetVolume().layout().replicas(1).replica_id());
   world_.RunFor(10s);
   EjectServer0AfterAPreparedEjection(server2_);
   for (SimulatedNode* node : std::initializer_list<SimulatedNode*>{&host0_, &host1_, &server2_})
@@ -135,7 +136,7 @@ TEST_F(RestoredLayoutTest, GrantFromBeforeARestoreDoesNotFlagAReplicaThatWasRepa
   Write();
   world_.ReplaceDisk(server0_, 0, disk_snapshot);
   server0_.Start();
-  ASSERT_TRUE(world_.WaitUntil([&] { return volume_.membership().in_sync_replica_ids_size() == 1; }));
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetVolume().membership().in_sync_replica_ids_size() == 1; }));
   // host1 gets a grant with the mark that server0 lost, and uses it only after the repair.
   host0_.SetPaused(true);
   for (SimulatedServer& server : world_.servers()) world_.SetBlocked(host1_, server, true);
@@ -157,6 +158,24 @@ TEST_F(RestoredLayoutTest, GrantFromBeforeARestoreDoesNotFlagAReplicaThatWasRepa
   host1_.SetPaused(false);
   world_.RunFor(5s);
   EXPECT_EQ(count_rollbacks(), rollback_count);
+}
+
+TEST_F(RestoredLayoutTest, DetachWithAnOldStateFileThatNamesADeletedReplicaEnds) {
+  Write();
+  world_.RunFor(2s);
+  const SimulatedHost::StateFiles state_files = host0_.state_files();
+  world_.controller().MoveReplica(kVolumeId, GetVolume().layout().replicas(0).replica_id());
+  world_.RunFor(10s);
+  Write();
+  world_.controller().RestoreEtcd(world_.controller().etcd());
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
+  host0_.Crash();
+  host0_.state_files() = state_files;
+  world_.SetBlocked(host0_, server1_, true);
+  world_.controller().UpdateVolume(kVolumeId, BeginDetach);
+  host0_.Start();
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetVolume().owner_host().empty(); }));
+  ReadOnHost1();
 }
 
 }  // namespace
