@@ -58,7 +58,7 @@ with the resending of the snapshot's assignments, so two detached volumes were a
 
 ## A replica that joins during the verification
 
-etcd acknowledges a rejoin and is restored before any other replica has that record. If the new replica's server and the host do not answer, the verification
+etcd acknowledges a rejoin and is restored before any other replica has that record. If the host does not answer, and the new replica's server is down and newer than the snapshot, the verification
 rebuilds the layout without it. The host then commits the rejoin, and etcd refuses every later record (seed 50020165). So an owner's first report after a
 verification revokes it if it names an unknown replica. The next verification finds the replica in its peers' records, and adopts it or waits for its server.
 

@@ -24,6 +24,15 @@ def wait_for_host_counter(cluster, name, min_value):
     wait_until(lambda: cluster.read_metrics("host0")[metric] >= min_value, f"{metric} reaches {min_value}")
 
 
+def take_snapshot_without_server2(cluster):
+    """The verification waits for every server that the snapshot knows."""
+    cluster.run("cluster", "stop", "server2")
+    cluster.run("server", "remove", "server2")
+    take_snapshot(cluster)
+    cluster.run("cluster", "start", "server2")
+    wait_until(lambda: "server2" in cluster.list_servers(), "server2 has registered")
+
+
 def acknowledge_rejoin_in_etcd_only(cluster):
     """Moves vol0 to server2 until etcd has the rejoin. Leaves the old servers paused without that record."""
     cluster.run("cluster", "partition", "host0", "server2")
@@ -42,7 +51,7 @@ def test_replica_that_the_verification_missed_is_adopted(start_cluster):
     data = os.urandom(DATA_SIZE)
     with connect_nbd(uri) as client:
         client.pwrite(data, 0)
-    take_snapshot(cluster)
+    take_snapshot_without_server2(cluster)
     acknowledge_rejoin_in_etcd_only(cluster)
 
     cluster.run("cluster", "pause", "host0", "server2")

@@ -13,7 +13,8 @@ class LostRejoinTest : public Scenario {
   void SetUp() override {
     world_.RunFor(2s);
     Write();
-    const EtcdContent snapshot = world_.controller().etcd();
+    EtcdContent snapshot = world_.controller().etcd();
+    snapshot.servers.erase("server2");  // The verification waits for every server that it knows.
     world_.controller().MoveReplica(kVolumeId, GetVolume().layout().replicas(0).replica_id());
     ASSERT_TRUE(world_.scheduler().RunUntil(
         [&] { return GetVolume().membership().in_sync_replica_ids_size() == 3; }, 10s));
