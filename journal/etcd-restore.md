@@ -18,7 +18,7 @@ names a deleted replica and lacks its successor. A missing record makes a servin
 | `controller declare-restore` | Kept for the rest. |
 
 The rest is real: if every node restarted and the only server that saw the later history is down, nothing can show the
-restore. A false detection costs one verification, so every rule errs that way. A controller also grants nothing for 2 s after
+restore. A false detection loses nothing, although volumes without a serving owner then wait for every server, so every rule errs that way. A controller also grants nothing for 2 s after
 its start, unless the volume is newer than that start, so that the marks arrive first.
 
 ## Recovery
@@ -87,13 +87,14 @@ named one replica, that replica held a prepared ejection of its peer, and the pe
 
 It added no detection in 10,000 seeds, whose restores are all declared, so it costs no availability there.
 
-An independent review then found two more stale reads, both with a survivor that was added after the snapshot (`RestoredLayoutTest`):
+Independent reviews then found three more stale reads, all with a survivor that was added after the snapshot (`RestoredLayoutTest`):
 
 | Wrong guess | What happened | Now |
 | --- | --- | --- |
 | The listings of a volume's own servers suffice to verify it | They held only a prepared ejection, or no trace of a rejoin that etcd had stored. The survivor's server was down. | A volume without a serving owner waits for every server. |
+| A disk that failed to mount has nothing to list | It held the survivor. | Such a volume waits for that disk too. `declare-lost` names the volumes whose wait it ends, and `server remove` no longer ends it. |
 | An attach that detects a restore is safe if it requires every replica | Its layout lacked the survivor. | The leader's audit declares the restore from the same sum, or from an unknown member of a later record. |
 
-The review also ran 30,000 seeds with undeclared restores and a restart of every node, before those two changes. 1,437 ended with a waiting attach, 81 with a volume at its size
+The review also ran 30,000 seeds with undeclared restores and a restart of every node, before those changes. 1,437 ended with a waiting attach, 81 with a volume at its size
 before a resize, and one with a wrong read after the operator declared a deleted replica lost. The audit's rule took the commonest wait from 202 to 0 in 4,000 seeds, and never fired
 in 16,000 seeds without a restore. The other two outcomes remain, so the manual now requires `controller declare-restore` without conditions.

@@ -20,6 +20,11 @@ Three changes lie between the versions: X25519 instead of P-384 (handshake CPU f
 70–90 ms), handshakes in request order, and a longer wait for a replica that is still connecting. The last two were not
 timed separately, and the machine's load halved between the runs.
 
+## Writes of a disconnected guest
+
+A host that misses a forced detach keeps its mirror for the next assignment. In seed 63079365 the next guest read a block while a write of the disconnected one was in flight, and
+the block then changed. Waiting for the mirror to drain would delay the attach without a bound. Reads now include such writes and wait for them, as they do after a reconnection.
+
 ## Idle cost
 
 With 15 volumes on 8 threads, checking each volume's status every 500 ms cost 0.6–0.7% of a core for the whole process.

@@ -39,3 +39,8 @@ get the full delay.
 In seed 62186912, a heartbeat from before a disk's replacement arrived after the new process's. The new disk then looked missing, and a healthy replica was moved. A heartbeat now
 carries its time, and the record the start of the registered process. One that precedes that start by under 30 s is ignored. Comparing the two starts instead would ignore a server
 for ever after its clock was set back, and a counter would cost an etcd write per heartbeat.
+
+## A lost replica as the only source
+
+In seed 63212452, a replica that was declared lost returned and became the only in-sync one. Both targets were then wiped. The planner saw no source and replaced neither, although the
+owner was serving. It now accepts such a replica as a source on the owner's word. Nothing else does, so `ok-to-stop` and the health of the volume stay pessimistic.

@@ -54,7 +54,7 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "rebuilds are suspended because many servers are unavailable",
      "restore the servers, or declare them lost"},
     {"RESTORE_UNVERIFIED", HealthCheck::CRITICAL, "volumes not yet verified since etcd was restored",
-     "start every server, or declare the missing ones lost"},
+     "start every server or declare it lost, and remove the disks that do not mount"},
     {"VOLUME_DEGRADED", HealthCheck::WARNING, "volumes with one in-sync replica",
      "restore the server, or wait for the resync or rebuild"},
     {"SERVER_DOWN", HealthCheck::WARNING, "servers down", "start the server, or declare it lost"},

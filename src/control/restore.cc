@@ -56,6 +56,7 @@ void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::S
     return disk.disk_id() != 0 || disk.state() == pb::DiskReport::FAILED;
   };
   if (std::ranges::all_of(report.disks(), is_listed)) listed_servers_.insert(server.name());
+  has_unmounted_disk_ |= std::ranges::count(report.disks(), 0, &pb::DiskReport::disk_id) > 0;
   for (const auto& stored : replicas.replicas()) {
     const pb::DiskReport* disk = FindDiskById(report, stored.disk_id());
     if (disk == nullptr) continue;
@@ -98,11 +99,12 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   SW_RETURN_IF_ERROR(AdoptLayout(rebuilt, found, topology));
   RaiseLayoutRevision(rebuilt, unix_milliseconds);
   AdoptHosts(rebuilt, found);
-  // Only a serving owner can rule out that an unlisted server holds the survivor of a later ejection.
+  // Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection.
   const auto owner = found.attachments.find(rebuilt.owner_host());
-  if (!IsComplete(topology) && (owner == found.attachments.end() || !IsServing(owner->second))) {
+  if ((!IsComplete(topology) || has_unmounted_disk_) &&
+      (owner == found.attachments.end() || !IsServing(owner->second))) {
     return absl::UnavailableError(fmt::format(
-        "volume {} has no serving owner, and a server has not listed its replicas", volume.layout().name()));
+        "volume {} has no serving owner, and a disk has not listed its replicas", volume.layout().name()));
   }
   AdoptMembership(rebuilt, found);
   rebuilt.set_restore_epoch(topology.cluster.restore_epoch());

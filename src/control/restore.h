@@ -62,6 +62,7 @@ class FleetInventory {
   std::map<VolumeId, FoundVolume> volumes_;
   std::set<std::string> listed_servers_;
   std::set<std::string> listed_hosts_;
+  bool has_unmounted_disk_ = false;
 };
 
 }  // namespace sidewinder

@@ -65,8 +65,7 @@ Volume::State DeriveState(const VolumeHealth& health, const Attachment* status) 
 
 std::string DescribeWait(const pb::VolumeRecord& volume, const Topology& topology, const Attachment* status) {
   if (status != nullptr && !status->wait_reason().empty()) return status->wait_reason();
-  if (!topology.IsVerified(volume))
-    return "etcd was restored, and not all of the volume's servers have answered";
+  if (!topology.IsVerified(volume)) return "etcd was restored, and not every server and disk has answered";
   if (status != nullptr && status->state() == Attachment::OPENING) return "the host is opening the replicas";
   std::vector<std::string> servers;
   for (const auto& replica : volume.layout().replicas()) {

@@ -68,7 +68,10 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     if (recovery_) recovery_->RequestGenerationCheck();
   }
 
-  void CancelQueuedRequests() override { ReleaseQueuedRequests(MakeStoppedError()); }
+  void CancelQueuedRequests() override {
+    ReleaseQueuedRequests(MakeStoppedError());
+    context_.min_clear_sequence = context_.last_write_sequence;
+  }
 
   void Detach(StatusCallback callback) override {
     if (detach_callbacks_.empty()) detach_time_ = context_.clock.GetTime();

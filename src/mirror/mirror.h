@@ -40,7 +40,7 @@ class Mirror : public BlockDevice {
 
   // Fails the requests that wait for the mirror to serve and are not outstanding on a replica. Call it when
   // their guest is disconnected, so that they cannot overwrite what another owner writes meanwhile. Their
-  // callbacks run inside this call.
+  // callbacks run inside this call. No later read overtakes a write that is outstanding.
   virtual void CancelQueuedRequests() = 0;
 
   // Refuses new requests, gives the outstanding ones 3 s, erases the state and reports the detach, retrying

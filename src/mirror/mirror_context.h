@@ -79,7 +79,8 @@ struct MirrorContext {
 
   // True if a replica may have intent bits set.
   bool has_intent = false;
-  // Intent may be cleared only once every write up to this sequence has completed.
+  // Until every write up to this sequence has completed, intent is not cleared, and a read returns the data
+  // of the outstanding writes.
   uint64_t min_clear_sequence = 0;
 };
 

@@ -126,11 +126,13 @@ void ReplicaLink::Send(const FrameHeader& header, Buffer payload, ReplyCallback 
 
 void ReplicaLink::StoreRecord(pb::StoreRecordRequest request, ReplyCallback callback) {
   *request.mutable_stream() = stream_;
-  if (outstanding_record_count_++ == 0) record_send_time_ = context_.clock.GetTime();
+  // A checkpoint needs no disk write, so its wait says nothing about the disk.
+  const bool is_durable = !request.has_resync_checkpoint();
+  if (is_durable && outstanding_record_count_++ == 0) record_send_time_ = context_.clock.GetTime();
   control_channel_->Send(
       {.type = FrameType::kStoreRecord}, SerializeMessage(request),
-      [this, callback = std::move(callback)](const FrameHeader& header, Frame reply) mutable {
-        --outstanding_record_count_;
+      [this, is_durable, callback = std::move(callback)](const FrameHeader& header, Frame reply) mutable {
+        if (is_durable) --outstanding_record_count_;
         callback(header, std::move(reply));
         context_.clock.WakeNow();
       });

@@ -69,6 +69,11 @@ absl::Status CommitReplicaLoss(const ControllerContext& context, const LostRepli
   return absl::OkStatus();
 }
 
+bool AreVolumesVerified(const FleetSnapshot& fleet) {
+  return std::ranges::all_of(fleet.volumes,
+                             [&](const SharedVolume& volume) { return fleet.topology.IsVerified(*volume); });
+}
+
 }  // namespace
 
 absl::StatusOr<admin::Server> DrainServer(const ControllerContext& context,
@@ -125,10 +130,17 @@ absl::StatusOr<admin::CheckOkToStopReply> CheckOkToStop(const ControllerContext&
 absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
     const ControllerContext& context, const admin::DeclareServerLostRequest& request) {
   SW_ASSIGN_OR_RETURN(FleetSnapshot fleet, TakeCurrentSnapshot(context));
-  if (fleet.topology.FindServer(request.server()) == nullptr)
+  // A restore of etcd can lose the registration of a server that unverified volumes wait for.
+  if (fleet.topology.FindServer(request.server()) == nullptr && AreVolumesVerified(fleet))
     return MakeNotFoundError("server", request.server());
-  std::erase_if(fleet.volumes,
-                [&](const SharedVolume& volume) { return !HasReplicaOn(*volume, request.server()); });
+  SW_RETURN_IF_ERROR(ValidateName("server", request.server()));
+  // Any unverified volume may have a replica there that etcd does not know.
+  std::vector<std::string> unverified_names;
+  std::erase_if(fleet.volumes, [&](const SharedVolume& volume) {
+    if (HasReplicaOn(*volume, request.server())) return false;
+    if (!fleet.topology.IsVerified(*volume)) unverified_names.push_back(volume->layout().name());
+    return true;
+  });
   const FleetView view(context);
   view.ProbeServers(fleet.topology);
   admin::DeclareServerLostReply reply;
@@ -139,21 +151,29 @@ absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
     return absl::FailedPreconditionError(fmt::format(
         "server {} is up and has all of its replicas; drain it, or stop it first", request.server()));
   }
+  if (!is_up) reply.mutable_uncertain_volumes()->Add(unverified_names.begin(), unverified_names.end());
   if (!request.allow_data_loss()) return reply;
 
-  const auto mark_lost = [&](pb::ServerRecord& server, Transaction&) {
+  const auto mark_lost = [&](Transaction& transaction) {
+    pb::ServerRecord& server = *transaction.value.mutable_server();
+    server.mutable_registration()->set_name(request.server());
     server.set_lost(server.lost() || !is_up);
     return absl::OkStatus();
   };
-  SW_RETURN_IF_ERROR(context.store.UpdateServer(request.server(), mark_lost).status());
+  SW_RETURN_IF_ERROR(context.store.UpdateValue(MakeServerKey(request.server()), mark_lost).status());
   const std::string detail = fmt::format("{} volumes, {} lost, {} uncertain", reply.volume_count(),
                                          reply.lost_volumes_size(), reply.uncertain_volumes_size());
   context.store.RecordEvent(MakeEvent({.kind = "server_declared_lost",
                                        .server = request.server(),
                                        .detail = detail,
                                        .actor = context.actor}));
-  SW_RETURN_IF_ERROR(
-      RunForEach(lost_replicas, NodeClient::kFanOut, std::bind_front(CommitReplicaLoss, context)));
+  const absl::Status status =
+      RunForEach(lost_replicas, NodeClient::kFanOut, std::bind_front(CommitReplicaLoss, context));
+  if (!status.ok()) {
+    return absl::Status(status.code(), fmt::format("only some replicas of server {} were declared lost; "
+                                                   "repeat this command: {}",
+                                                   request.server(), std::string(status.message())));
+  }
   reply.set_applied(true);
   return reply;
 }
@@ -168,6 +188,12 @@ absl::Status RemoveNode(const ControllerContext& context, const Identity& node) 
   if (volume_count > 0) {
     return absl::FailedPreconditionError(fmt::format("{} {} holds {} volumes; {} first", role, node.name,
                                                      volume_count, is_server ? "drain it" : "detach them"));
+  }
+  const pb::ServerRecord* server = is_server ? fleet.topology.FindServer(node.name) : nullptr;
+  if (server != nullptr && !server->lost() && !AreVolumesVerified(fleet)) {
+    return absl::FailedPreconditionError(
+        fmt::format("etcd was restored, and server {} may hold unknown replicas; start it or declare it lost",
+                    node.name));
   }
   if (is_server ? context.nodes.GetServerReport(node.name).ok()
                 : context.nodes.GetHostStatus(node.name, {}).ok()) {

@@ -11,7 +11,7 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kStartupDelay = 2s;
-// A larger skew between controllers can cause a false detection, which costs only a verification.
+// A larger skew between controllers can cause a false detection, which loses nothing.
 constexpr uint64_t kMaxClockSkewMilliseconds = 100;
 
 }  // namespace

@@ -74,6 +74,19 @@ TEST_F(RepairPlannerTest, NeverReplacesLastInSyncReplica) {
   EXPECT_EQ(AssessVolume(volume_, fleet_.topology).state, pb::admin::Volume::STALLED);
 }
 
+TEST_F(RepairPlannerTest, RebuildsFromALostReplicaThatTheOwnerStillServes) {
+  AttachTestHost(volume_, "host0");
+  ASSERT_TRUE(ReportMembers(volume_, {1}).ok());
+  volume_.mutable_layout()->add_lost_replica_ids(1);
+  EXPECT_EQ(RunStep(0s), std::nullopt);
+  pb::AttachmentStatus::Replica& report = *volume_.mutable_status()->add_replicas();
+  report.set_replica_id(1);
+  report.set_state(pb::AttachmentStatus::Replica::IN_SYNC);
+  report.set_is_connected(true);
+  volume_.mutable_status()->set_state(pb::AttachmentStatus::DEGRADED);
+  EXPECT_EQ(RunStep(1s), Kind::kReplace);
+}
+
 TEST_F(RepairPlannerTest, AttachesDetachedVolumeUntilRolledBackReplicaIsRepaired) {
   EditDisk(fleet_, 0).add_rolled_back_replica_ids(1);
   EXPECT_EQ(RunStep(0s), Kind::kAttach);

@@ -303,6 +303,35 @@ TEST_F(RecoveryTest, DetachDuringARestartKeepsTheMarksUntilEtcdAnswers) {
   EXPECT_TRUE(KeepsWaiting(StartRead()));
 }
 
+TEST_F(RecoveryTest, WriteOfADisconnectedGuestDoesNotLandAfterTheNextGuestHasRead) {
+  static constexpr ByteRange kLargeRange{0, 128 * kKiB};
+  world_.RunFor(2s);
+  host0_.LosePower();
+  for (SimulatedServer* server : {&server0_, &server1_}) {
+    server->SetExtraLatency(0, [](const SimulatedDiskOperation& operation) -> Duration {
+      if (operation.kind != SimulatedDiskOperation::Kind::kWrite) return 0ms;
+      return operation.range.length >= kLargeRange.length ? 400ms : 100ms;
+    });
+  }
+  AttachToHost1(AttachKind::kTakeover);
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().wait_reason().ends_with("membership record"); }));
+  const Request write = StartWrite(kLargeRange);
+  world_.RunFor(1ms);
+  // The host misses the detach, and keeps its mirror.
+  world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+    BeginDetach(volume, unix_milliseconds);
+    FinishTransition(volume, volume.assignment_sequence(), unix_milliseconds);
+    EXPECT_TRUE(AssignHost(volume, host1_.name(), AttachKind::kRepair, unix_milliseconds).ok());
+  });
+  world_.RunFor(10ms);
+  ASSERT_TRUE(absl::IsCancelled(write->status.value_or(absl::OkStatus())));
+  world_.AttachVolume(kVolumeId, host1_, AttachKind::kGuest);
+  world_.RunFor(10ms);
+  Read();
+  world_.RunFor(1s);
+  Read();
+}
+
 TEST_F(RecoveryTest, ReadMakesDivergedReplicasAgree) {
   DivergeReplicas();
   Read();

@@ -94,6 +94,29 @@ TEST_F(RestoredLayoutTest, DeclaredRestoreWaitsForAServerThatTheSnapshotDoesNotU
   ExpectVerificationToWaitForServer2();
 }
 
+TEST_F(RestoredLayoutTest, DeclaredRestoreWaitsForADiskThatFailedToMount) {
+  Write();
+  world_.RunFor(2s);
+  const EtcdContent snapshot = world_.controller().etcd();
+  LoseSurvivorOfAnUnstoredRejoin();
+  world_.controller().RestoreEtcd(snapshot);
+  // The world restarts a server after a failed mount, so the fault is set again.
+  const auto is_verified = [&] {
+    if (server2_.GetReport().disks(0).disk_id() != 0) {
+      server2_.Crash();
+      server2_.Start();
+      server2_.SetFault(FailFault{});
+    }
+    return world_.controller().AreVolumesVerified();
+  };
+  server2_.Start();
+  server2_.SetFault(FailFault{});
+  EXPECT_FALSE(world_.WaitUntil(is_verified, 30s));
+  server2_.Crash();
+  server2_.Start();
+  ReadOnHost1();
+}
+
 TEST_F(RestoredLayoutTest, DeclaredRestoreWaitsForTheSuspectOfAPreparedEjection) {
   Write();
   world_.RunFor(2s);

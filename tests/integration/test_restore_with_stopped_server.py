@@ -1,0 +1,62 @@
+"""The runbook's restore of etcd while a server does not answer."""
+
+from control_helpers import list_check_codes, wait_for_control_plane, wait_until_settled
+from test_etcd_restore import restore_snapshot, take_snapshot
+
+
+def restore_without_server(cluster, server, expected_code="SERVER_DOWN"):
+    cluster.run("cluster", "kill", server, "etcd0", "controller0")
+    restore_snapshot(cluster)
+    cluster.run("cluster", "start", "etcd0", "controller0")
+    wait_for_control_plane(lambda: cluster.run("controller", "declare-restore"), "the restore is declared")
+    wait_for_control_plane(lambda: expected_code in list_check_codes(cluster), expected_code)
+
+
+def start_restored_cluster(start_cluster, stopped_server):
+    cluster = start_cluster()
+    cluster.create_volume("vol0", servers=("server0", "server1"))
+    take_snapshot(cluster)
+    restore_without_server(cluster, stopped_server)
+    return cluster
+
+
+def wait_until_verified(cluster):
+    wait_for_control_plane(lambda: "RESTORE_UNVERIFIED" not in list_check_codes(cluster), "vol0 is verified")
+
+
+def test_dry_run_lists_unverified_volumes_that_the_snapshot_has_on_other_servers(start_cluster):
+    cluster = start_restored_cluster(start_cluster, "server2")
+    assert "vol0" in cluster.run("server", "declare-lost", "server2", "--dry-run").stdout
+    cluster.run("server", "declare-lost", "server2", "--allow-data-loss")
+    wait_until_verified(cluster)
+
+
+def test_server_that_a_verification_needs_cannot_be_removed(start_cluster):
+    cluster = start_restored_cluster(start_cluster, "server2")
+    assert "declare it lost" in cluster.run("server", "remove", "server2", check=False).stderr
+
+
+def test_loss_of_a_server_with_unverified_volumes_asks_for_a_second_declaration(start_cluster):
+    cluster = start_restored_cluster(start_cluster, "server1")
+    arguments = ("server", "declare-lost", "server1", "--allow-data-loss")
+    assert "repeat this command" in cluster.run(*arguments, check=False).stderr
+    wait_until_verified(cluster)
+    cluster.run(*arguments)
+    wait_until_settled(cluster)
+
+
+def test_destroyed_server_that_is_newer_than_the_snapshot_can_be_declared_lost(start_cluster):
+    cluster = start_cluster(servers=2)
+    cluster.create_volume("vol0")
+    take_snapshot(cluster)
+    cluster.run("cluster", "add-node", "server")
+    wait_for_control_plane(lambda: "server2" in cluster.list_servers(), "server2 is registered")
+    cluster.run("volume", "move", "vol0", "--from", "server1", "--wait")
+    wait_until_settled(cluster)
+    restore_without_server(cluster, "server2", expected_code="RESTORE_UNVERIFIED")
+    assert "vol0" in cluster.run("server", "declare-lost", "server2", "--dry-run").stdout
+    cluster.run("server", "declare-lost", "server2", "--allow-data-loss")
+    wait_until_verified(cluster)
+    wait_until_settled(cluster)
+    cluster.run("server", "remove", "server2")
+    assert "does not exist" in cluster.run("server", "declare-lost", "server9", "--dry-run", check=False).stderr
