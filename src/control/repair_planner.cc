@@ -66,8 +66,7 @@ bool ServesLostReplica(const pb::VolumeRecord& volume, const VolumeHealth& healt
          std::ranges::any_of(health.replicas, [&](const ReplicaAssessment& replica) {
            return replica.condition == ReplicaCondition::kLost &&
                   topology.IsServerUp(replica.location->server()) &&
-                  replica.report->state() == pb::AttachmentStatus::Replica::IN_SYNC &&
-                  replica.report->is_connected();
+                  replica.report->state() == pb::AttachmentStatus::Replica::IN_SYNC;
          });
 }
 

@@ -82,7 +82,6 @@ TEST_F(RepairPlannerTest, RebuildsFromALostReplicaThatTheOwnerStillServes) {
   pb::AttachmentStatus::Replica& report = *volume_.mutable_status()->add_replicas();
   report.set_replica_id(1);
   report.set_state(pb::AttachmentStatus::Replica::IN_SYNC);
-  report.set_is_connected(true);
   volume_.mutable_status()->set_state(pb::AttachmentStatus::DEGRADED);
   EXPECT_EQ(RunStep(1s), Kind::kReplace);
 }
