@@ -152,18 +152,18 @@ F was not measured without D and E. Slowing all copies instead would lengthen lo
 for the end. **F helps only storms that need less than about 10 s at the limit.** A longer one still copies at the limit, where the p99 is that of
 the row for 580 MiB/s if guests and servers share their cores.
 
-Four alternating runs each, on a machine that ran nothing else and lost no cores:
+Two series of four alternating runs each, on machines that ran nothing else and lost no cores during or after a resync:
 
 | | Before | With D, E and F |
 | --- | --- | --- |
-| p99 in the resync, ms | 2.41, 2.14, 2.11, 2.04 | 2.13, 2.00, 2.00, 1.99 |
-| Ratio to the p99 before the freeze | 1.20, 1.13, 1.12, 1.21 | 1.00, 1.06, 1.09, 1.20 |
-| Ratio to the p99 afterwards | **1.32**, 1.18, 1.18, **1.27** | 1.24, 1.11, 1.19, 1.19 |
-| Busiest second, upper bound | 19.5-19.6% | 13.4-16.2% |
-| All healthy, of 10.8 s | 6.8-7.4 s | 9.6 s |
+| p99 in the resync, ms | 2.41, 2.14, 2.11, 2.04; 2.33, 2.18, 2.30, 2.07 | 2.13, 2.00, 2.00, 1.99; 1.98, 1.87, 2.12, 2.08 |
+| Ratio to the p99 before the freeze | 1.20, 1.13, 1.12, 1.21; 0.29 (a disturbed baseline), 1.22, 1.24, 1.14 | 1.00, 1.06, 1.09, 1.20; 1.11, 1.16, 1.21, 1.24 |
+| Ratio to the p99 afterwards | **1.32**, 1.18, 1.18, **1.27**; **1.39**, 1.24, 1.21, **1.26** | 1.24, 1.11, 1.19, 1.19; 1.16, 1.15, 1.20, 1.19 |
+| Busiest second, upper bound | 19.5-19.6% | 10.9-16.2% |
+| All healthy, of 10.8 s | 6.8-7.4 s | 9.5-9.6 s |
 | Mean time degraded | 2.5-2.6 s | 3.2 s |
 
-The margin is small, and the ranges overlap. On the shared machine one full run gave 1.08 and 1.15. Three resyncs after a short freeze
+All eight runs meet the target, against four of eight before, but the margin is small and the ranges overlap. On the shared machine one full run gave 1.08 and 1.15. Three resyncs after a short freeze
 at a higher load gave 1.14, 0.96 and **1.28**, the last with 0.4 stolen cores in the resync and 0.2 afterwards.
 
 What remains is about 2 cores of copying and rejoins, and the thaw, whose 70-90 slow requests are a fifteenth of what the p99 allows. There the
