@@ -140,7 +140,7 @@ void LocalReplica::ClearIntent(const pb::ClearIntentRequest& request, StatusCall
 }
 
 void LocalReplica::FlagRolledBack(StatusCallback callback) {
-  CountRareBranch("replica.flagged_by_controller_mark");
+  CountRareBranch("replica.flagged_by_controller_mark");  // No stream has opened, so no tracker exists.
   metadata_.set_rolled_back(true);
   StoreMetadata(std::move(callback));
 }

@@ -59,4 +59,5 @@ def test_destroyed_server_that_is_newer_than_the_snapshot_can_be_declared_lost(s
     wait_until_verified(cluster)
     wait_until_settled(cluster)
     cluster.run("server", "remove", "server2")
-    assert "does not exist" in cluster.run("server", "declare-lost", "server9", "--dry-run", check=False).stderr
+    result = cluster.run("server", "declare-lost", "server9", "--dry-run", check=False)
+    assert "does not exist" in result.stderr
