@@ -228,3 +228,8 @@ kinds ran in 15,234 to 37,885 seeds. Branches that no seed reached: `replica.rec
 | `world.rolled_back` | 23,374 | 62,452 |
 | `world.scrub_finished` | 196,236 | 392,216 |
 | `world.serving` | 133,533 | 594,269 |
+
+## A volume that was not yet settled
+
+In seed 64009424 the simulated operator declared a healthy replica lost, from an outdated status. The volume still counted as settled, so the final scrub started, and the replacement
+aborted it. The product was right. A volume with a lost replica in its layout is no longer settled, so the replacement must now finish before the final checks.
