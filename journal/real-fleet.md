@@ -1,7 +1,7 @@
 # The fleet on real machines
 
 **Problem.** One machine cannot show what 240,000 TLS connections, a real network and uneven machines do to the detector and the
-control plane. `bench/multi_machine.py` ran the real daemons at four sizes. [docs/fleet-performance.md](../docs/fleet-performance.md)
+control plane. `bench/multi_machine.py` ran the real daemons on 8 to 553 machines. [docs/fleet-performance.md](../docs/fleet-performance.md)
 has the method and the current figures.
 
 | Run | Finding | Change |
@@ -162,3 +162,50 @@ host could eject a replica that answered neither writes nor polls for 930–1,00
 
 The first version extended only the 1 s timeouts, and did so during an attach too. A review showed that `stall_timeout` had the same gap, and that 70 ms more broke the 2 s in
 two restart cases. The delay now moves the start of every timeout of a serving mirror, and none of an attach. `BoundedWaitTest` runs with the longest delay.
+
+## Three small sizes at acb987a
+
+The large runs predate that fix and later changes, so acb987a ran once each on 3 + 4, 6 + 7 and 11 + 13 host and server machines, without the trace patch. Each size
+was a new cluster with empty disks, on the previous size's machines plus new ones. So 4 of 4, 3 of 7 and 6 of 13 servers began on never-used memory.
+
+The steps were `5000x25 0x15 6000x20 8000x25 8000x12 8000x30 0x4` with `--read-back`. `fault freeze server1 --duration 12s` covered the fifth. The generators also
+wrote `--history-file`, from which the percentiles are pooled over all machines by due time, in buckets of 1% and 0.25 s. The resync lasts from the thaw to the last rejoin.
+[docs/fleet-performance.md](../docs/fleet-performance.md#8-14-and-25-machines) has each step.
+
+| | 8 machines | 14 machines | 25 machines |
+| --- | --- | --- | --- |
+| Requests, millions; read-back, GB | 2.3; 3.1 | 4.7; 6.3 | 8.6; 11.5 |
+| Wrong reads, errors, unanswered requests | 0 | 0 | 0 |
+| At 8,000 IOPS: p99 of the best and the worst machine, ms | 55, 74 | 33, 77 | 57, 119 |
+| Stolen cores then, median and maximum: host machines | 0.30, 0.34 | 0.14, 0.38 | 0.20, 0.36 |
+| Server machines | 0.06, 0.14 | 0.22, 0.34 | 0.26, 0.34 |
+| Replicas ejected from the frozen server; the last one, s after the freeze | 360; 1.8 | 418; 1.3 | 384; 1.6 |
+| Rejoin after the thaw, median and last, s | 2.8, 8.8 | 3.1, 9.5 | 2.9, 8.9 |
+| p99 before the freeze, in the resync and after it, ms | 67, 97, 56 | 51, 47, 48 | 89, 74, 72 |
+| Resync over before, all machines | **1.43** | 0.91 | 0.84 |
+| The same per machine | 0.84–2.23 | 0.73–1.19 | 0.64–1.16 |
+
+The ratios below 1 are drift: on 25 machines the p99 stayed as low after the resync, and the ratio to that period is 1.04. The tunnels' tens of milliseconds would also hide the
+0.3–0.5 ms that a resync adds on one machine. On 8 machines half of the volumes resync, so each host machine copies three times as many replicas as on 25, and its idle time
+fell from 0.9 to 0.6 cores. That probably explains the 1.43. We did not profile it.
+
+**The first load failed again, on 25 machines.** Figures are for its first 6 s, in which tmpfs grew by 123–154 MiB/s on every server.
+
+| Server machines, 3 cores | System cores | Stolen cores | Idle cores | Ejections |
+| --- | --- | --- | --- | --- |
+| 7 reused | 1.23–1.43 | 0.03–0.28 | 0.65–1.05 | 0 |
+| 3 new | 1.80–1.89 | 0.22–0.35 | 0.23–0.55 | 0 |
+| The other 3 new | 1.79–2.04 | 0.39–0.51 | 0.03–0.12 | 173, 36, 3 |
+
+That matches [the cost of never-used memory](#the-first-load-on-new-machines), though we took no profile this time. The ejections came 1.5–6.8 s into the load, and
+all had rejoined at 8.5 s. No request that was due after 8 s waited over 0.45 s in that step.
+
+| Ejections | The host's evidence |
+| --- | --- |
+| 154 | No disk progress, and a write had waited at least 1,001 ms that the other server had stored |
+| 56 | Progress, but a write waited until the request deadline, 1.7 s |
+| 2 | Most writes took over 1 s, for 3.5 and 4.5 s |
+
+Four host machines exceeded 2 s: 4.7, 2.9, 2.9 and 2.03 s. Each of the first three has an ejection of about that length on a volume with both replicas on the three saturated
+servers, so probably neither replica was healthy. We kept no latencies per volume to confirm it, and did not explain the fourth. The smaller sizes ejected nothing on their
+new servers, but their first loads had a p99 of 3.5 and 4.1 times that of the next, higher step.
