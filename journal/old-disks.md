@@ -58,6 +58,7 @@ host has written since the mount. A host writes only to a replica that covers it
 **Not fixed.** The controller's old mark flags a repaired replica again if its disk is remounted before the server reaches a
 controller. Storing the mount of the repair would avoid that. But if the mark's mount is not in the disk's history, nothing shows
 which of the two mounts came first, so a second rollback could pass as a repair. A needless comparison is the safer error.
+In seed 65016929 the peer was wiped before that comparison, so the volume waited for `volume salvage` although the flagged replica was intact.
 
 An old state file also hides a disk that was rolled back to the same time, although the peer has a higher sequence. Treating such a replica as unverifiable would eject a healthy one
 whenever a server and the host daemon restart with a write in flight. The file is in memory and is never backed up, so the manual lists the case instead.

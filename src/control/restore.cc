@@ -50,6 +50,10 @@ bool IsReplicaAheadOfEtcd(const pb::VolumeRecord& volume, const pb::StoredReplic
          FollowsUnknownRejoin(record, volume.membership());
 }
 
+bool IsDeletionDeferred(const pb::VolumeRecord& volume) {
+  return volume.membership().generation() == 0 && !volume.clean();
+}
+
 void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::ServerReport& report,
                                const pb::ListReplicasReply& replicas) {
   const auto is_listed = [](const auto& disk) {

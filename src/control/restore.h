@@ -13,6 +13,10 @@ namespace sidewinder {
 // True if `stored` has history that `volume` lacks. Conclusive only if `volume` was read after the listing.
 bool IsReplicaAheadOfEtcd(const pb::VolumeRecord& volume, const pb::StoredReplica& stored);
 
+// True if a replica of `volume` must not be deleted yet. A server refuses a delayed deletion by comparing
+// record versions, and a rebuilt record has none until an owner reports.
+bool IsDeletionDeferred(const pb::VolumeRecord& volume);
+
 // What the nodes hold. Collect it after the restore was recorded, when no set can grow any more.
 class FleetInventory {
  public:

@@ -57,8 +57,8 @@ void ReplicaTable::SetReplicaLabel(const pb::ReplicaRequest& request, StatusCall
 
 void ReplicaTable::DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback) {
   const ReplicaId replica_id = request.replica_id();
-  // A delayed request can outlive a restore of etcd that brings the replica back. A restored record has no
-  // version.
+  // A delayed request can outlive a restore of etcd that brings the replica back. A deleted or unused
+  // volume's record has no version.
   if (const auto replica = FindReplica(replica_id); replica.ok() && request.membership().generation() != 0) {
     const pb::MembershipRecord& record = (*replica)->metadata().record();
     if (IsInSync(record, replica_id) && GetVersion(record) > GetVersion(request.membership())) {

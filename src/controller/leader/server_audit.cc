@@ -90,7 +90,8 @@ absl::Status ReclaimReplicas(const ControllerContext& context, const std::vector
   for (const pb::Tombstone& tombstone : tombstones) {
     // After a restore of etcd, the verification may put the replica back into its layout.
     const SharedVolume volume = context.cache.FindVolumeById(tombstone.volume_id());
-    if (volume && volume->restore_epoch() < context.cache.GetRestoreEpoch()) continue;
+    if (volume && (volume->restore_epoch() < context.cache.GetRestoreEpoch() || IsDeletionDeferred(*volume)))
+      continue;
     if (!volume || FindReplica(*volume, tombstone.replica().replica_id()) == nullptr) {
       const absl::Status status = context.nodes.DeleteReplica(
           tombstone.replica(), volume ? volume->membership() : pb::MembershipRecord());

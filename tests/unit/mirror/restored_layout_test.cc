@@ -201,5 +201,21 @@ TEST_F(RestoredLayoutTest, DetachWithAnOldStateFileThatNamesADeletedReplicaEnds)
   ReadOnHost1();
 }
 
+TEST_F(RestoredLayoutTest, DeletionWaitsUntilTheRecordHasAVersion) {
+  world_.RunFor(2s);
+  world_.SetBlocked(world_.controller(), server1_, true);
+  world_.controller().MoveReplica(kVolumeId, GetVolume().layout().replicas(1).replica_id());
+  ASSERT_TRUE(world_.WaitUntil([&] { return !world_.controller().etcd().tombstones.empty(); }));
+  SetPartitioned(host0_, world_.controller(), true);
+  // As rebuilt by a verification.
+  world_.controller().etcd().volumes.at(kVolumeId).mutable_membership()->clear_generation();
+  world_.SetBlocked(world_.controller(), server1_, false);
+  world_.RunFor(10s);
+  EXPECT_EQ(server1_.ListReplicas().replicas_size(), 1);
+  SetPartitioned(host0_, world_.controller(), false);
+  RestartHost();
+  EXPECT_TRUE(world_.WaitUntil([&] { return server1_.ListReplicas().replicas().empty(); }));
+}
+
 }  // namespace
 }  // namespace sidewinder
