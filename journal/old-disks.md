@@ -55,10 +55,9 @@ the controller was down. The next attach got the controller's older mark and con
 replica supersede that mark, as one in etcd does. Seed 20016364 showed the same with a running host, which stores no record. The server now reports whether a
 host has written since the mount. A host writes only to a replica that covers its marks, or that durably has the `rolled_back` flag.
 
-**Not fixed.** The controller's old mark flags a repaired replica again if its disk is remounted before the server reaches a
-controller. Storing the mount of the repair would avoid that. But if the mark's mount is not in the disk's history, nothing shows
-which of the two mounts came first, so a second rollback could pass as a repair. A needless comparison is the safer error.
-In seed 65016929 the peer was wiped before that comparison, so the volume waited for `volume salvage` although the flagged replica was intact.
+**The same on the server.** The controller's old mark flagged a repaired replica again if its disk was remounted before the server reached a controller. We took that
+for a needless comparison, but in seed 65016929 the peer was wiped first, and the volume waited for `volume salvage`. A server now skips a replica whose own record names a later
+mount. That needs the mark's mount in the disk's history. Otherwise nothing shows which mount came first, so a second rollback could pass as a repair, and the replica is still flagged.
 
 An old state file also hides a disk that was rolled back to the same time, although the peer has a higher sequence. Treating such a replica as unverifiable would eject a healthy one
 whenever a server and the host daemon restart with a write in flight. The file is in memory and is never backed up, so the manual lists the case instead.

@@ -11,21 +11,12 @@
 namespace sidewinder {
 namespace {
 
-using MarkList = google::protobuf::RepeatedPtrField<pb::ReplicaMark>;
-
 // Exceeds the number of writes that the previous owner can have sent to an unseen replica only.
 constexpr uint64_t kSequenceGap = 1 << 24;
 // A restarted host performs the TLS handshakes of all its volumes at once, so early silence is weak evidence.
 constexpr Duration kIdleHandshakeTimeout = 3s;
 // A delayed request of a crashed daemon can take a later grant without a change of the assignment.
 constexpr Duration kGenerationCheckInterval = 30s;
-
-std::optional<WriteMark> FindMark(const MarkList& marks, ReplicaId replica_id) {
-  for (const pb::ReplicaMark& entry : marks) {
-    if (entry.replica_id() == replica_id) return DecodeMark(entry.mark());
-  }
-  return std::nullopt;
-}
 
 bool NamesCurrentMount(const MarkList& marks, const Replica& replica) {
   return FindMark(marks, replica.id()).value_or(WriteMark{}).mount_id ==

@@ -56,6 +56,13 @@ pb::WriteMark EncodeMark(WriteMark mark) {
   return message;
 }
 
+std::optional<WriteMark> FindMark(const MarkList& marks, ReplicaId replica_id) {
+  for (const pb::ReplicaMark& entry : marks) {
+    if (entry.replica_id() == replica_id) return DecodeMark(entry.mark());
+  }
+  return std::nullopt;
+}
+
 bool IsInSync(const pb::MembershipRecord& record, ReplicaId replica_id) {
   return absl::c_linear_search(record.in_sync_replica_ids(), replica_id);
 }

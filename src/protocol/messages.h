@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -25,6 +26,9 @@ pb::WriteMark EncodeMark(WriteMark mark);
 inline WriteMark DecodeMark(const pb::WriteMark& mark) {
   return {mark.mount_id(), mark.sequence(), DecodeHoleBitmap(mark.holes())};
 }
+
+using MarkList = google::protobuf::RepeatedPtrField<pb::ReplicaMark>;
+std::optional<WriteMark> FindMark(const MarkList& marks, ReplicaId replica_id);
 
 inline auto GetVersion(const pb::MembershipRecord& record) {
   return std::tuple(record.generation(), record.incarnation(), record.epoch());

@@ -139,6 +139,17 @@ void LocalReplica::ClearIntent(const pb::ClearIntentRequest& request, StatusCall
   });
 }
 
+bool LocalReplica::IsChecked(WriteMark lost_mark) const {
+  if (is_checked_) return true;
+  // An owner that kept the replica in a later mount had checked or repaired it. Only the history can show
+  // which of two mounts is later.
+  const std::vector<WriteMark> history = store_.GetMountHistory();
+  const auto lost_mount = std::ranges::find(history, lost_mark.mount_id, &WriteMark::mount_id);
+  const WriteMark owner_mark = FindMark(metadata_.record().marks(), id_).value_or(WriteMark{});
+  const auto owner_mount = std::ranges::find(history, owner_mark.mount_id, &WriteMark::mount_id);
+  return IsInSync(metadata_.record(), id_) && owner_mount != history.end() && owner_mount > lost_mount;
+}
+
 void LocalReplica::FlagRolledBack(StatusCallback callback) {
   CountRareBranch("replica.flagged_by_controller_mark");  // No stream has opened, so no tracker exists.
   metadata_.set_rolled_back(true);

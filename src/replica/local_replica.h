@@ -57,8 +57,8 @@ class LocalReplica {
   void StoreRecord(const pb::StoreRecordRequest& request, StatusCallback callback);
   void ClearIntent(const pb::ClearIntentRequest& request, StatusCallback callback);
 
-  // True if the replica was created in this mount, or a host has seen this mount's history.
-  bool IsChecked() const { return is_checked_; }
+  // True if the replica was created in this mount, or a host has seen the history after `lost_mark`.
+  bool IsChecked(WriteMark lost_mark) const;
   void FlagRolledBack(StatusCallback callback);
 
  private:

@@ -129,7 +129,7 @@ void ReplicaTable::CheckMark(WriteMark mark, StatusCallback callback) {
   if (pending_flag_count_ > 0)
     return callback(absl::UnavailableError("a mark check is waiting for the disk"));
   for (const auto& [replica_id, replica] : replicas_) {
-    if (replica->IsChecked()) continue;
+    if (replica->IsChecked(mark)) continue;
     ++pending_flag_count_;
     replica->FlagRolledBack([this](const absl::Status& status) {
       check_status_.Update(status);

@@ -177,6 +177,26 @@ TEST_F(RecoveryTest, AttachKeepsAReplicaThatARestartCheckedAfterARollback) {
   EXPECT_THAT(ListEjections(), testing::IsEmpty());
 }
 
+TEST_F(RecoveryTest, OldMarkOfTheControllerDoesNotFlagARepairedReplicaAgain) {
+  world_.RunFor(2s);
+  const SparseImage snapshot = server1_.medium(0).TakeSnapshot();
+  Write();
+  world_.RunFor(5s);
+  world_.SetBlocked(server1_, world_.controller(), true);
+  world_.ReplaceDisk(server1_, 0, snapshot);
+  server1_.Start();
+  Write();
+  world_.RunFor(5s);
+  ASSERT_EQ(GetStatus().state(), pb::AttachmentStatus::HEALTHY);
+  ASSERT_THAT(ListEjections(), testing::SizeIs(1));
+  host0_.Crash();
+  server1_.Crash();
+  world_.SetBlocked(server1_, world_.controller(), false);
+  server1_.Start();
+  world_.RunFor(5s);
+  EXPECT_THAT(server1_.GetReport().disks(0).rolled_back_replica_ids(), testing::IsEmpty());
+}
+
 TEST_F(RecoveryTest, RestartOfAWaitingTakeoverStillDetectsARollback) {
   Write();
   EjectServer1();
