@@ -153,3 +153,27 @@ time. Secrets are not wiped from memory. These deviations cannot affect two Side
 - A record of an unexpected outer type fails authentication instead of raising `unexpected_message`.
 
 At 553e41a, seeds 501–504 had no violation: 1,007,772 requests, 219 faults, and a longest wait of 1.71 s with a healthy replica.
+
+## Interrupted resyncs, and a reopen after a server's restart
+
+All at f227792, on virtual machines. Each local cluster had four cores to itself. The six separate machines (three servers, two hosts, and
+one for etcd, the controller and the observer) had two each. No run had a violation, and every scrub found equal replicas.
+
+| Runs | Requests | Ejections | Longest wait with a healthy replica | Highest background share |
+| --- | --- | --- | --- | --- |
+| Every scenario, seeds 601–604 | 1,144,044 | 334 | 1.70 s | 18.5% |
+| `interrupted_resync`, seeds 605–608, the last with `crash_during_move`: 123 interruptions of a running resync | 1,408,095 | 59 | 1.01 s | 18.5% |
+| `reopen_after_server_restart`, seeds 609 and 610: 300 reopens of a volume | 421,773 | 0 | 0.35 s | 18.1% |
+| Separate machines, seeds 611 and 612: 16 partitions, one-way too, 28 power losses, 18 kills, 38 takeovers of a volume | 631,917 | 71 | 1.61 s | 18.5% |
+
+On the separate machines, the hosts were killed, lost power and were taken over during resyncs, and once all servers and hosts lost power during one.
+Sixteen reopens of a volume followed a server's restart by 2 to 3 s, and ejected nothing. The control machine was partitioned, but never lost power.
+
+`false_ejection` excuses an ejection for 2 s after its server's restart, so `reopen_ejection` was added. With a binary from before the fix (seed 699),
+it reported 8 of 90 reopens, and `false_ejection` only 6 of them.
+
+The driver of seed 611 stopped after two scenarios, because one volume's scrub did not finish within 120 s. Other faults came every 7 s, and a scrub at
+5 MiB/s needed about 20 s without one. Seed 612 then ran all ten scenarios without other faults. The check covers the record of both.
+
+These runs show that an interrupted resync ends with the right data, but not how much it repeats. `resync_remaining_bytes` cannot show that:
+it rose by a median of 1 to 14 MiB per run and kind of host restart, but it counts a block once in each set that holds it, and reached 35 MiB for a 32 MiB volume.

@@ -10,7 +10,7 @@ from .checker import audit_record
 from .command_line import CommandLine
 from .faults import FaultDriver, LocalFaultDriver
 from .observer import observe_cluster, record_final_state
-from .runner import record_local_run, run_clients
+from .runner import DEFAULT_SERVER_BANDWIDTH, DEFAULT_VOLUME_SIZE, record_local_run, run_clients
 
 
 def wait_for_termination():
@@ -30,7 +30,8 @@ def run_check_command(options):
 def run_local_command(options):
     """Record a run on a new local cluster, and check it."""
     record_local_run(options.executable, options.record_directory, options.scenarios, options.passes,
-                     options.volumes, options.iops, options.seed)
+                     options.volumes, options.iops, options.seed, options.volume_size,
+                     options.server_bandwidth)
     run_check_command(options)
 
 
@@ -84,6 +85,8 @@ def parse_options():
         command.add_argument("--scenarios", nargs="+", choices=names, default=names)
         command.add_argument("--passes", type=int, default=1, help="runs of each scenario")
     local.add_argument("--volumes", type=int, default=6)
+    local.add_argument("--volume-size", default=DEFAULT_VOLUME_SIZE)
+    local.add_argument("--server-bandwidth", default=DEFAULT_SERVER_BANDWIDTH, help="lower: longer resyncs")
     clients.add_argument("--host", required=True)
     clients.add_argument("--volume-list", type=Path, required=True, help="the output of `volume list --json`")
     clients.add_argument("--socket-directory", type=Path, default=Path("/run/sidewinder/sockets"))

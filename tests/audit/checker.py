@@ -84,6 +84,13 @@ def check_ejections(history):
                    f"{history.get_stall_seconds(after.host, start, after.end):.2f} s")
 
 
+def check_reopens(history):
+    """Allows no ejection, not even within EJECTION_DELAY of the server's restart."""
+    for reopen in history.reopens:
+        if reopen.ejection_count > 0:
+            yield f"the power loss or takeover of the host at {reopen.start:.3f} ejected a replica"
+
+
 def list_requests_during_outages(history):
     """Yields each request that succeeded while nodes were not running, those nodes and its samples."""
     outages = [fault for fault in history.faults if fault.kind == "not_running"]
@@ -135,6 +142,7 @@ VOLUME_CHECKS = {
     "errors": check_errors,
     "last_copy": check_last_copy,
     "false_ejection": check_ejections,
+    "reopen_ejection": check_reopens,
     "stale_copy": check_stale_copies,
     "convergence": check_convergence,
 }

@@ -38,10 +38,13 @@ class CommandLine:
                     raise
                 time.sleep(0.3)
 
+    def list_volumes(self):
+        return json.loads(self.retry_command("volume", "list", "--json"))
+
     def wait_until_healthy(self, timeout=240):
         """Waits until every host confirms that its volumes have exactly two replicas, both in sync."""
         deadline = time.monotonic() + timeout
-        while unhealthy := [volume for volume in json.loads(self.retry_command("volume", "list", "--json"))
+        while unhealthy := [volume for volume in self.list_volumes()
                             if volume["state"] != "healthy" or not volume["refreshed"]
                             or len(volume["replicas"]) != 2]:
             if time.monotonic() > deadline:

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from .command_line import CommandError
 from .nbd_connection import NbdConnection
-from .observer import record_scrubs
+from .observer import record_reopen, record_scrubs
 from .record import RecordWriter
 
 DISK_FAULTS = {
@@ -320,6 +320,56 @@ class LocalFaultDriver(FaultDriver):
         for _ in range(3):
             self._sleep_randomly(0.2, 2)
             self._restart_nodes(self._random.choice(self._servers + self._hosts + self._control_nodes))
+
+    def _take_over_all_volumes(self):
+        def take_over_volume(volume):
+            host = next(host for host in self._hosts if host != volume["host"])
+            with self._record_fault("attach", volume["name"]):
+                self._try_command("volume", "attach", volume["name"], "--host", host, "--takeover")
+
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(take_over_volume, self._cli.list_volumes()))
+
+    def run_interrupted_resync_scenario(self):
+        """Interrupts a resync until it ends. The partition leaves writes that only the source has stored."""
+        target, *sources = self._servers
+
+        def crash_partitioned_hosts():
+            with contextlib.ExitStack() as host_outage, self._partition_nodes([target], self._hosts):
+                self._sleep_randomly(0, 0.7)
+                host_outage.enter_context(self._interrupt_nodes(*self._hosts, kinds=CRASHES))
+
+        interruptions = {
+            "hosts": lambda: self._restart_nodes(*self._hosts),
+            "partitioned_hosts": crash_partitioned_hosts,
+            "takeover": self._take_over_all_volumes,
+            "server": lambda: self._restart_nodes(self._random.choice(self._servers)),
+            "hosts_and_target": lambda: self._restart_nodes(target, *self._hosts),
+            "hosts_and_sources": lambda: self._restart_nodes(*sources, *self._hosts),
+        }
+        self._cli.wait_until_healthy()
+        with self._interrupt_nodes(target):
+            self._sleep_randomly(5, 8)
+        for name in self._random.choices(list(interruptions), [3, 2, 3, 1, 1, 1], k=6):
+            self._sleep_randomly(1, 2.5)
+            states = [volume["state"] for volume in self._cli.list_volumes()]
+            if set(states) == {"healthy"}:
+                break
+            print(f"  {time.time():.1f} {name}, resyncing={states.count('resyncing')}", flush=True)
+            interruptions[name]()
+        record_scrubs(self._cli, self._record_directory)
+
+    def run_reopen_after_server_restart_scenario(self):
+        """The hosts lose power or are taken over once a restarted server has stored new writes."""
+        self._cli.wait_until_healthy()
+        self._restart_nodes(self._servers[0])
+        self._sleep_randomly(1, 3)
+        with record_reopen(self._cli, self._record_directory):
+            if self._random.random() < 0.5:
+                self._restart_nodes(*self._hosts, kinds=["power-loss"])
+            else:
+                self._take_over_all_volumes()
+            self._sleep_randomly(2, 3)
 
     def _replace_disks(self, kind, replacement):
         """Restarts the first server from the directory `replacement`, once it holds no last copy."""

@@ -28,9 +28,9 @@ class VolumeHistory:
     def __init__(self, record_directory, name):
         self.name = name
         self.faults = read_entries(record_directory, "faults*.jsonl")
-        self.samples, self.scrubs = (
+        self.samples, self.scrubs, self.reopens = (
             [entry for entry in read_entries(record_directory, pattern) if entry.name == name]
-            for pattern in ("volumes.jsonl", "scrubs.jsonl"))
+            for pattern in ("volumes.jsonl", "scrubs.jsonl", "reopens.jsonl"))
         entries = {"request": [], "reply": [], "wait": [], "stall": [], "final_scan": []}
         for entry in read_entries(record_directory, f"requests.{name}.*.jsonl"):
             entries[entry.type].append(entry)

@@ -43,6 +43,21 @@ def observe_cluster(command_line, record_directory):
             future.result()
 
 
+@contextlib.contextmanager
+def record_reopen(command_line, record_directory):
+    """Records each volume's ejections from the start of the block until the repairs after it have ended."""
+    counts = {volume["name"]: volume["ejection_count"] for volume in command_line.list_volumes()
+              if volume["refreshed"]}
+    start = time.time()
+    yield
+    command_line.wait_until_healthy()
+    record = RecordWriter(record_directory / "reopens.jsonl")
+    for volume in command_line.list_volumes():
+        if volume["name"] in counts:
+            record.append(name=volume["name"], start=start,
+                          ejection_count=volume["ejection_count"] - counts[volume["name"]])
+
+
 def record_scrubs(command_line, record_directory):
     """Waits for all repairs, then records a scrub of each volume."""
     def scrub_volume(volume):
@@ -52,7 +67,7 @@ def record_scrubs(command_line, record_directory):
     command_line.wait_until_healthy()
     record = RecordWriter(record_directory / "scrubs.jsonl")
     with ThreadPoolExecutor() as executor:
-        list(executor.map(scrub_volume, json.loads(command_line.retry_command("volume", "list", "--json"))))
+        list(executor.map(scrub_volume, command_line.list_volumes()))
 
 
 def record_final_state(command_line, record_directory):

@@ -13,9 +13,11 @@ from .command_line import CommandLine
 from .faults import LocalFaultDriver
 from .observer import observe_cluster, record_final_state
 
-# The disks are small enough to fill, and the bandwidth is low enough for resyncs to reach their limit.
-CLUSTER_OPTIONS = ["--servers", 3, "--hosts", 2, "--disk-size", "512M", "--server-bandwidth", "100M",
-                   "--enable-partitions", "--enable-power-loss", "--set", "controller.overcommit_ratio=10"]
+DEFAULT_SERVER_BANDWIDTH = "100M"  # Low enough for resyncs to reach their limit.
+DEFAULT_VOLUME_SIZE = "16M"
+# The disks are small enough to fill.
+CLUSTER_OPTIONS = ["--servers", 3, "--hosts", 2, "--disk-size", "512M", "--enable-partitions",
+                   "--enable-power-loss", "--set", "controller.overcommit_ratio=10"]
 
 
 def run_client(*arguments):
@@ -47,12 +49,13 @@ def run_clients(volumes, socket_directories, record_directory, iops, clock_error
 
 
 @contextlib.contextmanager
-def start_local_cluster(executable, record_directory):
+def start_local_cluster(executable, record_directory, server_bandwidth):
     """Yields the command line and the directory of a new cluster. Saves its logs in `record_directory`."""
     with tempfile.TemporaryDirectory(prefix="sw-") as directory:
         command_line = CommandLine(executable, ["--cluster", directory])
         try:
-            command_line.run_command("cluster", "up", *CLUSTER_OPTIONS, timeout=300)
+            command_line.run_command("cluster", "up", *CLUSTER_OPTIONS,
+                                     "--server-bandwidth", server_bandwidth, timeout=300)
             yield command_line, Path(directory)
         finally:
             command_line.run_command("cluster", "down")
@@ -60,11 +63,12 @@ def start_local_cluster(executable, record_directory):
                 shutil.copy(log_file, record_directory / f"{log_file.parent.name}.log")
 
 
-def record_local_run(executable, record_directory, scenarios, pass_count, volume_count, iops, seed):
+def record_local_run(executable, record_directory, scenarios, pass_count, volume_count, iops, seed,
+                     volume_size=DEFAULT_VOLUME_SIZE, server_bandwidth=DEFAULT_SERVER_BANDWIDTH):
     record_directory.mkdir(parents=True)
-    with start_local_cluster(executable, record_directory) as (command_line, directory):
+    with start_local_cluster(executable, record_directory, server_bandwidth) as (command_line, directory):
         for index in range(volume_count):
-            command_line.run_command("volume", "create", f"vol{index}", "--size", "16M")
+            command_line.run_command("volume", "create", f"vol{index}", "--size", volume_size)
             command_line.run_command("volume", "attach", f"vol{index}", "--host", f"host{index % 2}")
         volumes = command_line.query_json("volume", "list")
         socket_directories = {host: directory / host / "run/sockets" for host in ("host0", "host1")}
