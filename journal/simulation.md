@@ -232,4 +232,17 @@ kinds ran in 15,234 to 37,885 seeds. Branches that no seed reached: `replica.rec
 ## A volume that was not yet settled
 
 In seed 64009424 the simulated operator declared a healthy replica lost, from an outdated status. The volume still counted as settled, so the final scrub started, and the replacement
-aborted it. The product was right. A volume with a lost replica in its layout is no longer settled, so the replacement must now finish before the final checks.
+aborted it. The product was right. The replacement of a lost replica must now finish before the final checks, which are unchanged.
+
+## Seeds after the resync progress
+
+| Commit | Seeds | Failed | Cause |
+| --- | --- | --- | --- |
+| e1625d8 | 400,000 from 60,000,001 | 1 | An attach waited for ever after a restore ([etcd restore](etcd-restore.md)). |
+| 48fad74 | 300,000 from 61,000,001 | 2 | A **wrong read** after a rollback ([old disks](old-disks.md)); a repaired replica was flagged after a restore. |
+| 7ad3284 | 300,000 from 62,000,001 | 3 | A wait of 2,002 ms ([membership](membership.md)); an endless detach; a needless move ([repair planning](repair-planning.md)). |
+| 2ffa33c | 400,000 from 63,000,001 | 2 | A **wrong read** after a forced detach ([host daemon](host-daemon.md)); a volume that was not rebuilt. |
+| acb987a | 400,000 from 64,000,001 | 1 | The check above. |
+| c546d50 | 300,000 from 65,000,001 | 2 | A **deleted in-sync replica** after restores; a repaired replica was flagged again. |
+
+Each defect of the product was fixed, with a test. The rate is about one per 200,000 seeds, and has not fallen.

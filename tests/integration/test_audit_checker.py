@@ -40,6 +40,7 @@ class ExampleRecord:
         self.servers = [dict(name="server0", start=index / 2, end=index / 2, bandwidth_bytes_per_second=100,
                              guest_bytes_total=index, resync_bytes_total=10 * index) for index in range(9)]
         self.scrubs = [dict(name="vol0", end=39, mismatch_bytes=0)]
+        self.reopens = [dict(name="vol0", start=0, ejection_count=0)]
 
     def add_request(self, operation, start, value, duration=0.01, error=0):
         request_id = value if operation == "write" else 100 + len(self.requests)
@@ -79,6 +80,7 @@ PLANTED_VIOLATIONS = {
     "last_copy/ejected": lambda record: record.mark_stale(1, [21]),
     "false_ejection/slow_replica": lambda record: record.mark_stale(1, [36]),
     "false_ejection/between_samples": lambda record: record.volumes[-1].update(ejection_count=2),
+    "reopen_ejection/restarted_server": lambda record: record.reopens[0].update(ejection_count=1),
     "stale_copy/read": lambda record: record.add_request("read", 22, 2),
     "convergence/mismatch": lambda record: record.scrubs[0].update(mismatch_bytes=512),
     "convergence/no_final_read": lambda record: record.requests.pop(0),

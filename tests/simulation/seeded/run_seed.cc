@@ -91,6 +91,13 @@ void AdministerServers(SimulatedController& controller) {
   }
 }
 
+// The controller replaces such a replica even if it is in sync.
+bool HasLostReplica(const pb::VolumeRecord& volume) {
+  return std::ranges::any_of(volume.layout().lost_replica_ids(), [&](ReplicaId replica_id) {
+    return FindReplica(volume, replica_id) != nullptr;
+  });
+}
+
 void WaitUntilHealed(World& world) {
   const MonotonicTime observation_end = world.scheduler().GetTime() + kLostVolumeObservationPeriod;
   VolumeId unsettled_volume_id = 0;
@@ -101,7 +108,7 @@ void WaitUntilHealed(World& world) {
     for (const Guest& guest : world.guests()) {
       const VolumeId volume_id = guest.volume_id();
       AdministerVolume(world, volume_id);
-      if (!world.IsSettled(volume_id) &&
+      if ((!world.IsSettled(volume_id) || HasLostReplica(world.GetVolumeRecord(volume_id))) &&
           (HasIntactCopy(world, volume_id) || world.scheduler().GetTime() < observation_end))
         unsettled_volume_id = volume_id;
     }

@@ -89,10 +89,6 @@ bool World::IsSettled(VolumeId volume_id) {
       volume.membership().in_sync_replica_ids_size() != 2) {
     return false;
   }
-  // The controller is about to replace a lost replica, even if that is in sync.
-  for (const ReplicaId replica_id : volume.layout().lost_replica_ids()) {
-    if (FindReplica(volume, replica_id) != nullptr) return false;
-  }
   const pb::AttachmentStatus status = owner->product().GetStatus();
   return status.state() == pb::AttachmentStatus::HEALTHY && status.generation() == volume.generation() &&
          status.unreconciled_bytes() == 0 &&
