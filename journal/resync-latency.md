@@ -166,6 +166,8 @@ Two series of four alternating runs each, on machines that ran nothing else and 
 All eight runs meet the target, against four of eight before, but the margin is small and the ranges overlap. On the shared machine one full run gave 1.08 and 1.15. Three resyncs after a short freeze
 at a higher load gave 1.14, 0.96 and **1.28**, the last with 0.4 stolen cores in the resync and 0.2 afterwards.
 
+Three later full runs on the shared machine all missed: 2.62 and 1.40 with 0.2 stolen cores, 0.78 and 1.42 with 4.3, and 2.16 and 1.28 with 6.1.
+
 What remains is about 2 cores of copying and rejoins, and the thaw, whose 70-90 slow requests are a fifteenth of what the p99 allows. There the
 target's 24 threads complete the held writes together, and much of their time is jemalloc's `madvise` with its TLB shootdowns.
 
