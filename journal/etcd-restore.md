@@ -55,6 +55,7 @@ with the resending of the snapshot's assignments, so two detached volumes were a
 | 65240820 | The same, but the deletion was sent while the record was a rebuilt one, which has no version to compare. | A deletion waits until an owner has reported. |
 | 60218207 | A grant named a joining replica that a wipe and a restore then removed from the layout. The attach waited for it for ever. | A member that only the grant names is needed only while it is in the layout. |
 | 61155399 | A paused host used its grant after a restore and a repair. The grant's mark flagged the repaired replica, which was the last good one. | A grant's marks are skipped if a later record follows an unknown rejoin. |
+| 66035624 | An owner that a later attach had not yet fenced completed a rejoin after the listing. The layout lacked that replica, and every attach waited for it. | The verification adopts a replica that any owner since the highest record has opened. |
 | 20061099 | A restore turned an owner into a repair attachment, which disconnected its guest. A former standby then read through it, and a write of that guest landed afterwards. | An attachment without guest sockets serves no forwarded read. |
 
 ## A replica that joins during the verification

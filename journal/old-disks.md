@@ -61,3 +61,6 @@ mount. That needs the mark's mount in the disk's history. Otherwise nothing show
 
 An old state file also hides a disk that was rolled back to the same time, although the peer has a higher sequence. Treating such a replica as unverifiable would eject a healthy one
 whenever a server and the host daemon restart with a write in flight. The file is in memory and is never backed up, so the manual lists the case instead.
+
+**A test with two outcomes.** `test_never_answers_while_the_peer_is_down` timed out once with a rebooted host and an old copy. A heartbeat had reported the last write just before the kill,
+so the rollback was known, and the attach waited for the operator as documented. The test now expects that wait whenever the rollback was reported, and has a case that forces it.

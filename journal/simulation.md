@@ -244,5 +244,6 @@ aborted it. The product was right. The replacement of a lost replica must now fi
 | 2ffa33c | 400,000 from 63,000,001 | 2 | A **wrong read** after a forced detach ([host daemon](host-daemon.md)); a volume that was not rebuilt. |
 | acb987a | 400,000 from 64,000,001 | 1 | The check above. |
 | c546d50 | 300,000 from 65,000,001 | 2 | A **deleted in-sync replica** after restores; a repaired replica was flagged again. |
+| 2e2e7c4 | 250,000 from 66,000,001 | 1 | An attach waited for ever after restores. |
 
 Each defect of the product was fixed, with a test. The rate is about one per 200,000 seeds, and has not fallen.

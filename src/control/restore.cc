@@ -182,10 +182,10 @@ absl::Status FleetInventory::AddFoundReplicas(pb::VolumeRecord& volume, const Fo
     }
   }
   // The highest record may be a prepared ejection, so any replica that has been a member may be in sync.
-  // The latest owner may also complete a rejoin that etcd stored before the restore.
+  // Any owner since that record may also complete a rejoin that etcd stored before the restore.
   for (const auto& [replica_id, replica] : found.replicas) {
     const bool may_rejoin =
-        replica.fence_generation != 0 && replica.fence_generation == found.highest_generation;
+        replica.fence_generation != 0 && replica.fence_generation >= found.highest_record.generation();
     if ((replica.record.generation() != 0 || may_rejoin) && FindReplica(volume, replica_id) == nullptr &&
         replicas.size() < kMaxReplicaCount) {
       *replicas.Add() = replica.location;

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -48,12 +49,15 @@ def wait_until_repaired(cluster):
 
 
 @for_each_disk_content
-@pytest.mark.parametrize("host_event", ["none", "detach", "restart", "reboot"])
+@pytest.mark.parametrize("host_event", ["none", "detach", "restart", "reboot", "late_reboot"])
 def test_never_answers_while_the_peer_is_down(start_cluster, disk_content, host_event):
     cluster = start_cluster(servers=2, disks_per_server=1)
     uri = write_around_copy(cluster)
     if host_event == "detach":
         cluster.run("volume", "detach", "vol0")
+    if host_event == "late_reboot":
+        time.sleep(3)  # A heartbeat of server0 reports the last write, as it sometimes does without this.
+        host_event = "reboot"
     restarted_hosts = ["host0"] if host_event in ("restart", "reboot") else []
     cluster.run("cluster", "kill", "server0", "server1", *restarted_hosts)
     if host_event == "reboot":
@@ -66,8 +70,9 @@ def test_never_answers_while_the_peer_is_down(start_cluster, disk_content, host_
         lambda: read_data(cluster.attach_volume("vol0") if host_event == "detach" else uri))
     executor.shutdown(wait=False)
     assert not wait([read], timeout=3).done, f"the read returned {read.result()[:4]} without server1"
+    is_rollback_known = bool(cluster.run_json("events", "--kind", "replica_rolled_back"))
     cluster.run("cluster", "start", "server1")
-    if (host_event, disk_content) == ("reboot", "empty"):
+    if host_event == "reboot" and (disk_content == "empty" or is_rollback_known):
         # With the state file and one replica gone, only an operator can say that server1 was not ejected.
         assert not wait([read], timeout=2).done
         cluster.run("server", "declare-lost", "server0", "--allow-data-loss")

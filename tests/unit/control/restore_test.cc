@@ -100,6 +100,14 @@ TEST_F(RestoreTest, VanishedMemberStaysInSet) {
       << "it may have ejected replica 2";
 }
 
+TEST_F(RestoreTest, AdoptsAReplicaThatAnOwnerBeforeTheLatestMayStillJoin) {
+  ListServer(0, 1, MakeMembership(9, 1, {1, 2}));
+  ListServer(1, 2, MakeMembership(9, 1, {1, 2}), /*fence_generation=*/10);
+  ListServer(2, 3, {}, /*fence_generation=*/9);
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_TRUE(IsInSync(volume_.membership(), 3));
+}
+
 TEST_F(RestoreTest, RecoversVolumeFromLabels) {
   ListServer(0, 1);
   ListServer(1, 2);
