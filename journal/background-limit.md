@@ -50,3 +50,8 @@ exceeds twice its usual value plus 1 ms, its background rate falls by 30% per 10
 - Pacing at 95% gave a busiest second of 19.0%, and the benchmark's upper bound, which adds two sampling intervals and their
   lateness, reached 20.1% and 20.6% with stolen cores. Pacing is now at 93%, which makes a resync at the limit 2% longer. Since
   the [admission window](resync-latency.md#spreading-the-storm) the default storm no longer reaches the limit, so that run does not test it.
+
+## Retries of failed writes
+
+Seed 67044809 measured 20.2% in the second after a disk's errors ended. The store had retried about 90 failed writes, and the limiter charged such bytes only with that disk's next
+request. It now charges them at once if no request is outstanding. The retries themselves are not delayed, so a burst of them can still exceed a window that is already full.

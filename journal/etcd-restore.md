@@ -58,6 +58,8 @@ with the resending of the snapshot's assignments, so two detached volumes were a
 | 66035624 | An owner that a later attach had not yet fenced completed a rejoin after the listing. The layout lacked that replica, and every attach waited for it. | The verification adopts a replica that any owner since the highest record has opened. |
 | 20061099 | A restore turned an owner into a repair attachment, which disconnected its guest. A former standby then read through it, and a write of that guest landed afterwards. | An attachment without guest sockets serves no forwarded read. |
 
+One gap remains, found by reading. The deletion of a replica of a volume that was never attached carries no version. If it is delayed across a restore, an attach and writes, it deletes an in-sync replica.
+
 ## A replica that joins during the verification
 
 etcd acknowledges a rejoin and is restored before any other replica has that record. If the host does not answer, and the new replica's server is down and newer than the snapshot, the verification

@@ -128,3 +128,7 @@ No gain, in quarter-size bursts side by side (6.0–6.1 cores each): link-time o
 Without weights or preallocation, three full runs had no ejection and needed 21–23 cores ([figures](../docs/performance.md#burst)). A short run with four peers
 waited 1.3 s. Confined to 24 cores and before the [server's savings](server-cpu.md), short runs waited 1.3 s (with the weights), 2.1 s, 1.4 s (link-time
 optimization), 1.5 s (jemalloc options) and 3.2 s (huge pages). So the slack is about a quarter of the machine.
+
+Later runs were [not reliable](../docs/performance.md#burst). Three of the four failures lost 6–14 cores to the hypervisor. The fourth lost 0.3, and used a quarter more CPU time per request than the same
+binary did 15 minutes later. Busy sibling threads of other tenants would explain that, but we did not measure them. Between the two commits, hosts began to store the marks of read replies, and every
+loop iteration reads the clock once more. In the last pair of runs the newer code used about one core more, or 0–8% by variant. Neither change was timed alone.

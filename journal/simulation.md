@@ -245,5 +245,6 @@ aborted it. The product was right. The replacement of a lost replica must now fi
 | acb987a | 400,000 from 64,000,001 | 1 | The check above. |
 | c546d50 | 300,000 from 65,000,001 | 2 | A **deleted in-sync replica** after restores; a repaired replica was flagged again. |
 | 2e2e7c4 | 250,000 from 66,000,001 | 1 | An attach waited for ever after restores. |
+| a8a5bad | 50,000 from 67,000,001 | 1 | 20.2% of background traffic after disk errors ([limit](background-limit.md)). |
 
 Each defect of the product was fixed, with a test. The rate is about one per 200,000 seeds, and has not fallen.

@@ -183,12 +183,14 @@ absl::Status FleetInventory::AddFoundReplicas(pb::VolumeRecord& volume, const Fo
   }
   // The highest record may be a prepared ejection, so any replica that has been a member may be in sync.
   // Any owner since that record may also complete a rejoin that etcd stored before the restore.
-  for (const auto& [replica_id, replica] : found.replicas) {
-    const bool may_rejoin =
-        replica.fence_generation != 0 && replica.fence_generation >= found.highest_record.generation();
-    if ((replica.record.generation() != 0 || may_rejoin) && FindReplica(volume, replica_id) == nullptr &&
-        replicas.size() < kMaxReplicaCount) {
-      *replicas.Add() = replica.location;
+  // Those of the latest owner go first, since the layout can fill up.
+  for (const uint64_t min_generation : {found.highest_generation, found.highest_record.generation()}) {
+    for (const auto& [replica_id, replica] : found.replicas) {
+      const bool may_rejoin = replica.fence_generation != 0 && replica.fence_generation >= min_generation;
+      if ((replica.record.generation() != 0 || may_rejoin) && FindReplica(volume, replica_id) == nullptr &&
+          replicas.size() < kMaxReplicaCount) {
+        *replicas.Add() = replica.location;
+      }
     }
   }
   return absl::OkStatus();

@@ -69,6 +69,11 @@ void BackgroundLimiter::RecordDeviceBytes(uint64_t byte_count) {
   const uint64_t paid_bytes = std::min(byte_count, prepaid_bytes_);
   prepaid_bytes_ -= paid_bytes;
   overhead_bytes_ += byte_count - paid_bytes;
+  if (outstanding_bytes_ > 0) return;
+  // The store retries a failed write after its request has ended, so no later Release may charge it.
+  const uint64_t retried_bytes = std::exchange(overhead_bytes_, 0);
+  disk_budget_.Release(0, retried_bytes, GetDiskLimit(), loop_.GetTime());
+  group_.ReleaseBackground(0, retried_bytes, loop_.GetTime());
 }
 
 void BackgroundLimiter::RecordGuestLatency(Duration latency) {

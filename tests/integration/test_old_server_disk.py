@@ -55,7 +55,8 @@ def test_never_answers_while_the_peer_is_down(start_cluster, disk_content, host_
     uri = write_around_copy(cluster)
     if host_event == "detach":
         cluster.run("volume", "detach", "vol0")
-    if host_event == "late_reboot":
+    is_reboot_late = host_event == "late_reboot"
+    if is_reboot_late:
         time.sleep(3)  # A heartbeat of server0 reports the last write, as it sometimes does without this.
         host_event = "reboot"
     restarted_hosts = ["host0"] if host_event in ("restart", "reboot") else []
@@ -71,6 +72,7 @@ def test_never_answers_while_the_peer_is_down(start_cluster, disk_content, host_
     executor.shutdown(wait=False)
     assert not wait([read], timeout=3).done, f"the read returned {read.result()[:4]} without server1"
     is_rollback_known = bool(cluster.run_json("events", "--kind", "replica_rolled_back"))
+    assert is_rollback_known or not (is_reboot_late and disk_content == "old_copy")
     cluster.run("cluster", "start", "server1")
     if host_event == "reboot" and (disk_content == "empty" or is_rollback_known):
         # With the state file and one replica gone, only an operator can say that server1 was not ejected.

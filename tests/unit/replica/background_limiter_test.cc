@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "replica/background_limiter.h"
+
 #include "tests/simulation/checkers/sliding_window.h"
 #include "tests/unit/replica/test_server.h"
 
@@ -127,6 +129,15 @@ TEST(BackgroundLimiterTest, OnlyAnOverlappingGuestWriteWaitsForABackgroundWrite)
   client->WaitForReply(overlapping);
   EXPECT_TRUE(background->has_value());
   EXPECT_EQ(client->ReadByte(0), 2);
+}
+
+TEST(BackgroundLimiterTest, RetryOfAFailedWriteIsChargedToTheServer) {
+  Scheduler scheduler(1);
+  SimulatedLoop loop(scheduler);
+  DiskGroup group({.server_bandwidth_bytes_per_second = 10 * kMiB}, 2);
+  BackgroundLimiter limiter(loop, group, 10 * kMiB, [] {});
+  limiter.RecordDeviceBytes(2 * kMiB);
+  EXPECT_GE(group.ReserveBackground(kBlockSize, loop.GetTime()).value(), loop.GetTime() + 1s);
 }
 
 }  // namespace
