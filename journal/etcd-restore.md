@@ -58,7 +58,7 @@ with the resending of the snapshot's assignments, so two detached volumes were a
 | 66035624 | An owner that a later attach had not yet fenced completed a rejoin after the listing. The layout lacked that replica, and every attach waited for it. | The verification adopts a replica that any owner since the highest record has opened. |
 | 20061099 | A restore turned an owner into a repair attachment, which disconnected its guest. A former standby then read through it, and a write of that guest landed afterwards. | An attachment without guest sockets serves no forwarded read. |
 
-One gap remains, found by reading. The deletion of a replica of a volume that was never attached carries no version. If it is delayed across a restore, an attach and writes, it deletes an in-sync replica.
+A review found that a delayed deletion was also unchecked for a volume that had never been attached, whose record has no version either. A server now skips the comparison only for a deleted volume.
 
 ## A replica that joins during the verification
 

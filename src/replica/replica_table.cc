@@ -57,9 +57,9 @@ void ReplicaTable::SetReplicaLabel(const pb::ReplicaRequest& request, StatusCall
 
 void ReplicaTable::DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback) {
   const ReplicaId replica_id = request.replica_id();
-  // A delayed request can outlive a restore of etcd that brings the replica back. A deleted or unused
-  // volume's record has no version.
-  if (const auto replica = FindReplica(replica_id); replica.ok() && request.membership().generation() != 0) {
+  // A delayed request can outlive a restore of etcd that brings the replica back. The record of a deleted
+  // volume is empty.
+  if (const auto replica = FindReplica(replica_id); replica.ok() && request.membership().ByteSizeLong() > 0) {
     const pb::MembershipRecord& record = (*replica)->metadata().record();
     if (IsInSync(record, replica_id) && GetVersion(record) > GetVersion(request.membership())) {
       return callback(absl::FailedPreconditionError(

@@ -65,6 +65,8 @@ TEST(ReplicaTableTest, DelayedDeletionKeepsAReplicaThatHasRejoined) {
   ASSERT_EQ(client->GetRequestStatus(MakeMessageRequest(FrameType::kStoreRecord, rejoin)), FrameStatus::kOk);
 
   pb::ReplicaRequest request = MakeReplicaRequest(1);
+  request.mutable_membership()->add_in_sync_replica_ids(2);  // No version, as before the first attach.
+  EXPECT_TRUE(absl::IsFailedPrecondition(server.CallService(&DiskService::DeleteReplica, request)));
   request.mutable_membership()->set_generation(1);
   request.mutable_membership()->set_epoch(3);
   EXPECT_TRUE(absl::IsFailedPrecondition(server.CallService(&DiskService::DeleteReplica, request)));
