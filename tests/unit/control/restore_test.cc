@@ -1,5 +1,6 @@
 #include "control/restore.h"
 
+#include "protocol/messages.h"
 #include "tests/unit/control/test_fleet.h"
 
 namespace sidewinder {
