@@ -63,6 +63,10 @@ bool BlockSet::Overlaps(ByteRange range) const {
 
 uint64_t BlockSet::GetByteCount() const { return roaring_bitmap_get_cardinality(bitmap_.get()) * kBlockSize; }
 
+uint64_t BlockSet::GetUnionByteCount(const BlockSet& other) const {
+  return roaring_bitmap_or_cardinality(bitmap_.get(), other.bitmap_.get()) * kBlockSize;
+}
+
 std::optional<ByteRange> BlockSet::FindRun(uint64_t offset, uint64_t max_length) const {
   roaring_uint32_iterator_t iterator;
   roaring_init_iterator(bitmap_.get(), &iterator);

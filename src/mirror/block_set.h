@@ -30,6 +30,7 @@ class BlockSet {
   bool IsEmpty() const;
   bool Overlaps(ByteRange range) const;
   uint64_t GetByteCount() const;
+  uint64_t GetUnionByteCount(const BlockSet& other) const;
 
   // Returns the first run of blocks at or after `offset`, cut at a multiple of `max_length`.
   std::optional<ByteRange> FindRun(uint64_t offset, uint64_t max_length) const;

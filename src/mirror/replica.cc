@@ -15,6 +15,12 @@ Replica::Replica(MirrorContext& context, pb::ReplicaLocation replica_location, i
       health(context.config.stall_timeout),
       link(context, *this) {}
 
+uint64_t Replica::GetResyncByteCount() const {
+  BlockSet compared_blocks = unverified_blocks.Clone();
+  compared_blocks.Add(source_intent_blocks);
+  return dirty_blocks.GetUnionByteCount(compared_blocks);
+}
+
 bool Replica::AcceptOpenReply(pb::OpenReply reply) {
   const auto intent_ranges = DecodeRanges(reply.intent_ranges());
   if (!intent_ranges.ok() || reply.mount_history().empty()) return false;

@@ -40,10 +40,8 @@ struct Replica {
   bool IsUsable() const { return link.IsOpen() && !IsRolledBack(); }
   bool IsReadable() const { return IsInSync() && IsUsable() && is_difference_known; }
   bool IsWorking() const { return IsReadable() && !link.IsStalled(); }
-  uint64_t GetResyncByteCount() const {
-    return dirty_blocks.GetByteCount() + unverified_blocks.GetByteCount() +
-           source_intent_blocks.GetByteCount();
-  }
+  // Counts the blocks that are still to be copied or compared.
+  uint64_t GetResyncByteCount() const;
 
   // Returns false, and changes nothing, if `reply` is malformed.
   bool AcceptOpenReply(pb::OpenReply reply);

@@ -20,12 +20,14 @@ MirrorStatus BuildStatusReport(const MirrorContext& context) {
   bool has_resync = false;
   std::vector<std::string> wait_reasons;
   for (const Replica* replica : context.replicas.Select()) {
+    // The last block or intent region can extend beyond the volume.
+    const uint64_t remaining_bytes = std::min(replica->GetResyncByteCount(), context.layout.size_bytes());
     status.replicas.push_back({.replica_id = replica->id(),
                                .state = GetReplicaState(*replica),
                                .is_connected = replica->link.IsOpen(),
                                .is_missing = replica->is_missing,
                                .is_rolled_back = replica->IsRolledBack(),
-                               .resync_remaining_bytes = replica->GetResyncByteCount(),
+                               .resync_remaining_bytes = remaining_bytes,
                                .resync_copied_bytes = replica->resync_copied_bytes});
     has_resync |= status.replicas.back().state == ReplicaState::kResyncing;
     if (replica->IsInSync() && !replica->IsWorking())

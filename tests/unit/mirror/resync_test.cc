@@ -31,6 +31,25 @@ TEST_F(ResyncTest, DiscardWhileOutCostsOnlyTheAllocatedBlocks) {
   ExpectEqualReplicas();
 }
 
+TEST_F(ResyncTest, RemainingBytesCountEachBlockOnce) {
+  EjectServer1();
+  FinishRequest(StartRequest(GuestRequest::Kind::kWriteZeroes, {0, kGiB}));  // To be compared.
+  Write({0, 64 * kKiB});                                                     // To be copied.
+  EXPECT_EQ(GetStatus().replicas(1).resync_remaining_bytes(), kGiB);
+}
+
+TEST_F(ResyncTest, RemainingBytesStayWithinTheVolume) {
+  const uint64_t size_bytes = 50 * kGiB + kSectorSize;
+  world_.controller().ResizeVolume(kVolumeId, size_bytes);
+  world_.RunFor(1s);
+  EjectServer1();
+  FinishRequest(StartRequest(GuestRequest::Kind::kWriteZeroes, {0, size_bytes}));
+  RestartHost();
+  Write();
+  FinishRequest(StartRequest(GuestRequest::Kind::kWriteZeroes, {0, size_bytes}));
+  EXPECT_EQ(GetStatus().replicas(1).resync_remaining_bytes(), size_bytes);
+}
+
 TEST_F(ResyncTest, ConvergesWhileTheGuestWritesFasterThanTheLimit) {
   std::optional<Workload> workload(std::in_place, world_.scheduler(), guest_,
                                    WorkloadConfig{.mean_interval = 1ms, .hot_range_size = 4 * kMiB});
