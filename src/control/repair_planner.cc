@@ -60,16 +60,6 @@ bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
   return HasRetiringReplica(volume) && kept_source_count >= 2;
 }
 
-// A replica that was declared lost can return, and then be the only one that the owner has.
-bool ServesLostReplica(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology) {
-  return volume.status().state() == pb::AttachmentStatus::DEGRADED &&
-         std::ranges::any_of(health.replicas, [&](const ReplicaAssessment& replica) {
-           return replica.condition == ReplicaCondition::kLost &&
-                  topology.IsServerUp(replica.location->server()) &&
-                  replica.report->state() == pb::AttachmentStatus::Replica::IN_SYNC;
-         });
-}
-
 // An unclean attach has to fence every replica of the stored set that is not lost.
 bool CanAttach(const pb::VolumeRecord& volume, const VolumeHealth& health) {
   const auto blocks_attach = [&](const ReplicaAssessment& replica) {
@@ -124,7 +114,7 @@ const char* RepairPlanner::FindReplacementReason(const ReplicaAssessment& replic
 
 std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord& volume,
                                                          const VolumeHealth& health, Topology& topology) {
-  if (!health.HasSource() && !ServesLostReplica(volume, health, topology)) return std::nullopt;
+  if (!health.HasSource()) return std::nullopt;
   const auto plan_step = [&](ReplicaId old_replica_id, const char* reason) -> std::optional<RepairStep> {
     const auto location = Placer(topology, policy_.overcommit_ratio, random_)
                               .PlaceReplica(MakeReplacementRequest(volume, old_replica_id));

@@ -28,8 +28,13 @@ void MirrorContext::ApplyLayout() {
       replicas.Add(*this, location);
     }
   }
-  for (Replica* replica : replicas.Select())
-    replica->is_lost = std::ranges::count(layout.lost_replica_ids(), replica->id()) > 0;
+  for (Replica* replica : replicas.Select()) {
+    const bool was_lost =
+        std::exchange(replica->is_lost, std::ranges::count(layout.lost_replica_ids(), replica->id()) > 0);
+    // The controller takes an open stream as proof that the replica has returned.
+    if (replica->is_lost && !was_lost)
+      replica->link.Disconnect(absl::CancelledError("the replica was declared lost"));
+  }
 }
 
 void MirrorContext::RecordMark(Replica& replica, WriteMark mark) {

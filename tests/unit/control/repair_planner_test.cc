@@ -79,10 +79,16 @@ TEST_F(RepairPlannerTest, RebuildsFromALostReplicaThatTheOwnerStillServes) {
   ASSERT_TRUE(ReportMembers(volume_, {1}).ok());
   volume_.mutable_layout()->add_lost_replica_ids(1);
   EXPECT_EQ(RunStep(0s), std::nullopt);
-  pb::AttachmentStatus::Replica& report = *volume_.mutable_status()->add_replicas();
+  pb::AttachmentStatus status;
+  *status.mutable_assignment() = *MakeAssignment(volume_, "host0");
+  status.set_generation(volume_.generation());
+  status.set_state(pb::AttachmentStatus::DEGRADED);
+  pb::AttachmentStatus::Replica& report = *status.add_replicas();
   report.set_replica_id(1);
   report.set_state(pb::AttachmentStatus::Replica::IN_SYNC);
-  volume_.mutable_status()->set_state(pb::AttachmentStatus::DEGRADED);
+  report.set_is_connected(true);
+  StoreStatus(volume_, "host0", status);
+  EditDisk(fleet_, 1).set_disk_id(77);
   EXPECT_EQ(RunStep(1s), Kind::kReplace);
 }
 
