@@ -55,3 +55,7 @@ exceeds twice its usual value plus 1 ms, its background rate falls by 30% per 10
 
 Seed 67044809 measured 20.2% in the second after a disk's errors ended. The store had retried about 90 failed writes, and the limiter charged such bytes only with that disk's next
 request. It now charges them at once if no request is outstanding. The retries themselves are not delayed, so a burst of them can still exceed a window that is already full.
+
+Two ways to close that were considered and not built. Keeping a failed write's reservation until it succeeds covers one attempt, and a disk can need any number.
+Passing retries through the limiter is exact, but guest reads and writes of the same blocks and the journal's checkpoint wait for them, so a recovered disk would stall its guests
+for background budget. [The guarantees](../docs/guarantees.md#background-traffic-after-write-errors) state the excess instead.

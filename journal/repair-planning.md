@@ -40,7 +40,21 @@ In seed 62186912, a heartbeat from before a disk's replacement arrived after the
 carries its time, and the record the start of the registered process. One that precedes that start by under 30 s is ignored. Comparing the two starts instead would ignore a server
 for ever after its clock was set back, and a counter would cost an etcd write per heartbeat.
 
-## A lost replica as the only source
+## A lost replica that returns
 
 In seed 63212452, a replica that was declared lost returned and became the only in-sync one. Both targets were then wiped. The planner saw no source and replaced neither, although the
-owner was serving. It now accepts such a replica as a source on the owner's word. Nothing else does, so `ok-to-stop` and the health of the volume stay pessimistic.
+owner was serving. The first fix let the planner accept such a replica as a source.
+
+Seed 68000312 showed the cause: the lost flag outlived the loss. The returned replica was in sync, its peer was wiped, and the peer could not be declared lost, since no other member
+counted as a survivor. A scripted scenario then gave a **stale read**: the returned replica survived an ejection that etcd missed, and the takeover did not wait for it.
+
+| When to clear the flag | Result, by analysis except for the last |
+| --- | --- |
+| The planner sees the server up | Presence outlives a server by seconds, so it would revoke a declaration that follows the crash at once. |
+| A membership record names the replica | An attach that waits for the wiped peer reports no record. |
+| The peer is declared lost too | Ends the wait, but leaves the stale read. |
+| **The owner reports an open stream** | Ends both (`LostReplicaTest`). |
+
+An idle stream also outlives its server, so a mirror closes it when it learns of the declaration, and only a status with the current layout revision counts. The replica must be in etcd's
+set and not rolled back. The flag only exempts a replica from being fenced, so clearing it returns to the protocol that the membership model checks; the model has no such flag.
+A snapshot of etcd can hold a flag that was cleared since, so a restore clears it for every replica that a server lists. The stale read remains possible until the owner's next heartbeat arrives.

@@ -246,6 +246,6 @@ aborted it. The product was right. The replacement of a lost replica must now fi
 | c546d50 | 300,000 from 65,000,001 | 2 | A **deleted in-sync replica** after restores; a repaired replica was flagged again. |
 | 2e2e7c4 | 250,000 from 66,000,001 | 1 | An attach waited for ever after restores. |
 | a8a5bad | 50,000 from 67,000,001 | 1 | 20.2% of background traffic after disk errors ([limit](background-limit.md)). |
-| With that fix | An unfinished run from 68,000,001 | 1 | **Not fixed:** seed 68000312. A replica that was declared lost returned, its peer was wiped, and the attach waits for the peer. The simulated operator's `declare-lost` did not end that wait. |
+| With that fix | An unfinished run from 68,000,001 | 1 | An attach waited for ever after a lost replica returned; the same cause allowed a **stale read** ([repair planning](repair-planning.md#a-lost-replica-that-returns)). |
 
-Each other defect of the product was fixed, with a test. The rate is about one per 200,000 seeds, and has not fallen.
+Each defect of the product was fixed, with a test. The rate is about one per 200,000 seeds, and has not fallen.
