@@ -56,7 +56,7 @@ with the resending of the snapshot's assignments, so two detached volumes were a
 | 60218207 | A grant named a joining replica that a wipe and a restore then removed from the layout. The attach waited for it for ever. | A member that only the grant names is needed only while it is in the layout. |
 | 61155399 | A paused host used its grant after a restore and a repair. The grant's mark flagged the repaired replica, which was the last good one. | A grant's marks are skipped if a later record follows an unknown rejoin. |
 | 66035624 | An owner that a later attach had not yet fenced completed a rejoin after the listing. The layout lacked that replica, and every attach waited for it. | The verification adopts a replica that any owner since the highest record has opened. |
-| 20061099 | A restore turned an owner into a repair attachment, which disconnected its guest. A former standby then read through it, and a write of that guest landed afterwards. | An attachment without guest sockets serves no forwarded read. |
+| 20061099 | A restore turned an owner into a repair attachment, which disconnected its guest. A former standby then read through it, and a write of that guest landed afterwards. | An attachment without guest sockets refused forwarded reads. That became redundant when [reads began to include such writes](host-daemon.md) (`DisconnectedGuestTest`). |
 
 A review found that a delayed deletion was also unchecked for a volume that had never been attached, whose record has no version either. A server now skips the comparison only for a deleted volume.
 

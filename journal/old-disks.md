@@ -58,6 +58,8 @@ host has written since the mount. A host writes only to a replica that covers it
 **The same on the server.** The controller's old mark flagged a repaired replica again if its disk was remounted before the server reached a controller. We took that
 for a needless comparison, but in seed 65016929 the peer was wiped first, and the volume waited for `volume salvage`. A server now skips a replica whose own record names a later
 mount. That needs the mark's mount in the disk's history. Otherwise nothing shows which mount came first, so a second rollback could pass as a repair, and the replica is still flagged.
+The host's rule (`IsMarkSuperseded`) is not the same one. It compares two marks of etcd's record by mount count, since the disk's history may lack either. The server's
+evidence is on the disk under suspicion, and an older image with a higher mount count would pass that comparison. So the two stay separate.
 
 An old state file also hides a disk that was rolled back to the same time, although the peer has a higher sequence. Treating such a replica as unverifiable would eject a healthy one
 whenever a server and the host daemon restart with a write in flight. The file is in memory and is never backed up, so the manual lists the case instead.

@@ -192,9 +192,6 @@ void Attachment::Scrub(ResultCallback<ScrubResult> callback) {
 
 void Attachment::ServeForwardedRead(ByteRange range, ResultCallback<BufferList> callback) {
   if (absl::Status status = CheckOwnership(); !status.ok()) return callback(status);
-  // Writes of the disconnected guest may still be in flight, and must not land after a later read.
-  if (!ShouldListen())
-    return callback(absl::FailedPreconditionError(fmt::format("volume={} serves no guest here", GetName())));
   if (range.length == 0 || range.length > BlockDevice::kMaxTransferSize || !range.IsAligned(kSectorSize) ||
       !range.FitsIn(router_.GetSize())) {
     return callback(

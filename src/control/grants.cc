@@ -57,7 +57,7 @@ absl::Status CheckMembers(const pb::VolumeRecord& volume, const pb::MembershipRe
 // The verification after a restore of etcd can miss a replica that was joining. The owner's first report then
 // names it, and only another verification can adopt it.
 absl::Status RevokeIncompleteVerification(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
-  if (volume.restore_epoch() == 0 || volume.membership().generation() != 0) return absl::OkStatus();
+  if (volume.restore_epoch() == 0 || IsFromOwner(volume.membership())) return absl::OkStatus();
   for (const ReplicaId replica_id : record.in_sync_replica_ids()) {
     if (FindReplica(volume, replica_id) != nullptr ||
         ContainsId(volume.layout().lost_replica_ids(), replica_id))
@@ -74,8 +74,7 @@ absl::Status RevokeIncompleteVerification(pb::VolumeRecord& volume, const pb::Me
 absl::Status ReplaceMembership(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
   SW_RETURN_IF_ERROR(CheckMembers(volume, record));
   // A restore stores version 0, with the count of a final record that the owner may since have withdrawn.
-  const uint64_t stored_count =
-      volume.membership().generation() == 0 ? 0 : volume.membership().ejection_count();
+  const uint64_t stored_count = IsFromOwner(volume.membership()) ? volume.membership().ejection_count() : 0;
   const uint64_t ejection_count = std::max(stored_count, record.ejection_count());
   *volume.mutable_membership() = record;
   volume.clear_rolled_back_replica_ids();

@@ -31,10 +31,28 @@ absl::Status MakeUnlistedReplicaError(const pb::VolumeRecord& volume, ReplicaId 
                                             replica_id, volume.layout().name()));
 }
 
-bool IsServing(const pb::AttachmentStatus& status) {
-  return status.state() == pb::AttachmentStatus::HEALTHY ||
-         status.state() == pb::AttachmentStatus::DEGRADED ||
-         status.state() == pb::AttachmentStatus::RESYNCING;
+// The highest record may be a prepared ejection that was never committed. So a replica that it omits is left
+// out only on the word of `serving_owner`, which may be null.
+void AdoptMembership(pb::VolumeRecord& volume, const pb::MembershipRecord& highest_record,
+                     const pb::AttachmentStatus* serving_owner) {
+  const auto is_stale = [&](ReplicaId replica_id) {
+    return serving_owner != nullptr &&
+           std::ranges::any_of(serving_owner->replicas(), [&](const auto& replica) {
+             return replica.replica_id() == replica_id &&
+                    replica.state() == pb::AttachmentStatus::Replica::STALE;
+           });
+  };
+  pb::MembershipRecord membership;
+  // A tentative record's count includes its suspects. If their ejection was committed, an owner reports it.
+  const uint64_t ejection_count = highest_record.ejection_count() - highest_record.suspect_replica_ids_size();
+  membership.set_ejection_count(std::max(volume.membership().ejection_count(), ejection_count));
+  for (const auto& replica : volume.layout().replicas()) {
+    if (IsInSync(highest_record, replica.replica_id()) || !is_stale(replica.replica_id()))
+      membership.add_in_sync_replica_ids(replica.replica_id());
+  }
+  *volume.mutable_membership() = membership;
+  volume.set_clean(false);
+  volume.clear_incomplete_replica_ids();
 }
 
 }  // namespace
@@ -42,7 +60,7 @@ bool IsServing(const pb::AttachmentStatus& status) {
 bool IsReplicaAheadOfEtcd(const pb::VolumeRecord& volume, const pb::StoredReplica& stored) {
   const pb::MembershipRecord& record = stored.record();
   const auto is_known = [&](ReplicaId replica_id) { return FindReplica(volume, replica_id) != nullptr; };
-  const bool has_unknown_member = volume.membership().generation() != 0 &&
+  const bool has_unknown_member = IsFromOwner(volume.membership()) &&
                                   GetVersion(record) > GetVersion(volume.membership()) &&
                                   !(std::ranges::all_of(record.in_sync_replica_ids(), is_known) &&
                                     std::ranges::all_of(record.suspect_replica_ids(), is_known));
@@ -51,7 +69,16 @@ bool IsReplicaAheadOfEtcd(const pb::VolumeRecord& volume, const pb::StoredReplic
 }
 
 bool IsDeletionDeferred(const pb::VolumeRecord& volume) {
-  return volume.membership().generation() == 0 && !volume.clean();
+  return !IsFromOwner(volume.membership()) && !volume.clean();
+}
+
+const pb::AttachmentStatus* FleetInventory::FoundVolume::FindServingAttachment(
+    const std::string& host) const {
+  using Status = pb::AttachmentStatus;
+  const auto entry = attachments.find(host);
+  const Status::State state = entry == attachments.end() ? Status::STOPPED : entry->second.state();
+  const bool is_serving = state == Status::HEALTHY || state == Status::DEGRADED || state == Status::RESYNCING;
+  return is_serving ? &entry->second : nullptr;
 }
 
 void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::ServerReport& report,
@@ -104,13 +131,12 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   RaiseLayoutRevision(rebuilt, unix_milliseconds);
   AdoptHosts(rebuilt, found);
   // Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection.
-  const auto owner = found.attachments.find(rebuilt.owner_host());
-  if ((!IsComplete(topology) || has_unmounted_disk_) &&
-      (owner == found.attachments.end() || !IsServing(owner->second))) {
+  const pb::AttachmentStatus* owner = found.FindServingAttachment(rebuilt.owner_host());
+  if (owner == nullptr && (!IsComplete(topology) || has_unmounted_disk_)) {
     return absl::UnavailableError(fmt::format(
         "volume {} has no serving owner, and a disk has not listed its replicas", volume.layout().name()));
   }
-  AdoptMembership(rebuilt, found);
+  AdoptMembership(rebuilt, found.highest_record, owner);
   rebuilt.set_restore_epoch(topology.cluster.restore_epoch());
   volume = std::move(rebuilt);
   return absl::OkStatus();
@@ -189,7 +215,7 @@ absl::Status FleetInventory::AddFoundReplicas(pb::VolumeRecord& volume, const Fo
   for (const uint64_t min_generation : {found.highest_generation, found.highest_record.generation()}) {
     for (const auto& [replica_id, replica] : found.replicas) {
       const bool may_rejoin = replica.fence_generation != 0 && replica.fence_generation >= min_generation;
-      if ((replica.record.generation() != 0 || may_rejoin) && FindReplica(volume, replica_id) == nullptr &&
+      if ((IsFromOwner(replica.record) || may_rejoin) && FindReplica(volume, replica_id) == nullptr &&
           replicas.size() < kMaxReplicaCount) {
         *replicas.Add() = replica.location;
       }
@@ -233,33 +259,6 @@ void FleetInventory::AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& fou
     volume.set_assignment_sequence(volume.assignment_sequence() + 1);
   }
   volume.clear_status();
-}
-
-void FleetInventory::AdoptMembership(pb::VolumeRecord& volume, const FoundVolume& found) {
-  // The highest record may be a prepared ejection that was never committed. So a replica that it omits is
-  // left out only on the word of a serving owner.
-  std::set<ReplicaId> stale_replica_ids;
-  const auto owner = found.attachments.find(volume.owner_host());
-  if (owner != found.attachments.end() && IsServing(owner->second)) {
-    for (const auto& replica : owner->second.replicas()) {
-      if (replica.state() == pb::AttachmentStatus::Replica::STALE)
-        stale_replica_ids.insert(replica.replica_id());
-    }
-  }
-  pb::MembershipRecord membership;
-  // A tentative record's count includes its suspects. If their ejection was committed, an owner reports it.
-  const uint64_t ejection_count =
-      found.highest_record.ejection_count() - found.highest_record.suspect_replica_ids_size();
-  membership.set_ejection_count(std::max(volume.membership().ejection_count(), ejection_count));
-  for (const auto& replica : volume.layout().replicas()) {
-    const ReplicaId replica_id = replica.replica_id();
-    if (IsInSync(found.highest_record, replica_id) || !stale_replica_ids.contains(replica_id)) {
-      membership.add_in_sync_replica_ids(replica_id);
-    }
-  }
-  *volume.mutable_membership() = membership;
-  volume.set_clean(false);
-  volume.clear_incomplete_replica_ids();
 }
 
 std::vector<pb::VolumeRecord> FleetInventory::ListUnknownVolumes(const std::set<VolumeId>& known_volume_ids,

@@ -47,6 +47,9 @@ class FleetInventory {
     uint64_t fence_generation = 0;
   };
   struct FoundVolume {
+    // Returns null unless `host` serves the volume.
+    const pb::AttachmentStatus* FindServingAttachment(const std::string& host) const;
+
     std::map<ReplicaId, FoundReplica> replicas;
     std::map<std::string, pb::AttachmentStatus> attachments;  // By host.
     pb::MembershipRecord highest_record;
@@ -61,7 +64,6 @@ class FleetInventory {
   absl::Status AddFoundReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
                                 const Topology& topology) const;
   void AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found) const;
-  static void AdoptMembership(pb::VolumeRecord& volume, const FoundVolume& found);
 
   std::map<VolumeId, FoundVolume> volumes_;
   std::set<std::string> listed_servers_;

@@ -74,12 +74,21 @@ class NodeService final : public pb::NodeService::Service {
 
   grpc::Status ReportRecord(grpc::ServerContext* call, const pb::ReportRecordRequest* request,
                             pb::NodeReply*) override {
-    return ToGrpcStatus(StoreReport(*call, *request, StoreMembership, kUnknownServedVolumeCode));
+    absl::Status report_status;
+    const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
+      report_status = StoreMembership(volume, request->caller().host(), request->record());
+      return absl::OkStatus();  // A refusal can change the volume too.
+    };
+    const auto volume = UpdateCallerVolume(*call, request->caller(), store, kUnknownServedVolumeCode);
+    return ToGrpcStatus(volume.ok() ? report_status : volume.status());
   }
 
   grpc::Status ReportDetach(grpc::ServerContext* call, const pb::ReportRecordRequest* request,
                             pb::NodeReply*) override {
-    return ToGrpcStatus(StoreReport(*call, *request, StoreDetachReport, absl::StatusCode::kPermissionDenied));
+    const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
+      return StoreDetachReport(volume, request->caller().host(), request->record());
+    };
+    return ToGrpcStatus(UpdateCallerVolume(*call, request->caller(), store).status());
   }
 
   grpc::Status RequestHandover(grpc::ServerContext* call, const pb::HandoverRequest* request,
@@ -188,18 +197,6 @@ class NodeService final : public pb::NodeService::Service {
     if (absl::IsNotFound(volume.status()))
       return absl::Status(unknown_volume_code, volume.status().message());
     return volume;
-  }
-
-  // Commits the volume even if `store_report` refuses the record; see grants.h.
-  absl::Status StoreReport(const grpc::ServerContext& call, const pb::ReportRecordRequest& request,
-                           decltype(StoreMembership)& store_report, absl::StatusCode unknown_volume_code) {
-    absl::Status report_status;
-    const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
-      report_status = store_report(volume, request.caller().host(), request.record());
-      return absl::OkStatus();
-    };
-    SW_RETURN_IF_ERROR(UpdateCallerVolume(call, request.caller(), store, unknown_volume_code).status());
-    return report_status;
   }
 
   void AddServerMarks(pb::Grant& grant) const {

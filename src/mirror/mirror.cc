@@ -70,7 +70,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
 
   void CancelQueuedRequests() override {
     ReleaseQueuedRequests(MakeStoppedError());
-    context_.min_clear_sequence = context_.last_write_sequence;
+    context_.RaiseMinClearSequence();
   }
 
   void Detach(StatusCallback callback) override {
@@ -309,7 +309,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     context_.last_write_sequence =
         std::max(context_.last_write_sequence, replica.open_reply.last_write_sequence());
     // The server cannot tell which writes of older streams are still unacknowledged.
-    context_.min_clear_sequence = context_.last_write_sequence;
+    context_.RaiseMinClearSequence();
     if (replica.IsRequired() && replica.IsUsable()) write_path_.ResendWrites(replica);
   }
 

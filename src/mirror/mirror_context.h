@@ -42,6 +42,8 @@ struct MirrorContext {
   void RecordMissedWrite(Replica& replica, ByteRange range);
   // Notes that the replicas may hold different bytes in `range`, none of them acknowledged.
   void RecordDivergence(ByteRange range);
+  // Makes reads include the writes that are now outstanding, and keeps their intent, until they complete.
+  void RaiseMinClearSequence() { min_clear_sequence = last_write_sequence; }
 
   // True if the attach has used part of the 2 s of a request that arrived at `arrival_time`.
   bool HasAwaitedAttach(MonotonicTime arrival_time) const {
@@ -79,9 +81,7 @@ struct MirrorContext {
 
   // True if a replica may have intent bits set.
   bool has_intent = false;
-  // Until every write up to this sequence has completed, intent is not cleared, and a read returns the data
-  // of the outstanding writes.
-  uint64_t min_clear_sequence = 0;
+  uint64_t min_clear_sequence = 0;  // See RaiseMinClearSequence.
 };
 
 }  // namespace sidewinder

@@ -169,7 +169,7 @@ void ReadPath::AcceptData(const Attempt& attempt, PendingRead& read, Buffer data
   write_path_.Submit(range, ElideZeroes(read.data), read.arrival_time, [](const absl::Status&) {});
   // Later reads must capture even a repair. It may replace the version of a replica that an attach has not
   // yet kept, and the blocks stop being unreconciled if that replica becomes the only one.
-  context_.min_clear_sequence = context_.last_write_sequence;
+  context_.RaiseMinClearSequence();
 }
 
 void ReadPath::HoldReply(const Attempt& attempt, PendingRead& read, Buffer data) {

@@ -18,7 +18,7 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
   const bool reconciles_blocks = context_.unreconciled_blocks.Overlaps(range);
   if (reconciles_blocks) {
     context_.unreconciled_blocks.Remove(range);
-    context_.min_clear_sequence = sequence;
+    context_.RaiseMinClearSequence();
   }
   std::erase_if(captures_, [](const auto& capture) { return capture.expired(); });
   for (const auto& capture : captures_) capture.lock()->AddWrite(range, data);

@@ -35,14 +35,16 @@ inline auto GetVersion(const pb::MembershipRecord& record) {
 }
 inline auto GetVersion(const pb::Fence& fence) { return std::tuple(fence.generation(), fence.incarnation()); }
 
-// Every rejoin reaches etcd first, and nothing else raises the sum of a record's members and ejections. A
-// record of generation 0 has a count that no owner reported.
+// False for the record of a new volume or replica, and for one that was rebuilt after a restore of etcd.
+inline bool IsFromOwner(const pb::MembershipRecord& record) { return record.generation() != 0; }
+
+// Every rejoin reaches etcd first, and nothing else raises the sum of a record's members and ejections.
 inline bool FollowsUnknownRejoin(const pb::MembershipRecord& record,
                                  const pb::MembershipRecord& etcd_record) {
   const auto get_sum = [](const pb::MembershipRecord& entry) {
     return entry.in_sync_replica_ids_size() + entry.ejection_count();
   };
-  return etcd_record.generation() != 0 && GetVersion(record) > GetVersion(etcd_record) &&
+  return IsFromOwner(etcd_record) && GetVersion(record) > GetVersion(etcd_record) &&
          get_sum(record) > get_sum(etcd_record);
 }
 

@@ -81,13 +81,9 @@ void BackgroundLimiter::RecordGuestLatency(Duration latency) {
   backoff_.Update(loop_.GetTime());
 }
 
-uint64_t BackgroundLimiter::GetEffectiveLimit() const {
-  return group_.GetBackgroundLimit(std::min(disk_bandwidth_, group_.GetServerBandwidth()));
-}
-
 bool BackgroundLimiter::ReserveDiskBudget(uint64_t byte_count) {
   const MonotonicTime current_time = loop_.GetTime();
-  const uint64_t effective_limit = GetEffectiveLimit();
+  const uint64_t effective_limit = group_.GetEffectiveLimit(disk_bandwidth_);
   if (reserved_bytes_ > kMaxOutstandingShare * effective_limit) return false;
   const auto budget_time = disk_budget_.Reserve(byte_count + kMaxOverheadBytes, GetDiskLimit(), current_time);
   if (!budget_time) return false;

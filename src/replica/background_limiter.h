@@ -37,7 +37,6 @@ class BackgroundLimiter {
   };
 
   uint64_t GetDiskLimit() const { return group_.GetBackgroundLimit(disk_bandwidth_); }
-  uint64_t GetEffectiveLimit() const;
   bool ReserveDiskBudget(uint64_t byte_count);
   bool ReserveServerBudget();
   void ScheduleRetry(Duration delay);

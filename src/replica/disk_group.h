@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <functional>
 #include <mutex>
@@ -48,6 +49,10 @@ class DiskGroup {
   void SetBackgroundFraction(double fraction) { background_fraction_ = fraction; }
   // Returns the bytes per second that background traffic may take of `bandwidth`. Never 0.
   uint64_t GetBackgroundLimit(uint64_t bandwidth) const;
+  // Returns the lower of a disk's and the server's limit.
+  uint64_t GetEffectiveLimit(uint64_t disk_bandwidth) const {
+    return GetBackgroundLimit(std::min(disk_bandwidth, GetServerBandwidth()));
+  }
 
   // The server-wide WindowBudget.
   std::optional<MonotonicTime> ReserveBackground(uint64_t byte_count, MonotonicTime current_time);

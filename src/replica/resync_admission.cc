@@ -58,7 +58,7 @@ bool ResyncAdmission::CanAdmit(const Entry& entry) const {
 // The slot is the resync's transfer time plus its share of the time that the disk would be idle.
 ResyncAdmission::Slot ResyncAdmission::ComputeSlot(const Entry& entry) const {
   using Seconds = std::chrono::duration<double>;
-  const double limit = group_.GetBackgroundLimit(std::min(disk_bandwidth_, group_.GetServerBandwidth()));
+  const double limit = group_.GetEffectiveLimit(disk_bandwidth_);
   // A later window must not postpone the resync again.
   const MonotonicTime window_end_time =
       std::min(group_.GetAdmissionWindowEnd(), waiting_.front().start_time + AdmissionWindow::kMaxLength);

@@ -51,7 +51,7 @@ bool CanRollBackStateFiles(World& world) {
 bool CanDeclareLost(World& world, const std::string& server) {
   if (AreMarksNeeded(world)) return false;
   if (!HoldsLastCopy(world, server)) return true;
-  const auto is_restored = [](const auto& entry) { return entry.second.membership().generation() == 0; };
+  const auto is_restored = [](const auto& entry) { return !IsFromOwner(entry.second.membership()); };
   return world.config().mirror.ejection_witness == EjectionWitness::kEtcd &&
          world.controller().AreVolumesVerified() &&
          std::ranges::none_of(world.controller().etcd().volumes, is_restored) &&

@@ -78,14 +78,6 @@ TEST_F(AttachmentTest, RepairBecomesGuestWithoutSecondAttach) {
   EXPECT_TRUE(is_listening);
 }
 
-TEST_F(AttachmentTest, RepairServesNoForwardedRead) {
-  ASSERT_TRUE(ApplyAssignment(1, pb::ATTACHMENT_MODE_REPAIR).ok());
-  absl::Status status;
-  attachment->ServeForwardedRead({0, kBlockSize},
-                                 [&](const absl::StatusOr<BufferList>& data) { status = data.status(); });
-  EXPECT_THAT(status.ToString(), testing::HasSubstr("serves no guest"));
-}
-
 TEST_F(AttachmentTest, OrdersModeAndLayoutIndependently) {
   EXPECT_CALL(client, AcquireVolume).Times(0);
   ASSERT_TRUE(ApplyAssignment(5, pb::ATTACHMENT_MODE_STANDBY, 2).ok());

@@ -323,28 +323,54 @@ TEST_F(RecoveryTest, DetachDuringARestartKeepsTheMarksUntilEtcdAnswers) {
   EXPECT_TRUE(KeepsWaiting(StartRead()));
 }
 
-TEST_F(RecoveryTest, WriteOfADisconnectedGuestDoesNotLandAfterTheNextGuestHasRead) {
-  static constexpr ByteRange kLargeRange{0, 128 * kKiB};
-  world_.RunFor(2s);
-  host0_.LosePower();
-  for (SimulatedServer* server : {&server0_, &server1_}) {
-    server->SetExtraLatency(0, [](const SimulatedDiskOperation& operation) -> Duration {
-      if (operation.kind != SimulatedDiskOperation::Kind::kWrite) return 0ms;
-      return operation.range.length >= kLargeRange.length ? 400ms : 100ms;
+class DisconnectedGuestTest : public Scenario {
+ protected:
+  // host1 is left attached for repair, with a slow write of its former guest in flight.
+  void SetUp() override {
+    static constexpr ByteRange kLargeRange{0, 128 * kKiB};
+    world_.RunFor(2s);
+    host0_.LosePower();
+    for (SimulatedServer* server : {&server0_, &server1_}) {
+      server->SetExtraLatency(0, [](const SimulatedDiskOperation& operation) -> Duration {
+        if (operation.kind != SimulatedDiskOperation::Kind::kWrite) return 0ms;
+        return operation.range.length >= kLargeRange.length ? 400ms : 100ms;
+      });
+    }
+    AttachToHost1(AttachKind::kTakeover);
+    ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().wait_reason().ends_with("membership record"); }));
+    const Request write = StartWrite(kLargeRange);
+    world_.RunFor(1ms);
+    // The host misses the detach, and keeps its mirror.
+    world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+      BeginDetach(volume, unix_milliseconds);
+      FinishTransition(volume, volume.assignment_sequence(), unix_milliseconds);
+      EXPECT_TRUE(AssignHost(volume, host1_.name(), AttachKind::kRepair, unix_milliseconds).ok());
     });
+    world_.RunFor(10ms);
+    ASSERT_TRUE(absl::IsCancelled(write->status.value_or(absl::OkStatus())));
   }
-  AttachToHost1(AttachKind::kTakeover);
-  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().wait_reason().ends_with("membership record"); }));
-  const Request write = StartWrite(kLargeRange);
-  world_.RunFor(1ms);
-  // The host misses the detach, and keeps its mirror.
-  world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
-    BeginDetach(volume, unix_milliseconds);
-    FinishTransition(volume, volume.assignment_sequence(), unix_milliseconds);
-    EXPECT_TRUE(AssignHost(volume, host1_.name(), AttachKind::kRepair, unix_milliseconds).ok());
-  });
-  world_.RunFor(10ms);
-  ASSERT_TRUE(absl::IsCancelled(write->status.value_or(absl::OkStatus())));
+
+  std::string ForwardRead() {
+    std::optional<std::string> content;
+    world_.FindOwner(kVolumeId)->product().ServeForwardedRead(kBlock, [&](absl::StatusOr<BufferList> data) {
+      content = data.ok() ? std::string(data->front().span().begin(), data->front().span().end()) : "";
+    });
+    EXPECT_TRUE(world_.WaitUntil([&] { return content.has_value(); }));
+    return content.value_or("");
+  }
+};
+
+TEST_F(DisconnectedGuestTest, WriteDoesNotLandAfterAForwardedRead) {
+  // Keeps the repair attachment, and lets it start serving.
+  world_.controller().Crash();
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().state() != pb::AttachmentStatus::OPENING; }));
+  const std::string content = ForwardRead();
+  EXPECT_EQ(content.size(), kBlockSize);
+  world_.RunFor(1s);
+  EXPECT_TRUE(content == ForwardRead());
+}
+
+TEST_F(DisconnectedGuestTest, WriteDoesNotLandAfterTheNextGuestHasRead) {
   world_.AttachVolume(kVolumeId, host1_, AttachKind::kGuest);
   world_.RunFor(10ms);
   Read();
