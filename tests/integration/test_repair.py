@@ -151,6 +151,30 @@ def test_declaring_server_lost_releases_waiting_takeover(start_cluster):
     assert list_check_codes(cluster) == set()
 
 
+def test_lost_server_that_returns_outlives_its_peer(start_cluster):
+    cluster = start_cluster(hosts=2)
+    cluster.create_volume("vol0", servers=("server0", "server1"))
+    with connect_nbd(cluster.attach_volume("vol0")) as client:
+        client.pwrite(b"a" * BLOCK_SIZE, 0)
+    cluster.run("cluster", "kill", "host0", "server0", "server1")
+    uri = cluster.attach_volume("vol0", "host1", takeover=True)
+
+    def list_lost_servers():
+        return [replica["server"] for replica in cluster.get_volume("vol0")["replicas"] if replica["lost"]]
+
+    cluster.run("server", "declare-lost", "server0", "--allow-data-loss")
+    assert list_lost_servers() == ["server0"]
+    cluster.run("cluster", "start", "server0")
+    wait_until(lambda: not list_lost_servers(), "the replica on server0 has returned")
+    assert cluster.get_volume("vol0")["state"] == "stalled"
+
+    result = cluster.run_json("server", "declare-lost", "server1", "--allow-data-loss")
+    assert (result["uncertain_volumes"], result["lost_volumes"]) == (["vol0"], [])
+    with connect_nbd(uri) as client:
+        assert client.pread(BLOCK_SIZE, 0) == b"a" * BLOCK_SIZE
+    wait_until_settled(cluster, lambda replica: replica["server"] != "server1")
+
+
 def test_salvage_copies_stale_replica_and_leaves_original(cluster):
     cluster.create_volume("vol0", servers=("server0", "server1"))
     write_and_detach(cluster, "vol0", b"o" * BLOCK_SIZE)
