@@ -1,15 +1,15 @@
 #pragma once
 
 #include <iosfwd>
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
+#include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
+#include "absl/functional/function_ref.h"
 #include "base/time.h"
 #include "bench/load/sector_content.h"
 
@@ -52,41 +52,43 @@ class ReadChecker {
 
  private:
   static constexpr Timestamp kNever = UINT64_MAX;
+  static constexpr uint64_t kChunkSize = 256 * kKiB;
+
+  using SectorMask = uint8_t;  // Selects sectors of one block.
 
   // The defaults describe the zeroes of a new volume.
   struct Version {
-    WriteId write_id = 0;
-    SectorValue value = kZeroValue;
+    WriteId write_id : 55 = 0;
+    uint64_t is_zeroing : 1 = 1;
+    uint64_t sectors : 8 = UINT8_MAX;
     Timestamp last_begin_time = 0;
     Timestamp first_end_time = 0;
     MonotonicTime blocked_time = MonotonicTime::max();  // The maximum if the write ended before it.
+
+    SectorValue value() const { return is_zeroing ? kZeroValue : write_id; }
+    bool operator==(const Version&) const = default;
   };
+  // Of one block, ordered by write_id. Versions of the same write have disjoint sectors.
   using Versions = absl::InlinedVector<Version, 2>;
 
-  // Consecutive sectors with the same versions.
-  struct Extent {
-    uint64_t end_offset = 0;
-    Versions versions = {Version{}};
-  };
-  // Keeps the tree's nodes dense, so that a search misses the CPU cache less often. A copy is deep.
-  struct ExtentPointer : std::unique_ptr<Extent> {
-    explicit ExtentPointer(const Extent& extent) : unique_ptr(std::make_unique<Extent>(extent)) {}
-    ExtentPointer(const ExtentPointer& other) : ExtentPointer(*other) {}
-    ExtentPointer(ExtentPointer&&) = default;
-    ExtentPointer& operator=(ExtentPointer&&) = default;
-  };
-  using ExtentMap = absl::btree_map<uint64_t, ExtentPointer>;
-
-  static bool IsReadable(const Versions& versions, const Version& version, Timestamp begin_time);
-  static std::string DescribeReadableValues(const Versions& versions, Timestamp begin_time);
-  bool RecordValue(Versions& versions, SectorValue value, Timestamp begin_time) const;
+  // Returns those of `sectors` in which a read that began at `begin_time` may return `version`.
+  static SectorMask GetReadableSectors(const Versions& versions, const Version& version, SectorMask sectors,
+                                       Timestamp begin_time);
+  static std::string DescribeReadableValues(const Versions& versions, SectorMask sector,
+                                            Timestamp begin_time);
+  // Returns those of `sectors` that cannot hold `value`.
+  SectorMask RecordValue(Versions& versions, SectorMask sectors, SectorValue value,
+                         Timestamp begin_time) const;
   void PruneVersions(Versions& versions) const;
-  // Returns the part of `extent` that starts at `offset`. Invalidates all other iterators.
-  ExtentMap::iterator SplitExtent(ExtentMap::iterator extent, uint64_t offset);
-  // Returns the first of the extents that cover exactly `range`, pruned and merged.
-  ExtentMap::iterator IsolateRange(ByteRange range);
 
-  ExtentMap extents_ = {{0, ExtentPointer({.end_offset = UINT64_MAX})}};  // By offset, without gaps.
+  // Calls `visit(Versions&, SectorMask, block_offset)` for each block that overlaps `range`.
+  void VisitBlocks(ByteRange range, auto visit);
+  // Calls `visit(ByteRange, const Versions&)` for adjacent ranges of sectors with equal versions, from offset
+  // 0 to UINT64_MAX.
+  void VisitExtents(absl::FunctionRef<void(ByteRange, const Versions&)> visit) const;
+
+  // By offset, created at the first access. Adjacent blocks share cache lines, unlike the nodes of a tree.
+  absl::flat_hash_map<uint64_t, std::vector<Versions>> chunks_;
   absl::btree_set<Timestamp> read_begin_times_;
   Timestamp current_time_ = 0;
   WriteId last_write_id_ = 0;
