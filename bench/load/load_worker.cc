@@ -99,8 +99,8 @@ void LoadWorker::HandleEventsUntil(MonotonicTime deadline) {
   bool has_task = false;
   for (int index = 0; index < event_count; ++index) {
     if (const uint64_t tag = events[index].data.u64; tag != kWakeupTag) {
-      const auto key = std::bit_cast<ConnectionKey>(tag);
-      volumes_[key.volume_index]->HandleEvents(key.connection_index, events[index].events);
+      const auto key = std::bit_cast<EventKey>(tag);
+      volumes_[key.volume_index]->HandleEvents(key.descriptor_index, events[index].events);
     } else {
       has_task = true;
     }
@@ -115,13 +115,16 @@ void LoadWorker::HandleEventsUntil(MonotonicTime deadline) {
 }
 
 void LoadWorker::GenerateArrivals(MonotonicTime now) {
-  constexpr int kMaxBatchSize = 256;  // Replies are still read when the generator is behind schedule.
+  constexpr size_t kMaxBatchSize = 256;  // Replies are still read when the generator is behind schedule.
   Duration& max_delay = context_.counters.max_generator_delay;
-  for (int count = 0; count < kMaxBatchSize && next_arrival_time_ <= now; ++count) {
+  absl::InlinedVector<VolumeDriver*, kMaxBatchSize> volumes;
+  while (volumes.size() < kMaxBatchSize && next_arrival_time_ <= now) {
     max_delay = std::max(max_delay, now - next_arrival_time_);
-    volumes_[volume_distribution_(random_)]->AddArrival(next_arrival_time_);
+    volumes.push_back(volumes_[volume_distribution_(random_)].get());
+    volumes.back()->AddArrival(next_arrival_time_);
     ScheduleArrivalAfter(next_arrival_time_);
   }
+  for (VolumeDriver* const volume : volumes) volume->DispatchRequests();
 }
 
 void LoadWorker::ScheduleArrivalAfter(MonotonicTime time) {

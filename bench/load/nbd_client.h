@@ -1,65 +1,29 @@
 #pragma once
 
-#include <list>
-#include <string>
-#include <vector>
+#include <deque>
 
-#include "bench/load/load_request.h"
-
-struct nbd_handle;
+#include "bench/load/nbd_connection.h"
 
 namespace sidewinder {
 
-// One non-blocking libnbd connection, registered with an epoll instance.
-class NbdClient {
+// The NBD connections of one volume, which become ready and fail together.
+class NbdClient final : public VolumeClient {
  public:
-  struct Completion {
-    LoadRequest request;
-    int error_number = 0;
-  };
+  NbdClient(const std::string& uri, uint32_t connection_count, int epoll_descriptor, uint32_t volume_index);
 
-  // Starts connecting. `epoll_tag` becomes the data.u64 of this connection's events.
-  NbdClient(const std::string& uri, int epoll_descriptor, uint64_t epoll_tag);
-  NbdClient(const NbdClient&) = delete;
-  ~NbdClient();
+  bool IsReady() const override;
+  const std::string& GetFailure() const override;
+  uint64_t GetVolumeSize() const override { return connections_.front().GetVolumeSize(); }
 
-  bool IsReady() const { return has_connected_ && failure_.empty(); }
-  // Non-empty once the connection has failed.
-  const std::string& failure() const { return failure_; }
-  // Requires IsReady().
-  uint64_t GetVolumeSize() const;
+  void AddRequest(LoadRequest request) override;
+  void Flush() override;
+  void HandleEvents(uint32_t descriptor_index, uint32_t epoll_events, CompletionHandler handler) override;
 
-  void Send(LoadRequest request);
-  std::vector<Completion> HandleEvents(uint32_t epoll_events);
-  // Closes the connection and returns the requests that HandleEvents has not returned, oldest first.
-  std::vector<LoadRequest> Close();
-
-  size_t request_count() const { return commands_.size(); }
-  const LoadRequest& oldest_request() const { return commands_.front().completion.request; }
+  size_t CountRequests() const override;
+  void VisitRequests(absl::FunctionRef<void(const LoadRequest&)> visit) const override;
 
  private:
-  struct Command;
-  using CommandList = std::list<Command>;
-  struct Command {
-    Completion completion;
-    NbdClient* client = nullptr;
-    CommandList::iterator position;
-  };
-
-  static int HandleCompletion(void* command, int* error_number);
-  // Follows every libnbd call that can change the connection's state.
-  void HandleResult(int64_t result);
-  void UpdateEpollRegistration();
-  std::vector<Completion> TakeCompletions();
-
-  const int epoll_descriptor_;
-  const uint64_t epoll_tag_;
-  nbd_handle* handle_;
-  uint32_t registered_events_ = 0;
-  bool has_connected_ = false;
-  std::string failure_;
-  CommandList commands_;
-  std::vector<CommandList::iterator> completed_commands_;
+  std::deque<NbdConnection> connections_;
 };
 
 }  // namespace sidewinder

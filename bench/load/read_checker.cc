@@ -14,6 +14,13 @@ namespace {
 constexpr size_t kSectorsPerBlock = kBlockSize / kSectorSize;
 constexpr auto kGetWriteId = [](const auto& version) -> WriteId { return version.write_id; };
 
+auto FindVersionsOfWrite(auto& versions, WriteId write_id) {
+  const auto first = std::ranges::lower_bound(versions, write_id, {}, kGetWriteId);
+  return std::span(first,
+                   std::ranges::find_if(
+                       first, versions.end(), [&](WriteId other) { return other != write_id; }, kGetWriteId));
+}
+
 void EraseEmptyVersions(auto& versions) {
   versions.erase(std::remove_if(versions.begin(), versions.end(),
                                 [](const auto& version) { return version.sectors == 0; }),
@@ -54,7 +61,7 @@ WriteId ReadChecker::BeginWrite(ByteRange range, bool is_zeroing, MonotonicTime 
 void ReadChecker::EndWrite(ByteRange range, WriteId write_id, MonotonicTime now) {
   ++current_time_;
   VisitBlocks(range, [&](Versions& versions, SectorMask, uint64_t) {
-    for (Version& version : std::ranges::equal_range(versions, write_id, {}, kGetWriteId)) {
+    for (Version& version : FindVersionsOfWrite(versions, write_id)) {
       version.first_end_time = std::min(version.first_end_time, current_time_);
       if (now <= version.blocked_time) version.blocked_time = MonotonicTime::max();
     }
@@ -125,7 +132,7 @@ std::string ReadChecker::DescribeReadableValues(const Versions& versions, Sector
 auto ReadChecker::RecordValue(Versions& versions, SectorMask sectors, SectorValue value,
                               Timestamp begin_time) const -> SectorMask {
   std::span<Version> candidates = versions;
-  if (value != kZeroValue) candidates = std::ranges::equal_range(versions, value, {}, kGetWriteId);
+  if (value != kZeroValue) candidates = FindVersionsOfWrite(versions, value);
   absl::InlinedVector<std::pair<size_t, SectorMask>, kSectorsPerBlock> sources;  // Indexes into `versions`.
   SectorMask explained_sectors = 0;
   SectorMask ambiguous_sectors = 0;

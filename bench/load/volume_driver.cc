@@ -5,6 +5,8 @@
 #include <cmath>
 #include <system_error>
 
+#include "bench/load/nbd_client.h"
+
 namespace sidewinder {
 namespace {
 
@@ -33,8 +35,11 @@ uint64_t VolumeDriver::CountOutstandingRequests() const {
 Duration VolumeDriver::GetMaxOutstandingAge() const {
   const MonotonicTime now = MonotonicTime::clock::now();
   if (!resend_queue_.empty()) return now - resend_queue_.front().due_time;
-  if (client_ && client_->CountRequests() > 0) return now - client_->GetOldestDueTime();
-  return backlog_.empty() ? Duration::zero() : now - backlog_.front().due_time;
+  MonotonicTime due_time = backlog_.empty() ? now : backlog_.front().due_time;
+  if (client_)
+    client_->VisitRequests(
+        [&](const LoadRequest& request) { due_time = std::min(due_time, request.due_time); });
+  return now - due_time;
 }
 
 void VolumeDriver::AddArrival(MonotonicTime due_time) {
@@ -43,27 +48,31 @@ void VolumeDriver::AddArrival(MonotonicTime due_time) {
     return;
   }
   backlog_.push_back({due_time, context_.phase_latencies.size() - 1});
-  DispatchRequests();
 }
 
-void VolumeDriver::HandleEvents(uint32_t connection_index, uint32_t epoll_events) {
+void VolumeDriver::HandleEvents(uint32_t descriptor_index, uint32_t epoll_events) {
   if (!client_) return;
-  for (auto& [request, error_number] : client_->HandleEvents(connection_index, epoll_events)) {
+  int last_error_number = 0;
+  const auto complete = [&](LoadRequest& request, int error_number, std::span<const Sector> sectors) {
     if (error_number != 0) {
+      last_error_number = error_number;
       HandleError(std::move(request), error_number);
     } else if (request.IsRead()) {
-      CompleteRead(request);
+      CompleteRead(request, sectors);
     } else {
       CompleteWrite(request);
     }
-  }
+  };
+  client_->HandleEvents(descriptor_index, epoll_events, complete);
+  if (last_error_number != 0 && is_takeover_expected_)
+    Disconnect(std::generic_category().message(last_error_number));
   DispatchRequests();
 }
 
 void VolumeDriver::ConnectIfDisconnected() {
   if (client_) return;
-  client_ = std::make_unique<NbdClientPool>(target_.nbd_uri, connection_count_, context_.epoll_descriptor,
-                                            volume_index_);
+  client_ = std::make_unique<NbdClient>(target_.nbd_uri, connection_count_, context_.epoll_descriptor,
+                                        volume_index_);
   DispatchRequests();
 }
 
@@ -87,6 +96,7 @@ void VolumeDriver::DispatchRequests() {
       break;
     }
   }
+  client_->Flush();
   if (!client_->GetFailure().empty()) Disconnect(client_->GetFailure());
 }
 
@@ -122,10 +132,11 @@ void VolumeDriver::FinishConnecting() {
 
 void VolumeDriver::Disconnect(std::string reason) {
   if (!client_) return;
-  for (LoadRequest& request : client_->Close()) {
+  client_->VisitRequests([&](const LoadRequest& request) {
     AbandonAttempt(request, ENOTCONN);
-    resend_queue_.push_back(std::move(request));
-  }
+    resend_queue_.push_back(request);
+  });
+  std::ranges::sort(resend_queue_, {}, &LoadRequest::due_time);
   client_.reset();
   is_connected_ = false;
   last_connection_failure_ = std::move(reason);
@@ -154,30 +165,20 @@ void VolumeDriver::SendNewRequest(Arrival arrival) {
 
 void VolumeDriver::SendAttempt(LoadRequest request) {
   request.send_time = MonotonicTime::clock::now();
-  if (!request.IsZeroing()) request.sectors.reset(new Sector[request.sector_count()]);
+  request.volume_tag = volume_tag_;
   if (request.IsRead()) {
     request.read_begin_time = checker_.BeginRead();
   } else {
     request.write_ids.push_back(checker_.BeginWrite(request.range, request.IsZeroing(), request.send_time));
   }
-  if (!request.IsRead() && !request.IsZeroing()) {
-    for (size_t index = 0; index < request.sector_count(); ++index) {
-      FillSector(volume_tag_, request.first_sector_index() + index, request.write_ids.back(),
-                 request.sectors[index]);
-    }
-  }
-  client_->Send(std::move(request));
+  client_->AddRequest(std::move(request));
 }
 
 void VolumeDriver::HandleError(LoadRequest request, int error_number) {
   AbandonAttempt(request, error_number);
-  const std::string description = std::generic_category().message(error_number);
-  if (is_takeover_expected_) {
-    resend_queue_.push_back(std::move(request));
-    return Disconnect(description);
-  }
+  if (is_takeover_expected_) return resend_queue_.push_back(std::move(request));
   ++context_.counters.error_count;
-  RecordFailure(request, description);
+  RecordFailure(request, std::generic_category().message(error_number));
   if (request.IsSweep()) FinishSweepRequest(request);
 }
 
@@ -199,10 +200,10 @@ void VolumeDriver::CompleteWrite(const LoadRequest& request) {
   if (context_.history) context_.history->RecordAttempt(name(), request, 0, {});
 }
 
-void VolumeDriver::CompleteRead(const LoadRequest& request) {
+void VolumeDriver::CompleteRead(const LoadRequest& request, std::span<const Sector> sectors) {
   absl::InlinedVector<SectorValue, 64> values(request.sector_count());
   for (size_t index = 0; index < values.size(); ++index) {
-    values[index] = DecodeSector(volume_tag_, request.first_sector_index() + index, request.sectors[index]);
+    values[index] = DecodeSector(volume_tag_, request.first_sector_index() + index, sectors[index]);
   }
   const ReadVerdict verdict =
       checker_.EndRead(request.read_begin_time, request.range, values, MonotonicTime::clock::now());
@@ -210,7 +211,7 @@ void VolumeDriver::CompleteRead(const LoadRequest& request) {
     const uint64_t sector_index = request.first_sector_index() + *index;
     ++context_.counters.wrong_read_count;
     RecordFailure(request, fmt::format("offset {} holds {}, expected {}", sector_index * kSectorSize,
-                                       DescribeSector(volume_tag_, sector_index, request.sectors[*index]),
+                                       DescribeSector(volume_tag_, sector_index, sectors[*index]),
                                        verdict.allowed_values));
   }
   if (request.IsSweep()) {

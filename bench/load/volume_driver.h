@@ -9,8 +9,8 @@
 #include "bench/load/history_writer.h"
 #include "bench/load/load_config.h"
 #include "bench/load/load_report.h"
-#include "bench/load/nbd_client_pool.h"
 #include "bench/load/traffic_pattern.h"
+#include "bench/load/volume_client.h"
 
 namespace sidewinder {
 
@@ -39,8 +39,9 @@ class VolumeDriver {
   uint64_t CountOutstandingRequests() const;
   Duration GetMaxOutstandingAge() const;
 
+  // The request is sent by the next DispatchRequests.
   void AddArrival(MonotonicTime due_time);
-  void HandleEvents(uint32_t connection_index, uint32_t epoll_events);
+  void HandleEvents(uint32_t descriptor_index, uint32_t epoll_events);
   void ConnectIfDisconnected();
   // Sends as many requests as are due and fit the queue depth.
   void DispatchRequests();
@@ -65,7 +66,7 @@ class VolumeDriver {
   void HandleError(LoadRequest request, int error_number);
   void AbandonAttempt(const LoadRequest& request, int error_number);
   void CompleteWrite(const LoadRequest& request);
-  void CompleteRead(const LoadRequest& request);
+  void CompleteRead(const LoadRequest& request, std::span<const Sector> sectors);
   void RecordLatency(const LoadRequest& request, LatencyHistogram RequestLatencies::*request_class);
   void RecordFailure(const LoadRequest& request, std::string_view description);
 
@@ -78,7 +79,7 @@ class VolumeDriver {
   ReadChecker& checker_;
   TrafficPattern traffic_;
 
-  std::unique_ptr<NbdClientPool> client_;  // Null between connection attempts.
+  std::unique_ptr<VolumeClient> client_;  // Null between connection attempts.
   bool is_connected_ = false;
   bool is_takeover_expected_ = false;
   std::string last_connection_failure_;

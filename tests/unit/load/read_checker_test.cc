@@ -131,7 +131,8 @@ class LinearizationSearch {
 // Extends a linearizable history at random. At each read, tries random replies on a copy of the checker.
 class RandomHistory {
  public:
-  RandomHistory(uint64_t seed, bool has_zeroing) : random_(seed), has_zeroing_(has_zeroing) {}
+  RandomHistory(uint64_t seed, bool has_zeroing, uint64_t offset)
+      : random_(seed), has_zeroing_(has_zeroing), offset_(offset) {}
 
   void Run() {
     for (int step = 0; step < 40; ++step) {
@@ -156,8 +157,8 @@ class RandomHistory {
     const uint64_t first_sector = random_() % kSectorCount;
     const uint64_t sector_count = 1 + random_() % (kSectorCount - first_sector);
     pending_indices_.push_back(history_.size());
-    Operation& operation = history_.emplace_back(
-        Operation{random_() % 2 == 0, {first_sector * kSectorSize, sector_count * kSectorSize}, {}, step});
+    Operation& operation = history_.emplace_back(Operation{
+        random_() % 2 == 0, {offset_ + first_sector * kSectorSize, sector_count * kSectorSize}, {}, step});
     if (operation.is_read) {
       operation.handle = checker_.BeginRead();
       return;
@@ -190,6 +191,7 @@ class RandomHistory {
 
   std::mt19937_64 random_;
   const bool has_zeroing_;
+  const uint64_t offset_;
   ReadChecker checker_;
   std::vector<Operation> history_;
   std::vector<size_t> pending_indices_;
@@ -201,7 +203,8 @@ TEST(ReadCheckerPropertyTest, AgreesWithExhaustiveSearch) {
   int rejection_count = 0;
   for (uint64_t seed = 0; seed < 5000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    RandomHistory history(seed, /*has_zeroing=*/seed % 2 == 1);
+    // A third of the histories lie within one block. The others cross the boundary of two.
+    RandomHistory history(seed, /*has_zeroing=*/seed % 2 == 1, kMiB - seed % 3 * kSectorSize);
     history.Run();
     rejection_count += history.rejection_count();
   }
