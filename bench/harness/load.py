@@ -52,7 +52,8 @@ class Load:
     """Verified load on `volumes` (NBD URIs by name). It is running when the constructor returns.
 
     `options` are those of sidewinder-load, such as rate=500 or closed_loop=True. The volumes must be new,
-    unless `state_file` is the one that the previous run on them wrote.
+    unless `state_file` is the one that the previous run on them wrote. With interface="vhost-user",
+    `volumes` holds socket paths.
     """
 
     def __init__(self, volumes: Mapping[str, str], **options: object) -> None:

@@ -3,7 +3,7 @@
 import argparse
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Iterator
+from typing import Iterable, Iterator
 
 from .benchmark import log_progress, start_benchmark_cluster
 from .cluster import Cluster
@@ -29,12 +29,21 @@ def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--server-bandwidth", default="3G", help="bytes per second of each server")
     parser.add_argument("--rate", type=float, default=13000, help="requests per second at the normal peak")
     parser.add_argument("--load-threads", type=int, default=12, help="threads of the load generator")
+    parser.add_argument("--interface", choices=("nbd", "vhost-user"), default="nbd",
+                        help="front end that receives the load")
     parser.add_argument("--connections", type=int, default=16, help="NBD connections of the busiest volume")
     parser.add_argument("--working-set", default="8M", help="mean bytes per volume that requests touch")
 
 
 def describe_scenario(arguments: argparse.Namespace) -> str:
-    return f"{arguments.volumes} volumes on {arguments.hosts} hosts, {arguments.rate:,.0f} IOPS"
+    suffix = "" if arguments.interface == "nbd" else f" through {arguments.interface}"
+    return f"{arguments.volumes} volumes on {arguments.hosts} hosts{suffix}, {arguments.rate:,.0f} IOPS"
+
+
+def get_vhost_user_sockets(cluster: Cluster, names: Iterable[str]) -> dict[str, str]:
+    """Returns the socket paths of the attached volumes `names`, in that order."""
+    volumes = cluster.list_volumes()
+    return {name: volumes[name]["attachment"]["vhost_user_socket_path"] for name in names}
 
 
 @contextmanager
@@ -47,7 +56,8 @@ def start_reference_scenario(arguments: argparse.Namespace,
         volumes = cluster.create_attached_volumes(
             arguments.volumes, get_servers=lambda index: (SHARED_SERVER, peers[index % len(peers)]))
         log_progress(f"attached {len(volumes)} volumes")
-        with Load(volumes, rate=arguments.rate, seed=arguments.seed, threads=arguments.load_threads,
-                  working_set=arguments.working_set, prefill=True, connections=arguments.connections,
-                  **load_options) as load:
+        addresses = volumes if arguments.interface == "nbd" else get_vhost_user_sockets(cluster, volumes)
+        with Load(addresses, interface=arguments.interface, rate=arguments.rate, seed=arguments.seed,
+                  threads=arguments.load_threads, working_set=arguments.working_set, prefill=True,
+                  connections=arguments.connections, **load_options) as load:
             yield ReferenceScenario(cluster, load, volumes, peers)

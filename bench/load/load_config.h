@@ -10,20 +10,23 @@
 namespace sidewinder {
 
 struct LoadTarget {
-  std::string name;  // Identifies the volume in sector contents and in the state file.
-  std::string nbd_uri;
+  std::string name;     // Identifies the volume in sector contents and in the state file.
+  std::string address;  // An NBD URI or the path of a vhost-user socket.
 };
+
+enum class LoadInterface { kNbd, kVhostUser };
 
 // The defaults give the reference traffic.
 struct LoadConfig {
   std::vector<LoadTarget> targets;  // From the busiest to the least busy.
-  int thread_count = 1;             // A volume belongs to one thread.
+  LoadInterface interface = LoadInterface::kNbd;
+  int thread_count = 1;  // A volume belongs to one thread.
   uint64_t seed = 1;
 
   // Open loop: Poisson arrivals per second over all volumes. Closed loop: 0 pauses, other values run.
   double rate = 1000;
   bool is_closed_loop = false;
-  int connection_count = 1;  // Of the busiest volume. The others have fewer, in proportion to their rates.
+  int connection_count = 1;  // NBD only: of the busiest volume. The others have fewer, by their rates.
   int queue_depth = 8192;    // Requests in flight per volume: constant in a closed loop, otherwise a limit.
 
   double write_fraction = 0.65;

@@ -97,8 +97,8 @@ absl::Status LoadGenerator::ExpectTakeover(const std::string& name) {
   return VisitVolume(name, [](VolumeDriver& volume) { volume.ExpectTakeover(); });
 }
 
-absl::Status LoadGenerator::RedirectVolume(const std::string& name, const std::string& nbd_uri) {
-  return VisitVolume(name, [&](VolumeDriver& volume) { volume.Redirect(nbd_uri); });
+absl::Status LoadGenerator::RedirectVolume(const std::string& name, const std::string& address) {
+  return VisitVolume(name, [&](VolumeDriver& volume) { volume.Redirect(address); });
 }
 
 RequestLatencies LoadGenerator::TakeIntervalLatencies() {

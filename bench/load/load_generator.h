@@ -15,7 +15,7 @@ class HistoryWriter;
 class LoadWorker;
 class VolumeDriver;
 
-// Sends NBD requests from its own threads and checks every read. Like QEMU, it reconnects after a lost
+// Sends requests from its own threads and checks every read. Like QEMU, it reconnects after a lost
 // connection and resends the unanswered requests. Not thread-safe.
 class LoadGenerator {
  public:
@@ -28,7 +28,7 @@ class LoadGenerator {
 
   // Until RedirectVolume, resends the volume's failed requests instead of counting errors.
   absl::Status ExpectTakeover(const std::string& name);
-  absl::Status RedirectVolume(const std::string& name, const std::string& nbd_uri);
+  absl::Status RedirectVolume(const std::string& name, const std::string& address);
 
   // Returns the latencies of the requests that completed since the previous call.
   RequestLatencies TakeIntervalLatencies();

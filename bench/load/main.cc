@@ -1,3 +1,5 @@
+#include <sys/resource.h>
+
 #include <CLI/CLI.hpp>
 #include <iostream>
 
@@ -24,7 +26,7 @@ void AddTrafficOptions(CLI::App& app, LoadConfig& config) {
   app.add_option("--rate", config.rate, "Requests per second over all volumes");
   app.add_flag("--closed-loop", config.is_closed_loop, "Keep --queue-depth requests in flight per volume");
   app.add_option("--queue-depth", config.queue_depth, "Requests in flight per volume; 16 in a closed loop");
-  app.add_option("--connections", config.connection_count, "Connections to the busiest volume");
+  app.add_option("--connections", config.connection_count, "NBD connections to the busiest volume");
   app.add_option("--threads", config.thread_count, "Worker threads");
   app.add_option("--seed", config.seed, "Random seed");
   app.add_option("--write-fraction", config.write_fraction, "Fraction of requests that write");
@@ -56,16 +58,22 @@ void AddRunOptions(CLI::App& app, LoadConfig& config, LoadSessionConfig& session
 }
 
 int RunMain(int argument_count, char** arguments) {
-  CLI::App app("Sends load to NBD volumes, overwriting their data, and checks every read.");
+  CLI::App app("Sends load to volumes, overwriting their data, and checks every read.");
   app.option_defaults()->always_capture_default();
   LoadConfig config;
   LoadSessionConfig session;
   std::vector<std::string> targets;
-  app.add_option("volumes", targets, "NAME=NBD_URI, from the busiest to the least busy")
+  app.add_option("volumes", targets,
+                 "NAME=NBD_URI or NAME=VHOST_USER_SOCKET, from the busiest to the least busy")
       ->required()
       ->check([](const std::string& text) {
-        return text.find('=') < text.find(':') ? "" : "expected NAME=NBD_URI, got " + text;
+        return text.find('=') < text.find(':')
+                   ? ""
+                   : "expected NAME=NBD_URI or NAME=VHOST_USER_SOCKET, got " + text;
       });
+  std::string interface_name = "nbd";
+  app.add_option("--interface", interface_name, "Protocol of the volumes")
+      ->check(CLI::IsMember({"nbd", "vhost-user"}));
   AddTrafficOptions(app, config);
   AddRunOptions(app, config, session);
   CLI11_PARSE(app, argument_count, arguments);
@@ -73,6 +81,12 @@ int RunMain(int argument_count, char** arguments) {
     return app.exit(CLI::ValidationError("--timeline-interval", "must be at least 1ms"));
   }
 
+  // A vhost-user volume takes 19 descriptors at the default queue depth.
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+  if (interface_name == "vhost-user") config.interface = LoadInterface::kVhostUser;
   if (config.is_closed_loop && app.count("--queue-depth") == 0) config.queue_depth = 16;
   for (const std::string& target : targets) {
     const std::pair<std::string, std::string> parts = absl::StrSplit(target, absl::MaxSplits('=', 1));

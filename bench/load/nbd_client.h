@@ -15,6 +15,7 @@ class NbdClient final : public VolumeClient {
   const std::string& GetFailure() const override;
   uint64_t GetVolumeSize() const override { return connections_.front().GetVolumeSize(); }
 
+  bool CanAddRequest() const override { return true; }
   void AddRequest(LoadRequest request) override;
   void Flush() override;
   void HandleEvents(uint32_t descriptor_index, uint32_t epoll_events, CompletionHandler handler) override;

@@ -30,7 +30,8 @@ class VolumeClient {
   // Requires IsReady().
   virtual uint64_t GetVolumeSize() const = 0;
 
-  // Requires IsReady(). The volume receives the request after Flush.
+  virtual bool CanAddRequest() const = 0;
+  // Requires IsReady() and CanAddRequest(). The volume receives the request after Flush.
   virtual void AddRequest(LoadRequest request) = 0;
   virtual void Flush() = 0;
   // Call Flush afterwards.

@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "bench/load/nbd_client.h"
+#include "bench/load/vhost_user_client.h"
 
 namespace sidewinder {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t kMaxBacklogLength = 1 << 22;
 constexpr uint64_t kMaxSweepDepth = 4;
 constexpr uint64_t kMaxSweepLength = 256 * kKiB;
+static_assert(TrafficPattern::kSegmentSize <= VhostUserClient::kMaxRequestSize);
 
 }  // namespace
 
@@ -71,8 +73,13 @@ void VolumeDriver::HandleEvents(uint32_t descriptor_index, uint32_t epoll_events
 
 void VolumeDriver::ConnectIfDisconnected() {
   if (client_) return;
-  client_ = std::make_unique<NbdClient>(target_.nbd_uri, connection_count_, context_.epoll_descriptor,
-                                        volume_index_);
+  if (context_.config.interface == LoadInterface::kNbd) {
+    client_ = std::make_unique<NbdClient>(target_.address, connection_count_, context_.epoll_descriptor,
+                                          volume_index_);
+  } else {
+    client_ = std::make_unique<VhostUserClient>(target_.address, context_.config.queue_depth,
+                                                context_.epoll_descriptor, volume_index_);
+  }
   DispatchRequests();
 }
 
@@ -80,7 +87,7 @@ void VolumeDriver::DispatchRequests() {
   if (client_ && !is_connected_ && client_->IsReady()) FinishConnecting();
   if (!client_) return;
   const LoadConfig& config = context_.config;
-  while (client_->IsReady()) {
+  while (client_->IsReady() && client_->CanAddRequest()) {
     const bool has_capacity = client_->CountRequests() < config.queue_depth + sweep_depth_;
     if (!resend_queue_.empty()) {
       SendAttempt(std::move(resend_queue_.front()));
@@ -109,8 +116,8 @@ void VolumeDriver::StartSweep(LoadOperation operation) {
   DispatchRequests();
 }
 
-void VolumeDriver::Redirect(std::string nbd_uri) {
-  target_.nbd_uri = std::move(nbd_uri);
+void VolumeDriver::Redirect(std::string address) {
+  target_.address = std::move(address);
   is_takeover_expected_ = false;
   Disconnect("redirected");
   ConnectIfDisconnected();

@@ -49,7 +49,7 @@ class VolumeDriver {
   // `operation` is kReadBack or kPrefill.
   void StartSweep(LoadOperation operation);
   void ExpectTakeover() { is_takeover_expected_ = true; }
-  void Redirect(std::string nbd_uri);
+  void Redirect(std::string address);
 
  private:
   struct Arrival {

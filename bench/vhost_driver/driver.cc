@@ -1,5 +1,6 @@
 #include "bench/vhost_driver/driver.h"
 
+#include <fmt/format.h>
 #include <poll.h>
 
 #include "base/status_macros.h"
@@ -10,45 +11,78 @@ namespace {
 
 constexpr uint64_t kGuestBaseAddress = kMiB;
 constexpr uint64_t kFeatures = 1ULL << VIRTIO_F_VERSION_1 | 1ULL << VIRTIO_RING_F_INDIRECT_DESC |
-                               1ULL << VIRTIO_RING_F_EVENT_IDX | kProtocolFeaturesFeature;
+                               1ULL << VIRTIO_RING_F_EVENT_IDX | 1ULL << VIRTIO_BLK_F_MQ |
+                               1ULL << VIRTIO_BLK_F_DISCARD | 1ULL << VIRTIO_BLK_F_WRITE_ZEROES |
+                               kProtocolFeaturesFeature;
 
 uint64_t GetFrontendAddress(const void* pointer) { return reinterpret_cast<uintptr_t>(pointer); }
 
 }  // namespace
 
-Driver::Driver(uint16_t queue_count, uint64_t slot_size) {
+Driver::Driver(uint16_t queue_count, uint64_t slot_size, uint64_t spare_size) {
   const uint64_t queue_size =
       sizeof(DriverQueue::Layout) + DriverQueue::kSlotCount * AlignUp(slot_size, kBlockSize);
-  memory_file_ = CreateSealedMemoryFile(queue_count * queue_size).value();
-  memory_ = MapFileRegion(memory_file_, {.size = queue_count * queue_size}).value();
-  for (uint64_t offset = 0; offset < memory_.bytes.size(); offset += queue_size)
+  const uint64_t memory_size = queue_count * queue_size + spare_size;
+  memory_file_ = CreateSealedMemoryFile(memory_size).value();
+  memory_ = MapFileRegion(memory_file_, {.size = memory_size}).value();
+  for (uint64_t offset = 0; queues_.size() < queue_count; offset += queue_size)
     queues_.emplace_back(memory_.bytes.subspan(offset, queue_size), kGuestBaseAddress + offset);
+  spare_memory_ = memory_.bytes.last(spare_size);
 }
 
 absl::Status Driver::Connect(const std::filesystem::path& socket_path) {
-  socket_ = {};
-  SW_ASSIGN_OR_RETURN(socket_, ConnectUnixSocket(socket_path));
-  SW_RETURN_IF_ERROR(Send(MessageType::kGetProtocolFeatures, ""));
-  SW_ASSIGN_OR_RETURN(const Message protocol_features, ReceiveReply());
-  SW_RETURN_IF_ERROR(Send(MessageType::kSetProtocolFeatures, protocol_features.payload));
-  SW_RETURN_IF_ERROR(Send(MessageType::kSetFeatures, EncodeValue(kFeatures)));
-  SW_RETURN_IF_ERROR(SendInflightRegion());
-  SW_RETURN_IF_ERROR(SendMemoryTable());
-  for (uint32_t index = 0; index < queues_.size(); ++index) SW_RETURN_IF_ERROR(StartQueue(index));
-  // The reply shows that every earlier message was accepted.
-  SW_RETURN_IF_ERROR(Send(MessageType::kGetFeatures, ""));
-  return ReceiveReply().status();
+  SW_RETURN_IF_ERROR(StartConnecting(socket_path));
+  while (!IsConnected()) {
+    WaitForSocketInput();
+    SW_RETURN_IF_ERROR(HandleSocketInput());
+  }
+  return absl::OkStatus();
 }
 
-absl::Status Driver::SendInflightRegion() {
-  if (inflight_region_.descriptors.empty()) {
-    const InflightRegion request{.queue_count = static_cast<uint16_t>(queues_.size()),
-                                 .queue_size = DriverQueue::kSlotCount};
-    SW_RETURN_IF_ERROR(Send(MessageType::kGetInflightRegion, EncodeValue(request)));
-    SW_ASSIGN_OR_RETURN(inflight_region_, ReceiveReply());
+absl::Status Driver::StartConnecting(const std::filesystem::path& socket_path) {
+  socket_ = {};
+  reader_ = {};
+  device_size_.reset();
+  SW_ASSIGN_OR_RETURN(socket_, ConnectUnixSocket(socket_path));
+  return Send(MessageType::kGetProtocolFeatures, "");
+}
+
+absl::Status Driver::HandleSocketInput() {
+  SW_ASSIGN_OR_RETURN(std::optional<Message> reply, reader_.ReadMessage(socket_));
+  if (!reply) return absl::OkStatus();
+  switch (reply->type) {
+    case MessageType::kGetProtocolFeatures: {
+      SW_RETURN_IF_ERROR(Send(MessageType::kSetProtocolFeatures, reply->payload));
+      SW_RETURN_IF_ERROR(Send(MessageType::kSetFeatures, EncodeValue(kFeatures)));
+      if (!inflight_region_.descriptors.empty()) return StartDevice();
+      const InflightRegion request{.queue_count = static_cast<uint16_t>(queues_.size()),
+                                   .queue_size = DriverQueue::kSlotCount};
+      return Send(MessageType::kGetInflightRegion, EncodeValue(request));
+    }
+    case MessageType::kGetInflightRegion:
+      if (reply->descriptors.empty()) return absl::DataLossError("the in-flight region has no descriptor");
+      inflight_region_ = *std::move(reply);
+      return StartDevice();
+    case MessageType::kGetConfig: {
+      SW_RETURN_IF_ERROR(reply->TakeValue<ConfigHeader>().status());
+      SW_ASSIGN_OR_RETURN(const uint64_t sector_count, reply->TakeValue<uint64_t>());
+      device_size_ = sector_count * kSectorSize;
+      return absl::OkStatus();
+    }
+    default:
+      return absl::DataLossError(
+          fmt::format("a reply has unexpected type={}", static_cast<uint32_t>(reply->type)));
   }
-  return Send(MessageType::kSetInflightRegion, inflight_region_.payload,
-              {inflight_region_.descriptors.at(0).get()});
+}
+
+absl::Status Driver::StartDevice() {
+  SW_RETURN_IF_ERROR(Send(MessageType::kSetInflightRegion, inflight_region_.payload,
+                          {inflight_region_.descriptors.front().get()}));
+  SW_RETURN_IF_ERROR(SendMemoryTable());
+  for (uint32_t index = 0; index < queues_.size(); ++index) SW_RETURN_IF_ERROR(StartQueue(index));
+  // Asks for the capacity. The reply also shows that every earlier message was accepted.
+  return Send(MessageType::kGetConfig,
+              EncodeValue(ConfigHeader{.size = sizeof(uint64_t)}) + EncodeValue<uint64_t>(0));
 }
 
 absl::Status Driver::SendMemoryTable(std::vector<MemoryRegion> regions, std::vector<int> descriptors) {
@@ -88,13 +122,16 @@ absl::Status Driver::Send(MessageType type, const std::string& payload, std::vec
 }
 
 absl::StatusOr<Message> Driver::ReceiveReply() {
-  MessageReader reader;
-  pollfd input{.fd = socket_.get(), .events = POLLIN};
   while (true) {
-    poll(&input, 1, -1);
-    SW_ASSIGN_OR_RETURN(std::optional<Message> reply, reader.ReadMessage(socket_));
+    WaitForSocketInput();
+    SW_ASSIGN_OR_RETURN(std::optional<Message> reply, reader_.ReadMessage(socket_));
     if (reply) return *std::move(reply);
   }
+}
+
+void Driver::WaitForSocketInput() const {
+  pollfd input{.fd = socket_.get(), .events = POLLIN};
+  poll(&input, 1, -1);
 }
 
 }  // namespace sidewinder::vhost_user

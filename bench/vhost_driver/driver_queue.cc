@@ -25,14 +25,19 @@ uint64_t DriverQueue::GetGuestAddress(const void* pointer) const {
 }
 
 void DriverQueue::AddRequest(uint16_t slot, uint32_t type, uint64_t sector, uint32_t data_size) {
+  AddRequest(slot, type, sector, {reinterpret_cast<const std::byte*>(GetData(slot).data()), data_size});
+}
+
+void DriverQueue::AddRequest(uint16_t slot, uint32_t type, uint64_t sector, std::span<const std::byte> data) {
   const bool is_output = type == VIRTIO_BLK_T_IN || type == VIRTIO_BLK_T_GET_ID;
   const uint16_t data_flags = VRING_DESC_F_NEXT | (is_output ? VRING_DESC_F_WRITE : 0);
   Layout::Request& request = layout().requests[slot];
-  request = {.descriptors = {{GetGuestAddress(&request.header), sizeof(request.header), VRING_DESC_F_NEXT, 1},
-                             {GetGuestAddress(GetData(slot).data()), data_size, data_flags, 2},
-                             {GetGuestAddress(&request.status), 1, VRING_DESC_F_WRITE, 0}},
-             .header = {.type = type, .sector = sector},
-             .status = UINT8_MAX};
+  request = {
+      .descriptors = {{GetGuestAddress(&request.header), sizeof(request.header), VRING_DESC_F_NEXT, 1},
+                      {GetGuestAddress(data.data()), static_cast<uint32_t>(data.size()), data_flags, 2},
+                      {GetGuestAddress(&request.status), 1, VRING_DESC_F_WRITE, 0}},
+      .header = {.type = type, .sector = sector},
+      .status = UINT8_MAX};
   layout().descriptors[slot] = {GetGuestAddress(request.descriptors), sizeof(request.descriptors),
                                 VRING_DESC_F_INDIRECT, 0};
   layout().available_ring.elements[available_index_++ % kSlotCount] = slot;

@@ -12,7 +12,7 @@ namespace sidewinder::vhost_user {
 // descriptor with the same index, and a data buffer.
 class DriverQueue {
  public:
-  static constexpr uint16_t kSlotCount = 256;
+  static constexpr uint16_t kSlotCount = 1024;
 
   // Lies in guest memory, before the data buffers.
   struct alignas(4096) Layout {
@@ -53,6 +53,8 @@ class DriverQueue {
 
   // The request uses the first `data_size` bytes of GetData(slot). The device sees it after SubmitRequests.
   void AddRequest(uint16_t slot, uint32_t type, uint64_t sector, uint32_t data_size);
+  // `data` can lie anywhere in the driver's guest memory.
+  void AddRequest(uint16_t slot, uint32_t type, uint64_t sector, std::span<const std::byte> data);
   void SubmitRequests();
 
   // If it returns nothing, the device will signal call_event() for its next completion.

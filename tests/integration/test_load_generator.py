@@ -1,4 +1,4 @@
-"""The load generator against qemu-nbd: it accepts a correct server and reports each planted fault."""
+"""The load generator accepts a correct server and reports each planted fault. NBD tests use qemu-nbd."""
 
 import json
 import signal
@@ -7,7 +7,8 @@ import time
 
 import pytest
 
-from harness import LOAD_EXECUTABLE, read_back, wait_until
+from harness import LOAD_EXECUTABLE, connect_nbd, read_back, wait_until
+from harness.reference_scenario import get_vhost_user_sockets
 
 IMAGE_SIZE = 2 << 20
 
@@ -120,9 +121,57 @@ def test_later_run_detects_one_damaged_sector(server, start_load, tmp_path, dama
 @pytest.mark.parametrize("option, expected_message", [
     ("--rate=-1", "rate=-1"), ("--request-size=100", "request_size=100"), ("--duration=5", "--duration"),
     ("--idle-volumes=1", "idle_volume_count=1"), ("vol1", "NAME=NBD_URI"),
+    ("--interface=scsi", "--interface"), ("--interface=vhost-user", "cannot use volume vol0"),
 ])
 def test_invalid_option_writes_nothing(server, option, expected_message):
     result = subprocess.run([LOAD_EXECUTABLE, option, "vol0=" + server.volumes["vol0"]],
                             capture_output=True, text=True)
     assert result.returncode != 0 and expected_message in result.stderr
     assert server.image.read_bytes() == bytes(IMAGE_SIZE)
+
+
+def test_vhost_user_load_resends_after_host_restart(cluster, start_load, tmp_path):
+    volumes = cluster.create_attached_volumes(2, "1G")
+    load = start_load(get_vhost_user_sockets(cluster, volumes), interface="vhost-user", closed_loop=True,
+                      zero_fraction=0.1, state_file=tmp_path / "state")
+    load.wait_for_writes(1000)
+    cluster.run("cluster", "kill", "host0")
+    cluster.run("cluster", "start", "host0")
+    load.wait_for_writes(1000)
+    load.read_back()
+    report = load.stop()
+    report.check(max_latency_ms=None)
+    assert report.document["reconnect_count"] == 2
+    read_back(volumes, tmp_path / "state")  # Through NBD, which shows that the offsets were right.
+
+
+@pytest.mark.parametrize("queue_depth", [1024, 8192], ids=["one_full_queue", "several_queues"])
+def test_vhost_user_latency_counts_from_due_time(cluster, start_load, queue_depth):
+    sockets = get_vhost_user_sockets(cluster, cluster.create_attached_volumes(1, "1G"))
+    load = start_load(sockets, interface="vhost-user", rate=3000, request_size="4K", queue_depth=queue_depth)
+    cluster.run("cluster", "pause", "host0")
+    load.start_phase("paused")
+    wait_until(lambda: load.get_status()["outstanding_count"] > 4000, "4000 requests are outstanding")
+    load.set_rate(0)
+    time.sleep(0.5)
+    cluster.run("cluster", "resume", "host0")
+    report = load.stop()
+    report.check(max_latency_ms=None)
+    assert report.get_latency("all", "paused")["p50_ms"] > 1000
+
+
+def test_vhost_user_load_detects_rolled_back_sector(cluster, start_load):
+    volumes = cluster.create_attached_volumes(1, "1G")
+    load = start_load(get_vhost_user_sockets(cluster, volumes), interface="vhost-user", rate=20,
+                      request_size=IMAGE_SIZE, working_set=IMAGE_SIZE, zero_fraction=0, prefill=True)
+    with connect_nbd(volumes["vol0"]) as client:
+        old_sector = client.pread(512, 1536)
+        wait_until(lambda: client.pread(512, 1536) != old_sector, "the sector is overwritten")
+        load.wait_for_writes(3)
+        load.drain_requests()
+        load.read_back()
+        assert load.get_status()["wrong_read_count"] == 0
+        client.pwrite(old_sector, 1536)
+    load.read_back()
+    with pytest.raises(AssertionError, match=r"wrong_read_count=1\n.*offset 1536 holds write \d+"):
+        load.stop().check(max_latency_ms=None)
