@@ -135,6 +135,24 @@ VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topolo
   return health;
 }
 
+SharedVolume AddOwnerProgress(SharedVolume volume, const Attachment& live_status) {
+  if (live_status.generation() < volume->generation() || live_status.state() == Attachment::OPENING ||
+      SelectStatus(*volume, &live_status) == nullptr) {
+    return volume;
+  }
+  for (const auto& report : live_status.replicas()) {
+    const ReplicaId replica_id = report.replica_id();
+    if (report.state() != Attachment::Replica::IN_SYNC || IsInSync(volume->membership(), replica_id))
+      continue;
+    const auto copy = std::make_shared<pb::VolumeRecord>(*volume);
+    copy->mutable_membership()->add_in_sync_replica_ids(replica_id);
+    if (FindReplica(*copy, replica_id) == nullptr)
+      *copy->mutable_layout()->mutable_replicas() = live_status.assignment().layout().replicas();
+    volume = copy;
+  }
+  return volume;
+}
+
 Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
                       const Attachment* live_status) {
   const VolumeHealth health = AssessVolume(volume, topology, live_status);

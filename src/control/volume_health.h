@@ -33,6 +33,11 @@ struct VolumeHealth {
 VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topology,
                           const pb::AttachmentStatus* live_status = nullptr);
 
+// Returns `volume` with the replicas that its owner has added or rejoined since it was read. `live_status`
+// must have been read after it. A whole move can lie in between, and would show as the loss of the old
+// replica.
+SharedVolume AddOwnerProgress(SharedVolume volume, const pb::AttachmentStatus& live_status);
+
 // Leaves `refreshed` unset.
 pb::admin::Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
                                  const pb::AttachmentStatus* live_status = nullptr);

@@ -110,8 +110,10 @@ std::vector<LiveVolume> FleetView::QueryOwners(const std::vector<SharedVolume>& 
     if (!status.ok()) return;
     for (auto& attachment : *status->mutable_attachments()) {
       const auto result = host_results.find(attachment.assignment().layout().volume_id());
-      if (result != host_results.end())
-        result->second->status = std::make_unique<pb::AttachmentStatus>(std::move(attachment));
+      if (result == host_results.end()) continue;
+      LiveVolume& volume = *result->second;
+      volume.record = AddOwnerProgress(volume.record, attachment);
+      volume.status = std::make_unique<pb::AttachmentStatus>(std::move(attachment));
     }
   });
   return results;

@@ -92,6 +92,29 @@ TEST_F(RepairPlannerTest, RebuildsFromALostReplicaThatTheOwnerStillServes) {
   EXPECT_EQ(RunStep(1s), Kind::kReplace);
 }
 
+TEST_F(RepairPlannerTest, MoveThatEndsBetweenTheRecordAndTheLiveStatusLeavesTheVolumeHealthy) {
+  using Status = pb::AttachmentStatus;
+  Status status;
+  status.set_generation(AttachTestHost(volume_, "host0").generation());
+  const auto before_move = std::make_shared<pb::VolumeRecord>(volume_);
+  ASSERT_TRUE(AddReplacement(volume_, 1, MakeTestLocation(3, 2), kTestTime).ok());
+  const auto before_rejoin = std::make_shared<pb::VolumeRecord>(volume_);
+  *status.mutable_assignment() = *MakeAssignment(volume_, "host0");
+  status.set_state(Status::HEALTHY);
+  for (const ReplicaId replica_id : {1, 2, 3}) {
+    Status::Replica& report = *status.add_replicas();
+    report.set_replica_id(replica_id);
+    report.set_state(replica_id == 1 ? Status::Replica::STALE : Status::Replica::IN_SYNC);
+  }
+  const auto get_state = [&](const SharedVolume& volume) {
+    return AssessVolume(*AddOwnerProgress(volume, status), fleet_.topology, &status).state;
+  };
+  EXPECT_EQ(get_state(before_move), pb::admin::Volume::HEALTHY);
+  EXPECT_EQ(get_state(before_rejoin), pb::admin::Volume::HEALTHY);
+  status.set_generation(status.generation() - 1);
+  EXPECT_EQ(get_state(before_rejoin), pb::admin::Volume::DEGRADED) << "a displaced mirror is no witness";
+}
+
 TEST_F(RepairPlannerTest, AttachesDetachedVolumeUntilRolledBackReplicaIsRepaired) {
   EditDisk(fleet_, 0).add_rolled_back_replica_ids(1);
   EXPECT_EQ(RunStep(0s), Kind::kAttach);
