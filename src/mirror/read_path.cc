@@ -52,14 +52,14 @@ void ReadPath::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<By
 
 void ReadPath::Start(PendingRead read) {
   const uint64_t read_id = next_read_id_++;
-  reads_.emplace_hint(reads_.end(), read_id, std::move(read));
+  reads_.emplace_hint(reads_.end(), read_id, std::make_unique<PendingRead>(std::move(read)));
   if (unsent_read_ids_.empty() && Dispatch(read_id)) return;
   if (unsent_read_ids_.empty() || !AcceptsAnyReplica(*unsent_read_ids_.rbegin())) context_.clock.WakeNow();
   unsent_read_ids_.insert(read_id);
 }
 
 bool ReadPath::Dispatch(uint64_t read_id) {
-  PendingRead& read = reads_.at(read_id);
+  PendingRead& read = *reads_.at(read_id);
   if (Replica* replica = router_.SelectReplica(read.header, read.failed_mask)) {
     SendAttempt(read_id, read, *replica);
     return true;
@@ -112,7 +112,8 @@ void ReadPath::Advance() {
   const MonotonicTime current_time = context_.clock.GetTime();
   // Slow disks hold thousands of reads. One pass for the deadline of each would cost quadratic time.
   const Duration pass_interval = hedge_delay / kMaxPassesPerHedgeDelay;
-  for (auto& [read_id, read] : reads_) {
+  for (auto& [read_id, pointer] : reads_) {
+    PendingRead& read = *pointer;
     if (read.outstanding_mask == 0 || read.awaited_write_count > 0) continue;
     const MonotonicTime hedge_time = read.send_time + (read.is_urgent ? kUrgentHedgeDelay : hedge_delay);
     if (hedge_time > current_time) {
@@ -134,7 +135,7 @@ void ReadPath::Advance() {
 void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
   Replica& replica = *attempt.replica;
   const auto entry = reads_.find(attempt.read_id);
-  const bool is_awaited = entry != reads_.end() && entry->second.awaited_write_count == 0;
+  const bool is_awaited = entry != reads_.end() && entry->second->awaited_write_count == 0;
   if (!IsDisconnected(reply)) {
     // An error counts as a slow read, which steers later reads to the other replica.
     const MonotonicTime current_time = context_.clock.GetTime();
@@ -142,7 +143,7 @@ void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
                                      is_awaited && IsSuccessful(reply), current_time);
   }
   if (!is_awaited) return;
-  PendingRead& read = entry->second;
+  PendingRead& read = *entry->second;
   read.outstanding_mask &= ~replica.mask();
   if (IsSuccessful(reply) && replica.IsInSync()) {
     if (read.header.type == FrameType::kRead) return HoldReply(attempt, read, std::move(reply.payload));
@@ -195,7 +196,7 @@ void ReadPath::HoldReply(const Attempt& attempt, PendingRead& read, Buffer data)
 void ReadPath::HandleAwaitedWrite(uint64_t read_id, const absl::Status& status) {
   const auto entry = reads_.find(read_id);
   if (entry == reads_.end()) return;
-  PendingRead& read = entry->second;
+  PendingRead& read = *entry->second;
   // Data that came from a replica cannot contain a refused write.
   if (!IsRefusal(status) || read.source_mask == 0) read.error.Update(status);
   if (--read.awaited_write_count == 0) ReleaseReply(read_id, read);
@@ -212,7 +213,7 @@ void ReadPath::ReleaseReply(uint64_t read_id, PendingRead& read) {
 
 void ReadPath::Restart(uint64_t read_id) {
   CountRareBranch("mirror.read_restarted");
-  PendingRead read = std::move(reads_.extract(read_id).mapped());
+  PendingRead read = std::move(*reads_.extract(read_id).mapped());
   Start({.header = read.header,
          .arrival_time = read.arrival_time,
          .callback = std::move(read.callback),
@@ -220,12 +221,12 @@ void ReadPath::Restart(uint64_t read_id) {
 }
 
 void ReadPath::Complete(uint64_t read_id, absl::StatusOr<BufferList> result) {
-  reads_.extract(read_id).mapped().callback(std::move(result));
+  reads_.extract(read_id).mapped()->callback(std::move(result));
 }
 
 void ReadPath::InvalidateReads(ByteRange range) {
   for (auto& [read_id, read] : reads_)
-    read.is_invalidated |= read.outstanding_mask != 0 && read.header.range().Overlaps(range);
+    read->is_invalidated |= read->outstanding_mask != 0 && read->header.range().Overlaps(range);
 }
 
 void ReadPath::FailReads(const absl::Status& error) {

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <map>
+#include <memory>
 #include <set>
 
+#include "absl/container/btree_map.h"
 #include "mirror/read_router.h"
 #include "mirror/write_path.h"
 
@@ -60,7 +61,7 @@ class ReadPath {
   bool Dispatch(uint64_t read_id);
   // Stops at the first waiting read that accepts any replica, so its cost does not grow with the backlog.
   void DispatchUnsentReads();
-  bool AcceptsAnyReplica(uint64_t read_id) const { return reads_.at(read_id).failed_mask == 0; }
+  bool AcceptsAnyReplica(uint64_t read_id) const { return reads_.at(read_id)->failed_mask == 0; }
   void SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica);
   void HandleReply(const Attempt& attempt, Frame reply);
   // Sets read.data if `data` is usable, and writes it back if the attempt requires that.
@@ -75,7 +76,7 @@ class ReadPath {
   MirrorContext& context_;
   WritePath& write_path_;
   ReadRouter router_;
-  std::map<uint64_t, PendingRead> reads_;
+  absl::btree_map<uint64_t, std::unique_ptr<PendingRead>> reads_;
   std::set<uint64_t> unsent_read_ids_;
   uint64_t next_read_id_ = 0;
 };

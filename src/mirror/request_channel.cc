@@ -40,30 +40,29 @@ void RequestChannel::Transmit(Request request) {
   credits_.Acquire(request.header);
   channel_.Send(request.header, std::move(request.payload));
   auto& sent = queues_[queue_index].sent;
-  sent.emplace_hint(sent.end(), key, std::move(request));
+  sent.emplace_hint(sent.end(), key, std::make_unique<Request>(std::move(request)));
 }
 
 MonotonicTime RequestChannel::GetOldestSendTime(CreditClass credit_class) const {
   const auto& sent = queues_[static_cast<size_t>(credit_class)].sent;
-  return sent.empty() ? MonotonicTime::max() : sent.begin()->second.send_time;
+  return sent.empty() ? MonotonicTime::max() : sent.begin()->second->send_time;
 }
 
 void RequestChannel::HandleFrame(Frame reply) {
   const uint64_t key = next_key_ - static_cast<uint32_t>(next_key_ - reply.header.request_id);
   RequestQueue& queue = queues_[key % kCreditClassCount];
   const auto entry = queue.sent.find(key);
-  if (entry == queue.sent.end() || !IsValidReply(entry->second.header, reply)) {
+  if (entry == queue.sent.end() || !IsValidReply(entry->second->header, reply)) {
     return owner_.Disconnect(absl::InvalidArgumentError(
         fmt::format("reply with request_id={} matches no request", reply.header.request_id)));
   }
-  auto node = queue.sent.extract(entry);
-  Request& request = node.mapped();
-  credits_.Release(request.header);
+  const std::unique_ptr<Request> request = std::move(queue.sent.extract(entry).mapped());
+  credits_.Release(request->header);
   while (!queue.unsent.empty() && credits_.CanAcquire(queue.unsent.front().header)) {
     Transmit(std::move(queue.unsent.front()));
     queue.unsent.pop_front();
   }
-  owner_.HandleReply(request.header, std::move(reply), std::move(request.callback));
+  owner_.HandleReply(request->header, std::move(reply), std::move(request->callback));
 }
 
 void RequestChannel::HandleClose(absl::Status reason) { owner_.Disconnect(std::move(reason)); }
@@ -74,7 +73,7 @@ void RequestChannel::FailRequests() {
                      {{.type = request.header.type, .status = FrameStatus::kUnavailable}, {}});
   };
   for (RequestQueue& queue : queues_) {
-    for (auto& [key, request] : queue.sent) fail_request(request);
+    for (auto& [key, request] : queue.sent) fail_request(*request);
     for (Request& request : queue.unsent) fail_request(request);
   }
 }

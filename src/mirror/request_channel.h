@@ -2,9 +2,10 @@
 
 #include <array>
 #include <list>
-#include <map>
+#include <memory>
 #include <optional>
 
+#include "absl/container/btree_map.h"
 #include "mirror/running_clock.h"
 #include "protocol/credits.h"
 #include "protocol/frame_channel.h"
@@ -48,7 +49,7 @@ class RequestChannel final : private FrameChannel::Handler {
     MonotonicTime send_time;
   };
   struct RequestQueue {
-    std::map<uint64_t, Request> sent;
+    absl::btree_map<uint64_t, std::unique_ptr<Request>> sent;
     std::list<Request> unsent;
   };
 

@@ -43,7 +43,8 @@ std::optional<EjectionVerdict> StallDetector::JudgeReplica(const Replica& replic
   };
   const PendingWrite* oldest_write = nullptr;
   MonotonicTime arrival_time = MonotonicTime::max();
-  for (const auto& [sequence, write] : write_path_.pending_writes()) {
+  for (const auto& entry : write_path_.pending_writes()) {
+    const PendingWrite& write = *entry.second;
     const ReplicaMask survivor_mask = get_survivor_mask(write);
     if (survivor_mask == 0) continue;
     if ((write.failed_mask & replica.mask()) != 0) {

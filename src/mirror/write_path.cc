@@ -38,15 +38,16 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
     recipient_mask |= replica->mask();
   }
   pending_ranges_.AddRange(range, sequence);
-  pending_writes_.emplace_hint(
-      pending_writes_.end(), sequence,
-      PendingWrite{.range = range,
-                   .data = std::move(data),
-                   .submit_time = context_.clock.GetTime(),
-                   .arrival_time = arrival_time,
-                   .unanswered_mask = recipient_mask,
-                   .unrefused_mask = reconciles_blocks ? kAllReplicasMask : recipient_mask,
-                   .callback = std::move(callback)});
+  pending_writes_.emplace_hint(pending_writes_.end(), sequence,
+                               std::make_unique<PendingWrite>(PendingWrite{
+                                   .sequence = sequence,
+                                   .range = range,
+                                   .data = std::move(data),
+                                   .submit_time = context_.clock.GetTime(),
+                                   .arrival_time = arrival_time,
+                                   .unanswered_mask = recipient_mask,
+                                   .unrefused_mask = reconciles_blocks ? kAllReplicasMask : recipient_mask,
+                                   .callback = std::move(callback)}));
   context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
 }
 
@@ -58,15 +59,15 @@ void WritePath::SendWrite(Replica& replica, const FrameHeader& header, const Buf
 
 void WritePath::ResendWrites(Replica& replica) {
   for (auto& [sequence, write] : pending_writes_) {
-    if ((write.unanswered_mask & replica.mask()) == 0) continue;
-    write.unrefused_mask = kAllReplicasMask;
+    if ((write->unanswered_mask & replica.mask()) == 0) continue;
+    write->unrefused_mask = kAllReplicasMask;
     CountRareBranch("mirror.write_resent");
-    SendWrite(replica, MakeWriteHeader(write.range, write.data, sequence), write.data);
+    SendWrite(replica, MakeWriteHeader(write->range, write->data, sequence), write->data);
   }
 }
 
 void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const Frame& reply) {
-  const Entry entry = pending_writes_.find(request.sequence);
+  const auto entry = pending_writes_.find(request.sequence);
   const bool is_trailing = entry == pending_writes_.end();
   if (is_trailing && --replica.trailing_write_count == 0 && replica.IsRequired()) context_.clock.WakeNow();
   if (!IsSuccessful(reply) && (is_trailing || !replica.IsRequired())) {
@@ -76,7 +77,7 @@ void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const 
   }
   if (is_trailing || IsDisconnected(reply)) return;
 
-  PendingWrite& write = entry->second;
+  PendingWrite& write = *entry->second;
   write.unanswered_mask &= ~replica.mask();
   if (!IsSuccessful(reply)) {
     write.failed_mask |= replica.mask();
@@ -87,14 +88,13 @@ void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const 
     replica.health.RecordWriteLatency(current_time - write.submit_time, current_time);
   }
   if (write.failed_mask != 0) context_.clock.WakeNow();
-  CompleteIfAnswered(entry);
+  CompleteIfAnswered(write);
 }
 
-void WritePath::CompleteIfAnswered(Entry entry) {
-  const PendingWrite& write = entry->second;
+void WritePath::CompleteIfAnswered(PendingWrite& write) {
   const ReplicaMask required_mask = context_.replicas.GetRequiredMask();
   if ((write.unanswered_mask & required_mask) != 0) return;
-  if ((write.failed_mask & required_mask) == 0) return Complete(entry, absl::OkStatus());
+  if ((write.failed_mask & required_mask) == 0) return Complete(write, absl::OkStatus());
   if ((context_.replicas.GetInSyncMask() & ~write.failed_mask) != 0) return;
   // A failure can overtake an earlier write, and captures rely on overlapping writes leaving in order.
   if (FindOverlappingWrites(write.range).front() != &write) {
@@ -108,13 +108,12 @@ void WritePath::CompleteIfAnswered(Entry entry) {
   for (const auto& capture : captures_) {
     if (!capture.expired()) capture.lock()->RecordFailedWrite(write.range);
   }
-  Complete(entry, SetRefusal(write.error, is_refused));
+  Complete(write, SetRefusal(write.error, is_refused));
 }
 
-void WritePath::Complete(Entry entry, const absl::Status& status) {
-  auto node = pending_writes_.extract(entry);
-  PendingWrite& write = node.mapped();
-  pending_ranges_.RemoveRange(write.range, node.key());
+void WritePath::Complete(PendingWrite& write, const absl::Status& status) {
+  const WriteMap::node_type owner = pending_writes_.extract(write.sequence);
+  pending_ranges_.RemoveRange(write.range, write.sequence);
   for (Replica* replica : context_.replicas.Select(write.unanswered_mask)) ++replica->trailing_write_count;
   write.callback(status);
   for (StatusCallback& waiter : write.waiters) waiter(status);
@@ -130,10 +129,10 @@ void WritePath::ExcludeReplica(Replica& replica) {
   }
   if (std::popcount(context_.replicas.GetRequiredMask()) < 2) context_.unreconciled_blocks.Clear();
   for (auto& [sequence, write] : pending_writes_) {
-    if (((write.unanswered_mask | write.failed_mask) & replica.mask()) != 0)
-      context_.RecordMissedWrite(replica, write.range);
-    write.unanswered_mask &= ~replica.mask();
-    write.failed_mask &= ~replica.mask();
+    if (((write->unanswered_mask | write->failed_mask) & replica.mask()) != 0)
+      context_.RecordMissedWrite(replica, write->range);
+    write->unanswered_mask &= ~replica.mask();
+    write->failed_mask &= ~replica.mask();
   }
   // The next open waits for the writes that the disk still holds, so none can land on top of resynced data.
   replica.link.Disconnect(absl::CancelledError("the replica is stale"));
@@ -143,11 +142,16 @@ void WritePath::ExcludeReplica(Replica& replica) {
 
 void WritePath::Advance() {
   if (!std::exchange(needs_completion_pass_, false)) return;
-  for (Entry entry = pending_writes_.begin(); entry != pending_writes_.end();) CompleteIfAnswered(entry++);
+  // A completion invalidates the iterators.
+  for (auto entry = pending_writes_.begin(); entry != pending_writes_.end();) {
+    const uint64_t sequence = entry->first;
+    CompleteIfAnswered(*entry->second);
+    entry = pending_writes_.upper_bound(sequence);
+  }
 }
 
 void WritePath::FailWrites(const absl::Status& error) {
-  while (!pending_writes_.empty()) Complete(pending_writes_.begin(), error);
+  while (!pending_writes_.empty()) Complete(*pending_writes_.begin()->second, error);
 }
 
 std::shared_ptr<WriteCapture> WritePath::StartCapture(ByteRange range, ReplicaMask source_mask) {
@@ -164,7 +168,7 @@ std::shared_ptr<WriteCapture> WritePath::StartCapture(ByteRange range, ReplicaMa
 absl::InlinedVector<PendingWrite*, 4> WritePath::FindOverlappingWrites(ByteRange range) {
   absl::InlinedVector<PendingWrite*, 4> writes;
   for (const uint64_t sequence : pending_ranges_.FindOverlaps(range))
-    writes.push_back(&pending_writes_.at(sequence));
+    writes.push_back(pending_writes_.at(sequence).get());
   return writes;
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <vector>
 
+#include "absl/container/btree_map.h"
 #include "mirror/mirror_context.h"
 #include "mirror/range_index.h"
 #include "mirror/write_capture.h"
@@ -12,6 +12,7 @@ namespace sidewinder {
 
 // A write that has not been acknowledged.
 struct PendingWrite {
+  uint64_t sequence = 0;
   ByteRange range;
   Buffer data;  // Empty for zeroes.
   MonotonicTime submit_time;
@@ -33,6 +34,9 @@ FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequen
 // it. A write fails only if it fails on every in-sync replica; otherwise it waits for an ejection.
 class WritePath {
  public:
+  // By sequence. A B-tree, since the cache misses of std::map slow down a volume with a backlog.
+  using WriteMap = absl::btree_map<uint64_t, std::unique_ptr<PendingWrite>>;
+
   explicit WritePath(MirrorContext& context) : context_(context) {}
 
   // `range` must fit in one frame. Empty `data` means zeroes.
@@ -52,21 +56,18 @@ class WritePath {
 
   // In submission order. The pointers are valid until a write completes.
   absl::InlinedVector<PendingWrite*, 4> FindOverlappingWrites(ByteRange range);
-  // In submission order.
-  const std::map<uint64_t, PendingWrite>& pending_writes() const { return pending_writes_; }
+  const WriteMap& pending_writes() const { return pending_writes_; }
   // Every write up to the returned sequence has completed.
   uint64_t GetCompletedSequence() const;
 
  private:
-  using Entry = std::map<uint64_t, PendingWrite>::iterator;
-
   void SendWrite(Replica& replica, const FrameHeader& header, const Buffer& data);
   void HandleReply(Replica& replica, const FrameHeader& request, const Frame& reply);
-  void CompleteIfAnswered(Entry entry);
-  void Complete(Entry entry, const absl::Status& status);
+  void CompleteIfAnswered(PendingWrite& write);
+  void Complete(PendingWrite& write, const absl::Status& status);
 
   MirrorContext& context_;
-  std::map<uint64_t, PendingWrite> pending_writes_;  // By sequence.
+  WriteMap pending_writes_;
   RangeIndex pending_ranges_;
   std::vector<std::weak_ptr<WriteCapture>> captures_;
   bool needs_completion_pass_ = false;
