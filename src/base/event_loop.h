@@ -14,8 +14,8 @@ class EventLoop {
  public:
   using TimerId = uint64_t;  // Never 0.
 
-  // While requests are slow, the loop may delay events and timers by this much to handle them in batches.
-  static constexpr Duration kMaxBatchInterval = 16ms;
+  // While requests are slow, the loop may handle events in batches, which delays a timer by at most this.
+  static constexpr Duration kMaxTimerDelay = 16ms;
 
   virtual ~EventLoop() = default;
 

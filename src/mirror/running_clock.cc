@@ -7,7 +7,7 @@ namespace {
 
 // Timer lateness up to this value is batching or ordinary scheduling delay.
 constexpr Duration kLatenessTolerance = 20ms;
-static_assert(kLatenessTolerance > EventLoop::kMaxBatchInterval);
+static_assert(kLatenessTolerance > EventLoop::kMaxTimerDelay);
 
 }  // namespace
 

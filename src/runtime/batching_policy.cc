@@ -13,7 +13,10 @@ constexpr Duration kMinSlowLatency = 8ms;
 constexpr Duration kMaxLatencySample = 100ms;
 // The interval is the latency over the first divisor on an idle machine, and over the second under overload.
 constexpr int kIdleLatencyDivisor = 12;
-constexpr int kOverloadLatencyDivisor = 3;
+constexpr int kOverloadLatencyDivisor = 2;
+constexpr Duration kMaxInterval = 32ms;
+// Longer intervals end on multiples of this, so that the threads of a CPU share timer interrupts.
+constexpr Duration kAlignment = 2ms;
 // The timer slack and the wake-up of an idle CPU. Any further delay is a wait for a CPU.
 constexpr Duration kIdleWakeUpDelay = 100us;
 constexpr int kCpuWaitFactor = 64;
@@ -23,12 +26,20 @@ constexpr uint64_t kLargeTransferSize = 96 * kKiB;
 constexpr int kGrowthDivisor = 4;
 // Below this, the intervals that end without an event add more wake-ups than the others save.
 constexpr double kMinShortGapFraction = 0.65;
-constexpr int kAveragedSampleCount = 32;
+constexpr int kAveragedSampleCount = 8;
 
 }  // namespace
 
 Duration BatchingPolicy::GetIterationInterval() const {
   return short_gap_fraction_ > kMinShortGapFraction ? interval_ : 0s;
+}
+
+MonotonicTime BatchingPolicy::GetIntervalEnd(MonotonicTime timer_deadline) const {
+  const Duration interval = GetIterationInterval();
+  MonotonicTime end_time = iteration_start_time_ + interval;
+  if (interval > 2 * kAlignment)
+    end_time += kAlignment / 2 - (end_time + kAlignment / 2).time_since_epoch() % kAlignment;
+  return std::min(end_time - EventLoop::kMaxTimerDelay, timer_deadline) + EventLoop::kMaxTimerDelay;
 }
 
 void BatchingPolicy::RecordLatency(const void* source, Duration latency) {
@@ -38,7 +49,7 @@ void BatchingPolicy::RecordLatency(const void* source, Duration latency) {
 }
 
 void BatchingPolicy::RecordWakeUpDelay(Duration delay) {
-  wake_up_delay_ += (std::min(delay, EventLoop::kMaxBatchInterval) - wake_up_delay_) / kAveragedSampleCount;
+  wake_up_delay_ += (std::min(delay, kMaxInterval) - wake_up_delay_) / kAveragedSampleCount;
 }
 
 void BatchingPolicy::RecordUnixSocketTransfer(uint64_t byte_count) {
@@ -63,7 +74,7 @@ Duration BatchingPolicy::ComputeMaxInterval() const {
   if (latency_sums_.empty() || latency < kMinSlowLatency) return 0s;
   const Duration cpu_wait = std::max<Duration>(wake_up_delay_ - kIdleWakeUpDelay, 0s);
   return std::min({latency / kIdleLatencyDivisor + kCpuWaitFactor * cpu_wait,
-                   latency / kOverloadLatencyDivisor, EventLoop::kMaxBatchInterval});
+                   latency / kOverloadLatencyDivisor, kMaxInterval});
 }
 
 }  // namespace sidewinder

@@ -15,6 +15,8 @@ class BatchingPolicy {
 
   // Returns the minimum time from the start of the current iteration to the start of the next.
   Duration GetIterationInterval() const;
+  // Returns when the next iteration starts, given the deadline of the loop's earliest timer.
+  MonotonicTime GetIntervalEnd(MonotonicTime timer_deadline) const;
 
   // The `source` with the lowest mean in a period decides, so a slow volume does not delay a fast one.
   void RecordLatency(const void* source, Duration latency);

@@ -120,6 +120,7 @@ void UringEventLoop::Submit(const io_uring_sqe& entry, Operation* operation) {
   while ((queue_entry = io_uring_get_sqe(ring_.get())) == nullptr)
     CheckEnterResult(io_uring_submit(ring_.get()));
   *queue_entry = entry;
+  has_queued_io_ |= entry.opcode != IORING_OP_POLL_ADD;
   io_uring_sqe_set_data(queue_entry, operation);
   ++operation_count_;
 }
@@ -138,12 +139,12 @@ Duration UringEventLoop::GetWaitTimeout() const {
 
 // Lets events accumulate until the iteration interval ends. Returns true if there is work by then.
 bool UringEventLoop::WaitForBatch() {
-  const Duration interval = batching_policy_.GetIterationInterval();
   const bool has_work =
       std::exchange(skips_batch_interval_, false) || !posted_tasks_.empty() || !flush_tasks_.empty();
-  if (interval == 0s || has_work) return false;
-  CheckEnterResult(io_uring_submit(ring_.get()));
-  const MonotonicTime end_time = current_time_ + interval;
+  if (batching_policy_.GetIterationInterval() == 0s || has_work) return false;
+  // A poll that is submitted after the sleep usually completes at once, without a wait queue.
+  if (std::exchange(has_queued_io_, false)) CheckEnterResult(io_uring_submit(ring_.get()));
+  const MonotonicTime end_time = batching_policy_.GetIntervalEnd(timers_->GetNextDeadline());
   if (const Duration remaining = end_time - ReadClock(); remaining > 0s) {
     std::this_thread::sleep_for(remaining);
     batching_policy_.RecordWakeUpDelay(ReadClock() - end_time);

@@ -86,6 +86,7 @@ class UringEventLoop final : public EventLoop {
   PollingPolicy polling_policy_;
   BatchingPolicy batching_policy_;
   bool skips_batch_interval_ = false;
+  bool has_queued_io_ = false;  // An entry other than a poll may be unsubmitted.
   MonotonicTime current_time_;
   RecentPeak peak_send_delay_{2s};
   std::mt19937_64 random_engine_;

@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "base/event_loop.h"
+
 namespace sidewinder {
 namespace {
 
@@ -37,11 +39,20 @@ TEST_F(BatchingPolicyTest, IntervalIsABoundedFractionOfTheLatency) {
 
 TEST_F(BatchingPolicyTest, IntervalGrowsWhileTheThreadWaitsForACpu) {
   wake_up_delay_ = 2ms;
-  EXPECT_EQ(RunIterations({24ms}), 8ms);
-  EXPECT_EQ(RunIterations({900ms}), 16ms);
+  EXPECT_EQ(RunIterations({24ms}), 12ms);
+  EXPECT_EQ(RunIterations({900ms}), 32ms);
   EXPECT_EQ(RunIterations({7ms}), 0s);
   wake_up_delay_ = 60us;
   EXPECT_EQ(RunIterations({24ms}), 2ms);
+}
+
+TEST_F(BatchingPolicyTest, LongIntervalEndsAlignedAndDelaysNoTimerPastTheLimit) {
+  wake_up_delay_ = 2ms;
+  ASSERT_EQ(RunIterations({900ms}), 32ms);
+  const MonotonicTime end_time = policy_.GetIntervalEnd(MonotonicTime::max());
+  EXPECT_EQ(end_time.time_since_epoch() % 2ms, 0s);
+  EXPECT_LE(std::chrono::abs(end_time - (current_time_ + 32ms)), 1ms);
+  EXPECT_EQ(policy_.GetIntervalEnd(current_time_ + 3ms), current_time_ + 3ms + EventLoop::kMaxTimerDelay);
 }
 
 TEST_F(BatchingPolicyTest, CacheHitsDoNotHideASlowDisk) {
