@@ -24,6 +24,11 @@ std::string SimulatedAttachment::GetLabel() const {
   return host_.name() + "/" + state_file_.content().assignment().layout().name();
 }
 
+absl::Status SimulatedAttachment::StartRemoval(uint64_t sequence) {
+  removal_sequence_ = std::max(removal_sequence_, sequence);
+  return attachment_.StartRemoval(sequence);
+}
+
 absl::Status SimulatedAttachment::OpenGuestSockets() {
   world_.guest(volume_id_).Connect(*this);
   return absl::OkStatus();
@@ -64,7 +69,8 @@ bool SimulatedAttachment::IsServiceOwed(MonotonicTime arrival_time) const {
   const bool is_owner = volume.owner_host() == host_.name() && !volume.is_repair() &&
                         volume.transition() == pb::VolumeRecord::NONE &&
                         volume.generation() == state_file_.content().mirror_state().generation() &&
-                        volume.assignment_sequence() == attachment_.assignment().sequence();
+                        volume.assignment_sequence() == attachment_.assignment().sequence() &&
+                        volume.assignment_sequence() >= removal_sequence_;
   if (!is_owner || impairments.GetRecoveryTime({host_.name(), volume.layout().name()}) > arrival_time)
     return false;
   if (world_.config().mirror.ejection_witness == EjectionWitness::kEtcd &&

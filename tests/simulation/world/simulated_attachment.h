@@ -19,6 +19,7 @@ class SimulatedAttachment final : private AttachmentHandler {
   bool IsStandby() const { return attachment_.assignment().mode() == pb::ATTACHMENT_MODE_STANDBY; }
   std::string GetLabel() const;
   int status_change_count() const { return status_change_count_; }
+  absl::Status StartRemoval(uint64_t sequence);
 
   // True if, from `arrival_time` until now, this host has run and owned the volume, and one replica has been
   // in sync and healthy. A request must then succeed within 2 s.
@@ -44,6 +45,7 @@ class SimulatedAttachment final : private AttachmentHandler {
   // Of the latest acknowledged write: its arrival, and the generation of the mirror that acknowledged it.
   MonotonicTime last_write_arrival_time_;
   uint64_t last_write_generation_ = 0;
+  uint64_t removal_sequence_ = 0;  // Exceeds the record's only if a restore of etcd has lost that detach.
   int status_change_count_ = 0;
   SimulatedVolumeClient client_;
   Attachment attachment_;

@@ -30,7 +30,7 @@ absl::Status SimulatedHost::ApplyAssignment(const pb::Assignment& assignment) {
 absl::Status SimulatedHost::RemoveAssignment(VolumeId volume_id, uint64_t sequence) {
   SimulatedAttachment* attachment = FindAttachment(volume_id);
   if (attachment == nullptr) return absl::OkStatus();
-  absl::Status status = attachment->product().StartRemoval(sequence);
+  absl::Status status = attachment->StartRemoval(sequence);
   status.Update(absl::UnavailableError("the volume is not yet detached"));
   return status;
 }

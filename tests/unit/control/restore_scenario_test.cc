@@ -42,6 +42,19 @@ TEST_F(RestoreScenarioTest, TentativeEjectionIsNotCounted) {
   EXPECT_EQ(GetStoredEjectionCount(), 0);
 }
 
+TEST_F(RestoreScenarioTest, OnlyADetachThatTheRestoreLostExcusesADisconnectedGuest) {
+  world_.RunFor(1s);
+  world_.controller().RestoreEtcd(snapshot_);
+  world_.RunFor(1ms);
+  const auto is_service_owed_after_removal = [&](uint64_t sequence) {
+    EXPECT_TRUE(absl::IsUnavailable(host0_.RemoveAssignment(kVolumeId, sequence)));
+    return world_.FindOwner(kVolumeId)->IsServiceOwed(world_.scheduler().GetTime());
+  };
+  const uint64_t restored_sequence = world_.GetVolumeRecord(kVolumeId).assignment_sequence();
+  EXPECT_TRUE(is_service_owed_after_removal(restored_sequence));
+  EXPECT_FALSE(is_service_owed_after_removal(restored_sequence + 1));
+}
+
 TEST_F(RestoreScenarioTest, CommittedEjectionIsCounted) {
   EjectServer1();
   host0_.LosePower();
