@@ -80,11 +80,12 @@ bool FaultGenerator::DeclareServerLost() {
   return true;
 }
 
-// The server returns with empty disks.
+// The server returns with empty disks, or with intact ones if the operator was mistaken.
 bool FaultGenerator::LoseServerAndHosts(SimulatedServer& server) {
   if (!CanDeclareLost(world_, server.name())) return false;
   for (SimulatedHost& host : world_.hosts()) StopNode(host, /*loses_power=*/true);
-  for (int disk_index = 0; disk_index < world_.config().disks_per_server; ++disk_index)
+  const bool keeps_disks = random_.DrawBool(0.4);
+  for (int disk_index = 0; disk_index < world_.config().disks_per_server && !keeps_disks; ++disk_index)
     world_.ReplaceDisk(server, disk_index, {});
   for (const Guest& guest : world_.guests()) {
     world_.controller().UpdateVolume(guest.volume_id(),
