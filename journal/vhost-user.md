@@ -14,7 +14,7 @@ puts the guest's memory, which the guest can change at any time, into the host d
   its requests in memory that QEMU keeps, and replays them in their original order.
 - **No flush feature.** Every write is durable, so the guest sees a write-through disk and sends no flushes.
 - **Bounds belong to the export, not the connection.** Otherwise a front end that reconnects during a freeze would add
-  32 MiB each time.
+  96 MiB each time.
 - **A malformed descriptor chain stops its queue.** There may be no status byte to report an error in. An invalid request
   in a valid chain gets an error status.
 - **The guest is untrusted, QEMU is not.** Region sizes are checked against their files, and a SIGBUS handler stops
@@ -24,6 +24,11 @@ puts the guest's memory, which the guest can change at any time, into the host d
 
 ## What went wrong
 
+- The bounds were 1,024 requests and 32 MiB, and only NBD had been through the burst. One volume then reached 3,400 IOPS at a constant
+  300 ms and 8,500 with the reference tails, where the busiest needs 10,700. Both front ends now share one pair of bounds.
+- When QEMU exits, the host's mapping is the last reference to the guest's memory, and its `munmap` frees every page. That took 152-158 ms
+  for 512 MiB on the data thread, so by extrapolation a 64 GiB guest would have stalled the thread's other volumes for 20 s. A profile of
+  the burst's end showed it. A thread of its own now unmaps each region.
 - QEMU does not read the capacity after a reconnect, so the back end announces a configuration change whenever a
   connection starts without having read the current size.
 - The first fuzzer ran 116,000 inputs and never reached the block device, because mutation did not find a valid chain. It

@@ -16,6 +16,10 @@ namespace sidewinder {
 class BlockDevice {
  public:
   static constexpr uint64_t kMaxTransferSize = 32 * kMiB;
+  // Of one client. A busy volume on slow disks needs thousands of requests in flight to keep up with its
+  // guest.
+  static constexpr size_t kMaxClientRequestCount = 8192;
+  static constexpr uint64_t kMaxClientByteCount = 96 * kMiB;
 
   virtual ~BlockDevice() = default;
 

@@ -17,7 +17,7 @@ class NbdServer final : private nbd::Session::Owner {
   // A connection stops receiving at kMaxConnectionBytes of payloads and unsent replies, or when all
   // connections together hold kMaxSharedBytes. It may always hold kReservedConnectionBytes, so clients that
   // stop reading cannot block the ordinary requests of another.
-  static constexpr uint64_t kMaxConnectionBytes = 96 * kMiB;
+  static constexpr uint64_t kMaxConnectionBytes = BlockDevice::kMaxClientByteCount;
   static constexpr uint64_t kMaxSharedBytes = 128 * kMiB;
   static constexpr uint64_t kReservedConnectionBytes = 2 * kMiB;
 

@@ -14,8 +14,7 @@ namespace sidewinder::nbd {
 // One client connection. It outlives the connection until the device has completed its requests.
 class Session final : private Connection::Receiver {
  public:
-  // A busy volume on slow disks needs thousands of requests in flight to keep up with its guest.
-  static constexpr size_t kMaxRequestCount = 8192;
+  static constexpr size_t kMaxRequestCount = BlockDevice::kMaxClientRequestCount;
 
   class Owner {
    public:

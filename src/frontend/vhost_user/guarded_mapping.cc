@@ -2,8 +2,13 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <mutex>
 #include <set>
+#include <thread>
+
+#include "base/thread_start.h"
+#include "base/types.h"
 
 namespace sidewinder::vhost_user {
 namespace {
@@ -13,6 +18,14 @@ std::mutex mappings_mutex;
 std::set<GuardedMapping*> mappings;
 std::once_flag handler_installation;
 struct sigaction previous_action;
+
+// Drops the page table entries in parts first, since munmap blocks the other threads' mmap calls meanwhile.
+void UnmapInParts(std::span<uint8_t> bytes) {
+  constexpr size_t kPartSize = 64 * kMiB;
+  for (size_t offset = 0; offset < bytes.size(); offset += kPartSize)
+    madvise(&bytes[offset], std::min(kPartSize, bytes.size() - offset), MADV_DONTNEED);
+  munmap(bytes.data(), bytes.size());
+}
 
 }  // namespace
 
@@ -32,7 +45,8 @@ GuardedMapping::~GuardedMapping() {
     const std::lock_guard lock(mappings_mutex);
     mappings.erase(this);
   }
-  munmap(bytes_.data(), bytes_.size());
+  // After a guest's exit, this frees all of its memory, which would stall the event loop's other volumes.
+  if (!TryStartThread([this] { std::thread(UnmapInParts, bytes_).detach(); }).ok()) UnmapInParts(bytes_);
 }
 
 void GuardedMapping::HandleBusError(int signal_number, siginfo_t* information, void* /*context*/) {

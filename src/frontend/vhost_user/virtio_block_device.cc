@@ -7,9 +7,6 @@
 namespace sidewinder::vhost_user {
 namespace {
 
-constexpr size_t kMaxRequestCount = 1024;
-constexpr uint64_t kMaxByteCount = 32 * kMiB;  // One request may exceed it.
-
 // With its header and status, a request fits in QEMU's default queue of 128 descriptors.
 constexpr uint32_t kMaxSegmentCount = 126;
 constexpr uint32_t kMaxSegmentSize = 256 * kKiB;
@@ -53,7 +50,9 @@ virtio_blk_config VirtioBlockDevice::GetConfig() const {
 }
 
 bool VirtioBlockDevice::CanStartRequest() const {
-  return request_count_ < kMaxRequestCount && byte_count_ < kMaxByteCount;
+  // One request may exceed the byte limit.
+  return request_count_ < BlockDevice::kMaxClientRequestCount &&
+         byte_count_ < BlockDevice::kMaxClientByteCount;
 }
 
 absl::StatusOr<VirtioBlockDevice::Command> VirtioBlockDevice::ValidateRange(uint32_t type, uint64_t sector,

@@ -196,9 +196,9 @@ TEST_F(VhostUserExportTest, StoppingAQueueWaitsForItsRequests) {
 }
 
 TEST_F(VhostUserExportTest, BoundsTheBytesAtTheDevice) {
-  for (uint16_t slot = 0; slot < 40; ++slot) queue_.AddRequest(slot, VIRTIO_BLK_T_OUT, 0, kSlotSize);
-  Requests requests = TakeDeviceRequests(32);
-  EXPECT_EQ(requests.size() + TakeDeviceRequests(0).size(), 32);
+  for (uint16_t slot = 0; slot < 104; ++slot) queue_.AddRequest(slot, VIRTIO_BLK_T_OUT, 0, kSlotSize);
+  Requests requests = TakeDeviceRequests(96);
+  EXPECT_EQ(requests.size() + TakeDeviceRequests(0).size(), 96);
   for (FakeBlockDevice::Request& request : requests) Complete(request);
   EXPECT_EQ(TakeDeviceRequests(8).size(), 8);
 }
