@@ -250,11 +250,11 @@ bool Recovery::CanDecide(const pb::MembershipRecord& highest_record, ReplicaMask
   const std::string unfenced = DescribeUnfencedReplicas(highest_record);
   wait_reason_ = unfenced.empty() ? "every in-sync replica was declared lost"
                                   : "waiting for a replica that may hold the only current copy: " + unfenced;
-  if ((member_mask & fenced_mask) == 0) return false;
-  if (!witness_record_) return unfenced.empty();
+  if ((member_mask & fenced_mask) == 0 || (!witness_record_ && !unfenced.empty())) return false;
   if (!first_fence_time_) first_fence_time_ = context_.clock.GetTime();
 
-  // Until etcd confirms the state file, any replica may show that the file is an old one.
+  // Until etcd confirms the state file, any replica may show that the file is an old one. A member that was
+  // declared lost may have returned, with a record that shows the others to be stale.
   const ReplicaSet::List awaited_replicas =
       context_.replicas.Select((etcd_record_ ? member_mask : kAllReplicasMask) & ~fenced_mask);
   if (awaited_replicas.empty() && unfenced.empty()) return true;

@@ -101,6 +101,20 @@ TEST_F(LostReplicaTest, TakeoverWaitsForAReturnedReplicaThatHasTheLatestWrite) {
   ExpectTakeoverToWaitForServer0();
 }
 
+TEST_F(LostReplicaTest, AttachHearsAReturnedReplicaThatOpensAfterItsStalePeer) {
+  world_.SetBlocked(host0_, world_.controller(), true);
+  EjectServer1();
+  Write({0, kMiB});
+  DeclareServer0LostWithTheHost();
+  server1_.ClearFaults();
+  server0_.SetPaused(false);
+  server0_.SetFault(kConstantDelay, /*keeps_disks_healthy=*/true);
+  AttachToHost1(AttachKind::kTakeover);
+  Read({0, kMiB});
+  world_.RunFor(2s);
+  Read({0, kMiB});
+}
+
 TEST_F(LostReplicaTest, RestoreOfEtcdDoesNotRepeatTheDeclaration) {
   EtcdContent snapshot = world_.controller().etcd();
   pb::VolumeRecord& snapshot_volume = snapshot.volumes.at(kVolumeId);
