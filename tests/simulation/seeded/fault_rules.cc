@@ -8,8 +8,11 @@ namespace {
 bool HasIntactCopyOutside(World& world, VolumeId volume_id, const std::string& server) {
   return std::ranges::any_of(
       world.GetCommittedRecord(volume_id).in_sync_replica_ids(), [&](ReplicaId replica_id) {
-        const pb::ReplicaLocation* replica = FindReplica(world.GetVolumeRecord(volume_id), replica_id);
-        return !world.IsDamaged(replica_id) && replica != nullptr && replica->server() != server;
+        const pb::VolumeRecord& volume = world.GetVolumeRecord(volume_id);
+        const pb::ReplicaLocation* replica = FindReplica(volume, replica_id);
+        // The operator has given up a lost replica, even if its disk is intact.
+        return !world.IsDamaged(replica_id) && replica != nullptr && replica->server() != server &&
+               !ContainsId(volume.layout().lost_replica_ids(), replica_id);
       });
 }
 
