@@ -51,7 +51,7 @@ def attach_volumes(options: argparse.Namespace) -> None:
 def run_load(options: argparse.Namespace) -> None:
     volumes = json.loads((options.output_directory / "volumes.json").read_text())
     with Load(volumes, rate=0, threads=options.threads, working_set=options.working_set,
-              state_file=options.data_directory / "load.state") as load:
+              state_file=options.data_directory / "load.state", history_file=options.history_file) as load:
         time.sleep(max(0, options.start_time - time.time()))
         for index, step in enumerate(options.steps):
             rate, seconds = step.split("x")
@@ -113,6 +113,7 @@ def parse_options() -> argparse.Namespace:
     load.add_argument("--threads", type=int, default=2)
     load.add_argument("--working-set", default="4M")
     load.add_argument("--read-back", action="store_true")
+    load.add_argument("--history-file", type=Path, help="write one CSV row per attempt")
 
     summarize = commands.add_parser("summarize", help="combine the machines' report.json files")
     summarize.set_defaults(run=summarize_reports)
