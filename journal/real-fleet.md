@@ -170,7 +170,7 @@ was a new cluster with empty disks, on the previous size's machines plus new one
 
 The steps were `5000x25 0x15 6000x20 8000x25 8000x12 8000x30 0x4` with `--read-back`. `fault freeze server1 --duration 12s` covered the fifth. The generators also
 wrote `--history-file`, from which the percentiles are pooled over all machines by due time, in buckets of 1% and 0.25 s. The resync lasts from the thaw to the last rejoin.
-[docs/fleet-performance.md](../docs/fleet-performance.md#8-14-and-25-machines) has each step.
+[The next section](#the-same-sizes-at-88774b5) has each step.
 
 | | 8 machines | 14 machines | 25 machines |
 | --- | --- | --- | --- |
@@ -209,3 +209,102 @@ all had rejoined at 8.5 s. No request that was due after 8 s waited over 0.45 s 
 Four host machines exceeded 2 s: 4.7, 2.9, 2.9 and 2.03 s. Each of the first three has an ejection of about that length on a volume with both replicas on the three saturated
 servers, so probably neither replica was healthy. We kept no latencies per volume to confirm it, and did not explain the fourth. The smaller sizes ejected nothing on their
 new servers, but their first loads had a p99 of 3.5 and 4.1 times that of the next, higher step.
+
+## The same sizes at 88774b5
+
+Since acb987a, hosts and servers batch more when they wait for a CPU, and the generator is cheaper. We repeated each size once with the same steps, in the order 25, 8, 14.
+There were three differences:
+
+- Every machine was newly started, so all 24 servers began on never-used memory, against 13 before.
+- On 8 machines the three steps at 8,000 IOPS ran three times, with `server1`, `server2` and `server3` frozen in turn.
+- We kept latencies per volume, and sampled the servers' per-thread scheduler statistics every second.
+
+The machines differ too, so one run each cannot separate the code from them. Cells are p50 / p99 / longest wait in ms.
+
+| Machines | Step, IOPS per host machine | acb987a | 88774b5 |
+| --- | --- | --- | --- |
+| 8 | First load, 5,000 | 6 / 95 / 666 | 6 / 85 / 619 |
+| | 6,000 | 5 / 27 / 165 | 6 / 23 / 109 |
+| | 8,000 | 10 / 67 / 395 | 7 / 33 / 419; 8 / 34 / 339; 7 / 33 / 320 |
+| | Frozen | 11 / 455 / 981 | 5 / 262 / 697; 8 / 230 / 721; 6 / 230 / 782 |
+| | Resync | 17 / 97 / 349 | 10 / 67 / 252; 9 / 40 / 192; 11 / 50 / 340 |
+| 14 | First load, 5,000 | 4 / 143 / 821 | 6 / 1,130 / **2,892**, with 360 ejections |
+| | 6,000 | 6 / 35 / 167 | 5 / 45 / 332 |
+| | 8,000 | 9 / 51 / 267 | 10 / 82 / 532 |
+| | Frozen | 9 / 107 / 696 | 10 / 129 / 638 |
+| | Resync | 10 / 47 / 171 | 13 / 87 / 454 |
+| 25 | First load, 5,000 | 7 / 781 / **4,669**, with 212 ejections | 8 / 665 / **2,847**, with 101 ejections |
+| | 6,000 | 8 / 56 / 809 | 6 / 51 / 607 |
+| | 8,000 | 14 / 89 / 748 | 13 / 93 / 1,286 |
+| | Frozen | 13 / 92 / 700 | 12 / 79 / 1,208 |
+| | Resync | 13 / 74 / 347 | 13 / 78 / 592 |
+
+Both commits completed the offered load in every step, and no other step ejected a replica without a fault. The 1,286 ms was a write that was due just before the freeze and
+waited for its ejection. The longest wait of that step without the freeze was 1,212 ms.
+
+| 88774b5 | 8 machines | 14 machines | 25 machines |
+| --- | --- | --- | --- |
+| Requests, millions; read-back, GB | 5.6; 3.2 | 4.7; 6.3 | 8.6; 11.5 |
+| Wrong reads, errors, unanswered requests | 0 | 0 | 0 |
+| At 8,000 IOPS: p99 of the best and the worst machine, ms | 21, 51 | 62, 117 | 39, 428 |
+| Stolen cores then, median and maximum: host machines | 0.17–0.25, 0.44 | 0.15, 0.37 | 0.21, 0.39 |
+| Server machines | 0.07–0.09, 0.38 | 0.19, 0.35 | 0.18, 0.31 |
+| Replicas ejected from the frozen server; the last one, s after the freeze | 355–367; 1.3–1.4 | 413; 1.3 | 398; 1.6 |
+| Rejoin after the thaw, median and last, s | 2.7, 8.4–8.7 | 3.2, 9.4 | 3.0, **17.2** |
+| p99 after the resync, ms | 33, 28, 32 | 55 | 63 |
+
+### More batching does not save the first load
+
+Figures are for its first 6 s, on the 24 servers of all three sizes. Each has 24 disk threads.
+
+| Server machines, 3 cores | Idle cores | Stolen cores | Cores of the daemon | The same later, at 6,000 IOPS | Disk threads waiting for a CPU, mean | Ejections |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 on 14 machines, 1 on 25 | 0.00–0.05 | 0.43–0.48 | 1.41–1.47 | 0.77–0.90 | 19–20 | 249, 111, 94 |
+| 2 on 25 machines | 0.17, 0.28 | 0.35–0.39 | 1.28–1.31 | 0.72–0.77 | 13–14 | 1, 6 |
+| The other 19 | 0.11–0.85 | 0.06–0.43 | 1.09–1.38 | 0.53–0.77 | 3–13 | 0 |
+
+A daemon needed 1.6–2.1 times the CPU time of the later, higher step, nearly all of it in the disk threads, while tmpfs grew by 99–156 MiB/s. That matches
+[the cost of never-used memory](#the-first-load-on-new-machines), which is per page, so batching cannot reduce it. We took no profile. The three worst servers were also
+among those that lost the most to the hypervisor. The servers of the 8 machines lost at most 0.24 cores, and kept 0.47–0.85 idle.
+
+| | 14 machines | 25 machines |
+| --- | --- | --- |
+| Ejections: no progress; request deadline; sustained latency | 173; 186; 1 | 78; 23; 0 |
+| The last ejection; the last rejoin, s into the load | 6.9; 12.0 | 6.3; 8.8 |
+| Host machines; volumes with a wait over 2 s | 5 of 6; 11 | 1 of 11; 1 |
+| Those volumes with both replicas on servers that had ejections | 10 | 1 |
+
+Every ejection but the one for sustained latency names a write that had waited at least 1,001 ms. The generator sent those volumes' slowest requests within 6 ms of their due time.
+
+The latencies per volume support the earlier guess that neither replica was healthy. The remaining volume waited 2.3 s, with its survivor on the server that had 0.11 idle cores.
+Its ejection came at 2.28 s instead of 1.7 s, and the detector postpones one only while the survivor also takes over 1 s. That is an inference, since the hosts had no trace.
+
+### The resync loads the host machines
+
+| 8 machines, per cycle | First | Second | Third |
+| --- | --- | --- | --- |
+| p99 before the freeze; in the resync, ms | 32.5; 67.4 | 33.8; 40.0 | 32.8; 50.4 |
+| Ratio | **2.07** | 1.18 | **1.54** |
+| The same per machine | 1.39–2.46 | 1.02–1.41 | 1.32–2.00 |
+| p99 in the resync of volumes with; without a replica on the target, ms, in buckets of 10% | 67; 67 | 37; 40 | 49; 49 |
+| Copied, MB | 577 | 536 | 518 |
+| Fewest idle cores in the resync: host machine; server | 0.70; 0.96 | 0.91; 0.87 | 0.70; 0.90 |
+| Stolen cores, mean of the host machines: before; in the resync | 0.20; 0.25 | 0.22; 0.23 | 0.26; 0.30 |
+
+The ratio is worse than the earlier 1.43 in two cycles, although the p99 itself is lower in all three (97 ms then). Volumes that do not use the target suffer equally, and
+the servers lose little idle time, so the delay is probably on the host machines or in their tunnels. Each receives 54 MB/s instead of 33 and sends 137 instead of 116. That is
+28% more traffic, and the 33% from 6,000 to 8,000 IOPS likewise raised the p99 1.4 times. Only servers limit background traffic, and here three host machines carry all of it.
+We built no limit per host.
+
+The measure is noisy: fifteen windows of 9 s without a resync had a p99 of 25–46 ms, or 0.7–1.4 times the baseline. On 14 machines the ratio was 1.05 to the period before and
+**1.58** to the period after. On 25 it was 0.84 and 1.25, over all 17.2 s.
+
+### One slow resync
+
+On 25 machines, the last but one replica rejoined after 11.0 s. The last copied 24 MB and took 17.2 s, while three larger ones on other machines took 7.3–10.7 s. It belonged
+to the busiest volume of the machine with the most stolen time (0.41 cores), whose p50 and p99 were 20 and 143 ms. The other resyncs on its disk had ended after 6.0 s, and it was not
+interrupted. From 10 s until its rejoin that machine received about 3 MB/s more than afterwards, so the copy ran, but slowly. A resync keeps at most 64 copies or 1 MiB in flight,
+and each copy takes two round trips, so that machine's latency probably limited it. We did not time the copies.
+
+The target of `bench/resync_storm.py`, 5 s plus 1.5 times the time of the distinct blocks at the limit, is roughly 9–10 s for these runs. That is an estimate from the
+copied bytes, as we did not count distinct blocks. The 25 machines missed it even without that volume, and the 14 were at it.
