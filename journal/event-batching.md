@@ -123,12 +123,73 @@ controller 42% less, which is 0.8 cores at 400 hosts.
 No gain, in quarter-size bursts side by side (6.0–6.1 cores each): link-time optimization, jemalloc's `tcache_max`, `cache_oblivious` and
 `dirty_decay_ms`. Waiting in `io_uring_enter` instead of sleeping saved 0–3%, and sleeps aligned to a millisecond 5%, but the latter would hide the wake-up delay.
 
-## Result
+## Not yet reliable
 
-Without weights or preallocation, three full runs had no ejection and needed 21–23 cores ([figures](../docs/performance.md#burst)). A short run with four peers
+Without weights or preallocation, three full runs at commit 155f60e had no ejection and needed 21–23 cores. Their longest waits were 1,538, 1,468 and 1,434 ms. A short run with four peers
 waited 1.3 s. Confined to 24 cores and before the [server's savings](server-cpu.md), short runs waited 1.3 s (with the weights), 2.1 s, 1.4 s (link-time
-optimization), 1.5 s (jemalloc options) and 3.2 s (huge pages). So the slack is about a quarter of the machine.
+optimization), 1.5 s (jemalloc options) and 3.2 s (huge pages). Release 1.0.0, alternating, waited 6.9, 6.1 and 1.6 s and ejected 2, 4 and 0 replicas within 700,000 writes.
 
-Later runs were [not reliable](../docs/performance.md#burst). Three of the four failures lost 6–14 cores to the hypervisor. The fourth lost 0.3, and used a quarter more CPU time per request than the same
-binary did 15 minutes later. Busy sibling threads of other tenants would explain that, but we did not measure them. Between the two commits, hosts began to store the marks of read replies, and every
-loop iteration reads the clock once more. In the last pair of runs the newer code used about one core more, or 0–8% by variant. Neither change was timed alone.
+Four of the next seven full runs failed. None had a wrong read.
+
+| Commit and machine | Longest wait, s | Ejections | Most cores lost to the hypervisor |
+| --- | --- | --- | --- |
+| c546d50, the same machine | **10.8** | **65** | 6.5 |
+| f54b873, a second machine | **6.7**, **62**, 1.4 | **59**, **373**, 0 | 0.3, 14.2, 0.1 |
+| e1625d8 (earlier), that machine | **27**, 1.5, 1.6 | **614**, 0, 0 | 6.0, 0.9, 0.0 |
+
+The 6.7 s run used a quarter more CPU time per request than the same binary did 15 minutes later. We suspected a regression: marks stored on reads, and one more clock read per
+iteration. A profile gives them 0.1 and under 0.1 cores. **The machine's speed varies instead.** One generator binary took 2.7 to 4.6 cores for the same 130,000 IOPS within half
+an hour, and steal time shows only part of that. The burst had to fit the slow state, in which 321b50d failed two of two short runs on all 32 cores (6.3 and 6.7 s).
+
+## Making it fit a slow machine
+
+The profile of a failing run was flat, but showed three causes.
+
+1. **Cost that grew with the backlog.** A third of the busiest host's time went to walking `std::map`s and to comparing reads with pending writes. It needed 0.6 cores and got 0.45, so it
+   never caught up. The generator's read checker had the same defect.
+2. **Wake-ups of quiet hosts.** The 200 quietest hosts took 3.0 cores for 18% of the requests: 130 µs each, against 57 on the busiest host.
+3. **Scheduler sessions.** Each node had a session, so a disk thread weighed a 24th of a host's thread. In a deployment, servers have their own machines.
+
+Batching rules, switched every 1.4 s in a running burst, four times each. Figures are cores of the hosts' data threads and the servers' disk threads. Compare only within a column.
+
+| Rule | First run | Second run | p50 in the second, ms |
+| --- | --- | --- | --- |
+| Before | 9.8 + 9.5 | 9.4 + 9.2 | 71 |
+| A: at most 32 ms instead of 16 | 9.2 + 9.4 | | |
+| B: polls are submitted after the sleep | 9.8 + 9.3 | | |
+| Sleeps end on a multiple of 1 ms | 9.5 + 9.3 | | |
+| The same with 4 ms | 9.4 + 9.1 | | |
+| A and B | | 8.9 + 8.8 | 71 |
+| A, B and C: up to half of the latency instead of a third | | 8.6 + 8.4 | 77 |
+| The same with 48 ms | | 8.6 + 8.2 | 75 |
+| **A, B, C and a multiple of 2 ms** | | 7.6 + 7.8 | 81 |
+| The same with 4 ms | | 7.6 + 7.8 | 83 |
+
+A timer still ends a sleep within 16 ms, so `RunningClock` keeps its tolerance. Aligned sleeps were rejected above for hiding the wake-up delay. They raise it instead, since
+threads wake together, and so lengthen the batches of a crowded machine.
+
+| Other change | Gain | Kept |
+| --- | --- | --- |
+| B-trees of pointers for outstanding writes, reads and requests | 3% of the hosts' CPU time (quarter-size bursts side by side) | yes |
+| Moving averages over 8 samples instead of 32 | The longest wait in a burst's first 1.5 s on 22 cores was lower in 9 of 10 pairs | yes |
+| An idle interval of a sixth of the latency | About the same gain, but an idle machine would pay for it | no |
+| A [cheaper generator](load-generator.md) | 1.2 cores | yes |
+| One session for all nodes | In a slow state, 4.2 s and no ejection against 6.7 s and 2; on 24 cores, 10 s and 5 against 15 s and 29 | yes |
+| jemalloc: larger slabs for 4-12 KiB; larger thread caches | 1-3% of the servers' time; a loss | no |
+| Huge pages for the heap; for tmpfs; no address randomization | 1%; a loss of 3%; 3% of the hosts' time | no |
+
+One session was a wrong guess above, when the generator did not batch and had a session to itself. Now it shares the nodes' session, so every thread weighs the same.
+
+Short runs confined to 18 cores in a fast state, one each, all with the old generator:
+
+| | Completed IOPS | Longest wait, s | Ejections |
+| --- | --- | --- | --- |
+| 321b50d | 118,000 | **5.1** | **17** |
+| With the batching rules and the B-trees | 128,500 | **2.1** | **2** |
+| And one session | 128,600 | 1.4 | 0 |
+
+With the new generator, a run on 15 cores completed 128,300 IOPS without an ejection, and waited **2.5 s**. What fails last is the first seconds, in which heaps and
+journals on tmpfs take 9 GB of new pages.
+
+Not built: a host that skips the comparison of a read with writes that its replica has not answered. A large write in place is visible before its answer. The comparisons and their
+lookups remain a fifth of the busiest host's time in a backlog.
