@@ -304,7 +304,8 @@ The measure is noisy: fifteen windows of 9 s without a resync had a p99 of 25–
 On 25 machines, the last but one replica rejoined after 11.0 s. The last copied 24 MB and took 17.2 s, while three larger ones on other machines took 7.3–10.7 s. It belonged
 to the busiest volume of the machine with the most stolen time (0.41 cores), whose p50 and p99 were 20 and 143 ms. The other resyncs on its disk had ended after 6.0 s, and it was not
 interrupted. From 10 s until its rejoin that machine received about 3 MB/s more than afterwards, so the copy ran, but slowly. A resync keeps at most 64 copies or 1 MiB in flight,
-and each copy takes two round trips, so that machine's latency probably limited it. We did not time the copies.
+and each copy takes two round trips, so that machine's latency probably limited it. We did not time the copies. On one machine with 50 ms disks, 30 MiB took
+8.7, 6.4 and 6.5 s, and with 128 copies 6.1, 4.4 and 6.1 s. The 1 MiB then limits it, which the guarantees name, so the window stayed.
 
 The target of `bench/resync_storm.py`, 5 s plus 1.5 times the time of the distinct blocks at the limit, is roughly 9–10 s for these runs. That is an estimate from the
 copied bytes, as we did not count distinct blocks. The 25 machines missed it even without that volume, and the 14 were at it.
