@@ -139,7 +139,8 @@ void Membership::CommitRejoin() {
 }
 
 void Membership::Advance() {
-  if (!unreported_record_ && rejoining_mask_ == 0 && std::exchange(needs_repeated_report_, false))
+  if (context_.is_serving && !unreported_record_ && rejoining_mask_ == 0 &&
+      std::exchange(needs_repeated_report_, false))
     unreported_record_ = GetCommittedRecord();
   if (unreported_record_) {
     ReportToEtcd();

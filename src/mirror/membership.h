@@ -58,7 +58,8 @@ class Membership {
   void ProposeRejoin(const Replica& replica);
   bool IsRejoinStarted(const Replica& replica) const { return (rejoining_mask_ & replica.mask()) != 0; }
 
-  // Reports the committed record again, since a restore of etcd replaces it with a superset.
+  // Reports the committed record again once the mirror serves, since a restore of etcd replaces it with a
+  // superset.
   void RepeatReport() { needs_repeated_report_ = true; }
 
   void Advance();

@@ -61,7 +61,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     if (is_stopped_ || !context_.AdoptLayout(layout)) return;
     context_.ApplyLayout();
     if (HasFence()) membership_.StoreState();
-    if (context_.is_serving) membership_.RepeatReport();
+    membership_.RepeatReport();
   }
 
   void RecheckGeneration() override {

@@ -1,3 +1,5 @@
+#include "control/layout_changes.h"
+#include "protocol/messages.h"
 #include "tests/unit/mirror/scenario.h"
 
 namespace sidewinder {
@@ -77,6 +79,29 @@ TEST_F(RestoreScenarioTest, EjectionWhoseFinalRecordWasLostIsCountedAtTheNextAtt
   AttachToHost1(AttachKind::kTakeover);
   WaitUntilSettled();
   EXPECT_EQ(GetStoredEjectionCount(), 1);
+}
+
+class WitnessRestoreTest : public Scenario {
+ protected:
+  WitnessRestoreTest() : Scenario({.mirror = {.ejection_witness = EjectionWitness::kEtcd}}) {}
+};
+
+TEST_F(WitnessRestoreTest, ReportIsRepeatedIfTheRestoreOvertakesItsAcknowledgement) {
+  Write();
+  server1_.Crash();
+  RestartHost();
+  pb::VolumeRecord& volume = world_.controller().etcd().volumes.at(kVolumeId);
+  pb::MembershipRecord rebuilt_record;
+  *rebuilt_record.mutable_in_sync_replica_ids() = volume.membership().in_sync_replica_ids();
+  ASSERT_TRUE(
+      world_.scheduler().RunUntil([&] { return volume.membership().in_sync_replica_ids_size() == 1; }, 10s));
+  ASSERT_EQ(GetStatus().state(), pb::AttachmentStatus::OPENING);
+
+  // What the verification stores and sends.
+  *volume.mutable_membership() = rebuilt_record;
+  RaiseLayoutRevision(volume, /*unix_milliseconds=*/0);
+  ASSERT_TRUE(host0_.ApplyAssignment(*MakeAssignment(volume, host0_.name())).ok());
+  EXPECT_TRUE(world_.WaitUntil([&] { return IsFromOwner(volume.membership()); }, 10s));
 }
 
 }  // namespace
