@@ -61,6 +61,9 @@ mount. That needs the mark's mount in the disk's history. Otherwise nothing show
 The host's rule (`IsMarkSuperseded`) is not the same one. It compares two marks of etcd's record by mount count, since the disk's history may lack either. The server's
 evidence is on the disk under suspicion, and an older image with a higher mount count would pass that comparison. So the two stay separate.
 
+In seed 82879477 the mark's mount was not in the history. A replica that was created after the check was flagged by the same mark after a restart, and its peer was rolled back too.
+Each replica now stores the last uncovered mark that its disk was checked against, so one mark flags it at most once.
+
 An old state file also hides a disk that was rolled back to the same time, although the peer has a higher sequence. Treating such a replica as unverifiable would eject a healthy one
 whenever a server and the host daemon restart with a write in flight. The file is in memory and is never backed up, so the manual lists the case instead.
 

@@ -140,7 +140,8 @@ void LocalReplica::ClearIntent(const pb::ClearIntentRequest& request, StatusCall
 }
 
 bool LocalReplica::IsChecked(WriteMark lost_mark) const {
-  if (is_checked_) return true;
+  const WriteMark checked_mark = DecodeMark(metadata_.checked_mark());
+  if (is_checked_ || checked_mark == WriteMark{lost_mark.mount_id, lost_mark.sequence}) return true;
   // An owner that kept the replica in a later mount had checked or repaired it. Only the history can show
   // which of two mounts is later.
   const std::vector<WriteMark> history = store_.GetMountHistory();
@@ -150,9 +151,12 @@ bool LocalReplica::IsChecked(WriteMark lost_mark) const {
   return IsInSync(metadata_.record(), id_) && owner_mount != history.end() && owner_mount > lost_mount;
 }
 
-void LocalReplica::FlagRolledBack(StatusCallback callback) {
-  CountRareBranch("replica.flagged_by_controller_mark");  // No stream has opened, so no tracker exists.
-  metadata_.set_rolled_back(true);
+void LocalReplica::RecordLostMark(WriteMark lost_mark, StatusCallback callback) {
+  if (!IsChecked(lost_mark)) {
+    CountRareBranch("replica.flagged_by_controller_mark");  // No stream has opened, so no tracker exists.
+    metadata_.set_rolled_back(true);
+  }
+  *metadata_.mutable_checked_mark() = EncodeMark({lost_mark.mount_id, lost_mark.sequence});
   StoreMetadata(std::move(callback));
 }
 

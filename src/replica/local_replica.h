@@ -57,11 +57,14 @@ class LocalReplica {
   void StoreRecord(const pb::StoreRecordRequest& request, StatusCallback callback);
   void ClearIntent(const pb::ClearIntentRequest& request, StatusCallback callback);
 
-  // True if the replica was created in this mount, or a host has seen the history after `lost_mark`.
-  bool IsChecked(WriteMark lost_mark) const;
-  void FlagRolledBack(StatusCallback callback);
+  // Durably notes a mark that the disk does not cover, and sets the rolled_back flag unless the replica owes
+  // nothing to it.
+  void RecordLostMark(WriteMark lost_mark, StatusCallback callback);
 
  private:
+  // True if the replica was created in this mount, has recorded `lost_mark` before, or a host has seen the
+  // history after it.
+  bool IsChecked(WriteMark lost_mark) const;
   void StoreMetadata(StatusCallback callback);
   void FinishOpen(const absl::Status& status);
 

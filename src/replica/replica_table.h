@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "base/event_loop.h"
 #include "proto/server.pb.h"
@@ -46,6 +47,7 @@ class ReplicaTable {
   std::map<ReplicaId, std::unique_ptr<LocalReplica>> replicas_;
   std::map<ReplicaId, std::deque<Command>> commands_;
   size_t command_count_ = 0;
+  std::optional<WriteMark> lost_mark_;  // The last that CheckMark found uncovered, without its holes.
   size_t pending_flag_count_ = 0;
   absl::Status check_status_;
   StatusCallback check_callback_;

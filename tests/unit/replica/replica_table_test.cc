@@ -147,6 +147,34 @@ TEST(ReplicaTableTest, UncoveredMarkDurablyFlagsReplicasThatNoHostHasChecked) {
   EXPECT_EQ(server.service().GetReport().rolled_back_replica_ids_size(), 0);
 }
 
+TEST(ReplicaTableTest, SameLostMarkFlagsNoReplicaTwice) {
+  TestServer server;
+  server.OpenNewReplica(1);
+  const SparseImage old_copy = server.medium().TakeSnapshot();
+  server.RestartProcess();  // The old copy's history lacks this mount.
+  const auto client = server.ConnectClient();
+  client->OpenStream(MakeStreamId(1, 2));
+  WriteMark mark = client->RunRequest(MakeWriteRequest({0, kBlockSize}, 3)).header.mark;
+  server.LosePower();
+  server.medium().RestoreSnapshot(old_copy);
+  ASSERT_TRUE(server.StartProcess().ok());
+  const auto list_flagged_replicas = [&] {
+    EXPECT_TRUE(server.CallService(&DiskService::CheckMark, mark).ok());
+    return server.service().GetReport().rolled_back_replica_ids();
+  };
+  server.OpenNewReplica(2);
+  EXPECT_THAT(list_flagged_replicas(), testing::ElementsAre(1));
+  server.OpenNewReplica(3);
+  const auto repairer = server.ConnectClient();
+  repairer->OpenStream(MakeStreamId(1, 3));
+  repairer->RunRequest(MakeRecordRequest(MakeStreamId(1, 3), 1, false));
+
+  server.RestartProcess();
+  EXPECT_THAT(list_flagged_replicas(), testing::IsEmpty());
+  ++mark.sequence;
+  EXPECT_THAT(list_flagged_replicas(), testing::ElementsAre(1, 2, 3));
+}
+
 class ReplicaCopyTest : public testing::Test {
  protected:
   ReplicaCopyTest() {
