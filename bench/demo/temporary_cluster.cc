@@ -34,7 +34,7 @@ absl::StatusOr<ChildProcess> SpawnChild(const std::vector<std::string>& argument
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, child_end.get(), child_descriptor);
-  SW_ASSIGN_OR_RETURN(child.pid, SpawnInNewProcessGroup(arguments, actions));
+  SW_ASSIGN_OR_RETURN(child.pid, SpawnInNewSession(arguments, actions));
   return child;
 }
 

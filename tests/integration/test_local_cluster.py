@@ -2,7 +2,6 @@
 
 import json
 import os
-import pty
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -61,22 +60,6 @@ def test_relative_long_directory_with_special_characters(tmp_path, exit_stack):
     run_json("volume", "create", "vol0", "--size", "1G")
     with connect_nbd(run_json("volume", "attach", "vol0", "--host", "host0")["nbd_uri"]) as handle:
         assert handle.get_size() == 1 << 30
-
-
-def test_nodes_share_a_session_and_outlive_its_terminal(cluster):
-    cluster.run("cluster", "down")
-    script = ('"$0" cluster up --cluster "$1" && "$0" cluster pause server0 --cluster "$1" && '
-              'echo ready && read -r _')
-    shell_pid, terminal = pty.fork()
-    if shell_pid == 0:
-        os.execvp("sh", ["sh", "-c", script, SIDEWINDER_EXECUTABLE, cluster.directory])
-    with open(terminal) as output:
-        assert "ready\n" in output
-        nodes = cluster.list_nodes()
-        assert {os.getsid(node["pid"]) for node in nodes.values()} == {shell_pid}
-    os.waitpid(shell_pid, 0)
-    assert len(cluster.create_attached_volumes(1, get_servers=lambda _: ("server1", "server2"))) == 1
-    assert cluster.list_nodes() == nodes
 
 
 def test_concurrent_clusters_share_no_address(start_cluster):

@@ -59,7 +59,7 @@ absl::StatusOr<pid_t> SpawnDetached(const std::vector<std::string>& arguments,
   posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawn_file_actions_addchdir_np(&actions, directory.c_str());
-  return SpawnInNewProcessGroup(arguments, actions);
+  return SpawnInNewSession(arguments, actions);
 }
 
 }  // namespace
@@ -111,8 +111,8 @@ bool DaemonProcess::WaitForExit(MonotonicTime deadline) const {
   return poll(&request, 1, static_cast<int>(timeout / 1ms)) == 1;
 }
 
-absl::StatusOr<pid_t> SpawnInNewProcessGroup(const std::vector<std::string>& arguments,
-                                             posix_spawn_file_actions_t& actions) {
+absl::StatusOr<pid_t> SpawnInNewSession(const std::vector<std::string>& arguments,
+                                        posix_spawn_file_actions_t& actions) {
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   sigset_t signals;
@@ -120,8 +120,7 @@ absl::StatusOr<pid_t> SpawnInNewProcessGroup(const std::vector<std::string>& arg
   posix_spawnattr_setsigmask(&attributes, &signals);
   sigfillset(&signals);
   posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes,
-                           POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
   pid_t pid = 0;
   const int error_number =

@@ -42,9 +42,7 @@ class DaemonProcess {
 std::filesystem::path GetOwnExecutable();
 
 // Starts a child that signals from the terminal do not reach. Destroys `actions`.
-// It stays in the caller's session. Linux shares CPU time equally between sessions, so with a session each, a
-// server's disk threads would together get only as much as one host.
-absl::StatusOr<pid_t> SpawnInNewProcessGroup(const std::vector<std::string>& arguments,
-                                             posix_spawn_file_actions_t& actions);
+absl::StatusOr<pid_t> SpawnInNewSession(const std::vector<std::string>& arguments,
+                                        posix_spawn_file_actions_t& actions);
 
 }  // namespace sidewinder
