@@ -174,11 +174,23 @@ threads wake together, and so lengthen the batches of a crowded machine.
 | Moving averages over 8 samples instead of 32 | The longest wait in a burst's first 1.5 s on 22 cores was lower in 9 of 10 pairs | yes |
 | An idle interval of a sixth of the latency | About the same gain, but an idle machine would pay for it | no |
 | A [cheaper generator](load-generator.md) | 1.2 cores | yes |
-| One session for all nodes | In a slow state, 4.2 s and no ejection against 6.7 s and 2; on 24 cores, 10 s and 5 against 15 s and 29 | yes |
+| One session for all nodes | In a slow state, 4.2 s and no ejection against 6.7 s and 2; on 24 cores, 10 s and 5 against 15 s and 29 | no |
 | jemalloc: larger slabs for 4-12 KiB; larger thread caches | 1-3% of the servers' time; a loss | no |
 | Huge pages for the heap; for tmpfs; no address randomization | 1%; a loss of 3%; 3% of the hosts' time | no |
 
-One session was a wrong guess above, when the generator did not batch and had a session to itself. Now it shares the nodes' session, so every thread weighs the same.
+**One session was withdrawn again** ([the patch](../experiments/shared_session/README.md)). It has no tuned weights, but an independent review showed the effect of the rejected ones. On 2 cores the servers'
+run-queue wait fell from 9–11 to 3–7 cores, and the hosts' rose from 2.5 to 4–7. Hosts discount their own delay, so the benchmark got easier and no daemon got better.
+
+**The price of 32 ms.** The review froze one server beside a slow survivor, on 2 cores with six busy processes. A round then takes about 60 ms longer instead of 43.
+
+| The survivor's latency, ms | Longest wait with 16 ms batches | With 32 ms batches |
+| --- | --- | --- |
+| 850 | 1,787–1,832 | 1,848–1,874 |
+| 900 | 1,899–1,944 | 1,946–1,994 |
+| 930 | 1,957–**2,019** | **2,011–2,312** |
+| 950 | **2,013–2,253** | **2,138–2,382** |
+
+A volume at 5 IOPS that shares its thread with a slow one has a p99 of 46 ms instead of 32 there. We accept both, since they need a starved machine, where the alternative is a collapse.
 
 Short runs confined to 18 cores in a fast state, one each, all with the old generator:
 
@@ -188,7 +200,7 @@ Short runs confined to 18 cores in a fast state, one each, all with the old gene
 | With the batching rules and the B-trees | 128,500 | **2.1** | **2** |
 | And one session | 128,600 | 1.4 | 0 |
 
-With the new generator, a run on 15 cores completed 128,300 IOPS without an ejection, and waited **2.5 s**. What fails last is the first seconds, in which heaps and
+With one session and the new generator, a run on 15 cores completed 128,300 IOPS without an ejection, and waited **2.5 s**. What fails last is the first seconds, in which heaps and
 journals on tmpfs take 9 GB of new pages.
 
 Not built: a host that skips the comparison of a read with writes that its replica has not answered. A large write in place is visible before its answer. The comparisons and their

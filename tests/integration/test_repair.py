@@ -175,6 +175,21 @@ def test_lost_server_that_returns_outlives_its_peer(start_cluster):
     wait_until_settled(cluster, lambda replica: replica["server"] != "server1")
 
 
+def test_declared_loss_of_a_disk_that_fails_only_reads_starts_the_rebuild(start_cluster):
+    cluster = start_cluster(disks_per_server=1, set=["controller.failed_disk_rebuild_delay=5m"])
+    cluster.create_volume("vol0", servers=("server0", "server1"))
+    with connect_nbd(cluster.attach_volume("vol0")) as client:
+        client.pwrite(b"a" * BLOCK_SIZE, 0)
+    cluster.run("server", "drain", "server2")  # The replica is opened again before it can be replaced.
+    cluster.run("fault", "fail", "server0", "--ops", "reads")
+    wait_until(lambda: "DISK_FAILED" in list_check_codes(cluster), "the disk has failed")
+    cluster.run("server", "declare-lost", "server0", "--allow-data-loss")
+    wait_until(lambda: not any(replica["lost"] for replica in cluster.get_volume("vol0")["replicas"]),
+               "the host has opened the replica")
+    cluster.run("server", "drain", "server2", "--cancel")
+    wait_until_settled(cluster, lambda replica: replica["server"] != "server0")
+
+
 def test_salvage_copies_stale_replica_and_leaves_original(cluster):
     cluster.create_volume("vol0", servers=("server0", "server1"))
     write_and_detach(cluster, "vol0", b"o" * BLOCK_SIZE)

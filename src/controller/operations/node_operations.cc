@@ -30,6 +30,7 @@ absl::StatusOr<FleetSnapshot> TakeCurrentSnapshot(const ControllerContext& conte
 struct LostReplica {
   SharedVolume volume;
   ReplicaId replica_id = 0;
+  DiskId failed_disk_id = 0;  // Set if its disk has failed.
 };
 
 // On a server that is up, only the replicas that it is known to have lost are affected.
@@ -52,7 +53,9 @@ std::vector<LostReplica> AssessServerLoss(const std::vector<LiveVolume>& volumes
       }
       if (risk == LossRisk::kUncertain || !topology.IsVerified(*volume))
         reply.add_uncertain_volumes(volume->layout().name());
-      lost_replicas.push_back({volume, replica.location->replica_id()});
+      lost_replicas.push_back(
+          {volume, replica.location->replica_id(),
+           replica.condition == ReplicaCondition::kDiskFailed ? replica.location->disk_id() : 0});
     }
   }
   return lost_replicas;
@@ -158,6 +161,11 @@ absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
     pb::ServerRecord& server = *transaction.value.mutable_server();
     server.mutable_registration()->set_name(request.server());
     server.set_lost(server.lost() || !is_up);
+    // A replica stops being lost once a host opens it, which a disk that fails only reads allows.
+    for (const LostReplica& lost : lost_replicas) {
+      if (lost.failed_disk_id != 0)
+        SetIdPresent(*server.mutable_draining_disk_ids(), lost.failed_disk_id, true);
+    }
     return absl::OkStatus();
   };
   SW_RETURN_IF_ERROR(context.store.UpdateValue(MakeServerKey(request.server()), mark_lost).status());
