@@ -31,14 +31,19 @@ std::optional<RepairStep> PlanLayoutCleanup(const pb::VolumeRecord& volume, cons
 }
 
 // Moves whose targets keep failing can fill the layout. Gives up the stale replica least likely to be of use.
-std::optional<RepairStep> PlanStaleRemoval(const pb::VolumeRecord& volume, const VolumeHealth& health) {
+std::optional<RepairStep> PlanStaleRemoval(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                                           ReplicaId old_replica_id) {
   const auto get_usefulness = [&](const ReplicaAssessment& replica) {
     const ReplicaId replica_id = replica.location->replica_id();
     return std::tuple(IsInSync(volume.membership(), replica_id), replica.IsReachable(),
                       replica.condition == ReplicaCondition::kUnreachable, !replica.location->retiring());
   };
-  const pb::ReplicaLocation& replica = *std::ranges::min(health.replicas, {}, get_usefulness).location;
-  if (IsInSync(volume.membership(), replica.replica_id())) return std::nullopt;
+  const ReplicaAssessment least_useful = std::ranges::min(health.replicas, {}, get_usefulness);
+  const pb::ReplicaLocation& replica = *least_useful.location;
+  // The next step would create a usable replacement again.
+  const bool is_usable =
+      least_useful.IsReachable() && !replica.retiring() && replica.replica_id() != old_replica_id;
+  if (is_usable || IsInSync(volume.membership(), replica.replica_id())) return std::nullopt;
   CountRareBranch("control.full_layout");
   return RepairStep{.kind = Kind::kRemoveStale, .replica = replica};
 }
@@ -119,7 +124,7 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
     const auto location = Placer(topology, policy_.overcommit_ratio, random_)
                               .PlaceReplica(MakeReplacementRequest(volume, old_replica_id));
     if (!location.ok()) return std::nullopt;
-    if (health.replicas.size() >= kMaxReplicaCount) return PlanStaleRemoval(volume, health);
+    if (health.replicas.size() >= kMaxReplicaCount) return PlanStaleRemoval(volume, health, old_replica_id);
     topology.CountReplica(*location, volume.layout().size_bytes(), 1);
     return RepairStep{
         .kind = Kind::kReplace, .replica = *location, .old_replica_id = old_replica_id, .reason = reason};

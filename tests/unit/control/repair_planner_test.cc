@@ -115,6 +115,17 @@ TEST_F(RepairPlannerTest, MoveThatEndsBetweenTheRecordAndTheLiveStatusLeavesTheV
   EXPECT_EQ(get_state(before_rejoin), pb::admin::Volume::DEGRADED) << "a displaced mirror is no witness";
 }
 
+TEST_F(RepairPlannerTest, FullLayoutKeepsAUsableReplacement) {
+  AttachTestHost(volume_, "host0");
+  ASSERT_TRUE(AddReplacement(volume_, 1, MakeTestLocation(3, 2), kTestTime).ok());
+  ASSERT_TRUE(ReportMembers(volume_, {1, 2, 3}).ok());
+  ASSERT_TRUE(AddReplacement(volume_, 3, MakeTestLocation(4, 3), kTestTime).ok());
+  ASSERT_TRUE(MarkReplicaLost(volume_, 2, kTestTime));
+  EXPECT_EQ(RunStep(0s), std::nullopt) << "the next step would only create replica 4 again";
+  EditDisk(fleet_, 3).set_disk_id(77);
+  EXPECT_EQ(RunStep(1s), Kind::kRemoveStale);
+}
+
 TEST_F(RepairPlannerTest, AttachesDetachedVolumeUntilRolledBackReplicaIsRepaired) {
   EditDisk(fleet_, 0).add_rolled_back_replica_ids(1);
   EXPECT_EQ(RunStep(0s), Kind::kAttach);
