@@ -249,3 +249,18 @@ aborted it. The product was right. The replacement of a lost replica must now fi
 | With that fix | An unfinished run from 68,000,001 | 1 | An attach waited for ever after a lost replica returned; the same cause allowed a **stale read** ([repair planning](repair-planning.md#a-lost-replica-that-returns)). |
 
 Each defect of the product was fixed, with a test. The rate is about one per 200,000 seeds, and has not fallen.
+
+## Seeds after the return of lost replicas
+
+From 82,300,000, a server that is declared lost keeps its disks in 40% of the cases. Seeds that reach the return of a replica rose from about one in 25,000 to one in 30.
+
+| Seeds | Failed | Cause | State |
+| --- | --- | --- | --- |
+| 300,000 from 81,000,000 | None | | |
+| 350,000 from 82,000,000 | 82176143 | The host obeyed a detach whose call outlived a restore of etcd. The check saw only the restored record, and reported an I/O error. | Check corrected. Only a removal ahead of the record is excused. |
+| | 82232588 | A read had waited 1.1 s for another replica's timeout, and then for a write that a healthy replica did not answer in 361 ms. | Unchanged. The guarantees list this ejection; the check does not excuse it. |
+| 350,000 from 82,350,000 | 82571870, 82617625, 82687765 | **Wrong reads** after every current replica had been declared lost, although one had returned. | [Fixed](repair-planning.md#a-lost-replica-that-returns) for a replica that answers in time. The loss is otherwise documented, so the generator no longer counts a lost replica as a copy. |
+| 375,000 from 82,700,000 | 82879477 | An old mark flagged a new replica. | [Fixed](old-disks.md). |
+| | 82901717 | With the etcd witness, a restore overtook the acknowledgement of an attach's record, and the owner never repeated it. | Fixed (`WitnessRestoreTest`). |
+| | 83042541 | An attach had read a prepared ejection, and both of its survivors were then wiped. Meanwhile the planner created and removed one replica per second. | The planner is fixed. The wait is documented; the check does not excuse it, since a wiped disk had held the withdrawal. |
+| 175,000 from 83,075,000, before the planner's fix | None | | |
