@@ -152,3 +152,17 @@ which is acknowledged afterwards. If the disk is rolled back to it, the host mac
 a later mark, the snapshot's sequence is not below the peer's and it is served. A scripted scenario gave that stale read. It is not fixed. Distrusting a
 journal with holes would help only if the peer's sequence is at least as high. Otherwise either disk can be the old one, and a block does not store its sequence.
 The model now applies writes in order.
+
+## A surplus replica that stalls
+
+At the end of a move, the old replica is surplus. Its verdict was always the retirement, which is due at once and so hid any evidence of a stall. A retirement is postponed while
+another replica is failing. If the old replica and its successor both stalled, the first record therefore ejected only the successor, at 1,700 ms, and the second took the survivor
+300 ms more (seed 83480229).
+
+| Option | Verdict |
+| --- | --- |
+| Retire the surplus replica with any ejection | Rejected unbuilt: it drops a healthy copy when its successor fails. |
+| Prefer a stall to the retirement in every case | Rejected unbuilt: a retirement alone would wait for the stall's timeout. |
+| **While a replica is failing, judge a surplus one without its retirement** | It leaves in the same record, on the evidence that any other replica needs. |
+
+`SurplusReplicaWaitTest` waited 2,000.4 ms before the change. Its second case checks that a healthy surplus replica stays.

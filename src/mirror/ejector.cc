@@ -8,18 +8,23 @@ namespace sidewinder {
 Ejector::SuspectList Ejector::FindSuspects() {
   SuspectList failing;
   SuspectList retiring;
-  for (const Replica* replica : context_.replicas.Select(context_.replicas.GetRequiredMask())) {
-    const auto verdict = detector_.JudgeReplica(*replica);
-    if (!verdict || !context_.clock.CheckDeadline(verdict->prepare_time)) continue;
+  const auto judge_replica = [&](const Replica* replica, bool may_retire) {
+    const auto verdict = detector_.JudgeReplica(*replica, may_retire);
+    if (!verdict || !context_.clock.CheckDeadline(verdict->prepare_time)) return;
     (verdict->cause == EjectionVerdict::Cause::kRetired ? retiring : failing).push_back({replica, *verdict});
-  }
+  };
+  for (const Replica* replica : context_.replicas.Select(context_.replicas.GetRequiredMask()))
+    judge_replica(replica, /*may_retire=*/true);
+  if (failing.empty()) return retiring;
+  // A working replica is not retired while another one is failing. One that fails too leaves in the same
+  // record.
+  for (const Suspect& suspect : retiring) judge_replica(suspect.replica, /*may_retire=*/false);
   const auto get_rank = [this](const Suspect& suspect) {
     return std::pair(suspect.replica->mask() != failed_survivor_mask_, suspect.verdict.commit_time);
   };
   absl::c_stable_sort(
       failing, [&](const Suspect& left, const Suspect& right) { return get_rank(left) < get_rank(right); });
-  // A working replica is not retired while another one is failing.
-  return failing.empty() ? retiring : failing;
+  return failing;
 }
 
 void Ejector::HandleConflict(const Suspect& suspect) {

@@ -23,11 +23,11 @@ constexpr Duration kMinRecordReserve = 250ms;
 
 }  // namespace
 
-std::optional<EjectionVerdict> StallDetector::JudgeReplica(const Replica& replica) const {
+std::optional<EjectionVerdict> StallDetector::JudgeReplica(const Replica& replica, bool may_retire) const {
   const ReplicaMask peer_mask = ~replica.mask() & context_.replicas.GetMask(&Replica::IsWorking);
   if (peer_mask == 0) return std::nullopt;
   VerdictList verdicts;
-  JudgeAvailability(replica, peer_mask, verdicts);
+  JudgeAvailability(replica, peer_mask, may_retire, verdicts);
 
   // A write that failed on a peer waits for this replica to store the peer's ejection.
   const auto is_blocked = [&](const PendingWrite& write) {
@@ -69,7 +69,7 @@ std::optional<EjectionVerdict> StallDetector::JudgeReplica(const Replica& replic
   return earliest;
 }
 
-void StallDetector::JudgeAvailability(const Replica& replica, ReplicaMask peer_mask,
+void StallDetector::JudgeAvailability(const Replica& replica, ReplicaMask peer_mask, bool may_retire,
                                       VerdictList& verdicts) const {
   const ReplicaSet& replicas = context_.replicas;
   const MonotonicTime current_time = context_.clock.GetTime();
@@ -79,7 +79,7 @@ void StallDetector::JudgeAvailability(const Replica& replica, ReplicaMask peer_m
     verdicts.push_back({Cause::kDataLost, current_time, current_time, peer_mask});
   } else if (((surplus_mask & replica.mask()) != 0 && are_successors_working) ||
              (!replica.CanRejoin() && !replica.IsInSync())) {
-    verdicts.push_back({Cause::kRetired, current_time, current_time, peer_mask});
+    if (may_retire) verdicts.push_back({Cause::kRetired, current_time, current_time, peer_mask});
   } else if (!replica.link.IsOpen()) {
     // A rejoin waits for every in-sync replica to store its record.
     const bool blocks_repair = replica.is_lost || replicas.GetRequiredMask() != replicas.GetInSyncMask();

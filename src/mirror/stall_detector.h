@@ -35,8 +35,9 @@ class StallDetector {
       : context_(context), write_path_(write_path) {}
 
   // Returns the verdict with the earliest commit_time, or nothing if there is no evidence against `replica`
-  // or no other replica has shown that it works.
-  std::optional<EjectionVerdict> JudgeReplica(const Replica& replica) const;
+  // or no other replica has shown that it works. A retirement is due at once, so it hides any other verdict
+  // unless `may_retire` is false.
+  std::optional<EjectionVerdict> JudgeReplica(const Replica& replica, bool may_retire) const;
 
   // Returns how long to wait for `replica` to answer an open or a record of `submit_time`, given
   // that the replicas of `answered_mask` have answered.
@@ -63,7 +64,8 @@ class StallDetector {
  private:
   using VerdictList = absl::InlinedVector<EjectionVerdict, 4>;
 
-  void JudgeAvailability(const Replica& replica, ReplicaMask peer_mask, VerdictList& verdicts) const;
+  void JudgeAvailability(const Replica& replica, ReplicaMask peer_mask, bool may_retire,
+                         VerdictList& verdicts) const;
   void JudgeBlockedWrite(const Replica& replica, const PendingWrite& write, MonotonicTime arrival_time,
                          ReplicaMask survivor_mask, VerdictList& verdicts) const;
   // Returns how long a replica gets to answer even if the request that arrived at `arrival_time` is past its

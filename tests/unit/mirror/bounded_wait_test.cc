@@ -138,6 +138,44 @@ TEST(BoundedWaitTest, WriteWithTwoSilentReplicasAndASurvivorThatSlowsDown) {
   SweepTwoSilences({.restarts_host = false, .disk_latency = 300ms, .slowdown_time = 1500ms});
 }
 
+// The end of a move: server0's replica is surplus, and its retirement waits for server2 to store the record.
+class SurplusReplicaWaitTest : public Scenario {
+ protected:
+  SurplusReplicaWaitTest() : Scenario({.server_count = 3}) {}
+
+  // server2 completes only probes from the time of its rejoin. server1 is healthy, with 300 ms per round.
+  void StartRetirement() {
+    Write();
+    world_.RunFor(2s);
+    server1_.SetFault(SlowFault{300ms, 300ms}, /*keeps_disks_healthy=*/true);
+    world_.controller().MoveReplica(kVolumeId,
+                                    world_.GetVolumeRecord(kVolumeId).layout().replicas(0).replica_id());
+    ASSERT_TRUE(world_.WaitUntil(
+        [&] { return world_.GetVolumeRecord(kVolumeId).membership().in_sync_replica_ids_size() == 3; }));
+    world_.RunFor(100ms);
+    world_.servers()[2].SetExtraLatency(0, [](const SimulatedDiskOperation& operation) {
+      return operation.range.offset == kProbeOffset ? Duration::zero() : Duration(1h);
+    });
+    ASSERT_TRUE(world_.WaitUntil(
+        [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 3; }));
+  }
+};
+
+TEST_F(SurplusReplicaWaitTest, StalledSurplusReplicaLeavesInTheRecordThatEjectsItsSuccessor) {
+  StartRetirement();
+  HangNextWrite(server0_);
+  EXPECT_LT(Write(), Guest::kPromisedLatency);
+  EXPECT_THAT(world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids(),
+              testing::ElementsAre(world_.GetVolumeRecord(kVolumeId).layout().replicas(1).replica_id()));
+}
+
+TEST_F(SurplusReplicaWaitTest, HealthySurplusReplicaStaysWhenItsSuccessorIsEjected) {
+  StartRetirement();
+  EXPECT_LT(Write(), Guest::kPromisedLatency);
+  EXPECT_THAT(ListEjections(), testing::ElementsAre(testing::StartsWith("server2")));
+  EXPECT_EQ(world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size(), 2);
+}
+
 TEST(BoundedWaitTest, RestartTakesTwoDiskRounds) {
   for (const int replica_count : {2, 3}) {
     for (const Access access : {Access::kWrite, Access::kRead})
