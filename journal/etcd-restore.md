@@ -102,3 +102,17 @@ Independent reviews then found three more stale reads, all with a survivor that 
 The review also ran 30,000 seeds with undeclared restores and a restart of every node, before those changes. 1,437 ended with a waiting attach, 81 with a volume at its size
 before a resize, and one with a wrong read after the operator declared a deleted replica lost. The audit's rule took the commonest wait from 202 to 0 in 4,000 seeds, and never fired
 in 16,000 seeds without a restore. The other two outcomes remain, so the manual now requires `controller declare-restore` without conditions.
+
+## A size that one label holds
+
+In seed 83523253 a resize stored its size in one label and never reached etcd. After a restore, the verification adopted the largest label, and the guest wrote to the new range.
+That disk was then wiped, the host lost power, and after another restore nothing had the size. The audit could not have copied the label, since the other server was down.
+
+| Option | Verdict |
+| --- | --- |
+| Adopt the smallest label | Rejected unbuilt: a finished resize needs only one label, so one restore would shrink the volume. |
+| Write the other labels after the verification | Rejected unbuilt: the audit does that, and the guest has the size by then. |
+| **Verify only once every disk that is up lists the size** | The recovery writes the missing labels, and the next inventory confirms them. |
+
+It applies only to a size that neither etcd nor a host has, and delayed a verification in 44 of 5,000 seeds. A stalled or failed disk is not awaited, since the volume could otherwise never be
+attached to eject it. So one disk can still hold the only label, as after a resize while a server is down. A listing also shows a label whose write has failed, until that server restarts. The guarantees list this limit.

@@ -264,5 +264,5 @@ From 82,300,000, a server that is declared lost keeps its disks in 40% of the ca
 | | 82901717 | With the etcd witness, a restore overtook the acknowledgement of an attach's record, and the owner never repeated it. | Fixed (`WitnessRestoreTest`). |
 | | 83042541 | An attach had read a prepared ejection, and both of its survivors were then wiped. Meanwhile the planner created and removed one replica per second. | The planner is fixed. The wait is documented; the check does not excuse it, since a wiped disk had held the withdrawal. |
 | 175,000 from 83,075,000, before the planner's fix | None | | |
-| 275,000 from 83,250,000 | 83480229 | A write waited **2,002 ms**. Two of three in-sync replicas shared a slow disk, and were ejected in turn at 1,700 ms and one record later, by a survivor with about 300 ms per round. | **Not fixed.** Why the first ejection did not include both is not known. |
-| | 83523253 | **A volume shrank** below blocks that its guest had written, after three restores of etcd, a host's power loss and a wiped disk. Probably a verification adopted the size of an unfinished resize from one label, and only that disk had it. | **Not fixed.** |
+| 275,000 from 83,250,000 | 83480229 | A write waited **2,002 ms**. Two of three in-sync replicas shared a slow disk, and were ejected in turn at 1,700 ms and one record later, by a survivor with about 300 ms per round. | [Fixed](membership.md#a-surplus-replica-that-stalls). The retirement of one of them hid its stall. |
+| | 83523253 | **A volume shrank** below blocks that its guest had written, after four restores of etcd, a host's power loss and a wiped disk. A verification had adopted the size of an unfinished resize from one label, and only that disk had it. | [Fixed](etcd-restore.md#a-size-that-one-label-holds) for disks that are up. |

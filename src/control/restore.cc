@@ -96,6 +96,7 @@ void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::S
     if (!replica.label.ParseFromString(stored.label())) replica.label.Clear();
     replica.record = stored.record();
     replica.fence_generation = stored.fence().generation();
+    replica.is_disk_up = disk->state() == pb::DiskReport::UP;
     replica.location.set_replica_id(stored.replica_id());
     replica.location.set_server(server.name());
     replica.location.set_data_address(server.data_address());
@@ -136,10 +137,35 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
     return absl::UnavailableError(fmt::format(
         "volume {} has no serving owner, and a disk has not listed its replicas", volume.layout().name()));
   }
+  if (const LabelUpdate update = PlanLabelUpdate(volume, topology); !update.replicas.empty()) {
+    CountRareBranch("control.restore_waits_for_label");
+    return absl::UnavailableError(fmt::format("server {} has not stored size_bytes={} of volume {}",
+                                              update.replicas.front().server(), update.layout.size_bytes(),
+                                              volume.layout().name()));
+  }
   AdoptMembership(rebuilt, found.highest_record, owner);
   rebuilt.set_restore_epoch(topology.cluster.restore_epoch());
   volume = std::move(rebuilt);
   return absl::OkStatus();
+}
+
+FleetInventory::LabelUpdate FleetInventory::PlanLabelUpdate(const pb::VolumeRecord& volume,
+                                                            const Topology& topology) const {
+  const auto entry = volumes_.find(volume.layout().volume_id());
+  pb::VolumeRecord rebuilt = volume;
+  if (entry == volumes_.end() || !AdoptLayout(rebuilt, entry->second, topology).ok()) return {};
+  const FoundVolume& found = entry->second;
+  uint64_t exposed_size_bytes = volume.layout().size_bytes();
+  for (const auto& [host, attachment] : found.attachments)
+    exposed_size_bytes = std::max(exposed_size_bytes, attachment.assignment().layout().size_bytes());
+  if (rebuilt.layout().size_bytes() <= exposed_size_bytes) return {};
+  LabelUpdate update{.layout = rebuilt.layout()};
+  for (const auto& [replica_id, replica] : found.replicas) {
+    if (replica.is_disk_up && replica.label.size_bytes() < update.layout.size_bytes() &&
+        FindReplica(rebuilt, replica_id) != nullptr)
+      update.replicas.push_back(replica.location);
+  }
+  return update;
 }
 
 // A replica that no server has was deleted at the end of a move if the highest record omits it and it has a

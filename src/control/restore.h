@@ -31,9 +31,18 @@ class FleetInventory {
   // Rebuilds `volume` and marks it as verified. It adopts the owner, the generation and the layout, clears
   // the clean flag, and stores a superset of the in-sync set with version 0, so that any replica's record
   // wins. Fails with Unavailable, and changes nothing, while a server that may hold a newer record has not
-  // answered.
+  // answered, or while PlanLabelUpdate returns a replica.
   absl::Status VerifyVolume(pb::VolumeRecord& volume, const Topology& topology,
                             uint64_t unix_milliseconds) const;
+
+  struct LabelUpdate {
+    pb::VolumeLayout layout;
+    std::vector<pb::ReplicaLocation> replicas;
+  };
+  // A size that neither `volume` nor a host has may be that of an unfinished resize, stored on one disk.
+  // Guests get it only after every working disk has listed it. Returns the labels to write before the next
+  // inventory.
+  LabelUpdate PlanLabelUpdate(const pb::VolumeRecord& volume, const Topology& topology) const;
 
   // Returns an unverified record for each volume outside `known_volume_ids` that existed before the restore.
   std::vector<pb::VolumeRecord> ListUnknownVolumes(const std::set<VolumeId>& known_volume_ids,
@@ -45,6 +54,7 @@ class FleetInventory {
     pb::ReplicaLabel label;
     pb::MembershipRecord record;
     uint64_t fence_generation = 0;
+    bool is_disk_up = false;
   };
   struct FoundVolume {
     // Returns null unless `host` serves the volume.

@@ -87,6 +87,22 @@ def test_stopped_cluster_recovers_detached_volumes(start_cluster, start_load, tm
     read_back({name: cluster.attach_volume(name) for name in volumes}, state_file)
 
 
+def test_size_that_only_one_replica_stored_is_recovered(start_cluster):
+    cluster = start_cluster(servers=2)
+    cluster.create_volume("vol0", "1G")
+    take_snapshot(cluster)
+    cluster.run("cluster", "kill", "server1")
+    cluster.run("volume", "resize", "vol0", "--size", "2G")
+    expected_volumes = describe_volumes(cluster)
+    cluster.run("cluster", "kill", "etcd0")
+    restore_snapshot(cluster)
+    cluster.run("cluster", "start", "etcd0")
+    wait_for_control_plane(lambda: list_events(cluster, "etcd_restored"), "the restore is detected")
+    cluster.run("cluster", "start", "server1")
+
+    wait_until_recovered(cluster, expected_volumes)
+
+
 def test_restored_clean_flag_does_not_promote_stale_replica(start_cluster):
     cluster = start_cluster(servers=2)
     cluster.create_volume("vol0")

@@ -99,6 +99,9 @@ absl::Status RecoverFromRestore(const ControllerContext& context) {
 
   std::erase_if(fleet.volumes, [&](const SharedVolume& volume) { return topology.IsVerified(*volume); });
   absl::Status status = RunForEach(fleet.volumes, NodeClient::kFanOut, [&](const SharedVolume& volume) {
+    const FleetInventory::LabelUpdate update = inventory.PlanLabelUpdate(*volume, topology);
+    for (const auto& replica : update.replicas)
+      SW_RETURN_IF_ERROR(context.nodes.SetReplicaLabel(update.layout, replica));
     return VerifyStoredVolume(context, inventory, topology, volume->layout().name());
   });
   if (NeedsSearch(topology.cluster) && inventory.IsComplete(topology)) {

@@ -276,6 +276,9 @@ void SimulatedController::VerifyVolumes(const FleetInventory& inventory) {
 
   for (auto& [volume_id, volume] : etcd_.volumes) {
     if (IsVerified(volume)) continue;
+    const FleetInventory::LabelUpdate update = inventory.PlanLabelUpdate(volume, topology);
+    for (const auto& replica : update.replicas)
+      CallServer(&SimulatedServer::SetReplicaLabel, update.layout, replica, [] {});
     const absl::Status status = inventory.VerifyVolume(volume, topology, GetUnixMilliseconds());
     spdlog::info("etcd verification: {}: {}", status.ToString(), DescribeVolumeRecord(volume));
     if (status.ok()) world_.impairments().RecordIncident(volume.layout().name());

@@ -57,6 +57,24 @@ TEST_F(RestoreScenarioTest, OnlyADetachThatTheRestoreLostExcusesADisconnectedGue
   EXPECT_FALSE(is_service_owed_after_removal(restored_sequence + 1));
 }
 
+TEST_F(RestoreScenarioTest, SizeOfAnUnfinishedResizeSurvivesTheOnlyDiskThatStoredIt) {
+  const uint64_t size_bytes = world_.config().volume_size + kMiB;
+  world_.SetBlocked(world_.controller(), server1_, true);
+  world_.controller().ResizeVolume(kVolumeId, size_bytes);
+  world_.RunFor(100ms);
+  world_.controller().Crash();
+  world_.SetBlocked(world_.controller(), server1_, false);
+  RestoreEtcd();
+  ASSERT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
+
+  host0_.LosePower();
+  server0_.LosePower();
+  server0_.ReplaceDisk(0, {});
+  server0_.Start();
+  RestoreEtcd();
+  EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
+}
+
 TEST_F(RestoreScenarioTest, CommittedEjectionIsCounted) {
   EjectServer1();
   host0_.LosePower();

@@ -109,6 +109,25 @@ TEST_F(RestoreTest, AdoptsAReplicaThatAnOwnerBeforeTheLatestMayStillJoin) {
   EXPECT_TRUE(IsInSync(volume_.membership(), 3));
 }
 
+TEST_F(RestoreTest, SizeFromOneLabelWaitsOnlyForWorkingDisks) {
+  volume_.mutable_layout()->set_size_bytes(200 * kGiB);
+  ListServer(0, 1);
+  volume_ = MakeTestVolume();
+  ListServer(1, 2);
+  ListServer(2);
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
+  const FleetInventory::LabelUpdate update = inventory_.PlanLabelUpdate(volume_, topology_);
+  EXPECT_EQ(update.layout.size_bytes(), 200 * kGiB);
+  EXPECT_THAT(update.replicas, ElementsAre(testing::Property(&pb::ReplicaLocation::replica_id, 2)));
+
+  const auto server = std::make_shared<pb::ServerRecord>(*topology_.FindServer("server1"));
+  server->mutable_report()->mutable_disks(0)->set_state(pb::DiskReport::STALLED);
+  topology_.servers["server1"] = server;
+  ListServer(1, 2);
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_EQ(volume_.layout().size_bytes(), 200 * kGiB);
+}
+
 TEST_F(RestoreTest, RecoversVolumeFromLabels) {
   ListServer(0, 1);
   ListServer(1, 2);
