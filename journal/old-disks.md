@@ -64,6 +64,10 @@ evidence is on the disk under suspicion, and an older image with a higher mount 
 In seed 82879477 the mark's mount was not in the history. A replica that was created after the check was flagged by the same mark after a restart, and its peer was rolled back too.
 Each replica now stores the last uncovered mark that its disk was checked against, so one mark flags it at most once.
 
+**An open is not a check.** The server also skipped every replica that a host had opened in this mount. A restarted host sets no flag until etcd confirms its state file. If it was
+lost before that, the controller dropped its mark, and a takeover served the old data (`OpenByAHostThatIsThenLostDoesNotHideARollback`). Only a write or a stored record now counts.
+An idle open replica is flagged and its stream is closed, which is the same result as when the check precedes the open.
+
 An old state file also hides a disk that was rolled back to the same time, although the peer has a higher sequence. Treating such a replica as unverifiable would eject a healthy one
 whenever a server and the host daemon restart with a write in flight. The file is in memory and is never backed up, so the manual lists the case instead.
 

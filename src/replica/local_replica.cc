@@ -54,7 +54,6 @@ void LocalReplica::OpenStream(const pb::StreamId& stream, Task end_handler,
 void LocalReplica::FinishOpen(const absl::Status& status) {
   if (!status.ok()) return std::exchange(open_callback_, nullptr)(status);
   is_open_ = true;
-  is_checked_ = true;
 
   pb::OpenReply reply;
   reply.set_protocol_version(kProtocolVersion);
@@ -64,7 +63,7 @@ void LocalReplica::FinishOpen(const absl::Status& status) {
   *reply.mutable_intent_base_marks() = metadata_.intent_base_marks();
   for (const WriteMark mark : store_.GetMountHistory()) *reply.add_mount_history() = EncodeMark(mark);
   reply.set_last_write_sequence(store_.GetLastWriteSequence(id_));
-  reply.set_is_written_since_mount(reply.last_write_sequence() > mount_write_sequence_);
+  reply.set_is_written_since_mount(IsWrittenSinceMount());
   reply.set_rolled_back(metadata_.rolled_back());
   *reply.mutable_write_trackers() = write_trackers_.GetReports();
   std::exchange(open_callback_, nullptr)(std::move(reply));
@@ -114,6 +113,7 @@ void LocalReplica::SetCopySource(ReplicaId source_id, StatusCallback callback) {
 }
 
 void LocalReplica::StoreRecord(const pb::StoreRecordRequest& request, StatusCallback callback) {
+  is_checked_ = true;
   if (request.has_record() &&
       (!metadata_.has_record() || GetVersion(request.record()) > GetVersion(metadata_.record()))) {
     *metadata_.mutable_record() = request.record();
@@ -142,6 +142,7 @@ void LocalReplica::ClearIntent(const pb::ClearIntentRequest& request, StatusCall
 bool LocalReplica::IsChecked(WriteMark lost_mark) const {
   const WriteMark checked_mark = DecodeMark(metadata_.checked_mark());
   if (is_checked_ || checked_mark == WriteMark{lost_mark.mount_id, lost_mark.sequence}) return true;
+  if (IsWrittenSinceMount()) return true;
   // An owner that kept the replica in a later mount had checked or repaired it. Only the history can show
   // which of two mounts is later.
   const std::vector<WriteMark> history = store_.GetMountHistory();
@@ -153,8 +154,10 @@ bool LocalReplica::IsChecked(WriteMark lost_mark) const {
 
 void LocalReplica::RecordLostMark(WriteMark lost_mark, StatusCallback callback) {
   if (!IsChecked(lost_mark)) {
-    CountRareBranch("replica.flagged_by_controller_mark");  // No stream has opened, so no tracker exists.
+    CountRareBranch("replica.flagged_by_controller_mark");
     metadata_.set_rolled_back(true);
+    write_trackers_.Clear();
+    if (is_open_) std::exchange(end_handler_, nullptr)();  // The host's next open returns the flag.
   }
   *metadata_.mutable_checked_mark() = EncodeMark({lost_mark.mount_id, lost_mark.sequence});
   StoreMetadata(std::move(callback));

@@ -39,7 +39,8 @@ class LocalReplica {
   const pb::Fence& GetPreviousFence(const pb::Fence& fence) const;
 
   // Requires !IsFenced(stream). Ends the previous stream, waits for its disk operations, and stores the
-  // fence. `end_handler` runs when a later open or a deletion ends this stream, and must call CloseStream.
+  // fence. `end_handler` runs when a later open, a flag or a deletion ends this stream, and must call
+  // CloseStream.
   void OpenStream(const pb::StreamId& stream, Task end_handler, ResultCallback<pb::OpenReply> callback);
   // Drops the handler and the callback of OpenStream.
   void CloseStream();
@@ -62,9 +63,11 @@ class LocalReplica {
   void RecordLostMark(WriteMark lost_mark, StatusCallback callback);
 
  private:
-  // True if the replica was created in this mount, has recorded `lost_mark` before, or a host has seen the
-  // history after it.
+  // True if the replica was created in this mount, has recorded `lost_mark` before, or a host has written to
+  // it or stored a record after that mark. An open is no evidence: its host may be lost before it sets the
+  // flag.
   bool IsChecked(WriteMark lost_mark) const;
+  bool IsWrittenSinceMount() const { return store_.GetLastWriteSequence(id_) > mount_write_sequence_; }
   void StoreMetadata(StatusCallback callback);
   void FinishOpen(const absl::Status& status);
 

@@ -120,3 +120,29 @@ def test_volumes_under_load_are_repaired_unaided(start_cluster, start_load, disk
     cluster.run("cluster", "kill", "server1")
     load.read_back()
     load.stop().check()
+
+
+def test_open_by_a_host_that_is_then_lost_does_not_hide_a_rollback(start_cluster):
+    cluster = start_cluster(servers=2, disks_per_server=1)
+    uri = cluster.create_attached_volumes(1)["vol0"]
+    cluster.run("cluster", "kill", "server1")
+    with connect_nbd(uri) as handle:
+        handle.pwrite(OLD_DATA, 0)
+        cluster.wait_until_ejected(["vol0"], "server1")
+        copy_disks(cluster)
+        handle.pwrite(NEW_DATA, 0)
+    time.sleep(3)  # A heartbeat of server0 reports the last write.
+    controllers = [name for name in cluster.list_nodes() if name.startswith("controller")]
+    cluster.run("cluster", "kill", "server0", "host0", *controllers)
+    replace_disks(cluster, "old_copy")
+    cluster.run("cluster", "start", "server0", "host0")
+    time.sleep(3)  # host0 opens the replica.
+    cluster.run("cluster", "power-loss", "host0")
+    cluster.run("cluster", "start", *controllers)
+    time.sleep(5)  # server0 checks the controller's mark.
+    cluster.run("cluster", "start", "host0")
+
+    executor = ThreadPoolExecutor()
+    read = executor.submit(read_data, uri)
+    executor.shutdown(wait=False)
+    assert not wait([read], timeout=10).done, f"the read returned {read.result()[:4]}"

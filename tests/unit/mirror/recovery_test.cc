@@ -218,6 +218,25 @@ TEST_F(RecoveryTest, RestartOfAWaitingTakeoverStillDetectsARollback) {
   EXPECT_TRUE(KeepsWaiting(StartRead()));
 }
 
+TEST_F(RecoveryTest, OpenByAHostThatIsThenLostDoesNotHideARollback) {
+  EjectServer1();
+  world_.RunFor(2s);
+  const SparseImage snapshot = server0_.medium(0).TakeSnapshot();
+  Write();
+  world_.RunFor(20s);
+  world_.controller().Crash();
+  host0_.Crash();
+  world_.ReplaceDisk(server0_, 0, snapshot);
+  server0_.Start();
+  host0_.Start();  // It sets no flag until etcd confirms its state file.
+  world_.RunFor(5s);
+  host0_.LosePower();
+  world_.controller().Start();
+  world_.RunFor(10s);
+  AttachToHost1(AttachKind::kTakeover);
+  EXPECT_TRUE(KeepsWaiting(StartRead()));
+}
+
 TEST_F(RecoveryTest, RollbackOfAFailedWriteThatAReadReturnedIsDetected) {
   EjectServer1();
   world_.RunFor(20s);

@@ -135,15 +135,22 @@ TEST(ReplicaTableTest, UncoveredMarkDurablyFlagsReplicasThatNoHostHasChecked) {
   server.LosePower();
   server.medium().RestoreSnapshot(old_copy);
   ASSERT_TRUE(server.StartProcess().ok());
-  server.ConnectClient()->OpenStream(MakeStreamId(2, 2));
+  const auto writer = server.ConnectClient();
+  writer->OpenStream(MakeStreamId(2, 2));
+  writer->RunRequest(MakeRecordRequest(MakeStreamId(2, 2), 1, false));
+  const auto idle_client = server.ConnectClient();
+  idle_client->OpenStream(MakeStreamId(1, 2));
   server.OpenNewReplica(3);
   EXPECT_TRUE(server.CallService(&DiskService::CheckMark, mark).ok());
+  server.scheduler.RunFor(10ms);
+  EXPECT_TRUE(idle_client->IsClosed());
+  EXPECT_FALSE(writer->IsClosed());
   server.RestartProcess();
   EXPECT_THAT(server.service().GetReport().rolled_back_replica_ids(), testing::ElementsAre(1));
 
   const auto repairer = server.ConnectClient();
-  EXPECT_TRUE(repairer->OpenStream(MakeStreamId(1, 2)).rolled_back());
-  repairer->RunRequest(MakeRecordRequest(MakeStreamId(1, 2), 1, false));
+  EXPECT_TRUE(repairer->OpenStream(MakeStreamId(1, 3)).rolled_back());
+  repairer->RunRequest(MakeRecordRequest(MakeStreamId(1, 3), 1, false));
   EXPECT_EQ(server.service().GetReport().rolled_back_replica_ids_size(), 0);
 }
 
