@@ -280,6 +280,7 @@ void Recovery::DecideInSyncSet() {
   if (etcd_record_ || witness_record_) CheckMarks(highest_record);
   const ReplicaMask fenced_mask = context_.replicas.GetMask(&Replica::IsUsable);
   if (!CanDecide(highest_record, fenced_mask)) return;
+  decided_record_ = highest_record;
 
   const ReplicaMask member_mask = GetMemberMask(highest_record);
   const ReplicaMask candidate_mask = member_mask & fenced_mask;
@@ -355,6 +356,13 @@ bool Recovery::NeedsLaterMark(const Replica& replica) const {
          replica.link.IsWriteAwaited();
 }
 
+// A member that was declared lost can open after the decision. Its record may show that the kept replicas are
+// stale, and reconciling them with it would mix old and new blocks.
+bool Recovery::HasUnseenRecord(const Replica& replica) const {
+  return !witness_record_ && !replica.is_difference_known &&
+         GetVersion(replica.open_reply.record()) > GetVersion(decided_record_);
+}
+
 void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
   const ReplicaSet& replicas = context_.replicas;
   const MonotonicTime proposal_time = membership_.GetProposalTime();
@@ -379,7 +387,8 @@ void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
   }
   if ((kept_mask_ & ~replicas.GetMask(&Replica::is_lost)) == 0) unverifiable_mask_ = 0;
   const auto can_keep = [this](const Replica& replica) {
-    return replica.IsInSync() && replica.IsUsable() && !replica.link.IsStalled() && !NeedsLaterMark(replica);
+    return replica.IsInSync() && replica.IsUsable() && !replica.link.IsStalled() &&
+           !NeedsLaterMark(replica) && !HasUnseenRecord(replica);
   };
   const ReplicaMask candidate_mask = kept_mask_ | (can_add_members ? replicas.GetMask(can_keep) : 0);
   const ReplicaMask revised_mask = candidate_mask & ~unverifiable_mask_ & ~unresponsive_mask_;

@@ -71,6 +71,7 @@ class Recovery {
   bool PrepareInSyncSet(std::optional<MonotonicTime> arrival_time);
   // True if `replica` must answer its outstanding writes before a record may name it.
   bool NeedsLaterMark(const Replica& replica) const;
+  bool HasUnseenRecord(const Replica& replica) const;
   // Prepares the write sequence and the resync of every replica, so that guest requests can start.
   void InitializeDataPath();
   // Makes the kept replicas readable.
@@ -88,6 +89,7 @@ class Recovery {
   MonotonicTime generation_check_time_;
   std::optional<pb::MembershipRecord> etcd_record_;
   std::optional<pb::MembershipRecord> witness_record_;  // The last committed record, if it is known.
+  pb::MembershipRecord decided_record_;                 // The highest record at the decision.
   ReplicaMask kept_mask_ = 0;                           // Non-zero once decided.
   ReplicaMask unverifiable_mask_ = 0;                   // Members that are kept only if no other one can be.
   ReplicaMask unresponsive_mask_ = 0;                   // Dropped for not storing the record.

@@ -115,6 +115,18 @@ TEST_F(LostReplicaTest, AttachHearsAReturnedReplicaThatOpensAfterItsStalePeer) {
   Read({0, kMiB});
 }
 
+TEST_F(LostReplicaTest, ReplicaThatOpensAfterTheDecisionIsNotMergedWithItsStalePeer) {
+  world_.SetBlocked(host0_, world_.controller(), true);
+  EjectServer1();
+  DeclareServer0LostWithTheHost();
+  server1_.ClearFaults();
+  AttachToHost1(AttachKind::kTakeover);
+  world_.RunFor(1500ms);
+  server0_.SetPaused(false);
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().state() != pb::AttachmentStatus::OPENING; }));
+  EXPECT_EQ(world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size(), 1);
+}
+
 TEST_F(LostReplicaTest, RestoreOfEtcdDoesNotRepeatTheDeclaration) {
   EtcdContent snapshot = world_.controller().etcd();
   pb::VolumeRecord& snapshot_volume = snapshot.volumes.at(kVolumeId);
