@@ -57,7 +57,7 @@ counted as a survivor. A scripted scenario then gave a **stale read**: the retur
 
 An idle stream also outlives its server, so a mirror closes it when it learns of the declaration, and only a status with the current layout revision counts. The replica must be in etcd's
 set and not rolled back. The flag only exempts a replica from being fenced, so clearing it returns to the protocol that the membership model checks; the model has no such flag.
-A snapshot of etcd can hold a flag that was cleared since, so a restore clears it for every replica that a server lists. The stale read remains possible until the owner's next heartbeat arrives.
+A snapshot of etcd can hold a flag that was cleared since, so a restore clears it for every replica that a server lists. Until the owner's heartbeat clears the flag, an ejection that leaves only lost replicas waits for etcd.
 
 The simulator then let declared servers return intact. In seeds 82571870, 82617625 and 82687765 an attach decided on a stale replica a few milliseconds before the returned one opened,
 then kept both and reconciled them into a **mix of old and new blocks**. The operator had accepted the loss, but the data was there. An attach now gives a lost member the usual time to

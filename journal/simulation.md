@@ -267,4 +267,4 @@ From 82,300,000, a server that is declared lost keeps its disks in 40% of the ca
 | 275,000 from 83,250,000 | 83480229 | A write waited **2,002 ms**. Two of three in-sync replicas shared a slow disk, and were ejected in turn at 1,700 ms and one record later, by a survivor with about 300 ms per round. | [Fixed](membership.md#a-surplus-replica-that-stalls). The retirement of one of them hid its stall. |
 | | 83523253 | **A volume shrank** below blocks that its guest had written, after four restores of etcd, a host's power loss and a wiped disk. A verification had adopted the size of an unfinished resize from one label, and only that disk had it. | [Fixed](etcd-restore.md#a-size-that-one-label-holds) for disks that are up. |
 | 60,000 from 89,000,000, with both fixes | None | | |
-| 50,000 from 90,000,000 | 90011868 | A **wrong read**. A server that was declared lost returned, and its replica survived an ejection while the host could not reach a controller. Every machine then lost power, and the next attach served the ejected replica. The seed also fails without both fixes. | **Not fixed.** The guarantees list this case among those that cannot be detected; the check does not excuse it. |
+| 50,000 from 90,000,000 | 90011868 | A **wrong read**. A server that was declared lost returned, and its replica survived an ejection while the host could not reach a controller. Every machine then lost power, and the next attach served the ejected replica. The seed also fails without both fixes. | Fixed if the host knows of the declaration: an ejection whose survivors are all declared lost now waits for etcd. That trades the wrong read for a wait, which the check excuses only for such a replica and while no controller is reachable. |

@@ -115,8 +115,11 @@ void Membership::CommitReduction(const EjectionEvidence& evidence) {
     context_.EmitEvent(is_surplus ? MirrorEvent::Kind::kRetired : MirrorEvent::Kind::kEjected, replica,
                        evidence[replica->slot_index]);
   }
-  is_awaiting_etcd_ =
-      context_.config.ejection_witness == EjectionWitness::kEtcd && !replicas.Select(excluded_mask).empty();
+  // A takeover skips the replicas that were declared lost, so it would miss a record that only they hold.
+  const bool are_survivors_lost =
+      replicas.Select(~excluded_mask & ~replicas.GetMask(&Replica::is_lost)).empty();
+  is_awaiting_etcd_ = (context_.config.ejection_witness == EjectionWitness::kEtcd || are_survivors_lost) &&
+                      !replicas.Select(excluded_mask).empty();
   if (!is_awaiting_etcd_) ExcludeLeavingReplicas();
 }
 

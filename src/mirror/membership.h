@@ -64,8 +64,8 @@ class Membership {
 
   void Advance();
 
-  // True between a commit and etcd's confirmation, under EjectionWitness::kEtcd. No change may start
-  // meanwhile.
+  // True between a commit and etcd's confirmation, under EjectionWitness::kEtcd or if every survivor was
+  // declared lost. No change may start meanwhile.
   bool IsAwaitingEtcd() const { return is_awaiting_etcd_; }
   uint64_t ejection_count() const { return ejection_count_; }
   // Returns the committed record with current marks.

@@ -62,9 +62,27 @@ MonotonicTime SimulatedAttachment::GetRecoveryTime(ReplicaId replica_id) const {
   return MonotonicTime::max();
 }
 
+bool SimulatedAttachment::IsEtcdReachableSince(MonotonicTime time) const {
+  const std::string& controller = world_.controller().name();
+  return world_.impairments().GetRecoveryTime({controller, MakePathSubject(host_.name(), controller)}) <=
+         time - SimulatedController::kRecoveryDuration;
+}
+
+bool SimulatedAttachment::HasHealthyMemberSince(MonotonicTime time, bool counts_lost_replicas) const {
+  return std::ranges::any_of(state_file_.join_times(), [&](const auto& entry) {
+    const auto& [replica_id, join_time] = entry;
+    return std::max(join_time, GetRecoveryTime(replica_id)) <= time &&
+           (counts_lost_replicas || !state_file_.IsLostSince(replica_id, time));
+  });
+}
+
+bool SimulatedAttachment::IsBoundedWaitOwed(MonotonicTime arrival_time) const {
+  return IsServiceOwed(arrival_time) &&
+         HasHealthyMemberSince(arrival_time, /*counts_lost_replicas=*/IsEtcdReachableSince(arrival_time));
+}
+
 bool SimulatedAttachment::IsServiceOwed(MonotonicTime arrival_time) const {
   const Impairments& impairments = world_.impairments();
-  const std::string& controller = world_.controller().name();
   const pb::VolumeRecord& volume = world_.GetVolumeRecord(volume_id_);
   const bool is_owner = volume.owner_host() == host_.name() && !volume.is_repair() &&
                         volume.transition() == pb::VolumeRecord::NONE &&
@@ -74,14 +92,9 @@ bool SimulatedAttachment::IsServiceOwed(MonotonicTime arrival_time) const {
   if (!is_owner || impairments.GetRecoveryTime({host_.name(), volume.layout().name()}) > arrival_time)
     return false;
   if (world_.config().mirror.ejection_witness == EjectionWitness::kEtcd &&
-      impairments.GetRecoveryTime({controller, MakePathSubject(host_.name(), controller)}) >
-          arrival_time - SimulatedController::kRecoveryDuration) {
+      !IsEtcdReachableSince(arrival_time))
     return false;
-  }
-  return std::ranges::any_of(state_file_.join_times(), [&](const auto& entry) {
-    const auto& [replica_id, join_time] = entry;
-    return std::max(join_time, GetRecoveryTime(replica_id)) <= arrival_time;
-  });
+  return HasHealthyMemberSince(arrival_time, /*counts_lost_replicas=*/true);
 }
 
 void SimulatedAttachment::RecordAcknowledgedWrite(MonotonicTime arrival_time) {

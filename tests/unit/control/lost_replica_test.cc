@@ -101,6 +101,23 @@ TEST_F(LostReplicaTest, TakeoverWaitsForAReturnedReplicaThatHasTheLatestWrite) {
   ExpectTakeoverToWaitForServer0();
 }
 
+TEST_F(LostReplicaTest, SurvivorThatIsStillLostAcknowledgesNoWriteBeforeEtcdHasTheEjection) {
+  world_.SetBlocked(host0_, server0_, true);
+  ASSERT_TRUE(DeclareLost(0));
+  world_.RunFor(1s);
+  world_.SetBlocked(host0_, world_.controller(), true);
+  world_.SetBlocked(host0_, server0_, false);
+  world_.RunFor(900ms);
+  ASSERT_EQ(GetVolume().layout().lost_replica_ids_size(), 1);
+  world_.SetBlocked(host0_, server1_, true);
+  const Request write = StartWrite();
+  EXPECT_TRUE(KeepsWaiting(write, 7900ms)) << "a takeover would serve server1 without this write";
+  world_.SetBlocked(host0_, world_.controller(), false);
+  Write({2 * kMiB, kBlockSize});
+  FinishRequest(write);
+  EXPECT_EQ(GetVolume().membership().in_sync_replica_ids_size(), 1);
+}
+
 TEST_F(LostReplicaTest, AttachHearsAReturnedReplicaThatOpensAfterItsStalePeer) {
   world_.SetBlocked(host0_, world_.controller(), true);
   EjectServer1();
