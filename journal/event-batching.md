@@ -205,3 +205,21 @@ journals on tmpfs take 9 GB of new pages.
 
 Not built: a host that skips the comparison of a read with writes that its replica has not answered. A large write in place is visible before its answer. The comparisons and their
 lookups remain a fifth of the busiest host's time in a backlog.
+
+## Result
+
+Full runs, alternating with 321b50d on machines that ran nothing else. The hypervisor withheld very different amounts, so the pairs are not under equal conditions. Cells are the
+longest wait in seconds, the ejections and the most cores lost in a variant.
+
+| Burst | First pair | Second pair | Third pair | Cores used |
+| --- | --- | --- | --- | --- |
+| 321b50d | **10.1, 316**, 1.0 | **6.2, 48**, 6.7 | 1.7, **1**, 3.5 | 18-28 |
+| **dd65b31** | **11.3, 485**, 9.9 | 1.5, 0, 2.7 | **6.7, 60**, 12.0 | 15-20 |
+| 321b50d, another series | **40, 559**, 8.6 | **5.9, 75**, 4.4 | **4.2, 45**, 3.1 | 14-23 |
+| 88774b5, with one session | **6.9, 6**, 9.7 | 1.6, 0, 2.3 | 1.3, 0, 2.9 | 17-22 |
+
+With survivors in the burst, 321b50d waited **80, 9.7 and 7.3 s**, and b55e8ba (one session) 1.0, 1.3 and 1.3 s. The 80 s run ejected five good replicas, and left one volume
+with only its frozen replica. The old code's runs lost far more CPU time.
+
+On a machine that lost at most 0.3 cores, the final batching passed [four of four bursts and three of three with a freeze](../docs/performance.md#burst). A machine that withholds
+an eighth of its cores or more still fails. We did not profile that case. One session would probably help, since it left 6 ejections instead of 485 at a similar loss.

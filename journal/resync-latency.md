@@ -168,6 +168,9 @@ at a higher load gave 1.14, 0.96 and **1.28**, the last with 0.4 stolen cores in
 
 Three later full runs on the shared machine all missed: 2.62 and 1.40 with 0.2 stolen cores, 0.78 and 1.42 with 4.3, and 2.16 and 1.28 with 6.1.
 
+With the larger batches and the cheaper generator, three runs on an undisturbed machine gave 1.20 and 1.23, 0.98 and 1.24, and 1.22 and 1.22. On the shared machine, one
+gave 0.92 and 1.07 (with [one session](event-batching.md#making-it-fit-a-slow-machine)), and one that lost 5.7 cores **2.87** and 1.06.
+
 What remains is about 2 cores of copying and rejoins, and the thaw, whose 70-90 slow requests are a fifteenth of what the p99 allows. There the
 target's 24 threads complete the held writes together, and much of their time is jemalloc's `madvise` with its TLB shootdowns.
 
