@@ -40,7 +40,7 @@ PLANTED_BUGS = {
         "mirror/membership.cc", "context_.config.ejection_witness == EjectionWitness::kEtcd", "false"
     ),
     "takeover_fences_one_replica": Substitution(
-        "mirror/recovery.cc", "if (!witness_record_) return unfenced.empty();", ""
+        "mirror/recovery.cc", "(!witness_record_ && !unfenced.empty())", "false"
     ),
     "grant_always_clean": Substitution(
         "control/grants.cc", "session.set_was_clean(volume.clean());", "session.set_was_clean(true);"
@@ -108,7 +108,7 @@ PLANTED_BUGS = {
         "blocks.Remove(resynced_blocks); target_.unverified_blocks.Remove(resynced_blocks);",
     ),
     "blocked_write_not_dirty": Substitution(
-        "mirror/write_path.cc", "context_.RecordMissedWrite(replica, write.range);", "{}"
+        "mirror/write_path.cc", "context_.RecordMissedWrite(replica, write->range);", "{}"
     ),
     "resync_overwrites_newer_data": Substitution(
         "mirror/block_copier.cc", "capture.GetLatestContent(std::move(reply.payload))", "reply.payload"
