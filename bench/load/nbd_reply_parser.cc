@@ -31,12 +31,7 @@ void NbdReplyParser::VisitRequests(absl::FunctionRef<void(const LoadRequest&)> v
 }
 
 absl::Status NbdReplyParser::Parse(std::span<const uint8_t> bytes, VolumeClient::CompletionHandler handler) {
-  while (true) {
-    const size_t size = std::min(bytes.size(), missing_bytes_.size());
-    std::copy_n(bytes.begin(), size, missing_bytes_.begin());
-    bytes = bytes.subspan(size);
-    missing_bytes_ = missing_bytes_.subspan(size);
-    if (!missing_bytes_.empty()) return absl::OkStatus();
+  while (assembler_.FillMessage(bytes, field_bytes_)) {
     const uint64_t cookie = header_.cookie;
     const auto entry = commands_.find(cookie);
     if (entry == commands_.end())
@@ -55,6 +50,7 @@ absl::Status NbdReplyParser::Parse(std::span<const uint8_t> bytes, VolumeClient:
         HandlePayload(entry->second, handler);
     }
   }
+  return absl::OkStatus();
 }
 
 absl::Status NbdReplyParser::HandleHeader(Command& command) {
@@ -122,7 +118,7 @@ void NbdReplyParser::HandlePayload(Command& command, VolumeClient::CompletionHan
 
 void NbdReplyParser::ExpectField(Field field, std::span<uint8_t> destination) {
   field_ = field;
-  missing_bytes_ = destination;
+  field_bytes_ = destination;
 }
 
 absl::StatusOr<std::span<uint8_t>> NbdReplyParser::ReserveReadData(Command& command, ByteRange range) {

@@ -4,6 +4,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/status/statusor.h"
+#include "base/message_assembler.h"
 #include "bench/load/volume_client.h"
 #include "frontend/nbd/nbd_protocol.h"
 
@@ -48,7 +49,8 @@ class NbdReplyParser {
   nbd::ChunkHeader header_;
   std::vector<uint8_t> chunk_prefix_;  // All of a chunk's payload except read data.
   Field field_ = Field::kHeader;
-  std::span<uint8_t> missing_bytes_ = nbd::AsWritableBytes(header_).first(sizeof(nbd::SimpleReply));
+  std::span<uint8_t> field_bytes_ = nbd::AsWritableBytes(header_).first(sizeof(nbd::SimpleReply));
+  MessageAssembler assembler_;
 };
 
 }  // namespace sidewinder
