@@ -115,7 +115,8 @@ class Load:
     def drain_requests(self, timeout: float = 60) -> None:
         """Sets the rate to 0 and waits until no request is outstanding."""
         self.set_rate(0)
-        wait_until(lambda: not self.get_status()["outstanding_count"], "all requests complete", timeout)
+        wait_until(lambda: not self.get_status()["outstanding_count"], "all requests complete", timeout,
+                   interval=0.02)
 
     def read_back(self) -> None:
         """Reads and checks every range written so far. Wrong data appears in the final report."""

@@ -10,6 +10,7 @@ import chaos
 import data_path
 import large_discard
 import mass_freeze
+import overload
 import partial_stall
 import resync_storm
 import server_outage
@@ -84,6 +85,10 @@ def test_upper_bound_of_the_busiest_second_includes_bytes_between_samples():
     samples = [resync_storm.Sample(time, time + 0.01, sum(time > other for other in transfer_times), 0)
                for time in (0.3 * index for index in range(10))]
     assert resync_storm.bound_busiest_second(samples, lambda sample: sample.request_bytes) == (1, 2)
+
+
+def test_overloaded_link_ejects_nothing(check_benchmark):
+    check_benchmark(overload, "--bottlenecks server-link --loads depth16 --busy-volumes 2 --seconds 2")
 
 
 def test_burst_causes_no_ejection(check_benchmark):

@@ -129,6 +129,18 @@ def test_partition_affects_only_named_nodes(start_cluster, start_load, partition
     load.stop().check()
 
 
+def test_link_limit_bounds_the_bytes_that_a_node_sends(start_cluster, start_load):
+    cluster = start_cluster(servers=2, enable_partitions=True)
+    volumes = cluster.create_attached_volumes(1)
+    cluster.run("cluster", "limit-link", "host0", "--bandwidth", "4M")
+    load = start_load(volumes, closed_loop=True, queue_depth=1, request_size="16K", write_fraction=1)
+    load.wait_for_writes(400)
+    report = load.stop()
+    report.check()
+    # The host sends each write twice. The margin covers the time until the relay notices the limit.
+    assert 2 * report.document["written_bytes"] / report.document["elapsed_seconds"] < 6 << 20
+
+
 def test_partition_covers_etcd_members(start_cluster):
     cluster = start_cluster(servers=2, etcd_members=3, enable_partitions=True)
     wait_until(lambda: cluster.read_metrics("etcd0")["etcd_server_has_leader"] == 1)

@@ -142,7 +142,7 @@ absl::Status LocalCluster::StopAllProcesses() const {
     relay->SendSignal(SIGKILL);
     relay->WaitForExit(std::chrono::steady_clock::now() + kSignalTimeout);
   }
-  UnblockAllTraffic(paths_);
+  HealNetwork(paths_);
   if (const std::filesystem::path link = GetShortLinkPath(paths_, manifest_); !link.empty())
     unlink(link.c_str());
   return status;

@@ -103,15 +103,18 @@ absl::Status ListNodes(const Arguments& arguments, const LocalCluster& cluster) 
   return arguments.IsGiven("--json") ? PrintJson(nodes) : PrintLine(FormatTable(rows));
 }
 
+absl::Status RequireRelay(const LocalCluster& cluster) {
+  if (cluster.manifest().options.enable_partitions) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      "this cluster's traffic passes no relay; create it with `cluster up --enable-partitions`");
+}
+
 absl::Status PartitionNodes(const Arguments& arguments, const LocalCluster& cluster) {
   SW_ASSIGN_OR_RETURN(const Nodes sources,
                       cluster.manifest().FindNodes(arguments.GetCommaSeparated("NODES")));
   SW_ASSIGN_OR_RETURN(const Nodes destinations,
                       cluster.manifest().FindNodes(arguments.GetCommaSeparated("OTHER_NODES")));
-  if (!cluster.manifest().options.enable_partitions) {
-    return absl::FailedPreconditionError(
-        "this cluster's traffic passes no relay; create it with `cluster up --enable-partitions`");
-  }
+  SW_RETURN_IF_ERROR(RequireRelay(cluster));
   for (const ClusterNode& source : sources) {
     if (std::ranges::count(destinations, source.name, &ClusterNode::name) > 0) {
       return absl::InvalidArgumentError(source.name +
@@ -130,9 +133,17 @@ absl::Status PartitionNodes(const Arguments& arguments, const LocalCluster& clus
                   arguments.GetText("OTHER_NODES"), arguments.IsGiven("--one-way") ? "" : " and back"));
 }
 
-absl::Status HealPartitions(const Arguments& arguments, const LocalCluster& cluster) {
-  UnblockAllTraffic(cluster.paths());
-  return PrintConfirmation(arguments, "Ended every partition.");
+absl::Status LimitLinks(const Arguments& arguments, const LocalCluster& cluster) {
+  SW_ASSIGN_OR_RETURN(const Nodes nodes, cluster.manifest().FindNodes(arguments.GetCommaSeparated("NODES")));
+  SW_RETURN_IF_ERROR(RequireRelay(cluster));
+  for (const ClusterNode& node : nodes)
+    SW_RETURN_IF_ERROR(LimitLink(cluster.paths(), node, arguments.GetBytes("--bandwidth")));
+  return PrintConfirmation(arguments, fmt::format("Limited the link of {}.", arguments.GetText("NODES")));
+}
+
+absl::Status RunClusterHeal(const Arguments& arguments, const LocalCluster& cluster) {
+  HealNetwork(cluster.paths());
+  return PrintConfirmation(arguments, "Ended every partition and link limit.");
 }
 
 absl::Status AddNode(const Arguments& arguments, const LocalCluster& cluster) {
@@ -223,7 +234,14 @@ Command DefineClusterCommand() {
            {MakePositional("NODES", "Comma-separated names"),
             MakePositional("OTHER_NODES", "Comma-separated names"),
             MakeFlag("--one-way", "Block only what NODES send to OTHER_NODES")}},
-          {"heal", "End every partition", BindLocalCluster(HealPartitions)},
+          {"limit-link",
+           "Limit the bandwidth of nodes' network links",
+           BindLocalCluster(LimitLinks),
+           {MakePositional("NODES", "Comma-separated names"),
+            MakeOption("--bandwidth", kRate, "Bytes per second of each node, in each direction")
+                .SetRequired()
+                .RejectZero()}},
+          {"heal", "End every partition and link limit", BindLocalCluster(RunClusterHeal)},
           {"add-node",
            "Add and start a server or a host",
            BindLocalCluster(AddNode),
