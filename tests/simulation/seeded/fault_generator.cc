@@ -43,7 +43,13 @@ const std::vector<FaultGenerator::FaultKind>& FaultGenerator::ListFaultKinds() {
   return kinds;
 }
 
-FaultGenerator::FaultGenerator(World& world)
+std::vector<std::string> FaultGenerator::ListKindNames() {
+  std::vector<std::string> names;
+  for (const FaultKind& kind : ListFaultKinds()) names.push_back(kind.GetShortName());
+  return names;
+}
+
+FaultGenerator::FaultGenerator(World& world, const std::vector<std::string>& forced_kinds)
     : world_(world),
       random_(world.scheduler().random()),
       loop_(world.scheduler()),
@@ -51,6 +57,8 @@ FaultGenerator::FaultGenerator(World& world)
   // A kind that is drawn twice has twice the weight.
   for (uint64_t count = random_.DrawElement({2, 3, 4, 6, 9, 14, 30}); count > 0; --count)
     enabled_kinds_.push_back(ListFaultKinds()[random_.DrawIndex(ListFaultKinds().size())]);
+  for (const FaultKind& kind : ListFaultKinds())
+    enabled_kinds_.insert(enabled_kinds_.end(), std::ranges::count(forced_kinds, kind.GetShortName()), kind);
   InjectPeriodically();
 }
 

@@ -8,7 +8,10 @@ namespace sidewinder {
 // combinations are not drowned out by the others. fault_rules.h lists the combinations that it avoids.
 class FaultGenerator {
  public:
-  explicit FaultGenerator(World& world);
+  // `forced_kinds`, from ListKindNames, are enabled in addition to the random subset.
+  FaultGenerator(World& world, const std::vector<std::string>& forced_kinds);
+
+  static std::vector<std::string> ListKindNames();
 
   // Injects a fault within about one network round trip, to hit the step that follows a rare event.
   void ScheduleImmediateFault();
@@ -20,6 +23,8 @@ class FaultGenerator {
     const char* name;
     // Returns false if the fault is not possible or not allowed now.
     bool (FaultGenerator::*inject)();
+
+    std::string GetShortName() const { return name + std::string_view("fault.").size(); }
   };
   struct DiskLocation {
     SimulatedServer& server;

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "tests/simulation/seeded/fault_generator.h"
 #include "tests/simulation/seeded/run_seed.h"
 #include "tests/simulation/world/trace.h"
 
@@ -48,7 +49,8 @@ class Summary {
   void PrintTotals() const {
     fmt::print("{} of {} seeds failed; {} guest requests, {} events\n", failure_count(), seed_count_,
                request_count_, event_count_);
-    if (failure_count() > 0) fmt::print("Replay one with: sidewinder-simulate --seed SEED --trace\n");
+    if (failure_count() > 0)
+      fmt::print("Replay one with: sidewinder-simulate --seed SEED --trace, and the same --force\n");
   }
 
   uint64_t failure_count() const { return failure_count_; }
@@ -74,6 +76,7 @@ struct Options {
   unsigned thread_count = 1;
   int trace_level = 0;
   bool prints_coverage = false;
+  std::vector<std::string> forced_fault_kinds;
 };
 
 int RunSeeds(const Options& options) {
@@ -90,7 +93,7 @@ int RunSeeds(const Options& options) {
                            summary.failure_count() < options.max_failure_count;) {
         const uint64_t seed = options.first_seed + index;
         crash_message = fmt::format("FAILED seed={} crash: see the standard error\n", seed);
-        summary.AddResult(seed, RunSeed(seed));
+        summary.AddResult(seed, RunSeed(seed, options.forced_fault_kinds));
       }
     });
   }
@@ -112,6 +115,9 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.thread_count, "Seeds to run in parallel")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);
+  app.add_option("--force", options.forced_fault_kinds, "Fault kinds to enable in every seed")
+      ->delimiter(',')
+      ->check(CLI::IsMember(sidewinder::FaultGenerator::ListKindNames()));
   app.add_flag("--trace", options.trace_level,
                "Print faults and membership changes; twice, also each guest request");
   app.add_flag("--coverage", options.prints_coverage, "Print how often each rare branch ran");

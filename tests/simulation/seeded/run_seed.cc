@@ -157,14 +157,14 @@ class BranchRecorder {
 
 }  // namespace
 
-SeedResult RunSeed(uint64_t seed) {
+SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_kinds) {
   SeedResult result;
   World world(DrawWorldConfig(seed));
   SeededRandom& random = world.scheduler().random();
   std::deque<Workload> workloads;
   for (Guest& guest : world.guests())
     workloads.emplace_back(world.scheduler(), guest, DrawWorkloadConfig(random, world.config().medium.size));
-  FaultGenerator faults(world);
+  FaultGenerator faults(world, forced_fault_kinds);
   const BranchRecorder recorder(result, world, faults);
 
   world.RunFor(random.DrawDuration(3s, 20s));

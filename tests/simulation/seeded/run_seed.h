@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <vector>
 
 namespace sidewinder {
 
@@ -17,7 +18,7 @@ struct SeedResult {
 };
 
 // Draws a cluster, workloads and faults from `seed`, runs them, ends the faults, and requires every volume to
-// heal.
-SeedResult RunSeed(uint64_t seed);
+// heal. `forced_fault_kinds` are enabled in addition to those that `seed` draws.
+SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_kinds = {});
 
 }  // namespace sidewinder
