@@ -15,11 +15,11 @@ namespace sidewinder {
 // disk. Every reply that depends on metadata therefore follows a successful store of its own.
 class LocalReplica {
  public:
-  // Callers enforce these, so that the metadata fits into the store. Its other fields take under 128 bytes.
+  // Callers enforce these, so that the metadata fits into the store. Its other fields take under 512 bytes.
   static constexpr size_t kMaxStoreRecordRequestSize = 412;
   static constexpr size_t kMaxClearIntentRequestSize = 284;
   static constexpr size_t kMaxLabelSize = 200;
-  static_assert(kMaxStoreRecordRequestSize + kMaxClearIntentRequestSize + kMaxLabelSize + 128 <=
+  static_assert(kMaxStoreRecordRequestSize + kMaxClearIntentRequestSize + kMaxLabelSize + 512 <=
                 Store::kMaxMetadataSize);
 
   LocalReplica(Store& store, ReplicaId id, pb::ReplicaMetadata metadata, bool is_new)

@@ -42,7 +42,7 @@ enum class ProbeKind : uint8_t { kRead, kDurableWrite };
 // order. Until it has, overlapping reads and writes wait for its next attempt and share its error.
 class Store {
  public:
-  static constexpr size_t kMaxMetadataSize = 1024;
+  static constexpr size_t kMaxMetadataSize = 2048;
 
   virtual ~Store() = default;
 
