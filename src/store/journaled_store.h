@@ -36,6 +36,8 @@ class JournaledStore final : public Store {
              StatusCallback callback) override;
   void WriteZeroes(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
                    StatusCallback callback) override;
+  bool HasWaitingWrite() const override { return !waiting_data_.empty(); }
+  ByteRange GetProbeArea() const override { return {kProbeOffset, kProbeAreaSize}; }
   void Probe(ProbeKind kind, StatusCallback callback) override;
 
  private:

@@ -10,6 +10,7 @@ using ReplicaNumber = uint32_t;  // A short name of a replica on one disk. Non-z
 // The superblock, the probe block and reserved space. A disk is blank if all of it is zero.
 inline constexpr uint64_t kHeaderAreaSize = kMiB;
 inline constexpr uint64_t kProbeOffset = 64 * kKiB;
+inline constexpr uint64_t kProbeAreaSize = 256 * kKiB;
 inline constexpr uint64_t kMinDiskSize = 16 * kMiB;
 
 // Writes are split into journal records at multiples of this size, so no record crosses an extent boundary.

@@ -85,8 +85,14 @@ class Store {
   virtual void WriteZeroes(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
                            StatusCallback callback) = 0;
 
+  // True while a write waits for write-back or a checkpoint to free space. Later writes would queue behind
+  // it. Becomes false only in the completion of a disk operation.
+  virtual bool HasWaitingWrite() const = 0;
+
   // Sends one small operation on a reserved area straight to the disk. Probes do not wait for each other.
   virtual void Probe(ProbeKind kind, StatusCallback callback) = 0;
+  // That area, of at least 256 KiB. Its contents have no meaning, so others may overwrite it.
+  virtual ByteRange GetProbeArea() const = 0;
 };
 
 // Fails with NotFound if the disk is blank, FailedPrecondition if it holds foreign data, an unknown format
