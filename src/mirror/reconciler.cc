@@ -15,6 +15,11 @@ void Reconciler::Advance() {
                       comparison_->replica_mask() != required_mask)) {
     comparison_.reset();
   }
+  if (announced_range_ && unanswered_announcement_count_ == 0) {
+    const ByteRange range = *announced_range_;
+    announced_range_.reset();
+    WriteBack(range);
+  }
   if (context_.unreconciled_blocks.IsEmpty()) return;
   RepairNextRange();
   if (comparison_ && comparison_->HasAllocation()) comparison_->StartHashing();
@@ -33,12 +38,30 @@ void Reconciler::Advance() {
 void Reconciler::RepairNextRange() {
   if (is_repairing_) return;
   different_blocks_.Intersect(context_.unreconciled_blocks);
-  const std::optional<ByteRange> range = different_blocks_.FindRun(0, kMaxDataLength);
+  const std::optional<ByteRange> range = different_blocks_.FindRun(0, kMaxWriteBackLength);
   if (!range) return;
   CountRareBranch("mirror.difference_reconciled");
   different_blocks_.Remove(*range);
   is_repairing_ = true;
-  read_path_.Read(*range, context_.clock.GetTime(), [this](const absl::StatusOr<BufferList>&) {
+  announced_range_ = range;
+  const FrameHeader announcement{.type = FrameType::kRead,
+                                 .flags = kBackgroundFlag,
+                                 .offset = range->offset,
+                                 .length = kSectorSize,
+                                 .sequence = range->length};
+  for (Replica* replica : context_.replicas.Select(context_.replicas.GetRequiredMask())) {
+    if (!replica->IsUsable()) continue;
+    ++unanswered_announcement_count_;
+    replica->link.Send(announcement, {}, scope_.Bind([this](const FrameHeader&, const Frame&) {
+      --unanswered_announcement_count_;
+      context_.clock.WakeNow();
+    }));
+  }
+  if (unanswered_announcement_count_ == 0) context_.clock.WakeNow();
+}
+
+void Reconciler::WriteBack(ByteRange range) {
+  read_path_.Read(range, context_.clock.GetTime(), [this](const absl::StatusOr<BufferList>&) {
     is_repairing_ = false;
     context_.clock.WakeNow();
   });

@@ -8,7 +8,8 @@
 namespace sidewinder {
 
 // Empties MirrorContext::unreconciled_blocks in the background. Blocks with equal hashes are dropped from the
-// set; the others are read through the read path, which writes them back to every replica.
+// set; the others are read through the read path, which writes them back to every replica. Guest
+// requests can depend on such a write-back, so it waits for each server's background limit before it starts.
 class Reconciler {
  public:
   Reconciler(MirrorContext& context, WritePath& write_path, ReadPath& read_path)
@@ -18,6 +19,7 @@ class Reconciler {
 
  private:
   void RepairNextRange();
+  void WriteBack(ByteRange range);
 
   MirrorContext& context_;
   WritePath& write_path_;
@@ -25,7 +27,10 @@ class Reconciler {
   std::optional<Comparison> comparison_;
   BlockSet different_blocks_;
   bool is_repairing_ = false;
+  size_t unanswered_announcement_count_ = 0;
+  std::optional<ByteRange> announced_range_;
   MonotonicTime next_pass_time_;
+  CallbackScope scope_;
 };
 
 }  // namespace sidewinder

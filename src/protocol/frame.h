@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 
@@ -14,6 +15,7 @@ inline constexpr uint32_t kProtocolVersion = 1;
 
 inline constexpr uint64_t kMaxDataLength = 256 * kKiB;  // kRead, kWrite and kHash.
 inline constexpr uint64_t kMaxZeroLength = kGiB;
+inline constexpr uint64_t kMaxWriteBackLength = 128 * kKiB;
 inline constexpr uint64_t kMaxReplyPayloadSize = 64 * kMiB;  // Fits the range list of the largest volume.
 inline constexpr size_t kBlockHashSize = 16;
 
@@ -24,7 +26,8 @@ enum class FrameType : uint8_t {
   // OpenRequest -> OpenReply. Durably raises the fence and ends older streams: their queued requests are
   // dropped and their connections closed. Answers once their disk operations have finished.
   kOpen = 1,
-  // offset, length -> data.
+  // offset, length -> data. In a background read, a non-zero `sequence` announces a write-back of that many
+  // bytes at `offset`: a read and a write that must not wait for the background limit, and so pay in advance.
   kRead = 2,
   // offset, length, sequence, data -> mark. Durable when acknowledged. Overlapping writes of a stream,
   // background or not, are applied and answered in the order sent.
@@ -88,6 +91,10 @@ struct FrameHeader {
   bool IsBackground() const { return (flags & kBackgroundFlag) != 0; }
   bool IsReply() const { return (flags & kReplyFlag) != 0; }
   bool IsWrite() const { return type == FrameType::kWrite || type == FrameType::kWriteZeroes; }
+  // See FrameType::kRead. Empty for other requests.
+  ByteRange GetWriteBackRange() const {
+    return {offset, type == FrameType::kRead && IsBackground() ? std::min(sequence, kMaxWriteBackLength) : 0};
+  }
 };
 static_assert(sizeof(FrameHeader) == 88 && std::endian::native == std::endian::little);
 

@@ -58,34 +58,4 @@ uint64_t DiskGroup::GetBackgroundLimit(uint64_t bandwidth) const {
   return std::max<uint64_t>(1, background_fraction_ * bandwidth);
 }
 
-std::optional<MonotonicTime> DiskGroup::ReserveBackground(uint64_t byte_count, MonotonicTime current_time) {
-  const std::lock_guard lock(budget_mutex_);
-  return budget_.Reserve(byte_count, GetBackgroundLimit(GetServerBandwidth()), current_time);
-}
-
-void DiskGroup::ReleaseBackground(uint64_t reserved_bytes, uint64_t actual_bytes,
-                                  MonotonicTime current_time) {
-  const std::lock_guard lock(budget_mutex_);
-  budget_.Release(reserved_bytes, actual_bytes, GetBackgroundLimit(GetServerBandwidth()), current_time);
-}
-
-MonotonicTime DiskGroup::ReserveAdmission(MonotonicTime current_time) {
-  const std::lock_guard lock(budget_mutex_);
-  const MonotonicTime admission_time = std::max(next_admission_time_, current_time);
-  next_admission_time_ = admission_time + kAdmissionInterval;
-  return admission_time;
-}
-
-Duration DiskGroup::ExtendAdmissionWindow(uint64_t byte_count, MonotonicTime current_time) {
-  const Duration cost = AdmissionWindow::ComputeCost(byte_count, GetBackgroundLimit(GetServerBandwidth()));
-  const std::lock_guard lock(budget_mutex_);
-  admission_window_.AddResync(cost, current_time);
-  return cost;
-}
-
-MonotonicTime DiskGroup::GetAdmissionWindowEnd() {
-  const std::lock_guard lock(budget_mutex_);
-  return admission_window_.GetEndTime();
-}
-
 }  // namespace sidewinder

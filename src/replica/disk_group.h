@@ -1,13 +1,10 @@
 #pragma once
 
-#include <algorithm>
 #include <atomic>
 #include <functional>
 #include <mutex>
-#include <optional>
 #include <vector>
 
-#include "replica/admission_window.h"
 #include "replica/replica_config.h"
 #include "replica/window_budget.h"
 
@@ -16,10 +13,6 @@ namespace sidewinder {
 // The state that the disks of one server process share. Thread-safe, and no call waits for a disk.
 class DiskGroup {
  public:
-  // Between two admissions on one server. A resync ends with several RPCs and etcd writes, and without this
-  // interval the small ones end by the hundreds per second. See journal/resync-latency.md.
-  static constexpr Duration kAdmissionInterval = 8ms;
-
   // Written only by the thread of its disk.
   struct Member {
     std::atomic<DiskId> disk_id{0};  // 0 until mounted.
@@ -49,20 +42,7 @@ class DiskGroup {
   void SetBackgroundFraction(double fraction) { background_fraction_ = fraction; }
   // Returns the bytes per second that background traffic may take of `bandwidth`. Never 0.
   uint64_t GetBackgroundLimit(uint64_t bandwidth) const;
-  // Returns the lower of a disk's and the server's limit.
-  uint64_t GetEffectiveLimit(uint64_t disk_bandwidth) const {
-    return GetBackgroundLimit(std::min(disk_bandwidth, GetServerBandwidth()));
-  }
-
-  // The server-wide WindowBudget.
-  std::optional<MonotonicTime> ReserveBackground(uint64_t byte_count, MonotonicTime current_time);
-  void ReleaseBackground(uint64_t reserved_bytes, uint64_t actual_bytes, MonotonicTime current_time);
-
-  // Returns the time at which the calling disk may admit one resync. Times follow call order.
-  MonotonicTime ReserveAdmission(MonotonicTime current_time);
-  // The server-wide AdmissionWindow. Returns the cost of the resync.
-  Duration ExtendAdmissionWindow(uint64_t byte_count, MonotonicTime current_time);
-  MonotonicTime GetAdmissionWindowEnd();
+  WindowBudget& background_budget() { return background_budget_; }
 
  private:
   const ReplicaConfig config_;
@@ -70,10 +50,7 @@ class DiskGroup {
   std::vector<Member> members_;
   std::atomic<double> background_fraction_;
   std::mutex registration_mutex_;
-  std::mutex budget_mutex_;
-  WindowBudget budget_;
-  MonotonicTime next_admission_time_;
-  AdmissionWindow admission_window_;
+  WindowBudget background_budget_;
 };
 
 }  // namespace sidewinder

@@ -3,6 +3,7 @@
 #include "base/status_macros.h"
 #include "fmt/format.h"
 #include "protocol/messages.h"
+#include "replica/bandwidth_estimator.h"
 #include "replica/disk_connection.h"
 #include "replica/missing_disk_connection.h"
 #include "replica/replica_copier.h"
@@ -129,7 +130,18 @@ class DiskServiceImpl final : public DiskService {
     });
     disk_.SetLatencyHandler(
         [this](Duration latency) { mounted_->latency_monitor.RecordOperationLatency(latency); });
+    if (options_.bandwidth_bytes_per_second == 0) StartLearningBandwidth(bandwidth);
     return group_.RegisterDisk(options_.disk_index, identity.disk_id, bandwidth);
+  }
+
+  void StartLearningBandwidth(uint64_t initial_bandwidth) {
+    disk_.SetSuccessHandler([this, estimator = BandwidthEstimator(initial_bandwidth)](
+                                uint64_t byte_count, Duration latency) mutable {
+      estimator.RecordCompletion(byte_count, latency, loop_.GetTime());
+      if (estimator.GetBandwidth() == member_.bandwidth_bytes_per_second) return;
+      member_.bandwidth_bytes_per_second = estimator.GetBandwidth();
+      mounted_->scheduler.limiter().SetDiskBandwidth(estimator.GetBandwidth());
+    });
   }
 
   void ReportMountedDisk(pb::DiskReport& report) const {

@@ -38,9 +38,9 @@ StatusCallback MonitoredDisk::TrackOperation(Operation operation, StatusCallback
 }
 
 void MonitoredDisk::RecordStart(Operation& operation) {
+  operation.start_time = loop_.GetTime();
   if (operation.kind) {
     DeviceActivity& activity = activities_[static_cast<size_t>(*operation.kind)];
-    operation.start_time = loop_.GetTime();
     if (!activity.unanswered_start_time) activity.unanswered_start_time = operation.start_time;
     if (activity.outstanding_count++ == 0) activity.wait_start_time = operation.start_time;
   }
@@ -50,6 +50,7 @@ void MonitoredDisk::RecordStart(Operation& operation) {
 void MonitoredDisk::RecordCompletion(const Operation& operation, const absl::Status& status) {
   if (status.ok()) {
     byte_counts_[static_cast<size_t>(operation.traffic_class)] += operation.byte_count;
+    if (success_handler_) success_handler_(operation.byte_count, loop_.GetTime() - operation.start_time);
   } else {
     ++error_count_;
   }

@@ -30,11 +30,14 @@ class MonitoredDisk final : public Disk {
   using StartHandler = absl::AnyInvocable<void(TrafficClass traffic_class, uint64_t byte_count)>;
   // Runs for each successful read, durable write and flush, under the same restriction.
   using LatencyHandler = absl::AnyInvocable<void(Duration latency)>;
+  // Runs for every successful operation, under the same restriction.
+  using SuccessHandler = absl::AnyInvocable<void(uint64_t byte_count, Duration latency)>;
 
   MonitoredDisk(EventLoop& loop, Disk& disk) : loop_(loop), disk_(disk) {}
 
   void SetStartHandler(StartHandler handler) { start_handler_ = std::move(handler); }
   void SetLatencyHandler(LatencyHandler handler) { latency_handler_ = std::move(handler); }
+  void SetSuccessHandler(SuccessHandler handler) { success_handler_ = std::move(handler); }
 
   const DeviceActivity& GetActivity(ProbeKind kind) const { return activities_[static_cast<size_t>(kind)]; }
   // Counts successful reads and writes.
@@ -56,7 +59,7 @@ class MonitoredDisk final : public Disk {
     std::optional<ProbeKind> kind;  // Empty for a volatile write, which a cache can complete in a freeze.
     TrafficClass traffic_class;
     uint64_t byte_count;
-    MonotonicTime start_time;  // Set by RecordStart if `kind` is.
+    MonotonicTime start_time;  // Set by RecordStart.
   };
 
   void RecordStart(Operation& operation);
@@ -67,6 +70,7 @@ class MonitoredDisk final : public Disk {
   Disk& disk_;
   StartHandler start_handler_;
   LatencyHandler latency_handler_;
+  SuccessHandler success_handler_;
   std::array<DeviceActivity, 2> activities_;  // By ProbeKind.
   std::array<uint64_t, 3> byte_counts_{};     // By TrafficClass.
   uint64_t error_count_ = 0;

@@ -19,7 +19,7 @@ struct MountedDisk {
         latency_monitor(loop, prober, group, disk_index),
         replica_table(loop, *store),
         scheduler(loop, group, bandwidth),
-        admission(loop, group, bandwidth) {}
+        admission(loop, group.config()) {}
 
   const std::unique_ptr<Store> store;
   DiskProber prober;

@@ -31,7 +31,6 @@ void RequestScheduler::RemoveStream(StreamKey stream_key) {
   StreamState* stream = &streams_.at(stream_key);
   for (GuestClass& guest_class : guest_classes_) std::erase(guest_class.waiting_streams, stream);
   std::erase(background_streams_, stream);
-  if (background_streams_.empty()) limiter_.CancelReservation();
   streams_.erase(stream_key);
 }
 
@@ -56,7 +55,6 @@ void RequestScheduler::FinishRequest(const StartedRequest& started) {
     GuestClass& guest_class = GetGuestClass(started.credit_class);
     guest_class.window.FinishOperation(started.operation, loop_.GetTime());
     const Duration latency = loop_.GetTime() - started.operation.start_time;
-    limiter_.RecordGuestLatency(latency);
     loop_.RecordLatency(this, latency);
     if (const auto entry = streams_.find(started.stream_key); entry != streams_.end()) {
       entry->second.outstanding_costs[static_cast<size_t>(started.credit_class)] -= started.operation.cost;
@@ -113,7 +111,7 @@ void RequestScheduler::StartBackgroundRequests() {
     }
     StreamState& stream = *background_streams_.front();
     if (const FrameHeader* request = stream.queue.Peek(CreditClass::kBackground)) {
-      const uint64_t byte_count = GetChargedBytes(*request);
+      const uint64_t byte_count = GetBackgroundCost(*request);
       if (!limiter_.TryAcquire(byte_count)) return;
       last_background_start_time_ = loop_.GetTime();
       stream.start_handler(stream.queue.Pop(CreditClass::kBackground),

@@ -15,20 +15,11 @@ constexpr uint64_t kOvertakeRatio = 16;
 
 }  // namespace
 
-ResyncAdmission::ResyncAdmission(EventLoop& loop, DiskGroup& group, uint64_t disk_bandwidth)
-    : loop_(loop),
-      group_(group),
-      config_(group.config()),
-      disk_bandwidth_(disk_bandwidth),
-      admission_timer_(loop),
-      activity_timer_(loop) {}
+ResyncAdmission::ResyncAdmission(EventLoop& loop, const ReplicaConfig& config)
+    : loop_(loop), config_(config), admission_timer_(loop), activity_timer_(loop) {}
 
 void ResyncAdmission::AddCandidate(Candidate candidate) {
-  const MonotonicTime current_time = loop_.GetTime();
-  if (waiting_.empty()) slot_start_time_ = current_time;
-  const Duration cost = group_.ExtendAdmissionWindow(candidate.remaining_bytes, current_time);
-  waiting_.push_back(
-      {std::move(candidate), current_time, cost, std::ldexp(loop_.GenerateRandom() >> 11, -53)});
+  waiting_.push_back({std::move(candidate), loop_.GetTime()});
   ScheduleAdmission();
 }
 
@@ -55,42 +46,8 @@ bool ResyncAdmission::CanAdmit(const Entry& entry) const {
   return active_count < config_.max_resyncs_per_disk || may_overtake;
 }
 
-// The slot is the resync's transfer time plus its share of the time that the disk would be idle.
-ResyncAdmission::Slot ResyncAdmission::ComputeSlot(const Entry& entry) const {
-  using Seconds = std::chrono::duration<double>;
-  const double limit = group_.GetEffectiveLimit(disk_bandwidth_);
-  // A later window must not postpone the resync again.
-  const MonotonicTime window_end_time =
-      std::min(group_.GetAdmissionWindowEnd(), waiting_.front().start_time + AdmissionWindow::kMaxLength);
-  Seconds idle_time = window_end_time - slot_start_time_;
-  Seconds total_cost{};
-  for (const Entry& waiting : waiting_) {
-    idle_time -= Seconds(waiting.candidate.remaining_bytes / limit);
-    total_cost += waiting.cost;
-  }
-  if (idle_time <= 0s) return {loop_.GetTime(), loop_.GetTime()};
-  const Seconds idle_share = idle_time * (entry.cost / total_cost);
-  return {slot_start_time_ + std::chrono::floor<Duration>(entry.phase * idle_share),
-          slot_start_time_ + std::chrono::floor<Duration>(idle_share) +
-              GetTransferDuration(entry.candidate.remaining_bytes, limit)};
-}
-
-bool ResyncAdmission::TryAcquireAdmission(const Entry& entry) {
-  const MonotonicTime current_time = loop_.GetTime();
-  const Slot slot = ComputeSlot(entry);
-  if (!reserved_time_ && slot.admission_time <= current_time)
-    reserved_time_ = group_.ReserveAdmission(current_time);
-  if (const Duration delay = reserved_time_.value_or(slot.admission_time) - current_time; delay > 0s) {
-    ScheduleAdmission(delay);
-    return false;
-  }
-  reserved_time_.reset();
-  slot_start_time_ = slot.end_time;
-  return true;
-}
-
-void ResyncAdmission::ScheduleAdmission(Duration delay) {
-  admission_timer_.Start(delay, [this] { AdmitCandidates(); });
+void ResyncAdmission::ScheduleAdmission() {
+  admission_timer_.Start({}, [this] { AdmitCandidates(); });
 }
 
 void ResyncAdmission::AdmitCandidates() {
@@ -99,7 +56,7 @@ void ResyncAdmission::AdmitCandidates() {
     for (auto entry = waiting_.begin(); entry != waiting_.end(); ++entry) {
       if (CanAdmit(*entry) && (best == waiting_.end() || GetRank(*entry) < GetRank(*best))) best = entry;
     }
-    if (best == waiting_.end() || !TryAcquireAdmission(*best)) break;
+    if (best == waiting_.end()) break;
     admitted_.splice(admitted_.end(), waiting_, best);
     best->start_time = loop_.GetTime();
     best->candidate.admit_handler();

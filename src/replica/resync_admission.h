@@ -1,16 +1,15 @@
 #pragma once
 
 #include <list>
-#include <optional>
 
 #include "base/event_loop.h"
-#include "replica/disk_group.h"
+#include "replica/replica_config.h"
 
 namespace sidewinder {
 
 // Admits a few resyncs to one target disk at a time, so that volumes become healthy one after another
-// instead of all at the end. A disk that would finish before the server's AdmissionWindow ends spreads its
-// admissions over that window. See journal/resync-admission.md.
+// instead of all at the end. It only orders them: BackgroundLimiter sets the pace. See
+// journal/resync-admission.md.
 class ResyncAdmission {
  public:
   struct Candidate {
@@ -23,7 +22,7 @@ class ResyncAdmission {
     absl::AnyInvocable<bool()> poll_activity;
   };
 
-  ResyncAdmission(EventLoop& loop, DiskGroup& group, uint64_t disk_bandwidth);
+  ResyncAdmission(EventLoop& loop, const ReplicaConfig& config);
 
   // Requires that the replica is neither waiting nor admitted.
   void AddCandidate(Candidate candidate);
@@ -37,35 +36,20 @@ class ResyncAdmission {
   struct Entry {
     Candidate candidate;
     MonotonicTime start_time;  // Of the wait or of the admission.
-    Duration cost;             // In the AdmissionWindow.
-    double phase;              // Its random position in its slot, in [0, 1), so that disks do not coincide.
     bool is_active = true;
-  };
-
-  // The part of the AdmissionWindow that the next resync of this disk gets.
-  struct Slot {
-    MonotonicTime admission_time;
-    MonotonicTime end_time;
   };
 
   // Lower values go first.
   double GetRank(const Entry& entry) const;
   bool CanAdmit(const Entry& entry) const;
-  Slot ComputeSlot(const Entry& entry) const;
-  // Returns true if `entry` may start now, and otherwise schedules a retry.
-  bool TryAcquireAdmission(const Entry& entry);
-  void ScheduleAdmission(Duration delay = {});
+  void ScheduleAdmission();
   void AdmitCandidates();
   void PollActivity();
 
   EventLoop& loop_;
-  DiskGroup& group_;
   const ReplicaConfig& config_;
-  const uint64_t disk_bandwidth_;
   std::list<Entry> waiting_;  // In arrival order.
   std::list<Entry> admitted_;
-  MonotonicTime slot_start_time_;
-  std::optional<MonotonicTime> reserved_time_;  // A disk holds one reservation, so disks take turns.
   Timer admission_timer_;
   Timer activity_timer_;
 };

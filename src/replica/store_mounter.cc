@@ -11,7 +11,6 @@ namespace {
 // is still blank after a crash.
 constexpr int kRoundCount = 3;
 constexpr uint64_t kWriteSize = kMiB;
-constexpr uint64_t kRoundSize = 8 * kWriteSize;
 
 }  // namespace
 

@@ -10,6 +10,8 @@ namespace sidewinder {
 // Mounts a disk. A blank one is first formatted under a new disk id.
 class StoreMounter {
  public:
+  static constexpr uint64_t kRoundSize = 8 * kMiB;  // What the bandwidth measurement writes in parallel.
+
   // If `bandwidth` is 0, the format stores a measured value. `callback` gets the errors of MountStore.
   StoreMounter(EventLoop& loop, Disk& disk, std::string server, uint64_t bandwidth,
                ResultCallback<std::unique_ptr<Store>> callback);

@@ -27,9 +27,9 @@ Buffer HashBlocks(const Buffer& data, uint64_t seed) {
   return hashes;
 }
 
-void CountRequest(MountedDisk& disk, const FrameHeader& request) {
+void CountRequest(MountedDisk& disk, const FrameHeader& request, bool is_write_back) {
   const uint64_t byte_count = request.type == FrameType::kWriteZeroes ? 0 : request.length;
-  if (request.IsBackground()) {
+  if (request.IsBackground() || is_write_back) {
     disk.background_byte_count += byte_count;
   } else {
     disk.guest_byte_count += byte_count;
@@ -58,8 +58,12 @@ void Stream::SubmitDiskRequest(Frame request) {
 }
 
 void Stream::StartDiskRequest(Frame request, const RequestScheduler::StartedRequest& started) {
-  auto finish = [&disk = disk_, self = self_, header = request.header, started](absl::StatusOr<Buffer> data) {
-    if (data.ok()) CountRequest(disk, header);
+  const bool is_write_back = request.header.range() == write_back_range_;
+  if (is_write_back && request.header.IsWrite()) write_back_range_ = {};
+  if (const ByteRange range = request.header.GetWriteBackRange(); range.length > 0) write_back_range_ = range;
+  auto finish = [&disk = disk_, self = self_, header = request.header, started,
+                 is_write_back](absl::StatusOr<Buffer> data) {
+    if (data.ok()) CountRequest(disk, header, is_write_back);
     if (Stream* stream = *self) stream->AnswerDiskRequest(header, std::move(data));
     disk.scheduler.FinishRequest(started);
   };

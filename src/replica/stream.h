@@ -39,6 +39,7 @@ class Stream {
   // Null after destruction. Shared with the callbacks of started requests.
   const std::shared_ptr<Stream*> self_ = std::make_shared<Stream*>(this);
 
+  ByteRange write_back_range_;  // Announced and not yet written. Its requests count as background bytes.
   bool is_resync_admitted_ = false;
   std::vector<FrameHeader> acquire_requests_;
   uint64_t unanswered_background_count_ = 0;

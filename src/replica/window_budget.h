@@ -2,7 +2,7 @@
 
 #include <cstdint>
 #include <deque>
-#include <optional>
+#include <mutex>
 
 #include "base/time.h"
 
@@ -10,12 +10,15 @@ namespace sidewinder {
 
 // Paces operations so that those active in any one-second window cost at most `limit` together. An operation
 // counts from its reservation until one second after its release, so the bound holds wherever between start
-// and completion it is counted, and also when a disk completes a backlog at once. Not thread-safe.
+// and completion it is counted, and also when a disk completes a backlog at once. Thread-safe.
 class WindowBudget {
  public:
-  // Returns the time at which the operation may start, or nothing if it has to wait for a release. Start
-  // times follow call order. An operation that exceeds `limit` by itself runs alone. Requires `limit` > 0.
-  std::optional<MonotonicTime> Reserve(uint64_t cost, uint64_t limit, MonotonicTime current_time);
+  // Unused time that a later operation may make up for, which absorbs late timers.
+  static constexpr Duration kPacingCredit = 10ms;
+
+  // Reserves `cost` and returns zero, or returns the delay after which to try again. An operation that
+  // exceeds `limit` by itself runs alone. Requires `limit` > 0.
+  Duration TryReserve(uint64_t cost, uint64_t limit, MonotonicTime current_time);
   // Replaces the reservation by what the operation really cost.
   void Release(uint64_t reserved_cost, uint64_t actual_cost, uint64_t limit, MonotonicTime current_time);
 
@@ -27,16 +30,12 @@ class WindowBudget {
 
   void ExpireOldest();
 
+  std::mutex mutex_;
   uint64_t reserved_cost_ = 0;
   uint64_t released_cost_ = 0;  // The sum over `releases_`.
   std::deque<ReleasedCost> releases_;
-  MonotonicTime last_start_time_;  // No later reservation starts before it.
-  MonotonicTime next_start_time_;
+  MonotonicTime paced_time_;
+  MonotonicTime last_expiry_time_;  // Of the entries removed from `releases_`. Nothing starts before it.
 };
-
-// Unused time that a paced sender may make up for, which absorbs late timers.
-inline constexpr Duration kPacingCredit = 10ms;
-
-Duration GetTransferDuration(uint64_t byte_count, double bytes_per_second);
 
 }  // namespace sidewinder

@@ -104,16 +104,24 @@ TEST(BackgroundLimiterTest, OperatorRaisesTheLimit) {
   EXPECT_GT(load.RunFor(2s, 3 * kLimit), 2.7);
 }
 
-TEST(BackgroundLimiterTest, BacksOffWhileGuestLatencyIsElevated) {
-  BackgroundLoad load(1, kBandwidth, 0, {64 * kKiB});
-  const auto guest = load.server.OpenNewReplica(2);
-  guest->StartClosedLoop(1, [] { return MakeWriteRequest({0, kBlockSize}, 1); });
-  EXPECT_GT(load.RunFor(1s), 0.9);
-  load.server.fault_disk().SetFault(SlowFault{10ms, 10ms}, 3s);
-  load.RunFor(1s);
-  EXPECT_NEAR(load.RunFor(2s), 0.125, 0.02);
-  load.RunFor(1s);
-  EXPECT_GT(load.RunFor(1s), 0.9);
+// With no configured bandwidth, formatting measures the device before the fault limits it.
+TEST(BackgroundLimiterTest, SaturationByResyncRevealsTheBandwidth) {
+  BackgroundLoad load(1, 0, 0, {64 * kKiB});
+  ASSERT_GT(load.server.group().GetServerBandwidth(), 10 * kBandwidth);
+  load.server.fault_disk().SetFault(LimitFault{.bytes_per_second = kBandwidth});
+  load.RunFor(3s, 2 * kBandwidth);  // The next window starts 2 s after the saturation.
+  EXPECT_GT(load.RunFor(10s), 0.85);
+}
+
+TEST(BackgroundLimiterTest, LargeOperationsAreNotStarvedByAnotherDisksSmallOnes) {
+  TestServer server({.disk_count = 2, .config = {.server_bandwidth_bytes_per_second = 5 * kMiB}});
+  const auto small_client = server.OpenNewReplica(1, 0);
+  const auto large_client = server.OpenNewReplica(2, 1);
+  small_client->StartClosedLoop(16, [] { return MakeWriteRequest({0, 16 * kKiB}, 1, kBackgroundFlag); });
+  server.scheduler.RunFor(2s);
+  const auto reply = large_client->SendRequest(MakeWriteRequest({0, kMaxDataLength}, 1, kBackgroundFlag));
+  server.scheduler.RunFor(1s);
+  EXPECT_TRUE(reply->has_value());
 }
 
 TEST(BackgroundLimiterTest, OnlyAnOverlappingGuestWriteWaitsForABackgroundWrite) {
@@ -137,7 +145,7 @@ TEST(BackgroundLimiterTest, RetryOfAFailedWriteIsChargedToTheServer) {
   DiskGroup group({.server_bandwidth_bytes_per_second = 10 * kMiB}, 2);
   BackgroundLimiter limiter(loop, group, 10 * kMiB, [] {});
   limiter.RecordDeviceBytes(2 * kMiB);
-  EXPECT_GE(group.ReserveBackground(kBlockSize, loop.GetTime()).value(), loop.GetTime() + 1s);
+  EXPECT_GE(group.background_budget().TryReserve(kBlockSize, 2 * kMiB, loop.GetTime()), 1s);
 }
 
 }  // namespace

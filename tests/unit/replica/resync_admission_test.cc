@@ -25,7 +25,7 @@ class AdmissionScenario {
 
   void EndAdmittedStream() {
     clients.erase(admitted_ids.back());
-    server.scheduler.RunFor(DiskGroup::kAdmissionInterval);
+    server.scheduler.RunFor(2ms);
   }
 
   TestServer server;
@@ -74,34 +74,6 @@ TEST(ResyncAdmissionTest, InactiveHostBlocksNoOther) {
   EXPECT_THAT(scenario.admitted_ids, ElementsAre(1, 2));
 }
 
-TEST(ResyncAdmissionTest, DisksOfOneServerTakeTurnsAtTheAdmissionInterval) {
-  constexpr uint32_t kDiskCount = 4;
-  TestServer server({.disk_count = kDiskCount});
-  std::vector<std::unique_ptr<TestClient>> clients;
-  for (uint32_t index = 0; index < 3 * kDiskCount; ++index)
-    clients.push_back(server.OpenNewReplica(index + 1, index % kDiskCount));
-
-  std::vector<MonotonicTime> admission_times;
-  std::vector<uint32_t> disk_indexes;
-  for (uint32_t index = 0; index < clients.size(); ++index) {
-    // Large resyncs leave their disks no idle time, so only the interval delays them.
-    clients[index]->SendRequest(MakeAcquireRequest(kGiB), [&, index](const Frame&) {
-      admission_times.push_back(server.scheduler.GetTime());
-      disk_indexes.push_back(index % kDiskCount);
-      clients[index]->SendRequest({{.type = FrameType::kReleaseResync}});
-    });
-  }
-  server.scheduler.RunFor(1s);
-
-  ASSERT_EQ(admission_times.size(), clients.size());
-  for (size_t index = 1; index < admission_times.size(); ++index) {
-    EXPECT_NEAR(ToSeconds(admission_times[index] - admission_times[index - 1]),
-                ToSeconds(DiskGroup::kAdmissionInterval), ToSeconds(2ms));
-  }
-  // The first disk may reserve its second turn before the others have received a request.
-  EXPECT_THAT(std::span(disk_indexes).first(kDiskCount + 1), testing::IsSupersetOf({0u, 1u, 2u, 3u}));
-}
-
 // Requests resyncs of `sizes` together, on 24 disks in turn, and returns the delay of each admission. Each
 // resync releases its admission at once.
 std::vector<Duration> MeasureAdmissionDelays(const std::vector<uint64_t>& sizes) {
@@ -124,45 +96,10 @@ std::vector<Duration> MeasureAdmissionDelays(const std::vector<uint64_t>& sizes)
   return delays;
 }
 
-TEST(ResyncAdmissionTest, StormIsSpreadEvenlyOverItsWindow) {
-  const std::vector<Duration> delays = MeasureAdmissionDelays(std::vector<uint64_t>(400, 6 * kMiB));
-  for (Duration start = 0s; start < 9s; start += 1s) {
-    const auto is_in_second = [start](Duration delay) { return delay >= start && delay < start + 1s; };
-    EXPECT_NEAR(std::ranges::count_if(delays, is_in_second), 400 / 9.6, 15) << ToSeconds(start);
-  }
-  EXPECT_LT(std::ranges::max(delays), 9700ms);
-}
-
-TEST(ResyncAdmissionTest, StormAfterAShortOutageIsAdmittedWithinFourSeconds) {
-  EXPECT_LT(std::ranges::max(MeasureAdmissionDelays(std::vector<uint64_t>(400, 64 * kKiB))), 4s);
-}
-
-TEST(ResyncAdmissionTest, DiskThatNeedsTheWholeWindowIsNotDelayed) {
+TEST(ResyncAdmissionTest, ResyncWaitsOnlyForThoseBeforeIt) {
   std::vector<uint64_t> sizes(400, 6 * kMiB);
-  sizes.front() = kGiB;
-  EXPECT_LT(MeasureAdmissionDelays(sizes).front(), 3s);
-}
-
-TEST(ResyncAdmissionTest, RebuildDoesNotLengthenTheWindowOfFewResyncs) {
-  EXPECT_LT(std::ranges::max(MeasureAdmissionDelays({500 * kGiB, kMiB, kMiB})),
-            4 * AdmissionWindow::kMaxLengthPerResync);
-}
-
-TEST(ResyncAdmissionTest, RepeatedRequestsCannotPostponeAWaitingResyncIndefinitely) {
-  TestServer server({.disk_count = 2});
-  const auto repeating_client = server.OpenNewReplica(1, 0);
-  const auto client = server.OpenNewReplica(2, 1);
-  const auto repeat_requests = [&](Duration duration) {
-    for (Duration elapsed = 0s; elapsed < duration; elapsed += 5ms) {
-      repeating_client->SendRequest(MakeAcquireRequest(kGiB));
-      repeating_client->SendRequest({{.type = FrameType::kReleaseResync}});
-      server.scheduler.RunFor(5ms);
-    }
-  };
-  repeat_requests(9s);
-  const auto acquire = client->SendRequest(MakeAcquireRequest(kBlockSize));
-  repeat_requests(AdmissionWindow::kMaxLength);
-  EXPECT_TRUE(acquire->has_value());
+  sizes.front() = 500 * kGiB;
+  EXPECT_LT(std::ranges::max(MeasureAdmissionDelays(sizes)), 50ms);
 }
 
 TEST(ResyncAdmissionTest, WithdrawnRequestsDoNotDelayLaterAdmissions) {
@@ -174,7 +111,7 @@ TEST(ResyncAdmissionTest, WithdrawnRequestsDoNotDelayLaterAdmissions) {
     client->RunRequest({{.type = FrameType::kReleaseResync}});
   }
   const auto acquire = client->SendRequest(MakeAcquireRequest(kGiB));
-  server.scheduler.RunFor(2 * DiskGroup::kAdmissionInterval);
+  server.scheduler.RunFor(2ms);
   EXPECT_TRUE(acquire->has_value());
 }
 

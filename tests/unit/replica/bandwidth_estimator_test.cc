@@ -1,0 +1,55 @@
+#include <gtest/gtest.h>
+
+#include "replica/bandwidth_estimator.h"
+
+namespace sidewinder {
+namespace {
+
+class BandwidthEstimatorTest : public testing::Test {
+ protected:
+  static constexpr double kInitialMib = 2600;
+
+  // Completes operations of 64 KiB at `mib_per_second`, and returns the estimate in MiB/s.
+  double RunDevice(Duration duration, double mib_per_second, Duration latency) {
+    for (const MonotonicTime end_time = current_time_ + duration; current_time_ < end_time;) {
+      current_time_ += std::chrono::round<Duration>(1s / (16 * mib_per_second));
+      estimator_.RecordCompletion(64 * kKiB, latency, current_time_);
+    }
+    return static_cast<double>(estimator_.GetBandwidth()) / kMiB;
+  }
+
+  MonotonicTime current_time_{1h};
+  BandwidthEstimator estimator_{static_cast<uint64_t>(kInitialMib * kMiB)};
+};
+
+TEST_F(BandwidthEstimatorTest, IgnoresABurstAllowance) {
+  for (int round = 0; round < 2; ++round) {
+    RunDevice(10s, 5, 100us);
+    RunDevice(300ms, 2000, 5ms);
+    EXPECT_NEAR(RunDevice(1600ms, 100, 80ms), 100, 1);
+    EXPECT_NEAR(RunDevice(60s, 18, 100us), 100, 1);
+  }
+}
+
+TEST_F(BandwidthEstimatorTest, LongLatencyWithoutAQueueIsNoSaturation) {
+  estimator_ = BandwidthEstimator(400 * kMiB);  // What formatting measures at a latency of 20 ms.
+  EXPECT_EQ(RunDevice(10s, 100, 25ms), 400);
+}
+
+TEST_F(BandwidthEstimatorTest, TrickleAndFreezeRevealNothing) {
+  RunDevice(1s, 50, 100us);
+  EXPECT_EQ(RunDevice(10s, 0.5, 5s), kInitialMib);
+  current_time_ += 10s;
+  RunDevice(100ms, 1000, 10s);
+  EXPECT_EQ(RunDevice(2s, 50, 100us), kInitialMib);
+}
+
+TEST_F(BandwidthEstimatorTest, FollowsADeviceThatRecovers) {
+  RunDevice(1s, 5, 100us);
+  EXPECT_NEAR(RunDevice(2s, 10, 80ms), 10, 1);
+  EXPECT_NEAR(RunDevice(2s, 400, 80ms), 400, 4);
+  EXPECT_EQ(RunDevice(BandwidthEstimator::kRetentionTime + 2s, 1, 100us), kInitialMib);
+}
+
+}  // namespace
+}  // namespace sidewinder
