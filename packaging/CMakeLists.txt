@@ -2,8 +2,9 @@ install(DIRECTORY examples prometheus DESTINATION share/sidewinder)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/sidewinder)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/sidewinder RENAME copyright)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME sidewinder.conf)
+install(FILES apparmor/sidewinder-guest DESTINATION share/sidewinder/apparmor)
 
-# The arguments after `role` are lines of the section [Service].
+# The arguments after `role` are lines of the section [Service]. `unit_settings` extends the section [Unit].
 function(install_systemd_unit role)
   list(JOIN ARGN "\n" role_settings)
   configure_file(systemd/sidewinder.service.in sidewinder-${role}.service @ONLY)
@@ -11,6 +12,8 @@ function(install_systemd_unit role)
 endfunction()
 install_systemd_unit(controller PrivateDevices=yes)
 install_systemd_unit(server SupplementaryGroups=disk StateDirectory=sidewinder)
+# systemd stops units in the reverse order, so guests shut down while they still have their disks.
+set(unit_settings "Before=libvirtd.service virtqemud.service libvirt-guests.service virt-guest-shutdown.target")
 # State files must outlive the daemon.
 install_systemd_unit(host
   SupplementaryGroups=kvm RuntimeDirectory=sidewinder RuntimeDirectoryPreserve=yes OOMScoreAdjust=-900)

@@ -2,6 +2,7 @@
 
 import os
 import pwd
+import re
 import shutil
 import signal
 import subprocess
@@ -78,3 +79,27 @@ def test_package_has_units_and_completion(package_root):
         unit = (package_root / f"usr/lib/systemd/system/sidewinder-{role}.service").read_text()
         assert f"ExecStart=sidewinder {role} --config /etc/sidewinder/{role}.toml\n" in unit
     assert "ok-to-stop" in (package_root / "usr/share/bash-completion/completions/sidewinder").read_text()
+
+
+def test_host_unit_stops_after_libvirt_guests(package_root):
+    unit = (package_root / "usr/lib/systemd/system/sidewinder-host.service").read_text()
+    (later_units,) = re.findall("^Before=(.*)", unit.partition("[Service]")[0], re.MULTILINE)
+    assert {"libvirtd.service", "libvirt-guests.service"} <= set(later_units.split())
+
+
+def test_installation_lets_libvirt_guests_open_sockets(package_root, tmp_path):
+    for package in ("apparmor", "libvirt-daemon-system"):
+        subprocess.run(["apt-get", "-qq", "download", package], cwd=tmp_path, check=True)
+        subprocess.run(["dpkg", "--extract", next(tmp_path.glob(f"{package}_*.deb")), tmp_path], check=True)
+    subprocess.run(["dpkg", "--control", next(package_root.parent.glob("*.deb")), tmp_path], check=True)
+    (tmp_path / "adduser").symlink_to("/bin/true")
+    for _ in range(2):
+        subprocess.run(["sh", tmp_path / "postinst", "configure"], check=True,
+                       env={"DPKG_ROOT": tmp_path, "PATH": f"{tmp_path}:/usr/bin"})
+    rule_file = tmp_path / "etc/apparmor.d/local/abstractions/libvirt-qemu"
+    assert rule_file.read_text().count("include") == 1
+    rule_file.write_text(rule_file.read_text().replace("/usr/", f"{package_root}/usr/"))
+    parser = shutil.copy(tmp_path / "sbin/apparmor_parser", package_root.parent)
+    rules = subprocess.check_output([parser, "--skip-kernel-load", "--skip-cache", "--debug", "--base", ".",
+                                     "libvirt/TEMPLATE.qemu"], cwd=tmp_path / "etc/apparmor.d", text=True)
+    assert re.search(r"Mode:\s+r?wr?a:.*/run/sidewinder/sockets/\*\.\{nbd,vhost\}", rules)
