@@ -37,14 +37,15 @@ class Guest:
     migration has completed.
     """
 
-    def __init__(self, qemu_arguments: Sequence[str]) -> None:
+    def __init__(self, qemu_arguments: Sequence[str],
+                 qemu_command: Sequence[str] = ("qemu-system-x86_64",)) -> None:
         build_guest_image()
         self._console, qemu_console = socket.socketpair()
         monitor, qemu_monitor = socket.socketpair()
         with qemu_console, qemu_monitor, monitor:
             self._process = subprocess.Popen([
                 "setpriv", "--pdeathsig", "KILL",
-                "qemu-system-x86_64", "-accel", "tcg", "-nodefaults", "-display", "none", "-no-reboot",
+                *qemu_command, "-accel", "tcg", "-nodefaults", "-display", "none", "-no-reboot",
                 "-object", f"memory-backend-memfd,id=memory,size={MEMORY_SIZE},share=on",
                 "-machine", "q35,memory-backend=memory", "-m", MEMORY_SIZE,
                 "-kernel", str(KERNEL_PATH), "-initrd", str(INITRAMFS_PATH),

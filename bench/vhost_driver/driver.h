@@ -23,6 +23,8 @@ class Driver {
   absl::Status StartConnecting(const std::filesystem::path& socket_path);
   // Fails once the device has closed the socket.
   absl::Status HandleSocketInput();
+  // The next connection asks for a new region, as the destination of a migration does.
+  void DiscardInflightRegion() { inflight_region_ = {}; }
   const FileDescriptor& socket() const { return socket_; }
   bool IsConnected() const { return device_size_.has_value(); }
   // Requires IsConnected().

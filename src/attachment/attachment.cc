@@ -136,6 +136,8 @@ void Attachment::AdvanceMirrorPhase() {
     CreateMirror();
   }
   if (mirror_phase_ == (should_own ? MirrorPhase::kDraining : MirrorPhase::kActive)) {
+    // A throttled write would take the volume back later, and overwrite newer data of the other host.
+    if (!should_own) rate_limiter_.FlushWaitingRequests();
     mirror_phase_ = should_own ? MirrorPhase::kActive : MirrorPhase::kDraining;
     router_.SetLocalDevice(should_own ? &*tracker_ : nullptr);
   }
@@ -181,7 +183,7 @@ void Attachment::HandleMirrorEvent(const MirrorEvent& event) {
 }
 
 absl::Status Attachment::CheckOwnership() const {
-  if (mirror_phase_ == MirrorPhase::kActive) return absl::OkStatus();
+  if (IsOwner()) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format("this host does not own volume={}", GetName()));
 }
 

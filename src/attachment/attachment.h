@@ -35,6 +35,8 @@ class Attachment {
 
   pb::AttachmentStatus GetStatus() const;
   VolumeCounters GetCounters() const;
+  // False if a write would have to wait for a handover.
+  bool IsOwner() const { return mirror_phase_ == MirrorPhase::kActive; }
 
  private:
   enum class MirrorPhase {

@@ -24,6 +24,10 @@ void RateLimiter::CancelWaitingRequests() {
   for (WaitingRequest& entry : std::exchange(waiting_requests_, {})) entry.request.Cancel();
 }
 
+void RateLimiter::FlushWaitingRequests() {
+  for (WaitingRequest& entry : std::exchange(waiting_requests_, {})) entry.request.Submit();
+}
+
 template <typename Callback, typename Function>
 void RateLimiter::SubmitOrEnqueue(uint64_t byte_count, Callback callback, Function submit) {
   if (waiting_requests_.empty() && GetDelay() == 0ns) {

@@ -22,6 +22,8 @@ class RateLimiter final : public BlockDevice {
   void SetLimits(uint64_t iops_limit, uint64_t bytes_per_second_limit);
   // Fails them with Aborted inside the call.
   void CancelWaitingRequests();
+  // Submits the waiting requests now, regardless of the limits.
+  void FlushWaitingRequests();
   uint64_t GetDelayedRequestCount() const { return delayed_request_count_; }
 
   uint64_t GetSize() const override { return device_.GetSize(); }

@@ -7,7 +7,6 @@
 
 #include "absl/strings/ascii.h"
 #include "base/units.h"
-#include "cli/guest_arguments.h"
 #include "cli/output.h"
 #include "service/parallel.h"
 
@@ -17,13 +16,6 @@ namespace {
 using pb::admin::Endpoint;
 using pb::admin::Replica;
 using pb::admin::Volume;
-
-Json ConvertVolumeToJson(const Volume& volume, const Endpoint& endpoint) {
-  Json document = ConvertMessageToJson(volume);
-  document["host"] = endpoint.host().empty() ? Json() : Json(endpoint.host());
-  document["nbd_uri"] = endpoint.nbd_uri().empty() ? Json() : Json(endpoint.nbd_uri());
-  return document;
-}
 
 // One volume at a time: a JSON tree of a whole fleet would take hundreds of megabytes. The conversion takes
 // most of a list's time in the client, so it runs on several threads.
@@ -70,6 +62,13 @@ std::string FormatReplicaTable(const Arguments& arguments, const Volume& volume)
 }
 
 }  // namespace
+
+Json ConvertVolumeToJson(const Volume& volume, const Endpoint& endpoint) {
+  Json document = ConvertMessageToJson(volume);
+  document["host"] = endpoint.host().empty() ? Json() : Json(endpoint.host());
+  document["nbd_uri"] = endpoint.nbd_uri().empty() ? Json() : Json(endpoint.nbd_uri());
+  return document;
+}
 
 uint64_t SumResyncRemainingBytes(const Volume& volume) {
   uint64_t byte_count = 0;
@@ -135,30 +134,6 @@ absl::Status PrintVolumeList(const Arguments& arguments, const pb::admin::ListVo
     text += fmt::format("\n({} of {} volumes)", reply.volumes_size(), reply.match_count());
   }
   return PrintLine(text);
-}
-
-absl::Status PrintAttachment(const Arguments& arguments, const Volume& volume, const Endpoint& endpoint) {
-  const bool is_nbd = arguments.GetText("--frontend") == "nbd";
-  const GuestConfiguration guest =
-      is_nbd ? ConfigureNbdGuest(volume.volume_id(), volume.name(), endpoint.nbd_socket_path())
-             : ConfigureVhostUserGuest(volume.volume_id(), endpoint.vhost_user_socket_path());
-  if (volume.state() == Volume::STALLED) {
-    fmt::print(stderr, "warning: volume {} is attached, but its I/O waits: {}\n", volume.name(),
-               volume.wait_reason());
-  }
-  if (arguments.IsGiven("--json")) {
-    Json document = ConvertVolumeToJson(volume, endpoint);
-    document["vhost_user_socket_path"] = endpoint.vhost_user_socket_path();
-    document["qemu_arguments"] = guest.qemu_arguments;
-    document["libvirt_xml"] = guest.libvirt_xml;
-    return PrintJson(document);
-  }
-  return PrintLine(fmt::format(
-      "Attached volume {} to {}.\n\nNBD URI:\n{}\n\nQEMU arguments{}:\n{}\n\nlibvirt XML{}:\n{}",
-      volume.name(), endpoint.host(), endpoint.nbd_uri(),
-      is_nbd ? "" : " (guest memory needs a backend with share=on)", JoinShellWords(guest.qemu_arguments),
-      is_nbd ? " (<reconnect> needs libvirt 9.2)" : " (<memoryBacking> needs <access mode='shared'/>)",
-      guest.libvirt_xml));
 }
 
 }  // namespace sidewinder

@@ -2,8 +2,12 @@
 
 #include "cli/command.h"
 #include "proto/admin.pb.h"
+#include "service/message_json.h"
 
 namespace sidewinder {
+
+// The fields `host` and `nbd_uri` describe `endpoint`.
+Json ConvertVolumeToJson(const pb::admin::Volume& volume, const pb::admin::Endpoint& endpoint);
 
 uint64_t SumResyncRemainingBytes(const pb::admin::Volume& volume);
 
@@ -15,8 +19,5 @@ std::string FormatVolumeDetails(const Arguments& arguments, const pb::admin::Vol
 absl::Status PrintVolume(const Arguments& arguments, const pb::admin::Volume& volume,
                          const std::string& text);
 absl::Status PrintVolumeList(const Arguments& arguments, const pb::admin::ListVolumesReply& reply);
-// Prints how a guest connects to `endpoint` through the front end that --frontend selects.
-absl::Status PrintAttachment(const Arguments& arguments, const pb::admin::Volume& volume,
-                             const pb::admin::Endpoint& endpoint);
 
 }  // namespace sidewinder

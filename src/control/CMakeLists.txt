@@ -1,1 +1,2 @@
-sidewinder_add_library(control DEPENDS sidewinder_protocol proto_records proto_admin TEST_DEPENDS sidewinder_world)
+sidewinder_add_library(control DEPENDS sidewinder_protocol proto_records proto_admin PkgConfig::xxhash
+  TEST_DEPENDS sidewinder_world)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "absl/strings/ascii.h"
+#include "protocol/disk_serial.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -159,6 +160,7 @@ Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
   const Attachment* status = SelectStatus(volume, live_status);
   Volume description;
   description.set_name(volume.layout().name());
+  description.set_disk_serial(GetDiskSerial(volume.layout()));
   description.set_volume_id(volume.layout().volume_id());
   description.set_size_bytes(volume.layout().size_bytes());
   description.set_iops_limit(volume.layout().iops_limit());

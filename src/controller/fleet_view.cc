@@ -66,6 +66,17 @@ admin::Volume DescribeLiveVolume(const pb::VolumeRecord& record, const pb::Attac
   return volume;
 }
 
+void MarkConnectedEndpoints(NodeClient& nodes, const pb::AttachmentStatus* owner_status,
+                            admin::Volume& description) {
+  if (description.has_attachment() && owner_status != nullptr)
+    description.mutable_attachment()->set_has_client(owner_status->has_client());
+  if (!description.has_standby()) return;
+  const absl::StatusOr<pb::HostStatus> status =
+      nodes.GetHostStatus(description.standby().host(), {description.volume_id()}, NodeClient::kQueryTimeout);
+  description.mutable_standby()->set_has_client(
+      status.ok() && std::ranges::any_of(status->attachments(), &pb::AttachmentStatus::has_client));
+}
+
 }  // namespace
 
 absl::StatusOr<bool> FleetView::PrepareCache(Freshness freshness) const {
@@ -142,9 +153,11 @@ absl::StatusOr<admin::Volume> FleetView::GetVolume(const std::string& name, Fres
   LiveVolume volume{cache_.ReadIndex([&](const FleetIndex& index) { return index.FindVolumeByName(name); })};
   if (!volume.record) return MakeNotFoundError("volume", name);
   if (freshness == Freshness::kLive) volume = std::move(QueryOwners({volume.record}, {}).front());
-  return cache_.ReadIndex([&](const FleetIndex& index) {
+  admin::Volume description = cache_.ReadIndex([&](const FleetIndex& index) {
     return DescribeLiveVolume(*volume.record, volume.status.get(), index.topology(), is_current);
   });
+  if (freshness == Freshness::kLive) MarkConnectedEndpoints(nodes_, volume.status.get(), description);
+  return description;
 }
 
 absl::StatusOr<admin::ListVolumesReply> FleetView::ListVolumes(const admin::ListVolumesRequest& request,

@@ -4,6 +4,7 @@
 
 #include "absl/time/clock.h"
 #include "attachment/status_encoding.h"
+#include "protocol/disk_serial.h"
 
 namespace sidewinder {
 namespace {
@@ -36,8 +37,14 @@ pb::AttachmentStatus ExportedVolume::GetStatus() const {
   if (sockets_.IsListening()) {
     status.set_nbd_socket_path(sockets_.nbd_path());
     status.set_vhost_user_socket_path(sockets_.vhost_user_path());
+    status.set_has_client(sockets_.HasClient());
   }
   return status;
+}
+
+absl::Status ExportedVolume::OpenGuestSockets() {
+  return sockets_.Listen(
+      {.serial = GetDiskSerial(layout()), .is_owner = [this] { return attachment_.IsOwner(); }});
 }
 
 void ExportedVolume::HandleMirrorEvent(const MirrorEvent& event) {

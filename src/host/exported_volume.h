@@ -23,7 +23,7 @@ class ExportedVolume final : private AttachmentHandler {
   void EraseReportedEvents(const std::set<uint64_t>& event_ids) { state_file_->EraseEvents(event_ids); }
 
  private:
-  absl::Status OpenGuestSockets() override { return sockets_.Listen(); }
+  absl::Status OpenGuestSockets() override;
   void CloseGuestSockets() override { sockets_.Close(); }
   bool MayHaveGuest() override { return sockets_.HasGuest(); }
   void HandleResize() override { sockets_.NotifyResize(); }

@@ -26,14 +26,15 @@ class GuestSockets {
   GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config, VolumeId volume_id,
                const std::string& volume_name, BlockDevice& device);
 
-  // Both are idempotent. Close also ends the connections.
-  absl::Status Listen();
+  // Both are idempotent. Listen sets `options.permissions`. Close also ends the connections.
+  absl::Status Listen(VhostUserOptions options);
   void Close();
 
   // Tells a vhost-user guest. NBD has no such message, and reports the size to new connections.
   void NotifyResize();
 
-  // First closes the connections of guests that have hung up.
+  bool HasClient() const;
+  // The same, but first closes the connections of clients that have hung up.
   bool HasGuest();
   bool IsListening() const { return nbd_listener_ != nullptr; }
   const std::filesystem::path& nbd_path() const { return nbd_path_; }
@@ -46,7 +47,6 @@ class GuestSockets {
 
   UringEventLoop& loop_;
   const std::optional<gid_t> group_id_;
-  const std::string volume_name_;
   BlockDevice& device_;
   const std::filesystem::path nbd_path_;
   const std::filesystem::path vhost_user_path_;

@@ -49,7 +49,7 @@ void SocketConnection::Close(absl::Status reason) {
   scope_.Reset();
   read_watcher_.reset();
   write_watcher_.reset();
-  socket_ = {};
+  const EstablishedSocket socket = std::exchange(socket_, {});
   receiver_->HandleClose(std::move(reason));
 }
 

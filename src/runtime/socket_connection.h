@@ -28,7 +28,7 @@ class SocketConnection : public Connection {
   explicit SocketConnection(UringEventLoop& loop) : loop_(loop) {}
 
   void Establish(EstablishedSocket socket);
-  // Calls the receiver, which may destroy the connection.
+  // Calls the receiver, which may destroy the connection. The descriptor stays open during that call.
   void Close(absl::Status reason);
 
   void SetReceiver(Receiver* receiver) final { receiver_ = receiver; }

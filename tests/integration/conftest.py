@@ -57,4 +57,4 @@ def start_load(exit_stack):
 @pytest.fixture
 def start_guest(exit_stack):
     """Returns a function that takes the arguments of Guest."""
-    return lambda qemu_arguments: exit_stack.enter_context(Guest(qemu_arguments))
+    return lambda *arguments: exit_stack.enter_context(Guest(*arguments))

@@ -148,7 +148,8 @@ def test_events_follow_across_controller_restart(cluster, exit_stack):
 def test_printed_qemu_arguments_start_guest(start_cluster, start_guest, frontend, disk_type):
     cluster = start_cluster(servers=2, set="host.socket_directory=a, '<&$b")
     cluster.create_volume("vol0")
-    result = cluster.run("volume", "attach", "vol0", "--host", "host0", "--frontend", frontend)
+    result = cluster.run("volume", "attach", "vol0", "--host", "host0", "--frontend", frontend,
+                         "--libvirt-version", "9.2")
     lines = result.stdout.splitlines()
     assert ElementTree.fromstring("".join(lines[9:])).get("type") == disk_type
     start_guest(shlex.split(lines[6])).run("echo guest | dd of=/dev/vda conv=fsync")

@@ -108,6 +108,26 @@ def test_queued_writes_of_dropped_connection_never_follow_later_write(cluster, u
         assert client.pread(512, 0) == b"n" * 512
 
 
+@pytest.mark.parametrize("iops_limit", [0, 3000])
+def test_writes_before_disconnect_request_land_after_hangup(cluster, uri, iops_limit):
+    write_count = 8200  # The host stops parsing after 8,192 requests.
+    cluster.run("volume", "limit", "vol0", "--iops", iops_limit)
+    servers = cluster.get_node_names("server")
+    cluster.run("cluster", "pause", *servers)
+    client = nbd.NBD()
+    client.connect_uri(uri)
+    with socket.fromfd(client.aio_get_fd(), socket.AF_UNIX, socket.SOCK_STREAM) as connection:
+        connection.settimeout(60)
+        for index in range(write_count):
+            connection.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 1, 0, 512 * index, 512) + b"w" * 512)
+        connection.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 2, 0, 0, 0))
+    del client
+    cluster.run("cluster", "resume", *servers)
+    wait_until(lambda: not cluster.get_volume("vol0")["attachment"]["has_client"], "the session ends")
+    with connect_nbd(uri) as client:
+        assert client.pread(512 * write_count, 0).count(b"w") / 512 == write_count
+
+
 def test_misbehaving_clients_hold_bounded_memory(start_cluster, start_load, exit_stack):
     cluster = start_cluster(set=["host.data_threads=1"])
     volumes = cluster.create_attached_volumes(2)

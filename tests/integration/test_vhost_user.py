@@ -5,7 +5,10 @@ import json
 import subprocess
 import time
 
-from harness import BUILD_DIRECTORY, connect_nbd, wait_until
+import pytest
+
+from harness import BUILD_DIRECTORY, build_vhost_user_arguments, connect_nbd, wait_until
+from harness.debian_programs import unpack_current_qemu
 
 DRIVER_EXECUTABLE = BUILD_DIRECTORY / "bin/sidewinder-vhost-driver"
 WRITER_COUNT = 4
@@ -16,11 +19,13 @@ WRITER_SCRIPT = (
     "dd if=/tmp/data{index} of=/dev/vda bs={size} seek={index} oflag=direct status=none; "
     "dd if=/dev/vda bs={size} skip={index} count=1 iflag=direct status=none | cmp - /tmp/data{index}; "
     "echo >>/tmp/rounds{index}; done; touch /tmp/stopped{index}")
+MARKER_COMMAND = "echo {} | dd of=/dev/vda bs=4k seek=256 conv=sync oflag=direct status=none"
 
 
-def attach_new_volume(cluster):
+def attach_new_volume(cluster, *options):
     cluster.create_volume("vol0", "1G")
-    attachment = cluster.run_json("volume", "attach", "vol0", "--host", "host0", "--frontend", "vhost-user")
+    attachment = cluster.run_json("volume", "attach", "vol0", "--host", "host0", "--frontend", "vhost-user",
+                                  *options)
     cluster.wait_until_healthy()
     return attachment
 
@@ -39,6 +44,19 @@ def wait_for_every_writer(guest):
     start_counts = count_rounds()
     wait_until(lambda: all(count >= start + 2 for count, start in zip(count_rounds(), start_counts)),
                "every writer completes a round")
+
+
+def wait_until_writers_block(guest):
+    wait_until(lambda: sum(map(int, guest.run("cat /sys/block/vda/inflight").split())) == WRITER_COUNT,
+               "every writer is blocked")
+
+
+def migrate_guest(cluster, source, start_guest, destination_arguments):
+    uri = f"unix:{cluster.directory}/migration"
+    destination = start_guest([*destination_arguments, "-incoming", uri])
+    source.run_qmp("migrate", uri=uri)
+    wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the migration completes")
+    return destination
 
 
 def stop_and_check_writers(guest, nbd_uri):
@@ -64,8 +82,7 @@ def test_guest_survives_freeze_host_restart_and_resize(start_cluster, start_gues
 
     # With the last replica frozen too, the host is killed with one request of each writer in flight.
     cluster.run("fault", "freeze", "server1")
-    wait_until(lambda: sum(map(int, guest.run("cat /sys/block/vda/inflight").split())) == WRITER_COUNT,
-               "every writer is blocked")
+    wait_until_writers_block(guest)
     cluster.run("cluster", "kill", "host0")
     for server in ("server0", "server1"):
         cluster.run("fault", "clear", server)
@@ -104,11 +121,63 @@ def test_live_migration(start_cluster, start_guest):
     start_writers(source)
     standby = cluster.run_json("volume", "attach", "vol0", "--host", "host1", "--standby",
                                "--frontend", "vhost-user")
-    uri = f"unix:{cluster.directory}/migration"
-    destination = start_guest([*standby["qemu_arguments"], "-incoming", uri])
-    source.run_qmp("migrate", uri=uri)
-    wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the migration completes")
+    destination = migrate_guest(cluster, source, start_guest, standby["qemu_arguments"])
     source.close()
     wait_for_every_writer(destination)
     assert cluster.get_volume("vol0")["host"] == "host1"
     stop_and_check_writers(destination, standby["nbd_uri"])
+
+
+def test_migration_while_source_daemon_is_down(start_cluster, start_guest):
+    cluster = start_cluster(servers=2, hosts=2)
+    # The source QEMU reconnects through this link, so the test decides when.
+    attachment = attach_new_volume(cluster)
+    socket_link = cluster.directory / "link"
+    socket_link.symlink_to(attachment["vhost_user_socket_path"])
+    source = start_guest(build_vhost_user_arguments(socket_link))
+    standby = cluster.run_json("volume", "attach", "vol0", "--host", "host1", "--standby")
+    start_writers(source)
+    cluster.run("cluster", "pause", "server0", "server1")
+    wait_until_writers_block(source)
+    # All writers may be blocked in a read, so this adds a write.
+    write_count = int(source.run("cat /sys/block/vda/inflight").split()[1])
+    source.run(MARKER_COMMAND.format("old") + " && touch /tmp/written &")
+    wait_until(lambda: int(source.run("cat /sys/block/vda/inflight").split()[1]) > write_count, "it writes")
+    source.run("cat /sys/block/vda/serial")  # This request completes before the earlier ones.
+    cluster.run("cluster", "kill", "host0")
+    socket_link.unlink()
+    cluster.run("cluster", "resume", "server0", "server1")
+
+    arguments = build_vhost_user_arguments(standby["vhost_user_socket_path"])
+    destination = migrate_guest(cluster, source, start_guest, arguments)
+    cluster.run("cluster", "start", "host0")
+    wait_for_every_writer(destination)
+    stop_and_check_writers(destination, standby["nbd_uri"])
+    destination.run("until [ -e /tmp/written ]; do sleep 0.1; done; " + MARKER_COMMAND.format("new"))
+
+    socket_link.symlink_to(attachment["vhost_user_socket_path"])
+    wait_until(lambda: cluster.get_volume("vol0")["standby"]["has_client"], "the source QEMU reconnects")
+    time.sleep(1)
+    with connect_nbd(standby["nbd_uri"]) as client:
+        assert client.pread(512, 1 << 20)[:3] == b"new"
+    assert cluster.get_volume("vol0")["host"] == "host1"
+
+
+@pytest.mark.parametrize("qemu_version", ["7.2", "10.0"])
+def test_guest_survives_memory_hot_plug_and_host_restart(start_cluster, start_guest, qemu_version):
+    module_count = 12
+    cluster = start_cluster(servers=2)
+    attachment = attach_new_volume(cluster, "--qemu-version", qemu_version)
+    qemu_command = ["qemu-system-x86_64"] if qemu_version == "7.2" else unpack_current_qemu()
+    guest = start_guest([*attachment["qemu_arguments"], "-m", f"slots={module_count},maxmem=4G"],
+                        qemu_command)
+    start_writers(guest)
+    for index in range(module_count):
+        guest.run_qmp("object-add", id=f"memory{index}", size=128 << 20, share=True,
+                      **{"qom-type": "memory-backend-memfd"})
+        guest.run_qmp("device_add", driver="pc-dimm", memdev=f"memory{index}")
+    wait_for_every_writer(guest)
+    cluster.run("cluster", "kill", "host0")
+    cluster.run("cluster", "start", "host0")
+    wait_for_every_writer(guest)
+    stop_and_check_writers(guest, attachment["nbd_uri"])

@@ -7,6 +7,7 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "cli/admin_client.h"
+#include "cli/attachment_output.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "cli/progress.h"
@@ -45,12 +46,27 @@ absl::Status CreateVolume(const Arguments& arguments, AdminClient& client) {
 }
 
 absl::Status AttachVolume(const Arguments& arguments, AdminClient& client) {
+  SW_ASSIGN_OR_RETURN(const Hypervisor hypervisor, ReadHypervisor(arguments));
   auto request = MakeRequest<admin::AttachVolumeRequest>(arguments);
   request.set_host(arguments.GetText("--host"));
   request.set_takeover(arguments.IsGiven("--takeover"));
   request.set_standby(arguments.IsGiven("--standby"));
   SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::AttachVolume, request));
-  return PrintAttachment(arguments, volume, request.standby() ? volume.standby() : volume.attachment());
+  return PrintAttachment(arguments, volume, request.standby() ? volume.standby() : volume.attachment(),
+                         hypervisor);
+}
+
+absl::Status PrintGuestConfig(const Arguments& arguments, AdminClient& client) {
+  SW_ASSIGN_OR_RETURN(const Hypervisor hypervisor, ReadHypervisor(arguments));
+  SW_ASSIGN_OR_RETURN(const Volume volume, FetchVolume(arguments, client));
+  const bool is_standby = arguments.IsGiven("--standby");
+  const admin::Endpoint& endpoint = is_standby ? volume.standby() : volume.attachment();
+  if (endpoint.host().empty()) {
+    return absl::FailedPreconditionError(fmt::format("volume {} {}; run `sidewinder volume attach` first",
+                                                     volume.name(),
+                                                     is_standby ? "has no standby host" : "is not attached"));
+  }
+  return PrintAttachment(arguments, volume, endpoint, hypervisor);
 }
 
 absl::Status HandOverVolume(const Arguments& arguments, AdminClient& client) {
@@ -64,7 +80,9 @@ absl::Status DetachVolume(const Arguments& arguments, AdminClient& client) {
   auto request = MakeRequest<admin::DetachVolumeRequest>(arguments);
   request.set_host(arguments.GetText("--host"));
   request.set_force(arguments.IsGiven("--force"));
+  SW_ASSIGN_OR_RETURN(const Volume attached_volume, FetchVolume(arguments, client));
   SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::DetachVolume, request));
+  WarnOfDisconnectedClients(attached_volume, request.host());
   return PrintVolume(arguments, volume,
                      fmt::format("Detached volume {}{}.", volume.name(),
                                  request.host().empty() ? "" : " from " + request.host()));
@@ -222,13 +240,14 @@ Command DefineVolumeCommand() {
                                              "Two servers, comma-separated; default: automatic placement")}),
           DefineSubcommand(
               "attach", "Serve a volume on a host, and print how a guest connects", AttachVolume,
-              {MakeOption("--host", kText, "Host that runs the guest").SetRequired(),
-               MakeFlag("--takeover", "Fence the host that holds the volume"),
-               MakeFlag("--standby",
-                        "Add the destination of a live migration; its first write takes ownership"),
-               MakeOption("--frontend", kText, "Front end of the printed QEMU arguments and libvirt XML")
-                   .SetChoices({"nbd", "vhost-user"})
-                   .SetDefault("nbd")}),
+              AppendHypervisorOptions(
+                  {MakeOption("--host", kText, "Host that runs the guest").SetRequired(),
+                   MakeFlag("--takeover", "Fence the host that holds the volume"),
+                   MakeFlag("--standby",
+                            "Add the destination of a live migration; its first write takes ownership")})),
+          DefineSubcommand(
+              "guest-config", "Print how a guest connects to an attached volume", PrintGuestConfig,
+              AppendHypervisorOptions({MakeFlag("--standby", "For the standby host of a live migration")})),
           DefineProvisionCommand(),
           DefineSubcommand("handover", "Pass ownership to the standby host now", HandOverVolume,
                            {MakeOption("--host", kText, "New owner").SetRequired()}),

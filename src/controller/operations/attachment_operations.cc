@@ -7,6 +7,7 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "control/ownership.h"
+#include "control/serial_assignment.h"
 #include "controller/operations/assignment_delivery.h"
 
 namespace sidewinder {
@@ -48,6 +49,8 @@ absl::StatusOr<pb::VolumeRecord> RecordAttachment(const ControllerContext& conte
     kind = AttachKind::kStandby;
     event.detail = "standby";
   }
+  const std::vector<SharedVolume> host_volumes =
+      context.cache.ReadIndex([&](const FleetIndex& index) { return index.ListHostVolumes(request.host()); });
   return context.store.UpdateVolume(request.name(), [&](pb::VolumeRecord& volume, Transaction& transaction) {
     if (WasRequestApplied(volume, request.request_id())) {
       if (MakeAssignment(volume, request.host())) return absl::OkStatus();
@@ -55,6 +58,7 @@ absl::StatusOr<pb::VolumeRecord> RecordAttachment(const ControllerContext& conte
           fmt::format("a later request detached volume {} from {}", request.name(), request.host()));
     }
     SW_RETURN_IF_ERROR(AssignHost(volume, request.host(), kind, GetUnixMilliseconds()));
+    if (kind == AttachKind::kGuest) ResolveDiskSerialCollision(volume, host_volumes, GetUnixMilliseconds());
     RememberRequest(volume, request.request_id());
     transaction.events.push_back(MakeEvent(event));
     return absl::OkStatus();

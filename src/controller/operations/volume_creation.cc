@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "control/maintenance.h"
+#include "control/serial_assignment.h"
 #include "controller/fleet_view.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
@@ -36,6 +37,7 @@ pb::VolumeLayout MakeEmptyLayout(const std::string& name, uint64_t size_bytes) {
   layout.set_volume_id(GenerateId(GetThreadRandom()));
   layout.set_name(name);
   layout.set_size_bytes(size_bytes);
+  InitializeDiskSerial(layout);
   return layout;
 }
 

@@ -10,37 +10,33 @@ NbdServer::NbdServer(EventLoop& loop, std::string export_name, BlockDevice& devi
     : loop_(loop), export_name_(std::move(export_name)), device_(device) {}
 
 void NbdServer::CloseDroppedConnections() {
-  for (Client& client : clients_) {
-    if (!client.session->IsClosed() && client.has_hung_up()) client.session->Close();
-  }
+  for (nbd::Session& session : sessions_) session.CloseIfHungUp();
 }
 
-void NbdServer::AddConnection(std::unique_ptr<Connection> connection, HangupCheck has_hung_up) {
+void NbdServer::AddConnection(std::unique_ptr<Connection> connection,
+                              nbd::Session::FinalInputReader read_final_input) {
   CloseDroppedConnections();
   RemoveFinishedSessions();
-  if (clients_.size() == kMaxConnectionCount) {
+  if (sessions_.size() == kMaxConnectionCount) {
     spdlog::warn("volume={}: refusing an NBD connection: the limit is {}", export_name_, kMaxConnectionCount);
     return;
   }
   nbd::Session::Owner& owner = *this;
-  clients_.push_back(
-      {std::make_unique<nbd::Session>(owner, loop_, device_, export_name_, std::move(connection)),
-       std::move(has_hung_up)});
+  sessions_.emplace_back(owner, loop_, device_, export_name_, std::move(connection),
+                         std::move(read_final_input));
 }
 
 void NbdServer::CloseConnections() {
-  for (Client& client : clients_) client.session->Close();
+  for (nbd::Session& session : sessions_) session.Close();
 }
 
-bool NbdServer::HasOpenConnection() const {
-  return std::ranges::any_of(clients_, [](const Client& client) { return !client.session->IsClosed(); });
-}
+bool NbdServer::HasActiveSession() const { return std::ranges::any_of(sessions_, &nbd::Session::IsActive); }
 
 bool NbdServer::HasMemoryFor(const nbd::Session& session, uint64_t byte_count) const {
   const uint64_t connection_byte_count = session.GetBufferedByteCount() + byte_count;
   if (connection_byte_count <= kReservedConnectionBytes) return true;
   uint64_t total_byte_count = byte_count;
-  for (const Client& client : clients_) total_byte_count += client.session->GetBufferedByteCount();
+  for (const nbd::Session& session : sessions_) total_byte_count += session.GetBufferedByteCount();
   return connection_byte_count <= kMaxConnectionBytes && total_byte_count <= kMaxSharedBytes;
 }
 
@@ -52,17 +48,15 @@ void NbdServer::HandleRelease() {
 void NbdServer::ResumeSessions() {
   is_resume_posted_ = false;
   // Rotates the list, so that the same session is not always the first to get the released memory.
-  if (!clients_.empty()) clients_.splice(clients_.end(), clients_, clients_.begin());
-  for (Client& client : clients_) client.session->Resume();
+  if (!sessions_.empty()) sessions_.splice(sessions_.end(), sessions_, sessions_.begin());
+  for (nbd::Session& session : sessions_) session.Resume();
   RemoveFinishedSessions();
-  has_waiting_session_ = std::any_of(clients_.begin(), clients_.end(),
-                                     [](const Client& client) { return client.session->IsWaiting(); });
+  has_waiting_session_ = std::ranges::any_of(sessions_, &nbd::Session::IsWaiting);
 }
 
 void NbdServer::RemoveFinishedSessions() {
-  clients_.remove_if([](const Client& client) {
-    return client.session->IsClosed() && client.session->GetRequestCount() == 0;
-  });
+  sessions_.remove_if(
+      [](const nbd::Session& session) { return session.IsClosed() && session.GetRequestCount() == 0; });
 }
 
 }  // namespace sidewinder

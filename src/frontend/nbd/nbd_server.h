@@ -21,32 +21,25 @@ class NbdServer final : private nbd::Session::Owner {
   static constexpr uint64_t kMaxSharedBytes = 128 * kMiB;
   static constexpr uint64_t kReservedConnectionBytes = 2 * kMiB;
 
-  // Returns true once the client has closed its socket, even if received bytes remain unread.
-  using HangupCheck = absl::AnyInvocable<bool()>;
-
   NbdServer(EventLoop& loop, std::string export_name, BlockDevice& device);
 
-  // Discards the unsubmitted requests of connections that have hung up.
+  // Closes the connections that have hung up. Discards their unsubmitted writes, unless NBD_CMD_DISC follows.
   void CloseDroppedConnections();
 
   // First calls CloseDroppedConnections. Since the device applies overlapping writes in call order, no write
   // of a dropped connection lands after one of `connection`.
   // Closes `connection` if kMaxConnectionCount connections are open or still have requests at the device.
-  void AddConnection(std::unique_ptr<Connection> connection, HangupCheck has_hung_up);
+  void AddConnection(std::unique_ptr<Connection> connection, nbd::Session::FinalInputReader read_final_input);
 
   // Closes every connection. Requests that the device has received still complete.
   void CloseConnections();
 
-  bool HasOpenConnection() const;
+  // True if a connection is open, or has ended with NBD_CMD_DISC and still has requests at the device.
+  bool HasActiveSession() const;
   // Includes closed connections that still have requests at the device.
-  size_t GetConnectionCount() const { return clients_.size(); }
+  size_t GetConnectionCount() const { return sessions_.size(); }
 
  private:
-  struct Client {
-    std::unique_ptr<nbd::Session> session;
-    HangupCheck has_hung_up;  // Valid only while the connection is open.
-  };
-
   bool HasMemoryFor(const nbd::Session& session, uint64_t byte_count) const override;
   void HandleRelease() override;
   void HandleWait() override { has_waiting_session_ = true; }
@@ -57,7 +50,7 @@ class NbdServer final : private nbd::Session::Owner {
   EventLoop& loop_;
   const std::string export_name_;
   BlockDevice& device_;
-  std::list<Client> clients_;
+  std::list<nbd::Session> sessions_;
   bool has_waiting_session_ = false;
   bool is_resume_posted_ = false;
   CallbackScope scope_;

@@ -11,11 +11,12 @@ constexpr Duration kHandshakeTimeout = 30s;
 }  // namespace
 
 Session::Session(Owner& owner, EventLoop& loop, BlockDevice& device, std::string_view export_name,
-                 std::unique_ptr<Connection> connection)
+                 std::unique_ptr<Connection> connection, FinalInputReader read_final_input)
     : owner_(owner),
       device_(device),
       export_name_(export_name),
       connection_(std::move(connection)),
+      read_final_input_(std::move(read_final_input)),
       handshake_(*connection_, export_name, device),
       handshake_timer_(loop) {
   connection_->SetReceiver(this);
@@ -45,6 +46,20 @@ void Session::Close() {
   owner_.HandleRelease();
 }
 
+void Session::CloseIfHungUp() {
+  const std::optional<std::string> final_input = IsClosed() ? std::nullopt : read_final_input_();
+  if (!final_input) return;
+  has_hung_up_ = true;
+  unparsed_bytes_.insert(unparsed_bytes_.end(), final_input->begin(), final_input->end());
+  std::span<const uint8_t> input = std::span(unparsed_bytes_).subspan(unparsed_offset_);
+  while (AdvanceParser(input)) {
+  }
+  if (!has_disconnect_request_) final_writes_.clear();
+  for (auto& [request, payload] : std::exchange(final_writes_, {}))
+    SubmitToDevice(request, std::move(payload));
+  Close();
+}
+
 uint64_t Session::GetBufferedByteCount() const {
   return request_byte_count_ + payload_.size() + (IsClosed() ? 0 : connection_->GetUnsentByteCount());
 }
@@ -64,7 +79,10 @@ void Session::HandleBytes(std::span<const uint8_t> bytes) {
   if (phase_ == Phase::kDisconnecting) Resume();
 }
 
-void Session::HandleClose(absl::Status /*reason*/) { Close(); }
+void Session::HandleClose(absl::Status /*reason*/) {
+  CloseIfHungUp();
+  Close();
+}
 
 bool Session::AdvanceParser(std::span<const uint8_t>& input) {
   switch (phase_) {
@@ -103,6 +121,7 @@ bool Session::ReceiveHeader(std::span<const uint8_t>& input) {
   }
   request_ = DecodeRequest(header_, handshake_.has_structured_replies());
   if (request_.command == Command::kDisconnect) {
+    has_disconnect_request_ = true;
     phase_ = Phase::kDisconnecting;
     return false;
   }
@@ -114,7 +133,9 @@ bool Session::ReceiveHeader(std::span<const uint8_t>& input) {
 bool Session::AdmitRequest() {
   // A refused request waits too, since its reply takes memory.
   const uint64_t buffer_size = validation_status_.ok() ? GetBufferSize(request_) : 0;
-  if (GetRequestCount() == kMaxRequestCount || !owner_.HasMemoryFor(*this, buffer_size)) return false;
+  const bool is_within_bounds =
+      GetRequestCount() < kMaxRequestCount && owner_.HasMemoryFor(*this, buffer_size);
+  if (!is_within_bounds && !has_hung_up_) return false;
 
   const bool has_payload = request_.command == Command::kWrite;
   if (!validation_status_.ok()) {
@@ -144,38 +165,42 @@ void Session::SubmitRequest() {
   // Every acknowledged write is already durable, so a flush has nothing to do.
   if (request_.command == Command::kFlush || request_.range.length == 0) {
     SendStatusReply(*connection_, request_, absl::OkStatus());
-    return;
+  } else if (!has_hung_up_) {
+    SubmitToDevice(request_, std::exchange(payload_, {}));
+  } else if (request_.command != Command::kRead && request_.command != Command::kBlockStatus) {
+    final_writes_.emplace_back(request_, std::exchange(payload_, {}));
   }
+}
 
+void Session::SubmitToDevice(const Request& request, Buffer payload) {
   if (free_indexes_.empty()) {
     free_indexes_.push_back(requests_.size());
     requests_.emplace_back();
   }
   const size_t index = free_indexes_.back();
   free_indexes_.pop_back();
-  requests_[index] = request_;
-  request_byte_count_ += GetBufferSize(request_);
+  requests_[index] = request;
+  request_byte_count_ += GetBufferSize(request);
 
   const auto complete_write = [this, index](const absl::Status& status) {
     CompleteWithStatus(index, status);
   };
-  switch (request_.command) {
+  switch (request.command) {
     case Command::kRead:
-      device_.Read(request_.range, [this, index](absl::StatusOr<BufferList> data) {
+      device_.Read(request.range, [this, index](absl::StatusOr<BufferList> data) {
         CompleteWithPayload(index, std::move(data), SendReadReply);
       });
       break;
     case Command::kBlockStatus:
-      device_.GetAllocatedRanges(request_.range,
-                                 [this, index](absl::StatusOr<std::vector<ByteRange>> ranges) {
-                                   CompleteWithPayload(index, std::move(ranges), SendBlockStatusReply);
-                                 });
+      device_.GetAllocatedRanges(request.range, [this, index](absl::StatusOr<std::vector<ByteRange>> ranges) {
+        CompleteWithPayload(index, std::move(ranges), SendBlockStatusReply);
+      });
       break;
     case Command::kWrite:
-      device_.Write(request_.range.offset, std::exchange(payload_, {}), complete_write);
+      device_.Write(request.range.offset, std::move(payload), complete_write);
       break;
     default:
-      device_.WriteZeroes(request_.range, complete_write);
+      device_.WriteZeroes(request.range, complete_write);
   }
 }
 

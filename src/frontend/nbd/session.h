@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/block_device.h"
@@ -27,19 +28,28 @@ class Session final : private Connection::Receiver {
     virtual void HandleWait() = 0;
   };
 
+  // Returns nothing while the client's socket is open, and then the bytes that the connection has not
+  // delivered. Must also work inside Receiver::HandleClose.
+  using FinalInputReader = absl::AnyInvocable<std::optional<std::string>()>;
+
   Session(Owner& owner, EventLoop& loop, BlockDevice& device, std::string_view export_name,
-          std::unique_ptr<Connection> connection);
+          std::unique_ptr<Connection> connection, FinalInputReader read_final_input);
 
   // Continues a session that waits for memory or for the end of its replies, if it now can.
   void Resume();
   // Closes the connection and drops the requests that the device has not received.
   void Close();
+  // Closes the connection if the client has closed its socket. If its input ends with NBD_CMD_DISC, first
+  // submits all of its writes, regardless of the bounds: the socket's buffer limits their size.
+  void CloseIfHungUp();
 
   // Counts the payloads of outstanding requests and the unsent replies.
   uint64_t GetBufferedByteCount() const;
   // True unless the session is receiving.
   bool IsWaiting() const;
   bool IsClosed() const { return phase_ == Phase::kClosed; }
+  // True while the connection is open, and after NBD_CMD_DISC until the requests have completed.
+  bool IsActive() const { return !IsClosed() || (has_disconnect_request_ && GetRequestCount() > 0); }
   size_t GetRequestCount() const { return requests_.size() - free_indexes_.size(); }
 
  private:
@@ -57,6 +67,7 @@ class Session final : private Connection::Receiver {
   bool SkipRefusedPayload(std::span<const uint8_t>& input);
 
   void SubmitRequest();
+  void SubmitToDevice(const Request& request, Buffer payload);
   template <typename Result, typename SendFunction>
   void CompleteWithPayload(size_t request_index, absl::StatusOr<Result> result, SendFunction send_reply);
   void CompleteWithStatus(size_t request_index, const absl::Status& status);
@@ -67,6 +78,7 @@ class Session final : private Connection::Receiver {
   BlockDevice& device_;
   const std::string export_name_;
   std::unique_ptr<Connection> connection_;  // Null once closed.
+  FinalInputReader read_final_input_;
   Handshake handshake_;
   Timer handshake_timer_;
 
@@ -74,6 +86,9 @@ class Session final : private Connection::Receiver {
   MessageAssembler assembler_;
   std::vector<uint8_t> unparsed_bytes_;  // The rest of the input that arrived before the connection paused.
   size_t unparsed_offset_ = 0;
+  bool has_disconnect_request_ = false;
+  bool has_hung_up_ = false;
+  std::vector<std::pair<Request, Buffer>> final_writes_;  // Parsed after the hangup, with their payloads.
 
   // The request being received.
   RequestHeader header_;

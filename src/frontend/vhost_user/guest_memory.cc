@@ -42,10 +42,22 @@ void GuestBuffer::CopyTo(std::span<uint8_t> output) {
 }
 
 absl::Status GuestMemory::AddRegion(const MemoryRegion& region, const FileDescriptor& file) {
+  if (regions_.size() == kMaxRegionCount)
+    return absl::ResourceExhaustedError(fmt::format("region_count={} is the maximum", kMaxRegionCount));
   SW_ASSIGN_OR_RETURN(SharedMapping mapping,
                       MapFileRegion(file, {.size = region.size, .offset = region.file_offset}));
   regions_.emplace_back(region, std::move(mapping));
   return absl::OkStatus();
+}
+
+absl::Status GuestMemory::RemoveRegion(const MemoryRegion& region) {
+  const size_t removed_count = std::erase_if(regions_, [&](const auto& entry) {
+    return entry.first.guest_address == region.guest_address && entry.first.size == region.size &&
+           entry.first.frontend_address == region.frontend_address;
+  });
+  if (removed_count > 0) return absl::OkStatus();
+  return absl::NotFoundError(
+      fmt::format("no region has guest_address={:#x} and size={}", region.guest_address, region.size));
 }
 
 absl::Status GuestMemory::AppendRange(ByteRange range, GuestBuffer& buffer) const {

@@ -35,7 +35,11 @@ class GuestBuffer {
 // Translates untrusted addresses into the guest's memory.
 class GuestMemory {
  public:
+  static constexpr uint64_t kMaxRegionCount = 512;  // The most that QEMU uses.
+
   absl::Status AddRegion(const MemoryRegion& region, const FileDescriptor& file);
+  // Ignores `region.file_offset`. Copies of this object keep the region mapped.
+  absl::Status RemoveRegion(const MemoryRegion& region);
 
   // `range` holds guest-physical addresses, and may span adjacent regions.
   absl::Status AppendRange(ByteRange range, GuestBuffer& buffer) const;

@@ -15,13 +15,23 @@ uint64_t InflightLog::GetSizePerQueue(uint16_t queue_size) {
   return AlignUp(sizeof(Header) + queue_size * sizeof(Entry), kQueueAlignment);
 }
 
+uint64_t InflightLog::GetMaxQueueSize(uint64_t byte_count) {
+  if (byte_count < kQueueAlignment) return 0;
+  return (AlignDown(byte_count, kQueueAlignment) - sizeof(Header)) / sizeof(Entry);
+}
+
 InflightLog::InflightLog(SharedMapping mapping, uint16_t queue_size, size_t queue_index)
     : mapping_(std::move(mapping)),
       header_(reinterpret_cast<Header*>(&mapping_.bytes[queue_index * GetSizePerQueue(queue_size)])),
       entries_(reinterpret_cast<volatile Entry*>(header_ + 1)),
       entry_count_(queue_size) {}
 
-std::vector<uint16_t> InflightLog::Recover(uint16_t used_index) {
+std::vector<uint16_t> InflightLog::Recover(uint16_t used_index,
+                                           std::span<const uint16_t> initial_head_indexes) {
+  if (!IsInitialized()) {
+    header_->used_index = used_index;
+    for (const uint16_t head_index : initial_head_indexes) RecordStart(head_index);
+  }
   const uint16_t last_head_index = header_->last_batch_head;
   if (header_->used_index != used_index && last_head_index < entry_count_)
     CommitCompletion(last_head_index, used_index);

@@ -82,7 +82,7 @@ absl::StatusOr<std::optional<Message>> MessageReader::ReadMessage(const FileDesc
   SW_ASSIGN_OR_RETURN(const bool has_payload, FillBuffer(socket, sizeof(header) + header.payload_size));
   if (!has_payload) return std::nullopt;
   return Message{header.type, std::exchange(bytes_, {}).substr(sizeof(header)),
-                 std::exchange(descriptors_, {})};
+                 std::exchange(descriptors_, {}), (header.flags & kNeedReplyFlag) != 0};
 }
 
 }  // namespace sidewinder::vhost_user

@@ -27,6 +27,7 @@ struct Message {
   MessageType type{};
   std::string payload;
   std::vector<FileDescriptor> descriptors;
+  bool needs_reply = false;
 };
 
 template <typename Value>

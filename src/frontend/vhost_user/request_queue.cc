@@ -10,6 +10,7 @@ namespace {
 
 // Per loop iteration, so that one guest's copies cannot delay the other volumes of the thread.
 constexpr uint64_t kMaxBatchSize = kMiB;
+constexpr Duration kOwnershipPollInterval = 20ms;
 
 uint8_t ToVirtioStatus(const absl::Status& status) {
   if (status.ok()) return VIRTIO_BLK_S_OK;
@@ -28,13 +29,21 @@ RequestQueue::RequestQueue(UringEventLoop& loop, VirtioBlockDevice& device, cons
       kick_event_(std::move(kick_event)),
       call_event_(call_event),
       name_(std::move(name)),
-      kick_watcher_(loop, kick_event_.get(), Readiness::kReadable, [this] { HandleKick(); }) {
+      kick_watcher_(loop, kick_event_.get(), Readiness::kReadable, [this] { HandleKick(); }),
+      ownership_timer_(loop) {
   kick_watcher_.SetEnabled(true);
 }
 
 void RequestQueue::SetEnabled(bool is_enabled) {
   is_enabled_ = is_enabled;
   // An earlier process may have consumed the kick.
+  ProcessRequests();
+}
+
+void RequestQueue::RetryAfterFailure() {
+  if (!has_failed_) return;
+  has_failed_ = false;
+  kick_watcher_.SetEnabled(true);
   ProcessRequests();
 }
 
@@ -54,12 +63,16 @@ void RequestQueue::HandleKick() {
 
 bool RequestQueue::CanTakeRequest() const {
   // The index that a drain reports lies after the replayed requests, so those must run.
-  return !has_failed_ && (drain_callback_ ? virtqueue_->HasReplays() : is_enabled_);
+  return !has_failed_ &&
+         (drain_callback_ ? virtqueue_->HasReplays() && !MustWaitForOwnership() : is_enabled_);
 }
 
 void RequestQueue::ProcessRequests() {
+  if (may_guest_have_migrated_ && virtqueue_->HasGuestAddedRequest()) may_guest_have_migrated_ = false;
   uint64_t batch_size = 0;
   while (CanTakeRequest() && device_.CanStartRequest() && virtqueue_->PollForRequest()) {
+    if (MustWaitForOwnership())
+      return ownership_timer_.Start(kOwnershipPollInterval, [this] { ProcessRequests(); });
     if (batch_size >= kMaxBatchSize) {
       eventfd_write(kick_event_.get(), 1);
       return;
@@ -108,6 +121,7 @@ void RequestQueue::ScheduleNotification() {
 void RequestQueue::Notify() {
   is_notification_pending_ = false;
   if (virtqueue_->TakeInterruptRequest()) eventfd_write(call_event_.get(), 1);
+  if (!virtqueue_->UsesEventIndex()) ProcessRequests();  // A completion may have suppressed a kick.
   if (drain_callback_ && in_flight_count_ == 0 && !CanTakeRequest())
     std::exchange(drain_callback_, nullptr)(virtqueue_->GetNextAvailableIndex());
 }

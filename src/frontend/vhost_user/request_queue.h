@@ -22,6 +22,12 @@ class RequestQueue {
   // Starts disabled.
   void SetEnabled(bool is_enabled);
   void ProcessRequests();
+  // Takes the request with the malformed chain again, if there is one.
+  void RetryAfterFailure();
+  // The source QEMU of a completed migration also reconnects, with requests that the destination has since
+  // completed and overwritten. So the queue then runs only while this host owns the volume, until a new
+  // request shows that the guest is running here.
+  void MarkReconnected() { may_guest_have_migrated_ = true; }
   Virtqueue& virtqueue() { return *virtqueue_; }
 
   // Takes no new requests. Once none is in flight, passes the next index of the available ring to `callback`,
@@ -31,6 +37,7 @@ class RequestQueue {
  private:
   void HandleKick();
   bool CanTakeRequest() const;
+  bool MustWaitForOwnership() const { return may_guest_have_migrated_ && !device_.IsOwner(); }
   void CompleteRequest(DescriptorChain& chain, const absl::StatusOr<BufferList>& result);
   void WriteSegment(GuestBuffer::Segment segment, const uint8_t* data) const;
   void ScheduleNotification();
@@ -45,7 +52,9 @@ class RequestQueue {
   const FileDescriptor& call_event_;
   const std::string name_;
   DescriptorWatcher kick_watcher_;
+  Timer ownership_timer_;
   size_t in_flight_count_ = 0;
+  bool may_guest_have_migrated_ = false;
   bool is_enabled_ = false;
   bool has_failed_ = false;
   bool is_notification_pending_ = false;

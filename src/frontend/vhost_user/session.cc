@@ -14,7 +14,8 @@ constexpr uint64_t kFeatures = VirtioBlockDevice::kFeatures | 1ULL << VIRTIO_F_V
                                kLogAllFeature | kProtocolFeaturesFeature;
 constexpr uint64_t kProtocolFeatures = kMultiQueueProtocolFeature | kLogProtocolFeature |
                                        kBackendSocketProtocolFeature | kConfigProtocolFeature |
-                                       kInflightProtocolFeature;
+                                       kInflightProtocolFeature | kReplyAckProtocolFeature |
+                                       kMemorySlotsProtocolFeature;
 
 absl::StatusOr<uint64_t> GetInflightRegionSize(const InflightRegion& region) {
   if (region.queue_count > VirtioBlockDevice::kMaxQueueCount || region.queue_size > Virtqueue::kMaxSize) {
@@ -64,7 +65,11 @@ void Session::HandleInput() {
   absl::StatusOr<std::optional<Message>> message = reader_.ReadMessage(socket_);
   if (!message.ok()) return Close(message.status());
   if (!message->has_value()) return;
-  if (const absl::Status status = HandleMessage(**message); !status.ok()) {
+  has_replied_ = false;
+  absl::Status status = HandleMessage(**message);
+  if ((*message)->needs_reply && !has_replied_ && !is_reply_pending_)
+    status.Update(SendReply((*message)->type, EncodeValue<uint64_t>(status.ok() ? 0 : 1)));
+  if (!status.ok()) {
     Close(absl::Status(status.code(),
                        fmt::format("message type={}: {}", static_cast<uint32_t>((*message)->type),
                                    std::string(status.message()))));
@@ -89,6 +94,11 @@ absl::Status Session::HandleMessage(Message& message) {
       return SetFeatures(message);
     case MessageType::kSetMemoryTable:
       return SetMemoryTable(message);
+    case MessageType::kGetMaxMemorySlots:
+      return SendReply(message.type, EncodeValue(GuestMemory::kMaxRegionCount));
+    case MessageType::kAddMemoryRegion:
+    case MessageType::kRemoveMemoryRegion:
+      return ChangeMemoryRegion(message);
     case MessageType::kSetLogBase:
       return SetLogBase(message);
     case MessageType::kSetQueueAddresses:
@@ -130,6 +140,23 @@ absl::Status Session::SetMemoryTable(Message& message) {
     SW_RETURN_IF_ERROR(memory->AddRegion(region, file));
   }
   guest_.memory = std::move(memory);
+  return absl::OkStatus();
+}
+
+absl::Status Session::ChangeMemoryRegion(Message& message) {
+  SW_ASSIGN_OR_RETURN(const auto payload, message.TakeValue<SingleMemoryRegion>());
+  auto memory = std::make_shared<GuestMemory>(*guest_.memory);
+  if (message.type == MessageType::kRemoveMemoryRegion) {
+    SW_RETURN_IF_ERROR(memory->RemoveRegion(payload.region));
+  } else {
+    SW_ASSIGN_OR_RETURN(const FileDescriptor file, message.TakeDescriptor());
+    SW_RETURN_IF_ERROR(memory->AddRegion(payload.region, file));
+  }
+  guest_.memory = std::move(memory);
+  // QEMU resizes a region by removing and adding it, and a valid request can arrive in between.
+  for (auto& [queue_index, queue] : queues_) {
+    if (queue.server) queue.server->RetryAfterFailure();
+  }
   return absl::OkStatus();
 }
 
@@ -189,10 +216,13 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
   std::optional<InflightLog> inflight_log;
   if (queue_index < inflight_region_.queue_count)
     inflight_log.emplace(inflight_mapping_, inflight_region_.queue_size, queue_index);
+  const bool is_reconnect = !queue.was_started && inflight_log && inflight_log->IsInitialized();
+  queue.was_started = true;
   SW_ASSIGN_OR_RETURN(auto virtqueue,
                       Virtqueue::Create(guest_, queue.size, queue.addresses, std::move(inflight_log)));
   queue.server.emplace(loop_, device_, guest_, std::move(virtqueue), std::move(kick_event), queue.call_event,
                        fmt::format("{} queue_index={}", name_, queue_index));
+  if (is_reconnect) queue.server->MarkReconnected();
   queue.server->SetEnabled(queue.is_enabled || (guest_.features & kProtocolFeaturesFeature) == 0);
   if (queue_index == 0) ReportSizeChange();
   return absl::OkStatus();
@@ -225,6 +255,8 @@ absl::Status Session::SendConfig(Message& message) {
 
 absl::Status Session::SendInflightRegion(Message& message) {
   SW_ASSIGN_OR_RETURN(auto region, message.TakeValue<InflightRegion>());
+  // Some versions of QEMU 10 let the guest choose a larger queue than the size in this message.
+  region.queue_size = Virtqueue::kMaxSize;
   SW_ASSIGN_OR_RETURN(const uint64_t size, GetInflightRegionSize(region));
   SW_ASSIGN_OR_RETURN(const FileDescriptor file, CreateSealedMemoryFile(size));
   region.file_region = {.size = size, .offset = 0};
@@ -233,6 +265,10 @@ absl::Status Session::SendInflightRegion(Message& message) {
 
 absl::Status Session::SetInflightRegion(Message& message) {
   SW_ASSIGN_OR_RETURN(inflight_region_, message.TakeValue<InflightRegion>());
+  // QEMU repeats its own queue size, so only the region's size shows the layout.
+  inflight_region_.queue_size = std::min<uint64_t>(
+      Virtqueue::kMaxSize, InflightLog::GetMaxQueueSize(inflight_region_.file_region.size /
+                                                        std::max<uint16_t>(inflight_region_.queue_count, 1)));
   SW_ASSIGN_OR_RETURN(const uint64_t size, GetInflightRegionSize(inflight_region_));
   SW_ASSIGN_OR_RETURN(const FileDescriptor file, message.TakeDescriptor());
   SW_ASSIGN_OR_RETURN(inflight_mapping_,
@@ -248,6 +284,7 @@ absl::StatusOr<Session::Queue*> Session::GetQueue(uint32_t queue_index) {
 
 absl::Status Session::SendReply(MessageType type, const std::string& payload,
                                 std::span<const int> descriptors) {
+  has_replied_ = true;
   return SendMessage(socket_, type, kReplyFlag, payload, descriptors);
 }
 

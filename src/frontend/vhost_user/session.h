@@ -29,6 +29,7 @@ class Session {
     uint16_t base_index = 0;  // Only reported back: a starting queue derives it from the used ring.
     QueueAddresses addresses{};
     bool is_enabled = false;
+    bool was_started = false;
     FileDescriptor call_event;
     std::optional<RequestQueue> server;  // Set while the queue is started.
   };
@@ -39,6 +40,7 @@ class Session {
   absl::Status HandleQueueEvent(Message& message);
   absl::Status SetFeatures(Message& message);
   absl::Status SetMemoryTable(Message& message);
+  absl::Status ChangeMemoryRegion(Message& message);
   absl::Status SetLogBase(Message& message);
   absl::Status SetQueueAddresses(Message& message);
   absl::Status SendConfig(Message& message);
@@ -62,6 +64,7 @@ class Session {
   InflightRegion inflight_region_{};
   SharedMapping inflight_mapping_;
   std::map<uint32_t, Queue> queues_;
+  bool has_replied_ = false;  // To the latest message.
   bool is_reply_pending_ = false;
   uint64_t reported_capacity_ = 0;
   uint32_t last_resumed_index_ = 0;

@@ -10,8 +10,10 @@ namespace {
 
 class ListeningExport final : public VhostUserExport {
  public:
-  ListeningExport(UringEventLoop& loop, BlockDevice& device, const std::string& serial)
-      : loop_(loop), name_("vhost-user disk=" + serial), device_(loop, device, serial, [this] {
+  ListeningExport(UringEventLoop& loop, BlockDevice& device, const VhostUserOptions& options)
+      : loop_(loop),
+        name_("vhost-user disk=" + options.serial),
+        device_(loop, device, options.serial, options.is_owner, [this] {
           if (session_) session_->ResumeQueues();
         }) {}
 
@@ -46,7 +48,7 @@ class ListeningExport final : public VhostUserExport {
 absl::StatusOr<std::unique_ptr<VhostUserExport>> VhostUserExport::Listen(
     UringEventLoop& loop, const std::filesystem::path& socket_path, BlockDevice& device,
     const VhostUserOptions& options) {
-  auto listening_export = std::make_unique<ListeningExport>(loop, device, options.serial);
+  auto listening_export = std::make_unique<ListeningExport>(loop, device, options);
   SW_RETURN_IF_ERROR(listening_export->StartListening(socket_path, options.permissions));
   return listening_export;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -12,6 +13,7 @@ namespace sidewinder {
 struct VhostUserOptions {
   std::string serial;  // The guest sees its first 20 bytes as the disk's serial number.
   std::filesystem::perms permissions = UnixListener::kOwnerOnly;
+  std::function<bool()> is_owner = [] { return true; };  // False on the standby host of a live migration.
 };
 
 // Serves a BlockDevice as a vhost-user-blk back end, to one front end (such as QEMU) at a time. Belongs to

@@ -28,6 +28,9 @@ enum class MessageType : uint32_t {
   kGetConfig = 24,
   kGetInflightRegion = 31,
   kSetInflightRegion = 32,
+  kGetMaxMemorySlots = 36,
+  kAddMemoryRegion = 37,
+  kRemoveMemoryRegion = 38,
 
   kBackendConfigChange = 2,  // On the back-end socket.
 };
@@ -35,6 +38,7 @@ enum class MessageType : uint32_t {
 inline constexpr uint32_t kVersion = 1;
 inline constexpr uint32_t kVersionMask = 3;
 inline constexpr uint32_t kReplyFlag = 4;
+inline constexpr uint32_t kNeedReplyFlag = 8;
 
 // Negotiated together with the virtio features.
 inline constexpr uint64_t kLogAllFeature = 1ULL << 26;
@@ -42,12 +46,14 @@ inline constexpr uint64_t kProtocolFeaturesFeature = 1ULL << 30;
 
 inline constexpr uint64_t kMultiQueueProtocolFeature = 1ULL << 0;
 inline constexpr uint64_t kLogProtocolFeature = 1ULL << 1;
+inline constexpr uint64_t kReplyAckProtocolFeature = 1ULL << 3;
 inline constexpr uint64_t kBackendSocketProtocolFeature = 1ULL << 5;
 inline constexpr uint64_t kConfigProtocolFeature = 1ULL << 9;
 inline constexpr uint64_t kInflightProtocolFeature = 1ULL << 12;
+inline constexpr uint64_t kMemorySlotsProtocolFeature = 1ULL << 15;
 
-inline constexpr uint32_t kMaxMemoryRegionCount = 8;
-inline constexpr uint64_t kQueueIndexMask = 0xff;  // In kSetQueueKick, kSetQueueCall and kSetQueueError.
+inline constexpr uint32_t kMaxMemoryRegionCount = 8;  // In one kSetMemoryTable.
+inline constexpr uint64_t kQueueIndexMask = 0xff;     // In kSetQueueKick, kSetQueueCall and kSetQueueError.
 
 struct MessageHeader {
   MessageType type;
@@ -66,6 +72,12 @@ struct MemoryRegion {
   uint64_t size;
   uint64_t frontend_address;
   uint64_t file_offset;
+};
+
+// The payload of kAddMemoryRegion and kRemoveMemoryRegion.
+struct SingleMemoryRegion {
+  uint64_t padding;
+  MemoryRegion region;
 };
 
 struct QueueValue {

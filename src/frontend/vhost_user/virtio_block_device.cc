@@ -24,10 +24,11 @@ absl::StatusOr<Value> TakeValue(GuestBuffer& input) {
 }  // namespace
 
 VirtioBlockDevice::VirtioBlockDevice(EventLoop& loop, BlockDevice& device, std::string serial,
-                                     Task resume_callback)
+                                     std::function<bool()> is_owner, Task resume_callback)
     : loop_(loop),
       device_(device),
       serial_(Buffer::AllocateZeroed(VIRTIO_BLK_ID_BYTES)),
+      is_owner_(std::move(is_owner)),
       resume_callback_(std::move(resume_callback)) {
   serial.copy(reinterpret_cast<char*>(serial_.data()), serial_.size());
 }

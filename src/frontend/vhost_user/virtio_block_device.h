@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/block_device.h"
@@ -21,11 +22,14 @@ class VirtioBlockDevice {
                                         1ULL << VIRTIO_BLK_F_WRITE_ZEROES;
 
   // `resume_callback` runs when CanStartRequest has become true again.
-  VirtioBlockDevice(EventLoop& loop, BlockDevice& device, std::string serial, Task resume_callback);
+  VirtioBlockDevice(EventLoop& loop, BlockDevice& device, std::string serial, std::function<bool()> is_owner,
+                    Task resume_callback);
 
   virtio_blk_config GetConfig() const;
 
   bool CanStartRequest() const;
+  // False on the standby host of a live migration.
+  bool IsOwner() const { return is_owner_(); }
 
   // Copies `input` before it returns, and never accesses its `memory` afterwards. `output_size` excludes the
   // status byte. `callback` receives at most `output_size` bytes, or Unimplemented for an unsupported
@@ -47,6 +51,7 @@ class VirtioBlockDevice {
   EventLoop& loop_;
   BlockDevice& device_;
   const Buffer serial_;
+  const std::function<bool()> is_owner_;
   Task resume_callback_;
   size_t request_count_ = 0;
   uint64_t byte_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/status_macros.h"
@@ -18,6 +19,22 @@ vring_desc CopyDescriptor(const volatile vring_desc& descriptor) {
   return {descriptor.addr, descriptor.len, descriptor.flags, descriptor.next};
 }
 
+absl::StatusOr<vring> MapRings(const GuestMemory& memory, uint32_t size, const QueueAddresses& addresses) {
+  const auto map_ring = [&]<typename Ring>(Ring*& ring, uint64_t address, uint64_t length) {
+    const absl::StatusOr<void*> pointer = memory.TranslateFrontendRange({address, length}, alignof(Ring));
+    ring = static_cast<Ring*>(pointer.value_or(nullptr));
+    return pointer.status();
+  };
+  constexpr uint64_t kRingOverhead = 3 * sizeof(uint16_t);  // Flags, index and event index.
+  vring rings{.num = size};
+  SW_RETURN_IF_ERROR(map_ring(rings.desc, addresses.descriptor_table, size * sizeof(vring_desc)));
+  SW_RETURN_IF_ERROR(
+      map_ring(rings.avail, addresses.available_ring, kRingOverhead + size * sizeof(uint16_t)));
+  SW_RETURN_IF_ERROR(
+      map_ring(rings.used, addresses.used_ring, kRingOverhead + size * sizeof(vring_used_elem)));
+  return rings;
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Virtqueue>> Virtqueue::Create(const GuestContext& guest, uint32_t size,
@@ -27,55 +44,56 @@ absl::StatusOr<std::unique_ptr<Virtqueue>> Virtqueue::Create(const GuestContext&
   if (!std::has_single_bit(size) || size > max_size)
     return absl::InvalidArgumentError(
         fmt::format("queue_size={} is not a power of two up to {}", size, max_size));
-  std::unique_ptr<Virtqueue> queue(new Virtqueue(guest, size));
-  SW_RETURN_IF_ERROR(queue->MapRings(addresses));
+  SW_ASSIGN_OR_RETURN(const vring rings, MapRings(*guest.memory, size, addresses));
+  std::unique_ptr<Virtqueue> queue(new Virtqueue(guest, rings, std::move(inflight_log)));
   queue->UpdateLogging(addresses);
-  queue->used_index_ = queue->interrupt_used_index_ = LoadFromGuest(queue->used_ring_->idx);
-  if (inflight_log) {
-    const std::vector<uint16_t> head_indexes = inflight_log->Recover(queue->used_index_);
-    queue->replay_head_indexes_.assign(head_indexes.begin(), head_indexes.end());
-    queue->inflight_log_ = std::move(inflight_log);
-  }
-  // Requests are taken in ring order, and each one taken is either used or in flight.
-  queue->available_index_ = queue->next_available_index_ =
-      queue->used_index_ + queue->replay_head_indexes_.size();
+  queue->RecoverRequests();
   return queue;
 }
 
-absl::Status Virtqueue::MapRings(const QueueAddresses& addresses) {
-  const auto map_ring = [&]<typename Ring>(Ring*& ring, uint64_t address, uint64_t length) {
-    const absl::StatusOr<void*> pointer =
-        ring_memory_->TranslateFrontendRange({address, length}, alignof(Ring));
-    ring = static_cast<Ring*>(pointer.value_or(nullptr));
-    return pointer.status();
-  };
-  constexpr uint64_t kRingOverhead = 3 * sizeof(uint16_t);  // Flags, index and event index.
-  SW_RETURN_IF_ERROR(map_ring(descriptors_, addresses.descriptor_table, size_ * sizeof(vring_desc)));
-  SW_RETURN_IF_ERROR(
-      map_ring(available_ring_, addresses.available_ring, kRingOverhead + size_ * sizeof(uint16_t)));
-  return map_ring(used_ring_, addresses.used_ring, kRingOverhead + size_ * sizeof(vring_used_elem));
+Virtqueue::Virtqueue(const GuestContext& guest, const vring& rings, std::optional<InflightLog> inflight_log)
+    : guest_(guest),
+      ring_memory_(guest.memory),
+      size_(rings.num),
+      descriptors_(rings.desc),
+      available_ring_(rings.avail),
+      used_ring_(*rings.used, size_),
+      initial_available_index_(LoadFromGuest(rings.avail->idx)),
+      inflight_log_(std::move(inflight_log)),
+      interrupt_used_index_(used_ring_.index()) {}
+
+void Virtqueue::RecoverRequests() {
+  std::vector<uint16_t> recorded = used_ring_.Recover(initial_available_index_);
+  const std::vector<uint16_t> replays =
+      inflight_log_ ? inflight_log_->Recover(used_ring_.index(), recorded) : recorded;
+  // The log decides, since it is written first. Correct records keep their elements, in case of a kill here.
+  std::erase_if(recorded, [&](uint16_t head_index) { return std::ranges::count(replays, head_index) == 0; });
+  for (const uint16_t head_index : replays) {
+    if (head_index >= size_) continue;
+    replay_head_indexes_.push_back(head_index);
+    if (std::ranges::count(recorded, head_index) == 0) recorded.push_back(head_index);
+  }
+  used_ring_.SetRequestsInFlight(recorded);
+  // Requests are taken in ring order, and each one taken is either used or in flight.
+  available_index_ = next_available_index_ = used_ring_.index() + replay_head_indexes_.size();
 }
 
 void Virtqueue::UpdateLogging(const QueueAddresses& addresses) {
-  logged_used_ring_address_.reset();
-  if ((addresses.flags & QueueAddresses::kLogUsedRingFlag) != 0)
-    logged_used_ring_address_ = addresses.used_ring_guest_address;
+  if ((addresses.flags & QueueAddresses::kLogUsedRingFlag) == 0) return used_ring_.SetStoreObserver(nullptr);
+  used_ring_.SetStoreObserver([this, address = addresses.used_ring_guest_address](ByteRange range) {
+    guest_.dirty_log.MarkRange({address + range.offset, range.length});
+  });
 }
 
-template <typename Field>
-void Virtqueue::StoreInUsedRing(Field& field, Field value, std::memory_order order) {
-  std::atomic_ref(field).store(value, order);
-  if (!logged_used_ring_address_) return;
-  const uint64_t offset = reinterpret_cast<uintptr_t>(&field) - reinterpret_cast<uintptr_t>(used_ring_);
-  guest_.dirty_log.MarkRange({*logged_used_ring_address_ + offset, sizeof(field)});
+bool Virtqueue::HasGuestAddedRequest() const {
+  return LoadFromGuest(available_ring_->idx) != initial_available_index_;
 }
 
 bool Virtqueue::PollForRequest() {
   if (HasReplays() || available_index_ != next_available_index_) return true;
   available_index_ = LoadFromGuest(available_ring_->idx);
   if (available_index_ == next_available_index_ && UsesEventIndex()) {
-    StoreInUsedRing(*reinterpret_cast<uint16_t*>(used_ring_->ring + size_), next_available_index_,
-                    std::memory_order_seq_cst);
+    used_ring_.PublishAvailableEvent(next_available_index_);
     // The guest may have added a request before it saw the new event index.
     available_index_ = LoadFromGuest(available_ring_->idx);
   }
@@ -88,7 +106,7 @@ absl::StatusOr<uint16_t> Virtqueue::TakeHeadIndex() {
     replay_head_indexes_.pop_front();
     return head_index;
   }
-  const uint16_t request_count = available_index_ - used_index_;
+  const uint16_t request_count = available_index_ - used_ring_.index();
   const uint16_t head_index = LoadFromGuest(available_ring_->ring[next_available_index_ % size_]);
   if (request_count > size_ || head_index >= size_) {
     return absl::InvalidArgumentError(fmt::format(
@@ -96,15 +114,18 @@ absl::StatusOr<uint16_t> Virtqueue::TakeHeadIndex() {
   }
   ++next_available_index_;
   if (inflight_log_) inflight_log_->RecordStart(head_index);
+  used_ring_.RecordStart(head_index);
   return head_index;
 }
 
 absl::Status Virtqueue::TakeRequest(DescriptorChain& chain) {
   SW_ASSIGN_OR_RETURN(chain.head_index, TakeHeadIndex());
   chain.memory = guest_.memory;
-  SW_RETURN_IF_ERROR(ReadChain({descriptors_, size_}, chain.head_index, chain));
-  return chain.writable.size() > 0 ? absl::OkStatus()
-                                   : absl::InvalidArgumentError("a request has no status byte");
+  absl::Status status = ReadChain({descriptors_, size_}, chain.head_index, chain);
+  if (status.ok() && chain.writable.size() == 0)
+    status = absl::InvalidArgumentError("a request has no status byte");
+  if (!status.ok()) replay_head_indexes_.push_front(chain.head_index);
+  return status;
 }
 
 absl::Status Virtqueue::ReadChain(std::span<const vring_desc> table, uint16_t index,
@@ -137,20 +158,18 @@ absl::Status Virtqueue::ReadIndirectChain(const vring_desc& descriptor, Descript
 }
 
 void Virtqueue::CompleteRequest(uint16_t head_index, uint32_t written_size) {
-  vring_used_elem& element = used_ring_->ring[used_index_ % size_];
-  StoreInUsedRing<uint32_t>(element.id, head_index);
-  StoreInUsedRing(element.len, written_size);
   if (inflight_log_) inflight_log_->PrepareCompletion(head_index);
-  StoreInUsedRing(used_ring_->idx, ++used_index_);
-  if (inflight_log_) inflight_log_->CommitCompletion(head_index, used_index_);
+  used_ring_.CompleteRequest(head_index, written_size);
+  if (inflight_log_) inflight_log_->CommitCompletion(head_index, used_ring_.index());
 }
 
 bool Virtqueue::TakeInterruptRequest() {
   // The guest must see the used index before this reads whether it is waiting.
-  std::atomic_ref(used_ring_->idx).store(used_index_, std::memory_order_seq_cst);
-  const uint16_t previous_index = std::exchange(interrupt_used_index_, used_index_);
+  used_ring_.PublishIndex();
+  const uint16_t previous_index = std::exchange(interrupt_used_index_, used_ring_.index());
   if (!UsesEventIndex()) return (LoadFromGuest(available_ring_->flags) & VRING_AVAIL_F_NO_INTERRUPT) == 0;
-  return vring_need_event(LoadFromGuest(available_ring_->ring[size_]), used_index_, previous_index) != 0;
+  return vring_need_event(LoadFromGuest(available_ring_->ring[size_]), used_ring_.index(), previous_index) !=
+         0;
 }
 
 }  // namespace sidewinder::vhost_user

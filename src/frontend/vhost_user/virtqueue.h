@@ -1,12 +1,11 @@
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <optional>
 
 #include "frontend/vhost_user/guest_memory.h"
 #include "frontend/vhost_user/inflight_log.h"
-#include "frontend/vhost_user/virtio.h"
+#include "frontend/vhost_user/used_ring.h"
 
 namespace sidewinder::vhost_user {
 
@@ -42,10 +41,13 @@ class Virtqueue {
   // True while requests that an earlier connection left in flight have not been taken again.
   bool HasReplays() const { return !replay_head_indexes_.empty(); }
   uint16_t GetNextAvailableIndex() const { return next_available_index_; }
+  // True if the guest has added a request since Create.
+  bool HasGuestAddedRequest() const;
+  bool UsesEventIndex() const { return (guest_.features & (1ULL << VIRTIO_RING_F_EVENT_IDX)) != 0; }
 
   // If it returns false, the guest will send a kick for its next request.
   bool PollForRequest();
-  // Requires that PollForRequest returned true. After an error the queue is unusable.
+  // Requires that PollForRequest returned true. After an error the same request is the next one.
   absl::Status TakeRequest(DescriptorChain& chain);
   void CompleteRequest(uint16_t head_index, uint32_t written_size);
 
@@ -53,30 +55,25 @@ class Virtqueue {
   bool TakeInterruptRequest();
 
  private:
-  Virtqueue(const GuestContext& guest, uint16_t size)
-      : guest_(guest), ring_memory_(guest.memory), size_(size) {}
+  Virtqueue(const GuestContext& guest, const vring& rings, std::optional<InflightLog> inflight_log);
 
-  absl::Status MapRings(const QueueAddresses& addresses);
+  void RecoverRequests();
   absl::StatusOr<uint16_t> TakeHeadIndex();
   absl::Status ReadChain(std::span<const vring_desc> table, uint16_t index, DescriptorChain& chain) const;
   absl::Status ReadIndirectChain(const vring_desc& descriptor, DescriptorChain& chain) const;
-  template <typename Field>
-  void StoreInUsedRing(Field& field, Field value, std::memory_order order = std::memory_order_release);
-  bool UsesEventIndex() const { return (guest_.features & (1ULL << VIRTIO_RING_F_EVENT_IDX)) != 0; }
 
   const GuestContext& guest_;
   const std::shared_ptr<const GuestMemory> ring_memory_;
   const uint16_t size_;
-  const vring_desc* descriptors_ = nullptr;
-  vring_avail* available_ring_ = nullptr;
-  vring_used* used_ring_ = nullptr;
-  std::optional<uint64_t> logged_used_ring_address_;
+  const vring_desc* const descriptors_;
+  vring_avail* const available_ring_;
+  UsedRing used_ring_;
+  const uint16_t initial_available_index_;
   std::optional<InflightLog> inflight_log_;
   std::deque<uint16_t> replay_head_indexes_;
   uint16_t available_index_ = 0;  // As last read from the ring.
   uint16_t next_available_index_ = 0;
-  uint16_t used_index_ = 0;
-  uint16_t interrupt_used_index_ = 0;  // At the last TakeInterruptRequest.
+  uint16_t interrupt_used_index_;  // At the last TakeInterruptRequest.
 };
 
 }  // namespace sidewinder::vhost_user

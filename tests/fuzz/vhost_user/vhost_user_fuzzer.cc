@@ -52,7 +52,9 @@ class FrontendFuzzer {
              EncodeValue(MemoryRegion{.size = kGuestMemorySize}),
          {memory_file_.get()});
     Send(MessageType::kSetInflightRegion,
-         EncodeValue(InflightRegion{.queue_count = 1, .queue_size = kQueueSize}), {other_file_.get()});
+         EncodeValue(
+             InflightRegion{.file_region = {.size = kBlockSize}, .queue_count = 1, .queue_size = kQueueSize}),
+         {other_file_.get()});
     Send(MessageType::kSetQueueSize, EncodeValue(QueueValue{.value = kQueueSize}));
     Send(MessageType::kSetQueueAddresses,
          EncodeValue(QueueAddresses{.used_ring = kUsedRingAddress, .available_ring = kAvailableRingAddress}));
@@ -118,7 +120,7 @@ class FrontendFuzzer {
   const FileDescriptor event_{eventfd(0, EFD_NONBLOCK)};
   FileDescriptor socket_;
   FakeBlockDevice device_;
-  VirtioBlockDevice virtio_device_{*loop_, device_, "serial", [] {}};
+  VirtioBlockDevice virtio_device_{*loop_, device_, "serial", [] { return true; }, [] {}};
   std::optional<Session> session_;
 };
 

@@ -88,6 +88,19 @@ TEST_F(AttachmentTest, OrdersModeAndLayoutIndependently) {
   EXPECT_EQ(resize_count, 2);
 }
 
+TEST_F(AttachmentTest, ThrottledWriteDoesNotUndoHandover) {
+  EXPECT_CALL(client, RequestHandover).Times(0);
+  pb::Assignment assignment;
+  assignment.mutable_layout()->set_revision(1);
+  assignment.mutable_layout()->set_size_bytes(kGiB);
+  assignment.mutable_layout()->set_iops_limit(1);
+  ASSERT_TRUE(attachment->ApplyAssignment(assignment).ok());
+  for (int index = 0; index < 3; ++index)
+    attachment->device().WriteZeroes({0, kBlockSize}, [](const absl::Status&) {});
+  ASSERT_TRUE(ApplyAssignment(2, pb::ATTACHMENT_MODE_STANDBY).ok());
+  scheduler.RunFor(5s);
+}
+
 TEST_F(AttachmentTest, RefusesDelayedRemoval) {
   ASSERT_TRUE(ApplyAssignment(5, pb::ATTACHMENT_MODE_GUEST).ok());
   EXPECT_TRUE(absl::IsFailedPrecondition(attachment->StartRemoval(4)));

@@ -16,12 +16,27 @@ using testing::HasSubstr;
 
 TEST(GuestArgumentsTest, EscapesSocketPaths) {
   const std::string path = "/a,b <'&>";
-  for (const GuestConfiguration& guest :
-       {ConfigureNbdGuest(1, "v", path), ConfigureVhostUserGuest(1, path)}) {
+  pb::admin::Endpoint endpoint;
+  endpoint.set_nbd_socket_path(path);
+  endpoint.set_vhost_user_socket_path(path);
+  for (const bool prefers_nbd : {false, true}) {
+    const GuestConfiguration guest =
+        ConfigureGuest({}, endpoint, {.prefers_nbd = prefers_nbd, .libvirt_version = {9, 2}});
     EXPECT_THAT(guest.qemu_arguments[1], HasSubstr("path=/a,,b <'&>,"));
     EXPECT_THAT(guest.libvirt_xml, HasSubstr("'/a,b &lt;&apos;&amp;&gt;'"));
   }
   EXPECT_EQ(JoinShellWords({"-a", "b=c,d", "$x 'y'", ""}), R"(-a b=c,d '$x '\''y'\''' '')");
+}
+
+TEST(GuestArgumentsTest, ReconnectOptionFollowsQemuVersion) {
+  for (const auto& [text, option] : {std::pair{"7.2.22", ",reconnect=1"},
+                                     {"9.1", ",reconnect=1"},
+                                     {"10.2", ",reconnect-ms=1000"},
+                                     {"11", ",reconnect-ms=1000"}}) {
+    const Hypervisor hypervisor{.prefers_nbd = false, .qemu_version = ParseProgramVersion("", text).value()};
+    EXPECT_THAT(ConfigureGuest({}, {}, hypervisor).qemu_arguments[1], testing::EndsWith(option));
+  }
+  for (const char* text : {"", "9.", "v9", "-1"}) EXPECT_FALSE(ParseProgramVersion("", text).ok());
 }
 
 TEST(OutputTest, AlignsColoredCells) {

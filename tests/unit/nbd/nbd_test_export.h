@@ -53,6 +53,7 @@ struct TestClient final : Connection::Receiver {
   }
 
   std::unique_ptr<Connection> connection;  // Reset it to hang up.
+  std::string undelivered_output;          // What the server finds in the socket after the hangup.
   std::string input;
   bool keeps_input = true;
   bool is_closed = false;
@@ -67,7 +68,9 @@ struct TestExport {
     auto [client_end, server_end] = network.CreateConnectionPair(loop, loop);
     client.connection = std::move(client_end);
     client.connection->SetReceiver(&client);
-    server.AddConnection(std::move(server_end), [&client] { return client.connection == nullptr; });
+    server.AddConnection(std::move(server_end), [&client] {
+      return client.connection ? std::nullopt : std::optional(client.undelivered_output);
+    });
     return client;
   }
 

@@ -132,6 +132,20 @@ TEST_F(TransmissionTest, DisconnectWaitsForOutstandingRequests) {
   EXPECT_EQ(server.GetConnectionCount(), 0);
 }
 
+TEST_F(TransmissionTest, WritesBeforeDisconnectSurviveHangupAndPrecedeLaterConnection) {
+  TestClient& client = ConnectSimple();
+  SendRequests(client, EncodeRequest(kWrite, 0, 512), Session::kMaxRequestCount);
+  SendRequests(client, EncodeRequest(kTrim, 0, 512));
+  client.undelivered_output =
+      EncodeRequest(kRead, 0, kMiB) + EncodeRequest(kWrite, 0, 1024) + EncodeRequest(kDisconnect, 0, 0);
+  client.connection.reset();
+  server.CloseDroppedConnections();
+  EXPECT_TRUE(server.HasActiveSession());
+  SendRequests(ConnectSimple(), EncodeRequest(kWrite, 0, 4096));
+  EXPECT_EQ(device.requests.back().range.length, 4096);
+  EXPECT_EQ(DrainDevice(), (Session::kMaxRequestCount + 1) * 512 + 1024 + 4096);
+}
+
 TEST_F(TransmissionTest, InvalidMagicClosesConnectionWithOutstandingRequest) {
   TestClient& client = ConnectSimple();
   SendRequests(client, EncodeRequest(kRead, 0, 512) + Encode(RequestHeader{.magic = 1}));

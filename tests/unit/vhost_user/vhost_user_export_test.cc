@@ -33,7 +33,9 @@ class VhostUserExportTest : public testing::Test {
   void RestartExport() {
     thread_->Call([this] {
       export_.reset();
-      export_ = VhostUserExport::Listen(thread_->loop(), socket_path_, device_, {.serial = "vol0"}).value();
+      export_ = VhostUserExport::Listen(thread_->loop(), socket_path_, device_,
+                                        {.serial = "vol0", .is_owner = [this] { return is_owner_.load(); }})
+                    .value();
     });
   }
 
@@ -43,6 +45,14 @@ class VhostUserExportTest : public testing::Test {
   Message ExchangeMessage(MessageType type, const std::string& payload, std::vector<int> descriptors = {}) {
     SW_CHECK(driver_.Send(type, payload, std::move(descriptors)).ok());
     return driver_.ReceiveReply().value();
+  }
+
+  uint64_t RequestReply(MessageType type, const std::string& payload,
+                        const std::vector<int>& descriptors = {}) {
+    SW_CHECK(SendMessage(driver_.socket(), type, kNeedReplyFlag, payload, descriptors).ok());
+    Message reply = driver_.ReceiveReply().value();
+    EXPECT_EQ(reply.type, type);
+    return reply.TakeValue<uint64_t>().value();
   }
 
   // Submits the added requests, and returns the device's requests once there are `min_count`.
@@ -76,6 +86,7 @@ class VhostUserExportTest : public testing::Test {
   TemporaryDirectory directory_;
   const std::filesystem::path socket_path_ = directory_ / "socket";
   FakeBlockDevice device_;
+  std::atomic<bool> is_owner_ = true;
   const std::unique_ptr<LoopThread> thread_ = LoopThread::Start("export").value();
   std::unique_ptr<VhostUserExport> export_;
   Driver driver_{/*queue_count=*/2, kSlotSize};
@@ -162,6 +173,51 @@ TEST_F(VhostUserExportTest, RestartReplaysExactlyTheUnfinishedRequestsInOrder) {
     EXPECT_EQ(request.range.offset, slots.back() * kSectorSize);
   }
   EXPECT_THAT(slots, testing::ElementsAre(9, 2, 1));
+}
+
+TEST_F(VhostUserExportTest, MigrationWithoutADrainReplaysNoCompletedRequest) {
+  for (const uint16_t slot : {9, 2, 5}) queue_.AddRequest(slot, VIRTIO_BLK_T_OUT, slot, kSectorSize);
+  Complete(TakeDeviceRequests(3)[2]);
+  driver_.DiscardInflightRegion();
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    RestartExport();
+    ASSERT_TRUE(driver_.Connect(socket_path_).ok());
+    std::vector<uint64_t> sectors;
+    for (const auto& request : TakeDeviceRequests(0)) sectors.push_back(request.range.offset / kSectorSize);
+    EXPECT_THAT(sectors, testing::UnorderedElementsAre(9, 2));
+  }
+}
+
+TEST_F(VhostUserExportTest, StandbyReplaysOnlyForARunningGuestOrAsTheOwner) {
+  queue_.AddRequest(0, VIRTIO_BLK_T_OUT, 0, kSectorSize);
+  TakeDeviceRequests(1);
+  is_owner_ = false;
+  ASSERT_TRUE(driver_.Connect(socket_path_).ok());
+  EXPECT_EQ(TakeDeviceRequests(0).size(), 0);
+  queue_.AddRequest(1, VIRTIO_BLK_T_OUT, 1, kSectorSize);
+  ASSERT_EQ(TakeDeviceRequests(1).size(), 2);
+
+  ASSERT_TRUE(driver_.Connect(socket_path_).ok());
+  RequestReply(MessageType::kGetQueueBase, EncodeValue(QueueValue{}));  // A stop does not wait for them.
+  ASSERT_TRUE(driver_.Connect(socket_path_).ok());
+  ASSERT_EQ(TakeDeviceRequests(0).size(), 0);
+  is_owner_ = true;
+  EXPECT_EQ(TakeDeviceRequests(1).size(), 2);
+}
+
+TEST_F(VhostUserExportTest, RequestWaitsForARegionThatIsRemovedAndAddedAgain) {
+  EXPECT_EQ(RequestReply(MessageType::kGetMaxMemorySlots, ""), 512);
+  const FileDescriptor file = CreateSealedMemoryFile(kDataSize).value();
+  const std::string region = EncodeValue(SingleMemoryRegion{.region = {.size = kDataSize}});
+  EXPECT_EQ(RequestReply(MessageType::kAddMemoryRegion, region, {file.get()}), 0);
+  EXPECT_EQ(RequestReply(MessageType::kRemoveMemoryRegion, region), 0);
+  queue_.AddRequest(0, VIRTIO_BLK_T_OUT, 0, kDataSize);
+  queue_.layout().requests[0].descriptors[1].addr = 0;
+  ASSERT_EQ(TakeDeviceRequests(0).size(), 0);
+  EXPECT_EQ(RequestReply(MessageType::kAddMemoryRegion, region, {file.get()}), 0);
+  EXPECT_EQ(TakeDeviceRequests(0).size(), 1);
+  EXPECT_EQ(RequestReply(MessageType::kRemoveMemoryRegion, region), 0);
+  EXPECT_NE(RequestReply(MessageType::kRemoveMemoryRegion, region), 0);
 }
 
 TEST_F(VhostUserExportTest, ResultOfAClosedConnectionDoesNotTouchGuestMemory) {
