@@ -24,6 +24,10 @@ bool Scheduler::RunNextEvent(MonotonicTime deadline) {
       slot->loop->deferred_event_ids_.push_back(event.id);
       continue;
     }
+    if (slot->loop != nullptr && !slot->loop->TryStartEvent()) {
+      events_.push({slot->loop->busy_end_time_, event.order, event.id});
+      continue;
+    }
     ++event_count_;
     ReleaseSlot (*slot)();
     return true;
@@ -101,6 +105,16 @@ void SimulatedLoop::CancelTimer(TimerId timer_id) {
 
 void SimulatedLoop::ScheduleIo(Duration delay, Task task) {
   scheduler_.AddEvent(this, GetTime() + delay, Scheduler::Phase::kIo, std::move(task));
+}
+
+bool SimulatedLoop::TryStartEvent() {
+  if (GetTime() != iteration_time_) {
+    if (GetTime() < busy_end_time_) return false;
+    iteration_time_ = GetTime();
+    busy_end_time_ = iteration_time_ + cpu_cost_.per_iteration;
+  }
+  busy_end_time_ += cpu_cost_.per_event;
+  return true;
 }
 
 void SimulatedLoop::Resume() {

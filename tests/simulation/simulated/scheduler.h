@@ -76,6 +76,14 @@ class Scheduler {
   std::vector<uint32_t> free_slot_indexes_;
 };
 
+// The CPU time that a simulated process needs. While it is busy, its events accumulate and then run as one
+// batch.
+struct CpuCost {
+  Duration per_iteration{};
+  Duration per_event{};
+  Duration per_kibibyte{};  // Sent or received.
+};
+
 // The event loop of one simulated process. To restart a process, call Crash, destroy its objects and then
 // this loop, and create new ones.
 class SimulatedLoop final : public EventLoop {
@@ -102,6 +110,9 @@ class SimulatedLoop final : public EventLoop {
   void Resume();
   bool IsPaused() const { return is_paused_; }
 
+  void SetCpuCost(const CpuCost& cost) { cpu_cost_ = cost; }
+  void ChargeTransfer(size_t byte_count) { busy_end_time_ += cpu_cost_.per_kibibyte * byte_count / kKiB; }
+
   // Drops every pending and future task.
   void Crash();
 
@@ -110,7 +121,13 @@ class SimulatedLoop final : public EventLoop {
  private:
   friend class Scheduler;
 
+  // Charges an event, or returns false if it has to wait until busy_end_time_.
+  bool TryStartEvent();
+
   Scheduler& scheduler_;
+  CpuCost cpu_cost_;
+  MonotonicTime iteration_time_;
+  MonotonicTime busy_end_time_;
   Duration peak_send_delay_{};
   bool is_paused_ = false;
   bool has_crashed_ = false;

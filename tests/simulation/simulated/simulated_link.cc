@@ -138,7 +138,10 @@ void SimulatedLink::TransmitSegments(int side) {
     sender.transmit_end_time = std::max(sender.transmit_end_time, scheduler_.GetTime());
     if (options.bytes_per_second != 0)
       sender.transmit_end_time += Duration(1s) * segment.bytes.size() / options.bytes_per_second;
-    segment.arrival_time = sender.transmit_end_time + DrawLatency();
+    segment.arrival_time =
+        network_.QueueSegment(sender.node, peer.node, segment.bytes.size(), sender.transmit_end_time) +
+        DrawLatency();
+    sender.loop->ChargeTransfer(segment.bytes.size());
     sender.unsent_size -= segment.bytes.size();
     peer.inbound_size += segment.bytes.size();
     peer.inbound.splice(peer.inbound.end(), sender.unsent, sender.unsent.begin());
@@ -180,6 +183,7 @@ void SimulatedLink::DeliverSegments(int side) {
       bytes = bytes.first(scheduler_.random().DrawInteger(1, bytes.size()));
     segment.delivered_size += bytes.size();
     target.inbound_size -= bytes.size();
+    target.loop->ChargeTransfer(bytes.size());
     std::list<Segment> finished;  // Keeps `bytes` valid during the call.
     if (segment.delivered_size == segment.bytes.size())
       finished.splice(finished.end(), target.inbound, target.inbound.begin());

@@ -29,6 +29,20 @@ void SimulatedNetwork::ResetConnections(const std::string& first_node, const std
   }
 }
 
+MonotonicTime SimulatedNetwork::QueueSegment(const std::string& source, const std::string& destination,
+                                             size_t byte_count, MonotonicTime time) {
+  const auto pass_queue = [&](const std::string& node, MonotonicTime NodeLimit::*end_time) {
+    const auto entry = node_limits_.find(node);
+    if (entry == node_limits_.end()) return;
+    NodeLimit& limit = entry->second;
+    time = std::max(time, limit.*end_time) + Duration(1s) * byte_count / limit.bytes_per_second;
+    limit.*end_time = time;
+  };
+  pass_queue(source, &NodeLimit::send_end_time);
+  pass_queue(destination, &NodeLimit::receive_end_time);
+  return time;
+}
+
 std::shared_ptr<SimulatedLink> SimulatedNetwork::CreateLink(const std::string& client,
                                                             const std::string& server) {
   if (links_.size() == links_.capacity())

@@ -49,6 +49,11 @@ class SimulatedNetwork {
   void SetBlocked(const std::string& source, const std::string& destination, bool is_blocked);
   bool IsReachable(const std::string& source, const std::string& destination) const;
 
+  // All that `node` sends shares one FIFO queue of this rate, and all that it receives shares another.
+  void LimitNode(const std::string& node, uint64_t bytes_per_second) {
+    node_limits_[node].bytes_per_second = bytes_per_second;
+  }
+
   // Discards the undelivered bytes of each connection between the two nodes, with probability `probability`,
   // and closes both of its ends.
   void ResetConnections(const std::string& first_node, const std::string& second_node,
@@ -58,6 +63,15 @@ class SimulatedNetwork {
   friend class NetworkNode;
   friend class SimulatedLink;
 
+  struct NodeLimit {
+    uint64_t bytes_per_second = 0;
+    MonotonicTime send_end_time;
+    MonotonicTime receive_end_time;
+  };
+
+  // Returns when a segment that is ready at `time` has passed the limits of both nodes.
+  MonotonicTime QueueSegment(const std::string& source, const std::string& destination, size_t byte_count,
+                             MonotonicTime time);
   std::shared_ptr<SimulatedLink> CreateLink(const std::string& client, const std::string& server);
   std::vector<std::shared_ptr<SimulatedLink>> ListLinks();
   void RetryLinks();
@@ -66,6 +80,7 @@ class SimulatedNetwork {
   SimulatedNetworkOptions options_;
   std::map<std::string, NetworkNode*> nodes_;
   std::set<std::pair<std::string, std::string>> blocked_paths_;
+  std::map<std::string, NodeLimit> node_limits_;
   std::set<std::string> unpowered_nodes_;
   std::vector<std::weak_ptr<SimulatedLink>> links_;
 };
