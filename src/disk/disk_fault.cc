@@ -13,6 +13,13 @@ absl::Status ValidateProbability(double probability) {
 absl::Status ValidateParameters(const FreezeFault& /*fault*/) { return absl::OkStatus(); }
 absl::Status ValidateParameters(const FailFault& fault) { return ValidateProbability(fault.probability); }
 absl::Status ValidateParameters(const HangFault& fault) { return ValidateProbability(fault.probability); }
+absl::Status ValidateParameters(const ReadOnlyFault& /*fault*/) { return absl::OkStatus(); }
+absl::Status ValidateParameters(const LostWriteFault& fault) {
+  return ValidateProbability(fault.probability);
+}
+absl::Status ValidateParameters(const MisdirectedWriteFault& fault) {
+  return ValidateProbability(fault.probability);
+}
 
 absl::Status ValidateParameters(const LimitFault& fault) {
   if (fault.operations_per_second > 0 || fault.bytes_per_second > 0) return absl::OkStatus();

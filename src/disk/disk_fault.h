@@ -44,8 +44,24 @@ struct HangFault {
   double probability = 0.0;
 };
 
+// Fails every write with EROFS.
+struct ReadOnlyFault {};
+
+// The drawn writes that lie inside `range` succeed without reaching the medium.
+struct LostWriteFault {
+  double probability = 1.0;
+  ByteRange range{0, UINT64_MAX};
+};
+
+// The drawn writes that lie inside `range` succeed, but land elsewhere in `range`, up to 1 MiB away.
+struct MisdirectedWriteFault {
+  double probability = 1.0;
+  ByteRange range{0, UINT64_MAX};
+};
+
 // An operation passes through the faults in this order.
-using DiskFault = std::variant<LimitFault, SlowFault, HangFault, FreezeFault, FailFault>;
+using DiskFault = std::variant<LimitFault, SlowFault, HangFault, FreezeFault, FailFault, ReadOnlyFault,
+                               LostWriteFault, MisdirectedWriteFault>;
 
 // Returns InvalidArgument, naming the parameter and its value, if a parameter is out of range.
 absl::Status ValidateFault(const DiskFault& fault);

@@ -12,6 +12,7 @@ namespace {
 constexpr MonotonicTime kEndOfFault = MonotonicTime::max();
 constexpr double kStandardNormalP99 = 2.3263478740;
 constexpr Duration kDefaultMaxDelay = 24h;
+constexpr uint64_t kMaxMisdirection = kMiB;
 
 // Adapts an event loop to the standard's random distributions.
 struct LoopRandomEngine {
@@ -25,7 +26,7 @@ struct LoopRandomEngine {
 
 // What one fault does to one operation. The default lets it pass.
 struct FaultEffect {
-  bool fails = false;
+  std::optional<absl::Status> result;  // Completes the operation without the device.
   MonotonicTime release_time;
 };
 
@@ -34,7 +35,24 @@ struct EffectSampler {
   FaultEffect operator()(const FreezeFault& fault) const { return HoldIf(Matches(fault.operations)); }
   FaultEffect operator()(const HangFault& fault) { return HoldIf(DrawBernoulli(fault.probability)); }
   FaultEffect operator()(const FailFault& fault) {
-    return {.fails = Matches(fault.operations) && DrawBernoulli(fault.probability)};
+    return FailIf(Matches(fault.operations) && DrawBernoulli(fault.probability), EIO);
+  }
+  FaultEffect operator()(const ReadOnlyFault& /*fault*/) const { return FailIf(access.is_write, EROFS); }
+  FaultEffect operator()(const LostWriteFault& fault) {
+    if (!IsWriteInside(fault.range) || !DrawBernoulli(fault.probability)) return {};
+    return {.result = absl::OkStatus()};
+  }
+
+  FaultEffect operator()(const MisdirectedWriteFault& fault) {
+    if (!IsWriteInside(fault.range) || !DrawBernoulli(fault.probability)) return {};
+    const auto count_blocks = [](uint64_t gap) { return std::min(gap, kMaxMisdirection) / kBlockSize; };
+    const uint64_t lower_count = count_blocks(access.range.offset - fault.range.offset);
+    const uint64_t upper_count = count_blocks(std::min(fault.range.end(), disk_size) - access.range.end());
+    if (lower_count + upper_count == 0) return {};
+    const uint64_t index = random_engine() % (lower_count + upper_count);
+    access.range.offset -= lower_count * kBlockSize;
+    access.range.offset += (index < lower_count ? index : index + 1) * kBlockSize;
+    return {};
   }
 
   FaultEffect operator()(const SlowFault& fault) {
@@ -50,7 +68,7 @@ struct EffectSampler {
       return rate == 0 ? 0ns : Duration(amount * std::nano::den / rate);
     };
     const Duration service_time = std::max(get_service_time(1, fault.operations_per_second),
-                                           get_service_time(byte_count, fault.bytes_per_second));
+                                           get_service_time(access.byte_count, fault.bytes_per_second));
     MonotonicTime queue_end_time = fault.queue_end_time->load();
     MonotonicTime release_time;
     do {
@@ -62,15 +80,23 @@ struct EffectSampler {
   static FaultEffect HoldIf(bool condition) {
     return condition ? FaultEffect{.release_time = kEndOfFault} : FaultEffect{};
   }
+  static FaultEffect FailIf(bool condition, int error_number) {
+    if (!condition) return {};
+    return {.result = absl::ErrnoToStatus(error_number, "disk operation")};
+  }
+  bool IsWriteInside(ByteRange range) const {
+    return access.is_write && access.range.length > 0 && access.range.offset >= range.offset &&
+           access.range.end() <= range.end();
+  }
   bool Matches(OperationFilter filter) const {
-    return filter != (is_write ? OperationFilter::kReads : OperationFilter::kWrites);
+    return filter != (access.is_write ? OperationFilter::kReads : OperationFilter::kWrites);
   }
   bool DrawBernoulli(double probability) { return std::bernoulli_distribution(probability)(random_engine); }
 
   LoopRandomEngine random_engine;
   MonotonicTime current_time;
-  bool is_write;
-  uint64_t byte_count;
+  uint64_t disk_size;
+  DiskAccess& access;
 };
 
 // A busy slow disk completes operations in batches, as with interrupt coalescing. One timer wake-up for each
@@ -82,8 +108,12 @@ Duration GetMinReleaseInterval(const DiskFault& fault) {
 
 }  // namespace
 
-FaultInjectingDisk::FaultInjectingDisk(EventLoop& loop, std::unique_ptr<Disk> disk)
-    : loop_(loop), disk_(std::move(disk)) {}
+FaultInjectingDisk::FaultInjectingDisk(EventLoop& loop, std::unique_ptr<Disk> disk,
+                                       std::shared_ptr<DeviceDefects> defects)
+    : loop_(loop),
+      disk_(std::move(disk)),
+      defects_(std::move(defects)),
+      device_handle_(defects_->OpenHandle(loop.GetTime())) {}
 
 void FaultInjectingDisk::SetFault(const DiskFault& fault, std::optional<Duration> duration) {
   SW_CHECK(ValidateFault(fault).ok());
@@ -97,6 +127,19 @@ void FaultInjectingDisk::SetFault(const DiskFault& fault, std::optional<Duration
 void FaultInjectingDisk::ClearFaults() {
   // From the last stage, so that released operations meet no other fault.
   while (!stages_.empty()) EndFault(stages_.rbegin()->first);
+}
+
+void FaultInjectingDisk::FlipBit(uint64_t offset, StatusCallback callback) {
+  SW_CHECK(offset < GetSize());
+  const ByteRange sector{AlignDown(offset, GetSectorSize()), GetSectorSize()};
+  disk_->Read(sector, TrafficClass::kMetadata,
+              [=, this, callback = std::move(callback)](const absl::StatusOr<Buffer>& data) mutable {
+                if (!data.ok()) return callback(data.status());
+                const Buffer damaged_data = Buffer::CopyFrom(data->span());
+                damaged_data.data()[offset - sector.offset] ^= 1U << (loop_.GenerateRandom() % 8);
+                disk_->Write(sector.offset, {damaged_data}, Durability::kDurable, TrafficClass::kMetadata,
+                             std::move(callback));
+              });
 }
 
 FaultInjectingDisk::OperationList FaultInjectingDisk::RemoveStage(size_t stage_index) {
@@ -115,14 +158,13 @@ void FaultInjectingDisk::EndFault(size_t stage_index) {
 }
 
 void FaultInjectingDisk::AdvanceOperation(std::unique_ptr<Operation> operation, size_t first_stage_index) {
-  EffectSampler sampler{{loop_}, loop_.GetTime(), operation->is_write, operation->byte_count};
+  EffectSampler sampler{{loop_}, loop_.GetTime(), GetSize(), operation->access};
   for (auto entry = stages_.lower_bound(first_stage_index); entry != stages_.end(); ++entry) {
     Stage& stage = entry->second;
     const FaultEffect effect = std::visit(sampler, stage.fault);
-    if (effect.fails) {
-      return loop_.Post(scope_.Bind([operation = std::move(operation)] {
-        operation->Dispatch(absl::ErrnoToStatus(EIO, "disk operation"));
-      }));
+    if (effect.result) {
+      return loop_.Post(scope_.Bind(
+          [operation = std::move(operation), status = *effect.result] { operation->Complete(status); }));
     }
     if (effect.release_time > sampler.current_time) {
       const auto position = stage.operations.emplace(effect.release_time, std::move(operation));
@@ -130,7 +172,7 @@ void FaultInjectingDisk::AdvanceOperation(std::unique_ptr<Operation> operation, 
       return;
     }
   }
-  operation->Dispatch(absl::OkStatus());
+  operation->Dispatch();
 }
 
 void FaultInjectingDisk::ScheduleRelease(Stage& stage) {
@@ -157,53 +199,68 @@ void FaultInjectingDisk::CountBytes(TrafficClass traffic_class, uint64_t byte_co
                                                          std::memory_order_relaxed);
 }
 
-template <typename Callback, typename Forward>
-void FaultInjectingDisk::StartOperation(bool is_write, uint64_t byte_count, Callback callback,
-                                        Forward forward) {
-  if (stages_.empty()) return forward(std::move(callback));
-  struct TypedOperation final : Operation {
-    TypedOperation(Callback callback, Forward forward)
-        : callback(std::move(callback)), forward(std::move(forward)) {}
-    void Dispatch(const absl::Status& status) override {
-      status.ok() ? forward(std::move(callback)) : callback(status);
-    }
+absl::Status FaultInjectingDisk::ApplyDefects(const DiskAccess& access) {
+  if (!defects_->IsHandleValid(device_handle_)) return absl::ErrnoToStatus(ENODEV, "disk operation");
+  if (!(access.is_write ? defects_->IsWritable(access.range) : defects_->IsReadable(access.range)))
+    return absl::ErrnoToStatus(EIO, "disk operation");
+  if (access.is_write) defects_->RecordWrite(access.range);
+  return absl::OkStatus();
+}
 
+template <typename Callback, typename Forward>
+void FaultInjectingDisk::AccessDevice(const DiskAccess& access, Callback callback, Forward& forward) {
+  const absl::Status status = ApplyDefects(access);
+  if (status.ok()) return forward(access.range.offset, std::move(callback));
+  loop_.Post(scope_.Bind([callback = std::move(callback), status]() mutable { callback(status); }));
+}
+
+template <typename Callback, typename Forward>
+void FaultInjectingDisk::StartOperation(const DiskAccess& access, Callback callback, Forward forward) {
+  if (stages_.empty()) return AccessDevice(access, std::move(callback), forward);
+  struct TypedOperation final : Operation {
+    TypedOperation(FaultInjectingDisk& disk, Callback callback, Forward forward)
+        : disk(disk), callback(std::move(callback)), forward(std::move(forward)) {}
+    void Dispatch() override { disk.AccessDevice(this->access, std::move(callback), forward); }
+    void Complete(const absl::Status& status) override { callback(status); }
+
+    FaultInjectingDisk& disk;
     Callback callback;
     Forward forward;
   };
-  auto operation = std::make_unique<TypedOperation>(std::move(callback), std::move(forward));
-  operation->is_write = is_write;
-  operation->byte_count = byte_count;
+  auto operation = std::make_unique<TypedOperation>(*this, std::move(callback), std::move(forward));
+  operation->access = access;
   AdvanceOperation(std::move(operation), 0);
 }
 
 void FaultInjectingDisk::Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) {
-  StartOperation(/*is_write=*/false, range.length, std::move(callback),
-                 [=, this](ResultCallback<Buffer> callback) {
+  StartOperation({.range = range, .byte_count = range.length}, std::move(callback),
+                 [=, this](uint64_t offset, ResultCallback<Buffer> callback) {
                    CountBytes(traffic_class, range.length);
-                   disk_->Read(range, traffic_class, std::move(callback));
+                   disk_->Read({offset, range.length}, traffic_class, std::move(callback));
                  });
 }
 
 void FaultInjectingDisk::Write(uint64_t offset, BufferList data, Durability durability,
                                TrafficClass traffic_class, StatusCallback callback) {
   const uint64_t byte_count = GetTotalSize(data);
-  StartOperation(/*is_write=*/true, byte_count, std::move(callback),
-                 [=, this, data = std::move(data)](StatusCallback callback) mutable {
-                   CountBytes(traffic_class, byte_count);
-                   disk_->Write(offset, std::move(data), durability, traffic_class, std::move(callback));
-                 });
+  StartOperation(
+      {.is_write = true, .range = {offset, byte_count}, .byte_count = byte_count}, std::move(callback),
+      [=, this, data = std::move(data)](uint64_t device_offset, StatusCallback callback) mutable {
+        CountBytes(traffic_class, byte_count);
+        disk_->Write(device_offset, std::move(data), durability, traffic_class, std::move(callback));
+      });
 }
 
 void FaultInjectingDisk::WriteZeroes(ByteRange range, TrafficClass traffic_class, StatusCallback callback) {
-  StartOperation(/*is_write=*/true, 0, std::move(callback), [=, this](StatusCallback callback) {
-    disk_->WriteZeroes(range, traffic_class, std::move(callback));
-  });
+  StartOperation({.is_write = true, .range = range}, std::move(callback),
+                 [=, this](uint64_t offset, StatusCallback callback) {
+                   disk_->WriteZeroes({offset, range.length}, traffic_class, std::move(callback));
+                 });
 }
 
 void FaultInjectingDisk::Flush(StatusCallback callback) {
-  StartOperation(/*is_write=*/true, 0, std::move(callback),
-                 [this](StatusCallback callback) { disk_->Flush(std::move(callback)); });
+  StartOperation({.is_write = true}, std::move(callback),
+                 [this](uint64_t /*offset*/, StatusCallback callback) { disk_->Flush(std::move(callback)); });
 }
 
 }  // namespace sidewinder

@@ -8,22 +8,34 @@
 
 #include "absl/container/btree_map.h"
 #include "base/event_loop.h"
+#include "disk/device_defects.h"
 #include "disk/disk.h"
 #include "disk/disk_fault.h"
 
 namespace sidewinder {
 
-// Freezes, slows or fails another disk on command, and counts its traffic. Deterministic for a deterministic
-// loop. With no fault set, an operation costs one counter update and one virtual call.
+struct DiskAccess {
+  bool is_write = false;
+  ByteRange range;          // Empty for a flush.
+  uint64_t byte_count = 0;  // Transferred.
+};
+
+// Freezes, slows, fails or damages another disk on command, and counts its traffic. Deterministic for a
+// deterministic loop. With no fault set, an operation costs one counter update and one virtual call.
 class FaultInjectingDisk final : public Disk {
  public:
-  FaultInjectingDisk(EventLoop& loop, std::unique_ptr<Disk> disk);
+  FaultInjectingDisk(EventLoop& loop, std::unique_ptr<Disk> disk,
+                     std::shared_ptr<DeviceDefects> defects = std::make_shared<DeviceDefects>());
 
   // Requires ValidateFault(fault) to succeed. Replaces a fault of the same kind; other kinds stack. Without
   // `duration`, lasts until ClearFaults.
   void SetFault(const DiskFault& fault, std::optional<Duration> duration = std::nullopt);
-  // Also releases every held or delayed operation.
+  // Also releases every held or delayed operation. Keeps the defects.
   void ClearFaults();
+  DeviceDefects& defects() { return *defects_; }
+  // Durably inverts one bit of the byte at `offset`, bypassing every fault. A concurrent write of that sector
+  // may be lost. Requires `offset` < GetSize().
+  void FlipBit(uint64_t offset, StatusCallback callback);
 
   // Returns the bytes of the reads and writes that were passed to the underlying disk. Thread-safe.
   uint64_t GetByteCount(TrafficClass traffic_class) const;
@@ -39,11 +51,12 @@ class FaultInjectingDisk final : public Disk {
  private:
   struct Operation {
     virtual ~Operation() = default;
-    // Passes the operation to the underlying disk if given OK, otherwise completes it with the error.
-    virtual void Dispatch(const absl::Status& status) = 0;
+    // Passes the operation to the device.
+    virtual void Dispatch() = 0;
+    // Bypasses the device. A read requires an error.
+    virtual void Complete(const absl::Status& status) = 0;
 
-    bool is_write = false;
-    uint64_t byte_count = 0;
+    DiskAccess access;
   };
   using OperationList = std::vector<std::unique_ptr<Operation>>;
 
@@ -59,9 +72,12 @@ class FaultInjectingDisk final : public Disk {
     Timer expiry_timer;
   };
 
-  // Calls `forward` with `callback` once the operation has passed every fault.
+  // Calls `forward` with the offset and `callback` once the operation has passed every fault and defect.
   template <typename Callback, typename Forward>
-  void StartOperation(bool is_write, uint64_t byte_count, Callback callback, Forward forward);
+  void StartOperation(const DiskAccess& access, Callback callback, Forward forward);
+  template <typename Callback, typename Forward>
+  void AccessDevice(const DiskAccess& access, Callback callback, Forward& forward);
+  absl::Status ApplyDefects(const DiskAccess& access);
   // Runs `operation` through the stages whose index is at least `first_stage_index`.
   void AdvanceOperation(std::unique_ptr<Operation> operation, size_t first_stage_index);
   void ScheduleRelease(Stage& stage);
@@ -72,6 +88,8 @@ class FaultInjectingDisk final : public Disk {
 
   EventLoop& loop_;
   const std::unique_ptr<Disk> disk_;
+  const std::shared_ptr<DeviceDefects> defects_;
+  const uint64_t device_handle_;
   std::map<size_t, Stage> stages_;                      // By DiskFault::index().
   std::array<std::atomic<uint64_t>, 3> byte_counts_{};  // By TrafficClass.
   CallbackScope scope_;

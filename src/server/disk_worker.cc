@@ -116,7 +116,8 @@ absl::Status DiskWorker::OpenDisk() {
   disk = CreateFileDisk(resources_.loop, std::move(file));
   if (config_.simulate_power_loss) disk = CreateVolatileCacheDisk(resources_.loop, std::move(disk));
   if (config_.fault_injection) {
-    auto fault_disk = std::make_unique<FaultInjectingDisk>(resources_.loop, std::move(disk));
+    auto fault_disk =
+        std::make_unique<FaultInjectingDisk>(resources_.loop, std::move(disk), resources_.defects);
     resources_.fault_disk = fault_disk.get();
     disk = std::move(fault_disk);
   }

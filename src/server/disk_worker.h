@@ -22,6 +22,7 @@ class DiskWorker {
     std::unique_ptr<Disk> disk;                // Null if the disk could not be opened.
     FaultInjectingDisk* fault_disk = nullptr;  // `disk`, if fault injection is enabled.
     std::unique_ptr<DiskService> service;      // Null if `disk` is.
+    std::shared_ptr<DeviceDefects> defects = std::make_shared<DeviceDefects>();  // Of every `fault_disk`.
   };
 
   // `config` must outlive the worker. `state_change_handler` runs on the thread.

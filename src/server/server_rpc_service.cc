@@ -125,19 +125,22 @@ class ServerRpcService final : public pb::ServerService::Service {
     SW_ASSIGN_OR_RETURN(const FaultCommand command, DecodeFaultRequest(request));
     spdlog::warn("injecting a fault: {}", request.ShortDebugString());
 
-    const auto apply_command = [command](DiskWorker::Resources& resources) {
-      if (FaultInjectingDisk* disk = resources.fault_disk) {
-        command.fault ? disk->SetFault(*command.fault, command.duration) : disk->ClearFaults();
-      }
-    };
-    std::vector<std::future<void>> results;
+    // Held here too, so that a disk that closes and drops its callback does not break the promise.
+    std::vector<std::shared_ptr<std::promise<absl::Status>>> promises;
+    std::vector<std::future<absl::Status>> results;
     for (uint32_t index = 0; index < disk_count; ++index) {
       if (request.has_disk_index() && index != request.disk_index()) continue;
-      std::packaged_task task(apply_command);
-      results.push_back(task.get_future());
-      SW_RETURN_IF_ERROR(disks_.GetWorker(index).PostTask(std::move(task)));
+      const auto promise = promises.emplace_back(std::make_shared<std::promise<absl::Status>>());
+      results.push_back(promise->get_future());
+      SW_RETURN_IF_ERROR(disks_.GetWorker(index).PostTask([=](DiskWorker::Resources& resources) {
+        ApplyFaultCommand(command, resources.loop, *resources.defects, resources.fault_disk,
+                          [promise](const absl::Status& status) { promise->set_value(status); });
+      }));
     }
-    for (const std::future<void>& result : results) SW_RETURN_IF_ERROR(WaitUntilReady(context, result));
+    for (std::future<absl::Status>& result : results) {
+      SW_RETURN_IF_ERROR(WaitUntilReady(context, result));
+      SW_RETURN_IF_ERROR(result.get());
+    }
     return absl::OkStatus();
   }
 

@@ -2,6 +2,7 @@
 
 #include "absl/strings/ascii.h"
 #include "base/status_macros.h"
+#include "base/units.h"
 #include "cli/admin_client.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
@@ -59,6 +60,40 @@ absl::Status BuildHang(const Arguments& arguments, Fault& fault) {
   return absl::OkStatus();
 }
 
+absl::Status BuildBadRange(const Arguments& arguments, Fault& fault) {
+  fault.mutable_bad_range()->set_operations(GetOperations(arguments));
+  fault.mutable_bad_range()->set_offset(arguments.GetBytes("--offset"));
+  fault.mutable_bad_range()->set_length(arguments.GetBytes("--length"));
+  return absl::OkStatus();
+}
+
+absl::Status BuildFlip(const Arguments& arguments, Fault& fault) {
+  for (const std::string& text : arguments.GetValues("--offset")) {
+    SW_ASSIGN_OR_RETURN(const uint64_t offset, ParseSize(text));
+    fault.mutable_flip_bits()->add_offsets(offset);
+  }
+  return absl::OkStatus();
+}
+
+template <Fault::WriteSelection* (Fault::*GetSelection)()>
+absl::Status BuildWriteFault(const Arguments& arguments, Fault& fault) {
+  Fault::WriteSelection& writes = *(fault.*GetSelection)();
+  writes.set_probability(arguments.GetFraction("--probability"));
+  writes.set_offset(arguments.GetBytes("--offset"));
+  if (arguments.IsGiven("--length")) writes.set_length(arguments.GetBytes("--length"));
+  return absl::OkStatus();
+}
+
+absl::Status BuildReadOnly(const Arguments&, Fault& fault) {
+  fault.mutable_read_only();
+  return absl::OkStatus();
+}
+
+absl::Status BuildRemove(const Arguments&, Fault& fault) {
+  fault.mutable_remove();
+  return absl::OkStatus();
+}
+
 absl::Status BuildClear(const Arguments&, Fault& fault) {
   fault.mutable_clear_all();
   return absl::OkStatus();
@@ -69,13 +104,14 @@ Command DefineSubcommand(const std::string& name, const std::string& help,
                          std::vector<Parameter> parameters) {
   parameters.insert(parameters.begin(), {MakePositional("SERVER", "Name of the server"),
                                          MakeOption("--disk", kInteger, "Index of one disk; default: all")});
+  const bool accepts_duration = std::ranges::count(parameters, "--duration", &Parameter::name) > 0;
   const auto set_fault = [=](const Arguments& arguments, AdminClient& client) {
     pb::admin::SetFaultRequest request;
     request.set_server(arguments.GetText("SERVER"));
     Fault& fault = *request.mutable_fault();
     SW_RETURN_IF_ERROR(build_fault(arguments, fault));
     if (arguments.IsGiven("--disk")) fault.set_disk_index(arguments.GetInteger("--disk"));
-    if (!fault.has_clear_all() && arguments.IsGiven("--duration")) {
+    if (accepts_duration && arguments.IsGiven("--duration")) {
       fault.set_duration_microseconds(arguments.GetDuration("--duration") / 1us);
     }
     SW_RETURN_IF_ERROR(client.Call(&AdminStub::SetFault, request).status());
@@ -96,6 +132,10 @@ Command DefineFaultCommand() {
                                    .SetDefault("all");
   const Parameter duration = MakeOption("--duration", kDuration, "Default: until `fault clear`").RejectZero();
   const Parameter probability = MakeOption("--probability", kFraction, "Probability per operation");
+  const Parameter offset = MakeOption("--offset", kSize, "Byte offset on the disk");
+  const Parameter length = MakeOption("--length", kSize, "Length of the range").RejectZero();
+  const std::vector<Parameter> write_selection = {Parameter(probability).SetDefault("1.0"),
+                                                  Parameter(offset).SetDefault("0"), length, duration};
   return {.name = "fault",
           .help = "Inject disk faults on a server that allows it",
           .subcommands = {
@@ -113,6 +153,18 @@ Command DefineFaultCommand() {
                                {operations, Parameter(probability).SetDefault("1.0"), duration}),
               DefineSubcommand("hang", "Hold some operations while the others complete", BuildHang,
                                {Parameter(probability).SetRequired(), duration}),
+              DefineSubcommand(
+                  "bad-range", "Return EIO in a range; a successful write makes it readable", BuildBadRange,
+                  {operations, Parameter(offset).SetRequired(), Parameter(length).SetDefault("4K")}),
+              DefineSubcommand("flip", "Invert one stored bit at each offset, permanently", BuildFlip,
+                               {Parameter(offset).SetRequired().SetRepeated()}),
+              DefineSubcommand("lose-writes", "Acknowledge writes without storing them",
+                               BuildWriteFault<&Fault::mutable_lose_writes>, write_selection),
+              DefineSubcommand("misdirect-writes", "Store writes at a wrong offset",
+                               BuildWriteFault<&Fault::mutable_misdirect_writes>, write_selection),
+              DefineSubcommand("read-only", "Fail every write with EROFS", BuildReadOnly, {duration}),
+              DefineSubcommand("remove", "Remove the device; it must be reopened after its return",
+                               BuildRemove, {duration}),
               DefineSubcommand("clear", "End all faults", BuildClear, {}),
           }};
 }

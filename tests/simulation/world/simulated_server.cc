@@ -10,13 +10,17 @@ namespace sidewinder {
 namespace {
 
 constexpr double kPromisedBackgroundFraction = 0.2;
-constexpr std::array kFaultNames = {"limit", "slow", "hang", "freeze", "fail"};  // By DiskFault::index().
+// By DiskFault::index().
+constexpr std::array kFaultNames = {"limit", "slow",      "hang",        "freeze",
+                                    "fail",  "read-only", "lose-writes", "misdirect-writes"};
 
 }  // namespace
 
 SimulatedServer::SimulatedServer(World& world, std::string name) : SimulatedNode(world, std::move(name)) {
-  for (int index = 0; index < world.config().disks_per_server; ++index)
+  for (int index = 0; index < world.config().disks_per_server; ++index) {
     media_.emplace_back(world.scheduler(), world.config().medium);
+    defects_.push_back(std::make_shared<DeviceDefects>());
+  }
 }
 
 void SimulatedServer::CreateProcess() {
@@ -58,7 +62,7 @@ void SimulatedServer::MountDisk(uint32_t disk_index) {
   OpenDisk& disk = disks_[disk_index];
   auto device = std::make_unique<SimulatedDisk>(loop(), media_[disk_index], options);
   disk.device = device.get();
-  disk.disk = std::make_unique<FaultInjectingDisk>(loop(), std::move(device));
+  disk.disk = std::make_unique<FaultInjectingDisk>(loop(), std::move(device), defects_[disk_index]);
   disk.service = StartDiskService(
       loop(), *disk.disk, *group_,
       {name(), disk_index, world_.config().disk_bytes_per_second, [this] { SendHeartbeat(); }},
@@ -160,6 +164,7 @@ void SimulatedServer::FillDisk(uint32_t disk_index) {
 
 void SimulatedServer::ReplaceDisk(uint32_t disk_index, SparseImage contents) {
   media_[disk_index].RestoreSnapshot(std::move(contents));
+  defects_[disk_index]->Clear();
   acknowledged_records_.erase(disk_index);
   if (!was_ever_filled_) return;
   filled_disk_indexes_.insert(disk_index);

@@ -21,6 +21,8 @@ class SimulatedServer final : public SimulatedNode {
   ~SimulatedServer() override { Crash(); }
 
   SimulatedMedium& medium(uint32_t disk_index) { return media_[disk_index]; }
+  // These outlive the process, and end when the disk is replaced.
+  DeviceDefects& defects(uint32_t disk_index) { return *defects_[disk_index]; }
 
   // Both have no effect while the server is down. A fault that `keeps_disk_healthy` does so only if the disk
   // has had no other fault for kHealthyLatency, since their delays could add up.
@@ -79,6 +81,7 @@ class SimulatedServer final : public SimulatedNode {
   void CheckStoredMark(const pb::DiskMark& stored_mark);
 
   std::deque<SimulatedMedium> media_;
+  std::vector<std::shared_ptr<DeviceDefects>> defects_;
   std::optional<DiskGroup> group_;
   std::vector<OpenDisk> disks_;
   std::set<uint32_t> filled_disk_indexes_;

@@ -115,6 +115,52 @@ TEST_F(FaultInjectingDiskTest, HangHoldsTheDrawnOperationsAndClearReleasesEveryt
   EXPECT_EQ(completion_times_.size(), 4100);
 }
 
+TEST_F(FaultInjectingDiskTest, WriteHealsOnlyItsPartOfAnUnreadableRange) {
+  disk_->defects().AddBadRange({kBlockSize, 3 * kBlockSize}, OperationFilter::kReads);
+  EXPECT_FALSE(blocking_disk_.Read({2 * kBlockSize, kSectorSize}).ok());
+  ASSERT_TRUE(blocking_disk_.Write(2 * kBlockSize, {ToBuffer(block_)}).ok());
+  for (uint64_t index = 0; index < 5; ++index)
+    EXPECT_EQ(blocking_disk_.Read({index * kBlockSize, kBlockSize}).ok(), index % 2 == 0) << index;
+}
+
+TEST_F(FaultInjectingDiskTest, UnwritableRangeAndReadOnlyDiskStayReadable) {
+  disk_->defects().AddBadRange({0, kSectorSize}, OperationFilter::kWrites);
+  EXPECT_FALSE(blocking_disk_.Write(0, {ToBuffer(block_)}).ok());
+  EXPECT_FALSE(blocking_disk_.WriteZeroes({0, kBlockSize}).ok());
+  EXPECT_TRUE(blocking_disk_.Write(kBlockSize, {ToBuffer(block_)}).ok());
+  disk_->SetFault(ReadOnlyFault{});
+  EXPECT_THAT(blocking_disk_.WriteZeroes({kBlockSize, kBlockSize}).ToString(),
+              testing::HasSubstr("Read-only"));
+  EXPECT_EQ(blocking_disk_.Read({0, 2 * kBlockSize}).value(), std::string(kBlockSize, '\0') + block_);
+}
+
+TEST_F(FaultInjectingDiskTest, LostAndMisdirectedWritesSucceed) {
+  const std::string zeroes(kBlockSize, '\0');
+  disk_->SetFault(LostWriteFault{.range = {0, kBlockSize}});
+  disk_->SetFault(MisdirectedWriteFault{.range = {kBlockSize, 2 * kBlockSize}});
+  for (const uint64_t index : {0, 1, 3})
+    EXPECT_TRUE(blocking_disk_.Write(index * kBlockSize, {ToBuffer(block_)}).ok());
+  EXPECT_EQ(blocking_disk_.Read({0, 4 * kBlockSize}).value(), zeroes + zeroes + block_ + block_);
+}
+
+TEST_F(FaultInjectingDiskTest, FlipBitChangesOneBit) {
+  disk_->FlipBit(700, [](const absl::Status& status) { EXPECT_TRUE(status.ok()); });
+  scheduler_.RunFor(1s);
+  const std::string data = blocking_disk_.Read({0, kBlockSize}).value();
+  EXPECT_EQ(std::popcount(static_cast<uint8_t>(data[700])), 1);
+  EXPECT_EQ(std::ranges::count(data, '\0'), kBlockSize - 1);
+}
+
+TEST_F(FaultInjectingDiskTest, RemovedDeviceWorksOnlyThroughAHandleOpenedAfterItsReturn) {
+  DeviceDefects& defects = disk_->defects();
+  defects.RemoveDevice(loop_.GetTime() + 2s);
+  const uint64_t early_handle = defects.OpenHandle(loop_.GetTime());
+  scheduler_.RunFor(2s);
+  EXPECT_THAT(blocking_disk_.Flush().ToString(), testing::HasSubstr("No such device"));
+  EXPECT_FALSE(defects.IsHandleValid(early_handle));
+  EXPECT_TRUE(defects.IsHandleValid(defects.OpenHandle(loop_.GetTime())));
+}
+
 TEST(DiskFaultTest, RefusesParametersOutOfRange) {
   EXPECT_EQ(ValidateFault(HangFault{.probability = 2}).message(), "probability=2 is not between 0 and 1");
   EXPECT_EQ(ValidateFault(SlowFault{.median = 2ms, .p99 = 1ms}).message(), "p99=1ms is less than median=2ms");

@@ -11,8 +11,9 @@ TEST(FaultRequestTest, ZeroMeansNoCapAndNoDuration) {
   request.mutable_slow()->set_p99_microseconds(300'000);
   const absl::StatusOr<FaultCommand> command = DecodeFaultRequest(request);
   ASSERT_TRUE(command.ok());
-  EXPECT_EQ(std::get<SlowFault>(*command->fault).p99, 300ms);
-  EXPECT_FALSE(std::get<SlowFault>(*command->fault).maximum);
+  const auto& fault = std::get<SlowFault>(std::get<DiskFault>(command->action));
+  EXPECT_EQ(fault.p99, 300ms);
+  EXPECT_FALSE(fault.maximum);
   EXPECT_FALSE(command->duration);
 }
 
@@ -20,6 +21,9 @@ TEST(FaultRequestTest, RefusesValuesOutOfRange) {
   pb::DiskFaultRequest request;
   EXPECT_TRUE(absl::IsInvalidArgument(DecodeFaultRequest(request).status()));
   request.mutable_hang()->set_probability(2);
+  EXPECT_TRUE(absl::IsInvalidArgument(DecodeFaultRequest(request).status()));
+  request.mutable_bad_range()->set_offset(UINT64_MAX);
+  request.mutable_bad_range()->set_length(2);
   EXPECT_TRUE(absl::IsInvalidArgument(DecodeFaultRequest(request).status()));
   request.mutable_freeze();
   request.set_duration_microseconds(UINT64_MAX);
