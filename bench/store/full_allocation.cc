@@ -29,9 +29,10 @@ std::vector<ExtentEntry> MakeShuffledEntries(const StoreState& state,
     if (size == replica_sizes.end())
       throw std::runtime_error("--replica must name every replica of the disk");
     for (uint32_t index = 0; index < size->second / state.layout.extent_size; ++index)
-      entries.push_back({replica_number, index, UINT64_MAX});
+      entries.push_back(
+          {.replica_number = replica_number, .logical_index = index, .valid_units = UINT64_MAX});
   }
-  if (entries.size() > state.layout.extent_count) throw std::runtime_error("the replicas exceed the disk");
+  if (entries.size() > state.area.extents().front()) throw std::runtime_error("the replicas exceed the disk");
   std::ranges::shuffle(entries, std::mt19937_64());
   return entries;
 }
@@ -50,7 +51,8 @@ void AllocateReplicasFully(const std::filesystem::path& disk_path,
   if (store->GetUsage().allocated_bytes != 0) throw std::runtime_error("the replicas must hold no data");
 
   StoreState state(*loop, *disk, superblock);
-  ThrowIfError(LoadCheckpoint(ReadLatestCheckpoint(*loop, *disk, superblock), state));
+  state.last_checkpoint = ReadLatestCheckpoint(*loop, *disk, superblock);
+  ThrowIfError(LoadCheckpoint(state));
   for (ExtentIndex extent = 0; const ExtentEntry& entry : MakeShuffledEntries(state, replica_sizes))
     state.extents.table().SetEntry(extent++, entry);
   WriteCheckpoint(state, {}, [&] { loop->Stop(); });

@@ -6,14 +6,14 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/store/benchmark_disk.h"
-#include "store/layout.h"
+#include "store/reserved_area.h"
 #include "store/run_concurrently.h"
 
 namespace sidewinder {
 namespace {
 
 // Drops the writes to the journal and to the extents, so that terabytes can be allocated in seconds. The
-// extent table and the checkpoints are real.
+// extent table, the checkpoints and the reserved area are real.
 class MetadataOnlyDisk final : public Disk {
  public:
   MetadataOnlyDisk(EventLoop& loop, std::unique_ptr<Disk> disk)
@@ -27,7 +27,7 @@ class MetadataOnlyDisk final : public Disk {
   void Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
              StatusCallback callback) override {
     const bool is_journal = offset >= layout_.GetMarkerOffset(0) && offset < layout_.GetTablePageOffset(0);
-    if (is_journal || offset >= layout_.GetExtentOffset(0)) {
+    if (is_journal || (offset >= layout_.GetExtentOffset(0) && offset < reserved_area_offset_)) {
       return loop_.Post([callback = std::move(callback)]() mutable { callback(absl::OkStatus()); });
     }
     disk_->Write(offset, std::move(data), durability, traffic_class, std::move(callback));
@@ -41,6 +41,8 @@ class MetadataOnlyDisk final : public Disk {
   EventLoop& loop_;
   const std::unique_ptr<Disk> disk_;
   const StoreLayout layout_;
+  const uint64_t reserved_area_offset_ =
+      layout_.GetExtentOffset(layout_.extent_count - ReservedArea(layout_).GetRequiredExtentCount());
 };
 
 // Writes one block to every extent of every volume. A random order is the worst case for a mount.

@@ -30,7 +30,8 @@ void RunScaleBenchmark(const StoreBenchmarkConfig& config);
 void RunIntentBenchmark(const StoreBenchmarkConfig& config);
 
 // Marks every extent of the empty replicas on a stopped server's disk as allocated and valid, by writing the
-// extent table directly. They still read as zeroes, provided that the file never held data.
+// extent table directly. They are unprotected, and still read as zeroes, provided that the file never held
+// data.
 void AllocateReplicasFully(const std::filesystem::path& disk_path,
                            const std::map<ReplicaId, uint64_t>& replica_sizes);
 

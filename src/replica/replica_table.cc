@@ -32,6 +32,7 @@ absl::Status ReplicaTable::LoadReplica(ReplicaId replica_id, bool is_new) {
   if (!metadata.ParseFromString(store_.GetMetadata(replica_id))) {
     return absl::DataLossError(fmt::format("the metadata of replica_id={:016x} is malformed", replica_id));
   }
+  if (store_.HasLostWrites(replica_id)) metadata.set_rolled_back(true);
   replicas_[replica_id] = std::make_unique<LocalReplica>(store_, replica_id, std::move(metadata), is_new);
   return absl::OkStatus();
 }

@@ -1,7 +1,8 @@
 #include "store/checkpoint.h"
 
 #include "fmt/core.h"
-#include "store/run_concurrently.h"
+#include "store/block_io.h"
+#include "store/ranges.h"
 
 namespace sidewinder {
 namespace {
@@ -10,32 +11,76 @@ namespace {
 constexpr size_t kMaxIntentRangeCount = 32768;
 // Upper bounds of encoded sizes.
 constexpr uint64_t kReplicaSizeWithoutIntent = Store::kMaxMetadataSize + 64;
-constexpr uint64_t kIntentRangeSize = 8;
+constexpr uint64_t kRunSize = 8;
+
+using EncodedRuns = google::protobuf::RepeatedField<uint32_t>;
+
+// `ranges` are sorted, disjoint and aligned to `unit_size`.
+EncodedRuns EncodeRuns(const std::vector<ByteRange>& ranges, uint64_t unit_size) {
+  EncodedRuns runs;
+  uint64_t previous_end = 0;
+  for (const ByteRange range : ranges) {
+    runs.Add((range.offset - previous_end) / unit_size);
+    runs.Add(range.length / unit_size);
+    previous_end = range.end();
+  }
+  return runs;
+}
+
+// Stops and returns false at a range that ends after `max_end`.
+bool DecodeRuns(const EncodedRuns& runs, uint64_t unit_size, uint64_t max_end,
+                absl::FunctionRef<void(ByteRange)> visit) {
+  ByteRange range;
+  for (int index = 0; index + 1 < runs.size(); index += 2) {
+    range = {range.end() + runs[index] * unit_size, runs[index + 1] * unit_size};
+    if (!range.FitsIn(max_end)) return false;
+    visit(range);
+  }
+  return true;
+}
 
 void EncodeReplica(const StoredReplica& replica, size_t max_range_count, pb::Checkpoint::Replica& message) {
   message.set_replica_id(replica.replica_id);
   message.set_metadata(replica.metadata);
   message.set_last_write_sequence(replica.last_write_sequence);
-  uint64_t previous_end = 0;
-  for (const ByteRange range : replica.intent.GetRanges(std::min(max_range_count, kMaxIntentRangeCount))) {
-    message.add_intent_runs((range.offset - previous_end) / kIntentUnitSize);
-    message.add_intent_runs(range.length / kIntentUnitSize);
-    previous_end = range.end();
-  }
+  message.set_has_lost_writes(replica.has_lost_writes);
+  *message.mutable_intent_runs() =
+      EncodeRuns(replica.intent.GetRanges(std::min(max_range_count, kMaxIntentRangeCount)), kIntentUnitSize);
 }
 
 bool DecodeReplica(const pb::Checkpoint::Replica& message, StoredReplica& replica) {
   replica.replica_id = message.replica_id();
   replica.metadata = message.metadata();
   replica.last_write_sequence = message.last_write_sequence();
-  ByteRange range;
-  for (int index = 0; index + 1 < message.intent_runs_size(); index += 2) {
-    range = {range.end() + message.intent_runs(index) * kIntentUnitSize,
-             message.intent_runs(index + 1) * kIntentUnitSize};
-    if (!range.FitsIn(kMaxVolumeSize)) return false;
-    replica.intent.AddRange(range, 0);
+  replica.has_lost_writes = message.has_lost_writes();
+  return DecodeRuns(message.intent_runs(), kIntentUnitSize, kMaxVolumeSize,
+                    [&](ByteRange range) { replica.intent.AddRange(range, 0); }) &&
+         message.replica_number() != 0 && replica.metadata.size() <= Store::kMaxMetadataSize;
+}
+
+EncodedRuns EncodeReservedArea(const ReservedArea& area) {
+  std::vector<ByteRange> ranges;
+  for (const ExtentIndex extent : area.extents()) AppendRange(ranges, {extent, 1});
+  return EncodeRuns(ranges, 1);
+}
+
+absl::Status DecodeReservedArea(const pb::Checkpoint& checkpoint, StoreState& state) {
+  const EncodedRuns& runs = checkpoint.reserved_extent_runs();
+  const uint32_t log_block_count = checkpoint.checksum_log_block_count();
+  if (runs.empty() && log_block_count == 0) return absl::OkStatus();
+  std::vector<ExtentIndex> extents;
+  const bool fits_on_disk = DecodeRuns(runs, 1, state.layout.extent_count, [&](ByteRange run) {
+    for (ExtentIndex extent = run.offset; extent < run.end(); ++extent) extents.push_back(extent);
+  });
+  if (!fits_on_disk || extents.size() != state.area.GetRequiredExtentCount() ||
+      log_block_count > state.area.log_block_count()) {
+    return absl::DataLossError(
+        fmt::format("the checkpoint's reserved area is invalid: extent_count={} log_block_count={}",
+                    extents.size(), log_block_count));
   }
-  return message.replica_number() != 0 && replica.metadata.size() <= Store::kMaxMetadataSize;
+  state.area.SetExtents(std::move(extents));
+  state.device.remap_table().AddSpareBlocks(state.area);
+  return absl::OkStatus();
 }
 
 pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& options) {
@@ -51,77 +96,112 @@ pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& optio
   checkpoint.set_applied_sequence(options.applied_sequence);
   checkpoint.set_table_page_count(state.extents.table().GetPageCount());
   checkpoint.set_last_replica_number(state.last_replica_number);
+  *checkpoint.mutable_reserved_extent_runs() = EncodeReservedArea(state.area);
+  const uint64_t area_size = checkpoint.reserved_extent_runs_size() / 2 * kRunSize;
   for (const auto& [replica_number, replica] : state.replicas) {
     // The replicas share the slot equally. Widening the intent ranges is safe, so a checkpoint always fits.
     const uint64_t size_limit =
-        kCheckpointBytesPerReplica * state.layout.max_replica_count / state.replicas.size();
+        (kCheckpointBytesPerReplica * state.layout.max_replica_count - area_size) / state.replicas.size();
     pb::Checkpoint::Replica& message = *checkpoint.add_replicas();
     message.set_replica_number(replica_number);
-    EncodeReplica(replica, (size_limit - kReplicaSizeWithoutIntent) / kIntentRangeSize, message);
+    EncodeReplica(replica, (size_limit - kReplicaSizeWithoutIntent) / kRunSize, message);
   }
   return checkpoint;
 }
 
-// The volatile writes of one checkpoint. The methods are its steps, and repeat after a failed flush.
-struct CheckpointFlusher : std::enable_shared_from_this<CheckpointFlusher> {
-  CheckpointFlusher(StoreState& state, Task on_durable)
+// One checkpoint. The methods are its steps, in order. Volatile writes are repeated after a failed flush.
+struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
+  CheckpointWriter(StoreState& state, const CheckpointOptions& options, Task on_durable)
       : state(state),
-        table_writes(state.extents.table().TakeDirtyPages()),
-        on_durable(std::move(on_durable)) {}
+        checkpoint(BuildCheckpoint(state, options)),
+        table_pages(state.extents.table().TakeDirtyPages(state.last_checkpoint.checkpoint_number() + 1)),
+        on_durable(std::move(on_durable)) {
+    const ChecksumLogPosition log_position = state.checksums.StartCheckpoint();
+    checkpoint.set_checksum_log_generation(log_position.generation);
+    checkpoint.set_checksum_log_block_count(log_position.block_count);
+    checkpoint.set_table_version_sum(state.extents.table().GetVersionSum());
+  }
+
+  void WriteChecksums() {
+    state.checksums.WriteChanges(state.cache.GetMaxConcurrency(),
+                                 [self = shared_from_this()] { self->FlushData(); });
+  }
 
   void FlushData() {
     state.cache.FlushDisk([self = shared_from_this()](FlushResult result) {
-      result == FlushResult::kDurable ? self->WriteTablePages() : self->FlushData();
+      result == FlushResult::kDurable ? self->CommitChecksums() : self->WriteChecksums();
     });
   }
 
+  // Replay trusts that a unit which the table calls valid has its checksums, so the previous checkpoint must
+  // refer to them before the table changes.
+  void CommitChecksums() {
+    state.checksums.FinishCheckpoint();
+    if (table_pages.empty()) return CommitBothSlots();
+    pb::Checkpoint& previous = state.last_checkpoint;
+    *previous.mutable_reserved_extent_runs() = checkpoint.reserved_extent_runs();
+    previous.set_checksum_log_generation(checkpoint.checksum_log_generation());
+    previous.set_checksum_log_block_count(checkpoint.checksum_log_block_count());
+    CommitCheckpoint(state, [self = shared_from_this()] { self->WriteTablePages(); });
+  }
+
   void WriteTablePages() {
-    if (table_writes.empty()) return on_durable();
-    auto write_pages = [this](size_t index, Task done) {
-      state.disk.Write(table_writes[index].offset, table_writes[index].pages, Durability::kVolatile,
-                       TrafficClass::kMetadata, RunOnSuccess(std::move(done)));
-    };
-    RunConcurrently(table_writes.size(), state.cache.GetMaxConcurrency(), write_pages,
-                    [self = shared_from_this()] { self->FlushTable(); });
+    std::vector<uint32_t> page_indexes;
+    for (const EncodedPage& page : table_pages) page_indexes.push_back(page.index);
+    auto get_page = [this](size_t index) { return table_pages[index % table_pages.size()].bytes; };
+    WriteBlocks(state.disk, state.area.ListTablePageOffsets(page_indexes), state.cache.GetMaxConcurrency(),
+                get_page, [self = shared_from_this()] { self->FlushTable(); });
   }
 
   void FlushTable() {
     state.cache.FlushDisk([self = shared_from_this()](FlushResult result) {
-      result == FlushResult::kDurable ? self->on_durable() : self->WriteTablePages();
+      result == FlushResult::kDurable ? self->CommitBothSlots() : self->WriteTablePages();
     });
   }
 
+  // If one slot is damaged later, the other must not lead to journal segments that have been reused.
+  void CommitBothSlots() {
+    checkpoint.set_checkpoint_number(state.last_checkpoint.checkpoint_number());
+    state.last_checkpoint = std::move(checkpoint);
+    CommitCheckpoint(
+        state, [self = shared_from_this()] { CommitCheckpoint(self->state, std::move(self->on_durable)); });
+  }
+
   StoreState& state;
-  const std::vector<TableWrite> table_writes;
+  pb::Checkpoint checkpoint;
+  const std::vector<EncodedPage> table_pages;
   Task on_durable;
 };
 
 }  // namespace
 
 void WriteCheckpoint(StoreState& state, CheckpointOptions options, Task on_durable) {
-  auto commit = [&state, checkpoint = BuildCheckpoint(state, options),
-                 on_durable = std::move(on_durable)]() mutable {
-    CommitCheckpoint(state, std::move(checkpoint), std::move(on_durable));
-  };
-  const auto flusher = std::make_shared<CheckpointFlusher>(state, std::move(commit));
+  const auto writer = std::make_shared<CheckpointWriter>(state, options, std::move(on_durable));
   state.cache.StartDrain(options.write_back_concurrency);
-  flusher->FlushData();
+  state.cache.StartWriteBack();
+  writer->WriteChecksums();
 }
 
-void CommitCheckpoint(StoreState& state, pb::Checkpoint checkpoint, Task on_durable) {
-  checkpoint.set_checkpoint_number(++state.checkpoint_number);
+void CommitCheckpoint(StoreState& state, Task on_durable) {
+  pb::Checkpoint& checkpoint = state.last_checkpoint;
+  checkpoint.set_checkpoint_number(checkpoint.checkpoint_number() + 1);
+  auto finish = [&state, on_durable = std::move(on_durable)]() mutable {
+    if (!state.last_checkpoint.reserved_extent_runs().empty())
+      state.device.remap_table().AddSpareBlocks(state.area);
+    on_durable();
+  };
   state.disk.Write(GetCheckpointOffset(state.layout, checkpoint),
                    {EncodeCheckpoint(state.superblock, checkpoint)}, Durability::kDurable,
-                   TrafficClass::kMetadata, RunOnSuccess(std::move(on_durable)));
+                   TrafficClass::kMetadata, RunOnSuccess(std::move(finish)));
 }
 
-absl::Status LoadCheckpoint(const pb::Checkpoint& checkpoint, StoreState& state) {
+absl::Status LoadCheckpoint(StoreState& state) {
+  const pb::Checkpoint& checkpoint = state.last_checkpoint;
   if (checkpoint.table_page_count() > state.layout.GetTablePageCount()) {
     return absl::DataLossError(
         fmt::format("the checkpoint's table_page_count={} exceeds the table's {} pages",
                     checkpoint.table_page_count(), state.layout.GetTablePageCount()));
   }
-  state.checkpoint_number = checkpoint.checkpoint_number();
   state.journal_seed = checkpoint.journal_seed();
   state.last_replica_number = checkpoint.last_replica_number();
   for (const pb::Checkpoint::Mount& mount : checkpoint.mounts()) {
@@ -134,7 +214,7 @@ absl::Status LoadCheckpoint(const pb::Checkpoint& checkpoint, StoreState& state)
           fmt::format("the checkpoint's entry for replica_id={:016x} is invalid", message.replica_id()));
     }
   }
-  return absl::OkStatus();
+  return DecodeReservedArea(checkpoint, state);
 }
 
 }  // namespace sidewinder

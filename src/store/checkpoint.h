@@ -10,14 +10,15 @@ struct CheckpointOptions {
   size_t write_back_concurrency = 0;  // See WriteBackCache::StartDrain.
 };
 
-// Makes the state at the time of the call durable: first the cached data, then the table entries that make
-// the data visible, and last the checkpoint that retires the journal records. One checkpoint at a time.
+// Makes the state at the time of the call durable: first the cached data and the checksums, then the table
+// entries that make the data visible, and last, in both slots, the checkpoint that retires the journal
+// records. One checkpoint at a time.
 void WriteCheckpoint(StoreState& state, CheckpointOptions options, Task on_durable);
 
-// Stores `checkpoint` under the next checkpoint number, and nothing else.
-void CommitCheckpoint(StoreState& state, pb::Checkpoint checkpoint, Task on_durable);
+// Stores `state.last_checkpoint` under the next checkpoint number, and nothing else.
+void CommitCheckpoint(StoreState& state, Task on_durable);
 
-// Restores everything but the extents.
-absl::Status LoadCheckpoint(const pb::Checkpoint& checkpoint, StoreState& state);
+// Restores what `state.last_checkpoint` holds. Claims no extents.
+absl::Status LoadCheckpoint(StoreState& state);
 
 }  // namespace sidewinder

@@ -27,10 +27,13 @@ void CheckpointScheduler::HandleChange() {
 
 void CheckpointScheduler::ReclaimSpace() {
   if (phase_ != Phase::kIdle) return;
-  if (journal_.GetEpochSize() > 0 || state_.extents.allocator().NeedsCheckpoint()) StartCheckpoint();
+  if (journal_.GetEpochSize() > 0 || state_.checksums.NeedsPageWrites() ||
+      state_.extents.allocator().NeedsCheckpoint())
+    StartCheckpoint();
 }
 
 bool CheckpointScheduler::IsEpochFull() const {
+  if (state_.checksums.NeedsPageWrites()) return true;
   const uint64_t size_limit =
       std::max(kMinEpochSize, kJournalBytesPerTableByte * state_.extents.table().GetDirtySize());
   return journal_.GetEpochSize() > std::min(size_limit, state_.layout.GetJournalSize() / 8);
@@ -57,6 +60,7 @@ void CheckpointScheduler::FinishCheckpoint() {
   state_.extents.allocator().FinishCheckpoint();
   journal_.ReleaseOldEpochs();
   phase_ = Phase::kIdle;
+  has_changed_ |= AllocateReservedArea(state_);
   if (has_changed_) HandleChange();
   on_finished_();
 }

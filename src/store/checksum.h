@@ -4,6 +4,8 @@
 #include <cstring>
 #include <span>
 
+#include "absl/container/inlined_vector.h"
+#include "absl/functional/function_ref.h"
 #include "base/check.h"
 
 namespace sidewinder {
@@ -17,6 +19,16 @@ uint64_t ComputeChecksum(std::span<const uint8_t> bytes, uint64_t seed);
 // offset to `seed`, so a copy at another offset is invalid.
 void StoreChecksum(std::span<uint8_t> structure, uint64_t seed);
 bool HasValidChecksum(std::span<const uint8_t> structure, uint64_t seed);
+
+// The checksum of 512 bytes of data. It is never kUnknownChecksum.
+using SectorChecksum = uint32_t;
+using SectorChecksums = absl::InlinedVector<SectorChecksum, 8>;
+inline constexpr SectorChecksum kUnknownChecksum = 0;
+
+SectorChecksums ComputeSectorChecksums(std::span<const uint8_t> sectors);
+// Calls `visit` with each of the first `checksums.size()` sectors that does not have its checksum.
+void ForEachMismatchedSector(std::span<uint8_t> sectors, std::span<const SectorChecksum> checksums,
+                             absl::FunctionRef<void(std::span<uint8_t>)> visit);
 
 template <typename Value>
 Value LoadValue(std::span<const uint8_t> bytes, size_t offset) {

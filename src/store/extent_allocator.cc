@@ -10,6 +10,17 @@ ExtentIndex ExtentAllocator::AllocateExtent() {
   return extent;
 }
 
+ExtentIndex ExtentAllocator::AllocateHighestExtent() {
+  const ExtentIndex extent = first_unused_ < extent_count_ ? extent_count_ - 1 : free_.maximum();
+  ClaimExtent(extent);
+  return extent;
+}
+
+bool ExtentAllocator::IsClaimable(ExtentIndex extent) const {
+  return extent < extent_count_ &&
+         (extent >= first_unused_ || free_.contains(extent) || released_.contains(extent));
+}
+
 void ExtentAllocator::ClaimExtent(ExtentIndex extent) {
   SW_CHECK(extent < extent_count_);
   ++allocated_count_;

@@ -24,9 +24,12 @@ class ExtentAllocator {
   // Whether extents will become free without any further release.
   bool IsReclaiming() const { return free_count_ + allocated_count_ < extent_count_; }
 
-  // Requires GetFreeCount() > 0.
+  // Both require GetFreeCount() > 0.
   ExtentIndex AllocateExtent();
-  // For mounting. Requires that `extent` is free or was released since the last StartCheckpoint.
+  ExtentIndex AllocateHighestExtent();
+  // For mounting. Whether `extent` is free or was released since the last StartCheckpoint, as ClaimExtent
+  // requires.
+  bool IsClaimable(ExtentIndex extent) const;
   void ClaimExtent(ExtentIndex extent);
   void ReleaseExtent(ExtentIndex extent);
 

@@ -13,13 +13,16 @@ absl::Status ExtentMap::IndexTable(std::span<const ReplicaNumber> replica_number
   for (ExtentIndex extent = 0; extent / kTableEntriesPerPage < table_.GetPageCount(); ++extent) {
     const ExtentEntry& entry = table_.GetEntry(extent);
     if (entry.replica_number == 0) continue;
-    if (extent >= layout_.extent_count || entry.logical_index >= kMaxVolumeSize / layout_.extent_size) {
+    if (extent >= layout_.extent_count || entry.reserved_flags != 0 ||
+        entry.logical_index >= kMaxVolumeSize / layout_.extent_size) {
       return absl::DataLossError(
-          fmt::format("invalid table entry: extent={} logical_index={}", extent, entry.logical_index));
+          fmt::format("invalid table entry: extent={} logical_index={} reserved_flags={}", extent,
+                      uint32_t{entry.logical_index}, uint32_t{entry.reserved_flags}));
     }
+    CountUnprotectedUnits(entry, 1);
     const auto replica = mappings.find(entry.replica_number);
     if (replica == mappings.end() || entry.valid_units == 0) {
-      table_.SetEntry(extent, {});
+      SetEntry(extent, {});
     } else {
       replica->second.push_back(uint64_t{entry.logical_index} << 32 | extent);
       allocator_.ClaimExtent(extent);
@@ -39,7 +42,7 @@ void ExtentMap::IndexReplica(ReplicaNumber replica_number, std::vector<uint64_t>
     const auto extent = static_cast<ExtentIndex>(mapping);
     if (replica_extents.try_emplace(replica_extents.end(), mapping >> 32, extent)->second == extent) continue;
     CountRareBranch("store.duplicate_table_entry");
-    table_.SetEntry(extent, {});
+    SetEntry(extent, {});
     allocator_.ReleaseExtent(extent);
   }
 }
@@ -47,7 +50,7 @@ void ExtentMap::IndexReplica(ReplicaNumber replica_number, std::vector<uint64_t>
 absl::Status ExtentMap::ClaimExtent(ReplicaNumber replica_number, uint64_t offset, ExtentIndex extent) {
   const std::optional<ExtentIndex> previous_extent = FindExtent(replica_number, offset);
   if (previous_extent == extent) return absl::OkStatus();
-  if (extent / kTableEntriesPerPage < table_.GetPageCount() && table_.GetEntry(extent).replica_number != 0) {
+  if (!allocator_.IsClaimable(extent)) {
     return absl::DataLossError(
         fmt::format("the journal and the table give extent={} different owners", extent));
   }
@@ -93,10 +96,12 @@ uint64_t ExtentMap::GetOffsetAfterExtents(ReplicaNumber replica_number, size_t e
   return std::next(replica->second.begin(), extent_count)->first * layout_.extent_size;
 }
 
-std::vector<ByteRange> ExtentMap::GetValidRanges(ReplicaNumber replica_number, ByteRange range) const {
+std::vector<ByteRange> ExtentMap::GetValidRanges(ReplicaNumber replica_number, ByteRange range,
+                                                 bool skips_protected) const {
   std::vector<ByteRange> ranges;
   const uint64_t unit_size = layout_.GetUnitSize();
   ForEachExtent(replica_number, range, [&](ByteRange part, ExtentIndex extent) {
+    if (skips_protected && IsProtected(extent)) return;
     const uint64_t extent_start = AlignDown(part.offset, layout_.extent_size);
     ForEachBitRun(GetValidUnits(extent) & GetRangeMask(part, unit_size), unit_size, [&](ByteRange run) {
       AppendRange(ranges, part.Intersect({extent_start + run.offset, run.length}));
@@ -108,8 +113,39 @@ std::vector<ByteRange> ExtentMap::GetValidRanges(ReplicaNumber replica_number, B
 void ExtentMap::SetValidUnits(ExtentIndex extent, uint64_t valid_units) {
   ExtentEntry entry = table_.GetEntry(extent);
   if (std::exchange(entry.valid_units, valid_units) == valid_units) return;
-  table_.SetEntry(extent, entry);
+  SetEntry(extent, entry);
   ReleaseIfUnused(extent);
+}
+
+void ExtentMap::SetProtected(ExtentIndex extent, bool is_protected) {
+  ExtentEntry entry = table_.GetEntry(extent);
+  entry.is_protected = is_protected;
+  SetEntry(extent, entry);
+  checksummed_units_.erase(extent);
+}
+
+void ExtentMap::AddChecksummedUnits(ExtentIndex extent, uint64_t units) {
+  uint64_t& checksummed_units = checksummed_units_[extent];
+  checksummed_units |= units;
+  if ((GetValidUnits(extent) & ~checksummed_units) == 0) SetProtected(extent, true);
+}
+
+uint64_t ExtentMap::GetUnprotectedSize(ReplicaNumber replica_number) const {
+  const auto count = unprotected_unit_counts_.find(replica_number);
+  return count == unprotected_unit_counts_.end() ? 0 : count->second * layout_.GetUnitSize();
+}
+
+void ExtentMap::SetEntry(ExtentIndex extent, const ExtentEntry& entry) {
+  CountUnprotectedUnits(entry, 1);
+  CountUnprotectedUnits(table_.GetEntry(extent), -1);
+  table_.SetEntry(extent, entry);
+}
+
+void ExtentMap::CountUnprotectedUnits(const ExtentEntry& entry, int sign) {
+  if (entry.is_protected || entry.valid_units == 0) return;
+  int64_t& unit_count = unprotected_unit_counts_[entry.replica_number];
+  unit_count += sign * std::popcount(entry.valid_units);
+  if (unit_count == 0) unprotected_unit_counts_.erase(entry.replica_number);
 }
 
 void ExtentMap::UnpinExtent(ExtentIndex extent) {
@@ -121,7 +157,7 @@ void ExtentMap::UnpinExtent(ExtentIndex extent) {
 
 void ExtentMap::MapExtent(ReplicaNumber replica_number, uint64_t offset, ExtentIndex extent) {
   const uint32_t logical_index = offset / layout_.extent_size;
-  table_.SetEntry(extent, {replica_number, logical_index, 0});
+  table_.SetEntry(extent, {replica_number, logical_index, area_.IsAllocated()});
   extents_[replica_number][logical_index] = extent;
 }
 
@@ -132,6 +168,7 @@ void ExtentMap::ReleaseIfUnused(ExtentIndex extent) {
   replica->second.erase(entry.logical_index);
   if (replica->second.empty()) extents_.erase(replica);
   table_.SetEntry(extent, {});
+  checksummed_units_.erase(extent);
   allocator_.ReleaseExtent(extent);
 }
 

@@ -7,15 +7,16 @@
 #include "absl/functional/function_ref.h"
 #include "store/extent_allocator.h"
 #include "store/extent_table.h"
+#include "store/reserved_area.h"
 
 namespace sidewinder {
 
 // Maps the offsets of each replica to physical extents. An extent is released as soon as it has no valid unit
-// and no request has it pinned.
+// and no request has it pinned. A new extent is protected if `area` is allocated.
 class ExtentMap {
  public:
-  ExtentMap(const StoreLayout& layout, uint64_t checksum_seed)
-      : layout_(layout), table_(layout, checksum_seed), allocator_(layout.extent_count) {}
+  ExtentMap(const StoreLayout& layout, const ReservedArea& area, uint64_t checksum_seed)
+      : layout_(layout), area_(area), table_(layout, checksum_seed), allocator_(layout.extent_count) {}
 
   ExtentTable& table() { return table_; }
   ExtentAllocator& allocator() { return allocator_; }
@@ -38,9 +39,17 @@ class ExtentMap {
   uint64_t GetOffsetAfterExtents(ReplicaNumber replica_number, size_t extent_count) const;
 
   // The parts of `range` that are in valid units, sorted and disjoint.
-  std::vector<ByteRange> GetValidRanges(ReplicaNumber replica_number, ByteRange range) const;
+  std::vector<ByteRange> GetValidRanges(ReplicaNumber replica_number, ByteRange range,
+                                        bool skips_protected = false) const;
   uint64_t GetValidUnits(ExtentIndex extent) const { return table_.GetEntry(extent).valid_units; }
   void SetValidUnits(ExtentIndex extent, uint64_t valid_units);
+
+  bool IsProtected(ExtentIndex extent) const { return table_.GetEntry(extent).is_protected; }
+  void SetProtected(ExtentIndex extent, bool is_protected);
+  // Records that `units` of an unprotected extent have checksums, and protects it once all valid units do.
+  void AddChecksummedUnits(ExtentIndex extent, uint64_t units);
+  // The size of the valid units in the replica's unprotected extents.
+  uint64_t GetUnprotectedSize(ReplicaNumber replica_number) const;
 
   void PinExtent(ExtentIndex extent) { ++pin_counts_[extent]; }
   void UnpinExtent(ExtentIndex extent);
@@ -49,13 +58,18 @@ class ExtentMap {
   void IndexReplica(ReplicaNumber replica_number, std::vector<uint64_t> mappings);
   void MapExtent(ReplicaNumber replica_number, uint64_t offset, ExtentIndex extent);
   void ReleaseIfUnused(ExtentIndex extent);
+  void SetEntry(ExtentIndex extent, const ExtentEntry& entry);
+  void CountUnprotectedUnits(const ExtentEntry& entry, int sign);
 
   const StoreLayout layout_;
+  const ReservedArea& area_;
   ExtentTable table_;
   ExtentAllocator allocator_;
   // By replica and logical index. No inner map is empty.
   absl::flat_hash_map<ReplicaNumber, absl::btree_map<uint32_t, ExtentIndex>> extents_;
   absl::flat_hash_map<ExtentIndex, uint32_t> pin_counts_;
+  absl::flat_hash_map<ReplicaNumber, int64_t> unprotected_unit_counts_;
+  absl::flat_hash_map<ExtentIndex, uint64_t> checksummed_units_;  // Of unprotected extents.
 };
 
 }  // namespace sidewinder

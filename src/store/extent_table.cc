@@ -9,11 +9,10 @@ namespace sidewinder {
 namespace {
 
 constexpr size_t kSectorsPerPage = kBlockSize / kSectorSize;
-constexpr size_t kMaxPagesPerWrite = 64;
 
 struct TableSector {
   uint64_t checksum = 0;
-  uint64_t reserved = 0;
+  uint64_t version = 0;
   std::array<ExtentEntry, kTableEntriesPerSector> entries;
 };
 static_assert(sizeof(TableSector) == kSectorSize);
@@ -27,41 +26,67 @@ void ExtentTable::SetEntry(ExtentIndex extent, const ExtentEntry& entry) {
     is_dirty_.push_back(false);
     MarkDirty(pages_.size() - 1);
   }
-  (*pages_[page])[extent % kTableEntriesPerPage] = entry;
+  pages_[page]->entries[extent % kTableEntriesPerPage] = entry;
   MarkDirty(page);
 }
 
-absl::Status ExtentTable::LoadPages(uint32_t first_page, const Buffer& bytes) {
-  pages_.resize(std::max(pages_.size(), first_page + bytes.size() / kBlockSize));
-  is_dirty_.resize(pages_.size());
-  for (size_t sector = 0; sector < bytes.size() / kSectorSize; ++sector) {
-    const std::span<const uint8_t> sector_bytes = bytes.span().subspan(sector * kSectorSize, kSectorSize);
-    const uint64_t offset = layout_.GetTablePageOffset(first_page) + sector * kSectorSize;
-    if (!HasValidChecksum(sector_bytes, checksum_seed_ + offset)) {
-      return absl::DataLossError(fmt::format("the extent table is corrupt at offset={}", offset));
-    }
-    std::unique_ptr<Page>& page = pages_[first_page + sector / kSectorsPerPage];
-    if (!page) page = std::make_unique<Page>();
-    std::ranges::copy(LoadValue<TableSector>(sector_bytes, 0).entries,
-                      page->begin() + sector % kSectorsPerPage * kTableEntriesPerSector);
-  }
-  return absl::OkStatus();
+void ExtentTable::StartLoading(uint32_t page_count) {
+  while (pages_.size() < page_count) pages_.push_back(std::make_unique<Page>());
+  is_dirty_.resize(page_count);
+  loaded_sectors_.resize(page_count * kSectorsPerPage);
 }
 
-std::vector<TableWrite> ExtentTable::TakeDirtyPages() {
-  std::vector<TableWrite> writes;
-  for (size_t page = 0; dirty_page_count_ > 0; ++page) {
+void ExtentTable::LoadPage(uint32_t page, const Buffer& bytes) {
+  for (size_t index = 0; index < kSectorsPerPage; ++index) {
+    const std::span<const uint8_t> sector_bytes = bytes.span().subspan(index * kSectorSize, kSectorSize);
+    if (!HasValidChecksum(sector_bytes,
+                          checksum_seed_ + layout_.GetTablePageOffset(page) + index * kSectorSize))
+      continue;
+    const auto sector = LoadValue<TableSector>(sector_bytes, 0);
+    LoadedSector& loaded = loaded_sectors_[page * kSectorsPerPage + index];
+    if (sector.version < loaded.version) continue;
+    loaded = {sector.version, sector.version == loaded.version ? loaded.copy_count + 1 : 1};
+    std::ranges::copy(sector.entries, pages_[page]->entries.begin() + index * kTableEntriesPerSector);
+  }
+}
+
+absl::Status ExtentTable::FinishLoading(int copy_count, uint64_t min_version_sum) {
+  const std::vector<LoadedSector> all_sectors = std::move(loaded_sectors_);
+  uint64_t oldest_version_sum = 0;
+  for (size_t page = 0; page < pages_.size(); ++page) {
+    const auto sectors = std::span(all_sectors).subspan(page * kSectorsPerPage, kSectorsPerPage);
+    const int intact_count = std::ranges::min(sectors, {}, &LoadedSector::copy_count).copy_count;
+    if (intact_count == 0) {
+      return absl::DataLossError(
+          fmt::format("the extent table is corrupt at offset={}", layout_.GetTablePageOffset(page)));
+    }
+    const auto [oldest, latest] = std::ranges::minmax(sectors, {}, &LoadedSector::version);
+    if (intact_count < copy_count || oldest.version != latest.version) MarkDirty(page);
+    pages_[page]->version = latest.version;
+    version_sum_ += latest.version;
+    oldest_version_sum += oldest.version;
+  }
+  if (oldest_version_sum >= min_version_sum) return absl::OkStatus();
+  return absl::DataLossError(
+      fmt::format("the extent table has lost a write: version_sum={}, expected at least {}",
+                  oldest_version_sum, min_version_sum));
+}
+
+std::vector<EncodedPage> ExtentTable::TakeDirtyPages(uint64_t version) {
+  std::vector<EncodedPage> encoded_pages;
+  for (uint32_t page = 0; dirty_page_count_ > 0; ++page) {
     if (!is_dirty_[page]) continue;
     is_dirty_[page] = false;
     --dirty_page_count_;
-    const uint64_t offset = layout_.GetTablePageOffset(page);
-    if (writes.empty() || writes.back().pages.size() == kMaxPagesPerWrite ||
-        writes.back().offset + writes.back().pages.size() * kBlockSize != offset) {
-      writes.push_back({offset, {}});
-    }
-    writes.back().pages.push_back(EncodePage(page));
+    version_sum_ += version - pages_[page]->version;
+    pages_[page]->version = version;
+    encoded_pages.push_back({page, EncodePage(page)});
   }
-  return writes;
+  return encoded_pages;
+}
+
+void ExtentTable::MarkAllPagesDirty() {
+  for (size_t page = 0; page < pages_.size(); ++page) MarkDirty(page);
 }
 
 void ExtentTable::MarkDirty(size_t page) {
@@ -72,8 +97,8 @@ void ExtentTable::MarkDirty(size_t page) {
 Buffer ExtentTable::EncodePage(size_t page) const {
   Buffer bytes = Buffer::Allocate(kBlockSize);
   for (size_t index = 0; index < kSectorsPerPage; ++index) {
-    TableSector sector;
-    std::copy_n(pages_[page]->begin() + index * kTableEntriesPerSector, kTableEntriesPerSector,
+    TableSector sector{.version = pages_[page]->version};
+    std::copy_n(pages_[page]->entries.begin() + index * kTableEntriesPerSector, kTableEntriesPerSector,
                 sector.entries.begin());
     const std::span<uint8_t> sector_bytes = bytes.span().subspan(index * kSectorSize, kSectorSize);
     StoreValue(sector_bytes, 0, sector);

@@ -7,9 +7,10 @@
 namespace sidewinder {
 namespace {
 
-constexpr uint64_t kMaxBatchSize = kBlockSize + kMinExtentSize;
+constexpr uint64_t kMaxBatchSize = 2 * kBlockSize + kMinExtentSize;
 // One segment for confirmations, and one for the unused end of the segment that a new epoch closes.
 constexpr uint64_t kReservedSegmentCount = 2;
+constexpr Duration kIdleConfirmationDelay = 50ms;
 
 }  // namespace
 
@@ -39,6 +40,7 @@ void Journal::AppendEntry(JournalEntry entry, TrafficClass traffic_class, Attemp
 
 void Journal::AppendConfirmation(uint64_t sequence, AttemptCallback callback) {
   confirmations_.push_back({sequence, std::move(callback)});
+  ScheduleIdleConfirmation();
 }
 
 void Journal::SendConfirmations() { AddConfirmations(TrafficClass::kMetadata); }
@@ -52,18 +54,21 @@ void Journal::AddConfirmations(TrafficClass traffic_class) {
 }
 
 void Journal::AddToBatch(JournalEntry entry, TrafficClass traffic_class, AttemptCallback callback) {
-  const uint64_t payload_size = entry.record.GetPayloadSize();
   std::shared_ptr<Batch>& batch = open_batches_[static_cast<size_t>(traffic_class)];
-  if (batch && (batch->entries.size() == kMaxRecordsPerBatch || batch->size + payload_size > kMaxBatchSize)) {
-    sealed_batches_.push_back(std::exchange(batch, nullptr));
+  if (batch) {
+    BatchSize new_size = batch->size;
+    new_size.AddRecord(entry.record);
+    if (batch->entries.size() == kMaxRecordsPerBatch || new_size.GetTotalSize() > kMaxBatchSize)
+      sealed_batches_.push_back(std::exchange(batch, nullptr));
   }
-  if (!batch) {
+  if (batch) {
+    unwritten_size_ -= batch->size.GetTotalSize();
+  } else {
     batch = std::make_shared<Batch>();
     batch->traffic_class = traffic_class;
-    unwritten_size_ += batch->size;
   }
-  batch->size += payload_size;
-  unwritten_size_ += payload_size;
+  batch->size.AddRecord(entry.record);
+  unwritten_size_ += batch->size.GetTotalSize();
   batch->entries.push_back(std::move(entry));
   batch->callbacks.push_back(std::move(callback));
   if (!std::exchange(is_seal_posted_, true)) loop_.Post(scope_.Bind([this] { SealBatches(); }));
@@ -81,7 +86,7 @@ void Journal::SealBatches() {
 
 void Journal::WriteSealedBatches() {
   for (; !sealed_batches_.empty(); sealed_batches_.pop_front()) {
-    if (sealed_batches_.front()->size > remaining_size_) {
+    if (sealed_batches_.front()->size.GetTotalSize() > remaining_size_) {
       if (free_segment_count_ == 0) return;
       OpenSegment();
     }
@@ -107,13 +112,14 @@ void Journal::OpenSegment() {
 
 void Journal::WriteBatch(const std::shared_ptr<Batch>& batch) {
   const uint64_t offset = layout_.GetSegmentOffset(current_segment_ + 1) - remaining_size_;
-  remaining_size_ -= batch->size;
-  unwritten_size_ -= batch->size;
+  remaining_size_ -= batch->size.GetTotalSize();
+  unwritten_size_ -= batch->size.GetTotalSize();
   batch->segment = current_segment_;
   Segment& segment = segments_[current_segment_];
   ++segment.pending_batch_count;
   batch->pending_write_count = segment.is_marked ? 1 : 2;
-  disk_.Write(offset, EncodeBatch(batch->entries, epoch_, sequences_.GetCompletedSequence(), seed_ + offset),
+  stored_durable_sequence_ = sequences_.GetCompletedSequence();
+  disk_.Write(offset, EncodeBatch(batch->entries, epoch_, stored_durable_sequence_, seed_ + offset),
               Durability::kDurable, batch->traffic_class,
               [this, batch](const absl::Status& status) { HandleAttempt(*batch, status); });
   if (segment.is_marked) return;
@@ -129,11 +135,22 @@ void Journal::HandleAttempt(Batch& batch, const absl::Status& status) {
   if (status.ok() && --batch.pending_write_count > 0) return;
   for (AttemptCallback& callback : batch.callbacks) callback(status);
   if (!status.ok()) return;
+  ScheduleIdleConfirmation();
   --segments_[batch.segment].pending_batch_count;
   if (IsFree(segments_[batch.segment])) {
     CountRareBranch("store.batch_outlived_checkpoint");
     CountFreeSegments();
   }
+}
+
+// Replay takes a corrupt record for a torn one unless a later batch calls it durable.
+void Journal::ScheduleIdleConfirmation() {
+  if (idle_timer_.IsPending()) return;
+  idle_timer_.Start(kIdleConfirmationDelay, [this, last_sequence = sequences_.GetLastSequence()] {
+    if (sequences_.GetLastSequence() != last_sequence) return ScheduleIdleConfirmation();
+    if (sequences_.GetCompletedSequence() == stored_durable_sequence_) return;
+    AppendEntry({{.type = RecordType::kConfirm}}, TrafficClass::kMetadata, [](const absl::Status&) {});
+  });
 }
 
 uint64_t Journal::StartEpoch() {

@@ -45,7 +45,7 @@ class Journal {
   struct Batch {
     std::vector<JournalEntry> entries;
     std::vector<AttemptCallback> callbacks;
-    uint64_t size = kBlockSize;
+    BatchSize size;
     TrafficClass traffic_class{};
     uint32_t segment = 0;
     int pending_write_count = 0;
@@ -70,6 +70,7 @@ class Journal {
   void WriteBatch(const std::shared_ptr<Batch>& batch);
   void HandleAttempt(Batch& batch, const absl::Status& status);
   void CountFreeSegments();
+  void ScheduleIdleConfirmation();
 
   EventLoop& loop_;
   RetryingDisk& disk_;
@@ -91,6 +92,8 @@ class Journal {
   uint64_t epoch_ = 0;
   uint64_t oldest_live_epoch_ = 0;
   uint32_t epoch_segment_count_ = 0;
+  uint64_t stored_durable_sequence_ = 0;  // In the last batch written.
+  Timer idle_timer_{loop_};
   CallbackScope scope_;
 };
 

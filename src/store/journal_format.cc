@@ -39,33 +39,75 @@ bool IsValidRecord(const StoreLayout& layout, const JournalRecord& record) {
   return false;
 }
 
-// Decodes the batch at the start of `bytes`, if there is an intact one. Returns how many bytes to advance.
-absl::StatusOr<uint64_t> DecodeBatch(const StoreLayout& layout, const Buffer& bytes, uint64_t epoch,
-                                     uint64_t seed, JournalContents& contents) {
-  const auto header = LoadValue<BatchHeader>(bytes.span(), 0);
-  if (header.magic != BatchHeader::kMagic || header.epoch != epoch ||
-      header.record_count > kMaxRecordsPerBatch ||
-      !HasValidChecksum(bytes.span().first(GetRecordOffset(header.record_count)), seed)) {
-    return kBlockSize;
+// These two take the entries of the batch that `bytes` starts with, and add the rest of it to their records.
+// They return the size of the batch, or nothing if it is torn.
+std::optional<uint64_t> DecodeFormat1Payloads(const Buffer& bytes, uint64_t seed,
+                                              std::vector<JournalEntry>& entries) {
+  uint64_t offset = kBlockSize;
+  uint64_t checksum = seed;
+  for (JournalEntry& entry : entries) {
+    const uint64_t size = entry.record.GetPayloadSize();
+    if (size == 0) continue;
+    if (offset + size > bytes.size()) return std::nullopt;
+    entry.payload = bytes.Slice(offset, size);
+    entry.checksums = ComputeSectorChecksums(entry.GetSectors());
+    checksum = ComputeChecksum(entry.payload.span(), checksum);
+    offset += size;
   }
+  if (checksum != LoadValue<BatchHeader>(bytes.span(), 0).payload_checksum) return std::nullopt;
+  return offset;
+}
+
+std::optional<uint64_t> DecodePayloads(const Buffer& bytes, uint64_t seed, const Poison& poison,
+                                       std::vector<JournalEntry>& entries) {
+  BatchSize size;
+  size_t checksum_count = 0;
+  for (const JournalEntry& entry : entries) {
+    size.AddRecord(entry.record);
+    checksum_count += entry.record.GetChecksumCount();
+  }
+  if (size.GetTotalSize() > bytes.size()) return std::nullopt;
+  const auto checksum_bytes =
+      bytes.span().subspan(GetRecordOffset(entries.size()), checksum_count * sizeof(SectorChecksum));
+  if (ComputeChecksum(checksum_bytes, seed) != LoadValue<BatchHeader>(bytes.span(), 0).payload_checksum)
+    return std::nullopt;
+  const auto* checksums = reinterpret_cast<const SectorChecksum*>(checksum_bytes.data());
+  uint64_t offset = size.GetPayloadOffset();
+  for (JournalEntry& entry : entries) {
+    entry.checksums.assign(checksums, checksums + entry.record.GetChecksumCount());
+    checksums += entry.checksums.size();
+    if (entry.record.GetPayloadSize() == 0) continue;
+    entry.payload = bytes.Slice(offset, entry.record.GetPayloadSize());
+    offset += entry.payload.size();
+    ForEachMismatchedSector(entry.GetSectors(), entry.checksums, [&](std::span<uint8_t> sector) {
+      poison.FillSectors(sector);
+      entry.is_damaged = true;
+    });
+  }
+  return offset;
+}
+
+// Decodes the batch at the start of `bytes`, if there is one. Returns how many bytes to advance.
+absl::StatusOr<uint64_t> DecodeBatch(const StoreLayout& layout, const Buffer& bytes, uint64_t epoch,
+                                     uint64_t seed, const Poison& poison, JournalContents& contents) {
+  if (DecodeBatchEpoch(bytes, seed) != epoch) return kBlockSize;
+  const auto header = LoadValue<BatchHeader>(bytes.span(), 0);
   std::vector<JournalEntry> entries;
-  uint64_t batch_size = kBlockSize;
-  uint64_t payload_checksum = seed;
   for (size_t index = 0; index < header.record_count; ++index) {
     const auto record = LoadValue<JournalRecord>(bytes.span(), GetRecordOffset(index));
-    if (!IsValidRecord(layout, record) || batch_size + record.GetPayloadSize() > bytes.size()) {
+    if (!IsValidRecord(layout, record)) {
       return absl::DataLossError(
           fmt::format("the journal record with sequence={} is invalid", record.sequence));
     }
-    Buffer payload = bytes.Slice(batch_size, record.GetPayloadSize());
-    if (!payload.empty()) payload_checksum = ComputeChecksum(payload.span(), payload_checksum);
-    batch_size += payload.size();
-    entries.push_back({record, std::move(payload)});
+    entries.push_back({record});
   }
-  if (payload_checksum != header.payload_checksum) return kBlockSize;
-  std::ranges::move(entries, std::back_inserter(contents.entries));
   contents.durable_sequence = std::max(contents.durable_sequence, header.durable_sequence);
-  return batch_size;
+  const std::optional<uint64_t> batch_size = header.magic == BatchHeader::kMagic
+                                                 ? DecodePayloads(bytes, seed, poison, entries)
+                                                 : DecodeFormat1Payloads(bytes, seed, entries);
+  if (!batch_size) return kBlockSize;
+  std::ranges::move(entries, std::back_inserter(contents.entries));
+  return *batch_size;
 }
 
 }  // namespace
@@ -77,26 +119,43 @@ uint64_t JournalRecord::GetPayloadSize() const {
 
 BufferList EncodeBatch(std::span<const JournalEntry> entries, uint64_t epoch, uint64_t durable_sequence,
                        uint64_t seed) {
-  BatchHeader header{.epoch = epoch, .durable_sequence = durable_sequence, .payload_checksum = seed};
+  BatchSize size;
+  for (const JournalEntry& entry : entries) size.AddRecord(entry.record);
   BufferList buffers;
   buffers.reserve(entries.size() + 1);
-  const std::span<uint8_t> first_block = buffers.emplace_back(Buffer::AllocateZeroed(kBlockSize)).span();
+  const std::span<uint8_t> bytes =
+      buffers.emplace_back(Buffer::AllocateZeroed(size.GetPayloadOffset())).span();
+  BatchHeader header{.epoch = epoch, .durable_sequence = durable_sequence};
+  uint8_t* const checksums_start = bytes.data() + GetRecordOffset(entries.size());
+  uint8_t* checksums_end = checksums_start;
   for (const JournalEntry& entry : entries) {
-    StoreValue(first_block, GetRecordOffset(header.record_count++), entry.record);
-    if (entry.record.GetPayloadSize() == 0) continue;
-    header.payload_checksum = ComputeChecksum(entry.payload.span(), header.payload_checksum);
-    buffers.push_back(entry.payload);
+    SW_CHECK(entry.checksums.size() == entry.record.GetChecksumCount());
+    StoreValue(bytes, GetRecordOffset(header.record_count++), entry.record);
+    checksums_end = std::copy_n(reinterpret_cast<const uint8_t*>(entry.checksums.data()),
+                                entry.checksums.size() * sizeof(SectorChecksum), checksums_end);
+    if (entry.record.GetPayloadSize() > 0) buffers.push_back(entry.payload);
   }
-  StoreValue(first_block, 0, header);
-  StoreChecksum(first_block.first(GetRecordOffset(entries.size())), seed);
+  header.payload_checksum = ComputeChecksum({checksums_start, checksums_end}, seed);
+  StoreValue(bytes, 0, header);
+  StoreChecksum(bytes.first(GetRecordOffset(entries.size())), seed);
   return buffers;
 }
 
+std::optional<uint64_t> DecodeBatchEpoch(const Buffer& block, uint64_t seed) {
+  const auto header = LoadValue<BatchHeader>(block.span(), 0);
+  if ((header.magic != BatchHeader::kMagic && header.magic != BatchHeader::kFormat1Magic) ||
+      header.record_count > kMaxRecordsPerBatch ||
+      !HasValidChecksum(block.span().first(GetRecordOffset(header.record_count)), seed)) {
+    return std::nullopt;
+  }
+  return header.epoch;
+}
+
 absl::Status DecodeSegment(const StoreLayout& layout, const Buffer& segment, uint64_t epoch, uint64_t seed,
-                           JournalContents& contents) {
+                           const Poison& poison, JournalContents& contents) {
   for (uint64_t offset = 0; offset < segment.size();) {
-    const absl::StatusOr<uint64_t> size =
-        DecodeBatch(layout, segment.Slice(offset, segment.size() - offset), epoch, seed + offset, contents);
+    const absl::StatusOr<uint64_t> size = DecodeBatch(layout, segment.Slice(offset, segment.size() - offset),
+                                                      epoch, seed + offset, poison, contents);
     if (!size.ok()) return size.status();
     offset += *size;
   }

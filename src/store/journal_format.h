@@ -5,6 +5,7 @@
 
 #include "base/buffer.h"
 #include "store/layout.h"
+#include "store/poison.h"
 
 // The encoding of journal batches and segment markers. Each `seed` is the mount's secret journal seed plus
 // the disk offset of the bytes, so guest data never passes for a batch.
@@ -15,7 +16,7 @@ inline constexpr uint64_t kIntentUnitSize = 64 * kKiB;
 
 enum class RecordType : uint64_t {
   kWrite = 1,        // The payload is the blocks that `range` touches.
-  kDirectWrite = 2,  // The data is written in place. `operand` is its checksum.
+  kDirectWrite = 2,  // The data is written in place. In format 1, `operand` is its checksum.
   // The data of the kDirectWrite with the same sequence is durable, so replay need not verify it.
   kConfirm = 3,
   kWriteZeroes = 4,
@@ -45,19 +46,23 @@ struct JournalRecord {
     return {layout.GetDiskOffset(extent, range.offset), range.length};
   }
   uint64_t GetPayloadSize() const;
+  uint64_t GetChecksumCount() const { return (HasExtent() ? range.length : GetPayloadSize()) / kSectorSize; }
 };
 static_assert(sizeof(JournalRecord) == 64);
 
-// Starts a batch's first block, and is followed by the records. Their payloads fill the following blocks.
+// Starts a batch, and is followed by the records and then their sector checksums. The payloads start at the
+// next block.
 struct BatchHeader {
-  static constexpr uint64_t kMagic = 0x48435441424a5753;  // "SWJBATCH"
+  static constexpr uint64_t kMagic = 0x32435441424a5753;         // "SWJBATC2"
+  static constexpr uint64_t kFormat1Magic = 0x48435441424a5753;  // "SWJBATCH". It has no sector checksums.
 
   uint64_t checksum = 0;  // Covers the rest of the header and the records.
   uint64_t magic = kMagic;
   uint64_t epoch = 0;
   // Every record up to this sequence was durable when the batch was written. Tells corruption from a crash.
   uint64_t durable_sequence = 0;
-  uint64_t payload_checksum = 0;  // Each payload's checksum is the seed of the next.
+  // Covers the sector checksums. In format 1 it covers the payloads, each seeded with the previous result.
+  uint64_t payload_checksum = 0;
   uint64_t record_count = 0;
 };
 static_assert(sizeof(BatchHeader) == 48);
@@ -67,6 +72,30 @@ inline constexpr size_t kMaxRecordsPerBatch = (kBlockSize - sizeof(BatchHeader))
 struct JournalEntry {
   JournalRecord record;
   Buffer payload;
+  SectorChecksums checksums;  // Of GetSectors(). A direct write of format 1 has none.
+  bool is_damaged = false;    // Decoding found a torn or corrupt payload, and has poisoned those sectors.
+
+  // The payload without the padding of a write.
+  std::span<uint8_t> GetSectors() const {
+    if (payload.empty()) return {};
+    return payload.span().subspan(record.HasExtent() ? record.range.offset % kBlockSize : 0,
+                                  record.GetChecksumCount() * kSectorSize);
+  }
+};
+
+// The size of a batch, as its records are added.
+class BatchSize {
+ public:
+  void AddRecord(const JournalRecord& record) {
+    header_size_ += sizeof(record) + record.GetChecksumCount() * sizeof(SectorChecksum);
+    payload_size_ += record.GetPayloadSize();
+  }
+  uint64_t GetPayloadOffset() const { return AlignUp(header_size_, kBlockSize); }
+  uint64_t GetTotalSize() const { return GetPayloadOffset() + payload_size_; }
+
+ private:
+  uint64_t header_size_ = sizeof(BatchHeader);
+  uint64_t payload_size_ = 0;
 };
 
 struct JournalContents {
@@ -76,9 +105,11 @@ struct JournalContents {
 
 BufferList EncodeBatch(std::span<const JournalEntry> entries, uint64_t epoch, uint64_t durable_sequence,
                        uint64_t seed);
-// Adds the intact batches of `epoch` to `contents`, wherever they are. Fails if one has an invalid record.
+// Returns the epoch of the batch that starts with `block`, if there is one.
+std::optional<uint64_t> DecodeBatchEpoch(const Buffer& block, uint64_t seed);
+// Adds the batches of `epoch` to `contents`, wherever they are. Fails if one has an invalid record.
 absl::Status DecodeSegment(const StoreLayout& layout, const Buffer& segment, uint64_t epoch, uint64_t seed,
-                           JournalContents& contents);
+                           const Poison& poison, JournalContents& contents);
 
 // A segment's marker names the epoch in which the segment was last opened.
 Buffer EncodeMarker(uint64_t epoch, uint64_t seed);

@@ -2,7 +2,6 @@
 
 #include "base/coverage.h"
 #include "base/status_macros.h"
-#include "fmt/core.h"
 
 namespace sidewinder {
 
@@ -14,22 +13,24 @@ JournalReplay::JournalReplay(JournalContents contents, const pb::Checkpoint& che
     if (entry.record.type == RecordType::kConfirm) {
       ConfirmWrite(entry.record.sequence);
     } else if (entry.record.sequence > applied_sequence_) {
+      if (entry.is_damaged && (entry.record.sequence > durable_sequence_ || !entry.record.HasExtent()))
+        continue;
+      if (entry.is_damaged) CountRareBranch("store.replay_damaged_payload");
       entries_.push_back(std::move(entry));
     }
   }
   std::ranges::sort(entries_, {}, [](const JournalEntry& entry) { return entry.record.sequence; });
 }
 
-std::vector<JournalRecord> JournalReplay::ListUnconfirmedWrites() const {
-  std::vector<JournalRecord> records;
+std::vector<JournalEntry> JournalReplay::ListUnconfirmedWrites() const {
+  std::vector<JournalEntry> writes;
   for (const JournalEntry& entry : entries_) {
-    if (IsUnconfirmed(entry.record)) records.push_back(entry.record);
+    if (IsUnconfirmed(entry.record)) writes.push_back(entry);
   }
-  return records;
+  return writes;
 }
 
 absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
-  SW_RETURN_IF_ERROR(CheckCompleteness());
   DurableRecordSet durable_records(applied_sequence_);
   for (const JournalEntry& entry : entries_) {
     const JournalRecord& record = entry.record;
@@ -52,10 +53,11 @@ absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
 }
 
 bool JournalReplay::IsUnconfirmed(const JournalRecord& record) const {
-  return record.type == RecordType::kDirectWrite && !confirmed_sequences_.contains(record.sequence);
+  return record.type == RecordType::kDirectWrite && record.sequence > durable_sequence_ &&
+         !confirmed_sequences_.contains(record.sequence);
 }
 
-absl::Status JournalReplay::CheckCompleteness() const {
+bool JournalReplay::HasLostRecords() const {
   uint64_t expected_sequence = applied_sequence_ + 1;
   for (const JournalEntry& entry : entries_) {
     if (entry.record.sequence != expected_sequence) {
@@ -64,10 +66,7 @@ absl::Status JournalReplay::CheckCompleteness() const {
     }
     ++expected_sequence;
   }
-  if (expected_sequence > durable_sequence_) return absl::OkStatus();
-  return absl::DataLossError(
-      fmt::format("the journal lacks the record with sequence={}, but has durable_sequence={}",
-                  expected_sequence, durable_sequence_));
+  return expected_sequence <= durable_sequence_;
 }
 
 }  // namespace sidewinder

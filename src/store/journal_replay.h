@@ -5,22 +5,24 @@
 
 namespace sidewinder {
 
-// The records that a mount found after its checkpoint. A missing record was never acknowledged, and neither
-// was any later record that overlaps it, so the others are applied regardless.
+// The records that a mount found after its checkpoint. A record that is missing or torn was never
+// acknowledged, and neither was any later record that overlaps it, so the others are applied regardless. But
+// if a later batch calls that record durable, it is corrupt: its damaged sectors are applied as poison, or
+// HasLostRecords() is true.
 class JournalReplay {
  public:
   JournalReplay(JournalContents contents, const pb::Checkpoint& checkpoint);
 
   // The direct writes whose data may be torn. They are skipped unless ConfirmWrite is called.
-  std::vector<JournalRecord> ListUnconfirmedWrites() const;
+  std::vector<JournalEntry> ListUnconfirmedWrites() const;
   void ConfirmWrite(uint64_t sequence) { confirmed_sequences_.insert(sequence); }
 
+  bool HasLostRecords() const;
   // Returns the last mark of the mount that wrote the records.
   absl::StatusOr<WriteMark> ApplyRecords(StoreState& state) const;
 
  private:
   bool IsUnconfirmed(const JournalRecord& record) const;
-  absl::Status CheckCompleteness() const;
 
   const uint64_t applied_sequence_;
   const uint64_t durable_sequence_;

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "base/damage.h"
 #include "base/refusal.h"
 #include "base/status_macros.h"
 #include "fmt/core.h"
@@ -10,7 +11,6 @@
 namespace sidewinder {
 namespace {
 
-constexpr uint64_t kMaxTransferSize = kMiB;
 constexpr Duration kReleaseInterval = 2ms;
 // Metadata is ordered as one byte after the data.
 constexpr ByteRange kMetadataRange{kMaxVolumeSize, 1};
@@ -35,18 +35,29 @@ bool OverlapsFailedMutation(const ReplicaHandle& handle, ByteRange range) {
   return has_failure;
 }
 
+absl::StatusOr<Buffer> RejectPoison(const Poison& poison, uint64_t offset, absl::StatusOr<Buffer> data) {
+  std::vector<ByteRange> damaged_ranges;
+  for (uint64_t position = 0; data.ok() && position < data->size(); position += kSectorSize) {
+    if (poison.IsPoisoned(data->span().subspan(position)))
+      AppendRange(damaged_ranges, {offset + position, kSectorSize});
+  }
+  if (damaged_ranges.empty()) return data;
+  CountRareBranch("store.damaged_read");
+  return MakeDamageError(damaged_ranges);
+}
+
 }  // namespace
 
-JournaledStore::JournaledStore(EventLoop& loop, Disk& disk, std::unique_ptr<StoreState> state)
+JournaledStore::JournaledStore(EventLoop& loop, std::unique_ptr<StoreState> state)
     : loop_(loop),
-      disk_(disk),
       state_(std::move(state)),
       journal_(loop, state_->disk, state_->layout, state_->journal_seed, sequences_,
                [this] { AdmitWaitingRequests(); }),
       pipeline_(loop, *state_, journal_, sequences_,
                 [this](const Mutation& mutation) { HandleApplied(mutation); }),
-      reader_(loop, disk, *state_),
-      trimmer_(loop, disk, state_->layout, state_->extents.allocator(), [this] { AdmitWaitingRequests(); }),
+      reader_(loop, *state_, pipeline_.mutations()),
+      trimmer_(loop, state_->device, state_->layout, state_->extents.allocator(),
+               [this] { AdmitWaitingRequests(); }),
       checkpoints_(loop, *state_, journal_, sequences_, [this] {
         AdmitWaitingRequests();
         trimmer_.StartTrimming();
@@ -63,9 +74,18 @@ JournaledStore::JournaledStore(EventLoop& loop, Disk& disk, std::unique_ptr<Stor
 }
 
 StoreUsage JournaledStore::GetUsage() const {
-  const StoreLayout& layout = state_->layout;
-  return {layout.extent_count * layout.extent_size,
-          state_->extents.allocator().GetAllocatedCount() * layout.extent_size};
+  const uint64_t extent_size = state_->layout.extent_size;
+  const uint64_t reserved_size = state_->area.extents().size() * extent_size;
+  const RemapTable& remap_table = state_->device.remap_table();
+  StoreUsage usage{
+      .capacity_bytes = state_->layout.GetDataSize() - reserved_size,
+      .allocated_bytes = state_->extents.allocator().GetAllocatedCount() * extent_size - reserved_size,
+      .has_checksums = state_->area.IsAllocated(),
+      .remapped_block_count = remap_table.GetRemappedCount(),
+      .spare_block_count = remap_table.GetFreeSpareCount()};
+  for (const auto& [replica_number, replica] : state_->replicas)
+    usage.unprotected_bytes += state_->extents.GetUnprotectedSize(replica_number);
+  return usage;
 }
 
 WriteMark JournaledStore::GetWriteMark() const {
@@ -111,6 +131,37 @@ std::vector<ByteRange> JournaledStore::GetAllocatedRanges(ReplicaId replica_id, 
   return ranges;
 }
 
+bool JournaledStore::HasLostWrites(ReplicaId replica_id) const {
+  return GetHandle(replica_id).replica->has_lost_writes;
+}
+
+uint64_t JournaledStore::GetUnprotectedBytes(ReplicaId replica_id) const {
+  return state_->extents.GetUnprotectedSize(GetHandle(replica_id).replica_number);
+}
+
+std::vector<ByteRange> JournaledStore::GetUnprotectedRanges(ReplicaId replica_id, ByteRange range) const {
+  if (GetUnprotectedBytes(replica_id) == 0) return {};
+  return state_->extents.GetValidRanges(GetHandle(replica_id).replica_number, range,
+                                        /*skips_protected=*/true);
+}
+
+void JournaledStore::ProtectRange(ReplicaId replica_id, ByteRange range, StatusCallback callback) {
+  CheckRange(range, kMaxTransferSize);
+  const ReplicaHandle* handle = FindUsableHandle(replica_id);
+  if (handle == nullptr) return PostResult(std::move(callback), MakeNotFoundError(replica_id));
+  if (!state_->area.IsAllocated())
+    return PostResult(std::move(callback),
+                      absl::ResourceExhaustedError("the disk has no room for checksums"));
+  reader_.ReadRange(handle->replica_number, range, TrafficClass::kBackground,
+                    [this, replica_number = handle->replica_number, range,
+                     callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
+                      if (!data.ok()) return callback(data.status());
+                      ProtectData(*state_, replica_number, range, *data);
+                      checkpoints_.HandleChange();
+                      callback(absl::OkStatus());
+                    });
+}
+
 void JournaledStore::CreateReplica(ReplicaId replica_id, std::string metadata, StatusCallback callback) {
   SubmitMetadata(RecordType::kCreateReplica, replica_id, metadata, std::move(callback));
 }
@@ -137,10 +188,14 @@ void JournaledStore::Read(ReplicaId replica_id, ByteRange range, TrafficClass tr
   CheckRange(range, kMaxTransferSize);
   const ReplicaHandle* handle = FindUsableHandle(replica_id);
   if (handle == nullptr) return PostResult(std::move(callback), MakeNotFoundError(replica_id));
-  if (!OverlapsFailedMutation(*handle, range))
-    return reader_.ReadRange(handle->replica_number, range, traffic_class, std::move(callback));
-  CountRareBranch("store.read_waits_for_retry");
-  blocked_reads_.push_back({replica_id, range, traffic_class, std::move(callback)});
+  if (OverlapsFailedMutation(*handle, range)) {
+    CountRareBranch("store.read_waits_for_retry");
+    return blocked_reads_.push_back({replica_id, range, traffic_class, std::move(callback)});
+  }
+  reader_.ReadRange(handle->replica_number, range, traffic_class,
+                    [this, range, callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
+                      callback(RejectPoison(state_->device.poison(), range.offset, std::move(data)));
+                    });
 }
 
 void JournaledStore::Write(ReplicaId replica_id, uint64_t offset, Buffer data, StoreWriteOptions options,
@@ -156,14 +211,16 @@ void JournaledStore::WriteZeroes(ReplicaId replica_id, ByteRange range, StoreWri
   SubmitRequest({RecordType::kWriteZeroes, replica_id, range, {}, options, std::move(callback)});
 }
 
+void JournaledStore::WriteUnreadable(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
+                                     StatusCallback callback) {
+  CheckRange(range, kMaxTransferSize);
+  Buffer data = Buffer::Allocate(range.length);
+  state_->device.poison().FillSectors(data.span());
+  Write(replica_id, range.offset, std::move(data), options, std::move(callback));
+}
+
 void JournaledStore::Probe(ProbeKind kind, StatusCallback callback) {
-  if (kind == ProbeKind::kDurableWrite) {
-    return disk_.Write(kProbeOffset, {Buffer::AllocateZeroed(kBlockSize)}, Durability::kDurable,
-                       TrafficClass::kMetadata, std::move(callback));
-  }
-  disk_.Read(
-      {kProbeOffset, kBlockSize}, TrafficClass::kMetadata,
-      [callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable { callback(data.status()); });
+  state_->device.Probe(kind, std::move(callback));
 }
 
 const ReplicaHandle& JournaledStore::GetHandle(ReplicaId replica_id) const {
@@ -208,6 +265,7 @@ void JournaledStore::SubmitRequest(Request request) {
 bool JournaledStore::EnsureSpace(const Request& request) {
   const bool has_space = request.IsData()
                              ? journal_.HasSpaceForData() && !state_->cache.IsFull() &&
+                                   !state_->checksums.IsFull() &&
                                    !(state_->extents.allocator().IsReclaiming() && LacksExtents(request))
                              : journal_.HasSpaceForMetadata();
   if (!has_space) checkpoints_.ReclaimSpace();
@@ -270,7 +328,7 @@ absl::Status JournaledStore::PlanMetadata(const Request& request, Mutation& muta
                              .replica_number = handle.replica_number,
                              .range = request.range,
                              .operand = replica_id};
-  mutation.entries.push_back({record, request.data});
+  mutation.entries.push_back({record, request.data, ComputeSectorChecksums(request.data.span())});
   return absl::OkStatus();
 }
 
@@ -288,6 +346,7 @@ absl::Status JournaledStore::AddHandle(ReplicaId replica_id) {
 }
 
 void JournaledStore::HandleApplied(const Mutation& mutation) {
+  reader_.HandleApplied(mutation);
   if (mutation.range.Overlaps(kMetadataRange)) {
     ReplicaHandle& handle = *mutation.handle;
     const auto replica = state_->replicas.find(handle.replica_number);

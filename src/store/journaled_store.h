@@ -12,7 +12,7 @@ namespace sidewinder {
 class JournaledStore final : public Store {
  public:
   // `state` has just been checkpointed, so the journal is empty.
-  JournaledStore(EventLoop& loop, Disk& disk, std::unique_ptr<StoreState> state);
+  JournaledStore(EventLoop& loop, std::unique_ptr<StoreState> state);
 
   const StoreIdentity& GetIdentity() const override { return state_->superblock.identity; }
   StoreUsage GetUsage() const override;
@@ -27,6 +27,10 @@ class JournaledStore final : public Store {
   uint64_t GetLastWriteSequence(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetIntentRanges(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const override;
+  bool HasLostWrites(ReplicaId replica_id) const override;
+  uint64_t GetUnprotectedBytes(ReplicaId replica_id) const override;
+  std::vector<ByteRange> GetUnprotectedRanges(ReplicaId replica_id, ByteRange range) const override;
+  void ProtectRange(ReplicaId replica_id, ByteRange range, StatusCallback callback) override;
   void SetMetadata(ReplicaId replica_id, std::string metadata, StatusCallback callback) override;
   void ClearIntent(ReplicaId replica_id, uint64_t sequence, StatusCallback callback) override;
 
@@ -36,6 +40,8 @@ class JournaledStore final : public Store {
              StatusCallback callback) override;
   void WriteZeroes(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
                    StatusCallback callback) override;
+  void WriteUnreadable(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
+                       StatusCallback callback) override;
   bool HasWaitingWrite() const override { return !waiting_data_.empty(); }
   ByteRange GetProbeArea() const override { return {kProbeOffset, kProbeAreaSize}; }
   void Probe(ProbeKind kind, StatusCallback callback) override;
@@ -82,7 +88,6 @@ class JournaledStore final : public Store {
   void HandleDiskError(const absl::Status& status);
 
   EventLoop& loop_;
-  Disk& disk_;
   const std::unique_ptr<StoreState> state_;
   absl::node_hash_map<ReplicaId, ReplicaHandle> handles_;
   SequenceTracker sequences_;

@@ -7,10 +7,14 @@ namespace sidewinder {
 using ExtentIndex = uint32_t;    // A physical extent of the data area.
 using ReplicaNumber = uint32_t;  // A short name of a replica on one disk. Non-zero and never reused.
 
-// The superblock, the probe block and reserved space. A disk is blank if all of it is zero.
+// The superblock, the probe area, the remap table and spare blocks. A disk is blank if all of it is zero.
 inline constexpr uint64_t kHeaderAreaSize = kMiB;
 inline constexpr uint64_t kProbeOffset = 64 * kKiB;
 inline constexpr uint64_t kProbeAreaSize = 256 * kKiB;
+inline constexpr uint64_t kRemapTableOffset = kProbeOffset + kProbeAreaSize;
+inline constexpr uint64_t kRemapSlotSize = 128 * kKiB;
+inline constexpr uint64_t kHeaderSpareOffset = kRemapTableOffset + 2 * kRemapSlotSize;
+static_assert(kRemapTableOffset == 320 * kKiB, "existing disks have their remap table at this offset");
 inline constexpr uint64_t kMinDiskSize = 16 * kMiB;
 
 // Writes are split into journal records at multiples of this size, so no record crosses an extent boundary.
@@ -20,6 +24,8 @@ inline constexpr uint64_t kUnitsPerExtent = 64;
 
 inline constexpr uint32_t kTableEntriesPerSector = 31;
 inline constexpr uint32_t kTableEntriesPerPage = kTableEntriesPerSector * (kBlockSize / kSectorSize);
+
+inline constexpr uint64_t kDataSizePerChecksumPage = kBlockSize / sizeof(uint32_t) * kSectorSize;
 
 // The average space for one replica in a checkpoint slot.
 inline constexpr uint64_t kCheckpointBytesPerReplica = 4 * kKiB;
@@ -33,6 +39,7 @@ struct StoreLayout {
   uint32_t max_replica_count = 0;
 
   uint64_t GetUnitSize() const { return extent_size / kUnitsPerExtent; }
+  uint64_t GetDataSize() const { return extent_size * extent_count; }
   uint64_t GetJournalSize() const { return segment_size * segment_count; }
   uint64_t GetCheckpointSlotSize() const {
     return 32 * kKiB + kCheckpointBytesPerReplica * max_replica_count;

@@ -9,6 +9,27 @@
 namespace sidewinder {
 namespace {
 
+bool IsAllZero(const Buffer& bytes) {
+  return bytes.data()[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
+}
+
+absl::Status CheckFormatVersion(const Buffer& header_area) {
+  const auto header = LoadValue<MessageHeader>(header_area.span(), 0);
+  if (header.magic != kStoreMagic) {
+    if (IsAllZero(header_area)) return absl::NotFoundError("the disk is blank");
+    return absl::FailedPreconditionError(
+        "the disk holds foreign data; to discard that data, write zeroes to the disk's first 1 MiB");
+  }
+  if (header.format_version == 0 || header.format_version > kStoreFormatVersion) {
+    return absl::FailedPreconditionError(
+        fmt::format("the disk has format_version={}, but this release supports only versions 1 to {}",
+                    header.format_version, kStoreFormatVersion));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
 Buffer EncodeMessage(const google::protobuf::MessageLite& message, uint64_t seed) {
   const MessageHeader header{.message_size = static_cast<uint32_t>(message.ByteSizeLong())};
   const size_t size = sizeof(header) + header.message_size;
@@ -25,27 +46,6 @@ bool DecodeMessage(const Buffer& bytes, uint64_t seed, google::protobuf::Message
   return size <= bytes.size() && HasValidChecksum(bytes.span().first(size), seed) &&
          message.ParseFromArray(bytes.data() + sizeof(header), static_cast<int>(header.message_size));
 }
-
-bool IsAllZero(const Buffer& bytes) {
-  return bytes.data()[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
-}
-
-absl::Status CheckFormatVersion(const Buffer& header_area) {
-  const auto header = LoadValue<MessageHeader>(header_area.span(), 0);
-  if (header.magic != kStoreMagic) {
-    if (IsAllZero(header_area)) return absl::NotFoundError("the disk is blank");
-    return absl::FailedPreconditionError(
-        "the disk holds foreign data; to discard that data, write zeroes to the disk's first 1 MiB");
-  }
-  if (header.format_version != kStoreFormatVersion) {
-    return absl::FailedPreconditionError(
-        fmt::format("the disk has format_version={}, but this release supports only format_version={}",
-                    header.format_version, kStoreFormatVersion));
-  }
-  return absl::OkStatus();
-}
-
-}  // namespace
 
 absl::StatusOr<Buffer> EncodeSuperblock(const Superblock& superblock) {
   pb::Superblock message;
@@ -81,7 +81,8 @@ absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t 
   SW_RETURN_IF_ERROR(ValidateLayout(layout, disk_size));
   return Superblock{{message.disk_id(), message.server(), message.bandwidth_bytes_per_second()},
                     message.checksum_seed(),
-                    layout};
+                    layout,
+                    LoadValue<MessageHeader>(header_area.span(), 0).format_version};
 }
 
 Buffer EncodeCheckpoint(const Superblock& superblock, const pb::Checkpoint& checkpoint) {

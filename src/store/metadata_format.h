@@ -11,7 +11,7 @@
 namespace sidewinder {
 
 inline constexpr uint64_t kStoreMagic = 0x52444e5745444953;  // "SIDEWNDR"
-inline constexpr uint32_t kStoreFormatVersion = 1;
+inline constexpr uint32_t kStoreFormatVersion = 2;
 
 // Precedes a serialized message. The checksum covers the rest of the header and the message.
 struct MessageHeader {
@@ -26,7 +26,12 @@ struct Superblock {
   StoreIdentity identity;
   uint64_t checksum_seed = 0;
   StoreLayout layout;
+  uint32_t format_version = kStoreFormatVersion;  // As decoded. Encoding always gives the current version.
 };
+
+// The result is padded to whole blocks.
+Buffer EncodeMessage(const google::protobuf::MessageLite& message, uint64_t seed);
+bool DecodeMessage(const Buffer& bytes, uint64_t seed, google::protobuf::MessageLite& message);
 
 // Fails if the superblock exceeds one sector, which is what makes its write atomic.
 absl::StatusOr<Buffer> EncodeSuperblock(const Superblock& superblock);

@@ -1,5 +1,10 @@
+#include <numeric>
+
 #include "base/coverage.h"
+#include "base/status_macros.h"
 #include "fmt/core.h"
+#include "spdlog/spdlog.h"
+#include "store/block_io.h"
 #include "store/checksum.h"
 #include "store/journal_replay.h"
 #include "store/journaled_store.h"
@@ -9,7 +14,7 @@ namespace sidewinder {
 namespace {
 
 constexpr size_t kMaxMountHistorySize = 64;
-constexpr uint32_t kTablePagesPerRead = 1024;
+constexpr size_t kBlockReadConcurrency = 64;
 constexpr size_t kReadConcurrency = 8;
 constexpr size_t kWriteBackConcurrency = 128;
 
@@ -23,16 +28,23 @@ absl::Status ValidateReplicas(const StoreState& state) {
                                          state.replicas.size(), replica_ids.size()));
 }
 
+bool IsDirectWriteIntact(const JournalEntry& entry, const Buffer& data, uint64_t journal_seed) {
+  if (entry.checksums.empty()) return ComputeChecksum(data.span(), journal_seed) == entry.record.operand;
+  return ComputeSectorChecksums(data.span()) == entry.checksums;
+}
+
 // One mount of a disk with a valid superblock. The methods are its steps, in order. It writes nothing until
 // it has read and checked everything, and lives for as long as it has a disk operation in flight.
 class Mount {
  public:
-  Mount(EventLoop& loop, Disk& disk, Superblock superblock, ResultCallback<std::unique_ptr<Store>> callback)
+  Mount(EventLoop& loop, Disk& disk, Superblock superblock, const Buffer& header_area,
+        ResultCallback<std::unique_ptr<Store>> callback)
       : loop_(loop),
-        disk_(disk),
         state_(std::make_unique<StoreState>(loop, disk, std::move(superblock))),
         layout_(state_->layout),
-        callback_(std::move(callback)) {}
+        callback_(std::move(callback)) {
+    state_->device.remap_table().LoadTable(header_area);
+  }
 
   // A killed process may have left writes in the disk's cache. What the mount reads must not change later.
   void FlushDisk(std::weak_ptr<void> self) {
@@ -66,60 +78,87 @@ class Mount {
   void ReadTable() {
     if (checkpoint_.checkpoint_number() == 0)
       return callback_(absl::DataLossError("both checkpoints are corrupt"));
-    if (absl::Status status = LoadCheckpoint(checkpoint_, *state_); !status.ok()) return callback_(status);
-    std::vector<ByteRange> ranges;
-    ForEachPart({0, checkpoint_.table_page_count() * kBlockSize}, kTablePagesPerRead * kBlockSize,
-                [&](ByteRange part) {
-                  ranges.push_back({layout_.GetTablePageOffset(0) + part.offset, part.length});
-                });
-    auto load_pages = [this](size_t index, const Buffer& bytes) {
-      return state_->extents.table().LoadPages(index * kTablePagesPerRead, bytes);
+    if (absl::Status status = LoadCheckpoint(*state_); !status.ok()) return callback_(status);
+    ExtentTable& table = state_->extents.table();
+    table.StartLoading(checkpoint_.table_page_count());
+    std::vector<uint32_t> pages(table.GetPageCount());
+    std::iota(pages.begin(), pages.end(), 0);
+    auto load_page = [&table](size_t index, const Buffer& bytes) {
+      table.LoadPage(index % table.GetPageCount(), bytes);
     };
-    ReadRanges(std::move(ranges), load_pages, [this] { IndexTable(); });
+    ReadBlocks(state_->disk, state_->area.ListTablePageOffsets(pages), kBlockReadConcurrency, load_page,
+               [this] {
+                 const absl::Status status = IndexTable();
+                 status.ok() ? ReadChecksumLog() : callback_(status);
+               });
   }
 
-  void IndexTable() {
+  absl::Status IndexTable() {
+    ExtentMap& extents = state_->extents;
+    SW_RETURN_IF_ERROR(
+        extents.table().FinishLoading(state_->area.IsAllocated() ? 2 : 1, checkpoint_.table_version_sum()));
     std::vector<ReplicaNumber> replica_numbers;
     for (const auto& [replica_number, replica] : state_->replicas) replica_numbers.push_back(replica_number);
-    if (absl::Status status = state_->extents.IndexTable(replica_numbers); !status.ok())
-      return callback_(status);
-    if (state_->mounts.empty()) return StoreVerifiedWrites();  // A new store has no journal.
-    ReadMarkers();
+    SW_RETURN_IF_ERROR(extents.IndexTable(replica_numbers));
+    for (const ExtentIndex extent : state_->area.extents()) {
+      if (!extents.allocator().IsClaimable(extent))
+        return absl::DataLossError(fmt::format("the reserved extent={} belongs to a replica", extent));
+      extents.allocator().ClaimExtent(extent);
+    }
+    return absl::OkStatus();
   }
 
+  void ReadChecksumLog() {
+    if (state_->mounts.empty()) return UpgradeSuperblock();  // A new store has neither log nor journal.
+    state_->checksums.LoadLog({checkpoint_.checksum_log_generation(), checkpoint_.checksum_log_block_count()},
+                              [this](bool is_complete) {
+                                has_lost_writes_ = !is_complete;
+                                ReadMarkers();
+                              });
+  }
+
+  // A segment's first batch stands in for a damaged marker.
   void ReadMarkers() {
-    const ByteRange range{layout_.GetMarkerOffset(0), layout_.segment_count * kBlockSize};
-    state_->disk.Read(range, [this](Buffer markers) { ReadSegments(markers); });
+    std::vector<uint64_t> offsets(2 * layout_.segment_count);
+    for (uint32_t segment = 0; segment < layout_.segment_count; ++segment) {
+      offsets[segment] = layout_.GetMarkerOffset(segment);
+      offsets[layout_.segment_count + segment] = layout_.GetSegmentOffset(segment);
+    }
+    segment_epochs_.resize(layout_.segment_count);
+    auto keep_latest_epoch = [this, offsets](size_t index, const Buffer& block) {
+      const auto decode_epoch = index < layout_.segment_count ? DecodeMarker : DecodeBatchEpoch;
+      std::optional<uint64_t>& epoch = segment_epochs_[index % layout_.segment_count];
+      epoch = std::max(epoch, decode_epoch(block, state_->journal_seed + offsets[index]));
+    };
+    ReadBlocks(state_->disk, offsets, kBlockReadConcurrency, keep_latest_epoch, [this] { ReadSegments(); });
   }
 
-  void ReadSegments(const Buffer& markers) {
+  void ReadSegments() {
     std::vector<ByteRange> ranges;
     std::vector<uint64_t> epochs;
     for (uint32_t segment = 0; segment < layout_.segment_count; ++segment) {
-      const std::optional<uint64_t> epoch =
-          DecodeMarker(markers.Slice(segment * kBlockSize, kBlockSize),
-                       state_->journal_seed + layout_.GetMarkerOffset(segment));
+      const std::optional<uint64_t> epoch = segment_epochs_[segment];
       if (!epoch || *epoch < checkpoint_.journal_epoch()) continue;
       ranges.push_back({layout_.GetSegmentOffset(segment), layout_.segment_size});
       epochs.push_back(*epoch);
     }
     auto decode_segment = [this, ranges, epochs](size_t index, const Buffer& bytes) {
       return DecodeSegment(layout_, bytes, epochs[index], state_->journal_seed + ranges[index].offset,
-                           contents_);
+                           state_->device.poison(), contents_);
     };
     ReadRanges(ranges, decode_segment, [this] { VerifyDirectWrites(); });
   }
 
   void VerifyDirectWrites() {
     replay_.emplace(std::move(contents_), checkpoint_);
-    const std::vector<JournalRecord> records = replay_->ListUnconfirmedWrites();
+    const std::vector<JournalEntry> writes = replay_->ListUnconfirmedWrites();
     std::vector<ByteRange> ranges;
-    for (const JournalRecord& record : records) ranges.push_back(record.GetDiskRange(layout_));
-    auto verify_data = [this, records](size_t index, const Buffer& data) {
-      if (ComputeChecksum(data.span(), state_->journal_seed) == records[index].operand) {
+    for (const JournalEntry& write : writes) ranges.push_back(write.record.GetDiskRange(layout_));
+    auto verify_data = [this, writes](size_t index, const Buffer& data) {
+      if (IsDirectWriteIntact(writes[index], data, state_->journal_seed)) {
         CountRareBranch("store.replay_verified_direct_write");
-        replay_->ConfirmWrite(records[index].sequence);
-        checkpoint_.add_verified_sequences(records[index].sequence);
+        replay_->ConfirmWrite(writes[index].record.sequence);
+        checkpoint_.add_verified_sequences(writes[index].record.sequence);
       }
       return absl::OkStatus();
     };
@@ -130,14 +169,25 @@ class Mount {
     const absl::StatusOr<WriteMark> last_mark = replay_->ApplyRecords(*state_);
     if (!last_mark.ok()) return callback_(last_mark.status());
     state_->mounts.back() = *last_mark;
-    StoreVerifiedWrites();
+    has_lost_writes_ |= replay_->HasLostRecords();
+    UpgradeSuperblock();
+  }
+
+  // From here on a release that knows only format 1 refuses the disk. Every other structure shows its own
+  // format.
+  void UpgradeSuperblock() {
+    if (absl::Status status = ValidateReplicas(*state_); !status.ok()) return callback_(status);
+    if (state_->superblock.format_version == kStoreFormatVersion) return StoreVerifiedWrites();
+    const absl::StatusOr<Buffer> bytes = EncodeSuperblock(state_->superblock);
+    if (!bytes.ok()) return callback_(bytes.status());
+    state_->disk.Write(0, {*bytes}, Durability::kDurable, TrafficClass::kMetadata,
+                       RunOnSuccess([this] { StoreVerifiedWrites(); }));
   }
 
   // Write-back may change the data of a verified write, which a mount after a crash would then reject.
   void StoreVerifiedWrites() {
-    if (absl::Status status = ValidateReplicas(*state_); !status.ok()) return callback_(status);
     if (checkpoint_.verified_sequences().empty()) return StartNewMount();
-    CommitCheckpoint(*state_, checkpoint_, [this] { StartNewMount(); });
+    CommitCheckpoint(*state_, [this] { StartNewMount(); });
   }
 
   // The new seed invalidates the whole journal, so a record that this mount did not find never reappears.
@@ -148,11 +198,20 @@ class Mount {
     if (mounts.size() > kMaxMountHistorySize)
       mounts.erase(mounts.begin(), mounts.end() - kMaxMountHistorySize);
     state_->journal_seed = loop_.GenerateRandom();
+    if (has_lost_writes_) FlagLostWrites();
+    AllocateReservedArea(*state_);
     state_->extents.allocator().StartCheckpoint();
     WriteCheckpoint(*state_, {.write_back_concurrency = kWriteBackConcurrency}, [this] {
       state_->extents.allocator().FinishCheckpoint();
-      callback_(std::make_unique<JournaledStore>(loop_, disk_, std::move(state_)));
+      callback_(std::make_unique<JournaledStore>(loop_, std::move(state_)));
     });
+  }
+
+  void FlagLostWrites() {
+    CountRareBranch("store.lost_records");
+    spdlog::error("disk {:016x} has a damaged journal: its {} replicas may lack acknowledged writes",
+                  state_->superblock.identity.disk_id, state_->replicas.size());
+    for (auto& [replica_number, replica] : state_->replicas) replica.has_lost_writes = true;
   }
 
   // Passes each range's index and bytes to `consume`, then runs `next_step` unless there was an error.
@@ -174,7 +233,6 @@ class Mount {
   }
 
   EventLoop& loop_;
-  Disk& disk_;
   std::unique_ptr<StoreState> state_;
   const StoreLayout layout_;
   ResultCallback<std::unique_ptr<Store>> callback_;
@@ -182,7 +240,9 @@ class Mount {
   absl::AnyInvocable<absl::Status(size_t, const Buffer&)> consume_;
   absl::Status status_;
   std::vector<ByteRange> slot_ranges_;
-  pb::Checkpoint checkpoint_;
+  pb::Checkpoint& checkpoint_ = state_->last_checkpoint;
+  std::vector<std::optional<uint64_t>> segment_epochs_;
+  bool has_lost_writes_ = false;
   JournalContents contents_;
   std::optional<JournalReplay> replay_;
 };
@@ -191,22 +251,26 @@ class Mount {
 
 void MountStore(EventLoop& loop, Disk& disk, std::string server,
                 ResultCallback<std::unique_ptr<Store>> callback) {
-  auto start_mount = [&loop, &disk, server = std::move(server),
+  const auto device = std::make_shared<BadBlockDisk>(disk, /*checksum_seed=*/0);
+  auto start_mount = [&loop, &disk, device, server = std::move(server),
                       callback = std::move(callback)](absl::StatusOr<Buffer> header_area) mutable {
     if (!header_area.ok()) return callback(header_area.status());
+    if (device->poison().IsPoisoned(header_area->span()))
+      return callback(absl::InternalError("the superblock is unreadable"));
     absl::StatusOr<Superblock> superblock = DecodeSuperblock(*header_area, disk.GetSize());
     if (!superblock.ok()) return callback(superblock.status());
     if (superblock->identity.server != server) {
       return callback(absl::FailedPreconditionError(fmt::format(
           "the disk belongs to server={}, not to server={}", superblock->identity.server, server)));
     }
-    const auto mount = std::make_shared<Mount>(loop, disk, *std::move(superblock), std::move(callback));
+    const auto mount =
+        std::make_shared<Mount>(loop, disk, *std::move(superblock), *header_area, std::move(callback));
     mount->FlushDisk(mount);
   };
   if (absl::Status status = ValidateDiskSize(disk.GetSize()); !status.ok()) {
     return loop.Post([start_mount = std::move(start_mount), status]() mutable { start_mount(status); });
   }
-  disk.Read({0, kHeaderAreaSize}, TrafficClass::kMetadata, std::move(start_mount));
+  device->Read({0, kHeaderAreaSize}, TrafficClass::kMetadata, std::move(start_mount));
 }
 
 }  // namespace sidewinder

@@ -7,6 +7,8 @@
 
 namespace sidewinder {
 
+inline constexpr uint64_t kMaxTransferSize = kMiB;  // Of a read or a write.
+
 struct Mutation;
 
 // What a mounted store knows about a replica beyond its durable state.
@@ -18,7 +20,7 @@ struct ReplicaHandle {
   WriteOrder<Mutation> order;
   size_t failed_mutation_count = 0;     // Not applied yet.
   uint64_t last_admitted_sequence = 0;  // The highest host sequence in this mount.
-  // The current run of nearly sequential large writes.
+  // The current run of nearly sequential large background writes.
   uint64_t stream_end = 0;
   uint64_t stream_size = 0;
 };

@@ -51,9 +51,9 @@ void MutationPipeline::SubmitMutation(Mutation new_mutation) {
 }
 
 void MutationPipeline::StartDirectWrites(Mutation& mutation) {
-  for (const auto& [record, payload] : mutation.entries) {
-    if (record.type != RecordType::kDirectWrite) continue;
-    state_.disk.Write(record.GetDiskRange(state_.layout).offset, {payload}, Durability::kDurable,
+  for (const JournalEntry& entry : mutation.entries) {
+    if (entry.record.type != RecordType::kDirectWrite) continue;
+    state_.disk.Write(entry.record.GetDiskRange(state_.layout).offset, {entry.payload}, Durability::kDurable,
                       mutation.traffic_class, AddPendingWrite(mutation));
   }
 }

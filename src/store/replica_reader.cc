@@ -1,130 +1,172 @@
 #include "store/replica_reader.h"
 
+#include "base/coverage.h"
 #include "store/ranges.h"
 
 namespace sidewinder {
 namespace {
 
-// The part of a read that lies in one extent, as the state was when the read started.
-struct PartSnapshot {
-  ByteRange disk_range;
-  uint8_t* output = nullptr;
-  std::vector<ByteRange> valid_ranges;
-  std::vector<CachedRun> cached_runs;
-
-  // `source` holds the bytes of the disk range `source_range`.
-  void CopyOverlap(ByteRange source_range, const uint8_t* source) const {
-    if (!source_range.Overlaps(disk_range)) return;
-    const ByteRange overlap = source_range.Intersect(disk_range);
-    std::copy_n(source + (overlap.offset - source_range.offset), overlap.length,
-                output + (overlap.offset - disk_range.offset));
-  }
-
-  void CopyCachedBlocks() const {
-    for (const CachedRun& run : cached_runs) {
-      if (!run.IsPartial()) {
-        CopyOverlap(run.range(), run.data.data());
-        continue;
-      }
-      ForEachBitRun(run.sector_mask, kSectorSize, [&](ByteRange sectors) {
-        CopyOverlap({run.offset + sectors.offset, sectors.length}, run.data.data() + sectors.offset);
-      });
-    }
-  }
-
-  bool NeedsDiskRead() const {
-    uint64_t uncached_size = 0;
-    for (const ByteRange range : valid_ranges) uncached_size += range.length;
-    for (const CachedRun& run : cached_runs) {
-      if (!run.IsPartial()) uncached_size -= run.data.size();
-    }
-    return uncached_size > 0;
-  }
-};
-
-PartSnapshot TakeSnapshot(const StoreState& state, ByteRange part, ExtentIndex extent) {
-  const uint64_t extent_offset = state.layout.GetExtentOffset(extent);
-  const uint64_t unit_size = state.layout.GetUnitSize();
-  const uint64_t valid_units = state.extents.GetValidUnits(extent) & GetRangeMask(part, unit_size);
-  PartSnapshot snapshot{.disk_range = {state.layout.GetDiskOffset(extent, part.offset), part.length}};
-  const ByteRange blocks = AlignOutward(snapshot.disk_range, kBlockSize);
-  ForEachBitRun(valid_units, unit_size, [&](ByteRange run) {
-    snapshot.valid_ranges.push_back(blocks.Intersect({extent_offset + run.offset, run.length}));
+// Calls `visit` with each run of valid units inside `range`, which lies in one extent.
+template <typename Visitor>
+void ForEachValidRange(const StoreLayout& layout, ByteRange range, uint64_t valid_units, Visitor visit) {
+  const uint64_t extent_start = AlignDown(range.offset, layout.extent_size);
+  ForEachBitRun(valid_units, layout.GetUnitSize(), [&](ByteRange run) {
+    visit(range.Intersect({extent_start + run.offset, run.length}));
   });
-  // The cache alone does not decide: a block that is discarded during its write-back stays until a flush.
-  for (const ByteRange range : snapshot.valid_ranges) state.cache.FindRuns(range, snapshot.cached_runs);
-  return snapshot;
 }
 
 }  // namespace
 
-struct ReplicaReader::Assembly {
-  ByteRange range;
-  TrafficClass traffic_class{};
-  Buffer output;
-  ResultCallback<Buffer> callback;
-  absl::Status status;
-  int pending_read_count = 0;
-};
+std::span<uint8_t> ReplicaReader::Read::GetOutput(ByteRange part) {
+  if (output.empty()) output = Buffer::AllocateZeroed(range.length);
+  return output.span().subspan(part.offset - range.offset, part.length);
+}
+
+void ReplicaReader::Read::OverrideSectors(ByteRange source_range, const uint8_t* source) {
+  if (!source_range.Overlaps(range)) return;
+  const ByteRange overlap = source_range.Intersect(range);
+  if (source == nullptr) {
+    std::ranges::fill(GetOutput(overlap), 0);
+  } else {
+    std::copy_n(source + (overlap.offset - source_range.offset), overlap.length, GetOutput(overlap).data());
+  }
+  for (uint64_t offset = overlap.offset; offset < overlap.end(); offset += kSectorSize)
+    overridden_sectors[(offset - range.offset) / kSectorSize] = true;
+}
 
 void ReplicaReader::ReadRange(ReplicaNumber replica_number, ByteRange range, TrafficClass traffic_class,
                               ResultCallback<Buffer> callback) {
-  if (TryReadInPlace(replica_number, range, traffic_class, callback)) return;
-  auto assembly = std::make_shared<Assembly>(
-      Assembly{range, traffic_class, Buffer::AllocateZeroed(range.length), std::move(callback)});
+  const auto position =
+      reads_.emplace(std::piecewise_construct, std::tuple(replica_number, range.offset), std::tuple());
+  Read& read = position->second;
+  read.range = range;
+  read.callback = std::move(callback);
   state_.extents.ForEachExtent(replica_number, range,
-                               [&](ByteRange part, ExtentIndex extent) { ReadPart(assembly, part, extent); });
-  if (assembly->pending_read_count > 0) return;
-  loop_.Post(scope_.Bind([assembly] { assembly->callback(std::move(assembly->output)); }));
+                               [&](ByteRange part, ExtentIndex extent) { PlanPart(read, part, extent); });
+  for (Part& part : read.parts) StartPart(position, part, traffic_class);
+  if (read.pending_count > 0) return;
+  ++read.pending_count;
+  loop_.Post(scope_.Bind([this, position] { HandleCompletion(position, absl::OkStatus()); }));
 }
 
-bool ReplicaReader::TryReadInPlace(ReplicaNumber replica_number, ByteRange range, TrafficClass traffic_class,
-                                   ResultCallback<Buffer>& callback) {
-  const StoreLayout& layout = state_.layout;
-  if (!range.IsAligned(kBlockSize) || range.offset % layout.extent_size + range.length > layout.extent_size) {
-    return false;
-  }
-  const std::optional<ExtentIndex> extent = state_.extents.FindExtent(replica_number, range.offset);
-  if (!extent || (GetRangeMask(range, layout.GetUnitSize()) & ~state_.extents.GetValidUnits(*extent)) != 0) {
-    return false;
-  }
-  const ByteRange disk_range{layout.GetDiskOffset(*extent, range.offset), range.length};
-  if (!state_.cache.IsRangeIdle(disk_range)) return false;
-  ReadExtent(*extent, disk_range, traffic_class, std::move(callback));
-  return true;
-}
-
-void ReplicaReader::ReadPart(const std::shared_ptr<Assembly>& assembly, ByteRange part, ExtentIndex extent) {
-  PartSnapshot snapshot = TakeSnapshot(state_, part, extent);
-  snapshot.output = assembly->output.data() + (part.offset - assembly->range.offset);
-  if (!snapshot.NeedsDiskRead()) return snapshot.CopyCachedBlocks();
-  const uint64_t offset = snapshot.valid_ranges.front().offset;
-  const ByteRange disk_range{offset, snapshot.valid_ranges.back().end() - offset};
-  ++assembly->pending_read_count;
-  auto copy_result = [assembly, offset, snapshot = std::move(snapshot)](absl::StatusOr<Buffer> data) {
-    assembly->status.Update(data.status());
-    if (data.ok()) {
-      for (const ByteRange range : snapshot.valid_ranges) {
-        snapshot.CopyOverlap(range, data->data() + (range.offset - offset));
-      }
-      snapshot.CopyCachedBlocks();
+void ReplicaReader::HandleApplied(const Mutation& mutation) {
+  const ReplicaNumber replica_number = mutation.handle->replica_number;
+  const ByteRange range = mutation.range;
+  for (auto read =
+           reads_.lower_bound({replica_number, range.offset - std::min(range.offset, kMaxTransferSize)});
+       read != reads_.end() && read->first < std::pair(replica_number, range.end()); ++read) {
+    for (const JournalEntry& entry : mutation.entries) {
+      if (entry.record.ChangesData())
+        read->second.OverrideSectors(entry.record.range, entry.GetSectors().data());
     }
-    if (--assembly->pending_read_count > 0) return;
-    if (!assembly->status.ok()) return assembly->callback(assembly->status);
-    assembly->callback(std::move(assembly->output));
-  };
-  ReadExtent(extent, disk_range, assembly->traffic_class, std::move(copy_result));
+  }
 }
 
-// The pin keeps a delayed read from returning the data of the extent's next owner.
-void ReplicaReader::ReadExtent(ExtentIndex extent, ByteRange disk_range, TrafficClass traffic_class,
-                               ResultCallback<Buffer> callback) {
-  state_.extents.PinExtent(extent);
-  disk_.Read(disk_range, traffic_class,
-             [this, extent, callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
-               state_.extents.UnpinExtent(extent);
-               callback(std::move(data));
-             });
+// The cache alone does not decide: a block that is discarded during its write-back stays until a flush.
+void ReplicaReader::PlanPart(Read& read, ByteRange range, ExtentIndex extent) {
+  const StoreLayout& layout = state_.layout;
+  const uint64_t valid_units =
+      state_.extents.GetValidUnits(extent) & GetRangeMask(range, layout.GetUnitSize());
+  const uint64_t displacement = layout.GetDiskOffset(extent, range.offset) - range.offset;
+  uint64_t start = range.end();
+  uint64_t end = range.offset;
+  ForEachValidRange(layout, range, valid_units, [&](ByteRange valid_range) {
+    state_.cache.ForEachCachedRange(
+        {valid_range.offset + displacement, valid_range.length}, [&](ByteRange cached, const uint8_t* data) {
+          read.OverrideSectors({cached.offset - displacement, cached.length}, data);
+        });
+    for (uint64_t offset = valid_range.offset; offset < valid_range.end(); offset += kSectorSize) {
+      if (read.IsOverridden(offset)) continue;
+      start = std::min(start, offset);
+      end = offset + kSectorSize;
+    }
+  });
+  if (start >= end) return;
+  const ByteRange uncached{start, end - start};
+  read.parts.push_back({uncached, extent, valid_units & GetRangeMask(uncached, layout.GetUnitSize()),
+                        state_.extents.IsProtected(extent)});
+}
+
+ByteRange ReplicaReader::GetDiskRange(const Part& part) const {
+  return {state_.layout.GetDiskOffset(part.extent, part.range.offset), part.range.length};
+}
+
+// The extent's pin keeps a delayed read from returning the data of its next owner. Reads do not share the
+// load of a checksum page, so none waits for another's slow operation.
+void ReplicaReader::StartPart(ReadMap::iterator position, Part& part, TrafficClass traffic_class) {
+  state_.extents.PinExtent(part.extent);
+  ++position->second.pending_count;
+  state_.device.Read(AlignOutward(GetDiskRange(part), kBlockSize), traffic_class,
+                     [this, position, &part](absl::StatusOr<Buffer> blocks) {
+                       if (blocks.ok()) part.blocks = std::move(*blocks);
+                       HandleCompletion(position, blocks.status());
+                     });
+  if (!part.is_protected) return;
+  state_.checksums.PinRange(GetDiskRange(part), [&](uint64_t page_index) {
+    CountRareBranch("store.checksum_page_loaded");
+    ++position->second.pending_count;
+    state_.device.Read({state_.area.GetChecksumPageOffset(page_index), kBlockSize},
+                       traffic_class == TrafficClass::kGuest ? TrafficClass::kMetadata : traffic_class,
+                       [this, position, page_index](absl::StatusOr<Buffer> page) {
+                         if (page.ok()) state_.checksums.MergeStoredPage(page_index, *page);
+                         HandleCompletion(position, page.status());
+                       });
+  });
+}
+
+void ReplicaReader::HandleCompletion(ReadMap::iterator position, const absl::Status& status) {
+  position->second.status.Update(status);
+  if (--position->second.pending_count > 0) return;
+  const auto node = reads_.extract(position);
+  Read& read = node.mapped();
+  for (const Part& part : read.parts) {
+    if (read.status.ok()) {
+      Buffer data = part.blocks.Slice(part.range.offset % kBlockSize, part.range.length);
+      if (part.is_protected) VerifyPart(part, data.span());
+      CopyPart(read, part, std::move(data));
+    }
+    if (part.is_protected) state_.checksums.UnpinRange(GetDiskRange(part));
+    state_.extents.UnpinExtent(part.extent);
+  }
+  if (!read.status.ok()) return read.callback(read.status);
+  read.callback(read.output.empty() ? Buffer::AllocateZeroed(read.range.length) : std::move(read.output));
+}
+
+void ReplicaReader::VerifyPart(const Part& part, std::span<uint8_t> data) const {
+  state_.checksums.ForEachMismatch(GetDiskRange(part), data, [&](std::span<uint8_t> sector) {
+    const uint8_t* new_data = FindDirectWrite(part.extent, part.range.offset + (sector.data() - data.data()));
+    if (new_data == nullptr) return state_.device.poison().FillSectors(sector);
+    CountRareBranch("store.read_during_direct_write");
+    std::copy_n(new_data, kSectorSize, sector.data());
+  });
+}
+
+const uint8_t* ReplicaReader::FindDirectWrite(ExtentIndex extent, uint64_t offset) const {
+  if (!state_.cache.IsBlockLocked(state_.layout.GetDiskOffset(extent, offset))) return nullptr;
+  for (const Mutation& mutation : mutations_) {
+    for (const JournalEntry& entry : mutation.entries) {
+      const JournalRecord& record = entry.record;
+      if (record.type == RecordType::kDirectWrite && record.extent == extent &&
+          record.range.Overlaps({offset, 1}))
+        return entry.payload.data() + (offset - record.range.offset);
+    }
+  }
+  return nullptr;
+}
+
+void ReplicaReader::CopyPart(Read& read, const Part& part, Buffer data) const {
+  if (read.output.empty() && part.range == read.range &&
+      part.valid_units == GetRangeMask(part.range, state_.layout.GetUnitSize())) {
+    read.output = std::move(data);
+    return;
+  }
+  uint8_t* output = read.GetOutput(part.range).data();
+  ForEachValidRange(state_.layout, part.range, part.valid_units, [&](ByteRange range) {
+    for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize) {
+      const uint64_t position = offset - part.range.offset;
+      if (!read.IsOverridden(offset)) std::memcpy(output + position, data.data() + position, kSectorSize);
+    }
+  });
 }
 
 }  // namespace sidewinder

@@ -1,31 +1,67 @@
 #pragma once
 
-#include "store/store_state.h"
+#include <bitset>
+
+#include "store/mutation.h"
 
 namespace sidewinder {
 
-// Reads a replica in one disk round: the valid units from the disk, the cached blocks on top of them, and
-// zeroes elsewhere.
+// Reads a replica in one disk round: the valid units and any missing checksums from the disk, the cached
+// sectors on top of them, and zeroes elsewhere. The result is the replica's contents when the callback runs,
+// with poison in each damaged sector.
 class ReplicaReader {
  public:
-  ReplicaReader(EventLoop& loop, Disk& disk, StoreState& state) : loop_(loop), disk_(disk), state_(state) {}
+  // `mutations` are those that have not been applied.
+  ReplicaReader(EventLoop& loop, StoreState& state, const std::list<Mutation>& mutations)
+      : loop_(loop), state_(state), mutations_(mutations) {}
 
   void ReadRange(ReplicaNumber replica_number, ByteRange range, TrafficClass traffic_class,
                  ResultCallback<Buffer> callback);
+  // The disk may give a read in flight any version of the mutation's sectors, so the read takes them from
+  // here.
+  void HandleApplied(const Mutation& mutation);
 
  private:
-  struct Assembly;
+  // The part of a read that needs the disk in one extent.
+  struct Part {
+    ByteRange range;  // Starts and ends in valid units.
+    ExtentIndex extent = 0;
+    uint64_t valid_units = 0;
+    bool is_protected = false;
+    Buffer blocks;
+  };
+  struct Read {
+    // Where the sectors of `part`, which lies in `range`, belong in the result.
+    std::span<uint8_t> GetOutput(ByteRange part);
+    // Makes `source` the result for `source_range`, whatever the disk returns. Null stands for zeroes.
+    void OverrideSectors(ByteRange source_range, const uint8_t* source);
+    bool IsOverridden(uint64_t offset) const {
+      return overridden_sectors[(offset - range.offset) / kSectorSize];
+    }
 
-  // Handles a range that is exactly what one disk read returns, without a copy.
-  bool TryReadInPlace(ReplicaNumber replica_number, ByteRange range, TrafficClass traffic_class,
-                      ResultCallback<Buffer>& callback);
-  void ReadPart(const std::shared_ptr<Assembly>& assembly, ByteRange part, ExtentIndex extent);
-  void ReadExtent(ExtentIndex extent, ByteRange disk_range, TrafficClass traffic_class,
-                  ResultCallback<Buffer> callback);
+    ByteRange range;
+    ResultCallback<Buffer> callback;
+    absl::InlinedVector<Part, 1> parts;
+    Buffer output;  // Empty until something is copied, since most reads return the disk's buffer.
+    std::bitset<kMaxTransferSize / kSectorSize> overridden_sectors;
+    absl::Status status;
+    int pending_count = 0;
+  };
+  using ReadMap = std::multimap<std::pair<ReplicaNumber, uint64_t>, Read>;  // By replica and offset.
+
+  void PlanPart(Read& read, ByteRange range, ExtentIndex extent);
+  void StartPart(ReadMap::iterator position, Part& part, TrafficClass traffic_class);
+  void HandleCompletion(ReadMap::iterator position, const absl::Status& status);
+  void VerifyPart(const Part& part, std::span<uint8_t> data) const;
+  void CopyPart(Read& read, const Part& part, Buffer data) const;
+  // Returns the data that an unapplied direct write has for the sector at `offset` of a part, or null.
+  const uint8_t* FindDirectWrite(ExtentIndex extent, uint64_t offset) const;
+  ByteRange GetDiskRange(const Part& part) const;
 
   EventLoop& loop_;
-  Disk& disk_;
   StoreState& state_;
+  const std::list<Mutation>& mutations_;
+  ReadMap reads_;
   CallbackScope scope_;
 };
 

@@ -5,7 +5,7 @@
 namespace sidewinder {
 namespace {
 
-constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kRetryInterval = 60ms;
 
 }  // namespace
 

@@ -20,10 +20,18 @@ struct StoreIdentity {
 struct StoreUsage {
   uint64_t capacity_bytes = 0;
   uint64_t allocated_bytes = 0;
+  // False while a disk from format 1 has no room for checksums. All its data is then unprotected.
+  bool has_checksums = true;
+  uint64_t unprotected_bytes = 0;
+  // Bad blocks that have moved to spare blocks, and the spare blocks that remain. With none left, a write to
+  // another bad block fails.
+  uint64_t remapped_block_count = 0;
+  uint64_t spare_block_count = 0;
 };
 
 struct StoreWriteOptions {
   uint64_t sequence = 0;  // The host's write sequence. Not unique, and it may decrease.
+  // A kBackground write overwrites in place, so a crash before its success may leave its range damaged.
   TrafficClass traffic_class = TrafficClass::kGuest;
 };
 
@@ -37,9 +45,10 @@ enum class ProbeKind : uint8_t { kRead, kDurableWrite };
 // Overlapping writes take effect and succeed in call order, across crashes too; others are independent. A
 // read returns, per sector, the last write that completed before the call, or a later one. What a read
 // returns while no overlapping write is outstanding survives a crash, also just after a mount. Errors:
-// NotFound (replica), ResourceExhausted (no space; never for metadata), others (disk error). The store works
-// again once the disk does: a mutation that failed with a disk error may then still take effect, in call
-// order. Until it has, overlapping reads and writes wait for its next attempt and share its error.
+// NotFound (replica), ResourceExhausted (no space; never for metadata), DataLoss (a read of damaged sectors;
+// see base/damage.h), others (disk error). The store works again once the disk does: a mutation that failed
+// with a disk error may then still take effect, in call order. Until it has, overlapping reads and writes
+// wait for its next attempt and share its error.
 class Store {
  public:
   static constexpr size_t kMaxMetadataSize = 2048;
@@ -71,6 +80,18 @@ class Store {
   // The sorted, disjoint parts of `range` that may hold non-zero data.
   virtual std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const = 0;
 
+  // True if a mount found damage to the journal and could not tell whose acknowledged mutations it destroyed.
+  // Stays true, across mounts too, until the next SetMetadata. Requires that the replica exists.
+  virtual bool HasLostWrites(ReplicaId replica_id) const = 0;
+
+  // Data from format 1 has no checksums, so reads cannot verify it. Both require that the replica exists.
+  virtual uint64_t GetUnprotectedBytes(ReplicaId replica_id) const = 0;
+  virtual std::vector<ByteRange> GetUnprotectedRanges(ReplicaId replica_id, ByteRange range) const = 0;
+  // Reads at most 1 MiB in the background, and stores the checksums of its unprotected data as it is. An
+  // extent becomes protected once calls have covered each of its units, which an aligned MiB never splits. A
+  // crash may undo that. Fails with ResourceExhausted unless StoreUsage::has_checksums.
+  virtual void ProtectRange(ReplicaId replica_id, ByteRange range, StatusCallback callback) = 0;
+
   // Atomic. Calls for one replica take effect in call order. Does not queue behind data.
   virtual void SetMetadata(ReplicaId replica_id, std::string metadata, StatusCallback callback) = 0;
   // Clears the intent of each region, unless it has a write outstanding or was written in this mount with a
@@ -84,6 +105,9 @@ class Store {
                      StatusCallback callback) = 0;
   virtual void WriteZeroes(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
                            StatusCallback callback) = 0;
+  // A write of at most 1 MiB after which `range` reads as damaged, until it is overwritten.
+  virtual void WriteUnreadable(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
+                               StatusCallback callback) = 0;
 
   // True while a write waits for write-back or a checkpoint to free space. Later writes would queue behind
   // it. Becomes false only in the completion of a disk operation.

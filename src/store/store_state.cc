@@ -9,22 +9,37 @@ constexpr uint64_t kMaxCacheSize = 128 * kMiB;
 constexpr size_t kExtentsPerReleaseStep = 2048;
 static_assert(kBlockGroupSize % kMinExtentSize == 0, "a journal record must lie in one block group");
 
+void StoreZeroes(StoreState& state, ByteRange range, ExtentIndex extent) {
+  static const SectorChecksum zero_checksum =
+      ComputeSectorChecksums(std::array<uint8_t, kSectorSize>{}).front();
+  const uint64_t offset = state.layout.GetDiskOffset(extent, range.offset);
+  state.cache.InsertZeroes({offset, range.length});
+  if (state.area.IsAllocated())
+    state.checksums.SetChecksums(offset, SectorChecksums(range.length / kSectorSize, zero_checksum));
+}
+
 // The parts of the first and the last unit that a first write leaves out must not show the extent's old data.
 void ZeroUnitRemainders(StoreState& state, ByteRange range, ExtentIndex extent) {
   const uint64_t unit_size = state.layout.GetUnitSize();
   ForEachRemainder(AlignOutward(range, unit_size), range, [&](ByteRange remainder) {
     if ((state.extents.GetValidUnits(extent) & GetRangeMask(remainder, unit_size)) != 0) return;
-    state.cache.InsertZeroes({state.layout.GetDiskOffset(extent, remainder.offset), remainder.length});
+    StoreZeroes(state, remainder, extent);
   });
 }
 
 void ApplyWrite(StoreState& state, const JournalEntry& entry) {
   const JournalRecord& record = entry.record;
+  const ByteRange disk_range = record.GetDiskRange(state.layout);
   if (record.type == RecordType::kDirectWrite) {
-    state.cache.DiscardRange(record.GetDiskRange(state.layout));
+    state.cache.DiscardRange(disk_range);
   } else {
     ZeroUnitRemainders(state, record.range, record.extent);
-    state.cache.InsertData(record.GetDiskRange(state.layout), entry.payload);
+    state.cache.InsertData(disk_range, entry.payload);
+  }
+  if (entry.checksums.empty()) {
+    state.extents.SetProtected(record.extent, false);
+  } else if (state.area.IsAllocated()) {
+    state.checksums.SetChecksums(disk_range.offset, entry.checksums);
   }
   const uint64_t written_units = GetRangeMask(record.range, state.layout.GetUnitSize());
   state.extents.SetValidUnits(record.extent, state.extents.GetValidUnits(record.extent) | written_units);
@@ -37,7 +52,7 @@ void ZeroExtentPart(StoreState& state, ByteRange range, ExtentIndex extent) {
   const ByteRange units = AlignInward(range, unit_size);
   ForEachRemainder(range, units, [&](ByteRange remainder) {
     if ((valid_units & GetRangeMask(remainder, unit_size)) == 0) return;
-    state.cache.InsertZeroes({state.layout.GetDiskOffset(extent, remainder.offset), remainder.length});
+    StoreZeroes(state, remainder, extent);
   });
   if (units.length == 0) return;
   state.cache.DiscardRange({state.layout.GetDiskOffset(extent, units.offset), units.length});
@@ -54,9 +69,36 @@ void ZeroRange(StoreState& state, ReplicaNumber replica_number, ByteRange range)
 
 StoreState::StoreState(EventLoop& loop, Disk& raw_disk, Superblock decoded_superblock)
     : superblock(std::move(decoded_superblock)),
-      disk(loop, raw_disk),
+      device(raw_disk, superblock.checksum_seed),
+      disk(loop, device),
       cache(disk, std::min(kMaxCacheSize, layout.GetJournalSize() / 2)),
-      extents(layout, superblock.checksum_seed) {}
+      area(layout),
+      extents(layout, area, superblock.checksum_seed),
+      checksums(disk, layout, area, extents.allocator(), superblock.checksum_seed) {}
+
+bool AllocateReservedArea(StoreState& state) {
+  ExtentAllocator& allocator = state.extents.allocator();
+  // Taking the last free extents would make guest writes fail.
+  if (state.area.IsAllocated() || allocator.GetFreeCount() / 2 < state.area.GetRequiredExtentCount())
+    return false;
+  std::vector<ExtentIndex> extents(state.area.GetRequiredExtentCount());
+  std::generate(extents.rbegin(), extents.rend(), [&] { return allocator.AllocateHighestExtent(); });
+  state.area.SetExtents(std::move(extents));
+  state.extents.table().MarkAllPagesDirty();
+  return true;
+}
+
+void ProtectData(StoreState& state, ReplicaNumber replica_number, ByteRange range, const Buffer& data) {
+  const uint64_t unit_size = state.layout.GetUnitSize();
+  state.extents.ForEachExtent(
+      replica_number, AlignInward(range, unit_size), [&](ByteRange part, ExtentIndex extent) {
+        if (state.extents.IsProtected(extent)) return;
+        state.checksums.SetChecksums(
+            state.layout.GetDiskOffset(extent, part.offset),
+            ComputeSectorChecksums(data.span().subspan(part.offset - range.offset, part.length)));
+        state.extents.AddChecksummedUnits(extent, GetRangeMask(part, unit_size));
+      });
+}
 
 void ReleaseDeletedExtents(StoreState& state) {
   if (state.deleted_replicas.empty()) return;
@@ -84,6 +126,7 @@ void ApplyEntry(StoreState& state, const JournalEntry& entry) {
     case RecordType::kCreateReplica:
     case RecordType::kSetMetadata:
       replica->second.metadata.assign(entry.payload.data(), entry.payload.data() + record.range.length);
+      replica->second.has_lost_writes = false;
       return;
     case RecordType::kDeleteReplica:
       state.replicas.erase(replica);

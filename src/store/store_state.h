@@ -3,6 +3,8 @@
 #include <map>
 #include <string>
 
+#include "store/bad_block_disk.h"
+#include "store/checksum_table.h"
 #include "store/extent_map.h"
 #include "store/intent_map.h"
 #include "store/journal_format.h"
@@ -16,6 +18,7 @@ struct StoredReplica {
   std::string metadata;
   uint64_t last_write_sequence = 0;
   IntentMap intent;
+  bool has_lost_writes = false;
 };
 
 // The contents of a store: the last checkpoint plus the durable journal records. A mount builds it, and the
@@ -25,17 +28,27 @@ struct StoreState {
 
   const Superblock superblock;
   const StoreLayout& layout = superblock.layout;
-  RetryingDisk disk;
+  BadBlockDisk device;
+  RetryingDisk disk;  // On top of `device`.
   WriteBackCache cache;
+  ReservedArea area;
   ExtentMap extents;
+  ChecksumTable checksums;
   std::map<ReplicaNumber, StoredReplica> replicas;
   ReplicaNumber last_replica_number = 0;
   std::vector<ReplicaNumber> deleted_replicas;  // They still have extents. A mount releases those too.
 
-  uint64_t checkpoint_number = 0;
+  pb::Checkpoint last_checkpoint;
   uint64_t journal_seed = 0;
   std::vector<WriteMark> mounts;  // Ends with the current mount, whose sequence is 0.
 };
+
+// Allocates the reserved area if it is missing and there is room. Returns true if that calls for a
+// checkpoint. Requires that no checkpoint is being written.
+bool AllocateReservedArea(StoreState& state);
+
+// Stores the checksums of `data`, the present contents of `range`, in the unprotected extents of `range`.
+void ProtectData(StoreState& state, ReplicaNumber replica_number, ByteRange range, const Buffer& data);
 
 // Releases a bounded number of extents of `deleted_replicas`. Releasing a whole replica at once could block
 // the event loop for longer than the stall timeout.

@@ -23,19 +23,6 @@ const Buffer& GetZeroBuffer() {
   return zero_buffer;
 }
 
-// Writes one run of sectors at a time, and stops at the first error.
-void WriteCachedSectors(Disk& disk, CachedRun block, StatusCallback callback) {
-  ByteRange last_run;
-  ForEachBitRun(block.sector_mask, kSectorSize, [&](ByteRange run) { last_run = run; });
-  block.sector_mask &= ~GetRangeMask(last_run, kSectorSize);
-  disk.Write(block.offset + last_run.offset, {block.data.Slice(last_run.offset, last_run.length)},
-             Durability::kVolatile, TrafficClass::kMetadata,
-             [&disk, block, callback = std::move(callback)](absl::Status status) mutable {
-               if (!status.ok() || block.sector_mask == 0) return callback(std::move(status));
-               WriteCachedSectors(disk, std::move(block), std::move(callback));
-             });
-}
-
 uint64_t GetGroupOffset(uint64_t offset) { return AlignDown(offset, kBlockGroupSize); }
 uint64_t GetBlockMask(ByteRange range) { return GetRangeMask(range, kBlockSize); }
 
@@ -102,12 +89,23 @@ void WriteBackCache::DiscardRange(ByteRange range) {
   });
 }
 
-void WriteBackCache::FindRuns(ByteRange range, std::vector<CachedRun>& runs) const {
-  ForEachPart(range, kBlockGroupSize, [&](ByteRange part) {
+void WriteBackCache::ForEachCachedRange(ByteRange range,
+                                        absl::FunctionRef<void(ByteRange, const uint8_t*)> visit) const {
+  ForEachPart(AlignOutward(range, kBlockSize), kBlockGroupSize, [&](ByteRange part) {
     const auto group = groups_.find(GetGroupOffset(part.offset));
     if (group == groups_.end()) return;
-    group->second.runs.ForEachRun(part, [&](CachedRun run) { runs.push_back(std::move(run)); });
+    group->second.runs.ForEachRun(part, [&](const CachedRun& run) {
+      if (!run.IsPartial()) return visit(run.range(), run.data.data());
+      ForEachBitRun(run.sector_mask, kSectorSize, [&](ByteRange sectors) {
+        visit({run.offset + sectors.offset, sectors.length}, run.data.data() + sectors.offset);
+      });
+    });
   });
+}
+
+bool WriteBackCache::IsBlockLocked(uint64_t offset) const {
+  const auto group = groups_.find(GetGroupOffset(offset));
+  return group != groups_.end() && (group->second.locked_mask & GetBlockMask({offset, 1})) != 0;
 }
 
 bool WriteBackCache::IsRangeIdle(ByteRange range) const {
@@ -182,39 +180,14 @@ void WriteBackCache::WriteBlocks(Group& group, ByteRange range) {
 }
 
 void WriteBackCache::ReadMissingSectors(uint64_t offset) {
-  auto read_block = [this, offset](Disk& disk, StatusCallback done) {
-    disk.Read({offset, kBlockSize}, TrafficClass::kMetadata,
-              [this, offset, &disk, done = std::move(done)](absl::StatusOr<Buffer> data) mutable {
-                HandleMissingSectors(disk, offset, data, std::move(done));
-              });
-  };
-  disk_.Run(read_block, RunOnSuccess([this, offset] { FinishOperation({offset, kBlockSize}); }));
-}
-
-void WriteBackCache::HandleMissingSectors(Disk& disk, uint64_t offset, const absl::StatusOr<Buffer>& data,
-                                          StatusCallback done) {
-  const uint64_t block_mask = GetBlockMask({offset, kBlockSize});
-  const Group& current = groups_.at(GetGroupOffset(offset));
-  // A later write or discard of the whole block ends the retries, so it repairs an unreadable sector.
-  if ((current.dirty_mask & current.runs.partial_mask() & block_mask) == 0) return done(absl::OkStatus());
-  if (data.ok()) {
-    UpdateGroup(offset, [&](Group& group) { group.runs.CompleteBlock(offset, *data); });
-    return done(absl::OkStatus());
-  }
-  if (disk.GetSectorSize() != kSectorSize) return done(data.status());
-  // No checkpoint or mount can finish while the block is dirty, so the cached sectors are written alone.
-  const CachedRun written = current.runs.GetBlock(offset);
-  auto finish = [this, written, block_mask, rewrite_count = rewrite_count_,
-                 done = std::move(done)](absl::Status status) mutable {
-    UpdateGroup(written.offset, [&](Group& group) {
-      const CachedRun block = group.runs.GetBlock(written.offset);
-      const bool is_unchanged =
-          block.data.data() == written.data.data() && block.sector_mask == written.sector_mask;
-      if (status.ok() && is_unchanged && rewrite_count == rewrite_count_) group.dirty_mask &= ~block_mask;
+  disk_.Read({offset, kBlockSize}, [this, offset](const Buffer& disk_block) {
+    UpdateGroup(offset, [&](Group& group) {
+      // A later write or discard may have covered the whole block.
+      if ((group.dirty_mask & group.runs.partial_mask() & GetBlockMask({offset, kBlockSize})) != 0)
+        group.runs.CompleteBlock(offset, disk_block);
     });
-    done(std::move(status));
-  };
-  WriteCachedSectors(disk, written, std::move(finish));
+    FinishOperation({offset, kBlockSize});
+  });
 }
 
 void WriteBackCache::FinishOperation(ByteRange range) {
@@ -280,7 +253,6 @@ void WriteBackCache::EraseFlushedBlocks(const std::vector<uint64_t>& group_offse
 void WriteBackCache::RewriteBlocks() {
   CountRareBranch("store.rewrite_after_failed_flush");
   unreported_result_ = FlushResult::kCacheLost;
-  ++rewrite_count_;
   std::vector<uint64_t> group_offsets;
   for (const auto& [group_offset, group] : groups_) group_offsets.push_back(group_offset);
   std::ranges::sort(group_offsets);

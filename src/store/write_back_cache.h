@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
 #include "store/cached_runs.h"
 #include "store/retrying_disk.h"
 
@@ -37,12 +38,14 @@ class WriteBackCache {
   // Drops the data of a block-aligned range that need not reach the disk any more.
   void DiscardRange(ByteRange range);
 
-  // Appends the cached parts of a block-aligned range to `runs`, in order of offset.
-  void FindRuns(ByteRange range, std::vector<CachedRun>& runs) const;
+  // Calls `visit` with the range and the data of each run of cached sectors in the blocks that `range`
+  // touches.
+  void ForEachCachedRange(ByteRange range, absl::FunctionRef<void(ByteRange, const uint8_t*)> visit) const;
 
   // A locked range is not written back. It must lie in one block group, and be idle: no block is cached or
   // locked.
   bool IsRangeIdle(ByteRange range) const;
+  bool IsBlockLocked(uint64_t offset) const;
   void LockRange(ByteRange range);
   void UnlockRange(ByteRange range);
 
@@ -93,8 +96,6 @@ class WriteBackCache {
   void StartNextOperation();
   void WriteBlocks(Group& group, ByteRange range);
   void ReadMissingSectors(uint64_t offset);
-  void HandleMissingSectors(Disk& disk, uint64_t offset, const absl::StatusOr<Buffer>& data,
-                            StatusCallback done);
   void FinishOperation(ByteRange range);
 
   void StartFlushIfDue();
@@ -119,7 +120,6 @@ class WriteBackCache {
   bool is_flushing_ = false;  // Flushes never overlap, since a success must not precede news of a failure.
   FlushCallback on_flushed_;  // Of a FlushDisk whose flush has not started.
   FlushResult unreported_result_ = FlushResult::kDurable;
-  uint64_t rewrite_count_ = 0;
 };
 
 }  // namespace sidewinder

@@ -13,8 +13,8 @@ constexpr uint64_t kMaxStreamGap = 8 * kMiB;
 constexpr uint64_t kMinStreamSize = 2 * kMiB;
 constexpr uint64_t kMaxIntentLookahead = 128 * kMiB;
 
-// An overwrite can bypass the journal only where the intent is already durable, so a sequential stream sets
-// the intent ahead of itself.
+// A background overwrite can bypass the journal only where the intent is already durable, so a sequential
+// stream sets the intent ahead of itself.
 ByteRange AddStreamLookahead(ReplicaHandle& handle, ByteRange range) {
   const bool continues_stream =
       range.offset + kMaxStreamGap >= handle.stream_end && range.offset <= handle.stream_end + kMaxStreamGap;
@@ -61,12 +61,12 @@ void ChooseDirectWrite(const StoreState& state, JournalEntry& entry, Mutation& m
   // Data in invalid units stays invisible without its record. An overwrite is visible as soon as it lands.
   const bool is_overwrite = (state.extents.GetValidUnits(record.extent) &
                              GetRangeMask(record.range, state.layout.GetUnitSize())) != 0;
-  if (is_overwrite && !mutation.handle->replica->intent.IsDurable(record.range)) {
+  if (is_overwrite) {
+    // If the data lands without its record, nothing can tell it from corruption.
     if (mutation.traffic_class != TrafficClass::kBackground) return;
-    mutation.writes_records_first = true;
+    if (!mutation.handle->replica->intent.IsDurable(record.range)) mutation.writes_records_first = true;
   }
   record.type = RecordType::kDirectWrite;
-  record.operand = ComputeChecksum(entry.payload.span(), state.journal_seed);
 }
 
 }  // namespace
@@ -87,20 +87,23 @@ void PlanWrite(StoreState& state, const Buffer& data, uint64_t host_sequence, bo
                Mutation& mutation) {
   ReplicaHandle& handle = *mutation.handle;
   const ByteRange range = mutation.range;
-  const bool is_large = range.length >= kMinDirectWriteSize;
+  const bool may_be_stream =
+      range.length >= kMinDirectWriteSize && mutation.traffic_class == TrafficClass::kBackground;
   const bool tries_direct_write =
       allows_direct_writes && PrefersDirectWrite(mutation) && !handle.order.HasOverlap(range);
   JournalRecord record =
-      CreateDataRecord(handle, is_large ? AddStreamLookahead(handle, range) : range, host_sequence);
+      CreateDataRecord(handle, may_be_stream ? AddStreamLookahead(handle, range) : range, host_sequence);
   record.type = RecordType::kWrite;
   ForEachPart(range, kMinExtentSize, [&](ByteRange part) {
     const std::optional<ExtentIndex> extent = state.extents.FindExtent(handle.replica_number, part.offset);
     record.extent = extent ? *extent : state.extents.AllocateExtent(handle.replica_number, part.offset);
     record.range = part;
     state.extents.PinExtent(record.extent);
-    mutation.entries.push_back(
-        {record, PadToBlocks(data.Slice(part.offset - range.offset, part.length), part)});
-    if (tries_direct_write) ChooseDirectWrite(state, mutation.entries.back(), mutation);
+    JournalEntry& entry = mutation.entries.emplace_back();
+    entry.record = record;
+    entry.payload = PadToBlocks(data.Slice(part.offset - range.offset, part.length), part);
+    entry.checksums = ComputeSectorChecksums(entry.GetSectors());
+    if (tries_direct_write) ChooseDirectWrite(state, entry, mutation);
   });
 }
 

@@ -4,8 +4,10 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <set>
 
 #include "base/coverage.h"
+#include "base/damage.h"
 #include "store/ranges.h"
 #include "tests/unit/store/replica_model.h"
 #include "tests/unit/store/store_harness.h"
@@ -33,6 +35,7 @@ class CrashScenario {
     ExpectOk(harness_.Format());
     ExpectOk(harness_.Mount());
     for (int round = 0; round < 6 && !testing::Test::HasFailure(); ++round) {
+      if (random_.DrawBool(0.1)) AddUnwritableBlocks();
       DrawFaults();
       const Duration max_pause = random_.DrawElement<Duration>({100us, 2ms, 100ms, 3s});
       for (uint64_t count = random_.DrawInteger(1, 250); count > 0; --count) {
@@ -68,7 +71,39 @@ class CrashScenario {
             [=, this](const auto&) {
               return random_.DrawBool(delay_probability) ? random_.DrawLogDuration(1ms, 10s) : 0s;
             },
-        .should_fail = [this](const auto&) { return random_.DrawBool(error_probability_); }};
+        .should_fail =
+            [this](const auto& operation) {
+              return IsUnwritable(operation) || random_.DrawBool(error_probability_);
+            }};
+  }
+
+  // The blocks are in the parts of each area that the scenario uses.
+  void AddUnwritableBlocks() {
+    const StoreLayout layout = ChooseLayout(harness_.disk->GetSize());
+    const ReservedArea area = harness_.GetReservedArea();
+    for (int count = 0; count < 8; ++count) {
+      const ByteRange range = random_.DrawElement<ByteRange>({{layout.GetCheckpointOffset(0), kBlockSize},
+                                                              {layout.GetMarkerOffset(0), 16 * kKiB},
+                                                              {layout.GetSegmentOffset(0), kMiB},
+                                                              {layout.GetTablePageOffset(0), kBlockSize},
+                                                              {layout.GetExtentOffset(0), 64 * kKiB},
+                                                              {layout.GetExtentOffset(0), kReplicaSize},
+                                                              {area.GetChecksumPageOffset(0), 16 * kKiB},
+                                                              {area.GetLogBlockOffset(0, 0), 16 * kKiB},
+                                                              {kHeaderSpareOffset, 64 * kKiB}});
+      unwritable_offsets_.insert(range.offset + random_.DrawIndex(range.length / kBlockSize) * kBlockSize);
+    }
+  }
+
+  bool IsUnwritable(const SimulatedDiskOperation& operation) const {
+    return operation.kind == SimulatedDiskOperation::Kind::kWrite &&
+           unwritable_offsets_.lower_bound(operation.range.offset) !=
+               unwritable_offsets_.lower_bound(operation.range.end());
+  }
+
+  void KeepOnlyUnwritableBlocks() {
+    harness_.disk->options() = {
+        .should_fail = [this](const auto& operation) { return IsUnwritable(operation); }};
   }
 
   ByteRange DrawRange(uint64_t max_length) {
@@ -136,9 +171,10 @@ class CrashScenario {
 
   void SendWrite(ReplicaId replica_id, Replica& replica, bool is_zeroes) {
     const ByteRange range = DrawRange(is_zeroes ? kReplicaSize : kMiB);
-    const ReplicaModel::WriteId write_id = replica.data.StartWrite(range, is_zeroes);
-    const StoreWriteOptions options{
-        write_id, random_.DrawBool(0.25) ? TrafficClass::kBackground : TrafficClass::kGuest};
+    const bool is_background = random_.DrawBool(0.25);
+    const ReplicaModel::WriteId write_id = replica.data.StartWrite(range, is_zeroes, is_background);
+    const StoreWriteOptions options{write_id,
+                                    is_background ? TrafficClass::kBackground : TrafficClass::kGuest};
     StatusCallback callback = TrackRequest(replica, [&replica, write_id](bool succeeded) {
       ExpectOk(replica.data.FinishWrite(write_id, succeeded));
     });
@@ -148,10 +184,16 @@ class CrashScenario {
   }
 
   void SendRead(ReplicaId replica_id, Replica& replica, ByteRange range) {
-    auto check_data = [&replica, read = replica.data.StartRead(range),
+    auto check_data = [=, this, &replica, read = replica.data.StartRead(range),
                        done = TrackRequest(replica, [](bool) {})](absl::StatusOr<Buffer> data) mutable {
       if (data.ok()) ExpectOk(replica.data.FinishRead(read, *data));
-      done(data.status());
+      const std::vector<ByteRange> damaged_ranges = GetDamagedRanges(data.status());
+      if (damaged_ranges.empty()) return done(data.status());
+      for (const ByteRange damaged_range : damaged_ranges)
+        ExpectOk(replica.data.FinishDamagedRead(read, damaged_range));
+      ForEachRemainder(range, damaged_ranges.front(),
+                       [&](ByteRange rest) { SendRead(replica_id, replica, rest); });
+      done(absl::OkStatus());
     };
     harness_.store->Read(replica_id, range, TrafficClass::kGuest, std::move(check_data));
   }
@@ -165,7 +207,7 @@ class CrashScenario {
   }
 
   void CheckRecoveryWithoutMount() {
-    harness_.disk->options() = {};
+    KeepOnlyUnwritableBlocks();
     harness_.scheduler.RunFor(11s);  // Operations that are already in flight may still fail.
     WaitForRequests();
     error_probability_ = 0;
@@ -198,6 +240,7 @@ class CrashScenario {
     outstanding_count_ = 0;
     error_probability_ = 0;
     for (auto& [replica_id, replica] : replicas_) replica.data.Crash();
+    KeepOnlyUnwritableBlocks();
     ExpectOk(harness_.Mount());
   }
 
@@ -239,6 +282,7 @@ class CrashScenario {
   std::map<ReplicaId, Replica> replicas_;
   std::array<ReplicaId, kReplicaCount> active_ids_{};
   std::vector<WriteMark> marks_;
+  std::set<uint64_t> unwritable_offsets_;
   double error_probability_ = 0;
   int outstanding_count_ = 0;
 };

@@ -21,12 +21,6 @@ class MountTest : public testing::Test, public StoreHarness {
     ASSERT_TRUE(Write(kReplicaId, offset, CreateFilledBuffer(kBlockSize, value)).ok());
   }
 
-  void FlipBits(uint64_t offset, uint8_t mask = 1) {
-    const Buffer byte = medium.ReadBytes({offset, 1});
-    byte.data()[0] ^= mask;
-    medium.WriteBytes(offset, byte.span());
-  }
-
   void ExpectRefusedUntouched(StatusCode code, const std::string& text, const std::string& server = kServer) {
     Crash(false);
     disk->options().observe_operation = [](const SimulatedDiskOperation& operation) {
@@ -55,7 +49,7 @@ TEST_F(MountTest, RefusesTheStoreOfAnotherServer) {
 
 TEST_F(MountTest, RefusesAnUnknownVersion) {
   CreateStore();
-  FlipBits(offsetof(MessageHeader, format_version), 2);
+  FlipBits(offsetof(MessageHeader, format_version), 1);
   ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "format_version=3");
 }
 
@@ -89,16 +83,8 @@ TEST_F(MountTest, DetectsACorruptExtentTable) {
   CreateStore();
   WriteBlock(0, 1);
   scheduler.RunFor(20s);
-  FlipBits(layout_.GetTablePageOffset(0) + 20);
+  for (const uint64_t offset : GetReservedArea().ListTablePageOffsets({0})) FlipBits(offset + 20);
   ExpectRefusedUntouched(StatusCode::kDataLoss, "extent table");
-}
-
-TEST_F(MountTest, DetectsCorruptionInsideTheJournal) {
-  CreateStore();
-  WriteBlock(0, 1);
-  WriteBlock(kBlockSize, 2);
-  FlipBits(layout_.GetSegmentOffset(0) + 3 * kBlockSize);  // The first write's payload.
-  ExpectRefusedUntouched(StatusCode::kDataLoss, "sequence=2");
 }
 
 TEST_F(MountTest, DetectsATruncatedDisk) {
@@ -176,7 +162,8 @@ TEST(JournalFormatTest, BatchInGuestDataIsNotReplayed) {
   const Buffer batch = JoinBuffers(EncodeBatch({&deletion, 1}, 0, 0, kSeed));
   auto count_records = [](const BufferList& segment, uint64_t epoch, uint64_t seed) {
     JournalContents contents;
-    EXPECT_TRUE(DecodeSegment(ChooseLayout(kGiB), JoinBuffers(segment), epoch, seed, contents).ok());
+    EXPECT_TRUE(
+        DecodeSegment(ChooseLayout(kGiB), JoinBuffers(segment), epoch, seed, Poison(0), contents).ok());
     return contents.entries.size();
   };
   EXPECT_EQ(count_records({batch}, 0, kSeed), 1);

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <numeric>
 #include <optional>
 
 #include "base/check.h"
-#include "store/layout.h"
+#include "base/damage.h"
+#include "store/reserved_area.h"
 #include "store/store.h"
 #include "tests/simulation/simulated/simulated_disk.h"
 
@@ -85,6 +87,26 @@ class StoreHarness {
   bool IsFilledWith(ReplicaId replica_id, ByteRange range, uint8_t value) {
     const absl::StatusOr<Buffer> data = Read(replica_id, range);
     return data.ok() && static_cast<uint64_t>(std::ranges::count(data->span(), value)) == range.length;
+  }
+
+  std::vector<ByteRange> FindDamage(ReplicaId replica_id, ByteRange range) {
+    return GetDamagedRanges(Read(replica_id, range).status());
+  }
+
+  void FlipBits(uint64_t offset, uint8_t mask = 1) {
+    const Buffer byte = medium.ReadBytes({offset, 1});
+    byte.data()[0] ^= mask;
+    medium.WriteBytes(offset, byte.span());
+  }
+
+  // Of a store that was formatted as format 2.
+  ReservedArea GetReservedArea() const {
+    const StoreLayout layout = ChooseLayout(disk->GetSize());
+    ReservedArea area(layout);
+    std::vector<ExtentIndex> extents(area.GetRequiredExtentCount());
+    std::iota(extents.begin(), extents.end(), layout.extent_count - extents.size());
+    area.SetExtents(std::move(extents));
+    return area;
   }
 
   Scheduler scheduler;

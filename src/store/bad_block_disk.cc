@@ -1,0 +1,206 @@
+#include "store/bad_block_disk.h"
+
+#include "base/coverage.h"
+#include "store/run_concurrently.h"
+
+namespace sidewinder {
+namespace {
+
+// If operations fail at random, whatever their error rate, under one in a million has a good block declared
+// bad.
+constexpr int kMaxAttemptCount = 4;
+constexpr size_t kProbesPerAttempt = 16;
+constexpr int kSkippedDiagnosisCount = 7;
+constexpr size_t kMaxConcurrency = 64;
+constexpr size_t kMaxUnreadableCount = 65536;
+
+}  // namespace
+
+struct BadBlockDisk::Transfer {
+  struct Block {
+    uint64_t offset = 0;
+    uint64_t device_offset = 0;  // Of the last attempt.
+    bool is_done = false;
+  };
+
+  Transfer(ProbeKind kind, uint64_t offset, Buffer bytes, TrafficClass traffic_class,
+           absl::Status first_error, StatusCallback callback)
+      : kind(kind),
+        offset(offset),
+        data(std::move(bytes)),
+        traffic_class(traffic_class),
+        error(std::move(first_error)),
+        attempt_count(error.ok() ? 0 : 1),
+        callback(std::move(callback)) {
+    for (uint64_t position = 0; position < data.size(); position += kBlockSize)
+      blocks.push_back({offset + position});
+  }
+
+  Buffer GetData(const Block& block) const { return data.Slice(block.offset - offset, kBlockSize); }
+
+  const ProbeKind kind;
+  const uint64_t offset;
+  const Buffer data;  // The source of a write, or the destination of a read.
+  const TrafficClass traffic_class;
+  absl::Status error;
+  int attempt_count;
+  StatusCallback callback;
+  std::vector<Block> blocks;  // Those that have not been transferred.
+};
+
+void BadBlockDisk::Probe(ProbeKind kind, StatusCallback callback) {
+  auto finish = [this, kind, callback = std::move(callback)](absl::Status status) mutable {
+    GetSkipCount(kind) = status.ok() ? 0 : kSkippedDiagnosisCount;
+    callback(std::move(status));
+  };
+  if (kind == ProbeKind::kDurableWrite) {
+    return device_.Write(kProbeOffset, {Buffer::AllocateZeroed(kBlockSize)}, Durability::kDurable,
+                         TrafficClass::kMetadata, std::move(finish));
+  }
+  device_.Read({kProbeOffset, kBlockSize}, TrafficClass::kMetadata,
+               [finish = std::move(finish)](absl::StatusOr<Buffer> data) mutable { finish(data.status()); });
+}
+
+void BadBlockDisk::Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) {
+  auto create_transfer = [=](absl::Status error, ResultCallback<Buffer> callback) {
+    const Buffer data = Buffer::Allocate(range.length);
+    return std::make_shared<Transfer>(ProbeKind::kRead, range.offset, data, traffic_class, std::move(error),
+                                      [data, callback = std::move(callback)](absl::Status status) mutable {
+                                        status.ok() ? callback(data) : callback(std::move(status));
+                                      });
+  };
+  if (remap_table_.HasRemappedBlock(range)) return TransferBlocks(create_transfer({}, std::move(callback)));
+  device_.Read(range, traffic_class,
+               [this, create_transfer, callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
+                 if (!data.ok()) return DiagnoseFailure(create_transfer(data.status(), std::move(callback)));
+                 GetSkipCount(ProbeKind::kRead) = 0;
+                 callback(std::move(data));
+               });
+}
+
+void BadBlockDisk::Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
+                         StatusCallback callback) {
+  const ByteRange range{offset, GetTotalSize(data)};
+  auto create_transfer = [=](absl::Status error, StatusCallback callback) {
+    return std::make_shared<Transfer>(ProbeKind::kDurableWrite, offset, JoinBuffers(data), traffic_class,
+                                      std::move(error), std::move(callback));
+  };
+  if (remap_table_.HasRemappedBlock(range) ||
+      unreadable_offsets_.lower_bound(offset) != unreadable_offsets_.lower_bound(range.end())) {
+    return TransferBlocks(create_transfer({}, std::move(callback)));
+  }
+  device_.Write(offset, std::move(data), durability, traffic_class,
+                [this, create_transfer = std::move(create_transfer),
+                 callback = std::move(callback)](absl::Status status) mutable {
+                  if (!status.ok()) return DiagnoseFailure(create_transfer(status, std::move(callback)));
+                  GetSkipCount(ProbeKind::kDurableWrite) = 0;
+                  callback(std::move(status));
+                });
+}
+
+void BadBlockDisk::TransferBlocks(const TransferPointer& transfer) {
+  ++transfer->attempt_count;
+  auto transfer_block = [this, transfer](size_t index, Task done) {
+    TransferBlock(*transfer, index, std::move(done));
+  };
+  RunConcurrently(transfer->blocks.size(), kMaxConcurrency, transfer_block, [this, transfer] {
+    std::erase_if(transfer->blocks, std::mem_fn(&Transfer::Block::is_done));
+    if (!transfer->blocks.empty()) return DiagnoseFailure(transfer);
+    if (transfer->kind == ProbeKind::kRead) return transfer->callback(absl::OkStatus());
+    remap_table_.StoreTable(std::move(transfer->callback));
+  });
+}
+
+void BadBlockDisk::TransferBlock(Transfer& transfer, size_t index, Task done) {
+  Transfer::Block& block = transfer.blocks[index];
+  block.device_offset = remap_table_.GetDeviceOffset(block.offset);
+  auto finish = [&transfer, &block](const absl::Status& status, Task& done) {
+    block.is_done = status.ok();
+    if (!status.ok()) transfer.error = status;
+    done();
+  };
+  auto read_block = [this, &transfer, &block, finish](Task done) {
+    device_.Read(
+        {block.device_offset, kBlockSize}, transfer.traffic_class,
+        [this, &transfer, &block, finish, done = std::move(done)](absl::StatusOr<Buffer> data) mutable {
+          if (data.ok()) unreadable_offsets_.erase(block.device_offset);
+          if (data.ok() && transfer.kind == ProbeKind::kRead)
+            std::ranges::copy(data->span(), transfer.GetData(block).data());
+          finish(data.status(), done);
+        });
+  };
+  if (transfer.kind == ProbeKind::kRead) return read_block(std::move(done));
+  device_.Write(
+      block.device_offset, {transfer.GetData(block)}, Durability::kDurable, transfer.traffic_class,
+      [this, &block, finish, read_block, done = std::move(done)](const absl::Status& status) mutable {
+        // A write repairs an unreadable block on most devices. If not, the write counts as failed.
+        const bool needs_read_back = status.ok() && unreadable_offsets_.contains(block.device_offset) &&
+                                     remap_table_.GetFreeSpareCount() > 0;
+        needs_read_back ? read_block(std::move(done)) : finish(status, done);
+      });
+}
+
+void BadBlockDisk::DiagnoseFailure(const TransferPointer& transfer) {
+  if (int& skip_count = GetSkipCount(transfer->kind); skip_count > 0) {
+    --skip_count;
+    return transfer->callback(transfer->error);
+  }
+  // A full file system refuses every new block, but not the probe block.
+  if (absl::IsResourceExhausted(transfer->error)) return transfer->callback(transfer->error);
+  const auto probe_status = std::make_shared<absl::Status>();
+  auto send_probe = [this, kind = transfer->kind, probe_status](size_t, Task done) {
+    Probe(kind, [probe_status, done = std::move(done)](const absl::Status& status) mutable {
+      probe_status->Update(status);
+      done();
+    });
+  };
+  // Most errors are those of a dead device, which one probe reveals.
+  const size_t probe_count = transfer->attempt_count == 1 ? 1 : kProbesPerAttempt;
+  RunConcurrently(probe_count, probe_count, send_probe, [this, transfer, probe_status] {
+    if (!probe_status->ok()) return transfer->callback(transfer->error);
+    if (transfer->attempt_count < kMaxAttemptCount) return TransferBlocks(transfer);
+    transfer->kind == ProbeKind::kRead ? PoisonBlocks(*transfer) : MoveBlocks(transfer);
+  });
+}
+
+void BadBlockDisk::PoisonBlocks(Transfer& transfer) {
+  CountRareBranch("store.unreadable_block");
+  for (const Transfer::Block& block : transfer.blocks) {
+    poison_.FillSectors(transfer.GetData(block).span());
+    if (unreadable_offsets_.size() < kMaxUnreadableCount) unreadable_offsets_.insert(block.device_offset);
+  }
+  transfer.callback(absl::OkStatus());
+}
+
+void BadBlockDisk::MoveBlocks(const TransferPointer& transfer) {
+  std::vector<uint64_t> spare_offsets;
+  for (const Transfer::Block& block : transfer->blocks) {
+    if (!replacement_offsets_.contains(block.device_offset)) {
+      if (remap_table_.GetFreeSpareCount() == 0) return transfer->callback(transfer->error);
+      CountRareBranch("store.remapped_block");
+      replacement_offsets_[block.device_offset] = remap_table_.AllocateSpareBlock();
+    }
+    spare_offsets.push_back(replacement_offsets_[block.device_offset]);
+  }
+  auto write_spare_block = [this, transfer, spare_offsets](size_t index, Task done) {
+    Transfer::Block& block = transfer->blocks[index];
+    const uint64_t spare_offset = spare_offsets[index];
+    device_.Write(spare_offset, {transfer->GetData(block)}, Durability::kDurable, transfer->traffic_class,
+                  [this, &block, spare_offset, done = std::move(done)](const absl::Status& status) mutable {
+                    block.is_done = status.ok();
+                    if (block.is_done) {
+                      remap_table_.RemapBlock(block.offset, spare_offset);
+                    } else {
+                      replacement_offsets_.erase(block.device_offset);  // The spare block may be bad too.
+                    }
+                    done();
+                  });
+  };
+  RunConcurrently(transfer->blocks.size(), kMaxConcurrency, write_spare_block, [this, transfer] {
+    std::erase_if(transfer->blocks, std::mem_fn(&Transfer::Block::is_done));
+    transfer->blocks.empty() ? remap_table_.StoreTable(std::move(transfer->callback))
+                             : DiagnoseFailure(transfer);
+  });
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "absl/container/btree_set.h"
+#include "store/poison.h"
+#include "store/remap_table.h"
+
+namespace sidewinder {
+
+// Hides the bad blocks of a device that otherwise works, so that no retry loop above it meets an error that
+// lasts for ever. An unreadable block reads as poison. An unwritable block moves to a spare block, and so
+// does an unreadable one at its next write. Errors remain when the whole device fails or no spare block is
+// left.
+//
+// A block is bad if it keeps failing while probes of the same kind keep succeeding. Ranges are aligned to
+// kBlockSize.
+class BadBlockDisk final : public Disk {
+ public:
+  BadBlockDisk(Disk& device, uint64_t checksum_seed)
+      : device_(device), poison_(checksum_seed), remap_table_(device, checksum_seed) {}
+
+  const Poison& poison() const { return poison_; }
+  RemapTable& remap_table() { return remap_table_; }
+  // See Store::Probe.
+  void Probe(ProbeKind kind, StatusCallback callback);
+
+  uint64_t GetSize() const override { return device_.GetSize(); }
+  uint32_t GetSectorSize() const override { return kBlockSize; }
+  void Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) override;
+  void Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
+             StatusCallback callback) override;
+  // Only frees space: a block that has moved keeps its contents.
+  void WriteZeroes(ByteRange range, TrafficClass traffic_class, StatusCallback callback) override {
+    device_.WriteZeroes(range, traffic_class, std::move(callback));
+  }
+  void Flush(StatusCallback callback) override { device_.Flush(std::move(callback)); }
+
+ private:
+  struct Transfer;
+  using TransferPointer = std::shared_ptr<Transfer>;
+
+  int& GetSkipCount(ProbeKind kind) { return skip_counts_[static_cast<size_t>(kind)]; }
+  // The steps of an operation that has failed or that touches a bad block.
+  void TransferBlocks(const TransferPointer& transfer);
+  void TransferBlock(Transfer& transfer, size_t index, Task done);
+  void DiagnoseFailure(const TransferPointer& transfer);
+  void PoisonBlocks(Transfer& transfer);
+  void MoveBlocks(const TransferPointer& transfer);
+
+  Disk& device_;
+  const Poison poison_;
+  RemapTable remap_table_;
+  // By ProbeKind: how many more failures are reported without a diagnosis, because a probe has just failed.
+  std::array<int, 2> skip_counts_{};
+  // Both are by device offset. Concurrent writes of one bad block share its replacement.
+  absl::btree_set<uint64_t> unreadable_offsets_;
+  absl::btree_map<uint64_t, uint64_t> replacement_offsets_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,61 @@
+#include "store/block_io.h"
+
+#include "store/run_concurrently.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr size_t kMaxBlocksPerRun = 64;
+
+struct BlockRun {
+  uint64_t offset = 0;
+  size_t first_index = 0;
+  size_t block_count = 0;
+
+  ByteRange GetRange() const { return {offset, block_count * kBlockSize}; }
+};
+
+std::vector<BlockRun> FindRuns(const std::vector<uint64_t>& offsets) {
+  std::vector<BlockRun> runs;
+  for (size_t index = 0; index < offsets.size(); ++index) {
+    if (runs.empty() || runs.back().block_count == kMaxBlocksPerRun ||
+        runs.back().GetRange().end() != offsets[index]) {
+      runs.push_back({offsets[index], index});
+    }
+    ++runs.back().block_count;
+  }
+  return runs;
+}
+
+}  // namespace
+
+void ReadBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets, size_t max_concurrency,
+                absl::AnyInvocable<void(size_t, const Buffer&)> consume_block, Task on_finished) {
+  const std::vector<BlockRun> runs = FindRuns(offsets);
+  auto read_run = [&disk, runs, consume_block = std::move(consume_block)](size_t run_index,
+                                                                          Task done) mutable {
+    const BlockRun run = runs[run_index];
+    disk.Read(run.GetRange(), [run, &consume_block, done = std::move(done)](Buffer bytes) mutable {
+      for (size_t index = 0; index < run.block_count; ++index)
+        consume_block(run.first_index + index, bytes.Slice(index * kBlockSize, kBlockSize));
+      done();
+    });
+  };
+  RunConcurrently(runs.size(), max_concurrency, std::move(read_run), std::move(on_finished));
+}
+
+void WriteBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets, size_t max_concurrency,
+                 absl::AnyInvocable<Buffer(size_t)> get_block, Task on_finished) {
+  const std::vector<BlockRun> runs = FindRuns(offsets);
+  auto write_run = [&disk, runs, get_block = std::move(get_block)](size_t run_index, Task done) mutable {
+    const BlockRun run = runs[run_index];
+    BufferList blocks;
+    for (size_t index = 0; index < run.block_count; ++index)
+      blocks.push_back(get_block(run.first_index + index));
+    disk.Write(run.offset, std::move(blocks), Durability::kVolatile, TrafficClass::kMetadata,
+               RunOnSuccess(std::move(done)));
+  };
+  RunConcurrently(runs.size(), max_concurrency, std::move(write_run), std::move(on_finished));
+}
+
+}  // namespace sidewinder

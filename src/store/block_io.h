@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "store/retrying_disk.h"
+
+// Transfers of many metadata blocks. Consecutive elements of `offsets` that are adjacent on the disk share
+// one operation. The functions receive an index into `offsets`. `on_finished` runs inside the call if there
+// is none.
+namespace sidewinder {
+
+void ReadBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets, size_t max_concurrency,
+                absl::AnyInvocable<void(size_t, const Buffer&)> consume_block, Task on_finished);
+
+// The writes are volatile. `get_block` runs when the block's write starts.
+void WriteBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets, size_t max_concurrency,
+                 absl::AnyInvocable<Buffer(size_t)> get_block, Task on_finished);
+
+}  // namespace sidewinder

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "base/types.h"
+#include "store/checksum.h"
+
+namespace sidewinder {
+
+// The contents of a sector whose data is lost. Poison passes through the journal, the cache and the disk like
+// any data, and a read that finds it fails. It is a secret of one disk, so a guest cannot write it.
+class Poison {
+ public:
+  explicit Poison(uint64_t checksum_seed) : word_(ComputeChecksum({}, checksum_seed)) {}
+
+  void FillSectors(std::span<uint8_t> sectors) const {
+    for (size_t offset = 0; offset < sectors.size(); offset += sizeof(word_))
+      StoreValue(sectors, offset, word_);
+  }
+  bool IsPoisoned(std::span<const uint8_t> sector) const { return LoadValue<uint64_t>(sector, 0) == word_; }
+
+ private:
+  uint64_t word_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,87 @@
+#include "store/remap_table.h"
+
+#include "base/check.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr uint64_t kHeaderSpareCount = (kHeaderAreaSize - kHeaderSpareOffset) / kBlockSize;
+
+uint64_t GetSlotOffset(uint64_t version) { return kRemapTableOffset + version % 2 * kRemapSlotSize; }
+
+}  // namespace
+
+void RemapTable::LoadTable(const Buffer& header_area) {
+  pb::RemapTable latest;
+  for (const uint64_t offset : {GetSlotOffset(0), GetSlotOffset(1)}) {
+    pb::RemapTable table;
+    if (DecodeMessage(header_area.Slice(offset, kRemapSlotSize), checksum_seed_ + offset, table) &&
+        table.version() > latest.version()) {
+      latest = std::move(table);
+    }
+  }
+  stored_version_ = latest.version();
+  required_version_ = stored_version_ == 0 ? 0 : stored_version_ + 1;  // The other slot may be torn.
+  used_spare_count_ = latest.used_spare_count();
+  for (int index = 0; index + 1 < latest.block_pairs_size(); index += 2)
+    spare_offsets_[latest.block_pairs(index) * kBlockSize] = latest.block_pairs(index + 1) * kBlockSize;
+}
+
+uint64_t RemapTable::GetFreeSpareCount() const {
+  const uint64_t spare_count = kHeaderSpareCount + (area_ == nullptr ? 0 : area_->spare_block_count());
+  return spare_count - std::min(spare_count, used_spare_count_);
+}
+
+bool RemapTable::HasRemappedBlock(ByteRange range) const {
+  const auto entry = spare_offsets_.lower_bound(range.offset);
+  return entry != spare_offsets_.end() && entry->first < range.end();
+}
+
+uint64_t RemapTable::GetDeviceOffset(uint64_t offset) const {
+  const auto entry = spare_offsets_.find(offset);
+  return entry == spare_offsets_.end() ? offset : entry->second;
+}
+
+uint64_t RemapTable::AllocateSpareBlock() {
+  SW_CHECK(GetFreeSpareCount() > 0);
+  const uint64_t index = used_spare_count_++;
+  if (index < kHeaderSpareCount) return kHeaderSpareOffset + index * kBlockSize;
+  return area_->GetSpareBlockOffset(index - kHeaderSpareCount);
+}
+
+void RemapTable::RemapBlock(uint64_t offset, uint64_t spare_offset) {
+  spare_offsets_[offset] = spare_offset;
+  const uint64_t started_version = stored_version_ + (waiters_.expired() ? 0 : 1);
+  required_version_ = started_version + 2;
+}
+
+void RemapTable::StoreTable(StatusCallback callback) {
+  if (stored_version_ >= required_version_) return callback(absl::OkStatus());
+  if (const auto waiters = waiters_.lock()) return waiters->push_back(std::move(callback));
+  const auto waiters = std::make_shared<Waiters>();
+  waiters->push_back(std::move(callback));
+  waiters_ = waiters;
+  WriteNextCopy(waiters);
+}
+
+void RemapTable::WriteNextCopy(std::shared_ptr<Waiters> waiters) {
+  pb::RemapTable table;
+  table.set_version(stored_version_ + 1);
+  table.set_used_spare_count(used_spare_count_);
+  for (const auto& [offset, spare_offset] : spare_offsets_) {
+    table.add_block_pairs(offset / kBlockSize);
+    table.add_block_pairs(spare_offset / kBlockSize);
+  }
+  const uint64_t offset = GetSlotOffset(table.version());
+  const Buffer bytes = EncodeMessage(table, checksum_seed_ + offset);
+  SW_CHECK(bytes.size() <= kRemapSlotSize);
+  disk_.Write(offset, {bytes}, Durability::kDurable, TrafficClass::kMetadata,
+              [this, waiters = std::move(waiters)](const absl::Status& status) {
+                if (status.ok()) ++stored_version_;
+                if (status.ok() && stored_version_ < required_version_) return WriteNextCopy(waiters);
+                waiters_.reset();
+                for (StatusCallback& callback : *waiters) callback(status);
+              });
+}
+
+}  // namespace sidewinder

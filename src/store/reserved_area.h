@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "store/layout.h"
+
+namespace sidewinder {
+
+// The extents that hold the checksums of data, the second copy of the extent table and spare blocks. They are
+// taken from the free extents, wherever those are, so a full disk of format 1 has no such area yet.
+//
+// The Get...Offset methods return disk offsets. Consecutive indexes need not be adjacent on the disk.
+class ReservedArea {
+ public:
+  explicit ReservedArea(const StoreLayout& layout);
+
+  uint32_t GetRequiredExtentCount() const;
+  bool IsAllocated() const { return !extents_.empty(); }
+  const std::vector<ExtentIndex>& extents() const { return extents_; }
+  // Requires GetRequiredExtentCount() extents in ascending order.
+  void SetExtents(std::vector<ExtentIndex> extents) { extents_ = std::move(extents); }
+
+  uint64_t log_block_count() const { return log_block_count_; }
+  uint64_t spare_block_count() const { return spare_block_count_; }
+
+  uint64_t GetChecksumPageOffset(uint64_t page) const { return GetBlockOffset(page); }
+  uint64_t GetLogBlockOffset(uint64_t copy, uint64_t block) const {
+    return GetBlockOffset(first_log_block_ + copy * log_block_count_ + block);
+  }
+  uint64_t GetSpareBlockOffset(uint64_t block) const { return GetBlockOffset(first_spare_block_ + block); }
+  // The offsets of the first copy of the extent table's `pages`, and then, if the area is allocated, of the
+  // second.
+  std::vector<uint64_t> ListTablePageOffsets(const std::vector<uint32_t>& pages) const;
+
+ private:
+  uint64_t GetBlockOffset(uint64_t block) const {
+    return layout_.GetDiskOffset(extents_[block * kBlockSize / layout_.extent_size], block * kBlockSize);
+  }
+
+  const StoreLayout layout_;
+  const uint64_t log_block_count_;  // Of each of the two copies.
+  const uint64_t spare_block_count_;
+  const uint64_t first_table_block_;
+  const uint64_t first_log_block_;
+  const uint64_t first_spare_block_;
+  std::vector<ExtentIndex> extents_;
+};
+
+}  // namespace sidewinder

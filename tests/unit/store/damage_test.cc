@@ -1,0 +1,287 @@
+// The store on a disk that corrupts data, loses writes or has bad blocks.
+
+#include <gmock/gmock.h>
+
+#include "store/ranges.h"
+#include "tests/unit/store/store_harness.h"
+
+namespace sidewinder {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Kind = SimulatedDiskOperation::Kind;
+
+class DamageTest : public testing::Test, public StoreHarness {
+ protected:
+  static constexpr ReplicaId kFirstReplica = 7;
+  static constexpr ReplicaId kSecondReplica = 8;
+
+  DamageTest() : StoreHarness({.size = 128 * kMiB, .garbage_offset = kHeaderAreaSize}) {
+    SW_CHECK(Format().ok() && Mount().ok());
+    SW_CHECK(CreateReplica(kFirstReplica).ok() && CreateReplica(kSecondReplica).ok());
+    Remount();
+  }
+
+  void Remount() { ASSERT_EQ(LosePowerAndMount(), absl::OkStatus()); }
+
+  void FillRange(ByteRange range, uint8_t value, ReplicaId replica_id = kFirstReplica) {
+    ForEachPart(range, kMiB, [&](ByteRange part) {
+      ASSERT_EQ(Write(replica_id, part.offset, CreateFilledBuffer(part.length, value)), absl::OkStatus());
+    });
+  }
+
+  void FailRange(Kind kind, ByteRange range) {
+    disk->options().should_fail = [=](const auto& operation) {
+      return operation.kind == kind && operation.range.Overlaps(range);
+    };
+  }
+
+  // Runs `write` and a checkpoint, and restores what `offsets` held before, as if the disk had lost the
+  // writes.
+  void LoseWrites(const std::vector<uint64_t>& offsets, const std::function<void()>& write) {
+    std::vector<Buffer> blocks;
+    for (const uint64_t offset : offsets) blocks.push_back(medium.ReadBytes({offset, kBlockSize}));
+    write();
+    scheduler.RunFor(20s);
+    for (size_t index = 0; index < offsets.size(); ++index)
+      medium.WriteBytes(offsets[index], blocks[index].span());
+  }
+
+  const StoreLayout layout_ = ChooseLayout(disk->GetSize());
+  const ReservedArea area_ = GetReservedArea();
+  const uint64_t data_offset_ = layout_.GetExtentOffset(0);
+  const uint64_t journal_offset_ = layout_.GetSegmentOffset(0);
+};
+
+TEST_F(DamageTest, FlippedBitFailsOnlyItsSectorUntilThatIsOverwritten) {
+  FillRange({0, kMiB}, 1);
+  scheduler.RunFor(300ms);
+  FlipBits(data_offset_ + 600);
+  FlipBits(data_offset_ + kMiB - 1, 0x80);
+  for (int mount_count = 0; mount_count < 3; ++mount_count) {
+    EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}),
+                ElementsAre(ByteRange{512, 512}, ByteRange{kMiB - 512, 512}));
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {1024, kMiB - 1536}, 1));
+    Remount();
+  }
+  FillRange({0, 512}, 1);  // Its write-back reads and rewrites the damaged sector.
+  ASSERT_TRUE(WriteZeroes(kFirstReplica, {kMiB - 512, 512}).ok());
+  Remount();
+  EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}), ElementsAre(ByteRange{512, 512}));
+  FillRange({512, 512}, 1);
+  Remount();
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kMiB - 512}, 1));
+}
+
+TEST_F(DamageTest, DetectsBothEndsOfAMisdirectedWrite) {
+  FillRange({0, kMiB}, 1);
+  LoseWrites({data_offset_}, [&] { FillRange({0, kBlockSize}, 2); });
+  medium.WriteBytes(data_offset_ + 64 * kKiB, CreateFilledBuffer(kBlockSize, 2).span());
+  for (int mount_count = 0; mount_count < 2; ++mount_count) {
+    EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}),
+                ElementsAre(ByteRange{0, kBlockSize}, ByteRange{64 * kKiB, kBlockSize}));
+    Remount();
+  }
+}
+
+// Each block that the store writes during a checkpoint is, in turn, lost and corrupted.
+TEST_F(DamageTest, NoSingleFaultGivesWrongDataOrPreventsAMount) {
+  constexpr uint64_t kStride = 128 * kKiB;
+  for (const uint64_t filler_size : {uint64_t{0}, 64 * kMiB}) {  // The second makes it write checksum pages.
+    ASSERT_TRUE(WriteZeroes(kFirstReplica, {0, kGiB}).ok());
+    FillRange({0, 4 * kStride}, 1);
+    Remount();
+    SimulatedMedium old_medium(scheduler);
+    old_medium.RestoreSnapshot(medium.TakeSnapshot());
+    std::set<uint64_t> offsets;
+    disk->options().observe_operation = [&](const auto& operation) {
+      if (operation.kind == Kind::kWrite && operation.traffic_class == TrafficClass::kMetadata)
+        offsets.insert(operation.range.offset);
+    };
+    for (uint64_t offset = kStride; offset < kMiB; offset += kStride) FillRange({offset, kBlockSize}, 2);
+    ASSERT_TRUE(WriteZeroes(kFirstReplica, {0, kBlockSize}).ok());
+    FillRange({kMiB, filler_size}, 3);
+    scheduler.RunFor(20s);
+    const SparseImage image = medium.TakeSnapshot();
+    int damaged_count = 0;
+    for (const uint64_t fault_offset : offsets) {
+      for (const bool is_lost : {false, true}) {
+        SCOPED_TRACE(testing::Message() << "fault_offset=" << fault_offset << " is_lost=" << is_lost);
+        RestoreSnapshot(image);
+        is_lost ? medium.WriteBytes(fault_offset, old_medium.ReadBytes({fault_offset, kBlockSize}).span())
+                : FlipBits(fault_offset + 30);
+        ASSERT_EQ(Mount(), absl::OkStatus());
+        EXPECT_FALSE(store->HasLostWrites(kFirstReplica));
+        for (ByteRange block{0, kBlockSize}; block.offset < kMiB; block.offset += kStride) {
+          const bool is_damaged = !FindDamage(kFirstReplica, block).empty();
+          EXPECT_TRUE(is_damaged || IsFilledWith(kFirstReplica, block, block.offset == 0 ? 0 : 2));
+          damaged_count += is_damaged;
+        }
+      }
+    }
+    EXPECT_GT(damaged_count, 0);
+  }
+}
+
+TEST_F(DamageTest, DetectsALostWriteOfBothCopiesOfTheTable) {
+  FillRange({0, kBlockSize}, 1);
+  Remount();
+  LoseWrites(area_.ListTablePageOffsets({0}), [&] { FillRange({kBlockSize, kBlockSize}, 2); });
+  EXPECT_TRUE(absl::IsDataLoss(LosePowerAndMount()));
+}
+
+TEST_F(DamageTest, DetectsALostWriteOfDataAndOfBothCopiesOfItsChecksums) {
+  FillRange({0, kBlockSize}, 1);
+  Remount();
+  LoseWrites({data_offset_, area_.GetLogBlockOffset(0, 1), area_.GetLogBlockOffset(1, 1)}, [&] {
+    FillRange({0, kBlockSize}, 2);
+  });
+  Remount();
+  EXPECT_TRUE(store->HasLostWrites(kFirstReplica));
+  ASSERT_TRUE(SetMetadata(kFirstReplica, "checked").ok());
+  Remount();
+  EXPECT_FALSE(store->HasLostWrites(kFirstReplica));
+}
+
+TEST_F(DamageTest, DamagedJournalPayloadAffectsOnlyItsSector) {
+  FillRange({0, kBlockSize}, 1);
+  FillRange({0, kBlockSize}, 2, kSecondReplica);
+  const WriteMark mark = store->GetWriteMark();
+  FlipBits(journal_offset_ + kBlockSize);
+  Remount();
+  EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}), ElementsAre(ByteRange{0, 512}));
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, {512, kBlockSize - 512}, 1));
+  EXPECT_TRUE(IsFilledWith(kSecondReplica, {0, kBlockSize}, 2));
+  EXPECT_FALSE(store->HasLostWrites(kFirstReplica));
+  EXPECT_TRUE(IsMarkCovered(mark, store->GetMountHistory()));
+}
+
+TEST_F(DamageTest, LostJournalRecordFlagsEveryReplicaAndKeepsTheOtherData) {
+  FillRange({0, kBlockSize}, 1);
+  FillRange({0, kBlockSize}, 2, kSecondReplica);
+  FlipBits(journal_offset_ + 60);
+  Remount();
+  ASSERT_TRUE(SetMetadata(kSecondReplica, "checked").ok());
+  Remount();
+  EXPECT_TRUE(store->HasLostWrites(kFirstReplica));
+  EXPECT_FALSE(store->HasLostWrites(kSecondReplica));
+  EXPECT_TRUE(IsFilledWith(kSecondReplica, {0, kBlockSize}, 2));
+}
+
+TEST_F(DamageTest, DamageToTheLastBatchUncoversItsMark) {
+  FillRange({0, kBlockSize}, 1);
+  const WriteMark mark = store->GetWriteMark();
+  FlipBits(journal_offset_ + kBlockSize);
+  Remount();
+  EXPECT_FALSE(IsMarkCovered(mark, store->GetMountHistory()));
+}
+
+TEST_F(DamageTest, DamagedMarkerLosesNothing) {
+  FillRange({0, kBlockSize}, 1);
+  FlipBits(layout_.GetMarkerOffset(0));
+  Remount();
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kBlockSize}, 1));
+}
+
+TEST_F(DamageTest, RangeStoredAsUnreadableStaysSoUntilItIsOverwritten) {
+  const ByteRange range{kSectorSize, 2 * kBlockSize};
+  ASSERT_TRUE(AwaitResult([&](auto done) { store->WriteUnreadable(kFirstReplica, range, {}, done); }).ok());
+  for (int mount_count = 0; mount_count < 3; ++mount_count) {
+    EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}), ElementsAre(range));
+    EXPECT_THAT(store->GetAllocatedRanges(kFirstReplica, range), ElementsAre(range));
+    Remount();
+  }
+  FillRange(range, 1);
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, range, 1));
+}
+
+TEST_F(DamageTest, UnreadableBlockKeepsSectorWritesAndHealsWhenOverwritten) {
+  FillRange({0, kMiB}, 1);
+  Remount();
+  for (const uint64_t offset : {512, 2560}) FillRange({offset, 512}, 2);
+  auto remount_with_fault = [&] {
+    Crash(/*loses_power=*/true);
+    FailRange(Kind::kRead, {data_offset_, 1});
+    ASSERT_EQ(Mount(), absl::OkStatus());
+  };
+  remount_with_fault();
+  EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}),
+              ElementsAre(ByteRange{0, 512}, ByteRange{1024, 1536}, ByteRange{3072, 1024}));
+  for (const uint64_t offset : {512, 2560}) EXPECT_TRUE(IsFilledWith(kFirstReplica, {offset, 512}, 2));
+  FillRange({0, kBlockSize}, 1);
+  remount_with_fault();
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kMiB}, 1));
+}
+
+TEST_F(DamageTest, FailureOfTheWholeDeviceDamagesNothing) {
+  FillRange({0, kMiB}, 1);
+  FillRange({512, 512}, 1);
+  disk->options().should_fail = [](const auto&) { return true; };
+  EXPECT_TRUE(absl::IsInternal(Read(kFirstReplica, {0, kMiB}).status()));
+  scheduler.RunFor(60s);
+  disk->options().should_fail = nullptr;
+  scheduler.RunFor(20s);
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kMiB}, 1));
+  EXPECT_EQ(store->GetUsage().remapped_block_count, 0);
+}
+
+TEST_F(DamageTest, UnwritableBlockNeitherFillsTheJournalNorPreventsAMount) {
+  uint8_t value = 0;
+  for (const uint64_t offset : {data_offset_, journal_offset_, layout_.GetMarkerOffset(0),
+                                layout_.GetCheckpointOffset(0), layout_.GetTablePageOffset(0)}) {
+    FailRange(Kind::kWrite, {offset, 1});
+    ++value;
+    for (uint64_t size = 0; size < 2 * layout_.GetJournalSize(); size += kMiB) FillRange({0, kMiB}, value);
+    FillRange({value * kMiB, kBlockSize}, value);
+    Crash(/*loses_power=*/true);
+    FailRange(Kind::kWrite, {offset, 1});
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kMiB}, value));
+    EXPECT_EQ(store->GetUsage().remapped_block_count, value);
+  }
+}
+
+TEST_F(DamageTest, WriteFailsWhenNoSpareBlockIsLeft) {
+  const uint64_t spare_size = store->GetUsage().spare_block_count * kBlockSize;
+  FailRange(Kind::kWrite, {data_offset_, 16 * kMiB});
+  FillRange({0, spare_size}, 1);
+  EXPECT_EQ(store->GetUsage().spare_block_count, 0);
+  EXPECT_FALSE(Write(kFirstReplica, 8 * kMiB, CreateFilledBuffer(kMiB, 2)).ok());
+  Remount();
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, spare_size}, 1));
+}
+
+TEST_F(DamageTest, RequestsThatMissTheChecksumCacheTakeOneDiskRound) {
+  constexpr uint64_t kSize = 100 * kMiB;  // The cache covers 64 MiB.
+  FillRange({0, kSize}, 1);
+  scheduler.RunFor(20s);
+  disk->options().min_latency = disk->options().max_latency = 1ms;
+  uint64_t read_count = 0;
+  disk->options().observe_operation = [&](const auto& operation) {
+    read_count += operation.kind == Kind::kRead;
+  };
+  const MonotonicTime start_time = scheduler.GetTime();
+  for (uint64_t offset = 0; offset < kSize; offset += kMiB) {
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {offset, kBlockSize}, 1));
+    FillRange({offset + kDataSizePerChecksumPage, kSectorSize}, 1);
+  }
+  EXPECT_EQ(scheduler.GetTime() - start_time, 200ms);
+  EXPECT_GT(read_count, 150);
+  Remount();
+  ForEachPart({0, kSize}, kMiB, [&](ByteRange part) { EXPECT_TRUE(IsFilledWith(kFirstReplica, part, 1)); });
+}
+
+TEST_F(DamageTest, PowerLossDuringALargeOverwriteIsNotCorruption) {
+  FillRange({0, 4 * kMiB}, 1);
+  for (uint8_t value = 2; value < 20; ++value) {
+    FillRange({0, 3 * kMiB}, value);
+    store->Write(kFirstReplica, 3 * kMiB, CreateFilledBuffer(kMiB, value), {}, [](absl::Status) {});
+    scheduler.RunFor(value * 10us);
+    Remount();
+    EXPECT_THAT(FindDamage(kFirstReplica, {3 * kMiB, kMiB}), IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace sidewinder
