@@ -181,3 +181,12 @@ def test_guest_survives_memory_hot_plug_and_host_restart(start_cluster, start_gu
     cluster.run("cluster", "start", "host0")
     wait_for_every_writer(guest)
     stop_and_check_writers(guest, attachment["nbd_uri"])
+
+
+def test_libblkio_client(cluster):
+    attachment = attach_new_volume(cluster)
+    options = f"driver=virtio-blk-vhost-user,path={attachment['vhost_user_socket_path']},cache.direct=on"
+    subprocess.run([*unpack_current_qemu("qemu-io"), "--image-opts", options, "-c", "write -P 7 4k 1M",
+                    "-c", "flush", "-c", "read -P 7 4k 1M"], check=True, timeout=120)
+    with connect_nbd(attachment["nbd_uri"]) as client:
+        assert client.pread(1 << 20, 4096) == bytes([7]) * (1 << 20)
