@@ -80,7 +80,8 @@ absl::Status DetachVolume(const Arguments& arguments, AdminClient& client) {
   auto request = MakeRequest<admin::DetachVolumeRequest>(arguments);
   request.set_host(arguments.GetText("--host"));
   request.set_force(arguments.IsGiven("--force"));
-  SW_ASSIGN_OR_RETURN(const Volume attached_volume, FetchVolume(arguments, client));
+  // Only the warning needs it, so its failure does not prevent the detach.
+  const Volume attached_volume = FetchVolume(arguments, client).value_or(Volume());
   SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::DetachVolume, request));
   WarnOfDisconnectedClients(attached_volume, request.host());
   return PrintVolume(arguments, volume,
