@@ -8,7 +8,7 @@ from typing import Iterator, Optional
 
 from .cluster import Cluster
 from .load import MAX_GUEST_WAIT_MS, LoadReport
-from .paths import BUILD_DIRECTORY
+from .paths import BUILD_DIRECTORY, SIDEWINDER_EXECUTABLE
 
 FAILED_REQUIREMENT_EXIT_STATUS = 1
 MISSED_TARGET_EXIT_STATUS = 3  # argparse uses 2.
@@ -27,10 +27,11 @@ def create_argument_parser(name: str, description: Optional[str]) -> argparse.Ar
 
 
 @contextmanager
-def start_benchmark_cluster(arguments: argparse.Namespace, **up_options: object) -> Iterator[Cluster]:
+def start_benchmark_cluster(arguments: argparse.Namespace, executable: Path = SIDEWINDER_EXECUTABLE,
+                            **up_options: object) -> Iterator[Cluster]:
     """Yields a running cluster, and saves its logs in the output directory at the end."""
     log_progress(f"starting a cluster with {up_options}")
-    with Cluster(arguments.data_directory, set=arguments.set, **up_options) as cluster:
+    with Cluster(arguments.data_directory, executable, set=arguments.set, **up_options) as cluster:
         log_progress(f"the cluster runs in {cluster.directory}")
         try:
             yield cluster

@@ -34,10 +34,12 @@ class Cluster:
     """A cluster in a new directory below `parent_directory` (default: TMPDIR).
 
     `up_options` are the options of `cluster up`, such as servers=2 or disks_per_server=24. As a context
-    manager, it calls start() and close().
+    manager, it calls start() and close(). `executable` runs each command, and each node that one starts.
     """
 
-    def __init__(self, parent_directory: Optional[Path] = None, **up_options: object) -> None:
+    def __init__(self, parent_directory: Optional[Path] = None, executable: Path = SIDEWINDER_EXECUTABLE,
+                 **up_options: object) -> None:
+        self.executable = executable
         self.directory = Path(tempfile.mkdtemp(prefix="sw-", dir=parent_directory))
         self._up_options = up_options
         self._cleanup_process = subprocess.Popen(
@@ -63,7 +65,7 @@ class Cluster:
             timeout: float = 120) -> "subprocess.CompletedProcess[str]":
         """Runs `sidewinder ARGUMENTS` on this cluster. With `check`, a failure raises CommandError."""
         words = [str(argument) for argument in arguments]
-        result = subprocess.run([str(SIDEWINDER_EXECUTABLE), *words], stdin=subprocess.DEVNULL,
+        result = subprocess.run([str(self.executable), *words], stdin=subprocess.DEVNULL,
                                 capture_output=True, text=True, timeout=timeout,
                                 env={**os.environ, "SIDEWINDER_CLUSTER": str(self.directory)})
         if check and result.returncode != 0:

@@ -1,5 +1,6 @@
 #include "controller/fleet_view.h"
 #include "controller/grpc_services.h"
+#include "controller/operations/access_operations.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/node_operations.h"
 #include "controller/operations/volume_creation.h"
@@ -54,6 +55,11 @@ class AdminService final : public admin::AdminService::Service {
   SW_ADMIN_METHOD(RemoveServer, RemoveNodeRequest, Empty,
                   RemoveNode(context, {request.name(), Role::kServer}))
   SW_ADMIN_METHOD(RemoveHost, RemoveNodeRequest, Empty, RemoveNode(context, {request.name(), Role::kHost}))
+  SW_ADMIN_METHOD(AllowServer, AllowNodeRequest, Empty, AllowNode(context, {request.name(), Role::kServer}))
+  SW_ADMIN_METHOD(AllowHost, AllowNodeRequest, Empty, AllowNode(context, {request.name(), Role::kHost}))
+  SW_ADMIN_METHOD(RevokeCertificate, RevokeCertificateRequest, Empty,
+                  sidewinder::RevokeCertificate(context, request))
+  SW_ADMIN_METHOD(ListRevocations, Empty, ListRevocationsReply, sidewinder::ListRevocations(context))
   SW_ADMIN_METHOD(Rebalance, RebalanceRequest, RebalanceReply, RebalanceDisks(context, request))
   SW_ADMIN_METHOD(SetBackgroundLimit, SetBackgroundLimitRequest, Empty,
                   sidewinder::SetBackgroundLimit(context, request))
@@ -69,8 +75,9 @@ class AdminService final : public admin::AdminService::Service {
   template <typename Request, typename Reply, typename Operation>
   grpc::Status HandleCall(const grpc::ServerContext& call, const Request& request, Reply* reply,
                           Operation run) {
-    if (const absl::Status status = RequireRole(call, {Role::kAdmin}); !status.ok())
-      return ToGrpcStatus(status);
+    absl::Status status = context_.access.RefreshRevocationList();
+    status.Update(RequireRole(call, {Role::kAdmin}));
+    if (!status.ok()) return ToGrpcStatus(status);
     ControllerContext context = context_;
     context.actor = GetPeerIdentity(call).value_or(Identity{"anonymous"}).name;
     return FinishCall(run(context, request), reply);

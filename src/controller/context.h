@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/control_policy.h"
+#include "controller/access_authority.h"
 #include "controller/environment.h"
 #include "controller/events.h"
 #include "controller/node_client.h"
@@ -18,6 +19,7 @@ struct ControllerContext {
   RestoreDetector& restore_detector;
   NodeClient& nodes;
   ReplicaReserver& reserver;
+  const AccessAuthority& access;
   std::string actor = kAutomaticActor;  // On whose behalf the operation runs.
 };
 

@@ -17,4 +17,9 @@ pb::Event MakeEvent(const EventFields& fields) {
   return event;
 }
 
+pb::Event MakeNodeEvent(const Identity& node, EventFields fields) {
+  (node.role == Role::kServer ? fields.server : fields.host) = node.name;
+  return MakeEvent(fields);
+}
+
 }  // namespace sidewinder

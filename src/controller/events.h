@@ -3,6 +3,7 @@
 #include <string>
 
 #include "proto/event.pb.h"
+#include "service/identity.h"
 
 namespace sidewinder {
 
@@ -22,5 +23,7 @@ struct EventFields {
 
 // Adds the current time and a new id.
 pb::Event MakeEvent(const EventFields& fields);
+// Also sets `server` or `host`.
+pb::Event MakeNodeEvent(const Identity& node, EventFields fields);
 
 }  // namespace sidewinder

@@ -4,6 +4,8 @@
 #include <grpcpp/channel.h>
 
 #include "base/status_macros.h"
+#include "controller/access_authority.h"
+#include "proto/access.grpc.pb.h"
 #include "proto/host.grpc.pb.h"
 #include "proto/server.grpc.pb.h"
 #include "service/rpc.h"
@@ -53,11 +55,10 @@ absl::StatusOr<std::shared_ptr<grpc::Channel>> NodeClient::GetChannel(const Iden
 }
 
 template <typename Status, typename Stub, typename Request, typename Reply>
-absl::StatusOr<Reply> NodeClient::CallNode(const std::string& name,
+absl::StatusOr<Reply> NodeClient::CallNode(Role role, const std::string& name,
                                            Status (Stub::*method)(grpc::ClientContext*, const Request&,
                                                                   Reply*),
                                            const Request& request, Duration timeout) {
-  const Role role = std::is_same_v<Stub, HostStub> ? Role::kHost : Role::kServer;
   SW_ASSIGN_OR_RETURN(const auto channel, GetChannel({name, role}));
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + timeout);
@@ -66,7 +67,8 @@ absl::StatusOr<Reply> NodeClient::CallNode(const std::string& name,
   active_contexts_.insert(&context);
   lock.unlock();
   Reply reply;
-  const absl::Status status = FromGrpcStatus((Stub(channel).*method)(&context, request, &reply));
+  absl::Status status = FromGrpcStatus((Stub(channel).*method)(&context, request, &reply));
+  if (status.ok()) status = CheckResponder(context, /*expected_name=*/"");
   lock.lock();
   active_contexts_.erase(&context);
   lock.unlock();
@@ -74,6 +76,32 @@ absl::StatusOr<Reply> NodeClient::CallNode(const std::string& name,
   return absl::Status(status.code(), fmt::format("{} {}{}: {}", GetRoleName(role), name,
                                                  IsOutcomeUnknown(status) ? " does not answer" : "",
                                                  std::string(status.message())));
+}
+
+template <typename Method, typename Stub, typename Request>
+auto NodeClient::CallNode(const std::string& name, Method Stub::*method, const Request& request,
+                          Duration timeout) {
+  return CallNode(std::is_same_v<Stub, HostStub> ? Role::kHost : Role::kServer, name, method, request,
+                  timeout);
+}
+
+absl::StatusOr<pb::Instance> NodeClient::GetInstance(const Identity& node) {
+  return CallNode(node.role, node.name, &pb::InstanceService::Stub::GetInstance, pb::GetInstanceRequest(),
+                  kQueryTimeout);
+}
+
+void NodeClient::SendGrant(const std::string& server, const pb::VolumeRecord& volume) {
+  constexpr Duration kTimeout = 250ms;  // A takeover waits for this call.
+  if (!transport_.IsSecure() || volume.generation() == 0) return;
+  pb::AccessGrantList request;
+  *request.add_grants() = MakeAccessGrant(volume);
+  CallNode(Role::kServer, server, &pb::GrantService::Stub::ApplyGrants, request, kTimeout).IgnoreError();
+}
+
+absl::StatusOr<pb::HostStatus> NodeClient::GetHostStatusWithGrants(const std::string& host) {
+  pb::GetHostStatusRequest request;
+  request.set_includes_grants(true);
+  return CallNode(host, &HostStub::GetHostStatus, request, kCommandTimeout);
 }
 
 bool NodeClient::IsHostConnected(const std::string& host) {
@@ -166,9 +194,12 @@ pb::ReplicaRequest NodeClient::MakeLabelledRequest(const pb::VolumeLayout& layou
 }
 
 absl::Status NodeClient::CreateReplica(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica) {
-  return CallNode(replica.server(), &ServerStub::CreateReplica, MakeLabelledRequest(layout, replica),
-                  kCommandTimeout)
-      .status();
+  SW_RETURN_IF_ERROR(CallNode(replica.server(), &ServerStub::CreateReplica,
+                              MakeLabelledRequest(layout, replica), kCommandTimeout)
+                         .status());
+  if (const SharedVolume volume = cache_.FindVolumeById(layout.volume_id()))
+    SendGrant(replica.server(), *volume);
+  return absl::OkStatus();
 }
 
 absl::Status NodeClient::SetReplicaLabel(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica) {

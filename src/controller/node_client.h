@@ -27,10 +27,13 @@ class NodeClient {
 
   NodeClient(const RpcTransport& transport, const FleetCache& cache) : transport_(transport), cache_(cache) {}
 
+  absl::StatusOr<pb::Instance> GetInstance(const Identity& node);
+
   // `volume_ids` empty means all.
   absl::StatusOr<pb::HostStatus> GetHostStatus(const std::string& host,
                                                const std::vector<VolumeId>& volume_ids,
                                                Duration timeout = kCommandTimeout);
+  absl::StatusOr<pb::HostStatus> GetHostStatusWithGrants(const std::string& host);
   // Fills `peer_address`. See ApplyAssignmentRequest for `wait_time`.
   absl::StatusOr<pb::AttachmentStatus> ApplyAssignment(const std::string& host, pb::Assignment assignment,
                                                        Duration wait_time);
@@ -40,6 +43,8 @@ class NodeClient {
 
   absl::StatusOr<pb::ServerReport> GetServerReport(const std::string& server);
   absl::StatusOr<ServerInventory> ListReplicas(const std::string& server);
+  // Tells `server` the owner of `volume`. If that fails, its next heartbeat does.
+  void SendGrant(const std::string& server, const pb::VolumeRecord& volume);
   absl::Status CreateReplica(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica);
   absl::Status SetReplicaLabel(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica);
   // `source_replica_id` is on the disk of `target`.
@@ -62,8 +67,11 @@ class NodeClient {
     std::shared_ptr<grpc::Channel> channel;
   };
 
+  // For a method of HostService or ServerService, which implies the role.
+  template <typename Method, typename Stub, typename Request>
+  auto CallNode(const std::string& name, Method Stub::*method, const Request& request, Duration timeout);
   template <typename Status, typename Stub, typename Request, typename Reply>
-  absl::StatusOr<Reply> CallNode(const std::string& name,
+  absl::StatusOr<Reply> CallNode(Role role, const std::string& name,
                                  Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
                                  const Request& request, Duration timeout);
   // Returns "" for an unknown node.

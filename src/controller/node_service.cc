@@ -6,6 +6,7 @@
 #include "control/server_record.h"
 #include "control/traffic.h"
 #include "controller/grpc_services.h"
+#include "controller/node_admission.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/host_reconciliation.h"
@@ -25,15 +26,13 @@ constexpr size_t kMaxEventBytes = 4096;
 // snapshot.
 constexpr absl::StatusCode kUnknownServedVolumeCode = absl::StatusCode::kUnavailable;
 
-absl::Status AuthorizeNode(const grpc::ServerContext& call, Role role, const std::string& name) {
-  SW_RETURN_IF_ERROR(RequireNode(call, role, name));
-  return ValidateName(GetRoleName(role), name);
-}
-
 class NodeService final : public pb::NodeService::Service {
  public:
   NodeService(const ControllerContext& context, ControllerSession& session, WorkQueue& reconciliation_queue)
-      : context_(context), session_(session), reconciliation_queue_(reconciliation_queue) {}
+      : context_(context),
+        session_(session),
+        reconciliation_queue_(reconciliation_queue),
+        admission_(context) {}
 
   grpc::Status SendHostHeartbeat(grpc::ServerContext* call, const pb::HostHeartbeat* request,
                                  pb::HeartbeatReply* reply) override {
@@ -52,14 +51,18 @@ class NodeService final : public pb::NodeService::Service {
 
   grpc::Status AcquireVolume(grpc::ServerContext* call, const pb::AcquireVolumeRequest* request,
                              pb::Grant* grant) override {
+    if (const absl::Status status = AuthorizeDaemon(*call, request->caller()); !status.ok())
+      return ToGrpcStatus(status);
     const auto result =
         UpdateCallerVolume(*call, request->caller(), [&](pb::VolumeRecord& volume, Transaction&) {
           SW_RETURN_IF_ERROR(context_.restore_detector.CheckStartupDelay(volume.created_unix_milliseconds()));
           SW_ASSIGN_OR_RETURN(*grant, GrantVolume(volume, *request, GetUnixMilliseconds()));
           return absl::OkStatus();
         });
-    if (result.ok()) AddServerMarks(*grant);
-    return ToGrpcStatus(result.status());
+    if (!result.ok()) return ToGrpcStatus(result.status());
+    AddServerMarks(*grant);
+    grant->set_signed_grant(context_.access.SignGrant(*result));
+    return grpc::Status::OK;
   }
 
   grpc::Status FetchRecord(grpc::ServerContext* call, const pb::FetchRecordRequest* request,
@@ -77,7 +80,8 @@ class NodeService final : public pb::NodeService::Service {
     absl::Status report_status;
     const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
       report_status = StoreMembership(volume, request->caller().host(), request->record());
-      return absl::OkStatus();  // A refusal can change the volume too.
+      // A refusal of the owner can change the volume too.
+      return IsAssignedHost(volume, request->caller().host()) ? absl::OkStatus() : report_status;
     };
     const auto volume = UpdateCallerVolume(*call, request->caller(), store, kUnknownServedVolumeCode);
     return ToGrpcStatus(volume.ok() ? report_status : volume.status());
@@ -93,6 +97,8 @@ class NodeService final : public pb::NodeService::Service {
 
   grpc::Status RequestHandover(grpc::ServerContext* call, const pb::HandoverRequest* request,
                                pb::NodeReply*) override {
+    if (const absl::Status status = AuthorizeDaemon(*call, request->caller()); !status.ok())
+      return ToGrpcStatus(status);
     ControllerContext context = context_;
     context.actor = request->caller().host();
     auto volume =
@@ -101,10 +107,15 @@ class NodeService final : public pb::NodeService::Service {
   }
 
  private:
+  absl::Status AuthorizeDaemon(const grpc::ServerContext& call, const pb::VolumeCaller& caller) {
+    return admission_.AuthorizeDaemon(call, {caller.host(), Role::kHost}, caller.instance_id());
+  }
+
   absl::StatusOr<pb::HeartbeatReply> HandleHostHeartbeat(const grpc::ServerContext& call,
                                                          const pb::HostHeartbeat& heartbeat) {
     const pb::HostRegistration& registration = heartbeat.registration();
-    SW_RETURN_IF_ERROR(AuthorizeNode(call, Role::kHost, registration.name()));
+    SW_RETURN_IF_ERROR(
+        admission_.AuthorizeDaemon(call, {registration.name(), Role::kHost}, registration.instance_id()));
     SW_ASSIGN_OR_RETURN(auto reply, AcceptHeartbeat({registration.name(), Role::kHost},
                                                     heartbeat.control_mark(), heartbeat.status()));
     const bool is_registered = context_.cache.ReadIndex([&](const FleetIndex& index) {
@@ -119,6 +130,7 @@ class NodeService final : public pb::NodeService::Service {
       };
       SW_RETURN_IF_ERROR(context_.store.UpdateValue(MakeHostKey(registration.name()), store).status());
     }
+    context_.access.AddUpdates(heartbeat, reply);
     ReconcileHost(context_, registration.name(), heartbeat.status(), reconciliation_queue_);
     return reply;
   }
@@ -126,7 +138,8 @@ class NodeService final : public pb::NodeService::Service {
   absl::StatusOr<pb::HeartbeatReply> HandleServerHeartbeat(const grpc::ServerContext& call,
                                                            const pb::ServerHeartbeat& heartbeat) {
     const pb::ServerRegistration& registration = heartbeat.registration();
-    SW_RETURN_IF_ERROR(AuthorizeNode(call, Role::kServer, registration.name()));
+    SW_RETURN_IF_ERROR(
+        admission_.AuthorizeDaemon(call, {registration.name(), Role::kServer}, registration.instance_id()));
     SW_RETURN_IF_ERROR(ParseHostPort(registration.control_address()).status());
     SW_RETURN_IF_ERROR(ParseHostPort(registration.data_address()).status());
     SW_ASSIGN_OR_RETURN(auto reply,
@@ -138,6 +151,7 @@ class NodeService final : public pb::NodeService::Service {
     };
     SW_ASSIGN_OR_RETURN(const auto value,
                         context_.store.UpdateValue(MakeServerKey(registration.name()), store));
+    context_.access.AddUpdates(heartbeat, reply);
     *reply.mutable_stored_marks() = value.server().marks();
     return reply;
   }
@@ -163,9 +177,9 @@ class NodeService final : public pb::NodeService::Service {
   }
 
   absl::Status StoreEvents(const grpc::ServerContext& call, const pb::ReportEventsRequest& request) {
-    if (!AuthorizeNode(call, Role::kServer, request.node()).ok()) {
-      SW_RETURN_IF_ERROR(AuthorizeNode(call, Role::kHost, request.node()));
-    }
+    const bool is_server = RequireRole(call, {Role::kServer}).ok();
+    SW_RETURN_IF_ERROR(
+        admission_.AuthorizeNode(call, {request.node(), is_server ? Role::kServer : Role::kHost}));
     if (request.events_size() > kMaxReportedEventCount) {
       return absl::InvalidArgumentError(
           fmt::format("{} events exceed the limit of {}", request.events_size(), kMaxReportedEventCount));
@@ -177,9 +191,24 @@ class NodeService final : public pb::NodeService::Service {
                                                       event.ByteSizeLong(), kMaxEventBytes));
       }
       event.set_actor(request.node());
+      if (!is_server) ConfineHostEvent(event);
       operations.push_back(MakePutOperation(event));
     }
     return context_.store.ApplyOperations(operations);
+  }
+
+  // A host speaks only of itself and of its volumes. An event can arrive after a detach, so it is kept, but
+  // outside the volume's history.
+  void ConfineHostEvent(pb::Event& event) const {
+    if (event.kind() != "access_refused") event.set_host(event.actor());
+    if (event.volume().empty() || event.kind() == "volume_fenced") return;
+    const SharedVolume volume = context_.cache.ReadIndex(
+        [&](const FleetIndex& index) { return index.FindVolumeByName(event.volume()); });
+    if (!volume || IsAssignedHost(*volume, event.actor()) || volume->session().host() == event.actor())
+      return;
+    event.set_detail(
+        fmt::format("about volume {}, which the host does not own: {}", event.volume(), event.detail()));
+    event.clear_volume();
   }
 
   // Fails with `unknown_volume_code` if etcd lacks the volume.
@@ -187,16 +216,25 @@ class NodeService final : public pb::NodeService::Service {
       const grpc::ServerContext& call, const pb::VolumeCaller& caller,
       const RecordStore::VolumeMutation& mutate,
       absl::StatusCode unknown_volume_code = absl::StatusCode::kPermissionDenied) {
-    SW_RETURN_IF_ERROR(AuthorizeNode(call, Role::kHost, caller.host()));
+    SW_RETURN_IF_ERROR(admission_.AuthorizeNode(call, {caller.host(), Role::kHost}));
     // A volume that was recovered after a restore may have another name than the caller knows.
     const SharedVolume cached = context_.cache.FindVolumeById(caller.volume_id());
     pb::VolumeLayout layout;
     layout.set_volume_id(caller.volume_id());
     layout.set_name(cached ? cached->layout().name() : caller.volume());
-    absl::StatusOr<pb::VolumeRecord> volume = context_.store.UpdateVolume(layout, mutate);
-    if (absl::IsNotFound(volume.status()))
-      return absl::Status(unknown_volume_code, volume.status().message());
-    return volume;
+    bool is_foreign = false;
+    absl::StatusOr<pb::VolumeRecord> volume =
+        context_.store.UpdateVolume(layout, [&](pb::VolumeRecord& record, Transaction& transaction) {
+          is_foreign = !IsAssignedHost(record, caller.host());
+          return mutate(record, transaction);
+        });
+    const bool is_unknown = absl::IsNotFound(volume.status());
+    if (volume.ok() || (!is_unknown && !is_foreign)) return volume;
+    // The original message would reveal the volume's name and generation.
+    const std::string reason =
+        fmt::format("host {} does not own volume_id={:016x}", caller.host(), caller.volume_id());
+    if (is_foreign) admission_.RecordRefusal({caller.host(), Role::kHost}, reason);
+    return absl::Status(is_unknown ? unknown_volume_code : volume.status().code(), reason);
   }
 
   void AddServerMarks(pb::Grant& grant) const {
@@ -215,6 +253,7 @@ class NodeService final : public pb::NodeService::Service {
   const ControllerContext& context_;
   ControllerSession& session_;
   WorkQueue& reconciliation_queue_;
+  NodeAdmission admission_;
 };
 
 }  // namespace

@@ -37,7 +37,8 @@ absl::Status RunController(const std::filesystem::path& config_path) {
   RecordStore store(etcd_client, cache);
   NodeClient nodes(transport, cache);
   ReplicaReserver reserver(cache, config.policy.overcommit_ratio);
-  const ControllerContext context{config.policy, cache, store, restore_detector, nodes, reserver};
+  SW_ASSIGN_OR_RETURN(const auto access, AccessAuthority::Start(config.node.tls, cache));
+  const ControllerContext context{config.policy, cache, store, restore_detector, nodes, reserver, *access};
   const FleetView view(context);
   ControllerSession session(config.node.name, etcd_client, store);
   WorkQueue reconciliation_queue(NodeClient::kFanOut);

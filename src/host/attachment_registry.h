@@ -32,6 +32,8 @@ class AttachmentRegistry {
   // Returns the totals since the daemon started.
   VolumeCounters GetTotalCounters();
 
+  const HostContext& context() const { return context_; }
+
  private:
   // Returns the thread with the fewest volumes, or a new thread if each has a volume and the limit allows.
   absl::StatusOr<HostDataThread*> SelectThread();

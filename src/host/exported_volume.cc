@@ -5,12 +5,13 @@
 #include "absl/time/clock.h"
 #include "attachment/status_encoding.h"
 #include "protocol/disk_serial.h"
+#include "service/grant_signature.h"
 
 namespace sidewinder {
 namespace {
 
-// Together with two layouts, these fit the state file.
-constexpr int kMaxStoredEventCount = 16;
+// Together with two layouts and a grant, these fit the state file.
+constexpr int kMaxStoredEventCount = 12;
 constexpr size_t kMaxEventDetailLength = 640;
 
 }  // namespace
@@ -21,7 +22,7 @@ ExportedVolume::ExportedVolume(UringEventLoop& loop, Network& network, const Hos
       context_(context),
       state_file_(std::move(state_file)),
       handle_removed_(std::move(handle_removed)),
-      client_(loop, context.rpc, state_file_->content().assignment()),
+      client_(loop, context.rpc, *state_file_),
       attachment_(context.config.mirror, {.loop = loop,
                                           .network = network,
                                           .state_file = *state_file_,
@@ -34,6 +35,7 @@ ExportedVolume::ExportedVolume(UringEventLoop& loop, Network& network, const Hos
 
 pb::AttachmentStatus ExportedVolume::GetStatus() const {
   pb::AttachmentStatus status = attachment_.GetStatus();
+  status.set_grant_signer_id(GetGrantSignerId(client_.GetSignedGrant()));
   if (sockets_.IsListening()) {
     status.set_nbd_socket_path(sockets_.nbd_path());
     status.set_vhost_user_socket_path(sockets_.vhost_user_path());

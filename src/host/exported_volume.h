@@ -17,6 +17,7 @@ class ExportedVolume final : private AttachmentHandler {
                  std::unique_ptr<MappedStateFile> state_file, Task handle_removed);
 
   Attachment& attachment() { return attachment_; }
+  VolumeClient& client() { return client_; }
   // Adds the socket paths to the attachment's status.
   pb::AttachmentStatus GetStatus() const;
   // Removes events that etcd now has from the state file.

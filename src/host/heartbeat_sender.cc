@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/revocation_list.h"
 #include "base/status_macros.h"
 #include "proto/node.grpc.pb.h"
 #include "service/failover_client.h"
 #include "service/heartbeat_loop.h"
+#include "service/instance_service.h"
 
 namespace sidewinder {
 namespace {
@@ -35,6 +37,8 @@ absl::StatusOr<Duration> HostHeartbeatSender::SendHeartbeat() {
   registration.set_name(context_.config.node.name);
   registration.set_control_address(context_.config.node.rpc.advertise_address);
   registration.set_socket_directory(context_.config.sockets.directory);
+  registration.set_instance_id(GetInstanceId());
+  heartbeat.set_revocation_version(GetRevocationList().GetVersion());
   *heartbeat.mutable_control_mark() = control_mark_;
   *heartbeat.mutable_status() = registry_.GetStatus();
 
@@ -42,6 +46,12 @@ absl::StatusOr<Duration> HostHeartbeatSender::SendHeartbeat() {
       context_.rpc.controllers.Call(&pb::NodeService::Stub::SendHostHeartbeat, heartbeat, kCallTimeout);
   if (!reply.ok()) return reply.status();
   control_mark_ = reply->control_mark();
+  if (reply->has_revocations()) ApplyRevocations(reply->revocations());
+  if (const auto& grants = reply->signed_grants(); !grants.empty()) {
+    registry_.VisitAllVolumes([&](VolumeId volume_id, ExportedVolume& volume) {
+      if (grants.contains(volume_id)) volume.client().AdoptSignedGrant(grants.at(volume_id));
+    });
+  }
   SW_RETURN_IF_ERROR(SendEvents());
   return std::chrono::milliseconds(reply->interval_milliseconds());
 }

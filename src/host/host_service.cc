@@ -101,6 +101,14 @@ grpc::Status HostService::GetHostStatus(grpc::ServerContext* context, const pb::
                                         pb::HostStatus* reply) {
   if (grpc::Status status = RequireController(*context); !status.ok()) return status;
   *reply = registry_.GetStatus({request->volume_ids().begin(), request->volume_ids().end()});
+  if (!request->includes_grants()) return grpc::Status::OK;
+  std::map<VolumeId, std::string> grants;
+  registry_.VisitAllVolumes([&](VolumeId volume_id, ExportedVolume& volume) {
+    grants[volume_id] = volume.client().GetSignedGrant();
+  });
+  for (pb::AttachmentStatus& attachment : *reply->mutable_attachments()) {
+    attachment.set_signed_grant(grants[attachment.assignment().layout().volume_id()]);
+  }
   return grpc::Status::OK;
 }
 
@@ -116,6 +124,14 @@ grpc::Status HostService::ScrubAttachment(grpc::ServerContext* context,
   return grpc::Status::OK;
 }
 
+void HostService::ReportRefusal(const grpc::ServerContext& context, VolumeId volume_id) {
+  const std::optional<Identity> caller = GetPeerIdentity(context);
+  if (!caller) return;
+  std::optional<pb::Event> event = event_limiter_.MakeRefusalEvent(
+      caller->name, fmt::format("volume_id={:016x}: not the migration peer", volume_id));
+  if (event) registry_.context().reports.AddEvent(*std::move(event));
+}
+
 grpc::Status HostService::ForwardRead(grpc::ServerContext* context, const pb::ForwardReadRequest* request,
                                       pb::ForwardReadReply* reply) {
   absl::Status status = RequireRole(*context, {Role::kHost});
@@ -123,11 +139,13 @@ grpc::Status HostService::ForwardRead(grpc::ServerContext* context, const pb::Fo
   std::string peer_host;
   status = registry_.VisitVolume(request->volume_id(), [&](ExportedVolume& volume) {
     peer_host = volume.attachment().assignment().peer_host();
-    return peer_host.empty() ? absl::PermissionDeniedError("the volume is not being migrated")
-                             : absl::OkStatus();
+    return absl::OkStatus();
   });
-  status.Update(RequireNode(*context, Role::kHost, peer_host));
-  if (!status.ok()) return ToGrpcStatus(status);
+  // One answer for every cause, so that the caller learns nothing about the volume.
+  if (!status.ok() || peer_host.empty() || !RequireNode(*context, Role::kHost, peer_host).ok()) {
+    ReportRefusal(*context, request->volume_id());
+    return {grpc::PERMISSION_DENIED, "the caller is not the migration peer of such a volume"};
+  }
 
   const auto data = RunOperation<BufferList>(
       *context, registry_, request->volume_id(),

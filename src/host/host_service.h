@@ -2,6 +2,7 @@
 
 #include "host/attachment_registry.h"
 #include "proto/host.grpc.pb.h"
+#include "service/event_limiter.h"
 
 namespace sidewinder {
 
@@ -22,7 +23,10 @@ class HostService final : public pb::HostService::Service {
                            pb::ForwardReadReply* reply) override;
 
  private:
+  void ReportRefusal(const grpc::ServerContext& context, VolumeId volume_id);
+
   AttachmentRegistry& registry_;
+  EventLimiter event_limiter_;
 };
 
 }  // namespace sidewinder

@@ -159,6 +159,11 @@ void MappedStateFile::StoreAssignment(const pb::Assignment& assignment) {
   StoreContent();
 }
 
+void MappedStateFile::StoreSignedGrant(const std::string& signed_grant) {
+  content_.set_signed_grant(signed_grant);
+  StoreContent();
+}
+
 void MappedStateFile::StoreEvent(const pb::Event& event) {
   *content_.add_unreported_events() = event;
   StoreContent();

@@ -14,6 +14,7 @@ namespace sidewinder {
 class MappedStateFile final : public AttachmentStateFile {
  public:
   static constexpr size_t kMaxAssignmentSize = 8 * kKiB;
+  static constexpr size_t kMaxSignedGrantSize = 4 * kKiB;
 
   // Fails if `path` exists.
   static absl::StatusOr<std::unique_ptr<MappedStateFile>> Create(const std::filesystem::path& path,
@@ -28,6 +29,8 @@ class MappedStateFile final : public AttachmentStateFile {
   const pb::StoredAttachment& content() const override { return content_; }
   // The serialized `assignment` must be at most kMaxAssignmentSize.
   void StoreAssignment(const pb::Assignment& assignment) override;
+  // Requires at most kMaxSignedGrantSize.
+  void StoreSignedGrant(const std::string& signed_grant);
   void StoreEvent(const pb::Event& event);
   void EraseEvents(const std::set<uint64_t>& event_ids);
   absl::Status RemoveFile();

@@ -10,6 +10,7 @@
 #include "host/private_directory.h"
 #include "service/daemon.h"
 #include "service/failover_client.h"
+#include "service/instance_service.h"
 
 namespace sidewinder {
 namespace {
@@ -24,8 +25,10 @@ absl::Status ServeVolumes(const HostContext& context) {
   SW_RETURN_IF_ERROR(registry.RestoreAttachments());
 
   HostService service(registry);
-  SW_ASSIGN_OR_RETURN(const auto rpc_server,
-                      context.rpc.transport.StartServer(node.rpc.listen_address, {&service}));
+  const auto instance_service = CreateInstanceService();
+  SW_ASSIGN_OR_RETURN(
+      const auto rpc_server,
+      context.rpc.transport.StartServer(node.rpc.listen_address, {&service, instance_service.get()}));
 
   HostHeartbeatSender heartbeat_sender(context, registry);
   const absl::Cleanup cancel_calls = [&] { context.rpc.controllers.CancelCalls(); };

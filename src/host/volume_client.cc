@@ -1,11 +1,15 @@
 #include "host/volume_client.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "absl/time/clock.h"
 #include "proto/host.grpc.pb.h"
 #include "proto/node.grpc.pb.h"
+#include "protocol/messages.h"
 #include "service/failover_client.h"
+#include "service/grant_signature.h"
+#include "service/instance_service.h"
 
 namespace sidewinder {
 namespace {
@@ -42,6 +46,7 @@ template <typename Method, typename Request, typename Callback>
 void VolumeClient::CallController(Method method, Request request, Callback callback) {
   pb::VolumeCaller& caller = *request.mutable_caller();
   caller.set_host(resources_.host_name);
+  caller.set_instance_id(GetInstanceId());
   caller.set_volume(assignment_.layout().name());
   caller.set_volume_id(assignment_.layout().volume_id());
   resources_.controller_calls.StartCall(
@@ -56,7 +61,22 @@ void VolumeClient::AcquireVolume(uint64_t session_id, ResultCallback<pb::Grant> 
   pb::AcquireVolumeRequest request;
   request.set_session_id(session_id);
   request.set_unix_microseconds(absl::ToUnixMicros(absl::Now()));
-  CallController(&pb::NodeService::Stub::AcquireVolume, std::move(request), std::move(callback));
+  auto store_grant = [this, callback = std::move(callback)](absl::StatusOr<pb::Grant> grant) mutable {
+    if (grant.ok()) AdoptSignedGrant(grant->signed_grant());
+    callback(std::move(grant));
+  };
+  CallController(&pb::NodeService::Stub::AcquireVolume, std::move(request),
+                 scope_.Bind(std::move(store_grant)));
+}
+
+void VolumeClient::AdoptSignedGrant(const std::string& signed_grant) {
+  if (signed_grant.size() > MappedStateFile::kMaxSignedGrantSize) {
+    return spdlog::error("ignoring a grant of {} bytes: the controller's certificate is too large",
+                         signed_grant.size());
+  }
+  if (GetGrantVersion(PeekGrant(signed_grant)) >= GetGrantVersion(PeekGrant(GetSignedGrant()))) {
+    state_file_.StoreSignedGrant(signed_grant);
+  }
 }
 
 void VolumeClient::FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) {
@@ -81,10 +101,12 @@ void VolumeClient::RequestHandover(StatusCallback callback) {
 }
 
 void VolumeClient::ReadFromOwner(ByteRange range, ResultCallback<BufferList> callback) {
-  if (!peer_ || peer_address_ != assignment_.peer_address()) {
+  if (!peer_ || peer_address_ != assignment_.peer_address() || peer_host_ != assignment_.peer_host()) {
     DisconnectPeer();
     peer_address_ = assignment_.peer_address();
-    peer_ = std::make_shared<FailoverClient>(resources_.transport, std::vector{peer_address_}, Role::kHost);
+    peer_host_ = assignment_.peer_host();
+    peer_ = std::make_shared<FailoverClient>(resources_.transport, std::vector{peer_address_}, Role::kHost,
+                                             peer_host_);
   }
   pb::ForwardReadRequest request;
   request.set_volume_id(assignment_.layout().volume_id());

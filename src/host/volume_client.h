@@ -5,6 +5,7 @@
 
 #include "attachment/migration_router.h"
 #include "host/call_pool.h"
+#include "host/mapped_state_file.h"
 #include "mirror/witnesses.h"
 #include "proto/host.pb.h"
 
@@ -26,18 +27,25 @@ struct RpcResources {
 // blocks.
 class VolumeClient final : public ControlPlane, public MigrationClient {
  public:
-  // `assignment` is read at each call and must outlive the client.
-  VolumeClient(UringEventLoop& loop, RpcResources& resources, const pb::Assignment& assignment)
-      : loop_(loop), resources_(resources), assignment_(assignment) {}
+  // `state_file` provides the assignment and stores the grant. It must outlive the client.
+  VolumeClient(UringEventLoop& loop, RpcResources& resources, MappedStateFile& state_file)
+      : loop_(loop),
+        resources_(resources),
+        state_file_(state_file),
+        assignment_(state_file.content().assignment()) {}
   ~VolumeClient() override { DisconnectPeer(); }
 
   void AcquireVolume(uint64_t session_id, ResultCallback<pb::Grant> callback) override;
+  std::string GetSignedGrant() const override { return state_file_.content().signed_grant(); }
   void FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) override;
   void ReportRecord(const pb::MembershipRecord& record, StatusCallback callback) override;
   void ReportDetach(const pb::MembershipRecord& record, StatusCallback callback) override;
 
   void ReadFromOwner(ByteRange range, ResultCallback<BufferList> callback) override;
   void RequestHandover(StatusCallback callback) override;
+
+  // Ignores a grant that is older than the stored one.
+  void AdoptSignedGrant(const std::string& signed_grant);
 
  private:
   template <typename Method, typename Request, typename Callback>
@@ -46,9 +54,12 @@ class VolumeClient final : public ControlPlane, public MigrationClient {
 
   UringEventLoop& loop_;
   RpcResources& resources_;
+  MappedStateFile& state_file_;
   const pb::Assignment& assignment_;
   std::shared_ptr<FailoverClient> peer_;
   std::string peer_address_;
+  std::string peer_host_;
+  CallbackScope scope_;
 };
 
 }  // namespace sidewinder

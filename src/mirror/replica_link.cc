@@ -71,6 +71,14 @@ void ReplicaLink::Connect() {
   request.set_min_protocol_version(kProtocolVersion);
   request.set_max_protocol_version(kProtocolVersion);
   *request.mutable_stream() = stream_;
+  if (std::string grant = context_.environment.control_plane.GetSignedGrant(); !grant.empty()) {
+    request.mutable_proof()->set_replica_id(replica_.id());
+    request.mutable_proof()->set_signed_grant(std::move(grant));
+    pb::ProgressRequest authorization;
+    *authorization.mutable_proof() = request.proof();
+    control_channel_->Send({.type = FrameType::kGetProgress, .sequence = kPingSequence},
+                           SerializeMessage(authorization), [](const FrameHeader&, const Frame&) {});
+  }
   stream_channel_->Send({.type = FrameType::kOpen}, SerializeMessage(request),
                         [](const FrameHeader&, const Frame&) {});
 }

@@ -37,6 +37,8 @@ class ControlPlane {
 
   // The attach transaction. A repeat with the same `session_id` returns the same grant.
   virtual void AcquireVolume(uint64_t session_id, ResultCallback<pb::Grant> callback) = 0;
+  // What servers require of this host: the latest Grant::signed_grant. Needs no controller.
+  virtual std::string GetSignedGrant() const { return ""; }
   // A linearizable read for an owner that is opening. PermissionDenied also if `generation` has detached.
   virtual void FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) = 0;
   // Succeeds if etcd now holds `record`. Fails with FailedPrecondition if it holds a higher version of the

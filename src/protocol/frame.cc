@@ -60,7 +60,7 @@ absl::Status ValidateFrameHeader(const FrameHeader& header) {
         fmt::format("frame magic={:#x}, expected {:#x}", header.magic, kFrameMagic));
   }
   if (header.type < FrameType::kOpen || header.type > FrameType::kWatchReadLatency ||
-      header.status > FrameStatus::kUnsupportedVersion ||
+      header.status > FrameStatus::kAccessDenied ||
       (header.flags & ~(kBackgroundFlag | kReplyFlag | (header.IsReply() ? kRefusalFlag : 0))) != 0) {
     return absl::InvalidArgumentError(fmt::format("frame has an unknown type={}, status={} or flags={:#x}",
                                                   static_cast<int>(header.type),
@@ -90,6 +90,8 @@ absl::Status GetReplyStatus(const Frame& reply) {
       return absl::InvalidArgumentError(message);
     case FrameStatus::kUnsupportedVersion:
       return absl::UnimplementedError(message);
+    case FrameStatus::kAccessDenied:
+      return absl::PermissionDeniedError("the server does not accept this host's grant");
     default:
       return absl::InternalError(message);
   }

@@ -64,6 +64,7 @@ enum class FrameStatus : uint8_t {
   kUnavailable = 5,  // The disk may exist but is not mounted yet.
   kInvalidRequest = 6,
   kUnsupportedVersion = 7,
+  kAccessDenied = 8,  // The connection has presented no grant that covers the request.
 };
 
 // Resync, rebuild, reconciliation or scrub traffic: the server meters it. Valid on kRead to kHash.

@@ -7,8 +7,9 @@
 
 namespace sidewinder {
 
-DiskConnection::DiskConnection(std::unique_ptr<Connection> connection, MountedDisk& disk)
-    : HostConnection(std::move(connection)), disk_(disk) {}
+DiskConnection::DiskConnection(std::unique_ptr<Connection> connection, std::unique_ptr<HostPeer> peer,
+                               MountedDisk& disk)
+    : HostConnection(std::move(connection)), disk_(disk), guard_(std::move(peer), disk.replica_table) {}
 
 void DiskConnection::SendResult(const FrameHeader& request, absl::StatusOr<Buffer> payload) {
   if (payload.ok()) {
@@ -36,6 +37,7 @@ void DiskConnection::HandleRequest(Frame request) {
       return HandleWatchReadLatency(request);
     default:
       if (stream_ && stream_->replica().IsOpen()) return HandleStreamRequest(std::move(request));
+      if (!AdmitRequest(request.header, guard_.CheckDiskAccess())) return;
       return SendError(
           request.header, FrameStatus::kInvalidRequest,
           fmt::format("frame type={} needs an open stream", static_cast<int>(request.header.type)));
@@ -76,6 +78,15 @@ void DiskConnection::HandleOpen(const Frame& request) {
         fmt::format("the host speaks protocol versions {}..{}, the server speaks {}",
                     message.min_protocol_version(), message.max_protocol_version(), kProtocolVersion));
   }
+  guard_.PresentGrant(message.proof());
+  const uint64_t generation = message.stream().fence().generation();
+  const AccessGuard::Access access = guard_.CheckReplicaAccess(message.stream().replica_id(), generation);
+  if (access == AccessGuard::Access::kSuperseded) {
+    pb::OpenReply reply;  // Stops the former owner's mirror, and hides the real fence.
+    reply.mutable_previous_fence()->set_generation(generation + 1);
+    return SendReply(header, FrameStatus::kFenced, {}, SerializeMessage(reply));
+  }
+  if (!AdmitRequest(header, access)) return;
   LocalReplica* replica = FindReplica(header, message.stream().replica_id());
   if (replica == nullptr) return;
   if (replica->IsFenced(message.stream())) {
@@ -85,6 +96,7 @@ void DiskConnection::HandleOpen(const Frame& request) {
     return SendReply(header, FrameStatus::kFenced, {}, SerializeMessage(reply));
   }
 
+  if (const auto& grant = guard_.grant()) replica->AdoptGrant(*grant);
   replica->OpenStream(
       message.stream(), [this] { Close(); },
       [this, header](absl::StatusOr<pb::OpenReply> reply) {
@@ -104,6 +116,8 @@ void DiskConnection::HandleOpen(const Frame& request) {
 void DiskConnection::HandleStoreRecord(const Frame& request) {
   pb::StoreRecordRequest message;
   if (!ParseRequest(request, message, LocalReplica::kMaxStoreRecordRequestSize)) return;
+  const auto access = guard_.CheckReplicaAccess(message.stream().replica_id(), message.record().generation());
+  if (!AdmitRequest(request.header, access)) return;
   LocalReplica* replica = FindReplica(request.header, message.stream().replica_id());
   if (replica == nullptr) return;
   if (!replica->IsCurrentStream(message.stream())) {
@@ -134,10 +148,14 @@ void DiskConnection::HandleClearIntent(const Frame& request) {
 void DiskConnection::HandleGetProgress(const Frame& request) {
   pb::ProgressRequest message;
   if (!ParseRequest(request, message)) return;
+  if (message.has_proof()) guard_.PresentGrant(message.proof());
+  if (!AdmitRequest(request.header, guard_.CheckDiskAccess())) return;
+  if (message.has_proof()) return SendReply(request.header, FrameStatus::kOk);
   SendReply(request.header, FrameStatus::kOk, {}, SerializeMessage(disk_.prober.PollProgress(message)));
 }
 
 void DiskConnection::HandleWatchReadLatency(const Frame& request) {
+  if (!AdmitRequest(request.header, guard_.CheckDiskAccess())) return;
   if (latency_watch_) {
     return SendError(request.header, FrameStatus::kInvalidRequest,
                      fmt::format("the connection already has the watch request_id={}",
@@ -165,6 +183,16 @@ bool DiskConnection::ParseRequest(const Frame& request, google::protobuf::Messag
   SendError(request.header, FrameStatus::kInvalidRequest,
             fmt::format("the payload of {} bytes is not a {} of at most {} bytes", request.payload.size(),
                         message.GetTypeName(), max_size));
+  return false;
+}
+
+bool DiskConnection::AdmitRequest(const FrameHeader& request, AccessGuard::Access access) {
+  if (access == AccessGuard::Access::kAllowed) return true;
+  if (access == AccessGuard::Access::kNotFound) {
+    SendError(request, FrameStatus::kNotFound, "the disk has no such replica of the volume");
+  } else {
+    SendReply(request, FrameStatus::kAccessDenied);
+  }
   return false;
 }
 

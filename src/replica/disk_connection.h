@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "replica/access_guard.h"
 #include "replica/host_connection.h"
 #include "replica/mounted_disk.h"
 #include "replica/stream.h"
@@ -12,7 +13,7 @@ namespace sidewinder {
 // A stream or control connection of a mounted disk. Parses requests and hands them to their component.
 class DiskConnection final : public HostConnection {
  public:
-  DiskConnection(std::unique_ptr<Connection> connection, MountedDisk& disk);
+  DiskConnection(std::unique_ptr<Connection> connection, std::unique_ptr<HostPeer> peer, MountedDisk& disk);
 
   bool HasStream() const override { return stream_ != nullptr; }
 
@@ -35,15 +36,17 @@ class DiskConnection final : public HostConnection {
   void HandleWatchReadLatency(const Frame& request);
   void AnswerWatchIfChanged();
 
-  // On failure, these three answer the request.
+  // On failure, these answer the request.
   bool ParseRequest(const Frame& request, google::protobuf::MessageLite& message,
                     size_t max_size = kMaxDataLength);
+  bool AdmitRequest(const FrameHeader& request, AccessGuard::Access access);
   LocalReplica* FindReplica(const FrameHeader& request, ReplicaId replica_id);
   bool AdmitMetadataUpdate(const FrameHeader& request, const LocalReplica& replica);
 
   StatusCallback MakeReplyCallback(const FrameHeader& request);
 
   MountedDisk& disk_;
+  AccessGuard guard_;
   std::unique_ptr<Stream> stream_;
   std::optional<LatencyWatch> latency_watch_;
   std::optional<ReadLatencyMonitor::Subscription> latency_subscription_;  // From the first watch on.

@@ -77,12 +77,22 @@ class DiskServiceImpl final : public DiskService {
     if (IsMounted()) mounted_->latency_monitor.HandleNeighborChange(is_slow);
   }
 
-  void AcceptConnection(DiskId disk_id, std::unique_ptr<Connection> connection) override {
+  void AcceptConnection(DiskId disk_id, std::unique_ptr<Connection> connection,
+                        std::unique_ptr<HostPeer> peer) override {
     if (IsMounted() && disk_id == GetDiskId()) {
-      connections_.AddConnection(std::make_unique<DiskConnection>(std::move(connection), *mounted_));
+      connections_.AddConnection(
+          std::make_unique<DiskConnection>(std::move(connection), std::move(peer), *mounted_));
     } else {
       connections_.AddConnection(
           std::make_unique<MissingDiskConnection>(std::move(connection), group_, disk_id));
+    }
+  }
+
+  void ApplyGrants(const std::map<VolumeId, pb::AccessGrant>& grants) override {
+    if (!IsMounted()) return;
+    for (const auto& [replica_id, replica] : mounted_->replica_table.replicas()) {
+      const auto grant = grants.find(replica->metadata().volume_id());
+      if (grant != grants.end()) replica->StoreGrant(grant->second);
     }
   }
 

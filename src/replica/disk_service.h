@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "base/write_mark.h"
 #include "disk/disk.h"
 #include "proto/server.pb.h"
+#include "replica/access_guard.h"
 #include "replica/disk_group.h"
 
 namespace sidewinder {
@@ -41,7 +43,11 @@ class DiskService {
 
   // Takes a stream or control connection for `disk_id`. If that is not this disk's id, requests are answered
   // with kUnavailable while some disk of the group is not mounted, and with kNotFound otherwise.
-  virtual void AcceptConnection(DiskId disk_id, std::unique_ptr<Connection> connection) = 0;
+  // `peer` is null in plaintext, where no grant is required.
+  virtual void AcceptConnection(DiskId disk_id, std::unique_ptr<Connection> connection,
+                                std::unique_ptr<HostPeer> peer) = 0;
+  // Revokes the earlier grants of these volumes. Has no effect before the mount.
+  virtual void ApplyGrants(const std::map<VolumeId, pb::AccessGrant>& grants) = 0;
 
   // proto/server.proto states the contracts of these four. They ignore `disk_id`.
   virtual void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback) = 0;

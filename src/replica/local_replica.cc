@@ -1,5 +1,7 @@
 #include "replica/local_replica.h"
 
+#include <xxhash.h>
+
 #include "base/check.h"
 #include "base/coverage.h"
 #include "fmt/format.h"
@@ -13,6 +15,10 @@ constexpr uint64_t kMaxMetadataUpdateCount = 256;
 
 bool IsSameFence(const pb::Fence& left, const pb::Fence& right) {
   return GetVersion(left) == GetVersion(right) && left.session_id() == right.session_id();
+}
+
+uint64_t HashHostName(const pb::AccessGrant& grant) {
+  return XXH64(grant.host().data(), grant.host().size(), 0);
 }
 
 }  // namespace
@@ -31,6 +37,28 @@ bool LocalReplica::IsFenced(const pb::StreamId& stream) const {
 const pb::Fence& LocalReplica::GetPreviousFence(const pb::Fence& fence) const {
   return fence.session_id() == metadata_.fence().session_id() ? metadata_.previous_fence()
                                                               : metadata_.fence();
+}
+
+bool LocalReplica::IsGrantSuperseded(const pb::AccessGrant& grant) const {
+  return GetGrantVersion(grant) < GetGrantVersion(metadata_.grant()) &&
+         HashHostName(grant) != metadata_.grant().host_hash();
+}
+
+bool LocalReplica::AdoptGrant(const pb::AccessGrant& grant) {
+  if (GetGrantVersion(grant) <= GetGrantVersion(metadata_.grant())) return false;
+  const bool is_same_host = HashHostName(grant) == metadata_.grant().host_hash();
+  pb::StoredGrant& stored = *metadata_.mutable_grant();
+  stored.set_host_hash(HashHostName(grant));
+  stored.set_generation(grant.generation());
+  stored.set_assignment_sequence(grant.assignment_sequence());
+  if (!is_same_host && end_handler_) std::exchange(end_handler_, nullptr)();
+  return true;
+}
+
+// A failed update needs no retry: memory has the grant, and a controller repeats it after each mount.
+void LocalReplica::StoreGrant(const pb::AccessGrant& grant) {
+  const bool is_adopted = AdoptGrant(grant);
+  if (is_adopted && CheckUpdateCapacity().ok()) StoreMetadata([](const absl::Status&) {});
 }
 
 void LocalReplica::OpenStream(const pb::StreamId& stream, Task end_handler,

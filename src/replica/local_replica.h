@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "proto/access.pb.h"
 #include "proto/data.pb.h"
 #include "proto/replica.pb.h"
 #include "replica/write_trackers.h"
@@ -37,6 +38,14 @@ class LocalReplica {
   bool IsFenced(const pb::StreamId& stream) const;
   // Returns the highest fence of a session other than that of `fence`.
   const pb::Fence& GetPreviousFence(const pb::Fence& fence) const;
+
+  // True if the replica has a later grant, to another host or to none.
+  bool IsGrantSuperseded(const pb::AccessGrant& grant) const;
+  // Keeps `grant` if it is the latest, and then ends the stream of any other host. Returns whether it was.
+  // The next metadata update stores it.
+  bool AdoptGrant(const pb::AccessGrant& grant);
+  // As AdoptGrant, and starts that update.
+  void StoreGrant(const pb::AccessGrant& grant);
 
   // Requires !IsFenced(stream). Ends the previous stream, waits for its disk operations, and stores the
   // fence. `end_handler` runs when a later open, a flag or a deletion ends this stream, and must call

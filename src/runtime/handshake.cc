@@ -57,15 +57,19 @@ Handshake::StepResult Handshake::ContinueTls() {
   if (tls_context_ == nullptr || result_.socket.tls) return std::nullopt;
   if (!tls_session_) tls_session_ = tls_context_->CreateSession(GetDescriptor(), IsClient());
   if (StepResult step = tls_session_->ContinueHandshake(); !step.ok() || step->has_value()) return step;
-  SW_RETURN_IF_ERROR(AuthorizePeer());
-  result_.peer_name = tls_session_->GetPeerName();
+  const PeerCertificate peer = tls_session_->GetPeer();
+  SW_RETURN_IF_ERROR(AuthorizePeer(peer));
+  result_.peer_name = peer.name;
+  result_.socket.revocation_watch = GetRevocationList().WatchPeer(
+      peer, [descriptor = GetDescriptor()] { shutdown(descriptor, SHUT_RDWR); });
   result_.socket.tls = tls_session_->TakeRecordLayer();
   return std::nullopt;
 }
 
-absl::Status Handshake::AuthorizePeer() const {
-  const std::string name = tls_session_->GetPeerName();
-  const std::string role = tls_session_->GetPeerRole();
+absl::Status Handshake::AuthorizePeer(const PeerCertificate& peer) const {
+  SW_RETURN_IF_ERROR(CheckNotRevoked(peer));
+  const std::string& name = peer.name;
+  const std::string& role = peer.role;
   const std::string expected_role = IsClient() ? "server" : "host";
   if (role != expected_role) {
     return absl::PermissionDeniedError(fmt::format("certificate of peer '{}' has role='{}', expected '{}'",

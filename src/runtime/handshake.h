@@ -30,7 +30,7 @@ class Handshake {
   void HandleReadiness();
   StepResult Continue();
   StepResult ContinueTls();
-  absl::Status AuthorizePeer() const;
+  absl::Status AuthorizePeer(const PeerCertificate& peer) const;
   void PreparePreamble();
   StepResult TransferPreamble();
   absl::Status ParsePreamble();

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/network.h"
+#include "base/revocation_list.h"
 #include "runtime/descriptor_watcher.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/send_queue.h"
@@ -18,6 +19,8 @@ struct EstablishedSocket {
   FileDescriptor descriptor;
   std::unique_ptr<TlsRecordLayer> tls;  // Null for plaintext.
   bool is_unix_socket = false;
+  // Shuts `descriptor` down when the peer is revoked, so it must be destroyed first.
+  RevocationList::Watch revocation_watch;
 };
 
 // A Connection over a stream socket. Transfers a bounded number of bytes per loop iteration, so that a busy

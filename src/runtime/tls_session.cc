@@ -10,18 +10,6 @@
 #include "base/check.h"
 
 namespace sidewinder {
-namespace {
-
-// Returns an empty string unless the subject has exactly one such attribute.
-std::string GetSubjectAttribute(const X509* certificate, int attribute_id) {
-  const X509_NAME* subject = X509_get_subject_name(certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, attribute_id, -1);
-  if (index < 0 || X509_NAME_get_index_by_NID(subject, attribute_id, index) >= 0) return "";
-  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  return {ASN1_STRING_get0_data(value), ASN1_STRING_get0_data(value) + ASN1_STRING_length(value)};
-}
-
-}  // namespace
 
 std::string TakeOpenSslError() {
   const auto error = ERR_get_error();
@@ -61,13 +49,7 @@ TlsSession::StepResult TlsSession::ContinueHandshake() {
       fmt::format("{}: {}", message, X509_verify_cert_error_string(verify_result)));
 }
 
-std::string TlsSession::GetPeerName() const {
-  return GetSubjectAttribute(SSL_get0_peer_certificate(ssl_), NID_commonName);
-}
-
-std::string TlsSession::GetPeerRole() const {
-  return GetSubjectAttribute(SSL_get0_peer_certificate(ssl_), NID_organizationalUnitName);
-}
+PeerCertificate TlsSession::GetPeer() const { return DescribeCertificate(*SSL_get0_peer_certificate(ssl_)); }
 
 // The line is "LABEL CLIENT_RANDOM SECRET", with the last two in hexadecimal.
 void TlsSession::StoreSecret(const SSL* ssl, const char* key_log_line) {

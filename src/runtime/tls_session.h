@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "base/peer_certificate.h"
 #include "runtime/descriptor_watcher.h"
 #include "runtime/tls_record_layer.h"
 
@@ -30,9 +31,8 @@ class TlsSession {
 
   StepResult ContinueHandshake();
 
-  // The rest requires a finished handshake. These two return the CN and OU of the verified certificate.
-  std::string GetPeerName() const;
-  std::string GetPeerRole() const;
+  // The rest requires a finished handshake.
+  PeerCertificate GetPeer() const;
   // May be called only once, since a second layer would repeat nonces.
   std::unique_ptr<TlsRecordLayer> TakeRecordLayer(
       uint64_t records_per_key = TlsRecordLayer::kMaxRecordsPerKey);

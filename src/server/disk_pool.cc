@@ -56,10 +56,12 @@ std::optional<absl::Status> DiskPool::GetMountResult() const {
   return absl::FailedPreconditionError("no disk is usable" + errors);
 }
 
-void DiskPool::AcceptConnection(DiskId disk_id, EstablishedSocket socket) {
+void DiskPool::AcceptConnection(DiskId disk_id, EstablishedSocket socket, std::unique_ptr<HostPeer> peer) {
   if (const absl::StatusOr<uint32_t> disk_index = group_.FindDiskIndex(disk_id); disk_index.ok()) {
-    auto accept = [disk_id, socket = std::move(socket)](DiskWorker::Resources& resources) mutable {
-      resources.service->AcceptConnection(disk_id, CreateSocketConnection(resources.loop, std::move(socket)));
+    auto accept = [disk_id, socket = std::move(socket),
+                   peer = std::move(peer)](DiskWorker::Resources& resources) mutable {
+      resources.service->AcceptConnection(disk_id, CreateSocketConnection(resources.loop, std::move(socket)),
+                                          std::move(peer));
     };
     // A dropped task closes the socket, and the host reconnects.
     return GetWorker(*disk_index).PostTask(std::move(accept)).IgnoreError();
@@ -68,6 +70,18 @@ void DiskPool::AcceptConnection(DiskId disk_id, EstablishedSocket socket) {
     missing_disk_connections_.AddConnection(std::make_unique<MissingDiskConnection>(
         CreateSocketConnection(missing_disk_thread_->loop(), std::move(socket)), group_, disk_id));
   });
+}
+
+absl::Status DiskPool::ApplyGrants(const pb::AccessGrantList& list) {
+  const auto grants = std::make_shared<std::map<VolumeId, pb::AccessGrant>>();
+  for (const pb::AccessGrant& grant : list.grants()) grants->emplace(grant.volume_id(), grant);
+  absl::Status status;
+  for (const auto& worker : workers_) {
+    status.Update(worker->PostTask([grants](DiskWorker::Resources& resources) {
+      if (resources.service) resources.service->ApplyGrants(*grants);
+    }));
+  }
+  return status;
 }
 
 void DiskPool::BroadcastLatencyChange(bool is_slow) {

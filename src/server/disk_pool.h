@@ -23,8 +23,9 @@ class DiskPool {
   // OK once a disk is mounted, an error once every mount has failed, and empty before.
   std::optional<absl::Status> GetMountResult() const;
 
-  // Does not block.
-  void AcceptConnection(DiskId disk_id, EstablishedSocket socket);
+  // Neither blocks. See DiskService.
+  void AcceptConnection(DiskId disk_id, EstablishedSocket socket, std::unique_ptr<HostPeer> peer);
+  absl::Status ApplyGrants(const pb::AccessGrantList& list);
 
   // Returns promptly, with older data for a disk whose thread is blocked.
   pb::ServerReport GetReport();

@@ -1,9 +1,11 @@
 #include "server/heartbeat_sender.h"
 
+#include "base/revocation_list.h"
 #include "proto/node.grpc.pb.h"
 #include "protocol/messages.h"
 #include "service/failover_client.h"
 #include "service/heartbeat_loop.h"
+#include "service/instance_service.h"
 
 namespace sidewinder {
 namespace {
@@ -17,11 +19,17 @@ struct CheckedMarks {
   std::map<DiskId, WriteMark> marks;
 };
 
+bool HaveSameMounts(const pb::ServerReport& left, const pb::ServerReport& right) {
+  const auto get_mount_id = [](const pb::DiskReport& disk) { return disk.mark().mount_id(); };
+  return std::ranges::equal(left.disks(), right.disks(), {}, get_mount_id, get_mount_id);
+}
+
 class HeartbeatSender {
  public:
   HeartbeatSender(const ServerConfig& config, const RpcTransport& transport, DiskPool& disks,
-                  WakeupSignal& trigger)
+                  AccessControl& access, WakeupSignal& trigger)
       : disks_(disks),
+        access_(access),
         trigger_(trigger),
         controllers_(transport, config.node.controllers, Role::kController) {
     pb::ServerRegistration& registration = *heartbeat_.mutable_registration();
@@ -29,6 +37,7 @@ class HeartbeatSender {
     registration.set_control_address(config.node.rpc.advertise_address);
     registration.set_data_address(config.data.advertise_address);
     registration.set_failure_domain(config.failure_domain);
+    registration.set_instance_id(GetInstanceId());
     registration.set_start_unix_microseconds(absl::ToUnixMicros(absl::Now()));
   }
 
@@ -48,7 +57,10 @@ class HeartbeatSender {
       entry.set_disk_id(disk_id);
       *entry.mutable_mark() = EncodeMark(mark);
     }
-    *heartbeat_.mutable_report() = disks_.GetReport();
+    pb::ServerReport report = disks_.GetReport();
+    if (!HaveSameMounts(report, heartbeat_.report())) heartbeat_.clear_grants_hash();
+    *heartbeat_.mutable_report() = std::move(report);
+    heartbeat_.set_revocation_version(GetRevocationList().GetVersion());
     heartbeat_.set_unix_microseconds(absl::ToUnixMicros(absl::Now()));
 
     const auto reply =
@@ -60,7 +72,24 @@ class HeartbeatSender {
       const WriteMark mark = DecodeMark(stored.mark());
       if (checked == checked_marks.end() || checked->second != mark) StartMarkCheck(stored.disk_id(), mark);
     }
+    if (reply->has_revocations()) ApplyRevocations(reply->revocations());
+    if (reply->has_grants()) {
+      const absl::Status status = disks_.ApplyGrants(reply->grants());
+      heartbeat_.set_grants_hash(status.ok() ? reply->grants_hash() : 0);
+    }
+    SendEvents();
     return std::chrono::milliseconds(reply->interval_milliseconds());
+  }
+
+  // A call that fails is repeated after the next heartbeat.
+  void SendEvents() {
+    const std::vector<pb::Event> events = access_.PeekEvents();
+    if (events.empty()) return;
+    pb::ReportEventsRequest request;
+    request.set_node(heartbeat_.registration().name());
+    request.mutable_events()->Assign(events.begin(), events.end());
+    const auto reply = controllers_.Call(&pb::NodeService::Stub::ReportEvents, request, kCallTimeout);
+    if (reply.ok()) access_.RemoveEvents(events.size());
   }
 
   std::map<DiskId, WriteMark> CopyCheckedMarks() const {
@@ -89,6 +118,7 @@ class HeartbeatSender {
   }
 
   DiskPool& disks_;
+  AccessControl& access_;
   WakeupSignal& trigger_;
   FailoverClient controllers_;
   pb::ServerHeartbeat heartbeat_;
@@ -98,9 +128,9 @@ class HeartbeatSender {
 }  // namespace
 
 std::jthread StartServerHeartbeats(const ServerConfig& config, const RpcTransport& transport, DiskPool& disks,
-                                   WakeupSignal& trigger) {
+                                   AccessControl& access, WakeupSignal& trigger) {
   return std::jthread([&](const std::stop_token& stop_token) {
-    HeartbeatSender(config, transport, disks, trigger).Run(stop_token);
+    HeartbeatSender(config, transport, disks, access, trigger).Run(stop_token);
   });
 }
 

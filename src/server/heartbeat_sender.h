@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "server/access_control.h"
 #include "server/disk_pool.h"
 #include "service/rpc.h"
 #include "service/wakeup_signal.h"
@@ -11,6 +12,6 @@ namespace sidewinder {
 // Starts the thread that registers the server, reports its disks, and has them check the controller's marks.
 // Nothing else waits for it. Every argument must outlive the thread.
 std::jthread StartServerHeartbeats(const ServerConfig& config, const RpcTransport& transport, DiskPool& disks,
-                                   WakeupSignal& trigger);
+                                   AccessControl& access, WakeupSignal& trigger);
 
 }  // namespace sidewinder

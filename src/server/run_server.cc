@@ -8,17 +8,20 @@
 #include "server/server_metrics.h"
 #include "server/server_rpc_service.h"
 #include "service/daemon.h"
+#include "service/instance_service.h"
 #include "spdlog/spdlog.h"
 
 namespace sidewinder {
 namespace {
 
-absl::StatusOr<std::unique_ptr<DataListener>> ListenForHosts(const ServerConfig& config, DiskPool& disks) {
+absl::StatusOr<std::unique_ptr<DataListener>> ListenForHosts(const ServerConfig& config, DiskPool& disks,
+                                                             AccessControl& access) {
   TransportOptions options;
   if (const auto& tls = config.node.tls) options.tls = {tls->ca_file, tls->certificate_file, tls->key_file};
   return DataListener::Listen(config.data.listen_address, options,
-                              [&disks](DiskId disk_id, const PeerIdentity&, EstablishedSocket socket) {
-                                disks.AcceptConnection(disk_id, std::move(socket));
+                              [&](DiskId disk_id, const PeerIdentity& peer, EstablishedSocket socket) {
+                                disks.AcceptConnection(disk_id, std::move(socket),
+                                                       access.CreatePeer(peer.node_name));
                               });
 }
 
@@ -42,13 +45,17 @@ absl::Status RunServer(const std::filesystem::path& config_path) {
   SW_ASSIGN_OR_RETURN(const ServerConfig config, ReadServerConfig(config_path));
   SW_RETURN_IF_ERROR(InitializeDaemon(config.node));
   WakeupSignal trigger;
+  AccessControl access(config.node);
   SW_ASSIGN_OR_RETURN(const auto disks, DiskPool::Create(config, [&trigger] { trigger.Notify(); }));
 
   const RpcTransport transport(config.node.tls);
   const auto rpc_service = CreateServerRpcService(config, *disks);
-  SW_ASSIGN_OR_RETURN(const auto data_listener, ListenForHosts(config, *disks));
-  SW_ASSIGN_OR_RETURN(const auto rpc_server,
-                      transport.StartServer(config.node.rpc.listen_address, {rpc_service.get()}));
+  const auto grant_service = CreateGrantService(*disks);
+  const auto instance_service = CreateInstanceService();
+  SW_ASSIGN_OR_RETURN(const auto data_listener, ListenForHosts(config, *disks, access));
+  SW_ASSIGN_OR_RETURN(const auto rpc_server, transport.StartServer(config.node.rpc.listen_address,
+                                                                   {rpc_service.get(), grant_service.get(),
+                                                                    instance_service.get()}));
   const auto collect_metrics = [&disks](MetricsWriter& writer) {
     WriteServerMetrics(disks->GetReport(), writer);
   };
@@ -59,7 +66,7 @@ absl::Status RunServer(const std::filesystem::path& config_path) {
   // In this order, a start that fails formats no disk and replaces no registration.
   disks->StartMounts();
   SW_RETURN_IF_ERROR(WaitForFirstMount(*disks, trigger));
-  const std::jthread heartbeat_thread = StartServerHeartbeats(config, transport, *disks, trigger);
+  const std::jthread heartbeat_thread = StartServerHeartbeats(config, transport, *disks, access, trigger);
   spdlog::info("serving hosts on {}", config.data.listen_address);
   WaitForTerminationSignal();
   return absl::OkStatus();

@@ -12,7 +12,7 @@ namespace sidewinder {
 namespace {
 
 absl::Status Authorize(const grpc::ServerContext& context) {
-  return RequireRole(context, {Role::kController, Role::kAdmin});
+  return RequireRole(context, {Role::kController});
 }
 
 template <typename Result>

@@ -10,10 +10,12 @@
 
 #include "absl/strings/match.h"
 #include "base/check.h"
+#include "base/peer_certificate.h"
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "service/address.h"
 #include "service/files.h"
+#include "service/x509.h"
 
 namespace sidewinder {
 namespace {
@@ -21,63 +23,8 @@ namespace {
 // Certificates are valid from this long before their creation, for nodes whose clocks are behind.
 constexpr Duration kClockSkewAllowance = 1h;
 
-template <auto Free>
-struct Deleter {
-  void operator()(auto* object) const { Free(object); }
-};
-template <typename Object, auto Free>
-using Owned = std::unique_ptr<Object, Deleter<Free>>;
-using Bio = Owned<BIO, BIO_free>;
-using Certificate = Owned<X509, X509_free>;
-using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
-
-struct KeyPair {
-  Certificate certificate;
-  Key key;
-};
-
-absl::StatusOr<Certificate> DecodeCertificate(const std::string& pem, const std::string& source) {
-  const Bio input(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
-  Certificate certificate(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr));
-  if (!certificate) return absl::InvalidArgumentError(source + " is not a PEM certificate");
-  return certificate;
-}
-
-absl::StatusOr<KeyPair> DecodeKeyPair(const Credentials& credentials, const std::string& certificate_source,
-                                      const std::string& key_source) {
-  SW_ASSIGN_OR_RETURN(Certificate certificate,
-                      DecodeCertificate(credentials.certificate_pem, certificate_source));
-  const Bio input(BIO_new_mem_buf(credentials.key_pem.data(), static_cast<int>(credentials.key_pem.size())));
-  char empty_passphrase[] = "";
-  Key key(PEM_read_bio_PrivateKey(input.get(), nullptr, nullptr, empty_passphrase));
-  if (!key || X509_check_private_key(certificate.get(), key.get()) != 1) {
-    return absl::InvalidArgumentError(
-        fmt::format("{} is not the unencrypted PEM private key of {}", key_source, certificate_source));
-  }
-  return KeyPair{std::move(certificate), std::move(key)};
-}
-
 absl::StatusOr<KeyPair> DecodeAuthority(const Credentials& authority) {
   return DecodeKeyPair(authority, "the CA certificate", "the CA key");
-}
-
-std::string GetContent(const Bio& output) {
-  char* data = nullptr;
-  const size_t size = BIO_get_mem_data(output.get(), &data);
-  return {data, size};
-}
-
-std::string EncodeCertificate(const Certificate& certificate) {
-  const Bio output(BIO_new(BIO_s_mem()));
-  SW_CHECK(PEM_write_bio_X509(output.get(), certificate.get()) == 1);
-  return GetContent(output);
-}
-
-Credentials EncodeKeyPair(const KeyPair& pair) {
-  const Bio output(BIO_new(BIO_s_mem()));
-  SW_CHECK(PEM_write_bio_PrivateKey(output.get(), pair.key.get(), nullptr, nullptr, 0, nullptr, nullptr) ==
-           1);
-  return {EncodeCertificate(pair.certificate), GetContent(output)};
 }
 
 KeyPair GenerateKeyPair() {
@@ -91,12 +38,6 @@ KeyPair GenerateKeyPair() {
 void AddSubjectField(const Certificate& certificate, int field_id, const std::string& value) {
   SW_CHECK(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate.get()), field_id, MBSTRING_UTF8,
                                       reinterpret_cast<const unsigned char*>(value.c_str()), -1, -1, 0) == 1);
-}
-
-std::string GetSubjectField(const Certificate& certificate, int field_id) {
-  char value[256] = "";
-  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate.get()), field_id, value, sizeof(value));
-  return value;
 }
 
 void AddExtensions(const Certificate& certificate, const Certificate& issuer,
@@ -142,29 +83,17 @@ absl::StatusOr<std::string> FormatAlternativeNames(const Identity& identity, std
 
 absl::StatusOr<CertificateSummary> SummarizeCertificate(const Certificate& certificate,
                                                         const std::string& source) {
-  const std::string role_name = GetSubjectField(certificate, NID_organizationalUnitName);
+  const PeerCertificate description = DescribeCertificate(*certificate);
+  const std::string& role_name = description.role;
   const std::optional<Role> role = ParseRole(role_name);
   std::tm expiry{};
   if (!role || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1) {
     return absl::InvalidArgumentError(fmt::format(
         "{} has OU=\"{}\", which is not a role; use `sidewinder certificate issue`", source, role_name));
   }
-  return CertificateSummary{{GetSubjectField(certificate, NID_commonName), *role},
-                            std::chrono::sys_seconds(std::chrono::seconds(timegm(&expiry)))};
-}
-
-absl::Status VerifyChain(const Certificate& certificate, const TlsConfig& tls) {
-  SW_RETURN_IF_ERROR(ReadFile(tls.ca_file).status());
-  const Owned<X509_STORE, X509_STORE_free> store(X509_STORE_new());
-  if (X509_STORE_load_file(store.get(), tls.ca_file.c_str()) != 1) {
-    return absl::InvalidArgumentError(tls.ca_file.string() + " is not a PEM certificate");
-  }
-  const Owned<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
-  SW_CHECK(X509_STORE_CTX_init(context.get(), store.get(), certificate.get(), nullptr) == 1);
-  if (X509_verify_cert(context.get()) == 1) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      fmt::format("{} is not valid under the CA {}: {}", tls.certificate_file.string(), tls.ca_file.string(),
-                  X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get()))));
+  return CertificateSummary{{description.name, *role},
+                            std::chrono::sys_seconds(std::chrono::seconds(timegm(&expiry))),
+                            description.key_id};
 }
 
 }  // namespace
@@ -216,11 +145,13 @@ absl::StatusOr<CertificateSummary> ReadCertificateSummary(const std::filesystem:
 }
 
 absl::Status VerifyCredentials(const TlsConfig& tls, const std::optional<Identity>& expected_identity) {
-  Credentials credentials;
-  SW_ASSIGN_OR_RETURN(credentials.certificate_pem, ReadFile(tls.certificate_file));
-  SW_ASSIGN_OR_RETURN(credentials.key_pem, ReadFile(tls.key_file));
-  SW_ASSIGN_OR_RETURN(const KeyPair pair, DecodeKeyPair(credentials, tls.certificate_file, tls.key_file));
-  SW_RETURN_IF_ERROR(VerifyChain(pair.certificate, tls));
+  SW_ASSIGN_OR_RETURN(const KeyPair pair, ReadKeyPair(tls));
+  SW_ASSIGN_OR_RETURN(const TrustStore store, ReadTrustStore(tls.ca_file));
+  if (const absl::Status status = VerifyChain(pair.certificate, *store); !status.ok()) {
+    return absl::InvalidArgumentError(fmt::format("{} is not valid under the CA {}: {}",
+                                                  tls.certificate_file.string(), tls.ca_file.string(),
+                                                  std::string(status.message())));
+  }
   SW_ASSIGN_OR_RETURN(const CertificateSummary summary,
                       SummarizeCertificate(pair.certificate, tls.certificate_file));
   if (!expected_identity || summary.identity == *expected_identity) return absl::OkStatus();

@@ -21,6 +21,7 @@ struct Credentials {
 struct CertificateSummary {
   Identity identity;
   std::chrono::sys_seconds expiry_time;
+  std::string key_id;
 };
 
 Credentials CreateCertificateAuthority(Duration validity);

@@ -30,8 +30,8 @@ grpc_connectivity_state WaitForConnectResult(grpc::Channel& channel) {
 }  // namespace
 
 FailoverClient::FailoverClient(const RpcTransport& transport, const std::vector<std::string>& addresses,
-                               Role peer_role)
-    : addresses_(addresses), peer_role_(peer_role) {
+                               Role peer_role, std::string peer_name)
+    : addresses_(addresses), peer_role_(peer_role), peer_name_(std::move(peer_name)) {
   SW_CHECK(!addresses.empty());
   for (const std::string& address : addresses) {
     channels_.push_back(transport.CreateChannel(address, GetRoleDnsName(peer_role)));
@@ -107,7 +107,7 @@ absl::Status FailoverClient::RunAttempt(size_t index, Duration timeout, const At
                                                    GetRoleName(peer_role_), addresses_[index],
                                                    FormatDuration(timeout)));
   }
-  return FromGrpcStatus(status);
+  return status.ok() ? CheckResponder(context, peer_name_) : FromGrpcStatus(status);
 }
 
 }  // namespace sidewinder

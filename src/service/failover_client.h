@@ -22,8 +22,9 @@ class FailoverClient {
  public:
   using Attempt = std::function<grpc::Status(const std::shared_ptr<grpc::Channel>&, grpc::ClientContext&)>;
 
-  // Requires at least one address.
-  FailoverClient(const RpcTransport& transport, const std::vector<std::string>& addresses, Role peer_role);
+  // Requires at least one address. An empty `peer_name` accepts any node of `peer_role`.
+  FailoverClient(const RpcTransport& transport, const std::vector<std::string>& addresses, Role peer_role,
+                 std::string peer_name = "");
 
   // Tries each server at most once, with `timeout` for each, and moves on after Unavailable or
   // DeadlineExceeded. So the method must be safe to repeat. Fails promptly if all servers refuse connections.
@@ -51,6 +52,7 @@ class FailoverClient {
 
   const std::vector<std::string> addresses_;
   const Role peer_role_;
+  const std::string peer_name_;
   std::vector<std::shared_ptr<grpc::Channel>> channels_;
   std::atomic<size_t> preferred_index_;
   std::atomic<bool> cancelled_ = false;

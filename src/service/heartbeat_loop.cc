@@ -6,6 +6,8 @@
 #include <random>
 #include <utility>
 
+#include "base/revocation_list.h"
+
 namespace sidewinder {
 namespace {
 
@@ -47,6 +49,13 @@ void RunHeartbeatLoop(const std::stop_token& stop_token, WakeupSignal& trigger, 
       retry_delay = std::min(retry_delay * 9 / 8, max_retry_delay);
     }
   }
+}
+
+void ApplyRevocations(const pb::Revocations& revocations) {
+  RevocationList& list = GetRevocationList();
+  if (revocations.version() == list.GetVersion()) return;
+  list.Replace(revocations.version(), {revocations.subjects().begin(), revocations.subjects().end()});
+  spdlog::info("refusing {} revoked keys and removed nodes", revocations.subjects_size());
 }
 
 }  // namespace sidewinder

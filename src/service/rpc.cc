@@ -9,9 +9,12 @@
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "absl/synchronization/mutex.h"
+#include "base/revocation_list.h"
+#include "base/status_macros.h"
 #include "base/types.h"
 #include "base/units.h"
 #include "service/address.h"
+#include "service/x509.h"
 
 // These override the library's definitions. gRPC 1.51 keeps one idle thread per core and has no setting for
 // that, so 400 daemons on one large machine would use most of its process ids.
@@ -32,15 +35,36 @@ void WatchCertificates(const std::shared_ptr<grpc::experimental::CertificateProv
   options.watch_identity_key_cert_pairs();
 }
 
-std::string GetPeerProperty(const grpc::ServerContextBase& context, const std::string& name) {
+// `context` is that of a client or of a server.
+std::string GetPeerProperty(const auto& context, const std::string& name) {
   const std::shared_ptr<const grpc::AuthContext> authentication = context.auth_context();
   if (!authentication) return "";
   const std::vector<grpc::string_ref> values = authentication->FindPropertyValues(name);
   return values.empty() ? "" : std::string(values.front().data(), values.front().size());
 }
 
-bool IsPlaintext(const grpc::ServerContextBase& context) {
+bool IsPlaintext(const auto& context) {
   return GetPeerProperty(context, GRPC_TRANSPORT_SECURITY_TYPE_PROPERTY_NAME) == "insecure";
+}
+
+// Decoding a certificate takes longer than the rest of a heartbeat, so the results are cached. Returns empty
+// fields in plaintext.
+PeerCertificate DescribePem(const std::string& pem) {
+  constexpr size_t kMaxEntryCount = 16384;
+  static std::mutex mutex;
+  static std::map<std::string, PeerCertificate> cache;
+  if (const std::lock_guard lock(mutex); cache.contains(pem)) return cache[pem];
+  const absl::StatusOr<Certificate> certificate = DecodeCertificate(pem, "the peer");
+  PeerCertificate peer = certificate.ok() ? DescribeCertificate(**certificate) : PeerCertificate();
+  const std::lock_guard lock(mutex);
+  if (cache.size() >= kMaxEntryCount) cache.clear();
+  cache[pem] = peer;
+  return peer;
+}
+
+absl::Status CheckPeerNotRevoked(const auto& context) {
+  if (GetRevocationList().IsEmpty()) return absl::OkStatus();
+  return CheckNotRevoked(DescribePem(GetPeerProperty(context, GRPC_X509_PEM_CERT_PROPERTY_NAME)));
 }
 
 absl::Status MakePermissionError(const std::optional<Identity>& peer, const std::string& requirement) {
@@ -62,7 +86,7 @@ absl::Status FromGrpcStatus(const grpc::Status& status) {
 RpcServer::RpcServer(std::unique_ptr<grpc::Server> server) : server_(std::move(server)) {}
 RpcServer::~RpcServer() { server_->Shutdown(std::chrono::system_clock::now()); }
 
-RpcTransport::RpcTransport(const std::optional<TlsConfig>& tls) {
+RpcTransport::RpcTransport(const std::optional<TlsConfig>& tls) : is_secure_(tls.has_value()) {
   // Debian builds Abseil with deadlock detection, which takes a global lock for each of gRPC's mutexes.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   if (!tls) {
@@ -138,6 +162,7 @@ std::optional<Identity> GetPeerIdentity(const grpc::ServerContextBase& context) 
 
 absl::Status RequireRole(const grpc::ServerContextBase& context, std::initializer_list<Role> roles) {
   if (IsPlaintext(context)) return absl::OkStatus();
+  SW_RETURN_IF_ERROR(CheckPeerNotRevoked(context));
   const std::optional<Identity> peer = GetPeerIdentity(context);
   std::vector<std::string> role_names;
   for (const Role role : roles) {
@@ -149,9 +174,19 @@ absl::Status RequireRole(const grpc::ServerContextBase& context, std::initialize
 
 absl::Status RequireNode(const grpc::ServerContextBase& context, Role role, const std::string& name) {
   if (IsPlaintext(context)) return absl::OkStatus();
+  SW_RETURN_IF_ERROR(CheckPeerNotRevoked(context));
   const std::optional<Identity> peer = GetPeerIdentity(context);
   if (peer == Identity{name, role}) return absl::OkStatus();
   return MakePermissionError(peer, GetRoleName(role) + " " + name);
+}
+
+absl::Status CheckResponder(const grpc::ClientContext& context, const std::string& expected_name) {
+  const std::string name = GetPeerProperty(context, GRPC_X509_CN_PROPERTY_NAME);
+  if (!expected_name.empty() && !IsPlaintext(context) && name != expected_name) {
+    return absl::UnavailableError(fmt::format("the peer has name={}, expected {}", name, expected_name));
+  }
+  const absl::Status status = CheckPeerNotRevoked(context);
+  return status.ok() ? status : absl::UnavailableError(status.message());
 }
 
 }  // namespace sidewinder

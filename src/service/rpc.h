@@ -15,6 +15,7 @@
 namespace grpc {
 class Channel;
 class ChannelCredentials;
+class ClientContext;
 class Server;
 class ServerContextBase;
 class ServerCredentials;
@@ -54,7 +55,10 @@ class RpcTransport {
   std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address,
                                                const std::string& peer_name) const;
 
+  bool IsSecure() const { return is_secure_; }
+
  private:
+  bool is_secure_;
   std::shared_ptr<grpc::ChannelCredentials> channel_credentials_;
   std::shared_ptr<grpc::ServerCredentials> server_credentials_;
 };
@@ -62,8 +66,12 @@ class RpcTransport {
 // Returns what the caller's certificate states; nullopt in plaintext or if it names no role.
 std::optional<Identity> GetPeerIdentity(const grpc::ServerContextBase& context);
 
-// Both return PermissionDenied for any other caller. A plaintext server authorizes every caller.
+// Both return PermissionDenied for any other caller, and Unauthenticated for a revoked one. A plaintext
+// server authorizes every caller.
 absl::Status RequireRole(const grpc::ServerContextBase& context, std::initializer_list<Role> roles);
 absl::Status RequireNode(const grpc::ServerContextBase& context, Role role, const std::string& name);
+
+// For a call that has succeeded. Unavailable if its server is revoked, or is not a non-empty `expected_name`.
+absl::Status CheckResponder(const grpc::ClientContext& context, const std::string& expected_name);
 
 }  // namespace sidewinder

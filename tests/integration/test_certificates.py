@@ -3,7 +3,8 @@
 import subprocess
 import time
 
-from harness import connect_nbd
+from harness import MAX_GUEST_WAIT_MS, connect_nbd, wait_until
+from wire_clients import read_attachment
 
 
 def test_renewal_under_load_needs_no_restart(start_cluster, start_load):
@@ -32,6 +33,59 @@ def test_renewal_under_load_needs_no_restart(start_cluster, start_load):
         handle.pwrite(b"x" * 512, 0)
     assert cluster.get_volume("vol0")["ejection_count"] == 0
     load.stop().check()
+
+
+def test_ca_replacement_under_load(start_cluster, start_load, tmp_path):
+    """Follows docs/security.md."""
+    cluster = start_cluster(servers=2)
+    load = start_load(cluster.create_attached_volumes(1), rate=100)
+    roles = {name: node["role"] for name, node in cluster.list_nodes().items()} | {"admin": "admin"}
+
+    def install_file(node, name, content):
+        staged_file = cluster.directory / node / "staged"
+        staged_file.write_bytes(content)
+        staged_file.replace(staged_file.with_name(name))
+
+    def trust_authorities(*directories):
+        for node in roles:
+            install_file(node, "ca.crt", b"".join((path / "ca.crt").read_bytes() for path in directories))
+        time.sleep(3)  # Daemons read the files every 2 s.
+
+    def restart_nodes(*nodes):
+        for node in nodes:
+            cluster.run("cluster", "stop", node)
+            cluster.run("cluster", "up")
+            load.wait_for_writes(10)
+            cluster.wait_until_healthy()
+
+    cluster.run("certificate", "create-ca", "--ca-directory", tmp_path)
+    trust_authorities(cluster.directory / "ca", tmp_path)
+    restart_nodes("etcd0")
+    old_certificate = {name: (cluster.directory / "admin" / name).read_bytes()
+                       for name in ("ca.crt", "admin.key", "admin.crt")}
+    for node, role in roles.items():
+        address = cluster.list_nodes()["etcd0"]["rpc_address"].split(":")[0]
+        cluster.run("certificate", "issue", node, "--role", role, "--ca-directory", tmp_path,
+                    "--output-directory", tmp_path / node, *(["--address", address] * (role == "etcd")))
+        for name in (f"{role}.key", f"{role}.crt"):
+            install_file(node, name, (tmp_path / node / name).read_bytes())
+    signer = (tmp_path / "controller0/controller.crt").read_bytes()
+    wait_until(lambda: signer in read_attachment(cluster, "host0").signed_grant, "the grant is replaced")
+    trust_authorities(tmp_path)
+
+    # A new attachment needs new connections between daemons that have not restarted.
+    restart_nodes("etcd0")
+    cluster.create_volume("new")
+    with connect_nbd(cluster.attach_volume("new")) as handle:
+        handle.pwrite(b"x" * 512, 0)
+    assert cluster.get_volume("vol0")["ejection_count"] == 0
+    assert load.get_status()["total"]["all"]["max_ms"] <= MAX_GUEST_WAIT_MS
+
+    restart_nodes("controller0", "host0", "server0", "server1")
+    load.stop().check(max_latency_ms=None)
+    for name, content in old_certificate.items():
+        install_file("admin", name, content)
+    assert "no controller is reachable" in cluster.run("volume", "list", check=False).stderr
 
 
 def test_only_admin_certificate_of_cluster_ca_is_accepted(cluster, tmp_path):

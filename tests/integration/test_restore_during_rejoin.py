@@ -28,6 +28,7 @@ def take_snapshot_without_server2(cluster):
     """The verification waits for every server that the snapshot knows."""
     cluster.run("cluster", "stop", "server2")
     cluster.run("server", "remove", "server2")
+    cluster.run("server", "allow", "server2")
     take_snapshot(cluster)
     cluster.run("cluster", "start", "server2")
     wait_until(lambda: "server2" in cluster.list_servers(), "server2 has registered")

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/revocation_list.h"
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "cli/admin_client.h"
@@ -43,6 +44,12 @@ absl::StatusOr<std::set<std::string>> ListReadyNodes(AdminClient& client) {
   return names;
 }
 
+bool IsNodeRemoved(AdminClient& client, const ClusterNode& node) {
+  const auto reply = client.Call(&AdminStub::ListRevocations, {}, kCallTimeout);
+  return reply.ok() &&
+         std::ranges::count(reply->subjects(), MakeNodeSubject(GetRoleName(node.role), node.name)) > 0;
+}
+
 // Returns Unavailable while waiting can help.
 absl::Status CheckNodesReady(const LocalCluster& cluster, const std::vector<ClusterNode>& nodes) {
   // A new client has no reconnect back-off.
@@ -52,7 +59,7 @@ absl::Status CheckNodesReady(const LocalCluster& cluster, const std::vector<Clus
   if (!cluster.IsAnyRunning(cluster.manifest().GetNodesWithRole(Role::kController))) return absl::OkStatus();
   if (!ready_names.ok()) return absl::UnavailableError(ready_names.status().message());
   for (const ClusterNode& node : nodes) {
-    if (node.role != Role::kEtcd && !ready_names->contains(node.name)) {
+    if (node.role != Role::kEtcd && !ready_names->contains(node.name) && !IsNodeRemoved(client, node)) {
       return absl::UnavailableError(node.name + " is not up");
     }
   }

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/status_macros.h"
+#include "cli/admin_client.h"
 #include "cli/certificate_files.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
@@ -21,6 +22,7 @@ absl::Status PrintCertificate(const Arguments& arguments, const std::filesystem:
     return PrintJson({{"certificate_file", file.string()},
                       {"name", summary.identity.name},
                       {"role", role},
+                      {"key_id", summary.key_id},
                       {"expiry_unix_seconds", expiry_time}});
   }
   return PrintLine(fmt::format("{} identifies {} {} until {:%FT%TZ}.", file.string(), role,
@@ -68,6 +70,26 @@ absl::Status RenewNodeCertificate(const Arguments& arguments) {
   return PrintCertificate(arguments, file);
 }
 
+absl::Status RevokeCertificate(const Arguments& arguments, AdminClient& client) {
+  SW_ASSIGN_OR_RETURN(const CertificateSummary summary, ReadCertificateSummary(arguments.GetText("FILE")));
+  pb::admin::RevokeCertificateRequest request;
+  request.set_key_id(summary.key_id);
+  SW_RETURN_IF_ERROR(client.Call(&AdminStub::RevokeCertificate, request).status());
+  const Identity& holder = summary.identity;
+  const bool reaches_etcd = holder.role == Role::kController || holder.role == Role::kEtcd;
+  return PrintConfirmation(
+      arguments,
+      fmt::format("Revoked the key of {} {}.{}", GetRoleName(holder.role), holder.name,
+                  reaches_etcd ? " etcd still accepts it: if it was stolen, replace the CA." : ""));
+}
+
+absl::Status ListRevocations(const Arguments& arguments, AdminClient& client) {
+  SW_ASSIGN_OR_RETURN(const auto reply, client.Call(&AdminStub::ListRevocations, {}));
+  return PrintMessage(arguments, reply,
+                      reply.subjects().empty() ? "No key is revoked, and no node is removed."
+                                               : fmt::format("{}", fmt::join(reply.subjects(), "\n")));
+}
+
 absl::Status ShowCertificate(const Arguments& arguments) {
   return PrintCertificate(arguments, arguments.GetText("FILE"));
 }
@@ -82,7 +104,7 @@ Command DefineCertificateCommand() {
   const Parameter file = MakeOption("FILE", kPath, "A node's certificate").SetRequired();
   return {
       .name = "certificate",
-      .help = "Create the cluster CA, and issue and renew certificates",
+      .help = "Create the cluster CA, and issue, renew and revoke certificates",
       .subcommands = {
           {"create-ca",
            "Create the cluster's certificate authority",
@@ -103,6 +125,11 @@ Command DefineCertificateCommand() {
            "Extend a certificate in place; a running daemon reloads it",
            RenewNodeCertificate,
            {file, ca_directory, validity}},
+          {"revoke",
+           "Make every node refuse a certificate and its renewals, for good",
+           BindAdminClient(RevokeCertificate),
+           {file}},
+          {"list-revoked", "List the revoked keys and the removed nodes", BindAdminClient(ListRevocations)},
           {"show", "Print a certificate's name, role and expiry time", ShowCertificate, {file}},
       }};
 }

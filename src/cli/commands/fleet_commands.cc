@@ -141,6 +141,13 @@ absl::Status ListHosts(const Arguments& arguments, AdminClient& client) {
   return PrintLine(FormatTable(rows));
 }
 
+absl::Status AllowHost(const Arguments& arguments, AdminClient& client) {
+  admin::AllowNodeRequest request;
+  request.set_name(arguments.GetText("HOST"));
+  SW_RETURN_IF_ERROR(client.Call(&AdminStub::AllowHost, request).status());
+  return PrintConfirmation(arguments, fmt::format("Host {} may register.", request.name()));
+}
+
 absl::Status RemoveHost(const Arguments& arguments, AdminClient& client) {
   admin::RemoveNodeRequest request;
   request.set_name(arguments.GetText("HOST"));
@@ -186,6 +193,10 @@ std::vector<Command> DefineHostSubcommands() {
       {"remove",
        "Unregister a host that is down and holds no volume",
        BindAdminClient(RemoveHost),
+       {MakePositional("HOST", "Name of the host")}},
+      {"allow",
+       "Let a removed host register again",
+       BindAdminClient(AllowHost),
        {MakePositional("HOST", "Name of the host")}},
   };
 }

@@ -157,6 +157,13 @@ absl::Status DeclareServerLost(const Arguments& arguments, AdminClient& client) 
       fmt::format("nothing was changed; pass --allow-data-loss to declare {} lost", request.server()));
 }
 
+absl::Status AllowServer(const Arguments& arguments, AdminClient& client) {
+  admin::AllowNodeRequest request;
+  request.set_name(arguments.GetText("SERVER"));
+  SW_RETURN_IF_ERROR(client.Call(&AdminStub::AllowServer, request).status());
+  return PrintConfirmation(arguments, fmt::format("Server {} may register.", request.name()));
+}
+
 absl::Status RemoveServer(const Arguments& arguments, AdminClient& client) {
   admin::RemoveNodeRequest request;
   request.set_name(arguments.GetText("SERVER"));
@@ -232,6 +239,7 @@ std::vector<Command> DefineServerSubcommands() {
        "Unregister a server that is down and holds no replica",
        BindAdminClient(RemoveServer),
        {server}},
+      {"allow", "Let a removed server register again", BindAdminClient(AllowServer), {server}},
       {"rebalance",
        "Move replicas from the fullest disks to the emptiest",
        BindAdminClient(RebalanceServers),

@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "control/restore.h"
+#include "controller/operations/access_operations.h"
 #include "service/parallel.h"
 
 namespace sidewinder {
@@ -23,12 +24,8 @@ FleetInventory CollectInventory(const ControllerContext& context, const Topology
     if (listing.ok())
       inventory.AddServer(servers[index].second->registration(), listing->report, listing->replicas);
   });
-  const std::vector hosts(topology.hosts.begin(), topology.hosts.end());
-  RunInParallel(hosts.size(), NodeClient::kFanOut, [&](size_t index) {
-    const absl::StatusOr<pb::HostStatus> status = context.nodes.GetHostStatus(hosts[index].first, {});
-    const std::lock_guard lock(mutex);
-    if (status.ok()) inventory.AddHost(hosts[index].first, *status);
-  });
+  for (const auto& [host, status] : CollectProvenAttachments(context, topology))
+    inventory.AddHost(host, status);
   return inventory;
 }
 

@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "control/ownership.h"
 #include "control/volume_health.h"
+#include "service/parallel.h"
 
 namespace sidewinder {
 namespace {
@@ -33,6 +34,12 @@ absl::Status CommitTransition(const ControllerContext& context, pb::VolumeRecord
     return absl::OkStatus();
   };
   SW_ASSIGN_OR_RETURN(volume, context.store.UpdateVolume(volume.layout(), finish));
+  // After a handover a guest waits, and the new owner's open revokes the earlier grant.
+  if (!volume.owner_host().empty()) return absl::OkStatus();
+  const auto& replicas = volume.layout().replicas();
+  RunInParallel(replicas.size(), kMaxReplicaCount, [&](size_t index) {
+    context.nodes.SendGrant(replicas[static_cast<int>(index)].server(), volume);
+  });
   return absl::OkStatus();
 }
 

@@ -10,6 +10,7 @@
 #include "control/rebalance.h"
 #include "control/server_record.h"
 #include "controller/fleet_view.h"
+#include "controller/operations/access_operations.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
 #include "service/parallel.h"
@@ -205,17 +206,16 @@ absl::Status RemoveNode(const ControllerContext& context, const Identity& node) 
   }
   if (is_server ? context.nodes.GetServerReport(node.name).ok()
                 : context.nodes.GetHostStatus(node.name, {}).ok()) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} {} is up and would register again; stop it first", role, node.name));
+    return absl::FailedPreconditionError(fmt::format("{} {} is up; stop it first", role, node.name));
+  }
+  if (server != nullptr || (!is_server && fleet.topology.hosts.contains(node.name))) {
+    SW_RETURN_IF_ERROR(RevokeNode(context, node));
   }
   const auto erase_record = [&](Transaction& transaction) {
     if (transaction.value.record_case() == pb::StoredValue::RECORD_NOT_SET)
       return MakeNotFoundError(role, node.name);
     transaction.value.clear_record();
-    transaction.events.push_back(MakeEvent({.kind = role + "_removed",
-                                            .server = is_server ? node.name : "",
-                                            .host = is_server ? "" : node.name,
-                                            .actor = context.actor}));
+    transaction.events.push_back(MakeNodeEvent(node, {.kind = role + "_removed", .actor = context.actor}));
     return absl::OkStatus();
   };
   return context.store

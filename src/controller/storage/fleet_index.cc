@@ -68,6 +68,9 @@ void FleetIndex::IndexVolume(const SharedVolume& volume, int sign) {
   topology_.CountVolume(*volume, sign);
   UpdateMap(volumes_by_name_, volume->layout().name(), volume, sign);
   UpdateMap(volumes_by_id_, volume->layout().volume_id(), volume, sign);
+  for (const pb::ReplicaLocation& replica : volume->layout().replicas()) {
+    UpdateMap(volumes_by_server_[replica.server()], volume->layout().volume_id(), volume, sign);
+  }
   for (const std::string& host : {volume->owner_host(), volume->standby_host()}) {
     if (!host.empty()) UpdateMap(volumes_by_host_[host], volume->layout().volume_id(), volume, sign);
   }
@@ -105,8 +108,16 @@ SharedVolume FleetIndex::FindVolumeById(VolumeId volume_id) const {
 }
 
 std::vector<SharedVolume> FleetIndex::ListHostVolumes(const std::string& host) const {
+  return ListNodeVolumes(volumes_by_host_, host);
+}
+
+std::vector<SharedVolume> FleetIndex::ListServerVolumes(const std::string& server) const {
+  return ListNodeVolumes(volumes_by_server_, server);
+}
+
+std::vector<SharedVolume> FleetIndex::ListNodeVolumes(const VolumesByNode& index, const std::string& node) {
   std::vector<SharedVolume> volumes;
-  if (const auto entry = volumes_by_host_.find(host); entry != volumes_by_host_.end()) {
+  if (const auto entry = index.find(node); entry != index.end()) {
     for (const auto& [volume_id, volume] : entry->second) volumes.push_back(volume);
   }
   return volumes;

@@ -31,6 +31,8 @@ class FleetIndex {
   SharedVolume FindVolumeById(VolumeId volume_id) const;
   // The volumes of which `host` is the owner or the standby.
   std::vector<SharedVolume> ListHostVolumes(const std::string& host) const;
+  // The volumes with a replica on `server`, sorted by id.
+  std::vector<SharedVolume> ListServerVolumes(const std::string& server) const;
   FleetSnapshot TakeSnapshot() const;
   // The controller that has been registered for longest, or "".
   std::string GetLeader() const;
@@ -47,6 +49,10 @@ class FleetIndex {
     int64_t mod_revision = 0;
   };
 
+  using VolumesByNode = absl::flat_hash_map<std::string, absl::btree_map<VolumeId, SharedVolume>>;
+
+  static std::vector<SharedVolume> ListNodeVolumes(const VolumesByNode& index, const std::string& node);
+
   // `sign` is 1 to add the entry to the indexes and -1 to remove it.
   void IndexEntry(const std::string& key, const Entry& entry, int sign);
   void IndexVolume(const SharedVolume& volume, int sign);
@@ -57,7 +63,8 @@ class FleetIndex {
   Topology topology_;
   absl::btree_map<std::string, SharedVolume> volumes_by_name_;
   absl::flat_hash_map<VolumeId, SharedVolume> volumes_by_id_;
-  absl::flat_hash_map<std::string, absl::btree_map<VolumeId, SharedVolume>> volumes_by_host_;
+  VolumesByNode volumes_by_host_;
+  VolumesByNode volumes_by_server_;
   RecordsByKey<pb::Tombstone> tombstones_;
   RecordsByKey<pb::Event> events_;
   std::map<std::string, Controller> controllers_;

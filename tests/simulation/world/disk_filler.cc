@@ -15,7 +15,7 @@ DiskFiller::DiskFiller(DiskService& service, SimulatedNetwork& network, Simulate
   service.CreateReplica(MakeReplicaRequest(), scope_.Bind([&](const absl::Status& status) {
     if (!status.ok()) return;
     auto [client, server] = network.CreateConnectionPair(loop, loop);
-    service.AcceptConnection(service.GetDiskId(), std::move(server));
+    service.AcceptConnection(service.GetDiskId(), std::move(server), nullptr);
     OpenStream(std::move(client));
   }));
 }

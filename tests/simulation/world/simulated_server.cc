@@ -34,7 +34,7 @@ void SimulatedServer::CreateProcess() {
     const uint32_t disk_index = group_->FindDiskIndex(disk_id).value_or(0);
     connection = ObserveAcknowledgedRecords(
         std::move(connection), std::bind_front(&SimulatedServer::RecordAcknowledgement, this, disk_index));
-    disks_[disk_index].service->AcceptConnection(disk_id, std::move(connection));
+    disks_[disk_index].service->AcceptConnection(disk_id, std::move(connection), nullptr);
   });
   RunPeriodically(SimulatedController::kHeartbeatInterval, [this] {
     SendHeartbeat();

@@ -207,7 +207,7 @@ class TestServer {
   std::unique_ptr<TestClient> ConnectClient(uint32_t disk_index = 0, std::optional<DiskId> disk_id = {}) {
     auto [client_end, server_end] = network_.CreateConnectionPair(client_loop_, process_->loop);
     service(disk_index)
-        .AcceptConnection(disk_id.value_or(service(disk_index).GetDiskId()), std::move(server_end));
+        .AcceptConnection(disk_id.value_or(service(disk_index).GetDiskId()), std::move(server_end), nullptr);
     return std::make_unique<TestClient>(scheduler, std::move(client_end));
   }
 

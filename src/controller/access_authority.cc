@@ -1,0 +1,107 @@
+#include "controller/access_authority.h"
+
+#include <xxhash.h>
+
+#include "base/status_macros.h"
+#include "protocol/messages.h"
+#include "service/heartbeat_loop.h"
+
+namespace sidewinder {
+
+pb::AccessGrant MakeAccessGrant(const pb::VolumeRecord& volume) {
+  pb::AccessGrant grant;
+  grant.set_volume_id(volume.layout().volume_id());
+  grant.set_host(volume.owner_host());
+  grant.set_generation(volume.generation());
+  grant.set_assignment_sequence(volume.assignment_sequence());
+  return grant;
+}
+
+bool IsAssignedHost(const pb::VolumeRecord& volume, const std::string& host) {
+  return host == volume.owner_host() || host == volume.standby_host();
+}
+
+absl::StatusOr<std::unique_ptr<AccessAuthority>> AccessAuthority::Start(const std::optional<TlsConfig>& tls,
+                                                                        const FleetCache& cache) {
+  std::unique_ptr<AccessAuthority> authority(new AccessAuthority(tls, cache));
+  SW_RETURN_IF_ERROR(authority->LoadFiles());
+  return authority;
+}
+
+AccessAuthority::AccessAuthority(const std::optional<TlsConfig>& tls, const FleetCache& cache)
+    : cache_(cache),
+      signer_(tls ? std::make_unique<GrantSigner>(*tls) : nullptr),
+      verifier_(tls ? std::make_unique<GrantVerifier>(tls->ca_file) : nullptr),
+      thread_([this] { return Refresh(); }) {}
+
+absl::Status AccessAuthority::LoadFiles() {
+  if (!signer_) return absl::OkStatus();
+  SW_RETURN_IF_ERROR(verifier_->LoadFiles());
+  return signer_->LoadFiles();
+}
+
+Duration AccessAuthority::Refresh() {
+  LoadFiles().IgnoreError();  // The files do not match while they are being replaced.
+  if (cache_.GetRevision() != 0) RefreshRevocationList().IgnoreError();
+  return 1s;
+}
+
+absl::Status AccessAuthority::RefreshRevocationList() const {
+  if (cache_.GetRevision() == 0) SW_RETURN_IF_ERROR(cache_.CheckReady());
+  cache_.ReadIndex([](const FleetIndex& index) { ApplyRevocations(index.topology().cluster.revocations()); });
+  return absl::OkStatus();
+}
+
+std::string AccessAuthority::SignGrant(const pb::VolumeRecord& volume) const {
+  return signer_ ? signer_->SignGrant(MakeAccessGrant(volume)) : "";
+}
+
+void AccessAuthority::AddRevocations(uint64_t known_version, pb::HeartbeatReply& reply) const {
+  cache_.ReadIndex([&](const FleetIndex& index) {
+    const pb::Revocations& revocations = index.topology().cluster.revocations();
+    if (revocations.version() != known_version) *reply.mutable_revocations() = revocations;
+  });
+}
+
+void AccessAuthority::AddUpdates(const pb::HostHeartbeat& heartbeat, pb::HeartbeatReply& reply) const {
+  AddRevocations(heartbeat.revocation_version(), reply);
+  if (!signer_) return;
+  const uint64_t signer_id = signer_->GetSignerId();
+  for (const pb::AttachmentStatus& attachment : heartbeat.status().attachments()) {
+    if (!attachment.has_grant_signer_id() || attachment.grant_signer_id() == signer_id) continue;
+    const VolumeId volume_id = attachment.assignment().layout().volume_id();
+    const SharedVolume volume = cache_.FindVolumeById(volume_id);
+    // A record that is behind the host, in a lagging cache or a restored snapshot, would give a weaker grant.
+    if (volume && volume->owner_host() == heartbeat.registration().name() &&
+        attachment.generation() <= volume->generation() &&
+        attachment.assignment().sequence() <= volume->assignment_sequence()) {
+      (*reply.mutable_signed_grants())[volume_id] = SignGrant(*volume);
+    }
+  }
+}
+
+void AccessAuthority::AddUpdates(const pb::ServerHeartbeat& heartbeat, pb::HeartbeatReply& reply) const {
+  AddRevocations(heartbeat.revocation_version(), reply);
+  if (!signer_) return;
+  const std::vector<SharedVolume> volumes = cache_.ReadIndex(
+      [&](const FleetIndex& index) { return index.ListServerVolumes(heartbeat.registration().name()); });
+  pb::AccessGrantList list;
+  for (const SharedVolume& volume : volumes) {
+    if (volume->generation() != 0) *list.add_grants() = MakeAccessGrant(*volume);
+  }
+  const std::string bytes = list.SerializeAsString();
+  reply.set_grants_hash(XXH3_64bits(bytes.data(), bytes.size()));
+  if (reply.grants_hash() != heartbeat.grants_hash()) *reply.mutable_grants() = std::move(list);
+}
+
+bool AccessAuthority::IsAttachmentProven(const std::string& host,
+                                         const pb::AttachmentStatus& attachment) const {
+  const VolumeId volume_id = attachment.assignment().layout().volume_id();
+  const SharedVolume volume = cache_.FindVolumeById(volume_id);
+  if (!verifier_ || (volume && IsAssignedHost(*volume, host))) return true;
+  const std::optional<pb::AccessGrant> grant = verifier_->VerifyGrant(attachment.signed_grant(), host);
+  return grant && grant->volume_id() == volume_id && attachment.generation() <= grant->generation() &&
+         (!volume || GetGrantVersion(*grant) >= GetGrantVersion(MakeAccessGrant(*volume)));
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "controller/periodic_thread.h"
+#include "controller/storage/fleet_cache.h"
+#include "service/grant_signature.h"
+
+namespace sidewinder {
+
+// States the volume's present owner.
+pb::AccessGrant MakeAccessGrant(const pb::VolumeRecord& volume);
+
+// True for the volume's owner and its standby.
+bool IsAssignedHost(const pb::VolumeRecord& volume, const std::string& host);
+
+// Signs grants for hosts, and distributes grants and revocations through heartbeats. Also keeps this
+// process's RevocationList equal to etcd's. In plaintext there are no grants. Thread-safe.
+class AccessAuthority {
+ public:
+  static absl::StatusOr<std::unique_ptr<AccessAuthority>> Start(const std::optional<TlsConfig>& tls,
+                                                                const FleetCache& cache);
+
+  // Must precede the authorization of a caller. Fails until the cache has been loaded once.
+  absl::Status RefreshRevocationList() const;
+
+  std::string SignGrant(const pb::VolumeRecord& volume) const;
+
+  // Both add what the heartbeat shows to be missing or outdated on its node.
+  void AddUpdates(const pb::HostHeartbeat& heartbeat, pb::HeartbeatReply& reply) const;
+  void AddUpdates(const pb::ServerHeartbeat& heartbeat, pb::HeartbeatReply& reply) const;
+
+  // True if etcd assigns the volume to `host`, or if `attachment` has a grant that etcd has not superseded.
+  bool IsAttachmentProven(const std::string& host, const pb::AttachmentStatus& attachment) const;
+
+ private:
+  AccessAuthority(const std::optional<TlsConfig>& tls, const FleetCache& cache);
+
+  absl::Status LoadFiles();
+  Duration Refresh();
+  void AddRevocations(uint64_t known_version, pb::HeartbeatReply& reply) const;
+
+  const FleetCache& cache_;
+  const std::unique_ptr<GrantSigner> signer_;  // Both are null in plaintext.
+  const std::unique_ptr<GrantVerifier> verifier_;
+  PeriodicThread thread_;
+};
+
+}  // namespace sidewinder

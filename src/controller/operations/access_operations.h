@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+
+#include "controller/context.h"
+#include "proto/admin.pb.h"
+
+// Revocation, and the checks of what a host claims.
+namespace sidewinder {
+
+// proto/admin.proto states the contracts of these three.
+absl::Status RevokeCertificate(const ControllerContext& context,
+                               const pb::admin::RevokeCertificateRequest& request);
+absl::StatusOr<pb::admin::ListRevocationsReply> ListRevocations(const ControllerContext& context);
+absl::Status AllowNode(const ControllerContext& context, const Identity& node);
+
+// Refuses every certificate of `node` until AllowNode.
+absl::Status RevokeNode(const ControllerContext& context, const Identity& node);
+
+// Returns the statuses of the hosts that answer, by name, for the verification after a restore of etcd. Any
+// host can feign a restore, so an attachment counts only if it is proven, or is the migration peer of one
+// that is. The others are omitted, and removed from their hosts.
+std::map<std::string, pb::HostStatus> CollectProvenAttachments(const ControllerContext& context,
+                                                               const Topology& topology);
+
+}  // namespace sidewinder

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "proto/event.pb.h"
+#include "server/disk_pool.h"
+#include "service/event_limiter.h"
+#include "service/grant_signature.h"
+#include "service/rpc.h"
+
+namespace sidewinder {
+
+// Verifies the grants of a server's connections, and collects their refusals as events. Thread-safe.
+class AccessControl {
+ public:
+  explicit AccessControl(const NodeConfig& config);
+
+  // Returns null in plaintext. Reads the CA file, so it must stay off the disk threads. The result must not
+  // outlive this object.
+  std::unique_ptr<HostPeer> CreatePeer(const std::string& host);
+
+  // Returns the oldest events, which stay queued until RemoveEvents.
+  std::vector<pb::Event> PeekEvents() const;
+  void RemoveEvents(size_t count);
+
+ private:
+  class Peer;
+
+  void RecordRefusal(const std::string& host, const std::string& reason);
+
+  const std::string server_;
+  std::optional<GrantVerifier> verifier_;
+  EventLimiter event_limiter_;
+  mutable std::mutex mutex_;
+  std::vector<pb::Event> events_;
+};
+
+// The GrantService of proto/access.proto. `disks` must outlive it.
+std::shared_ptr<grpc::Service> CreateGrantService(DiskPool& disks);
+
+}  // namespace sidewinder
