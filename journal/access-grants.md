@@ -43,3 +43,8 @@ Inferring its rights from the stream was rejected: a poll can overtake the open,
 
 A lease on the name would delay every restart by its duration. An id in a file is cloned with the machine. The boot id is shared by containers.
 So the id is random per process, and the controller asks the registered address who is there.
+
+## Upgrade
+
+One run of `bench/rolling_upgrade.py` (8 nodes, 12 volumes, 15,254 requests) had no error, ejection or refusal. The longest waits were 5 ms while
+controllers restarted, 219 ms for hosts and 275 ms for servers. The cost of verifying a grant, once per connection, was not measured.
