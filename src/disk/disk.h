@@ -24,6 +24,8 @@ class Disk {
 
   virtual uint64_t GetSize() const = 0;
   virtual uint32_t GetSectorSize() const = 0;  // 512 or 4096.
+  // True if operations fail because the device has disappeared. If it returns, it must be opened again.
+  virtual bool IsRemoved() const { return false; }
 
   virtual void Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) = 0;
   // `data` has at most 1024 elements.

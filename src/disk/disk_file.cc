@@ -65,6 +65,13 @@ absl::StatusOr<DiskFile> OpenDiskFile(const std::filesystem::path& path) {
   return file;
 }
 
+bool IsStillAtPath(const DiskFile& file) {
+  struct stat open_file {};
+  struct stat named_file {};
+  return fstat(file.descriptor.get(), &open_file) == 0 && stat(file.path.c_str(), &named_file) == 0 &&
+         open_file.st_dev == named_file.st_dev && open_file.st_ino == named_file.st_ino;
+}
+
 absl::Status CreateSparseFile(const std::filesystem::path& path, uint64_t size) {
   if (access(path.c_str(), F_OK) == 0) return absl::OkStatus();
   // The rename keeps a crash from leaving a file of the wrong size at `path`.

@@ -20,6 +20,9 @@ struct DiskFile {
 // as long as the device does.
 absl::StatusOr<DiskFile> OpenDiskFile(const std::filesystem::path& path);
 
+// Whether `file.path` still names the open file. The node of a device that returns is a new file.
+bool IsStillAtPath(const DiskFile& file);
+
 // Durably creates a sparse file of `size` bytes. Has no effect if `path` exists. May block.
 absl::Status CreateSparseFile(const std::filesystem::path& path, uint64_t size);
 

@@ -14,6 +14,7 @@ namespace {
 // Also the number of kernel workers that a blocked disk can occupy.
 constexpr int kMaxOperationsInFlight = 256;
 constexpr uint64_t kMaxZeroBufferSize = kMiB;
+constexpr Duration kResubmitDelay = 1ms;
 constexpr int kPunchHoleMode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
 
 enum class Opcode : uint8_t { kRead, kWrite, kDurableWrite, kPunchHole, kFlush };
@@ -29,6 +30,9 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
   ~FileQueue() { loop_.AdjustWorkerLimit(-kMaxOperationsInFlight); }
 
   const DiskFile& file() const { return file_; }
+  bool IsRemoved() const {
+    return last_error_ == ENODEV || last_error_ == ENXIO || (last_error_ != 0 && !IsStillAtPath(file_));
+  }
 
   void StartOperation(Opcode opcode, ByteRange range, BufferList buffers, StatusCallback callback) {
     SW_CHECK(range.FitsIn(file_.size) && range.IsAligned(file_.sector_size));
@@ -47,6 +51,8 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
   void Close() {
     is_closed_ = true;
     waiting_operations_.clear();
+    interrupted_operations_.clear();
+    resubmit_timer_.Cancel();
   }
 
  private:
@@ -129,17 +135,31 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
       Submit(std::move(waiting_operations_.front()));
       waiting_operations_.pop_front();
     }
-    if (result >= 0 && !is_short) return operation->callback(absl::OkStatus());
+    if (result == -EAGAIN || result == -EINTR) return ResubmitLater(std::move(operation));
+    last_error_ = result < 0 ? -result : (is_short ? EIO : 0);
+    if (last_error_ == 0) return operation->callback(absl::OkStatus());
     operation->callback(MakeDiskError(
-        result < 0 ? -result : EIO,
+        last_error_,
         fmt::format("{} of path={} offset={} length={}", kOpcodeNames[static_cast<int>(operation->opcode)],
                     file_.path.string(), operation->range.offset, operation->range.length)));
+  }
+
+  // A device that keeps refusing therefore looks stalled, not failed.
+  void ResubmitLater(std::unique_ptr<FileOperation> operation) {
+    interrupted_operations_.push_back(std::move(operation));
+    if (resubmit_timer_.IsPending()) return;
+    resubmit_timer_.Start(kResubmitDelay, [this] {
+      for (auto& interrupted : std::exchange(interrupted_operations_, {})) Submit(std::move(interrupted));
+    });
   }
 
   UringEventLoop& loop_;
   const DiskFile file_;
   int in_flight_count_ = 0;
   std::deque<std::unique_ptr<FileOperation>> waiting_operations_;
+  std::vector<std::unique_ptr<FileOperation>> interrupted_operations_;
+  Timer resubmit_timer_{loop_};
+  int last_error_ = 0;  // The errno of the last operation.
   bool is_closed_ = false;
 };
 
@@ -151,6 +171,7 @@ class FileDisk final : public Disk {
 
   uint64_t GetSize() const override { return queue_->file().size; }
   uint32_t GetSectorSize() const override { return queue_->file().sector_size; }
+  bool IsRemoved() const override { return queue_->IsRemoved(); }
 
   void Read(ByteRange range, TrafficClass /*traffic_class*/, ResultCallback<Buffer> callback) override {
     Buffer buffer = Buffer::Allocate(range.length);

@@ -10,7 +10,8 @@ namespace {
 
 constexpr uint32_t kMaxWaitingTaskCount = 4096;
 constexpr Duration kThreadStallDuration = 1s;
-constexpr Duration kMountRetryInterval = 5s;
+constexpr Duration kMountRetryStep = 250ms;
+constexpr Duration kMaxMountRetryDelay = 5s;
 constexpr Duration kIdleProbeInterval = 5s;
 
 // Such a disk is not tried again: an operator may be restoring it, and a partial copy must not be mounted.
@@ -97,18 +98,27 @@ void DiskWorker::MountDisk(DiskGroup& group) {
     return ScheduleMountRetry(group);
   }
   DiskServiceOptions options{config_.node.name, disk_index_, config_.disk_bandwidth_bytes_per_second,
-                             [this] { HandleStateChange(); }};
+                             [this, &group] {
+                               HandleStateChange();
+                               RemountIfRemoved(group);
+                             }};
   const auto handle_result = [this, &group](const absl::Status& status) {
     PublishMountResult(status);
-    if (status.ok()) return ScheduleIdleProbe();
-    if (!IsContentRefused(status)) ScheduleMountRetry(group);
+    if (status.ok()) {
+      was_mounted_ = true;
+      mount_retry_delay_ = {};
+      ScheduleIdleProbe(group);
+    } else if (!IsContentRefused(status)) {
+      ScheduleMountRetry(group);
+    }
   };
   resources_.service =
       StartDiskService(resources_.loop, *resources_.disk, group, std::move(options), handle_result);
 }
 
 absl::Status DiskWorker::OpenDisk() {
-  if (config_.create_disk_size != 0) {
+  // A file that has disappeared may return, so a new one must not take its path.
+  if (config_.create_disk_size != 0 && !was_mounted_) {
     SW_RETURN_IF_ERROR(CreateDiskFile(GetPath(), config_.create_disk_size));
   }
   SW_ASSIGN_OR_RETURN(DiskFile file, OpenDiskFile(GetPath()));
@@ -131,17 +141,26 @@ void DiskWorker::CloseDisk() {
 }
 
 void DiskWorker::ScheduleMountRetry(DiskGroup& group) {
-  timer_.Start(kMountRetryInterval, [this, &group] {
+  mount_retry_delay_ = std::min(mount_retry_delay_ + kMountRetryStep, kMaxMountRetryDelay);
+  timer_.Start(mount_retry_delay_, [this, &group] {
     CloseDisk();
     MountDisk(group);
   });
 }
 
-void DiskWorker::ScheduleIdleProbe() {
-  timer_.Start(kIdleProbeInterval, [this] {
+void DiskWorker::ScheduleIdleProbe(DiskGroup& group) {
+  timer_.Start(kIdleProbeInterval, [this, &group] {
+    if (RemountIfRemoved(group)) return;
     resources_.service->ProbeIfIdle();
-    ScheduleIdleProbe();
+    ScheduleIdleProbe(group);
   });
+}
+
+// The device may have lost its cache, or be another one, so only a new mount can trust it again.
+bool DiskWorker::RemountIfRemoved(DiskGroup& group) {
+  if (!resources_.disk->IsRemoved()) return false;
+  ScheduleMountRetry(group);
+  return true;
 }
 
 void DiskWorker::PublishMountResult(const absl::Status& status) {

@@ -29,7 +29,8 @@ class DiskWorker {
   DiskWorker(const ServerConfig& config, uint32_t disk_index, std::unique_ptr<LoopThread> thread,
              std::function<void()> state_change_handler);
 
-  // Repeats the mount while the disk cannot be opened or has I/O errors.
+  // Repeats the mount while the disk cannot be opened or has I/O errors, and after its device has
+  // disappeared.
   void StartMount(DiskGroup& group);
   // Closes the disk and its connections, and drops later tasks. Must precede destruction.
   void Stop();
@@ -52,7 +53,9 @@ class DiskWorker {
   absl::Status OpenDisk();
   void CloseDisk();
   void ScheduleMountRetry(DiskGroup& group);
-  void ScheduleIdleProbe();
+  void ScheduleIdleProbe(DiskGroup& group);
+  // Returns true if the device has disappeared.
+  bool RemountIfRemoved(DiskGroup& group);
   void PublishMountResult(const absl::Status& status);
   void HandleStateChange();
   void UpdateSnapshot();
@@ -71,7 +74,10 @@ class DiskWorker {
 
   Resources resources_;           // Used only on the thread.
   Timer timer_{resources_.loop};  // For the next mount or idle probe. Used only on the thread.
-  bool is_stopped_ = false;       // Used only on the thread.
+  // These too are used only on the thread.
+  Duration mount_retry_delay_{};
+  bool was_mounted_ = false;
+  bool is_stopped_ = false;
   const std::unique_ptr<LoopThread> thread_;
 };
 

@@ -2,7 +2,9 @@
 
 import fcntl
 
-from harness import wait_until
+import nbd
+
+from harness import connect_nbd, wait_until
 from harness.metrics import scrape_metrics
 
 
@@ -27,4 +29,23 @@ def test_disk_that_was_locked_at_startup_is_mounted_later(start_cluster):
         fcntl.flock(disk_file, fcntl.LOCK_EX)
         cluster.run("cluster", "start", "server0")
         wait_for_disk_state(cluster, "server0", "failed")
+    wait_for_disk_state(cluster, "server0", "up")
+
+
+def test_last_replica_serves_again_after_its_device_returns(start_cluster):
+    cluster = start_cluster(servers=2, disks_per_server=1)
+    with connect_nbd(cluster.create_attached_volumes(1)["vol0"]) as handle:
+        cluster.run("cluster", "kill", "server1")
+        handle.pwrite(b"a" * 4096, 0)
+        cluster.run("fault", "remove", "server0", "--duration", "2s")
+
+        def try_write():
+            try:
+                handle.pwrite(b"b" * 4096, 4096)
+            except nbd.Error:
+                return False
+            return True
+
+        wait_until(try_write, "vol0 accepts a write", timeout=30)
+        assert handle.pread(8192, 0) == b"a" * 4096 + b"b" * 4096
     wait_for_disk_state(cluster, "server0", "up")

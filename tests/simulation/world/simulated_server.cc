@@ -37,6 +37,7 @@ void SimulatedServer::CreateProcess() {
     disks_[disk_index].service->AcceptConnection(disk_id, std::move(connection), nullptr);
   });
   RunPeriodically(SimulatedController::kHeartbeatInterval, [this] {
+    RemountReturnedDisks();
     SendHeartbeat();
     DeleteFillerReplicas();
   });
@@ -67,6 +68,21 @@ void SimulatedServer::MountDisk(uint32_t disk_index) {
       loop(), *disk.disk, *group_,
       {name(), disk_index, world_.config().disk_bytes_per_second, [this] { SendHeartbeat(); }},
       std::bind_front(&SimulatedServer::HandleMountResult, this, disk_index));
+}
+
+// DiskWorker also tries while the device is absent, which fails without any effect.
+void SimulatedServer::RemountReturnedDisks() {
+  for (uint32_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
+    OpenDisk& disk = disks_[disk_index];
+    const DeviceDefects& device = *defects_[disk_index];
+    if (!disk.disk->IsRemoved() || !device.IsHandleValid(device.OpenHandle(loop().GetTime()))) continue;
+    for (const pb::StoredReplica& replica : disk.service->ListReplicas()) world_.RecordStoredRecord(replica);
+    ClearDiskFaults(disk_index);
+    disk.checked_mark.reset();
+    disk.service.reset();
+    disk.disk.reset();
+    MountDisk(disk_index);
+  }
 }
 
 void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status& status) {

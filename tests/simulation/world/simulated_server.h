@@ -71,6 +71,7 @@ class SimulatedServer final : public SimulatedNode {
   void DropVolatileState() override;
 
   void MountDisk(uint32_t disk_index);
+  void RemountReturnedDisks();
   void HandleMountResult(uint32_t disk_index, const absl::Status& status);
   void RecordAcknowledgement(uint32_t disk_index, const pb::StoreRecordRequest& request);
   void CheckBackgroundLimit(const SimulatedDiskOperation& operation);

@@ -3,10 +3,21 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include "tests/support/temporary_directory.h"
 #include "tests/unit/disk/blocking_disk.h"
 #include "tests/unit/runtime/test_loop.h"
+
+// The errors of the next calls of preadv, which FileDisk uses on tmpfs.
+static std::vector<int> injected_read_errors;
+
+extern "C" ssize_t preadv(int descriptor, const iovec* vectors, int vector_count, off_t offset) {
+  if (injected_read_errors.empty()) return preadv2(descriptor, vectors, vector_count, offset, 0);
+  errno = injected_read_errors.back();
+  injected_read_errors.pop_back();
+  return -1;
+}
 
 namespace sidewinder {
 namespace {
@@ -52,6 +63,29 @@ TEST_P(FileDiskTest, ReadsBackGatheredWritesAndZeroes) {
   ASSERT_TRUE(disk_.WriteZeroes({2 * size, size}).ok());
   ASSERT_TRUE(disk_.Flush().ok());
   EXPECT_EQ(disk_.Read({0, 5 * size}).value(), zeroes + first + zeroes + second + zeroes);
+}
+
+class FileDiskErrorTest : public FileDiskTest {};
+INSTANTIATE_TEST_SUITE_P(Memory, FileDiskErrorTest, testing::Values("/dev/shm"));
+
+TEST_P(FileDiskErrorTest, RepeatsAnOperationAfterEagainOrEintr) {
+  injected_read_errors = {EAGAIN, EINTR, EAGAIN};
+  EXPECT_TRUE(disk_.Read({0, kBlockSize}).ok());
+  EXPECT_TRUE(injected_read_errors.empty());
+}
+
+TEST_P(FileDiskErrorTest, IsRemovedAfterEnodevOrAnErrorWhileItsPathIsGone) {
+  auto is_removed_after = [&](std::vector<int> errors) {
+    injected_read_errors = errors;
+    EXPECT_EQ(disk_.Read({0, kBlockSize}).ok(), errors.empty());
+    return file_disk_->IsRemoved();
+  };
+  EXPECT_TRUE(is_removed_after({ENODEV}));
+  EXPECT_FALSE(is_removed_after({EIO}));
+  std::filesystem::remove(path_);
+  ASSERT_TRUE(CreateSparseFile(path_, kDiskSize).ok());
+  EXPECT_FALSE(is_removed_after({}));
+  EXPECT_TRUE(is_removed_after({EIO}));
 }
 
 TEST_P(FileDiskTest, ZeroingFreesSpace) {

@@ -1,10 +1,14 @@
-// Every release must open store-v1.img.gz, so never regenerate it. It is a 16 MiB disk that lost power, with
-// a checkpoint and each type of record in its journal.
+// Every release must open these images, so never regenerate them. Each is a 16 MiB disk that lost power.
+//
+// store-v1.img.gz and store-v2.img.gz hold the same replicas, with a checkpoint and each type of record in
+// the journal. The second also has a remapped block, a sector stored as unreadable, and checksums in the
+// table's pages, the log and the journal. store-v1-full.img.gz has no free extent.
 
 #include <gmock/gmock.h>
 #include <zlib.h>
 
 #include "proto/replica.pb.h"
+#include "store/ranges.h"
 #include "tests/unit/store/store_harness.h"
 
 namespace sidewinder {
@@ -15,18 +19,24 @@ using testing::ElementsAre;
 constexpr ReplicaId kHealthyReplica = 0xa1;
 constexpr ReplicaId kSurvivingReplica = 0xb1;  // Of a degraded volume.
 
-class StoreFixtureTest : public testing::Test, public StoreHarness {
+class StoreImageTest : public testing::Test, public StoreHarness {
  protected:
-  StoreFixtureTest() : StoreHarness({.size = 16 * kMiB}) {}
+  StoreImageTest() : StoreHarness({.size = 16 * kMiB}) {}
 
-  void SetUp() override {
+  void LoadImage(const std::string& name) {
     const Buffer image = Buffer::Allocate(disk->GetSize());
-    gzFile file = gzopen(FIXTURE_DIRECTORY "/store-v1.img.gz", "rb");
+    gzFile file = gzopen((FIXTURE_DIRECTORY "/store-" + name + ".img.gz").c_str(), "rb");
     ASSERT_EQ(gzread(file, image.data(), image.size()), image.size());
     gzclose(file);
     medium.WriteBytes(0, image.span());
-    ASSERT_EQ(Mount("server0"), absl::OkStatus());
   }
+
+  absl::Status ProtectRange(ReplicaId replica_id, ByteRange range) {
+    return AwaitResult([&](auto done) { store->ProtectRange(replica_id, range, done); });
+  }
+
+  void CheckHealthyVolume();
+  void CheckDegradedVolume();
 
   pb::ReplicaMetadata ParseMetadata(ReplicaId replica_id) const {
     pb::ReplicaMetadata metadata;
@@ -35,15 +45,24 @@ class StoreFixtureTest : public testing::Test, public StoreHarness {
   }
 };
 
-TEST_F(StoreFixtureTest, HasItsIdentityAndWriteMark) {
+class StoreFixtureTest : public StoreImageTest, public testing::WithParamInterface<std::string> {
+ protected:
+  void SetUp() override {
+    LoadImage(GetParam());
+    ASSERT_EQ(Mount("server0"), absl::OkStatus());
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Formats, StoreFixtureTest, testing::Values("v1", "v2"));
+
+TEST_P(StoreFixtureTest, HasItsIdentityAndWriteMark) {
   EXPECT_EQ(store->GetIdentity().disk_id, 0xd15c);
   EXPECT_EQ(store->GetIdentity().bandwidth_bytes_per_second, 1000 * kMiB);
   EXPECT_THAT(store->ListReplicas(), ElementsAre(kHealthyReplica, kSurvivingReplica));
-  EXPECT_EQ(store->GetMountHistory().front().sequence, 12 << 16);
+  EXPECT_EQ(store->GetMountHistory().front().sequence, (GetParam() == "v1" ? 12 : 19) << 16);
   EXPECT_EQ(store->GetUsage().allocated_bytes, 5 * 256 * kKiB);
 }
 
-TEST_F(StoreFixtureTest, HoldsTheHealthyVolume) {
+void StoreImageTest::CheckHealthyVolume() {
   const pb::ReplicaMetadata metadata = ParseMetadata(kHealthyReplica);
   EXPECT_EQ(metadata.volume_id(), 0xa);
   EXPECT_EQ(metadata.fence().generation(), 5);
@@ -55,7 +74,7 @@ TEST_F(StoreFixtureTest, HoldsTheHealthyVolume) {
   EXPECT_TRUE(IsFilledWith(kHealthyReplica, {499 * kGiB, 256 * kKiB}, 0x12));
 }
 
-TEST_F(StoreFixtureTest, HoldsTheDegradedVolume) {
+void StoreImageTest::CheckDegradedVolume() {
   const pb::ReplicaMetadata metadata = ParseMetadata(kSurvivingReplica);
   EXPECT_EQ(metadata.volume_id(), 0xb);
   EXPECT_EQ(metadata.record().ejection_count(), 1);
@@ -68,6 +87,85 @@ TEST_F(StoreFixtureTest, HoldsTheDegradedVolume) {
   EXPECT_TRUE(IsFilledWith(kSurvivingReplica, {kBlockSize, kBlockSize}, 0));
   EXPECT_TRUE(IsFilledWith(kSurvivingReplica, {2 * kBlockSize, 120 * kKiB}, 0x21));
   EXPECT_TRUE(IsFilledWith(kSurvivingReplica, {kGiB, 512 * kKiB}, 0x23));
+}
+
+TEST_P(StoreFixtureTest, HoldsBothVolumes) {
+  CheckHealthyVolume();
+  CheckDegradedVolume();
+}
+
+TEST_F(StoreImageTest, Format2KeepsItsChecksumsAndBadBlocks) {
+  LoadImage("v2");
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  EXPECT_EQ(store->GetUsage().unprotected_bytes, 0);
+  EXPECT_EQ(store->GetUsage().remapped_block_count, 1);
+  EXPECT_THAT(FindDamage(kSurvivingReplica, {0, kMiB}), ElementsAre(ByteRange{200 * kKiB, kSectorSize}));
+}
+
+TEST_F(StoreImageTest, MigrationAndProtectionSurviveACrashAtEveryStep) {
+  LoadImage("v1");
+  const SparseImage image = medium.TakeSnapshot();
+  auto protect_data = [this](absl::StatusOr<std::unique_ptr<Store>> result) {
+    store = std::move(result).value();
+    for (const ReplicaId replica_id : store->ListReplicas()) {
+      for (const ByteRange range : store->GetUnprotectedRanges(replica_id, {0, kMaxVolumeSize}))
+        store->ProtectRange(replica_id, range,
+                            [](absl::Status status) { EXPECT_EQ(status, absl::OkStatus()); });
+    }
+  };
+  for (int attempt = 0, is_finished = false; !is_finished && !HasFailure(); ++attempt) {
+    SCOPED_TRACE(testing::Message() << "attempt=" << attempt);
+    RestoreSnapshot(image);
+    scheduler.RunFor(60s);  // Discards the events of the previous process.
+    MountStore(*loop, *disk, kServer, protect_data);
+    for (int count = 0; count < attempt / 4; ++count) is_finished = !scheduler.RunNextEvent();
+    Crash(/*loses_power=*/attempt % 4 != 0);
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    CheckHealthyVolume();
+    CheckDegradedVolume();
+    EXPECT_FALSE(store->HasLostWrites(kSurvivingReplica));
+  }
+  EXPECT_EQ(store->GetUsage().unprotected_bytes, 0);
+  EXPECT_EQ(medium.ReadBytes({16, 1}).data()[0], 2);  // The superblock's format version.
+}
+
+TEST_F(StoreImageTest, FullDiskServesUnprotectedUntilSpaceIsFreed) {
+  LoadImage("v1-full");
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  ASSERT_TRUE(Write(kHealthyReplica, 0, CreateFilledBuffer(kMiB, 2)).ok());
+  ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+  EXPECT_FALSE(store->GetUsage().has_checksums);
+  EXPECT_EQ(store->GetUsage().unprotected_bytes, 6 * kMiB);
+  EXPECT_TRUE(absl::IsResourceExhausted(ProtectRange(kHealthyReplica, {0, kMiB})));
+
+  ASSERT_TRUE(WriteZeroes(kHealthyReplica, {2 * kMiB, kMiB}).ok());
+  scheduler.RunFor(20s);
+  EXPECT_TRUE(store->GetUsage().has_checksums);
+  ForEachPart({0, kMiB}, 64 * kKiB,
+              [&](ByteRange part) { EXPECT_TRUE(ProtectRange(kHealthyReplica, part).ok()); });
+  scheduler.RunFor(20s);
+  FlipBits(ChooseLayout(disk->GetSize()).GetExtentOffset(0));
+  ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+  EXPECT_THAT(FindDamage(kHealthyReplica, {0, kMiB}), ElementsAre(ByteRange{0, kSectorSize}));
+  EXPECT_THAT(store->GetUnprotectedRanges(kHealthyReplica, {0, kGiB}),
+              ElementsAre(ByteRange{kMiB, kMiB}, ByteRange{3 * kMiB, 3 * kMiB}));
+  EXPECT_EQ(store->GetUnprotectedBytes(kHealthyReplica), 4 * kMiB);
+  for (const uint64_t index : {1, 3, 4, 5})
+    EXPECT_TRUE(IsFilledWith(kHealthyReplica, {index * kMiB, kMiB}, 1));
+}
+
+TEST_F(StoreImageTest, ProtectionKeepsTheChecksumsOfConcurrentWrites) {
+  LoadImage("v1");
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  disk->options().get_extra_latency = [](const auto& operation) {
+    return operation.traffic_class == TrafficClass::kBackground ? 1s : 0s;
+  };
+  store->Write(kHealthyReplica, 0, CreateFilledBuffer(kBlockSize, 2), {}, [](absl::Status) {});
+  ASSERT_TRUE(ProtectRange(kHealthyReplica, {0, kMiB}).ok());
+  scheduler.RunFor(20s);
+  EXPECT_THAT(store->GetUnprotectedRanges(kHealthyReplica, {0, kMiB}), ElementsAre());
+  EXPECT_TRUE(IsFilledWith(kHealthyReplica, {0, kBlockSize}, 2));
+  EXPECT_TRUE(IsFilledWith(kHealthyReplica, {kBlockSize, kBlockSize}, 0x11));
 }
 
 }  // namespace
