@@ -76,8 +76,16 @@ std::optional<ByteRange> BlockSet::FindRun(uint64_t offset, uint64_t max_length)
   const auto is_run = [&](uint64_t count) {
     return count <= max_count && CountBlocks(first_block, first_block + count) == count;
   };
-  // Exponential search, then binary search.
+  // CountBlocks scans up to 8 KiB, so the iterator finds the end of a short run far sooner.
+  constexpr uint64_t kMaxIteratedCount = 64;
   uint64_t block_count = 1;
+  for (; block_count < kMaxIteratedCount; ++block_count) {
+    if (block_count == max_count || !roaring_advance_uint32_iterator(&iterator) ||
+        iterator.current_value != first_block + block_count) {
+      return ByteRange{first_block * kBlockSize, block_count * kBlockSize};
+    }
+  }
+  // Exponential search, then binary search.
   while (is_run(2 * block_count)) block_count *= 2;
   for (uint64_t step = block_count / 2; step > 0; step /= 2) {
     if (is_run(block_count + step)) block_count += step;

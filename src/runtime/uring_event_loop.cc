@@ -139,8 +139,9 @@ Duration UringEventLoop::GetWaitTimeout() const {
 
 // Lets events accumulate until the iteration interval ends. Returns true if there is work by then.
 bool UringEventLoop::WaitForBatch() {
-  const bool has_work =
-      std::exchange(skips_batch_interval_, false) || !posted_tasks_.empty() || !flush_tasks_.empty();
+  // A timer without a delay continues work that was split to let events through.
+  const bool has_work = std::exchange(skips_batch_interval_, false) || !posted_tasks_.empty() ||
+                        !flush_tasks_.empty() || timers_->GetNextDeadline() <= current_time_;
   if (batching_policy_.GetIterationInterval() == 0s || has_work) return false;
   // A poll that is submitted after the sleep usually completes at once, without a wait queue.
   if (std::exchange(has_queued_io_, false)) CheckEnterResult(io_uring_submit(ring_.get()));

@@ -5,6 +5,7 @@ import tempfile
 
 import pytest
 
+import block_status
 import burst
 import chaos
 import data_path
@@ -85,6 +86,14 @@ def test_upper_bound_of_the_busiest_second_includes_bytes_between_samples():
     samples = [resync_storm.Sample(time, time + 0.01, sum(time > other for other in transfer_times), 0)
                for time in (0.3 * index for index in range(10))]
     assert resync_storm.bound_busiest_second(samples, lambda sample: sample.request_bytes) == (1, 2)
+
+
+def test_discard_of_an_empty_volume_on_slow_disks(check_benchmark):
+    check_benchmark(large_discard, "--empty --volume-gib 1000 --disk-delay 10ms --rate 50")
+
+
+def test_block_status_of_a_fragmented_volume(check_benchmark):
+    check_benchmark(block_status, "--volume-mib 64 --extents 5000")
 
 
 def test_overloaded_link_ejects_nothing(check_benchmark):

@@ -124,8 +124,8 @@ void SendReadReply(Connection& connection, const Request& request, BufferList da
   for (Buffer& buffer : data) connection.Send(std::move(buffer));
 }
 
-void SendBlockStatusReply(Connection& connection, const Request& request,
-                          const std::vector<ByteRange>& allocated_ranges) {
+uint64_t SendBlockStatusReply(Connection& connection, const Request& request,
+                              const std::vector<ByteRange>& allocated_ranges) {
   const size_t max_extent_count = (request.flags & kRequestOneFlag) != 0 ? 1 : kMaxExtentCount;
   std::vector<ExtentDescriptor> extents;
   uint64_t offset = request.range.offset;
@@ -142,6 +142,7 @@ void SendBlockStatusReply(Connection& connection, const Request& request,
   const size_t size = extents.size() * sizeof(ExtentDescriptor);
   SendChunkStart(connection, request, ChunkType::kBlockStatus, Be32(kAllocationContextId), size);
   connection.SendCopy({reinterpret_cast<const uint8_t*>(extents.data()), size});
+  return offset - request.range.offset;
 }
 
 }  // namespace sidewinder::nbd

@@ -27,7 +27,8 @@ uint64_t GetBufferSize(const Request& request);
 // Sends an error, or a success without a payload.
 void SendStatusReply(Connection& connection, const Request& request, const absl::Status& status);
 void SendReadReply(Connection& connection, const Request& request, BufferList data);
-void SendBlockStatusReply(Connection& connection, const Request& request,
-                          const std::vector<ByteRange>& allocated_ranges);
+// Returns the length that the reply describes.
+uint64_t SendBlockStatusReply(Connection& connection, const Request& request,
+                              const std::vector<ByteRange>& allocated_ranges);
 
 }  // namespace sidewinder::nbd

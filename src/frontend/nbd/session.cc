@@ -192,9 +192,7 @@ void Session::SubmitToDevice(const Request& request, Buffer payload) {
       });
       break;
     case Command::kBlockStatus:
-      device_.GetAllocatedRanges(request.range, [this, index](absl::StatusOr<std::vector<ByteRange>> ranges) {
-        CompleteWithPayload(index, std::move(ranges), SendBlockStatusReply);
-      });
+      SubmitBlockStatus(index);
       break;
     case Command::kWrite:
       device_.Write(request.range.offset, std::move(payload), complete_write);
@@ -202,6 +200,21 @@ void Session::SubmitToDevice(const Request& request, Buffer payload) {
     default:
       device_.WriteZeroes(request.range, complete_write);
   }
+}
+
+void Session::SubmitBlockStatus(size_t request_index) {
+  ByteRange& range = requests_[request_index].range;
+  range.length = std::min(range.length, block_status_length_);
+  const auto send_reply = [this](Connection& connection, const Request& request,
+                                 const std::vector<ByteRange>& ranges) {
+    const uint64_t described_length = SendBlockStatusReply(connection, request, ranges);
+    const bool is_reply_full = described_length < request.range.length;
+    block_status_length_ = std::clamp(2 * (is_reply_full ? described_length : block_status_length_),
+                                      kMinBlockStatusLength, kMaxBlockStatusLength);
+  };
+  device_.GetAllocatedRanges(range, [=, this](absl::StatusOr<std::vector<ByteRange>> ranges) {
+    CompleteWithPayload(request_index, std::move(ranges), send_reply);
+  });
 }
 
 template <typename Result, typename SendFunction>

@@ -67,6 +67,7 @@ class Session final : private Connection::Receiver {
   bool SkipRefusedPayload(std::span<const uint8_t>& input);
 
   void SubmitRequest();
+  void SubmitBlockStatus(size_t request_index);
   void SubmitToDevice(const Request& request, Buffer payload);
   template <typename Result, typename SendFunction>
   void CompleteWithPayload(size_t request_index, absl::StatusOr<Result> result, SendFunction send_reply);
@@ -101,6 +102,12 @@ class Session final : private Connection::Receiver {
   std::vector<Request> requests_;
   std::vector<size_t> free_indexes_;
   uint64_t request_byte_count_ = 0;
+
+  // A block status reply may describe less than was asked for. Listing much more than fits the reply would
+  // occupy the host's and the server's thread, and make a client's walk of the volume quadratic.
+  static constexpr uint64_t kMinBlockStatusLength = 256 * kKiB;
+  static constexpr uint64_t kMaxBlockStatusLength = kGiB;
+  uint64_t block_status_length_ = kMaxBlockStatusLength;
 };
 
 }  // namespace sidewinder::nbd

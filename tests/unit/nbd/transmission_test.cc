@@ -86,6 +86,19 @@ TEST_F(TransmissionTest, BlockStatusDescribesHolesAndData) {
             EncodeChunk(ChunkType::kBlockStatus, first_extent));
 }
 
+TEST_F(TransmissionTest, BlockStatusListsLittleMoreThanTheLastReplyHeld) {
+  TestClient& client = ConnectStructured();
+  const auto expect_hole = [&](uint64_t offset, uint32_t length) {
+    EXPECT_EQ(ExchangeRequest(client, EncodeRequest(kBlockStatus, offset, 16 * kMiB, kRequestOneFlag)),
+              EncodeChunk(ChunkType::kBlockStatus,
+                          Encode(Be32(kAllocationContextId)) + Encode(ExtentDescriptor{length, 3})));
+  };
+  device.allocated_ranges = {{4096, 512}};
+  expect_hole(0, 4096);
+  device.allocated_ranges = {};
+  for (const uint32_t length : {256 * kKiB, 512 * kKiB, kMiB}) expect_hole(length, length);
+}
+
 TEST_F(TransmissionTest, ContinuesAfterRefusedRequests) {
   TestClient& client = ConnectSimple();
   const std::pair<std::string, Error> cases[] = {
