@@ -5,8 +5,9 @@
 
 namespace sidewinder {
 
-void AbortOnFailedCheck(const char* condition, const char* file, int line) {
-  std::fprintf(stderr, "%s:%d: check failed: %s\n", file, line, condition);
+void AbortOnFailedCheck(const char* condition, const char* file, int line, std::string_view detail) {
+  std::fprintf(stderr, "%s:%d: check failed: %s %.*s\n", file, line, condition,
+               static_cast<int>(detail.size()), detail.data());
   std::abort();
 }
 

@@ -22,7 +22,11 @@ inline constexpr uint64_t kTiB = 1024 * kGiB;
 inline constexpr uint64_t kSectorSize = 512;      // Alignment of guest requests.
 inline constexpr uint64_t kBlockSize = 4 * kKiB;  // Unit of dirty tracking and hashing.
 inline constexpr uint64_t kMaxVolumeSize = 8 * kTiB;
-inline constexpr int kMaxReplicaCount = 4;  // Two, plus replacements during moves.
+// Two replicas and one replacement, so a volume has one move at a time.
+inline constexpr int kFullLayoutReplicaCount = 3;
+// The slots of a state file. A stored layout of an earlier release, or one rebuilt after a restore of etcd,
+// can fill them.
+inline constexpr int kMaxReplicaCount = 4;
 
 constexpr uint64_t AlignDown(uint64_t value, uint64_t alignment) { return value - value % alignment; }
 constexpr uint64_t AlignUp(uint64_t value, uint64_t alignment) {

@@ -39,10 +39,10 @@ absl::Status AddReplacement(pb::VolumeRecord& volume, ReplicaId old_replica_id,
     return absl::FailedPreconditionError(
         fmt::format("volume {} needs a second replica first", volume.layout().name()));
   }
-  if (volume.layout().replicas_size() >= kMaxReplicaCount) {
+  if (volume.layout().replicas_size() >= kFullLayoutReplicaCount) {
     return absl::FailedPreconditionError(
-        fmt::format("volume {} already has {} replicas; wait until its moves end", volume.layout().name(),
-                    kMaxReplicaCount));
+        fmt::format("volume {} already has {} replicas; wait until its move ends", volume.layout().name(),
+                    volume.layout().replicas_size()));
   }
   for (auto& replica : *volume.mutable_layout()->mutable_replicas()) {
     if (replica.replica_id() == old_replica_id) replica.set_retiring(true);
@@ -63,24 +63,30 @@ bool IsReplicaRemovable(const pb::VolumeRecord& volume, const pb::ReplicaLocatio
 std::vector<pb::Tombstone> RemoveRetiredReplicas(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
   std::vector<pb::Tombstone> tombstones;
   for (const pb::VolumeLayout layout = volume.layout(); const auto& replica : layout.replicas()) {
-    if (IsReplicaRemovable(volume, replica))
-      tombstones.push_back(RemoveStaleReplica(volume, replica.replica_id(), unix_milliseconds));
+    if (!IsReplicaRemovable(volume, replica)) continue;
+    std::ranges::copy(RemoveStaleReplica(volume, replica.replica_id(), unix_milliseconds),
+                      std::back_inserter(tombstones));
   }
   return tombstones;
 }
 
-pb::Tombstone RemoveStaleReplica(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds) {
+std::vector<pb::Tombstone> RemoveStaleReplica(pb::VolumeRecord& volume, ReplicaId replica_id,
+                                              uint64_t unix_milliseconds) {
   auto& replicas = *volume.mutable_layout()->mutable_replicas();
   const auto replica = std::ranges::find(replicas, replica_id, &pb::ReplicaLocation::replica_id);
   SW_CHECK(replica != replicas.end() && !IsInSync(volume.membership(), replica_id));
-  const pb::Tombstone tombstone = MakeTombstone(volume.layout().volume_id(), *replica);
+  std::vector<pb::Tombstone> tombstones;
+  if (ContainsId(volume.layout().lost_replica_ids(), replica_id)) {
+    *volume.add_removed_lost_replicas() = *replica;
+  } else {
+    tombstones.push_back(MakeTombstone(volume.layout().volume_id(), *replica));
+  }
   replicas.erase(replica);
-  for (IdList* ids : {volume.mutable_incomplete_replica_ids(), volume.mutable_missing_replica_ids(),
-                      volume.mutable_layout()->mutable_lost_replica_ids()}) {
+  for (IdList* ids : {volume.mutable_incomplete_replica_ids(), volume.mutable_missing_replica_ids()}) {
     SetIdPresent(*ids, replica_id, false);
   }
   RaiseLayoutRevision(volume, unix_milliseconds);
-  return tombstone;
+  return tombstones;
 }
 
 pb::Tombstone MakeTombstone(VolumeId volume_id, const pb::ReplicaLocation& replica) {
@@ -88,18 +94,6 @@ pb::Tombstone MakeTombstone(VolumeId volume_id, const pb::ReplicaLocation& repli
   tombstone.set_volume_id(volume_id);
   *tombstone.mutable_replica() = replica;
   return tombstone;
-}
-
-bool MarkReplicaLost(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds) {
-  const IdList& lost_ids = volume.layout().lost_replica_ids();
-  if (ContainsId(lost_ids, replica_id)) return true;
-  const auto is_survivor = [&](ReplicaId other_id) {
-    return other_id != replica_id && !ContainsId(lost_ids, other_id);
-  };
-  if (std::ranges::none_of(volume.membership().in_sync_replica_ids(), is_survivor)) return false;
-  volume.mutable_layout()->add_lost_replica_ids(replica_id);
-  RaiseLayoutRevision(volume, unix_milliseconds);
-  return true;
 }
 
 }  // namespace sidewinder

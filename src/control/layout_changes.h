@@ -26,13 +26,11 @@ bool IsReplicaRemovable(const pb::VolumeRecord& volume, const pb::ReplicaLocatio
 // Removes those replicas. Store the returned tombstones in the same transaction.
 std::vector<pb::Tombstone> RemoveRetiredReplicas(pb::VolumeRecord& volume, uint64_t unix_milliseconds);
 
-// Requires a replica of the layout that is outside the stored set.
-pb::Tombstone RemoveStaleReplica(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds);
+// Requires a replica of the layout that is outside the stored set. A lost replica gets no tombstone: its
+// data is kept for a salvage.
+std::vector<pb::Tombstone> RemoveStaleReplica(pb::VolumeRecord& volume, ReplicaId replica_id,
+                                              uint64_t unix_milliseconds);
 
 pb::Tombstone MakeTombstone(VolumeId volume_id, const pb::ReplicaLocation& replica);
-
-// Lets an attach proceed without fencing `replica_id`. Returns false, and changes nothing, if the stored set
-// has no other replica that is not lost: the volume is then intact if that replica ever returns.
-bool MarkReplicaLost(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds);
 
 }  // namespace sidewinder

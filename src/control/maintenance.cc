@@ -16,16 +16,6 @@ bool DependsOnServers(const VolumeHealth& health, const std::set<std::string>& s
   return holds_in_sync_replica;
 }
 
-LossRisk AssessReplicaLoss(const pb::VolumeRecord& volume, const VolumeHealth& health,
-                           ReplicaId lost_replica_id, bool owner_is_serving) {
-  if (!IsInSync(volume.membership(), lost_replica_id)) return LossRisk::kNone;
-  const auto is_survivor = [&](const ReplicaAssessment& replica) {
-    return replica.IsInSync() && replica.location->replica_id() != lost_replica_id;
-  };
-  if (std::ranges::none_of(health.replicas, is_survivor)) return LossRisk::kLost;
-  return volume.clean() || owner_is_serving ? LossRisk::kNone : LossRisk::kUncertain;
-}
-
 absl::StatusOr<pb::ReplicaLocation> ChooseSalvageSource(const pb::VolumeRecord& volume,
                                                         const VolumeHealth& health) {
   const std::string& name = volume.layout().name();

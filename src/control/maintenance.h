@@ -11,16 +11,6 @@ namespace sidewinder {
 // True if `servers` hold an in-sync replica of the volume and no other server has an available one.
 bool DependsOnServers(const VolumeHealth& health, const std::set<std::string>& servers);
 
-enum class LossRisk {
-  kNone,       // Another replica is known to be current.
-  kUncertain,  // The last owner may have ejected the other replica without reporting it.
-  kLost,       // No other replica is in sync.
-};
-
-// `owner_is_serving` states that `health` includes the answer of an owner that has opened the volume.
-LossRisk AssessReplicaLoss(const pb::VolumeRecord& volume, const VolumeHealth& health,
-                           ReplicaId lost_replica_id, bool owner_is_serving);
-
 // Returns the reachable replica that most recently held a complete copy. FailedPrecondition if there is none,
 // or if an in-sync replica is available.
 absl::StatusOr<pb::ReplicaLocation> ChooseSalvageSource(const pb::VolumeRecord& volume,

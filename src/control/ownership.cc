@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/coverage.h"
 #include "base/status_macros.h"
 #include "control/layout_changes.h"
 #include "protocol/messages.h"
@@ -73,21 +72,6 @@ bool IsOwnerOutdated(const pb::VolumeRecord& volume, const std::string& host,
   return host == volume.owner_host() && status.generation() != 0 &&
          status.generation() < volume.generation() && status.state() != pb::AttachmentStatus::OPENING &&
          status.state() != pb::AttachmentStatus::STOPPED;
-}
-
-// Returns a lost member of the stored set that the owner has opened since the declaration, or 0. It can
-// become the survivor of an ejection, so the next attach has to fence it. A mirror closes its stream to a
-// replica when it learns of the declaration.
-ReplicaId FindReturnedReplica(const pb::VolumeRecord& volume, const pb::AttachmentStatus& status) {
-  if (status.assignment().layout().revision() != volume.layout().revision()) return 0;
-  for (const auto& replica : status.replicas()) {
-    if (ContainsId(volume.layout().lost_replica_ids(), replica.replica_id()) &&
-        IsInSync(volume.membership(), replica.replica_id()) && replica.is_connected() &&
-        !replica.is_rolled_back()) {
-      return replica.replica_id();
-    }
-  }
-  return 0;
 }
 
 }  // namespace
@@ -200,8 +184,7 @@ AttachmentAction CompareAttachment(const pb::VolumeRecord& volume, const std::st
       revision < volume.layout().revision()) {
     return AttachmentAction::kSendAssignment;
   }
-  if (IsCurrentStatus(volume, host, status) &&
-      (IsStoredStatusOutdated(volume.status(), status) || FindReturnedReplica(volume, status) != 0)) {
+  if (IsCurrentStatus(volume, host, status) && IsStoredStatusOutdated(volume.status(), status)) {
     return AttachmentAction::kStoreStatus;
   }
   return IsOwnerOutdated(volume, host, status) ? AttachmentAction::kStoreStatus : AttachmentAction::kNone;
@@ -211,11 +194,6 @@ void StoreStatus(pb::VolumeRecord& volume, const std::string& host, const pb::At
   if (IsOwnerOutdated(volume, host, status)) RaiseLayoutRevision(volume, /*unix_milliseconds=*/0);
   if (!IsCurrentStatus(volume, host, status)) return;
   *volume.mutable_status() = SummarizeStatus(status);
-  if (const ReplicaId replica_id = FindReturnedReplica(volume, status); replica_id != 0) {
-    CountRareBranch("control.lost_replica_returned");
-    SetIdPresent(*volume.mutable_layout()->mutable_lost_replica_ids(), replica_id, false);
-    RaiseLayoutRevision(volume, /*unix_milliseconds=*/0);
-  }
 }
 
 bool IsAttachmentDefunct(const pb::AttachmentStatus& status) {

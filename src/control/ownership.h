@@ -55,7 +55,6 @@ void RaiseAssignmentSequence(pb::VolumeRecord& volume, uint64_t unix_millisecond
 
 // Ignores a report that is not of the owner's current generation. For an owner in an older generation it
 // raises the layout revision: its mirror then repeats its report, is denied, and attaches again.
-// Clears the lost flag of a member of the stored set that the owner has opened since its declaration.
 void StoreStatus(pb::VolumeRecord& volume, const std::string& host, const pb::AttachmentStatus& status);
 
 // Whether to remove an attachment of a volume that etcd lacks. One that can still serve stays, because etcd

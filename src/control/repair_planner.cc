@@ -56,7 +56,7 @@ bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
     if (replica.location->retiring()) continue;
     if (!replica.IsInSync() && replica.IsReachable()) return true;
     // Only a mirror can eject it, which a full layout needs before it can be replaced.
-    if (!replica.IsReachable() && health.replicas.size() >= kMaxReplicaCount &&
+    if (!replica.IsReachable() && health.replicas.size() >= kFullLayoutReplicaCount &&
         IsInSync(volume.membership(), replica.location->replica_id())) {
       return true;
     }
@@ -124,7 +124,8 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
     const auto location = Placer(topology, policy_.overcommit_ratio, random_)
                               .PlaceReplica(MakeReplacementRequest(volume, old_replica_id));
     if (!location.ok()) return std::nullopt;
-    if (health.replicas.size() >= kMaxReplicaCount) return PlanStaleRemoval(volume, health, old_replica_id);
+    if (health.replicas.size() >= kFullLayoutReplicaCount)
+      return PlanStaleRemoval(volume, health, old_replica_id);
     topology.CountReplica(*location, volume.layout().size_bytes(), 1);
     return RepairStep{
         .kind = Kind::kReplace, .replica = *location, .old_replica_id = old_replica_id, .reason = reason};
@@ -172,7 +173,7 @@ absl::StatusOr<std::vector<pb::Tombstone>> ApplyRepairStep(pb::VolumeRecord& vol
     case Kind::kRemoveRetired:
       return RemoveRetiredReplicas(volume, unix_milliseconds);
     case Kind::kRemoveStale:
-      return std::vector{RemoveStaleReplica(volume, step.replica.replica_id(), unix_milliseconds)};
+      return RemoveStaleReplica(volume, step.replica.replica_id(), unix_milliseconds);
     case Kind::kUpdateLocation:
       for (auto& replica : *volume.mutable_layout()->mutable_replicas()) {
         if (replica.replica_id() == step.replica.replica_id()) replica = step.replica;

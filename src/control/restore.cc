@@ -195,8 +195,6 @@ absl::Status FleetInventory::AdoptLayout(pb::VolumeRecord& volume, const FoundVo
   layout.set_name(name);
   for (const auto& [replica_id, replica] : found.replicas) {
     layout.set_size_bytes(std::max(layout.size_bytes(), replica.label.size_bytes()));
-    // It may have returned and become the survivor of an ejection since the snapshot.
-    SetIdPresent(*layout.mutable_lost_replica_ids(), replica_id, false);
   }
   SW_RETURN_IF_ERROR(RemoveReplacedReplicas(volume, found, topology));
   SW_RETURN_IF_ERROR(AddFoundReplicas(volume, found, topology));

@@ -19,7 +19,7 @@ constexpr Duration kFailedPassDelay = 250ms;
 void BlockCopier::StartCopies() {
   if (outstanding_count_ > kRefillCopyCount || outstanding_bytes_ > kRefillByteCount) return;
   const ReplicaSet::List sources = context_.replicas.Select(context_.replicas.GetMask(&Replica::IsReadable));
-  if (sources.empty() || target_.role != ReplicaRole::kTarget || !target_.link.IsOpen()) return;
+  if (sources.empty() || target_.role() != ReplicaRole::kTarget || !target_.link.IsOpen()) return;
   while (outstanding_count_ < kMaxOutstandingCopies && outstanding_bytes_ < kMaxOutstandingBytes) {
     std::optional<ByteRange> range = target_.dirty_blocks.FindRun(next_offset_, kMaxDataLength);
     if (!range && IsIdle() && context_.clock.CheckDeadline(next_pass_time_))

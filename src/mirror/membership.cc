@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "fmt/format.h"
+#include "protocol/messages.h"
 
 namespace sidewinder {
 namespace {
@@ -13,7 +14,90 @@ constexpr Duration kMaxFinalizedProposalAge = 200ms;
 // An ejection after this long in sync counts as a first one.
 constexpr Duration kEjectionHistoryWindow = 120s;
 
+bool IsRoleChangeAllowed(ReplicaRole old_role, ReplicaRole new_role) {
+  using enum ReplicaRole;
+  switch (new_role) {
+    case kStale:
+      return old_role == kTarget || old_role == kJoining || old_role == kLeaving;
+    case kTarget:
+      return old_role == kStale;
+    case kJoining:
+      return old_role == kTarget;
+    case kLeaving:
+      return old_role == kJoining || old_role == kInSync;
+    case kInSync:
+      return old_role == kStale || old_role == kJoining;
+  }
+  return false;
+}
+
 }  // namespace
+
+void Membership::SetRole(Replica& replica, ReplicaRole role) {
+  SW_CHECK_THAT(IsRoleChangeAllowed(replica.role_, role),
+                fmt::format("replica_id={:016x} old_role={} new_role={}", replica.id(),
+                            static_cast<int>(replica.role_), static_cast<int>(role)));
+  replica.role_ = role;
+}
+
+void Membership::MakeStale(Replica& replica) {
+  const bool was_required = replica.IsRequired();
+  SetRole(replica, ReplicaRole::kStale);
+  write_path_.ExcludeReplica(replica, was_required);
+}
+
+void Membership::AdoptMembers(ReplicaMask member_mask) {
+  SW_CHECK(!context_.is_serving && context_.replicas.GetRequiredMask() == 0);
+  for (Replica* replica : context_.replicas.Select(member_mask)) SetRole(*replica, ReplicaRole::kInSync);
+}
+
+bool Membership::HoldsCommittedRecord(const Replica& replica) const {
+  return GetVersion(replica.open_reply.record()) == GetVersion(*committed_record_);
+}
+
+bool Membership::FlagInconsistent(Replica& replica) {
+  if (HoldsCommittedRecord(replica)) return true;
+  // Until etcd confirms an ejection, the ejected replica is still current, and no other may deny that.
+  if (is_awaiting_etcd_ || (flagging_mask_ & replica.mask()) != 0) return false;
+  flagging_mask_ |= replica.mask();
+  pb::StoreRecordRequest request;
+  *request.mutable_record() = *committed_record_;
+  replica.link.StoreRecord(std::move(request), [this, &replica, record = *committed_record_](
+                                                   const FrameHeader&, const Frame& reply) {
+    flagging_mask_ &= ~replica.mask();
+    if (!IsSuccessful(reply)) return replica.link.Disconnect(GetReplyStatus(reply));
+    *replica.open_reply.mutable_record() = record;
+  });
+  return false;
+}
+
+void Membership::StartResync(Replica& replica) {
+  SW_CHECK_THAT(HoldsCommittedRecord(replica) && !IsInSync(replica.open_reply.record(), replica.id()),
+                fmt::format("replica_id={:016x} holds {}", replica.id(),
+                            replica.open_reply.record().ShortDebugString()));
+  SetRole(replica, ReplicaRole::kTarget);
+}
+
+void Membership::CancelResync(Replica& replica) {
+  const bool is_rejoin_started = (rejoining_mask_ & replica.mask()) != 0;
+  if (replica.role() == ReplicaRole::kTarget ||
+      (replica.role() == ReplicaRole::kJoining && !is_rejoin_started))
+    MakeStale(replica);
+}
+
+void Membership::CheckInvariants() const {
+  const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
+  const ReplicaMask required_mask = context_.replicas.GetRequiredMask();
+  const auto describe_state = [&] {
+    return fmt::format("in_sync_mask={:b} required_mask={:b} rejoining_mask={:b} committed_record={{{}}}",
+                       in_sync_mask, required_mask, rejoining_mask_, committed_record_->ShortDebugString());
+  };
+  // Exactly the members of the committed record serve reads, and there is one.
+  SW_CHECK_THAT(in_sync_mask != 0 && in_sync_mask == context_.replicas.GetRecordMask(*committed_record_),
+                describe_state());
+  // Writes wait for each replica that a rejoin record may name.
+  SW_CHECK_THAT((rejoining_mask_ & ~required_mask) == 0, describe_state());
+}
 
 void Membership::StoreState() {
   pb::MirrorState state;
@@ -87,6 +171,10 @@ void Membership::ProposeRejoin(const Replica& replica) {
 }
 
 void Membership::CommitProposal() {
+  SW_CHECK_THAT(GetUnpreparedMask() == 0 &&
+                    (!committed_record_ || GetVersion(proposal_->record) > GetVersion(*committed_record_)),
+                fmt::format("unprepared_mask={:b} record={{{}}}", GetUnpreparedMask(),
+                            proposal_->record.ShortDebugString()));
   committed_record_ = std::move(proposal_->record);
   proposal_.reset();
   ejection_count_ = committed_record_->ejection_count();
@@ -94,7 +182,7 @@ void Membership::CommitProposal() {
 }
 
 void Membership::CommitReduction(const EjectionEvidence& evidence) {
-  SW_CHECK(IsProposed(ProposalKind::kReduction) && !IsTentative() && GetUnpreparedMask() == 0);
+  SW_CHECK(IsProposed(ProposalKind::kReduction) && !IsTentative());
   const ReplicaSet& replicas = context_.replicas;
   const ReplicaMask excluded_mask = ~proposal_->mask;
   const ReplicaMask surplus_mask = replicas.GetSurplusMask();
@@ -104,7 +192,8 @@ void Membership::CommitReduction(const EjectionEvidence& evidence) {
   rejoining_mask_ = 0;
 
   for (Replica* replica : replicas.Select(excluded_mask & replicas.GetRequiredMask())) {
-    const bool was_in_sync = std::exchange(replica->role, ReplicaRole::kLeaving) == ReplicaRole::kInSync;
+    const bool was_in_sync = replica->IsInSync();
+    SetRole(*replica, ReplicaRole::kLeaving);
     if (was_in_sync && current_time - replica->last_rejoin_time > kEjectionHistoryWindow)
       replica->recent_ejection_count = 0;
     ++replica->recent_ejection_count;
@@ -115,17 +204,14 @@ void Membership::CommitReduction(const EjectionEvidence& evidence) {
     context_.EmitEvent(is_surplus ? MirrorEvent::Kind::kRetired : MirrorEvent::Kind::kEjected, replica,
                        evidence[replica->slot_index]);
   }
-  // A takeover skips the replicas that were declared lost, so it would miss a record that only they hold.
-  const bool are_survivors_lost =
-      replicas.Select(~excluded_mask & ~replicas.GetMask(&Replica::is_lost)).empty();
-  is_awaiting_etcd_ = (context_.config.ejection_witness == EjectionWitness::kEtcd || are_survivors_lost) &&
-                      !replicas.Select(excluded_mask).empty();
+  is_awaiting_etcd_ =
+      context_.config.ejection_witness == EjectionWitness::kEtcd && !replicas.Select(excluded_mask).empty();
   if (!is_awaiting_etcd_) ExcludeLeavingReplicas();
 }
 
 void Membership::ExcludeLeavingReplicas() {
   for (Replica* replica : context_.replicas.Select()) {
-    if (replica->role == ReplicaRole::kLeaving) write_path_.ExcludeReplica(*replica);
+    if (replica->role() == ReplicaRole::kLeaving) MakeStale(*replica);
   }
 }
 
@@ -133,7 +219,7 @@ void Membership::CommitRejoin() {
   CommitProposal();
   context_.has_intent = true;
   for (Replica* replica : context_.replicas.Select(std::exchange(rejoining_mask_, 0))) {
-    replica->role = ReplicaRole::kInSync;
+    SetRole(*replica, ReplicaRole::kInSync);
     replica->last_rejoin_time = context_.clock.GetTime();
     context_.EmitEvent(MirrorEvent::Kind::kRejoined, replica,
                        fmt::format("resync copied {} bytes", replica->resync_copied_bytes));
@@ -142,13 +228,16 @@ void Membership::CommitRejoin() {
 }
 
 void Membership::Advance() {
-  if (context_.is_serving && !unreported_record_ && rejoining_mask_ == 0 &&
-      std::exchange(needs_repeated_report_, false))
+  if (context_.is_serving) CheckInvariants();
+  if (context_.is_serving && !unreported_record_ && rejoining_mask_ == 0 && needs_repeated_report_) {
+    needs_repeated_report_ = false;
     unreported_record_ = GetCommittedRecord();
+  }
   if (unreported_record_) {
     ReportToEtcd();
     if (IsProposed(ProposalKind::kRejoin)) return;
-  } else if (std::exchange(is_awaiting_etcd_, false)) {
+  } else if (is_awaiting_etcd_) {
+    is_awaiting_etcd_ = false;
     ExcludeLeavingReplicas();
     context_.clock.WakeNow();
   }

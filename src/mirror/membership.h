@@ -25,6 +25,12 @@ enum class RecordKind { kTentative, kFinal };
 // then needs either record on each member's disk, and the final one in the memory of each member's server. So
 // a server that still holds the tentative record, and has not restarted, proves that the commit did not
 // happen.
+//
+// It also owns the replicas' roles:
+//
+//   attach:    kStale -> kInSync
+//   resync:    kStale -> kTarget -> kJoining -> kInSync, or back to kStale until the rejoin starts
+//   ejection:  kInSync or kJoining -> kLeaving -> kStale
 class Membership {
  public:
   Membership(MirrorContext& context, WritePath& write_path)
@@ -43,7 +49,9 @@ class Membership {
   bool HasReduction() const { return IsProposed(ProposalKind::kReduction); }
   // Returns the members that have not stored the proposed reduction, or have not received its latest record.
   ReplicaMask GetUnpreparedMask() const {
-    return proposal_->mask & ~(proposal_->stored_mask & proposal_->received_mask);
+    // An attach ignores a lost replica, so a record that only such replicas hold must not be committed.
+    const ReplicaMask lost_mask = context_.replicas.GetMask(&Replica::is_lost);
+    return proposal_->mask & ~(proposal_->stored_mask & proposal_->received_mask & ~lost_mask);
   }
   MonotonicTime GetProposalTime() const { return proposal_->start_time; }
   // Returns how long the fastest member took to store the proposal. Requires that one has.
@@ -53,10 +61,21 @@ class Membership {
   // Supersedes a proposed reduction, so that a later attach does not act on it.
   void WithdrawReduction();
 
+  // Makes the members of an attach's decision in sync. The attach's reduction ejects those that it omits.
+  void AdoptMembers(ReplicaMask member_mask);
+  // Returns true once the stale `replica` durably holds the committed record. That record omits it, which
+  // flags it as inconsistent until a rejoin. Otherwise starts storing it. Requires an open stream.
+  bool FlagInconsistent(Replica& replica);
+  // Lets `replica` receive writes. Requires that FlagInconsistent has returned true.
+  void StartResync(Replica& replica);
+  // Makes writes wait for the target `replica`.
+  static void StartJoining(Replica& replica) { SetRole(replica, ReplicaRole::kJoining); }
+  // Makes a target stale, or a joining replica whose rejoin has not started. Has no effect on others.
+  void CancelResync(Replica& replica);
+
   // `replica` must be joining and have every acknowledged write. Has no effect during a reduction or another
   // rejoin. Once it has started, dropping the replica takes a reduction.
   void ProposeRejoin(const Replica& replica);
-  bool IsRejoinStarted(const Replica& replica) const { return (rejoining_mask_ & replica.mask()) != 0; }
 
   // Reports the committed record again once the mirror serves, since a restore of etcd replaces it with a
   // superset.
@@ -64,8 +83,8 @@ class Membership {
 
   void Advance();
 
-  // True between a commit and etcd's confirmation, under EjectionWitness::kEtcd or if every survivor was
-  // declared lost. No change may start meanwhile.
+  // True between a commit and etcd's confirmation under EjectionWitness::kEtcd. No change may start
+  // meanwhile.
   bool IsAwaitingEtcd() const { return is_awaiting_etcd_; }
   uint64_t ejection_count() const { return ejection_count_; }
   // Returns the committed record with current marks.
@@ -88,6 +107,11 @@ class Membership {
 
   bool IsProposed(ProposalKind kind) const { return proposal_ && proposal_->kind == kind; }
   bool IsTentative() const { return !proposal_->record.suspect_replica_ids().empty(); }
+  // Aborts on a transition that the diagram above lacks.
+  static void SetRole(Replica& replica, ReplicaRole role);
+  void CheckInvariants() const;
+  void MakeStale(Replica& replica);
+  bool HoldsCommittedRecord(const Replica& replica) const;
   void Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_kind = RecordKind::kFinal);
   void FinalizeReduction();
   void StoreOnReplicas();
@@ -104,6 +128,7 @@ class Membership {
   uint64_t last_epoch_ = 0;
   uint64_t ejection_count_ = 0;
   ReplicaMask rejoining_mask_ = 0;
+  ReplicaMask flagging_mask_ = 0;  // Stale replicas with an outstanding request of FlagInconsistent.
   bool is_awaiting_etcd_ = false;
   std::optional<pb::MembershipRecord> unreported_record_;
   bool needs_repeated_report_ = false;

@@ -171,6 +171,14 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     ReleaseQueue(uncommitted_requests_, status);
   }
 
+  // Each step sees the results of the earlier ones in the same pass:
+  //   1. The life cycle, so that a fenced or detached mirror sends nothing more.
+  //   2. The links, since every decision depends on which streams are open.
+  //   3. Recovery, the ejector and the resyncs propose changes. An ejection goes before a rejoin, because
+  //      guests wait for it and only one proposal can run.
+  //   4. Membership sends the proposal, and changes roles.
+  //   5. Writes that a role change has released complete, and then the reads that waited for them.
+  //   6. Background work, which needs the final roles and the writes that remain.
   void Advance() {
     if (ownership_loss_ && !is_stopped_) {
       Stop();
@@ -198,7 +206,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     for (Replica* replica : context_.replicas.Select()) {
       std::optional<Resync>& resync = resyncs_[replica->slot_index];
       if (resync && resync->IsFinished()) resync.reset();
-      if (replica->is_removed && replica->role == ReplicaRole::kStale) {
+      if (replica->is_removed && replica->role() == ReplicaRole::kStale) {
         replica->link.Disconnect(absl::CancelledError("the replica left the layout"));
         context_.environment.state_file.StoreMark(replica->slot_index, 0, {});
         context_.replicas.Erase(*replica);
@@ -206,7 +214,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
         context_.clock.WakeNow();
         continue;
       }
-      replica->link.Advance();
+      if (!replica->is_lost) replica->link.Advance();
       ReportRollback(*replica);
     }
   }
@@ -247,7 +255,8 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   void AdvanceResyncs() {
     for (Replica* replica : context_.replicas.Select()) {
       std::optional<Resync>& resync = resyncs_[replica->slot_index];
-      if (Resync::CanStart(context_, *replica)) resync.emplace(context_, write_path_, membership_, *replica);
+      if (Resync::CanStart(context_, *replica) && membership_.FlagInconsistent(*replica))
+        resync.emplace(context_, write_path_, membership_, *replica);
       if (resync && !resync->IsFinished()) resync->Advance();
     }
   }
@@ -313,12 +322,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     if (replica.IsRequired() && replica.IsUsable()) write_path_.ResendWrites(replica);
   }
 
-  void HandleStreamClosed(Replica& replica) override {
-    if (replica.role == ReplicaRole::kTarget ||
-        (replica.role == ReplicaRole::kJoining && !membership_.IsRejoinStarted(replica))) {
-      write_path_.ExcludeReplica(replica);
-    }
-  }
+  void HandleStreamClosed(Replica& replica) override { membership_.CancelResync(replica); }
 
   void HandleDivergence(ByteRange range) override { read_path_.InvalidateReads(range); }
 

@@ -29,11 +29,8 @@ void MirrorContext::ApplyLayout() {
     }
   }
   for (Replica* replica : replicas.Select()) {
-    const bool was_lost =
-        std::exchange(replica->is_lost, std::ranges::count(layout.lost_replica_ids(), replica->id()) > 0);
-    // The controller takes an open stream as proof that the replica has returned.
-    if (replica->is_lost && !was_lost)
-      replica->link.Disconnect(absl::CancelledError("the replica was declared lost"));
+    replica->is_lost = std::ranges::count(layout.lost_replica_ids(), replica->id()) > 0;
+    if (replica->is_lost) replica->link.Disconnect(absl::CancelledError("the replica was declared lost"));
   }
 }
 
@@ -59,7 +56,7 @@ void MirrorContext::RecordMissedWrite(Replica& replica, ByteRange range) {
   // Only zeroing is this long. A comparison skips what neither replica has allocated; a copy would not.
   replica.unverified_blocks.Add(range);
   replica.last_missed_sequence = last_write_sequence;
-  if (replica.role == ReplicaRole::kTarget) ++divergence_count;
+  if (replica.role() == ReplicaRole::kTarget) ++divergence_count;
 }
 
 void MirrorContext::RecordDivergence(ByteRange range) {

@@ -1,7 +1,5 @@
 #include "mirror/recovery.h"
 
-#include <set>
-
 #include "absl/algorithm/container.h"
 #include "absl/strings/str_join.h"
 #include "base/coverage.h"
@@ -209,61 +207,64 @@ void Recovery::DetectOutdatedGrant() {
   membership_.StoreState();
 }
 
-std::string Recovery::DescribeUnfencedReplicas(const pb::MembershipRecord& highest_record) const {
-  std::set<ReplicaId> needed_ids(highest_record.in_sync_replica_ids().begin(),
-                                 highest_record.in_sync_replica_ids().end());
-  if (etcd_record_ && !witness_record_) {
-    // A restore of etcd can remove a replica of the granted set from the layout.
-    if (GetVersion(highest_record) == GetVersion(*etcd_record_)) needed_ids.clear();
-    for (const ReplicaId replica_id : etcd_record_->in_sync_replica_ids()) {
-      if (context_.replicas.Find(replica_id) != nullptr) needed_ids.insert(replica_id);
-    }
+RecordSummary Recovery::SummarizeRecord(const pb::MembershipRecord& record) const {
+  RecordSummary summary{GetVersion(record), context_.replicas.GetRecordMask(record)};
+  for (const ReplicaId replica_id : record.in_sync_replica_ids()) {
+    if (context_.replicas.Find(replica_id) == nullptr &&
+        !absl::c_linear_search(context_.layout.lost_replica_ids(), replica_id))
+      summary.member_mask |= kUnknownReplicaMask;
   }
-  if (is_etcd_outdated_) {
-    for (const Replica* replica : context_.replicas.Select()) needed_ids.insert(replica->id());
-  }
-  for (const ReplicaId replica_id : context_.layout.lost_replica_ids()) needed_ids.erase(replica_id);
+  return summary;
+}
 
+AttachEvidence Recovery::CollectEvidence() const {
+  const ReplicaSet& replicas = context_.replicas;
+  AttachEvidence evidence{.fenced_mask = replicas.GetMask(&Replica::IsUsable),
+                          .lost_mask = replicas.GetMask(&Replica::is_lost),
+                          .is_etcd_outdated = is_etcd_outdated_};
+  if (etcd_record_) evidence.etcd_record = SummarizeRecord(*etcd_record_);
+  if (witness_record_) evidence.witness_record = SummarizeRecord(*witness_record_);
+  for (const Replica* replica : replicas.Select()) {
+    evidence.layout_mask |= replica->mask();
+    if (replica->open_reply.has_record())
+      evidence.replica_records[replica->slot_index] = SummarizeRecord(GetEffectiveRecord(*replica, replicas));
+  }
+  return evidence;
+}
+
+std::string Recovery::DescribeWait(const AttachDecision& decision) const {
+  if (!witness_record_ && !etcd_record_)
+    return "waiting for a controller: the state file has no committed record";
   std::vector<std::string> reasons;
-  for (const ReplicaId replica_id : needed_ids) {
-    const Replica* replica = context_.replicas.Find(replica_id);
-    if (replica == nullptr) {
-      reasons.push_back(fmt::format("replica {:016x} is not in the layout", replica_id));
-    } else if (!replica->IsUsable()) {
-      reasons.push_back(replica->DescribeUnavailability());
-    }
-  }
-  return absl::StrJoin(reasons, "; ");
+  for (const Replica* replica : context_.replicas.Select(decision.unfenced_mask))
+    reasons.push_back(replica->DescribeUnavailability());
+  if ((decision.unfenced_mask & kUnknownReplicaMask) != 0)
+    reasons.emplace_back("an in-sync replica is not in the layout");
+  std::string text = reasons.empty() ? "every in-sync replica was declared lost"
+                                     : "waiting for a replica that may hold the only current copy: " +
+                                           absl::StrJoin(reasons, "; ");
+  for (const Replica* replica : context_.replicas.Select(decision.inconsistent_mask))
+    text += fmt::format("; the resync of {} did not finish", replica->location.server());
+  return text;
 }
 
-ReplicaMask Recovery::GetMemberMask(const pb::MembershipRecord& highest_record) const {
-  return context_.replicas.GetRecordMask(highest_record) |
-         (witness_record_ ? context_.replicas.GetRecordMask(*witness_record_) : 0);
-}
-
-bool Recovery::CanDecide(const pb::MembershipRecord& highest_record, ReplicaMask fenced_mask) {
-  if (!witness_record_ && !etcd_record_) {
-    wait_reason_ = "waiting for a controller: the state file has no committed record";
+bool Recovery::CanDecide(const AttachDecision& decision) {
+  if (decision.candidate_mask == 0) {
+    wait_reason_ = DescribeWait(decision);
     return false;
   }
-  const ReplicaMask member_mask = GetMemberMask(highest_record);
-  const std::string unfenced = DescribeUnfencedReplicas(highest_record);
-  wait_reason_ = unfenced.empty() ? "every in-sync replica was declared lost"
-                                  : "waiting for a replica that may hold the only current copy: " + unfenced;
-  if ((member_mask & fenced_mask) == 0 || (!witness_record_ && !unfenced.empty())) return false;
   if (!first_fence_time_) first_fence_time_ = context_.clock.GetTime();
 
-  // Until etcd confirms the state file, any replica may show that the file is an old one. A member that was
-  // declared lost may have returned, with a record that shows the others to be stale.
+  // Until etcd confirms the state file, any replica may show that the file is an old one.
   const ReplicaSet::List awaited_replicas =
-      context_.replicas.Select((etcd_record_ ? member_mask : kAllReplicasMask) & ~fenced_mask);
-  if (awaited_replicas.empty() && unfenced.empty()) return true;
+      context_.replicas.Select((etcd_record_ ? decision.member_mask : kAllReplicasMask) &
+                               ~context_.replicas.GetMask(&Replica::IsUsable));
+  if (awaited_replicas.empty() && decision.unfenced_mask == 0) return true;
   wait_reason_ = "waiting briefly for the other replicas and etcd";
   const bool is_etcd_awaited = !etcd_record_ && !control_call_.HasFailed();
   MonotonicTime deadline = is_etcd_awaited ? open_time_ + context_.config.stall_timeout : open_time_;
   for (const Replica* replica : awaited_replicas) {
-    deadline =
-        std::max(deadline, detector_.GetReplyDeadline(*replica, open_time_, member_mask & fenced_mask));
+    deadline = std::max(deadline, detector_.GetReplyDeadline(*replica, open_time_, decision.candidate_mask));
   }
   return context_.clock.CheckDeadline(deadline);
 }
@@ -278,14 +279,11 @@ void Recovery::DecideInSyncSet() {
   // first, unless it was restored.
   if (etcd_record_ && !FollowsUnknownRejoin(highest_record, *etcd_record_)) CheckMarks(*etcd_record_);
   if (etcd_record_ || witness_record_) CheckMarks(highest_record);
-  const ReplicaMask fenced_mask = context_.replicas.GetMask(&Replica::IsUsable);
-  if (!CanDecide(highest_record, fenced_mask)) return;
-  decided_record_ = highest_record;
+  const AttachDecision decision = DecideAttach(CollectEvidence());
+  if (!CanDecide(decision)) return;
 
-  const ReplicaMask member_mask = GetMemberMask(highest_record);
-  const ReplicaMask candidate_mask = member_mask & fenced_mask;
-  unverifiable_mask_ = witness_record_ ? member_mask & ~context_.replicas.GetRecordMask(highest_record)
-                                       : FindUnverifiableReplicas(candidate_mask);
+  const ReplicaMask candidate_mask = decision.candidate_mask;
+  unverifiable_mask_ = witness_record_ ? decision.suspect_mask : FindUnverifiableReplicas(candidate_mask);
   if ((candidate_mask & ~unverifiable_mask_) == 0) unverifiable_mask_ = 0;
   kept_mask_ = candidate_mask & ~unverifiable_mask_;
   // A prepared record already counts the ejection that the commit is about to count.
@@ -294,7 +292,7 @@ void Recovery::DecideInSyncSet() {
   // yet open.
   if (witness_record_) AdoptMissingMarks(*witness_record_);
   AdoptMissingMarks(highest_record);
-  for (Replica* replica : context_.replicas.Select(member_mask)) replica->role = ReplicaRole::kInSync;
+  membership_.AdoptMembers(decision.member_mask);
   for (Replica* replica : context_.replicas.Select(kept_mask_))
     context_.RecordMark(*replica, replica->mount_history.back());
   for (const Replica* replica : context_.replicas.Select(unverifiable_mask_)) {
@@ -356,13 +354,6 @@ bool Recovery::NeedsLaterMark(const Replica& replica) const {
          replica.link.IsWriteAwaited();
 }
 
-// A member that was declared lost can open after the decision. Its record may show that the kept replicas are
-// stale, and reconciling them with it would mix old and new blocks.
-bool Recovery::HasUnseenRecord(const Replica& replica) const {
-  return !witness_record_ && !replica.is_difference_known &&
-         GetVersion(replica.open_reply.record()) > GetVersion(decided_record_);
-}
-
 void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
   const ReplicaSet& replicas = context_.replicas;
   const MonotonicTime proposal_time = membership_.GetProposalTime();
@@ -385,14 +376,15 @@ void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
     if (witness_record_) unverifiable_mask_ = 0;
     context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
   }
-  if ((kept_mask_ & ~replicas.GetMask(&Replica::is_lost)) == 0) unverifiable_mask_ = 0;
+  const ReplicaMask lost_mask = replicas.GetMask(&Replica::is_lost);
+  if ((kept_mask_ & ~lost_mask) == 0) unverifiable_mask_ = 0;
   const auto can_keep = [this](const Replica& replica) {
-    return replica.IsInSync() && replica.IsUsable() && !replica.link.IsStalled() &&
-           !NeedsLaterMark(replica) && !HasUnseenRecord(replica);
+    return replica.IsInSync() && replica.IsUsable() && !replica.link.IsStalled() && !NeedsLaterMark(replica);
   };
   const ReplicaMask candidate_mask = kept_mask_ | (can_add_members ? replicas.GetMask(can_keep) : 0);
   const ReplicaMask revised_mask = candidate_mask & ~unverifiable_mask_ & ~unresponsive_mask_;
-  if (std::exchange(kept_mask_, revised_mask) == revised_mask) return;
+  if (kept_mask_ == revised_mask) return;
+  kept_mask_ = revised_mask;
   context_.attach_lag +=
       context_.clock.GetTime() - proposal_time - (prepared_mask != 0 ? wait.store_latency : Duration::zero());
 }
@@ -409,7 +401,7 @@ bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
     return false;
   }
   const auto is_connecting = [](const Replica& replica) {
-    return replica.IsInSync() && replica.link.IsConnecting();
+    return replica.IsInSync() && !replica.is_lost && replica.link.IsConnecting();
   };
   return context_.replicas.GetMask(is_connecting) == 0 ||
          context_.clock.CheckDeadline(open_time_ + (arrival_time ? kHealthyLatency : kIdleHandshakeTimeout));

@@ -10,10 +10,8 @@ namespace sidewinder {
 
 // Takes a volume from an attach or a daemon restart to its first committed record.
 //
-// It fences the replicas, and decides once no unseen replica can hold a later committed record:
-//   (a) it has fenced every replica of etcd's set, which contains the true in-sync set; or
-//   (b) it has fenced one, and knows the last committed record from a clean grant or from the state file.
-// It then keeps the fenced members of the highest record. A missing or rolled-back replica is not fenced.
+// It fences the replicas, passes what they and the witnesses hold to DecideAttach, and stores the chosen set.
+// A missing or rolled-back replica is not fenced.
 class Recovery {
  public:
   // Restarts from the state file if it holds a state, and attaches otherwise.
@@ -58,11 +56,11 @@ class Recovery {
   void CheckMarks(const pb::MembershipRecord& record);
   void HandleFetchedRecord(const pb::MembershipRecord& record);
   void DetectOutdatedGrant();
-  // Returns the replicas that rule (a) still needs, as text, or an empty string if it holds.
-  std::string DescribeUnfencedReplicas(const pb::MembershipRecord& highest_record) const;
-  // The witness's members count too: a higher record without them was prepared but never committed.
-  ReplicaMask GetMemberMask(const pb::MembershipRecord& highest_record) const;
-  bool CanDecide(const pb::MembershipRecord& highest_record, ReplicaMask fenced_mask);
+  RecordSummary SummarizeRecord(const pb::MembershipRecord& record) const;
+  AttachEvidence CollectEvidence() const;
+  std::string DescribeWait(const AttachDecision& decision) const;
+  // True if there are candidates, and the other replicas and etcd have had their time to answer.
+  bool CanDecide(const AttachDecision& decision);
   void DecideInSyncSet();
   ReplicaMask FindUnverifiableReplicas(ReplicaMask candidate_mask) const;
   // Adds members that have been fenced since the decision, and drops those that do not store the record.
@@ -71,7 +69,6 @@ class Recovery {
   bool PrepareInSyncSet(std::optional<MonotonicTime> arrival_time);
   // True if `replica` must answer its outstanding writes before a record may name it.
   bool NeedsLaterMark(const Replica& replica) const;
-  bool HasUnseenRecord(const Replica& replica) const;
   // Prepares the write sequence and the resync of every replica, so that guest requests can start.
   void InitializeDataPath();
   // Makes the kept replicas readable.
@@ -89,11 +86,10 @@ class Recovery {
   MonotonicTime generation_check_time_;
   std::optional<pb::MembershipRecord> etcd_record_;
   std::optional<pb::MembershipRecord> witness_record_;  // The last committed record, if it is known.
-  pb::MembershipRecord decided_record_;                 // The highest record at the decision.
   ReplicaMask kept_mask_ = 0;                           // Non-zero once decided.
   ReplicaMask unverifiable_mask_ = 0;                   // Members that are kept only if no other one can be.
   ReplicaMask unresponsive_mask_ = 0;                   // Dropped for not storing the record.
-  std::optional<MonotonicTime> first_fence_time_;       // Since when rule (b) holds.
+  std::optional<MonotonicTime> first_fence_time_;       // Since when there are candidates.
   BlockSet intent_blocks_;                              // Of every replica that has been kept.
   uint64_t initial_write_sequence_ = 0;                 // Precedes this mirror's first write.
   EjectionEvidence evidence_;

@@ -58,6 +58,7 @@ void Replica::AddSourceTrackers(const Replica& source, uint64_t initial_write_se
 }
 
 std::string Replica::DescribeUnavailability() const {
+  if (is_lost) return fmt::format("{} was declared lost", location.server());
   if (is_missing) return fmt::format("{} no longer has the replica", location.server());
   if (IsRolledBack()) return fmt::format("{} lacks writes that it acknowledged", location.server());
   if (link.last_error().ok()) return fmt::format("{} does not answer", location.server());
@@ -86,7 +87,10 @@ ReplicaMask ReplicaSet::GetSurplusMask() const {
   if (std::popcount(GetInSyncMask() & ~retiring) >= 2) return retiring;
   // A full layout needs a free slot for the next replacement.
   const ReplicaMask last_retiring = std::bit_floor(retiring);
-  return std::popcount(GetInSyncMask() | last_retiring) == kMaxReplicaCount ? last_retiring : 0;
+  const ReplicaMask occupied_mask = GetInSyncMask() | last_retiring;
+  const bool is_full =
+      std::popcount(occupied_mask) >= kFullLayoutReplicaCount && Select(~occupied_mask).empty();
+  return is_full ? last_retiring : 0;
 }
 
 bool ReplicaSet::IsFullyRedundant() const {

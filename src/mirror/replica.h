@@ -5,14 +5,11 @@
 #include <memory>
 #include <vector>
 
+#include "mirror/attach_decision.h"
 #include "mirror/block_set.h"
 #include "mirror/replica_link.h"
 
 namespace sidewinder {
-
-// A set of replicas, one bit per slot.
-using ReplicaMask = unsigned;
-inline constexpr ReplicaMask kAllReplicasMask = ~0U;
 
 enum class ReplicaRole {
   kStale,    // Receives no writes.
@@ -29,12 +26,13 @@ struct Replica {
   ReplicaId id() const { return location.replica_id(); }
   ReplicaMask mask() const { return 1U << slot_index; }
 
-  bool IsInSync() const { return role == ReplicaRole::kInSync; }
+  ReplicaRole role() const { return role_; }
+  bool IsInSync() const { return role_ == ReplicaRole::kInSync; }
   // True if a write is acknowledged only once this replica has stored it.
-  bool IsRequired() const { return role >= ReplicaRole::kJoining; }
+  bool IsRequired() const { return role_ >= ReplicaRole::kJoining; }
   bool CanRejoin() const { return !is_removed && !is_lost; }
   bool IsRolledBack() const { return has_uncovered_mark || open_reply.rolled_back(); }
-  bool HasLostData() const { return is_missing || IsRolledBack(); }
+  bool HasLostData() const { return is_lost || is_missing || IsRolledBack(); }
   bool NeedsRolledBackFlag() const { return has_uncovered_mark && !open_reply.rolled_back(); }
   // True if the stream is open and the replica has everything that it acknowledged.
   bool IsUsable() const { return link.IsOpen() && !IsRolledBack(); }
@@ -60,9 +58,8 @@ struct Replica {
   const int slot_index;
   // Writes up to this sequence predate this object, so its block sets do not account for them.
   const uint64_t creation_sequence;
-  ReplicaRole role = ReplicaRole::kStale;
   bool is_removed = false;  // No longer in the layout.
-  bool is_lost = false;     // Declared by an operator. etcd refuses its rejoin.
+  bool is_lost = false;     // Declared by an operator. It is never opened again.
   bool is_missing = false;
   ReplicaHealth health;
   ReplicaLink link;
@@ -99,6 +96,10 @@ struct Replica {
   MonotonicTime last_rejoin_time;
   // Acknowledged writes that are still outstanding on this replica, because it was not required for them.
   uint64_t trailing_write_count = 0;
+
+ private:
+  friend class Membership;  // The only writer of `role_`.
+  ReplicaRole role_ = ReplicaRole::kStale;
 };
 
 // The replicas of a volume, in fixed slots.

@@ -13,7 +13,7 @@ constexpr Duration kWriteCheckInterval = 10ms;
 bool Resync::CanStart(const MirrorContext& context, const Replica& replica) {
   // The uncovered mark is the only evidence of a rollback until the flag is durable, and resync replaces the
   // mark.
-  return replica.role == ReplicaRole::kStale && replica.link.IsOpen() && !replica.NeedsRolledBackFlag() &&
+  return replica.role() == ReplicaRole::kStale && replica.link.IsOpen() && !replica.NeedsRolledBackFlag() &&
          replica.CanRejoin() && (context.replicas.GetSurplusMask() & replica.mask()) == 0;
 }
 
@@ -29,7 +29,7 @@ Resync::Resync(MirrorContext& context, WritePath& write_path, Membership& member
   target_.has_uncovered_mark = false;
   target_.mark = {};
   context_.RecordMark(target_, target_.mount_history.back());
-  target_.role = ReplicaRole::kTarget;
+  membership_.StartResync(target_);
 }
 
 void Resync::DetermineDifference() {
@@ -59,16 +59,16 @@ void Resync::DetermineDifference() {
 }
 
 void Resync::Advance() {
-  if (target_.role == ReplicaRole::kTarget) {
+  if (target_.role() == ReplicaRole::kTarget) {
     if (!target_.CanRejoin() || (context_.replicas.GetSurplusMask() & target_.mask()) != 0)
-      return write_path_.ExcludeReplica(target_);
+      return membership_.CancelResync(target_);
     if (!PrepareComparison()) return;
     if (comparison_ || !target_.dirty_blocks.IsEmpty() || !copier_.IsIdle()) return TransferBlocks();
     StartJoining();
   }
   // A guest write makes its blocks clean when it is sent, so the target is current only once those writes are
   // stored, or, if they failed, reconciled.
-  if (target_.role == ReplicaRole::kJoining && CheckWritesCompleted(join_sequence_) &&
+  if (target_.role() == ReplicaRole::kJoining && CheckWritesCompleted(join_sequence_) &&
       target_.trailing_write_count == 0 && context_.unreconciled_blocks.IsEmpty()) {
     membership_.ProposeRejoin(target_);
   }
@@ -138,7 +138,7 @@ void Resync::StartJoining() {
   if (target_.link.IsStalled() || target_.link.GetOldestRequestAge(CreditClass::kWrite) > kHealthyLatency) {
     return context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
   }
-  target_.role = ReplicaRole::kJoining;
+  Membership::StartJoining(target_);
   join_sequence_ = context_.last_write_sequence;
 }
 

@@ -82,7 +82,7 @@ void StallDetector::JudgeAvailability(const Replica& replica, ReplicaMask peer_m
     if (may_retire) verdicts.push_back({Cause::kRetired, current_time, current_time, peer_mask});
   } else if (!replica.link.IsOpen()) {
     // A rejoin waits for every in-sync replica to store its record.
-    const bool blocks_repair = replica.is_lost || replicas.GetRequiredMask() != replicas.GetInSyncMask();
+    const bool blocks_repair = replicas.GetRequiredMask() != replicas.GetInSyncMask();
     const Duration timeout = blocks_repair ? kBlockedRepairTimeout : context_.config.unavailable_timeout;
     for (const Replica* peer : replicas.Select(peer_mask)) {
       const MonotonicTime commit_time =

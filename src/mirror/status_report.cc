@@ -7,7 +7,7 @@ namespace {
 
 ReplicaState GetReplicaState(const Replica& replica) {
   if (replica.IsInSync()) return ReplicaState::kInSync;
-  const bool is_resyncing = replica.role == ReplicaRole::kTarget || replica.role == ReplicaRole::kJoining;
+  const bool is_resyncing = replica.role() == ReplicaRole::kTarget || replica.role() == ReplicaRole::kJoining;
   return is_resyncing ? ReplicaState::kResyncing : ReplicaState::kStale;
 }
 

@@ -28,7 +28,7 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
   for (Replica* replica : context_.replicas.Select()) {
     if (replica->IsRequired()) {
       if (replica->IsUsable()) SendWrite(*replica, header, data);
-    } else if (replica->role == ReplicaRole::kTarget && replica->link.HasCredit(header)) {
+    } else if (replica->role() == ReplicaRole::kTarget && replica->link.HasCredit(header)) {
       replica->dirty_blocks.Remove(range);
       SendWrite(*replica, header, data);
     } else {
@@ -119,9 +119,7 @@ void WritePath::Complete(PendingWrite& write, const absl::Status& status) {
   for (StatusCallback& waiter : write.waiters) waiter(status);
 }
 
-void WritePath::ExcludeReplica(Replica& replica) {
-  const bool was_required = replica.IsRequired();
-  replica.role = ReplicaRole::kStale;
+void WritePath::ExcludeReplica(Replica& replica, bool was_required) {
   if (was_required) {
     // A resync target may have copied this replica's version of an unreconciled block.
     for (Replica* other : context_.replicas.Select(~context_.replicas.GetRequiredMask()))

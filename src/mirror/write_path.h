@@ -45,9 +45,9 @@ class WritePath {
   // Sends a replica's unanswered writes on its new stream. Servers answer overlapping writes in order, so
   // this cannot put a write on top of a later one.
   void ResendWrites(Replica& replica);
-  // Makes `replica` stale: what it has not stored becomes dirty. The next Advance acknowledges what waited
-  // for it.
-  void ExcludeReplica(Replica& replica);
+  // Call it once `replica` is stale: what it has not stored becomes dirty. The next Advance acknowledges what
+  // waited for it.
+  void ExcludeReplica(Replica& replica, bool was_required);
   void Advance();
   void FailWrites(const absl::Status& error);
 

@@ -140,6 +140,7 @@ absl::Status DeclareServerLost(const Arguments& arguments, AdminClient& client) 
   admin::DeclareServerLostRequest request;
   request.set_server(arguments.GetText("SERVER"));
   request.set_allow_data_loss(arguments.IsGiven("--allow-data-loss") && !arguments.IsGiven("--dry-run"));
+  request.set_apply_if_safe(!arguments.IsGiven("--dry-run"));
   SW_ASSIGN_OR_RETURN(const auto reply, client.Call(&AdminStub::DeclareServerLost, request));
   std::string text = fmt::format("{} holds replicas of {} volumes.", request.server(), reply.volume_count());
   if (!reply.lost_volumes().empty()) {
@@ -147,14 +148,17 @@ absl::Status DeclareServerLost(const Arguments& arguments, AdminClient& client) 
                         fmt::join(reply.lost_volumes(), "\n  "));
   }
   if (!reply.uncertain_volumes().empty()) {
-    text += fmt::format("\nThese may lack their latest writes, and their hosts must be stopped:\n  {}",
-                        fmt::join(reply.uncertain_volumes(), "\n  "));
+    text += fmt::format(
+        "\nNo host that serves these answers, so they may lack their latest writes. Stop "
+        "their old hosts first:\n  {}",
+        fmt::join(reply.uncertain_volumes(), "\n  "));
   }
+  if (reply.lost_volumes().empty() && reply.uncertain_volumes().empty()) text += " No data is at risk.";
   if (reply.applied()) text += fmt::format("\nDeclared {} lost.", request.server());
   SW_RETURN_IF_ERROR(PrintMessage(arguments, reply, text));
   if (reply.applied() || arguments.IsGiven("--dry-run")) return absl::OkStatus();
   return absl::FailedPreconditionError(
-      fmt::format("nothing was changed; pass --allow-data-loss to declare {} lost", request.server()));
+      "nothing was changed; pass --allow-data-loss to accept the risk to the listed volumes");
 }
 
 absl::Status AllowServer(const Arguments& arguments, AdminClient& client) {

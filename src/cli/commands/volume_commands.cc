@@ -52,6 +52,12 @@ absl::Status AttachVolume(const Arguments& arguments, AdminClient& client) {
   request.set_takeover(arguments.IsGiven("--takeover"));
   request.set_standby(arguments.IsGiven("--standby"));
   SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::AttachVolume, request));
+  if (request.takeover() && volume.state() == Volume::STALLED) {
+    fmt::print(stderr,
+               "warning: the old host is not fenced yet, and its guest may still write to volume {0}. The "
+               "takeover is complete when `sidewinder volume show {0}` no longer says stalled.\n",
+               volume.name());
+  }
   return PrintAttachment(arguments, volume, request.standby() ? volume.standby() : volume.attachment(),
                          hypervisor);
 }
@@ -168,6 +174,7 @@ absl::Status SalvageVolume(const Arguments& arguments, AdminClient& client) {
   auto request = MakeRequest<admin::SalvageVolumeRequest>(arguments);
   request.set_new_name(arguments.GetText("--new-name"));
   request.set_allow_data_loss(arguments.IsGiven("--allow-data-loss"));
+  request.set_from_lost_replica(arguments.IsGiven("--from-lost-replica"));
   SW_ASSIGN_OR_RETURN(const auto reply, client.Call(&AdminStub::SalvageVolume, request, kBulkTimeout));
   return PrintMessage(arguments, reply,
                       fmt::format("Created volume {}.\nwarning: {}", reply.volume().name(), reply.warning()));
@@ -272,6 +279,7 @@ Command DefineVolumeCommand() {
           DefineSubcommand(
               "salvage", "Make a new volume from the stale replica of a lost volume", SalvageVolume,
               {MakeOption("--new-name", kText, "Name of the new volume").SetRequired(),
+               MakeFlag("--from-lost-replica", "Copy the replica that was declared lost and has returned"),
                MakeFlag("--allow-data-loss", "Accept that the new volume lacks acknowledged writes")}),
           DefineSubcommand("show", "Show a volume and its replicas", ShowVolume),
           DefineListCommand(),

@@ -5,14 +5,15 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "control/cluster_health.h"
-#include "control/layout_changes.h"
 #include "control/maintenance.h"
 #include "control/rebalance.h"
+#include "control/replica_loss.h"
 #include "control/server_record.h"
 #include "controller/fleet_view.h"
 #include "controller/operations/access_operations.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
+#include "protocol/messages.h"
 #include "service/parallel.h"
 
 namespace sidewinder {
@@ -31,6 +32,7 @@ absl::StatusOr<FleetSnapshot> TakeCurrentSnapshot(const ControllerContext& conte
 struct LostReplica {
   SharedVolume volume;
   ReplicaId replica_id = 0;
+  LossRisk risk{};
   DiskId failed_disk_id = 0;  // Set if its disk has failed.
 };
 
@@ -40,7 +42,7 @@ std::vector<LostReplica> AssessServerLoss(const std::vector<LiveVolume>& volumes
   std::vector<LostReplica> lost_replicas;
   for (const auto& [volume, status] : volumes) {
     const VolumeHealth health = AssessVolume(*volume, topology, status.get());
-    const bool owner_is_serving = status != nullptr && status->state() != pb::AttachmentStatus::OPENING;
+    const bool owner_is_serving = status != nullptr && IsServingOwner(*volume, *status);
     for (const ReplicaAssessment& replica : health.replicas) {
       const bool is_intact = replica.condition == ReplicaCondition::kAvailable ||
                              replica.condition == ReplicaCondition::kUnreachable;
@@ -55,7 +57,7 @@ std::vector<LostReplica> AssessServerLoss(const std::vector<LiveVolume>& volumes
       if (risk == LossRisk::kUncertain || !topology.IsVerified(*volume))
         reply.add_uncertain_volumes(volume->layout().name());
       lost_replicas.push_back(
-          {volume, replica.location->replica_id(),
+          {volume, replica.location->replica_id(), risk,
            replica.condition == ReplicaCondition::kDiskFailed ? replica.location->disk_id() : 0});
     }
   }
@@ -63,8 +65,11 @@ std::vector<LostReplica> AssessServerLoss(const std::vector<LiveVolume>& volumes
 }
 
 absl::Status CommitReplicaLoss(const ControllerContext& context, const LostReplica& lost) {
+  if (lost.risk != LossRisk::kUncertain) return absl::OkStatus();
   const auto mark_lost = [&](pb::VolumeRecord& volume, Transaction&) {
-    if (FindReplica(volume, lost.replica_id) != nullptr)
+    // A record that an owner has reported since the assessment ends the uncertainty.
+    if (FindReplica(volume, lost.replica_id) != nullptr && !volume.clean() &&
+        GetVersion(volume.membership()) == GetVersion(lost.volume->membership()))
       MarkReplicaLost(volume, lost.replica_id, GetUnixMilliseconds());
     return absl::OkStatus();
   };
@@ -156,13 +161,14 @@ absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
         "server {} is up and has all of its replicas; drain it, or stop it first", request.server()));
   }
   if (!is_up) reply.mutable_uncertain_volumes()->Add(unverified_names.begin(), unverified_names.end());
-  if (!request.allow_data_loss()) return reply;
+  const bool is_safe = reply.lost_volumes().empty() && reply.uncertain_volumes().empty();
+  if (!request.allow_data_loss() && !(is_safe && request.apply_if_safe())) return reply;
 
   const auto mark_lost = [&](Transaction& transaction) {
     pb::ServerRecord& server = *transaction.value.mutable_server();
     server.mutable_registration()->set_name(request.server());
     server.set_lost(server.lost() || !is_up);
-    // A replica stops being lost once a host opens it, which a disk that fails only reads allows.
+    // A drain replaces the replicas of a failed disk without waiting for failed_disk_rebuild_delay.
     for (const LostReplica& lost : lost_replicas) {
       if (lost.failed_disk_id != 0)
         SetIdPresent(*server.mutable_draining_disk_ids(), lost.failed_disk_id, true);

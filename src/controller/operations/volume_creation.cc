@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "control/maintenance.h"
+#include "control/replica_loss.h"
 #include "control/serial_assignment.h"
 #include "controller/fleet_view.h"
 #include "controller/operations/assignment_delivery.h"
@@ -98,11 +99,16 @@ absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
 }
 
 absl::StatusOr<pb::ReplicaLocation> FindSalvageSource(const ControllerContext& context,
-                                                      const std::string& name) {
-  SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume, context.store.ReadVolume(name));
+                                                      const admin::SalvageVolumeRequest& request) {
+  SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
   const FleetView view(context);
   Topology topology = context.cache.CopyTopology();
   view.ProbeServers(topology);
+  if (request.from_lost_replica()) {
+    if (const pb::ReplicaLocation* replica = FindReturnedReplica(volume, topology)) return *replica;
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} has no replica that was declared lost and whose disk is up", request.name()));
+  }
   const auto live_volumes = view.QueryOwners({std::make_shared<pb::VolumeRecord>(volume)}, topology);
   return ChooseSalvageSource(volume, AssessVolume(volume, topology, live_volumes.front().status.get()));
 }
@@ -119,7 +125,7 @@ absl::StatusOr<pb::VolumeRecord> CopyStaleReplica(const ControllerContext& conte
   absl::Status status = context.nodes.CreateReplica(layout, target);
   if (status.ok()) status = context.nodes.CopyReplica(source.replica_id(), target);
   // If an in-sync replica has returned, a resync may have changed the source during the copy.
-  if (status.ok()) status = FindSalvageSource(context, request.name()).status();
+  if (status.ok()) status = FindSalvageSource(context, request).status();
   if (!status.ok()) {
     DiscardReplicas(context, layout);
     return status;
@@ -164,7 +170,7 @@ absl::StatusOr<admin::SalvageVolumeReply> SalvageVolume(const ControllerContext&
       request.new_name(), request.name()));
   SW_ASSIGN_OR_RETURN(auto volume, FindCreatedVolume(context, request.new_name(), request.request_id()));
   if (!volume) {
-    SW_ASSIGN_OR_RETURN(const pb::ReplicaLocation source, FindSalvageSource(context, request.name()));
+    SW_ASSIGN_OR_RETURN(const pb::ReplicaLocation source, FindSalvageSource(context, request));
     if (!request.allow_data_loss())
       return absl::FailedPreconditionError(reply.warning() + "; use --allow-data-loss to proceed");
     SW_ASSIGN_OR_RETURN(volume, CopyStaleReplica(context, request, source));

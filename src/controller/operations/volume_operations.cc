@@ -88,8 +88,9 @@ absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteV
       return absl::FailedPreconditionError(
           fmt::format("volume {} is attached to {}; detach it first", request.name(), volume.owner_host()));
     }
-    for (const auto& replica : volume.layout().replicas()) {
-      transaction.tombstones.push_back(MakeTombstone(volume.layout().volume_id(), replica));
+    for (const auto* replicas : {&volume.layout().replicas(), &volume.removed_lost_replicas()}) {
+      for (const auto& replica : *replicas)
+        transaction.tombstones.push_back(MakeTombstone(volume.layout().volume_id(), replica));
     }
     transaction.events.push_back(
         MakeEvent({.kind = "volume_deleted", .volume = request.name(), .actor = context.actor}));

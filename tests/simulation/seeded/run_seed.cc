@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "control/layout_changes.h"
+#include "control/replica_loss.h"
 #include "protocol/messages.h"
 #include "tests/simulation/seeded/fault_generator.h"
 #include "tests/simulation/seeded/fault_rules.h"

@@ -68,17 +68,11 @@ bool SimulatedAttachment::IsEtcdReachableSince(MonotonicTime time) const {
          time - SimulatedController::kRecoveryDuration;
 }
 
-bool SimulatedAttachment::HasHealthyMemberSince(MonotonicTime time, bool counts_lost_replicas) const {
+bool SimulatedAttachment::HasHealthyMemberSince(MonotonicTime time) const {
   return std::ranges::any_of(state_file_.join_times(), [&](const auto& entry) {
     const auto& [replica_id, join_time] = entry;
-    return std::max(join_time, GetRecoveryTime(replica_id)) <= time &&
-           (counts_lost_replicas || !state_file_.IsLostSince(replica_id, time));
+    return std::max(join_time, GetRecoveryTime(replica_id)) <= time;
   });
-}
-
-bool SimulatedAttachment::IsBoundedWaitOwed(MonotonicTime arrival_time) const {
-  return IsServiceOwed(arrival_time) &&
-         HasHealthyMemberSince(arrival_time, /*counts_lost_replicas=*/IsEtcdReachableSince(arrival_time));
 }
 
 bool SimulatedAttachment::IsServiceOwed(MonotonicTime arrival_time) const {
@@ -94,7 +88,7 @@ bool SimulatedAttachment::IsServiceOwed(MonotonicTime arrival_time) const {
   if (world_.config().mirror.ejection_witness == EjectionWitness::kEtcd &&
       !IsEtcdReachableSince(arrival_time))
     return false;
-  return HasHealthyMemberSince(arrival_time, /*counts_lost_replicas=*/true);
+  return HasHealthyMemberSince(arrival_time);
 }
 
 void SimulatedAttachment::RecordAcknowledgedWrite(MonotonicTime arrival_time) {

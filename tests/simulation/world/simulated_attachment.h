@@ -24,8 +24,6 @@ class SimulatedAttachment final : private AttachmentHandler {
   // True if, from `arrival_time` until now, this host has run and owned the volume, and one replica has been
   // in sync and healthy. A request must then succeed within 2 s.
   bool IsServiceOwed(MonotonicTime arrival_time) const;
-  // Like IsServiceOwed, but a replica that was declared lost needs etcd to become the only survivor.
-  bool IsBoundedWaitOwed(MonotonicTime arrival_time) const;
   void RecordAcknowledgedWrite(MonotonicTime arrival_time);
 
  private:
@@ -38,7 +36,7 @@ class SimulatedAttachment final : private AttachmentHandler {
 
   // Returns since when the replica has been healthy and reachable from this host, or MonotonicTime::max().
   bool IsEtcdReachableSince(MonotonicTime time) const;
-  bool HasHealthyMemberSince(MonotonicTime time, bool counts_lost_replicas) const;
+  bool HasHealthyMemberSince(MonotonicTime time) const;
   MonotonicTime GetRecoveryTime(ReplicaId replica_id) const;
   void CheckEjection(const MirrorEvent& event);
 

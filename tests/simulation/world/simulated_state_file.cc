@@ -10,8 +10,6 @@ std::optional<pb::MirrorState> SimulatedStateFile::LoadState() {
 }
 
 void SimulatedStateFile::StoreState(const pb::MirrorState& state) {
-  for (const ReplicaId replica_id : content_.mirror_state().layout().lost_replica_ids())
-    last_lost_times_[replica_id] = world_->scheduler().GetTime();
   *content_.mutable_mirror_state() = state;
   const pb::MembershipRecord& record = state.record();
   if (record.generation() != state.generation()) return join_times_.clear();
@@ -19,12 +17,6 @@ void SimulatedStateFile::StoreState(const pb::MirrorState& state) {
   std::erase_if(join_times_, [&](const auto& entry) { return !IsInSync(record, entry.first); });
   for (const ReplicaId replica_id : record.in_sync_replica_ids())
     join_times_.emplace(replica_id, world_->scheduler().GetTime());
-}
-
-bool SimulatedStateFile::IsLostSince(ReplicaId replica_id, MonotonicTime time) const {
-  const auto entry = last_lost_times_.find(replica_id);
-  return ContainsId(content_.mirror_state().layout().lost_replica_ids(), replica_id) ||
-         (entry != last_lost_times_.end() && entry->second >= time);
 }
 
 void SimulatedStateFile::EraseState() {

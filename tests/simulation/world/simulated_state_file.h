@@ -30,15 +30,12 @@ class SimulatedStateFile final : public AttachmentStateFile {
 
   // When each replica of the committed set entered it. Empty until the attach has committed its record.
   const std::map<ReplicaId, MonotonicTime>& join_times() const { return join_times_; }
-  // True if the stored layout has listed the replica as lost at or after `time`.
-  bool IsLostSince(ReplicaId replica_id, MonotonicTime time) const;
 
  private:
   World* world_;
   pb::StoredAttachment content_;
   std::array<std::pair<ReplicaId, WriteMark>, kMaxReplicaCount> marks_{};
   std::map<ReplicaId, MonotonicTime> join_times_;
-  std::map<ReplicaId, MonotonicTime> last_lost_times_;
 };
 
 }  // namespace sidewinder

@@ -1,4 +1,5 @@
 #include "control/layout_changes.h"
+#include "control/replica_loss.h"
 #include "tests/unit/control/test_fleet.h"
 
 namespace sidewinder {
@@ -137,33 +138,16 @@ TEST(OwnershipTest, OwnerGetsItsGrantAfterTheNextHandoverHasBegun) {
   EXPECT_TRUE(absl::IsUnavailable(GrantVolume(volume, MakeAcquireRequest("host0", 21), kTestTime).status()));
 }
 
-TEST(OwnershipTest, OnlyAnIntactReplicaThatWasOpenedSinceItsDeclarationStopsBeingLost) {
+TEST(OwnershipTest, ReplicaStaysLostWhenAHostReportsItOpen) {
   pb::VolumeRecord volume = MakeTestVolume();
   pb::AttachmentStatus status;
   status.set_generation(AttachTestHost(volume, "host0").generation());
-  status.set_state(pb::AttachmentStatus::OPENING);
-  *status.mutable_assignment() = *MakeAssignment(volume, "host0");
-  pb::AttachmentStatus::Replica& replica = *status.add_replicas();
-  replica.set_replica_id(1);
-  replica.set_is_connected(true);
-  const auto stays_lost = [&](const std::string& host) {
-    StoreStatus(volume, host, status);
-    return ContainsId(volume.layout().lost_replica_ids(), 1);
-  };
   ASSERT_TRUE(MarkReplicaLost(volume, 1, kTestTime));
-  EXPECT_TRUE(stays_lost("host0")) << "the status predates the declaration";
-
   *status.mutable_assignment() = *MakeAssignment(volume, "host0");
-  replica.set_is_rolled_back(true);
-  EXPECT_TRUE(stays_lost("host0"));
-  replica.clear_is_rolled_back();
-  replica.clear_is_connected();
-  EXPECT_TRUE(stays_lost("host0"));
-  replica.set_is_connected(true);
-  EXPECT_TRUE(stays_lost("host1"));
-  EXPECT_EQ(CompareAttachment(volume, "host0", status), AttachmentAction::kStoreStatus);
-  EXPECT_FALSE(stays_lost("host0"));
-  EXPECT_EQ(CompareAttachment(volume, "host0", status), AttachmentAction::kSendAssignment);
+  status.add_replicas()->set_replica_id(1);
+  status.mutable_replicas(0)->set_is_connected(true);
+  StoreStatus(volume, "host0", status);
+  EXPECT_THAT(volume.layout().lost_replica_ids(), ElementsAre(1));
 }
 
 TEST(OwnershipTest, HeartbeatNeedsWorkOnlyIfItDiffers) {

@@ -1,4 +1,4 @@
-#include "control/layout_changes.h"
+#include "control/replica_loss.h"
 #include "protocol/messages.h"
 #include "tests/unit/mirror/scenario.h"
 
@@ -8,7 +8,7 @@ namespace {
 // The replica on server0 is declared lost, although its disk is intact. No server can take a replacement.
 class LostReplicaTest : public Scenario {
  protected:
-  LostReplicaTest() : Scenario({.server_count = 2}) {}
+  LostReplicaTest() : Scenario({.server_count = 2, .disk_bytes_per_second = 50 * kMiB}) {}
 
   void SetUp() override {
     world_.RunFor(2s);
@@ -34,142 +34,105 @@ class LostReplicaTest : public Scenario {
     ASSERT_TRUE(DeclareLost(0));
   }
 
-  void ReturnServer0AndAttachToHost1() {
-    DeclareServer0LostWithTheHost();
-    server0_.SetPaused(false);
-    world_.RunFor(2s);
-    server1_.SetFault(kConstantDelay, /*keeps_disks_healthy=*/true);  // server0 then opens first.
-    AttachToHost1(AttachKind::kTakeover);
-    Write();
+  // etcd does not learn of the ejection. server1 gets the last write, and lacks earlier ones.
+  void StartResyncOfServer1() {
+    world_.SetBlocked(host0_, world_.controller(), true);
+    EjectServer1();
+    for (uint64_t index = 0; index < 64; ++index) Write({index * kMiB, kMiB});
     server1_.ClearFaults();
-    world_.RunFor(3s);
-    ASSERT_EQ(GetVolume().membership().in_sync_replica_ids_size(), 2);
-  }
-
-  void WipeServer1() {
-    world_.ReplaceDisk(server1_, 0, {});
-    server1_.Start();
-  }
-
-  // Makes server0 the survivor of an ejection that etcd does not learn of.
-  void EjectServer1AndLoseHost1() {
-    world_.SetBlocked(host1_, world_.controller(), true);
-    world_.SetBlocked(host1_, server1_, true);
-    Write();
-    host1_.LosePower();
-  }
-
-  void ExpectTakeoverToWaitForServer0() {
-    world_.SetBlocked(host0_, server0_, true);
-    host0_.Start();
-    world_.AttachVolume(kVolumeId, host0_, AttachKind::kTakeover);
-    world_.RunFor(3s);
-    const Request read = StartRead();
-    EXPECT_TRUE(KeepsWaiting(read, 10s));
-    world_.SetBlocked(host0_, server0_, false);
-    FinishRequest(read);
+    ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().replicas(1).resync_copied_bytes() > 0; }));
+    Write({100 * kMiB, kBlockSize});
+    ASSERT_GT(GetStatus().replicas(1).resync_remaining_bytes(), kMiB);
   }
 };
 
-TEST_F(LostReplicaTest, ReturnedReplicaOutlivesItsPeer) {
-  ReturnServer0AndAttachToHost1();
-  host1_.LosePower();
-  WipeServer1();
-  ASSERT_TRUE(DeclareLost(1));
-  host0_.Start();
-  world_.AttachVolume(kVolumeId, host0_, AttachKind::kTakeover);
-  world_.RunFor(3s);
-  Read();
-}
-
-TEST_F(LostReplicaTest, ReplicaReturnsWhileTheAttachWaitsForItsPeer) {
+TEST_F(LostReplicaTest, HalfResyncedReplicaIsNotServed) {
+  StartResyncOfServer1();
   DeclareServer0LostWithTheHost();
-  WipeServer1();
+  server1_.LosePower();
+  server1_.Start();
   AttachToHost1(AttachKind::kTakeover);
-  const Request read = StartRead();
-  EXPECT_TRUE(KeepsWaiting(read, 5s));
-  EXPECT_FALSE(DeclareLost(1));
-  server0_.SetPaused(false);
-  EXPECT_TRUE(KeepsWaiting(read, 5s)) << "server1 may have been the survivor of an ejection";
-  ASSERT_TRUE(DeclareLost(1));
-  FinishRequest(read);
+  EXPECT_TRUE(KeepsWaiting(StartRead({63 * kMiB, kBlockSize})));
+  EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr("the resync of server1 did not finish"));
 }
 
-TEST_F(LostReplicaTest, TakeoverWaitsForAReturnedReplicaThatHasTheLatestWrite) {
-  ReturnServer0AndAttachToHost1();
-  EjectServer1AndLoseHost1();
-  ExpectTakeoverToWaitForServer0();
-}
-
-TEST_F(LostReplicaTest, SurvivorThatIsStillLostAcknowledgesNoWriteBeforeEtcdHasTheEjection) {
-  world_.SetBlocked(host0_, server0_, true);
-  ASSERT_TRUE(DeclareLost(0));
-  world_.RunFor(1s);
-  world_.SetBlocked(host0_, world_.controller(), true);
-  world_.SetBlocked(host0_, server0_, false);
-  world_.RunFor(900ms);
-  ASSERT_EQ(GetVolume().layout().lost_replica_ids_size(), 1);
-  world_.SetBlocked(host0_, server1_, true);
-  const Request write = StartWrite();
-  EXPECT_TRUE(KeepsWaiting(write, 7900ms)) << "a takeover would serve server1 without this write";
-  world_.SetBlocked(host0_, world_.controller(), false);
-  Write({2 * kMiB, kBlockSize});
-  FinishRequest(write);
-  EXPECT_EQ(GetVolume().membership().in_sync_replica_ids_size(), 1);
-}
-
-TEST_F(LostReplicaTest, AttachHearsAReturnedReplicaThatOpensAfterItsStalePeer) {
-  world_.SetBlocked(host0_, world_.controller(), true);
-  EjectServer1();
-  Write({0, kMiB});
-  DeclareServer0LostWithTheHost();
-  server1_.ClearFaults();
-  server0_.SetPaused(false);
-  server0_.SetFault(kConstantDelay, /*keeps_disks_healthy=*/true);
-  AttachToHost1(AttachKind::kTakeover);
-  Read({0, kMiB});
-  world_.RunFor(2s);
-  Read({0, kMiB});
-}
-
-TEST_F(LostReplicaTest, ReplicaThatOpensAfterTheDecisionIsNotMergedWithItsStalePeer) {
-  world_.SetBlocked(host0_, world_.controller(), true);
-  EjectServer1();
-  DeclareServer0LostWithTheHost();
-  server1_.ClearFaults();
-  AttachToHost1(AttachKind::kTakeover);
-  world_.RunFor(1500ms);
-  server0_.SetPaused(false);
-  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().state() != pb::AttachmentStatus::OPENING; }));
-  EXPECT_EQ(world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size(), 1);
-}
-
-TEST_F(LostReplicaTest, RestoreOfEtcdDoesNotRepeatTheDeclaration) {
-  EtcdContent snapshot = world_.controller().etcd();
-  pb::VolumeRecord& snapshot_volume = snapshot.volumes.at(kVolumeId);
-  ASSERT_TRUE(MarkReplicaLost(snapshot_volume, snapshot_volume.layout().replicas(0).replica_id(), 0));
-  ReturnServer0AndAttachToHost1();
-  EjectServer1AndLoseHost1();
+TEST_F(LostReplicaTest, HalfResyncedReplicaIsNotServedAfterARestoreOfEtcd) {
+  const EtcdContent snapshot = world_.controller().etcd();
+  StartResyncOfServer1();
+  host0_.LosePower();
   world_.controller().RestoreEtcd(snapshot);
   ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
-  ExpectTakeoverToWaitForServer0();
-}
-
-TEST_F(LostReplicaTest, StreamThatPredatesTheDeclarationDoesNotRevokeIt) {
-  server0_.SetPaused(true);
-  ASSERT_TRUE(DeclareLost(0));
-  EXPECT_FALSE(world_.WaitUntil([&] { return GetVolume().layout().lost_replica_ids().empty(); }, 10s));
-}
-
-TEST_F(LostReplicaTest, EjectedReplicaStaysLost) {
   DeclareServer0LostWithTheHost();
   AttachToHost1(AttachKind::kTakeover);
-  Write();
-  world_.RunFor(1s);
+  EXPECT_TRUE(KeepsWaiting(StartRead({63 * kMiB, kBlockSize})));
+}
+
+TEST_F(LostReplicaTest, ReturnedReplicaIsNeverOpenedAgain) {
+  DeclareServer0LostWithTheHost();
   server0_.SetPaused(false);
-  world_.RunFor(10s);
+  AttachToHost1(AttachKind::kTakeover);
+  Write();
+  EXPECT_FALSE(world_.WaitUntil([&] { return GetStatus().replicas(0).is_connected(); }, 10s));
   EXPECT_EQ(GetVolume().layout().lost_replica_ids_size(), 1);
-  EXPECT_EQ(GetVolume().membership().in_sync_replica_ids_size(), 1);
+  EXPECT_THAT(GetVolume().membership().in_sync_replica_ids(),
+              testing::ElementsAre(GetVolume().layout().replicas(1).replica_id()));
+}
+
+TEST_F(LostReplicaTest, ReturnedReplicaCannotSurviveAnEjection) {
+  DeclareServer0LostWithTheHost();
+  server0_.SetPaused(false);
+  AttachToHost1(AttachKind::kTakeover);
+  Write();
+  world_.SetBlocked(host1_, world_.controller(), true);
+  world_.SetBlocked(host1_, server1_, true);
+  const Request write = StartWrite();
+  EXPECT_TRUE(KeepsWaiting(write, 10s)) << "a takeover would serve server1 without this write";
+  world_.SetBlocked(host1_, server1_, false);
+  FinishRequest(write);
+}
+
+TEST_F(LostReplicaTest, HigherRecordOfAReturnedReplicaDoesNotBlockTheAttach) {
+  // The ejection of server1 is only prepared, but counts as final once server0 has restarted.
+  server1_.SetFault(FreezeFault{});
+  StartWrite();
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().mirror_counters().prepared_ejection_count() > 0; }));
+  world_.RunFor(20ms);
+  DeclareServer0LostWithTheHost();
+  server0_.LosePower();
+  server0_.Start();
+  server1_.ClearFaults();
+  AttachToHost1(AttachKind::kTakeover);
+  EXPECT_LT(Read(), 2s);
+  EXPECT_THAT(ListEjections(), testing::ElementsAre(testing::StartsWith("server0")));
+}
+
+TEST_F(LostReplicaTest, HostThatWasCutOffEjectsTheLostReplicaWithoutEtcd) {
+  ASSERT_TRUE(DeclareLost(0));
+  ASSERT_TRUE(world_.scheduler().RunUntil([&] { return !GetStatus().replicas(0).is_connected(); }));
+  world_.SetBlocked(host0_, world_.controller(), true);
+  EXPECT_LT(Write(), 100ms);
+  EXPECT_THAT(ListEjections(), testing::ElementsAre(testing::HasSubstr("server0 was declared lost")));
+}
+
+TEST_F(LostReplicaTest, RestoreOfEtcdKeepsTheDeclaration) {
+  DeclareServer0LostWithTheHost();
+  server0_.SetPaused(false);
+  world_.controller().RestoreEtcd(world_.controller().etcd());
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
+  EXPECT_EQ(GetVolume().layout().lost_replica_ids_size(), 1);
+}
+
+TEST_F(LostReplicaTest, ReplacedReplicaIsKeptForASalvage) {
+  const ReplicaId lost_replica_id = GetVolume().layout().replicas(0).replica_id();
+  DeclareServer0LostWithTheHost();
+  server0_.SetPaused(false);
+  for (auto& [name, server] : world_.controller().etcd().servers) server.set_draining(false);
+  AttachToHost1(AttachKind::kTakeover);
+  ASSERT_TRUE(world_.WaitUntil([&] { return FindReplica(GetVolume(), lost_replica_id) == nullptr; }));
+  world_.RunFor(10s);
+  EXPECT_EQ(GetVolume().removed_lost_replicas(0).replica_id(), lost_replica_id);
+  EXPECT_THAT(server0_.ListReplicas().replicas(),
+              testing::Contains(testing::Property(&pb::StoredReplica::replica_id, lost_replica_id)));
 }
 
 }  // namespace

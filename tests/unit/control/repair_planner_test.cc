@@ -3,6 +3,7 @@
 #include "control/cluster_health.h"
 #include "control/layout_changes.h"
 #include "control/maintenance.h"
+#include "control/replica_loss.h"
 #include "tests/unit/control/test_fleet.h"
 
 namespace sidewinder {
@@ -118,11 +119,10 @@ TEST_F(RepairPlannerTest, MoveThatEndsBetweenTheRecordAndTheLiveStatusLeavesTheV
 TEST_F(RepairPlannerTest, FullLayoutKeepsAUsableReplacement) {
   AttachTestHost(volume_, "host0");
   ASSERT_TRUE(AddReplacement(volume_, 1, MakeTestLocation(3, 2), kTestTime).ok());
-  ASSERT_TRUE(ReportMembers(volume_, {1, 2, 3}).ok());
-  ASSERT_TRUE(AddReplacement(volume_, 3, MakeTestLocation(4, 3), kTestTime).ok());
+  EXPECT_TRUE(absl::IsFailedPrecondition(AddReplacement(volume_, 2, MakeTestLocation(4, 3), kTestTime)));
   ASSERT_TRUE(MarkReplicaLost(volume_, 2, kTestTime));
-  EXPECT_EQ(RunStep(0s), std::nullopt) << "the next step would only create replica 4 again";
-  EditDisk(fleet_, 3).set_disk_id(77);
+  EXPECT_EQ(RunStep(0s), std::nullopt) << "the next step would only create replica 3 again";
+  EditDisk(fleet_, 2).set_disk_id(77);
   EXPECT_EQ(RunStep(1s), Kind::kRemoveStale);
 }
 

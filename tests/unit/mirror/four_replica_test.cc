@@ -4,31 +4,16 @@
 namespace sidewinder {
 namespace {
 
-// Both replicas are being moved. server0 and server1 are retiring, server2 has joined, and host0 cannot reach
-// server3. server4 takes no replica while it drains.
+// An earlier release has started to move both replicas. server0 and server1 are retiring, server2 has joined,
+// and host0 cannot reach server3. server4 takes no replica while it drains.
 class FourReplicaTest : public Scenario {
  protected:
   FourReplicaTest() : Scenario({.server_count = 5}) {}
 
   void SetUp() override {
     Write();
-    world_.RunFor(2s);
     SetDraining("server4", true);
-    world_.SetBlocked(host0_, server2_, true);
-    world_.SetBlocked(host0_, server3_, true);
-    for (const int index : {0, 1}) {
-      world_.controller().MoveReplica(kVolumeId, GetVolume().layout().replicas(index).replica_id());
-      ASSERT_TRUE(world_.WaitUntil([&] { return GetVolume().layout().replicas_size() == 3 + index; }));
-    }
-    world_.SetBlocked(host0_, server2_, false);
-    ASSERT_TRUE(WaitForInSyncCount(3));
-  }
-
-  const pb::VolumeRecord& GetVolume() { return world_.GetVolumeRecord(kVolumeId); }
-
-  bool WaitForInSyncCount(int count) {
-    return world_.WaitUntil(
-        [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == count; });
+    StartMoveWithThreeInSyncReplicas();
   }
 
   void SetDraining(const std::string& server, bool is_draining) {

@@ -1,4 +1,5 @@
 #include "control/layout_changes.h"
+#include "control/replica_loss.h"
 #include "tests/unit/mirror/scenario.h"
 
 namespace sidewinder {
@@ -59,7 +60,7 @@ class PreparedEjectionTest : public Scenario {
     server0_.Start();
     DeclareReplicaLost(0);
     EXPECT_TRUE(KeepsWaiting(StartRead()));
-    EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr("server0 no longer has the replica"));
+    EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr("server0 was declared lost"));
   }
 
   void DeclareReplicaLost(int layout_index) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "control/layout_changes.h"
 #include "tests/simulation/world/final_checks.h"
 #include "tests/simulation/world/reference_faults.h"
 #include "tests/simulation/world/trace.h"
@@ -52,19 +53,39 @@ class Scenario : public testing::Test {
     });
   }
 
-  // Both replicas are retiring, and the replacement on server3 is unreachable. Requires four servers.
+  // Both replicas are retiring, and the replacement on server3 is unreachable. Requires four servers. Only an
+  // earlier release starts two moves at once, but this layout makes three replicas stay in sync.
   void StartMoveWithThreeInSyncReplicas() {
     world_.RunFor(2s);
-    world_.SetBlocked(host0_, world_.servers()[3], true);
-    for (const int index : {0, 1}) {
-      world_.SetBlocked(host0_, world_.servers()[2], index == 0);
-      const pb::VolumeLayout layout = world_.GetVolumeRecord(kVolumeId).layout();
-      world_.controller().MoveReplica(kVolumeId, layout.replicas(index).replica_id());
-      world_.WaitUntil(
-          [&] { return world_.GetVolumeRecord(kVolumeId).layout().replicas_size() == 3 + index; });
-    }
+    const pb::VolumeLayout& layout = world_.GetVolumeRecord(kVolumeId).layout();
+    for (const int index : {2, 3}) world_.SetBlocked(host0_, world_.servers()[index], true);
+    world_.controller().MoveReplica(kVolumeId, layout.replicas(0).replica_id());
+    world_.WaitUntil([&] { return layout.replicas_size() == 3; });
+    StartSecondMove(world_.servers()[layout.replicas(2).server() == "server2" ? 3 : 2]);
+    world_.SetBlocked(host0_, world_.servers()[2], false);
     EXPECT_TRUE(world_.WaitUntil(
         [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 3; }));
+  }
+
+  // Moves the replica of server1 to `server`, although the layout is full.
+  void StartSecondMove(SimulatedServer& server) {
+    pb::ReplicaRequest request;
+    request.set_volume_id(kVolumeId);
+    request.set_replica_id(world_.scheduler().random().DrawBits());
+    request.set_disk_id(server.GetReport().disks(0).disk_id());
+    bool is_created = false;
+    server.CreateReplica(request, [&](const absl::Status& status) { is_created = status.ok(); });
+    ASSERT_TRUE(world_.WaitUntil([&] { return is_created; }));
+    world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+      volume.mutable_layout()->mutable_replicas(1)->set_retiring(true);
+      pb::ReplicaLocation& replica = *volume.mutable_layout()->add_replicas();
+      replica.set_replica_id(request.replica_id());
+      replica.set_disk_id(request.disk_id());
+      replica.set_server(server.name());
+      replica.set_data_address(server.GetRegistration().data_address());
+      volume.add_incomplete_replica_ids(replica.replica_id());
+      RaiseLayoutRevision(volume, unix_milliseconds);
+    });
   }
 
   void RestartHost() {

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <tuple>
+
+#include "base/types.h"
+
+// The rule by which an attach or a restart chooses its first in-sync set, as a pure function. Recovery calls
+// it, and tests/model searches it exhaustively.
+namespace sidewinder {
+
+// A set of replicas, one bit per slot.
+using ReplicaMask = unsigned;
+inline constexpr ReplicaMask kAllReplicasMask = ~0U;
+// Stands for the members of a record that the layout lacks. They cannot be fenced.
+inline constexpr ReplicaMask kUnknownReplicaMask = 1U << kMaxReplicaCount;
+
+struct RecordSummary {
+  std::tuple<uint64_t, uint64_t, uint64_t> version;
+  ReplicaMask member_mask = 0;
+};
+
+struct AttachEvidence {
+  std::optional<RecordSummary> etcd_record;
+  // The last committed record, if a clean grant or the state file provides it.
+  std::optional<RecordSummary> witness_record;
+  // By slot. Absent if the replica has not been opened or holds no record.
+  std::array<std::optional<RecordSummary>, kMaxReplicaCount> replica_records;
+  ReplicaMask layout_mask = 0;
+  ReplicaMask fenced_mask = 0;    // Open, and holding every write that they acknowledged.
+  ReplicaMask lost_mask = 0;      // An operator has accepted the loss of the writes that only they hold.
+  bool is_etcd_outdated = false;  // A replica has history that etcd lacks, so etcd's set proves nothing.
+};
+
+struct AttachDecision {
+  // The replicas that may be in sync. Those that the attach does not keep are ejected.
+  ReplicaMask member_mask = 0;
+  // The members that the highest record omits: their ejection was prepared, and may have been committed.
+  ReplicaMask suspect_mask = 0;
+  // The replicas that are not fenced, and may hold a later record or the only current copy.
+  ReplicaMask unfenced_mask = 0;
+  // The replicas that a resync has started to change. They may mix old and new blocks.
+  ReplicaMask inconsistent_mask = 0;
+  // The fenced members, or 0 if the attach must wait.
+  ReplicaMask candidate_mask = 0;
+};
+
+// There are candidates once no unseen replica can hold a later committed record:
+//   (a) every replica of etcd's set, which contains the true in-sync set, is fenced or lost; or
+//   (b) one member is fenced, and a witness provides the last committed record.
+AttachDecision DecideAttach(const AttachEvidence& evidence);
+
+}  // namespace sidewinder
