@@ -23,7 +23,7 @@ class Resync {
   void Advance();
   // True once the target is in sync, or stale again.
   bool IsFinished() const {
-    return target_.role != ReplicaRole::kTarget && target_.role != ReplicaRole::kJoining;
+    return target_.role() != ReplicaRole::kTarget && target_.role() != ReplicaRole::kJoining;
   }
 
  private:

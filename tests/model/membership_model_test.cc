@@ -1,5 +1,6 @@
 // An exhaustive search of the membership protocol with a replica move: three replicas, two hosts and etcd.
-// A crashed host is one that takes no more steps. Writes and resyncs are atomic; timing is not modelled.
+// A crashed host is one that takes no more steps. Writes are atomic; timing is not modelled. An attach uses the
+// product's DecideAttach.
 #include <array>
 #include <bit>
 #include <deque>
@@ -8,6 +9,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "gtest/gtest.h"
+#include "mirror/attach_decision.h"
 
 namespace sidewinder {
 namespace {
@@ -23,6 +25,11 @@ struct Bounds {
   // Adds tentative records, hosts of an old version that ignore their suspects, one server restart, and a
   // host restart from the state file before the last commit.
   bool has_tentative_records = false;
+  // Adds one declaration of loss at any time, and resyncs that stop halfway. The lost replica and all hosts
+  // keep running.
+  bool has_declaration = false;
+  // Adds fences that a server with a frozen disk stores in its state directory. Requires tentative records.
+  bool has_directory_fences = false;
 };
 
 enum class PlantedBug {
@@ -34,7 +41,11 @@ enum class PlantedBug {
   kAttachFencesTwo,
   kRestartTrustsStateFile,
   kCommitSkipsConfirmation,
-  kServerRestartIgnored
+  kServerRestartIgnored,
+  kResyncSkipsFlag,
+  kLostReplicaIsOpened,
+  kDirectoryFenceIsForgotten,
+  kDirectoryFenceOmitsPendingRecord
 };
 enum class Phase : uint8_t { kIdle, kOpening, kAttaching, kServing, kReducing, kRejoining };
 
@@ -54,15 +65,17 @@ struct Host {
   Record report;    // On its way to etcd; outlives the process.
   Mask streams, stored, readable, required, etcd_set;
   Mask stored_tentatively;
+  Mask lost, directory_fenced;
   bool has_old_file;
 };
 
 struct State {
   std::array<Host, 2> hosts;
   std::array<Record, 3> fences, records, durable_records;
+  std::array<uint8_t, 3> directory_generations;
   Record etcd_record;
   uint8_t generation, clean, restart_count, change_count, server_restart_count;
-  Mask layout, deleted, stale;
+  Mask layout, deleted, stale, lost, half_resynced;
 };
 
 bool Contains(Mask superset, Mask subset) { return (subset & ~superset) == 0; }
@@ -77,11 +90,15 @@ class Search {
     for (; !queue_.empty(); queue_.pop_front()) {
       const State& state = queue_.front();
       for (const Host& host : state.hosts) {
-        if ((host.readable & host.streams & state.stale) != 0) return "stale read";
+        // The declaration lists a host that has not learned of it as a risk.
+        const Mask sources = host.readable & host.streams & ~(state.lost & ~host.lost);
+        if ((sources & state.half_resynced) != 0) return "half-resynced replica served";
+        if ((sources & state.stale) != 0) return "stale read";
       }
       if ((state.etcd_record.in_sync & state.deleted) != 0) return "in-sync replica deleted";
       for (host_index_ = 0; host_index_ < 2; ++host_index_) ExploreHost(state, state.hosts[host_index_]);
       ExploreController(state);
+      ExploreDeclarations(state);
       ExploreServerRestarts(state);
     }
     std::cout << visited_.size() << " states\n";
@@ -117,6 +134,18 @@ class Search {
     }
   }
 
+  void ExploreDeclarations(const State& state) {
+    if (!bounds_.has_declaration || state.lost != 0 || state.clean != 0) return;
+    for (const Mask replica : {1, 2, 4}) {
+      const Mask survivors = state.etcd_record.in_sync & ~replica;
+      if (survivors == 0 || survivors == state.etcd_record.in_sync) continue;
+      State next = state;
+      next.lost = replica;
+      if (Contains(state.stale, survivors)) next.stale &= ~survivors;  // The accepted loss.
+      AddState(next);
+    }
+  }
+
   void ExploreServerRestarts(const State& state) {
     if (!bounds_.has_tentative_records || state.server_restart_count > 0) return;
     for (int index = 0; index < 3; ++index) {
@@ -124,6 +153,7 @@ class Search {
       ++next.server_restart_count;
       if (bug_ != PlantedBug::kServerRestartIgnored) next.durable_records[index].suspects = 0;
       next.records[index] = next.durable_records[index];
+      if (bug_ == PlantedBug::kDirectoryFenceIsForgotten) next.directory_generations[index] = 0;
       for (Host& host : next.hosts) host.streams &= ~(1 << index);
       AddState(next);
     }
@@ -153,7 +183,15 @@ class Search {
     for (int index = 0; index < 3; ++index) ExploreReplica(state, current, index);
     ExploreChanges(state, current);
     AddStep(current.phase >= Phase::kServing && Contains(current.streams, current.required),
-            [](State& next, Host& host) { next.stale |= kAllReplicas & ~host.required; });
+            [](State& next, Host& host) {
+              const bool is_loss_accepted = Contains(next.lost & ~host.lost, host.readable);
+              if (!is_loss_accepted) next.stale |= kAllReplicas & ~host.required;
+            });
+    AddStep(current.lost != state.lost, [](State& next, Host& host) {
+      host.lost = next.lost;
+      host.streams &= ~host.lost;
+      host.stored &= ~host.lost;
+    });
   }
 
   void ExploreStarts(const State& state, const Host& current) {
@@ -164,7 +202,7 @@ class Search {
                       .generation = ++next.generation,
                       .incarnation = 1,
                       .proposal = next.etcd_record,
-                      .etcd_set = next.etcd_record.in_sync};
+                      .etcd_set = next.etcd_record.in_sync, .lost = next.lost};
               if (std::exchange(next.clean, 0) != 0 || bug_ == PlantedBug::kUncleanGrantIsWitness)
                 host.file_record = next.etcd_record;
             });
@@ -180,7 +218,7 @@ class Search {
                         .file_record = file_record,
                         .proposal = file_record,
                         .report = host.report,
-                        .has_old_file = has_old_file};
+                        .lost = host.lost, .has_old_file = has_old_file};
               });
     }
     AddStep(current.phase == Phase::kOpening && current.generation == state.generation,
@@ -200,7 +238,19 @@ class Search {
     const Mask replica = 1 << index;
     const Record fence{current.generation, current.incarnation};
     // A removed replica stays on its server for an arbitrary time.
-    const bool can_open = Contains(state.layout | state.deleted, replica) && state.fences[index] <= fence;
+    const bool can_open = Contains(state.layout | state.deleted, replica) && state.fences[index] <= fence &&
+        state.directory_generations[index] <= current.generation &&
+        (!Contains(current.lost, replica) || bug_ == PlantedBug::kLostReplicaIsOpened);
+    AddStep(can_open && bounds_.has_directory_fences && current.phase == Phase::kOpening &&
+                current.file_record.in_sync == 0 && !Contains(current.streams, replica),
+            [&](State& next, Host& host) {
+              next.directory_generations[index] = host.generation;
+              next.hosts[1 - host_index_].streams &= ~replica;
+              host.directory_fenced |= replica;
+              const bool omits_pending = bug_ == PlantedBug::kDirectoryFenceOmitsPendingRecord;
+              host.proposal = std::max(
+                  host.proposal, RestoreSuspects((omits_pending ? next.durable_records : next.records)[index]));
+            });
     for (const bool is_old_version : {false, true}) {
       Record record = state.records[index];
       AddStep(can_open && (!is_old_version || record.suspects != 0), [&](State& next, Host& host) {
@@ -223,37 +273,66 @@ class Search {
               if (!Contains(host.stored_tentatively, replica)) next.durable_records[index] = host.proposal;
               host.stored |= replica;
             });
-    const bool can_resync =
-        (current.readable & current.streams) != 0 && Contains(current.streams & ~current.required, replica);
-    AddStep(current.phase == Phase::kServing && can_resync && state.change_count < bounds_.change_count,
+    ExploreResync(state, current, index);
+  }
+
+  void ExploreResync(const State& state, const Host& current, int index) {
+    const Mask replica = 1 << index;
+    if (current.phase != Phase::kServing || (current.readable & current.streams) == 0 ||
+        !Contains(current.streams & ~current.required, replica))
+      return;
+    AddStep(bounds_.has_declaration, [&](State& next, Host& host) {
+      if (bug_ != PlantedBug::kResyncSkipsFlag) next.records[index] = next.durable_records[index] = host.file_record;
+      next.half_resynced |= replica;
+    });
+    const bool is_started = !bounds_.has_declaration || state.records[index] == current.file_record;
+    AddStep(is_started && state.change_count < bounds_.change_count,
             [&](State& next, Host& host) {
               ++next.change_count;
               next.stale &= ~replica;
+              next.half_resynced &= ~replica;
               host.required |= replica;
               Propose(host, Phase::kRejoining, host.required);
               host.report = host.proposal;
             });
   }
 
-  void ExploreChanges(const State& state, const Host& current) {
-    const bool has_fenced_etcd_set =
-        current.etcd_set != 0 &&
-        (Contains(current.streams, current.etcd_set) ||
-         (bug_ == PlantedBug::kAttachFencesTwo && std::popcount(current.streams) == 2));
+  static RecordSummary SummarizeRecord(const Record& record) {
+    return {{record.generation, record.incarnation, record.epoch}, record.in_sync};
+  }
+
+  // Returns the replicas of which an opening host may keep any subset.
+  Mask FindCandidates(const State& state, const Host& current) const {
     // No rule can recognize an old state file without the replica that holds the later record.
-    const bool can_decide = current.phase == Phase::kOpening &&
-                            (has_fenced_etcd_set || current.file_record.in_sync != 0) &&
-                            (!current.has_old_file || Contains(current.streams, state.layout));
-    const bool trusts_file = bug_ == PlantedBug::kRestartTrustsStateFile && can_decide &&
-                             Contains(current.streams, state.layout) &&
-                             state.etcd_record == current.file_record;
-    const Mask members = trusts_file ? current.file_record.in_sync : current.proposal.in_sync;
+    if (current.has_old_file && !Contains(current.streams, state.layout)) return 0;
+    if (bug_ == PlantedBug::kRestartTrustsStateFile && Contains(current.streams, state.layout) &&
+        state.etcd_record == current.file_record)
+      return current.file_record.in_sync;
+    AttachEvidence evidence{.layout_mask = kAllReplicas,
+                            .fenced_mask = static_cast<ReplicaMask>(current.streams | current.directory_fenced),
+                            .lost_mask = current.lost};
+    if (bug_ == PlantedBug::kAttachFencesTwo && std::popcount(current.streams) == 2) evidence.fenced_mask = kAllReplicas;
+    if (current.etcd_set != 0) evidence.etcd_record = {.member_mask = current.etcd_set};
+    if (current.file_record.in_sync != 0) evidence.witness_record = SummarizeRecord(current.file_record);
+    for (int index = 0; index < 3; ++index) {
+      if (Contains(current.streams, 1 << index) && state.records[index].in_sync != 0)
+        evidence.replica_records[index] = SummarizeRecord(RestoreSuspects(state.records[index]));
+    }
+    // Of the other records, the host remembers only the highest. It takes the slot that has no replica.
+    evidence.replica_records[3] = SummarizeRecord(current.proposal);
+    const AttachDecision decision = DecideAttach(evidence);
+    return decision.candidate_mask & ~(current.has_old_file ? decision.suspect_mask : 0);
+  }
+
+  void ExploreChanges(const State& state, const Host& current) {
+    const bool is_opening = current.phase == Phase::kOpening;
+    const Mask members = is_opening ? FindCandidates(state, current) : current.proposal.in_sync;
     for (Mask kept = 1; kept <= kAllReplicas; ++kept) {
       const bool can_retry = current.phase == Phase::kAttaching && kept != current.proposal.in_sync;
-      AddStep((can_decide || can_retry) && Contains(members & current.streams, kept),
+      AddStep((is_opening || can_retry) && Contains(members & current.streams, kept),
               [&](State&, Host& host) {
                 Propose(host, Phase::kAttaching, kept);
-                host.etcd_set = 0;
+                host.etcd_set = host.directory_fenced = 0;
                 host.has_old_file = false;
               });
       const bool can_reduce = current.phase >= Phase::kServing && state.change_count < bounds_.change_count &&
@@ -310,6 +389,29 @@ TEST(MembershipModelTest, FindsPlantedBugsOfTentativeRecords) {
   for (const Bounds bounds : {kTentativeRestartBounds, kTentativeTakeoverBounds}) {
     EXPECT_EQ(Search(PlantedBug::kCommitSkipsConfirmation, bounds).FindViolation(), "stale read");
     EXPECT_EQ(Search(PlantedBug::kServerRestartIgnored, bounds).FindViolation(), "stale read");
+  }
+}
+
+constexpr Bounds kDeclarationBounds{.change_count = 1, .has_declaration = true};
+
+TEST(MembershipModelTest, DeclarationLosesOnlyTheAcceptedWrites) {
+  EXPECT_EQ(Search(PlantedBug::kNone, kDeclarationBounds).FindViolation(), "");
+  EXPECT_EQ(Search(PlantedBug::kResyncSkipsFlag, kDeclarationBounds).FindViolation(), "half-resynced replica served");
+  EXPECT_EQ(Search(PlantedBug::kLostReplicaIsOpened, kDeclarationBounds).FindViolation(), "stale read");
+}
+
+constexpr Bounds kDirectoryFenceBounds{.change_count = 1, .has_tentative_records = true, .has_directory_fences = true};
+
+TEST(MembershipModelTest, DirectoryFenceIsSafeOnlyIfItIsDurableAndReportsPendingRecords) {
+  EXPECT_EQ(Search(PlantedBug::kNone, kDirectoryFenceBounds).FindViolation(), "");
+  for (const PlantedBug bug : {PlantedBug::kDirectoryFenceIsForgotten, PlantedBug::kDirectoryFenceOmitsPendingRecord})
+    EXPECT_EQ(Search(bug, kDirectoryFenceBounds).FindViolation(), "stale read");
+}
+
+TEST(MembershipModelTest, DISABLED_LargerBoundsAreSafe) {
+  for (Bounds bounds : {kDeclarationBounds, kDirectoryFenceBounds}) {
+    bounds.change_count = 2;
+    EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
   }
 }
 
