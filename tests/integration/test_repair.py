@@ -151,28 +151,64 @@ def test_declaring_server_lost_releases_waiting_takeover(start_cluster):
     assert list_check_codes(cluster) == set()
 
 
-def test_lost_server_that_returns_outlives_its_peer(start_cluster):
+def test_declaration_without_risk_needs_no_flag_and_grants_nothing(start_cluster):
+    cluster = start_cluster(hosts=2)
+    for name in ("served", "detached"):
+        cluster.create_volume(name, servers=("server0", "server1"))
+    write_and_detach(cluster, "detached", b"d" * BLOCK_SIZE)
+    with connect_nbd(cluster.attach_volume("served")) as client:
+        client.pwrite(b"a" * BLOCK_SIZE, 0)
+        cluster.run("cluster", "kill", "server0")
+        assert not cluster.run_json("server", "declare-lost", "server0", "--dry-run")["applied"]
+        result = cluster.run_json("server", "declare-lost", "server0")
+        assert (result["applied"], result["uncertain_volumes"], result["lost_volumes"]) == (True, [], [])
+        wait_until_settled(cluster, lambda replica: replica["server"] != "server0")
+        assert client.pread(BLOCK_SIZE, 0) == b"a" * BLOCK_SIZE
+    assert attach_and_read(cluster, "detached") == b"d" * BLOCK_SIZE
+    cluster.run("cluster", "start", "server0")
+    with pytest.raises(CommandError, match="no replica that was declared lost"):
+        cluster.run("volume", "salvage", "served", "--new-name", "copy", "--from-lost-replica")
+
+
+def test_lost_replica_that_returns_is_only_salvaged(start_cluster):
     cluster = start_cluster(hosts=2)
     cluster.create_volume("vol0", servers=("server0", "server1"))
     with connect_nbd(cluster.attach_volume("vol0")) as client:
         client.pwrite(b"a" * BLOCK_SIZE, 0)
-    cluster.run("cluster", "kill", "host0", "server0", "server1")
+    cluster.run("cluster", "kill", "host0", "server0")
     uri = cluster.attach_volume("vol0", "host1", takeover=True)
-
-    def list_lost_servers():
-        return [replica["server"] for replica in cluster.get_volume("vol0")["replicas"] if replica["lost"]]
-
     cluster.run("server", "declare-lost", "server0", "--allow-data-loss")
-    assert list_lost_servers() == ["server0"]
     cluster.run("cluster", "start", "server0")
-    wait_until(lambda: not list_lost_servers(), "the replica on server0 has returned")
-    assert cluster.get_volume("vol0")["state"] == "stalled"
-
-    result = cluster.run_json("server", "declare-lost", "server1", "--allow-data-loss")
-    assert (result["uncertain_volumes"], result["lost_volumes"]) == (["vol0"], [])
     with connect_nbd(uri) as client:
-        assert client.pread(BLOCK_SIZE, 0) == b"a" * BLOCK_SIZE
-    wait_until_settled(cluster, lambda replica: replica["server"] != "server1")
+        client.pwrite(b"b" * BLOCK_SIZE, 0)
+    wait_until_settled(cluster, lambda replica: replica["server"] != "server0")
+
+    cluster.run("volume", "salvage", "vol0", "--new-name", "copy", "--from-lost-replica", "--allow-data-loss")
+    assert attach_and_read(cluster, "copy", host="host1") == b"a" * BLOCK_SIZE
+    with connect_nbd(uri) as client:
+        assert client.pread(BLOCK_SIZE, 0) == b"b" * BLOCK_SIZE
+
+
+def test_declaration_does_not_promote_a_half_resynced_replica(start_cluster):
+    cluster = start_cluster(hosts=2)
+    cluster.create_volume("vol0", servers=("server0", "server1"))
+    cluster.run("server", "background-limit", "--fraction", 0.001)
+    with connect_nbd(cluster.attach_volume("vol0")) as client:
+        client.pwrite(b"a" * BLOCK_SIZE, 0)
+        cluster.run("fault", "freeze", "server1", "--duration", "3s")
+        cluster.run("cluster", "kill", "controller0")  # etcd does not learn of the ejection.
+        for index in range(64):
+            client.pwrite(b"b" * (1 << 20), index << 20)
+        host_log = next((cluster.directory / "host0").glob("*log"))
+        wait_until(lambda: "resyncing" in host_log.read_text().lower(), "the resync has started")
+    cluster.run("cluster", "kill", "host0", "server0")
+    cluster.run("cluster", "start", "controller0")
+    cluster.attach_volume("vol0", "host1", takeover=True)
+    result = cluster.run_json("server", "declare-lost", "server0", "--allow-data-loss")
+    assert result["uncertain_volumes"] == ["vol0"]
+    expected_reason = "every in-sync replica was declared lost; the resync of server1 did not finish"
+    wait_until(lambda: cluster.get_volume("vol0")["wait_reason"] == expected_reason, "the attach refuses server1")
+    cluster.run("volume", "salvage", "vol0", "--new-name", "copy", "--allow-data-loss")
 
 
 def test_declared_loss_of_a_disk_that_fails_only_reads_starts_the_rebuild(start_cluster):
@@ -180,13 +216,9 @@ def test_declared_loss_of_a_disk_that_fails_only_reads_starts_the_rebuild(start_
     cluster.create_volume("vol0", servers=("server0", "server1"))
     with connect_nbd(cluster.attach_volume("vol0")) as client:
         client.pwrite(b"a" * BLOCK_SIZE, 0)
-    cluster.run("server", "drain", "server2")  # The replica is opened again before it can be replaced.
     cluster.run("fault", "fail", "server0", "--ops", "reads")
     wait_until(lambda: "DISK_FAILED" in list_check_codes(cluster), "the disk has failed")
-    cluster.run("server", "declare-lost", "server0", "--allow-data-loss")
-    wait_until(lambda: not any(replica["lost"] for replica in cluster.get_volume("vol0")["replicas"]),
-               "the host has opened the replica")
-    cluster.run("server", "drain", "server2", "--cancel")
+    cluster.run("server", "declare-lost", "server0")
     wait_until_settled(cluster, lambda replica: replica["server"] != "server0")
 
 

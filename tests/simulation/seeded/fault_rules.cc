@@ -70,8 +70,12 @@ bool CanDamageDisks(World& world, const std::string& server) {
 }
 
 bool HasIntactCopy(World& world, VolumeId volume_id) {
+  const auto is_gone = [&](ReplicaId replica_id) {
+    return world.IsDamaged(replica_id) ||
+           ContainsId(world.GetVolumeRecord(volume_id).layout().lost_replica_ids(), replica_id);
+  };
   const auto has_intact_member = [&](const pb::MembershipRecord& record) {
-    return !std::ranges::all_of(record.in_sync_replica_ids(), std::bind_front(&World::IsDamaged, &world));
+    return !std::ranges::all_of(record.in_sync_replica_ids(), is_gone);
   };
   const pb::MembershipRecord& committed = world.GetCommittedRecord(volume_id);
   const pb::MembershipRecord prepared = world.GetHighestStoredRecord(volume_id);

@@ -125,9 +125,23 @@ void WaitUntilHealed(World& world) {
                                     DescribeVolumeRecord(world.GetVolumeRecord(unsettled_volume_id))));
 }
 
+void CheckLostReplicasAreKept(World& world, VolumeId volume_id) {
+  const pb::VolumeRecord& volume = world.GetVolumeRecord(volume_id);
+  for (const auto* replicas : {&volume.layout().replicas(), &volume.removed_lost_replicas()}) {
+    for (const pb::ReplicaLocation& replica : *replicas) {
+      const ReplicaId replica_id = replica.replica_id();
+      if (!ContainsId(volume.layout().lost_replica_ids(), replica_id) || world.IsDamaged(replica_id)) continue;
+      const pb::ListReplicasReply listing = world.FindServer(replica.server()).ListReplicas();
+      if (std::ranges::count(listing.replicas(), replica_id, &pb::StoredReplica::replica_id) == 0)
+        world.ReportViolation(fmt::format("lost replica_id={:016x} cannot be salvaged", replica_id));
+    }
+  }
+}
+
 void CheckFinalState(World& world) {
   std::vector<VolumeId> healed_volume_ids;
   for (const Guest& guest : world.guests()) {
+    CheckLostReplicasAreKept(world, guest.volume_id());
     if (!world.violation().empty()) return;
     if (!world.IsSettled(guest.volume_id()) && !HasIntactCopy(world, guest.volume_id())) {
       CountRareBranch("world.last_copy_destroyed");

@@ -106,7 +106,8 @@ TEST_F(LostReplicaTest, HigherRecordOfAReturnedReplicaDoesNotBlockTheAttach) {
   EXPECT_THAT(ListEjections(), testing::ElementsAre(testing::StartsWith("server0")));
 }
 
-TEST_F(LostReplicaTest, HostThatWasCutOffEjectsTheLostReplicaWithoutEtcd) {
+TEST_F(LostReplicaTest, HostThatLearnsOfTheDeclarationEjectsWithoutEtcd) {
+  server0_.SetPaused(true);
   ASSERT_TRUE(DeclareLost(0));
   ASSERT_TRUE(world_.scheduler().RunUntil([&] { return !GetStatus().replicas(0).is_connected(); }));
   world_.SetBlocked(host0_, world_.controller(), true);

@@ -75,7 +75,7 @@ TEST_F(RepairPlannerTest, NeverReplacesLastInSyncReplica) {
   EXPECT_EQ(AssessVolume(volume_, fleet_.topology).state, pb::admin::Volume::STALLED);
 }
 
-TEST_F(RepairPlannerTest, RebuildsFromALostReplicaThatTheOwnerStillServes) {
+TEST_F(RepairPlannerTest, LostReplicaIsNoSourceEvenIfTheOwnerStillServesIt) {
   AttachTestHost(volume_, "host0");
   ASSERT_TRUE(ReportMembers(volume_, {1}).ok());
   volume_.mutable_layout()->add_lost_replica_ids(1);
@@ -90,7 +90,8 @@ TEST_F(RepairPlannerTest, RebuildsFromALostReplicaThatTheOwnerStillServes) {
   report.set_is_connected(true);
   StoreStatus(volume_, "host0", status);
   EditDisk(fleet_, 1).set_disk_id(77);
-  EXPECT_EQ(RunStep(1s), Kind::kReplace);
+  EXPECT_EQ(RunStep(1s), std::nullopt);
+  EXPECT_EQ(FindReturnedReplica(volume_, fleet_.topology), FindReplica(volume_, 1));
 }
 
 TEST_F(RepairPlannerTest, MoveThatEndsBetweenTheRecordAndTheLiveStatusLeavesTheVolumeHealthy) {
@@ -142,12 +143,11 @@ TEST_F(RepairPlannerTest, AttachesDetachedVolumeUntilRolledBackReplicaIsRepaired
 TEST_F(RepairPlannerTest, FullLayoutGivesUpMissingReplicaFirst) {
   AttachTestHost(volume_, "host0");
   ASSERT_TRUE(AddReplacement(volume_, 1, MakeTestLocation(3, 2), kTestTime).ok());
-  ASSERT_TRUE(AddReplacement(volume_, 2, MakeTestLocation(4, 3), kTestTime).ok());
-  ASSERT_TRUE(ReportMembers(volume_, {1, 3}).ok());
-  volume_.add_missing_replica_ids(4);
+  ASSERT_TRUE(ReportMembers(volume_, {2}).ok());
+  volume_.add_missing_replica_ids(3);
   EXPECT_EQ(RunStep(0s), Kind::kRemoveStale);
   EXPECT_EQ(RunStep(1s), Kind::kReplace);
-  EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(4));
+  EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(3));
 }
 
 TEST_F(RepairPlannerTest, FollowsNewServerAddress) {
