@@ -30,6 +30,7 @@ void EncodeReplica(const ReplicaStatus& replica, pb::AttachmentStatus::Replica& 
   message.set_is_connected(replica.is_connected);
   message.set_is_missing(replica.is_missing);
   message.set_is_rolled_back(replica.is_rolled_back);
+  message.set_is_excluded(replica.is_excluded);
   message.set_resync_remaining_bytes(replica.resync_remaining_bytes);
   message.set_resync_copied_bytes(replica.resync_copied_bytes);
 }

@@ -37,8 +37,9 @@ ReplicaAssessment AssessReplica(const pb::VolumeRecord& volume, const pb::Replic
   const bool has_data = replica.condition != ReplicaCondition::kRolledBack &&
                         replica.condition != ReplicaCondition::kMissing &&
                         replica.condition != ReplicaCondition::kLost && !replica.report->is_missing();
-  const bool owner_denies = status != nullptr && status->state() != Attachment::OPENING &&
-                            replica.report->state() != Attachment::Replica::IN_SYNC;
+  const bool owner_denies =
+      replica.report->is_excluded() || (status != nullptr && status->state() != Attachment::OPENING &&
+                                        replica.report->state() != Attachment::Replica::IN_SYNC);
   if (replica.report->state() == Attachment::Replica::RESYNCING) {
     replica.state = Replica::RESYNCING;
   } else if (has_data && !owner_denies && IsInSync(volume.membership(), location.replica_id())) {

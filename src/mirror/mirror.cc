@@ -91,7 +91,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     MirrorStatus status = BuildStatusReport(context_);
     status.ejection_count = membership_.ejection_count();
     status.scrub_remaining_bytes = scrubber_.GetRemainingByteCount();
-    if (recovery_) status.wait_reason = recovery_->wait_reason();
+    if (recovery_) recovery_->AddToStatus(status);
     if (is_stopped_) status.state = VolumeState::kStopped;
     return status;
   }

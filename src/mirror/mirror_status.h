@@ -24,6 +24,7 @@ struct ReplicaStatus {
   bool is_connected = false;
   bool is_missing = false;      // Its server answers, and does not have it.
   bool is_rolled_back = false;  // It lacks writes that it acknowledged.
+  bool is_excluded = false;     // While opening: the records that the attach has read omit it.
   uint64_t resync_remaining_bytes = 0;
   uint64_t resync_copied_bytes = 0;  // Since it was last in sync.
 };

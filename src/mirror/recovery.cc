@@ -248,6 +248,15 @@ std::string Recovery::DescribeWait(const AttachDecision& decision) const {
   return text;
 }
 
+void Recovery::AddToStatus(MirrorStatus& status) const {
+  status.wait_reason = wait_reason_;
+  const ReplicaMask member_mask =
+      HasDecided() ? context_.replicas.GetInSyncMask() : DecideAttach(CollectEvidence()).member_mask;
+  for (ReplicaStatus& replica : status.replicas)
+    replica.is_excluded =
+        replica.is_connected && (context_.replicas.Find(replica.replica_id)->mask() & member_mask) == 0;
+}
+
 bool Recovery::CanDecide(const AttachDecision& decision) {
   if (decision.candidate_mask == 0) {
     wait_reason_ = DescribeWait(decision);

@@ -40,7 +40,8 @@ class Recovery {
   }
   // Keeps asking etcd to confirm the state file, even once the in-sync set is decided.
   void RequestConfirmation() { is_confirmation_requested_ = true; }
-  const std::string& wait_reason() const { return wait_reason_; }
+  // Sets the wait reason, and which replicas are excluded.
+  void AddToStatus(MirrorStatus& status) const;
 
  private:
   bool HasDecided() const { return kept_mask_ != 0; }

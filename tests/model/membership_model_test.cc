@@ -1,6 +1,6 @@
 // An exhaustive search of the membership protocol with a replica move: three replicas, two hosts and etcd.
-// A crashed host is one that takes no more steps. Writes are atomic; timing is not modelled. An attach uses the
-// product's DecideAttach.
+// A crashed host is one that takes no more steps. Writes are atomic; timing is not modelled. An attach uses
+// the product's DecideAttach.
 #include <array>
 #include <bit>
 #include <deque>
@@ -202,7 +202,8 @@ class Search {
                       .generation = ++next.generation,
                       .incarnation = 1,
                       .proposal = next.etcd_record,
-                      .etcd_set = next.etcd_record.in_sync, .lost = next.lost};
+                      .etcd_set = next.etcd_record.in_sync,
+                      .lost = next.lost};
               if (std::exchange(next.clean, 0) != 0 || bug_ == PlantedBug::kUncleanGrantIsWitness)
                 host.file_record = next.etcd_record;
             });
@@ -218,7 +219,8 @@ class Search {
                         .file_record = file_record,
                         .proposal = file_record,
                         .report = host.report,
-                        .lost = host.lost, .has_old_file = has_old_file};
+                        .lost = host.lost,
+                        .has_old_file = has_old_file};
               });
     }
     AddStep(current.phase == Phase::kOpening && current.generation == state.generation,
@@ -239,8 +241,8 @@ class Search {
     const Record fence{current.generation, current.incarnation};
     // A removed replica stays on its server for an arbitrary time.
     const bool can_open = Contains(state.layout | state.deleted, replica) && state.fences[index] <= fence &&
-        state.directory_generations[index] <= current.generation &&
-        (!Contains(current.lost, replica) || bug_ == PlantedBug::kLostReplicaIsOpened);
+                          state.directory_generations[index] <= current.generation &&
+                          (!Contains(current.lost, replica) || bug_ == PlantedBug::kLostReplicaIsOpened);
     AddStep(can_open && bounds_.has_directory_fences && current.phase == Phase::kOpening &&
                 current.file_record.in_sync == 0 && !Contains(current.streams, replica),
             [&](State& next, Host& host) {
@@ -248,8 +250,9 @@ class Search {
               next.hosts[1 - host_index_].streams &= ~replica;
               host.directory_fenced |= replica;
               const bool omits_pending = bug_ == PlantedBug::kDirectoryFenceOmitsPendingRecord;
-              host.proposal = std::max(
-                  host.proposal, RestoreSuspects((omits_pending ? next.durable_records : next.records)[index]));
+              host.proposal =
+                  std::max(host.proposal,
+                           RestoreSuspects((omits_pending ? next.durable_records : next.records)[index]));
             });
     for (const bool is_old_version : {false, true}) {
       Record record = state.records[index];
@@ -282,19 +285,19 @@ class Search {
         !Contains(current.streams & ~current.required, replica))
       return;
     AddStep(bounds_.has_declaration, [&](State& next, Host& host) {
-      if (bug_ != PlantedBug::kResyncSkipsFlag) next.records[index] = next.durable_records[index] = host.file_record;
+      if (bug_ != PlantedBug::kResyncSkipsFlag)
+        next.records[index] = next.durable_records[index] = host.file_record;
       next.half_resynced |= replica;
     });
     const bool is_started = !bounds_.has_declaration || state.records[index] == current.file_record;
-    AddStep(is_started && state.change_count < bounds_.change_count,
-            [&](State& next, Host& host) {
-              ++next.change_count;
-              next.stale &= ~replica;
-              next.half_resynced &= ~replica;
-              host.required |= replica;
-              Propose(host, Phase::kRejoining, host.required);
-              host.report = host.proposal;
-            });
+    AddStep(is_started && state.change_count < bounds_.change_count, [&](State& next, Host& host) {
+      ++next.change_count;
+      next.stale &= ~replica;
+      next.half_resynced &= ~replica;
+      host.required |= replica;
+      Propose(host, Phase::kRejoining, host.required);
+      host.report = host.proposal;
+    });
   }
 
   static RecordSummary SummarizeRecord(const Record& record) {
@@ -308,10 +311,12 @@ class Search {
     if (bug_ == PlantedBug::kRestartTrustsStateFile && Contains(current.streams, state.layout) &&
         state.etcd_record == current.file_record)
       return current.file_record.in_sync;
-    AttachEvidence evidence{.layout_mask = kAllReplicas,
-                            .fenced_mask = static_cast<ReplicaMask>(current.streams | current.directory_fenced),
-                            .lost_mask = current.lost};
-    if (bug_ == PlantedBug::kAttachFencesTwo && std::popcount(current.streams) == 2) evidence.fenced_mask = kAllReplicas;
+    AttachEvidence evidence{
+        .layout_mask = kAllReplicas,
+        .fenced_mask = static_cast<ReplicaMask>(current.streams | current.directory_fenced),
+        .lost_mask = current.lost};
+    if (bug_ == PlantedBug::kAttachFencesTwo && std::popcount(current.streams) == 2)
+      evidence.fenced_mask = kAllReplicas;
     if (current.etcd_set != 0) evidence.etcd_record = {.member_mask = current.etcd_set};
     if (current.file_record.in_sync != 0) evidence.witness_record = SummarizeRecord(current.file_record);
     for (int index = 0; index < 3; ++index) {
@@ -396,15 +401,18 @@ constexpr Bounds kDeclarationBounds{.change_count = 1, .has_declaration = true};
 
 TEST(MembershipModelTest, DeclarationLosesOnlyTheAcceptedWrites) {
   EXPECT_EQ(Search(PlantedBug::kNone, kDeclarationBounds).FindViolation(), "");
-  EXPECT_EQ(Search(PlantedBug::kResyncSkipsFlag, kDeclarationBounds).FindViolation(), "half-resynced replica served");
+  EXPECT_EQ(Search(PlantedBug::kResyncSkipsFlag, kDeclarationBounds).FindViolation(),
+            "half-resynced replica served");
   EXPECT_EQ(Search(PlantedBug::kLostReplicaIsOpened, kDeclarationBounds).FindViolation(), "stale read");
 }
 
-constexpr Bounds kDirectoryFenceBounds{.change_count = 1, .has_tentative_records = true, .has_directory_fences = true};
+constexpr Bounds kDirectoryFenceBounds{
+    .change_count = 1, .has_tentative_records = true, .has_directory_fences = true};
 
 TEST(MembershipModelTest, DirectoryFenceIsSafeOnlyIfItIsDurableAndReportsPendingRecords) {
   EXPECT_EQ(Search(PlantedBug::kNone, kDirectoryFenceBounds).FindViolation(), "");
-  for (const PlantedBug bug : {PlantedBug::kDirectoryFenceIsForgotten, PlantedBug::kDirectoryFenceOmitsPendingRecord})
+  for (const PlantedBug bug :
+       {PlantedBug::kDirectoryFenceIsForgotten, PlantedBug::kDirectoryFenceOmitsPendingRecord})
     EXPECT_EQ(Search(bug, kDirectoryFenceBounds).FindViolation(), "stale read");
 }
 

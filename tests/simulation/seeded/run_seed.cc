@@ -130,7 +130,8 @@ void CheckLostReplicasAreKept(World& world, VolumeId volume_id) {
   for (const auto* replicas : {&volume.layout().replicas(), &volume.removed_lost_replicas()}) {
     for (const pb::ReplicaLocation& replica : *replicas) {
       const ReplicaId replica_id = replica.replica_id();
-      if (!ContainsId(volume.layout().lost_replica_ids(), replica_id) || world.IsDamaged(replica_id)) continue;
+      if (!ContainsId(volume.layout().lost_replica_ids(), replica_id) || world.IsDamaged(replica_id))
+        continue;
       const pb::ListReplicasReply listing = world.FindServer(replica.server()).ListReplicas();
       if (std::ranges::count(listing.replicas(), replica_id, &pb::StoredReplica::replica_id) == 0)
         world.ReportViolation(fmt::format("lost replica_id={:016x} cannot be salvaged", replica_id));
