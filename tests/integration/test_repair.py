@@ -192,7 +192,7 @@ def test_lost_replica_that_returns_is_only_salvaged(start_cluster):
 def test_declaration_does_not_promote_a_half_resynced_replica(start_cluster):
     cluster = start_cluster(hosts=2)
     cluster.create_volume("vol0", servers=("server0", "server1"))
-    cluster.run("server", "background-limit", "--fraction", 0.001)
+    cluster.run("server", "background-limit", "--fraction", 0.01)
     with connect_nbd(cluster.attach_volume("vol0")) as client:
         client.pwrite(b"a" * BLOCK_SIZE, 0)
         cluster.run("fault", "freeze", "server1", "--duration", "3s")

@@ -32,7 +32,7 @@ absl::StatusOr<FleetSnapshot> TakeCurrentSnapshot(const ControllerContext& conte
 struct LostReplica {
   SharedVolume volume;
   ReplicaId replica_id = 0;
-  LossRisk risk{};
+  bool is_uncertain = false;
   DiskId failed_disk_id = 0;  // Set if its disk has failed.
 };
 
@@ -54,10 +54,10 @@ std::vector<LostReplica> AssessServerLoss(const std::vector<LiveVolume>& volumes
         reply.add_lost_volumes(volume->layout().name());
         continue;
       }
-      if (risk == LossRisk::kUncertain || !topology.IsVerified(*volume))
-        reply.add_uncertain_volumes(volume->layout().name());
+      const bool is_uncertain = risk == LossRisk::kUncertain || !topology.IsVerified(*volume);
+      if (is_uncertain) reply.add_uncertain_volumes(volume->layout().name());
       lost_replicas.push_back(
-          {volume, replica.location->replica_id(), risk,
+          {volume, replica.location->replica_id(), is_uncertain,
            replica.condition == ReplicaCondition::kDiskFailed ? replica.location->disk_id() : 0});
     }
   }
@@ -65,7 +65,7 @@ std::vector<LostReplica> AssessServerLoss(const std::vector<LiveVolume>& volumes
 }
 
 absl::Status CommitReplicaLoss(const ControllerContext& context, const LostReplica& lost) {
-  if (lost.risk != LossRisk::kUncertain) return absl::OkStatus();
+  if (!lost.is_uncertain) return absl::OkStatus();
   const auto mark_lost = [&](pb::VolumeRecord& volume, Transaction&) {
     // A record that an owner has reported since the assessment ends the uncertainty.
     if (FindReplica(volume, lost.replica_id) != nullptr && !volume.clean() &&
