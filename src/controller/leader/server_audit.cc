@@ -92,7 +92,9 @@ absl::Status ReclaimReplicas(const ControllerContext& context, const std::vector
     const SharedVolume volume = context.cache.FindVolumeById(tombstone.volume_id());
     if (volume && (volume->restore_epoch() < context.cache.GetRestoreEpoch() || IsDeletionDeferred(*volume)))
       continue;
-    if (!volume || FindReplica(*volume, tombstone.replica().replica_id()) == nullptr) {
+    const ReplicaId replica_id = tombstone.replica().replica_id();
+    if (!volume || (FindReplica(*volume, replica_id) == nullptr &&
+                    !ContainsId(volume->layout().lost_replica_ids(), replica_id))) {
       const absl::Status status = context.nodes.DeleteReplica(
           tombstone.replica(), volume ? volume->membership() : pb::MembershipRecord());
       // NotFound means that the server or the disk was removed.

@@ -125,24 +125,24 @@ void WaitUntilHealed(World& world) {
                                     DescribeVolumeRecord(world.GetVolumeRecord(unsettled_volume_id))));
 }
 
-void CheckLostReplicasAreKept(World& world, VolumeId volume_id) {
-  const pb::VolumeRecord& volume = world.GetVolumeRecord(volume_id);
-  for (const auto* replicas : {&volume.layout().replicas(), &volume.removed_lost_replicas()}) {
-    for (const pb::ReplicaLocation& replica : *replicas) {
-      const ReplicaId replica_id = replica.replica_id();
-      if (!ContainsId(volume.layout().lost_replica_ids(), replica_id) || world.IsDamaged(replica_id))
-        continue;
-      const pb::ListReplicasReply listing = world.FindServer(replica.server()).ListReplicas();
-      if (std::ranges::count(listing.replicas(), replica_id, &pb::StoredReplica::replica_id) == 0)
-        world.ReportViolation(fmt::format("lost replica_id={:016x} cannot be salvaged", replica_id));
+// Returns the replicas that were declared lost and that a server still holds for a salvage.
+std::set<ReplicaId> ListSalvageableReplicas(World& world) {
+  std::set<ReplicaId> replica_ids;
+  for (SimulatedServer& server : world.servers()) {
+    for (const auto listing = server.ListReplicas(); const auto& stored : listing.replicas()) {
+      for (const Guest& guest : world.guests()) {
+        if (ContainsId(world.GetVolumeRecord(guest.volume_id()).layout().lost_replica_ids(),
+                       stored.replica_id()))
+          replica_ids.insert(stored.replica_id());
+      }
     }
   }
+  return replica_ids;
 }
 
 void CheckFinalState(World& world) {
   std::vector<VolumeId> healed_volume_ids;
   for (const Guest& guest : world.guests()) {
-    CheckLostReplicasAreKept(world, guest.volume_id());
     if (!world.violation().empty()) return;
     if (!world.IsSettled(guest.volume_id()) && !HasIntactCopy(world, guest.volume_id())) {
       CountRareBranch("world.last_copy_destroyed");
@@ -188,7 +188,10 @@ SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_k
   // Without load, no later write hides a difference between the replicas.
   if (random.DrawBool()) workloads.clear();
   world.RunFor(SimulatedController::kRecoveryDuration);
+  const std::set<ReplicaId> salvageable_ids = ListSalvageableReplicas(world);
   WaitUntilHealed(world);
+  if (world.violation().empty() && !std::ranges::includes(ListSalvageableReplicas(world), salvageable_ids))
+    world.ReportViolation("a replica that was declared lost has been deleted");
   workloads.clear();
   CheckFinalState(world);
   for (const char* branch : {"world.audit_detects_restore", "mirror.grant_outdated"}) {

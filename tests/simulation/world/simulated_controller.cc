@@ -214,7 +214,8 @@ void SimulatedController::RunRepairs() {
     ApplyStep(step);
   for (const auto& [replica_id, tombstone] : etcd_.tombstones) {
     const pb::VolumeRecord& volume = etcd_.volumes.at(tombstone.volume_id());
-    if (!IsVerified(volume) || IsDeletionDeferred(volume) || FindReplica(volume, replica_id) != nullptr)
+    if (!IsVerified(volume) || IsDeletionDeferred(volume) || FindReplica(volume, replica_id) != nullptr ||
+        ContainsId(volume.layout().lost_replica_ids(), replica_id))
       continue;
     CallServer(&SimulatedServer::DeleteReplica, volume.layout(), tombstone.replica(),
                [this, deleted_id = replica_id] { etcd_.tombstones.erase(deleted_id); });
