@@ -192,22 +192,23 @@ def test_lost_replica_that_returns_is_only_salvaged(start_cluster):
 def test_declaration_does_not_promote_a_half_resynced_replica(start_cluster):
     cluster = start_cluster(hosts=2)
     cluster.create_volume("vol0", servers=("server0", "server1"))
+    controllers = [name for name, node in cluster.list_nodes().items() if node["role"] == "controller"]
     cluster.run("server", "background-limit", "--fraction", 0.01)
     with connect_nbd(cluster.attach_volume("vol0")) as client:
         client.pwrite(b"a" * BLOCK_SIZE, 0)
         cluster.run("fault", "freeze", "server1", "--duration", "3s")
-        cluster.run("cluster", "kill", "controller0")  # etcd does not learn of the ejection.
+        cluster.run("cluster", "kill", *controllers)  # etcd does not learn of the ejection.
         for index in range(64):
             client.pwrite(b"b" * (1 << 20), index << 20)
         host_log = next((cluster.directory / "host0").glob("*log"))
         wait_until(lambda: "resyncing" in host_log.read_text().lower(), "the resync has started")
     cluster.run("cluster", "kill", "host0", "server0")
-    cluster.run("cluster", "start", "controller0")
+    cluster.run("cluster", "start", *controllers)
     cluster.attach_volume("vol0", "host1", takeover=True)
     result = cluster.run_json("server", "declare-lost", "server0", "--allow-data-loss")
-    assert result["uncertain_volumes"] == ["vol0"]
+    assert (result["uncertain_volumes"], result["lost_volumes"]) == (["vol0"], [])
     expected_reason = "every in-sync replica was declared lost; the resync of server1 did not finish"
-    wait_until(lambda: cluster.get_volume("vol0")["wait_reason"] == expected_reason, "the attach refuses server1")
+    wait_until(lambda: cluster.get_volume("vol0")["wait_reason"] == expected_reason, "server1 is refused")
     cluster.run("volume", "salvage", "vol0", "--new-name", "copy", "--allow-data-loss")
 
 
