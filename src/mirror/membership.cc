@@ -273,6 +273,10 @@ void Membership::SendRecord(Replica& replica) {
     } else {
       proposal_->sent_mask &= ~mask;
       proposal_->retry_time = context_.clock.GetTime() + kRecordRetryInterval;
+      // On an idle volume no write exposes a failed disk. Without a stream, it is ejected as unavailable.
+      const ReplicaMask working_mask = context_.replicas.GetMask(&Replica::IsWorking);
+      if (IsProposed(ProposalKind::kRejoin) && (proposal_->stored_mask & working_mask & ~mask) != 0)
+        context_.replicas.Select(mask).front()->link.Disconnect(GetReplyStatus(reply));
     }
   });
   if (epoch == proposal_->first_epoch) return;

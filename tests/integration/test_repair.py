@@ -204,9 +204,10 @@ def test_declaration_does_not_promote_a_half_resynced_replica(start_cluster):
         wait_until(lambda: "resyncing" in host_log.read_text().lower(), "the resync has started")
     cluster.run("cluster", "kill", "host0", "server0")
     cluster.run("cluster", "start", *controllers)
-    cluster.attach_volume("vol0", "host1", takeover=True)
     result = cluster.run_json("server", "declare-lost", "server0", "--allow-data-loss")
     assert (result["uncertain_volumes"], result["lost_volumes"]) == (["vol0"], [])
+    takeover = cluster.run("volume", "attach", "vol0", "--host", "host1", "--takeover", check=False)
+    assert "the old host is not fenced yet" in takeover.stderr
     expected_reason = "every in-sync replica was declared lost; the resync of server1 did not finish"
     wait_until(lambda: cluster.get_volume("vol0")["wait_reason"] == expected_reason, "server1 is refused")
     cluster.run("volume", "salvage", "vol0", "--new-name", "copy", "--allow-data-loss")

@@ -40,8 +40,12 @@ PLANTED_BUGS = {
         "mirror/membership.cc", "context_.config.ejection_witness == EjectionWitness::kEtcd", "false"
     ),
     "takeover_fences_one_replica": Substitution(
-        "mirror/recovery.cc", "(!witness_record_ && !unfenced.empty())", "false"
+        "mirror/attach_decision.cc", "evidence.witness_record || decision.unfenced_mask == 0", "true"
     ),
+    "resync_target_not_flagged": Substitution(
+        "mirror/membership.cc", "*request.mutable_record() = *committed_record_;", ""
+    ),
+    "lost_replica_opened": Substitution("mirror/mirror.cc", "if (!replica->is_lost) replica", "replica"),
     "grant_always_clean": Substitution(
         "control/grants.cc", "session.set_was_clean(volume.clean());", "session.set_was_clean(true);"
     ),

@@ -97,5 +97,20 @@ TEST_F(FourReplicaTest, FullLayoutWithThreeRetiringReplicasFreesASlot) {
   EXPECT_THAT(ListEjections(), testing::IsEmpty());
 }
 
+class MoveTest : public Scenario {
+ protected:
+  MoveTest() : Scenario({.server_count = 3}) {}
+};
+
+TEST_F(MoveTest, RejoinOfAnIdleVolumeDoesNotWaitForAFailedDisk) {
+  Write();
+  world_.RunFor(30s);
+  server0_.SetFault(FailFault{});
+  const pb::VolumeLayout& layout = world_.GetVolumeRecord(kVolumeId).layout();
+  const ReplicaId failed_replica_id = layout.replicas(0).replica_id();
+  world_.controller().MoveReplica(kVolumeId, failed_replica_id);
+  EXPECT_TRUE(world_.WaitUntil([&] { return layout.replicas(0).replica_id() != failed_replica_id; }, 20s));
+}
+
 }  // namespace
 }  // namespace sidewinder
