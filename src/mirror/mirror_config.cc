@@ -16,9 +16,9 @@ absl::Status ValidateMirrorConfig(const MirrorConfig& config) {
   };
   const std::array<Bound, 4> bounds = {{
       {"poll_interval", config.poll_interval, 5ms, 100ms, "a stall needs several polls as evidence"},
-      {"stall_timeout", config.stall_timeout, 325ms + config.poll_interval, 1100ms,
+      {"stall_timeout", config.stall_timeout, kHealthyPause + 25ms + config.poll_interval, kMaxStallTimeout,
        "a 300 ms pause must not eject, and an ejection must finish within 2 s"},
-      {"request_deadline", config.request_deadline, kHealthyLatency + 100ms, 1900ms,
+      {"request_deadline", config.request_deadline, kHealthyLatency + 100ms, kMaxPlannedWait,
        "a healthy replica may take 1 s, and a guest may wait 2 s"},
       {"unavailable_timeout", config.unavailable_timeout, 2s, 24h,
        "a short outage must not degrade an idle volume"},

@@ -1,20 +1,17 @@
 #pragma once
 
 #include "absl/status/status.h"
-#include "base/time.h"
+#include "mirror/timing.h"
 
 namespace sidewinder {
-
-// A replica is healthy, or keeps up, if it answers each request within this time.
-inline constexpr Duration kHealthyLatency = 1s;
 
 enum class EjectionWitness { kStateFile, kEtcd };
 
 struct MirrorConfig {
   // A replica that a write waits for is ejected after this long without progress on its disk.
-  Duration stall_timeout = 500ms;
-  // With progress, it is ejected once one write has waited this long and another replica keeps up.
-  Duration request_deadline = 1700ms;
+  Duration stall_timeout = kDefaultStallTimeout;
+  // With progress, it is ejected once one write has waited this long, unless a queue explains that.
+  Duration request_deadline = kDefaultRequestDeadline;
   // Interval between progress polls while a request is overdue.
   Duration poll_interval = 25ms;
   // An unavailable replica is ejected after this long even if no write waits for it.

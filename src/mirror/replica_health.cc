@@ -5,15 +5,10 @@
 namespace sidewinder {
 namespace {
 
-constexpr int kMaxLateReplySurplus = 8;
-constexpr int kSlowLateReplySurplus = 2;
-// Late replies that are further apart belong to separate slow periods.
-constexpr Duration kMaxLateReplyGap = 3s;
 // A sample replaces a median that is older than this, so a nearly idle volume adapts in one request.
 constexpr Duration kReadSampleLifetime = 1s;
 // Each further loss of a TCP segment about triples its delay.
 constexpr int kSilenceLatencyFactor = 4;
-constexpr Duration kMaxSilenceTimeout = 1600ms;
 // Observations confirm a stall if they start this soon after the last progress, have no longer gap than this,
 // and continue until this close to the stall time.
 constexpr Duration kMaxObservationDelay = 125ms;
@@ -39,19 +34,15 @@ void ReplicaHealth::RecordReadProgress(MonotonicTime progress_time) {
 }
 
 void ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime current_time) {
-  peak_reply_latency_.AddSample(latency, current_time);
   if (current_time - last_read_reply_time_ > kReadSampleLifetime) read_latency_ = MovingMedian(latency);
-  if (latency <= kHealthyLatency) {
-    late_reply_surplus_ = std::max(late_reply_surplus_ - 1, 0);
-    return;
-  }
-  if (current_time - last_late_reply_time_ > kMaxLateReplyGap) late_reply_surplus_ = 0;
-  if (late_reply_surplus_ == 0) first_late_reply_time_ = current_time;
-  late_reply_surplus_ = std::min(late_reply_surplus_ + 1, kMaxLateReplySurplus);
-  last_late_reply_time_ = current_time;
+  const Duration service_time = std::min(latency, current_time - load_.GetQueueEndTime());
+  peak_reply_latency_.AddSample(service_time, current_time);
+  if (service_time > kHealthyLatency) last_late_reply_time_ = current_time;
 }
 
 void ReplicaHealth::RecordReadLatency(Duration latency, bool is_delivered, MonotonicTime current_time) {
+  last_read_latency_ = latency;
+  answered_read_send_time_ = std::max(answered_read_send_time_, current_time - latency);
   if (is_delivered && latency <= kHealthyLatency) peak_read_latency_.AddSample(latency, current_time);
   if (current_time - std::exchange(last_read_reply_time_, current_time) > kReadSampleLifetime) {
     read_latency_ = MovingMedian(latency);
@@ -70,15 +61,12 @@ MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start) const {
   const MonotonicTime idle_start = std::max(wait_start, last_write_progress_time_);
   const Duration silence_timeout = std::clamp(kSilenceLatencyFactor * peak_reply_latency_.GetPeak(idle_start),
                                               kHealthyLatency, kMaxSilenceTimeout);
-  const MonotonicTime silent_time = idle_start + std::max(stall_timeout_, silence_timeout);
+  const MonotonicTime silent_time =
+      idle_start + std::max(std::max(stall_timeout_, silence_timeout) - silent_pause_, kMinSecondTimeout);
   const MonotonicTime confirmed_time =
       std::max(idle_start, first_observation_time_ - kMaxObservationDelay) + stall_timeout_;
   return last_observation_time_ >= confirmed_time - kMaxObservationAge ? std::min(confirmed_time, silent_time)
                                                                        : silent_time;
-}
-
-MonotonicTime ReplicaHealth::GetSlowPeriodStart() const {
-  return late_reply_surplus_ >= kSlowLateReplySurplus ? first_late_reply_time_ : MonotonicTime::max();
 }
 
 }  // namespace sidewinder

@@ -2,6 +2,7 @@
 
 #include "base/moving_median.h"
 #include "base/recent_peak.h"
+#include "mirror/load_evidence.h"
 #include "mirror/mirror_config.h"
 
 namespace sidewinder {
@@ -17,6 +18,8 @@ class ReplicaHealth {
   void RecordWriteProgress(MonotonicTime progress_time, MonotonicTime wait_start);
   // The server has just answered a poll, which makes it probe the disk, or has refused a connection.
   void RecordObservation(Duration round_trip, MonotonicTime current_time);
+  // The time that the host did not run while the server was silent. It shortens the silence timeout.
+  void SetSilentPause(Duration pause) { silent_pause_ = pause; }
   void RecordReadProgress(MonotonicTime progress_time);
   void RecordWriteLatency(Duration latency, MonotonicTime current_time);
   // `is_delivered` is false for an error, and for a reply that another replica's has preceded.
@@ -31,11 +34,15 @@ class ReplicaHealth {
   MonotonicTime GetEarliestStallTime(MonotonicTime wait_start) const {
     return std::max(wait_start, last_write_progress_time_) + stall_timeout_;
   }
-  // Returns since when most writes have exceeded kHealthyLatency, or MonotonicTime::max().
-  MonotonicTime GetSlowPeriodStart() const;
   // Writes stand in for reads on a replica that has had none recently.
   Duration GetMedianReadLatency() const { return read_latency_.GetMedian(); }
 
+  LoadEvidence& load() { return load_; }
+  const LoadEvidence& load() const { return load_; }
+  Duration last_read_latency() const { return last_read_latency_; }
+  MonotonicTime last_read_reply_time() const { return last_read_reply_time_; }
+  // The latest among the answered reads.
+  MonotonicTime answered_read_send_time() const { return answered_read_send_time_; }
   // Zero unless the server reports a slow disk.
   Duration disk_latency() const { return disk_latency_; }
   // Of delivered reads within kHealthyLatency, which excludes the late replies after a freeze. Reads that a
@@ -47,7 +54,7 @@ class ReplicaHealth {
   MonotonicTime last_read_progress_time() const { return last_read_progress_time_; }
   // When the disk last came out of a stall.
   MonotonicTime resume_time() const { return resume_time_; }
-  // When a write that exceeded kHealthyLatency was last answered.
+  // When a write that exceeded kHealthyLatency outside queues was last answered.
   MonotonicTime last_late_reply_time() const { return last_late_reply_time_; }
 
  private:
@@ -56,8 +63,10 @@ class ReplicaHealth {
   MonotonicTime last_read_progress_time_;
   MonotonicTime resume_time_;
   MonotonicTime last_late_reply_time_;
-  MonotonicTime first_late_reply_time_;
-  int late_reply_surplus_ = 0;  // Recent late replies minus timely ones.
+  Duration silent_pause_{};
+  Duration last_read_latency_{};
+  MonotonicTime answered_read_send_time_;
+  LoadEvidence load_;
   Duration disk_latency_{};
   MovingMedian read_latency_;
   MonotonicTime last_read_reply_time_;

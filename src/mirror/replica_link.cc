@@ -3,6 +3,7 @@
 #include "base/coverage.h"
 #include "mirror/mirror_context.h"
 #include "protocol/messages.h"
+#include "protocol/throughput_encoding.h"
 
 namespace sidewinder {
 namespace {
@@ -47,7 +48,8 @@ void ReplicaLink::Advance() {
     Connect();
   }
   PollProgress();
-  PingSilentStream();
+  PingStream();
+  RecordSilentPause();
   if (absl::Status status = CheckTimeouts(); !status.ok()) {
     CountRareBranch("mirror.link_timeout");
     Disconnect(std::move(status));
@@ -153,6 +155,10 @@ void ReplicaLink::AwaitRecordReceipt(ReplyCallback callback) {
 }
 
 void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) {
+  if (is_polling_) {
+    pause_before_silence_ = context_.clock.GetTotalPause();
+    replica_.health.SetSilentPause(0s);
+  }
   if (request.type == FrameType::kGetProgress) {
     if (request.sequence != kPingSequence) HandleProgressReply(reply);
     return callback(request, std::move(reply));
@@ -168,14 +174,16 @@ void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCall
   } else if (IsSuccessful(reply) && reply.header.mark.mount_id != 0) {
     // A read's mark matters too: it can return a failed write that the server has stored since.
     context_.RecordMark(replica_, reply.header.mark);
-    RecordProgress(request.type, reply.header.mark);
+    RecordProgress(request, reply.header.mark);
   }
   callback(request, std::move(reply));
 }
 
-void ReplicaLink::RecordProgress(FrameType request_type, const WriteMark& mark) {
+void ReplicaLink::RecordProgress(const FrameHeader& request, const WriteMark& mark) {
   const MonotonicTime current_time = context_.clock.GetTime();
-  if (request_type == FrameType::kRead) return replica_.health.RecordReadProgress(current_time);
+  if (request.type == FrameType::kRead || request.type == FrameType::kWrite)
+    replica_.health.load().RecordReply(request.length, request.IsWrite(), current_time);
+  if (request.type == FrameType::kRead) return replica_.health.RecordReadProgress(current_time);
   // A server may answer without disk I/O, so only a later mark is progress.
   if (!mark.IsLaterThan(progress_mark_)) return;
   progress_mark_ = mark;
@@ -209,32 +217,71 @@ void ReplicaLink::PollProgress() {
   const MonotonicTime wait_start =
       std::min({foreground_start, stream_channel_->GetOldestSendTime(CreditClass::kBackground),
                 stream_channel_->GetOldestSendTime(CreditClass::kControl)});
-  if (wait_start == MonotonicTime::max()) return;
-
-  MonotonicTime poll_time = std::max(wait_start, poll_send_time_) + kLivenessPollInterval;
+  MonotonicTime poll_time = wait_start == MonotonicTime::max()
+                                ? wait_start
+                                : std::max(wait_start, poll_send_time_) + kLivenessPollInterval;
   if (foreground_start != MonotonicTime::max() && context_.observer.IsAwaited(replica_)) {
     poll_time = std::max(GetOverdueTime(), poll_send_time_ + context_.config.poll_interval);
     // Frequent wake-ups also let the clock notice a pause of the host.
     context_.clock.WakeAfter(kOverdueAge);
   }
-  if (is_polling_ || !context_.clock.CheckDeadline(poll_time)) return;
+  const bool requests_load = NeedsLoadReport();
+  if (requests_load) poll_time = std::min(poll_time, poll_send_time_ + kLoadReportInterval);
+  if (!is_polling_ && context_.clock.CheckDeadline(poll_time)) SendPoll(requests_load);
+}
+
+bool ReplicaLink::NeedsLoadReport() const {
+  return is_open_ && context_.replicas.GetMask([](const Replica& replica) {
+    return replica.link.GetOldestRequestAge(CreditClass::kWrite) >= kLoadReportAge;
+  }) != 0;
+}
+
+void ReplicaLink::SendPoll(bool requests_load) {
   is_polling_ = true;
   poll_send_time_ = context_.clock.GetTime();
+  pause_before_silence_ = context_.clock.GetTotalPause();
   pb::ProgressRequest request;
+  request.set_skips_write_probe(!IsWriteAwaited());
+  request.set_requests_load(requests_load);
+  for (const Replica* peer : context_.replicas.Select(~replica_.mask())) {
+    const std::optional<Throughput> required = GetRequiredPeerCapacity(peer->health.load().sample());
+    if (required && peer->link.GetOldestRequestAge(CreditClass::kWrite) >= kLoadReportAge)
+      *request.mutable_required_capacity() = EncodeThroughput(*required);
+  }
   request.set_skips_read_probe(stream_channel_->GetOldestSendTime(CreditClass::kRead) ==
                                MonotonicTime::max());
   control_channel_->Send({.type = FrameType::kGetProgress}, SerializeMessage(request),
                          [](const FrameHeader&, const Frame&) {});
 }
 
-void ReplicaLink::PingSilentStream() {
+// A pause of the host counts as silence once the host has run again, and the poll is still unanswered.
+void ReplicaLink::RecordSilentPause() {
+  const RunningClock& clock = context_.clock;
+  if (!is_polling_) return replica_.health.SetSilentPause(0s);
+  if (clock.GetTime() - clock.GetLastPauseTime() >= kOverdueAge)
+    replica_.health.SetSilentPause(clock.GetTotalPause() - pause_before_silence_);
+}
+
+// The reply to a ping shows that late writes have reached the server.
+void ReplicaLink::PingStream() {
   const MonotonicTime silence_start = GetStreamSilenceStart();
-  if (silence_start == MonotonicTime::max() ||
-      !context_.clock.CheckDeadline(std::max(silence_start, ping_send_time_) + kPingInterval))
+  if (silence_start == MonotonicTime::max()) return;
+  const bool needs_receipt =
+      outstanding_ping_count_ == 0 && GetOldestRequestAge(CreditClass::kWrite) >= kLoadReportAge;
+  if (!context_.clock.CheckDeadline(needs_receipt ? ping_send_time_ + kLoadReportInterval
+                                                  : std::max(silence_start, ping_send_time_) + kPingInterval))
     return;
   ping_send_time_ = context_.clock.GetTime();
-  stream_channel_->Send({.type = FrameType::kGetProgress, .sequence = kPingSequence}, {},
-                        [](const FrameHeader&, const Frame&) {});
+  ++outstanding_ping_count_;
+  pb::ProgressRequest request;
+  request.set_skips_read_probe(true);
+  request.set_skips_write_probe(true);
+  stream_channel_->Send({.type = FrameType::kGetProgress, .sequence = kPingSequence},
+                        SerializeMessage(request),
+                        [this, send_time = ping_send_time_](const FrameHeader&, const Frame& reply) {
+                          --outstanding_ping_count_;
+                          if (IsSuccessful(reply)) replica_.health.load().RecordReceipt(send_time);
+                        });
   context_.clock.WakeAfter(kPingInterval);
 }
 
@@ -253,6 +300,25 @@ void ReplicaLink::HandleProgressReply(const Frame& reply) {
                                       write_wait_start_);
   replica_.health.RecordObservation(current_time - poll_send_time_, current_time);
   if (!first_poll_reply_time_) first_poll_reply_time_ = current_time;
+  if (progress.has_load()) RecordLoadReport(progress.load());
+}
+
+void ReplicaLink::RecordLoadReport(const pb::LoadReport& report) {
+  LoadSample sample{.time = context_.clock.GetTime(),
+                    .write_service_time = ConvertMicroseconds(report.write_service_microseconds()),
+                    .min_device_capacity = DecodeThroughput(report.min_device_capacity()),
+                    .server_writes = DecodeRecentThroughput(report.server_writes()),
+                    .server_requests = DecodeRecentThroughput(report.server_requests())};
+  if (report.has_max_device_capacity())
+    sample.max_device_capacity = DecodeThroughput(report.max_device_capacity());
+  replica_.health.load().RecordSample(sample);
+  for (Replica* suspect : context_.replicas.Select()) {
+    LoadEvidence& load = suspect->health.load();
+    const ReplicaMask faster_mask = context_.replicas.GetMask([&](const Replica& peer) {
+      return &peer != suspect && peer.IsInSync() && LacksCapacity(load.sample(), peer.health.load().sample());
+    });
+    load.RecordComparison(faster_mask != 0, sample.time);
+  }
 }
 
 void ReplicaLink::WatchReadLatency(const pb::ReadLatency& known_latency) {
@@ -298,6 +364,11 @@ bool ReplicaLink::IsStalled() const {
   const MonotonicTime wait_start = GetWriteWaitStart();
   return wait_start != MonotonicTime::max() &&
          context_.clock.GetTime() >= replica_.health.GetStallTime(context_.GetSendTime(wait_start));
+}
+
+Duration ReplicaLink::GetWriteServiceTime() const {
+  return std::min(GetOldestRequestAge(CreditClass::kWrite),
+                  context_.clock.GetTime() - replica_.health.load().GetQueueEndTime());
 }
 
 Duration ReplicaLink::GetOldestRequestAge(CreditClass credit_class) const {

@@ -43,6 +43,11 @@ class ReplicaLink final : private RequestChannel::Owner {
   bool IsWriteAwaited() const { return GetWriteWaitStart() != MonotonicTime::max(); }
   // Returns zero if no request of the class is outstanding.
   Duration GetOldestRequestAge(CreditClass credit_class) const;
+  // The age of the oldest write, without its time in queues.
+  Duration GetWriteServiceTime() const;
+  int CountRequests(CreditClass credit_class) const {
+    return stream_channel_ ? stream_channel_->CountSentRequests(credit_class) : 0;
+  }
   uint64_t stream_number() const { return stream_.stream_number(); }
   // When IsOpen() last changed.
   MonotonicTime transition_time() const { return transition_time_; }
@@ -55,14 +60,18 @@ class ReplicaLink final : private RequestChannel::Owner {
   // Returns when a foreground request is overdue on a disk that has shown no recent progress.
   MonotonicTime GetOverdueTime() const;
   void PollProgress();
-  void PingSilentStream();
+  void SendPoll(bool requests_load);
+  bool NeedsLoadReport() const;
+  void RecordLoadReport(const pb::LoadReport& report);
+  void RecordSilentPause();
+  void PingStream();
   // Returns since when the stream connection owes a reply and has sent none, or MonotonicTime::max().
   MonotonicTime GetStreamSilenceStart() const;
   void HandleProgressReply(const Frame& reply);
   void WatchReadLatency(const pb::ReadLatency& known_latency);
   void HandleReadLatencyReply(const Frame& reply);
   void HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) override;
-  void RecordProgress(FrameType request_type, const WriteMark& mark);
+  void RecordProgress(const FrameHeader& request, const WriteMark& mark);
   absl::Status CheckTimeouts();
   // Returns since when a durable write has been awaited, or MonotonicTime::max().
   MonotonicTime GetWriteWaitStart() const;
@@ -79,6 +88,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   bool is_open_ = false;
   bool has_open_result_ = false;
   bool is_polling_ = false;
+  int outstanding_ping_count_ = 0;
+  Duration pause_before_silence_{};  // RunningClock::GetTotalPause() at the last poll or reply.
   int failure_count_ = 0;
   int outstanding_record_count_ = 0;
   MonotonicTime transition_time_;

@@ -31,6 +31,7 @@ void RunningClock::WakeAt(MonotonicTime time) {
   if (current_time >= wakeup_time_) return;
   wakeup_time_ = std::max(time, current_time);
   timer_.Start(wakeup_time_ - current_time, [this] {
+    last_pause_time_ = GetLastPauseTime();
     total_pause_ += GetCurrentPause();
     wakeup_time_ = MonotonicTime::max();
     handle_wakeup_();

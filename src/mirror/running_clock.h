@@ -14,6 +14,9 @@ class RunningClock {
   // Returns how much later than its time on this clock a recent request may have left the host. Requires that
   // a wake-up followed each request within `wakeup_delay`, since the clock discounts a longer delay.
   Duration GetSendDelay(Duration wakeup_delay) const;
+  // How long the clock has stood still, and its time when it last did.
+  Duration GetTotalPause() const { return total_pause_ + GetCurrentPause(); }
+  MonotonicTime GetLastPauseTime() const { return GetCurrentPause() > 0s ? GetTime() : last_pause_time_; }
 
   // Each ensures that handle_wakeup runs no later than the given time. A wake-up consumes all requests.
   void WakeAt(MonotonicTime time);
@@ -31,6 +34,7 @@ class RunningClock {
   Timer timer_;
   MonotonicTime wakeup_time_ = MonotonicTime::max();
   Duration total_pause_{};
+  MonotonicTime last_pause_time_;
 };
 
 // Returns min(initial * 2^attempt_count, maximum).

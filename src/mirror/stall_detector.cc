@@ -7,19 +7,7 @@ namespace {
 
 using Cause = EjectionVerdict::Cause;
 
-// How long before its commit an ejection is prepared. A stall is detected early enough to absorb a slow
-// survivor; the request deadline is not.
-constexpr Duration kStallPrepareLead = 150ms;
-constexpr Duration kDeadlinePrepareLead = 900ms;
-constexpr Duration kSustainedLatencyPeriod = 3s;
 constexpr Duration kBlockedRepairTimeout = 2s;
-// Two timeouts of kHealthyLatency do not fit into a guest's 2 s, so the second is shortened, at most to this.
-// It exceeds a 300 ms pause.
-constexpr Duration kMinSecondTimeout = 350ms;
-// A guest's 2 s, less a margin for the network and for the variance of a disk's latency.
-constexpr Duration kMaxPlannedWait = 1900ms;
-// A survivor that was fast can be in a 300 ms burst or pause by the next record.
-constexpr Duration kMinRecordReserve = 250ms;
 
 }  // namespace
 
@@ -98,24 +86,29 @@ void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite
   const MonotonicTime send_time =
       context_.HasAwaitedAttach(arrival_time) ? write.submit_time : context_.GetSendTime(write.submit_time);
   const MonotonicTime stall_time = replica.health.GetStallTime(send_time);
-  verdicts.push_back({Cause::kNoProgress,
-                      replica.health.GetEarliestStallTime(write.submit_time) - kStallPrepareLead,
-                      std::max(stall_time, GetGraceEnd(survivor_mask)), survivor_mask, &write});
+  verdicts.push_back(
+      {Cause::kNoProgress,
+       std::min(replica.health.GetEarliestStallTime(write.submit_time), stall_time) - kStallPrepareLead,
+       std::max(stall_time, GetGraceEnd(survivor_mask)), survivor_mask, &write});
 
-  // A replica that makes progress is ejected only if it is not healthy, and only for a survivor that keeps
-  // up.
-  const MonotonicTime slow_period_start = replica.health.GetSlowPeriodStart();
-  const bool is_sustained =
-      slow_period_start <= replica.health.last_late_reply_time() - kSustainedLatencyPeriod;
-  const MonotonicTime deadline = is_sustained ? send_time + kHealthyLatency
-                                              : std::max(arrival_time + context_.config.request_deadline,
-                                                         send_time + GetMinReplyTimeout(arrival_time));
+  // A replica that makes progress is ejected only for a survivor that keeps up, and only if it lacks capacity
+  // or no queue explains the wait.
+  const MonotonicTime current_time = context_.clock.GetTime();
+  const Duration timeout = context_.config.request_deadline;
+  const LoadEvidence& load = replica.health.load();
+  const MonotonicTime deadline =
+      std::max(arrival_time + timeout, send_time + GetMinReplyTimeout(arrival_time));
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
-    if (survivor->link.GetOldestRequestAge(CreditClass::kWrite) > kHealthyLatency) continue;
-    const MonotonicTime commit_time =
-        std::max(deadline, survivor->health.last_late_reply_time() + kHealthyLatency);
-    verdicts.push_back({is_sustained ? Cause::kSustainedLatency : Cause::kRequestDeadline,
-                        commit_time - kDeadlinePrepareLead, commit_time, survivor->mask(), &write});
+    if (survivor->link.GetWriteServiceTime() > kHealthyLatency) continue;
+    const auto add_verdict = [&](Cause cause, MonotonicTime evidence_time) {
+      const MonotonicTime commit_time =
+          std::max({deadline, evidence_time, survivor->health.last_late_reply_time() + kHealthyLatency});
+      verdicts.push_back({cause, commit_time - kDeadlinePrepareLead, commit_time, survivor->mask(), &write});
+    };
+    add_verdict(Cause::kRequestDeadline, deadline + (load.GetQueueEndTime() - send_time) - kQueueAllowance);
+    const std::optional<MonotonicTime> loss_time = load.GetCapacityLossTime(current_time);
+    if (loss_time && LacksCapacity(load.sample(), survivor->health.load().sample()))
+      add_verdict(Cause::kLowCapacity, *loss_time + kCapacityConfirmation);
   }
 }
 
@@ -175,11 +168,13 @@ std::string StallDetector::DescribeVerdict(const Replica& replica, const Ejectio
           get_age(replica.health.GetEarliestStallTime(write->submit_time) - context_.config.stall_timeout),
           replica.link.IsOpen() ? "" : " and no connection", get_age(write->submit_time), survivor);
     case Cause::kRequestDeadline:
-      return fmt::format("the disk makes progress, but a write waited {} ms while {} kept up",
-                         get_age(write->submit_time), survivor);
-    case Cause::kSustainedLatency:
-      return fmt::format("most writes took over {} ms for {} ms while {} kept up", kHealthyLatency / 1ms,
-                         get_age(replica.health.GetSlowPeriodStart()), survivor);
+      return fmt::format(
+          "the disk makes progress, but a write waited {} ms outside any queue while {} kept up",
+          get_age(std::max(write->submit_time, replica.health.load().GetQueueEndTime())), survivor);
+    case Cause::kLowCapacity:
+      return fmt::format(
+          "the disk makes progress, but a write waited {} ms and {} has over four times the capacity",
+          get_age(write->submit_time), survivor);
     case Cause::kUnavailable:
       return fmt::format("{} for {} ms", replica.DescribeUnavailability(),
                          get_age(replica.link.transition_time()));

@@ -13,7 +13,7 @@ struct EjectionVerdict {
     kWriteError,
     kNoProgress,
     kRequestDeadline,
-    kSustainedLatency,
+    kLowCapacity,
     kUnavailable,
     kDataLost,
     kRetired

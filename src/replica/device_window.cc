@@ -1,49 +1,200 @@
 #include "replica/device_window.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/coverage.h"
 
 namespace sidewinder {
 namespace {
 
-constexpr Duration kTargetQueueDelay = 200ms;
-constexpr Duration kMaxIntrinsicLatency = 1s;
-constexpr uint64_t kLateCountToShrink = 8;
+constexpr DeviceWindow::Amount kMinWindow{8, 256 * kKiB};
+// The minimum windows of the disks that share a queue add up.
+constexpr double kSaturatedMinimumFactor = 0.5;
+constexpr Duration kTargetQueueDelay = 50ms;
+constexpr Duration kMinQueueDelay = kTargetQueueDelay / 4;
+constexpr Duration kMaxBaseLatency = 1s;
+// One doubling per round trip is too slow for a device with a long latency. Its window grows by this factor
+// while it serves operations in parallel, and up to kMaxMinimumFactor before its first completion.
+constexpr double kParallelGain = 4;
+constexpr uint64_t kMinParallelCount = 4;
+constexpr double kMaxMinimumFactor = 256;
+// Drains are aligned to multiples of this, because disks behind one controller share a queue.
+constexpr Duration kDrainInterval = 2s;
+constexpr Duration kServerQueueLifetime = 250ms;
 
 }  // namespace
 
-DeviceWindow::Operation DeviceWindow::StartOperation(uint64_t byte_count, MonotonicTime current_time) {
-  const uint64_t cost = kOperationCost + byte_count;
-  outstanding_cost_ += cost;
-  return {cost, ++started_count_, outstanding_cost_, current_time};
+Duration DeviceWindow::Queue::GetTargetLatency() const { return base_latency * 5 / 4 + kTargetQueueDelay; }
+
+double DeviceWindow::Queue::GetCreditDecay(MonotonicTime current_time) const {
+  if (current_time == credit_time) return 1;
+  return std::exp(-ToSeconds(current_time - credit_time) / ToSeconds(GetTargetLatency()));
 }
 
-void DeviceWindow::FinishOperation(const Operation& operation, MonotonicTime current_time) {
-  outstanding_cost_ -= operation.cost;
-  const Duration latency = std::max<Duration>(current_time - operation.start_time, 1us);
-
-  // A saturated device completes work continuously. Time in which it completed nothing is thus not queueing.
-  const Duration completion_gap = std::min(current_time - last_finish_time_, kMaxIntrinsicLatency);
-  intrinsic_latency_ = std::min(latency, std::max(intrinsic_latency_, completion_gap));
-  last_finish_time_ = current_time;
-
-  // An operation that a later one has overtaken shows tail latency, not a queue.
-  if (operation.index < highest_finished_index_) return;
-  highest_finished_index_ = operation.index;
-
-  // Little's law: the device finished `queued_cost` within `latency`.
-  const Duration target_latency = intrinsic_latency_ + kTargetQueueDelay;
-  const uint64_t sustainable_cost =
-      std::clamp<double>(operation.queued_cost * ToSeconds(target_latency) / ToSeconds(latency),
-                         kLowestMaxCost, kHighestMaxCost);
-  consecutive_late_count_ = latency > target_latency + kTargetQueueDelay ? consecutive_late_count_ + 1 : 0;
-  if (consecutive_late_count_ == 0) {
-    max_cost_ = std::max(max_cost_, sustainable_cost);
-  } else if (consecutive_late_count_ >= kLateCountToShrink) {
-    CountRareBranch("replica.device_window_shrinks");
-    max_cost_ = sustainable_cost;
+DeviceWindow::Amount DeviceWindow::GetWorkAhead(const Queue& queue) const {
+  Amount work;
+  for (const Queue& other : queues_) {
+    if (other.wait_start_time + kTargetQueueDelay < queue.finished_start_time) continue;
+    work.operation_count += other.GetLength();
+    work.byte_count += other.started.byte_count - other.finished.byte_count;
   }
+  return work;
+}
+
+// A device that was saturated and now completes nothing has paused. More work would only lengthen its queue.
+double DeviceWindow::GetMinimumFactor(MonotonicTime current_time) const {
+  const Duration silence = current_time - busy_start_time_ - kTargetQueueDelay;
+  if (outstanding_count_ == 0 || silence <= 0s || IsCongested(current_time)) return minimum_factor_;
+  return std::clamp(std::exp2(ToSeconds(silence) / ToSeconds(kTargetQueueDelay)), minimum_factor_,
+                    kMaxMinimumFactor);
+}
+
+bool DeviceWindow::IsCongested(MonotonicTime current_time) const {
+  return busy_start_time_ < saturation_time_ + kDrainInterval ||
+         current_time < shared_queue_.completion_time.load() + kServerQueueLifetime;
+}
+
+MonotonicTime DeviceWindow::GetSharedWriteProgressTime() const {
+  const Queue& writes = GetQueue(OperationKind::kDurableWrite);
+  const MonotonicTime completion_time = shared_queue_.completion_time;
+  return writes.GetLength() > 0 && shared_queue_.start_time.load() <= writes.wait_start_time
+             ? completion_time
+             : MonotonicTime{};
+}
+
+bool DeviceWindow::IsOpen(OperationKind kind, MonotonicTime current_time) const {
+  const Queue& queue = GetQueue(kind);
+  const uint64_t batch_bytes = GetBatchBytes(current_time);
+  if (queue.GetLength() == 0 && batch_bytes < kMinWindow.byte_count) return true;
+  if (current_time < drain_end_time_) return false;
+
+  const Amount work = GetWorkAhead(queue);
+  const double factor = HasStandingQueue() ? kSaturatedMinimumFactor : GetMinimumFactor(current_time);
+  double max_operation_count = factor * kMinWindow.operation_count;
+  double max_byte_count = factor * kMinWindow.byte_count;
+  const bool joins_batch = kind == OperationKind::kDurableWrite && batch_bytes > 0;
+  const auto has_room = [&] {
+    return (joins_batch || work.operation_count < max_operation_count) &&
+           work.byte_count + batch_bytes < max_byte_count;
+  };
+  for (const Queue& other : queues_) {
+    if (has_room()) return true;
+    const double decay = other.GetCreditDecay(current_time);
+    max_operation_count += other.operation_credit * decay;
+    max_byte_count += other.byte_credit * decay;
+  }
+  return has_room();
+}
+
+DeviceWindow::Operation DeviceWindow::StartOperation(OperationKind kind, uint64_t byte_count,
+                                                     MonotonicTime current_time) {
+  Queue& queue = GetQueue(kind);
+  Operation operation{
+      .kind = kind,
+      .is_alone = queue.GetLength() == 0 && GetWorkAhead(queue).operation_count < queues_.size(),
+      .is_parallel = queue.GetLength() >= kMinParallelCount,
+      .byte_count = static_cast<uint32_t>(byte_count),
+      .start_time = current_time};
+  if (outstanding_count_ == 0) busy_start_time_ = current_time;
+  if (queue.GetLength() == 0) queue.wait_start_time = current_time;
+  ++outstanding_count_;
+  ++queue.started.operation_count;
+  queue.started.byte_count += byte_count;
+  operation.started_total = queue.started;
+  if (kind == OperationKind::kDurableWrite) batch_byte_count_ -= std::min(batch_byte_count_, byte_count);
+  return operation;
+}
+
+DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operation,
+                                                       MonotonicTime current_time) {
+  Queue& queue = GetQueue(operation.kind);
+  const Duration latency = current_time - operation.start_time;
+  Completion completion{
+      .is_in_order = operation.started_total.operation_count > queue.finished.operation_count,
+      .busy_time = current_time - busy_start_time_};
+  const bool is_draining = current_time < drain_end_time_;
+  UpdateBaseLatency(operation, completion.busy_time, current_time);
+  // A thread that is short of CPU time sees completions late. An operation has certainly been at the device
+  // only until the previous batch of completions.
+  if (current_time != completion_times_[0]) completion_times_ = {current_time, completion_times_[0]};
+  const Duration max_unqueued_latency = queue.GetTargetLatency() - kTargetQueueDelay + kMinQueueDelay;
+  const MonotonicTime shared_time = shared_queue_.completion_time;
+  const bool follows_shared_queue =
+      shared_time < current_time && shared_queue_.start_time.load() <= operation.start_time;
+  const MonotonicTime previous_time =
+      std::max(completion_times_[1], follows_shared_queue ? shared_time : MonotonicTime{});
+  completion.was_queued =
+      completion.is_in_order && previous_time - operation.start_time > max_unqueued_latency;
+  // A device with random latencies also delays operations, but reorders them widely.
+  if (queue.finished_start_time - operation.start_time > latency / 2) {
+    queued_run_length_ = 0;
+  } else if (completion.is_in_order && !is_draining) {
+    queued_run_length_ = completion.was_queued ? queued_run_length_ + 1 : 0;
+  }
+  const Queue& writes = GetQueue(OperationKind::kDurableWrite);
+  completion.advances_writes =
+      completion.is_in_order &&
+      (&queue == &writes || (writes.GetLength() > 0 && operation.start_time <= writes.wait_start_time));
+
+  minimum_factor_ = completion.was_queued || outstanding_count_ == 1 || latency < kTargetQueueDelay
+                        ? 1
+                        : GetMinimumFactor(current_time);
+  if (completion.was_queued && latency > queue.GetTargetLatency()) saturation_time_ = current_time;
+  if (HasStandingQueue()) {
+    shared_queue_.start_time = operation.start_time;
+    shared_queue_.completion_time = current_time;
+  }
+  if (HasStandingQueue() && current_time < saturation_time_ + kDrainInterval)
+    StartDrainIfDue(operation, current_time);
+  --outstanding_count_;
+  busy_start_time_ = current_time;
+  if (completion.is_in_order) {
+    queue.finished = operation.started_total;
+    queue.finished_start_time = operation.start_time;
+    queue.wait_start_time = current_time;
+  }
+
+  const bool has_spare_capacity = operation.is_parallel && latency <= max_unqueued_latency &&
+                                  latency > kTargetQueueDelay / 2 && !IsCongested(current_time);
+  const double gain = has_spare_capacity ? kParallelGain : 1;
+  const double decay = queue.GetCreditDecay(current_time);
+  queue.operation_credit = queue.operation_credit * decay + gain;
+  queue.byte_credit = queue.byte_credit * decay + gain * operation.byte_count;
+  queue.credit_time = current_time;
+  return completion;
+}
+
+// A device with a queue completes work continuously, so a time without any completion is base latency.
+void DeviceWindow::UpdateBaseLatency(const Operation& operation, Duration busy_time,
+                                     MonotonicTime current_time) {
+  Duration& base_latency = GetQueue(operation.kind).base_latency;
+  const Duration latency = current_time - operation.start_time;
+  if (operation.is_alone && (current_time < drain_end_time_ || !IsCongested(current_time))) {
+    base_latency = latency;
+    if (operation.kind == drained_kind_ &&
+        (operation.start_time >= drain_sample_time_ || latency < kMinQueueDelay / 4))
+      drain_end_time_ = {};
+  } else if (!IsCongested(current_time)) {
+    const Duration latency_step = busy_time - (completion_times_[0] - completion_times_[1]);
+    base_latency = std::max(busy_time, base_latency + (latency_step > kTargetQueueDelay ? latency_step : 0s));
+    // The completions of other kinds hide that time from a kind that is rare.
+    for (const Queue& other : queues_) {
+      if (other.GetLength() > 0) base_latency = std::max(base_latency, other.base_latency);
+    }
+  }
+  base_latency = std::min({base_latency, latency, kMaxBaseLatency});
+}
+
+void DeviceWindow::StartDrainIfDue(const Operation& operation, MonotonicTime current_time) {
+  if (busy_start_time_.time_since_epoch() / kDrainInterval ==
+      current_time.time_since_epoch() / kDrainInterval)
+    return;
+  CountRareBranch("replica.device_queue_drained");
+  const Duration latency = std::min(current_time - operation.start_time, kMaxBaseLatency / 3);
+  drain_sample_time_ = current_time + latency * 3 / 4;
+  drain_end_time_ = current_time + 3 * latency;
+  drained_kind_ = operation.kind;
 }
 
 }  // namespace sidewinder

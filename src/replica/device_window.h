@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <cstdint>
 
 #include "base/time.h"
@@ -7,34 +9,109 @@
 
 namespace sidewinder {
 
-// Bounds the work at a device to a few hundred milliseconds of queueing beyond its intrinsic latency. It
-// starts open and closes only on evidence of a standing queue, so a device with high latency and spare
-// throughput is never limited. See journal/device-window.md.
+// A device can serve one kind and block another. A flush is a durable write.
+enum class OperationKind : uint8_t { kRead, kDurableWrite, kVolatileWrite };
+
+// The last operation that any disk of a server took from a standing queue. Disks behind one controller can
+// share that queue, and must take it neither for their own base latency nor for a stall.
+struct SharedQueueState {
+  std::atomic<MonotonicTime> start_time;
+  std::atomic<MonotonicTime> completion_time;
+};
+
+// Bounds the queue at a device, so that the backlog forms where it can be scheduled. The window is a small
+// minimum plus what the device has completed within its base latency and 50 ms, in operations and in bytes.
+// It therefore grows with each round trip until a queue forms, and is small again after an idle period.
+// Performs no I/O and reads no clock. See journal/device-window.md.
 class DeviceWindow {
  public:
+  struct Amount {
+    uint64_t operation_count = 0;
+    uint64_t byte_count = 0;
+  };
   struct Operation {
-    uint64_t cost = 0;
-    uint64_t index = 0;        // In start order.
-    uint64_t queued_cost = 0;  // At the device when this operation started, itself included.
+    OperationKind kind{};
+    bool is_alone = false;     // No queue was ahead of it, so its latency is the base latency.
+    bool is_parallel = false;  // Several operations of its kind were ahead of it.
+    uint32_t byte_count = 0;
+    Amount started_total;  // Of its kind, itself included.
     MonotonicTime start_time;
   };
+  struct Completion {
+    bool is_in_order = false;  // No later operation of its kind has overtaken it.
+    bool was_queued = false;   // It is in order, and took clearly longer than the base latency.
+    // It is in order, and is a durable write or was ahead of the one that has waited since then.
+    bool advances_writes = false;
+    Duration busy_time{};  // Since the previous completion, or since the device got work.
+  };
 
-  bool IsOpen() const { return outstanding_cost_ < max_cost_; }
-  Operation StartOperation(uint64_t byte_count, MonotonicTime current_time);
-  void FinishOperation(const Operation& operation, MonotonicTime current_time);
+  explicit DeviceWindow(SharedQueueState& shared_queue) : shared_queue_(shared_queue) {}
+
+  bool IsOpen(OperationKind kind, MonotonicTime current_time) const;
+  // Counts a write that the store sends at the end of this loop iteration, in a batch with others.
+  void ReserveBatchBytes(uint64_t byte_count, MonotonicTime current_time) {
+    batch_byte_count_ = GetBatchBytes(current_time) + byte_count;
+    batch_time_ = current_time;
+  }
+  Operation StartOperation(OperationKind kind, uint64_t byte_count, MonotonicTime current_time);
+  Completion FinishOperation(const Operation& operation, MonotonicTime current_time);
+
+  // Returns when the shared queue last moved while it was ahead of the waiting durable writes, if it still
+  // is.
+  MonotonicTime GetSharedWriteProgressTime() const;
+  Duration GetBaseLatency(OperationKind kind) const { return GetQueue(kind).base_latency; }
+  // True if the last few operations have all waited in a queue.
+  bool HasStandingQueue() const { return queued_run_length_ >= 3; }
+  // A device that works through a queue completes another operation by then.
+  MonotonicTime GetNextCompletionDeadline() const {
+    return completion_times_[0] + 25ms + 2 * (completion_times_[0] - completion_times_[1]);
+  }
 
  private:
-  static constexpr uint64_t kOperationCost = 64 * kKiB;  // Added to the bytes of each operation.
-  static constexpr uint64_t kLowestMaxCost = 2 * kOperationCost;
-  static constexpr uint64_t kHighestMaxCost = 65536 * kOperationCost;
+  // An overtaken operation shows tail latency or a hang, and no queue. It counts as finished.
+  struct Queue {
+    uint64_t GetLength() const { return started.operation_count - finished.operation_count; }
+    Duration GetTargetLatency() const;
+    double GetCreditDecay(MonotonicTime current_time) const;
 
-  uint64_t max_cost_ = kHighestMaxCost;
-  uint64_t outstanding_cost_ = 0;
-  uint64_t started_count_ = 0;
-  uint64_t highest_finished_index_ = 0;
-  MonotonicTime last_finish_time_;
-  Duration intrinsic_latency_{};
-  uint64_t consecutive_late_count_ = 0;
+    Amount started;
+    Amount finished;
+    MonotonicTime finished_start_time;  // Of the operation that set `finished`.
+    MonotonicTime wait_start_time;      // Since when `finished` has been behind, without a change.
+    Duration base_latency{};
+    // What has completed, decaying over the target latency. Valid at `credit_time`.
+    double operation_credit = 0;
+    double byte_credit = 0;
+    MonotonicTime credit_time;
+  };
+
+  Queue& GetQueue(OperationKind kind) { return queues_[static_cast<size_t>(kind)]; }
+  const Queue& GetQueue(OperationKind kind) const { return queues_[static_cast<size_t>(kind)]; }
+  // Returns what a new operation would wait for. That excludes the kinds that its own kind has overtaken.
+  Amount GetWorkAhead(const Queue& queue) const;
+  uint64_t GetBatchBytes(MonotonicTime current_time) const {
+    return current_time == batch_time_ ? batch_byte_count_ : 0;
+  }
+  // True if a long latency is more likely a queue, or a pause with a queue behind it, than base latency.
+  bool IsCongested(MonotonicTime current_time) const;
+  double GetMinimumFactor(MonotonicTime current_time) const;
+  void UpdateBaseLatency(const Operation& operation, Duration busy_time, MonotonicTime current_time);
+  void StartDrainIfDue(const Operation& operation, MonotonicTime current_time);
+
+  SharedQueueState& shared_queue_;
+  std::array<Queue, 3> queues_;  // By OperationKind.
+  uint64_t batch_byte_count_ = 0;
+  MonotonicTime batch_time_;
+  uint64_t outstanding_count_ = 0;                 // Overtaken operations included.
+  MonotonicTime busy_start_time_;                  // The last completion, or when the idle device got work.
+  std::array<MonotonicTime, 2> completion_times_;  // The last two that differ, newest first.
+  uint64_t queued_run_length_ = 0;
+  double minimum_factor_ = 1;
+  MonotonicTime saturation_time_;
+  // A standing queue hides the base latency, so it is drained periodically.
+  MonotonicTime drain_end_time_;
+  MonotonicTime drain_sample_time_;  // Other disks that share the queue have drained by then.
+  OperationKind drained_kind_{};
 };
 
 }  // namespace sidewinder

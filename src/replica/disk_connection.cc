@@ -4,6 +4,7 @@
 #include "base/refusal.h"
 #include "fmt/format.h"
 #include "protocol/messages.h"
+#include "protocol/throughput_encoding.h"
 
 namespace sidewinder {
 
@@ -151,7 +152,13 @@ void DiskConnection::HandleGetProgress(const Frame& request) {
   if (message.has_proof()) guard_.PresentGrant(message.proof());
   if (!AdmitRequest(request.header, guard_.CheckDiskAccess())) return;
   if (message.has_proof()) return SendReply(request.header, FrameStatus::kOk);
-  SendReply(request.header, FrameStatus::kOk, {}, SerializeMessage(disk_.prober.PollProgress(message)));
+  pb::ProgressReply reply = disk_.prober.PollProgress(message);
+  if (message.requests_load()) {
+    disk_.capacity.ProbeCapacity(DecodeThroughput(message.required_capacity()));
+    disk_.capacity.FillReport(*reply.mutable_load());
+    reply.mutable_load()->set_write_service_microseconds(disk_.scheduler.GetMaxWriteServiceTime() / 1us);
+  }
+  SendReply(request.header, FrameStatus::kOk, {}, SerializeMessage(reply));
 }
 
 void DiskConnection::HandleWatchReadLatency(const Frame& request) {

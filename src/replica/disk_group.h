@@ -5,6 +5,8 @@
 #include <mutex>
 #include <vector>
 
+#include "replica/device_window.h"
+#include "replica/disk_load.h"
 #include "replica/replica_config.h"
 #include "replica/window_budget.h"
 
@@ -18,6 +20,7 @@ class DiskGroup {
     std::atomic<DiskId> disk_id{0};  // 0 until mounted.
     std::atomic<uint64_t> bandwidth_bytes_per_second{0};
     std::atomic<bool> is_slow{false};
+    DiskLoad load;
   };
   // Runs on the thread of a disk whose `is_slow` has changed. Must pass the value to
   // DiskService::HandleNeighborLatencyChange of each disk, on that disk's thread, and must not block.
@@ -26,6 +29,8 @@ class DiskGroup {
   DiskGroup(ReplicaConfig config, uint32_t disk_count, LatencyChangeHandler latency_change_handler = nullptr);
 
   const ReplicaConfig& config() const { return config_; }
+  const std::vector<Member>& members() const { return members_; }
+  SharedQueueState& shared_queue() { return shared_queue_; }
   Member& GetMember(uint32_t disk_index) { return members_.at(disk_index); }
 
   // Publishes a mounted disk. Fails if another disk has the same id.
@@ -49,6 +54,7 @@ class DiskGroup {
   const LatencyChangeHandler latency_change_handler_;
   std::vector<Member> members_;
   std::atomic<double> background_fraction_;
+  SharedQueueState shared_queue_;
   std::mutex registration_mutex_;
   WindowBudget background_budget_;
 };

@@ -27,19 +27,22 @@ void DiskProber::HandleOperationStart() {
   if (!timer_.IsPending()) timer_.Start(probe_interval_, [this] { SendDueProbes(); });
 }
 
-void DiskProber::ProbeIfIdle(bool skips_read_probe) {
+void DiskProber::ProbeIfIdle(const pb::ProgressRequest& request) {
   for (ProbeState& state : states_) {
-    if (state.kind != ProbeKind::kRead || !skips_read_probe)
+    if (!(state.kind == ProbeKind::kRead ? request.skips_read_probe() : request.skips_write_probe()))
       state.demand_end_time = loop_.GetTime() + 2 * probe_interval_;
   }
   SendDueProbes();
 }
 
 pb::ProgressReply DiskProber::PollProgress(const pb::ProgressRequest& request) {
-  ProbeIfIdle(request.skips_read_probe());
+  ProbeIfIdle(request);
 
   const auto get_idle_microseconds = [this](ProbeKind kind) {
-    return (loop_.GetTime() - disk_.GetActivity(kind).last_success_time) / 1us;
+    MonotonicTime progress_time = disk_.GetActivity(kind).last_success_time;
+    if (kind == ProbeKind::kDurableWrite)
+      progress_time = std::max(progress_time, disk_.window().GetSharedWriteProgressTime());
+    return std::max<Duration>(loop_.GetTime() - progress_time, 0s) / 1us;
   };
   pb::ProgressReply reply;
   reply.set_read_idle_microseconds(get_idle_microseconds(ProbeKind::kRead));
@@ -78,6 +81,11 @@ std::optional<MonotonicTime> DiskProber::GetNextProbeTime(const ProbeState& stat
   // Without work, one probe at a time is enough, which spares a disk that is saturated by the other kind.
   Duration delay = has_work || (has_demand && !is_unanswered) ? probe_interval_
                                                               : std::max(probe_interval_, kSlowProbeInterval);
+  // A probe would only join the queue of a device that works through one. Several service times without any
+  // completion end that assumption.
+  const DeviceWindow& window = disk_.window();
+  if (window.HasStandingQueue() && loop_.GetTime() < window.GetNextCompletionDeadline())
+    delay = std::max(delay, kSlowProbeInterval);
   const Duration wait_duration = GetWaitDuration(activity, state.last_probe_time);
   if (wait_duration >= kStallDuration) delay = wait_duration / 2;
   return std::max(activity.wait_start_time, state.last_probe_time) + delay;

@@ -22,7 +22,7 @@ class DiskProber {
   void HandleOperationStart();
 
   // Probes the disk, unless it completes operations anyway.
-  void ProbeIfIdle(bool skips_read_probe = false);
+  void ProbeIfIdle(const pb::ProgressRequest& request = {});
   // Answers a host's poll, and keeps the answer current for the next one.
   pb::ProgressReply PollProgress(const pb::ProgressRequest& request);
   // Sends one probe now, in addition to those that are due.

@@ -20,7 +20,7 @@ class DiskServiceImpl final : public DiskService {
         group_(group),
         options_(std::move(options)),
         member_(group.GetMember(options_.disk_index)),
-        disk_(loop, disk),
+        disk_(loop, disk, group.shared_queue()),
         mounter_(loop, disk_, options_.server, options_.bandwidth_bytes_per_second,
                  [this, callback =
                             std::move(mount_callback)](absl::StatusOr<std::unique_ptr<Store>> store) mutable {
@@ -138,16 +138,20 @@ class DiskServiceImpl final : public DiskService {
       if (traffic_class == TrafficClass::kBackground)
         mounted_->scheduler.limiter().RecordDeviceBytes(byte_count);
     });
-    disk_.SetLatencyHandler(
-        [this](Duration latency) { mounted_->latency_monitor.RecordOperationLatency(latency); });
+    disk_.AddCompletionHandler([this](const auto& operation, const auto&, const absl::Status& status) {
+      if (status.ok() && operation.kind != OperationKind::kVolatileWrite)
+        mounted_->latency_monitor.RecordOperationLatency(loop_.GetTime() - operation.start_time);
+    });
     if (options_.bandwidth_bytes_per_second == 0) StartLearningBandwidth(bandwidth);
     return group_.RegisterDisk(options_.disk_index, identity.disk_id, bandwidth);
   }
 
   void StartLearningBandwidth(uint64_t initial_bandwidth) {
-    disk_.SetSuccessHandler([this, estimator = BandwidthEstimator(initial_bandwidth)](
-                                uint64_t byte_count, Duration latency) mutable {
-      estimator.RecordCompletion(byte_count, latency, loop_.GetTime());
+    disk_.AddCompletionHandler([this, estimator = BandwidthEstimator(initial_bandwidth)](
+                                   const auto& operation, const auto&, const absl::Status& status) mutable {
+      if (!status.ok()) return;
+      estimator.RecordCompletion(operation.byte_count, loop_.GetTime() - operation.start_time,
+                                 loop_.GetTime());
       if (estimator.GetBandwidth() == member_.bandwidth_bytes_per_second) return;
       member_.bandwidth_bytes_per_second = estimator.GetBandwidth();
       mounted_->scheduler.limiter().SetDiskBandwidth(estimator.GetBandwidth());

@@ -3,8 +3,7 @@
 namespace sidewinder {
 
 void MonitoredDisk::Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) {
-  Operation operation{ProbeKind::kRead, traffic_class, range.length};
-  RecordStart(operation);
+  const Operation operation = RecordStart(OperationKind::kRead, traffic_class, range.length);
   disk_.Read(range, traffic_class,
              [this, operation, callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
                RecordCompletion(operation, data.status());
@@ -14,61 +13,87 @@ void MonitoredDisk::Read(ByteRange range, TrafficClass traffic_class, ResultCall
 
 void MonitoredDisk::Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
                           StatusCallback callback) {
-  Operation operation{std::nullopt, traffic_class, GetTotalSize(data)};
-  if (durability == Durability::kDurable) operation.kind = ProbeKind::kDurableWrite;
+  if (durability == Durability::kVolatile) {
+    held_writes_.push_back({offset, std::move(data), traffic_class, std::move(callback)});
+    if (hold_handler_) return hold_handler_();
+    StartHeldWrite();
+    return;
+  }
+  const Operation operation = RecordStart(OperationKind::kDurableWrite, traffic_class, GetTotalSize(data));
   disk_.Write(offset, std::move(data), durability, traffic_class,
               TrackOperation(operation, std::move(callback)));
 }
 
+uint64_t MonitoredDisk::StartHeldWrite() {
+  HeldWrite write = std::move(held_writes_.front());
+  held_writes_.pop_front();
+  const Operation operation =
+      RecordStart(OperationKind::kVolatileWrite, write.traffic_class, GetTotalSize(write.data));
+  disk_.Write(write.offset, std::move(write.data), Durability::kVolatile, write.traffic_class,
+              TrackOperation(operation, std::move(write.callback)));
+  return operation.byte_count;
+}
+
 void MonitoredDisk::WriteZeroes(ByteRange range, TrafficClass traffic_class, StatusCallback callback) {
-  disk_.WriteZeroes(range, traffic_class,
-                    TrackOperation({std::nullopt, traffic_class, 0}, std::move(callback)));
+  disk_.WriteZeroes(
+      range, traffic_class,
+      TrackOperation(RecordStart(OperationKind::kVolatileWrite, traffic_class, 0), std::move(callback)));
 }
 
 void MonitoredDisk::Flush(StatusCallback callback) {
-  disk_.Flush(TrackOperation({ProbeKind::kDurableWrite, TrafficClass::kMetadata, 0}, std::move(callback)));
+  disk_.Flush(TrackOperation(RecordStart(OperationKind::kDurableWrite, TrafficClass::kMetadata, 0),
+                             std::move(callback)));
 }
 
-StatusCallback MonitoredDisk::TrackOperation(Operation operation, StatusCallback callback) {
-  RecordStart(operation);
+StatusCallback MonitoredDisk::TrackOperation(const Operation& operation, StatusCallback callback) {
   return [this, operation, callback = std::move(callback)](absl::Status status) mutable {
     RecordCompletion(operation, status);
     callback(std::move(status));
   };
 }
 
-void MonitoredDisk::RecordStart(Operation& operation) {
-  operation.start_time = loop_.GetTime();
-  if (operation.kind) {
-    DeviceActivity& activity = activities_[static_cast<size_t>(*operation.kind)];
-    if (!activity.unanswered_start_time) activity.unanswered_start_time = operation.start_time;
-    if (activity.outstanding_count++ == 0) activity.wait_start_time = operation.start_time;
+DeviceActivity* MonitoredDisk::FindActivity(OperationKind kind) {
+  if (kind == OperationKind::kVolatileWrite) return nullptr;
+  return &activities_[static_cast<size_t>(kind == OperationKind::kRead ? ProbeKind::kRead
+                                                                       : ProbeKind::kDurableWrite)];
+}
+
+MonitoredDisk::Operation MonitoredDisk::RecordStart(OperationKind kind, TrafficClass traffic_class,
+                                                    uint64_t byte_count) {
+  const MonotonicTime current_time = loop_.GetTime();
+  if (DeviceActivity* activity = FindActivity(kind)) {
+    if (!activity->unanswered_start_time) activity->unanswered_start_time = current_time;
+    if (activity->outstanding_count == 0) activity->wait_start_time = current_time;
+    ++activity->outstanding_count;
   }
-  if (start_handler_) start_handler_(operation.traffic_class, operation.byte_count);
+  if (start_handler_) start_handler_(traffic_class, byte_count);
+  return {window_.StartOperation(kind, byte_count, current_time), traffic_class};
 }
 
 void MonitoredDisk::RecordCompletion(const Operation& operation, const absl::Status& status) {
+  const MonotonicTime current_time = loop_.GetTime();
+  const DeviceWindow::Completion completion = window_.FinishOperation(operation, current_time);
   if (status.ok()) {
     byte_counts_[static_cast<size_t>(operation.traffic_class)] += operation.byte_count;
-    if (success_handler_) success_handler_(operation.byte_count, loop_.GetTime() - operation.start_time);
+    if (completion.advances_writes)
+      FindActivity(OperationKind::kDurableWrite)->last_success_time = current_time;
   } else {
     ++error_count_;
   }
-  if (!operation.kind) return;
-
-  const MonotonicTime current_time = loop_.GetTime();
-  DeviceActivity& activity = activities_[static_cast<size_t>(*operation.kind)];
-  --activity.outstanding_count;
-  activity.wait_start_time = current_time;
-  activity.unanswered_start_time.reset();
-  if (status.ok()) {
-    activity.last_success_time = current_time;
-    activity.consecutive_error_count = 0;
-    if (latency_handler_) latency_handler_(current_time - operation.start_time);
-  } else {
-    if (activity.consecutive_error_count++ == 0) activity.first_error_time = current_time;
-    activity.last_error = status;
+  if (DeviceActivity* activity = FindActivity(operation.kind)) {
+    --activity->outstanding_count;
+    activity->wait_start_time = current_time;
+    activity->unanswered_start_time.reset();
+    if (status.ok()) {
+      activity->last_success_time = current_time;
+      activity->consecutive_error_count = 0;
+    } else {
+      if (activity->consecutive_error_count == 0) activity->first_error_time = current_time;
+      ++activity->consecutive_error_count;
+      activity->last_error = status;
+    }
   }
+  for (CompletionHandler& handler : completion_handlers_) handler(operation, completion, status);
 }
 
 }  // namespace sidewinder

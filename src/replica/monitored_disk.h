@@ -1,10 +1,13 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/event_loop.h"
 #include "disk/disk.h"
+#include "replica/device_window.h"
 #include "store/store.h"
 
 namespace sidewinder {
@@ -12,6 +15,7 @@ namespace sidewinder {
 // The device's history for reads, or for durable writes and flushes.
 struct DeviceActivity {
   uint64_t outstanding_count = 0;
+  // For writes, also the success of another operation that was queued ahead of one.
   MonotonicTime last_success_time;
   // Since when operations have been outstanding with no completion. Valid if `outstanding_count` > 0.
   MonotonicTime wait_start_time;
@@ -28,17 +32,26 @@ class MonitoredDisk final : public Disk {
  public:
   // Runs inside each call that starts an operation, so it must not use the disk or the store.
   using StartHandler = absl::AnyInvocable<void(TrafficClass traffic_class, uint64_t byte_count)>;
-  // Runs for each successful read, durable write and flush, under the same restriction.
-  using LatencyHandler = absl::AnyInvocable<void(Duration latency)>;
-  // Runs for every successful operation, under the same restriction.
-  using SuccessHandler = absl::AnyInvocable<void(uint64_t byte_count, Duration latency)>;
+  // Runs before the callback of each operation, under the same restriction.
+  using CompletionHandler =
+      absl::AnyInvocable<void(const DeviceWindow::Operation& operation,
+                              const DeviceWindow::Completion& completion, const absl::Status& status)>;
 
-  MonitoredDisk(EventLoop& loop, Disk& disk) : loop_(loop), disk_(disk) {}
+  MonitoredDisk(EventLoop& loop, Disk& disk, SharedQueueState& shared_queue)
+      : loop_(loop), disk_(disk), window_(shared_queue) {}
 
   void SetStartHandler(StartHandler handler) { start_handler_ = std::move(handler); }
-  void SetLatencyHandler(LatencyHandler handler) { latency_handler_ = std::move(handler); }
-  void SetSuccessHandler(SuccessHandler handler) { success_handler_ = std::move(handler); }
+  void AddCompletionHandler(CompletionHandler handler) { completion_handlers_.push_back(std::move(handler)); }
 
+  // From now on, each volatile write runs `hold_handler` and waits for StartHeldWrite. They are the store's
+  // write-back, which no request waits for.
+  void HoldVolatileWrites(Task hold_handler) { hold_handler_ = std::move(hold_handler); }
+  bool HasHeldWrite() const { return !held_writes_.empty(); }
+  // Starts the oldest one, and returns its size.
+  uint64_t StartHeldWrite();
+
+  DeviceWindow& window() { return window_; }
+  const DeviceWindow& window() const { return window_; }
   const DeviceActivity& GetActivity(ProbeKind kind) const { return activities_[static_cast<size_t>(kind)]; }
   // Counts successful reads and writes.
   uint64_t GetByteCount(TrafficClass traffic_class) const {
@@ -55,22 +68,29 @@ class MonitoredDisk final : public Disk {
   void Flush(StatusCallback callback) override;
 
  private:
-  struct Operation {
-    std::optional<ProbeKind> kind;  // Empty for a volatile write, which a cache can complete in a freeze.
+  struct Operation : DeviceWindow::Operation {
     TrafficClass traffic_class;
-    uint64_t byte_count;
-    MonotonicTime start_time;  // Set by RecordStart.
+  };
+  struct HeldWrite {
+    uint64_t offset;
+    BufferList data;
+    TrafficClass traffic_class;
+    StatusCallback callback;
   };
 
-  void RecordStart(Operation& operation);
+  // Null for a volatile write, which a cache can complete in a freeze.
+  DeviceActivity* FindActivity(OperationKind kind);
+  Operation RecordStart(OperationKind kind, TrafficClass traffic_class, uint64_t byte_count);
   void RecordCompletion(const Operation& operation, const absl::Status& status);
-  StatusCallback TrackOperation(Operation operation, StatusCallback callback);
+  StatusCallback TrackOperation(const Operation& operation, StatusCallback callback);
 
   EventLoop& loop_;
   Disk& disk_;
   StartHandler start_handler_;
-  LatencyHandler latency_handler_;
-  SuccessHandler success_handler_;
+  std::vector<CompletionHandler> completion_handlers_;
+  Task hold_handler_;
+  std::deque<HeldWrite> held_writes_;
+  DeviceWindow window_;
   std::array<DeviceActivity, 2> activities_;  // By ProbeKind.
   std::array<uint64_t, 3> byte_counts_{};     // By TrafficClass.
   uint64_t error_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "replica/capacity_meter.h"
 #include "replica/disk_prober.h"
 #include "replica/read_latency_monitor.h"
 #include "replica/replica_table.h"
@@ -12,13 +13,15 @@ namespace sidewinder {
 
 // What the connections of one disk share.
 struct MountedDisk {
-  MountedDisk(EventLoop& loop, const MonitoredDisk& disk, std::unique_ptr<Store> mounted_store,
-              DiskGroup& group, uint32_t disk_index, uint64_t bandwidth)
+  MountedDisk(EventLoop& loop, MonitoredDisk& disk, std::unique_ptr<Store> mounted_store, DiskGroup& group,
+              uint32_t disk_index, uint64_t bandwidth)
       : store(std::move(mounted_store)),
         prober(loop, disk, *store, group.config().probe_interval),
         latency_monitor(loop, prober, group, disk_index),
         replica_table(loop, *store),
-        scheduler(loop, group, bandwidth),
+        scheduler(
+            loop, disk, [this] { return store->HasWaitingWrite(); }, group, bandwidth),
+        capacity(loop, disk, group, disk_index, store->GetProbeArea()),
         admission(loop, group.config()) {}
 
   const std::unique_ptr<Store> store;
@@ -26,6 +29,7 @@ struct MountedDisk {
   ReadLatencyMonitor latency_monitor;
   ReplicaTable replica_table;
   RequestScheduler scheduler;
+  CapacityMeter capacity;
   ResyncAdmission admission;
 
   // Of successful requests.

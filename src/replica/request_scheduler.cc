@@ -2,24 +2,37 @@
 
 #include <algorithm>
 
-#include "absl/algorithm/container.h"
 #include "base/coverage.h"
 
 namespace sidewinder {
 namespace {
 
-// While guest requests wait, one background request starts per interval.
-constexpr Duration kBackgroundYieldInterval = 100ms;
+constexpr uint64_t kOperationCost = 64 * kKiB;  // Added to the bytes of each operation.
+// Background requests get one part of a saturated disk for this many parts of the other flows.
+constexpr uint64_t kGuestPartsPerBackgroundPart = 8;
+// The device window also opens with time.
+constexpr Duration kWindowCheckInterval = 25ms;
 
-// Zeroing a long range frees extents, so its cost does not grow with its length.
-uint64_t GetChargedBytes(const FrameHeader& request) { return std::min(request.length, kMaxDataLength); }
+uint64_t GetRequestCost(const FrameHeader& request) {
+  return kOperationCost + (request.type == FrameType::kWriteZeroes ? 0 : request.length);
+}
 
 }  // namespace
 
-RequestScheduler::RequestScheduler(EventLoop& loop, DiskGroup& group, uint64_t disk_bandwidth)
+RequestScheduler::RequestScheduler(EventLoop& loop, MonitoredDisk& disk,
+                                   std::function<bool()> has_waiting_write, DiskGroup& group,
+                                   uint64_t disk_bandwidth)
     : loop_(loop),
-      limiter_(loop, group, disk_bandwidth, [this] { StartBackgroundRequests(); }),
-      yield_timer_(loop) {}
+      disk_(disk),
+      has_waiting_write_(std::move(has_waiting_write)),
+      limiter_(loop, group, disk_bandwidth, [this] { Dispatch(); }),
+      window_timer_(loop) {
+  disk.HoldVolatileWrites([this] { ScheduleDispatch(); });
+  disk.AddCompletionHandler([this](const auto& operation, const auto& completion, const absl::Status&) {
+    writes_.RecordCompletion(operation, completion, disk_.window(), loop_.GetTime());
+    ScheduleDispatch();
+  });
+}
 
 RequestScheduler::StreamKey RequestScheduler::AddStream(StartHandler start_handler) {
   const StreamKey key = ++last_stream_key_;
@@ -29,108 +42,158 @@ RequestScheduler::StreamKey RequestScheduler::AddStream(StartHandler start_handl
 
 void RequestScheduler::RemoveStream(StreamKey stream_key) {
   StreamState* stream = &streams_.at(stream_key);
-  for (GuestClass& guest_class : guest_classes_) std::erase(guest_class.waiting_streams, stream);
+  std::erase(waiting_streams_, stream);
   std::erase(background_streams_, stream);
   streams_.erase(stream_key);
 }
 
 void RequestScheduler::SubmitRequest(StreamKey stream_key, Frame request) {
   StreamState& stream = streams_.at(stream_key);
-  const CreditClass credit_class = GetCreditClass(request.header);
-  if (credit_class == CreditClass::kBackground) {
-    if (!stream.queue.HasBackgroundRequest()) background_streams_.push_back(&stream);
-    stream.queue.Push(std::move(request));
-    StartBackgroundRequests();
-  } else {
-    stream.queue.Push(std::move(request));
-    StartOrQueueGuestRequests(GetGuestClass(credit_class), stream);
-  }
+  const bool had_waiting_stream = !waiting_streams_.empty();
+  if (request.header.IsBackground() && !stream.queue.HasBackgroundRequest())
+    background_streams_.push_back(&stream);
+  stream.queue.Push(std::move(request));
+  UpdateWaitingStreams(stream);
+  had_waiting_stream ? ScheduleDispatch() : Dispatch();
 }
 
 void RequestScheduler::FinishRequest(const StartedRequest& started) {
+  if (started.write) writes_.FinishWrite(*started.write);
+  if (const auto entry = streams_.find(started.stream_key); entry != streams_.end())
+    --entry->second.started_counts[static_cast<size_t>(started.credit_class)];
   if (started.credit_class == CreditClass::kBackground) {
-    limiter_.Release(started.byte_count);
+    limiter_.Release(started.background_cost);
   } else {
     --started_guest_request_count_;
-    GuestClass& guest_class = GetGuestClass(started.credit_class);
-    guest_class.window.FinishOperation(started.operation, loop_.GetTime());
-    const Duration latency = loop_.GetTime() - started.operation.start_time;
-    loop_.RecordLatency(this, latency);
-    if (const auto entry = streams_.find(started.stream_key); entry != streams_.end()) {
-      entry->second.outstanding_costs[static_cast<size_t>(started.credit_class)] -= started.operation.cost;
-      StartOrQueueGuestRequests(guest_class, entry->second);
+    loop_.RecordLatency(this, loop_.GetTime() - started.start_time);
+  }
+  ScheduleDispatch();
+}
+
+bool RequestScheduler::CanStart(const StreamState& stream, CreditClass credit_class) const {
+  const FrameHeader* request = stream.queue.Peek(credit_class);
+  if (request == nullptr) return false;
+  // At each error of the device, the store fails all of its waiting writes at once.
+  const bool is_failing = disk_.GetActivity(ProbeKind::kDurableWrite).consecutive_error_count > 0;
+  if (request->IsWrite() && !is_failing && has_waiting_write_()) return false;
+  // While the window is still growing, a lone request must not wait for a second round.
+  const DeviceWindow& window = disk_.window();
+  if (stream.started_counts[static_cast<size_t>(credit_class)] == 0 && !window.HasStandingQueue())
+    return true;
+  return window.IsOpen(request->IsWrite() ? OperationKind::kDurableWrite : OperationKind::kRead,
+                       loop_.GetTime());
+}
+
+std::optional<CreditClass> RequestScheduler::SelectGuestClass(const StreamState& stream) const {
+  const CreditClass other_class =
+      stream.last_class == CreditClass::kRead ? CreditClass::kWrite : CreditClass::kRead;
+  for (const CreditClass credit_class : {other_class, stream.last_class}) {
+    if (CanStart(stream, credit_class)) return credit_class;
+  }
+  return std::nullopt;
+}
+
+void RequestScheduler::UpdateWaitingStreams(StreamState& stream) {
+  const bool is_waiting = stream.queue.Peek(CreditClass::kRead) || stream.queue.Peek(CreditClass::kWrite);
+  if (is_waiting == stream.is_waiting) return;
+  stream.is_waiting = is_waiting;
+  if (is_waiting) return waiting_streams_.push_back(&stream);
+  std::erase(waiting_streams_, &stream);
+}
+
+bool RequestScheduler::HasWaitingWork() const {
+  return !waiting_streams_.empty() || !background_streams_.empty() || disk_.HasHeldWrite();
+}
+
+void RequestScheduler::ScheduleDispatch() {
+  if (is_dispatch_posted_ || !HasWaitingWork()) return;
+  is_dispatch_posted_ = true;
+  loop_.Post(scope_.Bind([this] {
+    is_dispatch_posted_ = false;
+    Dispatch();
+  }));
+}
+
+void RequestScheduler::Dispatch() {
+  for (bool may_start_background = true; HasWaitingWork();) {
+    if (StartNextOperation(may_start_background)) continue;
+    CountRareBranch("replica.request_waits");
+    if (!window_timer_.IsPending()) window_timer_.Start(kWindowCheckInterval, [this] { Dispatch(); });
+    return;
+  }
+}
+
+bool RequestScheduler::StartNextOperation(bool& may_start_background) {
+  StreamState* best_stream = nullptr;
+  CreditClass best_class{};
+  VirtualTime best_time = UINT64_MAX;
+  for (StreamState* stream : waiting_streams_) {
+    if (stream->virtual_time >= best_time) continue;
+    if (const std::optional<CreditClass> credit_class = SelectGuestClass(*stream)) {
+      best_stream = stream;
+      best_class = *credit_class;
+      best_time = stream->virtual_time;
     }
-    StartWaitingGuestRequests(guest_class);
   }
-  StartBackgroundRequests();
+  const bool prefers_write_back = disk_.HasHeldWrite() && write_back_time_ < best_time &&
+                                  disk_.window().IsOpen(OperationKind::kVolatileWrite, loop_.GetTime());
+  if (prefers_write_back) best_time = write_back_time_;
+  if (may_start_background && background_time_ < best_time) {
+    may_start_background = StartBackgroundRequest();
+    if (may_start_background) return true;
+  }
+  if (prefers_write_back) {
+    // While writers wait for write-back, it has their shares.
+    const auto is_writer = [](const StreamState* stream) {
+      return stream->queue.Peek(CreditClass::kWrite) != nullptr;
+    };
+    const uint64_t weight = has_waiting_write_() ? std::ranges::count_if(waiting_streams_, is_writer) : 0;
+    ChargeFlow(write_back_time_, (kOperationCost + disk_.StartHeldWrite()) / std::max<uint64_t>(weight, 1));
+  } else if (best_stream != nullptr) {
+    ChargeFlow(best_stream->virtual_time, GetRequestCost(*best_stream->queue.Peek(best_class)));
+    StartRequest(*best_stream, best_class);
+  }
+  return prefers_write_back || best_stream != nullptr;
 }
 
-void RequestScheduler::StartOrQueueGuestRequests(GuestClass& guest_class, StreamState& stream) {
-  const uint64_t& outstanding_cost = stream.outstanding_costs[static_cast<size_t>(guest_class.credit_class)];
-  while (stream.queue.Peek(guest_class.credit_class)) {
-    // A stream with nothing at the device never waits, not even for the hung operations of others.
-    if (outstanding_cost > 0 && !(guest_class.window.IsOpen() && guest_class.waiting_streams.empty())) {
-      if (!absl::c_linear_search(guest_class.waiting_streams, &stream)) {
-        guest_class.waiting_streams.push_back(&stream);
-      }
-      return;
-    }
-    StartGuestRequest(guest_class, stream);
-  }
+bool RequestScheduler::StartBackgroundRequest() {
+  const auto position = std::ranges::find_if(background_streams_, [this](const StreamState* stream) {
+    return CanStart(*stream, CreditClass::kBackground);
+  });
+  if (position == background_streams_.end()) return false;
+  StreamState& stream = **position;
+  const FrameHeader& request = *stream.queue.Peek(CreditClass::kBackground);
+  if (!limiter_.TryAcquire(GetBackgroundCost(request))) return false;
+  const uint64_t flow_count = std::max<uint64_t>(waiting_streams_.size() + disk_.HasHeldWrite(), 1);
+  ChargeFlow(background_time_, GetRequestCost(request) * kGuestPartsPerBackgroundPart / flow_count);
+  background_streams_.erase(position);
+  StartRequest(stream, CreditClass::kBackground);
+  if (stream.queue.HasBackgroundRequest()) background_streams_.push_back(&stream);
+  return true;
 }
 
-void RequestScheduler::StartWaitingGuestRequests(GuestClass& guest_class) {
-  const auto get_outstanding_cost = [&guest_class](const StreamState* stream) {
-    return stream->outstanding_costs[static_cast<size_t>(guest_class.credit_class)];
-  };
-  while (!guest_class.waiting_streams.empty() && guest_class.window.IsOpen()) {
-    StartGuestRequest(guest_class, *std::ranges::min(guest_class.waiting_streams, {}, get_outstanding_cost));
-  }
-}
-
-void RequestScheduler::StartGuestRequest(GuestClass& guest_class, StreamState& stream) {
-  const CreditClass credit_class = guest_class.credit_class;
+void RequestScheduler::StartRequest(StreamState& stream, CreditClass credit_class) {
   Frame request = stream.queue.Pop(credit_class);
-  if (!stream.queue.Peek(credit_class)) std::erase(guest_class.waiting_streams, &stream);
-  const uint64_t byte_count = GetChargedBytes(request.header);
-  const DeviceWindow::Operation operation = guest_class.window.StartOperation(byte_count, loop_.GetTime());
-  stream.outstanding_costs[static_cast<size_t>(credit_class)] += operation.cost;
-  loop_.RecordQueueDepth(++started_guest_request_count_);
-  stream.start_handler(std::move(request), {stream.key, credit_class, byte_count, operation});
-}
-
-void RequestScheduler::StartBackgroundRequests() {
-  size_t skipped_count = 0;
-  while (!background_streams_.empty()) {
-    if (skipped_count == background_streams_.size() || MustBackgroundYield()) {
-      CountRareBranch("replica.background_yields");
-      if (!yield_timer_.IsPending()) {
-        yield_timer_.Start(kBackgroundYieldInterval, [this] { StartBackgroundRequests(); });
-      }
-      return;
-    }
-    StreamState& stream = *background_streams_.front();
-    if (const FrameHeader* request = stream.queue.Peek(CreditClass::kBackground)) {
-      const uint64_t byte_count = GetBackgroundCost(*request);
-      if (!limiter_.TryAcquire(byte_count)) return;
-      last_background_start_time_ = loop_.GetTime();
-      stream.start_handler(stream.queue.Pop(CreditClass::kBackground),
-                           {stream.key, CreditClass::kBackground, byte_count});
-      StartOrQueueGuestRequests(GetGuestClass(CreditClass::kWrite), stream);
-      skipped_count = 0;
-    } else {
-      ++skipped_count;
-    }
-    background_streams_.pop_front();
-    if (stream.queue.HasBackgroundRequest()) background_streams_.push_back(&stream);
+  UpdateWaitingStreams(stream);
+  StartedRequest started{stream.key, credit_class, loop_.GetTime()};
+  ++stream.started_counts[static_cast<size_t>(credit_class)];
+  if (credit_class == CreditClass::kBackground) {
+    started.background_cost = GetBackgroundCost(request.header);
+  } else {
+    stream.last_class = credit_class;
+    loop_.RecordQueueDepth(++started_guest_request_count_);
   }
+  if (request.header.IsWrite()) {
+    started.write = writes_.StartWrite(started.start_time);
+    disk_.window().ReserveBatchBytes(request.payload.size(), started.start_time);
+  }
+  stream.start_handler(std::move(request), started);
 }
 
-bool RequestScheduler::MustBackgroundYield() const {
-  return loop_.GetTime() < last_background_start_time_ + kBackgroundYieldInterval &&
-         std::ranges::any_of(guest_classes_, [](const GuestClass& guest_class) {
-           return !guest_class.waiting_streams.empty();
-         });
+// An idle flow saves no credit.
+void RequestScheduler::ChargeFlow(VirtualTime& flow_time, uint64_t cost) {
+  virtual_time_ = std::max(virtual_time_, flow_time);
+  flow_time = virtual_time_ + cost;
 }
 
 }  // namespace sidewinder

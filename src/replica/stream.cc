@@ -29,6 +29,7 @@ Buffer HashBlocks(const Buffer& data, uint64_t seed) {
 
 void CountRequest(MountedDisk& disk, const FrameHeader& request, bool is_write_back) {
   const uint64_t byte_count = request.type == FrameType::kWriteZeroes ? 0 : request.length;
+  disk.capacity.RecordRequest(byte_count, request.IsWrite());
   if (request.IsBackground() || is_write_back) {
     disk.background_byte_count += byte_count;
   } else {

@@ -21,6 +21,9 @@ constexpr int kKeepaliveProbeCount = 3;
 // BBR paces large writes with timers, which slow the sending thread; see journal/data-path.md. Every kernel
 // lets every user select Reno. A route's `congctl lock` overrides this.
 constexpr std::string_view kCongestionControl = "reno";
+// Bounds what one connection has in the network, and so the queue that it adds to a shared link. The kernel
+// doubles it, which allows 2 GB/s at a round trip of 0.2 ms.
+constexpr int kSendBufferSize = 208 * 1024;
 
 absl::StatusOr<std::vector<SocketAddress>> GetAddresses(const std::string& address, int flags) {
   const size_t colon_index = address.rfind(':');
@@ -54,6 +57,7 @@ absl::StatusOr<FileDescriptor> CreateTcpSocket(const SocketAddress& address) {
   SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
   setsockopt(descriptor.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
              kCongestionControl.size());
+  SetOption(descriptor, SOL_SOCKET, SO_SNDBUF, kSendBufferSize);
   SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   SetOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);

@@ -166,7 +166,8 @@ class OverloadRun {
     for (QueuedLoad& load : loads_) {
       if (&load == &loads_.front()) continue;
       busy_wait = std::max(busy_wait, ToSeconds(load.GetWaitQuantile(1)));
-      queue_time = std::max(queue_time, load.max_backlog() * case_.busy_volume_count / GetCapacity());
+      queue_time = std::max(queue_time, load.max_backlog() * case_.busy_volume_count /
+                                            (resource_.requests_per_second * case_.capacity_percent / 100));
     }
     const double max_busy_wait = std::max(2.0, 1.25 * queue_time) + (case_.frozen_server_index ? 1.5 : 0);
     const Duration quiet_p99 = loads_.front().GetWaitQuantile(0.99);

@@ -205,6 +205,27 @@ TEST_F(EjectionTest, PauseOfTheHostIsNoEvidence) {
   EXPECT_THAT(ListEjections(), IsEmpty());
 }
 
+TEST_F(EjectionTest, HostThatRunsAQuarterOfTheTimeEjectsASilentServerInTime) {
+  server1_.SetPaused(true);
+  const Request write = StartWrite();
+  while (KeepsWaiting(write, 100ms)) {
+    host0_.SetPaused(true);
+    world_.RunFor(300ms);
+    host0_.SetPaused(false);
+  }
+  EXPECT_LT(FinishRequest(write), 2s);
+}
+
+TEST_F(EjectionTest, HungWriteIsNotExcusedByTheWritesThatOvertakeIt) {
+  const Workload workload(world_.scheduler(), guest_,
+                          {.mean_interval = 1ms, .max_outstanding_count = 4000, .cold_fraction = 1});
+  world_.RunFor(500ms);
+  server1_.SetFault(HangFault{0.01});
+  world_.RunFor(4s);
+  EXPECT_THAT(ListEjections(), testing::Contains(testing::HasSubstr("outside any queue")));
+  EXPECT_LT(guest_.statistics().max_latency, 2s);
+}
+
 TEST_F(EjectionTest, IdleVolumeEjectsOnlyAfterTheUnavailableTimeout) {
   server1_.Crash();
   world_.RunFor(MirrorConfig{}.unavailable_timeout - 1s);

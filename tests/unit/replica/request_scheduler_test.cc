@@ -17,18 +17,18 @@ class RequestSchedulerTest : public testing::Test {
   };
 
   RequestScheduler::StreamKey AddStream(StreamResult& result, bool is_closed_loop) {
-    return requests_.AddStream(
-        [=, this, &result](const Frame& request, const RequestScheduler::StartedRequest& started) {
-          const MonotonicTime submit_time{Duration(request.header.sequence)};
-          result.max_queue_delay = std::max(result.max_queue_delay, loop_.GetTime() - submit_time);
-          disk_.Read({0, kSectorSize}, TrafficClass::kGuest,
-                     [=, this, &result, flags = request.header.flags](const auto&) {
-                       result.max_latency = std::max(result.max_latency, loop_.GetTime() - submit_time);
-                       ++result.finished_count;
-                       requests_.FinishRequest(started);
-                       if (is_closed_loop) SubmitReads(started.stream_key, 1, flags);
-                     });
-        });
+    return requests_.AddStream([=, this, &result](const Frame& request,
+                                                  const RequestScheduler::StartedRequest& started) {
+      const MonotonicTime submit_time{Duration(request.header.sequence)};
+      result.max_queue_delay = std::max(result.max_queue_delay, loop_.GetTime() - submit_time);
+      monitored_disk_.Read({0, kSectorSize}, TrafficClass::kGuest,
+                           [=, this, &result, flags = request.header.flags](const auto&) {
+                             result.max_latency = std::max(result.max_latency, loop_.GetTime() - submit_time);
+                             ++result.finished_count;
+                             requests_.FinishRequest(started);
+                             if (is_closed_loop) SubmitReads(started.stream_key, 1, flags);
+                           });
+    });
   }
 
   void SubmitReads(RequestScheduler::StreamKey key, int count, uint8_t flags = 0) {
@@ -44,7 +44,7 @@ class RequestSchedulerTest : public testing::Test {
     const auto key = AddStream(result, false);
     for (int step = 1; step <= 6000; ++step) {
       SubmitReads(key, 5);
-      scheduler_.RunFor(step % 2000 == 0 ? 2s : 1ms);
+      scheduler_.RunFor(step % 2000 == 0 ? 3s : 1ms);
     }
     EXPECT_EQ(result.finished_count, 30'000u);
     return result.max_queue_delay;
@@ -55,13 +55,15 @@ class RequestSchedulerTest : public testing::Test {
   SimulatedMedium medium_{scheduler_};
   FaultInjectingDisk disk_{loop_, std::make_unique<SimulatedDisk>(loop_, medium_)};
   DiskGroup group_{{.server_bandwidth_bytes_per_second = kGiB}, 1};
-  RequestScheduler requests_{loop_, group_, kGiB};
+  MonitoredDisk monitored_disk_{loop_, disk_, group_.shared_queue()};
+  RequestScheduler requests_{loop_, monitored_disk_, [] { return false; }, group_, kGiB};
 };
 
-TEST_F(RequestSchedulerTest, HighLatencyAloneNeverQueuesARequest) {
-  EXPECT_EQ(MeasureBurstQueueDelay({20ms, 300ms, 900ms}), 0s);
-  EXPECT_EQ(MeasureBurstQueueDelay({300ms, 300ms}), 0s);
-  EXPECT_EQ(MeasureBurstQueueDelay({900ms, 900ms}), 0s);
+// Until the first completions, such a device cannot be told from one with little capacity.
+TEST_F(RequestSchedulerTest, HighLatencyAloneQueuesARequestOnlyAtTheStartOfABurst) {
+  EXPECT_LT(MeasureBurstQueueDelay({20ms, 300ms, 900ms}), 50ms);
+  EXPECT_LT(MeasureBurstQueueDelay({300ms, 300ms}), 450ms);
+  EXPECT_LT(MeasureBurstQueueDelay({900ms, 900ms}), 600ms);
 }
 
 TEST_F(RequestSchedulerTest, TailOfABatchDoesNotLimitTheNextBatch) {
@@ -72,7 +74,23 @@ TEST_F(RequestSchedulerTest, TailOfABatchDoesNotLimitTheNextBatch) {
     SubmitReads(key, 5000);
     scheduler_.RunFor(1s);
   }
-  EXPECT_EQ(result.max_queue_delay, 0s);
+  EXPECT_LT(result.max_queue_delay, 100ms);
+}
+
+TEST_F(RequestSchedulerTest, StartOfABurstDoesNotDelayAQuietStream) {
+  disk_.SetFault(LimitFault{.operations_per_second = 200});
+  StreamResult deep;
+  StreamResult quiet;
+  SubmitReads(AddStream(deep, true), 1000);
+  SubmitReads(AddStream(quiet, true), 1);
+  scheduler_.RunFor(5s);
+  EXPECT_LT(quiet.max_latency, 120ms);
+
+  disk_.SetFault(FreezeFault{}, 1s);
+  scheduler_.RunFor(1100ms);
+  quiet = {};
+  scheduler_.RunFor(5s);
+  EXPECT_LT(quiet.max_latency, 200ms);
 }
 
 TEST_F(RequestSchedulerTest, SaturatedDeviceIsSharedEquallyWithAShortQueue) {
@@ -86,7 +104,7 @@ TEST_F(RequestSchedulerTest, SaturatedDeviceIsSharedEquallyWithAShortQueue) {
   deep = shallow = {};
   SubmitReads(AddStream(quiet, true), 1);
   scheduler_.RunFor(10s);
-  EXPECT_LT(quiet.max_latency, 450ms);
+  EXPECT_LT(quiet.max_latency, 120ms);
   EXPECT_NEAR(deep.finished_count, 1480, 60);
   EXPECT_NEAR(shallow.finished_count, 1480, 60);
 
@@ -97,7 +115,7 @@ TEST_F(RequestSchedulerTest, SaturatedDeviceIsSharedEquallyWithAShortQueue) {
   EXPECT_EQ(deep.max_queue_delay, 0s);
 }
 
-TEST_F(RequestSchedulerTest, BackgroundYieldsToWaitingGuestsButIsNotStarved) {
+TEST_F(RequestSchedulerTest, BackgroundGetsANinthOfASaturatedDevice) {
   disk_.SetFault(LimitFault{.operations_per_second = 1000});
   StreamResult guest;
   StreamResult background;
@@ -105,7 +123,7 @@ TEST_F(RequestSchedulerTest, BackgroundYieldsToWaitingGuestsButIsNotStarved) {
   scheduler_.RunFor(5s);
   SubmitReads(AddStream(background, true), 256, kBackgroundFlag);
   scheduler_.RunFor(10s);
-  EXPECT_NEAR(background.finished_count, 100, 10);
+  EXPECT_NEAR(background.finished_count, 1111, 20);
 }
 
 TEST(StreamQueueTest, OverlappingWritesLeaveInArrivalOrder) {

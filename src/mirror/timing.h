@@ -1,0 +1,53 @@
+#pragma once
+
+#include "base/throughput_meter.h"
+#include "base/time.h"
+
+// How the 2 s that a guest may wait are spent. Time in a queue is outside this budget; see load_evidence.h.
+namespace sidewinder {
+
+inline constexpr Duration kMaxGuestWait = 2s;
+// Leaves a margin for the network and for the variance of a disk's latency.
+inline constexpr Duration kMaxPlannedWait = kMaxGuestWait - 100ms;
+
+// What a healthy replica may do: take this long for a request, outside queues, or pause entirely.
+inline constexpr Duration kHealthyLatency = 1s;
+inline constexpr Duration kHealthyDiskLatency = 900ms;
+inline constexpr Duration kHealthyPause = 300ms;
+
+// No progress. The survivor's record is stored ahead of the commit.
+inline constexpr Duration kDefaultStallTimeout = 500ms;
+inline constexpr Duration kStallPrepareLead = 150ms;
+inline constexpr Duration kMaxStallTimeout = kMaxGuestWait - kHealthyDiskLatency;
+static_assert(kDefaultStallTimeout - kStallPrepareLead >= kHealthyPause);
+static_assert(kMaxStallTimeout - kStallPrepareLead + kHealthyDiskLatency <= kMaxPlannedWait);
+
+// Silence takes kHealthyLatency, and up to this after slow replies.
+inline constexpr Duration kMaxSilenceTimeout = 1600ms;
+// Two timeouts of kHealthyLatency do not fit, so the second is shortened, at most to this.
+inline constexpr Duration kMinSecondTimeout = kHealthyPause + 50ms;
+// A survivor that was fast can be slow by the next record.
+inline constexpr Duration kMinRecordReserve = 250ms;
+static_assert(kMaxSilenceTimeout + kMinRecordReserve <= kMaxPlannedWait);
+static_assert(kHealthyLatency + kMinSecondTimeout + kMinRecordReserve <= kMaxPlannedWait);
+
+// Progress, but a late write.
+inline constexpr Duration kDefaultRequestDeadline = 1700ms;
+inline constexpr Duration kDeadlinePrepareLead = kHealthyDiskLatency;
+static_assert(kHealthyLatency < kDefaultRequestDeadline && kDefaultRequestDeadline <= kMaxPlannedWait);
+// Only queue time beyond this postpones the deadline, so a short queue costs the guest nothing.
+inline constexpr Duration kQueueAllowance = 200ms;
+static_assert(kDefaultRequestDeadline - kQueueAllowance > kHealthyLatency + kHealthyPause);
+
+// A write of this age makes the host ask all replicas for load reports.
+inline constexpr Duration kLoadReportAge = 450ms;
+inline constexpr Duration kLoadReportInterval = 100ms;
+// A lack of capacity must last this long, which a healthy pause does not.
+inline constexpr Duration kCapacityConfirmation = 500ms;
+static_assert(kCapacityConfirmation > kHealthyPause + RateHistory::kInterval);
+// The slow replica's report, the peer's capacity probe and its report, and the confirmation.
+static_assert(RateHistory::kCurrentPeriod + RateHistory::kInterval + 3 * kLoadReportInterval + kHealthyPause +
+                  kCapacityConfirmation <=
+              kDefaultRequestDeadline);
+
+}  // namespace sidewinder

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "proto/data.pb.h"
+#include "replica/disk_group.h"
+#include "replica/monitored_disk.h"
+
+namespace sidewinder {
+
+// Measures bounds of one disk's capacity, by which a host tells an overloaded replica from a defective one.
+// See journal/overload.md.
+class CapacityMeter {
+ public:
+  CapacityMeter(EventLoop& loop, MonitoredDisk& disk, DiskGroup& group, uint32_t disk_index,
+                ByteRange probe_area);
+
+  void RecordRequest(uint64_t byte_count, bool is_write) {
+    (is_write ? load_.write_requests : load_.read_requests).AddOperation(byte_count, loop_.GetTime());
+  }
+
+  // A lightly loaded device with a long latency shows little of its capacity. This sends it, at a bounded
+  // rate, as many concurrent probes as can show `required_capacity`.
+  void ProbeCapacity(const Throughput& required_capacity);
+  // Sets the capacities and throughputs.
+  void FillReport(pb::LoadReport& report) const;
+
+ private:
+  void RecordCompletion(const DeviceWindow::Operation& operation, const DeviceWindow::Completion& completion);
+  Throughput GetMinCapacity() const;
+
+  EventLoop& loop_;
+  MonitoredDisk& disk_;
+  DiskGroup& group_;
+  DiskLoad& load_;
+  const ByteRange probe_area_;
+  RateMeter busy_nanoseconds_;
+  MonotonicTime probe_time_;
+  Throughput probed_capacity_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,47 @@
+#include <gmock/gmock.h>
+
+#include "tests/simulation/overload/overload_case.h"
+#include "tests/simulation/world/trace.h"
+
+namespace sidewinder {
+namespace {
+
+void ExpectTargetsMet(const OverloadCase& overload_case) {
+  ConfigureTrace(spdlog::level::err);
+  const OverloadResult result = RunOverloadCase(overload_case);
+  EXPECT_THAT(result.missed_targets, testing::IsEmpty()) << result.description;
+}
+
+TEST(OverloadTest, DiskWithHalfTheIopsStays) {
+  ExpectTargetsMet(
+      {.bottleneck = Bottleneck::kDiskIops, .capacity_percent = 50, .depth = 1024, .write_fraction = 0.65});
+}
+
+TEST(OverloadTest, ServerWithHalfTheCpuStays) {
+  ExpectTargetsMet(
+      {.bottleneck = Bottleneck::kServerCpu, .capacity_percent = 50, .depth = 400, .duration = 4s});
+}
+
+TEST(OverloadTest, ServerWithHalfTheLinkSurvivesAFreezeOfItsPeer) {
+  ExpectTargetsMet({.bottleneck = Bottleneck::kServerLink,
+                    .capacity_percent = 50,
+                    .depth = 400,
+                    .frozen_server_index = 0});
+}
+
+TEST(OverloadTest, DiskWithATenthOfTheBandwidthIsEjected) {
+  ExpectTargetsMet(
+      {.bottleneck = Bottleneck::kDiskBandwidth, .capacity_percent = 10, .depth = 32, .duration = 4s});
+}
+
+TEST(OverloadTest, ServerWithATenthOfTheLinkIsEjected) {
+  ExpectTargetsMet({.bottleneck = Bottleneck::kServerLink, .capacity_percent = 10, .duration = 4s});
+}
+
+TEST(OverloadTest, DeepReadsAreNotDoubledByHedges) {
+  ExpectTargetsMet(
+      {.bottleneck = Bottleneck::kDiskIops, .capacity_percent = 85, .depth = 256, .write_fraction = 0});
+}
+
+}  // namespace
+}  // namespace sidewinder
