@@ -24,6 +24,7 @@ WORKLOADS = {
     "read-4k": f"{READS} --request-size 4K",
     "read-sequential": f"{READS} {SEQUENTIAL}",
     "reference": REFERENCE,
+    "reference-depth-1": f"{REFERENCE} --queue-depth 1",
     "burst": f"{REFERENCE} --burst --rate 5000 --queue-depth 8192 --duration 10s",
 }
 METRICS = [

@@ -12,8 +12,14 @@ namespace {
 
 // The format reserves the lower values; see docs/disk-format.md.
 constexpr SectorChecksum kMinSectorChecksum = 2;
+constexpr uintptr_t kCacheLineSize = 64;
+constexpr uintptr_t kPrefetchDistance = 2 * kKiB;
 
 SectorChecksum ComputeSectorChecksum(const uint8_t* sector) {
+  // Data from a disk or the network is rarely in the CPU's cache, and hardware prefetch stops at each page.
+  for (uintptr_t offset = 0; offset < kSectorSize; offset += kCacheLineSize)
+    __builtin_prefetch(
+        reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(sector) + kPrefetchDistance + offset));
   return std::max(static_cast<SectorChecksum>(XXH3_64bits(sector, kSectorSize)), kMinSectorChecksum);
 }
 

@@ -70,7 +70,7 @@ void ChecksumTable::UpdatePages(uint64_t offset, std::span<const SectorChecksum>
   ForEachPagePart({offset, checksums.size() * kSectorSize},
                   [&](uint64_t page_index, size_t first, size_t count) {
                     const PageIterator page = PinPage(page_index);
-                    std::copy_n(checksums.begin(), count, page->checksums.begin() + first);
+                    std::copy_n(checksums.begin(), count, page->checksums->begin() + first);
                     checksums = checksums.subspan(count);
                     page->is_dirty ? UnpinPage(page) : dirty_pages_.push_back(page);
                     page->is_dirty = true;
@@ -80,7 +80,7 @@ void ChecksumTable::UpdatePages(uint64_t offset, std::span<const SectorChecksum>
 void ChecksumTable::PinRange(ByteRange range, absl::FunctionRef<void(uint64_t)> load_page) {
   ForEachPagePart(range, [&](uint64_t page_index, size_t first, size_t count) {
     const Page& page = *PinPage(page_index);
-    if (!page.is_merged && HasUnknownChecksum(std::span(page.checksums).subspan(first, count)))
+    if (!page.is_merged && HasUnknownChecksum(std::span(*page.checksums).subspan(first, count)))
       load_page(page_index);
   });
 }
@@ -89,15 +89,16 @@ void ChecksumTable::MergeStoredPage(uint64_t page_index, const Buffer& bytes) {
   Page& page = *pages_.at(page_index);
   if (page.is_merged) return;
   page.is_merged = true;
-  const auto stored = LoadValue<decltype(page.checksums)>(bytes.span(), 0);
+  const auto stored = LoadValue<PageChecksums>(bytes.span(), 0);
+  PageChecksums& checksums = *page.checksums;
   for (size_t index = 0; index < stored.size(); ++index)
-    page.checksums[index] = page.checksums[index] == kUnknownChecksum ? stored[index] : page.checksums[index];
+    checksums[index] = checksums[index] == kUnknownChecksum ? stored[index] : checksums[index];
 }
 
 void ChecksumTable::ForEachMismatch(ByteRange range, std::span<uint8_t> data,
                                     absl::FunctionRef<void(std::span<uint8_t>)> visit) const {
   ForEachPagePart(range, [&](uint64_t page_index, size_t first, size_t count) {
-    ForEachMismatchedSector(data, std::span(pages_.at(page_index)->checksums).subspan(first, count), visit);
+    ForEachMismatchedSector(data, std::span(*pages_.at(page_index)->checksums).subspan(first, count), visit);
     data = data.subspan(count * kSectorSize);
   });
 }
@@ -133,7 +134,7 @@ void ChecksumTable::WriteChanges(size_t max_concurrency, Task on_written) {
 void ChecksumTable::ReadPages(size_t max_concurrency, Task on_read) {
   std::vector<PageIterator> pages;
   std::ranges::copy_if(writing_pages_, std::back_inserter(pages), [](PageIterator page) {
-    return !page->is_merged && HasUnknownChecksum(page->checksums);
+    return !page->is_merged && HasUnknownChecksum(*page->checksums);
   });
   auto merge_page = [this, pages](size_t index, const Buffer& bytes) {
     MergeStoredPage(pages[index]->index, bytes);
@@ -145,7 +146,7 @@ void ChecksumTable::ReadPages(size_t max_concurrency, Task on_read) {
 void ChecksumTable::WritePages(size_t max_concurrency, Task on_written) {
   auto encode_page = [this](size_t index) {
     Buffer bytes = Buffer::Allocate(kBlockSize);
-    StoreValue(bytes.span(), 0, writing_pages_[index]->checksums);
+    StoreValue(bytes.span(), 0, *writing_pages_[index]->checksums);
     return bytes;
   };
   WriteBlocks(disk_, ListPageOffsets(writing_pages_), max_concurrency, encode_page, std::move(on_written));

@@ -47,12 +47,14 @@ class ChecksumTable {
   void FinishCheckpoint();
 
  private:
+  using PageChecksums = std::array<SectorChecksum, kDataSizePerChecksumPage / kSectorSize>;
   struct Page {
     uint64_t index = 0;
     uint32_t pin_count = 0;
     bool is_dirty = false;
     bool is_merged = false;
-    std::array<SectorChecksum, kDataSizePerChecksumPage / kSectorSize> checksums{};  // 0 means "as stored".
+    // kUnknownChecksum means "as stored". The separate allocation keeps the fields above in the CPU's cache.
+    const std::unique_ptr<PageChecksums> checksums = std::make_unique<PageChecksums>();
   };
   using PageIterator = std::list<Page>::iterator;
 

@@ -17,14 +17,6 @@ ByteRange IntentMap::AddRange(ByteRange range, uint64_t sequence) {
   return AlignOutward(range, unit_size_);
 }
 
-void IntentMap::MarkDurable(ByteRange range) {
-  ForEachPart(AlignInward(range, unit_size_), GetRegionSize(), [&](ByteRange part) {
-    const auto region = regions_.find(AlignDown(part.offset, GetRegionSize()));
-    if (region == regions_.end()) return;
-    region->second.durable_units |= region->second.written_units & GetRangeMask(part, unit_size_);
-  });
-}
-
 size_t IntentMap::ClearRegions(uint64_t sequence, absl::FunctionRef<bool(ByteRange)> is_busy) {
   const size_t removed_count = absl::erase_if(regions_, [&](const auto& region) {
     return region.second.max_sequence <= sequence && !is_busy({region.first, GetRegionSize()});
@@ -50,16 +42,6 @@ std::vector<ByteRange> IntentMap::GetRanges(size_t max_range_count) const {
   return ranges;
 }
 
-bool IntentMap::HasAllBits(ByteRange range, uint64_t Region::*units) const {
-  bool has_all_bits = true;
-  ForEachPart(range, GetRegionSize(), [&](ByteRange part) {
-    const auto region = regions_.find(AlignDown(part.offset, GetRegionSize()));
-    has_all_bits &=
-        region != regions_.end() && (GetRangeMask(part, unit_size_) & ~(region->second.*units)) == 0;
-  });
-  return has_all_bits;
-}
-
 void IntentMap::SetBits(ByteRange range, uint64_t sequence) {
   ForEachPart(range, GetRegionSize(), [&](ByteRange part) {
     Region& region = regions_[AlignDown(part.offset, GetRegionSize())];
@@ -74,9 +56,6 @@ void IntentMap::ChangeUnitSize(uint64_t unit_size) {
   for (const auto& region : std::exchange(regions_, {})) {
     ForEachBitRun(region.second.written_units, old_unit_size, [&](ByteRange run) {
       SetBits({region.first + run.offset, run.length}, region.second.max_sequence);
-    });
-    ForEachBitRun(region.second.durable_units, old_unit_size, [&](ByteRange run) {
-      MarkDurable({region.first + run.offset, run.length});
     });
   }
 }

@@ -22,14 +22,10 @@ class IntentMap {
 
   // Returns `range` extended to whole units.
   ByteRange AddRange(ByteRange range, uint64_t sequence);
-  // Records that a mount would report all of `range`.
-  void MarkDurable(ByteRange range);
   // Removes each region that has no sequence above `sequence`, unless `is_busy` returns true for it.
   // Returns how many were removed.
   size_t ClearRegions(uint64_t sequence, absl::FunctionRef<bool(ByteRange)> is_busy);
 
-  bool ContainsOffset(uint64_t offset) const { return HasAllBits({offset, 1}, &Region::written_units); }
-  bool IsDurable(ByteRange range) const { return HasAllBits(range, &Region::durable_units); }
   // Sorted and disjoint. Widens the ranges until there are at most `max_range_count`, which is at least 1.
   std::vector<ByteRange> GetRanges(size_t max_range_count = SIZE_MAX) const;
 
@@ -37,11 +33,9 @@ class IntentMap {
   struct Region {
     uint64_t max_sequence = 0;
     uint64_t written_units = 0;
-    uint64_t durable_units = 0;  // A subset of `written_units`.
   };
 
   uint64_t GetRegionSize() const { return 64 * unit_size_; }
-  bool HasAllBits(ByteRange range, uint64_t Region::*units) const;
   void SetBits(ByteRange range, uint64_t sequence);
   void ChangeUnitSize(uint64_t unit_size);
 

@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kMaxBatchSize = 2 * kBlockSize + kMinExtentSize;
 // One segment for confirmations, and one for the unused end of the segment that a new epoch closes.
 constexpr uint64_t kReservedSegmentCount = 2;
+constexpr size_t kInitialEntryCapacity = 16;
 constexpr Duration kIdleConfirmationDelay = 50ms;
 
 }  // namespace
@@ -66,6 +67,8 @@ void Journal::AddToBatch(JournalEntry entry, TrafficClass traffic_class, Attempt
   } else {
     batch = std::make_shared<Batch>();
     batch->traffic_class = traffic_class;
+    batch->entries.reserve(kInitialEntryCapacity);
+    batch->callbacks.reserve(kInitialEntryCapacity);
   }
   batch->size.AddRecord(entry.record);
   unwritten_size_ += batch->size.GetTotalSize();

@@ -2,8 +2,31 @@
 
 #include "base/coverage.h"
 #include "base/status_macros.h"
+#include "store/ranges.h"
 
 namespace sidewinder {
+namespace {
+
+// The valid sectors that a torn write has reached get their new checksums. The others keep their old ones.
+void ApplyTornWrite(StoreState& state, const JournalEntry& entry, const Buffer& data) {
+  const JournalRecord& record = entry.record;
+  if (state.extents.FindExtent(record.replica_number, record.range.offset) != record.extent) return;
+  const SectorChecksums checksums = ComputeSectorChecksums(data.span());
+  for (size_t index = 0; index < std::min(checksums.size(), entry.checksums.size()); ++index) {
+    JournalRecord sector_record = record;
+    sector_record.type = RecordType::kWrite;
+    sector_record.range = {record.range.offset + index * kSectorSize, kSectorSize};
+    const uint64_t unit = GetRangeMask(sector_record.range, state.layout.GetUnitSize());
+    if (checksums[index] != entry.checksums[index] ||
+        (state.extents.GetValidUnits(record.extent) & unit) == 0)
+      continue;
+    ApplyEntry(state, {sector_record,
+                       data.Slice(AlignDown(index * kSectorSize, kBlockSize), kBlockSize),
+                       {checksums[index]}});
+  }
+}
+
+}  // namespace
 
 JournalReplay::JournalReplay(JournalContents contents, const pb::Checkpoint& checkpoint)
     : applied_sequence_(checkpoint.applied_sequence()),
@@ -40,6 +63,7 @@ absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
     if (has_replica && record.ChangesData()) replica->second.intent.AddRange(record.GetIntentRange(), 0);
     if (IsUnconfirmed(record)) {
       CountRareBranch("store.replay_torn_direct_write");
+      ApplyTornWrite(state, entry, torn_data_.at(record.sequence));
       continue;
     }
     if (has_replica && record.HasExtent()) {

@@ -13,9 +13,11 @@ class JournalReplay {
  public:
   JournalReplay(JournalContents contents, const pb::Checkpoint& checkpoint);
 
-  // The direct writes whose data may be torn. They are skipped unless ConfirmWrite is called.
+  // The direct writes whose data may be torn. Pass each to one of the next two methods.
   std::vector<JournalEntry> ListUnconfirmedWrites() const;
   void ConfirmWrite(uint64_t sequence) { confirmed_sequences_.insert(sequence); }
+  // `data` is what the disk holds in the write's range.
+  void ReportTornWrite(uint64_t sequence, Buffer data) { torn_data_[sequence] = std::move(data); }
 
   bool HasLostRecords() const;
   // Returns the last mark of the mount that wrote the records.
@@ -28,6 +30,7 @@ class JournalReplay {
   const uint64_t durable_sequence_;
   std::vector<JournalEntry> entries_;  // By sequence.
   absl::btree_set<uint64_t> confirmed_sequences_;
+  std::map<uint64_t, Buffer> torn_data_;  // By sequence.
 };
 
 }  // namespace sidewinder

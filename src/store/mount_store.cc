@@ -159,6 +159,8 @@ class Mount {
         CountRareBranch("store.replay_verified_direct_write");
         replay_->ConfirmWrite(writes[index].record.sequence);
         checkpoint_.add_verified_sequences(writes[index].record.sequence);
+      } else {
+        replay_->ReportTornWrite(writes[index].record.sequence, data);
       }
       return absl::OkStatus();
     };

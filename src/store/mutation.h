@@ -20,9 +20,6 @@ struct ReplicaHandle {
   WriteOrder<Mutation> order;
   size_t failed_mutation_count = 0;     // Not applied yet.
   uint64_t last_admitted_sequence = 0;  // The highest host sequence in this mount.
-  // The current run of nearly sequential large background writes.
-  uint64_t stream_end = 0;
-  uint64_t stream_size = 0;
 };
 
 // One call that changes a replica, from its admission until it has been applied.
@@ -33,7 +30,7 @@ struct Mutation {
   StatusCallback callback;  // Null after a failure.
   // The payload of a kDirectWrite is written in place instead of to the journal.
   absl::InlinedVector<JournalEntry, 1> entries;
-  bool writes_records_first = false;  // The direct writes need the intent that the records establish.
+  bool writes_records_first = false;  // The direct writes overwrite valid data.
 
   // The progress in MutationPipeline.
   int pending_write_count = 0;

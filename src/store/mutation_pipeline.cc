@@ -1,7 +1,6 @@
 #include "store/mutation_pipeline.h"
 
 #include "base/coverage.h"
-#include "store/write_planner.h"
 
 namespace sidewinder {
 namespace {
@@ -98,8 +97,11 @@ void MutationPipeline::ApplyReadyMutations() {
 void MutationPipeline::ApplyDeferredDiscards() {
   for (uint64_t byte_count = 0; !deferred_discards_.empty() && byte_count < kDiscardBytesPerIteration;
        deferred_discards_.pop_front()) {
-    byte_count += deferred_discards_.front()->range.length;
-    ApplyMutation(*deferred_discards_.front());
+    Mutation& discard = *deferred_discards_.front();
+    byte_count += kMaxImmediateDiscardSize;
+    state_.extents.ForEachExtent(discard.handle->replica_number, discard.range,
+                                 [&](ByteRange part, ExtentIndex) { byte_count += part.length; });
+    ApplyMutation(discard);
   }
   ApplyReadyMutations();
 }
@@ -109,9 +111,6 @@ void MutationPipeline::ApplyMutation(Mutation& mutation) {
     ApplyEntry(state_, entry);
     if (entry.record.HasExtent()) state_.extents.UnpinExtent(entry.record.extent);
     sequences_.MarkCompleted(entry.record.sequence);
-  }
-  if (PrefersDirectWrite(mutation) && mutation.IsWrite()) {
-    mutation.handle->replica->intent.MarkDurable(mutation.entries.front().record.GetIntentRange());
   }
   mutation.handle->order.RemoveWrite(mutation.range, &mutation);
   for (Mutation* successor : mutation.successors) {

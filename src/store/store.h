@@ -31,7 +31,7 @@ struct StoreUsage {
 
 struct StoreWriteOptions {
   uint64_t sequence = 0;  // The host's write sequence. Not unique, and it may decrease.
-  // A kBackground write overwrites in place, so a crash before its success may leave its range damaged.
+  // A kBackground overwrite reaches the disk once instead of twice, but takes two disk rounds.
   TrafficClass traffic_class = TrafficClass::kGuest;
 };
 

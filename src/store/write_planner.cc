@@ -9,24 +9,6 @@ namespace {
 // A smaller guest write is cheaper to write twice in batches than once with its own flush.
 constexpr uint64_t kMinDirectWriteSize = 64 * kKiB;
 
-constexpr uint64_t kMaxStreamGap = 8 * kMiB;
-constexpr uint64_t kMinStreamSize = 2 * kMiB;
-constexpr uint64_t kMaxIntentLookahead = 128 * kMiB;
-
-// A background overwrite can bypass the journal only where the intent is already durable, so a sequential
-// stream sets the intent ahead of itself.
-ByteRange AddStreamLookahead(ReplicaHandle& handle, ByteRange range) {
-  const bool continues_stream =
-      range.offset + kMaxStreamGap >= handle.stream_end && range.offset <= handle.stream_end + kMaxStreamGap;
-  handle.stream_size = (continues_stream ? handle.stream_size : 0) + range.length;
-  handle.stream_end = range.end();
-  if (handle.stream_size < kMinStreamSize) return range;
-  const uint64_t lookahead =
-      std::min({handle.stream_size, kMaxIntentLookahead, kMaxVolumeSize - range.end()});
-  if (handle.replica->intent.ContainsOffset(range.end() + lookahead / 2)) return range;
-  return {range.offset, range.length + lookahead};
-}
-
 JournalRecord CreateDataRecord(ReplicaHandle& handle, ByteRange intent_range, uint64_t host_sequence) {
   handle.last_admitted_sequence = std::max(handle.last_admitted_sequence, host_sequence);
   const ByteRange regions = handle.replica->intent.AddRange(intent_range, host_sequence);
@@ -62,11 +44,16 @@ void ChooseDirectWrite(const StoreState& state, JournalEntry& entry, Mutation& m
   const bool is_overwrite = (state.extents.GetValidUnits(record.extent) &
                              GetRangeMask(record.range, state.layout.GetUnitSize())) != 0;
   if (is_overwrite) {
-    // If the data lands without its record, nothing can tell it from corruption.
+    // Without the checksums in its record, nothing could tell that data from corruption. So the record goes
+    // first, which takes a second disk round. See journal/checksums.md.
     if (mutation.traffic_class != TrafficClass::kBackground) return;
-    if (!mutation.handle->replica->intent.IsDurable(record.range)) mutation.writes_records_first = true;
+    mutation.writes_records_first = true;
   }
   record.type = RecordType::kDirectWrite;
+}
+
+bool PrefersDirectWrite(const Mutation& mutation) {
+  return mutation.range.length >= kMinDirectWriteSize || mutation.traffic_class == TrafficClass::kBackground;
 }
 
 }  // namespace
@@ -79,20 +66,13 @@ uint32_t CountMissingExtents(const StoreState& state, ReplicaNumber replica_numb
   return missing_count;
 }
 
-bool PrefersDirectWrite(const Mutation& mutation) {
-  return mutation.range.length >= kMinDirectWriteSize || mutation.traffic_class == TrafficClass::kBackground;
-}
-
 void PlanWrite(StoreState& state, const Buffer& data, uint64_t host_sequence, bool allows_direct_writes,
                Mutation& mutation) {
   ReplicaHandle& handle = *mutation.handle;
   const ByteRange range = mutation.range;
-  const bool may_be_stream =
-      range.length >= kMinDirectWriteSize && mutation.traffic_class == TrafficClass::kBackground;
   const bool tries_direct_write =
       allows_direct_writes && PrefersDirectWrite(mutation) && !handle.order.HasOverlap(range);
-  JournalRecord record =
-      CreateDataRecord(handle, may_be_stream ? AddStreamLookahead(handle, range) : range, host_sequence);
+  JournalRecord record = CreateDataRecord(handle, range, host_sequence);
   record.type = RecordType::kWrite;
   ForEachPart(range, kMinExtentSize, [&](ByteRange part) {
     const std::optional<ExtentIndex> extent = state.extents.FindExtent(handle.replica_number, part.offset);

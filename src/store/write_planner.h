@@ -9,8 +9,6 @@ namespace sidewinder {
 // How many extents PlanWrite would allocate.
 uint32_t CountMissingExtents(const StoreState& state, ReplicaNumber replica_number, ByteRange range);
 
-bool PrefersDirectWrite(const Mutation& mutation);
-
 // Allocates and pins the extents, and chooses for each part between the journal and a direct write.
 void PlanWrite(StoreState& state, const Buffer& data, uint64_t host_sequence, bool allows_direct_writes,
                Mutation& mutation);

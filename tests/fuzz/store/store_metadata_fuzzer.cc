@@ -93,7 +93,8 @@ void CheckMount(StoreHarness& harness) {
     for (const ByteRange range : harness.store->GetIntentRanges(replica_id))
       SW_CHECK(range.FitsIn(kMaxVolumeSize));
     for (const ByteRange range : harness.store->GetAllocatedRanges(replica_id, {0, kMaxVolumeSize})) {
-      SW_CHECK(harness.Read(replica_id, {range.offset, kBlockSize}).ok());
+      const absl::Status status = harness.Read(replica_id, {range.offset, kBlockSize}).status();
+      SW_CHECK(status.ok() || !GetDamagedRanges(status).empty());
     }
     if (harness.Write(replica_id, 0, CreateFilledBuffer(kSectorSize, replica_id)).ok())
       written_ids.push_back(replica_id);

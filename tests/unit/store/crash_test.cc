@@ -7,7 +7,6 @@
 #include <set>
 
 #include "base/coverage.h"
-#include "base/damage.h"
 #include "store/ranges.h"
 #include "tests/unit/store/replica_model.h"
 #include "tests/unit/store/store_harness.h"
@@ -171,10 +170,9 @@ class CrashScenario {
 
   void SendWrite(ReplicaId replica_id, Replica& replica, bool is_zeroes) {
     const ByteRange range = DrawRange(is_zeroes ? kReplicaSize : kMiB);
-    const bool is_background = random_.DrawBool(0.25);
-    const ReplicaModel::WriteId write_id = replica.data.StartWrite(range, is_zeroes, is_background);
-    const StoreWriteOptions options{write_id,
-                                    is_background ? TrafficClass::kBackground : TrafficClass::kGuest};
+    const ReplicaModel::WriteId write_id = replica.data.StartWrite(range, is_zeroes);
+    const StoreWriteOptions options{
+        write_id, random_.DrawBool(0.25) ? TrafficClass::kBackground : TrafficClass::kGuest};
     StatusCallback callback = TrackRequest(replica, [&replica, write_id](bool succeeded) {
       ExpectOk(replica.data.FinishWrite(write_id, succeeded));
     });
@@ -184,16 +182,10 @@ class CrashScenario {
   }
 
   void SendRead(ReplicaId replica_id, Replica& replica, ByteRange range) {
-    auto check_data = [=, this, &replica, read = replica.data.StartRead(range),
+    auto check_data = [&replica, read = replica.data.StartRead(range),
                        done = TrackRequest(replica, [](bool) {})](absl::StatusOr<Buffer> data) mutable {
       if (data.ok()) ExpectOk(replica.data.FinishRead(read, *data));
-      const std::vector<ByteRange> damaged_ranges = GetDamagedRanges(data.status());
-      if (damaged_ranges.empty()) return done(data.status());
-      for (const ByteRange damaged_range : damaged_ranges)
-        ExpectOk(replica.data.FinishDamagedRead(read, damaged_range));
-      ForEachRemainder(range, damaged_ranges.front(),
-                       [&](ByteRange rest) { SendRead(replica_id, replica, rest); });
-      done(absl::OkStatus());
+      done(data.status());
     };
     harness_.store->Read(replica_id, range, TrafficClass::kGuest, std::move(check_data));
   }

@@ -275,9 +275,10 @@ TEST_F(DamageTest, RequestsThatMissTheChecksumCacheTakeOneDiskRound) {
 TEST_F(DamageTest, PowerLossDuringALargeOverwriteIsNotCorruption) {
   FillRange({0, 4 * kMiB}, 1);
   for (uint8_t value = 2; value < 20; ++value) {
-    FillRange({0, 3 * kMiB}, value);
-    store->Write(kFirstReplica, 3 * kMiB, CreateFilledBuffer(kMiB, value), {}, [](absl::Status) {});
-    scheduler.RunFor(value * 10us);
+    store->Write(kFirstReplica, 3 * kMiB, CreateFilledBuffer(kMiB, value),
+                 {.traffic_class = value % 2 == 0 ? TrafficClass::kGuest : TrafficClass::kBackground},
+                 [](absl::Status) {});
+    scheduler.RunFor(value * 30us);
     Remount();
     EXPECT_THAT(FindDamage(kFirstReplica, {3 * kMiB, kMiB}), IsEmpty());
   }

@@ -13,7 +13,6 @@ constexpr uint64_t kRegionSize = 64;
 
 struct ByteState {
   std::optional<uint64_t> max_sequence;
-  bool is_durable = false;
 };
 
 bool ContainsByte(const std::vector<ByteRange>& ranges, uint64_t offset) {
@@ -46,11 +45,6 @@ void CheckRandomOperations(uint64_t seed, size_t max_region_count) {
       for (ByteState& byte : std::span(bytes).subspan(range.offset, range.length)) {
         byte.max_sequence = std::max(byte.max_sequence.value_or(0), sequence);
       }
-      if (random.DrawBool()) {
-        map.MarkDurable(regions);
-        for (ByteState& byte : std::span(bytes).subspan(regions.offset, regions.length))
-          byte.is_durable = true;
-      }
     } else {
       map.ClearRegions(sequence, [&](ByteRange region) { return region.Overlaps(range); });
       ClearModel(bytes, sequence, range, is_exact ? kRegionSize : 1);
@@ -61,11 +55,9 @@ void CheckRandomOperations(uint64_t seed, size_t max_region_count) {
     ASSERT_LE(widened_ranges.size(), 2);
     for (uint64_t offset = 0; offset < kSpaceSize; ++offset) {
       const bool is_set = ContainsByte(ranges, offset);
-      bytes[offset].is_durable &= is_set;
       ASSERT_TRUE(is_set || !bytes[offset].max_sequence);
       ASSERT_TRUE(!is_set || bytes[offset].max_sequence || !is_exact);
       ASSERT_TRUE(!is_set || ContainsByte(widened_ranges, offset));
-      ASSERT_TRUE(!map.IsDurable({offset, 1}) || bytes[offset].is_durable);
     }
   }
 }

@@ -8,8 +8,8 @@
 
 namespace sidewinder {
 
-ReplicaModel::WriteId ReplicaModel::StartWrite(ByteRange range, bool is_zeroes, bool is_background) {
-  writes_.push_back({range, is_zeroes, true, true, is_background && !is_zeroes});
+ReplicaModel::WriteId ReplicaModel::StartWrite(ByteRange range, bool is_zeroes) {
+  writes_.push_back({range, is_zeroes, true, true});
   for (uint64_t index = range.offset / kSectorSize; index < range.end() / kSectorSize; ++index) {
     sectors_[index].history.push_back(GetLastWriteId());
     ++sectors_[index].outstanding_count;
@@ -35,7 +35,6 @@ Buffer ReplicaModel::CreateData(WriteId write_id) const {
 absl::Status ReplicaModel::FinishWrite(WriteId write_id, bool succeeded) {
   Write& write = writes_[write_id];
   write.is_outstanding = false;
-  write.is_in_place &= !succeeded;
   if (succeeded) last_acknowledged_id_ = std::max(last_acknowledged_id_, write_id);
   for (uint64_t index = write.range.offset / kSectorSize; index < write.range.end() / kSectorSize; ++index) {
     Sector& sector = sectors_[index];
@@ -62,46 +61,28 @@ ReplicaModel::PendingRead ReplicaModel::StartRead(ByteRange range) const {
   return read;
 }
 
-bool ReplicaModel::ObserveSector(const PendingRead& read, size_t index,
-                                 absl::FunctionRef<bool(WriteId)> is_match) {
-  Sector& sector = sectors_[read.range.offset / kSectorSize + index];
-  const auto candidates = std::span(sector.history).subspan(read.oldest_indexes[index]);
-  const auto match = std::ranges::find_if(candidates, is_match);
-  if (match == candidates.end()) return false;
-  // With no write outstanding, the value that was read is final.
-  if (read.quiet_history_sizes[index] == sector.history.size() && candidates.size() > 1) {
-    sector.oldest_index = sector.history.size();
-    sector.history.push_back(WriteId{*match});
-  }
-  return true;
-}
-
 absl::Status ReplicaModel::FinishRead(const PendingRead& read, const Buffer& data) {
   if (data.size() != read.range.length) return absl::InternalError(fmt::format("wrong size={}", data.size()));
   for (size_t index = 0; index < read.oldest_indexes.size(); ++index) {
     const uint64_t sector_index = read.range.offset / kSectorSize + index;
+    Sector& sector = sectors_[sector_index];
     const uint8_t* actual = data.data() + index * kSectorSize;
-    auto has_same_data = [&](WriteId write_id) {
+    const auto candidates = std::span(sector.history).subspan(read.oldest_indexes[index]);
+    const auto match = std::ranges::find_if(candidates, [&](WriteId write_id) {
       std::array<uint8_t, kSectorSize> expected;
       FillSector(write_id, sector_index, expected.data());
       return std::memcmp(expected.data(), actual, kSectorSize) == 0;
-    };
-    if (ObserveSector(read, index, has_same_data)) continue;
-    const auto candidates = std::span(sectors_[sector_index].history).subspan(read.oldest_indexes[index]);
-    return absl::InternalError(fmt::format("replica_id={} sector={} starts with {:02x}, expected write_id {}",
-                                           replica_id_, sector_index, fmt::join(actual, actual + 8, " "),
-                                           fmt::join(candidates, " or ")));
-  }
-  return absl::OkStatus();
-}
-
-absl::Status ReplicaModel::FinishDamagedRead(const PendingRead& read, ByteRange damaged_range) {
-  auto is_interrupted = [this](WriteId write_id) {
-    return writes_[write_id].is_in_place && write_id <= last_id_before_mount_;
-  };
-  for (uint64_t offset = damaged_range.offset; offset < damaged_range.end(); offset += kSectorSize) {
-    if (!ObserveSector(read, (offset - read.range.offset) / kSectorSize, is_interrupted))
-      return absl::InternalError(fmt::format("replica_id={} offset={} is damaged", replica_id_, offset));
+    });
+    if (match == candidates.end()) {
+      return absl::InternalError(
+          fmt::format("replica_id={} sector={} starts with {:02x}, expected write_id {}", replica_id_,
+                      sector_index, fmt::join(actual, actual + 8, " "), fmt::join(candidates, " or ")));
+    }
+    // With no write outstanding, the value that was read is final.
+    if (read.quiet_history_sizes[index] == sector.history.size() && candidates.size() > 1) {
+      sector.oldest_index = sector.history.size();
+      sector.history.push_back(WriteId{*match});
+    }
   }
   return absl::OkStatus();
 }

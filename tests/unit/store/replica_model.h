@@ -3,7 +3,6 @@
 #include <deque>
 #include <vector>
 
-#include "absl/functional/function_ref.h"
 #include "base/buffer.h"
 #include "base/types.h"
 
@@ -22,14 +21,12 @@ class ReplicaModel {
 
   ReplicaModel(ReplicaId replica_id, uint64_t size) : replica_id_(replica_id), sectors_(size / kSectorSize) {}
 
-  WriteId StartWrite(ByteRange range, bool is_zeroes, bool is_background);
+  WriteId StartWrite(ByteRange range, bool is_zeroes);
   Buffer CreateData(WriteId write_id) const;
   absl::Status FinishWrite(WriteId write_id, bool succeeded);
 
   PendingRead StartRead(ByteRange range) const;
   absl::Status FinishRead(const PendingRead& read, const Buffer& data);
-  // `damaged_range` is a part of the read that it reported as damaged.
-  absl::Status FinishDamagedRead(const PendingRead& read, ByteRange damaged_range);
 
   void ClearIntent(WriteId sequence);
   // Fails every outstanding write.
@@ -48,7 +45,6 @@ class ReplicaModel {
     bool is_zeroes = true;
     bool is_outstanding = false;
     bool needs_intent = false;
-    bool is_in_place = false;  // A background write that has not succeeded.
   };
   struct Sector {
     std::vector<WriteId> history{0};
@@ -56,8 +52,6 @@ class ReplicaModel {
     uint32_t outstanding_count = 0;
   };
 
-  // Returns false if the read may not return a write for which `is_match` holds.
-  bool ObserveSector(const PendingRead& read, size_t index, absl::FunctionRef<bool(WriteId)> is_match);
   void FillSector(WriteId write_id, uint64_t sector_index, uint8_t* output) const;
   absl::Status CheckCoverage(const std::vector<ByteRange>& ranges, bool Write::*flag, bool value,
                              const char* name) const;

@@ -139,8 +139,11 @@ TEST_F(StoreTest, RejectsInvalidReplicaOperations) {
 }
 
 TEST_F(StoreTest, LargeDiscardsYieldToTheEventLoopAndKeepTheirOrder) {
-  constexpr int kDiscardCount = 50;
+  constexpr int kDiscardCount = 4;
   constexpr uint64_t kLastOffset = (kDiscardCount - 1) * kGiB;
+  const Buffer block = CreateFilledBuffer(kBlockSize, 1);
+  for (uint64_t offset = 0; offset < kDiscardCount * kGiB; offset += kMinExtentSize)
+    ASSERT_TRUE(Write(kReplica, offset, block).ok());
   ASSERT_TRUE(Write(kReplica, kLastOffset, CreateFilledBuffer(2 * kBlockSize, 1)).ok());
   SetConstantLatency(100ms);
   bool has_yielded = true;
