@@ -14,6 +14,8 @@ constexpr Duration kCapacityProbeInterval = 2s;
 // Probes are sized for at least this latency, and a result counts at least half of it, so that neither a
 // cache nor a batch of completions looks like capacity.
 constexpr Duration kMinCapacityProbeDuration = 25ms;
+// A shorter base latency may include the operations of other disks, and would make the probes a long queue.
+constexpr Duration kLongBaseLatency = 200ms;
 constexpr double kCapacityProbeMargin = 1.5;
 constexpr double kMinCapacityProbeCount = 8;
 constexpr double kMaxCapacityProbeCount = 256;
@@ -56,12 +58,17 @@ Throughput CapacityMeter::GetMinCapacity() const {
 
 void CapacityMeter::ProbeCapacity(const Throughput& required_capacity) {
   const auto [operations_per_second, bytes_per_second] = required_capacity;
+  // Probes would lengthen a queue that this disk may share.
+  const auto is_saturated = [this](const DiskGroup::Member& member) {
+    return member.load.IsSaturated(loop_.GetTime());
+  };
   if (!required_capacity.Exceeds({}) || loop_.GetTime() < probe_time_ + kCapacityProbeInterval ||
-      load_.IsSaturated(loop_.GetTime()) ||
+      std::ranges::any_of(group_.members(), is_saturated) ||
       GetMinCapacity().Exceeds(required_capacity.Scale(kCapacityProbeMargin)))
     return;
   const Duration latency = disk_.window().GetBaseLatency(OperationKind::kDurableWrite);
-  const double seconds = kCapacityProbeMargin * ToSeconds(std::max(latency, kMinCapacityProbeDuration));
+  const double seconds =
+      kCapacityProbeMargin * ToSeconds(latency >= kLongBaseLatency ? latency : kMinCapacityProbeDuration);
   const double probe_count = std::max(std::ceil(operations_per_second * seconds), kMinCapacityProbeCount);
   if (probe_count > kMaxCapacityProbeCount || bytes_per_second * seconds > kMaxCapacityProbeBytes) return;
 

@@ -63,6 +63,12 @@ MonotonicTime DeviceWindow::GetSharedWriteProgressTime() const {
              : MonotonicTime{};
 }
 
+bool DeviceWindow::IsQueueMoving(MonotonicTime current_time) const {
+  const MonotonicTime own_time = completion_times_[0] + 2 * (completion_times_[0] - completion_times_[1]);
+  return HasStandingQueue() &&
+         current_time < std::max(own_time, GetSharedWriteProgressTime()) + kTargetQueueDelay / 2;
+}
+
 bool DeviceWindow::IsOpen(OperationKind kind, MonotonicTime current_time) const {
   const Queue& queue = GetQueue(kind);
   const uint64_t batch_bytes = GetBatchBytes(current_time);

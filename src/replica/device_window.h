@@ -62,10 +62,8 @@ class DeviceWindow {
   Duration GetBaseLatency(OperationKind kind) const { return GetQueue(kind).base_latency; }
   // True if the last few operations have all waited in a queue.
   bool HasStandingQueue() const { return queued_run_length_ >= 3; }
-  // A device that works through a queue completes another operation by then.
-  MonotonicTime GetNextCompletionDeadline() const {
-    return completion_times_[0] + 25ms + 2 * (completion_times_[0] - completion_times_[1]);
-  }
+  // True if the standing queue, its own or a shared one, has moved within a few of its service times.
+  bool IsQueueMoving(MonotonicTime current_time) const;
 
  private:
   // An overtaken operation shows tail latency or a hang, and no queue. It counts as finished.

@@ -81,11 +81,8 @@ std::optional<MonotonicTime> DiskProber::GetNextProbeTime(const ProbeState& stat
   // Without work, one probe at a time is enough, which spares a disk that is saturated by the other kind.
   Duration delay = has_work || (has_demand && !is_unanswered) ? probe_interval_
                                                               : std::max(probe_interval_, kSlowProbeInterval);
-  // A probe would only join the queue of a device that works through one. Several service times without any
-  // completion end that assumption.
-  const DeviceWindow& window = disk_.window();
-  if (window.HasStandingQueue() && loop_.GetTime() < window.GetNextCompletionDeadline())
-    delay = std::max(delay, kSlowProbeInterval);
+  // A probe would only join that queue.
+  if (disk_.window().IsQueueMoving(loop_.GetTime())) delay = std::max(delay, kSlowProbeInterval);
   const Duration wait_duration = GetWaitDuration(activity, state.last_probe_time);
   if (wait_duration >= kStallDuration) delay = wait_duration / 2;
   return std::max(activity.wait_start_time, state.last_probe_time) + delay;

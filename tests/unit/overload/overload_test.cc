@@ -29,6 +29,14 @@ TEST(OverloadTest, ServerWithHalfTheLinkSurvivesAFreezeOfItsPeer) {
                     .frozen_server_index = 0});
 }
 
+TEST(OverloadTest, DisksThatShareALimitStay) {
+  ExpectTargetsMet({.bottleneck = Bottleneck::kDiskIops,
+                    .capacity_percent = 85,
+                    .depth = 1024,
+                    .write_fraction = 0.65,
+                    .disk_count = 2});
+}
+
 TEST(OverloadTest, DiskWithATenthOfTheBandwidthIsEjected) {
   ExpectTargetsMet(
       {.bottleneck = Bottleneck::kDiskBandwidth, .capacity_percent = 10, .depth = 32, .duration = 4s});
