@@ -165,8 +165,8 @@ def add_limit_requirements(summary: Summary, samples: dict[str, list[Sample]], b
 
 def add_guest_latency(summary: Summary, p99_ms: dict[str, float]) -> None:
     for baseline in ("initial", "healthy"):
-        summary.add_target(f"guest p99, % of {baseline} ({p99_ms['resync']:.2f} / {p99_ms[baseline]:.2f} ms)",
-                           100 * p99_ms["resync"] / p99_ms[baseline], 125)
+        summary.add_target(f"guest p99, ms ({baseline}: {p99_ms[baseline]:.2f})", p99_ms["resync"],
+                           round(max(1.5 * p99_ms[baseline], p99_ms[baseline] + 10), 1))
 
 
 def add_stolen_cores(summary: Summary, readings: list[tuple[float, float]]) -> None:
@@ -248,7 +248,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     summary.add_figure("the target's busiest disk at its own limit, s", target_disk_seconds,
                        f"{max(source_disk_seconds):.1f} for the sources")
     summary.add_target("from the thaw until all are healthy, s", max(rejoin_seconds),
-                       round(1.5 * shortest_seconds + 5, 1))
+                       round(1.25 * shortest_seconds + 1, 1))
     summary.add_figure("mean time degraded after the thaw, s", statistics.mean(rejoin_seconds),
                        f"median {statistics.median(rejoin_seconds):.1f}")
     return summary

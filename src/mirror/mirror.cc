@@ -70,6 +70,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
 
   void CancelQueuedRequests() override {
     ReleaseQueuedRequests(MakeStoppedError());
+    write_path_.ReleaseHeldWrites();
     context_.RaiseMinClearSequence();
   }
 
@@ -263,6 +264,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
 
   // Returns true once no request is outstanding and the last intent clear has had its time.
   bool DrainRequests() {
+    write_path_.ReleaseHeldWrites();
     if (!write_path_.pending_writes().empty() || !read_path_.IsIdle()) {
       constexpr Duration kDrainCheckInterval = 5ms;
       context_.clock.WakeAfter(kDrainCheckInterval);

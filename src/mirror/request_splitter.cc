@@ -41,7 +41,7 @@ void SubmitGuestWrite(WritePath& write_path, ByteRange range, Buffer data, Monot
                       StatusCallback callback) {
   const uint64_t max_length = data.empty() ? kMaxZeroLength : kMaxDataLength;
   if (range.length <= max_length)
-    return write_path.Submit(range, std::move(data), arrival_time, std::move(callback));
+    return write_path.SubmitPaced(range, std::move(data), arrival_time, std::move(callback));
   struct SplitWrite {
     size_t remaining_count;
     StatusCallback callback;
@@ -51,7 +51,7 @@ void SubmitGuestWrite(WritePath& write_path, ByteRange range, Buffer data, Monot
   auto write = std::make_shared<SplitWrite>(SplitWrite{fragments.size(), std::move(callback)});
   for (const ByteRange& fragment : fragments) {
     Buffer slice = data.empty() ? Buffer() : data.Slice(fragment.offset - range.offset, fragment.length);
-    write_path.Submit(fragment, std::move(slice), arrival_time, [write](const absl::Status& status) {
+    write_path.SubmitPaced(fragment, std::move(slice), arrival_time, [write](const absl::Status& status) {
       write->status.Update(status);
       if (--write->remaining_count == 0) write->callback(write->status);
     });

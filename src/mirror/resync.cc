@@ -135,7 +135,7 @@ void Resync::StartJoining() {
     const Duration delay = GetBackoffDelay(2s, target_.recent_ejection_count - 2, 60s);
     if (!context_.clock.CheckDeadline(target_.last_ejection_time + delay)) return;
   }
-  if (target_.link.IsStalled() || target_.link.GetOldestRequestAge(CreditClass::kWrite) > kHealthyLatency) {
+  if (target_.link.IsStalled() || target_.link.GetWriteServiceTime() > kHealthyLatency) {
     return context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
   }
   Membership::StartJoining(target_);

@@ -51,6 +51,31 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
   context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
 }
 
+void WritePath::SubmitPaced(ByteRange range, Buffer data, MonotonicTime arrival_time,
+                            StatusCallback callback) {
+  if (held_writes_.empty() && !pacer_.MustHold(MakeWriteHeader(range, data, 0), arrival_time))
+    return Submit(range, std::move(data), arrival_time, std::move(callback));
+  held_writes_.push_back({range, std::move(data), arrival_time, std::move(callback)});
+}
+
+void WritePath::ReleaseHeldWrites() {
+  while (!held_writes_.empty()) ReleaseOldestHeldWrite();
+}
+
+void WritePath::ReleaseDueWrites() {
+  while (!held_writes_.empty()) {
+    const HeldWrite& write = held_writes_.front();
+    if (pacer_.MustHold(MakeWriteHeader(write.range, write.data, 0), write.arrival_time)) return;
+    ReleaseOldestHeldWrite();
+  }
+}
+
+void WritePath::ReleaseOldestHeldWrite() {
+  HeldWrite write = std::move(held_writes_.front());
+  held_writes_.pop_front();
+  Submit(write.range, std::move(write.data), write.arrival_time, std::move(write.callback));
+}
+
 void WritePath::SendWrite(Replica& replica, const FrameHeader& header, const Buffer& data) {
   replica.link.Send(header, data, [this, &replica](const FrameHeader& request, const Frame& reply) {
     HandleReply(replica, request, reply);
@@ -75,6 +100,8 @@ void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const 
     context_.RecordMissedWrite(replica, request.range());
     return replica.link.Disconnect(GetReplyStatus(reply));
   }
+  if (replica.role() == ReplicaRole::kTarget) pacer_.RecordTargetReply(replica);
+  if (!held_writes_.empty()) context_.clock.WakeNow();
   if (is_trailing || IsDisconnected(reply)) return;
 
   PendingWrite& write = *entry->second;
@@ -112,6 +139,7 @@ void WritePath::CompleteIfAnswered(PendingWrite& write) {
 }
 
 void WritePath::Complete(PendingWrite& write, const absl::Status& status) {
+  pacer_.RecordSourceReply(write.submit_time, pending_writes_.begin()->second->submit_time);
   const WriteMap::node_type owner = pending_writes_.extract(write.sequence);
   pending_ranges_.RemoveRange(write.range, write.sequence);
   for (Replica* replica : context_.replicas.Select(write.unanswered_mask)) ++replica->trailing_write_count;
@@ -139,6 +167,7 @@ void WritePath::ExcludeReplica(Replica& replica, bool was_required) {
 }
 
 void WritePath::Advance() {
+  ReleaseDueWrites();
   if (!std::exchange(needs_completion_pass_, false)) return;
   // A completion invalidates the iterators.
   for (auto entry = pending_writes_.begin(); entry != pending_writes_.end();) {
@@ -150,6 +179,7 @@ void WritePath::Advance() {
 
 void WritePath::FailWrites(const absl::Status& error) {
   while (!pending_writes_.empty()) Complete(*pending_writes_.begin()->second, error);
+  for (HeldWrite& write : std::exchange(held_writes_, {})) write.callback(error);
 }
 
 std::shared_ptr<WriteCapture> WritePath::StartCapture(ByteRange range, ReplicaMask source_mask) {

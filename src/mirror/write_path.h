@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -7,6 +8,7 @@
 #include "mirror/mirror_context.h"
 #include "mirror/range_index.h"
 #include "mirror/write_capture.h"
+#include "mirror/write_pacer.h"
 
 namespace sidewinder {
 
@@ -41,6 +43,10 @@ class WritePath {
 
   // `range` must fit in one frame. Empty `data` means zeroes.
   void Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback);
+  // As Submit, but first holds the write, in order, while WritePacer says so.
+  void SubmitPaced(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback);
+  // Submits every write that SubmitPaced holds.
+  void ReleaseHeldWrites();
 
   // Sends a replica's unanswered writes on its new stream. Servers answer overlapping writes in order, so
   // this cannot put a write on top of a later one.
@@ -61,12 +67,23 @@ class WritePath {
   uint64_t GetCompletedSequence() const;
 
  private:
+  struct HeldWrite {
+    ByteRange range;
+    Buffer data;
+    MonotonicTime arrival_time;
+    StatusCallback callback;
+  };
+
+  void ReleaseOldestHeldWrite();
+  void ReleaseDueWrites();
   void SendWrite(Replica& replica, const FrameHeader& header, const Buffer& data);
   void HandleReply(Replica& replica, const FrameHeader& request, const Frame& reply);
   void CompleteIfAnswered(PendingWrite& write);
   void Complete(PendingWrite& write, const absl::Status& status);
 
   MirrorContext& context_;
+  WritePacer pacer_{context_};
+  std::list<HeldWrite> held_writes_;
   WriteMap pending_writes_;
   RangeIndex pending_ranges_;
   std::vector<std::weak_ptr<WriteCapture>> captures_;

@@ -1,0 +1,99 @@
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+class ResyncPacingTest : public Scenario {
+ protected:
+  static constexpr uint64_t kBandwidth = 20 * kMiB;
+  static constexpr uint64_t kWriteSize = 16 * kKiB;
+
+  ResyncPacingTest()
+      : Scenario({.volume_count = 4,
+                  .volume_size = 500 * kGiB,
+                  .disk_bytes_per_second = kBandwidth,
+                  .checks_timing = false}) {
+    world_.RunFor(2s);
+  }
+
+  // Keeps `depth` writes outstanding on each volume until `is_done`, and returns false at `timeout`.
+  bool RunWrites(
+      const std::vector<VolumeId>& volume_ids, size_t depth, Duration timeout,
+      const std::function<bool()>& is_done = [] { return false; }) {
+    for (Duration elapsed{}; elapsed < timeout && !is_done(); elapsed += 2ms) {
+      for (const VolumeId volume_id : volume_ids) {
+        Guest& guest = world_.guest(volume_id);
+        while (guest.GetOutstandingCount() < depth) {
+          guest.SubmitRequest(*world_.FindOwner(volume_id), GuestRequest::Kind::kWrite,
+                              {world_.scheduler().random().DrawIndex(4096) * kWriteSize, kWriteSize});
+        }
+      }
+      world_.RunFor(2ms);
+    }
+    return is_done();
+  }
+
+  // Makes server1 a target that lacks `dirty_bytes`, which no later guest write covers.
+  void StartResync(uint64_t dirty_bytes, int target_percent) {
+    EjectServer1();
+    Write({kGiB, dirty_bytes});
+    server1_.ClearFaults();
+    world_.RunFor(50ms);
+    server0_.SetFault(LimitFault{.bytes_per_second = kBandwidth});
+    server1_.SetFault(LimitFault{.bytes_per_second = kBandwidth * target_percent / 100});
+    guest_.statistics() = {};
+  }
+
+  bool IsHealthy() { return GetStatus().state() == pb::AttachmentStatus::HEALTHY; }
+};
+
+class ResyncConvergenceTest : public ResyncPacingTest,
+                              public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(ResyncConvergenceTest, GuestIsPacedToASlowerTarget) {
+  const auto [target_percent, depth] = GetParam();
+  StartResync(24 * kMiB, target_percent);
+  // That takes 48 s at 5% of the slowest target.
+  EXPECT_TRUE(RunWrites({kVolumeId}, depth, 60s, [&] { return IsHealthy(); }));
+  EXPECT_LE(GetStatus().mirror_counters().resync_copied_bytes(), 25 * kMiB);
+  EXPECT_EQ(GetStatus().ejection_count(), 1);
+  world_.RunFor(10s);
+  ExpectEqualReplicas();
+}
+
+INSTANTIATE_TEST_SUITE_P(PercentAndDepth, ResyncConvergenceTest,
+                         testing::Values(std::tuple(70, 16), std::tuple(50, 16), std::tuple(50, 1024)));
+
+TEST_F(ResyncPacingTest, GuestIsNotPacedToATargetWithATenthOfTheCapacity) {
+  StartResync(24 * kMiB, 10);
+  RunWrites({kVolumeId}, 16, 4s);
+  EXPECT_GT(guest_.statistics().write_count * kWriteSize / 4, 0.4 * kBandwidth);
+}
+
+TEST_F(ResyncPacingTest, GuestDoesNotWaitForATargetThatFreezes) {
+  StartResync(24 * kMiB, 100);
+  for (SimulatedServer* server : {&server0_, &server1_}) server->ClearFaults();
+  RunWrites({kVolumeId}, 2, 2s);
+  ASSERT_EQ(GetStatus().state(), pb::AttachmentStatus::RESYNCING);
+  server1_.SetFault(FreezeFault{});
+  RunWrites({kVolumeId}, 2, 2s);
+  EXPECT_LT(guest_.statistics().max_latency, 20ms);
+}
+
+TEST_F(ResyncPacingTest, ResyncGetsItsShareBesideBusyNeighbours) {
+  StartResync(8 * kMiB, 100);
+  // That takes 8 s at 5%.
+  EXPECT_TRUE(RunWrites({2, 3, 4}, 256, 9s, [&] { return IsHealthy(); }));
+}
+
+TEST_F(ResyncPacingTest, DiscardOfAWholeVolumeDelaysNoNeighbour) {
+  for (SimulatedServer* server : {&server0_, &server1_}) server->SetFault(SlowFault{10ms, 10ms});
+  RunWrites({2}, 1, 3s);
+  const Request discard = StartRequest(GuestRequest::Kind::kWriteZeroes, {0, 500 * kGiB});
+  EXPECT_TRUE(RunWrites({2}, 1, 1s, [&] { return discard->status.has_value(); }));
+  EXPECT_LT(world_.guest(2).statistics().max_latency, 100ms);
+  EXPECT_THAT(ListEjections(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace sidewinder
