@@ -1,5 +1,7 @@
 #include "attachment/request_tracker.h"
 
+#include <algorithm>
+
 #include "attachment/held_request.h"
 
 namespace sidewinder {
@@ -14,12 +16,28 @@ const absl::Status& GetStatus(const absl::StatusOr<Result>& result) {
 
 }  // namespace
 
+Duration RequestTracker::GetOldestWait() const {
+  return IsIdle() ? Duration::zero() : loop_.GetTime() - std::ranges::min(start_times_);
+}
+
+size_t RequestTracker::RecordStart() {
+  if (free_indexes_.empty()) {
+    free_indexes_.push_back(start_times_.size());
+    start_times_.emplace_back();
+  }
+  const size_t index = free_indexes_.back();
+  free_indexes_.pop_back();
+  start_times_[index] = loop_.GetTime();
+  loop_.RecordQueueDepth(GetOutstandingCount());
+  return index;
+}
+
 template <typename Callback>
 Callback RequestTracker::TrackRequest(RequestCounters* counters, uint64_t byte_count, Callback callback) {
-  loop_.RecordQueueDepth(++outstanding_count_);
-  return [this, counters, byte_count, start_time = loop_.GetTime(),
+  return [this, counters, byte_count, index = RecordStart(),
           callback = std::move(callback)](auto result) mutable {
-    --outstanding_count_;
+    const MonotonicTime start_time = std::exchange(start_times_[index], MonotonicTime::max());
+    free_indexes_.push_back(index);
     const absl::Status& status = GetStatus(result);
     if (!status.ok() && absl::IsAborted(status)) return aborted_callbacks_.push_back(std::move(callback));
     const Duration latency = loop_.GetTime() - start_time;

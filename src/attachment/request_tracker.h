@@ -15,7 +15,9 @@ class RequestTracker final : public BlockDevice {
   RequestTracker(EventLoop& loop, BlockDevice& device, VolumeCounters& counters)
       : loop_(loop), device_(device), counters_(counters) {}
 
-  bool IsIdle() const { return outstanding_count_ == 0; }
+  bool IsIdle() const { return GetOutstandingCount() == 0; }
+  // Returns the age of the oldest outstanding request, or zero.
+  Duration GetOldestWait() const;
   // Runs the callbacks of the aborted requests.
   void FailAbortedRequests();
 
@@ -26,6 +28,9 @@ class RequestTracker final : public BlockDevice {
   void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override;
 
  private:
+  size_t GetOutstandingCount() const { return start_times_.size() - free_indexes_.size(); }
+  // Returns the request's index in `start_times_`.
+  size_t RecordStart();
   // `counters` may be null.
   template <typename Callback>
   Callback TrackRequest(RequestCounters* counters, uint64_t byte_count, Callback callback);
@@ -33,7 +38,8 @@ class RequestTracker final : public BlockDevice {
   EventLoop& loop_;
   BlockDevice& device_;
   VolumeCounters& counters_;
-  size_t outstanding_count_ = 0;
+  std::vector<MonotonicTime> start_times_;  // MonotonicTime::max() at each of `free_indexes_`.
+  std::vector<size_t> free_indexes_;
   std::vector<StatusCallback> aborted_callbacks_;
 };
 

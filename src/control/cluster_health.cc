@@ -21,11 +21,13 @@ constexpr double kOvercommitWarningFraction = 0.8;
 constexpr size_t kMaxExampleCount = 3;
 
 enum Check {
+  kEtcdFull,
   kVolumeStalled,
   kScrubMismatch,
   kDiskFull,
   kRebuildsSuspended,
   kRestoreUnverified,
+  kEtcdUnavailable,
   kVolumeDegraded,
   kServerDown,
   kServerStalled,
@@ -45,8 +47,11 @@ struct CheckDefinition {
 
 // In the order of Check, which is worst first.
 constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
-    {"VOLUME_STALLED", HealthCheck::CRITICAL, "volumes that wait for an in-sync replica",
-     "run `volume show` to see which server each needs"},
+    {"ETCD_FULL", HealthCheck::CRITICAL,
+     "etcd is over its quota, so attaches, rejoins and repairs wait, and this status may be out of date",
+     "compact and defragment etcd, then run `etcdctl alarm disarm`"},
+    {"VOLUME_STALLED", HealthCheck::CRITICAL, "volumes that cannot serve I/O",
+     "run `volume show` to see which node each needs"},
     {"SCRUB_MISMATCH", HealthCheck::CRITICAL, "volumes whose replicas differed in the last scrub",
      "find the faulty disk, `volume move` its replica, and scrub again"},
     {"DISK_FULL", HealthCheck::CRITICAL, "disks over 95% full", "move or delete volumes"},
@@ -55,6 +60,8 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "restore the servers, or declare them lost"},
     {"RESTORE_UNVERIFIED", HealthCheck::CRITICAL, "volumes not yet verified since etcd was restored",
      "start every server or declare it lost, and remove the disks that do not mount"},
+    {"ETCD_UNAVAILABLE", HealthCheck::WARNING, "etcd does not answer, so attaches, rejoins and repairs wait",
+     "restore a majority of the etcd members"},
     {"VOLUME_DEGRADED", HealthCheck::WARNING, "volumes with one in-sync replica",
      "restore the server, or wait for the resync or rebuild"},
     {"SERVER_DOWN", HealthCheck::WARNING, "servers down", "start the server, or declare it lost"},
@@ -193,7 +200,8 @@ Server DescribeServer(const pb::ServerRecord& server, const Topology& topology,
   return description;
 }
 
-ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& policy) {
+ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& policy,
+                             const ControllerObservations& observations) {
   const Topology& topology = fleet.topology;
   ClusterStatus status;
   Findings findings;
@@ -211,6 +219,8 @@ ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& po
   const double provisioning_limit = policy.overcommit_ratio * status.capacity_bytes();
   findings.AddIf(status.provisioned_bytes() > kOvercommitWarningFraction * provisioning_limit,
                  kOvercommitHigh);
+  findings.AddIf(!observations.etcd_status.ok(),
+                 absl::IsResourceExhausted(observations.etcd_status) ? kEtcdFull : kEtcdUnavailable);
   findings.WriteChecks(status);
   return status;
 }

@@ -11,7 +11,13 @@ pb::admin::Server DescribeServer(const pb::ServerRecord& server, const Topology&
 pb::admin::Server DescribeServer(const pb::ServerRecord& server, const Topology& topology,
                                  const pb::ServerReport& live_report);
 
+// What a controller knows beyond the fleet's records.
+struct ControllerObservations {
+  absl::Status etcd_status;  // ResourceExhausted if etcd is over its quota.
+};
+
 // Fills the counts, the capacity and the health checks.
-pb::admin::ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& policy);
+pb::admin::ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& policy,
+                                        const ControllerObservations& observations = {});
 
 }  // namespace sidewinder

@@ -54,7 +54,7 @@ void WriteTotals(const admin::ClusterStatus& status, MetricsWriter& writer) {
 }  // namespace
 
 void WriteFleetMetrics(const FleetView& view, MetricsWriter& writer) {
-  const auto status = view.GetStatus(Freshness::kCached);
+  const auto status = view.GetStatus(Freshness::kLive);
   if (!status.ok()) return;
   WriteTotals(*status, writer);
   const auto servers = view.ListServers({}, Freshness::kCached);

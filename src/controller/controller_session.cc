@@ -51,7 +51,9 @@ Duration ControllerSession::RunOnce() {
     if (status.ok()) status = PublishController();
     if (status.ok()) next_renewal_time_ = GetMonotonicTime() + kRenewalInterval;
   }
-  if (status.ok()) status = PublishPresence();
+  if (status.ok()) status = PublishNewNodes();
+  // An etcd that is over its quota refuses the writes above, but still accepts deletes.
+  status.Update(WithdrawExpiredNodes());
   if (!status.ok() && status != last_status_) spdlog::warn("{}", std::string(status.message()));
   last_status_ = status;
   return kPublishInterval;
@@ -85,26 +87,35 @@ absl::Status ControllerSession::PublishController() {
   return absl::OkStatus();
 }
 
-absl::Status ControllerSession::PublishPresence() {
+absl::Status ControllerSession::PublishNewNodes() {
+  std::vector<etcd::RequestOp> operations;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [key, node] : nodes_) {
+      if (!published_keys_[key]) operations.push_back(MakePutOperation(key, {}, lease_id_));
+    }
+  }
+  SW_RETURN_IF_ERROR(store_.ApplyOperations(operations));
+  for (const etcd::RequestOp& operation : operations) published_keys_[operation.request_put().key()] = true;
+  return absl::OkStatus();
+}
+
+absl::Status ControllerSession::WithdrawExpiredNodes() {
   std::vector<etcd::RequestOp> operations;
   {
     const MonotonicTime current_time = GetMonotonicTime();
     const std::lock_guard lock(mutex_);
     std::erase_if(nodes_, [&](const auto& entry) { return entry.second.expiry_time <= current_time; });
-    for (const auto& [key, node] : nodes_) {
-      if (!published_keys_[key]) operations.push_back(MakePutOperation(key, {}, lease_id_));
-    }
     for (auto& [key, is_confirmed] : published_keys_) {
       if (nodes_.contains(key)) continue;
       is_confirmed = false;
       operations.push_back(MakeDeleteOperation(key));
     }
   }
+  if (operations.empty()) return absl::OkStatus();
   SW_RETURN_IF_ERROR(store_.ApplyOperations(operations));
-  for (const etcd::RequestOp& operation : operations) {
-    if (operation.has_request_put()) published_keys_[operation.request_put().key()] = true;
+  for (const etcd::RequestOp& operation : operations)
     published_keys_.erase(operation.request_delete_range().key());
-  }
   return absl::OkStatus();
 }
 

@@ -30,7 +30,8 @@ class ControllerSession {
 
   Duration RunOnce();
   absl::Status RenewLease();
-  absl::Status PublishPresence();
+  absl::Status PublishNewNodes();
+  absl::Status WithdrawExpiredNodes();
   absl::Status PublishController();
 
   const std::string name_;

@@ -13,6 +13,8 @@ namespace admin = pb::admin;
 
 // No call to a node starts later than this after the first.
 constexpr Duration kFanOutTimeout = 3s;
+constexpr Duration kMaxPresenceWait = 4s;
+constexpr Duration kPresencePollInterval = 20ms;
 
 bool MatchesFilter(const std::string& filter, const std::string& value) {
   return filter.empty() || filter == value;
@@ -50,15 +52,6 @@ int64_t GetSortKey(const admin::Volume& volume, admin::ListVolumesRequest::Order
   }
 }
 
-void AddEtcdCheck(admin::ClusterStatus& status) {
-  admin::HealthCheck& check = *status.add_checks();
-  check.set_code("ETCD_UNAVAILABLE");
-  check.set_severity(admin::HealthCheck::WARNING);
-  check.set_message("etcd does not answer, so attaches, rejoins and repairs wait");
-  check.set_action("restore a majority of the etcd members");
-  status.set_health(std::max(status.health(), check.severity()));
-}
-
 admin::Volume DescribeLiveVolume(const pb::VolumeRecord& record, const pb::AttachmentStatus* status,
                                  const Topology& topology, bool is_cache_current) {
   admin::Volume volume = DescribeVolume(record, topology, status);
@@ -82,7 +75,20 @@ void MarkConnectedEndpoints(NodeClient& nodes, const pb::AttachmentStatus* owner
 absl::StatusOr<bool> FleetView::PrepareCache(Freshness freshness) const {
   const bool is_current = freshness == Freshness::kLive && cache_.SynchronizeWithEtcd();
   SW_RETURN_IF_ERROR(cache_.CheckReady());
+  if (is_current) SW_RETURN_IF_ERROR(WaitForPresence());
   return is_current;
+}
+
+absl::Status FleetView::WaitForPresence() const {
+  while (true) {
+    const Duration delay = cache_.GetRemainingPresenceDelay();
+    if (delay == 0s) return absl::OkStatus();
+    if (delay > kMaxPresenceWait) {
+      return absl::UnavailableError("the controller has just started, and waits up to " +
+                                    FormatDuration(delay) + " for the nodes' heartbeats");
+    }
+    std::this_thread::sleep_for(kPresencePollInterval);
+  }
 }
 
 void FleetView::ProbeServers(Topology& topology) const {
@@ -131,10 +137,12 @@ std::vector<LiveVolume> FleetView::QueryOwners(const std::vector<SharedVolume>& 
 }
 
 absl::StatusOr<admin::ClusterStatus> FleetView::GetStatus(Freshness freshness) const {
-  SW_ASSIGN_OR_RETURN(const bool is_current, PrepareCache(freshness));
-  admin::ClusterStatus status = SummarizeFleet(cache_.TakeSnapshot(), policy_);
-  status.set_refreshed(is_current);
-  if (freshness == Freshness::kLive && !is_current) AddEtcdCheck(status);
+  const absl::Status etcd_status =
+      freshness == Freshness::kLive ? cache_.CheckEtcdWritable() : absl::OkStatus();
+  SW_RETURN_IF_ERROR(cache_.CheckReady());
+  if (etcd_status.ok()) SW_RETURN_IF_ERROR(WaitForPresence());
+  admin::ClusterStatus status = SummarizeFleet(cache_.TakeSnapshot(), policy_, {.etcd_status = etcd_status});
+  status.set_refreshed(freshness == Freshness::kLive && etcd_status.ok());
   cache_.ReadIndex([&](const FleetIndex& index) {
     pb::TrafficRates traffic;
     for (const auto& [name, controller] : index.controllers()) {

@@ -44,6 +44,8 @@ class FleetView {
  private:
   // Returns whether the cache is known to be current.
   absl::StatusOr<bool> PrepareCache(Freshness freshness) const;
+  // Returns once a node without a presence key is known to be down. Fails instead of waiting for long.
+  absl::Status WaitForPresence() const;
 
   const ControlPolicy& policy_;
   const FleetCache& cache_;

@@ -42,7 +42,7 @@ bool LeaderLoop::IsLeader() const {
 
 Duration LeaderLoop::RunOnce() {
   const bool is_starting = !context_.restore_detector.CheckStartupDelay(0).ok();
-  if (!context_.cache.SynchronizeWithEtcd() || !context_.cache.CheckReady().ok() || !IsLeader()) {
+  if (!context_.cache.CheckEtcdWritable().ok() || !context_.cache.CheckReady().ok() || !IsLeader()) {
     return kMinPassInterval;
   }
   const MonotonicTime start_time = GetMonotonicTime();
@@ -52,6 +52,7 @@ Duration LeaderLoop::RunOnce() {
   }
   last_pass_time_ = start_time;
   absl::erase_if(next_submit_times_, [&](const auto& entry) { return entry.second <= start_time; });
+  const bool is_presence_known = context_.cache.GetRemainingPresenceDelay() == 0s;
   const FleetSnapshot fleet = context_.cache.TakeSnapshot();
   // An audit can show a restore of etcd, so it runs before anything acts on the records.
   StartAudits(fleet.topology);
@@ -64,7 +65,7 @@ Duration LeaderLoop::RunOnce() {
   }
   StartReclamation(fleet.topology);
   StartScrubs(fleet);
-  RecordHealthChanges(fleet);
+  if (is_presence_known) RecordHealthChanges(fleet);
   TrimEvents();
   return std::clamp(kIdleTimePerPassTime * (GetMonotonicTime() - start_time), kMinPassInterval,
                     kMaxPassInterval);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "absl/strings/match.h"
 #include "base/status_macros.h"
 #include "proto/etcd.grpc.pb.h"
 #include "service/failover_client.h"
@@ -100,11 +101,16 @@ absl::Status EtcdClient::WatchKeys(int64_t revision,
     etcd::WatchRequest request;
     request.mutable_create_request()->set_key(MakeZeroKey());
     request.mutable_create_request()->set_range_end(MakeZeroKey());
-    request.mutable_create_request()->set_start_revision(revision + 1);
+    // etcd 3.4 accepts a watch that starts at the compaction revision, but omits that revision's deletes. So
+    // the watch starts at a revision that is already applied.
+    request.mutable_create_request()->set_start_revision(revision);
     stream->Write(request);
     etcd::WatchResponse response;
     while (stream->Read(&response) && !response.canceled() && regression_count_ == regression_count) {
-      if (response.events().empty()) continue;
+      auto& events = *response.mutable_events();
+      const auto is_new = [&](const auto& event) { return event.kv().mod_revision() > revision; };
+      events.erase(events.begin(), std::find_if(events.begin(), events.end(), is_new));
+      if (events.empty()) continue;
       revision = response.events().rbegin()->kv().mod_revision();
       RecordRevision(revision, regression_count);
       apply_changes(response);
@@ -120,6 +126,21 @@ absl::Status EtcdClient::WatchKeys(int64_t revision,
 void EtcdClient::InterruptWatch() {
   const std::lock_guard lock(mutex_);
   if (watch_context_ != nullptr) watch_context_->TryCancel();
+}
+
+absl::Status EtcdClient::CompactHistory(int64_t revision) {
+  etcd::CompactionRequest request;
+  request.set_revision(revision);
+  const absl::Status status = members_->Call(&etcd::KV::Stub::Compact, request, kDefaultTimeout).status();
+  // OutOfRange: that history is already compacted, or a restore has removed it.
+  return status.ok() || absl::IsOutOfRange(status) ? absl::OkStatus() : ConvertError(status);
+}
+
+absl::StatusOr<bool> EtcdClient::HasSpaceAlarm(Duration timeout) {
+  const auto response = members_->Call(&etcd::Maintenance::Stub::Status, etcd::StatusRequest(), timeout);
+  if (!response.ok()) return ConvertError(response.status());
+  return std::ranges::any_of(response->errors(),
+                             [](const std::string& error) { return absl::StrContains(error, "NOSPACE"); });
 }
 
 absl::StatusOr<int64_t> EtcdClient::GrantLease(std::chrono::seconds time_to_live) {

@@ -45,6 +45,11 @@ class EtcdClient {
   // Ends the current stream, so that the watch continues on another member.
   void InterruptWatch();
 
+  // Discards the history before `revision`.
+  absl::Status CompactHistory(int64_t revision);
+  // Returns whether a member has exceeded its quota. etcd then serves reads and deletes, but no put.
+  absl::StatusOr<bool> HasSpaceAlarm(Duration timeout);
+
   absl::StatusOr<int64_t> GrantLease(std::chrono::seconds time_to_live);
   // Returns false if the lease has expired.
   absl::StatusOr<bool> RenewLease(int64_t lease_id);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status_macros.h"
+#include "controller/environment.h"
 
 namespace sidewinder {
 namespace {
@@ -10,6 +11,9 @@ namespace {
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kWaitTimeout = 1s;
 constexpr Duration kSynchronizeTimeout = 500ms;
+// Covers a node's longest retry delay and its reconnection, and the TLS handshakes of the whole fleet.
+constexpr Duration kMinPresenceDelay = 3500ms;
+constexpr Duration kPresenceDelayPerHost = 3ms;
 
 }  // namespace
 
@@ -25,6 +29,7 @@ void FleetCache::FollowEtcd() {
   const absl::Status status = client_.WatchKeys(revision_, [this](const etcd::WatchResponse& response) {
     {
       const std::lock_guard lock(mutex_);
+      const bool had_controller = !index_.controllers().empty();
       for (const auto& event : response.events()) {
         if (event.type() == etcd::WatchResponse::Event::PUT) {
           index_.PutEntry(event.kv());
@@ -32,9 +37,12 @@ void FleetCache::FollowEtcd() {
           index_.DeleteEntry(event.kv().key());
         }
       }
+      const bool has_controller = !index_.controllers().empty();
+      if (has_controller != had_controller) StartPresenceDelay();
     }
     const std::lock_guard lock(progress_mutex_);
     revision_ = response.events().rbegin()->kv().mod_revision();
+    compactor_.RecordChanges(revision_, response.ByteSizeLong());
     progress_changed_.notify_all();
   });
   needs_load_ = absl::IsOutOfRange(status);
@@ -49,10 +57,30 @@ absl::Status FleetCache::LoadIndex() {
   spdlog::info("loaded etcd revision {}", revision);
   const std::scoped_lock lock(mutex_, progress_mutex_);
   std::swap(index_, index);
+  if (revision_ == 0 || index_.controllers().empty()) StartPresenceDelay();
   revision_ = revision;
   loaded_regression_count_ = regression_count;
   progress_changed_.notify_all();
   return absl::OkStatus();
+}
+
+void FleetCache::StartPresenceDelay() {
+  presence_deadline_ =
+      GetMonotonicTime() + kMinPresenceDelay + kPresenceDelayPerHost * std::ssize(index_.topology().hosts);
+}
+
+Duration FleetCache::GetRemainingPresenceDelay() const {
+  const std::lock_guard lock(mutex_);
+  const Duration delay = presence_deadline_ - GetMonotonicTime();
+  if (delay <= 0s) return 0s;
+  const Topology& topology = index_.topology();
+  for (const auto& [name, server] : topology.servers) {
+    if (!topology.IsServerUp(name) && !server->lost()) return delay;
+  }
+  for (const auto& [name, host] : topology.hosts) {
+    if (!topology.IsHostUp(name)) return delay;
+  }
+  return 0s;
 }
 
 bool FleetCache::IsLoaded() const {
@@ -84,6 +112,13 @@ bool FleetCache::WaitForRevision(int64_t revision) const {
 bool FleetCache::SynchronizeWithEtcd() const {
   const absl::StatusOr<int64_t> revision = client_.ReadRevision(kSynchronizeTimeout);
   return revision.ok() && WaitForRevision(*revision);
+}
+
+absl::Status FleetCache::CheckEtcdWritable() const {
+  if (!SynchronizeWithEtcd()) return absl::UnavailableError("etcd does not answer");
+  SW_ASSIGN_OR_RETURN(const bool is_full, client_.HasSpaceAlarm(EtcdClient::kDefaultTimeout));
+  return is_full ? absl::ResourceExhaustedError("etcd is over its quota and refuses writes")
+                 : absl::OkStatus();
 }
 
 }  // namespace sidewinder

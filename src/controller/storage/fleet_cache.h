@@ -5,6 +5,7 @@
 #include "controller/periodic_thread.h"
 #include "controller/storage/etcd_client.h"
 #include "controller/storage/fleet_index.h"
+#include "controller/storage/history_compactor.h"
 
 namespace sidewinder {
 
@@ -38,21 +39,30 @@ class FleetCache {
   bool WaitForRevision(int64_t revision) const;
   // Waits briefly until the cache has every write that finished before the call. Returns false if it has not.
   bool SynchronizeWithEtcd() const;
+  // Synchronizes too. Returns Unavailable if that fails, and ResourceExhausted if etcd is over its quota.
+  absl::Status CheckEtcdWritable() const;
+
+  // After a time without any controller, a node that is up has no presence key until its next heartbeat.
+  // Returns for how much longer a missing key proves nothing, or zero if no key is missing.
+  Duration GetRemainingPresenceDelay() const;
 
  private:
   void FollowEtcd();
   absl::Status LoadIndex();
-  bool IsLoaded() const;  // Requires progress_mutex_.
+  bool IsLoaded() const;      // Requires progress_mutex_.
+  void StartPresenceDelay();  // Requires mutex_.
 
   EtcdClient& client_;
   const std::function<absl::Status()> record_restore_;
   bool needs_load_ = true;  // Belongs to the thread.
   mutable std::mutex mutex_;
   FleetIndex index_;
+  MonotonicTime presence_deadline_;
   mutable std::mutex progress_mutex_;
   mutable std::condition_variable progress_changed_;
   int64_t revision_ = 0;
   uint64_t loaded_regression_count_ = 0;
+  HistoryCompactor compactor_{client_};
   PeriodicThread thread_;
 };
 
