@@ -25,8 +25,20 @@ groups:
         annotations:
           summary: "A guest request on {{ $labels.instance }} took longer than 2 s."
 
+      - alert: SidewinderGuestRequestWaiting
+        expr: sidewinder_host_oldest_request_age_seconds > 2
+        labels: {severity: critical}
+        annotations:
+          summary: "A guest request on {{ $labels.instance }} has been waiting for {{ $value | humanizeDuration }}."
+
+      - alert: SidewinderEtcdFull
+        expr: max(sidewinder_cluster_health_check_failing{code="ETCD_FULL"})
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd is over its quota. Guest I/O continues; attaches, rejoins and repairs wait."
+
       - alert: SidewinderHealthCheckCritical
-        expr: max by (code, severity) (sidewinder_cluster_health_check_failing{severity="critical"})
+        expr: max by (code, severity) (sidewinder_cluster_health_check_failing{severity="critical", code!="ETCD_FULL"})
         for: 1m
         annotations:
           summary: "Health check {{ $labels.code }} fails. `sidewinder status` names the action."

@@ -8,12 +8,14 @@ namespace sidewinder {
 namespace {
 
 // Intervals between checks for status changes that cause no mirror event.
-constexpr Duration kSteadyCheckInterval = 2s;
+constexpr Duration kSteadyCheckInterval = ActivityMeter::kSampleInterval;
 constexpr Duration kUnsteadyCheckInterval = 100ms;
 constexpr Duration kDrainCheckInterval = 5ms;
 
 // A mirror that is detached before it serves leaves the volume unclean, so a removal first waits this long.
 constexpr Duration kOpenBeforeRemovalTimeout = 1500ms;
+// An attach that waits for no unavailable node takes less than this.
+constexpr Duration kMaxOrdinaryOpenDuration = 2s;
 
 }  // namespace
 
@@ -98,6 +100,7 @@ void Attachment::Reconcile() {
   }
   if (!socket_status_.ok()) UpdateSockets().IgnoreError();  // The status reports it.
 
+  activity_meter_.AddSample(environment_.loop.GetTime(), GetCounters());
   const pb::AttachmentStatus status = GetStatus();
   if (std::string summary = SummarizeStatus(status); summary != reported_summary_) {
     spdlog::info("volume={} {}", GetName(), summary);
@@ -152,6 +155,7 @@ void Attachment::AdvanceMirrorPhase() {
 }
 
 void Attachment::CreateMirror() {
+  mirror_start_time_ = environment_.loop.GetTime();
   mirror_ = Mirror::Create(config_, assignment().layout(),
                            {.loop = environment_.loop,
                             .network = environment_.network,
@@ -211,7 +215,13 @@ pb::AttachmentStatus Attachment::GetStatus() const {
   *status.mutable_assignment() = assignment();
   status.set_state(pb::AttachmentStatus::STANDBY);
   if (mirror_) EncodeMirrorStatus(mirror_->GetStatus(), status);
-  EncodeCounters(GetCounters(), status);
+  const MonotonicTime current_time = environment_.loop.GetTime();
+  status.set_has_just_started(status.state() == pb::AttachmentStatus::OPENING &&
+                              current_time - mirror_start_time_ < kMaxOrdinaryOpenDuration);
+  const VolumeCounters counters = GetCounters();
+  EncodeCounters(counters, status);
+  *status.mutable_activity() = activity_meter_.GetActivity(current_time, counters);
+  if (tracker_) status.mutable_activity()->set_oldest_wait_microseconds(tracker_->GetOldestWait() / 1us);
   if (!socket_status_.ok()) status.set_wait_reason(std::string(socket_status_.message()));
   return status;
 }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "attachment/activity_meter.h"
 #include "attachment/attachment_environment.h"
 #include "attachment/rate_limiter.h"
 #include "attachment/request_tracker.h"
@@ -68,6 +69,8 @@ class Attachment {
   const AttachmentEnvironment environment_;
 
   VolumeCounters counters_;
+  ActivityMeter activity_meter_{environment_.loop.GetTime()};
+  MonotonicTime mirror_start_time_;
   MirrorPhase mirror_phase_ = MirrorPhase::kAbsent;
   std::unique_ptr<Mirror> mirror_;
   std::optional<RequestTracker> tracker_;

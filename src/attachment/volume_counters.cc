@@ -44,6 +44,7 @@ MirrorCounters& operator+=(MirrorCounters& total, const MirrorCounters& other) {
   total.prepared_ejection_count += other.prepared_ejection_count;
   total.resync_copied_bytes += other.resync_copied_bytes;
   total.compared_bytes += other.compared_bytes;
+  total.queue_time += other.queue_time;
   return total;
 }
 

@@ -1,6 +1,4 @@
 sidewinder_add_library(cli DEPENDS sidewinder_control sidewinder_service grpc_admin CLI11::CLI11)
-set_source_files_properties(command_line.cc PROPERTIES
-  COMPILE_DEFINITIONS SIDEWINDER_VERSION="${PROJECT_VERSION}")
 
 add_executable(sidewinder main.cc)
 target_link_libraries(sidewinder PRIVATE

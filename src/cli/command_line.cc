@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/status_macros.h"
+#include "version/version.h"
 
 namespace sidewinder {
 namespace {
@@ -87,7 +88,7 @@ absl::Status RunCommand(const Command& command, const Arguments& arguments) {
 int RunCommandLine(const Command& root, int argument_count, const char* const* argument_values) {
   CLI::App parser(root.help, root.name);
   parser.fallthrough();
-  parser.set_version_flag("--version", root.name + " " SIDEWINDER_VERSION);
+  parser.set_version_flag("--version", root.name + " " + GetProgramVersion());
   parser.footer("Every command accepts --cluster DIR, --config FILE, --json and --no-color.");
   DefineCommand(root, parser);
   try {

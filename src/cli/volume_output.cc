@@ -39,12 +39,45 @@ std::vector<std::string> ListReplicaFlags(const Replica& replica) {
   if (replica.missing()) flags.emplace_back("missing");
   if (replica.rolled_back()) flags.emplace_back("rolled_back");
   if (replica.lost()) flags.emplace_back("lost");
+  if (replica.unavailable()) flags.emplace_back("unavailable");
   return flags;
 }
 
 std::string FormatVolumeState(const Arguments& arguments, const Volume& volume) {
   return FormatState(arguments, Volume::State_Name(volume.state())) +
          (volume.refreshed() ? "" : " (not refreshed)");
+}
+
+std::string FormatMicroseconds(uint64_t microseconds) {
+  return microseconds == 0 ? "-" : FormatDuration(microseconds * 1us);
+}
+
+std::vector<TableRow> FormatActivityRows(const pb::VolumeActivity& activity) {
+  std::vector<TableRow> rows = {
+      {"reads:",
+       fmt::format("{} IOPS, {}", activity.read_iops(), FormatRate(activity.read_bytes_per_second()))},
+      {"writes:",
+       fmt::format("{} IOPS, {}", activity.write_iops(), FormatRate(activity.write_bytes_per_second()))},
+      {"latency:",
+       activity.p99_latency_microseconds() == 0
+           ? "-"
+           : fmt::format("mean {}, p99 <= {}", FormatMicroseconds(activity.mean_latency_microseconds()),
+                         FormatMicroseconds(activity.p99_latency_microseconds()))},
+      {"queue time:", FormatMicroseconds(activity.mean_queue_microseconds())},
+      {"oldest request:", FormatMicroseconds(activity.oldest_wait_microseconds())}};
+  if (activity.throttled_iops() > 0)
+    rows.push_back({"throttled:", fmt::format("{} IOPS", activity.throttled_iops())});
+  return rows;
+}
+
+TableRow FormatActivityCells(const Volume& volume) {
+  if (!volume.has_activity()) return {"-", "-", "-", "-", "-"};
+  const pb::VolumeActivity& activity = volume.activity();
+  return {std::to_string(activity.read_iops() + activity.write_iops()),
+          FormatRate(activity.read_bytes_per_second() + activity.write_bytes_per_second()),
+          FormatMicroseconds(activity.mean_latency_microseconds()),
+          FormatMicroseconds(activity.mean_queue_microseconds()),
+          FormatMicroseconds(activity.oldest_wait_microseconds())};
 }
 
 std::string FormatReplicaTable(const Arguments& arguments, const Volume& volume) {
@@ -99,6 +132,8 @@ std::string FormatVolumeDetails(const Arguments& arguments, const Volume& volume
     if (condition) rows.push_back({label, value});
   };
   add_row_if(!volume.wait_reason().empty(), "waiting:", volume.wait_reason());
+  if (volume.has_activity())
+    std::ranges::copy(FormatActivityRows(volume.activity()), std::back_inserter(rows));
   add_row_if(volume.has_attachment(), "NBD URI:", volume.attachment().nbd_uri());
   add_row_if(volume.has_attachment(), "vhost-user:", volume.attachment().vhost_user_socket_path());
   add_row_if(volume.has_standby(), "standby host:", volume.standby().host());
@@ -122,12 +157,15 @@ absl::Status PrintVolume(const Arguments& arguments, const Volume& volume, const
 
 absl::Status PrintVolumeList(const Arguments& arguments, const pb::admin::ListVolumesReply& reply) {
   if (arguments.IsGiven("--json")) return PrintVolumesAsJson(reply);
-  std::vector<TableRow> rows = {{"NAME", "SIZE", "STATE", "HOST", "EJECTIONS", "TO RESYNC", "REPLICAS"}};
+  std::vector<TableRow> rows = {{"NAME", "SIZE", "STATE", "HOST", "EJECTIONS", "TO RESYNC", "IOPS",
+                                 "BANDWIDTH", "LATENCY", "QUEUE", "OLDEST", "REPLICAS"}};
   for (const Volume& volume : reply.volumes()) {
     const uint64_t remaining_bytes = SumResyncRemainingBytes(volume);
     rows.push_back({volume.name(), FormatSize(volume.size_bytes()), FormatVolumeState(arguments, volume),
                     FormatOptionalText(volume.attachment().host()), std::to_string(volume.ejection_count()),
-                    remaining_bytes == 0 ? "-" : FormatSize(remaining_bytes), FormatReplicas(volume)});
+                    remaining_bytes == 0 ? "-" : FormatSize(remaining_bytes)});
+    std::ranges::copy(FormatActivityCells(volume), std::back_inserter(rows.back()));
+    rows.back().push_back(FormatReplicas(volume));
   }
   std::string text = FormatTable(rows);
   if (reply.match_count() > static_cast<uint32_t>(reply.volumes_size())) {

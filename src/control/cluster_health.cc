@@ -19,12 +19,15 @@ constexpr double kNearlyFullFraction = 0.75;
 constexpr double kFullFraction = 0.95;
 constexpr double kOvercommitWarningFraction = 0.8;
 constexpr size_t kMaxExampleCount = 3;
+constexpr uint64_t kMaxGuestWaitMicroseconds = 2'000'000;
 
 enum Check {
   kEtcdFull,
   kVolumeStalled,
+  kGuestIoDelayed,
   kScrubMismatch,
   kDiskFull,
+  kBackingStoreFull,
   kRebuildsSuspended,
   kRestoreUnverified,
   kEtcdUnavailable,
@@ -33,6 +36,7 @@ enum Check {
   kServerStalled,
   kDiskFailed,
   kHostDown,
+  kReplicasOrphaned,
   kDiskNearlyFull,
   kOvercommitHigh,
   kCheckCount
@@ -52,9 +56,13 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "compact and defragment etcd, then run `etcdctl alarm disarm`"},
     {"VOLUME_STALLED", HealthCheck::CRITICAL, "volumes that cannot serve I/O",
      "run `volume show` to see which node each needs"},
+    {"GUEST_IO_DELAYED", HealthCheck::CRITICAL, "a guest request has been waiting for over 2 s",
+     "run `volume list --sort latency --limit 20` to find the volumes"},
     {"SCRUB_MISMATCH", HealthCheck::CRITICAL, "volumes whose replicas differed in the last scrub",
      "find the faulty disk, `volume move` its replica, and scrub again"},
     {"DISK_FULL", HealthCheck::CRITICAL, "disks over 95% full", "move or delete volumes"},
+    {"BACKING_STORE_FULL", HealthCheck::CRITICAL, "disks whose file system or thin pool is out of space",
+     "free or add space there; `server show` prints the disk's path"},
     {"REBUILDS_SUSPENDED", HealthCheck::CRITICAL,
      "rebuilds are suspended because many servers are unavailable",
      "restore the servers, or declare them lost"},
@@ -70,6 +78,8 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
     {"DISK_FAILED", HealthCheck::WARNING, "failed disks", "replace the disk"},
     {"HOST_DOWN", HealthCheck::WARNING, "hosts down with volumes attached",
      "start the host, or attach its volumes elsewhere with --takeover"},
+    {"REPLICAS_ORPHANED", HealthCheck::WARNING, "servers with replicas that belong to no volume",
+     "list them with `server show`, and free their space with `server delete-orphans`"},
     {"DISK_NEARLY_FULL", HealthCheck::WARNING, "disks over 75% full", "add disks, or move volumes"},
     {"OVERCOMMIT_HIGH", HealthCheck::WARNING, "provisioned space is over 80% of the overcommit limit",
      "add disks, delete volumes, or raise overcommit_ratio"},
@@ -124,6 +134,8 @@ Server DescribeReport(const pb::ServerRecord& server, const Topology& topology,
   description.set_replica_count(topology.GetServerProvisioning(registration.name()).replica_count);
   description.set_draining(server.draining());
   description.set_lost(server.lost());
+  description.set_version(registration.version());
+  *description.mutable_orphaned_replicas() = server.orphaned_replicas();
   for (const auto& disk_report : report.disks()) {
     pb::admin::Disk& disk = *description.add_disks();
     *disk.mutable_report() = disk_report;
@@ -147,6 +159,7 @@ void CountServer(const Server& server, ClusterStatus& status, Findings& findings
   status.set_allocated_bytes(status.allocated_bytes() + server.allocated_bytes());
   status.set_provisioned_bytes(status.provisioned_bytes() + server.provisioned_bytes());
   findings.AddIf(is_down, kServerDown, server.name());
+  findings.AddIf(!server.orphaned_replicas().empty(), kReplicasOrphaned, server.name());
   findings.AddIf(server.state() == Server::STALLED, kServerStalled, server.name());
   for (const auto& disk : server.disks()) {
     const pb::DiskReport& report = disk.report();
@@ -154,7 +167,7 @@ void CountServer(const Server& server, ClusterStatus& status, Findings& findings
     const bool has_failed = report.state() == pb::DiskReport::FAILED;
     status.set_up_disk_count(status.up_disk_count() + (!is_down && report.state() == pb::DiskReport::UP));
     status.set_failed_disk_count(status.failed_disk_count() + has_failed);
-    findings.AddIf(has_failed, kDiskFailed, name);
+    findings.AddIf(has_failed, report.is_out_of_space() ? kBackingStoreFull : kDiskFailed, name);
     findings.AddIf(report.allocated_bytes() > kNearlyFullFraction * report.capacity_bytes(), kDiskNearlyFull,
                    name);
     findings.AddIf(report.allocated_bytes() > kFullFraction * report.capacity_bytes(), kDiskFull, name);
@@ -221,6 +234,9 @@ ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& po
                  kOvercommitHigh);
   findings.AddIf(!observations.etcd_status.ok(),
                  absl::IsResourceExhausted(observations.etcd_status) ? kEtcdFull : kEtcdUnavailable);
+  findings.AddIf(observations.traffic.oldest_wait_microseconds() > kMaxGuestWaitMicroseconds,
+                 kGuestIoDelayed);
+  *status.mutable_traffic() = observations.traffic;
   findings.WriteChecks(status);
   return status;
 }

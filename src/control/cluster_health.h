@@ -14,9 +14,10 @@ pb::admin::Server DescribeServer(const pb::ServerRecord& server, const Topology&
 // What a controller knows beyond the fleet's records.
 struct ControllerObservations {
   absl::Status etcd_status;  // ResourceExhausted if etcd is over its quota.
+  pb::admin::Traffic traffic;
 };
 
-// Fills the counts, the capacity and the health checks.
+// Fills the counts, the capacity, the traffic and the health checks.
 pb::admin::ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& policy,
                                         const ControllerObservations& observations = {});
 

@@ -36,6 +36,7 @@ pb::DiskReport SummarizeDisk(const pb::DiskReport& disk, const pb::ServerReport&
   summary.set_path(disk.path());
   summary.set_state(disk.state());
   summary.set_error(disk.error());
+  summary.set_is_out_of_space(disk.is_out_of_space());
   return summary;
 }
 

@@ -13,7 +13,7 @@ pb::TrafficRates SumTrafficCounters(const pb::HostStatus& status);
 pb::TrafficRates ComputeTrafficRates(const pb::TrafficRates& previous_counters,
                                      const pb::TrafficRates& counters, Duration interval);
 
-// `sum` += `factor` * `term`
+// `sum` += `factor` * `term`. Of the two maxima, it keeps the larger.
 void AddTraffic(pb::TrafficRates& sum, const pb::TrafficRates& term, double factor = 1);
 
 pb::admin::Traffic DescribeTraffic(const pb::TrafficRates& rates);

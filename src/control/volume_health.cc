@@ -48,13 +48,25 @@ ReplicaAssessment AssessReplica(const pb::VolumeRecord& volume, const pb::Replic
   return replica;
 }
 
+bool IsGuestHostDown(const pb::VolumeRecord& volume, const Topology& topology,
+                     const Attachment* live_status) {
+  return live_status == nullptr && !volume.owner_host().empty() && !volume.is_repair() &&
+         !topology.IsHostUp(volume.owner_host());
+}
+
+// An idle owner does not notice that its servers have stopped. One that completes requests knows better than
+// the controller, which may be cut off from those servers.
+bool IsCompletingRequests(const Attachment* status) {
+  return status != nullptr && status->activity().p99_latency_microseconds() > 0;
+}
+
 Volume::State DeriveState(const VolumeHealth& health, const Attachment* status) {
   const auto& replicas = health.replicas;
   const auto in_sync_count = std::ranges::count_if(replicas, &ReplicaAssessment::IsInSync);
-  const bool is_stalled =
-      status == nullptr ? !health.HasSource()
-                        : status->state() == Attachment::OPENING || status->state() == Attachment::STALLED;
-  if (is_stalled || in_sync_count == 0) return Volume::STALLED;
+  const bool owner_waits =
+      status != nullptr && (status->state() == Attachment::OPENING || status->state() == Attachment::STALLED);
+  const bool has_source = health.HasSource() || IsCompletingRequests(status);
+  if (owner_waits || !has_source || in_sync_count == 0) return Volume::STALLED;
   if (std::ranges::count(replicas, Replica::RESYNCING, &ReplicaAssessment::state) > 0)
     return Volume::RESYNCING;
   const auto is_settled = [](const auto& replica) {
@@ -65,7 +77,11 @@ Volume::State DeriveState(const VolumeHealth& health, const Attachment* status) 
                                                                                          : Volume::DEGRADED;
 }
 
-std::string DescribeWait(const pb::VolumeRecord& volume, const Topology& topology, const Attachment* status) {
+std::string DescribeWait(const pb::VolumeRecord& volume, const Topology& topology,
+                         const Attachment* live_status) {
+  if (IsGuestHostDown(volume, topology, live_status))
+    return fmt::format("its host {} is down", volume.owner_host());
+  const Attachment* status = SelectStatus(volume, live_status);
   if (status != nullptr && !status->wait_reason().empty()) return status->wait_reason();
   if (!topology.IsVerified(volume)) return "etcd was restored, and not every server and disk has answered";
   if (status != nullptr && status->state() == Attachment::OPENING) return "the host is opening the replicas";
@@ -109,6 +125,9 @@ void DescribeReplica(const ReplicaAssessment& health, Replica& replica) {
   replica.set_missing(health.condition == ReplicaCondition::kMissing || health.report->is_missing());
   replica.set_rolled_back(health.condition == ReplicaCondition::kRolledBack);
   replica.set_lost(health.condition == ReplicaCondition::kLost);
+  replica.set_unavailable(health.condition == ReplicaCondition::kUnreachable ||
+                          health.condition == ReplicaCondition::kDiskFailed);
+  if (health.IsInSync()) return;  // Its report still counts the bytes of its last resync.
   replica.set_resync_remaining_bytes(health.report->resync_remaining_bytes());
   replica.set_resync_copied_bytes(health.report->resync_copied_bytes());
 }
@@ -134,6 +153,7 @@ VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topolo
     health.replicas.push_back(AssessReplica(volume, location, topology, status));
   }
   if (topology.IsVerified(volume) || live_status != nullptr) health.state = DeriveState(health, status);
+  if (IsGuestHostDown(volume, topology, live_status)) health.state = Volume::STALLED;
   return health;
 }
 
@@ -170,7 +190,8 @@ Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
   description.set_created_unix_milliseconds(volume.created_unix_milliseconds());
   description.set_ejection_count(volume.membership().ejection_count());
   description.set_state(health.state);
-  if (health.state == Volume::STALLED) description.set_wait_reason(DescribeWait(volume, topology, status));
+  if (health.state == Volume::STALLED)
+    description.set_wait_reason(DescribeWait(volume, topology, live_status));
   DescribeHosts(volume, topology, description);
   for (const ReplicaAssessment& replica : health.replicas)
     DescribeReplica(replica, *description.add_replicas());
@@ -179,6 +200,8 @@ Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
     description.set_unreconciled_bytes(status->unreconciled_bytes());
     description.set_scrub_remaining_bytes(status->scrub_remaining_bytes());
   }
+  if (live_status != nullptr && live_status->has_activity())
+    *description.mutable_activity() = live_status->activity();
   if (volume.has_last_scrub()) {
     pb::admin::ScrubReport& scrub = *description.mutable_last_scrub();
     scrub.set_unix_milliseconds(volume.last_scrub().unix_milliseconds());

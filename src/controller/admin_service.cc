@@ -3,6 +3,7 @@
 #include "controller/operations/access_operations.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/node_operations.h"
+#include "controller/operations/orphaned_replicas.h"
 #include "controller/operations/volume_creation.h"
 #include "controller/operations/volume_operations.h"
 #include "proto/admin.grpc.pb.h"
@@ -60,6 +61,8 @@ class AdminService final : public admin::AdminService::Service {
   SW_ADMIN_METHOD(RevokeCertificate, RevokeCertificateRequest, Empty,
                   sidewinder::RevokeCertificate(context, request))
   SW_ADMIN_METHOD(ListRevocations, Empty, ListRevocationsReply, sidewinder::ListRevocations(context))
+  SW_ADMIN_METHOD(DeleteOrphans, DeleteOrphansRequest, DeleteOrphansReply,
+                  DeleteOrphanedReplicas(context, request))
   SW_ADMIN_METHOD(Rebalance, RebalanceRequest, RebalanceReply, RebalanceDisks(context, request))
   SW_ADMIN_METHOD(SetBackgroundLimit, SetBackgroundLimitRequest, Empty,
                   sidewinder::SetBackgroundLimit(context, request))

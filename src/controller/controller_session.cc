@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "control/traffic.h"
 #include "controller/environment.h"
+#include "version/version.h"
 
 namespace sidewinder {
 namespace {
@@ -75,6 +76,7 @@ absl::Status ControllerSession::RenewLease() {
 
 absl::Status ControllerSession::PublishController() {
   pb::StoredValue value;
+  value.mutable_controller()->set_version(GetProgramVersion());
   pb::TrafficRates& traffic = *value.mutable_controller()->mutable_traffic();
   {
     const std::lock_guard lock(mutex_);

@@ -3,6 +3,7 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "control/cluster_health.h"
+#include "control/server_record.h"
 #include "control/traffic.h"
 #include "service/parallel.h"
 
@@ -21,9 +22,15 @@ bool MatchesFilter(const std::string& filter, const std::string& value) {
 }
 
 bool MatchesRecordFilters(const admin::ListVolumesRequest& request, const pb::VolumeRecord& volume) {
-  return volume.layout().name().starts_with(request.name_prefix()) &&
+  const auto matches_location = [&](const pb::ReplicaLocation& replica) {
+    return replica.server() == request.server() &&
+           (!request.has_disk() || replica.disk_index() == request.disk());
+  };
+  const std::string& name = volume.layout().name();
+  return name.starts_with(request.name_prefix()) &&
+         name.find(request.name_substring()) != std::string::npos &&
          (MatchesFilter(request.host(), volume.owner_host()) || request.host() == volume.standby_host()) &&
-         (request.server().empty() || HasReplicaOn(volume, request.server()));
+         (request.server().empty() || std::ranges::any_of(volume.layout().replicas(), matches_location));
 }
 
 // An empty list for a misspelled name would suggest that the node holds no volume.
@@ -35,12 +42,23 @@ absl::Status CheckFilterNodesExist(const admin::ListVolumesRequest& request, con
   if (!request.server().empty()) {
     SW_RETURN_IF_ERROR(ValidateName("server", request.server()));
     if (!topology.servers.contains(request.server())) return MakeNotFoundError("server", request.server());
+    if (request.has_disk() &&
+        FindDiskByIndex(topology.FindServer(request.server())->report(), request.disk()) == nullptr)
+      return MakeNotFoundError("disk", std::to_string(request.disk()) + " of " + request.server());
   }
   return absl::OkStatus();
 }
 
 int64_t GetSortKey(const admin::Volume& volume, admin::ListVolumesRequest::Order order) {
+  const pb::VolumeActivity& activity = volume.activity();
   switch (order) {
+    case admin::ListVolumesRequest::IOPS:
+      return -static_cast<int64_t>(activity.read_iops() + activity.write_iops());
+    case admin::ListVolumesRequest::BANDWIDTH:
+      return -static_cast<int64_t>(activity.read_bytes_per_second() + activity.write_bytes_per_second());
+    case admin::ListVolumesRequest::LATENCY:
+      return -static_cast<int64_t>(
+          std::max(activity.mean_latency_microseconds(), activity.oldest_wait_microseconds()));
     case admin::ListVolumesRequest::STATE:
       return volume.state();
     case admin::ListVolumesRequest::SIZE:
@@ -141,17 +159,17 @@ absl::StatusOr<admin::ClusterStatus> FleetView::GetStatus(Freshness freshness) c
       freshness == Freshness::kLive ? cache_.CheckEtcdWritable() : absl::OkStatus();
   SW_RETURN_IF_ERROR(cache_.CheckReady());
   if (etcd_status.ok()) SW_RETURN_IF_ERROR(WaitForPresence());
-  admin::ClusterStatus status = SummarizeFleet(cache_.TakeSnapshot(), policy_, {.etcd_status = etcd_status});
+  const auto controllers = cache_.ReadIndex(std::mem_fn(&FleetIndex::controllers));
+  pb::TrafficRates traffic;
+  for (const auto& [name, controller] : controllers) AddTraffic(traffic, controller.record.traffic());
+  admin::ClusterStatus status =
+      SummarizeFleet(cache_.TakeSnapshot(), policy_, {etcd_status, DescribeTraffic(traffic)});
   status.set_refreshed(freshness == Freshness::kLive && etcd_status.ok());
-  cache_.ReadIndex([&](const FleetIndex& index) {
-    pb::TrafficRates traffic;
-    for (const auto& [name, controller] : index.controllers()) {
-      status.add_controllers(name);
-      AddTraffic(traffic, controller.record.traffic());
-    }
-    status.set_leader(index.GetLeader());
-    *status.mutable_traffic() = DescribeTraffic(traffic);
-  });
+  status.set_leader(cache_.ReadIndex(std::mem_fn(&FleetIndex::GetLeader)));
+  for (const auto& [name, controller] : controllers) {
+    status.add_controllers(name);
+    status.add_controller_versions(controller.record.version());
+  }
   return status;
 }
 
@@ -170,6 +188,8 @@ absl::StatusOr<admin::Volume> FleetView::GetVolume(const std::string& name, Fres
 
 absl::StatusOr<admin::ListVolumesReply> FleetView::ListVolumes(const admin::ListVolumesRequest& request,
                                                                Freshness freshness) const {
+  if (request.has_disk() && request.server().empty())
+    return absl::InvalidArgumentError("the disk filter requires a server filter");
   SW_ASSIGN_OR_RETURN(const bool is_current, PrepareCache(freshness));
   FleetSnapshot fleet = cache_.TakeSnapshot();
   std::erase_if(fleet.volumes,
@@ -192,7 +212,8 @@ absl::StatusOr<admin::ListVolumesReply> FleetView::ListVolumes(const admin::List
                      return GetSortKey(*left, request.order()) < GetSortKey(*right, request.order());
                    });
   reply.set_match_count(volumes.size());
-  if (request.limit() != 0 && request.limit() < reply.match_count())
+  volumes.erase(volumes.begin(), volumes.begin() + std::min(request.offset(), reply.match_count()));
+  if (request.limit() != 0 && std::cmp_less(request.limit(), volumes.size()))
     volumes.erase(volumes.begin() + request.limit(), volumes.end());
   return reply;
 }
@@ -226,6 +247,7 @@ absl::StatusOr<admin::ListHostsReply> FleetView::ListHosts(Freshness freshness) 
   for (const auto& [name, registration] : topology.hosts) {
     admin::Host& host = *reply.add_hosts();
     host.set_name(name);
+    host.set_version(registration->version());
     host.set_up(topology.IsHostUp(name));
     host.set_control_address(registration->control_address());
     host.set_volume_count(topology.GetHostVolumeCount(name));

@@ -20,8 +20,12 @@ constexpr int kMaxCallCount = 2048;
 DashboardSource MakeDashboardSource(const FleetView& view) {
   return {.get_status = [&] { return view.GetStatus(Freshness::kLive); },
           .list_servers = [&](const auto& request) { return view.ListServers(request, Freshness::kCached); },
-          .list_volumes = [&](const auto& request) { return view.ListVolumes(request, Freshness::kCached); },
-          .list_events = [&](const auto& request) { return view.ListEvents(request, Freshness::kCached); }};
+          .list_volumes =
+              [&](const auto& request, bool asks_hosts) {
+                return view.ListVolumes(request, asks_hosts ? Freshness::kLive : Freshness::kCached);
+              },
+          .list_events = [&](const auto& request) { return view.ListEvents(request, Freshness::kCached); },
+          .get_volume = [&](const std::string& name) { return view.GetVolume(name, Freshness::kLive); }};
 }
 
 }  // namespace
@@ -58,7 +62,8 @@ absl::Status RunController(const std::filesystem::path& config_path) {
     WriteFleetMetrics(view, writer);
   };
   const auto check_health = [&] {
-    return cache.SynchronizeWithEtcd() ? cache.CheckReady() : absl::UnavailableError("etcd does not answer");
+    SW_RETURN_IF_ERROR(cache.CheckEtcdWritable());
+    return cache.CheckReady();
   };
   const auto admin_service = CreateAdminService(context);
   const auto node_service = CreateNodeService(context, session, reconciliation_queue);

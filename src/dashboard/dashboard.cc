@@ -3,10 +3,12 @@
 #include <httplib.h>
 #include <openssl/crypto.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
+#include "absl/strings/numbers.h"
 #include "base/status_macros.h"
 #include "dashboard/page_files.h"
 #include "service/address.h"
@@ -20,6 +22,9 @@ namespace admin = pb::admin;
 
 constexpr uint32_t kMaxVolumeCount = 100;
 constexpr uint32_t kMaxEventCount = 50;
+// A longer list shows its volumes' activity only if it is sorted by that, since each host has to be asked.
+constexpr uint32_t kMaxQueriedVolumeCount = 1000;
+constexpr size_t kMaxCachedSnapshotCount = 32;
 constexpr Duration kMinCacheLifetime = 500ms;
 
 // Only what the grid shows, since a fleet has thousands of disks.
@@ -40,12 +45,40 @@ Json SummarizeServer(const admin::Server& server) {
           {"disks", std::move(disks)}};
 }
 
+absl::StatusOr<std::optional<uint32_t>> ParseNumber(const httplib::Request& request,
+                                                    const std::string& name) {
+  const std::string text = request.get_param_value(name);
+  if (text.empty()) return std::nullopt;
+  uint32_t number = 0;
+  if (!absl::SimpleAtoi(text, &number))
+    return absl::InvalidArgumentError(name + "=" + text + " is not a non-negative integer");
+  return number;
+}
+
+bool IsSortedByActivity(const admin::ListVolumesRequest& filter) {
+  return filter.order() == admin::ListVolumesRequest::IOPS ||
+         filter.order() == admin::ListVolumesRequest::BANDWIDTH ||
+         filter.order() == admin::ListVolumesRequest::LATENCY;
+}
+
 // Without the parameter "state", selects the volumes that are not healthy.
 absl::StatusOr<admin::ListVolumesRequest> ParseVolumeFilter(const httplib::Request& request) {
   admin::ListVolumesRequest filter;
   filter.set_order(admin::ListVolumesRequest::STATE);
   filter.set_limit(kMaxVolumeCount);
   filter.set_server(request.get_param_value("server"));
+  filter.set_host(request.get_param_value("host"));
+  filter.set_name_substring(request.get_param_value("search"));
+  SW_ASSIGN_OR_RETURN(const auto disk, ParseNumber(request, "disk"));
+  if (disk) filter.set_disk(*disk);
+  SW_ASSIGN_OR_RETURN(const auto offset, ParseNumber(request, "offset"));
+  filter.set_offset(offset.value_or(0));
+  if (const std::string order_name = request.get_param_value("sort"); !order_name.empty()) {
+    admin::ListVolumesRequest::Order order{};
+    if (!admin::ListVolumesRequest::Order_Parse(absl::AsciiStrToUpper(order_name), &order))
+      return absl::InvalidArgumentError("sort=" + order_name + " is not an order of volumes");
+    filter.set_order(order);
+  }
   admin::Volume::State state{};
   const std::string state_name = request.get_param_value("state");
   if (state_name.empty()) {
@@ -61,33 +94,70 @@ absl::StatusOr<admin::ListVolumesRequest> ParseVolumeFilter(const httplib::Reque
   return filter;
 }
 
-// Viewers share one recent snapshot, and together never make more than one admin call at a time.
+struct Snapshot {
+  MonotonicTime time;
+  absl::StatusOr<std::string> json;
+};
+
+// Viewers of one query share a recent snapshot, and together never make more than one admin call at a time.
 class SnapshotCache {
  public:
   explicit SnapshotCache(DashboardSource source) : source_(std::move(source)) {}
 
-  absl::StatusOr<std::string> GetSnapshot(const httplib::Request& request) {
-    SW_ASSIGN_OR_RETURN(const admin::ListVolumesRequest filter, ParseVolumeFilter(request));
+  Snapshot GetSnapshot(const admin::ListVolumesRequest& filter, const std::string& volume_name) {
     const std::lock_guard lock(mutex_);
     const MonotonicTime start_time = std::chrono::steady_clock::now();
-    if (filter.SerializeAsString() != filter_key_ || start_time >= expiry_time_) {
-      snapshot_ = BuildSnapshot(filter);
-      filter_key_ = filter.SerializeAsString();
-      // In a large fleet, this bounds an open page's cost to a quarter of a core.
-      const MonotonicTime end_time = std::chrono::steady_clock::now();
-      expiry_time_ = end_time + std::max(kMinCacheLifetime, 3 * (end_time - start_time));
-    }
-    return snapshot_;
+    const std::pair key(volume_name, filter.SerializeAsString());
+    std::erase_if(entries_, [&](const auto& entry) { return entry.second.expiry_time <= start_time; });
+    if (const auto entry = entries_.find(key); entry != entries_.end()) return entry->second.snapshot;
+    Snapshot snapshot{start_time, BuildSnapshot(filter, volume_name)};
+    // In a large fleet, this bounds an open page's cost to a quarter of the time.
+    const MonotonicTime end_time = std::chrono::steady_clock::now();
+    if (entries_.size() < kMaxCachedSnapshotCount)
+      entries_[key] = {end_time + std::max(kMinCacheLifetime, 3 * (end_time - start_time)), snapshot};
+    return snapshot;
   }
 
  private:
-  absl::StatusOr<std::string> BuildSnapshot(const admin::ListVolumesRequest& filter) const {
+  struct Entry {
+    MonotonicTime expiry_time;
+    Snapshot snapshot;
+  };
+
+  absl::StatusOr<admin::ListVolumesReply> ListVolumes(const admin::ListVolumesRequest& filter) const {
+    if (!IsSortedByActivity(filter)) {
+      SW_ASSIGN_OR_RETURN(auto reply, source_.list_volumes(filter, /*asks_hosts=*/false));
+      // The state is filtered only after the hosts have answered, so it does not bound their number.
+      if (!filter.states().empty() || reply.match_count() == 0 ||
+          reply.match_count() > kMaxQueriedVolumeCount)
+        return reply;
+    }
+    auto reply = source_.list_volumes(filter, /*asks_hosts=*/true);
+    if (absl::IsNotFound(reply.status())) return admin::ListVolumesReply();  // A name that is half typed.
+    return reply;
+  }
+
+  // Returns an empty list for an unknown name.
+  absl::StatusOr<admin::ListVolumesReply> ListOneVolume(const std::string& name) const {
+    admin::ListVolumesReply reply;
+    absl::StatusOr<admin::Volume> volume = source_.get_volume(name);
+    if (absl::IsNotFound(volume.status())) return reply;
+    SW_ASSIGN_OR_RETURN(*reply.add_volumes(), std::move(volume));
+    return reply;
+  }
+
+  absl::StatusOr<std::string> BuildSnapshot(const admin::ListVolumesRequest& filter,
+                                            const std::string& volume_name) const {
     admin::ListEventsRequest event_filter;
     event_filter.set_limit(kMaxEventCount);
-    SW_ASSIGN_OR_RETURN(const auto servers, source_.list_servers({}));
-    SW_ASSIGN_OR_RETURN(const auto volumes, source_.list_volumes(filter));
+    event_filter.set_volume(volume_name);
+    // The status comes first, because it brings the cache behind the lists up to date.
     SW_ASSIGN_OR_RETURN(const auto status, source_.get_status());
+    SW_ASSIGN_OR_RETURN(const auto servers, source_.list_servers({}));
+    SW_ASSIGN_OR_RETURN(const auto volumes,
+                        volume_name.empty() ? ListVolumes(filter) : ListOneVolume(volume_name));
     Json snapshot = ConvertMessageToJson(volumes);
+    snapshot["page_size"] = kMaxVolumeCount;
     snapshot["status"] = ConvertMessageToJson(status);
     // The rest of the page stays useful while etcd, which holds the events, is down.
     const auto events = source_.list_events(event_filter);
@@ -99,10 +169,18 @@ class SnapshotCache {
 
   const DashboardSource source_;
   std::mutex mutex_;
-  std::string filter_key_;
-  MonotonicTime expiry_time_;
-  absl::StatusOr<std::string> snapshot_;
+  std::map<std::pair<std::string, std::string>, Entry> entries_;  // By volume name and filter.
 };
+
+absl::Status ServeSnapshot(SnapshotCache& cache, const httplib::Request& request,
+                           httplib::Response& response) {
+  SW_ASSIGN_OR_RETURN(const admin::ListVolumesRequest filter, ParseVolumeFilter(request));
+  const Snapshot snapshot = cache.GetSnapshot(filter, request.get_param_value("volume"));
+  SW_RETURN_IF_ERROR(snapshot.json.status());
+  response.set_header("Age", std::to_string((std::chrono::steady_clock::now() - snapshot.time) / 1s));
+  response.set_content(*snapshot.json, "application/json; charset=utf-8");
+  return absl::OkStatus();
+}
 
 // Checking the Host header keeps other web sites from reading the page through DNS rebinding.
 bool HasLoopbackHost(const httplib::Request& request) {
@@ -173,10 +251,10 @@ absl::StatusOr<std::unique_ptr<HttpServer>> StartDashboard(const DashboardConfig
   add_file("/page\\.js", kPageJavaScript, "text/javascript");
   server->Get("/snapshot", [cache = std::make_shared<SnapshotCache>(std::move(source))](
                                const httplib::Request& request, httplib::Response& response) {
-    const absl::StatusOr<std::string> snapshot = cache->GetSnapshot(request);
-    if (snapshot.ok()) return response.set_content(*snapshot, "application/json; charset=utf-8");
-    response.status = absl::IsInvalidArgument(snapshot.status()) ? 400 : 503;
-    response.set_content(std::string(snapshot.status().message()), "text/plain; charset=utf-8");
+    const absl::Status status = ServeSnapshot(*cache, request, response);
+    if (status.ok()) return;
+    response.status = absl::IsInvalidArgument(status) ? 400 : 503;
+    response.set_content(std::string(status.message()), "text/plain; charset=utf-8");
   });
   return HttpServer::Start(std::move(server), config.address, /*thread_count=*/4);
 }

@@ -20,9 +20,12 @@ struct DashboardSource {
   std::function<absl::StatusOr<pb::admin::ClusterStatus>()> get_status;
   std::function<absl::StatusOr<pb::admin::ListServersReply>(const pb::admin::ListServersRequest&)>
       list_servers;
-  std::function<absl::StatusOr<pb::admin::ListVolumesReply>(const pb::admin::ListVolumesRequest&)>
+  // Without `asks_hosts`, the volumes have no `activity`.
+  std::function<absl::StatusOr<pb::admin::ListVolumesReply>(const pb::admin::ListVolumesRequest&,
+                                                            bool asks_hosts)>
       list_volumes;
   std::function<absl::StatusOr<pb::admin::ListEventsReply>(const pb::admin::ListEventsRequest&)> list_events;
+  std::function<absl::StatusOr<pb::admin::Volume>(const std::string& name)> get_volume;
 };
 
 // Reads "dashboard_address" and "dashboard_credentials_file".

@@ -1,31 +1,86 @@
 // Polls the controller and redraws the page. Text from the cluster is only ever inserted as text nodes.
-// The URL fragment holds the filters: `state` and `server` for volumes, `server_state` for servers.
+// The URL fragment selects the view: the fields of the form #filters and `offset` for the volume list,
+// `server_state` for the servers, or `volume` for a single volume.
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10000;
 const CHART_SAMPLE_COUNT = 60;
-const LATENCY_SERIES = ["median", "p99", "max"];
+const MAX_SNAPSHOT_AGE_MS = 5000;
+const TYPING_DELAY_MS = 200;
+const LATENCY_FIELDS = {
+  median: "median_latency_microseconds",
+  p99: "p99_latency_microseconds",
+  max: "max_latency_microseconds",
+  waiting: "oldest_wait_microseconds",
+};
+const REPLICA_FLAGS = ["unavailable", "retiring", "missing", "rolled_back", "lost"];
+const filterForm = document.getElementById("filters");
 const trafficHistory = [];
+let shownStatus = null;
+let snapshotTime = null;
+let updateError = "";
+let isPointerDown = false;
+let typingTimer;
 
 function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children.flat(2));
+  element.append(...children.flat(Infinity).filter((child) => child !== ""));
   return element;
 }
 
-// Leaves unchanged content in place, which keeps the focus and the text selection.
+function isSelected(node) {
+  const selection = getSelection();
+  return !selection.isCollapsed && selection.containsNode(node, true);
+}
+
+function updateAttributes(current, next) {
+  for (const name of current.getAttributeNames()) {
+    if (!next.hasAttribute(name)) current.removeAttribute(name);
+  }
+  for (const {name, value} of next.attributes) {
+    if (current.getAttribute(name) !== value) current.setAttribute(name, value);
+  }
+}
+
+// Gives `current` the content of `next` while reusing its nodes, which keeps the focus and the text selection.
+// A node is reused for one with the same tag and the same property `key`, so rows can come and go around it.
+function updateChildren(current, next) {
+  const unusedNodes = [...current.childNodes];
+  const nodes = [...next.childNodes].map((nextNode) => {
+    const index = unusedNodes.findIndex((node) => node.nodeName === nextNode.nodeName && node.key === nextNode.key);
+    if (index < 0) return nextNode;
+    const [node] = unusedNodes.splice(index, 1);
+    if (node.nodeType === Node.ELEMENT_NODE) {
+      updateAttributes(node, nextNode);
+      updateChildren(node, nextNode);
+    } else if (node.data !== nextNode.data) {
+      node.data = nextNode.data;
+    }
+    return node;
+  });
+  for (const node of unusedNodes) node.remove();
+  // Moving a node drops its focus and selection, so the other nodes move around the one that has them.
+  const isInUse = (node) => node.contains(document.activeElement) || isSelected(node);
+  nodes.forEach((node, index) => {
+    if (current.childNodes[index] === node) return;
+    if (node.parentNode === current && isInUse(node)) {
+      while (current.childNodes[index] !== node) current.append(current.childNodes[index]);
+    } else {
+      current.insertBefore(node, current.childNodes[index] ?? null);
+    }
+  });
+}
+
 function setContent(id, ...children) {
-  const current = document.getElementById(id);
-  const next = current.cloneNode(false);
-  next.append(...children.flat());
-  if (!next.isEqualNode(current)) current.replaceChildren(...next.childNodes);
+  updateChildren(document.getElementById(id), createElement("div", {}, ...children));
 }
 
 const getFilters = () => new URLSearchParams(location.hash.slice(1));
 const formatCount = (count) => count.toLocaleString("en-US");
 const createState = (state) => createElement("span", {className: `state ${state}`}, state.replace("_", " "));
 const createNote = (text) => createElement("span", {className: "muted"}, text);
-const createResetLink = (isFiltered) => isFiltered ? createElement("a", {href: "#"}, "Clear filter") : "";
+const createLink = (text, filters) => createElement("a", {key: text, href: `#${new URLSearchParams(filters)}`}, text);
+const createResetLink = (isFiltered) => isFiltered ? createLink("Clear filter", {}) : "";
 
 function formatSize(bytes) {
   const exponent = Math.floor(Math.log2(Math.max(bytes, 1)) / 10);
@@ -33,27 +88,57 @@ function formatSize(bytes) {
   return `${Number((bytes / 1024 ** exponent).toFixed(1))} ${unit}`;
 }
 
-function formatLatency(microseconds) {
-  return microseconds ? `≤ ${formatCount(Number((microseconds / 1000).toPrecision(3)))} ms` : "–";
+function formatDuration(microseconds) {
+  if (!microseconds) return "–";
+  const [divisor, unit] = microseconds < 1e6 ? [1e3, "ms"] : [1e6, "s"];
+  return `${formatCount(Number((microseconds / divisor).toPrecision(3)))} ${unit}`;
 }
+
+const formatUpperBound = (microseconds) => `${microseconds ? "≤ " : ""}${formatDuration(microseconds)}`;
 
 function createRow(label, value, href) {
   const cells = [createElement("span", {}, label), createElement("b", {}, value)];
-  return createElement(href ? "a" : "div", {className: "row", href}, cells);
+  return createElement(href ? "a" : "div", {className: "row", href, key: cells[0].textContent}, cells);
 }
 
-function createTable(headings, rows) {
-  if (rows.length === 0) return createNote("None");
-  const createLine = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
-  return createElement("table", {}, createLine("th", headings), rows.map((row) => createLine("td", row)));
+// `getKey` and `createCells` take one of `items`.
+function createTable(headings, items, getKey, createCells) {
+  if (items.length === 0) return createNote("None");
+  const createCell = (content, index) => {
+    const cell = createElement("td", {}, content);
+    cell.dataset.label = headings[index];
+    return cell;
+  };
+  return createElement("table", {},
+      createElement("tr", {}, headings.map((heading) => createElement("th", {}, heading))),
+      items.map((item) => createElement("tr", {key: getKey(item)}, createCells(item).map(createCell))));
 }
 
-function renderHealth(status) {
-  document.title = `Sidewinder: ${status.health}`;
-  setContent("health", createState(status.health));
-  setContent("checks", status.checks.map((check) => createElement("li", {className: check.severity},
+function renderChecks(checks) {
+  setContent("checks", checks.map((check) => createElement("li", {className: check.severity, key: check.code},
       createElement("b", {}, check.code), createElement("span", {}, check.message), createNote(check.action))));
-  setContent("update-time", `Leader ${status.leader || "unknown"} · updated ${new Date().toLocaleTimeString()}`);
+}
+
+// Also runs between updates, so that a controller that has stopped answering is noticed before the timeout.
+function renderFreshness() {
+  const isOld = snapshotTime !== null && Date.now() - snapshotTime > MAX_SNAPSHOT_AGE_MS;
+  const isUnknown = !shownStatus || isOld || updateError !== "";
+  const health = isUnknown ? "unknown" : shownStatus.health;
+  document.title = `Sidewinder: ${health}`;
+  setContent("health", createState(health));
+  let message = updateError && `The update failed: ${updateError}. `;
+  if (shownStatus) {
+    const time = new Date(snapshotTime).toLocaleTimeString();
+    setContent("update-time", `Leader ${shownStatus.leader || "unknown"} · updated ${time}`);
+    if (isUnknown) {
+      message += `This page is out of date: it shows the state at ${time}.`;
+    } else if (!shownStatus.refreshed) {
+      message = "etcd does not work, so this page may be out of date.";
+    }
+  }
+  setContent("error", message);
+  document.getElementById("error").hidden = !message;
+  document.body.classList.toggle("out-of-date", message !== "");
 }
 
 function renderTotals(status) {
@@ -85,13 +170,12 @@ function buildLatencyPath(samples) {
   }).join("");
 }
 
-function renderLatency(traffic) {
-  trafficHistory.push(traffic);
-  if (trafficHistory.length > CHART_SAMPLE_COUNT) trafficHistory.shift();
-  setContent("latency", LATENCY_SERIES.map((series) => {
-    const samples = trafficHistory.map((sample) => sample[`${series}_latency_microseconds`]);
+function renderLatency() {
+  setContent("latency", Object.entries(LATENCY_FIELDS).map(([series, field]) => {
+    const samples = trafficHistory.map((sample) => sample[field]);
     document.getElementById(`${series}-line`).setAttribute("d", buildLatencyPath(samples));
-    return createElement("div", {}, createState(series), createElement("b", {}, formatLatency(samples.at(-1))));
+    const format = series === "waiting" ? formatDuration : formatUpperBound;
+    return createElement("div", {}, createState(series), createElement("b", {}, format(samples.at(-1))));
   }));
 }
 
@@ -106,7 +190,7 @@ function createServerCard(server) {
       `${countUnhealthyDisks(server)} of ${disks.length} disks not up` :
       `${formatCount(server.replica_count)} replicas, ${formatSize(server.allocated_bytes)}`;
   const href = `#${new URLSearchParams({server: server.name, state: "all"})}`;
-  return createElement("a", {className: `server ${server.state}`, href},
+  return createElement("a", {className: `server ${server.state}`, href, key: server.name},
       createRow(server.name, createState(server.state)), createElement("div", {className: "disks"}, disks),
       createNote(summary + (server.draining ? ", draining" : "")));
 }
@@ -130,32 +214,99 @@ function createVolumeProgress(volume) {
   return [createElement("progress", {max: copied + remaining, value: copied}), `${formatSize(remaining)} remaining`];
 }
 
-function renderVolumes(volumes, matchCount) {
+const listReplicaFlags = (replica) => REPLICA_FLAGS.filter((flag) => replica[flag]);
+const createDiskLink = (replica) =>
+  createLink(`${replica.server}/${replica.disk}`, {server: replica.server, disk: replica.disk, state: "all", sort: "iops"});
+const createHostLink = ({attachment}) => attachment ? createLink(attachment.host, {host: attachment.host, state: "all"}) : "–";
+
+function createActivityCells(activity) {
+  if (!activity) return ["–", "–", "–", "–"];
+  return [
+    formatCount(activity.read_iops + activity.write_iops),
+    `${formatSize(activity.read_bytes_per_second + activity.write_bytes_per_second)}/s`,
+    formatDuration(activity.mean_latency_microseconds),
+    formatDuration(activity.oldest_wait_microseconds),
+  ];
+}
+
+function renderPages({volumes, match_count: matchCount, page_size: pageSize}) {
+  const offset = Number(getFilters().get("offset"));
+  const createPageLink = (text, pageOffset) => createLink(text, {...Object.fromEntries(getFilters()), offset: pageOffset});
+  setContent("pages",
+      volumes.length > 0 ? createNote(`${formatCount(offset + 1)}–${formatCount(offset + volumes.length)} of ${formatCount(matchCount)}`) : "",
+      offset > 0 ? createPageLink("Previous", Math.max(0, offset - pageSize)) : "",
+      offset + pageSize < matchCount ? createPageLink("Next", offset + pageSize) : "");
+}
+
+function renderVolumes({volumes, match_count: matchCount}) {
   const [state, server] = [getFilters().get("state"), getFilters().get("server")];
-  const count = (matchCount > volumes.length ? `${volumes.length} of ` : "") + formatCount(matchCount);
-  setContent("volumes-title", `Volumes${server ? ` on ${server}` : ""}: ${state || "not healthy"} (${count})`,
-      createResetLink(state || server));
-  setContent("volumes", createTable(["Name", "State", "Size", "Host", "Replicas", "Resync"], volumes.map((volume) => [
-    volume.name,
+  setContent("volumes-title", `Volumes${server ? ` on ${server}` : ""}: ${state || "not healthy"} (${formatCount(matchCount)})`,
+      createResetLink([...filterForm.elements].some((field) => field.value)));
+  const hasActivity = volumes.some((volume) => volume.activity);
+  const activityHeadings = hasActivity ? ["IOPS", "Bandwidth", "Latency", "Waiting"] : [];
+  const headings = ["Name", "State", "Size", "Host", ...activityHeadings, "Replicas", "Detail"];
+  setContent("volumes", createTable(headings, volumes, (volume) => volume.name, (volume) => [
+    createLink(volume.name, {volume: volume.name}),
     createState(volume.state),
     formatSize(volume.size_bytes),
-    volume.attachment?.host ?? "–",
-    volume.replicas.map((replica) => [`${replica.server}/${replica.disk} `, createState(replica.state)]),
+    createHostLink(volume),
+    ...(hasActivity ? createActivityCells(volume.activity) : []),
+    volume.replicas.map((replica) => createElement("span", {className: "replica"},
+        createDiskLink(replica), " ", [replica.state, ...listReplicaFlags(replica)].map(createState))),
     createVolumeProgress(volume),
-  ])));
+  ]));
+}
+
+function createActivityRows(activity) {
+  return [
+    createRow("reads", `${formatCount(activity.read_iops)} IOPS, ${formatSize(activity.read_bytes_per_second)}/s`),
+    createRow("writes", `${formatCount(activity.write_iops)} IOPS, ${formatSize(activity.write_bytes_per_second)}/s`),
+    createRow("mean latency", formatDuration(activity.mean_latency_microseconds)),
+    createRow("p99 latency", formatUpperBound(activity.p99_latency_microseconds)),
+    createRow("queue time", formatDuration(activity.mean_queue_microseconds)),
+    createRow("oldest request", formatDuration(activity.oldest_wait_microseconds)),
+    activity.throttled_iops > 0 ? createRow("throttled", `${formatCount(activity.throttled_iops)} IOPS`) : "",
+  ];
+}
+
+function renderVolume(name, volume) {
+  setContent("volume-title", `Volume ${name}`, createLink("Back to the overview", {}));
+  if (!volume) return setContent("volume", createNote("This volume does not exist."));
+  const details = createElement("div", {className: "details"},
+      createRow("state", [createState(volume.state), volume.refreshed ? "" : " (not refreshed)"]),
+      volume.wait_reason ? createRow("cause", volume.wait_reason) : "",
+      createRow("size", formatSize(volume.size_bytes)),
+      createRow("host", createHostLink(volume)),
+      createRow("ejections", formatCount(volume.ejection_count)),
+      volume.activity ? createActivityRows(volume.activity) : "");
+  setContent("volume", details,
+      createTable(["Replica", "State", "Resync"], volume.replicas, (replica) => replica.replica_id, (replica) => [
+        createDiskLink(replica),
+        [replica.state, ...listReplicaFlags(replica)].map(createState),
+        createVolumeProgress({replicas: [replica]}),
+      ]));
 }
 
 function renderEvents(events) {
-  const rows = events?.reverse().map((event) => [
-    new Date(event.unix_microseconds / 1000).toLocaleString(),
-    event.kind, event.volume, event.server, event.host, event.detail,
-  ]);
+  if (!events) return setContent("events", createNote("Unavailable"));
   const headings = ["Time", "Kind", "Volume", "Server", "Host", "Detail"];
-  setContent("events", rows ? createTable(headings, rows) : createNote("Unavailable"));
+  setContent("events", createTable(headings, events.reverse(), (event) => event.id, (event) => [
+    new Date(event.unix_microseconds / 1000).toLocaleString(),
+    event.kind, event.volume && createLink(event.volume, {volume: event.volume}), event.server, event.host, event.detail,
+  ]));
 }
 
-function showError(message) {
-  Object.assign(document.getElementById("error"), {textContent: message, hidden: !message});
+function renderSnapshot(snapshot) {
+  const volumeName = getFilters().get("volume");
+  document.getElementById("volume-view").hidden = !volumeName;
+  for (const element of document.querySelectorAll(".overview")) element.hidden = Boolean(volumeName);
+  renderChecks(snapshot.status.checks);
+  renderEvents(snapshot.events);
+  if (volumeName) return renderVolume(volumeName, snapshot.volumes[0]);
+  renderTotals(snapshot.status);
+  renderServers(snapshot.servers);
+  renderVolumes(snapshot);
+  renderPages(snapshot);
 }
 
 async function refreshPage() {
@@ -165,21 +316,55 @@ async function refreshPage() {
     const response = await fetch(url, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
     if (!response.ok) throw new Error(await response.text() || response.statusText);
     const snapshot = await response.json();
-    if (query !== String(getFilters())) return;
-    renderHealth(snapshot.status);
-    renderTotals(snapshot.status);
-    renderLatency(snapshot.status.traffic);
-    renderServers(snapshot.servers);
-    renderVolumes(snapshot.volumes, snapshot.match_count);
-    renderEvents(snapshot.events);
-    showError(snapshot.status.refreshed ? "" : "etcd does not answer. This is the last known state.");
+    // A redraw between the press and the release of a button could move the link away from the pointer.
+    if (query !== String(getFilters()) || isPointerDown) return;
+    renderSnapshot(snapshot);
+    shownStatus = snapshot.status;
+    snapshotTime = Date.now() - 1000 * Number(response.headers.get("Age"));
+    updateError = "";
   } catch (error) {
-    showError(`The update failed: ${error.message}. This is the last known state.`);
+    updateError = error.message;
   }
+  renderFreshness();
 }
 
-addEventListener("hashchange", refreshPage);
+// A failed update leaves a gap in the chart.
+function addTrafficSample() {
+  trafficHistory.push(updateError || !shownStatus ? {} : shownStatus.traffic);
+  if (trafficHistory.length > CHART_SAMPLE_COUNT) trafficHistory.shift();
+  renderLatency();
+}
+
+function copyFiltersToForm() {
+  for (const field of filterForm.elements) field.value = getFilters().get(field.name) ?? "";
+  filterForm.elements.disk.disabled = !filterForm.elements.server.value;
+}
+
+function handleFilterInput({target}) {
+  const {state, server, disk} = filterForm.elements;
+  // A search is meant to find healthy volumes too.
+  if (target !== state && !state.value) state.value = "all";
+  disk.disabled = !server.value;
+  const filters = [...new FormData(filterForm)].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
+  history.replaceState(null, "", `#${new URLSearchParams(filters)}`);
+  clearTimeout(typingTimer);
+  typingTimer = setTimeout(refreshPage, TYPING_DELAY_MS);
+}
+
+filterForm.addEventListener("input", handleFilterInput);
+filterForm.addEventListener("submit", (event) => event.preventDefault());
+addEventListener("pointerdown", (event) => isPointerDown = event.button === 0 && event.target.closest("a") !== null);
+for (const type of ["pointerup", "pointercancel", "contextmenu", "blur"]) addEventListener(type, () => isPointerDown = false);
+addEventListener("hashchange", () => {
+  copyFiltersToForm();
+  refreshPage();
+});
+copyFiltersToForm();
+setInterval(renderFreshness, POLL_INTERVAL_MS);
 for (;;) {
-  if (!document.hidden) await refreshPage();
+  if (!document.hidden) {
+    await refreshPage();
+    addTrafficSample();
+  }
   await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
 }

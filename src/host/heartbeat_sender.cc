@@ -8,6 +8,7 @@
 #include "service/failover_client.h"
 #include "service/heartbeat_loop.h"
 #include "service/instance_service.h"
+#include "version/version.h"
 
 namespace sidewinder {
 namespace {
@@ -35,6 +36,7 @@ absl::StatusOr<Duration> HostHeartbeatSender::SendHeartbeat() {
   pb::HostHeartbeat heartbeat;
   pb::HostRegistration& registration = *heartbeat.mutable_registration();
   registration.set_name(context_.config.node.name);
+  registration.set_version(GetProgramVersion());
   registration.set_control_address(context_.config.node.rpc.advertise_address);
   registration.set_socket_directory(context_.config.sockets.directory);
   registration.set_instance_id(GetInstanceId());

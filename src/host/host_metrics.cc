@@ -28,8 +28,11 @@ void WriteRequestMetrics(const std::string& operation, const RequestCounters& co
 void WriteVolumeMetrics(const pb::HostStatus& status, MetricsWriter& writer) {
   std::array<uint64_t, pb::AttachmentStatus::State_ARRAYSIZE> volume_counts{};
   uint64_t resync_remaining_bytes = 0;
+  uint64_t oldest_wait_microseconds = 0;
   for (const pb::AttachmentStatus& attachment : status.attachments()) {
     ++volume_counts[attachment.state()];
+    oldest_wait_microseconds =
+        std::max(oldest_wait_microseconds, attachment.activity().oldest_wait_microseconds());
     for (const auto& replica : attachment.replicas())
       resync_remaining_bytes += replica.resync_remaining_bytes();
   }
@@ -37,6 +40,8 @@ void WriteVolumeMetrics(const pb::HostStatus& status, MetricsWriter& writer) {
     writer.AddGauge("sidewinder_host_volumes", "Attached volumes by state.", volume_counts[state],
                     {{"state", absl::AsciiStrToLower(pb::AttachmentStatus::State_Name(state))}});
   }
+  writer.AddGauge("sidewinder_host_oldest_request_age_seconds",
+                  "Age of the oldest outstanding guest request, or 0.", oldest_wait_microseconds / 1e6);
   writer.AddGauge("sidewinder_host_resync_remaining_bytes", "Bytes left to copy or compare.",
                   resync_remaining_bytes);
 }
@@ -47,6 +52,9 @@ void WriteHostMetrics(const HostMetrics& metrics, MetricsWriter& writer) {
   const VolumeCounters& counters = metrics.counters;
   WriteRequestMetrics("read", counters.reads, writer);
   WriteRequestMetrics("write", counters.writes, writer);
+  writer.AddCounter("sidewinder_host_queue_seconds_total",
+                    "Estimated time that guest writes spent in queues.",
+                    ToSeconds(counters.mirror.queue_time));
   WriteVolumeMetrics(metrics.status, writer);
   writer.AddGauge("sidewinder_host_controller_reachable", "1 if the last heartbeat succeeded.",
                   metrics.is_controller_reachable ? 1 : 0);

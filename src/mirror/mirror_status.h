@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "base/types.h"
 
 namespace sidewinder {
@@ -37,6 +38,7 @@ struct MirrorCounters {
   uint64_t prepared_ejection_count = 0;
   uint64_t resync_copied_bytes = 0;
   uint64_t compared_bytes = 0;
+  Duration queue_time{};  // For each write, its longest time in the queues of a required replica.
 };
 
 struct MirrorStatus {

@@ -33,11 +33,12 @@ void ReplicaHealth::RecordReadProgress(MonotonicTime progress_time) {
   last_read_progress_time_ = std::max(last_read_progress_time_, progress_time);
 }
 
-void ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime current_time) {
+Duration ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime current_time) {
   if (current_time - last_read_reply_time_ > kReadSampleLifetime) read_latency_ = MovingMedian(latency);
   const Duration service_time = std::min(latency, current_time - load_.GetQueueEndTime());
   peak_reply_latency_.AddSample(service_time, current_time);
   if (service_time > kHealthyLatency) last_late_reply_time_ = current_time;
+  return latency - service_time;
 }
 
 void ReplicaHealth::RecordReadLatency(Duration latency, bool is_delivered, MonotonicTime current_time) {

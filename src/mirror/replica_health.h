@@ -21,7 +21,8 @@ class ReplicaHealth {
   // The time that the host did not run while the server was silent. It shortens the silence timeout.
   void SetSilentPause(Duration pause) { silent_pause_ = pause; }
   void RecordReadProgress(MonotonicTime progress_time);
-  void RecordWriteLatency(Duration latency, MonotonicTime current_time);
+  // Returns the part of `latency` that the write spent in queues.
+  Duration RecordWriteLatency(Duration latency, MonotonicTime current_time);
   // `is_delivered` is false for an error, and for a reply that another replica's has preceded.
   void RecordReadLatency(Duration latency, bool is_delivered, MonotonicTime current_time);
   // The server's ReadLatency. A change discards the host's own, older, samples of read latency.

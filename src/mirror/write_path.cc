@@ -112,7 +112,12 @@ void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const 
     if (IsRefusal(write.error)) write.unrefused_mask &= ~replica.mask();
   } else if (replica.IsRequired()) {
     const MonotonicTime current_time = context_.clock.GetTime();
-    replica.health.RecordWriteLatency(current_time - write.submit_time, current_time);
+    const Duration queue_time =
+        replica.health.RecordWriteLatency(current_time - write.submit_time, current_time);
+    if (queue_time > write.queue_time) {
+      context_.counters.queue_time += queue_time - write.queue_time;
+      write.queue_time = queue_time;
+    }
   }
   if (write.failed_mask != 0) context_.clock.WakeNow();
   CompleteIfAnswered(write);

@@ -18,6 +18,7 @@ struct PendingWrite {
   ByteRange range;
   Buffer data;  // Empty for zeroes.
   MonotonicTime submit_time;
+  Duration queue_time{};  // The longest of the replicas that have answered.
   // Arrival of the oldest guest request that waits for this write. Nothing ever moves it forward.
   MonotonicTime arrival_time;
   ReplicaMask unanswered_mask = 0;

@@ -44,6 +44,7 @@ class DiskServiceImpl final : public DiskService {
     if (!error.ok()) {
       report.set_state(pb::DiskReport::FAILED);
       report.set_error(std::string(error.message()));
+      report.set_is_out_of_space(absl::IsResourceExhausted(error));
     }
     return report;
   }

@@ -80,6 +80,7 @@ pb::DiskReport DiskWorker::WaitForSnapshot(uint64_t snapshot_number, MonotonicTi
   if (mount_result_ && !mount_result_->ok()) {
     report.set_state(pb::DiskReport::FAILED);
     report.set_error(std::string(mount_result_->message()));
+    report.set_is_out_of_space(absl::IsResourceExhausted(*mount_result_));
   } else if (!is_current && report.state() == pb::DiskReport::UP &&
              deadline - *snapshot_request_time_ >= kThreadStallDuration) {
     report.set_state(pb::DiskReport::STALLED);

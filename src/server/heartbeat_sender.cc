@@ -6,6 +6,7 @@
 #include "service/failover_client.h"
 #include "service/heartbeat_loop.h"
 #include "service/instance_service.h"
+#include "version/version.h"
 
 namespace sidewinder {
 namespace {
@@ -34,6 +35,7 @@ class HeartbeatSender {
         controllers_(transport, config.node.controllers, Role::kController) {
     pb::ServerRegistration& registration = *heartbeat_.mutable_registration();
     registration.set_name(config.node.name);
+    registration.set_version(GetProgramVersion());
     registration.set_control_address(config.node.rpc.advertise_address);
     registration.set_data_address(config.data.advertise_address);
     registration.set_failure_domain(config.failure_domain);

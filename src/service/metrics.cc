@@ -7,14 +7,16 @@
 
 #include "base/check.h"
 #include "service/certificates.h"
+#include "version/version.h"
 
 namespace sidewinder {
 namespace {
 
 void AddNodeMetrics(const NodeConfig& config, std::chrono::system_clock::time_point start_time,
                     MetricsWriter& writer) {
-  writer.AddGauge("sidewinder_node_info", "Name and role of this node.", 1,
-                  {{"node", config.name}, {"role", GetRoleName(config.role)}});
+  writer.AddGauge(
+      "sidewinder_node_info", "Name, role and version of this node.", 1,
+      {{"node", config.name}, {"role", GetRoleName(config.role)}, {"version", GetProgramVersion()}});
   writer.AddGauge("sidewinder_start_time_seconds", "Unix time at which the daemon started.",
                   ToSeconds(start_time.time_since_epoch()));
   if (!config.tls) return;

@@ -13,7 +13,9 @@
 #include "base/status_macros.h"
 #include "base/types.h"
 #include "base/units.h"
+#include "runtime/tcp_socket.h"
 #include "service/address.h"
+#include "service/tcp_listener.h"
 #include "service/x509.h"
 
 // These override the library's definitions. gRPC 1.51 keeps one idle thread per core and has no setting for
@@ -83,8 +85,13 @@ absl::Status FromGrpcStatus(const grpc::Status& status) {
   return {static_cast<absl::StatusCode>(status.error_code()), status.error_message()};
 }
 
-RpcServer::RpcServer(std::unique_ptr<grpc::Server> server) : server_(std::move(server)) {}
-RpcServer::~RpcServer() { server_->Shutdown(std::chrono::system_clock::now()); }
+RpcServer::RpcServer(std::unique_ptr<grpc::Server> server, std::unique_ptr<TcpListener> listener)
+    : server_(std::move(server)), listener_(std::move(listener)) {}
+
+RpcServer::~RpcServer() {
+  listener_.reset();
+  server_->Shutdown(std::chrono::system_clock::now());
+}
 
 RpcTransport::RpcTransport(const std::optional<TlsConfig>& tls) : is_secure_(tls.has_value()) {
   // Debian builds Abseil with deadlock detection, which takes a global lock for each of gRPC's mutexes.
@@ -109,9 +116,13 @@ RpcTransport::RpcTransport(const std::optional<TlsConfig>& tls) : is_secure_(tls
 absl::StatusOr<std::unique_ptr<RpcServer>> RpcTransport::StartServer(
     const std::string& listen_address, const std::vector<grpc::Service*>& services,
     int max_thread_count) const {
+  absl::StatusOr<FileDescriptor> listening_socket = ListenOnTcpAddress(listen_address);
+  if (!listening_socket.ok()) return MakeListenError(listen_address);
   grpc::ServerBuilder builder;
-  builder.AddListeningPort(listen_address, server_credentials_);
-  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  using grpc::experimental::ExternalConnectionAcceptor;
+  const std::shared_ptr<ExternalConnectionAcceptor> acceptor =
+      builder.experimental().AddExternalConnectionAcceptor(
+          grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, server_credentials_);
   builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
   // Bandwidth probes would add a ping in each direction to every heartbeat.
   builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
@@ -124,7 +135,13 @@ absl::StatusOr<std::unique_ptr<RpcServer>> RpcTransport::StartServer(
   for (grpc::Service* service : services) builder.RegisterService(service);
   std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
   if (!server) return MakeListenError(listen_address);
-  return std::make_unique<RpcServer>(std::move(server));
+  const auto handle_connection = [acceptor](int socket) {
+    ExternalConnectionAcceptor::NewConnectionParameters parameters;
+    parameters.fd = socket;
+    acceptor->HandleNewConnection(&parameters);
+  };
+  return std::make_unique<RpcServer>(
+      std::move(server), std::make_unique<TcpListener>(*std::move(listening_socket), handle_connection));
 }
 
 std::shared_ptr<grpc::Channel> RpcTransport::CreateChannel(const std::string& address,

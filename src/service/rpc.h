@@ -24,6 +24,8 @@ class Service;
 
 namespace sidewinder {
 
+class TcpListener;
+
 // Both keep the code and the message.
 grpc::Status ToGrpcStatus(const absl::Status& status);
 absl::Status FromGrpcStatus(const grpc::Status& status);
@@ -31,11 +33,12 @@ absl::Status FromGrpcStatus(const grpc::Status& status);
 // A running gRPC server. The destructor cancels calls in progress and waits for their handlers to return.
 class RpcServer {
  public:
-  explicit RpcServer(std::unique_ptr<grpc::Server> server);
+  RpcServer(std::unique_ptr<grpc::Server> server, std::unique_ptr<TcpListener> listener);
   ~RpcServer();
 
  private:
   std::unique_ptr<grpc::Server> server_;
+  std::unique_ptr<TcpListener> listener_;
 };
 
 // Creates gRPC servers and channels with mutual TLS, or in plaintext if `tls` is absent. New connections use

@@ -3,6 +3,8 @@
 import os
 import shutil
 import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from selenium import webdriver
@@ -63,3 +65,66 @@ def test_dashboard_follows_freeze(browser, cluster, start_load):
 def test_dashboard_shows_markup_as_text(browser, cluster):
     browser.get(cluster.run_json("cluster", "up")["dashboard_url"] + "#state=<i>text</i>")
     wait_for_text(browser, "error", "<i>text</i>")
+
+
+def open_dashboard(browser, cluster, fragment=""):
+    browser.get(cluster.run_json("cluster", "up")["dashboard_url"] + fragment)
+    wait_for_text(browser, "health", "ok")
+
+
+def test_dashboard_pages_searches_and_opens_a_volume(browser, cluster):
+    with ThreadPoolExecutor(max_workers=8) as executor:
+        list(executor.map(lambda index: cluster.create_volume(f"disk{index:03}", "1M"), range(105)))
+    cluster.attach_volume("disk042")
+    open_dashboard(browser, cluster, "#state=all")
+    wait_for_text(browser, "pages", "1–100 of 105")
+    browser.find_element("link text", "Next").click()
+    wait_for_text(browser, "pages", "101–105 of 105")
+    wait_for_text(browser, "volumes", "disk104")
+    browser.find_element("name", "search").send_keys("k04")
+    wait_for_text(browser, "pages", "1–10 of 10")
+    browser.find_element("name", "host").send_keys("host0")
+    wait_for_text(browser, "volumes-title", "(1)")
+    browser.find_element("css selector", "#volumes a").click()
+    wait_for_text(browser, "volume-title", "disk042")
+    wait_for_text(browser, "volume", "0 IOPS")
+    kinds = [cell.text for cell in browser.find_elements("css selector", "#events [data-label=Kind]")]
+    assert kinds == ["volume_attached", "volume_created"]
+
+
+def test_dashboard_redraw_keeps_focus_selection_and_clicks(browser, cluster, start_load):
+    start_load(cluster.create_attached_volumes(1), rate=200)
+    open_dashboard(browser, cluster, "#state=all")
+    link = browser.find_element("css selector", "#volumes a")
+    browser.execute_script("arguments[0].focus(); getSelection().selectAllChildren(arguments[0])", link)
+    cluster.create_volume("earlier")
+    wait_for_text(browser, "volumes", "earlier")
+    assert browser.switch_to.active_element == link
+    assert browser.execute_script("return String(getSelection())") == "vol0"
+
+    webdriver.ActionChains(browser).click_and_hold(link).perform()
+    cluster.create_volume("another")
+    time.sleep(2.5)  # Two updates, which would move the link.
+    webdriver.ActionChains(browser).release().perform()
+    wait_for_text(browser, "volume-title", "vol0")
+
+
+def test_dashboard_fits_a_phone_and_marks_old_data(browser, cluster):
+    name = "v" * 63
+    cluster.create_volume(name)
+    cluster.attach_volume(name)
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                            {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": True})
+    find_overflow = """return [...document.querySelectorAll('main *')]
+        .filter((element) => element.getBoundingClientRect().right > 360).map((e) => e.outerHTML)"""
+    for fragment, element_id in (("#state=all", "volumes"), (f"#volume={name}", "volume-title")):
+        open_dashboard(browser, cluster, fragment)
+        wait_for_text(browser, element_id, name)
+        assert browser.execute_script(find_overflow) == []
+
+    cluster.run("cluster", "pause", "controller0")
+    wait_for_text(browser, "error", "out of date")
+    assert browser.title == "Sidewinder: unknown"
+    assert browser.find_element("id", "volume-view").value_of_css_property("filter") == "grayscale(1)"
+    cluster.run("cluster", "resume", "controller0")
+    wait_for_text(browser, "health", "ok")

@@ -38,3 +38,25 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: "No controller reports the cluster's state. Guest I/O continues; attaches and repairs wait."
+
+  - name: From minute 2, a request waits and etcd is full.
+    interval: 1m
+    input_series:
+      - series: sidewinder_host_oldest_request_age_seconds{instance="host0"}
+        values: 0 0.3 40
+      - series: sidewinder_cluster_health_check_failing{instance="a", code="ETCD_FULL", severity="critical"}
+        values: _ _ 1
+    alert_rule_test:
+      - {alertname: SidewinderGuestRequestWaiting, eval_time: 1m, exp_alerts: []}
+      - {alertname: SidewinderEtcdFull, eval_time: 1m, exp_alerts: []}
+      - alertname: SidewinderGuestRequestWaiting
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: host0}
+            exp_annotations: {summary: "A guest request on host0 has been waiting for 40s."}
+      - alertname: SidewinderEtcdFull
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "etcd is over its quota. Guest I/O continues; attaches, rejoins and repairs wait."

@@ -1,6 +1,7 @@
 // Commands about the cluster as a whole: status, events, hosts and controllers.
 #include <fmt/format.h>
 
+#include <set>
 #include <thread>
 
 #include "absl/strings/ascii.h"
@@ -22,12 +23,21 @@ constexpr Duration kEventPollInterval = 250ms;
 std::vector<TableRow> FormatHealthRows(const Arguments& arguments, const admin::ClusterStatus& status) {
   std::vector<TableRow> rows = {
       {"health:", FormatState(arguments, admin::HealthCheck::Severity_Name(status.health())) +
-                      (status.refreshed() ? "" : " (not refreshed: etcd does not answer)")}};
+                      (status.refreshed() ? "" : " (not refreshed)")}};
   for (const admin::HealthCheck& check : status.checks()) {
     rows.push_back({"", fmt::format("{}: {}", check.code(), check.message())});
     if (!check.action().empty()) rows.push_back({"", "  action: " + check.action()});
   }
   return rows;
+}
+
+std::string FormatControllers(const admin::ClusterStatus& status) {
+  const std::set<std::string> versions(status.controller_versions().begin(),
+                                       status.controller_versions().end());
+  std::vector<std::string> labels;
+  std::ranges::transform(versions, std::back_inserter(labels), FormatOptionalText);
+  return fmt::format("{} running, leader {}, version {}", status.controllers_size(),
+                     FormatOptionalText(status.leader()), fmt::join(labels, " and "));
 }
 
 std::string FormatClusterStatus(const Arguments& arguments, const admin::ClusterStatus& status) {
@@ -37,8 +47,7 @@ std::string FormatClusterStatus(const Arguments& arguments, const admin::Cluster
       rows.end(),
       {
           {},
-          {"controllers:", fmt::format("{} running, leader {}", status.controllers_size(),
-                                       FormatOptionalText(status.leader()))},
+          {"controllers:", FormatControllers(status)},
           {"servers:", fmt::format("{} up, {} stalled, {} down", status.up_server_count(),
                                    status.stalled_server_count(), status.down_server_count())},
           {"disks:", fmt::format("{} of {} up, {} failed", status.up_disk_count(), status.disk_count(),
@@ -61,6 +70,9 @@ std::string FormatClusterStatus(const Arguments& arguments, const admin::Cluster
                                          FormatDuration(traffic.median_latency_microseconds() * 1us),
                                          FormatDuration(traffic.p99_latency_microseconds() * 1us),
                                          FormatDuration(traffic.max_latency_microseconds() * 1us))},
+          {"oldest request:", traffic.oldest_wait_microseconds() == 0
+                                  ? "-"
+                                  : FormatDuration(traffic.oldest_wait_microseconds() * 1us)},
           {"resync:", fmt::format("{}, {} remaining", FormatRate(traffic.resync_bytes_per_second()),
                                   FormatSize(status.resync_remaining_bytes()))},
       });
@@ -133,10 +145,11 @@ absl::Status ListHosts(const Arguments& arguments, AdminClient& client) {
     hosts.erase(std::remove_if(hosts.begin(), hosts.end(), std::mem_fn(&admin::Host::up)), hosts.end());
   }
   if (arguments.IsGiven("--json")) return PrintFieldJson(reply, "hosts");
-  std::vector<TableRow> rows = {{"NAME", "STATE", "VOLUMES", "ADDRESS"}};
+  std::vector<TableRow> rows = {{"NAME", "STATE", "VOLUMES", "VERSION", "ADDRESS"}};
   for (const admin::Host& host : hosts) {
     rows.push_back({host.name(), FormatState(arguments, host.up() ? "up" : "down"),
-                    std::to_string(host.volume_count()), host.control_address()});
+                    std::to_string(host.volume_count()), FormatOptionalText(host.version()),
+                    host.control_address()});
   }
   return PrintLine(FormatTable(rows));
 }

@@ -16,7 +16,7 @@ using enum ValueType;
 
 std::string FormatServerTable(const Arguments& arguments, const admin::ListServersReply& reply) {
   std::vector<TableRow> rows = {{"NAME", "STATE", "DOMAIN", "DISKS", "REPLICAS", "ALLOCATED", "PROVISIONED",
-                                 "CAPACITY", "BANDWIDTH", "GUEST", "RESYNC"}};
+                                 "CAPACITY", "BANDWIDTH", "GUEST", "RESYNC", "VERSION"}};
   for (const Server& server : reply.servers()) {
     const std::string state = FormatState(arguments, Server::State_Name(server.state())) +
                               (server.lost() ? ",lost" : "") + (server.draining() ? ",draining" : "") +
@@ -25,7 +25,8 @@ std::string FormatServerTable(const Arguments& arguments, const admin::ListServe
                     std::to_string(server.disks_size()), std::to_string(server.replica_count()),
                     FormatSize(server.allocated_bytes()), FormatSize(server.provisioned_bytes()),
                     FormatSize(server.capacity_bytes()), FormatRate(server.bandwidth_bytes_per_second()),
-                    FormatSize(server.guest_bytes_total()), FormatSize(server.resync_bytes_total())});
+                    FormatSize(server.guest_bytes_total()), FormatSize(server.resync_bytes_total()),
+                    FormatOptionalText(server.version())});
   }
   return FormatTable(rows);
 }
@@ -42,6 +43,13 @@ std::string FormatDiskTable(const Arguments& arguments, const Server& server) {
                     FormatSize(disk.provisioned_bytes()), FormatSize(report.capacity_bytes()), report.path(),
                     FormatOptionalText(report.error())});
   }
+  return FormatTable(rows);
+}
+
+std::string FormatOrphanTable(const Server& server) {
+  std::vector<TableRow> rows = {{"ORPHANED REPLICA", "FORMER VOLUME"}};
+  for (const pb::OrphanedReplica& orphan : server.orphaned_replicas())
+    rows.push_back({fmt::format("{:016x}", orphan.replica_id()), FormatOptionalText(orphan.volume_name())});
   return FormatTable(rows);
 }
 
@@ -80,9 +88,20 @@ absl::Status ListServers(const Arguments& arguments, AdminClient& client) {
 
 absl::Status ShowServer(const Arguments& arguments, AdminClient& client) {
   SW_ASSIGN_OR_RETURN(const auto reply, FetchServer(arguments, client));
+  const Server& server = reply.servers(0);
+  std::string text = FormatServerTable(arguments, reply) + "\n\n" + FormatDiskTable(arguments, server);
+  if (!server.orphaned_replicas().empty()) text += "\n\n" + FormatOrphanTable(server);
+  return PrintMessage(arguments, server, text);
+}
+
+absl::Status DeleteOrphans(const Arguments& arguments, AdminClient& client) {
+  admin::DeleteOrphansRequest request;
+  request.set_server(arguments.GetText("SERVER"));
+  request.set_allow_data_loss(arguments.IsGiven("--allow-data-loss"));
+  SW_ASSIGN_OR_RETURN(const auto reply, client.Call(&AdminStub::DeleteOrphans, request));
   return PrintMessage(
-      arguments, reply.servers(0),
-      FormatServerTable(arguments, reply) + "\n\n" + FormatDiskTable(arguments, reply.servers(0)));
+      arguments, reply,
+      fmt::format("Deleting {} orphaned replicas on {}.", reply.replicas_size(), request.server()));
 }
 
 absl::StatusOr<Progress> GetDrainProgress(const Server& server, const admin::DrainServerRequest& request) {
@@ -244,6 +263,10 @@ std::vector<Command> DefineServerSubcommands() {
        BindAdminClient(RemoveServer),
        {server}},
       {"allow", "Let a removed server register again", BindAdminClient(AllowServer), {server}},
+      {"delete-orphans",
+       "Delete the replicas on a server that belong to no volume",
+       BindAdminClient(DeleteOrphans),
+       {server, MakeFlag("--allow-data-loss", "Accept that their data is destroyed")}},
       {"rebalance",
        "Move replicas from the fullest disks to the emptiest",
        BindAdminClient(RebalanceServers),

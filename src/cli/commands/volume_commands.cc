@@ -193,6 +193,7 @@ absl::Status ListVolumes(const Arguments& arguments, AdminClient& client) {
   request.set_name_prefix(arguments.GetText("--prefix"));
   request.set_host(arguments.GetText("--host"));
   request.set_server(arguments.GetText("--server"));
+  if (arguments.IsGiven("--disk")) request.set_disk(arguments.GetInteger("--disk"));
   if (arguments.IsGiven("--limit")) request.set_limit(arguments.GetInteger("--limit"));
   for (const Volume::State state : {Volume::STALLED, Volume::DEGRADED, Volume::RESYNCING, Volume::HEALTHY}) {
     const std::string name = absl::AsciiStrToLower(Volume::State_Name(state));
@@ -224,12 +225,13 @@ Command DefineListCommand() {
               MakeOption("--prefix", kText, "Only names with this prefix"),
               MakeOption("--host", kText, "Only volumes on this host"),
               MakeOption("--server", kText, "Only volumes with a replica on this server"),
+              MakeOption("--disk", kInteger, "Only volumes with a replica on this disk of --server"),
               MakeOption("--state", kText, "Only volumes in this state; may be repeated")
                   .SetChoices({"healthy", "degraded", "resyncing", "stalled"})
                   .SetRepeated(),
               MakeFlag("--unhealthy", "Only volumes that are not healthy"),
               MakeOption("--sort", kText, "Order; worst or largest first")
-                  .SetChoices({"name", "state", "size", "ejection_count"})
+                  .SetChoices({"name", "state", "size", "ejection_count", "iops", "bandwidth", "latency"})
                   .SetDefault("name"),
               MakeOption("--limit", kInteger, "Maximum row count").RejectZero(),
           }};

@@ -81,13 +81,14 @@ void LeaderLoop::StartAudits(const Topology& topology) {
     std::vector<uint64_t> trigger = {topology.cluster.searched_restore_epoch()};
     for (const auto& disk_mark : server->marks()) trigger.push_back(disk_mark.mark().mount_id());
     Audit& audit = term_->audits[name];
+    OrphanSightings& sightings = orphan_sightings_[name];
+    audit.next_time = std::min(audit.next_time, sightings.next_audit_time.exchange(MonotonicTime::max()));
     if (trigger != audit.trigger || GetMonotonicTime() >= audit.next_time) {
       audit = {trigger, GetMonotonicTime() + kAuditInterval, std::make_shared<std::atomic<bool>>()};
     }
     if (*audit.has_succeeded || !topology.IsServerUp(name)) continue;
-    const auto run_audit = [this, name = name, has_succeeded = audit.has_succeeded,
-                            &orphan_counts = orphan_counts_[name]] {
-      const absl::Status status = AuditServer(context_, name, orphan_counts);
+    const auto run_audit = [this, name = name, has_succeeded = audit.has_succeeded, &sightings] {
+      const absl::Status status = AuditServer(context_, name, sightings);
       *has_succeeded = status.ok();
       return status;
     };

@@ -47,7 +47,7 @@ class LeaderLoop {
   std::optional<Term> term_;
   MonotonicTime last_pass_time_;
   absl::flat_hash_map<std::string, MonotonicTime> next_submit_times_;
-  std::map<std::string, OrphanAuditCounts> orphan_counts_;  // Each value belongs to its server's audit job.
+  std::map<std::string, OrphanSightings> orphan_sightings_;
   WorkQueue jobs_;
   WorkQueue audits_;
   WorkQueue scrubs_;

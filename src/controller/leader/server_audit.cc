@@ -5,9 +5,13 @@
 #include "base/status_macros.h"
 #include "control/restore.h"
 #include "control/server_record.h"
+#include "controller/operations/orphaned_replicas.h"
 
 namespace sidewinder {
 namespace {
+
+// Exceeds the time from a replica's creation until a layout names it.
+constexpr Duration kOrphanConfirmationDelay = 10s;
 
 // `stored` is null if the disk lacks the replica.
 absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeRecord& cached,
@@ -45,33 +49,36 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
       volume.restore_epoch());
 }
 
-// Reports at the second audit, because the first may have overlapped the replica's creation or deletion.
-void ReportOrphans(const ControllerContext& context, const std::string& server,
-                   const pb::ListReplicasReply& listing, OrphanAuditCounts& orphan_counts) {
-  OrphanAuditCounts previous_counts = std::exchange(orphan_counts, {});
-  for (const pb::StoredReplica& stored : listing.replicas()) {
-    const ReplicaId replica_id = stored.replica_id();
-    const SharedVolume volume = context.cache.FindVolumeById(stored.volume_id());
-    if (volume && FindReplica(*volume, replica_id) != nullptr) continue;
-    orphan_counts[replica_id] = previous_counts[replica_id] + 1;
-    if (orphan_counts[replica_id] != 2) continue;
-    pb::ReplicaLabel label;
-    if (!label.ParseFromString(stored.label())) label.Clear();
-    const std::string detail =
-        fmt::format("no volume names replica_id={:016x} on disk_id={:016x}", replica_id, stored.disk_id());
-    context.store.RecordEvent(MakeEvent(
-        {.kind = "replica_orphaned", .volume = label.volume_name(), .server = server, .detail = detail}));
+// An audit can overlap a replica's creation or deletion, so a replica is reported only once it stays unknown.
+absl::Status ReportOrphans(const ControllerContext& context, const std::string& server,
+                           const Topology& topology, const pb::ListReplicasReply& listing,
+                           OrphanSightings& sightings) {
+  const MonotonicTime current_time = GetMonotonicTime();
+  auto previous_times = std::exchange(sightings.report_times, {});
+  if (const pb::ServerRecord* record = topology.FindServer(server)) {
+    for (const auto& orphan : record->orphaned_replicas()) previous_times[orphan.replica_id()] = current_time;
   }
+  std::vector<pb::OrphanedReplica> confirmed_orphans;
+  for (const pb::OrphanedReplica& orphan : FindOrphanedReplicas(context.cache, listing)) {
+    previous_times.try_emplace(orphan.replica_id(), current_time + kOrphanConfirmationDelay);
+    const MonotonicTime report_time = previous_times.at(orphan.replica_id());
+    sightings.report_times[orphan.replica_id()] = report_time;
+    if (report_time <= current_time) {
+      confirmed_orphans.push_back(orphan);
+    } else {
+      sightings.next_audit_time = report_time;
+    }
+  }
+  return StoreOrphanedReplicas(context, server, confirmed_orphans);
 }
 
 }  // namespace
 
 absl::Status AuditServer(const ControllerContext& context, const std::string& server,
-                         OrphanAuditCounts& orphan_counts) {
+                         OrphanSightings& sightings) {
   // A replica exists before a layout names it, so one that a later listing lacks is missing.
   const FleetSnapshot fleet = context.cache.TakeSnapshot();
   SW_ASSIGN_OR_RETURN(const ServerInventory inventory, context.nodes.ListReplicas(server));
-  ReportOrphans(context, server, inventory.replicas, orphan_counts);
   absl::flat_hash_map<ReplicaId, const pb::StoredReplica*> stored_replicas;
   for (const auto& stored : inventory.replicas.replicas()) stored_replicas[stored.replica_id()] = &stored;
   absl::Status status;
@@ -83,6 +90,7 @@ absl::Status AuditServer(const ControllerContext& context, const std::string& se
       }
     }
   }
+  status.Update(ReportOrphans(context, server, fleet.topology, inventory.replicas, sightings));
   return status;
 }
 

@@ -9,6 +9,14 @@
 namespace sidewinder {
 namespace {
 
+bool NeedsReconciliation(const pb::VolumeRecord& volume, const std::string& host,
+                         const pb::AttachmentStatus& status) {
+  const AttachmentAction action = CompareAttachment(volume, host, status);
+  // A stored status of OPENING means that the attach waits, which raises VOLUME_STALLED.
+  if (action == AttachmentAction::kStoreStatus) return !status.has_just_started();
+  return action != AttachmentAction::kNone;
+}
+
 // The cache may lag the host, so this compares again with the current record.
 absl::Status ReconcileAttachment(const ControllerContext& context, const std::string& host,
                                  const SharedVolume& cached, const pb::AttachmentStatus& status) {
@@ -65,8 +73,7 @@ void ReconcileHost(const ControllerContext& context, const std::string& host, co
       if (!IsAttachmentDefunct(attachment)) continue;
       submit(volume_id, std::bind_front(&NodeClient::RemoveAssignment, &context.nodes, host, volume_id,
                                         attachment.assignment().sequence(), kHostWaitTime));
-    } else if (volume->restore_epoch() >= restore_epoch &&
-               CompareAttachment(*volume, host, attachment) != AttachmentAction::kNone) {
+    } else if (volume->restore_epoch() >= restore_epoch && NeedsReconciliation(*volume, host, attachment)) {
       submit(volume_id, std::bind_front(ReconcileAttachment, context, host, volume, attachment));
     }
   }

@@ -29,6 +29,19 @@ TEST_F(RequestTrackerTest, CountsBytesErrorsAndLatency) {
   EXPECT_EQ(counters.writes.error_count, 1);
 }
 
+TEST_F(RequestTrackerTest, ReportsAgeOfOldestOutstandingRequest) {
+  for (const Duration wait : {40s, 2s}) {
+    tracker.Read({0, 4096}, [](auto) {});
+    scheduler.RunFor(wait);
+  }
+  EXPECT_EQ(tracker.GetOldestWait(), 42s);
+  device.CompleteRequests();
+  EXPECT_EQ(tracker.GetOldestWait(), 0s);
+  tracker.Read({0, 4096}, [](auto) {});
+  scheduler.RunFor(1s);
+  EXPECT_EQ(tracker.GetOldestWait(), 1s);
+}
+
 TEST_F(RequestTrackerTest, HoldsAbortedRequest) {
   absl::Status write_status;
   tracker.WriteZeroes({0, 512}, [&](const absl::Status& status) { write_status = status; });

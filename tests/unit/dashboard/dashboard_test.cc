@@ -14,9 +14,10 @@ using testing::HasSubstr;
 
 DashboardSource MakeSource() {
   return {[] { return admin::ClusterStatus(); }, [](const auto&) { return admin::ListServersReply(); },
-          [](const admin::ListVolumesRequest& request) {
+          [](const admin::ListVolumesRequest& request, bool asks_hosts) {
             admin::ListVolumesReply reply;
-            reply.add_volumes()->set_name(request.ShortDebugString());
+            reply.add_volumes()->set_name(request.ShortDebugString() + (asks_hosts ? " live" : " cached"));
+            reply.set_match_count(request.host().empty() ? 60'000 : 15);
             return reply;
           },
           [](const auto&) { return absl::UnavailableError("etcd is down"); }};
@@ -48,6 +49,18 @@ TEST(DashboardTest, ChecksCredentials) {
   EXPECT_EQ(client.Get("/snapshot")->status, 401);
   client.set_basic_auth("user", "password");
   EXPECT_EQ(client.Get("/snapshot")->status, 200);
+}
+
+TEST(DashboardTest, AsksHostsOnlyForShortListsOrToSortByActivity) {
+  const DashboardConfig config{AllocateLoopbackAddress()};
+  const auto dashboard = StartDashboard(config, MakeSource()).value();
+  httplib::Client client("http://" + config.address);
+  EXPECT_THAT(client.Get("/snapshot")->body, HasSubstr(" cached"));
+  EXPECT_THAT(client.Get("/snapshot?state=all&offset=200")->body, HasSubstr("offset: 200 cached"));
+  EXPECT_THAT(client.Get("/snapshot?state=all&host=host0")->body, HasSubstr(" live"));
+  EXPECT_THAT(client.Get("/snapshot?state=all&sort=iops")->body, HasSubstr(" live"));
+  EXPECT_EQ(client.Get("/snapshot?offset=-1")->status, 400);
+  EXPECT_EQ(client.Get("/snapshot?sort=other")->status, 400);
 }
 
 TEST(DashboardTest, ServesBoundedSnapshotOnlyToLoopbackNames) {

@@ -1,0 +1,110 @@
+#include "controller/operations/orphaned_replicas.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+
+namespace sidewinder {
+namespace {
+
+pb::Tombstone MakeOrphanTombstone(const std::string& server, const pb::OrphanedReplica& orphan) {
+  pb::Tombstone tombstone;
+  tombstone.set_volume_id(orphan.volume_id());
+  tombstone.mutable_replica()->set_server(server);
+  tombstone.mutable_replica()->set_disk_id(orphan.disk_id());
+  tombstone.mutable_replica()->set_replica_id(orphan.replica_id());
+  return tombstone;
+}
+
+bool IsKnownReplica(const FleetIndex& index, const pb::OrphanedReplica& replica) {
+  if (index.tombstones().contains(MakeTombstoneKey(MakeOrphanTombstone("", replica)))) return true;
+  const SharedVolume volume = index.FindVolumeById(replica.volume_id());
+  return volume && (FindReplica(*volume, replica.replica_id()) != nullptr ||
+                    std::ranges::count(volume->removed_lost_replicas(), replica.replica_id(),
+                                       &pb::ReplicaLocation::replica_id) > 0);
+}
+
+pb::Event MakeOrphanEvent(const ControllerContext& context, const char* kind, const std::string& server,
+                          const pb::OrphanedReplica& orphan) {
+  return MakeEvent({.kind = kind,
+                    .volume = orphan.volume_name(),
+                    .server = server,
+                    .detail = fmt::format("no volume names replica_id={:016x} on disk_id={:016x}",
+                                          orphan.replica_id(), orphan.disk_id()),
+                    .actor = context.actor});
+}
+
+bool IsRestoreInProgress(const FleetSnapshot& fleet) {
+  const pb::ClusterRecord& cluster = fleet.topology.cluster;
+  return cluster.searched_restore_epoch() != cluster.restore_epoch() ||
+         !std::ranges::all_of(fleet.volumes,
+                              [&](const SharedVolume& volume) { return fleet.topology.IsVerified(*volume); });
+}
+
+}  // namespace
+
+std::vector<pb::OrphanedReplica> FindOrphanedReplicas(const FleetCache& cache,
+                                                      const pb::ListReplicasReply& listing) {
+  std::vector<pb::OrphanedReplica> orphans;
+  for (const pb::StoredReplica& stored : listing.replicas()) {
+    pb::OrphanedReplica replica;
+    replica.set_replica_id(stored.replica_id());
+    replica.set_disk_id(stored.disk_id());
+    replica.set_volume_id(stored.volume_id());
+    if (cache.ReadIndex([&](const FleetIndex& index) { return IsKnownReplica(index, replica); })) continue;
+    if (pb::ReplicaLabel label; label.ParseFromString(stored.label()))
+      replica.set_volume_name(label.volume_name());
+    orphans.push_back(std::move(replica));
+  }
+  return orphans;
+}
+
+absl::Status StoreOrphanedReplicas(const ControllerContext& context, const std::string& server,
+                                   const std::vector<pb::OrphanedReplica>& orphans) {
+  std::vector<etcd::RequestOp> events;  // Too many for the record's transaction.
+  const auto store = [&](pb::ServerRecord& record, Transaction&) {
+    events.clear();
+    for (const pb::OrphanedReplica& orphan : orphans) {
+      if (std::ranges::count(record.orphaned_replicas(), orphan.replica_id(),
+                             &pb::OrphanedReplica::replica_id) == 0)
+        events.push_back(MakePutOperation(MakeOrphanEvent(context, "replica_orphaned", server, orphan)));
+    }
+    record.mutable_orphaned_replicas()->Assign(orphans.begin(), orphans.end());
+    return absl::OkStatus();
+  };
+  SW_RETURN_IF_ERROR(context.store.UpdateServer(server, store).status());
+  return context.store.ApplyOperations(events);
+}
+
+absl::StatusOr<pb::admin::DeleteOrphansReply> DeleteOrphanedReplicas(
+    const ControllerContext& context, const pb::admin::DeleteOrphansRequest& request) {
+  if (!context.cache.SynchronizeWithEtcd()) return absl::UnavailableError("etcd does not answer");
+  SW_RETURN_IF_ERROR(context.cache.CheckReady());
+  const FleetSnapshot fleet = context.cache.TakeSnapshot();
+  const pb::ServerRecord* server = fleet.topology.FindServer(request.server());
+  if (server == nullptr) return MakeNotFoundError("server", request.server());
+  if (IsRestoreInProgress(fleet)) {
+    return absl::FailedPreconditionError(
+        "etcd was restored, and these replicas may belong to volumes that are not yet recovered");
+  }
+  pb::admin::DeleteOrphansReply reply;
+  std::vector<etcd::RequestOp> operations;
+  for (const pb::OrphanedReplica& orphan : server->orphaned_replicas()) {
+    if (context.cache.ReadIndex([&](const FleetIndex& index) { return IsKnownReplica(index, orphan); }))
+      continue;
+    *reply.add_replicas() = orphan;
+    operations.push_back(MakePutOperation(MakeOrphanTombstone(request.server(), orphan)));
+    operations.push_back(
+        MakePutOperation(MakeOrphanEvent(context, "orphan_deleted", request.server(), orphan)));
+  }
+  if (!reply.replicas().empty() && !request.allow_data_loss()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "deleting the {} orphaned replicas of {} destroys their data; pass --allow-data-loss to confirm",
+        reply.replicas_size(), request.server()));
+  }
+  SW_RETURN_IF_ERROR(context.store.ApplyOperations(operations));
+  SW_RETURN_IF_ERROR(StoreOrphanedReplicas(context, request.server(), {}));
+  return reply;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,197 @@
+"""Status is neither falsely good nor falsely alarming, and shows which volumes are busy or slow."""
+
+import resource
+import subprocess
+import time
+from contextlib import closing
+from http.client import HTTPConnection
+
+import pytest
+
+from control_helpers import list_check_codes, list_events, run_etcdctl, wait_for_control_plane
+from harness import CommandError, connect_nbd, wait_until
+from harness.loop_file_system import LoopFileSystem, can_mount_loop_devices
+from harness.metrics import scrape_metrics
+
+
+def get_health_response(cluster, node):
+    with closing(HTTPConnection(cluster.list_nodes()[node]["metrics_address"], timeout=60)) as connection:
+        connection.request("GET", "/health")
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
+def create_volumes(cluster, count):
+    return cluster.create_attached_volumes(count, "1G", lambda index: ["server0", "server1"])
+
+
+def list_sorted_names(cluster, *options):
+    return [volume["name"] for volume in cluster.run_json("volume", "list", "--sort", *options)]
+
+
+def test_volumes_of_a_dead_host_are_stalled(cluster):
+    create_volumes(cluster, 1)
+    cluster.run("cluster", "kill", "host0")
+    wait_until(lambda: list_check_codes(cluster) == {"HOST_DOWN", "VOLUME_STALLED"})
+    volume = cluster.get_volume("vol0")
+    assert (volume["state"], volume["wait_reason"]) == ("stalled", "its host host0 is down")
+    cluster.run("cluster", "start", "host0")
+    wait_until(lambda: not list_check_codes(cluster))
+
+
+def test_frozen_servers_stall_an_idle_volume_and_age_its_request(cluster):
+    uri = create_volumes(cluster, 1)["vol0"]
+    for server in ("server0", "server1"):
+        cluster.run("fault", "freeze", server)
+    wait_until(lambda: cluster.run_json("status")["stalled_volume_count"] == 1)
+    volume = cluster.get_volume("vol0")
+    assert volume["state"] == "stalled" and all(replica["unavailable"] for replica in volume["replicas"])
+    assert volume["activity"]["oldest_wait_microseconds"] == 0
+
+    with connect_nbd(uri) as handle:
+        start_time = time.monotonic()
+        cookie = handle.aio_pwrite(bytearray(4096), 0)
+        wait_until(lambda: "GUEST_IO_DELAYED" in list_check_codes(cluster))
+        ages = [cluster.run_json("status")["traffic"]["oldest_wait_microseconds"] / 1e6,
+                cluster.get_volume("vol0")["activity"]["oldest_wait_microseconds"] / 1e6,
+                cluster.read_metrics("host0")["sidewinder_host_oldest_request_age_seconds"]]
+        assert 2 < ages[0] <= ages[1] <= ages[2] <= time.monotonic() - start_time
+        for server in ("server0", "server1"):
+            cluster.run("fault", "clear", server)
+        while not handle.aio_command_completed(cookie):
+            handle.poll(-1)
+    wait_until(lambda: not list_check_codes(cluster))
+
+
+def test_ordinary_attach_raises_no_check_and_a_waiting_attach_does(cluster):
+    for server in ("server0", "server1"):  # A heartbeat then falls into each attach.
+        cluster.run("fault", "slow", server, "--median", "30ms", "--p99", "30ms")
+    create_volumes(cluster, 16)
+    assert list_events(cluster, "health_check_failed") == []
+
+    cluster.run("cluster", "kill", "server0")
+    cluster.run("cluster", "kill", "host0")
+    for state_file in (cluster.directory / "host0" / "run").rglob("*"):
+        if state_file.is_file():
+            state_file.unlink()
+    cluster.run("cluster", "start", "host0")
+    wait_until(lambda: {"VOLUME_STALLED", "SERVER_DOWN"} == list_check_codes(cluster))
+
+
+def test_restarted_controller_reports_only_the_nodes_that_are_down(cluster):
+    def list_first_messages():
+        try:
+            return [check["message"] for check in cluster.run_json("status")["checks"]] or ["none"]
+        except CommandError:
+            return None
+
+    create_volumes(cluster, 1)
+    cluster.run("cluster", "kill", "controller0", "server2")
+    time.sleep(12)  # Outlasts the controller's lease.
+    cluster.run("cluster", "start", "controller0")
+    assert wait_until(list_first_messages, interval=0.01) == ["servers down: 1 (server2)"]
+    events = wait_until(lambda: list_events(cluster, "health_check_failed"))
+    assert [event["detail"] for event in events] == ["SERVER_DOWN: servers down: 1 (server2)"]
+
+
+def test_rpc_port_accepts_after_descriptor_exhaustion(cluster):
+    pid = cluster.list_nodes()["controller0"]["pid"]
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    with pytest.raises(subprocess.TimeoutExpired):
+        cluster.run("status", timeout=1)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+    wait_for_control_plane(lambda: not list_check_codes(cluster), "the controller answers")
+    assert get_health_response(cluster, "controller0") == (200, "ok\n")
+
+
+def test_replicas_of_a_removed_server_are_shown_and_deleted(cluster):
+    def count_stored_replicas():
+        return sum(disk["report"]["replica_count"] for disk in cluster.list_servers()["server0"]["disks"])
+
+    cluster.create_volume("old", "1G", ["server0", "server1"])
+    cluster.run("cluster", "kill", "server0")
+    cluster.run("volume", "delete", "old", "--yes")
+    cluster.run("server", "remove", "server0")
+    wait_until(lambda: not run_etcdctl(cluster, "get", "--prefix", "/sidewinder/tombstones/"))
+    cluster.run("server", "allow", "server0")
+    cluster.run("cluster", "up")
+    cluster.create_volume("new", "1G", ["server0", "server1"])
+    wait_until(lambda: list_check_codes(cluster) == {"REPLICAS_ORPHANED"})
+    assert cluster.run("server", "show", "server0").stdout.split()[-1] == "old"
+
+    assert "--allow-data-loss" in cluster.run("server", "delete-orphans", "server0", check=False).stderr
+    assert count_stored_replicas() == 2
+    reply = cluster.run_json("server", "delete-orphans", "server0", "--allow-data-loss")
+    assert [replica["volume_name"] for replica in reply["replicas"]] == ["old"]
+    wait_until(lambda: count_stored_replicas() == 1 and not list_check_codes(cluster))
+
+
+def test_lists_find_the_busiest_and_the_slowest_volume(start_cluster, start_load):
+    cluster = start_cluster(servers=4)
+    uris = cluster.create_attached_volumes(
+        3, "1G", lambda index: ["server2", "server3"] if index == 2 else ["server0", "server1"])
+    for server in ("server2", "server3"):
+        cluster.run("fault", "slow", server, "--median", "200ms", "--p99", "200ms")
+    start_load({"vol1": uris["vol1"]}, rate=200)
+    start_load({"vol2": uris["vol2"]}, rate=10)
+
+    def has_expected_activity():
+        busy, slow = (cluster.get_volume(name)["activity"] for name in ("vol1", "vol2"))
+        return (180 < busy["read_iops"] + busy["write_iops"] < 220
+                and busy["mean_latency_microseconds"] < 100_000 < slow["mean_latency_microseconds"])
+
+    wait_until(has_expected_activity)
+    assert list_sorted_names(cluster, "iops") == ["vol1", "vol2", "vol0"]
+    assert list_sorted_names(cluster, "bandwidth", "--host", "host0", "--limit", 1) == ["vol1"]
+    wait_until(lambda: list_sorted_names(cluster, "latency") == ["vol2", "vol1", "vol0"])
+    replica = cluster.get_volume("vol2")["replicas"][0]
+    for disk, expected_names in ((replica["disk"], ["vol2"]), (1 - replica["disk"], [])):
+        assert list_sorted_names(cluster, "iops", "--server", replica["server"],
+                                 "--disk", disk) == expected_names
+    assert "requires a server" in cluster.run("volume", "list", "--disk", 0, check=False).stderr
+    assert "does not exist" in cluster.run("volume", "list", "--server", "server0", "--disk", 9,
+                                           check=False).stderr
+
+
+def test_queue_time_explains_the_latency_of_an_overloaded_volume(cluster, start_load):
+    volumes = create_volumes(cluster, 1)
+    for server in ("server0", "server1"):
+        cluster.run("fault", "limit", server, "--bandwidth", "2M")
+    start_load(volumes, rate=1000)
+
+    def is_mostly_queued():
+        activity = cluster.get_volume("vol0")["activity"]
+        return activity["mean_queue_microseconds"] > activity["mean_latency_microseconds"] / 2 > 100_000
+
+    wait_until(is_mostly_queued)
+
+
+def test_every_node_reports_its_version(cluster):
+    version = cluster.run("--version").stdout.split()[1]
+    assert cluster.run_json("status")["controller_versions"] == [version]
+    for role in ("host", "server"):
+        assert {node["version"] for node in cluster.run_json(role, "list")} == {version}
+        assert version in cluster.run(role, "list").stdout
+    for node in ("controller0", "host0", "server0"):
+        samples = scrape_metrics(cluster.list_nodes()[node]["metrics_address"])
+        assert any(f'version="{version}"' in series for series in samples)
+
+
+@pytest.mark.skipif(not can_mount_loop_devices(), reason="needs root and loop devices")
+def test_full_file_system_is_not_reported_as_a_failed_disk(start_cluster, exit_stack):
+    file_system = exit_stack.enter_context(LoopFileSystem())
+    cluster = start_cluster(servers=2, disks_per_server=1, disk_size="4G")
+    data_directory = cluster.directory / "server0" / "data"
+    cluster.run("cluster", "stop", "server0")
+    file_system.adopt_path(data_directory)
+    cluster.run("cluster", "up")
+    uri = create_volumes(cluster, 1)["vol0"]
+    assert subprocess.run(["fallocate", "--length", "8G", data_directory / "filler"]).returncode != 0
+    with connect_nbd(uri) as handle:
+        for index in range(32):
+            handle.pwrite(b"x" * (1 << 20), index << 20)
+    codes = wait_until(lambda: list_check_codes(cluster) & {"BACKING_STORE_FULL", "DISK_FAILED"})
+    assert codes == {"BACKING_STORE_FULL"}
+    (data_directory / "filler").unlink()
+    wait_until(lambda: not list_check_codes(cluster))
