@@ -66,7 +66,8 @@ def test_frozen_servers_stall_an_idle_volume_and_age_its_request(cluster):
 def test_ordinary_attach_raises_no_check_and_a_waiting_attach_does(cluster):
     for server in ("server0", "server1"):  # A heartbeat then falls into each attach.
         cluster.run("fault", "slow", server, "--median", "30ms", "--p99", "30ms")
-    create_volumes(cluster, 16)
+    time.sleep(2.5)  # The leader records no event in its first 2 s.
+    create_volumes(cluster, 48)
     assert list_events(cluster, "health_check_failed") == []
 
     cluster.run("cluster", "kill", "server0")
