@@ -7,8 +7,8 @@ from typing import Optional, Sequence
 
 from harness.benchmark import create_argument_parser
 from harness.result_table import ResultTable
-from harness.storage_systems import (BackingFiles, create_backing_files, create_cluster, get_cluster_target,
-                                     start_ceph, start_qemu_quorum)
+from harness.storage_systems import (BackingFiles, check_no_ejection, create_backing_files, create_cluster,
+                                     get_cluster_target, start_ceph, start_qemu_quorum)
 from harness.throughput import (Measurement, Target, Workload, fill_volumes, measure_with_fio,
                                 measure_with_vhost_driver, verify_random_writes)
 
@@ -49,12 +49,7 @@ def start_system(stack: ExitStack, system: str, files: BackingFiles, arguments: 
     cluster = stack.enter_context(create_cluster(files, system.partition("-")[2], arguments.set))
     stack.callback(cluster.save_logs, arguments.output_directory / "logs")
     names = list(cluster.create_attached_volumes(arguments.volumes, str(volume_size)))
-
-    def check_no_ejection() -> None:
-        if ejections := cluster.list_ejections():
-            raise RuntimeError(f"the figures of system={system} are for one copy: {ejections}")
-
-    stack.callback(check_no_ejection)
+    stack.callback(check_no_ejection, cluster)
     return get_cluster_target(cluster, names, volume_size, arguments.connections)
 
 

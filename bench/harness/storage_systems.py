@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Iterator, Optional, Sequence
 
 from .cluster import Cluster
+from .paths import SIDEWINDER_EXECUTABLE
 from .polling import wait_until
 from .throughput import Target, fill_volumes
 
@@ -50,14 +51,20 @@ def create_backing_files(parent_directory: Optional[Path], size: int, server_cou
         yield files
 
 
-def create_cluster(files: BackingFiles, transport: str, settings: Sequence[str]) -> Cluster:
+def create_cluster(files: BackingFiles, transport: str, settings: Sequence[str],
+                   executable: Path = SIDEWINDER_EXECUTABLE, host_count: int = 1) -> Cluster:
     """Returns a cluster that will format `files`. As in production, it has no fault injection layer."""
     files.erase_headers()
     disk_settings = [f"server{index}.disks={[str(path) for path in paths]}"
                      for index, paths in enumerate(files.paths_by_server)]
-    return Cluster(files.directory, servers=len(files.paths_by_server), transport=transport,
-                   disks_per_server=len(files.paths_by_server[0]),
+    return Cluster(files.directory, executable, servers=len(files.paths_by_server), hosts=host_count,
+                   transport=transport, disks_per_server=len(files.paths_by_server[0]),
                    set=[*disk_settings, "server.fault_injection=false", *settings])
+
+
+def check_no_ejection(cluster: Cluster) -> None:
+    if ejections := cluster.list_ejections():
+        raise RuntimeError(f"the figures of executable={cluster.executable} are for one copy: {ejections}")
 
 
 def get_cluster_target(cluster: Cluster, volume_names: Sequence[str], volume_size: int,

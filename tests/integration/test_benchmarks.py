@@ -8,6 +8,7 @@ import pytest
 import block_status
 import burst
 import chaos
+import cpu_cost
 import data_path
 import large_discard
 import mass_freeze
@@ -141,6 +142,14 @@ def test_data_path_measures_every_case(tmp_path):
     table = data_path.run_benchmark(data_path.parse_arguments([*options, f"--output-directory={tmp_path}"]))
     assert {row.partition(",")[0] for row in table.samples} == data_path.CASES.keys()
     assert table.samples["write, k IOPS"]["vhost-plaintext"][0] > 0
+
+
+def test_cpu_cost_measures_the_build_and_the_floor():
+    options = "--cases read-1 write-128 --interfaces nbd --rounds 1 --seconds 1 --warm-up-seconds 0".split()
+    table = cpu_cost.run_benchmark(cpu_cost.parse_arguments([*options, "--disk-mib=512"]))
+    for case in ("read-1", "write-128"):
+        for column in ("current", "floor"):
+            assert table.samples[f"{case}, nbd, k IOPS"][column][0] > 0
 
 
 def test_volume_operations_keep_the_data():
