@@ -190,7 +190,8 @@ void JournaledStore::Read(ReplicaId replica_id, ByteRange range, TrafficClass tr
   if (handle == nullptr) return PostResult(std::move(callback), MakeNotFoundError(replica_id));
   if (OverlapsFailedMutation(*handle, range)) {
     CountRareBranch("store.read_waits_for_retry");
-    return blocked_reads_.push_back({replica_id, range, traffic_class, std::move(callback)});
+    return blocked_reads_.push_back(
+        {replica_id, range, traffic_class, std::move(callback), state_->disk.GetAttemptCount()});
   }
   reader_.ReadRange(handle->replica_number, range, traffic_class,
                     [this, range, callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
@@ -356,7 +357,12 @@ void JournaledStore::HandleApplied(const Mutation& mutation) {
   }
   checkpoints_.HandleChange();
   for (BlockedRead& read : std::exchange(blocked_reads_, {})) {
-    Read(read.replica_id, read.range, read.traffic_class, std::move(read.callback));
+    const ReplicaHandle* handle = FindUsableHandle(read.replica_id);
+    if (handle != nullptr && OverlapsFailedMutation(*handle, read.range)) {
+      blocked_reads_.push_back(std::move(read));
+    } else {
+      Read(read.replica_id, read.range, read.traffic_class, std::move(read.callback));
+    }
   }
 }
 
@@ -371,7 +377,12 @@ void JournaledStore::ScheduleExtentRelease() {
 
 // What waits could otherwise wait for as long as the disk keeps failing.
 void JournaledStore::HandleDiskError(const absl::Status& status) {
-  for (BlockedRead& read : std::exchange(blocked_reads_, {})) read.callback(status);
+  while (!blocked_reads_.empty() &&
+         state_->disk.IsErrorNewerThan(blocked_reads_.front().earlier_attempt_count)) {
+    ResultCallback<Buffer> callback = std::move(blocked_reads_.front().callback);
+    blocked_reads_.pop_front();
+    callback(status);
+  }
   for (std::list<Request>* queue : {&waiting_metadata_, &waiting_data_}) {
     for (Request& request : std::exchange(*queue, {})) request.callback(status);
   }

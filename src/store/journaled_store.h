@@ -64,6 +64,7 @@ class JournaledStore final : public Store {
     ByteRange range;
     TrafficClass traffic_class{};
     ResultCallback<Buffer> callback;
+    uint64_t earlier_attempt_count = 0;
   };
 
   const ReplicaHandle& GetHandle(ReplicaId replica_id) const;
@@ -100,7 +101,7 @@ class JournaledStore final : public Store {
   // The caller's own limits bound these three.
   std::list<Request> waiting_metadata_;
   std::list<Request> waiting_data_;
-  std::vector<BlockedRead> blocked_reads_;
+  std::list<BlockedRead> blocked_reads_;
   CallbackScope scope_;
 };
 

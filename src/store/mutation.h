@@ -33,6 +33,7 @@ struct Mutation {
   bool writes_records_first = false;  // The direct writes overwrite valid data.
 
   // The progress in MutationPipeline.
+  uint64_t earlier_attempt_count = 0;  // See RetryingDisk::GetAttemptCount.
   int pending_write_count = 0;
   int predecessor_count = 0;
   absl::InlinedVector<Mutation*, 2> successors;

@@ -29,6 +29,7 @@ MutationPipeline::MutationPipeline(EventLoop& loop, StoreState& state, Journal& 
 void MutationPipeline::SubmitMutation(Mutation new_mutation) {
   Mutation& mutation = mutations_.emplace_back(std::move(new_mutation));
   mutation.position = std::prev(mutations_.end());
+  mutation.earlier_attempt_count = state_.disk.GetAttemptCount();
   mutation.handle->order.AddWrite(mutation.range, &mutation, [&](Mutation& predecessor) {
     predecessor.successors.push_back(&mutation);
     ++mutation.predecessor_count;
@@ -137,7 +138,8 @@ void MutationPipeline::FailMutation(Mutation& mutation, const absl::Status& stat
     }
   }
   for (Mutation* failed_mutation : failed_mutations) {
-    if (!failed_mutation->callback) continue;
+    if (!failed_mutation->callback || !state_.disk.IsErrorNewerThan(failed_mutation->earlier_attempt_count))
+      continue;
     ++failed_mutation->handle->failed_mutation_count;
     std::exchange(failed_mutation->callback, nullptr)(status);
   }

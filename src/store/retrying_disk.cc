@@ -43,6 +43,7 @@ void RetryingDisk::Flush(FlushCallback callback) {
 
 void RetryingDisk::StartAttempt(std::unique_ptr<Request> request) {
   ++in_flight_count_;
+  request->attempt_number = ++attempt_count_;
   Request& started_request = *request;
   started_request.StartOperation(disk_, [this, request = std::move(request)](absl::Status status) mutable {
     FinishAttempt(std::move(request), status);
@@ -56,6 +57,7 @@ void RetryingDisk::FinishAttempt(std::unique_ptr<Request> request, const absl::S
     if (in_flight_count_ == 0) on_abort_(abort_status_);
     return;
   }
+  reported_attempt_number_ = request->attempt_number;
   request->ReportAttempt(status);
   if (!status.ok()) {
     request->has_failed = true;

@@ -37,6 +37,12 @@ class RetryingDisk {
   // For normal operation. `on_error` runs after each failed attempt.
   void RetryOnError(AttemptCallback on_error);
 
+  // An error says nothing about a request that arrived during the attempt, since the disk may have recovered.
+  // In a callback that reports an error, IsErrorNewerThan tells if its attempt started after GetAttemptCount
+  // returned `attempt_count`.
+  uint64_t GetAttemptCount() const { return attempt_count_; }
+  bool IsErrorNewerThan(uint64_t attempt_count) const { return reported_attempt_number_ > attempt_count; }
+
   // `operation` takes a Disk& and a StatusCallback, and starts one attempt. `callback` is as AttemptCallback.
   // They share one allocation.
   template <typename Operation, typename Callback>
@@ -64,6 +70,7 @@ class RetryingDisk {
     virtual void ReportAttempt(const absl::Status& status) = 0;
 
     std::shared_ptr<void> owner;
+    uint64_t attempt_number = 0;
     bool has_failed = false;
   };
   template <typename Operation, typename Callback>
@@ -85,6 +92,8 @@ class RetryingDisk {
   Timer retry_timer_;
   std::list<std::unique_ptr<Request>> failed_requests_;
   size_t in_flight_count_ = 0;
+  uint64_t attempt_count_ = 0;
+  uint64_t reported_attempt_number_ = 0;
   AttemptCallback on_error_;
 
   std::weak_ptr<void> owner_;

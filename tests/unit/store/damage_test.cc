@@ -177,6 +177,20 @@ TEST_F(DamageTest, DamageToTheLastBatchUncoversItsMark) {
   EXPECT_FALSE(IsMarkCovered(mark, store->GetMountHistory()));
 }
 
+TEST_F(DamageTest, DamagedCheckpointSlotLosesNothingAfterTheJournalIsReused) {
+  FillRange({0, kBlockSize}, 1);
+  scheduler.RunFor(20s);
+  FillRange({kBlockSize, kBlockSize}, 1);
+  const SparseImage image = medium.TakeSnapshot();
+  for (const uint64_t damaged_slot : {0, 1}) {
+    RestoreSnapshot(image);
+    FlipBits(layout_.GetCheckpointOffset(damaged_slot));
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    EXPECT_FALSE(store->HasLostWrites(kFirstReplica));
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, 2 * kBlockSize}, 1));
+  }
+}
+
 TEST_F(DamageTest, DamagedMarkerLosesNothing) {
   FillRange({0, kBlockSize}, 1);
   FlipBits(layout_.GetMarkerOffset(0));

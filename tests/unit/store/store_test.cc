@@ -327,6 +327,17 @@ TEST_F(StoreTest, WorksAgainAfterDiskErrors) {
   EXPECT_THAT(store->ListReplicas(), ElementsAre(kReplica, 8));
 }
 
+TEST_F(StoreTest, ErrorOfAnEarlierAttemptFailsNoLaterRequest) {
+  SetConstantLatency(10ms);
+  disk->options().should_fail = [](const auto&) { return true; };
+  EXPECT_FALSE(Write(kReplica, 0, CreateFilledBuffer(kBlockSize, 1)).ok());
+  operations_.clear();
+  ASSERT_TRUE(scheduler.RunUntil([&] { return !operations_.empty(); }));
+  disk->options().should_fail = nullptr;
+  store->Write(kReplica, 0, CreateFilledBuffer(kBlockSize, 1), {}, TimeRequest());
+  EXPECT_TRUE(IsFilledWith(kReplica, {0, kBlockSize}, 1));
+}
+
 TEST_F(StoreTest, ReadWaitsForAFailedWriteUnderALaterOne) {
   disk->options().should_fail = [](const auto&) { return true; };
   EXPECT_FALSE(Write(kReplica, 0, CreateFilledBuffer(kBlockSize, 1)).ok());
