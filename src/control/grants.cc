@@ -150,11 +150,13 @@ absl::StatusOr<pb::Grant> GrantVolume(pb::VolumeRecord& volume, const pb::Acquir
 void AddDiskMarks(pb::Grant& grant, const pb::ServerRecord& server) {
   if (grant.clean()) return;
   for (const auto& replica : grant.layout().replicas()) {
-    const auto disk_mark = std::ranges::find(server.marks(), replica.disk_id(), &pb::DiskMark::disk_id);
-    if (disk_mark == server.marks().end()) continue;
-    pb::ReplicaMark& replica_mark = *grant.mutable_record()->add_marks();
-    replica_mark.set_replica_id(replica.replica_id());
-    *replica_mark.mutable_mark() = disk_mark->mark();
+    for (const pb::DiskMark& disk_mark : server.marks()) {
+      if (disk_mark.disk_id() != replica.disk_id() || !AppliesToReplica(disk_mark, replica.replica_id()))
+        continue;
+      pb::ReplicaMark& replica_mark = *grant.mutable_record()->add_marks();
+      replica_mark.set_replica_id(replica.replica_id());
+      *replica_mark.mutable_mark() = disk_mark.mark();
+    }
   }
 }
 

@@ -27,7 +27,7 @@ absl::StatusOr<pb::ReplicaLocation> ChooseSalvageSource(const pb::VolumeRecord& 
                     name));
   }
   for (auto replica = health.replicas.rbegin(); replica != health.replicas.rend(); ++replica) {
-    if (replica->IsReachable() &&
+    if ((replica->IsReachable() || replica->condition == ReplicaCondition::kRolledBack) &&
         !ContainsId(volume.incomplete_replica_ids(), replica->location->replica_id())) {
       return *replica->location;
     }

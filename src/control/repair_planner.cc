@@ -108,6 +108,7 @@ const char* RepairPlanner::FindReplacementReason(const ReplicaAssessment& replic
   if (replica.location->retiring()) return nullptr;
   if (replica.condition == ReplicaCondition::kLost) return "the replica was declared lost";
   if (replica.condition == ReplicaCondition::kMissing) return "the replica is missing from its server";
+  if (replica.condition == ReplicaCondition::kRolledBack) return "the replica lacks acknowledged writes";
   if (outages_.IsRebuildDue(replica.location->disk_id())) {
     return replica.condition == ReplicaCondition::kDiskFailed ? "the disk has failed"
                                                               : "the disk was unavailable for rebuild_delay";

@@ -8,7 +8,7 @@
 namespace sidewinder {
 namespace {
 
-constexpr int kMaxRemovedDiskMarkCount = 32;
+constexpr int kMaxEarlierMarkCount = 128;
 // Exceeds any delay of a call, and bounds how long a server whose clock was set back is ignored.
 constexpr Duration kMaxHeartbeatDelay = 30s;
 
@@ -40,31 +40,52 @@ pb::DiskReport SummarizeDisk(const pb::DiskReport& disk, const pb::ServerReport&
   return summary;
 }
 
-void AdvanceMark(pb::ServerRecord& server, const pb::DiskReport& disk, const pb::ServerHeartbeat& heartbeat) {
-  const auto stored = std::ranges::find(*server.mutable_marks(), disk.disk_id(), &pb::DiskMark::disk_id);
-  if (stored == server.mutable_marks()->end()) {
-    pb::DiskMark& added = *server.add_marks();
+bool IsOfCurrentMount(const pb::DiskMark& stored, const pb::DiskReport& disk) {
+  return stored.disk_id() == disk.disk_id() && stored.mark().mount_id() == disk.mark().mount_id();
+}
+
+// Leaves in `stored` the replicas that `disk` lacks or has flagged. Returns false if none is left.
+bool RemoveIntactReplicas(pb::DiskMark& stored, const pb::DiskReport& disk) {
+  if (!disk.has_intact_replicas()) return false;
+  if (!stored.has_replicas()) *stored.mutable_replicas()->mutable_ids() = disk.rolled_back_replica_ids();
+  for (const ReplicaId replica_id : disk.intact_replicas().ids())
+    SetIdPresent(*stored.mutable_replicas()->mutable_ids(), replica_id, false);
+  return !stored.replicas().ids().empty();
+}
+
+void AdvanceMarks(pb::ServerRecord& server, const pb::DiskReport& disk,
+                  const pb::ServerHeartbeat& heartbeat) {
+  auto& marks = *server.mutable_marks();
+  const auto is_current = [&](const pb::DiskMark& stored) { return IsOfCurrentMount(stored, disk); };
+  const auto is_earlier = [&](const pb::DiskMark& stored) {
+    return stored.disk_id() == disk.disk_id() && !is_current(stored);
+  };
+  const auto is_unchecked = [&](const pb::DiskMark& stored) {
+    return is_earlier(stored) && std::ranges::count(heartbeat.checked_marks(), stored.SerializeAsString(),
+                                                    &pb::DiskMark::SerializeAsString) == 0;
+  };
+  if (std::ranges::none_of(marks, is_current)) {
+    if (std::ranges::any_of(marks, is_unchecked)) return CountRareBranch("control.unchecked_disk_mark");
+    for (auto stored = marks.begin(); stored != marks.end();)
+      stored = is_earlier(*stored) && !RemoveIntactReplicas(*stored, disk) ? marks.erase(stored) : stored + 1;
+    pb::DiskMark& added = *marks.Add();
     added.set_disk_id(disk.disk_id());
     *added.mutable_mark() = disk.mark();
-    return;
   }
-  const auto is_stored_mark = [&](const pb::DiskMark& checked) {
-    return checked.disk_id() == disk.disk_id() && DecodeMark(checked.mark()) == DecodeMark(stored->mark());
-  };
-  if (stored->mark().mount_id() == disk.mark().mount_id()) {
-    if (disk.mark().sequence() > stored->mark().sequence()) *stored->mutable_mark() = disk.mark();
-  } else if (std::ranges::any_of(heartbeat.checked_marks(), is_stored_mark)) {
-    *stored->mutable_mark() = disk.mark();
-  } else {
-    CountRareBranch("control.unchecked_disk_mark");
-  }
+  pb::DiskMark& current = *std::ranges::find_if(marks, is_current);
+  if (disk.mark().sequence() < current.mark().sequence()) return;
+  *current.mutable_mark() = disk.mark();
+  if (disk.has_intact_replicas()) *current.mutable_replicas() = disk.intact_replicas();
 }
 
 void TrimMarks(pb::ServerRecord& server) {
   auto& marks = *server.mutable_marks();
-  const int max_count = server.report().disks_size() + kMaxRemovedDiskMarkCount;
+  const int max_count = server.report().disks_size() + kMaxEarlierMarkCount;
   for (auto mark = marks.begin(); mark != marks.end() && marks.size() > max_count;) {
-    mark = FindDiskById(server.report(), mark->disk_id()) == nullptr ? marks.erase(mark) : mark + 1;
+    const bool is_latest =
+        std::ranges::count(mark, marks.end(), mark->disk_id(), &pb::DiskMark::disk_id) == 1;
+    mark =
+        is_latest && FindDiskById(server.report(), mark->disk_id()) != nullptr ? mark + 1 : marks.erase(mark);
   }
 }
 
@@ -79,16 +100,10 @@ void ApplyServerHeartbeat(pb::ServerRecord& server, const pb::ServerHeartbeat& h
   summary.set_background_fraction(heartbeat.report().background_fraction());
   for (const auto& disk : heartbeat.report().disks()) {
     *summary.add_disks() = SummarizeDisk(disk, heartbeat.report(), server.report());
-    if (disk.disk_id() != 0 && disk.mark().mount_id() != 0) AdvanceMark(server, disk, heartbeat);
+    if (disk.disk_id() != 0 && disk.mark().mount_id() != 0) AdvanceMarks(server, disk, heartbeat);
   }
   *server.mutable_report() = std::move(summary);
   TrimMarks(server);
-}
-
-void DropRestoredMarks(pb::ServerRecord& server, uint64_t restore_epoch) {
-  if (server.restore_epoch() >= restore_epoch) return;
-  server.clear_marks();
-  server.set_restore_epoch(restore_epoch);
 }
 
 const pb::DiskReport* FindDiskById(const pb::ServerReport& report, DiskId disk_id) {

@@ -6,13 +6,12 @@
 namespace sidewinder {
 
 // Stores a heartbeat's registration, disk states and marks. `server.marks()` is then the reply's
-// `stored_marks`. A stored mark of an earlier mount is replaced only once the server has checked it, so a
-// disk that was rolled back cannot erase the evidence.
+// `stored_marks`.
+//
+// Each replica is named by one mark. It passes to the mark of a new mount only once the server has checked
+// the old mark and still reports the replica as intact. So an old copy of a disk neither erases the evidence
+// against it, nor becomes evidence against the real disk. A mark stays valid through a restore of etcd.
 void ApplyServerHeartbeat(pb::ServerRecord& server, const pb::ServerHeartbeat& heartbeat);
-
-// Drops the marks from before a restore of etcd. One of a disk history that was rolled back and has since
-// been repaired would flag good replicas.
-void DropRestoredMarks(pb::ServerRecord& server, uint64_t restore_epoch);
 
 // Both return null if the server has no such disk.
 const pb::DiskReport* FindDiskById(const pb::ServerReport& report, DiskId disk_id);

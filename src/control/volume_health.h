@@ -10,9 +10,7 @@ struct ReplicaAssessment {
   bool IsInSync() const { return state == pb::admin::Replica::IN_SYNC; }
   // It can serve reads and be the source of a resync now.
   bool IsSource() const { return IsInSync() && condition == ReplicaCondition::kAvailable; }
-  bool IsReachable() const {
-    return condition == ReplicaCondition::kAvailable || condition == ReplicaCondition::kRolledBack;
-  }
+  bool IsReachable() const { return condition == ReplicaCondition::kAvailable; }
 
   const pb::ReplicaLocation* location = nullptr;
   const pb::AttachmentStatus::Replica* report = nullptr;  // Never null; empty if the owner has sent none.

@@ -72,7 +72,7 @@ class AdminService final : public admin::AdminService::Service {
   SW_ADMIN_METHOD(ListEvents, ListEventsRequest, ListEventsReply,
                   FleetView(context).ListEvents(request, Freshness::kLive))
   SW_ADMIN_METHOD(DeclareRestore, Empty, Empty,
-                  context.restore_detector.RecordRestore("declared by " + context.actor, UINT64_MAX))
+                  context.restore_detector.RecordRestore("declared by " + context.actor))
 
  private:
   template <typename Request, typename Reply, typename Operation>

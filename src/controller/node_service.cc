@@ -55,7 +55,8 @@ class NodeService final : public pb::NodeService::Service {
       return ToGrpcStatus(status);
     const auto result =
         UpdateCallerVolume(*call, request->caller(), [&](pb::VolumeRecord& volume, Transaction&) {
-          SW_RETURN_IF_ERROR(context_.restore_detector.CheckStartupDelay(volume.created_unix_milliseconds()));
+          SW_RETURN_IF_ERROR(context_.restore_detector.CheckStartupDelay(
+              context_.cache.GetCreateRevision(MakeVolumeKey(volume.layout().name()))));
           SW_ASSIGN_OR_RETURN(*grant, GrantVolume(volume, *request, GetUnixMilliseconds()));
           return absl::OkStatus();
         });
@@ -145,7 +146,6 @@ class NodeService final : public pb::NodeService::Service {
     SW_ASSIGN_OR_RETURN(auto reply,
                         AcceptHeartbeat({registration.name(), Role::kServer}, heartbeat.control_mark(), {}));
     const auto store = [&](Transaction& transaction) {
-      DropRestoredMarks(*transaction.value.mutable_server(), context_.cache.GetRestoreEpoch());
       ApplyServerHeartbeat(*transaction.value.mutable_server(), heartbeat);
       return absl::OkStatus();
     };
@@ -166,13 +166,8 @@ class NodeService final : public pb::NodeService::Service {
     session_.RecordHeartbeat(node, interval, SumTrafficCounters(status));
     pb::HeartbeatReply reply;
     reply.set_interval_milliseconds(interval / 1ms);
-    reply.mutable_control_mark()->set_revision(context_.cache.GetRevision());
-    reply.mutable_control_mark()->set_unix_milliseconds(GetUnixMilliseconds());
-    SW_ASSIGN_OR_RETURN(const bool was_restored, context_.restore_detector.CheckMark(
-                                                     node.name, mark, reply.control_mark().revision()));
-    if (was_restored && !context_.cache.SynchronizeWithEtcd()) {
-      return absl::UnavailableError("the cache does not yet show the restore of etcd");
-    }
+    SW_ASSIGN_OR_RETURN(*reply.mutable_control_mark(),
+                        context_.restore_detector.ExchangeMark(context_.cache, node.name, mark));
     return reply;
   }
 
@@ -243,9 +238,7 @@ class NodeService final : public pb::NodeService::Service {
     context_.cache.ReadIndex([&](const FleetIndex& index) {
       for (const std::string& name : servers) {
         const pb::ServerRecord* server = index.topology().FindServer(name);
-        if (server != nullptr && server->restore_epoch() >= index.topology().cluster.restore_epoch()) {
-          AddDiskMarks(grant, *server);
-        }
+        if (server != nullptr) AddDiskMarks(grant, *server);
       }
     });
   }

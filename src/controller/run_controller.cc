@@ -36,8 +36,10 @@ absl::Status RunController(const std::filesystem::path& config_path) {
   const RpcTransport transport(config.node.tls);
   EtcdClient etcd_client(transport, config.etcd_endpoints);
   RestoreDetector restore_detector(etcd_client);
-  FleetCache cache(etcd_client,
-                   [&] { return restore_detector.RecordRestore("its revision went backwards", UINT64_MAX); });
+  FleetCache cache(etcd_client, [&](bool has_regressed) {
+    SW_RETURN_IF_ERROR(restore_detector.StartTerm());
+    return has_regressed ? restore_detector.RecordRestore("its revision went backwards") : absl::OkStatus();
+  });
   RecordStore store(etcd_client, cache);
   NodeClient nodes(transport, cache);
   ReplicaReserver reserver(cache, config.policy.overcommit_ratio);

@@ -120,6 +120,7 @@ void Membership::Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_
   record.set_generation(context_.fence.generation());
   record.set_incarnation(context_.fence.incarnation());
   record.set_epoch(++last_epoch_);
+  record.set_size_bytes(context_.layout.size_bytes());
   for (const Replica* replica : replicas.Select(mask)) record.add_in_sync_replica_ids(replica->id());
   const ReplicaMask ejected_mask = replicas.GetInSyncMask() & ~mask & ~replicas.GetSurplusMask();
   record.set_ejection_count(ejection_count_ + std::popcount(ejected_mask));

@@ -221,12 +221,11 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   }
 
   void ReportRollback(Replica& replica) {
-    if (recovery_ && !recovery_->AreMarksConfirmed()) return;
     if (replica.IsRolledBack() && !replica.is_rollback_reported) {
       context_.EmitEvent(MirrorEvent::Kind::kRolledBack, &replica, replica.DescribeUnavailability());
     }
     replica.is_rollback_reported = replica.IsRolledBack();
-    if (replica.link.IsOpen() && replica.NeedsRolledBackFlag()) replica.StoreRolledBackFlag(true);
+    if (replica.link.IsOpen() && replica.NeedsRolledBackFlag()) replica.StoreRolledBackFlag();
   }
 
   void AdvanceRecovery() {
@@ -238,7 +237,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     }
     recovery_.reset();
     std::exchange(early_read_validator_, nullptr)->RecordCommit(context_.replicas.GetInSyncMask());
-    context_.clock.WakeNow();  // ReportRollback may have waited for this.
+    context_.clock.WakeNow();
     context_.EmitEvent(MirrorEvent::Kind::kServing, nullptr,
                        fmt::format("generation={} incarnation={}", context_.fence.generation(),
                                    context_.fence.incarnation()));

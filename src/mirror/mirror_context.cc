@@ -35,7 +35,7 @@ void MirrorContext::ApplyLayout() {
 }
 
 void MirrorContext::RecordMark(Replica& replica, WriteMark mark) {
-  if (replica.has_uncovered_mark || !mark.IsLaterThan(replica.mark)) return;
+  if (replica.IsRolledBack() || !mark.IsLaterThan(replica.mark)) return;
   replica.mark = mark;
   environment.state_file.StoreMark(replica.slot_index, replica.id(), mark);
 }

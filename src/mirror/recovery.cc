@@ -44,7 +44,7 @@ pb::MembershipRecord GetEffectiveRecord(const Replica& replica, const ReplicaSet
 }
 
 // A grant lists the controller's mark of a disk after the last owner's mark of the replica. If the owner used
-// a later mount, it has already checked the replica, and repaired any rollback that `disk_mark` shows.
+// a later mount, it has already checked that the replica lacks none of its writes.
 // etcd may not know of that mount, but a write to it shows the same.
 bool IsMarkSuperseded(WriteMark disk_mark, WriteMark owner_mark, const Replica& replica) {
   if (disk_mark == owner_mark) return false;
@@ -284,9 +284,7 @@ void Recovery::DecideInSyncSet() {
   if (std::tuple(highest_record.generation(), highest_record.incarnation()) >= GetVersion(context_.fence)) {
     return context_.observer.HandleLaterOwner(highest_record.generation());
   }
-  // A record that is superseded may hold a mark from before a replica was rebuilt. etcd sees every rejoin
-  // first, unless it was restored.
-  if (etcd_record_ && !FollowsUnknownRejoin(highest_record, *etcd_record_)) CheckMarks(*etcd_record_);
+  if (etcd_record_) CheckMarks(*etcd_record_);
   if (etcd_record_ || witness_record_) CheckMarks(highest_record);
   const AttachDecision decision = DecideAttach(CollectEvidence());
   if (!CanDecide(decision)) return;

@@ -41,14 +41,14 @@ void Replica::CheckMark(WriteMark expected_mark) {
   mark = expected_mark;  // Later opens and records then carry the evidence.
 }
 
-void Replica::StoreRolledBackFlag(bool rolled_back) {
+void Replica::StoreRolledBackFlag() {
   if (std::exchange(is_flag_update_outstanding, true)) return;
   pb::StoreRecordRequest request;
-  request.set_rolled_back(rolled_back);
-  link.StoreRecord(std::move(request), [this, rolled_back](const FrameHeader&, const Frame& reply) {
+  request.set_rolled_back(true);
+  link.StoreRecord(std::move(request), [this](const FrameHeader&, const Frame& reply) {
     is_flag_update_outstanding = false;
     if (!IsSuccessful(reply)) return link.Disconnect(GetReplyStatus(reply));
-    open_reply.set_rolled_back(rolled_back);
+    open_reply.set_rolled_back(true);
   });
 }
 

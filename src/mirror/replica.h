@@ -47,7 +47,7 @@ struct Replica {
   void CheckMark(WriteMark expected_mark);
   // Makes one attempt to store the replica's rolled_back flag, unless one is outstanding. Requires an open
   // stream.
-  void StoreRolledBackFlag(bool rolled_back);
+  void StoreRolledBackFlag();
   // Keeps the write trackers of an in-sync `source` for the first resync. `initial_write_sequence` precedes
   // this mirror's first write.
   void AddSourceTrackers(const Replica& source, uint64_t initial_write_sequence);
@@ -87,7 +87,6 @@ struct Replica {
   // What the in-sync replicas reported to the attach. The first resync consumes both.
   BlockSet source_intent_blocks;
   std::vector<pb::WriteTracker> source_trackers;
-  bool is_full_comparison_started = false;
   bool is_flag_update_outstanding = false;
   uint64_t resync_copied_bytes = 0;  // Since it was last in sync.
 

@@ -11,10 +11,8 @@ constexpr Duration kWriteCheckInterval = 10ms;
 }  // namespace
 
 bool Resync::CanStart(const MirrorContext& context, const Replica& replica) {
-  // The uncovered mark is the only evidence of a rollback until the flag is durable, and resync replaces the
-  // mark.
-  return replica.role() == ReplicaRole::kStale && replica.link.IsOpen() && !replica.NeedsRolledBackFlag() &&
-         replica.CanRejoin() && (context.replicas.GetSurplusMask() & replica.mask()) == 0;
+  return replica.role() == ReplicaRole::kStale && replica.IsUsable() && replica.CanRejoin() &&
+         (context.replicas.GetSurplusMask() & replica.mask()) == 0;
 }
 
 Resync::Resync(MirrorContext& context, WritePath& write_path, Membership& membership, Replica& target)
@@ -26,31 +24,25 @@ Resync::Resync(MirrorContext& context, WritePath& write_path, Membership& member
       progress_recorder_(context, write_path, target) {
   DetermineDifference();
   target_.last_missed_sequence = context_.last_write_sequence;
-  target_.has_uncovered_mark = false;
-  target_.mark = {};
   context_.RecordMark(target_, target_.mount_history.back());
   membership_.StartResync(target_);
 }
 
 void Resync::DetermineDifference() {
-  bool needs_full_comparison =
-      target_.has_uncovered_mark || (target_.IsRolledBack() && !target_.is_full_comparison_started);
   BlockSet blocks = std::exchange(target_.source_intent_blocks, {});
   if (!std::exchange(target_.is_difference_known, true)) {
     const std::optional<WriteMark>& base_mark = target_.intent_base_mark;
     const bool are_bitmaps_valid =
         base_mark && (base_mark->mount_id == 0 ? target_.open_reply.intent_base_marks().empty()
                                                : IsMarkCovered(*base_mark, target_.mount_history));
-    needs_full_comparison |= !are_bitmaps_valid;
+    if (!are_bitmaps_valid) {
+      CountRareBranch("mirror.full_comparison");
+      blocks.Add(context_.GetVolumeRange());
+    }
     blocks.Add(std::exchange(target_.intent_blocks, {}));
   }
-  if (needs_full_comparison) {
-    CountRareBranch("mirror.full_comparison");
-    blocks.Add(context_.GetVolumeRange());
-    target_.is_full_comparison_started = true;
-  }
   const BlockSet resynced_blocks = FindResyncedBlocks(target_, std::exchange(target_.source_trackers, {}));
-  if (!resynced_blocks.IsEmpty() && !target_.has_uncovered_mark) {
+  if (!resynced_blocks.IsEmpty()) {
     CountRareBranch("mirror.resync_progress_used");
     // Not from the target's own sets, which hold what it has missed since the attach.
     blocks.Remove(resynced_blocks);
@@ -129,8 +121,6 @@ void Resync::StartJoining() {
     admission_scope_.Reset();
     target_.link.Send({.type = FrameType::kReleaseResync}, {}, [](const FrameHeader&, const Frame&) {});
   }
-  if (target_.IsRolledBack()) return target_.StoreRolledBackFlag(false);
-  target_.is_full_comparison_started = false;
   if (target_.recent_ejection_count > 1) {
     const Duration delay = GetBackoffDelay(2s, target_.recent_ejection_count - 2, 60s);
     if (!context_.clock.CheckDeadline(target_.last_ejection_time + delay)) return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <tuple>
@@ -29,6 +30,9 @@ inline WriteMark DecodeMark(const pb::WriteMark& mark) {
 
 using MarkList = google::protobuf::RepeatedPtrField<pb::ReplicaMark>;
 std::optional<WriteMark> FindMark(const MarkList& marks, ReplicaId replica_id);
+inline bool AppliesToReplica(const pb::DiskMark& mark, ReplicaId replica_id) {
+  return !mark.has_replicas() || std::ranges::count(mark.replicas().ids(), replica_id) > 0;
+}
 
 inline auto GetVersion(const pb::MembershipRecord& record) {
   return std::tuple(record.generation(), record.incarnation(), record.epoch());

@@ -118,7 +118,7 @@ class DiskServiceImpl final : public DiskService {
                          DeferCallback(std::move(callback)));
   }
 
-  void CheckMark(WriteMark mark, StatusCallback callback) override {
+  void CheckMark(const pb::DiskMark& mark, StatusCallback callback) override {
     if (!IsMounted()) return FailUnmounted(std::move(callback));
     mounted_->replica_table.CheckMark(mark, DeferCallback(std::move(callback)));
   }

@@ -55,10 +55,9 @@ class DiskService {
   virtual void SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback) = 0;
   virtual void CopyReplica(const pb::CopyReplicaRequest& request, StatusCallback callback) = 0;
 
-  // Checks the controller's latest mark of this disk. If the disk does not cover it, durably flags its
-  // replicas as rolled back, except those created or opened in this mount. Success means that the controller
-  // may replace `mark`.
-  virtual void CheckMark(WriteMark mark, StatusCallback callback) = 0;
+  // Checks a mark that the controller holds. If the disk does not cover it, durably flags the replicas that
+  // it names as rolled back, except those that a host has checked against its own marks.
+  virtual void CheckMark(const pb::DiskMark& mark, StatusCallback callback) = 0;
 };
 
 // Starts to mount `disk`, and formats it if it is blank. `mount_callback` gets the result, with the errors of

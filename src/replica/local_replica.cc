@@ -146,7 +146,7 @@ void LocalReplica::StoreRecord(const pb::StoreRecordRequest& request, StatusCall
       (!metadata_.has_record() || GetVersion(request.record()) > GetVersion(metadata_.record()))) {
     *metadata_.mutable_record() = request.record();
   }
-  if (request.has_rolled_back()) metadata_.set_rolled_back(request.rolled_back());
+  if (request.rolled_back()) metadata_.set_rolled_back(true);
   // The host that confirmed a tracker may have trusted this replica's intent.
   if (request.rolled_back()) write_trackers_.Clear();
   StoreMetadata(std::move(callback));
@@ -169,9 +169,10 @@ void LocalReplica::ClearIntent(const pb::ClearIntentRequest& request, StatusCall
 
 bool LocalReplica::IsChecked(WriteMark lost_mark) const {
   const WriteMark checked_mark = DecodeMark(metadata_.checked_mark());
-  if (is_checked_ || checked_mark == WriteMark{lost_mark.mount_id, lost_mark.sequence}) return true;
-  if (IsWrittenSinceMount()) return true;
-  // An owner that kept the replica in a later mount had checked or repaired it. Only the history can show
+  if (is_checked_ || IsWrittenSinceMount()) return true;
+  // A restore of etcd can bring back an earlier mark of the same mount.
+  if (checked_mark.mount_id == lost_mark.mount_id && checked_mark.sequence >= lost_mark.sequence) return true;
+  // An owner that kept the replica in a later mount had checked it. Only the history can show
   // which of two mounts is later.
   const std::vector<WriteMark> history = store_.GetMountHistory();
   const auto lost_mount = std::ranges::find(history, lost_mark.mount_id, &WriteMark::mount_id);

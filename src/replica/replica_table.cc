@@ -100,7 +100,6 @@ void ReplicaTable::StartCreate(const pb::ReplicaRequest& request) {
   pb::ReplicaMetadata metadata;
   metadata.set_volume_id(request.volume_id());
   metadata.set_label(request.label());
-  if (lost_mark_) *metadata.mutable_checked_mark() = EncodeMark(*lost_mark_);
   store_.CreateReplica(replica_id, metadata.SerializeAsString(), [this, replica_id](absl::Status status) {
     // The store retries a creation that failed, so it may hold the replica already or soon.
     if (absl::IsAlreadyExists(status)) {
@@ -126,22 +125,23 @@ void ReplicaTable::StartDelete(ReplicaId replica_id) {
   command.deleted_replica->EndStreamAndDrain(delete_from_store);
 }
 
-void ReplicaTable::CheckMark(WriteMark mark, StatusCallback callback) {
+void ReplicaTable::CheckMark(const pb::DiskMark& disk_mark, StatusCallback callback) {
+  const WriteMark mark = DecodeMark(disk_mark.mark());
   if (IsMarkCovered(mark, store_.GetMountHistory())) return callback(absl::OkStatus());
   if (pending_flag_count_ > 0)
     return callback(absl::UnavailableError("a mark check is waiting for the disk"));
-  lost_mark_ = {mark.mount_id, mark.sequence};
   for (const auto& [replica_id, replica] : replicas_) {
+    if (!AppliesToReplica(disk_mark, replica_id)) continue;
     ++pending_flag_count_;
     replica->RecordLostMark(mark, [this](const absl::Status& status) {
       check_status_.Update(status);
       if (--pending_flag_count_ == 0) std::exchange(check_callback_, nullptr)(check_status_);
     });
   }
+  if (pending_flag_count_ == 0) return callback(absl::OkStatus());
   spdlog::warn(
       "disk {:016x} lacks acknowledged writes up to mount_id={:016x} sequence={}: checking {} replicas",
       store_.GetIdentity().disk_id, mark.mount_id, mark.sequence, pending_flag_count_);
-  if (pending_flag_count_ == 0) return callback(absl::OkStatus());
   check_status_ = absl::OkStatus();
   check_callback_ = std::move(callback);
 }

@@ -26,7 +26,7 @@ class ReplicaTable {
   void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback);
   void DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback);
   void SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback);
-  void CheckMark(WriteMark mark, StatusCallback callback);
+  void CheckMark(const pb::DiskMark& disk_mark, StatusCallback callback);
 
  private:
   struct Command {
@@ -47,7 +47,6 @@ class ReplicaTable {
   std::map<ReplicaId, std::unique_ptr<LocalReplica>> replicas_;
   std::map<ReplicaId, std::deque<Command>> commands_;
   size_t command_count_ = 0;
-  std::optional<WriteMark> lost_mark_;  // The last that CheckMark found uncovered, without its holes.
   size_t pending_flag_count_ = 0;
   absl::Status check_status_;
   StatusCallback check_callback_;

@@ -1,6 +1,8 @@
 #include "server/heartbeat_sender.h"
 
 #include "base/revocation_list.h"
+#include <set>
+
 #include "proto/node.grpc.pb.h"
 #include "protocol/messages.h"
 #include "service/failover_client.h"
@@ -17,7 +19,7 @@ constexpr Duration kMaxRetryDelay = 250ms;
 // Shared with the disk threads, whose checks may outlive the sender.
 struct CheckedMarks {
   std::mutex mutex;
-  std::map<DiskId, WriteMark> marks;
+  std::set<std::string> marks;  // Each is a serialized DiskMark.
 };
 
 bool HaveSameMounts(const pb::ServerReport& left, const pb::ServerReport& right) {
@@ -52,13 +54,9 @@ class HeartbeatSender {
   // Returns the time until the next heartbeat.
   absl::StatusOr<Duration> SendHeartbeat() {
     // Marks come first, so that the report shows the flags that their checks have set.
-    const std::map<DiskId, WriteMark> checked_marks = CopyCheckedMarks();
+    const std::set<std::string> checked_marks = CopyCheckedMarks();
     heartbeat_.clear_checked_marks();
-    for (const auto& [disk_id, mark] : checked_marks) {
-      pb::DiskMark& entry = *heartbeat_.add_checked_marks();
-      entry.set_disk_id(disk_id);
-      *entry.mutable_mark() = EncodeMark(mark);
-    }
+    for (const std::string& mark : checked_marks) heartbeat_.add_checked_marks()->ParseFromString(mark);
     pb::ServerReport report = disks_.GetReport();
     if (!HaveSameMounts(report, heartbeat_.report())) heartbeat_.clear_grants_hash();
     *heartbeat_.mutable_report() = std::move(report);
@@ -70,9 +68,7 @@ class HeartbeatSender {
     if (!reply.ok()) return reply.status();
     *heartbeat_.mutable_control_mark() = reply->control_mark();
     for (const pb::DiskMark& stored : reply->stored_marks()) {
-      const auto checked = checked_marks.find(stored.disk_id());
-      const WriteMark mark = DecodeMark(stored.mark());
-      if (checked == checked_marks.end() || checked->second != mark) StartMarkCheck(stored.disk_id(), mark);
+      if (!checked_marks.contains(stored.SerializeAsString())) StartMarkCheck(stored);
     }
     if (reply->has_revocations()) ApplyRevocations(reply->revocations());
     if (reply->has_grants()) {
@@ -94,23 +90,24 @@ class HeartbeatSender {
     if (reply.ok()) access_.RemoveEvents(events.size());
   }
 
-  std::map<DiskId, WriteMark> CopyCheckedMarks() const {
+  std::set<std::string> CopyCheckedMarks() const {
     const std::lock_guard lock(checked_->mutex);
     return checked_->marks;
   }
 
   // A check that fails is repeated after the next heartbeat.
-  void StartMarkCheck(DiskId disk_id, WriteMark mark) {
+  void StartMarkCheck(const pb::DiskMark& mark) {
+    const DiskId disk_id = mark.disk_id();
     const auto& reports = heartbeat_.report().disks();
     const auto report = std::find_if(reports.begin(), reports.end(), [disk_id](const pb::DiskReport& disk) {
       return disk.disk_id() == disk_id;
     });
-    if (disk_id == 0 || report == reports.end() || report->mark().mount_id() == mark.mount_id) return;
-    const auto record_result = [disk_id, mark, checked = checked_,
-                                &trigger = trigger_](const absl::Status& status) {
+    if (disk_id == 0 || report == reports.end() || report->mark().mount_id() == mark.mark().mount_id())
+      return;
+    const auto record_result = [mark, checked = checked_, &trigger = trigger_](const absl::Status& status) {
       if (!status.ok()) return;
       const std::lock_guard lock(checked->mutex);
-      checked->marks[disk_id] = mark;
+      checked->marks.insert(mark.SerializeAsString());
       trigger.Notify();
     };
     const auto check_mark = [=](DiskWorker::Resources& resources) {

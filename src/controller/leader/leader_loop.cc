@@ -19,6 +19,8 @@ constexpr int kIdleTimePerPassTime = 9;  // A large fleet costs the loop a tenth
 // After a longer gap between passes, a server may have returned unseen, so the outage timers restart.
 constexpr Duration kMaxObservationGap = 10s;
 constexpr Duration kJobRetryInterval = 1s;
+// Nodes that joined after a restored snapshot register again within this time.
+constexpr Duration kRegistrationDelay = 5s;
 constexpr Duration kAuditInterval = 30min;
 constexpr size_t kJobThreadCount = 32;
 constexpr size_t kAuditThreadCount = 1;
@@ -57,7 +59,10 @@ Duration LeaderLoop::RunOnce() {
   // An audit can show a restore of etcd, so it runs before anything acts on the records.
   StartAudits(fleet.topology);
   if (is_starting) return kMinPassInterval;
-  if (NeedsRestoreRecovery(fleet))
+  const uint64_t restore_epoch = fleet.topology.cluster.restore_epoch();
+  if (std::exchange(term_->restore_epoch, restore_epoch) != restore_epoch)
+    term_->recovery_start_time = start_time + kRegistrationDelay;
+  if (start_time >= term_->recovery_start_time && NeedsRestoreRecovery(fleet))
     SubmitJob(jobs_, "recover from the restore", std::bind_front(RecoverFromRestore, context_));
   for (const RepairStep& step : term_->planner.PlanRepairs(fleet, start_time, GetUnixMilliseconds())) {
     SubmitJob(jobs_, "repair volume " + step.volume->layout().name(),

@@ -29,6 +29,8 @@ class LeaderLoop {
   // What the loop remembers while it leads.
   struct Term {
     RepairPlanner planner;
+    uint64_t restore_epoch = 0;
+    MonotonicTime recovery_start_time;  // For `restore_epoch`.
     std::map<std::string, Audit> audits;
     std::set<VolumeId> scrubbed_volume_ids;
     std::set<std::string> failing_check_codes;

@@ -11,9 +11,6 @@
 namespace sidewinder {
 namespace {
 
-// Nodes that joined after the snapshot register again within this time.
-constexpr uint64_t kRegistrationDelayMilliseconds = 5000;
-
 FleetInventory CollectInventory(const ControllerContext& context, const Topology& topology) {
   FleetInventory inventory;
   std::mutex mutex;
@@ -79,8 +76,7 @@ bool NeedsSearch(const pb::ClusterRecord& cluster) {
 
 bool NeedsRestoreRecovery(const FleetSnapshot& fleet) {
   const auto is_verified = [&](const SharedVolume& volume) { return fleet.topology.IsVerified(*volume); };
-  return GetUnixMilliseconds() >= fleet.topology.cluster.restore_epoch() + kRegistrationDelayMilliseconds &&
-         (NeedsSearch(fleet.topology.cluster) || !std::ranges::all_of(fleet.volumes, is_verified));
+  return NeedsSearch(fleet.topology.cluster) || !std::ranges::all_of(fleet.volumes, is_verified);
 }
 
 absl::Status RecoverFromRestore(const ControllerContext& context) {

@@ -43,8 +43,8 @@ absl::Status ReconcileAttachment(const ControllerContext& context, const std::st
 }
 
 absl::Status ResendAssignment(const ControllerContext& context, const SharedVolume& cached) {
-  if (!context.restore_detector.CheckStartupDelay(cached->created_unix_milliseconds()).ok())
-    return absl::OkStatus();
+  const int64_t create_revision = context.cache.GetCreateRevision(MakeVolumeKey(cached->layout().name()));
+  if (!context.restore_detector.CheckStartupDelay(create_revision).ok()) return absl::OkStatus();
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(cached->layout().name()));
   return DeliverAssignments(context, volume).status();
 }

@@ -17,8 +17,8 @@ constexpr Duration kPresenceDelayPerHost = 3ms;
 
 }  // namespace
 
-FleetCache::FleetCache(EtcdClient& client, std::function<absl::Status()> record_restore)
-    : client_(client), record_restore_(std::move(record_restore)), thread_([this] {
+FleetCache::FleetCache(EtcdClient& client, std::function<absl::Status(bool)> prepare_load)
+    : client_(client), prepare_load_(std::move(prepare_load)), thread_([this] {
         FollowEtcd();
         return kRetryInterval;
       }) {}
@@ -50,7 +50,7 @@ void FleetCache::FollowEtcd() {
 
 absl::Status FleetCache::LoadIndex() {
   const uint64_t regression_count = client_.GetRegressionCount();
-  if (regression_count != loaded_regression_count_) SW_RETURN_IF_ERROR(record_restore_());
+  SW_RETURN_IF_ERROR(prepare_load_(regression_count != loaded_regression_count_));
   FleetIndex index;
   SW_ASSIGN_OR_RETURN(const int64_t revision,
                       client_.ScanKeys([&](const auto& entry) { index.PutEntry(entry); }));

@@ -13,8 +13,8 @@ namespace sidewinder {
 // EtcdClient::CancelCalls before destroying it.
 class FleetCache {
  public:
-  // `record_restore` runs when etcd's revision has gone backwards. The cache reloads once it has succeeded.
-  FleetCache(EtcdClient& client, std::function<absl::Status()> record_restore);
+  // `prepare_load` must succeed before each load. Its argument is whether etcd's revision has gone backwards.
+  FleetCache(EtcdClient& client, std::function<absl::Status(bool)> prepare_load);
 
   // Fails until the first load, from a restore until the reload, and while a value has an unknown format.
   absl::Status CheckReady() const;
@@ -32,6 +32,10 @@ class FleetCache {
   }
   uint64_t GetRestoreEpoch() const {
     return ReadIndex([](const FleetIndex& index) { return index.topology().cluster.restore_epoch(); });
+  }
+  // Returns 0 for an absent key.
+  int64_t GetCreateRevision(const std::string& key) const {
+    return ReadIndex([&](const FleetIndex& index) { return index.GetEntry(key).create_revision(); });
   }
   int64_t GetRevision() const;
 
@@ -53,7 +57,7 @@ class FleetCache {
   void StartPresenceDelay();  // Requires mutex_.
 
   EtcdClient& client_;
-  const std::function<absl::Status()> record_restore_;
+  const std::function<absl::Status(bool)> prepare_load_;
   bool needs_load_ = true;  // Belongs to the thread.
   mutable std::mutex mutex_;
   FleetIndex index_;

@@ -91,6 +91,7 @@ absl::Status FleetIndex::CheckFormat() const {
 etcdserverpb::KeyValue FleetIndex::GetEntry(const std::string& key) const {
   etcdserverpb::KeyValue result;
   if (const auto entry = entries_.find(key); entry != entries_.end()) {
+    result.set_create_revision(entry->second.create_revision);
     result.set_mod_revision(entry->second.mod_revision);
     result.set_value(entry->second.value->SerializeAsString());
   }

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status_macros.h"
-#include "control/volume_record.h"
+#include "control/etcd_history.h"
 #include "controller/environment.h"
 #include "controller/events.h"
 
@@ -11,59 +11,78 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kStartupDelay = 2s;
-// A larger skew between controllers can cause a false detection, which loses nothing.
-constexpr uint64_t kMaxClockSkewMilliseconds = 100;
 
 }  // namespace
 
-absl::Status RestoreDetector::RecordRestore(const std::string& reason, uint64_t evidence_unix_milliseconds) {
-  const auto raise_epoch = [&](Transaction& transaction) {
-    const uint64_t epoch = transaction.value.cluster().restore_epoch();
-    if (epoch > evidence_unix_milliseconds) return absl::OkStatus();
-    transaction.value.mutable_cluster()->set_restore_epoch(AdvanceCounter(epoch, GetUnixMilliseconds()));
-    transaction.events.push_back(MakeEvent({.kind = "etcd_restored", .detail = reason}));
+absl::StatusOr<int64_t> RestoreDetector::CommitTerm(const std::function<uint64_t(Transaction&)>& begin_term) {
+  uint64_t term_id = 0;
+  const auto add_term = [&](Transaction& transaction) {
+    term_id = begin_term(transaction);
     return absl::OkStatus();
   };
-  SW_ASSIGN_OR_RETURN(const Transaction result, CommitMutation(client_, MakeClusterKey(), {}, raise_epoch));
-  if (!result.events.empty()) spdlog::warn("etcd was restored from a snapshot: {}", reason);
+  SW_ASSIGN_OR_RETURN(const Transaction result, CommitMutation(client_, MakeClusterKey(), {}, add_term));
+  const auto set_start = [&](Transaction& transaction) {
+    SetTermStart(*transaction.value.mutable_cluster(), term_id, result.revision);
+    return absl::OkStatus();
+  };
+  if (term_id != 0) SW_RETURN_IF_ERROR(CommitMutation(client_, MakeClusterKey(), {}, set_start).status());
+  return result.revision;
+}
+
+absl::Status RestoreDetector::StartTerm() {
+  if (const std::lock_guard lock(mutex_); start_) return absl::OkStatus();
+  const auto begin_term = [](Transaction& transaction) {
+    return BeginTerm(*transaction.value.mutable_cluster(), /*is_restore=*/false, GetThreadRandom()());
+  };
+  SW_ASSIGN_OR_RETURN(const int64_t revision, CommitTerm(begin_term));
+  const std::lock_guard lock(mutex_);
+  start_ = {revision, GetMonotonicTime()};
   return absl::OkStatus();
 }
 
-absl::StatusOr<bool> RestoreDetector::CheckMark(const std::string& node, const pb::ControlMark& mark,
-                                                int64_t known_revision) {
-  SW_ASSIGN_OR_RETURN(const Start start, GetStart());
-  // Comparing an old mark with the start keeps new writes from overtaking it.
-  if (mark.unix_milliseconds() + kMaxClockSkewMilliseconds < start.mark.unix_milliseconds()) {
-    known_revision = start.mark.revision();
-  } else if (mark.revision() > known_revision) {
-    SW_ASSIGN_OR_RETURN(known_revision, client_.ReadRevision());
-  }
-  if (mark.revision() <= known_revision) return false;
-  SW_RETURN_IF_ERROR(RecordRestore(
-      fmt::format("{} has seen revision {}, and etcd had {}", node, mark.revision(), known_revision),
-      mark.unix_milliseconds()));
-  return true;
+absl::Status RestoreDetector::RecordRestore(const std::string& reason, uint64_t max_restore_epoch) {
+  bool is_new = false;
+  const auto begin_term = [&](Transaction& transaction) -> uint64_t {
+    is_new = transaction.value.cluster().restore_epoch() <= max_restore_epoch;
+    if (!is_new) return 0;
+    transaction.events.push_back(MakeEvent({.kind = "etcd_restored", .detail = reason}));
+    return BeginTerm(*transaction.value.mutable_cluster(), /*is_restore=*/true, GetThreadRandom()());
+  };
+  SW_RETURN_IF_ERROR(CommitTerm(begin_term).status());
+  if (is_new) spdlog::warn("etcd was restored from a snapshot: {}", reason);
+  return absl::OkStatus();
 }
 
-absl::Status RestoreDetector::CheckStartupDelay(uint64_t created_unix_milliseconds) {
-  SW_ASSIGN_OR_RETURN(const Start start, GetStart());
-  if (created_unix_milliseconds >= start.mark.unix_milliseconds() ||
-      GetMonotonicTime() >= start.time + kStartupDelay) {
-    return absl::OkStatus();
+absl::StatusOr<pb::ControlMark> RestoreDetector::ExchangeMark(const FleetCache& cache,
+                                                              const std::string& node,
+                                                              const pb::ControlMark& mark) {
+  pb::ControlMark next_mark;
+  uint64_t restore_epoch = 0;
+  const auto shows_restore = [&] {
+    const int64_t revision = cache.GetRevision();
+    return cache.ReadIndex([&](const FleetIndex& index) {
+      const pb::ClusterRecord& cluster = index.topology().cluster;
+      next_mark = MakeControlMark(cluster, revision);
+      restore_epoch = cluster.restore_epoch();
+      return ShowsUnrecordedRestore(mark, cluster, revision);
+    });
+  };
+  // The mark may come from a controller whose cache is ahead of this one.
+  for (bool is_cache_current = false; shows_restore(); is_cache_current = true) {
+    if (is_cache_current) {
+      SW_RETURN_IF_ERROR(RecordRestore(
+          fmt::format("{} has seen revision {}, which etcd has lost", node, mark.revision()), restore_epoch));
+    }
+    if (!cache.SynchronizeWithEtcd()) return absl::UnavailableError("the controller's cache is behind etcd");
   }
-  return absl::UnavailableError("the controller has just started, and waits for the nodes' heartbeats");
+  return next_mark;
 }
 
-absl::StatusOr<RestoreDetector::Start> RestoreDetector::GetStart() {
-  if (const std::lock_guard lock(mutex_); start_) return *start_;
-  Start start;
-  start.mark.set_unix_milliseconds(GetUnixMilliseconds());
-  SW_ASSIGN_OR_RETURN(const int64_t revision, client_.ReadRevision());
-  start.mark.set_revision(revision);
-  start.time = GetMonotonicTime();
+absl::Status RestoreDetector::CheckStartupDelay(int64_t create_revision) {
   const std::lock_guard lock(mutex_);
-  if (!start_) start_ = start;
-  return *start_;
+  if (start_ && (create_revision > start_->revision || GetMonotonicTime() >= start_->time + kStartupDelay))
+    return absl::OkStatus();
+  return absl::UnavailableError("the controller has just started, and waits for the nodes' heartbeats");
 }
 
 }  // namespace sidewinder

@@ -2,36 +2,40 @@
 
 #include <optional>
 
+#include "controller/storage/fleet_cache.h"
 #include "controller/storage/transaction.h"
 
 namespace sidewinder {
 
-// Notices that etcd has lost history, and records that by raising ClusterRecord.restore_epoch. Thread-safe.
+// Notices that etcd has lost history, and records that by raising ClusterRecord.restore_epoch. See
+// control/etcd_history.h. Thread-safe.
 class RestoreDetector {
  public:
   explicit RestoreDetector(EtcdClient& client) : client_(client) {}
 
-  // Has no effect if a restore was recorded after `evidence_unix_milliseconds`, the last time at which the
-  // lost history is known to have existed.
-  absl::Status RecordRestore(const std::string& reason, uint64_t evidence_unix_milliseconds);
+  // Begins this controller's term, unless it has. Must succeed before the controller writes anything else.
+  absl::Status StartTerm();
 
-  // Records a restore, and returns true, if `node` holds a mark that etcd's history does not include.
-  // `known_revision` is any revision of that history.
-  absl::StatusOr<bool> CheckMark(const std::string& node, const pb::ControlMark& mark,
-                                 int64_t known_revision);
+  // Has no effect if the restore epoch exceeds `max_restore_epoch`, the one in which the evidence was found.
+  absl::Status RecordRestore(const std::string& reason, uint64_t max_restore_epoch = UINT64_MAX);
+
+  // Records a restore if `node` holds a mark that etcd's history does not include. Returns the node's next
+  // mark.
+  absl::StatusOr<pb::ControlMark> ExchangeMark(const FleetCache& cache, const std::string& node,
+                                               const pb::ControlMark& mark);
 
   // A controller that starts on a restored etcd learns of it only from the nodes' marks. So until they have
-  // had time to report, this refuses to act on a record that was created before the controller started.
-  absl::Status CheckStartupDelay(uint64_t created_unix_milliseconds);
+  // had time to report, this refuses to act on a key that was created before the controller started.
+  absl::Status CheckStartupDelay(int64_t create_revision);
 
  private:
-  // etcd's revision when this controller first reached it.
   struct Start {
-    pb::ControlMark mark;
+    int64_t revision = 0;
     MonotonicTime time;
   };
 
-  absl::StatusOr<Start> GetStart();
+  // `begin_term` returns the id of the term that it began, or 0. Returns the transaction's revision.
+  absl::StatusOr<int64_t> CommitTerm(const std::function<uint64_t(Transaction&)>& begin_term);
 
   EtcdClient& client_;
   std::mutex mutex_;

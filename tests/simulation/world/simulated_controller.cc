@@ -51,7 +51,6 @@ Topology SimulatedController::BuildTopology() const {
 pb::HeartbeatReply SimulatedController::HandleServerHeartbeat(const pb::ServerHeartbeat& heartbeat) {
   heartbeat_times_[heartbeat.registration().name()] = loop().GetTime();
   pb::ServerRecord& server = etcd_.servers[heartbeat.registration().name()];
-  DropRestoredMarks(server, etcd_.cluster.restore_epoch());
   ApplyServerHeartbeat(server, heartbeat);
 
   pb::HeartbeatReply reply;

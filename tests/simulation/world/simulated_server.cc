@@ -249,7 +249,7 @@ void SimulatedServer::SendHeartbeat() {
   heartbeat.set_unix_microseconds(world_.scheduler().GetElapsedTime() / 1us);
   *heartbeat.mutable_report() = GetReport();
   for (const OpenDisk& disk : disks_) {
-    if (disk.checked_mark) *heartbeat.add_checked_marks() = *disk.checked_mark;
+    for (const std::string& mark : disk.checked_marks) heartbeat.add_checked_marks()->ParseFromString(mark);
   }
   CallNode<absl::StatusOr<pb::HeartbeatReply>>(
       world_.controller(),
@@ -267,8 +267,9 @@ void SimulatedServer::CheckStoredMark(const pb::DiskMark& stored_mark) {
   if (!disk_index.ok()) return;
   OpenDisk& disk = disks_[*disk_index];
   if (disk.service->GetReport().mark().mount_id() == stored_mark.mark().mount_id()) return;
-  disk.service->CheckMark(DecodeMark(stored_mark.mark()), [&disk, stored_mark](const absl::Status& status) {
-    if (status.ok()) disk.checked_mark = stored_mark;
+  if (disk.checked_marks.contains(stored_mark.SerializeAsString())) return;
+  disk.service->CheckMark(stored_mark, [&disk, stored_mark](const absl::Status& status) {
+    if (status.ok()) disk.checked_marks.insert(stored_mark.SerializeAsString());
   });
   for (const pb::StoredReplica& replica : disk.service->ListReplicas()) {
     if (replica.rolled_back()) world_.RecordFlaggedReplica(replica.replica_id());

@@ -62,8 +62,8 @@ class SimulatedServer final : public SimulatedNode {
     SimulatedDisk* device = nullptr;  // Owned by `disk`.
     std::unique_ptr<DiskService> service;
     std::unique_ptr<DiskFiller> filler;
-    std::optional<pb::DiskMark> checked_mark;
-    MonotonicTime last_fault_time;  // MonotonicTime::max() during a fault.
+    std::set<std::string> checked_marks;  // Each is a serialized DiskMark.
+    MonotonicTime last_fault_time;        // MonotonicTime::max() during a fault.
   };
 
   void CreateProcess() override;

@@ -31,8 +31,7 @@ void SimulatedVolumeClient::AcquireVolume(uint64_t session_id, ResultCallback<pb
                                                                uint64_t unix_milliseconds) {
                    absl::StatusOr<pb::Grant> grant = GrantVolume(volume, request, unix_milliseconds);
                    for (const auto& [name, server] : etcd.servers) {
-                     if (grant.ok() && server.restore_epoch() >= etcd.cluster.restore_epoch())
-                       AddDiskMarks(*grant, server);
+                     if (grant.ok()) AddDiskMarks(*grant, server);
                    }
                    return grant;
                  });

@@ -5,6 +5,12 @@
 namespace sidewinder {
 namespace {
 
+pb::DiskMark MakeDiskMark(WriteMark mark) {
+  pb::DiskMark disk_mark;
+  *disk_mark.mutable_mark() = EncodeMark(mark);
+  return disk_mark;
+}
+
 TEST(MountTest, MeasuresBandwidthOnceAndKeepsTheDiskId) {
   TestServer server({.disk_bandwidth = 0});
   const pb::DiskReport before = server.service().GetReport();
@@ -129,7 +135,7 @@ TEST(ReplicaTableTest, UncoveredMarkDurablyFlagsReplicasThatNoHostHasChecked) {
   const SparseImage old_copy = server.medium().TakeSnapshot();
   const WriteMark mark = client->RunRequest(MakeWriteRequest({0, kBlockSize}, 3)).header.mark;
   server.RestartProcess();
-  EXPECT_TRUE(server.CallService(&DiskService::CheckMark, mark).ok());
+  EXPECT_TRUE(server.CallService(&DiskService::CheckMark, MakeDiskMark(mark)).ok());
   EXPECT_EQ(server.service().GetReport().rolled_back_replica_ids_size(), 0);
 
   server.LosePower();
@@ -141,7 +147,7 @@ TEST(ReplicaTableTest, UncoveredMarkDurablyFlagsReplicasThatNoHostHasChecked) {
   const auto idle_client = server.ConnectClient();
   idle_client->OpenStream(MakeStreamId(1, 2));
   server.OpenNewReplica(3);
-  EXPECT_TRUE(server.CallService(&DiskService::CheckMark, mark).ok());
+  EXPECT_TRUE(server.CallService(&DiskService::CheckMark, MakeDiskMark(mark)).ok());
   server.scheduler.RunFor(10ms);
   EXPECT_TRUE(idle_client->IsClosed());
   EXPECT_FALSE(writer->IsClosed());
@@ -166,7 +172,7 @@ TEST(ReplicaTableTest, SameLostMarkFlagsNoReplicaTwice) {
   server.medium().RestoreSnapshot(old_copy);
   ASSERT_TRUE(server.StartProcess().ok());
   const auto list_flagged_replicas = [&] {
-    EXPECT_TRUE(server.CallService(&DiskService::CheckMark, mark).ok());
+    EXPECT_TRUE(server.CallService(&DiskService::CheckMark, MakeDiskMark(mark)).ok());
     return server.service().GetReport().rolled_back_replica_ids();
   };
   server.OpenNewReplica(2);
