@@ -168,9 +168,11 @@ class DiskServiceImpl final : public DiskService {
     report.set_bandwidth_bytes_per_second(member_.bandwidth_bytes_per_second);
     *report.mutable_mark() = EncodeMark(mounted_->store->GetWriteMark());
     report.set_replica_count(mounted_->replica_table.replicas().size());
+    auto& intact_ids = *report.mutable_intact_replicas()->mutable_ids();
     for (const auto& [replica_id, replica] : mounted_->replica_table.replicas()) {
       if (replica->IsOpen()) report.set_open_replica_count(report.open_replica_count() + 1);
-      if (replica->metadata().rolled_back()) report.add_rolled_back_replica_ids(replica_id);
+      (replica->metadata().rolled_back() ? *report.mutable_rolled_back_replica_ids() : intact_ids)
+          .Add(replica_id);
     }
     report.set_admitted_resync_count(mounted_->admission.GetAdmittedCount());
     report.set_waiting_resync_count(mounted_->admission.GetWaitingCount());

@@ -127,13 +127,22 @@ TEST_F(RepairPlannerTest, FullLayoutKeepsAUsableReplacement) {
   EXPECT_EQ(RunStep(1s), Kind::kRemoveStale);
 }
 
-TEST_F(RepairPlannerTest, AttachesDetachedVolumeUntilRolledBackReplicaIsRepaired) {
+TEST_F(RepairPlannerTest, AttachesDetachedVolumeUntilRolledBackReplicaIsReplaced) {
   EditDisk(fleet_, 0).add_rolled_back_replica_ids(1);
+  EXPECT_EQ(RunStep(0s), Kind::kReplace);
   EXPECT_EQ(RunStep(0s), Kind::kAttach);
-  EditDisk(fleet_, 0).clear_rolled_back_replica_ids();
   volume_.mutable_status()->set_state(pb::AttachmentStatus::RESYNCING);
   EXPECT_EQ(RunStep(1s), std::nullopt);
+  EXPECT_THAT(deleted_replica_ids_, testing::IsEmpty());
+  *volume_.mutable_membership() = MakeMembership(1, 1, {2, volume_.layout().replicas(2).replica_id()});
+  for (const ReplicaId replica_id : volume_.membership().in_sync_replica_ids()) {
+    pb::AttachmentStatus::Replica& replica = *volume_.mutable_status()->add_replicas();
+    replica.set_replica_id(replica_id);
+    replica.set_state(pb::AttachmentStatus::Replica::IN_SYNC);
+  }
   volume_.mutable_status()->set_state(pb::AttachmentStatus::HEALTHY);
+  EXPECT_EQ(RunStep(2s), Kind::kRemoveRetired);
+  EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(1));
   EXPECT_EQ(RunStep(2s), Kind::kDetach);
   fleet_.topology.host_presence_counts.clear();
   EXPECT_EQ(RunStep(3s), Kind::kForceDetach);

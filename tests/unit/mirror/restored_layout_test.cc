@@ -1,4 +1,5 @@
 // Restores of etcd to a layout that lacks the replica with the latest writes.
+#include "protocol/messages.h"
 #include "tests/unit/mirror/scenario.h"
 
 namespace sidewinder {
@@ -152,7 +153,7 @@ TEST_F(RestoredLayoutTest, DetectedRestoreNeedsAReplicaThatTheSnapshotLacks) {
   ReadOnHost1();
 }
 
-TEST_F(RestoredLayoutTest, GrantFromBeforeARestoreDoesNotFlagAReplicaThatWasRepairedSince) {
+TEST_F(RestoredLayoutTest, GrantFromBeforeARestoreDoesNotFlagTheReplacementOfARolledBackReplica) {
   world_.RunFor(2s);
   const EtcdContent snapshot = world_.controller().etcd();
   const SparseImage disk_snapshot = server0_.medium(0).TakeSnapshot();
@@ -172,15 +173,17 @@ TEST_F(RestoredLayoutTest, GrantFromBeforeARestoreDoesNotFlagAReplicaThatWasRepa
   host0_.SetPaused(false);
   ASSERT_TRUE(
       world_.WaitUntil([&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 2; }));
+  const pb::MembershipRecord repaired_record = world_.GetCommittedRecord(kVolumeId);
   const auto count_rollbacks = [&] {
-    return std::ranges::count(world_.mirror_events(), MirrorEvent::Kind::kRolledBack, &MirrorEvent::kind);
+    return std::ranges::count_if(world_.mirror_events(), [&](const MirrorEvent& event) {
+      return event.kind == MirrorEvent::Kind::kRolledBack && IsInSync(repaired_record, event.replica_id);
+    });
   };
-  const auto rollback_count = count_rollbacks();
   SetPartitioned(host1_, world_.controller(), true);
   for (SimulatedServer& server : world_.servers()) world_.SetBlocked(host1_, server, false);
   host1_.SetPaused(false);
   world_.RunFor(5s);
-  EXPECT_EQ(count_rollbacks(), rollback_count);
+  EXPECT_EQ(count_rollbacks(), 0);
 }
 
 TEST_F(RestoredLayoutTest, DetachWithAnOldStateFileThatNamesADeletedReplicaEnds) {

@@ -8,6 +8,7 @@ namespace {
 pb::DiskMark MakeDiskMark(WriteMark mark) {
   pb::DiskMark disk_mark;
   *disk_mark.mutable_mark() = EncodeMark(mark);
+  for (const ReplicaId replica_id : {1, 2}) disk_mark.mutable_replicas()->add_ids(replica_id);
   return disk_mark;
 }
 
@@ -157,10 +158,10 @@ TEST(ReplicaTableTest, UncoveredMarkDurablyFlagsReplicasThatNoHostHasChecked) {
   const auto repairer = server.ConnectClient();
   EXPECT_TRUE(repairer->OpenStream(MakeStreamId(1, 3)).rolled_back());
   repairer->RunRequest(MakeRecordRequest(MakeStreamId(1, 3), 1, false));
-  EXPECT_EQ(server.service().GetReport().rolled_back_replica_ids_size(), 0);
+  EXPECT_EQ(server.service().GetReport().rolled_back_replica_ids_size(), 1) << "the flag is final";
 }
 
-TEST(ReplicaTableTest, SameLostMarkFlagsNoReplicaTwice) {
+TEST(ReplicaTableTest, LostMarkSparesReplicasThatPassedItOrThatItDoesNotName) {
   TestServer server;
   server.OpenNewReplica(1);
   const SparseImage old_copy = server.medium().TakeSnapshot();
@@ -178,14 +179,11 @@ TEST(ReplicaTableTest, SameLostMarkFlagsNoReplicaTwice) {
   server.OpenNewReplica(2);
   EXPECT_THAT(list_flagged_replicas(), testing::ElementsAre(1));
   server.OpenNewReplica(3);
-  const auto repairer = server.ConnectClient();
-  repairer->OpenStream(MakeStreamId(1, 3));
-  repairer->RunRequest(MakeRecordRequest(MakeStreamId(1, 3), 1, false));
 
   server.RestartProcess();
-  EXPECT_THAT(list_flagged_replicas(), testing::IsEmpty());
+  EXPECT_THAT(list_flagged_replicas(), testing::ElementsAre(1));
   ++mark.sequence;
-  EXPECT_THAT(list_flagged_replicas(), testing::ElementsAre(1, 2, 3));
+  EXPECT_THAT(list_flagged_replicas(), testing::ElementsAre(1, 2));
 }
 
 class ReplicaCopyTest : public testing::Test {
