@@ -1,7 +1,7 @@
 #include "server/heartbeat_sender.h"
 
-#include "base/revocation_list.h"
 #include <set>
+#include "base/revocation_list.h"
 
 #include "proto/node.grpc.pb.h"
 #include "protocol/messages.h"

@@ -177,12 +177,12 @@ TEST_F(RecoveryTest, AttachKeepsAReplicaThatARestartCheckedAfterARollback) {
   EXPECT_THAT(ListEjections(), testing::IsEmpty());
 }
 
-TEST_F(RecoveryTest, OldMarkOfTheControllerDoesNotFlagARepairedReplicaAgain) {
+TEST_F(RecoveryTest, OldMarkOfTheControllerDoesNotFlagAReplacement) {
   world_.RunFor(2s);
   const SparseImage snapshot = server1_.medium(0).TakeSnapshot();
   Write();
   world_.RunFor(5s);
-  world_.SetBlocked(server1_, world_.controller(), true);
+  const EtcdContent etcd_snapshot = world_.controller().etcd();
   world_.ReplaceDisk(server1_, 0, snapshot);
   server1_.Start();
   Write();
@@ -191,7 +191,7 @@ TEST_F(RecoveryTest, OldMarkOfTheControllerDoesNotFlagARepairedReplicaAgain) {
   ASSERT_THAT(ListEjections(), testing::SizeIs(1));
   host0_.Crash();
   server1_.Crash();
-  world_.SetBlocked(server1_, world_.controller(), false);
+  world_.controller().RestoreEtcd(etcd_snapshot);
   server1_.Start();
   world_.RunFor(5s);
   EXPECT_THAT(server1_.GetReport().disks(0).rolled_back_replica_ids(), testing::IsEmpty());
