@@ -78,7 +78,7 @@ void SimulatedServer::RemountReturnedDisks() {
     if (!disk.disk->IsRemoved() || !device.IsHandleValid(device.OpenHandle(loop().GetTime()))) continue;
     for (const pb::StoredReplica& replica : disk.service->ListReplicas()) world_.RecordStoredRecord(replica);
     ClearDiskFaults(disk_index);
-    disk.checked_mark.reset();
+    disk.checked_marks.clear();
     disk.service.reset();
     disk.disk.reset();
     MountDisk(disk_index);
