@@ -12,6 +12,7 @@ namespace {
 // capacity therefore cannot deliver more than four times both.
 constexpr double kCapacityFactor = 4;
 constexpr Duration kSampleLifetime = 4 * kLoadReportInterval;
+constexpr Duration kMaxGapAllowance = 5s;
 // No working link or CPU of a server is saturated below both of these rates.
 constexpr Throughput kMinServerCapacity{500, 2 * kMiB};
 
@@ -63,8 +64,12 @@ std::optional<MonotonicTime> LoadEvidence::GetCapacityLossTime(MonotonicTime cur
 // it, it is in a queue unless the disk is serving some write for long.
 MonotonicTime LoadEvidence::GetQueueEndTime() const {
   const bool is_server_loaded = !kMinServerCapacity.Exceeds(sample_.server_requests.peak);
-  const MonotonicTime link_time =
-      std::max(receipt_time_, is_server_loaded ? complete_group_start_time_ : MonotonicTime{});
+  // On a congested link, TCP starves single connections for seconds. A volume that already waits long for its
+  // own backlog gains little from ejecting for that.
+  const Duration gap_allowance =
+      std::clamp<Duration>(2 * (last_queue_time_ - kHealthyLatency), 0s, kMaxGapAllowance);
+  const MonotonicTime link_time = std::max(
+      receipt_time_, is_server_loaded ? complete_group_start_time_ + gap_allowance : MonotonicTime{});
   return std::min(link_time, sample_.time - sample_.write_service_time);
 }
 

@@ -30,6 +30,8 @@ class LoadEvidence {
   void RecordReply(uint64_t byte_count, bool is_write, MonotonicTime current_time);
   // The server has everything that the stream transmitted before `send_time`.
   void RecordReceipt(MonotonicTime send_time) { receipt_time_ = send_time; }
+  // Of the write that was answered last.
+  void RecordQueueTime(Duration queue_time) { last_queue_time_ = queue_time; }
   // Fills in the volume's own throughput.
   void RecordSample(const LoadSample& sample);
   // Takes the result of LacksCapacity against all peers, whenever it may have changed.
@@ -45,6 +47,7 @@ class LoadEvidence {
   LoadSample sample_;
   ThroughputMeter writes_;
   MonotonicTime receipt_time_;
+  Duration last_queue_time_{};
   // Replies are counted in groups of at least one full frame.
   uint64_t group_byte_count_ = 0;
   MonotonicTime group_start_time_;

@@ -36,6 +36,7 @@ void ReplicaHealth::RecordReadProgress(MonotonicTime progress_time) {
 Duration ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime current_time) {
   if (current_time - last_read_reply_time_ > kReadSampleLifetime) read_latency_ = MovingMedian(latency);
   const Duration service_time = std::min(latency, current_time - load_.GetQueueEndTime());
+  load_.RecordQueueTime(latency - service_time);
   peak_reply_latency_.AddSample(service_time, current_time);
   if (service_time > kHealthyLatency) last_late_reply_time_ = current_time;
   return latency - service_time;

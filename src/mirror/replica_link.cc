@@ -366,6 +366,11 @@ bool ReplicaLink::IsStalled() const {
          context_.clock.GetTime() >= replica_.health.GetStallTime(context_.GetSendTime(wait_start));
 }
 
+bool ReplicaLink::HasWriteBacklog() const {
+  constexpr uint64_t kMinBacklogBytes = 2 * kMiB;
+  return stream_channel_ && stream_channel_->credits().GetUsedBytes(CreditClass::kWrite) >= kMinBacklogBytes;
+}
+
 Duration ReplicaLink::GetWriteServiceTime() const {
   return std::min(GetOldestRequestAge(CreditClass::kWrite),
                   context_.clock.GetTime() - replica_.health.load().GetQueueEndTime());

@@ -45,6 +45,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   Duration GetOldestRequestAge(CreditClass credit_class) const;
   // The age of the oldest write, without its time in queues.
   Duration GetWriteServiceTime() const;
+  // True if the unanswered writes are several times what a connection holds.
+  bool HasWriteBacklog() const;
   int CountRequests(CreditClass credit_class) const {
     return stream_channel_ ? stream_channel_->CountSentRequests(credit_class) : 0;
   }

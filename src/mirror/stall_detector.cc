@@ -98,6 +98,12 @@ void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite
   const LoadEvidence& load = replica.health.load();
   const MonotonicTime deadline =
       std::max(arrival_time + timeout, send_time + GetMinReplyTimeout(arrival_time));
+  // A volume with little backlog cannot have caused the queue. Its write gets no more time after the queue
+  // than it spent in it, so a queue that ends early does not postpone the ejection.
+  const Duration queue_time = std::max<Duration>(load.GetQueueEndTime() - send_time, 0s);
+  MonotonicTime queued_deadline = deadline + queue_time - kQueueAllowance;
+  if (!replica.link.HasWriteBacklog())
+    queued_deadline = std::min(queued_deadline, send_time + 2 * queue_time);
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
     if (survivor->link.GetWriteServiceTime() > kHealthyLatency) continue;
     const auto add_verdict = [&](Cause cause, MonotonicTime evidence_time) {
@@ -105,7 +111,7 @@ void StallDetector::JudgeBlockedWrite(const Replica& replica, const PendingWrite
           std::max({deadline, evidence_time, survivor->health.last_late_reply_time() + kHealthyLatency});
       verdicts.push_back({cause, commit_time - kDeadlinePrepareLead, commit_time, survivor->mask(), &write});
     };
-    add_verdict(Cause::kRequestDeadline, deadline + (load.GetQueueEndTime() - send_time) - kQueueAllowance);
+    add_verdict(Cause::kRequestDeadline, queued_deadline);
     const std::optional<MonotonicTime> loss_time = load.GetCapacityLossTime(current_time);
     if (loss_time && LacksCapacity(load.sample(), survivor->health.load().sample()))
       add_verdict(Cause::kLowCapacity, *loss_time + kCapacityConfirmation);

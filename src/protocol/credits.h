@@ -27,6 +27,10 @@ class Credits {
            used_[index].byte_count + GetByteCount(request) <= kLimits[index].byte_count;
   }
 
+  uint64_t GetUsedBytes(CreditClass credit_class) const {
+    return used_[static_cast<size_t>(credit_class)].byte_count;
+  }
+
   void Acquire(const FrameHeader& request) {
     Usage& used = used_[GetIndex(request)];
     ++used.request_count;

@@ -58,11 +58,13 @@ Throughput CapacityMeter::GetMinCapacity() const {
 
 void CapacityMeter::ProbeCapacity(const Throughput& required_capacity) {
   const auto [operations_per_second, bytes_per_second] = required_capacity;
+  const bool was_probed = probe_target_.Scale(kCapacityProbeMargin).Exceeds(required_capacity);
+  const Duration interval = was_probed ? kCapacityProbeInterval : kCapacityProbeInterval / 5;
   // Probes would lengthen a queue that this disk may share.
   const auto is_saturated = [this](const DiskGroup::Member& member) {
     return member.load.IsSaturated(loop_.GetTime());
   };
-  if (!required_capacity.Exceeds({}) || loop_.GetTime() < probe_time_ + kCapacityProbeInterval ||
+  if (!required_capacity.Exceeds({}) || loop_.GetTime() < probe_time_ + interval ||
       std::ranges::any_of(group_.members(), is_saturated) ||
       GetMinCapacity().Exceeds(required_capacity.Scale(kCapacityProbeMargin)))
     return;
@@ -74,6 +76,7 @@ void CapacityMeter::ProbeCapacity(const Throughput& required_capacity) {
 
   CountRareBranch("replica.capacity_probed");
   probe_time_ = loop_.GetTime();
+  probe_target_ = required_capacity;
   probed_capacity_ = {};
   const Buffer zeroes = Buffer::AllocateZeroed(
       std::min(AlignUp(bytes_per_second * seconds / probe_count + 1, kBlockSize), probe_area_.length));

@@ -34,6 +34,7 @@ class CapacityMeter {
   const ByteRange probe_area_;
   RateMeter busy_nanoseconds_;
   MonotonicTime probe_time_;
+  Throughput probe_target_;
   Throughput probed_capacity_;
 };
 

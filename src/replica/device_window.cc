@@ -177,6 +177,8 @@ void DeviceWindow::UpdateBaseLatency(const Operation& operation, Duration busy_t
   Duration& base_latency = GetQueue(operation.kind).base_latency;
   const Duration latency = current_time - operation.start_time;
   if (operation.is_alone && (current_time < drain_end_time_ || !IsCongested(current_time))) {
+    // What looked like a queue was a rise of the base latency, so the window may grow quickly again.
+    if (latency > 4 * GetQueue(operation.kind).GetTargetLatency()) saturation_time_ = {};
     base_latency = latency;
     if (operation.kind == drained_kind_ &&
         (operation.start_time >= drain_sample_time_ || latency < kMinQueueDelay / 4))

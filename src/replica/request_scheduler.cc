@@ -30,6 +30,9 @@ RequestScheduler::RequestScheduler(EventLoop& loop, MonitoredDisk& disk,
   disk.HoldVolatileWrites([this] { ScheduleDispatch(); });
   disk.AddCompletionHandler([this](const auto& operation, const auto& completion, const absl::Status&) {
     writes_.RecordCompletion(operation, completion, disk_.window(), loop_.GetTime());
+    // A write that waits for space is queued behind the write-back.
+    if (operation.kind == OperationKind::kVolatileWrite && completion.was_queued && has_waiting_write_())
+      writes_.RequeueNewestWrite(loop_.GetTime());
     ScheduleDispatch();
   });
 }

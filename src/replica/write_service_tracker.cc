@@ -12,6 +12,12 @@ WriteServiceTracker::Handle WriteServiceTracker::StartWrite(MonotonicTime curren
   return write;
 }
 
+void WriteServiceTracker::RequeueNewestWrite(MonotonicTime current_time) {
+  if (queued_writes_.empty() && !overtaken_writes_.empty())
+    queued_writes_.splice(queued_writes_.end(), overtaken_writes_, std::prev(overtaken_writes_.end()));
+  if (!queued_writes_.empty()) queued_writes_.back() = {current_time};
+}
+
 void WriteServiceTracker::FinishWrite(Handle write) {
   unused_nodes_.splice(unused_nodes_.begin(), write->is_overtaken ? overtaken_writes_ : queued_writes_,
                        write);

@@ -17,6 +17,8 @@ class WriteServiceTracker {
   using Handle = std::list<Write>::iterator;
 
   Handle StartWrite(MonotonicTime current_time);
+  // The write that started last is in a queue of the store, which has just moved.
+  void RequeueNewestWrite(MonotonicTime current_time);
   void FinishWrite(Handle write);
   void RecordCompletion(const DeviceWindow::Operation& operation, const DeviceWindow::Completion& completion,
                         const DeviceWindow& window, MonotonicTime current_time);

@@ -44,7 +44,7 @@ class RequestSchedulerTest : public testing::Test {
     const auto key = AddStream(result, false);
     for (int step = 1; step <= 6000; ++step) {
       SubmitReads(key, 5);
-      scheduler_.RunFor(step % 2000 == 0 ? 3s : 1ms);
+      scheduler_.RunFor(step % 2000 == 0 ? 2s : 1ms);
     }
     EXPECT_EQ(result.finished_count, 30'000u);
     return result.max_queue_delay;
