@@ -1,0 +1,73 @@
+# Checksums of data, write-once and bad blocks
+
+**Problem.** One flipped bit in a replica was returned to guests and spread by moves. One unwritable block filled the journal
+and prevented the next mount. Checksums must also reveal lost and misdirected writes, so they cannot be stored beside the
+data. They do not fit in memory, a write must still take one disk round, and a torn write must not look like corruption.
+
+## Sector or block
+
+A checksum per 4 KiB block would take an eighth of the space and the cache. It was rejected on paper and not built. A 512-byte
+write would have to read, verify and rewrite its block. After a crash in between, the block's other sectors cannot be verified,
+unless the completed block is journaled a second time. With a checksum per sector, write-back needs no knowledge of checksums:
+it copies a damaged sector like any other, and the mismatch stays. The cost is 0.8% of the disk.
+
+## Two layouts
+
+Both keep a table of checksums on the disk and cache its pages. *Table only* writes the changed pages in each checkpoint.
+*Table and log* appends the changes to a log, and writes the pages when the log or the cache is full.
+
+The workloads are those of `bench/store/compare_layouts.py`: one store without a network, 2 GiB of volumes on ext4 on a virtio
+disk, three alternating runs of 3 s on a shared machine. The cold rows use a 2 MiB cache, which covers an eighth of the data.
+Cells are thousands of IOPS, as median (range).
+
+| Workload | Format 1 | Table only | Table and log |
+| --- | --- | --- | --- |
+| Reference traffic, depth 128 | 49.9 (48.3-56.3) | 35.9 (35.1-37.3) | 43.5 (37.6-45.5) |
+| Reference traffic, depth 1 | 5.1 (4.8-5.2) | 5.2 (4.5-5.3) | 5.2 (5.0-5.5) |
+| Uniform 4 KiB writes, cached | 47.3 (45.4-53.4) | 38.8 (33.5-40.7) | 47.7 (45.6-48.2) |
+| Uniform 4 KiB writes, cold | 51.3 (50.9-52.1) | 22.0 (21.0-24.1) | 21.6 (20.3-22.5) |
+| Uniform 4 KiB reads, cold | 132 (114-147) | 62 (59-76) | 63 (59-77) |
+| Disk bytes per byte of reference traffic | 1.62 | 1.77 | 1.64 |
+
+**Choice: table and log.** Neither helps the cold cases, where a read is two operations and a write costs a page read and a
+page write. A compact in-memory form of the changes would let more of them share a page write. That was not built.
+
+The first row misses the budget of 10%. A profile showed cache misses in the hash and in the page headers. Prefetching and
+separate allocation of the headers, measured together, gave 42.8 (40.5-44.8) against 44.3 (37.3-45.7) in five alternating runs
+on a busy machine, and 48.0 (39.6-48.1) against 49.5 (46.9-50.5) in three more. User CPU time per request was still
+12.0 against 9.5 µs in the five runs, so the better ratio may be noise.
+
+## Write-once
+
+Format 1 wrote a large overwrite in place, in parallel with its record. If only the data lands before a power loss, no stored
+checksum matches it. Calling that corruption fails reads after an ordinary crash, and accepting it lets corruption through.
+So an overwrite in place needs its record first. Sequential overwrites of 256 KiB at depth 32:
+
+| Design | IOPS | Disk bytes per byte | Disk rounds |
+| --- | --- | --- | --- |
+| Format 1 | 5,649 (5,014-6,666) | 1.00 | 1 |
+| Through the journal | 2,975 (2,922-3,618) | 2.05 | 1 |
+| Record first, then in place | 5,647 (5,000-5,877) | 1.03 | 2 |
+
+Guests use the journal, since two serial rounds can pass the request deadline in a burst and the reference traffic has few such
+writes. Background writes put the record first. Replay handles both, so changing the policy needs no new format. Writing to a
+new location was not built: per extent it helps only aligned writes of up to 1 MiB, and per block it needs a second map that does
+not fit in memory. For 4 KiB writes, the journal already [matches the raw disk](store-layout.md).
+
+## Bad blocks
+
+Dropping an unwritable block would lose acknowledged data on a last replica, and keeping it in the checkpoint would cover only
+data. A layer below the store that moves the block covers the journal and the metadata too. The same layer turns an unreadable
+block into poison, which removed the special case for sector writes from write-back.
+
+## Mistakes
+
+- At first, a torn background overwrite was allowed to leave damage, since its target is stale. Replay now checks each sector
+  against its old and new checksum, which also removed the tracking of durable intent.
+- After a failed probe, diagnosis first stopped until some operation succeeded. If the only pending operation was on a bad
+  block, none ever did. It now skips seven failures.
+- Diagnosis delays an error, which then failed requests that had arrived after the disk recovered, in about one simulation of
+  15,000. An overlapping request now shares only the error of an attempt that started after it arrived.
+
+Of seven planted bugs, the tests caught six: no verification, log position, torn-write replay, stored remap table, page merge or
+lost-write flag. They missed a checkpoint that is written to one slot only, which got its own test.
