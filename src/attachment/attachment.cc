@@ -175,8 +175,8 @@ bool Attachment::CanDetach() const {
 
 void Attachment::HandleMirrorEvent(const MirrorEvent& event) {
   using Kind = MirrorEvent::Kind;
-  const bool is_failure =
-      event.kind == Kind::kEjected || event.kind == Kind::kRolledBack || event.kind == Kind::kFenced;
+  const bool is_failure = event.kind == Kind::kEjected || event.kind == Kind::kRolledBack ||
+                          event.kind == Kind::kFenced || event.kind == Kind::kUnreadable;
   spdlog::log(is_failure ? spdlog::level::warn : spdlog::level::info, "volume={} event={} server={} {}",
               GetName(), GetEventKindName(event.kind), event.server, event.detail);
   if (event.kind == Kind::kEjected) ++counters_.ejection_count;
@@ -191,9 +191,9 @@ absl::Status Attachment::CheckOwnership() const {
   return absl::FailedPreconditionError(fmt::format("this host does not own volume={}", GetName()));
 }
 
-void Attachment::Scrub(ResultCallback<ScrubResult> callback) {
+void Attachment::Scrub(ResultCallback<ScrubResult> callback, ReplicaId kept_replica_id) {
   if (absl::Status status = CheckOwnership(); !status.ok()) return callback(status);
-  mirror_->Scrub(std::move(callback));
+  mirror_->Scrub(kept_replica_id, std::move(callback));
 }
 
 void Attachment::ServeForwardedRead(ByteRange range, ResultCallback<BufferList> callback) {

@@ -30,7 +30,7 @@ class Attachment {
   absl::Status StartRemoval(uint64_t sequence);
 
   // These two run `callback` synchronously if they refuse the request.
-  void Scrub(ResultCallback<ScrubResult> callback);
+  void Scrub(ResultCallback<ScrubResult> callback, ReplicaId kept_replica_id = 0);
   // Reads for the migration peer. `range` is untrusted. An I/O error is DataLoss.
   void ServeForwardedRead(ByteRange range, ResultCallback<BufferList> callback);
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "protocol/messages.h"
+
 namespace sidewinder {
 namespace {
 
@@ -28,6 +30,8 @@ void EncodeReplica(const ReplicaStatus& replica, pb::AttachmentStatus::Replica& 
   if (replica.state == ReplicaState::kInSync) message.set_state(pb::AttachmentStatus::Replica::IN_SYNC);
   if (replica.state == ReplicaState::kResyncing) message.set_state(pb::AttachmentStatus::Replica::RESYNCING);
   message.set_is_connected(replica.is_connected);
+  message.set_is_resync_stuck(replica.is_resync_stuck);
+  message.set_has_repairable_damage(replica.has_repairable_damage);
   message.set_is_missing(replica.is_missing);
   message.set_is_rolled_back(replica.is_rolled_back);
   message.set_is_excluded(replica.is_excluded);
@@ -54,6 +58,10 @@ void EncodeMirrorStatus(const MirrorStatus& mirror_status, pb::AttachmentStatus&
   status.set_ejection_count(mirror_status.ejection_count);
   status.set_unreconciled_bytes(mirror_status.unreconciled_bytes);
   status.set_scrub_remaining_bytes(mirror_status.scrub_remaining_bytes);
+  if (!mirror_status.unreadable_ranges.empty())
+    *status.mutable_unreadable() = SummarizeRanges(mirror_status.unreadable_ranges);
+  if (!mirror_status.disputed_ranges.empty())
+    *status.mutable_disputed() = SummarizeRanges(mirror_status.disputed_ranges);
   for (const ReplicaStatus& replica : mirror_status.replicas) EncodeReplica(replica, *status.add_replicas());
 }
 
@@ -66,6 +74,7 @@ void EncodeCounters(const VolumeCounters& counters, pb::AttachmentStatus& status
   message.set_repaired_read_count(counters.mirror.repaired_read_count);
   message.set_prepared_ejection_count(counters.mirror.prepared_ejection_count);
   message.set_resync_copied_bytes(counters.mirror.resync_copied_bytes);
+  message.set_repaired_bytes(counters.mirror.repaired_bytes);
   message.set_compared_bytes(counters.mirror.compared_bytes);
 }
 
@@ -97,6 +106,10 @@ const char* GetEventKindName(MirrorEvent::Kind kind) {
       return "replica_rejoined";
     case MirrorEvent::Kind::kRolledBack:
       return "replica_rolled_back";
+    case MirrorEvent::Kind::kRepaired:
+      return "damage_repaired";
+    case MirrorEvent::Kind::kUnreadable:
+      return "data_unreadable";
     case MirrorEvent::Kind::kFenced:
       break;
   }

@@ -40,6 +40,7 @@ VolumeCounters& VolumeCounters::operator+=(const VolumeCounters& other) {
 MirrorCounters& operator+=(MirrorCounters& total, const MirrorCounters& other) {
   total.read_count += other.read_count;
   total.hedged_read_count += other.hedged_read_count;
+  total.repaired_bytes += other.repaired_bytes;
   total.repaired_read_count += other.repaired_read_count;
   total.prepared_ejection_count += other.prepared_ejection_count;
   total.resync_copied_bytes += other.resync_copied_bytes;

@@ -8,6 +8,7 @@
 #include "absl/strings/ascii.h"
 #include "base/units.h"
 #include "cli/output.h"
+#include "protocol/messages.h"
 #include "service/parallel.h"
 
 namespace sidewinder {
@@ -144,6 +145,8 @@ std::string FormatVolumeDetails(const Arguments& arguments, const Volume& volume
   add_row_if(volume.unreconciled_bytes() > 0, "unreconciled:", FormatSize(volume.unreconciled_bytes()));
   add_row_if(volume.scrub_remaining_bytes() > 0,
              "scrub remaining:", FormatSize(volume.scrub_remaining_bytes()));
+  add_row_if(volume.unreadable().total_bytes() > 0, "unreadable:", DescribeRanges(volume.unreadable()));
+  add_row_if(volume.mismatched().total_bytes() > 0, "mismatched:", DescribeRanges(volume.mismatched()));
   add_row_if(volume.has_last_scrub(), "last scrub:",
              fmt::format("{}, {} mismatched", FormatUnixTime(volume.last_scrub().unix_milliseconds() * 1ms),
                          FormatSize(volume.last_scrub().mismatch_bytes())));

@@ -25,6 +25,7 @@ enum Check {
   kEtcdFull,
   kVolumeStalled,
   kGuestIoDelayed,
+  kDataUnreadable,
   kScrubMismatch,
   kDiskFull,
   kBackingStoreFull,
@@ -35,6 +36,9 @@ enum Check {
   kServerDown,
   kServerStalled,
   kDiskFailed,
+  kDiskBadBlocks,
+  kDiskUnprotected,
+  kResyncStuck,
   kHostDown,
   kReplicasOrphaned,
   kDiskNearlyFull,
@@ -58,8 +62,10 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "run `volume show` to see which node each needs"},
     {"GUEST_IO_DELAYED", HealthCheck::CRITICAL, "a guest request has been waiting for over 2 s",
      "run `volume list --sort latency --limit 20` to find the volumes"},
-    {"SCRUB_MISMATCH", HealthCheck::CRITICAL, "volumes whose replicas differed in the last scrub",
-     "find the faulty disk, `volume move` its replica, and scrub again"},
+    {"DATA_UNREADABLE", HealthCheck::CRITICAL, "volumes with sectors that no in-sync replica can read",
+     "`volume show` names them; overwrite them from a backup, then run `volume scrub`"},
+    {"SCRUB_MISMATCH", HealthCheck::CRITICAL, "volumes whose replicas differ in data without checksums",
+     "choose a replica with `volume scrub --keep SERVER`"},
     {"DISK_FULL", HealthCheck::CRITICAL, "disks over 95% full", "move or delete volumes"},
     {"BACKING_STORE_FULL", HealthCheck::CRITICAL, "disks whose file system or thin pool is out of space",
      "free or add space there; `server show` prints the disk's path"},
@@ -76,6 +82,10 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
     {"SERVER_STALLED", HealthCheck::WARNING, "servers with a stalled disk",
      "check the disks and their controller"},
     {"DISK_FAILED", HealthCheck::WARNING, "failed disks", "replace the disk"},
+    {"DISK_BAD_BLOCKS", HealthCheck::WARNING, "disks with remapped bad blocks", "drain and replace the disk"},
+    {"DISK_UNPROTECTED", HealthCheck::WARNING, "disks with no room for checksums", "move or delete volumes"},
+    {"RESYNC_STUCK", HealthCheck::WARNING, "volumes whose resync makes no progress",
+     "the replica is replaced after rebuild_delay if another server has room"},
     {"HOST_DOWN", HealthCheck::WARNING, "hosts down with volumes attached",
      "start the host, or attach its volumes elsewhere with --takeover"},
     {"REPLICAS_ORPHANED", HealthCheck::WARNING, "servers with replicas that belong to no volume",
@@ -167,6 +177,8 @@ void CountServer(const Server& server, ClusterStatus& status, Findings& findings
     const bool has_failed = report.state() == pb::DiskReport::FAILED;
     status.set_up_disk_count(status.up_disk_count() + (!is_down && report.state() == pb::DiskReport::UP));
     status.set_failed_disk_count(status.failed_disk_count() + has_failed);
+    findings.AddIf(report.remapped_block_count() > 0, kDiskBadBlocks, name);
+    findings.AddIf(report.lacks_checksum_space(), kDiskUnprotected, name);
     findings.AddIf(has_failed, report.is_out_of_space() ? kBackingStoreFull : kDiskFailed, name);
     findings.AddIf(report.allocated_bytes() > kNearlyFullFraction * report.capacity_bytes(), kDiskNearlyFull,
                    name);
@@ -191,7 +203,10 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
     findings.AddIf(health.state == Volume::STALLED, kVolumeStalled, name);
     findings.AddIf(std::ranges::count_if(health.replicas, &ReplicaAssessment::IsInSync) == 1, kVolumeDegraded,
                    name);
-    findings.AddIf(volume->last_scrub().mismatch_bytes() > 0, kScrubMismatch, name);
+    findings.AddIf(volume->unreadable().total_bytes() > 0, kDataUnreadable, name);
+    findings.AddIf(std::ranges::any_of(health.replicas, &ReplicaAssessment::IsStuck), kResyncStuck, name);
+    findings.AddIf(volume->status().has_disputed() || volume->last_scrub().mismatch_bytes() > 0,
+                   kScrubMismatch, name);
     findings.AddIf(!fleet.topology.IsVerified(*volume), kRestoreUnverified, name);
   }
   status.set_healthy_volume_count(state_counts[Volume::HEALTHY]);

@@ -56,8 +56,10 @@ absl::Status AddReplacement(pb::VolumeRecord& volume, ReplicaId old_replica_id,
 bool IsReplicaRemovable(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica) {
   if (!replica.retiring() || IsInSync(volume.membership(), replica.replica_id())) return false;
   const auto is_in_sync = [&](const auto* kept) { return IsInSync(volume.membership(), kept->replica_id()); };
+  // After a mismatch, the replica may hold the only right version.
   return ContainsId(volume.incomplete_replica_ids(), replica.replica_id()) ||
-         std::ranges::count_if(ListKeptReplicas(volume), is_in_sync) >= 2;
+         (volume.last_scrub().mismatch_bytes() == 0 &&
+          std::ranges::count_if(ListKeptReplicas(volume), is_in_sync) >= 2);
 }
 
 std::vector<pb::Tombstone> RemoveRetiredReplicas(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {

@@ -6,11 +6,15 @@
 
 namespace sidewinder {
 
-bool DependsOnServers(const VolumeHealth& health, const std::set<std::string>& servers) {
+bool DependsOnServers(const VolumeHealth& health, const Topology& topology,
+                      const std::set<std::string>& servers) {
   bool holds_in_sync_replica = false;
   for (const ReplicaAssessment& replica : health.replicas) {
     const bool is_stopped = servers.contains(replica.location->server());
-    if (!is_stopped && replica.IsSource()) return false;
+    const bool is_reliable = replica.IsSource() && !replica.is_disconnected &&
+                             !replica.report->has_repairable_damage() &&
+                             !IsDiskWornOut(topology.GetDiskReport(*replica.location));
+    if (!is_stopped && is_reliable) return false;
     holds_in_sync_replica |= is_stopped && replica.IsInSync();
   }
   return holds_in_sync_replica;
@@ -40,6 +44,19 @@ std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<
   const auto get_scrub_time = [](const SharedVolume& volume) {
     return std::max(volume->created_unix_milliseconds(), volume->last_scrub().unix_milliseconds());
   };
+  const auto is_due = [&](const SharedVolume& volume) {
+    const auto awaits_checksums = [&](const pb::ReplicaLocation& replica) {
+      const pb::DiskReport& disk = fleet.topology.GetDiskReport(replica);
+      return !disk.lacks_checksum_space() && ContainsId(disk.unprotected_replica_ids(), replica.replica_id());
+    };
+    const auto is_older_than = [&](Duration age) {
+      return get_scrub_time(volume) + ToMilliseconds(age) <= unix_milliseconds;
+    };
+    constexpr Duration kProtectionRetryInterval = 1min;
+    return (scrub_interval > 0s && is_older_than(scrub_interval)) ||
+           (volume->last_scrub().mismatch_bytes() == 0 && is_older_than(kProtectionRetryInterval) &&
+            std::ranges::any_of(volume->layout().replicas(), awaits_checksums));
+  };
   std::set<std::string> busy_servers;
   const auto reserve_servers = [&](const SharedVolume& volume) {
     for (const auto& replica : volume->layout().replicas()) busy_servers.insert(replica.server());
@@ -49,7 +66,7 @@ std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<
     if (volume->status().scrub_remaining_bytes() > 0 ||
         running_volume_ids.contains(volume->layout().volume_id())) {
       reserve_servers(volume);
-    } else if (get_scrub_time(volume) + ToMilliseconds(scrub_interval) <= unix_milliseconds) {
+    } else if (is_due(volume)) {
       due_volumes.push_back(volume);
     }
   }

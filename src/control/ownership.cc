@@ -35,6 +35,8 @@ pb::AttachmentStatus SummarizeStatus(const pb::AttachmentStatus& status) {
   summary.set_ejection_count(status.ejection_count());
   summary.set_unreconciled_bytes(status.unreconciled_bytes());
   summary.set_scrub_remaining_bytes(status.scrub_remaining_bytes());
+  if (status.has_unreadable()) *summary.mutable_unreadable() = status.unreadable();
+  if (status.has_disputed()) *summary.mutable_disputed() = status.disputed();
   *summary.mutable_replicas() = status.replicas();
   for (auto& replica : *summary.mutable_replicas()) replica.clear_is_connected();
   return summary;
@@ -194,6 +196,8 @@ void StoreStatus(pb::VolumeRecord& volume, const std::string& host, const pb::At
   if (IsOwnerOutdated(volume, host, status)) RaiseLayoutRevision(volume, /*unix_milliseconds=*/0);
   if (!IsCurrentStatus(volume, host, status)) return;
   *volume.mutable_status() = SummarizeStatus(status);
+  if (status.has_unreadable())
+    *volume.mutable_unreadable() = MergeSummaries(volume.unreadable(), status.unreadable());
 }
 
 bool IsAttachmentDefunct(const pb::AttachmentStatus& status) {

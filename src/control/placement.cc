@@ -105,7 +105,8 @@ const char* Placer::FindServerConflict(const pb::ServerRecord& server,
 
 bool Placer::HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& disk,
                          uint64_t size_bytes) const {
-  return disk.state() == pb::DiskReport::UP && !IsDiskDraining(server, disk.disk_id()) &&
+  return disk.state() == pb::DiskReport::UP && !IsDiskWornOut(disk) &&
+         !IsDiskDraining(server, disk.disk_id()) &&
          disk.allocated_bytes() < kMaxPlacementAllocatedFraction * disk.capacity_bytes() &&
          IsWithinOvercommitLimit(disk, size_bytes);
 }

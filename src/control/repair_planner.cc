@@ -88,6 +88,7 @@ bool IsRepairActive(const pb::VolumeRecord& volume, const VolumeHealth& health, 
 std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, MonotonicTime current_time,
                                                    uint64_t unix_milliseconds) {
   outages_.ObserveTopology(fleet.topology, policy_, current_time);
+  ObserveStuckReplicas(fleet, current_time);
   Topology topology = fleet.topology;  // Also counts the load of the steps planned so far.
   std::vector<RepairStep> steps;
   for (const SharedVolume& volume : fleet.volumes) {
@@ -103,6 +104,24 @@ std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, M
   return steps;
 }
 
+void RepairPlanner::ObserveStuckReplicas(const FleetSnapshot& fleet, MonotonicTime current_time) {
+  const auto previous_times = std::exchange(stuck_start_times_, {});
+  overdue_replica_ids_.clear();
+  for (const SharedVolume& volume : fleet.volumes) {
+    if (std::ranges::none_of(volume->status().replicas(), &pb::AttachmentStatus::Replica::is_resync_stuck))
+      continue;
+    for (const VolumeHealth health = AssessVolume(*volume, fleet.topology);
+         const ReplicaAssessment& replica : health.replicas) {
+      if (!replica.IsStuck()) continue;
+      const ReplicaId replica_id = replica.location->replica_id();
+      const auto previous = previous_times.find(replica_id);
+      stuck_start_times_[replica_id] = previous == previous_times.end() ? current_time : previous->second;
+      if (current_time - stuck_start_times_[replica_id] >= policy_.rebuild_delay)
+        overdue_replica_ids_.insert(replica_id);
+    }
+  }
+}
+
 const char* RepairPlanner::FindReplacementReason(const ReplicaAssessment& replica,
                                                  const Topology& topology) const {
   if (replica.location->retiring()) return nullptr;
@@ -113,6 +132,9 @@ const char* RepairPlanner::FindReplacementReason(const ReplicaAssessment& replic
     return replica.condition == ReplicaCondition::kDiskFailed ? "the disk has failed"
                                                               : "the disk was unavailable for rebuild_delay";
   }
+  if (overdue_replica_ids_.contains(replica.location->replica_id()))
+    return "the resync made no progress for rebuild_delay";
+  if (IsDiskWornOut(topology.GetDiskReport(*replica.location))) return "the disk has too many bad blocks";
   const pb::ServerRecord* server = topology.FindServer(replica.location->server());
   return server != nullptr && IsDiskDraining(*server, replica.location->disk_id()) ? "the disk is draining"
                                                                                    : nullptr;
@@ -122,8 +144,10 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
                                                          const VolumeHealth& health, Topology& topology) {
   if (!health.HasSource()) return std::nullopt;
   const auto plan_step = [&](ReplicaId old_replica_id, const char* reason) -> std::optional<RepairStep> {
-    const auto location = Placer(topology, policy_.overcommit_ratio, random_)
-                              .PlaceReplica(MakeReplacementRequest(volume, old_replica_id));
+    PlacementRequest request = MakeReplacementRequest(volume, old_replica_id);
+    if (overdue_replica_ids_.contains(old_replica_id))
+      request.excluded_servers.push_back(FindReplica(volume, old_replica_id)->server());
+    const auto location = Placer(topology, policy_.overcommit_ratio, random_).PlaceReplica(request);
     if (!location.ok()) return std::nullopt;
     if (health.replicas.size() >= kFullLayoutReplicaCount)
       return PlanStaleRemoval(volume, health, old_replica_id);

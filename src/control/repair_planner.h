@@ -36,6 +36,7 @@ class RepairPlanner {
                                       uint64_t unix_milliseconds);
 
  private:
+  void ObserveStuckReplicas(const FleetSnapshot& fleet, MonotonicTime current_time);
   const char* FindReplacementReason(const ReplicaAssessment& replica, const Topology& topology) const;
   std::optional<RepairStep> PlanReplacement(const pb::VolumeRecord& volume, const VolumeHealth& health,
                                             Topology& topology);
@@ -45,6 +46,8 @@ class RepairPlanner {
   const ControlPolicy policy_;
   std::mt19937_64 random_;
   OutageTracker outages_;
+  absl::flat_hash_map<ReplicaId, MonotonicTime> stuck_start_times_;
+  absl::flat_hash_set<ReplicaId> overdue_replica_ids_;  // Stuck for rebuild_delay.
 };
 
 // Applies `step` to the current record; afterwards send the owner its assignment. Fails with Aborted if the

@@ -24,6 +24,13 @@ const pb::HostRegistration* Topology::FindHost(const std::string& name) const {
   return GetOrDefault(hosts, name).get();
 }
 
+const pb::DiskReport& Topology::GetDiskReport(const pb::ReplicaLocation& replica) const {
+  const pb::ServerRecord* server = FindServer(replica.server());
+  const pb::DiskReport* disk =
+      server != nullptr ? FindDiskById(server->report(), replica.disk_id()) : nullptr;
+  return disk != nullptr ? *disk : pb::DiskReport::default_instance();
+}
+
 Provisioning Topology::GetDiskProvisioning(DiskId disk_id) const {
   return GetOrDefault(disk_provisioning, disk_id);
 }

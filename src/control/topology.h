@@ -29,11 +29,18 @@ enum class ReplicaCondition {
   kLost,     // Declared by an operator.
 };
 
+// True once bad blocks have used half of the spare blocks. Such a disk is emptied.
+inline bool IsDiskWornOut(const pb::DiskReport& disk) {
+  return disk.remapped_block_count() > disk.spare_block_count();
+}
+
 // The nodes of the cluster, their liveness and their load. Copyable.
 struct Topology {
   // Both return null for an unknown name.
   const pb::ServerRecord* FindServer(const std::string& name) const;
   const pb::HostRegistration* FindHost(const std::string& name) const;
+  const pb::DiskReport& GetDiskReport(
+      const pb::ReplicaLocation& replica) const;  // Empty for an unknown disk.
   bool IsServerUp(const std::string& name) const { return server_presence_counts.contains(name); }
   bool IsHostUp(const std::string& name) const { return host_presence_counts.contains(name); }
 

@@ -151,6 +151,8 @@ VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topolo
   VolumeHealth health;
   for (const auto& location : volume.layout().replicas()) {
     health.replicas.push_back(AssessReplica(volume, location, topology, status));
+    health.replicas.back().is_disconnected =
+        status != nullptr && status == live_status && !health.replicas.back().report->is_connected();
   }
   if (topology.IsVerified(volume) || live_status != nullptr) health.state = DeriveState(health, status);
   if (IsGuestHostDown(volume, topology, live_status)) health.state = Volume::STALLED;
@@ -202,10 +204,16 @@ Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
   }
   if (live_status != nullptr && live_status->has_activity())
     *description.mutable_activity() = live_status->activity();
+  const Attachment& report = status != nullptr ? *status : Attachment::default_instance();
+  *description.mutable_unreadable() = MergeSummaries(volume.unreadable(), report.unreadable());
+  *description.mutable_mismatched() = MergeSummaries(volume.last_scrub().mismatched(), report.disputed());
   if (volume.has_last_scrub()) {
     pb::admin::ScrubReport& scrub = *description.mutable_last_scrub();
     scrub.set_unix_milliseconds(volume.last_scrub().unix_milliseconds());
     scrub.set_compared_bytes(volume.last_scrub().compared_bytes());
+    scrub.set_repaired_bytes(volume.last_scrub().repaired_bytes());
+    *scrub.mutable_mismatched() = volume.last_scrub().mismatched();
+    *scrub.mutable_unreadable() = volume.last_scrub().unreadable();
     scrub.set_mismatch_bytes(volume.last_scrub().mismatch_bytes());
   }
   return description;

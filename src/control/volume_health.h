@@ -11,10 +11,13 @@ struct ReplicaAssessment {
   // It can serve reads and be the source of a resync now.
   bool IsSource() const { return IsInSync() && condition == ReplicaCondition::kAvailable; }
   bool IsReachable() const { return condition == ReplicaCondition::kAvailable; }
+  // Its server reports no fault, and yet its owner cannot resync it.
+  bool IsStuck() const { return IsReachable() && !location->retiring() && report->is_resync_stuck(); }
 
   const pb::ReplicaLocation* location = nullptr;
   const pb::AttachmentStatus::Replica* report = nullptr;  // Never null; empty if the owner has sent none.
   ReplicaCondition condition = ReplicaCondition::kAvailable;
+  bool is_disconnected = false;  // From its owner. Known only from a live status.
   pb::admin::Replica::State state = pb::admin::Replica::STALE;
 };
 

@@ -34,7 +34,7 @@ class AdminService final : public admin::AdminService::Service {
   SW_ADMIN_METHOD(DetachVolume, DetachVolumeRequest, Volume, sidewinder::DetachVolume(context, request))
   SW_ADMIN_METHOD(DeleteVolume, DeleteVolumeRequest, Empty, sidewinder::DeleteVolume(context, request))
   SW_ADMIN_METHOD(MoveVolume, MoveVolumeRequest, Volume, sidewinder::MoveVolume(context, request))
-  SW_ADMIN_METHOD(ScrubVolume, VolumeRequest, ScrubReport, sidewinder::ScrubVolume(context, request))
+  SW_ADMIN_METHOD(ScrubVolume, ScrubVolumeRequest, ScrubReport, sidewinder::ScrubVolume(context, request))
   SW_ADMIN_METHOD(ResizeVolume, ResizeVolumeRequest, Volume, sidewinder::ResizeVolume(context, request))
   SW_ADMIN_METHOD(SetVolumeLimits, SetVolumeLimitsRequest, Volume,
                   sidewinder::SetVolumeLimits(context, request))

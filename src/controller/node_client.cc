@@ -161,8 +161,10 @@ absl::Status NodeClient::RemoveAssignment(const std::string& host, VolumeId volu
 }
 
 absl::StatusOr<pb::ScrubAttachmentReply> NodeClient::ScrubAttachment(const std::string& host,
-                                                                     VolumeId volume_id) {
+                                                                     VolumeId volume_id,
+                                                                     ReplicaId kept_replica_id) {
   pb::ScrubAttachmentRequest request;
+  request.set_kept_replica_id(kept_replica_id);
   request.set_volume_id(volume_id);
   return CallNode(host, &HostStub::ScrubAttachment, request, kBulkTimeout);
 }

@@ -70,6 +70,7 @@ void WriteHostMetrics(const HostMetrics& metrics, MetricsWriter& writer) {
   add_counter("hedged_reads", "Reads also sent to a second replica.", counters.mirror.hedged_read_count);
   add_counter("repaired_reads", "Failed reads whose range was rewritten.",
               counters.mirror.repaired_read_count);
+  add_counter("repaired_bytes", "Damaged bytes that were rewritten.", counters.mirror.repaired_bytes);
   add_counter("resync_copied_bytes", "Bytes copied between replicas.", counters.mirror.resync_copied_bytes);
   add_counter("compared_bytes", "Bytes compared by hash.", counters.mirror.compared_bytes);
   add_counter("throttled_requests", "Requests delayed by a volume's limits.",

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "protocol/messages.h"
 #include "service/rpc.h"
 
 namespace sidewinder {
@@ -116,10 +117,15 @@ grpc::Status HostService::ScrubAttachment(grpc::ServerContext* context,
                                           const pb::ScrubAttachmentRequest* request,
                                           pb::ScrubAttachmentReply* reply) {
   if (grpc::Status status = RequireController(*context); !status.ok()) return status;
-  const auto result =
-      RunOperation<ScrubResult>(*context, registry_, request->volume_id(), &Attachment::Scrub);
+  const auto result = RunOperation<ScrubResult>(
+      *context, registry_, request->volume_id(), [&](Attachment& attachment, auto callback) {
+        attachment.Scrub(std::move(callback), request->kept_replica_id());
+      });
   if (!result.ok()) return ToGrpcStatus(result.status());
   reply->set_compared_bytes(result->compared_bytes);
+  reply->set_repaired_bytes(result->repaired_bytes);
+  *reply->mutable_mismatched() = SummarizeRanges(result->mismatched_ranges);
+  *reply->mutable_unreadable() = SummarizeRanges(result->unreadable_ranges);
   reply->set_mismatch_bytes(result->mismatch_bytes);
   return grpc::Status::OK;
 }

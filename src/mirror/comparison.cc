@@ -103,37 +103,55 @@ void Comparison::StartHashing() {
                           .length = range->length,
                           .sequence = hash_seed_},
                          {}, scope_.Bind([this, request](const FrameHeader&, Frame reply) {
-                           HandleHashReply(*request, std::move(reply));
+                           request->has_damage |= reply.header.status == FrameStatus::kDamaged;
+                           HandleResult(request, {IsSuccessful(reply) ? std::move(reply.payload) : Buffer()});
                          }));
     }
   }
 }
 
-void Comparison::HandleHashReply(HashRequest& request, Frame reply) {
-  request.hashes.push_back(IsSuccessful(reply) ? std::move(reply.payload) : Buffer());
-  if (std::ssize(request.hashes) < std::popcount(replica_mask_) || IsInterrupted()) return;
+void Comparison::RequestData(const std::shared_ptr<HashRequest>& request) {
+  request->compares_data = true;
+  request->results.clear();
+  for (Replica* replica : context_.replicas.Select(replica_mask_)) {
+    ReadAroundDamage(*replica, request->range,
+                     scope_.Bind([this, request](absl::StatusOr<PartialData> result) {
+                       HandleResult(request, std::move(result).value_or(PartialData()));
+                     }));
+  }
+}
+
+void Comparison::HandleResult(const std::shared_ptr<HashRequest>& request, PartialData result) {
+  request->results.push_back(std::move(result));
+  if (std::ssize(request->results) < std::popcount(replica_mask_) || IsInterrupted()) return;
+  if (request->has_damage && !request->compares_data) return RequestData(request);
   --outstanding_count_;
-  context_.counters.compared_bytes += request.range.length;
-  ReportOutcomes(request);
+  context_.counters.compared_bytes += request->range.length;
+  ReportOutcomes(*request);
   StartHashing();
   if (IsFinished()) context_.clock.WakeNow();
 }
 
+Comparison::Outcome Comparison::GetOutcome(const HashRequest& request, ByteRange block) {
+  const size_t size = request.compares_data ? kBlockSize : kBlockHashSize;
+  const size_t position = (block.offset - request.range.offset) / kBlockSize * size;
+  const PartialData& first = request.results.front();
+  bool is_equal = true;
+  for (const PartialData& result : request.results) {
+    if (result.damaged_ranges.GetRuns(block) != first.damaged_ranges.GetRuns(block))
+      return Outcome::kUnreadable;
+    is_equal &= std::memcmp(result.data.data() + position, first.data.data() + position, size) == 0;
+  }
+  if (is_equal) return Outcome::kEqual;
+  return request.capture->has_failed_write() || request.capture->HasWriteIn(block) ? Outcome::kRaced
+                                                                                   : Outcome::kDifferent;
+}
+
 void Comparison::ReportOutcomes(const HashRequest& request) {
-  if (absl::c_any_of(request.hashes, [](const Buffer& hashes) { return hashes.empty(); })) {
+  if (absl::c_any_of(request.results, [](const PartialData& result) { return result.data.empty(); })) {
     return handle_outcome_(request.range, Outcome::kUnreadable);
   }
-  const auto get_outcome = [&](uint64_t offset) {
-    const size_t position = (offset - request.range.offset) / kBlockSize * kBlockHashSize;
-    const bool is_equal = absl::c_all_of(request.hashes, [&](const Buffer& hashes) {
-      return std::memcmp(hashes.data() + position, request.hashes.front().data() + position,
-                         kBlockHashSize) == 0;
-    });
-    if (is_equal) return Outcome::kEqual;
-    return request.capture->has_failed_write() || request.capture->HasWriteIn({offset, kBlockSize})
-               ? Outcome::kRaced
-               : Outcome::kDifferent;
-  };
+  const auto get_outcome = [&](uint64_t offset) { return GetOutcome(request, {offset, kBlockSize}); };
   for (ByteRange run{request.range.offset, 0}; run.end() < request.range.end();) {
     run = {run.end(), kBlockSize};
     const Outcome outcome = get_outcome(run.offset);

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "mirror/partial_read.h"
 #include "mirror/write_path.h"
 
 namespace sidewinder {
@@ -13,10 +14,10 @@ class Comparison {
  public:
   enum class Outcome {
     kUnallocated,  // On every replica, and therefore equal.
-    kEqual,
+    kEqual,        // Any damage is in the same sectors on every replica.
     kDifferent,
     kRaced,       // The hashes differ, but a concurrent write may explain that.
-    kUnreadable,  // A replica failed to read the blocks.
+    kUnreadable,  // A replica failed to read the blocks, or has damage that another lacks.
   };
   static bool IsEqual(Outcome outcome) { return outcome <= Outcome::kEqual; }
   using OutcomeCallback = absl::AnyInvocable<void(ByteRange range, Outcome outcome)>;
@@ -44,7 +45,9 @@ class Comparison {
   struct HashRequest {
     ByteRange range;
     std::shared_ptr<WriteCapture> capture;
-    std::vector<Buffer> hashes;  // Empty where the read failed.
+    bool has_damage = false;
+    bool compares_data = false;        // Servers do not hash a damaged range.
+    std::vector<PartialData> results;  // Hashes or data. Empty where the read failed.
   };
 
   // Returns the offset of the first allocation window at or after `offset` that has blocks to compare.
@@ -53,7 +56,9 @@ class Comparison {
   void RequestAllocation(Replica& replica, uint64_t window_offset, BlockSet allocated_blocks);
   void HandleAllocationReply(Replica& replica, ByteRange window, const Frame& reply,
                              BlockSet allocated_blocks);
-  void HandleHashReply(HashRequest& request, Frame reply);
+  void HandleResult(const std::shared_ptr<HashRequest>& request, PartialData result);
+  void RequestData(const std::shared_ptr<HashRequest>& request);
+  static Outcome GetOutcome(const HashRequest& request, ByteRange block);
   void ReportOutcomes(const HashRequest& request);
 
   MirrorContext& context_;

@@ -9,6 +9,7 @@
 #include "mirror/recovery.h"
 #include "mirror/request_splitter.h"
 #include "mirror/resync.h"
+#include "mirror/resync_watchdog.h"
 #include "mirror/scrubber.h"
 #include "mirror/status_report.h"
 
@@ -80,17 +81,20 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     context_.clock.WakeNow();
   }
 
-  void Scrub(ResultCallback<ScrubResult> callback) override {
-    AdmitRequest(uncommitted_requests_, std::move(callback), [this](MonotonicTime, auto done) {
-      if (absl::Status status = scrubber_.CheckPreconditions(); !status.ok())
-        return PostError(std::move(done), std::move(status));
-      scrubber_.Start(std::move(done));
-    });
+  void Scrub(ReplicaId kept_replica_id, ResultCallback<ScrubResult> callback) override {
+    AdmitRequest(uncommitted_requests_, std::move(callback),
+                 [this, kept_replica_id](MonotonicTime, auto done) {
+                   if (absl::Status status = scrubber_.CheckPreconditions(kept_replica_id); !status.ok())
+                     return PostError(std::move(done), std::move(status));
+                   scrubber_.Start(kept_replica_id, std::move(done));
+                 });
   }
 
   MirrorStatus GetStatus() const override {
     MirrorStatus status = BuildStatusReport(context_);
     status.ejection_count = membership_.ejection_count();
+    for (ReplicaStatus& replica : status.replicas)
+      replica.is_resync_stuck = watchdog_.IsStuck(replica.replica_id);
     status.scrub_remaining_bytes = scrubber_.GetRemainingByteCount();
     if (recovery_) recovery_->AddToStatus(status);
     if (is_stopped_) status.state = VolumeState::kStopped;
@@ -199,6 +203,8 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     read_path_.Advance();
     if (!context_.is_serving || !detach_callbacks_.empty()) return;
     reconciler_.Advance();
+    repairer_.Advance();
+    watchdog_.Advance();
     scrubber_.Advance();
     intent_cleaner_.Advance();
   }
@@ -353,7 +359,9 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   StallDetector detector_{context_, write_path_};
   Ejector ejector_{context_, detector_, membership_};
   Reconciler reconciler_{context_, write_path_, read_path_};
-  Scrubber scrubber_{context_, write_path_};
+  DamageRepairer repairer_{context_, read_path_};
+  ResyncWatchdog watchdog_{context_};
+  Scrubber scrubber_{context_, write_path_, read_path_, repairer_};
   IntentCleaner intent_cleaner_{context_, write_path_};
   std::optional<Recovery> recovery_;
   std::array<std::optional<Resync>, kMaxReplicaCount> resyncs_;  // By slot.

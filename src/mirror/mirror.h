@@ -49,8 +49,9 @@ class Mirror : public BlockDevice {
   virtual void Detach(StatusCallback callback) = 0;
 
   // Compares the in-sync replicas as background traffic. FailedPrecondition if fewer than two are in sync or
-  // a scrub is running; Aborted if the in-sync set changes.
-  virtual void Scrub(ResultCallback<ScrubResult> callback) = 0;
+  // a scrub is running; Aborted if the in-sync set changes. Repairs damage, and unless `kept_replica_id` is
+  // 0, replaces what differs with the data of that replica.
+  virtual void Scrub(ReplicaId kept_replica_id, ResultCallback<ScrubResult> callback) = 0;
 
   virtual MirrorStatus GetStatus() const = 0;
 };

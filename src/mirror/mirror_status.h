@@ -28,6 +28,8 @@ struct ReplicaStatus {
   bool is_excluded = false;     // While opening: the records that the attach has read omit it.
   uint64_t resync_remaining_bytes = 0;
   uint64_t resync_copied_bytes = 0;  // Since it was last in sync.
+  bool is_resync_stuck = false;
+  bool has_repairable_damage = false;
 };
 
 // Totals since the mirror was created.
@@ -35,6 +37,7 @@ struct MirrorCounters {
   uint64_t read_count = 0;  // After splitting at kMaxDataLength.
   uint64_t hedged_read_count = 0;
   uint64_t repaired_read_count = 0;
+  uint64_t repaired_bytes = 0;  // Damaged, and then overwritten.
   uint64_t prepared_ejection_count = 0;
   uint64_t resync_copied_bytes = 0;
   uint64_t compared_bytes = 0;
@@ -50,6 +53,8 @@ struct MirrorStatus {
   uint64_t scrub_remaining_bytes = 0;
   std::vector<ReplicaStatus> replicas;
   MirrorCounters counters;
+  std::vector<ByteRange> unreadable_ranges;
+  std::vector<ByteRange> disputed_ranges;  // See Replica::disputed_blocks.
 };
 
 struct MirrorEvent {
@@ -60,6 +65,8 @@ struct MirrorEvent {
     kRejoined,
     kRolledBack,
     kFenced,  // Another owner exists; the mirror has stopped and erased its state.
+    kRepaired,
+    kUnreadable,  // Sectors are damaged on every in-sync replica.
   };
 
   Kind kind{};
@@ -71,6 +78,9 @@ struct MirrorEvent {
 struct ScrubResult {
   uint64_t compared_bytes = 0;
   uint64_t mismatch_bytes = 0;
+  uint64_t repaired_bytes = 0;
+  std::vector<ByteRange> mismatched_ranges;
+  std::vector<ByteRange> unreadable_ranges;
 };
 
 }  // namespace sidewinder

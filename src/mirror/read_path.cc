@@ -35,6 +35,14 @@ void ReadPath::Read(ByteRange range, MonotonicTime arrival_time, ResultCallback<
          .callback = std::move(callback)});
 }
 
+void ReadPath::RewriteRange(ByteRange range, ReplicaMask excluded_mask, StatusCallback callback) {
+  Start({.header = {.type = FrameType::kRead, .offset = range.offset, .length = range.length},
+         .arrival_time = context_.clock.GetTime(),
+         .callback = [callback = std::move(callback)](
+                         const absl::StatusOr<BufferList>& data) mutable { callback(data.status()); },
+         .excluded_mask = excluded_mask});
+}
+
 void ReadPath::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) {
   auto handle_payload = [this, range,
                          callback = std::move(callback)](absl::StatusOr<BufferList> payload) mutable {
@@ -51,6 +59,8 @@ void ReadPath::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<By
 }
 
 void ReadPath::Start(PendingRead read) {
+  read.failed_mask = read.excluded_mask;
+  if (read.excluded_mask != 0) read.error = absl::AbortedError("the source of the repair is not in sync");
   const uint64_t read_id = next_read_id_++;
   reads_.emplace_hint(reads_.end(), read_id, std::make_unique<PendingRead>(std::move(read)));
   if (unsent_read_ids_.empty() && Dispatch(read_id)) return;
@@ -149,6 +159,11 @@ void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
     if (read.header.type == FrameType::kRead) return HoldReply(attempt, read, std::move(reply.payload));
     return Complete(attempt.read_id, BufferList{std::move(reply.payload)});
   }
+  const std::vector<ByteRange> damaged_ranges = ParseDamagedRanges(read.header.range(), reply);
+  if (!damaged_ranges.empty() && damaged_ranges.front() != read.header.range()) {
+    const ByteRange middle = damaged_ranges[damaged_ranges.size() / 2];
+    return SplitRead(attempt.read_id, middle.offset > read.header.offset ? middle.offset : middle.end());
+  }
   if (!IsSuccessful(reply) && !IsDisconnected(reply)) {
     read.failed_mask |= replica.mask();
     read.error = GetReplyStatus(reply);
@@ -211,12 +226,45 @@ void ReadPath::ReleaseReply(uint64_t read_id, PendingRead& read) {
   Restart(read_id);
 }
 
+void ReadPath::SplitRead(uint64_t read_id, uint64_t offset) {
+  CountRareBranch("mirror.read_split");
+  struct Parts {
+    std::unique_ptr<PendingRead> whole;
+    std::array<BufferList, 2> data;
+    absl::Status status;
+    int remaining_count = 2;
+  };
+  const auto parts = std::make_shared<Parts>(Parts{std::move(reads_.extract(read_id).mapped())});
+  const PendingRead& whole = *parts->whole;
+  const std::array bounds = {whole.header.offset, offset, whole.header.range().end()};
+  for (const size_t index : {0, 1}) {
+    FrameHeader header = whole.header;
+    header.offset = bounds[index];
+    header.length = bounds[index + 1] - bounds[index];
+    const auto finish_part = [parts, index](absl::StatusOr<BufferList> data) {
+      parts->status.Update(data.status());
+      if (data.ok()) parts->data[index] = *std::move(data);
+      --parts->remaining_count;
+      if (parts->remaining_count > 0) return;
+      if (!parts->status.ok()) return parts->whole->callback(parts->status);
+      std::ranges::move(parts->data[1], std::back_inserter(parts->data[0]));
+      parts->whole->callback(BufferList{JoinBuffers(parts->data[0])});
+    };
+    Start({.header = header,
+           .arrival_time = whole.arrival_time,
+           .callback = finish_part,
+           .excluded_mask = whole.excluded_mask,
+           .is_urgent = true});
+  }
+}
+
 void ReadPath::Restart(uint64_t read_id) {
   CountRareBranch("mirror.read_restarted");
   PendingRead read = std::move(*reads_.extract(read_id).mapped());
   Start({.header = read.header,
          .arrival_time = read.arrival_time,
          .callback = std::move(read.callback),
+         .excluded_mask = read.excluded_mask,
          .is_retry = true});
 }
 

@@ -22,6 +22,8 @@ class ReadPath {
   // `range` must fit in one frame.
   void Read(ByteRange range, MonotonicTime arrival_time, ResultCallback<BufferList> callback);
   void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback);
+  // Reads `range` from a replica outside `excluded_mask`, and writes it to all. It must fit in one frame.
+  void RewriteRange(ByteRange range, ReplicaMask excluded_mask, StatusCallback callback);
 
   // Hedges overdue reads, and sends those that had no replica.
   void Advance();
@@ -39,6 +41,7 @@ class ReadPath {
     MonotonicTime send_time;  // Of the latest attempt.
     ReplicaMask outstanding_mask = 0;
     ReplicaMask failed_mask = 0;
+    ReplicaMask excluded_mask = 0;  // The initial `failed_mask`.
     absl::Status error;
     bool is_retry = false;
     bool is_invalidated = false;
@@ -70,6 +73,8 @@ class ReadPath {
   void HandleAwaitedWrite(uint64_t read_id, const absl::Status& status);
   void ReleaseReply(uint64_t read_id, PendingRead& read);
   bool IsUnreconciled(const PendingRead& read) const;
+  // Replaces a read by two that meet at `offset`, so that each sector can come from another replica.
+  void SplitRead(uint64_t read_id, uint64_t offset);
   void Restart(uint64_t read_id);
   void Complete(uint64_t read_id, absl::StatusOr<BufferList> result);
 

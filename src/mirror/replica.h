@@ -7,6 +7,7 @@
 
 #include "mirror/attach_decision.h"
 #include "mirror/block_set.h"
+#include "mirror/damage_map.h"
 #include "mirror/replica_link.h"
 
 namespace sidewinder {
@@ -62,6 +63,7 @@ struct Replica {
   bool is_lost = false;     // Declared by an operator. It is never opened again.
   bool is_missing = false;
   ReplicaHealth health;
+  DamageMap damage;
   ReplicaLink link;
 
   // From the last open.
@@ -76,6 +78,7 @@ struct Replica {
   // Outside these two sets, the replica equals the in-sync replicas once its outstanding writes succeed.
   BlockSet dirty_blocks;       // To be copied.
   BlockSet unverified_blocks;  // To be compared.
+  BlockSet disputed_blocks;    // Dirty blocks that are not copied, because the in-sync replicas differ there.
   // A comparison is conclusive only once the writes up to this one have completed on the source.
   uint64_t last_missed_sequence = 0;
   // False until these sets, or MirrorContext::unreconciled_blocks, account for what the replica held before

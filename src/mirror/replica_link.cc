@@ -30,7 +30,8 @@ Duration ConvertMicroseconds(uint64_t microseconds) {
 }
 
 bool EndsStream(FrameStatus status) {
-  return status != FrameStatus::kOk && status != FrameStatus::kIoError && status != FrameStatus::kNoSpace;
+  return status != FrameStatus::kOk && status != FrameStatus::kIoError && status != FrameStatus::kNoSpace &&
+         status != FrameStatus::kDamaged;
 }
 
 }  // namespace
@@ -167,6 +168,7 @@ void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCall
   if (request.type != FrameType::kStoreRecord) last_stream_activity_time_ = context_.clock.GetTime();
   if (request.type == FrameType::kOpen) return HandleOpenReply(reply);
 
+  if (replica_.damage.RecordReply(request, reply)) context_.clock.WakeNow();
   if (EndsStream(reply.header.status)) {
     CountRareBranch("mirror.stream_refused");
     Disconnect(GetReplyStatus(reply));

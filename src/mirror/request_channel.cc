@@ -9,7 +9,7 @@ size_t GetQueueIndex(const FrameHeader& header) { return static_cast<size_t>(Get
 
 bool IsValidReply(const FrameHeader& request, const Frame& reply) {
   if (!reply.header.IsReply() || reply.header.type != request.type) return false;
-  if (!IsSuccessful(reply)) return true;
+  if (!IsSuccessful(reply) || request.IsProtection()) return true;
   if (request.type == FrameType::kRead) return reply.payload.size() == request.length;
   if (request.type == FrameType::kHash)
     return reply.payload.size() == request.length / kBlockSize * kBlockHashSize;

@@ -1,6 +1,7 @@
 #include "mirror/status_report.h"
 
 #include "absl/strings/str_join.h"
+#include "mirror/damage_repairer.h"
 
 namespace sidewinder {
 namespace {
@@ -17,6 +18,7 @@ MirrorStatus BuildStatusReport(const MirrorContext& context) {
   MirrorStatus status{.generation = context.fence.generation(),
                       .unreconciled_bytes = context.unreconciled_blocks.GetByteCount(),
                       .counters = context.counters};
+  status.unreadable_ranges = FindUnreadableRanges(context.replicas).GetRuns();
   bool has_resync = false;
   std::vector<std::string> wait_reasons;
   for (const Replica* replica : context.replicas.Select()) {
@@ -29,6 +31,10 @@ MirrorStatus BuildStatusReport(const MirrorContext& context) {
                                .is_rolled_back = replica->IsRolledBack(),
                                .resync_remaining_bytes = remaining_bytes,
                                .resync_copied_bytes = replica->resync_copied_bytes});
+    status.replicas.back().has_repairable_damage =
+        replica->IsInSync() && replica->damage.damaged_ranges().GetRuns() != status.unreadable_ranges;
+    if (!replica->IsInSync() && !replica->disputed_blocks.IsEmpty())
+      status.disputed_ranges = replica->disputed_blocks.GetRuns(context.GetVolumeRange());
     has_resync |= status.replicas.back().state == ReplicaState::kResyncing;
     if (replica->IsInSync() && !replica->IsWorking())
       wait_reasons.push_back(replica->DescribeUnavailability());

@@ -27,7 +27,7 @@ uint64_t GetMaxRangeLength(FrameType type) {
 }
 
 absl::Status ValidateRequestRange(const FrameHeader& header) {
-  const uint64_t max_length = GetMaxRangeLength(header.type);
+  const uint64_t max_length = header.IsUnreadableWrite() ? kMaxDataLength : GetMaxRangeLength(header.type);
   if (max_length == 0) return absl::OkStatus();
   const uint64_t alignment = header.type == FrameType::kHash ? kBlockSize : kSectorSize;
   if (header.length == 0 || header.length > max_length || !header.range().IsAligned(alignment) ||
@@ -60,8 +60,9 @@ absl::Status ValidateFrameHeader(const FrameHeader& header) {
         fmt::format("frame magic={:#x}, expected {:#x}", header.magic, kFrameMagic));
   }
   if (header.type < FrameType::kOpen || header.type > FrameType::kWatchReadLatency ||
-      header.status > FrameStatus::kAccessDenied ||
-      (header.flags & ~(kBackgroundFlag | kReplyFlag | (header.IsReply() ? kRefusalFlag : 0))) != 0) {
+      header.status > FrameStatus::kDamaged ||
+      (header.flags &
+       ~(kBackgroundFlag | kChecksumFlag | kReplyFlag | (header.IsReply() ? kRefusalFlag : 0))) != 0) {
     return absl::InvalidArgumentError(fmt::format("frame has an unknown type={}, status={} or flags={:#x}",
                                                   static_cast<int>(header.type),
                                                   static_cast<int>(header.status), header.flags));
@@ -80,6 +81,8 @@ absl::Status GetReplyStatus(const Frame& reply) {
   switch (reply.header.status) {
     case FrameStatus::kNoSpace:
       return SetRefusal(absl::ResourceExhaustedError(message), (reply.header.flags & kRefusalFlag) != 0);
+    case FrameStatus::kDamaged:
+      return absl::DataLossError("the range has damaged sectors");
     case FrameStatus::kFenced:
       return absl::AbortedError("the replica has a newer stream");
     case FrameStatus::kNotFound:

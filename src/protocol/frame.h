@@ -65,6 +65,7 @@ enum class FrameStatus : uint8_t {
   kInvalidRequest = 6,
   kUnsupportedVersion = 7,
   kAccessDenied = 8,  // The connection has presented no grant that covers the request.
+  kDamaged = 9,       // To kRead or kHash. The payload is the RangeList of the damaged sectors.
 };
 
 // Resync, rebuild, reconciliation or scrub traffic: the server meters it. Valid on kRead to kHash.
@@ -72,6 +73,9 @@ inline constexpr uint8_t kBackgroundFlag = 1;
 inline constexpr uint8_t kReplyFlag = 2;
 // On a kNoSpace reply: the write has had no effect and will have none.
 inline constexpr uint8_t kRefusalFlag = 4;
+// Requires OpenReply::supports_checksums. A kWriteZeroes of at most kMaxDataLength then makes its range read
+// as damaged. A kHash then adds checksums to the unprotected data in its range, and has an empty reply.
+inline constexpr uint8_t kChecksumFlag = 128;
 
 // The wire layout, little-endian. `payload_size` bytes follow. An error reply other than kFenced to a kOpen
 // may carry a text message as its payload.
@@ -91,6 +95,8 @@ struct FrameHeader {
   ByteRange range() const { return {offset, length}; }
   bool IsBackground() const { return (flags & kBackgroundFlag) != 0; }
   bool IsReply() const { return (flags & kReplyFlag) != 0; }
+  bool IsUnreadableWrite() const { return type == FrameType::kWriteZeroes && (flags & kChecksumFlag) != 0; }
+  bool IsProtection() const { return type == FrameType::kHash && (flags & kChecksumFlag) != 0; }
   bool IsWrite() const { return type == FrameType::kWrite || type == FrameType::kWriteZeroes; }
   // See FrameType::kRead. Empty for other requests.
   ByteRange GetWriteBackRange() const {

@@ -1,6 +1,7 @@
 #include "protocol/messages.h"
 
 #include "absl/algorithm/container.h"
+#include "base/range_set.h"
 #include "fmt/format.h"
 
 namespace sidewinder {
@@ -46,6 +47,46 @@ absl::StatusOr<std::vector<ByteRange>> ParseRanges(const Buffer& payload) {
   pb::RangeList range_list;
   if (!ParseMessage(payload, range_list)) return absl::InvalidArgumentError("payload is not a RangeList");
   return DecodeRanges(range_list);
+}
+
+std::vector<ByteRange> ParseDamagedRanges(ByteRange range, const Frame& reply) {
+  if (reply.header.status != FrameStatus::kDamaged) return {};
+  const auto ranges = ParseRanges(reply.payload);
+  return ranges.ok() ? RangeSet(*ranges).GetRuns(range) : std::vector<ByteRange>();
+}
+
+pb::RangeSummary SummarizeRanges(std::span<const ByteRange> ranges) {
+  constexpr int kMaxRangeCount = 64;
+  pb::RangeSummary summary;
+  for (const ByteRange range : ranges) {
+    summary.set_total_bytes(summary.total_bytes() + range.length);
+    if (summary.ranges_size() == kMaxRangeCount) continue;
+    pb::RangeSummary::Range& entry = *summary.add_ranges();
+    entry.set_offset(range.offset);
+    entry.set_length(range.length);
+  }
+  return summary;
+}
+
+pb::RangeSummary MergeSummaries(const pb::RangeSummary& first, const pb::RangeSummary& second) {
+  RangeSet ranges;
+  for (const pb::RangeSummary* summary : {&first, &second}) {
+    for (const auto& range : summary->ranges()) ranges.Add({range.offset(), range.length()});
+  }
+  pb::RangeSummary merged = SummarizeRanges(ranges.GetRuns());
+  merged.set_total_bytes(std::max({merged.total_bytes(), first.total_bytes(), second.total_bytes()}));
+  return merged;
+}
+
+std::string DescribeRanges(const pb::RangeSummary& summary) {
+  std::vector<std::string> items;
+  uint64_t listed_bytes = 0;
+  for (const auto& range : summary.ranges()) {
+    items.push_back(fmt::format("{}+{}", range.offset(), range.length()));
+    listed_bytes += range.length();
+  }
+  if (listed_bytes < summary.total_bytes()) items.emplace_back("...");
+  return fmt::format("{} bytes at {}", summary.total_bytes(), fmt::join(items, ", "));
 }
 
 pb::WriteMark EncodeMark(WriteMark mark) {

@@ -10,6 +10,7 @@
 #include "base/types.h"
 #include "base/write_mark.h"
 #include "proto/data.pb.h"
+#include "protocol/frame.h"
 
 // Conversions and orderings for the messages of volume.proto and data.proto.
 namespace sidewinder {
@@ -22,6 +23,14 @@ pb::RangeList EncodeRanges(std::span<const ByteRange> ranges);
 // Fails if a range ends after kMaxVolumeSize.
 absl::StatusOr<std::vector<ByteRange>> DecodeRanges(const pb::RangeList& range_list);
 absl::StatusOr<std::vector<ByteRange>> ParseRanges(const Buffer& payload);
+// Empty unless `reply` is a valid kDamaged reply to a request for `range`.
+std::vector<ByteRange> ParseDamagedRanges(ByteRange range, const Frame& reply);
+
+pb::RangeSummary SummarizeRanges(std::span<const ByteRange> ranges);
+// Its total is a lower bound if either summary omits ranges.
+pb::RangeSummary MergeSummaries(const pb::RangeSummary& first, const pb::RangeSummary& second);
+// As in "1024 bytes at 0+512, 8192+512".
+std::string DescribeRanges(const pb::RangeSummary& summary);
 
 pb::WriteMark EncodeMark(WriteMark mark);
 inline WriteMark DecodeMark(const pb::WriteMark& mark) {

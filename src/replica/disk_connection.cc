@@ -1,6 +1,7 @@
 #include "replica/disk_connection.h"
 
 #include "base/coverage.h"
+#include "base/damage.h"
 #include "base/refusal.h"
 #include "fmt/format.h"
 #include "protocol/messages.h"
@@ -16,6 +17,8 @@ void DiskConnection::SendResult(const FrameHeader& request, absl::StatusOr<Buffe
   if (payload.ok()) {
     return SendReply(request, FrameStatus::kOk, disk_.store->GetWriteMark(), *std::move(payload));
   }
+  if (const std::vector<ByteRange> ranges = GetDamagedRanges(payload.status()); !ranges.empty())
+    return SendReply(request, FrameStatus::kDamaged, {}, SerializeMessage(EncodeRanges(ranges)));
   const bool is_full = absl::IsResourceExhausted(payload.status());
   FrameHeader header = request;
   if (IsRefusal(payload.status())) header.flags |= kRefusalFlag;

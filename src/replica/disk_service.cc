@@ -12,6 +12,17 @@
 namespace sidewinder {
 namespace {
 
+void ReportIntegrity(const Store& store, pb::DiskReport& report) {
+  const StoreUsage usage = store.GetUsage();
+  report.set_lacks_checksum_space(!usage.has_checksums);
+  report.set_remapped_block_count(usage.remapped_block_count);
+  report.set_spare_block_count(usage.spare_block_count);
+  if (usage.unprotected_bytes == 0) return;
+  for (const ReplicaId replica_id : store.ListReplicas()) {
+    if (store.GetUnprotectedBytes(replica_id) > 0) report.add_unprotected_replica_ids(replica_id);
+  }
+}
+
 class DiskServiceImpl final : public DiskService {
  public:
   DiskServiceImpl(EventLoop& loop, Disk& disk, DiskGroup& group, DiskServiceOptions options,
@@ -39,7 +50,10 @@ class DiskServiceImpl final : public DiskService {
     report.set_device_background_bytes_total(disk_.GetByteCount(TrafficClass::kBackground));
     report.set_device_metadata_bytes_total(disk_.GetByteCount(TrafficClass::kMetadata));
     report.set_device_errors_total(disk_.GetErrorCount());
-    if (IsMounted()) ReportMountedDisk(report);
+    if (IsMounted()) {
+      ReportMountedDisk(report);
+      ReportIntegrity(*mounted_->store, report);
+    }
     const absl::Status error = IsMounted() ? mounted_->prober.GetPersistentError() : mount_error_;
     if (!error.ok()) {
       report.set_state(pb::DiskReport::FAILED);

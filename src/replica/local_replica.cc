@@ -90,6 +90,8 @@ void LocalReplica::FinishOpen(const absl::Status& status) {
   *reply.mutable_intent_ranges() = EncodeRanges(store_.GetIntentRanges(id_));
   *reply.mutable_intent_base_marks() = metadata_.intent_base_marks();
   for (const WriteMark mark : store_.GetMountHistory()) *reply.add_mount_history() = EncodeMark(mark);
+  reply.set_supports_checksums(true);
+  reply.set_has_unprotected_data(store_.GetUnprotectedBytes(id_) > 0);
   reply.set_last_write_sequence(store_.GetLastWriteSequence(id_));
   reply.set_is_written_since_mount(IsWrittenSinceMount());
   reply.set_rolled_back(metadata_.rolled_back());

@@ -17,14 +17,18 @@ void StartStoreOperation(Store& store, LocalReplica& replica, Frame request, Cal
 
   const FrameHeader& header = request.header;
   const TrafficClass traffic_class = header.IsBackground() ? TrafficClass::kBackground : TrafficClass::kGuest;
-  if (!header.IsWrite()) return store.Read(replica.id(), header.range(), traffic_class, std::move(finish));
+  if (!header.IsWrite() && !header.IsProtection())
+    return store.Read(replica.id(), header.range(), traffic_class, std::move(finish));
 
-  replica.write_trackers().RecordWrite(header.range());
-  const StoreWriteOptions options{header.sequence, traffic_class};
   StatusCallback finish_write = [finish = std::move(finish)](const absl::Status& status) {
     status.ok() ? finish(Buffer()) : finish(status);
   };
-  if (header.type == FrameType::kWrite) {
+  if (header.IsProtection()) return store.ProtectRange(replica.id(), header.range(), std::move(finish_write));
+  replica.write_trackers().RecordWrite(header.range());
+  const StoreWriteOptions options{header.sequence, traffic_class};
+  if (header.IsUnreadableWrite()) {
+    store.WriteUnreadable(replica.id(), header.range(), options, std::move(finish_write));
+  } else if (header.type == FrameType::kWrite) {
     store.Write(replica.id(), header.offset, std::move(request.payload), options, std::move(finish_write));
   } else {
     store.WriteZeroes(replica.id(), header.range(), options, std::move(finish_write));

@@ -76,7 +76,8 @@ void Stream::AnswerDiskRequest(const FrameHeader& request, absl::StatusOr<Buffer
     --unanswered_background_count_;
     recent_background_bytes_ += request.length;
   }
-  if (data.ok() && request.type == FrameType::kHash) data = HashBlocks(*data, request.sequence);
+  if (data.ok() && request.type == FrameType::kHash && !request.IsProtection())
+    data = HashBlocks(*data, request.sequence);
   reply_handler_(request, std::move(data));
 }
 

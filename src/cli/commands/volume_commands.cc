@@ -12,6 +12,7 @@
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/volume_output.h"
+#include "protocol/messages.h"
 
 namespace sidewinder {
 namespace {
@@ -134,9 +135,10 @@ absl::Status MoveVolume(const Arguments& arguments, AdminClient& client) {
 }
 
 absl::Status ScrubVolume(const Arguments& arguments, AdminClient& client) {
-  std::future<absl::StatusOr<admin::ScrubReport>> result = std::async(std::launch::async, [&] {
-    return client.Call(&AdminStub::ScrubVolume, MakeRequest<admin::VolumeRequest>(arguments), kBulkTimeout);
-  });
+  auto request = MakeRequest<admin::ScrubVolumeRequest>(arguments);
+  request.set_kept_server(arguments.GetText("--keep"));
+  std::future<absl::StatusOr<admin::ScrubReport>> result = std::async(
+      std::launch::async, [&] { return client.Call(&AdminStub::ScrubVolume, request, kBulkTimeout); });
   const absl::Status wait_status = WaitForCompletion(arguments, [&]() -> absl::StatusOr<Progress> {
     if (result.wait_for(500ms) == std::future_status::ready) return Progress{.is_complete = true};
     SW_ASSIGN_OR_RETURN(const Volume volume, FetchVolume(arguments, client));
@@ -146,9 +148,18 @@ absl::Status ScrubVolume(const Arguments& arguments, AdminClient& client) {
   client.CancelCalls();
   SW_RETURN_IF_ERROR(wait_status);
   SW_ASSIGN_OR_RETURN(const admin::ScrubReport report, result.get());
-  return PrintMessage(arguments, report,
-                      fmt::format("Compared {}: {} mismatched.", FormatSize(report.compared_bytes()),
-                                  FormatSize(report.mismatch_bytes())));
+  SW_RETURN_IF_ERROR(PrintMessage(
+      arguments, report,
+      fmt::format("Compared {}: {} repaired, {} mismatched.", FormatSize(report.compared_bytes()),
+                  FormatSize(report.repaired_bytes()), FormatSize(report.mismatch_bytes()))));
+  std::vector<std::string> findings;
+  if (report.unreadable().total_bytes() > 0)
+    findings.push_back("no replica can read " + DescribeRanges(report.unreadable()));
+  if (report.mismatch_bytes() > 0)
+    findings.push_back("the replicas differ in " + DescribeRanges(report.mismatched()) +
+                       "; choose one with --keep SERVER");
+  return findings.empty() ? absl::OkStatus()
+                          : absl::DataLossError(fmt::format("{}", fmt::join(findings, "; ")));
 }
 
 absl::Status ResizeVolume(const Arguments& arguments, AdminClient& client) {
@@ -273,7 +284,10 @@ Command DefineVolumeCommand() {
                MakeFlag("--wait", "Return when the move has ended"), MakeTimeoutOption()}),
           DefineSubcommand("wait", "Wait until a volume is healthy and no replica is moving",
                            WaitForHealthyVolume, {MakeTimeoutOption()}),
-          DefineSubcommand("scrub", "Compare the replicas", ScrubVolume, {MakeTimeoutOption()}),
+          DefineSubcommand(
+              "scrub", "Verify the replicas and repair damage", ScrubVolume,
+              {MakeOption("--keep", ValueType::kText, "Server whose data replaces what differs on the other"),
+               MakeTimeoutOption()}),
           DefineSubcommand("resize", "Grow a volume, attached or not", ResizeVolume, {size}),
           DefineSubcommand("limit", "Limit a volume's guest I/O", SetVolumeLimits,
                            {MakeOption("--iops", kInteger, "Requests per second; 0 removes the limit"),

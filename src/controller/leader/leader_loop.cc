@@ -119,12 +119,11 @@ void LeaderLoop::StartReclamation(const Topology& topology) {
 }
 
 void LeaderLoop::StartScrubs(const FleetSnapshot& fleet) {
-  if (context_.policy.scrub_interval == 0s) return;
   std::set<VolumeId>& running_ids = term_->scrubbed_volume_ids;
   std::erase_if(running_ids, [&](VolumeId volume_id) { return !scrubs_.HasJob(MakeScrubKey(volume_id)); });
   for (const SharedVolume& volume :
        PlanScrubs(fleet, running_ids, context_.policy.scrub_interval, GetUnixMilliseconds())) {
-    pb::admin::VolumeRequest request;
+    pb::admin::ScrubVolumeRequest request;
     request.set_name(volume->layout().name());
     running_ids.insert(volume->layout().volume_id());
     SubmitJob(scrubs_, MakeScrubKey(volume->layout().volume_id()),

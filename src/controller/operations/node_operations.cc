@@ -128,7 +128,7 @@ absl::StatusOr<admin::CheckOkToStopReply> CheckOkToStop(const ControllerContext&
   view.ProbeServers(fleet.topology);
   admin::CheckOkToStopReply reply;
   for (const auto& [volume, status] : view.QueryOwners(fleet.volumes, fleet.topology)) {
-    if (DependsOnServers(AssessVolume(*volume, fleet.topology, status.get()), servers)) {
+    if (DependsOnServers(AssessVolume(*volume, fleet.topology, status.get()), fleet.topology, servers)) {
       reply.add_blocking_volumes(volume->layout().name());
     }
   }

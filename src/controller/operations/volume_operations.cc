@@ -154,22 +154,39 @@ absl::StatusOr<admin::Volume> SetVolumeLimits(const ControllerContext& context,
 }
 
 absl::StatusOr<admin::ScrubReport> ScrubVolume(const ControllerContext& context,
-                                               const admin::VolumeRequest& request) {
+                                               const admin::ScrubVolumeRequest& request) {
+  ReplicaId kept_replica_id = 0;
+  if (!request.kept_server().empty()) {
+    SW_ASSIGN_OR_RETURN(const pb::VolumeRecord current, context.store.ReadVolume(request.name()));
+    const auto& replicas = current.layout().replicas();
+    const auto kept_replica =
+        std::ranges::find(replicas, request.kept_server(), &pb::ReplicaLocation::server);
+    if (kept_replica == replicas.end())
+      return absl::InvalidArgumentError(
+          fmt::format("volume {} has no replica on {}", request.name(), request.kept_server()));
+    kept_replica_id = kept_replica->replica_id();
+  }
   pb::VolumeRecord volume;
   while (volume.owner_host().empty()) {  // The delivery may finish a detach that was in progress.
     SW_ASSIGN_OR_RETURN(volume,
                         context.store.UpdateVolume(request.name(), std::bind_front(HoldForScrub, context)));
     SW_RETURN_IF_ERROR(DeliverAssignments(context, volume, kHostWaitTime).status());
   }
-  const auto result = context.nodes.ScrubAttachment(volume.owner_host(), volume.layout().volume_id());
+  const auto result =
+      context.nodes.ScrubAttachment(volume.owner_host(), volume.layout().volume_id(), kept_replica_id);
   const auto store_result = [&](pb::VolumeRecord& current, Transaction& transaction) {
     current.clear_hold_until_unix_milliseconds();
     if (!result.ok()) return absl::OkStatus();
     current.mutable_last_scrub()->set_unix_milliseconds(GetUnixMilliseconds());
     current.mutable_last_scrub()->set_compared_bytes(result->compared_bytes());
     current.mutable_last_scrub()->set_mismatch_bytes(result->mismatch_bytes());
-    const std::string detail = fmt::format("compared_bytes={} mismatch_bytes={}", result->compared_bytes(),
-                                           result->mismatch_bytes());
+    current.mutable_last_scrub()->set_repaired_bytes(result->repaired_bytes());
+    *current.mutable_last_scrub()->mutable_mismatched() = result->mismatched();
+    *current.mutable_last_scrub()->mutable_unreadable() = result->unreadable();
+    *current.mutable_unreadable() = result->unreadable();
+    const std::string detail = fmt::format(
+        "compared_bytes={} mismatch_bytes={} repaired_bytes={} unreadable_bytes={}", result->compared_bytes(),
+        result->mismatch_bytes(), result->repaired_bytes(), result->unreadable().total_bytes());
     transaction.events.push_back(MakeEvent(
         {.kind = "volume_scrubbed", .volume = request.name(), .detail = detail, .actor = context.actor}));
     return absl::OkStatus();

@@ -14,6 +14,6 @@ absl::StatusOr<pb::admin::Volume> ResizeVolume(const ControllerContext& context,
 absl::StatusOr<pb::admin::Volume> SetVolumeLimits(const ControllerContext& context,
                                                   const pb::admin::SetVolumeLimitsRequest& request);
 absl::StatusOr<pb::admin::ScrubReport> ScrubVolume(const ControllerContext& context,
-                                                   const pb::admin::VolumeRequest& request);
+                                                   const pb::admin::ScrubVolumeRequest& request);
 
 }  // namespace sidewinder

@@ -64,6 +64,17 @@ class FaultGenerator {
   bool WipeDisk();
   bool RollBackDisk();
 
+  // In media_faults.cc. Only one disk of a run corrupts data, so a volume with two in-sync replicas loses
+  // none.
+  std::optional<ByteRange> DrawWrittenBlock(DiskLocation disk, ByteRange area);
+  DiskLocation GetCorruptDisk();
+  bool FlipBits();
+  bool AddUnreadableBlock();
+  bool AddUnwritableBlock();
+  bool MisplaceWrites();
+  bool RemoveDevice();
+  bool MakeDisksReadOnly();
+
   // In node_faults.cc.
   bool StopNode(SimulatedNode& node, bool loses_power);
   bool PauseNode(SimulatedNode& node);
@@ -99,6 +110,9 @@ class FaultGenerator {
   SimulatedLoop loop_;
   const Duration max_interval_;
   std::vector<FaultKind> enabled_kinds_;
+  std::optional<DiskLocation> corrupt_disk_;
+  // Its data or its checksums. Losing the writes of both would leave no evidence on that disk.
+  ByteRange corrupt_area_;
   std::vector<Task> pending_ends_;
   std::vector<Snapshot> snapshots_;
   // While set and false, no fault is injected.

@@ -70,6 +70,7 @@ bool CanDamageDisks(World& world, const std::string& server) {
 }
 
 bool HasIntactCopy(World& world, VolumeId volume_id) {
+  if (world.HasCorruptChecksums() && world.MayHaveUnreadableData(volume_id)) return false;
   const auto is_gone = [&](ReplicaId replica_id) {
     return world.IsDamaged(replica_id) ||
            ContainsId(world.GetVolumeRecord(volume_id).layout().lost_replica_ids(), replica_id);

@@ -9,6 +9,7 @@
 #include "tests/simulation/seeded/fault_generator.h"
 #include "tests/simulation/seeded/fault_rules.h"
 #include "tests/simulation/world/final_checks.h"
+#include "tests/simulation/world/idle_repair_check.h"
 #include "tests/simulation/world/trace.h"
 #include "tests/simulation/world/workload.h"
 
@@ -193,6 +194,11 @@ SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_k
   if (world.violation().empty() && !std::ranges::includes(ListSalvageableReplicas(world), salvageable_ids))
     world.ReportViolation("a replica that was declared lost has been deleted");
   workloads.clear();
+  if (world.config().server_count > 2 && world.IsSettled(1) && random.DrawBool(0.1)) {
+    CheckIdleRepair(world, 1);
+    world.RunFor(SimulatedController::kRecoveryDuration);
+    WaitUntilHealed(world);
+  }
   CheckFinalState(world);
   for (const char* branch : {"world.audit_detects_restore", "mirror.grant_outdated"}) {
     if (result.branch_counts.contains(branch) && !result.branch_counts.contains("fault.restore_etcd"))

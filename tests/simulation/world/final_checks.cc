@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/coverage.h"
+#include "base/damage.h"
+#include "base/range_set.h"
 #include "base/status_macros.h"
 #include "store/store.h"
 
@@ -31,7 +33,7 @@ absl::StatusOr<Result> WaitForResult(Scheduler& scheduler, Start start) {
 }
 
 absl::Status CheckStoredReplica(World& world, LinearizabilityChecker& checker,
-                                const pb::ReplicaLocation& replica) {
+                                const pb::ReplicaLocation& replica, bool allows_damage) {
   SimulatedLoop loop(world.scheduler());
   SimulatedDisk disk(loop, world.FindServer(replica.server()).medium(replica.disk_index()));
   SW_ASSIGN_OR_RETURN(const auto store,
@@ -42,11 +44,21 @@ absl::Status CheckStoredReplica(World& world, LinearizabilityChecker& checker,
     return absl::NotFoundError("the replica is missing");
   std::vector<ByteRange> ranges = store->GetAllocatedRanges(replica.replica_id(), {0, kMaxVolumeSize});
   std::ranges::copy(checker.ListWrittenRanges(), std::back_inserter(ranges));
-  for (const ByteRange& range : SplitIntoReads(ranges)) {
-    SW_ASSIGN_OR_RETURN(const Buffer data, WaitForResult<Buffer>(world.scheduler(), [&](auto callback) {
-                          store->Read(replica.replica_id(), range, TrafficClass::kGuest, callback);
-                        }));
-    SW_RETURN_IF_ERROR(checker.FinishRead(checker.StartRead(range), data.span()));
+  for (std::vector<ByteRange> reads = SplitIntoReads(ranges); !reads.empty();) {
+    const ByteRange range = reads.back();
+    reads.pop_back();
+    const absl::StatusOr<Buffer> data = WaitForResult<Buffer>(world.scheduler(), [&](auto callback) {
+      store->Read(replica.replica_id(), range, TrafficClass::kGuest, callback);
+    });
+    if (const RangeSet damaged_ranges(GetDamagedRanges(data.status()));
+        allows_damage && !damaged_ranges.IsEmpty()) {
+      RangeSet readable_ranges({&range, 1});
+      readable_ranges.Remove(damaged_ranges);
+      std::ranges::copy(readable_ranges.GetRuns(), std::back_inserter(reads));
+      continue;
+    }
+    SW_RETURN_IF_ERROR(data.status());
+    SW_RETURN_IF_ERROR(checker.FinishRead(checker.StartRead(range), data->span()));
   }
   return absl::OkStatus();
 }
@@ -95,7 +107,10 @@ void CheckStoredReplicas(World& world, const std::vector<VolumeId>& volume_ids) 
   for (SimulatedServer& server : world.servers()) server.LosePower();
   for (const VolumeId volume_id : volume_ids) {
     for (const pb::ReplicaLocation& replica : world.GetVolumeRecord(volume_id).layout().replicas()) {
-      const absl::Status status = CheckStoredReplica(world, world.guest(volume_id).checker(), replica);
+      const absl::Status status =
+          CheckStoredReplica(world, world.guest(volume_id).checker(), replica,
+                             world.MayHaveUnreadableData(volume_id) ||
+                                 (world.HasCorruptChecksums() && world.IsOnCorruptDisk(replica)));
       if (!status.ok())
         world.ReportViolation(
             fmt::format("replica differs: vol{} on {}: {}", volume_id, replica.server(), status.ToString()));

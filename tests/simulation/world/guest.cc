@@ -75,7 +75,8 @@ void Guest::FinishRequest(RequestId request_id, const absl::Status& status, cons
   if (!requests_.contains(request_id)) return;
   const GuestRequest& request = *requests_.at(request_id);
   if (!status.ok()) {
-    if (request.attachment->IsServiceOwed(request.arrival_time))
+    const bool is_unreadable = absl::IsDataLoss(status) && world_.MayHaveUnreadableData(volume_id_);
+    if (!is_unreadable && request.attachment->IsServiceOwed(request.arrival_time))
       ReportViolation("I/O error", request_id, status.ToString());
     return RemoveRequest(request_id, status);
   }

@@ -98,6 +98,7 @@ void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status&
     }
     return SendHeartbeat();
   }
+  if (disks_[disk_index].disk->IsRemoved()) return;
   if (disks_[disk_index].last_fault_time == MonotonicTime{})
     return world_.ReportViolation(fmt::format("mount failure: {}: {}", subject, status.ToString()));
   // An operator restarts a server whose mount met an injected I/O error.
@@ -164,6 +165,13 @@ void SimulatedServer::SetExtraLatency(uint32_t disk_index,
                                       std::function<Duration(const SimulatedDiskOperation&)> get_latency) {
   world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "fault", true);
   disks_[disk_index].device->options().get_extra_latency = std::move(get_latency);
+}
+
+void SimulatedServer::RemoveDevice(uint32_t disk_index) {
+  spdlog::info("{} is removed", MakeDiskSubject(name(), disk_index));
+  world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "unmounted", true);
+  defects_[disk_index]->RemoveDevice();
+  ProbeDisks();
 }
 
 void SimulatedServer::FillDisk(uint32_t disk_index) {

@@ -37,6 +37,14 @@ class SimulatedServer final : public SimulatedNode {
   void SetExtraLatency(uint32_t disk_index,
                        std::function<Duration(const SimulatedDiskOperation&)> get_latency);
 
+  // Stands for the idle probe that a server sends every few seconds.
+  void ProbeDisks() {
+    for (OpenDisk& disk : disks_) disk.service->ProbeIfIdle();
+  }
+
+  // Lasts until defects(disk_index).Clear(). Requires IsRunning().
+  void RemoveDevice(uint32_t disk_index);
+
   // Allocates all free space of a mounted disk until ClearDiskFaults or a crash.
   void FillDisk(uint32_t disk_index);
 

@@ -14,7 +14,8 @@ namespace {
 constexpr Duration kPollInterval = 10ms;
 // By MirrorEvent::Kind.
 constexpr std::array kEventBranchNames = {"world.serving",  "world.ejected",     "world.retired",
-                                          "world.rejoined", "world.rolled_back", "world.fenced"};
+                                          "world.rejoined", "world.rolled_back", "world.fenced",
+                                          "world.repaired", "world.unreadable"};
 
 template <typename Node>
 Node& FindNode(std::deque<Node>& nodes, const std::string& name) {
@@ -159,11 +160,29 @@ void World::RecordFlaggedReplica(ReplicaId replica_id) {
     CountRareBranch("world.repaired_replica_flagged");
 }
 
+void World::RecordCorruptDisk(const std::string& subject, bool affects_checksums) {
+  has_corrupt_checksums_ = affects_checksums;
+  corrupt_disk_subject_ = subject;
+  impairments_.SetImpaired(subject, "corrupt", true);
+}
+
+bool World::MayHaveUnreadableData(VolumeId volume_id) {
+  if (corrupt_disk_subject_.empty()) return false;
+  const auto is_intact = [&](ReplicaId replica_id) {
+    const pb::ReplicaLocation* replica = FindReplica(GetVolumeRecord(volume_id), replica_id);
+    return replica != nullptr && !IsDamaged(replica_id) && !IsOnCorruptDisk(*replica);
+  };
+  if (std::ranges::none_of(committed_records_[volume_id].in_sync_replica_ids(), is_intact))
+    exposed_volume_ids_.insert(volume_id);
+  return exposed_volume_ids_.contains(volume_id);
+}
+
 void World::RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record) {
   if (record.in_sync_replica_ids().empty())
     ReportViolation(fmt::format("empty set: vol{} committed no replica", volume_id));
   if (GetVersion(record) <= GetVersion(committed_records_[volume_id])) return;
   spdlog::info("vol{} commits {}", volume_id, DescribeMembership(record));
+  MayHaveUnreadableData(volume_id);  // Latches the result for the previous record.
   committed_records_[volume_id] = record;
 }
 

@@ -65,6 +65,16 @@ class World {
   // damaged again.
   void RecordFlaggedReplica(ReplicaId replica_id);
 
+  // The disk may damage any sector from now on.
+  void RecordCorruptDisk(const std::string& subject, bool affects_checksums);
+  // Such damage shows only at the next mount, which may also flag the disk's replicas as rolled back.
+  bool HasCorruptChecksums() const { return has_corrupt_checksums_; }
+  bool IsOnCorruptDisk(const pb::ReplicaLocation& replica) const {
+    return MakeDiskSubject(replica.server(), replica.disk_index()) == corrupt_disk_subject_;
+  }
+  // True once that disk has held the volume's only intact in-sync replica.
+  bool MayHaveUnreadableData(VolumeId volume_id);
+
   void RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record);
   // The true in-sync set.
   const pb::MembershipRecord& GetCommittedRecord(VolumeId volume_id) { return committed_records_[volume_id]; }
@@ -93,6 +103,9 @@ class World {
   std::string violation_;
   bool are_calls_delayed_ = false;
   std::map<ReplicaId, MonotonicTime> damage_times_;
+  std::string corrupt_disk_subject_;
+  bool has_corrupt_checksums_ = false;
+  std::set<VolumeId> exposed_volume_ids_;
   std::set<ReplicaId> repaired_replica_ids_;
   std::map<VolumeId, pb::MembershipRecord> committed_records_;
   std::map<VolumeId, std::map<ReplicaId, pb::MembershipRecord>> stored_records_;

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "base/range_set.h"
+#include "protocol/frame.h"
+
+namespace sidewinder {
+
+// The sectors of one replica that were damaged when last seen, derived from its replies alone. A reply can be
+// out of date, so this decides what to repair and report, never what to return or store.
+class DamageMap {
+ public:
+  // Returns true if the map may have changed.
+  bool RecordReply(const FrameHeader& request, const Frame& reply);
+
+  // Returns the damaged sectors that were overwritten since the last call.
+  RangeSet TakeRepairedRanges() { return std::exchange(repaired_ranges_, {}); }
+  const RangeSet& damaged_ranges() const { return damaged_ranges_; }
+
+ private:
+  RangeSet damaged_ranges_;
+  RangeSet repaired_ranges_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,84 @@
+#include <spdlog/spdlog.h>
+
+#include "store/layout.h"
+#include "tests/simulation/seeded/fault_generator.h"
+
+namespace sidewinder {
+
+std::optional<ByteRange> FaultGenerator::DrawWrittenBlock(DiskLocation disk, ByteRange area) {
+  const auto extents = disk.server.medium(disk.disk_index).TakeSnapshot().RemoveRange(area);
+  if (extents.empty()) return std::nullopt;
+  const ByteRange range = extents[random_.DrawIndex(extents.size())].range;
+  const uint64_t offset = AlignDown(range.offset + random_.DrawIndex(range.length), kBlockSize);
+  spdlog::info("{} gets a bad block at offset={}", MakeDiskSubject(disk.server.name(), disk.disk_index),
+               offset);
+  return ByteRange{offset, kBlockSize};
+}
+
+FaultGenerator::DiskLocation FaultGenerator::GetCorruptDisk() {
+  if (!corrupt_disk_) {
+    corrupt_disk_.emplace(DrawDisk());
+    const uint64_t size = world_.config().medium.size;
+    const uint64_t data_offset = ChooseLayout(size).GetExtentOffset(0);
+    const bool affects_checksums = random_.DrawBool(0.3);  // They are in the highest extents.
+    corrupt_area_ =
+        affects_checksums ? ByteRange{size / 2, size / 2} : ByteRange{data_offset, size / 2 - data_offset};
+    world_.RecordCorruptDisk(MakeDiskSubject(corrupt_disk_->server.name(), corrupt_disk_->disk_index),
+                             affects_checksums);
+  }
+  return *corrupt_disk_;
+}
+
+bool FaultGenerator::FlipBits() {
+  const DiskLocation disk = GetCorruptDisk();
+  SimulatedMedium& medium = disk.server.medium(disk.disk_index);
+  for (uint64_t count = random_.DrawElement({1, 4, 30}); count > 0; --count) {
+    const std::optional<ByteRange> block = DrawWrittenBlock(disk, corrupt_area_);
+    if (!block) return false;
+    const uint64_t offset = block->offset + random_.DrawIndex(kBlockSize);
+    const Buffer byte = medium.ReadBytes({offset, 1});
+    byte.data()[0] ^= 1U << random_.DrawIndex(8);
+    medium.WriteBytes(offset, byte.span());
+  }
+  return true;
+}
+
+bool FaultGenerator::AddUnreadableBlock() {
+  const DiskLocation disk = GetCorruptDisk();
+  const std::optional<ByteRange> block = DrawWrittenBlock(disk, corrupt_area_);
+  if (block) disk.server.defects(disk.disk_index).AddBadRange(*block, OperationFilter::kReads);
+  return block.has_value();
+}
+
+bool FaultGenerator::AddUnwritableBlock() {
+  const DiskLocation disk = GetCorruptDisk();
+  const std::optional<ByteRange> block = DrawWrittenBlock(disk, {kMiB, world_.config().medium.size - kMiB});
+  if (block) disk.server.defects(disk.disk_index).AddBadRange(*block, OperationFilter::kWrites);
+  return block.has_value();
+}
+
+bool FaultGenerator::MisplaceWrites() {
+  const DiskLocation disk = GetCorruptDisk();
+  const double probability = random_.DrawElement({0.03, 0.3, 1.0});
+  if (random_.DrawIndex(2) == 0) {
+    disk.server.SetDiskFault(disk.disk_index, LostWriteFault{probability, corrupt_area_});
+  } else {
+    disk.server.SetDiskFault(disk.disk_index, MisdirectedWriteFault{probability, corrupt_area_});
+  }
+  ScheduleEnd([disk] { disk.server.ClearDiskFaults(disk.disk_index); });
+  return true;
+}
+
+bool FaultGenerator::RemoveDevice() {
+  const DiskLocation disk = DrawDisk();
+  if (!disk.server.IsRunning()) return false;
+  disk.server.RemoveDevice(disk.disk_index);
+  ScheduleEnd([disk] { disk.server.defects(disk.disk_index).Clear(); });
+  return true;
+}
+
+bool FaultGenerator::MakeDisksReadOnly() {
+  return InjectDiskFault(ReadOnlyFault{}, /*keeps_disk_healthy=*/false, DrawFaultDuration());
+}
+
+}  // namespace sidewinder

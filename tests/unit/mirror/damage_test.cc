@@ -1,0 +1,121 @@
+#include "protocol/messages.h"
+#include "store/layout.h"
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+// The volume's first 256 KiB are in the first extent of both disks.
+class DamageTest : public Scenario {
+ protected:
+  static constexpr ByteRange kData{0, 256 * kKiB};
+
+  DamageTest() : Scenario({.server_count = 3}) {
+    Write(kData);
+    world_.RunFor(15s);
+  }
+
+  static uint64_t GetDiskOffset(uint64_t offset) { return ChooseLayout(kGiB).GetExtentOffset(0) + offset; }
+
+  static void FlipBit(SimulatedServer& server, uint64_t offset) {
+    const Buffer byte = server.medium(0).ReadBytes({GetDiskOffset(offset), 1});
+    byte.data()[0] ^= 1;
+    server.medium(0).WriteBytes(GetDiskOffset(offset), byte.span());
+  }
+
+  ScrubResult Scrub() {
+    std::optional<ScrubResult> result;
+    world_.FindOwner(kVolumeId)->product().Scrub(
+        [&](absl::StatusOr<ScrubResult> value) { result = value.value(); });
+    EXPECT_TRUE(world_.WaitUntil([&] { return result.has_value(); }));
+    return result.value_or(ScrubResult());
+  }
+
+  void WaitUntilReplaced(const SimulatedServer& server) {
+    EXPECT_TRUE(world_.WaitUntil(
+        [&] {
+          return world_.IsSettled(kVolumeId) &&
+                 !HasReplicaOn(world_.GetVolumeRecord(kVolumeId), server.name());
+        },
+        10min));
+  }
+
+  void MoveReplica(int index) {
+    world_.controller().MoveReplica(kVolumeId,
+                                    world_.GetVolumeRecord(kVolumeId).layout().replicas(index).replica_id());
+    world_.RunFor(2s);
+    WaitUntilSettled();
+  }
+};
+
+TEST_F(DamageTest, ReadCombinesAndRepairsReplicasWithDifferentDamage) {
+  FlipBit(server0_, 600);
+  FlipBit(server1_, 1100);
+  server0_.defects(0).AddBadRange({GetDiskOffset(8192), kBlockSize}, OperationFilter::kReads);
+  Read(kData);
+  Scrub();
+  EXPECT_EQ(GetStatus().mirror_counters().repaired_bytes(), kBlockSize + 2 * kSectorSize);
+  EXPECT_GT(std::ranges::count(world_.mirror_events(), MirrorEvent::Kind::kRepaired, &MirrorEvent::kind), 0);
+  EXPECT_THAT(ListEjections(), testing::IsEmpty());
+  ExpectEqualReplicas();
+}
+
+TEST_F(DamageTest, ScrubRepairsWhatItCanAndNamesTheRest) {
+  FlipBit(server0_, 0);
+  FlipBit(server0_, 512);
+  FlipBit(server1_, 512);
+  const ScrubResult result = Scrub();
+  EXPECT_EQ(result.repaired_bytes, kSectorSize);
+  EXPECT_THAT(result.unreadable_ranges, testing::ElementsAre(ByteRange{512, 512}));
+  Write({512, 512});
+  EXPECT_THAT(Scrub().unreadable_ranges, testing::IsEmpty());
+  ExpectEqualReplicas();
+}
+
+TEST_F(DamageTest, MovesTakeEachSectorFromAnIntactSource) {
+  FlipBit(server0_, 0);
+  FlipBit(server1_, 512);
+  MoveReplica(1);
+  MoveReplica(0);
+  ExpectEqualReplicas();
+}
+
+TEST_F(DamageTest, RebuildPassesAnUnreadableBlockAndKeepsItUnreadable) {
+  server0_.defects(0).AddBadRange({GetDiskOffset(kBlockSize), kBlockSize}, OperationFilter::kReads);
+  world_.ReplaceDisk(server1_, 0, {});
+  server1_.Start();
+  world_.RunFor(5s);
+  WaitUntilSettled();
+  MoveReplica(0);
+  EXPECT_EQ(DescribeRanges(world_.GetVolumeRecord(kVolumeId).unreadable()), "4096 bytes at 4096+4096");
+  EXPECT_THAT(Scrub().unreadable_ranges, testing::ElementsAre(ByteRange{kBlockSize, kBlockSize}));
+  Read();
+  Read({2 * kBlockSize, kData.length - 2 * kBlockSize});
+  Write({kBlockSize, kBlockSize});
+  ExpectEqualReplicas();
+}
+
+TEST_F(DamageTest, ReconciliationPassesAnUnreadableSector) {
+  FlipBit(server0_, 8192);
+  FlipBit(server1_, 8192);
+  Write();
+  RestartHost();
+  WaitUntilSettled();
+}
+
+TEST_F(DamageTest, IdleVolumeLeavesADeadDisk) {
+  server0_.SetFault(FailFault{});
+  server0_.ProbeDisks();
+  WaitUntilReplaced(server0_);
+  ExpectEqualReplicas();
+}
+
+TEST_F(DamageTest, ReplicaThatOnlyItsHostCannotReachIsReplaced) {
+  world_.SetBlocked(host0_, server1_, true);
+  Write();
+  WaitUntilReplaced(server1_);
+  ExpectEqualReplicas();
+}
+
+}  // namespace
+}  // namespace sidewinder
