@@ -146,7 +146,7 @@ PLANTED_BUGS = {
 def find_failure(builder: VariantBuilder, bug: Substitution, seed_count: int, job_count: int) -> str | None:
     """Returns the first failing seed or, if there is none, the first failing scripted scenario."""
     seed_options = [f"--count={seed_count}", f"--threads={job_count}", "--max-failures=1"]
-    for target, options in ("sidewinder-simulate", seed_options), ("mirror_test", []):
+    for target, options in ("sidewinder-simulate", seed_options), ("mirror_test", []), ("control_test", []):
         command = [builder.build_variant(target, [bug]), *options]
         for line in subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines():
             if "FAILED" in line:
