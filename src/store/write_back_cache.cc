@@ -24,6 +24,7 @@ const Buffer& GetZeroBuffer() {
 }
 
 uint64_t GetGroupOffset(uint64_t offset) { return AlignDown(offset, kBlockGroupSize); }
+size_t GetSectorIndex(uint64_t offset) { return offset % kBlockGroupSize / kSectorSize; }
 uint64_t GetBlockMask(ByteRange range) { return GetRangeMask(range, kBlockSize); }
 
 void EraseBlocks(CachedRuns& runs, uint64_t group_offset, uint64_t mask) {
@@ -72,6 +73,9 @@ void WriteBackCache::InsertData(ByteRange range, const Buffer& blocks) {
   UpdateGroup(range.offset, [&](Group& group) {
     group.runs.StoreSectors(range, blocks);
     group.dirty_mask |= GetBlockMask(range);
+    if (group.unverified_sectors.none()) return;
+    for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize)
+      group.unverified_sectors[GetSectorIndex(offset)] = false;
   });
 }
 
@@ -95,10 +99,13 @@ void WriteBackCache::ForEachCachedRange(ByteRange range,
     const auto group = groups_.find(GetGroupOffset(part.offset));
     if (group == groups_.end()) return;
     group->second.runs.ForEachRun(part, [&](const CachedRun& run) {
-      if (!run.IsPartial()) return visit(run.range(), run.data.data());
-      ForEachBitRun(run.sector_mask, kSectorSize, [&](ByteRange sectors) {
-        visit({run.offset + sectors.offset, sectors.length}, run.data.data() + sectors.offset);
-      });
+      const auto& unverified_sectors = group->second.unverified_sectors;
+      if (!run.IsPartial() && unverified_sectors.none()) return visit(run.range(), run.data.data());
+      for (uint64_t position = 0; position < run.data.size(); position += kSectorSize) {
+        const bool is_cached = (run.sector_mask >> (position % kBlockSize / kSectorSize) & 1) != 0;
+        if (is_cached && !unverified_sectors[GetSectorIndex(run.offset + position)])
+          visit({run.offset + position, kSectorSize}, run.data.data() + position);
+      }
     });
   });
 }
@@ -183,8 +190,11 @@ void WriteBackCache::ReadMissingSectors(uint64_t offset) {
   disk_.Read({offset, kBlockSize}, [this, offset](const Buffer& disk_block) {
     UpdateGroup(offset, [&](Group& group) {
       // A later write or discard may have covered the whole block.
-      if ((group.dirty_mask & group.runs.partial_mask() & GetBlockMask({offset, kBlockSize})) != 0)
-        group.runs.CompleteBlock(offset, disk_block);
+      if ((group.dirty_mask & group.runs.partial_mask() & GetBlockMask({offset, kBlockSize})) == 0) return;
+      const uint8_t sector_mask = group.runs.GetBlock(offset).sector_mask;
+      for (size_t index = 0; index < kBlockSize / kSectorSize; ++index)
+        group.unverified_sectors[GetSectorIndex(offset) + index] = (sector_mask >> index & 1) == 0;
+      group.runs.CompleteBlock(offset, disk_block);
     });
     FinishOperation({offset, kBlockSize});
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <vector>
 
@@ -77,6 +78,9 @@ class WriteBackCache {
     uint64_t flushing_mask = 0;  // Written before the flush in flight started.
     uint32_t queue_entry_count = 0;
     CachedRuns runs;
+    // Sectors that were read from the disk to complete a block. Nothing has verified them, so reads bypass
+    // them.
+    std::bitset<kBlockGroupSize / kSectorSize> unverified_sectors;
   };
   // One pass over a group in ascending order, so that a hot group cannot stay at the front of the queue.
   struct QueueEntry {
