@@ -8,9 +8,10 @@ from pathlib import Path
 
 from .checker import audit_record
 from .command_line import CommandLine
-from .faults import FaultDriver, LocalFaultDriver
+from .faults import FaultDriver
 from .observer import observe_cluster, record_final_state
-from .runner import DEFAULT_SERVER_BANDWIDTH, DEFAULT_VOLUME_SIZE, record_local_run, run_clients
+from .runner import (DEFAULT_SERVER_BANDWIDTH, DEFAULT_VOLUME_SIZE, CompleteFaultDriver, record_local_run,
+                     run_clients)
 
 
 def wait_for_termination():
@@ -80,7 +81,7 @@ def parse_options():
         command.add_argument("--seed", type=int, default=1)
     for command in (local, clients):
         command.add_argument("--iops", type=float, default=300, help="of the busiest volume, between bursts")
-    for command, driver_class in ((local, LocalFaultDriver), (faults, FaultDriver)):
+    for command, driver_class in ((local, CompleteFaultDriver), (faults, FaultDriver)):
         names = driver_class.list_scenarios()
         command.add_argument("--scenarios", nargs="+", choices=names, default=names)
         command.add_argument("--passes", type=int, default=1, help="runs of each scenario")

@@ -18,8 +18,8 @@ EJECTION_DELAY = WAIT_LIMIT
 # The kinds of fault that explain an error, by its number and by whether the request is a read.
 ERROR_CAUSES = {
     (errno.ENOSPC, False): {"full_disk"},
-    (errno.EIO, False): {"fail", "fail_randomly"},
-    (errno.EIO, True): {"fail", "fail_randomly", "fail_reads"},
+    (errno.EIO, False): {"fail", "fail_randomly", "fail_writes", "read_only", "remove"},
+    (errno.EIO, True): {"fail", "fail_randomly", "fail_reads", "remove"},
 }
 
 

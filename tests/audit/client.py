@@ -4,7 +4,9 @@ One runs for each volume on every host, owner or not, so a host that serves afte
 """
 
 import asyncio
+import contextlib
 import itertools
+import multiprocessing
 import random
 import secrets
 import signal
@@ -48,17 +50,17 @@ class RecordingClient:
         self._iops, self._clock_error = iops, clock_error
         self._random = random.Random(f"{seed}/{volume}/{host}")
         self._connection = NbdConnection()
-        self._connected = asyncio.Event()
+        self._connected, self._terminated = asyncio.Event(), asyncio.Event()
+        self._queue_depth = QUEUE_DEPTH
 
     async def run_until_terminated(self):
         """Sends requests until SIGTERM. If connected, then reads the whole volume."""
-        terminated = asyncio.Event()
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminated.set)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self._terminated.set)
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(coroutine) for coroutine in (
                 self._maintain_connection(), self._record_scheduler_stalls(),
-                *(self._send_random_requests() for _ in range(QUEUE_DEPTH)))]
-            await terminated.wait()
+                *(self._send_random_requests() for _ in range(self._queue_depth)))]
+            await self._terminated.wait()
             if self._connected.is_set():
                 await asyncio.wait_for(self._read_whole_volume(), 120)
             for task in tasks:
@@ -114,9 +116,11 @@ class RecordingClient:
                 operation = operation if self._random.random() < 0.25 else "read"
                 await asyncio.sleep(0.01)
         finally:
-            if time.time() - due > 0.25:
-                self._record.append(type="wait", host=self._host, start=due, end=time.time(),
-                                    operation=operation)
+            self._record_wait(operation, due)
+
+    def _record_wait(self, operation, due):
+        if time.time() - due > 0.25:
+            self._record.append(type="wait", host=self._host, start=due, end=time.time(), operation=operation)
 
     async def _send(self, operation, sector, count):
         request_id = next(self._request_ids)
@@ -137,3 +141,48 @@ class RecordingClient:
         self._record.append(type="reply", id=request_id, end=end, error=error,
                             runs=[(value, len(list(run))) for value, run in itertools.groupby(values)])
         return error
+
+
+class DeepQueueClient(RecordingClient):
+    """Keeps `queue_depth` requests outstanding. To exclude its own queue, a wait counts from any reply."""
+
+    def __init__(self, record_directory, volume, host, socket_path, queue_depth, sector_count,
+                 write_fraction):
+        super().__init__(record_directory, volume, host, socket_path, iops=None, clock_error=0, seed=0)
+        self._queue_depth, self._sector_count = queue_depth, sector_count
+        self._write_fraction = write_fraction
+        self._last_reply_time = 0
+
+    async def _send_random_requests(self):
+        await self._connected.wait()
+        while not self._terminated.is_set():
+            operation = "write" if self._random.random() < self._write_fraction else "read"
+            sector = self._random.randrange(0, self._connection.size // SECTOR_SIZE, self._sector_count)
+            await self._send_until_answered(operation, sector, self._sector_count, time.time())
+
+    def _record_wait(self, operation, due):
+        super()._record_wait(operation, max(due, self._last_reply_time))
+        self._last_reply_time = time.time()
+
+
+def run_client(client_class, arguments):
+    asyncio.run(client_class(*arguments).run_until_terminated())
+
+
+@contextlib.contextmanager
+def run_client_processes(client_class, argument_lists, start_method="fork"):
+    """Runs a process with `client_class(*arguments)` for each element of `argument_lists`."""
+    context = multiprocessing.get_context(start_method)
+    processes = [context.Process(target=run_client, args=(client_class, arguments))
+                 for arguments in argument_lists]
+    for process in processes:
+        process.start()
+    try:
+        yield
+    finally:
+        for process in processes:
+            process.terminate()
+        for process in processes:
+            process.join()
+    exit_codes = [process.exitcode for process in processes]
+    assert not any(exit_codes), f"a client failed; exit codes: {exit_codes}"

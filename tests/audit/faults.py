@@ -28,6 +28,11 @@ DISK_FAULTS = {
     "very_slow": ["slow", "--median", "1500ms", "--p99", "3s", "--max", "3s"],
     "slow": ["slow", "--median", "20ms", "--p99", "300ms", "--max", "900ms"],
 }
+DYING_DISK_FAULTS = {
+    "read_only": ["read-only"],
+    "remove": ["remove"],
+    "fail_writes": ["fail", "--ops", "writes"],
+}
 CRASHES = ("kill", "power-loss")
 MEBIBYTE = 1 << 20
 
@@ -81,12 +86,16 @@ class FaultDriver:
 
     @contextlib.contextmanager
     def _inject_disk_fault(self, kind, *servers):
+        command, *options = (DISK_FAULTS | DYING_DISK_FAULTS)[kind]
         with self._record_fault(kind, *servers):
             for server in servers:
-                self._cli.retry_command("fault", DISK_FAULTS[kind][0], server, *DISK_FAULTS[kind][1:])
+                self._cli.retry_command("fault", command, server, *options)
             yield
-            for server in servers:
-                self._cli.retry_command("fault", "clear", server)
+            self._clear_disk_faults(*servers)
+
+    def _clear_disk_faults(self, *servers):
+        for server in servers:
+            self._cli.retry_command("fault", "clear", server)
 
     def _try_command(self, *arguments, timeout=60):
         """Runs an operator's command that the product may refuse in the present state."""
@@ -97,6 +106,16 @@ class FaultDriver:
 
     def _get_volume(self, name):
         return json.loads(self._cli.retry_command("volume", "show", name, "--json"))
+
+    def _attach_new_volume(self, name, size, servers, host):
+        """Returns the path of its NBD socket."""
+        self._cli.retry_command("volume", "create", name, "--size", size, "--servers", ",".join(servers))
+        self._cli.retry_command("volume", "attach", name, "--host", host)
+        return self._get_volume(name)["attachment"]["nbd_socket_path"]
+
+    def _delete_volume(self, name):
+        self._cli.retry_command("volume", "detach", name)
+        self._cli.retry_command("volume", "delete", name, "--yes")
 
     def _move_volumes(self):
         for name in self._volumes[:3]:
@@ -384,11 +403,14 @@ class LocalFaultDriver(FaultDriver):
             self._sleep_randomly()
             self._cli.wait_until_healthy()
 
+    def _copy_data_directory(self, node):
+        snapshot = self._data_directories[node].with_name("snapshot")
+        subprocess.run(["cp", "-a", "--sparse=always", self._data_directories[node], snapshot], check=True)
+        return snapshot
+
     def run_old_disk_scenario(self):
-        data_directory = self._data_directories[self._servers[0]]
-        snapshot = data_directory.with_name("snapshot")
         with self._interrupt_nodes(self._servers[0], kinds=["pause"]):
-            subprocess.run(["cp", "-a", "--sparse=always", data_directory, snapshot], check=True)
+            snapshot = self._copy_data_directory(self._servers[0])
         self._sleep_randomly(1, 3)
         self._replace_disks("old_disk", snapshot)
 
@@ -401,15 +423,11 @@ class LocalFaultDriver(FaultDriver):
         self._cli.wait_until_healthy()
         servers = self._servers[:2]
         with self._record_fault("full_disk", *servers):
-            self._cli.retry_command("volume", "create", "filler", "--size", "1G",
-                                    "--servers", ",".join(servers))
-            self._cli.retry_command("volume", "attach", "filler", "--host", self._hosts[0])
-            socket_path = self._get_volume("filler")["attachment"]["nbd_socket_path"]
+            socket_path = self._attach_new_volume("filler", "1G", servers, self._hosts[0])
             asyncio.run(asyncio.wait_for(write_until_full(socket_path, "filler"), 120))
             self._grow_volumes(self._volumes, 2 * MEBIBYTE)
             self._restart_nodes(*self._hosts, kinds=["kill"])  # Clients learn the size when they reconnect.
             self._sleep_randomly()
-            self._cli.retry_command("volume", "detach", "filler")
-            self._cli.retry_command("volume", "delete", "filler", "--yes")
+            self._delete_volume("filler")
             self._sleep_randomly()
             self._cli.wait_until_healthy()

@@ -7,9 +7,10 @@ from .client import DISCONNECTED
 from .record import read_entries
 
 # The product must not treat these as failures.
-BENIGN_FAULTS = {"slow"}
-# Seconds for which a fault outlasts its command: delayed operations, and TCP's retransmission back-off.
-RESIDUAL_SECONDS = {"very_slow": 3, "packet_loss": 1}
+BENIGN_FAULTS = {"slow", "overload"}
+# Seconds for which a fault outlasts its command: delayed operations, TCP's retransmission back-off, and
+# the mount of a device that has returned.
+RESIDUAL_SECONDS = {"very_slow": 3, "packet_loss": 1, "remove": 3}
 # A control plane that returns grants nothing until etcd has a leader (2 s), the controller has waited for
 # evidence of a restore (2 s), and the host has sent its next heartbeat (1 s).
 CONTROL_STARTUP_SECONDS = 5

@@ -1,17 +1,17 @@
 """Runs the clients, the observer and the fault driver together."""
 
-import asyncio
 import contextlib
-import multiprocessing
 import shutil
 import tempfile
 import time
 from pathlib import Path
 
-from .client import RecordingClient
+from .client import RecordingClient, run_client_processes
 from .command_line import CommandLine
-from .faults import LocalFaultDriver
+from .damage_faults import DamageFaultDriver
 from .observer import observe_cluster, record_final_state
+from .overload_faults import OverloadFaultDriver
+from .recovery_faults import RecoveryFaultDriver
 
 DEFAULT_SERVER_BANDWIDTH = "100M"  # Low enough for resyncs to reach their limit.
 DEFAULT_VOLUME_SIZE = "16M"
@@ -20,32 +20,19 @@ CLUSTER_OPTIONS = ["--servers", 3, "--hosts", 2, "--disk-size", "512M", "--enabl
                    "--enable-power-loss", "--set", "controller.overcommit_ratio=10"]
 
 
-def run_client(*arguments):
-    asyncio.run(RecordingClient(*arguments).run_until_terminated())
+class CompleteFaultDriver(DamageFaultDriver, OverloadFaultDriver, RecoveryFaultDriver):
+    """Has every scenario for a local cluster."""
 
 
-@contextlib.contextmanager
 def run_clients(volumes, socket_directories, record_directory, iops, clock_error, seed):
     """Runs a client process for each of `volumes` on each host of the dictionary `socket_directories`.
 
     The first volume gets `iops`, the second half of that, the third a third, and so on.
     """
-    processes = [
-        multiprocessing.Process(target=run_client, args=(
-            record_directory, volume["name"], host, directory / f"{volume['volume_id']}.nbd", iops / rank,
-            clock_error, seed))
-        for host, directory in socket_directories.items() for rank, volume in enumerate(volumes, 1)]
-    for process in processes:
-        process.start()
-    try:
-        yield
-    finally:
-        for process in processes:
-            process.terminate()
-        for process in processes:
-            process.join()
-    exit_codes = [process.exitcode for process in processes]
-    assert not any(exit_codes), f"a client failed; exit codes: {exit_codes}"
+    return run_client_processes(RecordingClient, [
+        (record_directory, volume["name"], host, directory / f"{volume['volume_id']}.nbd", iops / rank,
+         clock_error, seed)
+        for host, directory in socket_directories.items() for rank, volume in enumerate(volumes, 1)])
 
 
 @contextlib.contextmanager
@@ -75,5 +62,5 @@ def record_local_run(executable, record_directory, scenarios, pass_count, volume
         with (run_clients(volumes, socket_directories, record_directory, iops, 0, seed),
               observe_cluster(command_line, record_directory)):
             time.sleep(2)  # The record needs data and state samples from before the first fault.
-            LocalFaultDriver(command_line, record_directory, seed).run_scenarios(scenarios, pass_count)
+            CompleteFaultDriver(command_line, record_directory, seed).run_scenarios(scenarios, pass_count)
             record_final_state(command_line, record_directory)

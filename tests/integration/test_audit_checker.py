@@ -110,6 +110,15 @@ def test_saved_writes_looks_past_a_stalled_takeover(tmp_path, is_ejected):
     assert record.list_violated_promises(tmp_path) == ([] if is_ejected else ["saved_writes"])
 
 
+def test_overload_excuses_no_wait_or_ejection(tmp_path):
+    record = ExampleRecord()
+    for server in ("server0", "server1"):
+        record.add_fault("overload", server, 34, 39)
+    record.add_request("read", 35, ZERO_VALUE, duration=2.1)
+    record.mark_stale(1, [36])
+    assert record.list_violated_promises(tmp_path) == ["wait_limit", "false_ejection"]
+
+
 def test_torn_and_misdirected_sectors_are_corrupt():
     assert decode_sector("vol0", 1, encode_sector("vol0", 1, 7)) == 7
     for data in (encode_sector("vol1", 1, 7), encode_sector("vol0", 2, 7),
