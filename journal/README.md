@@ -38,6 +38,8 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Resync admission and the resync storm](resync-admission.md)
 - [Guest latency during a resync storm](resync-latency.md)
 - [How much work a server keeps at a device](device-window.md)
+- [Telling overload from a stall](overload.md)
+- [Status that tells the truth](status.md)
 - [The server's threads](server-threads.md)
 - [A server's CPU time and memory in a burst](server-cpu.md)
 

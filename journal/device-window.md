@@ -1,5 +1,7 @@
 # How much work a server keeps at a device
 
+The design below was replaced: its open start delayed quiet volumes by seconds. See [overload](overload.md).
+
 ## Problem
 
 Two requirements conflict. On a saturated disk, one volume at depth 1,000 puts seconds of work in front of every other
