@@ -15,7 +15,7 @@ inline constexpr uint32_t kProtocolVersion = 1;
 
 inline constexpr uint64_t kMaxDataLength = 256 * kKiB;  // kRead, kWrite and kHash.
 inline constexpr uint64_t kMaxZeroLength = kGiB;
-inline constexpr uint64_t kMaxWriteBackLength = 128 * kKiB;
+inline constexpr uint64_t kMaxWriteBackLength = 64 * kKiB;
 inline constexpr uint64_t kMaxReplyPayloadSize = 64 * kMiB;  // Fits the range list of the largest volume.
 inline constexpr size_t kBlockHashSize = 16;
 

@@ -19,8 +19,9 @@ constexpr uint64_t kMaxOverheadBytes = 2 * kBlockSize;
 }  // namespace
 
 uint64_t GetBackgroundCost(const FrameHeader& request) {
-  // A write-back is read, written to the journal and written in place.
-  return std::min(request.length, kMaxDataLength) + 3 * request.GetWriteBackRange().length;
+  // A write-back is read, written to the journal and written in place. It pays twice that, because the
+  // store collects the writes in place and issues megabytes of them at once.
+  return std::min(request.length, kMaxDataLength) + 6 * request.GetWriteBackRange().length;
 }
 
 BackgroundLimiter::BackgroundLimiter(EventLoop& loop, DiskGroup& group, uint64_t disk_bandwidth,

@@ -52,12 +52,15 @@ class ResyncConvergenceTest : public ResyncPacingTest,
 
 TEST_P(ResyncConvergenceTest, GuestIsPacedToASlowerTarget) {
   const auto [target_percent, depth] = GetParam();
-  StartResync(24 * kMiB, target_percent);
-  // That takes 48 s at 5% of the slowest target.
-  EXPECT_TRUE(RunWrites({kVolumeId}, depth, 60s, [&] { return IsHealthy(); }));
-  EXPECT_LE(GetStatus().mirror_counters().resync_copied_bytes(), 25 * kMiB);
+  StartResync(48 * kMiB, target_percent);
+  // That takes 96 s at 5% of the slowest target.
+  EXPECT_TRUE(RunWrites({kVolumeId}, depth, 100s, [&] { return IsHealthy(); }));
+  EXPECT_LE(GetStatus().mirror_counters().resync_copied_bytes(), 49 * kMiB);
   EXPECT_EQ(GetStatus().ejection_count(), 1);
   world_.RunFor(10s);
+  if (depth == 16) {
+    EXPECT_LT(guest_.statistics().max_latency, Guest::kPromisedLatency);
+  }
   ExpectEqualReplicas();
 }
 
@@ -84,6 +87,41 @@ TEST_F(ResyncPacingTest, ResyncGetsItsShareBesideBusyNeighbours) {
   StartResync(8 * kMiB, 100);
   // That takes 8 s at 5%.
   EXPECT_TRUE(RunWrites({2, 3, 4}, 256, 9s, [&] { return IsHealthy(); }));
+}
+
+TEST_F(ResyncPacingTest, ReconciliationStaysWithinTheLimitAtTheDevice) {
+  Write({0, 16 * kMiB});
+  world_.RunFor(30s);
+  world_.SetBlocked(host0_, server1_, true);
+  StartWrite({0, 16 * kMiB});
+  world_.RunFor(200ms);
+  host0_.Crash();
+  server1_.Crash();
+  server1_.Start();
+  world_.SetBlocked(host0_, server1_, false);
+  world_.RunFor(30s);
+  const auto get_device_bytes = [](const SimulatedServer& server) {
+    const pb::DiskReport disk = server.GetReport().disks(0);
+    return disk.device_guest_bytes_total() + disk.device_background_bytes_total() +
+           disk.device_metadata_bytes_total();
+  };
+  std::array previous_bytes{get_device_bytes(server0_), get_device_bytes(server1_)};
+  std::array<SlidingWindow, 2> windows;
+  uint64_t peak_bytes = 0;
+  host0_.Start();
+  for (Duration elapsed{}; elapsed < 40s; elapsed += 10ms) {
+    world_.RunFor(10ms);
+    for (const int index : {0, 1}) {
+      const uint64_t total_bytes = get_device_bytes(world_.servers()[index]);
+      peak_bytes = std::max(peak_bytes, windows[index].AddBytes(world_.scheduler().GetTime(),
+                                                                total_bytes - previous_bytes[index]));
+      previous_bytes[index] = total_bytes;
+    }
+  }
+  EXPECT_LE(peak_bytes, kBandwidth / 5);
+  EXPECT_GE(server1_.GetReport().disks(0).resync_bytes_total(), 32 * kMiB);  // Hashed and written.
+  EXPECT_EQ(server1_.GetReport().disks(0).guest_bytes_total(), 0);
+  ExpectEqualReplicas();
 }
 
 TEST_F(ResyncPacingTest, DiscardOfAWholeVolumeDelaysNoNeighbour) {
