@@ -37,6 +37,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Metering background traffic](background-limit.md)
 - [Resync admission and the resync storm](resync-admission.md)
 - [Guest latency during a resync storm](resync-latency.md)
+- [Pacing resyncs, guests and long requests](resync-pacing.md)
 - [How much work a server keeps at a device](device-window.md)
 - [Telling overload from a stall](overload.md)
 - [Status that tells the truth](status.md)

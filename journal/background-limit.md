@@ -1,5 +1,7 @@
 # Metering background traffic
 
+The latency back-off, the admission interval and the admission window were [removed later](resync-pacing.md).
+
 ## Problem
 
 Background bytes must stay within 20% of the bandwidth in every one-second window, counted per request and at the disk

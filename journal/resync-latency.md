@@ -1,5 +1,7 @@
 # Guest latency during a resync storm
 
+The latency back-off, the admission interval and the admission window were [removed later](resync-pacing.md).
+
 ## Problem
 
 In `bench/resync_storm.py` the guest p99 must stay within 1.25 times its healthy value. It was 2.3 to 4.3 times on tmpfs and

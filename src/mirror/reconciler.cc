@@ -21,7 +21,8 @@ void Reconciler::Advance() {
     WriteBack(range);
   }
   if (context_.unreconciled_blocks.IsEmpty()) return;
-  RepairNextRange();
+  // Hashes use the whole limit, which leaves no room for the store's batches of writes in place.
+  if (!comparison_) RepairNextRange();
   if (comparison_ && comparison_->HasAllocation()) comparison_->StartHashing();
   if (comparison_ || is_repairing_ || (required_mask & ~context_.replicas.GetMask(&Replica::IsUsable)) != 0)
     return;
