@@ -29,6 +29,7 @@ void Scrubber::Start(ReplicaId kept_replica_id, ResultCallback<ScrubResult> call
   run_->callback = std::move(callback);
   run_->replica_mask = context_.replicas.GetInSyncMask();
   if (kept_replica_id != 0) run_->kept_mask = context_.replicas.Find(kept_replica_id)->mask();
+  run_->follows_in_sync_set = kept_replica_id != 0;
   run_->initial_repaired_bytes = context_.counters.repaired_bytes;
   run_->remaining_blocks.Add(context_.GetVolumeRange());
   context_.clock.WakeNow();
@@ -42,8 +43,14 @@ uint64_t Scrubber::GetRemainingByteCount() const {
 
 void Scrubber::Advance() {
   if (!run_) return;
-  if (context_.replicas.GetInSyncMask() != run_->replica_mask)
-    return Finish(absl::AbortedError("the in-sync set changed during the scrub"));
+  if (const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
+      in_sync_mask != run_->replica_mask) {
+    if (!run_->follows_in_sync_set || std::popcount(in_sync_mask) < 2)
+      return Finish(absl::AbortedError("the in-sync set changed during the scrub"));
+    run_->replica_mask = in_sync_mask;
+    run_->kept_mask &= in_sync_mask;
+    run_->comparison.reset();
+  }
   if (!run_->remaining_blocks.IsEmpty()) return AdvanceComparison();
   if (run_->outstanding_count > 0) return;
   if (!run_->rewritten_blocks.IsEmpty()) return RewriteNextRange();

@@ -29,6 +29,7 @@ class Scrubber {
     ResultCallback<ScrubResult> callback;
     ReplicaMask replica_mask = 0;
     ReplicaMask kept_mask = 0;
+    bool follows_in_sync_set = false;  // Resolving a mismatch lets a waiting move end.
     uint64_t initial_repaired_bytes = 0;
     uint64_t compared_bytes = 0;
     int retry_count = 0;

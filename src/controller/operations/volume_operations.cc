@@ -185,8 +185,8 @@ absl::StatusOr<admin::ScrubReport> ScrubVolume(const ControllerContext& context,
     *current.mutable_last_scrub()->mutable_unreadable() = result->unreadable();
     *current.mutable_unreadable() = result->unreadable();
     const std::string detail = fmt::format(
-        "compared_bytes={} mismatch_bytes={} repaired_bytes={} unreadable_bytes={}", result->compared_bytes(),
-        result->mismatch_bytes(), result->repaired_bytes(), result->unreadable().total_bytes());
+        "compared_bytes={} repaired_bytes={} unreadable_bytes={} mismatch_bytes={}", result->compared_bytes(),
+        result->repaired_bytes(), result->unreadable().total_bytes(), result->mismatch_bytes());
     transaction.events.push_back(MakeEvent(
         {.kind = "volume_scrubbed", .volume = request.name(), .detail = detail, .actor = context.actor}));
     return absl::OkStatus();

@@ -9,7 +9,9 @@ void CheckIdleRepair(World& world, VolumeId volume_id) {
   CountRareBranch("world.idle_repair_checked");
   SeededRandom& random = world.scheduler().random();
   const pb::VolumeRecord& volume = world.GetVolumeRecord(volume_id);
-  const pb::ReplicaLocation replica = volume.layout().replicas(random.DrawElement({0, 1}));
+  const int index = random.DrawElement({0, 1});
+  const pb::ReplicaLocation replica = volume.layout().replicas(index);
+  if (world.IsOnCorruptDisk(volume.layout().replicas(1 - index))) world.RecordLossOfIntactReplica(volume_id);
   SimulatedServer& server = world.FindServer(replica.server());
   server.SetDiskFault(
       replica.disk_index(),

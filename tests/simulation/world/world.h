@@ -74,6 +74,7 @@ class World {
   }
   // True once that disk has held the volume's only intact in-sync replica.
   bool MayHaveUnreadableData(VolumeId volume_id);
+  void RecordLossOfIntactReplica(VolumeId volume_id) { exposed_volume_ids_.insert(volume_id); }
 
   void RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record);
   // The true in-sync set.
