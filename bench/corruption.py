@@ -31,7 +31,7 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
 
 def find_data_blocks(image_path: Path) -> list[int]:
     """Returns the offsets of the blocks in extents that start with a sector of the load generator."""
-    offsets = []
+    offsets: list[int] = []
     with open(image_path, "rb", buffering=0) as image:
         end = METADATA_SIZE
         while True:
@@ -64,8 +64,9 @@ def move_intact_replica(cluster: Cluster, damaged_server: str) -> None:
 def scrub_volumes(cluster: Cluster) -> list[Any]:
     """Raises CommandError if a sector is unreadable or the replicas differ."""
     with ThreadPoolExecutor() as executor:
-        return list(executor.map(lambda name: cluster.run_json("volume", "scrub", name),
-                                 cluster.list_volumes()))
+        scrubs = [executor.submit(cluster.run_json, "volume", "scrub", name)
+                  for name in cluster.list_volumes()]
+    return [scrub.result() for scrub in scrubs]
 
 
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
