@@ -99,7 +99,7 @@ run_tidy_stage() {
   configure_preset fuzz # Only this preset defines every target. The release build has the generated headers.
   # One translation unit per target, largest first, and then the files that belong to no target.
   {
-    jq -r '.[].file | select(contains("/build/fuzz/proto/") | not)' build/fuzz/compile_commands.json |
+    jq -r '.[].file | select(test("/build/fuzz/(proto|src/version)/") | not)' build/fuzz/compile_commands.json |
       xargs -d '\n' ls --zero -S
     list_sources -name '*.cc' -path './experiments/*'
   } | run_clang_tidy -p build/fuzz
