@@ -28,9 +28,19 @@ absl::Status ValidateReplicas(const StoreState& state) {
                                          state.replicas.size(), replica_ids.size()));
 }
 
-bool IsDirectWriteIntact(const JournalEntry& entry, const Buffer& data, uint64_t journal_seed) {
-  if (entry.checksums.empty()) return ComputeChecksum(data.span(), journal_seed) == entry.record.operand;
-  return ComputeSectorChecksums(data.span()) == entry.checksums;
+// An unreadable sector is damage, and no sign of a torn write. Rejecting the write for it would lose the
+// whole of a write that may have been acknowledged.
+bool IsDirectWriteIntact(const JournalEntry& entry, const Buffer& data, StoreState& state) {
+  if (entry.checksums.empty())
+    return ComputeChecksum(data.span(), state.journal_seed) == entry.record.operand;
+  const SectorChecksums checksums = ComputeSectorChecksums(data.span());
+  if (checksums.size() != entry.checksums.size()) return false;
+  for (size_t index = 0; index < checksums.size(); ++index) {
+    if (checksums[index] != entry.checksums[index] &&
+        !state.device.poison().IsPoisoned(data.span().subspan(index * kSectorSize, kSectorSize)))
+      return false;
+  }
+  return true;
 }
 
 // One mount of a disk with a valid superblock. The methods are its steps, in order. It writes nothing until
@@ -155,7 +165,7 @@ class Mount {
     std::vector<ByteRange> ranges;
     for (const JournalEntry& write : writes) ranges.push_back(write.record.GetDiskRange(layout_));
     auto verify_data = [this, writes](size_t index, const Buffer& data) {
-      if (IsDirectWriteIntact(writes[index], data, state_->journal_seed)) {
+      if (IsDirectWriteIntact(writes[index], data, *state_)) {
         CountRareBranch("store.replay_verified_direct_write");
         replay_->ConfirmWrite(writes[index].record.sequence);
         checkpoint_.add_verified_sequences(writes[index].record.sequence);
