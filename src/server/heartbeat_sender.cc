@@ -58,7 +58,12 @@ class HeartbeatSender {
     heartbeat_.clear_checked_marks();
     for (const std::string& mark : checked_marks) heartbeat_.add_checked_marks()->ParseFromString(mark);
     pb::ServerReport report = disks_.GetReport();
-    if (!HaveSameMounts(report, heartbeat_.report())) heartbeat_.clear_grants_hash();
+    if (!HaveSameMounts(report, heartbeat_.report())) {
+      heartbeat_.clear_grants_hash();
+      // A device that returns may be an old copy.
+      heartbeat_.clear_checked_marks();
+      checked_ = std::make_shared<CheckedMarks>();
+    }
     *heartbeat_.mutable_report() = std::move(report);
     heartbeat_.set_revocation_version(GetRevocationList().GetVersion());
     heartbeat_.set_unix_microseconds(absl::ToUnixMicros(absl::Now()));
@@ -121,7 +126,7 @@ class HeartbeatSender {
   WakeupSignal& trigger_;
   FailoverClient controllers_;
   pb::ServerHeartbeat heartbeat_;
-  const std::shared_ptr<CheckedMarks> checked_ = std::make_shared<CheckedMarks>();
+  std::shared_ptr<CheckedMarks> checked_ = std::make_shared<CheckedMarks>();
 };
 
 }  // namespace
