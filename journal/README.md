@@ -40,6 +40,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Pacing resyncs, guests and long requests](resync-pacing.md)
 - [How much work a server keeps at a device](device-window.md)
 - [Telling overload from a stall](overload.md)
+- [Repairing damaged data](damage-repair.md)
 - [Status that tells the truth](status.md)
 - [The server's threads](server-threads.md)
 - [A server's CPU time and memory in a burst](server-cpu.md)
