@@ -105,6 +105,8 @@ absl::StatusOr<HostDataThread*> AttachmentRegistry::SelectThread() {
   if (has_empty_thread || threads.size() == context_.config.max_data_thread_count) return *least_loaded;
 
   SW_ASSIGN_OR_RETURN(auto loop_thread, LoopThread::Start(fmt::format("data{}", threads.size())));
+  if (threads.empty()) loop_group_ = loop_thread->loop().CreateGroup();
+  loop_thread->Call([&] { loop_thread->loop().JoinGroup(loop_group_); });
   const std::lock_guard lock(threads_mutex_);
   return threads_.emplace_back(std::make_unique<HostDataThread>(std::move(loop_thread), context_)).get();
 }

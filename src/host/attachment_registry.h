@@ -41,6 +41,7 @@ class AttachmentRegistry {
 
   const HostContext& context_;
   std::mutex creation_mutex_;  // Held from the search for a volume until its attachment exists.
+  LoopGroup loop_group_;       // Of all data threads. Guarded by `creation_mutex_`.
   std::mutex threads_mutex_;
   std::vector<std::unique_ptr<HostDataThread>> threads_;  // Only grows.
 };

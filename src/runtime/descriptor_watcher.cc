@@ -2,6 +2,8 @@
 
 #include <liburing.h>
 
+#include "base/check.h"
+
 namespace sidewinder {
 
 // A single-shot poll that is submitted again after each callback, which makes it level-triggered.
@@ -19,6 +21,18 @@ class DescriptorWatcher::PollOperation final : public UringEventLoop::Operation 
     loop_.Submit(entry, this);
   }
 
+  // Releases this operation, and returns an equivalent one that has not been submitted.
+  PollOperation* Replace() {
+    SW_CHECK(state_ != State::kInCallback);
+    auto* replacement = new PollOperation(loop_, descriptor_, readiness_, std::move(callback_));
+    replacement->is_enabled_ = is_enabled_;
+    Release();
+    return replacement;
+  }
+
+  void SubmitIfEnabled() { SetEnabled(is_enabled_); }
+
+  // Its completion then no longer uses the loop, which may have moved to another thread.
   void Release() {
     is_enabled_ = false;
     is_released_ = true;
@@ -41,7 +55,7 @@ class DescriptorWatcher::PollOperation final : public UringEventLoop::Operation 
     if (is_released_) {
       delete this;
     } else {
-      SetEnabled(is_enabled_);
+      SubmitIfEnabled();
     }
   }
 
@@ -55,9 +69,18 @@ class DescriptorWatcher::PollOperation final : public UringEventLoop::Operation 
 };
 
 DescriptorWatcher::DescriptorWatcher(UringEventLoop& loop, int descriptor, Readiness readiness, Task callback)
-    : operation_(new PollOperation(loop, descriptor, readiness, std::move(callback))) {}
+    : loop_(loop), operation_(new PollOperation(loop, descriptor, readiness, std::move(callback))) {
+  loop_.watchers_.insert(this);
+}
 
-DescriptorWatcher::~DescriptorWatcher() { operation_->Release(); }
+DescriptorWatcher::~DescriptorWatcher() {
+  loop_.watchers_.erase(this);
+  operation_->Release();
+}
+
+void DescriptorWatcher::Suspend() { operation_ = operation_->Replace(); }
+
+void DescriptorWatcher::Resume() { operation_->SubmitIfEnabled(); }
 
 void DescriptorWatcher::SetEnabled(bool is_enabled) { operation_->SetEnabled(is_enabled); }
 

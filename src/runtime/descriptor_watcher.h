@@ -21,9 +21,15 @@ class DescriptorWatcher {
   void SetEnabled(bool is_enabled);
 
  private:
+  friend class UringEventLoop;
   class PollOperation;
 
-  PollOperation* const operation_;  // Deletes itself, because the kernel may use it after the destructor.
+  // Between iterations, these take the poll out of one thread's ring and put it into another's.
+  void Suspend();
+  void Resume();
+
+  UringEventLoop& loop_;
+  PollOperation* operation_;  // Deletes itself, because the kernel may use it after the destructor.
 };
 
 }  // namespace sidewinder

@@ -99,14 +99,72 @@ void UringEventLoop::Run() {
     // Read before the completions: after a pause of the process, no timer may expire ahead of pending input.
     const MonotonicTime previous_time = std::exchange(current_time_, ReadClock());
     batching_policy_.StartIteration(current_time_, has_batch ? 0s : current_time_ - previous_time);
+    for (const Follower& follower : followers_) follower.loop.current_time_ = current_time_;
     RunCompletions();
-    RunPostedTasks();
-    timers_->RunExpired(current_time_);
-    RunPostedTasks();
-    RunTasks(flush_tasks_);
+    FinishIteration();
+    for (const Follower& follower : followers_) follower.loop.FinishIteration();
     const MonotonicTime send_time = ReadClock();
     peak_send_delay_.AddSample(send_time - current_time_, send_time);
+    for (const Follower& follower : followers_)
+      follower.loop.peak_send_delay_.AddSample(send_time - current_time_, send_time);
+    if (sharing_policy_) BalanceGroup(send_time);
   }
+  ReleaseFollowers();
+}
+
+void UringEventLoop::FinishIteration() {
+  RunPostedTasks();
+  timers_->RunExpired(current_time_);
+  RunPostedTasks();
+  RunTasks(flush_tasks_);
+}
+
+void UringEventLoop::JoinGroup(const LoopGroup& group) {
+  SW_CHECK(!sharing_policy_);
+  leader_ = group.leader;
+  leader_inbox_ = group.leader_inbox;
+  sharing_policy_.emplace(group.busy_time, current_time_);
+}
+
+void UringEventLoop::BalanceGroup(MonotonicTime current_time) {
+  sharing_policy_->RecordIteration(current_time - current_time_, current_time);
+  const auto is_stopping = [](const Follower& follower) { return follower.loop.is_stopping_; };
+  if (sharing_policy_->ShouldSpread() || std::ranges::any_of(followers_, is_stopping)) {
+    ReleaseFollowers();
+  } else if (sharing_policy_->ShouldShare() && leader_inbox_ != inbox_ && !is_stopping_) {
+    FollowLeader();
+  }
+}
+
+void UringEventLoop::FollowLeader() {
+  DetachFromRunner();
+  DrainOperations();  // A poll keeps its descriptor's file open until it is cancelled.
+  Follower follower{*this};
+  const std::future<void> release = follower.release.get_future();
+  leader_inbox_->Post([leader = leader_, follower = std::move(follower)]() mutable {
+    // The loop's time advances only in the next iteration, so no timer expires ahead of pending input.
+    follower.loop.AttachToRunner(*leader);
+    leader->followers_.push_back(std::move(follower));
+  });
+  release.wait();
+  AttachToRunner(*this);
+  sharing_policy_->Restart(ReadClock());
+}
+
+void UringEventLoop::ReleaseFollowers() {
+  for (const Follower& follower : followers_) follower.loop.DetachFromRunner();
+  followers_.clear();
+}
+
+void UringEventLoop::DetachFromRunner() {
+  for (DescriptorWatcher* watcher : watchers_) watcher->Suspend();
+  runner_ = nullptr;
+}
+
+void UringEventLoop::AttachToRunner(UringEventLoop& runner) {
+  SW_CHECK(runner_ == nullptr);
+  runner_ = &runner;
+  for (DescriptorWatcher* watcher : watchers_) watcher->Resume();
 }
 
 EventLoop::TimerId UringEventLoop::StartTimer(MonotonicTime deadline, Task task) {
@@ -116,6 +174,8 @@ EventLoop::TimerId UringEventLoop::StartTimer(MonotonicTime deadline, Task task)
 void UringEventLoop::CancelTimer(TimerId timer_id) { timers_->Remove(timer_id); }
 
 void UringEventLoop::Submit(const io_uring_sqe& entry, Operation* operation) {
+  if (runner_ != this) return runner_->Submit(entry, operation);
+  SW_CHECK(!sharing_policy_ || entry.opcode == IORING_OP_POLL_ADD || entry.opcode == IORING_OP_ASYNC_CANCEL);
   io_uring_sqe* queue_entry = nullptr;
   while ((queue_entry = io_uring_get_sqe(ring_.get())) == nullptr)
     CheckEnterResult(io_uring_submit(ring_.get()));
@@ -131,21 +191,32 @@ void UringEventLoop::AdjustWorkerLimit(int worker_count_change) {
   SW_CHECK(io_uring_register_iowq_max_workers(ring_.get(), limits) == 0);
 }
 
+bool UringEventLoop::HasTasks() const {
+  return !posted_tasks_.empty() || !flush_tasks_.empty() ||
+         std::ranges::any_of(followers_, [](const Follower& follower) { return follower.loop.HasTasks(); });
+}
+
+MonotonicTime UringEventLoop::GetNextDeadline() const {
+  MonotonicTime deadline = timers_->GetNextDeadline();
+  for (const Follower& follower : followers_) deadline = std::min(deadline, follower.loop.GetNextDeadline());
+  return deadline;
+}
+
 Duration UringEventLoop::GetWaitTimeout() const {
-  if (!posted_tasks_.empty() || !flush_tasks_.empty()) return 0s;
+  if (HasTasks()) return 0s;
   const MonotonicTime time = ReadClock();
-  return std::clamp(timers_->GetNextDeadline(), time, time + kMaxWaitTimeout) - time;
+  return std::clamp(GetNextDeadline(), time, time + kMaxWaitTimeout) - time;
 }
 
 // Lets events accumulate until the iteration interval ends. Returns true if there is work by then.
 bool UringEventLoop::WaitForBatch() {
   // A timer without a delay continues work that was split to let events through.
-  const bool has_work = std::exchange(skips_batch_interval_, false) || !posted_tasks_.empty() ||
-                        !flush_tasks_.empty() || timers_->GetNextDeadline() <= current_time_;
+  const bool has_work =
+      std::exchange(skips_batch_interval_, false) || HasTasks() || GetNextDeadline() <= current_time_;
   if (batching_policy_.GetIterationInterval() == 0s || has_work) return false;
   // A poll that is submitted after the sleep usually completes at once, without a wait queue.
   if (std::exchange(has_queued_io_, false)) CheckEnterResult(io_uring_submit(ring_.get()));
-  const MonotonicTime end_time = batching_policy_.GetIntervalEnd(timers_->GetNextDeadline());
+  const MonotonicTime end_time = batching_policy_.GetIntervalEnd(GetNextDeadline());
   if (const Duration remaining = end_time - ReadClock(); remaining > 0s) {
     std::this_thread::sleep_for(remaining);
     batching_policy_.RecordWakeUpDelay(ReadClock() - end_time);

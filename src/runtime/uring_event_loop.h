@@ -1,14 +1,19 @@
 #pragma once
 
+#include <future>
+#include <list>
 #include <memory>
+#include <optional>
 #include <random>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "base/event_loop.h"
 #include "base/recent_peak.h"
 #include "runtime/batching_policy.h"
 #include "runtime/polling_policy.h"
 #include "runtime/task_inbox.h"
+#include "runtime/thread_sharing_policy.h"
 
 struct io_uring;
 struct io_uring_sqe;
@@ -17,6 +22,15 @@ namespace sidewinder {
 
 class DescriptorWatcher;
 class TimerQueue;
+class UringEventLoop;
+
+// Event loops that all run on the thread of one of them, the leader, while their total load is low.
+struct LoopGroup {
+  UringEventLoop* leader = nullptr;  // Valid only in the tasks of `leader_inbox`.
+  std::shared_ptr<TaskInbox> leader_inbox;
+  std::shared_ptr<ThreadSharingPolicy::BusyTimeCounter> busy_time =
+      std::make_shared<ThreadSharingPolicy::BusyTimeCounter>();
+};
 
 // The event loop of the daemons. Each iteration submits and waits in one system call, then runs completions,
 // posted tasks, timers and output flushes. Destroy every object that uses the loop before the loop.
@@ -39,7 +53,13 @@ class UringEventLoop final : public EventLoop {
   void Run();
   void Stop() { is_stopping_ = true; }
 
-  // The only thread-safe method.
+  // Returns a group without members, whose leader is this loop. Thread-safe.
+  LoopGroup CreateGroup() { return {this, inbox_}; }
+  // From now on, the thread that runs this loop may change between iterations, so no task may block or keep
+  // thread-local state. Only DescriptorWatcher may call Submit. The leader must join too.
+  void JoinGroup(const LoopGroup& group);
+
+  // Thread-safe.
   const std::shared_ptr<TaskInbox>& inbox() const { return inbox_; }
 
   MonotonicTime GetTime() const override { return current_time_; }
@@ -48,14 +68,18 @@ class UringEventLoop final : public EventLoop {
   TimerId StartTimer(MonotonicTime deadline, Task task) override;
   void CancelTimer(TimerId timer_id) override;
   Duration GetPeakSendDelay() const override { return peak_send_delay_.GetPeak(current_time_); }
-  void RecordQueueDepth(size_t request_count) override { polling_policy_.RecordQueueDepth(request_count); }
+  void RecordQueueDepth(size_t request_count) override {
+    runner_->polling_policy_.RecordQueueDepth(request_count);
+  }
   void RecordLatency(const void* source, Duration latency) override {
-    batching_policy_.RecordLatency(source, latency);
+    runner_->batching_policy_.RecordLatency(source, latency);
   }
   // A hint for how to wait: a Unix socket has sent or received `byte_count` bytes.
-  void RecordUnixSocketTransfer(size_t byte_count) { batching_policy_.RecordUnixSocketTransfer(byte_count); }
+  void RecordUnixSocketTransfer(size_t byte_count) {
+    runner_->batching_policy_.RecordUnixSocketTransfer(byte_count);
+  }
   // A hint for how to wait: a socket has more to transfer, so the next iteration must not wait for a batch.
-  void SkipBatchInterval() { skips_batch_interval_ = true; }
+  void SkipBatchInterval() { runner_->skips_batch_interval_ = true; }
 
   // Runs `task` after the posted tasks and timers of this iteration, so that it sees all of their output.
   void PostFlush(Task task) { flush_tasks_.push_back(std::move(task)); }
@@ -67,8 +91,28 @@ class UringEventLoop final : public EventLoop {
   void AdjustWorkerLimit(int worker_count_change);
 
  private:
+  friend class DescriptorWatcher;
+
+  struct Follower {
+    UringEventLoop& loop;
+    std::promise<void> release;  // Its destruction wakes the loop's own thread.
+  };
+
   UringEventLoop(std::unique_ptr<io_uring> ring, FileDescriptor wakeup_event, Duration max_poll_duration);
 
+  void BalanceGroup(MonotonicTime current_time);
+  // Blocks while the leader's thread runs this loop.
+  void FollowLeader();
+  void ReleaseFollowers();
+  // A loop moves between threads by DetachFromRunner on the old one, then AttachToRunner on the new one.
+  void DetachFromRunner();
+  void AttachToRunner(UringEventLoop& runner);
+
+  // Both include the followers.
+  bool HasTasks() const;
+  MonotonicTime GetNextDeadline() const;
+
+  void FinishIteration();
   bool WaitForBatch();
   void WaitForEvents();
   bool PollForCompletion(MonotonicTime deadline);
@@ -79,6 +123,7 @@ class UringEventLoop final : public EventLoop {
   void RunTasks(std::vector<Task>& tasks);
   void DrainOperations();
 
+  // These belong to the thread that created the loop.
   std::unique_ptr<io_uring> ring_;
   size_t operation_count_ = 0;
   std::vector<std::pair<Operation*, int>> completions_;
@@ -86,7 +131,15 @@ class UringEventLoop final : public EventLoop {
   PollingPolicy polling_policy_;
   BatchingPolicy batching_policy_;
   bool skips_batch_interval_ = false;
-  bool has_queued_io_ = false;  // An entry other than a poll may be unsubmitted.
+  bool has_queued_io_ = false;        // An entry other than a poll may be unsubmitted.
+  UringEventLoop* leader_ = nullptr;  // Null outside a group.
+  std::shared_ptr<TaskInbox> leader_inbox_;
+  std::optional<ThreadSharingPolicy> sharing_policy_;
+  std::list<Follower> followers_;  // The other loops that this thread runs.
+
+  // These belong to the thread of `runner_`.
+  UringEventLoop* runner_ = this;  // Or the group's leader.
+  absl::flat_hash_set<DescriptorWatcher*> watchers_;
   MonotonicTime current_time_;
   RecentPeak peak_send_delay_{2s};
   std::mt19937_64 random_engine_;
