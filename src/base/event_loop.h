@@ -37,6 +37,8 @@ class EventLoop {
 
   // A hint for how to wait: a request has arrived, and its volume or disk has `request_count` outstanding.
   virtual void RecordQueueDepth(size_t /*request_count*/) {}
+  // A hint for how to wait: a request has arrived from the client that owns `last_request_time`. Updates it.
+  virtual void RecordClientRequest(MonotonicTime& /*last_request_time*/) {}
   // A hint for how to wait: a request has completed. `source` identifies its volume or disk.
   virtual void RecordLatency(const void* /*source*/, Duration /*latency*/) {}
 };

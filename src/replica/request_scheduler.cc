@@ -184,6 +184,7 @@ void RequestScheduler::StartRequest(StreamState& stream, CreditClass credit_clas
     started.background_cost = GetBackgroundCost(request.header);
   } else {
     stream.last_class = credit_class;
+    loop_.RecordClientRequest(stream.last_request_time);
     loop_.RecordQueueDepth(++started_guest_request_count_);
   }
   if (request.header.IsWrite()) {

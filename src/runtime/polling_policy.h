@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/time.h"
 
@@ -9,42 +10,63 @@ namespace sidewinder {
 // Spans one durable write on a fast disk; see journal/data-path.md.
 inline constexpr Duration kDefaultMaxPollDuration = 500us;
 
-// Decides whether an event loop polls for completions before it sleeps. It polls only while nearly all of its
-// recent waits were short, which takes thousands of events per second.
+// Decides whether an event loop polls for completions before it sleeps. See journal/cpu-per-request.md.
+//
+// A short poll costs less CPU time than the wake-up that it saves. A long poll spends CPU time on latency, so
+// it is only for clients that send requests back to back at a low queue depth, and for one thread of the
+// process at a time. Either is used only while nearly all recent waits would have ended within it.
 class PollingPolicy {
  public:
-  // A `max_poll_duration` of 0 disables polling.
-  explicit PollingPolicy(Duration max_poll_duration) : max_poll_duration_(max_poll_duration) {}
+  struct Poll {
+    Duration duration{};
+    std::unique_lock<std::mutex> budget;  // Held for a long poll. Release it before sleeping.
+  };
 
-  Duration GetPollDuration() const {
-    return short_wait_fraction_ > kMinShortWaitFraction ? GetShortWaitLimit() : 0s;
+  // A `max_poll_duration` of 0 disables polling.
+  explicit PollingPolicy(Duration max_poll_duration)
+      : short_poll_{std::min(max_poll_duration, kWakeUpCpuTime)}, long_poll_{max_poll_duration} {}
+
+  Poll StartPoll() const {
+    static std::mutex budget_mutex;
+    if (long_poll_.hit_fraction > kMinHitFraction && back_to_back_fraction_ > kMinBackToBackFraction &&
+        queue_depth_ <= kMaxShallowQueueDepth) {
+      if (std::unique_lock budget(budget_mutex, std::try_to_lock); budget)
+        return {long_poll_.duration, std::move(budget)};
+    }
+    return {short_poll_.hit_fraction > kMinHitFraction ? short_poll_.duration : 0s};
   }
 
   // Call it after every wait, polled or not. `has_completion` is false if the wait timed out.
   void RecordWait(Duration wait_duration, bool has_completion) {
-    AddSample(has_completion && wait_duration < GetShortWaitLimit() ? 1 : 0, short_wait_fraction_);
+    for (PollLength* length : {&short_poll_, &long_poll_})
+      AddSample(has_completion && wait_duration < length->duration ? 1 : 0, length->hit_fraction);
   }
 
   void RecordQueueDepth(size_t request_count) { AddSample(request_count, queue_depth_); }
-
- private:
-  static constexpr double kMinShortWaitFraction = 0.8;
-  static constexpr double kSampleWeight = 1.0 / 32;
-  static constexpr double kMaxShallowQueueDepth = 4;
-  static constexpr Duration kWakeUpCpuTime = 50us;  // Of the sleeping and the waking thread.
-
-  static void AddSample(double sample, double& average) { average += (sample - average) * kSampleWeight; }
-
-  // A deep queue hides the latency of a wake-up, so polling then pays only if it saves CPU time.
-  Duration GetShortWaitLimit() const {
-    return queue_depth_ > kMaxShallowQueueDepth ? std::min(max_poll_duration_, kWakeUpCpuTime)
-                                                : max_poll_duration_;
+  void RecordRequestInterval(Duration interval) {
+    AddSample(interval < kMaxBackToBackInterval ? 1 : 0, back_to_back_fraction_);
   }
 
-  const Duration max_poll_duration_;
-  // Exponential moving averages.
-  double short_wait_fraction_ = 0;
+ private:
+  static constexpr double kMinHitFraction = 0.8;
+  static constexpr double kMinBackToBackFraction = 0.65;
+  static constexpr double kSampleWeight = 1.0 / 32;
+  static constexpr double kMaxShallowQueueDepth = 4;  // A deeper queue hides the latency of a wake-up.
+  static constexpr Duration kMaxBackToBackInterval = 1ms;
+  static constexpr Duration kWakeUpCpuTime = 50us;  // Of the sleeping and the waking thread.
+
+  struct PollLength {
+    Duration duration;
+    double hit_fraction = 0;  // Of recent waits: those that ended with a completion within `duration`.
+  };
+
+  // Updates an exponential moving average.
+  static void AddSample(double sample, double& average) { average += (sample - average) * kSampleWeight; }
+
+  PollLength short_poll_;
+  PollLength long_poll_;
   double queue_depth_ = 0;
+  double back_to_back_fraction_ = 0;
 };
 
 }  // namespace sidewinder

@@ -229,18 +229,16 @@ void UringEventLoop::WaitForEvents() {
   const Duration timeout = GetWaitTimeout();
   if (timeout == 0s) return SubmitAndWait(0s);
   const MonotonicTime start_time = ReadClock();
-  const Duration poll_duration =
-      batching_policy_.AreRequestsSlow() ? 0s : std::min(timeout, polling_policy_.GetPollDuration());
-  if (poll_duration == 0s) {
-    SubmitAndWait(timeout);
-  } else if (!PollForCompletion(start_time + poll_duration)) {
+  if (batching_policy_.AreRequestsSlow() || !PollForCompletion(start_time, timeout))
     SubmitAndWait(GetWaitTimeout());
-  }
   polling_policy_.RecordWait(ReadClock() - start_time, io_uring_cq_ready(ring_.get()) > 0);
 }
 
 // After the submission, enters the kernel only when the ring's flags announce work.
-bool UringEventLoop::PollForCompletion(MonotonicTime deadline) {
+bool UringEventLoop::PollForCompletion(MonotonicTime start_time, Duration timeout) {
+  const PollingPolicy::Poll poll = polling_policy_.StartPoll();
+  if (poll.duration == 0s) return false;
+  const MonotonicTime deadline = start_time + std::min(timeout, poll.duration);
   CheckEnterResult(io_uring_submit(ring_.get()));
   for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(ring_.get(), &entry) != 0;) {
     if (ReadClock() >= deadline) return false;

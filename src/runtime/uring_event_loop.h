@@ -71,6 +71,10 @@ class UringEventLoop final : public EventLoop {
   void RecordQueueDepth(size_t request_count) override {
     runner_->polling_policy_.RecordQueueDepth(request_count);
   }
+  void RecordClientRequest(MonotonicTime& last_request_time) override {
+    runner_->polling_policy_.RecordRequestInterval(current_time_ - last_request_time);
+    last_request_time = current_time_;
+  }
   void RecordLatency(const void* source, Duration latency) override {
     runner_->batching_policy_.RecordLatency(source, latency);
   }
@@ -115,7 +119,7 @@ class UringEventLoop final : public EventLoop {
   void FinishIteration();
   bool WaitForBatch();
   void WaitForEvents();
-  bool PollForCompletion(MonotonicTime deadline);
+  bool PollForCompletion(MonotonicTime start_time, Duration timeout);
   void SubmitAndWait(Duration timeout);
   Duration GetWaitTimeout() const;
   void RunCompletions();

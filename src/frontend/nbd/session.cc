@@ -13,6 +13,7 @@ constexpr Duration kHandshakeTimeout = 30s;
 Session::Session(Owner& owner, EventLoop& loop, BlockDevice& device, std::string_view export_name,
                  std::unique_ptr<Connection> connection, FinalInputReader read_final_input)
     : owner_(owner),
+      loop_(loop),
       device_(device),
       export_name_(export_name),
       connection_(std::move(connection)),
@@ -181,6 +182,7 @@ void Session::SubmitToDevice(const Request& request, Buffer payload) {
   free_indexes_.pop_back();
   requests_[index] = request;
   request_byte_count_ += GetBufferSize(request);
+  loop_.RecordClientRequest(last_request_time_);
 
   const auto complete_write = [this, index](const absl::Status& status) {
     CompleteWithStatus(index, status);

@@ -76,6 +76,7 @@ class Session final : private Connection::Receiver {
   void CloseWithError(const absl::Status& error);
 
   Owner& owner_;
+  EventLoop& loop_;
   BlockDevice& device_;
   const std::string export_name_;
   std::unique_ptr<Connection> connection_;  // Null once closed.
@@ -102,6 +103,7 @@ class Session final : private Connection::Receiver {
   std::vector<Request> requests_;
   std::vector<size_t> free_indexes_;
   uint64_t request_byte_count_ = 0;
+  MonotonicTime last_request_time_;
 
   // A block status reply may describe less than was asked for. Listing much more than fits the reply would
   // occupy the host's and the server's thread, and make a client's walk of the volume quadratic.

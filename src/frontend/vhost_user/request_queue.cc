@@ -83,6 +83,7 @@ void RequestQueue::ProcessRequests() {
     const uint64_t output_size = chain.writable.size() - 1;
     batch_size += input.size();
     ++in_flight_count_;
+    loop_.RecordClientRequest(last_request_time_);
     const GuestMemory& memory = *chain.memory;
     device_.StartRequest(
         memory, input, output_size,

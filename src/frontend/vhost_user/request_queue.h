@@ -59,6 +59,7 @@ class RequestQueue {
   bool has_failed_ = false;
   bool is_notification_pending_ = false;
   absl::AnyInvocable<void(uint16_t)> drain_callback_;
+  MonotonicTime last_request_time_;
   CallbackScope scope_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
 #include <vector>
 
 namespace sidewinder {
@@ -9,10 +10,11 @@ namespace {
 
 // Returns how many of 1,000 waits, whose durations cycle through `wait_durations`, were polled.
 int CountPolledWaits(PollingPolicy& policy, const std::vector<Duration>& wait_durations,
-                     bool has_completion = true) {
+                     bool has_completion = true, Duration request_interval = 300us) {
   int polled_count = 0;
   for (size_t index = 0; index < 1000; ++index) {
-    if (policy.GetPollDuration() > 0s) ++polled_count;
+    policy.RecordRequestInterval(request_interval);
+    if (policy.StartPoll().duration > 0s) ++polled_count;
     policy.RecordWait(wait_durations[index % wait_durations.size()], has_completion);
   }
   return polled_count;
@@ -37,6 +39,27 @@ TEST(PollingPolicyTest, PollsOnlyBrieflyWhileTheQueueIsDeep) {
   EXPECT_GT(CountPolledWaits(policy, {10us}), 900);
   for (int index = 0; index < 100; ++index) policy.RecordQueueDepth(1);
   EXPECT_GT(CountPolledWaits(policy, {100us}), 900);
+}
+
+TEST(PollingPolicyTest, PollsOnlyBrieflyForManySlowClients) {
+  PollingPolicy policy(250us);
+  EXPECT_EQ(CountPolledWaits(policy, {100us}, /*has_completion=*/true, /*request_interval=*/3ms), 0);
+  EXPECT_GT(CountPolledWaits(policy, {10us}, /*has_completion=*/true, /*request_interval=*/3ms), 900);
+}
+
+TEST(PollingPolicyTest, OneThreadAtATimePollsLong) {
+  const auto count_on_other_thread = [] {
+    PollingPolicy policy(250us);
+    return std::async(std::launch::async, [&] { return CountPolledWaits(policy, {100us}); }).get();
+  };
+  PollingPolicy policy(250us);
+  CountPolledWaits(policy, {100us});
+  {
+    const PollingPolicy::Poll poll = policy.StartPoll();
+    EXPECT_EQ(poll.duration, 250us);
+    EXPECT_EQ(count_on_other_thread(), 0);
+  }
+  EXPECT_GT(count_on_other_thread(), 900);
 }
 
 TEST(PollingPolicyTest, ZeroDurationDisablesPolling) {
