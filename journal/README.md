@@ -44,6 +44,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Status that tells the truth](status.md)
 - [The server's threads](server-threads.md)
 - [A server's CPU time and memory in a burst](server-cpu.md)
+- [CPU time per request](cpu-per-request.md)
 
 ## Host and data path
 

@@ -1,0 +1,84 @@
+# CPU time per request
+
+## Problem
+
+The data path was tuned for one volume at depth 128, where a request costs a host 10 µs. Real traffic is thin: 500 IOPS over a host's 15
+volumes. A request then cost the host 170-330 µs, and a server in a burst spent more per request than a server at ordinary load.
+
+## Method
+
+`bench/cpu_cost.py` alternates builds with the floor, `bench/floor`. Cells are the median (range) of three runs of 1.3-3 s. Two machines
+were used, so compare only within a table. [The manual](../docs/data-path-performance.md) has the final figures.
+
+## What each change gains
+
+An idle machine, NBD, in µs. The second column also has the checksums and the flow control that came after 4ed11a3.
+
+| | 4ed11a3 | Polling budget | And thread sharing |
+| --- | --- | --- | --- |
+| ext4, 500 IOPS: host CPU | 169 (156-169) | 182 (182-195) | 169 (156-195) |
+| ext4, 5,000 IOPS: host CPU | 217 (210-224) | 179 (179-188) | 116 (104-177) |
+| The same: server CPU | 222 (210-232) | 132 (128-143) | 133 (119-133) |
+| The same: median latency | 770 (696-819) | 803 (770-893) | 836 (721-877) |
+| ext4, 15 volumes at depth 1: host CPU | 303 (287-322) | 124 (120-128) | 125 (122-130) |
+| The same: server CPU | 269 (261-280) | 96 (95-100) | 97 (95-101) |
+| tmpfs, burst: host CPU | 181 (178-184) | 201 (200-202) | 124 (118-127) |
+| The same: server CPU | 179 (167-182) | 74 (73-81) | 74 (71-75) |
+| The same: median latency | 410 (393-475) | 496 (492-590) | 442 (442-492) |
+
+The polling budget alone raises the burst's latency by 21%. Thread sharing brings that back to 8%.
+
+## The polling budget
+
+A thread used to poll whenever its waits were under 500 µs, which any 3,000 events a second achieve. That pays only for a guest that waits
+for one request before it sends the next. A long poll now also needs 65% of the requests to follow their own connection's previous one within
+1 ms. A single hot open-loop volume passes that test too, so only one thread of a process may poll long at a time.
+
+Not built: that limit without the test of the intervals. A host's shared thread would then spin at 5,000 IOPS, which is 200 µs per request.
+
+Not measured: several depth-1 guests on different, very fast disks of one server. They now take turns to poll.
+
+## Thread sharing on hosts
+
+A volume's objects hold references to their event loop, so loops move between threads, not volumes. A host's loop has only polls in its
+ring, and they are level-triggered: it cancels them in one ring and submits them to another, between iterations. Its time advances only in
+the new thread's next iteration, so no timer expires ahead of pending input.
+
+There are two states: one thread for all loops, or a thread each as before. The price is that a blocked thread, for example in a page fault
+on swapped guest memory, holds up all of a lightly loaded host's volumes instead of an eighth.
+
+Wrong guess: to share only below a total load of 0.6 cores. Spread threads need about that much for 5,000 IOPS, and the 177 µs above is
+probably a run that never shared. With a limit of 0.85, six later runs took 101-114 µs.
+
+## What remains
+
+`perf` at 5,000 IOPS on tmpfs, one run on a busy machine. A quarter of the host's samples are the load generator's.
+
+| Share of samples | Host | Server |
+| --- | --- | --- |
+| `finish_task_switch` and `_raw_spin_unlock_irqrestore`: sleeping, and waking others | 40% | 24% |
+| Other kernel code | 34% | 35% |
+| Product code; no function has 1% | 11% | 24% |
+| jemalloc | 2% | 6% |
+
+Not built:
+
+- **Threads shared among a server's disks.** A file system can block a submission, and io_uring completes an operation only on the thread
+  that submitted it. One frozen disk would thus hold up the operations that its neighbours have in flight, even if their loops moved away.
+- **Fewer system calls and allocations.** Receives and sends in the ring gain about 1 µs per batch ([event-loop.md](event-loop.md)).
+
+## Checksums and flow control
+
+ext4, vhost-user, one volume. Each column adds to the previous one, with the other commits between them.
+
+| | 4ed11a3 | Disk format 2 (1e51057) | Flow control (84cea24) | Both changes above |
+| --- | --- | --- | --- | --- |
+| Read at depth 1, µs | 139 (119-168) | 152 (130-154) | 147 (143-164) | 145 (141-150) |
+| Write at depth 128, k IOPS | 29.8 (26.7-30.6) | 27.4 (26.1-30.4) | 27.6 (27.6-28.6) | 28.6 (25.9-30.6) |
+| The same: server CPU, µs | 20 (20-22) | 24 (21-25) | 24 (23-24) | 24 (20-25) |
+| 1 MiB overwrites at depth 8, MiB/s | 408 (401-632) | 267 (254-327) | 239 (217-256) | 234 (230-264) |
+
+Flow control costs nothing measurable at depth 128, and perhaps a tenth of the large writes. Its fixed send buffer was measured only on loopback.
+
+With 48 disk files on one device at 11,000 requests/s per server, the median latency varies too much to attribute. In one more series,
+84cea24 had 8.0 and 3.1 ms, and the current code 2.7 ms.
