@@ -81,6 +81,22 @@ const pb::AttachmentStatus* FleetInventory::FoundVolume::FindServingAttachment(
   return is_serving ? &entry->second : nullptr;
 }
 
+bool FleetInventory::FoundVolume::HasAllReplicas() const {
+  const auto is_found = [&](ReplicaId replica_id) { return replicas.contains(replica_id); };
+  return !replicas.empty() && std::ranges::all_of(replicas, [&](const auto& entry) {
+    const IdList& named_ids = entry.second.label.replica_ids();
+    return !entry.second.is_rolled_back && !named_ids.empty() && std::ranges::all_of(named_ids, is_found);
+  });
+}
+
+std::string FleetInventory::FoundVolume::FindUnknownServer(const Topology& topology) const {
+  for (const auto& [replica_id, replica] : replicas) {
+    const std::string& server = replica.label.newest_server();
+    if (!server.empty() && topology.FindServer(server) == nullptr) return server;
+  }
+  return "";
+}
+
 void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::ServerReport& report,
                                const pb::ListReplicasReply& replicas) {
   const auto is_listed = [](const auto& disk) {
@@ -88,6 +104,7 @@ void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::S
   };
   if (std::ranges::all_of(report.disks(), is_listed)) listed_servers_.insert(server.name());
   has_unmounted_disk_ |= std::ranges::count(report.disks(), 0, &pb::DiskReport::disk_id) > 0;
+  for (const pb::DiskReport& disk : report.disks()) listed_disk_ids_.insert(disk.disk_id());
   for (const auto& stored : replicas.replicas()) {
     const pb::DiskReport* disk = FindDiskById(report, stored.disk_id());
     if (disk == nullptr) continue;
@@ -96,6 +113,7 @@ void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::S
     if (!replica.label.ParseFromString(stored.label())) replica.label.Clear();
     replica.record = stored.record();
     replica.fence_generation = stored.fence().generation();
+    replica.is_rolled_back = stored.rolled_back();
     replica.is_disk_up = disk->state() == pb::DiskReport::UP;
     replica.location.set_replica_id(stored.replica_id());
     replica.location.set_server(server.name());
@@ -133,10 +151,7 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   AdoptHosts(rebuilt, found);
   // Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection.
   const pb::AttachmentStatus* owner = found.FindServingAttachment(rebuilt.owner_host());
-  if (owner == nullptr && (!IsComplete(topology) || has_unmounted_disk_)) {
-    return absl::UnavailableError(fmt::format(
-        "volume {} has no serving owner, and a disk has not listed its replicas", volume.layout().name()));
-  }
+  if (owner == nullptr) SW_RETURN_IF_ERROR(CheckReplicasListed(volume, found, topology));
   if (const LabelUpdate update = PlanLabelUpdate(volume, topology); !update.replicas.empty()) {
     CountRareBranch("control.restore_waits_for_label");
     return absl::UnavailableError(fmt::format("server {} has not stored size_bytes={} of volume {}",
@@ -149,8 +164,7 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   return absl::OkStatus();
 }
 
-FleetInventory::LabelUpdate FleetInventory::PlanLabelUpdate(const pb::VolumeRecord& volume,
-                                                            const Topology& topology) const {
+LabelUpdate FleetInventory::PlanLabelUpdate(const pb::VolumeRecord& volume, const Topology& topology) const {
   const auto entry = volumes_.find(volume.layout().volume_id());
   pb::VolumeRecord rebuilt = volume;
   if (entry == volumes_.end() || !AdoptLayout(rebuilt, entry->second, topology).ok()) return {};
@@ -166,6 +180,34 @@ FleetInventory::LabelUpdate FleetInventory::PlanLabelUpdate(const pb::VolumeReco
       update.replicas.push_back(replica.location);
   }
   return update;
+}
+
+absl::Status FleetInventory::CheckReplicasListed(const pb::VolumeRecord& volume, const FoundVolume& found,
+                                                 const Topology& topology) const {
+  if (found.HasAllReplicas()) return absl::OkStatus();
+  if (const std::string server = found.FindUnknownServer(topology); !server.empty()) {
+    return absl::UnavailableError(
+        fmt::format("volume {} may have a replica on server {}, which has not registered",
+                    volume.layout().name(), server));
+  }
+  if (IsComplete(topology) && !has_unmounted_disk_) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("volume {} may have a replica on a disk that has not answered", volume.layout().name()));
+}
+
+bool FleetInventory::WasDeleted(const pb::VolumeRecord& volume, const Topology& topology) const {
+  const auto is_listed = [&](const auto& replica) { return listed_disk_ids_.contains(replica.disk_id()); };
+  return !volumes_.contains(volume.layout().volume_id()) && IsComplete(topology) &&
+         std::ranges::all_of(volume.layout().replicas(), is_listed);
+}
+
+bool FleetInventory::IsSuccessor(VolumeId unknown_volume_id, VolumeId stored_volume_id) const {
+  const auto other = volumes_.find(stored_volume_id);
+  const auto get_use = [](const FoundVolume& found) {
+    return std::pair(!found.attachments.empty(), found.replicas.size());
+  };
+  return other == volumes_.end() || (volumes_.contains(unknown_volume_id) &&
+                                     get_use(volumes_.at(unknown_volume_id)) >= get_use(other->second));
 }
 
 // A replica that no server has was deleted at the end of a move if the highest record omits it and it has a
@@ -194,24 +236,23 @@ absl::Status FleetInventory::AdoptLayout(pb::VolumeRecord& volume, const FoundVo
   }
   layout.set_name(name);
   for (const auto& [replica_id, replica] : found.replicas) {
-    layout.set_size_bytes(std::max(layout.size_bytes(), replica.label.size_bytes()));
+    layout.set_size_bytes(
+        std::max({layout.size_bytes(), replica.label.size_bytes(), replica.record.size_bytes()}));
+    layout.set_revision(std::max(layout.revision(), replica.label.layout_revision()));
   }
-  SW_RETURN_IF_ERROR(RemoveReplacedReplicas(volume, found, topology));
+  if (found.HasAllReplicas() || IsComplete(topology)) RemoveReplacedReplicas(volume, found);
   SW_RETURN_IF_ERROR(AddFoundReplicas(volume, found, topology));
   RetireSurplusReplicas(volume, found.highest_record);
   return absl::OkStatus();
 }
 
-absl::Status FleetInventory::RemoveReplacedReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
-                                                    const Topology& topology) const {
+void FleetInventory::RemoveReplacedReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
   auto& replicas = *volume.mutable_layout()->mutable_replicas();
   for (auto replica = replicas.begin(); replica != replicas.end();) {
     const ReplicaId replica_id = replica->replica_id();
-    const bool is_found = found.replicas.contains(replica_id);
-    if (!is_found && !IsComplete(topology)) return MakeUnlistedReplicaError(volume, replica_id);
-    replica = !is_found && WasReplaced(volume, found, replica_id) ? replicas.erase(replica) : replica + 1;
+    const bool was_replaced = !found.replicas.contains(replica_id) && WasReplaced(volume, found, replica_id);
+    replica = was_replaced ? replicas.erase(replica) : replica + 1;
   }
-  return absl::OkStatus();
 }
 
 absl::Status FleetInventory::AddFoundReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
@@ -291,8 +332,9 @@ std::vector<pb::VolumeRecord> FleetInventory::ListUnknownVolumes(const std::set<
   for (const auto& [volume_id, found] : volumes_) {
     if (known_volume_ids.contains(volume_id) || found.replicas.empty()) continue;
     const pb::ReplicaLabel& label = found.replicas.begin()->second.label;
-    // A newer label belongs to a creation in progress, and a single unopened replica to one that failed.
-    if (label.restore_epoch() >= topology.cluster.restore_epoch() ||
+    // A label of this epoch belongs to a creation in progress, and a single unopened replica to one that
+    // failed.
+    if (label.restore_epoch() == topology.cluster.restore_epoch() ||
         !ValidateName("volume", label.volume_name()).ok() ||
         (found.replicas.size() < 2 && found.highest_generation == 0)) {
       continue;
@@ -304,7 +346,6 @@ std::vector<pb::VolumeRecord> FleetInventory::ListUnknownVolumes(const std::set<
       if (layout.replicas_size() < 2) *layout.add_replicas() = replica.location;
     }
     volumes.push_back(MakeVolumeRecord(layout, /*unix_milliseconds=*/0));
-    volumes.back().set_created_unix_milliseconds(topology.cluster.restore_epoch());
   }
   return volumes;
 }

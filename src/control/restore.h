@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "control/topology.h"
+#include "control/replica_labels.h"
 
 // Recovery after etcd was restored from a snapshot. A restored record may name an old owner, an old layout,
 // and an old in-sync set with a clean flag. So nothing is granted, changed or deleted on its basis until it
@@ -35,14 +35,16 @@ class FleetInventory {
   absl::Status VerifyVolume(pb::VolumeRecord& volume, const Topology& topology,
                             uint64_t unix_milliseconds) const;
 
-  struct LabelUpdate {
-    pb::VolumeLayout layout;
-    std::vector<pb::ReplicaLocation> replicas;
-  };
   // A size that neither `volume` nor a host has may be that of an unfinished resize, stored on one disk.
   // Guests get it only after every working disk has listed it. Returns the labels to write before the next
   // inventory.
   LabelUpdate PlanLabelUpdate(const pb::VolumeRecord& volume, const Topology& topology) const;
+
+  // True if the disks of `volume` were listed, and no node holds anything of it.
+  bool WasDeleted(const pb::VolumeRecord& volume, const Topology& topology) const;
+  // Of two volumes with one name, one was deleted before the other was created. That is the one in the
+  // snapshot, unless only that one is attached, or it has more replicas left.
+  bool IsSuccessor(VolumeId unknown_volume_id, VolumeId stored_volume_id) const;
 
   // Returns an unverified record for each volume outside `known_volume_ids` that existed before the restore.
   std::vector<pb::VolumeRecord> ListUnknownVolumes(const std::set<VolumeId>& known_volume_ids,
@@ -55,10 +57,16 @@ class FleetInventory {
     pb::MembershipRecord record;
     uint64_t fence_generation = 0;
     bool is_disk_up = false;
+    bool is_rolled_back = false;
   };
   struct FoundVolume {
     // Returns null unless `host` serves the volume.
     const pb::AttachmentStatus* FindServingAttachment(const std::string& host) const;
+    // True if the labels name only replicas that were found. Each replica is named in a label before it
+    // enters the layout, so no other server can then hold one.
+    bool HasAllReplicas() const;
+    // Returns a server that a label names, and that the restored etcd has never heard of, or an empty string.
+    std::string FindUnknownServer(const Topology& topology) const;
 
     std::map<ReplicaId, FoundReplica> replicas;
     std::map<std::string, pb::AttachmentStatus> attachments;  // By host.
@@ -66,17 +74,19 @@ class FleetInventory {
     uint64_t highest_generation = 0;
   };
 
+  absl::Status CheckReplicasListed(const pb::VolumeRecord& volume, const FoundVolume& found,
+                                   const Topology& topology) const;
   static bool WasReplaced(const pb::VolumeRecord& volume, const FoundVolume& found, ReplicaId replica_id);
   absl::Status AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found,
                            const Topology& topology) const;
-  absl::Status RemoveReplacedReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
-                                      const Topology& topology) const;
+  static void RemoveReplacedReplicas(pb::VolumeRecord& volume, const FoundVolume& found);
   absl::Status AddFoundReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
                                 const Topology& topology) const;
   void AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found) const;
 
   std::map<VolumeId, FoundVolume> volumes_;
   std::set<std::string> listed_servers_;
+  std::set<DiskId> listed_disk_ids_;
   std::set<std::string> listed_hosts_;
   bool has_unmounted_disk_ = false;
 };

@@ -85,6 +85,11 @@ std::string MakeReplicaLabel(const pb::VolumeLayout& layout, uint64_t restore_ep
   label.set_volume_name(layout.name());
   label.set_size_bytes(layout.size_bytes());
   label.set_restore_epoch(restore_epoch);
+  label.set_layout_revision(layout.revision());
+  for (const pb::ReplicaLocation& replica : layout.replicas()) {
+    label.add_replica_ids(replica.replica_id());
+    label.set_newest_server(replica.server());
+  }
   return label.SerializeAsString();
 }
 

@@ -7,6 +7,7 @@
 #include "fmt/format.h"
 #include "protocol/frame.h"
 #include "protocol/messages.h"
+#include "protocol/replica_label.h"
 
 namespace sidewinder {
 namespace {
@@ -129,11 +130,7 @@ absl::Status LocalReplica::CheckUpdateCapacity() const {
 
 void LocalReplica::SetLabel(VolumeId volume_id, const std::string& label, StatusCallback callback) {
   metadata_.set_volume_id(volume_id);
-  const auto get_volume_size = [](const std::string& bytes) {
-    pb::ReplicaLabel parsed;
-    return parsed.ParseFromString(bytes) ? parsed.size_bytes() : 0;
-  };
-  if (get_volume_size(label) >= get_volume_size(metadata_.label())) metadata_.set_label(label);
+  metadata_.set_label(MergeReplicaLabels(metadata_.label(), label));
   StoreMetadata(std::move(callback));
 }
 

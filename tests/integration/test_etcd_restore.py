@@ -6,7 +6,7 @@ import nbd
 import pytest
 
 from control_helpers import (BLOCK_SIZE, copy_data_directory, list_check_codes, list_events,
-                             list_replica_servers, wait_for_control_plane, wait_until_settled)
+                             list_replica_servers, run_etcdctl, wait_for_control_plane, wait_until_settled)
 from harness import connect_nbd, read_back
 
 
@@ -131,5 +131,30 @@ def test_restored_clean_flag_does_not_promote_stale_replica(start_cluster):
     uri = cluster.attach_volume("vol0", takeover=True)
     cluster.wait_until_healthy()
     cluster.run("cluster", "kill", "server0")
+    with connect_nbd(uri) as client:
+        assert client.pread(BLOCK_SIZE, 0) == b"n" * BLOCK_SIZE
+
+
+def test_deleted_volumes_stay_deleted_and_a_recreated_one_keeps_its_name(start_cluster):
+    cluster = start_cluster(servers=2)
+    for name in ("deleted", "recreated"):
+        cluster.create_volume(name)
+    take_snapshot(cluster)
+    for name in ("deleted", "recreated"):
+        cluster.run("volume", "delete", name)
+    wait_for_control_plane(lambda: not run_etcdctl(cluster, "get", "--prefix", "/sidewinder/tombstones/"),
+                           "the replicas are deleted")
+    cluster.create_volume("recreated")
+    uri = cluster.attach_volume("recreated")
+    with connect_nbd(uri) as client:
+        client.pwrite(b"n" * BLOCK_SIZE, 0)
+    expected_volumes = describe_volumes(cluster)
+    cluster.run("cluster", "kill", "etcd0")
+    restore_snapshot(cluster)
+    cluster.run("cluster", "start", "etcd0")
+
+    wait_until_recovered(cluster, expected_volumes)
+    cluster.run("cluster", "kill", "host0")
+    cluster.run("cluster", "start", "host0")
     with connect_nbd(uri) as client:
         assert client.pread(BLOCK_SIZE, 0) == b"n" * BLOCK_SIZE

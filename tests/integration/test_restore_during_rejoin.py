@@ -24,14 +24,15 @@ def wait_for_host_counter(cluster, name, min_value):
     wait_until(lambda: cluster.read_metrics("host0")[metric] >= min_value, f"{metric} reaches {min_value}")
 
 
-def take_snapshot_without_server2(cluster):
-    """The verification waits for every server that the snapshot knows."""
+def take_snapshot_with_server2_lost(cluster):
+    """Otherwise the verification waits for server2, which the labels name."""
     cluster.run("cluster", "stop", "server2")
-    cluster.run("server", "remove", "server2")
+    cluster.run("server", "declare-lost", "server2")
     cluster.run("server", "allow", "server2")
     take_snapshot(cluster)
     cluster.run("cluster", "start", "server2")
-    wait_until(lambda: "server2" in cluster.list_servers(), "server2 has registered")
+    cluster.run("server", "drain", "server2", "--cancel")
+    wait_for_control_plane(lambda: "SERVER_DOWN" not in list_check_codes(cluster), "server2 is up")
 
 
 def acknowledge_rejoin_in_etcd_only(cluster):
@@ -52,7 +53,7 @@ def test_replica_that_the_verification_missed_is_adopted(start_cluster):
     data = os.urandom(DATA_SIZE)
     with connect_nbd(uri) as client:
         client.pwrite(data, 0)
-    take_snapshot_without_server2(cluster)
+    take_snapshot_with_server2_lost(cluster)
     acknowledge_rejoin_in_etcd_only(cluster)
 
     cluster.run("cluster", "pause", "host0", "server2")

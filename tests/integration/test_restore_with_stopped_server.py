@@ -12,10 +12,12 @@ def restore_without_server(cluster, server, expected_code="SERVER_DOWN"):
     wait_for_control_plane(lambda: expected_code in list_check_codes(cluster), expected_code)
 
 
-def start_restored_cluster(start_cluster, stopped_server):
+def start_restored_cluster(start_cluster, stopped_server, moves_volume=False):
     cluster = start_cluster()
     cluster.create_volume("vol0", servers=("server0", "server1"))
     take_snapshot(cluster)
+    if moves_volume:
+        cluster.run("volume", "move", "vol0", "--from", "server1", "--wait")
     restore_without_server(cluster, stopped_server)
     return cluster
 
@@ -24,15 +26,21 @@ def wait_until_verified(cluster):
     wait_for_control_plane(lambda: "RESTORE_UNVERIFIED" not in list_check_codes(cluster), "vol0 is verified")
 
 
-def test_dry_run_lists_unverified_volumes_that_the_snapshot_has_on_other_servers(start_cluster):
+def test_volume_does_not_wait_for_a_server_that_it_never_used(start_cluster):
     cluster = start_restored_cluster(start_cluster, "server2")
+    wait_until_verified(cluster)
+    cluster.attach_volume("vol0")
+
+
+def test_dry_run_lists_unverified_volumes_that_the_snapshot_has_on_other_servers(start_cluster):
+    cluster = start_restored_cluster(start_cluster, "server2", moves_volume=True)
     assert "vol0" in cluster.run("server", "declare-lost", "server2", "--dry-run").stdout
     cluster.run("server", "declare-lost", "server2", "--allow-data-loss")
     wait_until_verified(cluster)
 
 
 def test_server_that_a_verification_needs_cannot_be_removed(start_cluster):
-    cluster = start_restored_cluster(start_cluster, "server2")
+    cluster = start_restored_cluster(start_cluster, "server2", moves_volume=True)
     assert "declare it lost" in cluster.run("server", "remove", "server2", check=False).stderr
 
 

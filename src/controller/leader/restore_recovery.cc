@@ -31,36 +31,60 @@ absl::Status VerifyStoredVolume(const ControllerContext& context, const FleetInv
   const auto verify = [&](Transaction& transaction) {
     if (!transaction.value.has_volume() || topology.IsVerified(transaction.value.volume()))
       return absl::OkStatus();
+    if (inventory.WasDeleted(transaction.value.volume(), topology)) {
+      transaction.value.clear_record();
+      transaction.events.push_back(
+          MakeEvent({.kind = "volume_deleted", .volume = name, .detail = "after the snapshot of etcd"}));
+      return absl::OkStatus();
+    }
     return inventory.VerifyVolume(*transaction.value.mutable_volume(), topology, GetUnixMilliseconds());
   };
   return context.store.UpdateValue(MakeVolumeKey(name), verify).status();
 }
 
-// Appends the volume id to the name if another volume has that name.
-absl::Status StoreUnknownVolume(const ControllerContext& context, pb::VolumeRecord volume) {
-  const std::string suffix = fmt::format("-{:016x}", volume.layout().volume_id());
+// Stores `volume` under its name. Returns the volume that has lost that name to another, if any.
+absl::StatusOr<std::optional<pb::VolumeRecord>> ClaimName(const ControllerContext& context,
+                                                          const FleetInventory& inventory,
+                                                          const pb::VolumeRecord& volume) {
+  const pb::VolumeLayout& layout = volume.layout();
+  std::optional<pb::VolumeRecord> displaced;
   const auto store = [&](Transaction& transaction) {
-    if (transaction.value.volume().layout().volume_id() == volume.layout().volume_id())
-      return absl::OkStatus();
-    if (transaction.value.has_volume())
-      return absl::AlreadyExistsError("another volume is named " + volume.layout().name());
+    const pb::VolumeRecord& stored = transaction.value.volume();
+    if (stored.layout().volume_id() == layout.volume_id()) return absl::OkStatus();
+    displaced.reset();
+    if (transaction.value.has_volume()) {
+      // A verified volume may have been attached since the inventory.
+      const bool takes_name = stored.restore_epoch() < context.cache.GetRestoreEpoch() &&
+                              inventory.IsSuccessor(layout.volume_id(), stored.layout().volume_id());
+      displaced = takes_name ? stored : volume;
+      if (!takes_name) return absl::OkStatus();
+    }
     *transaction.value.mutable_volume() = volume;
-    transaction.events.push_back(MakeEvent({.kind = "volume_recovered", .volume = volume.layout().name()}));
+    transaction.events.push_back(MakeEvent({.kind = "volume_recovered", .volume = layout.name()}));
     return absl::OkStatus();
   };
-  const absl::Status status =
-      context.store.UpdateValue(MakeVolumeKey(volume.layout().name()), store).status();
-  if (!absl::IsAlreadyExists(status)) return status;
-  volume.mutable_layout()->set_name(volume.layout().name().substr(0, kMaxNameLength - suffix.size()) +
-                                    suffix);
-  return context.store.UpdateValue(MakeVolumeKey(volume.layout().name()), store).status();
+  SW_RETURN_IF_ERROR(context.store.UpdateValue(MakeVolumeKey(layout.name()), store).status());
+  return displaced;
+}
+
+// Of two volumes with one name, the earlier gets its id appended.
+absl::Status StoreUnknownVolume(const ControllerContext& context, const FleetInventory& inventory,
+                                pb::VolumeRecord volume) {
+  volume.set_created_unix_milliseconds(GetUnixMilliseconds());
+  SW_ASSIGN_OR_RETURN(std::optional<pb::VolumeRecord> displaced, ClaimName(context, inventory, volume));
+  if (!displaced) return absl::OkStatus();
+  pb::VolumeLayout& layout = *displaced->mutable_layout();
+  const std::string suffix = fmt::format("-{:016x}", layout.volume_id());
+  layout.set_name(layout.name().substr(0, kMaxNameLength - suffix.size()) + suffix);
+  return ClaimName(context, inventory, *displaced).status();
 }
 
 // The new records are not verified; the next recovery does that.
 absl::Status RecoverUnknownVolumes(const ControllerContext& context, const FleetInventory& inventory,
                                    const Topology& topology, const std::set<VolumeId>& known_volume_ids) {
   SW_RETURN_IF_ERROR(RunForEach(inventory.ListUnknownVolumes(known_volume_ids, topology), NodeClient::kFanOut,
-                                std::bind_front(StoreUnknownVolume, context)));
+                                std::bind_front(StoreUnknownVolume, context, std::cref(inventory))));
+  if (!inventory.IsComplete(topology)) return absl::OkStatus();
   const auto mark_searched = [&](Transaction& transaction) {
     transaction.value.mutable_cluster()->set_searched_restore_epoch(topology.cluster.restore_epoch());
     return absl::OkStatus();
@@ -91,15 +115,16 @@ absl::Status RecoverFromRestore(const ControllerContext& context) {
   const FleetInventory inventory = CollectInventory(context, topology);
 
   std::erase_if(fleet.volumes, [&](const SharedVolume& volume) { return topology.IsVerified(*volume); });
-  absl::Status status = RunForEach(fleet.volumes, NodeClient::kFanOut, [&](const SharedVolume& volume) {
-    const FleetInventory::LabelUpdate update = inventory.PlanLabelUpdate(*volume, topology);
+  absl::Status status;
+  if (NeedsSearch(topology.cluster)) {
+    status.Update(RecoverUnknownVolumes(context, inventory, topology, known_volume_ids));
+  }
+  status.Update(RunForEach(fleet.volumes, NodeClient::kFanOut, [&](const SharedVolume& volume) {
+    const LabelUpdate update = inventory.PlanLabelUpdate(*volume, topology);
     for (const auto& replica : update.replicas)
       SW_RETURN_IF_ERROR(context.nodes.SetReplicaLabel(update.layout, replica));
     return VerifyStoredVolume(context, inventory, topology, volume->layout().name());
-  });
-  if (NeedsSearch(topology.cluster) && inventory.IsComplete(topology)) {
-    status.Update(RecoverUnknownVolumes(context, inventory, topology, known_volume_ids));
-  }
+  }));
   return status;
 }
 

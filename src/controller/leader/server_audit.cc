@@ -20,9 +20,10 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
   const auto is_ahead_of = [&](const pb::VolumeRecord& volume) {
     return !is_missing && IsReplicaAheadOfEtcd(volume, *stored);
   };
-  pb::ReplicaLabel label;
-  if (!is_missing && label.ParseFromString(stored->label()) &&
-      label.size_bytes() < cached.layout().size_bytes()) {
+  const auto is_available = [&](const FleetIndex& index) {
+    return index.topology().GetReplicaCondition(cached, replica) == ReplicaCondition::kAvailable;
+  };
+  if (!is_missing && IsLabelOutdated(*stored, cached.layout()) && context.cache.ReadIndex(is_available)) {
     SW_RETURN_IF_ERROR(context.nodes.SetReplicaLabel(cached.layout(), replica));
   }
   if (pb::VolumeRecord copy = cached;

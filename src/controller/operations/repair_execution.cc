@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "control/layout_changes.h"
 #include "controller/operations/assignment_delivery.h"
+#include "service/parallel.h"
 
 namespace sidewinder {
 namespace {
@@ -28,14 +29,40 @@ void AddStepEvents(const ControllerContext& context, const RepairStep& step, Tra
   }
 }
 
+IdList WriteLabels(const ControllerContext& context, const LabelUpdate& update) {
+  IdList labelled_ids;
+  std::mutex mutex;
+  RunInParallel(update.replicas.size(), NodeClient::kFanOut, [&](size_t index) {
+    if (!context.nodes.SetReplicaLabel(update.layout, update.replicas[index]).ok()) return;
+    const std::lock_guard lock(mutex);
+    labelled_ids.Add(update.replicas[index].replica_id());
+  });
+  return labelled_ids;
+}
+
+absl::Status CreateReplacement(const ControllerContext& context, const RepairStep& step) {
+  const LabelUpdate update = context.cache.ReadIndex([&](const FleetIndex& index) {
+    return PlanAnnouncement(*step.volume, step.replica, index.topology());
+  });
+  SW_RETURN_IF_ERROR(context.nodes.CreateReplica(update.layout, step.replica));
+  if (!WriteLabels(context, update).empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format("no replica of volume {} answers", update.layout.name()));
+}
+
 }  // namespace
+
+IdList LabelReplicas(const ControllerContext& context, const pb::VolumeRecord& volume) {
+  return WriteLabels(context, context.cache.ReadIndex([&](const FleetIndex& index) {
+    return PlanLabels(volume, index.topology());
+  }));
+}
 
 absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& context, const RepairStep& step,
                                                    uint64_t request_id) {
   const pb::VolumeLayout& layout = step.volume->layout();
   const bool adds_replica = step.kind == RepairStep::Kind::kReplace;
   if (adds_replica) {
-    if (const absl::Status status = context.nodes.CreateReplica(layout, step.replica); !status.ok()) {
+    if (const absl::Status status = CreateReplacement(context, step); !status.ok()) {
       DiscardReplica(context, layout.volume_id(), step.replica);
       return status;
     }
@@ -50,6 +77,7 @@ absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& cont
   });
   if (volume.ok()) {
     DeliverAssignments(context, *volume).IgnoreError();  // The host's next heartbeat causes a retry.
+    if (volume->layout().replicas_size() < layout.replicas_size()) LabelReplicas(context, *volume);
   } else if (adds_replica && !IsOutcomeUnknown(volume.status())) {
     DiscardReplica(context, layout.volume_id(), step.replica);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/repair_planner.h"
+#include "control/replica_labels.h"
 #include "controller/context.h"
 
 namespace sidewinder {
@@ -13,5 +14,8 @@ absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& cont
 
 // Orders the deletion of a replica that is certain never to enter a layout.
 void DiscardReplica(const ControllerContext& context, VolumeId volume_id, const pb::ReplicaLocation& replica);
+
+// Writes the label of `volume` to its available replicas, and returns those that have stored it.
+IdList LabelReplicas(const ControllerContext& context, const pb::VolumeRecord& volume);
 
 }  // namespace sidewinder

@@ -50,19 +50,6 @@ absl::StatusOr<admin::Volume> ChangeLayout(const ControllerContext& context, con
   return DescribeUpdatedVolume(context, volume);
 }
 
-// A replica's label gets the new size before a guest can use it, so that a restore of etcd cannot shrink the
-// volume. The audit updates the label of a server that does not answer now.
-absl::Status UpdateReplicaLabels(const ControllerContext& context, const pb::VolumeRecord& volume) {
-  bool is_labelled = false;
-  absl::Status status;
-  for (const auto& replica : volume.layout().replicas()) {
-    if (!IsInSync(volume.membership(), replica.replica_id())) continue;
-    status = context.nodes.SetReplicaLabel(volume.layout(), replica);
-    is_labelled |= status.ok();
-  }
-  return is_labelled ? absl::OkStatus() : status;
-}
-
 // Attaches a detached volume for repair. The leader detaches it once it is idle and not held.
 absl::Status HoldForScrub(const ControllerContext& context, pb::VolumeRecord& volume, Transaction&) {
   if (!volume.owner_host().empty() && !volume.is_repair()) return absl::OkStatus();
@@ -121,16 +108,18 @@ absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
                                            const admin::ResizeVolumeRequest& request) {
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord grown, context.store.ReadVolume(request.name()));
   const uint64_t old_size_bytes = grown.layout().size_bytes();
+  const uint64_t revision = grown.layout().revision();
   SW_RETURN_IF_ERROR(GrowVolume(grown, request.size_bytes(), GetUnixMilliseconds()));
+  grown.mutable_layout()->set_revision(revision);  // A label names only a revision that etcd has committed.
   SW_ASSIGN_OR_RETURN(const std::vector<Reservation> reservations,
                       context.reserver.ReserveGrowth(grown, request.size_bytes() - old_size_bytes));
-  SW_RETURN_IF_ERROR(UpdateReplicaLabels(context, grown));
+  const IdList labelled_ids = LabelReplicas(context, grown);
   return ChangeLayout(context, request.name(), [&](pb::VolumeRecord& volume, Transaction& transaction) {
     const std::string detail = fmt::format("from {} to {}", FormatSize(volume.layout().size_bytes()),
                                            FormatSize(request.size_bytes()));
     transaction.events.push_back(MakeEvent(
         {.kind = "volume_resized", .volume = request.name(), .detail = detail, .actor = context.actor}));
-    return GrowVolume(volume, request.size_bytes(), GetUnixMilliseconds());
+    return CommitResize(volume, request.size_bytes(), labelled_ids, GetUnixMilliseconds());
   });
 }
 

@@ -31,7 +31,7 @@ absl::StatusOr<pb::VolumeRecord> RecordStore::UpdateVolume(const std::string& na
     pb::VolumeRecord& volume = *transaction.value.mutable_volume();
     if (!cache_.ReadIndex([&](const FleetIndex& index) { return index.topology().IsVerified(volume); })) {
       return absl::UnavailableError(fmt::format(
-          "etcd was restored, and volume {} cannot change until every server and disk has answered", name));
+          "etcd was restored, and volume {} cannot change until its replicas have been found", name));
     }
     return mutate(volume, transaction);
   };

@@ -1,3 +1,4 @@
+#include "base/coverage.h"
 #include "tests/simulation/seeded/fault_generator.h"
 #include "tests/simulation/seeded/fault_rules.h"
 #include "tests/simulation/world/reference_faults.h"
@@ -73,6 +74,30 @@ bool FaultGenerator::RollBackDisk() {
   if (!AreLatestMarksKnown(world_)) return false;
   world_.ReplaceDisk(disk.server, disk.disk_index,
                      DrawSnapshot().disks.at(MakeDiskSubject(disk.server.name(), disk.disk_index)));
+  return StopNode(disk.server, /*loses_power=*/true);
+}
+
+// Leaves etcd as the only holder of evidence against the disk, also through a restore.
+bool FaultGenerator::LoseHostAndDisk() {
+  const DiskLocation disk = DrawDisk();
+  const std::string& server = disk.server.name();
+  if (AreMarksNeeded(world_) || !CanDamageDisks(world_, server)) return false;
+  const Snapshot& snapshot = DrawSnapshot();
+  const bool is_rollback =
+      DoesEtcdExposeCopy(world_, server, disk.disk_index, snapshot.server_reports.at(server));
+  if (!is_rollback && random_.DrawBool(0.8)) {
+    StopNode(disk.server, /*loses_power=*/false);  // Its next mount makes a rollback possible.
+    return false;
+  }
+  if (is_rollback) CountRareBranch("world.rollback_without_host");
+  for (SimulatedHost& host : world_.hosts()) StopNode(host, /*loses_power=*/true);
+  world_.ReplaceDisk(
+      disk.server, disk.disk_index,
+      is_rollback ? snapshot.disks.at(MakeDiskSubject(server, disk.disk_index)) : SparseImage());
+  if (is_rollback && random_.DrawBool()) {
+    CountRareBranch("fault.restore_etcd");
+    world_.controller().RestoreEtcd(world_.controller().etcd());
+  }
   return StopNode(disk.server, /*loses_power=*/true);
 }
 

@@ -37,6 +37,8 @@ const std::vector<FaultGenerator::FaultKind>& FaultGenerator::ListFaultKinds() {
       {"fault.delay_calls", &FaultGenerator::DelayCalls},
       {"fault.roll_back_state_files", &FaultGenerator::RollBackStateFiles},
       {"fault.restore_etcd", &FaultGenerator::RestoreEtcd},
+      {"fault.skew_clock", &FaultGenerator::SkewClock},
+      {"fault.lose_host_and_disk", &FaultGenerator::LoseHostAndDisk},
       {"fault.take_over_volume", &FaultGenerator::TakeOverVolume},
       {"fault.detach_volume", &FaultGenerator::DetachVolume},
       {"fault.migrate_volume", &FaultGenerator::MigrateVolume},
@@ -95,8 +97,9 @@ void FaultGenerator::TakeSnapshot() {
   Snapshot& snapshot = snapshots_.emplace_back();
   if (is_enabled(&FaultGenerator::RestoreEtcd)) snapshot.etcd = world_.controller().etcd();
   for (SimulatedHost& host : world_.hosts()) snapshot.state_files.emplace(host.name(), host.state_files());
-  if (!is_enabled(&FaultGenerator::RollBackDisk)) return;
+  if (!is_enabled(&FaultGenerator::RollBackDisk) && !is_enabled(&FaultGenerator::LoseHostAndDisk)) return;
   for (SimulatedServer& server : world_.servers()) {
+    snapshot.server_reports[server.name()] = server.GetReport();
     for (int disk_index = 0; disk_index < world_.config().disks_per_server; ++disk_index)
       snapshot.disks[MakeDiskSubject(server.name(), disk_index)] = server.medium(disk_index).TakeSnapshot();
   }

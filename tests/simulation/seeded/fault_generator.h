@@ -33,6 +33,7 @@ class FaultGenerator {
   struct Snapshot {
     std::map<std::string, SparseImage> disks;  // By MakeDiskSubject.
     std::map<std::string, SimulatedHost::StateFiles> state_files;
+    std::map<std::string, pb::ServerReport> server_reports;
     EtcdContent etcd;
   };
   static const std::vector<FaultKind>& ListFaultKinds();
@@ -63,6 +64,7 @@ class FaultGenerator {
   bool FillDisk();
   bool WipeDisk();
   bool RollBackDisk();
+  bool LoseHostAndDisk();
 
   // In media_faults.cc. Only one disk of a run corrupts data, so a volume with two in-sync replicas loses
   // none.
@@ -93,6 +95,7 @@ class FaultGenerator {
   bool DelayCalls();
   bool RollBackStateFiles();
   bool RestoreEtcd();
+  bool SkewClock();
 
   // In operator_commands.cc.
   bool TakeOverVolume();

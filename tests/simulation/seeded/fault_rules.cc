@@ -1,5 +1,6 @@
 #include "tests/simulation/seeded/fault_rules.h"
 
+#include "control/server_record.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -43,6 +44,22 @@ bool AreMarksNeeded(World& world) {
                                is_damaged) ||
            std::ranges::any_of(world.GetVolumeRecord(guest.volume_id()).membership().in_sync_replica_ids(),
                                is_damaged);
+  });
+}
+
+bool DoesEtcdExposeCopy(World& world, const std::string& server, uint32_t disk_index,
+                        const pb::ServerReport& copy_report) {
+  const pb::DiskReport* copy = FindDiskByIndex(copy_report, disk_index);
+  const EtcdContent& etcd = world.controller().etcd();
+  if (copy == nullptr || !etcd.servers.contains(server) || !world.controller().AreVolumesVerified())
+    return false;
+  const pb::ServerReport report = world.FindServer(server).GetReport();
+  const pb::DiskReport* disk = FindDiskByIndex(report, disk_index);
+  if (disk == nullptr || disk->disk_id() != copy->disk_id()) return false;
+  return std::ranges::any_of(etcd.servers.at(server).marks(), [&](const pb::DiskMark& stored) {
+    return stored.mark().mount_id() == disk->mark().mount_id() &&
+           GetMountCount(stored.mark().mount_id()) > GetMountCount(copy->mark().mount_id()) &&
+           std::ranges::equal(stored.replicas().ids(), disk->intact_replicas().ids());
   });
 }
 

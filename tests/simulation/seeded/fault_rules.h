@@ -11,6 +11,10 @@ namespace sidewinder {
 bool AreLatestMarksKnown(World& world);
 // Those holders are not destroyed or displaced while a damaged replica is still in an in-sync set.
 bool AreMarksNeeded(World& world);
+// But the hosts are not needed if etcd has, for each replica on the disk, the mark of a later mount than that
+// of the copy. `copy_report` is the server's report from when the copy was taken.
+bool DoesEtcdExposeCopy(World& world, const std::string& server, uint32_t disk_index,
+                        const pb::ServerReport& copy_report);
 
 // Rule 2. An old state file is exposed only by a newer fence or record. So a host that restarts from one can
 // reach every server and etcd for this long.

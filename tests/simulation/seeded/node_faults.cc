@@ -100,4 +100,9 @@ bool FaultGenerator::RestoreEtcd() {
   return true;
 }
 
+bool FaultGenerator::SkewClock() {
+  world_.controller().SetClockOffset(random_.DrawElement<Duration>({0s, 0s, 200ms, 30s, 24h}));
+  return random_.DrawBool() || CrashController();
+}
+
 }  // namespace sidewinder

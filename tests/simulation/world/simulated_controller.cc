@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.h"
+#include "control/etcd_history.h"
 #include "control/layout_changes.h"
 #include "control/ownership.h"
 #include "control/placement.h"
@@ -20,14 +21,21 @@ constexpr Duration kInventoryTimeout = 200ms;
 
 }  // namespace
 
+void SimulatedController::StartTerm(bool is_restore) {
+  const uint64_t term_id = BeginTerm(etcd_.cluster, is_restore, world_.scheduler().random().DrawBits());
+  SetTermStart(etcd_.cluster, term_id, ++etcd_.revision);
+  if (is_restore) world_.impairments().SetImpaired(name(), "restore", true);
+}
+
 void SimulatedController::CreateProcess() {
+  StartTerm(std::exchange(is_restore_declared_, false));
   planner_.emplace(world_.config().control, loop().GenerateRandom());
   for (auto& [node, heartbeat_time] : heartbeat_times_) heartbeat_time = loop().GetTime();
   RunPeriodically(kRepairInterval, [this] { RunRepairs(); });
 }
 
 uint64_t SimulatedController::GetUnixMilliseconds() const {
-  return world_.scheduler().GetElapsedTime() / 1ms;
+  return (world_.scheduler().GetElapsedTime() + clock_offset_) / 1ms;
 }
 
 Topology SimulatedController::BuildTopology() const {
@@ -52,8 +60,13 @@ pb::HeartbeatReply SimulatedController::HandleServerHeartbeat(const pb::ServerHe
   heartbeat_times_[heartbeat.registration().name()] = loop().GetTime();
   pb::ServerRecord& server = etcd_.servers[heartbeat.registration().name()];
   ApplyServerHeartbeat(server, heartbeat);
+  if (ShowsUnrecordedRestore(heartbeat.control_mark(), etcd_.cluster, ++etcd_.revision)) {
+    CountRareBranch("world.mark_shows_restore");
+    StartTerm(/*is_restore=*/true);
+  }
 
   pb::HeartbeatReply reply;
+  *reply.mutable_control_mark() = MakeControlMark(etcd_.cluster, etcd_.revision);
   *reply.mutable_stored_marks() = server.marks();
   return reply;
 }
@@ -74,23 +87,21 @@ void SimulatedController::HandleHostHeartbeat(SimulatedHost& host, const pb::Hos
 }
 
 void SimulatedController::HandleAttachmentStatus(SimulatedHost& host, const pb::AttachmentStatus& status) {
-  UpdateVolume(status.assignment().layout().volume_id(),
-               [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
-                 switch (CompareAttachment(volume, host.name(), status)) {
-                   case AttachmentAction::kNone:
-                     return;
-                   case AttachmentAction::kStoreStatus:
-                     return StoreStatus(volume, host.name(), status);
-                   case AttachmentAction::kSendAssignment:
-                   case AttachmentAction::kRemove:
-                     return SendAssignment(host, volume);
+  UpdateVolume(status.assignment().layout().volume_id(), [&](pb::VolumeRecord& volume, uint64_t) {
+    switch (CompareAttachment(volume, host.name(), status)) {
+      case AttachmentAction::kNone:
+        return;
+      case AttachmentAction::kStoreStatus:
+        return StoreStatus(volume, host.name(), status);
+      case AttachmentAction::kSendAssignment:
+      case AttachmentAction::kRemove:
+        return SendAssignment(host, volume);
 
-                   case AttachmentAction::kDeclareRestore:
-                     spdlog::info("{} is ahead of etcd", host.name());
-                     world_.impairments().SetImpaired(name(), "restore", true);
-                     return etcd_.cluster.set_restore_epoch(unix_milliseconds);
-                 }
-               });
+      case AttachmentAction::kDeclareRestore:
+        spdlog::info("{} is ahead of etcd", host.name());
+        return StartTerm(/*is_restore=*/true);
+    }
+  });
 }
 
 void SimulatedController::UpdateVolume(VolumeId volume_id,
@@ -112,11 +123,6 @@ void SimulatedController::UpdateVolume(VolumeId volume_id,
   if (has_changed) {
     spdlog::info("etcd: {}", DescribeVolumeRecord(volume));
     CountRareBranch("world.etcd_transaction");
-  }
-  // Stands for the leader's audit, which corrects outdated labels.
-  if (has_changed && volume.layout().size_bytes() != world_.config().volume_size) {
-    for (const auto& replica : volume.layout().replicas())
-      CallServer(&SimulatedServer::SetReplicaLabel, volume.layout(), replica, [] {});
   }
   for (const std::string& host : {volume.owner_host(), volume.standby_host()}) {
     if (has_new_assignment && !host.empty()) SendAssignment(world_.FindHost(host), volume);
@@ -140,7 +146,7 @@ void SimulatedController::SendAssignment(SimulatedHost& host, const pb::VolumeRe
 }
 
 void SimulatedController::CallServer(ServerMethod method, const pb::VolumeLayout& layout,
-                                     const pb::ReplicaLocation& replica, Task handle_success) {
+                                     const pb::ReplicaLocation& replica, StatusCallback callback) {
   pb::ReplicaRequest request;
   request.set_disk_id(replica.disk_id());
   request.set_replica_id(replica.replica_id());
@@ -149,18 +155,29 @@ void SimulatedController::CallServer(ServerMethod method, const pb::VolumeLayout
   if (method == &SimulatedServer::DeleteReplica)
     *request.mutable_membership() = etcd_.volumes.at(layout.volume_id()).membership();
   SimulatedServer& server = world_.FindServer(replica.server());
-  CallNode<absl::Status>(server, std::bind_front(method, &server, request),
-                         [handle_success = std::move(handle_success)](const absl::Status& status) mutable {
-                           if (status.ok()) handle_success();
-                         });
+  CallNode<absl::Status>(server, std::bind_front(method, &server, request), std::move(callback));
+}
+
+void SimulatedController::WriteLabels(const LabelUpdate& update,
+                                      const std::function<void(const IdList&)>& callback) {
+  const auto labelled_ids = std::make_shared<IdList>();
+  const auto remaining_count = std::make_shared<size_t>(update.replicas.size());
+  for (const pb::ReplicaLocation& replica : update.replicas) {
+    CallServer(&SimulatedServer::SetReplicaLabel, update.layout, replica, [=](const absl::Status& status) {
+      if (status.ok()) labelled_ids->Add(replica.replica_id());
+      if (--*remaining_count == 0 && callback) callback(*labelled_ids);
+    });
+  }
 }
 
 void SimulatedController::CreateVolume(const pb::VolumeLayout& layout) {
-  CallServer(&SimulatedServer::CreateReplica, layout, layout.replicas(0), [this, layout] {
-    CallServer(&SimulatedServer::CreateReplica, layout, layout.replicas(1), [this, layout] {
-      etcd_.volumes[layout.volume_id()] = MakeVolumeRecord(layout, GetUnixMilliseconds());
-    });
-  });
+  CallServer(
+      &SimulatedServer::CreateReplica, layout, layout.replicas(0), [this, layout](const absl::Status&) {
+        CallServer(&SimulatedServer::CreateReplica, layout, layout.replicas(1),
+                   [this, layout](const absl::Status&) {
+                     etcd_.volumes[layout.volume_id()] = MakeVolumeRecord(layout, GetUnixMilliseconds());
+                   });
+      });
 }
 
 void SimulatedController::MoveReplica(VolumeId volume_id, ReplicaId replica_id) {
@@ -177,17 +194,13 @@ void SimulatedController::MoveReplica(VolumeId volume_id, ReplicaId replica_id) 
 
 void SimulatedController::ResizeVolume(VolumeId volume_id, uint64_t size_bytes) {
   if (!IsRunning() || !IsVerified(etcd_.volumes.at(volume_id))) return;
-  pb::VolumeLayout layout = etcd_.volumes.at(volume_id).layout();
-  layout.set_size_bytes(size_bytes);
-  const auto handle_label = [=, this, remaining_count = std::make_shared<int>(layout.replicas_size())] {
-    if (--*remaining_count > 0) return;
+  pb::VolumeRecord grown = etcd_.volumes.at(volume_id);
+  grown.mutable_layout()->set_size_bytes(size_bytes);
+  WriteLabels(PlanLabels(grown, BuildTopology()), [=, this](const IdList& labelled_ids) {
     UpdateVolume(volume_id, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
-      if (volume.layout().revision() == layout.revision())
-        GrowVolume(volume, size_bytes, unix_milliseconds).IgnoreError();
+      CommitResize(volume, size_bytes, labelled_ids, unix_milliseconds).IgnoreError();
     });
-  };
-  for (const auto& replica : layout.replicas())
-    CallServer(&SimulatedServer::SetReplicaLabel, layout, replica, handle_label);
+  });
 }
 
 void SimulatedController::AuditServer(SimulatedServer& server) {
@@ -195,12 +208,13 @@ void SimulatedController::AuditServer(SimulatedServer& server) {
   for (const auto listing = server.ListReplicas(); const auto& stored : listing.replicas()) {
     const auto volume = etcd_.volumes.find(stored.volume_id());
     if (volume == etcd_.volumes.end() || !IsVerified(volume->second) ||
-        FindReplica(volume->second, stored.replica_id()) == nullptr ||
-        !IsReplicaAheadOfEtcd(volume->second, stored))
+        FindReplica(volume->second, stored.replica_id()) == nullptr)
       continue;
+    if (IsLabelOutdated(stored, volume->second.layout()))
+      WriteLabels({volume->second.layout(), {*FindReplica(volume->second, stored.replica_id())}});
+    if (!IsReplicaAheadOfEtcd(volume->second, stored)) continue;
     CountRareBranch("world.audit_detects_restore");
-    world_.impairments().SetImpaired(name(), "restore", true);
-    etcd_.cluster.set_restore_epoch(GetUnixMilliseconds());
+    StartTerm(/*is_restore=*/true);
   }
 }
 
@@ -217,7 +231,9 @@ void SimulatedController::RunRepairs() {
         ContainsId(volume.layout().lost_replica_ids(), replica_id))
       continue;
     CallServer(&SimulatedServer::DeleteReplica, volume.layout(), tombstone.replica(),
-               [this, deleted_id = replica_id] { etcd_.tombstones.erase(deleted_id); });
+               [this, deleted_id = replica_id](const absl::Status& status) {
+                 if (status.ok()) etcd_.tombstones.erase(deleted_id);
+               });
   }
   if (!AreVolumesVerified()) CollectInventory();
 }
@@ -233,14 +249,20 @@ void SimulatedController::ApplyStep(const RepairStep& step) {
                  });
   };
   if (step.kind != RepairStep::Kind::kReplace) return commit_step();
-  CallServer(&SimulatedServer::CreateReplica, step.volume->layout(), step.replica, std::move(commit_step));
+  const LabelUpdate update = PlanAnnouncement(*step.volume, step.replica, BuildTopology());
+  CallServer(&SimulatedServer::CreateReplica, update.layout, step.replica,
+             [=, this](const absl::Status& status) {
+               if (!status.ok()) return;
+               WriteLabels(update, [commit_step](const IdList& labelled_ids) {
+                 if (!labelled_ids.empty()) commit_step();
+               });
+             });
 }
 
 void SimulatedController::RestoreEtcd(EtcdContent snapshot) {
   Crash();
   etcd_ = std::move(snapshot);
-  etcd_.cluster.set_restore_epoch(GetUnixMilliseconds());
-  world_.impairments().SetImpaired(name(), "restore", true);
+  is_restore_declared_ = true;
   for (const auto& [volume_id, volume] : etcd_.volumes) {
     spdlog::info("etcd is restored: {}", DescribeVolumeRecord(volume));
     world_.impairments().RecordIncident(volume.layout().name());
@@ -276,9 +298,7 @@ void SimulatedController::VerifyVolumes(const FleetInventory& inventory) {
 
   for (auto& [volume_id, volume] : etcd_.volumes) {
     if (IsVerified(volume)) continue;
-    const FleetInventory::LabelUpdate update = inventory.PlanLabelUpdate(volume, topology);
-    for (const auto& replica : update.replicas)
-      CallServer(&SimulatedServer::SetReplicaLabel, update.layout, replica, [] {});
+    WriteLabels(inventory.PlanLabelUpdate(volume, topology));
     const absl::Status status = inventory.VerifyVolume(volume, topology, GetUnixMilliseconds());
     spdlog::info("etcd verification: {}: {}", status.ToString(), DescribeVolumeRecord(volume));
     if (status.ok()) world_.impairments().RecordIncident(volume.layout().name());

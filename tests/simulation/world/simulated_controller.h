@@ -11,6 +11,7 @@ class SimulatedServer;
 
 // Everything in etcd. A copy is a snapshot.
 struct EtcdContent {
+  int64_t revision = 1;  // Counts only terms and heartbeats.
   pb::ClusterRecord cluster;
   std::map<VolumeId, pb::VolumeRecord> volumes;
   std::map<std::string, pb::ServerRecord> servers;
@@ -49,6 +50,9 @@ class SimulatedController final : public SimulatedNode {
   void MoveReplica(VolumeId volume_id, ReplicaId replica_id);
   void ResizeVolume(VolumeId volume_id, uint64_t size_bytes);
 
+  // Stands for a change to a controller whose wall clock differs.
+  void SetClockOffset(Duration offset) { clock_offset_ = offset; }
+
   // Restarts from `snapshot`, and declares the restore.
   void RestoreEtcd(EtcdContent snapshot);
 
@@ -64,7 +68,10 @@ class SimulatedController final : public SimulatedNode {
   // Sends `host` its assignment or a removal, and ends a transition that waited for that.
   void SendAssignment(SimulatedHost& host, const pb::VolumeRecord& volume);
   void CallServer(ServerMethod method, const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
-                  Task handle_success);
+                  StatusCallback callback);
+  // `callback` gets the replicas that have stored the label.
+  void WriteLabels(const LabelUpdate& update, const std::function<void(const IdList&)>& callback = nullptr);
+  void StartTerm(bool is_restore);
   // Stands for the detection of a restore by the leader's audit.
   void AuditServer(SimulatedServer& server);
   void RunRepairs();
@@ -73,6 +80,8 @@ class SimulatedController final : public SimulatedNode {
   void VerifyVolumes(const FleetInventory& inventory);
 
   EtcdContent etcd_;
+  Duration clock_offset_{};
+  bool is_restore_declared_ = false;  // For the next start.
   std::map<std::string, MonotonicTime> heartbeat_times_;
   std::optional<RepairPlanner> planner_;
 };

@@ -14,7 +14,7 @@ class LostRejoinTest : public Scenario {
     world_.RunFor(2s);
     Write();
     EtcdContent snapshot = world_.controller().etcd();
-    snapshot.servers.erase("server2");  // The verification waits for every server that it knows.
+    snapshot.servers.at("server2").set_lost(true);  // Otherwise the verification waits for it.
     world_.controller().MoveReplica(kVolumeId, GetVolume().layout().replicas(0).replica_id());
     ASSERT_TRUE(world_.scheduler().RunUntil(
         [&] { return GetVolume().membership().in_sync_replica_ids_size() == 3; }, 10s));

@@ -75,6 +75,28 @@ TEST_F(RestoreScenarioTest, SizeOfAnUnfinishedResizeSurvivesTheOnlyDiskThatStore
   EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
 }
 
+TEST_F(RestoreScenarioTest, ResizeNeedsEveryInSyncReplicaAndARejoinStoresTheSize) {
+  const auto resize_volume = [&](uint64_t size_bytes) {
+    world_.controller().ResizeVolume(kVolumeId, size_bytes);
+    world_.RunFor(3s);
+    return world_.GetVolumeRecord(kVolumeId).layout().size_bytes() == size_bytes;
+  };
+  const uint64_t size_bytes = world_.config().volume_size + kMiB;
+  world_.SetBlocked(world_.controller(), server1_, true);
+  EXPECT_FALSE(resize_volume(size_bytes));
+  EjectServer1();
+  ASSERT_TRUE(resize_volume(size_bytes));
+  server1_.ClearFaults();
+  WaitUntilSettled();
+
+  host0_.LosePower();
+  world_.ReplaceDisk(server0_, 0, {});
+  server0_.Start();
+  world_.SetBlocked(world_.controller(), server1_, false);
+  RestoreEtcd();
+  EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
+}
+
 TEST_F(RestoreScenarioTest, CommittedEjectionIsCounted) {
   EjectServer1();
   host0_.LosePower();

@@ -36,20 +36,31 @@ class RestoreTest : public testing::Test {
   FleetInventory inventory_;
 };
 
-TEST_F(RestoreTest, WaitsForEveryServerAndDistrustsCleanFlag) {
+TEST_F(RestoreTest, WaitsOnlyForItsOwnServersAndDistrustsCleanFlag) {
   ListServer(0, 1);
   EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
   EXPECT_FALSE(topology_.IsVerified(volume_));
 
   ListServer(1, 2, MakeMembership(9, 1, {2}));
-  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume())) << "server2 may hold a later replica";
-  ListServer(2);
   ASSERT_TRUE(VerifyVolume().ok());
   EXPECT_TRUE(topology_.IsVerified(volume_));
   EXPECT_FALSE(volume_.clean());
   EXPECT_EQ(volume_.generation(), 9);
   EXPECT_EQ(volume_.membership().generation(), 0);
   EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(1, 2));
+}
+
+TEST_F(RestoreTest, WaitsForAReplicaThatOnlyOneLabelNames) {
+  ListServer(0, 1);
+  *volume_.mutable_layout()->add_replicas() = MakeTestLocation(3, 2);
+  ListServer(1, 2);
+  volume_ = MakeTestVolume();
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
+  auto server = topology_.servers.extract("server2");
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume())) << "server2 is newer than the snapshot";
+  topology_.servers.insert(std::move(server));
+  ListServer(2);
+  EXPECT_TRUE(VerifyVolume().ok());
 }
 
 TEST_F(RestoreTest, FollowsMoveAfterSnapshot) {
@@ -116,7 +127,7 @@ TEST_F(RestoreTest, SizeFromOneLabelWaitsOnlyForWorkingDisks) {
   ListServer(1, 2);
   ListServer(2);
   EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
-  const FleetInventory::LabelUpdate update = inventory_.PlanLabelUpdate(volume_, topology_);
+  const LabelUpdate update = inventory_.PlanLabelUpdate(volume_, topology_);
   EXPECT_EQ(update.layout.size_bytes(), 200 * kGiB);
   EXPECT_THAT(update.replicas, ElementsAre(testing::Property(&pb::ReplicaLocation::replica_id, 2)));
 
