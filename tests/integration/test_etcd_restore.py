@@ -141,7 +141,7 @@ def test_deleted_volumes_stay_deleted_and_a_recreated_one_keeps_its_name(start_c
         cluster.create_volume(name)
     take_snapshot(cluster)
     for name in ("deleted", "recreated"):
-        cluster.run("volume", "delete", name)
+        cluster.run("volume", "delete", name, "--yes")
     wait_for_control_plane(lambda: not run_etcdctl(cluster, "get", "--prefix", "/sidewinder/tombstones/"),
                            "the replicas are deleted")
     cluster.create_volume("recreated")

@@ -18,6 +18,7 @@ def start_restored_cluster(start_cluster, stopped_server, moves_volume=False):
     take_snapshot(cluster)
     if moves_volume:
         cluster.run("volume", "move", "vol0", "--from", "server1", "--wait")
+        wait_until_settled(cluster)
     restore_without_server(cluster, stopped_server)
     return cluster
 
