@@ -7,9 +7,9 @@
 
 #include "base/status_macros.h"
 #include "bench/fleet/fake_node.h"
-#include "control/placement.h"
 #include "controller/environment.h"
 #include "controller/node_client.h"
+#include "policy/placement.h"
 #include "proto/admin.grpc.pb.h"
 #include "service/certificates.h"
 #include "service/daemon.h"

@@ -2,9 +2,9 @@
 
 #include "base/status_macros.h"
 #include "base/write_mark.h"
-#include "control/placement.h"
 #include "controller/environment.h"
 #include "controller/events.h"
+#include "policy/placement.h"
 
 namespace sidewinder {
 namespace {

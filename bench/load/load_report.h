@@ -11,7 +11,7 @@ namespace sidewinder {
 struct RequestLatencies {
   LatencyHistogram write;
   LatencyHistogram read;
-  LatencyHistogram overlapping_read;  // See ReadVerdict::overlaps_blocked_write.
+  LatencyHistogram overlapping_read;  // See ReadCheckResult::overlaps_blocked_write.
 
   void Merge(const RequestLatencies& other);
   LatencyHistogram CombineClasses() const;

@@ -75,13 +75,13 @@ ReadChecker::Timestamp ReadChecker::BeginRead() {
 
 void ReadChecker::CancelRead(Timestamp begin_time) { read_begin_times_.erase(begin_time); }
 
-ReadVerdict ReadChecker::EndRead(Timestamp begin_time, ByteRange range, std::span<const SectorValue> values,
-                                 MonotonicTime now) {
+ReadCheckResult ReadChecker::EndRead(Timestamp begin_time, ByteRange range,
+                                     std::span<const SectorValue> values, MonotonicTime now) {
   ++current_time_;
-  ReadVerdict verdict;
+  ReadCheckResult result;
   VisitBlocks(range, [&](Versions& versions, SectorMask sectors, uint64_t block_offset) {
-    verdict.overlaps_blocked_write =
-        verdict.overlaps_blocked_write || std::ranges::any_of(versions, [&](const Version& version) {
+    result.overlaps_blocked_write =
+        result.overlaps_blocked_write || std::ranges::any_of(versions, [&](const Version& version) {
           return version.first_end_time > begin_time && now > version.blocked_time &&
                  (version.sectors & sectors) != 0;
         });
@@ -94,14 +94,14 @@ ReadVerdict ReadChecker::EndRead(Timestamp begin_time, ByteRange range, std::spa
       SectorMask equal_sectors = 0;
       for (; bit < end_bit && values[get_index(bit)] == value; ++bit) equal_sectors |= 1U << bit;
       const SectorMask wrong_sectors = RecordValue(versions, equal_sectors, value, begin_time);
-      if (wrong_sectors == 0 || verdict.wrong_sector_index) continue;
+      if (wrong_sectors == 0 || result.wrong_sector_index) continue;
       const unsigned wrong_bit = std::countr_zero(wrong_sectors);
-      verdict.wrong_sector_index = get_index(wrong_bit);
-      verdict.allowed_values = DescribeReadableValues(versions, 1U << wrong_bit, begin_time);
+      result.wrong_sector_index = get_index(wrong_bit);
+      result.allowed_values = DescribeReadableValues(versions, 1U << wrong_bit, begin_time);
     }
   });
   CancelRead(begin_time);
-  return verdict;
+  return result;
 }
 
 auto ReadChecker::GetReadableSectors(const Versions& versions, const Version& version, SectorMask sectors,

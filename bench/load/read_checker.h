@@ -15,7 +15,7 @@
 
 namespace sidewinder {
 
-struct ReadVerdict {
+struct ReadCheckResult {
   std::optional<size_t> wrong_sector_index;  // The first one, relative to the start of the read.
   std::string allowed_values;                // What that sector could have held.
   // A sector had an unacknowledged write during the read, and that write has waited over kBlockedWriteAge.
@@ -34,15 +34,15 @@ class ReadChecker {
 
   static constexpr Duration kBlockedWriteAge = 50ms;
 
-  // `now` affects only ReadVerdict::overlaps_blocked_write.
+  // `now` affects only ReadCheckResult::overlaps_blocked_write.
   WriteId BeginWrite(ByteRange range, bool is_zeroing, MonotonicTime now = {});
   void EndWrite(ByteRange range, WriteId write_id, MonotonicTime now = {});
 
   Timestamp BeginRead();
   void CancelRead(Timestamp begin_time);
   // `values` has one element per sector of `range`.
-  ReadVerdict EndRead(Timestamp begin_time, ByteRange range, std::span<const SectorValue> values,
-                      MonotonicTime now = {});
+  ReadCheckResult EndRead(Timestamp begin_time, ByteRange range, std::span<const SectorValue> values,
+                          MonotonicTime now = {});
 
   std::vector<ByteRange> ListWrittenRanges() const;
 

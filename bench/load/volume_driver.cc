@@ -212,22 +212,22 @@ void VolumeDriver::CompleteRead(const LoadRequest& request, std::span<const Sect
   for (size_t index = 0; index < values.size(); ++index) {
     values[index] = DecodeSector(volume_tag_, request.first_sector_index() + index, sectors[index]);
   }
-  const ReadVerdict verdict =
+  const ReadCheckResult result =
       checker_.EndRead(request.read_begin_time, request.range, values, MonotonicTime::clock::now());
-  if (const std::optional<size_t> index = verdict.wrong_sector_index) {
+  if (const std::optional<size_t> index = result.wrong_sector_index) {
     const uint64_t sector_index = request.first_sector_index() + *index;
     ++context_.counters.wrong_read_count;
     RecordFailure(request, fmt::format("offset {} holds {}, expected {}", sector_index * kSectorSize,
                                        DescribeSector(volume_tag_, sector_index, sectors[*index]),
-                                       verdict.allowed_values));
+                                       result.allowed_values));
   }
   if (request.IsSweep()) {
     context_.counters.read_back_bytes += request.range.length;
     FinishSweepRequest(request);
   } else {
     context_.counters.read_bytes += request.range.length;
-    RecordLatency(request, verdict.overlaps_blocked_write ? &RequestLatencies::overlapping_read
-                                                          : &RequestLatencies::read);
+    RecordLatency(request, result.overlaps_blocked_write ? &RequestLatencies::overlapping_read
+                                                         : &RequestLatencies::read);
   }
   if (context_.history) context_.history->RecordAttempt(name(), request, 0, values);
 }

@@ -2,8 +2,8 @@
 
 #include "attachment/migration_router.h"
 #include "base/network.h"
+#include "mirror/membership/witnesses.h"
 #include "mirror/mirror_status.h"
-#include "mirror/witnesses.h"
 #include "proto/host.pb.h"
 
 namespace sidewinder {

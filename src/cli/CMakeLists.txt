@@ -1,4 +1,4 @@
-sidewinder_add_library(cli DEPENDS sidewinder_control sidewinder_service grpc_admin CLI11::CLI11)
+sidewinder_add_library(cli DEPENDS sidewinder_policy sidewinder_service grpc_admin CLI11::CLI11)
 
 add_executable(sidewinder main.cc)
 target_link_libraries(sidewinder PRIVATE

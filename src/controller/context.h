@@ -1,6 +1,5 @@
 #pragma once
 
-#include "control/control_policy.h"
 #include "controller/access_authority.h"
 #include "controller/environment.h"
 #include "controller/events.h"
@@ -8,6 +7,7 @@
 #include "controller/replica_reserver.h"
 #include "controller/storage/record_store.h"
 #include "controller/storage/restore_detector.h"
+#include "policy/control_policy.h"
 
 namespace sidewinder {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "control/control_policy.h"
 #include "dashboard/dashboard.h"
+#include "policy/control_policy.h"
 #include "service/node_config.h"
 
 namespace sidewinder {

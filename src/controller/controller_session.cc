@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status_macros.h"
-#include "control/traffic.h"
 #include "controller/environment.h"
+#include "policy/traffic.h"
 #include "version/version.h"
 
 namespace sidewinder {

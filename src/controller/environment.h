@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 
-// The real clocks and randomness that the daemon passes to src/control.
+// The real clocks and randomness that the daemon passes to src/policy.
 namespace sidewinder {
 
 inline MonotonicTime GetMonotonicTime() { return std::chrono::steady_clock::now(); }

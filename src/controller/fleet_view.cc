@@ -2,9 +2,9 @@
 
 #include "base/status_macros.h"
 #include "base/units.h"
-#include "control/cluster_health.h"
-#include "control/server_record.h"
-#include "control/traffic.h"
+#include "policy/cluster_health.h"
+#include "policy/server_record.h"
+#include "policy/traffic.h"
 #include "service/parallel.h"
 
 namespace sidewinder {

@@ -2,14 +2,14 @@
 
 #include "base/status_macros.h"
 #include "base/units.h"
-#include "control/grants.h"
-#include "control/server_record.h"
-#include "control/traffic.h"
 #include "controller/grpc_services.h"
 #include "controller/node_admission.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/host_reconciliation.h"
+#include "policy/grants.h"
+#include "policy/server_record.h"
+#include "policy/traffic.h"
 #include "proto/node.grpc.pb.h"
 #include "service/address.h"
 

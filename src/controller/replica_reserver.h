@@ -1,7 +1,7 @@
 #pragma once
 
-#include "control/placement.h"
 #include "controller/storage/fleet_cache.h"
+#include "policy/placement.h"
 
 namespace sidewinder {
 

@@ -6,7 +6,7 @@
 #include "attachment/migration_router.h"
 #include "host/call_pool.h"
 #include "host/mapped_state_file.h"
-#include "mirror/witnesses.h"
+#include "mirror/membership/witnesses.h"
 #include "proto/host.pb.h"
 
 namespace sidewinder {

@@ -5,9 +5,9 @@
 #include "base/block_device.h"
 #include "base/event_loop.h"
 #include "base/network.h"
+#include "mirror/membership/witnesses.h"
 #include "mirror/mirror_config.h"
 #include "mirror/mirror_status.h"
-#include "mirror/witnesses.h"
 
 namespace sidewinder {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "absl/status/status.h"
-#include "mirror/timing.h"
+#include "mirror/detection/timing.h"
 
 namespace sidewinder {
 

@@ -2,9 +2,9 @@
 
 #include <string>
 
+#include "mirror/detection/running_clock.h"
 #include "mirror/mirror.h"
 #include "mirror/replica.h"
-#include "mirror/running_clock.h"
 
 namespace sidewinder {
 

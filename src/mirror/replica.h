@@ -5,10 +5,10 @@
 #include <memory>
 #include <vector>
 
-#include "mirror/attach_decision.h"
-#include "mirror/block_set.h"
-#include "mirror/damage_map.h"
-#include "mirror/replica_link.h"
+#include "mirror/io/replica_link.h"
+#include "mirror/membership/attach_decision.h"
+#include "mirror/repair/block_set.h"
+#include "mirror/repair/damage_map.h"
 
 namespace sidewinder {
 

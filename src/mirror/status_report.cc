@@ -1,7 +1,7 @@
 #include "mirror/status_report.h"
 
 #include "absl/strings/str_join.h"
-#include "mirror/damage_repairer.h"
+#include "mirror/repair/damage_repairer.h"
 
 namespace sidewinder {
 namespace {

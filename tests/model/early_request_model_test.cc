@@ -15,7 +15,7 @@
 #include <utility>
 
 #include "gtest/gtest.h"
-#include "mirror/early_read_validator.h"
+#include "mirror/io/early_read_validator.h"
 #include "tests/model/register_history.h"
 #include "tests/model/state_search.h"
 

@@ -9,7 +9,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "gtest/gtest.h"
-#include "mirror/attach_decision.h"
+#include "mirror/membership/attach_decision.h"
 
 namespace sidewinder {
 namespace {

@@ -18,39 +18,39 @@ PLANTED_BUGS = {
         "replica/local_replica.cc", "if (operation_count_ == 0) return task();", "return task();"
     ),
     "no_survivor_record": Substitution(
-        "mirror/membership.cc", "*request.mutable_record() = proposal_->record;", ""
+        "mirror/membership/membership.cc", "*request.mutable_record() = proposal_->record;", ""
     ),
     "no_state_file_commit": Substitution(
-        "mirror/membership.cc",
+        "mirror/membership/membership.cc",
         "committed_record_->ejection_count(); StoreState();",
         "committed_record_->ejection_count(); if (!context_.is_serving) StoreState();",
     ),
     "commit_before_final_record": Substitution(
-        "mirror/membership.cc", "= proposal_->received_mask = 0;", "= 0;"
+        "mirror/membership/membership.cc", "= proposal_->received_mask = 0;", "= 0;"
     ),
     "tentative_record_outlives_mount": Substitution(
-        "mirror/recovery.cc", "|| !NamesCurrentMount(record.marks(), replica)", ""
+        "mirror/membership/recovery.cc", "|| !NamesCurrentMount(record.marks(), replica)", ""
     ),
     "rejoin_without_etcd": Substitution(
-        "mirror/membership.cc",
+        "mirror/membership/membership.cc",
         "if (kind == ProposalKind::kRejoin) unreported_record_ = record;",
         "if (kind == ProposalKind::kRejoin) RepeatReport();",
     ),
     "etcd_witness_ignored": Substitution(
-        "mirror/membership.cc", "context_.config.ejection_witness == EjectionWitness::kEtcd", "false"
+        "mirror/membership/membership.cc", "context_.config.ejection_witness == EjectionWitness::kEtcd", "false"
     ),
     "takeover_fences_one_replica": Substitution(
-        "mirror/attach_decision.cc", "evidence.witness_record || decision.unfenced_mask == 0", "true"
+        "mirror/membership/attach_decision.cc", "evidence.witness_record || decision.unfenced_mask == 0", "true"
     ),
     "resync_target_not_flagged": Substitution(
-        "mirror/membership.cc", "*request.mutable_record() = *committed_record_;", ""
+        "mirror/membership/membership.cc", "*request.mutable_record() = *committed_record_;", ""
     ),
     "lost_replica_opened": Substitution("mirror/mirror.cc", "if (!replica->is_lost) replica", "replica"),
     "grant_always_clean": Substitution(
-        "control/grants.cc", "session.set_was_clean(volume.clean());", "session.set_was_clean(true);"
+        "policy/grants.cc", "session.set_was_clean(volume.clean());", "session.set_was_clean(true);"
     ),
     "detach_drops_marks": Substitution(
-        "control/grants.cc",
+        "policy/grants.cc",
         "AdoptLaterMarks(*volume.mutable_membership(), record);",
         "AdoptLaterMarks(*volume.mutable_membership(), {});",
     ),
@@ -58,7 +58,7 @@ PLANTED_BUGS = {
         "base/write_mark.cc", "return IsSubset(mark, last_mark);", "return IsSubset({}, last_mark);"
     ),
     "no_reconciliation": Substitution(
-        "mirror/recovery.cc", "context_.unreconciled_blocks.Add(intent_blocks_);", "{}"
+        "mirror/membership/recovery.cc", "context_.unreconciled_blocks.Add(intent_blocks_);", "{}"
     ),
     "early_result_before_commit": Substitution(
         "mirror/mirror.cc",
@@ -66,59 +66,59 @@ PLANTED_BUGS = {
         "if (!is_stopped_) return callback(std::move(result));",
     ),
     "early_read_not_repeated": Substitution(
-        "mirror/early_read_validator.cc", "(source_mask & ~known_mask) == 0", "(source_mask & 0) == 0"
+        "mirror/io/early_read_validator.cc", "(source_mask & ~known_mask) == 0", "(source_mask & 0) == 0"
     ),
-    "late_replica_kept_without_mark": Substitution("mirror/recovery.cc", "&& !NeedsLaterMark(replica)", ""),
-    "read_outlives_failed_write": Substitution("mirror/read_path.cc", "read.is_invalidated ||", ""),
+    "late_replica_kept_without_mark": Substitution("mirror/membership/recovery.cc", "&& !NeedsLaterMark(replica)", ""),
+    "read_outlives_failed_write": Substitution("mirror/io/read_path.cc", "read.is_invalidated ||", ""),
     "intent_cleared_too_early": Substitution(
-        "mirror/intent_cleaner.cc",
+        "mirror/io/intent_cleaner.cc",
         "*request.mutable_marks() = context_.GetMarks(in_sync_mask);",
         "*request.mutable_marks() = context_.GetMarks(in_sync_mask); request.set_sequence(UINT64_MAX);",
     ),
     "progress_ignores_source_writes": Substitution(
-        "mirror/progress_recorder.cc", "{&source_tracker, &target_tracker}", "{&target_tracker}"
+        "mirror/repair/progress_recorder.cc", "{&source_tracker, &target_tracker}", "{&target_tracker}"
     ),
     "progress_ignores_target_writes": Substitution(
-        "mirror/progress_recorder.cc", "{&source_tracker, &target_tracker}", "{&source_tracker}"
+        "mirror/repair/progress_recorder.cc", "{&source_tracker, &target_tracker}", "{&source_tracker}"
     ),
     "progress_ignores_pending_writes": Substitution(
-        "mirror/progress_recorder.cc",
+        "mirror/repair/progress_recorder.cc",
         "write_path_.GetCompletedSequence() >= snapshot_->last_write_sequence &&",
         "",
     ),
     "progress_ignores_target_requests": Substitution(
-        "mirror/progress_recorder.cc",
+        "mirror/repair/progress_recorder.cc",
         "oldest_age < context_.clock.GetTime() - snapshot_->time",
         "oldest_age < 1h",
     ),
     "progress_ignores_failed_writes": Substitution(
-        "mirror/progress_recorder.cc", "snapshot_->divergence_count != context_.divergence_count", "false"
+        "mirror/repair/progress_recorder.cc", "snapshot_->divergence_count != context_.divergence_count", "false"
     ),
     "progress_ignores_dirty_blocks": Substitution(
-        "mirror/progress_recorder.cc", "&target_.dirty_blocks,", ""
+        "mirror/repair/progress_recorder.cc", "&target_.dirty_blocks,", ""
     ),
     "progress_ignores_unverified_blocks": Substitution(
-        "mirror/progress_recorder.cc", "&target_.unverified_blocks,", ""
+        "mirror/repair/progress_recorder.cc", "&target_.unverified_blocks,", ""
     ),
     "progress_of_different_trackers": Substitution(
-        "mirror/progress_recorder.cc", "source_tracker.id() == target_tracker.id()", "true"
+        "mirror/repair/progress_recorder.cc", "source_tracker.id() == target_tracker.id()", "true"
     ),
     "progress_snapshot_before_trackers": Substitution(
-        "mirror/progress_recorder.cc", "++started_count_ == 2", "++started_count_ == 1"
+        "mirror/repair/progress_recorder.cc", "++started_count_ == 2", "++started_count_ == 1"
     ),
     "progress_hides_missed_writes": Substitution(
-        "mirror/resync.cc",
+        "mirror/repair/resync.cc",
         "blocks.Remove(resynced_blocks);",
         "blocks.Remove(resynced_blocks); target_.unverified_blocks.Remove(resynced_blocks);",
     ),
     "blocked_write_not_dirty": Substitution(
-        "mirror/write_path.cc", "context_.RecordMissedWrite(replica, write->range);", "{}"
+        "mirror/io/write_path.cc", "context_.RecordMissedWrite(replica, write->range);", "{}"
     ),
     "resync_overwrites_newer_data": Substitution(
-        "mirror/block_copier.cc", "capture.GetLatestContent(std::move(reply.payload))", "reply.payload"
+        "mirror/repair/block_copier.cc", "capture.GetLatestContent(std::move(reply.payload))", "reply.payload"
     ),
     "read_returns_unacknowledged_write": Substitution(
-        "mirror/read_path.cc", "if (writes.empty())", "if (writes.empty() || !read.data.empty())"
+        "mirror/io/read_path.cc", "if (writes.empty())", "if (writes.empty() || !read.data.empty())"
     ),
     "journal_not_durable": Substitution(
         "store/journal.cc",
@@ -126,16 +126,16 @@ PLANTED_BUGS = {
         "Durability::kVolatile, batch->traffic_class",
     ),
     "no_request_deadline": Substitution(
-        "mirror/stall_detector.cc", "arrival_time + context_.config.request_deadline", "arrival_time + 1h"
+        "mirror/detection/stall_detector.cc", "arrival_time + context_.config.request_deadline", "arrival_time + 1h"
     ),
     "plain_deadline": Substitution(
-        "mirror/stall_detector.cc",
+        "mirror/detection/stall_detector.cc",
         "std::max(stall_time, GetGraceEnd(survivor_mask)), survivor_mask, &write});",
         """write.submit_time + context_.config.stall_timeout, survivor_mask, &write});
-        verdicts.back().prepare_time = verdicts.back().commit_time - kStallPrepareLead;""",
+        decisions.back().prepare_time = decisions.back().commit_time - kStallPrepareLead;""",
     ),
     "host_pause_is_evidence": Substitution(
-        "mirror/running_clock.cc", "kLatenessTolerance = 20ms", "kLatenessTolerance = 1h"
+        "mirror/detection/running_clock.cc", "kLatenessTolerance = 20ms", "kLatenessTolerance = 1h"
     ),
     "background_limit_too_high": Substitution(
         "replica/replica_config.h", "background_fraction = 0.2", "background_fraction = 0.25"
@@ -146,7 +146,7 @@ PLANTED_BUGS = {
 def find_failure(builder: VariantBuilder, bug: Substitution, seed_count: int, job_count: int) -> str | None:
     """Returns the first failing seed or, if there is none, the first failing scripted scenario."""
     seed_options = [f"--count={seed_count}", f"--threads={job_count}", "--max-failures=1"]
-    for target, options in ("sidewinder-simulate", seed_options), ("mirror_test", []), ("control_test", []):
+    for target, options in ("sidewinder-simulate", seed_options), ("mirror_test", []), ("policy_test", []):
         command = [builder.build_variant(target, [bug]), *options]
         for line in subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines():
             if "FAILED" in line:

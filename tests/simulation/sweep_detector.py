@@ -28,7 +28,7 @@ FREEZE_CONDITIONS = {
     "freeze": "--freeze --rate 100",
     "freeze during a burst": "--freeze --rate 100 --burst-servers 2",
 }
-IGNORE_POLLS = Substitution("mirror/replica_link.cc", "progress.write_idle_microseconds()", "UINT64_MAX")
+IGNORE_POLLS = Substitution("mirror/io/replica_link.cc", "progress.write_idle_microseconds()", "UINT64_MAX")
 # Each is (source substitutions, options).
 DESIGNS = {
     "plain deadline": ([PLANTED_BUGS["plain_deadline"]], ""),

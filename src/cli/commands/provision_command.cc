@@ -8,7 +8,7 @@
 #include "cli/admin_client.h"
 #include "cli/commands/commands.h"
 #include "cli/volume_output.h"
-#include "control/volume_record.h"
+#include "policy/volume_record.h"
 
 namespace sidewinder {
 namespace {

@@ -2,13 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include "control/cluster_health.h"
-#include "control/maintenance.h"
-#include "control/server_record.h"
 #include "controller/leader/restore_recovery.h"
 #include "controller/leader/server_audit.h"
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/volume_operations.h"
+#include "policy/cluster_health.h"
+#include "policy/maintenance.h"
+#include "policy/server_record.h"
 
 namespace sidewinder {
 namespace {

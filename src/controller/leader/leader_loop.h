@@ -3,10 +3,10 @@
 #include <map>
 #include <set>
 
-#include "control/repair_planner.h"
 #include "controller/context.h"
 #include "controller/leader/server_audit.h"
 #include "controller/work_queue.h"
+#include "policy/repair_planner.h"
 
 namespace sidewinder {
 

@@ -4,8 +4,8 @@
 
 #include "base/status_macros.h"
 #include "base/units.h"
-#include "control/restore.h"
 #include "controller/operations/access_operations.h"
+#include "policy/restore.h"
 #include "service/parallel.h"
 
 namespace sidewinder {

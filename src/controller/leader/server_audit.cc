@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
-#include "control/restore.h"
-#include "control/server_record.h"
 #include "controller/operations/orphaned_replicas.h"
+#include "policy/restore.h"
+#include "policy/server_record.h"
 
 namespace sidewinder {
 namespace {

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
-#include "control/ownership.h"
-#include "control/volume_health.h"
+#include "policy/ownership.h"
+#include "policy/volume_health.h"
 #include "service/parallel.h"
 
 namespace sidewinder {

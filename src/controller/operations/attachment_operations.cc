@@ -6,9 +6,9 @@
 
 #include "base/status_macros.h"
 #include "base/units.h"
-#include "control/ownership.h"
-#include "control/serial_assignment.h"
 #include "controller/operations/assignment_delivery.h"
+#include "policy/ownership.h"
+#include "policy/serial_assignment.h"
 
 namespace sidewinder {
 namespace {

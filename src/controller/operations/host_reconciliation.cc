@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
-#include "control/ownership.h"
 #include "controller/operations/assignment_delivery.h"
+#include "policy/ownership.h"
 
 namespace sidewinder {
 namespace {

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status_macros.h"
-#include "control/layout_changes.h"
 #include "controller/operations/assignment_delivery.h"
+#include "policy/layout_changes.h"
 #include "service/parallel.h"
 
 namespace sidewinder {

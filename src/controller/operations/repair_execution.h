@@ -1,8 +1,8 @@
 #pragma once
 
-#include "control/repair_planner.h"
-#include "control/replica_labels.h"
 #include "controller/context.h"
+#include "policy/repair_planner.h"
+#include "policy/replica_labels.h"
 
 namespace sidewinder {
 

@@ -4,12 +4,12 @@
 
 #include "base/status_macros.h"
 #include "base/units.h"
-#include "control/maintenance.h"
-#include "control/replica_loss.h"
-#include "control/serial_assignment.h"
 #include "controller/fleet_view.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
+#include "policy/maintenance.h"
+#include "policy/replica_loss.h"
+#include "policy/serial_assignment.h"
 
 namespace sidewinder {
 namespace {

@@ -4,11 +4,11 @@
 
 #include "base/status_macros.h"
 #include "base/units.h"
-#include "control/layout_changes.h"
-#include "control/ownership.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/repair_execution.h"
+#include "policy/layout_changes.h"
+#include "policy/ownership.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "control/topology.h"
+#include "policy/topology.h"
 #include "proto/etcd.pb.h"
 
 namespace sidewinder {

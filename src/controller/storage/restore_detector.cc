@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status_macros.h"
-#include "control/etcd_history.h"
 #include "controller/environment.h"
 #include "controller/events.h"
+#include "policy/etcd_history.h"
 
 namespace sidewinder {
 namespace {

@@ -1,6 +1,6 @@
 #include "tests/simulation/seeded/fault_rules.h"
 
-#include "control/server_record.h"
+#include "policy/server_record.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {

@@ -1,5 +1,5 @@
-#include "control/layout_changes.h"
-#include "control/replica_loss.h"
+#include "policy/layout_changes.h"
+#include "policy/replica_loss.h"
 #include "tests/simulation/seeded/fault_generator.h"
 #include "tests/simulation/seeded/fault_rules.h"
 #include "tests/simulation/world/final_checks.h"

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.h"
-#include "control/layout_changes.h"
-#include "control/replica_loss.h"
+#include "policy/layout_changes.h"
+#include "policy/replica_loss.h"
 #include "protocol/messages.h"
 #include "tests/simulation/seeded/fault_generator.h"
 #include "tests/simulation/seeded/fault_rules.h"

@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.h"
-#include "control/etcd_history.h"
-#include "control/layout_changes.h"
-#include "control/ownership.h"
-#include "control/placement.h"
-#include "control/server_record.h"
+#include "policy/etcd_history.h"
+#include "policy/layout_changes.h"
+#include "policy/ownership.h"
+#include "policy/placement.h"
+#include "policy/server_record.h"
 #include "protocol/messages.h"
 #include "tests/simulation/world/trace.h"
 #include "tests/simulation/world/world.h"

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "control/repair_planner.h"
-#include "control/restore.h"
+#include "policy/repair_planner.h"
+#include "policy/restore.h"
 #include "tests/simulation/world/simulated_node.h"
 
 namespace sidewinder {
@@ -18,7 +18,7 @@ struct EtcdContent {
   std::map<ReplicaId, pb::Tombstone> tombstones;
 };
 
-// All controllers and etcd as one node. Every decision is made by src/control; this class stands for the
+// All controllers and etcd as one node. Every decision is made by src/policy; this class stands for the
 // calls and transactions of src/controller.
 class SimulatedController final : public SimulatedNode {
  public:

@@ -1,7 +1,7 @@
 #include "tests/simulation/world/simulated_volume_client.h"
 
-#include "control/grants.h"
-#include "control/ownership.h"
+#include "policy/grants.h"
+#include "policy/ownership.h"
 #include "tests/simulation/world/world.h"
 
 namespace sidewinder {

@@ -3,7 +3,7 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
-#include "control/volume_record.h"
+#include "policy/volume_record.h"
 
 namespace sidewinder {
 namespace {

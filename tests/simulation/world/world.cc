@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
-#include "control/placement.h"
+#include "policy/placement.h"
 #include "protocol/messages.h"
 #include "tests/simulation/world/trace.h"
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "control/ownership.h"
+#include "policy/ownership.h"
 #include "tests/simulation/world/guest.h"
 #include "tests/simulation/world/impairments.h"
 #include "tests/simulation/world/simulated_controller.h"

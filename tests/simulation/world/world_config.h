@@ -1,7 +1,7 @@
 #pragma once
 
-#include "control/control_policy.h"
 #include "mirror/mirror_config.h"
+#include "policy/control_policy.h"
 #include "replica/replica_config.h"
 #include "tests/simulation/simulated/simulated_disk.h"
 #include "tests/simulation/simulated/simulated_network.h"

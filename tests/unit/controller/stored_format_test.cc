@@ -6,10 +6,10 @@
 #include <nlohmann/json.hpp>
 
 #include "absl/strings/escaping.h"
-#include "control/grants.h"
-#include "control/ownership.h"
-#include "control/volume_health.h"
 #include "controller/storage/fleet_index.h"
+#include "policy/grants.h"
+#include "policy/ownership.h"
+#include "policy/volume_health.h"
 
 namespace sidewinder {
 namespace {

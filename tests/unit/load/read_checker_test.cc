@@ -18,7 +18,7 @@ class ReadCheckerTest : public testing::Test {
     checker_.EndWrite(range, write_id);
     return write_id;
   }
-  ReadVerdict Read(const std::vector<SectorValue>& values, Duration end_time = {}) {
+  ReadCheckResult Read(const std::vector<SectorValue>& values, Duration end_time = {}) {
     return checker_.EndRead(checker_.BeginRead(), {0, values.size() * kSectorSize}, values,
                             MonotonicTime(end_time));
   }

@@ -1,4 +1,4 @@
-#include "mirror/block_set.h"
+#include "mirror/repair/block_set.h"
 
 #include <random>
 

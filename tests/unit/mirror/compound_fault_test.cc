@@ -1,5 +1,5 @@
 // Sequences of faults that random seeds rarely draw.
-#include "control/grants.h"
+#include "policy/grants.h"
 #include "tests/unit/mirror/scenario.h"
 
 namespace sidewinder {

@@ -1,4 +1,4 @@
-#include "control/layout_changes.h"
+#include "policy/layout_changes.h"
 #include "tests/unit/mirror/scenario.h"
 
 namespace sidewinder {

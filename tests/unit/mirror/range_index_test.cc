@@ -1,4 +1,4 @@
-#include "mirror/range_index.h"
+#include "mirror/io/range_index.h"
 
 #include <gtest/gtest.h>
 

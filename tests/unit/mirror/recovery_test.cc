@@ -1,4 +1,4 @@
-#include "control/grants.h"
+#include "policy/grants.h"
 #include "tests/unit/mirror/scenario.h"
 
 namespace sidewinder {

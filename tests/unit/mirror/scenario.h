@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "control/layout_changes.h"
+#include "policy/layout_changes.h"
 #include "tests/simulation/world/final_checks.h"
 #include "tests/simulation/world/reference_faults.h"
 #include "tests/simulation/world/trace.h"

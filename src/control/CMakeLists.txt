@@ -1,2 +1,0 @@
-sidewinder_add_library(control DEPENDS sidewinder_protocol proto_records proto_admin PkgConfig::xxhash
-  TEST_DEPENDS sidewinder_world)

@@ -1,0 +1,76 @@
+#include "mirror/detection/load_evidence.h"
+
+#include <algorithm>
+
+#include "mirror/detection/timing.h"
+#include "protocol/frame.h"
+
+namespace sidewinder {
+namespace {
+
+// A saturated replica spends at least half of its time on either operations or bytes. A peer with twice its
+// capacity therefore cannot deliver more than four times both.
+constexpr double kCapacityFactor = 4;
+constexpr Duration kSampleLifetime = 4 * kLoadReportInterval;
+constexpr Duration kMaxGapAllowance = 5s;
+// No working link or CPU of a server is saturated below both of these rates.
+constexpr Throughput kMinServerCapacity{500, 2 * kMiB};
+
+}  // namespace
+
+std::optional<Throughput> GetRequiredPeerCapacity(const LoadSample& sample) {
+  if (!sample.max_device_capacity) return std::nullopt;
+  return sample.max_device_capacity->Scale(kCapacityFactor);
+}
+
+bool LacksCapacity(const LoadSample& suspect, const LoadSample& peer) {
+  if (std::chrono::abs(suspect.time - peer.time) > kSampleLifetime) return false;
+  if (const auto required = GetRequiredPeerCapacity(suspect))
+    return peer.min_device_capacity.Exceeds(*required);
+  // A link or a CPU is the limit. Either can be fast for an instant, so only sustained rates count. The
+  // servers' rates exclude that neighbours take the capacity, and the volume's own exclude that the host is
+  // the limit.
+  return std::ranges::any_of(std::array{&RecentThroughput::current, &RecentThroughput::peak}, [&](auto rate) {
+    return (peer.server_writes.*rate).Exceeds((suspect.server_requests.*rate).Scale(kCapacityFactor)) &&
+           (peer.volume_writes.*rate).Exceeds((suspect.volume_writes.*rate).Scale(kCapacityFactor));
+  });
+}
+
+void LoadEvidence::RecordReply(uint64_t byte_count, bool is_write, MonotonicTime current_time) {
+  if (is_write) writes_.AddOperation(byte_count, current_time);
+  if (group_byte_count_ == 0) group_start_time_ = current_time;
+  group_byte_count_ += std::max(byte_count, kBlockSize);
+  if (group_byte_count_ < kMaxDataLength) return;
+  group_byte_count_ = 0;
+  complete_group_start_time_ = group_start_time_;
+}
+
+void LoadEvidence::RecordSample(const LoadSample& sample) {
+  sample_ = sample;
+  sample_.volume_writes = writes_.GetHistory(sample.time).GetRecent();
+}
+
+void LoadEvidence::RecordComparison(bool lacks_capacity, MonotonicTime current_time) {
+  capacity_loss_time_ =
+      lacks_capacity ? std::optional(GetCapacityLossTime(current_time).value_or(current_time)) : std::nullopt;
+  comparison_time_ = current_time;
+}
+
+std::optional<MonotonicTime> LoadEvidence::GetCapacityLossTime(MonotonicTime current_time) const {
+  return current_time - comparison_time_ <= kSampleLifetime ? capacity_loss_time_ : std::nullopt;
+}
+
+// A write is behind the volume's own data while the stream keeps delivering full frames. Once the server has
+// it, it is in a queue unless the disk is serving some write for long.
+MonotonicTime LoadEvidence::GetQueueEndTime() const {
+  const bool is_server_loaded = !kMinServerCapacity.Exceeds(sample_.server_requests.peak);
+  // On a congested link, TCP starves single connections for seconds. A volume that already waits long for its
+  // own backlog gains little from ejecting for that.
+  const Duration gap_allowance =
+      std::clamp<Duration>(2 * (last_queue_time_ - kHealthyLatency), 0s, kMaxGapAllowance);
+  const MonotonicTime link_time = std::max(
+      receipt_time_, is_server_loaded ? complete_group_start_time_ + gap_allowance : MonotonicTime{});
+  return std::min(link_time, sample_.time - sample_.write_service_time);
+}
+
+}  // namespace sidewinder

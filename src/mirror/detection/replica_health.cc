@@ -1,0 +1,74 @@
+#include "mirror/detection/replica_health.h"
+
+#include <algorithm>
+
+namespace sidewinder {
+namespace {
+
+// A sample replaces a median that is older than this, so a nearly idle volume adapts in one request.
+constexpr Duration kReadSampleLifetime = 1s;
+// Each further loss of a TCP segment about triples its delay.
+constexpr int kSilenceLatencyFactor = 4;
+// Observations confirm a stall if they start this soon after the last progress, have no longer gap than this,
+// and continue until this close to the stall time.
+constexpr Duration kMaxObservationDelay = 125ms;
+constexpr Duration kMaxObservationGap = 250ms;
+constexpr Duration kMaxObservationAge = 50ms;
+
+}  // namespace
+
+void ReplicaHealth::RecordWriteProgress(MonotonicTime progress_time, MonotonicTime wait_start) {
+  if (wait_start < progress_time && progress_time >= GetEarliestStallTime(wait_start))
+    resume_time_ = progress_time;
+  last_write_progress_time_ = std::max(last_write_progress_time_, progress_time);
+}
+
+void ReplicaHealth::RecordObservation(Duration round_trip, MonotonicTime current_time) {
+  peak_reply_latency_.AddSample(round_trip, current_time);
+  if (current_time - last_observation_time_ > kMaxObservationGap) first_observation_time_ = current_time;
+  last_observation_time_ = current_time - round_trip;
+}
+
+void ReplicaHealth::RecordReadProgress(MonotonicTime progress_time) {
+  last_read_progress_time_ = std::max(last_read_progress_time_, progress_time);
+}
+
+Duration ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime current_time) {
+  if (current_time - last_read_reply_time_ > kReadSampleLifetime) read_latency_ = MovingMedian(latency);
+  const Duration service_time = std::min(latency, current_time - load_.GetQueueEndTime());
+  load_.RecordQueueTime(latency - service_time);
+  peak_reply_latency_.AddSample(service_time, current_time);
+  if (service_time > kHealthyLatency) last_late_reply_time_ = current_time;
+  return latency - service_time;
+}
+
+void ReplicaHealth::RecordReadLatency(Duration latency, bool is_delivered, MonotonicTime current_time) {
+  last_read_latency_ = latency;
+  answered_read_send_time_ = std::max(answered_read_send_time_, current_time - latency);
+  if (is_delivered && latency <= kHealthyLatency) peak_read_latency_.AddSample(latency, current_time);
+  if (current_time - std::exchange(last_read_reply_time_, current_time) > kReadSampleLifetime) {
+    read_latency_ = MovingMedian(latency);
+  } else {
+    read_latency_.AddSample(latency);
+  }
+}
+
+void ReplicaHealth::RecordDiskLatency(Duration latency) {
+  if (std::exchange(disk_latency_, latency) == latency) return;
+  read_latency_ = MovingMedian(latency);
+  peak_read_latency_.Reset();
+}
+
+MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start) const {
+  const MonotonicTime idle_start = std::max(wait_start, last_write_progress_time_);
+  const Duration silence_timeout = std::clamp(kSilenceLatencyFactor * peak_reply_latency_.GetPeak(idle_start),
+                                              kHealthyLatency, kMaxSilenceTimeout);
+  const MonotonicTime silent_time =
+      idle_start + std::max(std::max(stall_timeout_, silence_timeout) - silent_pause_, kMinSecondTimeout);
+  const MonotonicTime confirmed_time =
+      std::max(idle_start, first_observation_time_ - kMaxObservationDelay) + stall_timeout_;
+  return last_observation_time_ >= confirmed_time - kMaxObservationAge ? std::min(confirmed_time, silent_time)
+                                                                       : silent_time;
+}
+
+}  // namespace sidewinder

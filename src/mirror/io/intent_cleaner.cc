@@ -1,0 +1,44 @@
+#include "mirror/io/intent_cleaner.h"
+
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kClearInterval = 5s;
+
+}  // namespace
+
+bool IntentCleaner::CanClear() const {
+  const ReplicaSet& replicas = context_.replicas;
+  return context_.has_intent && IsIdle() && replicas.IsFullyRedundant() &&
+         replicas.GetMask(&Replica::IsReadable) == replicas.GetRequiredMask() &&
+         context_.unreconciled_blocks.IsEmpty() &&
+         write_path_.GetCompletedSequence() >= context_.min_clear_sequence;
+}
+
+void IntentCleaner::Advance() {
+  if (!CanClear()) return;
+  if (!clear_time_) clear_time_ = context_.clock.GetTime() + context_.AddJitter(kClearInterval);
+  if (context_.clock.CheckDeadline(*clear_time_)) ClearIntent();
+}
+
+void IntentCleaner::ClearIntent() {
+  if (!CanClear()) return;
+  clear_time_.reset();
+  context_.has_intent = !write_path_.pending_writes().empty();
+  const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
+  pb::ClearIntentRequest request;
+  request.set_sequence(write_path_.GetCompletedSequence());
+  *request.mutable_marks() = context_.GetMarks(in_sync_mask);
+  for (Replica* replica : context_.replicas.Select(in_sync_mask)) {
+    ++outstanding_count_;
+    replica->link.Send({.type = FrameType::kClearIntent}, SerializeMessage(request),
+                       [this](const FrameHeader&, const Frame& reply) {
+                         if (!IsSuccessful(reply)) context_.has_intent = true;
+                         if (--outstanding_count_ == 0) context_.clock.WakeNow();
+                       });
+  }
+}
+
+}  // namespace sidewinder

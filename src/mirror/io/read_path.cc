@@ -1,0 +1,285 @@
+#include "mirror/io/read_path.h"
+
+#include <cstring>
+
+#include "base/coverage.h"
+#include "base/refusal.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr int kMaxPassesPerHedgeDelay = 8;
+constexpr Duration kMinHedgeRetryInterval = 5ms;
+// An urgent read has no time for the hedge delay of a slow disk, and needs no hedge budget.
+constexpr Duration kUrgentHedgeDelay = 25ms;
+
+// Returns true if a sector of `data`, which was read from `range`, equals what `write` puts there.
+bool HasSectorOfWrite(ByteRange range, const Buffer& data, const PendingWrite& write) {
+  static constexpr std::array<uint8_t, kSectorSize> kZeroSector{};
+  const ByteRange overlap = range.Intersect(write.range);
+  for (uint64_t offset = overlap.offset; offset < overlap.end(); offset += kSectorSize) {
+    const uint8_t* written =
+        write.data.empty() ? kZeroSector.data() : write.data.data() + (offset - write.range.offset);
+    if (std::memcmp(written, data.data() + (offset - range.offset), kSectorSize) == 0) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void ReadPath::Read(ByteRange range, MonotonicTime arrival_time, ResultCallback<BufferList> callback) {
+  router_.CountRead();
+  Start({.header = {.type = FrameType::kRead, .offset = range.offset, .length = range.length},
+         .arrival_time = arrival_time,
+         .callback = std::move(callback)});
+}
+
+void ReadPath::RewriteRange(ByteRange range, ReplicaMask excluded_mask, StatusCallback callback) {
+  Start({.header = {.type = FrameType::kRead, .offset = range.offset, .length = range.length},
+         .arrival_time = context_.clock.GetTime(),
+         .callback = [callback = std::move(callback)](
+                         const absl::StatusOr<BufferList>& data) mutable { callback(data.status()); },
+         .excluded_mask = excluded_mask});
+}
+
+void ReadPath::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) {
+  auto handle_payload = [this, range,
+                         callback = std::move(callback)](absl::StatusOr<BufferList> payload) mutable {
+    const auto ranges = payload.ok() ? ParseRanges(payload->front()) : payload.status();
+    if (!ranges.ok()) return callback(ranges.status());
+    // Reporting a hole is a read of zeroes, so blocks on which the replicas may disagree count as allocated.
+    BlockSet blocks(*ranges);
+    for (const ByteRange& run : context_.unreconciled_blocks.GetRuns(range)) blocks.Add(run);
+    for (const PendingWrite* write : write_path_.FindOverlappingWrites(range)) blocks.Add(write->range);
+    callback(blocks.GetRuns(range));
+  };
+  Start({.header = {.type = FrameType::kGetAllocation, .offset = range.offset, .length = range.length},
+         .callback = std::move(handle_payload)});
+}
+
+void ReadPath::Start(PendingRead read) {
+  read.failed_mask = read.excluded_mask;
+  if (read.excluded_mask != 0) read.error = absl::AbortedError("the source of the repair is not in sync");
+  const uint64_t read_id = next_read_id_++;
+  reads_.emplace_hint(reads_.end(), read_id, std::make_unique<PendingRead>(std::move(read)));
+  if (unsent_read_ids_.empty() && Dispatch(read_id)) return;
+  if (unsent_read_ids_.empty() || !AcceptsAnyReplica(*unsent_read_ids_.rbegin())) context_.clock.WakeNow();
+  unsent_read_ids_.insert(read_id);
+}
+
+bool ReadPath::Dispatch(uint64_t read_id) {
+  PendingRead& read = *reads_.at(read_id);
+  if (Replica* replica = router_.SelectReplica(read.header, read.failed_mask)) {
+    SendAttempt(read_id, read, *replica);
+    return true;
+  }
+  if ((context_.replicas.GetInSyncMask() & ~read.failed_mask) != 0) return false;
+  CountRareBranch("mirror.read_failed_everywhere");
+  Complete(read_id, read.error);
+  return true;
+}
+
+void ReadPath::DispatchUnsentReads() {
+  // Dispatch can run a callback that changes the set.
+  for (auto position = unsent_read_ids_.begin(); position != unsent_read_ids_.end();) {
+    const uint64_t read_id = unsent_read_ids_.extract(position).value();
+    if (!Dispatch(read_id)) {
+      unsent_read_ids_.insert(read_id);
+      if (AcceptsAnyReplica(read_id)) return;
+    }
+    position = unsent_read_ids_.upper_bound(read_id);
+  }
+}
+
+bool ReadPath::IsUnreconciled(const PendingRead& read) const {
+  return read.header.type == FrameType::kRead && context_.unreconciled_blocks.Overlaps(read.header.range());
+}
+
+void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica) {
+  read.outstanding_mask |= replica.mask();
+  read.send_time = context_.clock.GetTime();
+  Attempt attempt{read_id, &replica, read.send_time};
+  if (read.header.type == FrameType::kRead) {
+    attempt.needs_write_back = IsUnreconciled(read) || read.failed_mask != 0;
+    read.is_urgent |= attempt.needs_write_back || context_.HasAwaitedAttach(read.arrival_time);
+    // Blocks leave the unreconciled set when a write to them is submitted, but differ until it completes.
+    if (attempt.needs_write_back || write_path_.GetCompletedSequence() < context_.min_clear_sequence)
+      attempt.capture = write_path_.StartCapture(read.header.range(), replica.mask());
+  }
+  replica.link.Send(read.header, {}, [this, attempt = std::move(attempt)](const FrameHeader&, Frame reply) {
+    const bool is_disconnected = IsDisconnected(reply);
+    HandleReply(attempt, std::move(reply));
+    // A disconnection can occur inside another component, so its retries wait for Advance.
+    if (!is_disconnected && !unsent_read_ids_.empty()) DispatchUnsentReads();
+  });
+  context_.clock.WakeAt(read.send_time + (read.is_urgent ? kUrgentHedgeDelay : router_.GetHedgeDelay()));
+}
+
+void ReadPath::Advance() {
+  DispatchUnsentReads();
+  const Duration hedge_delay = router_.GetHedgeDelay();
+  const MonotonicTime current_time = context_.clock.GetTime();
+  // Slow disks hold thousands of reads. One pass for the deadline of each would cost quadratic time.
+  const Duration pass_interval = hedge_delay / kMaxPassesPerHedgeDelay;
+  for (auto& [read_id, pointer] : reads_) {
+    PendingRead& read = *pointer;
+    if (read.outstanding_mask == 0 || read.awaited_write_count > 0) continue;
+    const MonotonicTime hedge_time = read.send_time + (read.is_urgent ? kUrgentHedgeDelay : hedge_delay);
+    if (hedge_time > current_time) {
+      context_.clock.WakeAt(
+          std::max(hedge_time, current_time + (read.is_urgent ? kMinHedgeRetryInterval : pass_interval)));
+      continue;
+    }
+    Replica* replica = router_.SelectReplica(read.header, read.outstanding_mask | read.failed_mask);
+    if (replica == nullptr) continue;
+    if (read.is_urgent || router_.AcquireHedge(read.send_time, read.outstanding_mask, *replica)) {
+      ++context_.counters.hedged_read_count;
+      SendAttempt(read_id, read, *replica);
+    } else {
+      context_.clock.WakeAfter(std::max(kMinHedgeRetryInterval, pass_interval));
+    }
+  }
+}
+
+void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
+  Replica& replica = *attempt.replica;
+  const auto entry = reads_.find(attempt.read_id);
+  const bool is_awaited = entry != reads_.end() && entry->second->awaited_write_count == 0;
+  if (!IsDisconnected(reply)) {
+    // An error counts as a slow read, which steers later reads to the other replica.
+    const MonotonicTime current_time = context_.clock.GetTime();
+    replica.health.RecordReadLatency(IsSuccessful(reply) ? current_time - attempt.send_time : kHealthyLatency,
+                                     is_awaited && IsSuccessful(reply), current_time);
+  }
+  if (!is_awaited) return;
+  PendingRead& read = *entry->second;
+  read.outstanding_mask &= ~replica.mask();
+  if (IsSuccessful(reply) && replica.IsInSync()) {
+    if (read.header.type == FrameType::kRead) return HoldReply(attempt, read, std::move(reply.payload));
+    return Complete(attempt.read_id, BufferList{std::move(reply.payload)});
+  }
+  const std::vector<ByteRange> damaged_ranges = ParseDamagedRanges(read.header.range(), reply);
+  if (!damaged_ranges.empty() && damaged_ranges.front() != read.header.range()) {
+    const ByteRange middle = damaged_ranges[damaged_ranges.size() / 2];
+    return SplitRead(attempt.read_id, middle.offset > read.header.offset ? middle.offset : middle.end());
+  }
+  if (!IsSuccessful(reply) && !IsDisconnected(reply)) {
+    read.failed_mask |= replica.mask();
+    read.error = GetReplyStatus(reply);
+  }
+  if (read.outstanding_mask == 0) unsent_read_ids_.insert(attempt.read_id);
+}
+
+void ReadPath::AcceptData(const Attempt& attempt, PendingRead& read, Buffer data) {
+  const ByteRange range = read.header.range();
+  const WriteCapture* capture = attempt.capture.get();
+  if (read.is_invalidated || (capture && capture->has_failed_write()) ||
+      (!attempt.needs_write_back && IsUnreconciled(read)))
+    return;
+  read.data = capture ? capture->GetLatestContent(std::move(data)) : std::move(data);
+  read.source_mask = capture && capture->HasWriteIn(range) ? 0 : attempt.replica->mask();
+  if (!attempt.needs_write_back) return;
+  CountRareBranch(read.failed_mask != 0 ? "mirror.read_repaired" : "mirror.read_reconciled");
+  if (read.failed_mask != 0) ++context_.counters.repaired_read_count;
+  write_path_.Submit(range, ElideZeroes(read.data), read.arrival_time, [](const absl::Status&) {});
+  // Later reads must capture even a repair. It may replace the version of a replica that an attach has not
+  // yet kept, and the blocks stop being unreconciled if that replica becomes the only one.
+  context_.RaiseMinClearSequence();
+}
+
+void ReadPath::HoldReply(const Attempt& attempt, PendingRead& read, Buffer data) {
+  AcceptData(attempt, read, std::move(data));
+  auto writes = write_path_.FindOverlappingWrites(read.header.range());
+  if (!read.data.empty()) {
+    const auto is_absent = [&](const PendingWrite* write) {
+      return !HasSectorOfWrite(read.header.range(), read.data, *write);
+    };
+    writes.erase(std::remove_if(writes.begin(), writes.end(), is_absent), writes.end());
+  }
+  read.error = absl::OkStatus();
+  if (writes.empty()) return ReleaseReply(attempt.read_id, read);
+  read.awaited_write_count = writes.size();
+  for (PendingWrite* write : writes) {
+    write->arrival_time = std::min(write->arrival_time, read.arrival_time);
+    write->waiters.emplace_back([this, read_id = attempt.read_id](const absl::Status& status) {
+      HandleAwaitedWrite(read_id, status);
+    });
+  }
+}
+
+void ReadPath::HandleAwaitedWrite(uint64_t read_id, const absl::Status& status) {
+  const auto entry = reads_.find(read_id);
+  if (entry == reads_.end()) return;
+  PendingRead& read = *entry->second;
+  // Data that came from a replica cannot contain a refused write.
+  if (!IsRefusal(status) || read.source_mask == 0) read.error.Update(status);
+  if (--read.awaited_write_count == 0) ReleaseReply(read_id, read);
+}
+
+void ReadPath::ReleaseReply(uint64_t read_id, PendingRead& read) {
+  if (read.data.empty()) return Restart(read_id);
+  if (read.error.ok() || read.source_mask == context_.replicas.GetRequiredMask())
+    return Complete(read_id, BufferList{std::move(read.data)});
+  // A failed write may be on one replica only. The data can be returned only after a successful write-back.
+  if (read.is_retry) return Complete(read_id, read.error);
+  Restart(read_id);
+}
+
+void ReadPath::SplitRead(uint64_t read_id, uint64_t offset) {
+  CountRareBranch("mirror.read_split");
+  struct Parts {
+    std::unique_ptr<PendingRead> whole;
+    std::array<BufferList, 2> data;
+    absl::Status status;
+    int remaining_count = 2;
+  };
+  const auto parts = std::make_shared<Parts>(Parts{std::move(reads_.extract(read_id).mapped())});
+  const PendingRead& whole = *parts->whole;
+  const std::array bounds = {whole.header.offset, offset, whole.header.range().end()};
+  for (const size_t index : {0, 1}) {
+    FrameHeader header = whole.header;
+    header.offset = bounds[index];
+    header.length = bounds[index + 1] - bounds[index];
+    const auto finish_part = [parts, index](absl::StatusOr<BufferList> data) {
+      parts->status.Update(data.status());
+      if (data.ok()) parts->data[index] = *std::move(data);
+      --parts->remaining_count;
+      if (parts->remaining_count > 0) return;
+      if (!parts->status.ok()) return parts->whole->callback(parts->status);
+      std::ranges::move(parts->data[1], std::back_inserter(parts->data[0]));
+      parts->whole->callback(BufferList{JoinBuffers(parts->data[0])});
+    };
+    Start({.header = header,
+           .arrival_time = whole.arrival_time,
+           .callback = finish_part,
+           .excluded_mask = whole.excluded_mask,
+           .is_urgent = true});
+  }
+}
+
+void ReadPath::Restart(uint64_t read_id) {
+  CountRareBranch("mirror.read_restarted");
+  PendingRead read = std::move(*reads_.extract(read_id).mapped());
+  Start({.header = read.header,
+         .arrival_time = read.arrival_time,
+         .callback = std::move(read.callback),
+         .excluded_mask = read.excluded_mask,
+         .is_retry = true});
+}
+
+void ReadPath::Complete(uint64_t read_id, absl::StatusOr<BufferList> result) {
+  reads_.extract(read_id).mapped()->callback(std::move(result));
+}
+
+void ReadPath::InvalidateReads(ByteRange range) {
+  for (auto& [read_id, read] : reads_)
+    read->is_invalidated |= read->outstanding_mask != 0 && read->header.range().Overlaps(range);
+}
+
+void ReadPath::FailReads(const absl::Status& error) {
+  unsent_read_ids_.clear();
+  while (!reads_.empty()) Complete(reads_.begin()->first, error);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "absl/container/btree_map.h"
+#include "mirror/io/read_router.h"
+#include "mirror/io/write_path.h"
+
+namespace sidewinder {
+
+// Serves reads and allocation queries from the in-sync replicas.
+//
+// Reads are linearizable per sector because a reply is held until every overlapping write whose data it
+// contains is acknowledged. A read of unreconciled blocks, or one that failed on a replica, also writes its
+// data back to all replicas before it returns.
+class ReadPath {
+ public:
+  ReadPath(MirrorContext& context, WritePath& write_path)
+      : context_(context), write_path_(write_path), router_(context) {}
+
+  // `range` must fit in one frame.
+  void Read(ByteRange range, MonotonicTime arrival_time, ResultCallback<BufferList> callback);
+  void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback);
+  // Reads `range` from a replica outside `excluded_mask`, and writes it to all. It must fit in one frame.
+  void RewriteRange(ByteRange range, ReplicaMask excluded_mask, StatusCallback callback);
+
+  // Hedges overdue reads, and sends those that had no replica.
+  void Advance();
+  // Repeats the outstanding reads of `range`. Their data may be on one replica only, even if a later write
+  // takes the blocks out of the unreconciled set.
+  void InvalidateReads(ByteRange range);
+  void FailReads(const absl::Status& error);
+  bool IsIdle() const { return reads_.empty(); }
+
+ private:
+  struct PendingRead {
+    FrameHeader header;
+    MonotonicTime arrival_time;
+    ResultCallback<BufferList> callback;
+    MonotonicTime send_time;  // Of the latest attempt.
+    ReplicaMask outstanding_mask = 0;
+    ReplicaMask failed_mask = 0;
+    ReplicaMask excluded_mask = 0;  // The initial `failed_mask`.
+    absl::Status error;
+    bool is_retry = false;
+    bool is_invalidated = false;
+    bool is_urgent = false;  // An attach or a write-back takes part of its 2 s.
+    // Set while the reply is held.
+    size_t awaited_write_count = 0;
+    Buffer data;                  // Empty if the read has to be repeated.
+    ReplicaMask source_mask = 0;  // The replica that holds exactly `data`, if any.
+  };
+  struct Attempt {
+    uint64_t read_id;
+    Replica* replica;
+    MonotonicTime send_time;
+    bool needs_write_back = false;
+    std::shared_ptr<WriteCapture> capture;  // Set if the replicas may differ in the range.
+  };
+
+  void Start(PendingRead read);
+  // Sends a read that has no outstanding attempt. Returns false if it has to wait for a replica.
+  bool Dispatch(uint64_t read_id);
+  // Stops at the first waiting read that accepts any replica, so its cost does not grow with the backlog.
+  void DispatchUnsentReads();
+  bool AcceptsAnyReplica(uint64_t read_id) const { return reads_.at(read_id)->failed_mask == 0; }
+  void SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica);
+  void HandleReply(const Attempt& attempt, Frame reply);
+  // Sets read.data if `data` is usable, and writes it back if the attempt requires that.
+  void AcceptData(const Attempt& attempt, PendingRead& read, Buffer data);
+  void HoldReply(const Attempt& attempt, PendingRead& read, Buffer data);
+  void HandleAwaitedWrite(uint64_t read_id, const absl::Status& status);
+  void ReleaseReply(uint64_t read_id, PendingRead& read);
+  bool IsUnreconciled(const PendingRead& read) const;
+  // Replaces a read by two that meet at `offset`, so that each sector can come from another replica.
+  void SplitRead(uint64_t read_id, uint64_t offset);
+  void Restart(uint64_t read_id);
+  void Complete(uint64_t read_id, absl::StatusOr<BufferList> result);
+
+  MirrorContext& context_;
+  WritePath& write_path_;
+  ReadRouter router_;
+  absl::btree_map<uint64_t, std::unique_ptr<PendingRead>> reads_;
+  std::set<uint64_t> unsent_read_ids_;
+  uint64_t next_read_id_ = 0;
+};
+
+}  // namespace sidewinder

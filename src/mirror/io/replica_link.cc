@@ -1,0 +1,387 @@
+#include "mirror/io/replica_link.h"
+
+#include "base/coverage.h"
+#include "mirror/mirror_context.h"
+#include "protocol/messages.h"
+#include "protocol/throughput_encoding.h"
+
+namespace sidewinder {
+namespace {
+
+// Progress that is this recent needs no poll, so a slow disk or network gets few.
+constexpr Duration kProgressLifetime = 100ms;
+// Polls that only check that the server is reachable.
+constexpr Duration kLivenessPollInterval = 1s;
+// A server that lost power after receiving a request resets the connection only when it gets more bytes.
+constexpr Duration kPingInterval = 1s;
+constexpr uint64_t kPingSequence = 1;
+// TCP's retransmission back-off outlasts a partition, so a silent connection is replaced. A replica that no
+// guest waits for gets longer, which spares an overloaded server the handshakes.
+constexpr Duration kRequiredSilenceTimeout = 1500ms;
+constexpr Duration kStaleSilenceTimeout = 4s;
+// Applies when polls are answered but the stream connection delivers nothing.
+constexpr Duration kStreamTimeout = 15s;
+// A stream that lasted this long resets the reconnect back-off.
+constexpr Duration kStableStreamAge = 1s;
+
+Duration ConvertMicroseconds(uint64_t microseconds) {
+  constexpr uint64_t kMaxMicroseconds = 600'000'000;
+  return std::chrono::microseconds(std::min(microseconds, kMaxMicroseconds));
+}
+
+bool EndsStream(FrameStatus status) {
+  return status != FrameStatus::kOk && status != FrameStatus::kIoError && status != FrameStatus::kNoSpace &&
+         status != FrameStatus::kDamaged;
+}
+
+}  // namespace
+
+ReplicaLink::ReplicaLink(MirrorContext& context, Replica& replica)
+    : context_(context),
+      replica_(replica),
+      transition_time_(context.clock.GetTime()),
+      write_wait_start_(transition_time_) {}
+
+void ReplicaLink::Advance() {
+  write_wait_start_ = GetWriteWaitStart();
+  if (!stream_channel_) {
+    if (!context_.clock.CheckDeadline(next_connect_time_)) return;
+    Connect();
+  }
+  PollProgress();
+  PingStream();
+  RecordSilentPause();
+  if (absl::Status status = CheckTimeouts(); !status.ok()) {
+    CountRareBranch("mirror.link_timeout");
+    Disconnect(std::move(status));
+  }
+}
+
+void ReplicaLink::Connect() {
+  const pb::ReplicaLocation& location = replica_.location;
+  const DiskEndpoint endpoint{location.data_address(), location.server(), location.disk_id()};
+  RequestChannel::Owner& owner = *this;
+  for (auto* channel : {&stream_channel_, &control_channel_}) {
+    *channel = std::make_unique<RequestChannel>(context_.environment.network.Connect(endpoint),
+                                                context_.clock, owner);
+  }
+  stream_.set_replica_id(replica_.id());
+  *stream_.mutable_fence() = context_.fence;
+  stream_.set_stream_number(++context_.last_stream_number);
+  last_stream_activity_time_ = context_.clock.GetTime();
+
+  pb::OpenRequest request;
+  request.set_min_protocol_version(kProtocolVersion);
+  request.set_max_protocol_version(kProtocolVersion);
+  *request.mutable_stream() = stream_;
+  if (std::string grant = context_.environment.control_plane.GetSignedGrant(); !grant.empty()) {
+    request.mutable_proof()->set_replica_id(replica_.id());
+    request.mutable_proof()->set_signed_grant(std::move(grant));
+    pb::ProgressRequest authorization;
+    *authorization.mutable_proof() = request.proof();
+    control_channel_->Send({.type = FrameType::kGetProgress, .sequence = kPingSequence},
+                           SerializeMessage(authorization), [](const FrameHeader&, const Frame&) {});
+  }
+  stream_channel_->Send({.type = FrameType::kOpen}, SerializeMessage(request),
+                        [](const FrameHeader&, const Frame&) {});
+}
+
+void ReplicaLink::Disconnect(absl::Status reason) {
+  if (!stream_channel_) return;
+  const MonotonicTime current_time = context_.clock.GetTime();
+  if (std::exchange(is_open_, false)) {
+    if (current_time - transition_time_ >= kStableStreamAge) failure_count_ = 0;
+    transition_time_ = current_time;
+  }
+  const Duration delay =
+      GetBackoffDelay(10ms, failure_count_++, replica_.IsRequired() || !context_.is_serving ? 200ms : 1s);
+  next_connect_time_ = current_time + context_.AddJitter(delay);
+  has_open_result_ |= !absl::IsDeadlineExceeded(reason);
+  if (absl::IsUnavailable(reason)) replica_.health.RecordObservation(Duration::zero(), current_time);
+  last_error_ = std::move(reason);
+  is_polling_ = false;
+  replica_.health.RecordDiskLatency(Duration::zero());
+  for (auto* channel : {&stream_channel_, &control_channel_})
+    std::exchange(*channel, nullptr)->FailRequests();
+  context_.observer.HandleStreamClosed(replica_);
+  context_.clock.WakeNow();
+}
+
+void ReplicaLink::HandleOpenReply(const Frame& reply) {
+  pb::OpenReply open_reply;
+  const bool is_parsed = ParseMessage(reply.payload, open_reply);
+  replica_.is_missing = reply.header.status == FrameStatus::kNotFound;
+  if (reply.header.status == FrameStatus::kFenced && is_parsed &&
+      GetVersion(open_reply.previous_fence()) >= GetVersion(context_.fence)) {
+    context_.observer.HandleLaterOwner(open_reply.previous_fence().generation());
+  }
+  if (!IsSuccessful(reply)) return Disconnect(GetReplyStatus(reply));
+  if (!is_parsed || !replica_.AcceptOpenReply(std::move(open_reply))) {
+    return Disconnect(absl::InvalidArgumentError("malformed open reply"));
+  }
+  is_open_ = true;
+  has_open_result_ = true;
+  last_error_ = absl::OkStatus();
+  transition_time_ = context_.clock.GetTime();
+  progress_mark_ = replica_.mount_history.back();
+  replica_.health.RecordWriteProgress(transition_time_, write_wait_start_);
+  if (replica_.open_reply.supports_watch_read_latency()) WatchReadLatency({});
+  context_.observer.HandleStreamOpened(replica_);
+  context_.clock.WakeNow();
+}
+
+void ReplicaLink::Send(const FrameHeader& header, Buffer payload, ReplyCallback callback) {
+  stream_channel_->Send(header, std::move(payload), std::move(callback));
+  context_.clock.WakeAfter(kOverdueAge);
+}
+
+void ReplicaLink::StoreRecord(pb::StoreRecordRequest request, ReplyCallback callback) {
+  *request.mutable_stream() = stream_;
+  // A checkpoint needs no disk write, so its wait says nothing about the disk.
+  const bool is_durable = !request.has_resync_checkpoint();
+  if (is_durable && outstanding_record_count_++ == 0) record_send_time_ = context_.clock.GetTime();
+  control_channel_->Send(
+      {.type = FrameType::kStoreRecord}, SerializeMessage(request),
+      [this, is_durable, callback = std::move(callback)](const FrameHeader& header, Frame reply) mutable {
+        if (is_durable) --outstanding_record_count_;
+        callback(header, std::move(reply));
+        context_.clock.WakeNow();
+      });
+  context_.clock.WakeAfter(kOverdueAge);
+}
+
+void ReplicaLink::AwaitRecordReceipt(ReplyCallback callback) {
+  control_channel_->Send({.type = FrameType::kGetProgress, .sequence = kPingSequence}, {},
+                         std::move(callback));
+}
+
+void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) {
+  if (is_polling_) {
+    pause_before_silence_ = context_.clock.GetTotalPause();
+    replica_.health.SetSilentPause(0s);
+  }
+  if (request.type == FrameType::kGetProgress) {
+    if (request.sequence != kPingSequence) HandleProgressReply(reply);
+    return callback(request, std::move(reply));
+  }
+  if (request.type == FrameType::kWatchReadLatency) return HandleReadLatencyReply(reply);
+  if (request.type != FrameType::kStoreRecord) last_stream_activity_time_ = context_.clock.GetTime();
+  if (request.type == FrameType::kOpen) return HandleOpenReply(reply);
+
+  if (replica_.damage.RecordReply(request, reply)) context_.clock.WakeNow();
+  if (EndsStream(reply.header.status)) {
+    CountRareBranch("mirror.stream_refused");
+    Disconnect(GetReplyStatus(reply));
+    reply.header.status = FrameStatus::kUnavailable;
+  } else if (IsSuccessful(reply) && reply.header.mark.mount_id != 0) {
+    // A read's mark matters too: it can return a failed write that the server has stored since.
+    context_.RecordMark(replica_, reply.header.mark);
+    RecordProgress(request, reply.header.mark);
+  }
+  callback(request, std::move(reply));
+}
+
+void ReplicaLink::RecordProgress(const FrameHeader& request, const WriteMark& mark) {
+  const MonotonicTime current_time = context_.clock.GetTime();
+  if (request.type == FrameType::kRead || request.type == FrameType::kWrite)
+    replica_.health.load().RecordReply(request.length, request.IsWrite(), current_time);
+  if (request.type == FrameType::kRead) return replica_.health.RecordReadProgress(current_time);
+  // A server may answer without disk I/O, so only a later mark is progress.
+  if (!mark.IsLaterThan(progress_mark_)) return;
+  progress_mark_ = mark;
+  replica_.health.RecordWriteProgress(current_time, write_wait_start_);
+}
+
+MonotonicTime ReplicaLink::GetWriteWaitStart() const {
+  if (!is_open_) return transition_time_;
+  return std::min(stream_channel_->GetOldestSendTime(CreditClass::kWrite),
+                  outstanding_record_count_ > 0 ? record_send_time_ : MonotonicTime::max());
+}
+
+MonotonicTime ReplicaLink::GetForegroundWaitStart() const {
+  return std::min(GetWriteWaitStart(), stream_channel_->GetOldestSendTime(CreditClass::kRead));
+}
+
+MonotonicTime ReplicaLink::GetOverdueTime() const {
+  const auto get_time = [](MonotonicTime wait_start, MonotonicTime progress_time) {
+    return wait_start == MonotonicTime::max()
+               ? wait_start
+               : std::max(wait_start + kOverdueAge, progress_time + kProgressLifetime);
+  };
+  const ReplicaHealth& health = replica_.health;
+  return std::min(
+      get_time(GetWriteWaitStart(), health.last_write_progress_time()),
+      get_time(stream_channel_->GetOldestSendTime(CreditClass::kRead), health.last_read_progress_time()));
+}
+
+void ReplicaLink::PollProgress() {
+  const MonotonicTime foreground_start = GetForegroundWaitStart();
+  const MonotonicTime wait_start =
+      std::min({foreground_start, stream_channel_->GetOldestSendTime(CreditClass::kBackground),
+                stream_channel_->GetOldestSendTime(CreditClass::kControl)});
+  MonotonicTime poll_time = wait_start == MonotonicTime::max()
+                                ? wait_start
+                                : std::max(wait_start, poll_send_time_) + kLivenessPollInterval;
+  if (foreground_start != MonotonicTime::max() && context_.observer.IsAwaited(replica_)) {
+    poll_time = std::max(GetOverdueTime(), poll_send_time_ + context_.config.poll_interval);
+    // Frequent wake-ups also let the clock notice a pause of the host.
+    context_.clock.WakeAfter(kOverdueAge);
+  }
+  const bool requests_load = NeedsLoadReport();
+  if (requests_load) poll_time = std::min(poll_time, poll_send_time_ + kLoadReportInterval);
+  if (!is_polling_ && context_.clock.CheckDeadline(poll_time)) SendPoll(requests_load);
+}
+
+bool ReplicaLink::NeedsLoadReport() const {
+  return is_open_ && context_.replicas.GetMask([](const Replica& replica) {
+    return replica.link.GetOldestRequestAge(CreditClass::kWrite) >= kLoadReportAge;
+  }) != 0;
+}
+
+void ReplicaLink::SendPoll(bool requests_load) {
+  is_polling_ = true;
+  poll_send_time_ = context_.clock.GetTime();
+  pause_before_silence_ = context_.clock.GetTotalPause();
+  pb::ProgressRequest request;
+  request.set_skips_write_probe(!IsWriteAwaited());
+  request.set_requests_load(requests_load);
+  for (const Replica* peer : context_.replicas.Select(~replica_.mask())) {
+    const std::optional<Throughput> required = GetRequiredPeerCapacity(peer->health.load().sample());
+    if (required && peer->link.GetOldestRequestAge(CreditClass::kWrite) >= kLoadReportAge)
+      *request.mutable_required_capacity() = EncodeThroughput(*required);
+  }
+  request.set_skips_read_probe(stream_channel_->GetOldestSendTime(CreditClass::kRead) ==
+                               MonotonicTime::max());
+  control_channel_->Send({.type = FrameType::kGetProgress}, SerializeMessage(request),
+                         [](const FrameHeader&, const Frame&) {});
+}
+
+// A pause of the host counts as silence once the host has run again, and the poll is still unanswered.
+void ReplicaLink::RecordSilentPause() {
+  const RunningClock& clock = context_.clock;
+  if (!is_polling_) return replica_.health.SetSilentPause(0s);
+  if (clock.GetTime() - clock.GetLastPauseTime() >= kOverdueAge)
+    replica_.health.SetSilentPause(clock.GetTotalPause() - pause_before_silence_);
+}
+
+// The reply to a ping shows that late writes have reached the server.
+void ReplicaLink::PingStream() {
+  const MonotonicTime silence_start = GetStreamSilenceStart();
+  if (silence_start == MonotonicTime::max()) return;
+  const bool needs_receipt =
+      outstanding_ping_count_ == 0 && GetOldestRequestAge(CreditClass::kWrite) >= kLoadReportAge;
+  if (!context_.clock.CheckDeadline(needs_receipt ? ping_send_time_ + kLoadReportInterval
+                                                  : std::max(silence_start, ping_send_time_) + kPingInterval))
+    return;
+  ping_send_time_ = context_.clock.GetTime();
+  ++outstanding_ping_count_;
+  pb::ProgressRequest request;
+  request.set_skips_read_probe(true);
+  request.set_skips_write_probe(true);
+  stream_channel_->Send({.type = FrameType::kGetProgress, .sequence = kPingSequence},
+                        SerializeMessage(request),
+                        [this, send_time = ping_send_time_](const FrameHeader&, const Frame& reply) {
+                          --outstanding_ping_count_;
+                          if (IsSuccessful(reply)) replica_.health.load().RecordReceipt(send_time);
+                        });
+  context_.clock.WakeAfter(kPingInterval);
+}
+
+MonotonicTime ReplicaLink::GetStreamSilenceStart() const {
+  return std::max(last_stream_activity_time_, GetForegroundWaitStart());
+}
+
+void ReplicaLink::HandleProgressReply(const Frame& reply) {
+  is_polling_ = false;
+  context_.clock.WakeAt(poll_send_time_ + context_.config.poll_interval);
+  pb::ProgressReply progress;
+  if (!IsSuccessful(reply) || !ParseMessage(reply.payload, progress)) return;
+  const MonotonicTime current_time = context_.clock.GetTime();
+  replica_.health.RecordReadProgress(current_time - ConvertMicroseconds(progress.read_idle_microseconds()));
+  replica_.health.RecordWriteProgress(current_time - ConvertMicroseconds(progress.write_idle_microseconds()),
+                                      write_wait_start_);
+  replica_.health.RecordObservation(current_time - poll_send_time_, current_time);
+  if (!first_poll_reply_time_) first_poll_reply_time_ = current_time;
+  if (progress.has_load()) RecordLoadReport(progress.load());
+}
+
+void ReplicaLink::RecordLoadReport(const pb::LoadReport& report) {
+  LoadSample sample{.time = context_.clock.GetTime(),
+                    .write_service_time = ConvertMicroseconds(report.write_service_microseconds()),
+                    .min_device_capacity = DecodeThroughput(report.min_device_capacity()),
+                    .server_writes = DecodeRecentThroughput(report.server_writes()),
+                    .server_requests = DecodeRecentThroughput(report.server_requests())};
+  if (report.has_max_device_capacity())
+    sample.max_device_capacity = DecodeThroughput(report.max_device_capacity());
+  replica_.health.load().RecordSample(sample);
+  for (Replica* suspect : context_.replicas.Select()) {
+    LoadEvidence& load = suspect->health.load();
+    const ReplicaMask faster_mask = context_.replicas.GetMask([&](const Replica& peer) {
+      return &peer != suspect && peer.IsInSync() && LacksCapacity(load.sample(), peer.health.load().sample());
+    });
+    load.RecordComparison(faster_mask != 0, sample.time);
+  }
+}
+
+void ReplicaLink::WatchReadLatency(const pb::ReadLatency& known_latency) {
+  control_channel_->Send({.type = FrameType::kWatchReadLatency}, SerializeMessage(known_latency),
+                         [](const FrameHeader&, const Frame&) {});
+}
+
+void ReplicaLink::HandleReadLatencyReply(const Frame& reply) {
+  if (!IsSuccessful(reply)) return Disconnect(GetReplyStatus(reply));
+  pb::ReadLatency latency;
+  if (!ParseMessage(reply.payload, latency))
+    return Disconnect(absl::InvalidArgumentError("malformed read latency reply"));
+  replica_.health.RecordDiskLatency(ConvertMicroseconds(latency.microseconds()));
+  WatchReadLatency(latency);
+  context_.clock.WakeNow();  // Hedges may be due earlier.
+}
+
+absl::Status ReplicaLink::CheckTimeouts() {
+  // On a congested network, reconnecting early would only add handshakes.
+  const Duration peak_latency = replica_.health.peak_reply_latency().GetPeak(poll_send_time_);
+  const Duration silence_timeout =
+      replica_.IsRequired() || !context_.is_serving
+          ? std::min(kRequiredSilenceTimeout + 3 * peak_latency, kStaleSilenceTimeout)
+          : kStaleSilenceTimeout;
+  if (is_polling_ &&
+      context_.clock.CheckDeadline(std::max(poll_send_time_, last_stream_activity_time_) + silence_timeout)) {
+    return absl::DeadlineExceededError("no reply to a progress poll");
+  }
+  const MonotonicTime silence_start = GetStreamSilenceStart();
+  if (silence_start != MonotonicTime::max() && context_.clock.CheckDeadline(silence_start + kStreamTimeout)) {
+    return absl::DeadlineExceededError("no reply on the stream");
+  }
+  return absl::OkStatus();
+}
+
+bool ReplicaLink::IsConnecting() const {
+  return !has_open_result_ &&
+         (!first_poll_reply_time_ ||
+          context_.clock.GetTime() < replica_.health.GetStallTime(*first_poll_reply_time_));
+}
+
+bool ReplicaLink::IsStalled() const {
+  const MonotonicTime wait_start = GetWriteWaitStart();
+  return wait_start != MonotonicTime::max() &&
+         context_.clock.GetTime() >= replica_.health.GetStallTime(context_.GetSendTime(wait_start));
+}
+
+bool ReplicaLink::HasWriteBacklog() const {
+  constexpr uint64_t kMinBacklogBytes = 2 * kMiB;
+  return stream_channel_ && stream_channel_->credits().GetUsedBytes(CreditClass::kWrite) >= kMinBacklogBytes;
+}
+
+Duration ReplicaLink::GetWriteServiceTime() const {
+  return std::min(GetOldestRequestAge(CreditClass::kWrite),
+                  context_.clock.GetTime() - replica_.health.load().GetQueueEndTime());
+}
+
+Duration ReplicaLink::GetOldestRequestAge(CreditClass credit_class) const {
+  if (!stream_channel_) return Duration::zero();
+  const MonotonicTime current_time = context_.clock.GetTime();
+  return current_time - std::min(stream_channel_->GetOldestSendTime(credit_class), current_time);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,81 @@
+#include "mirror/io/request_channel.h"
+
+#include "fmt/format.h"
+
+namespace sidewinder {
+namespace {
+
+size_t GetQueueIndex(const FrameHeader& header) { return static_cast<size_t>(GetCreditClass(header)); }
+
+bool IsValidReply(const FrameHeader& request, const Frame& reply) {
+  if (!reply.header.IsReply() || reply.header.type != request.type) return false;
+  if (!IsSuccessful(reply) || request.IsProtection()) return true;
+  if (request.type == FrameType::kRead) return reply.payload.size() == request.length;
+  if (request.type == FrameType::kHash)
+    return reply.payload.size() == request.length / kBlockSize * kBlockHashSize;
+  return true;
+}
+
+}  // namespace
+
+RequestChannel::RequestChannel(std::unique_ptr<Connection> connection, const RunningClock& clock,
+                               Owner& owner)
+    : clock_(clock), owner_(owner), channel_(std::move(connection), *this) {}
+
+bool RequestChannel::HasCredit(const FrameHeader& header) const {
+  return queues_[GetQueueIndex(header)].unsent.empty() && credits_.CanAcquire(header);
+}
+
+void RequestChannel::Send(FrameHeader header, Buffer payload, ReplyCallback callback) {
+  Request request{header, std::move(payload), std::move(callback), clock_.GetTime()};
+  if (HasCredit(header)) return Transmit(std::move(request));
+  queues_[GetQueueIndex(header)].unsent.push_back(std::move(request));
+}
+
+void RequestChannel::Transmit(Request request) {
+  const size_t queue_index = GetQueueIndex(request.header);
+  const uint64_t key = next_key_ + queue_index;
+  next_key_ += kCreditClassCount;
+  request.header.request_id = static_cast<uint32_t>(key);
+  credits_.Acquire(request.header);
+  channel_.Send(request.header, std::move(request.payload));
+  auto& sent = queues_[queue_index].sent;
+  sent.emplace_hint(sent.end(), key, std::make_unique<Request>(std::move(request)));
+}
+
+MonotonicTime RequestChannel::GetOldestSendTime(CreditClass credit_class) const {
+  const auto& sent = queues_[static_cast<size_t>(credit_class)].sent;
+  return sent.empty() ? MonotonicTime::max() : sent.begin()->second->send_time;
+}
+
+void RequestChannel::HandleFrame(Frame reply) {
+  const uint64_t key = next_key_ - static_cast<uint32_t>(next_key_ - reply.header.request_id);
+  RequestQueue& queue = queues_[key % kCreditClassCount];
+  const auto entry = queue.sent.find(key);
+  if (entry == queue.sent.end() || !IsValidReply(entry->second->header, reply)) {
+    return owner_.Disconnect(absl::InvalidArgumentError(
+        fmt::format("reply with request_id={} matches no request", reply.header.request_id)));
+  }
+  const std::unique_ptr<Request> request = std::move(queue.sent.extract(entry).mapped());
+  credits_.Release(request->header);
+  while (!queue.unsent.empty() && credits_.CanAcquire(queue.unsent.front().header)) {
+    Transmit(std::move(queue.unsent.front()));
+    queue.unsent.pop_front();
+  }
+  owner_.HandleReply(request->header, std::move(reply), std::move(request->callback));
+}
+
+void RequestChannel::HandleClose(absl::Status reason) { owner_.Disconnect(std::move(reason)); }
+
+void RequestChannel::FailRequests() {
+  const auto fail_request = [](Request& request) {
+    request.callback(request.header,
+                     {{.type = request.header.type, .status = FrameStatus::kUnavailable}, {}});
+  };
+  for (RequestQueue& queue : queues_) {
+    for (auto& [key, request] : queue.sent) fail_request(*request);
+    for (Request& request : queue.unsent) fail_request(request);
+  }
+}
+
+}  // namespace sidewinder

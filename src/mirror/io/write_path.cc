@@ -1,0 +1,212 @@
+#include "mirror/io/write_path.h"
+
+#include "base/coverage.h"
+#include "base/refusal.h"
+
+namespace sidewinder {
+
+FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequence) {
+  return {.type = data.empty() ? FrameType::kWriteZeroes : FrameType::kWrite,
+          .offset = range.offset,
+          .length = range.length,
+          .sequence = sequence};
+}
+
+void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback) {
+  const uint64_t sequence = ++context_.last_write_sequence;
+  context_.has_intent = true;
+  const bool reconciles_blocks = context_.unreconciled_blocks.Overlaps(range);
+  if (reconciles_blocks) {
+    context_.unreconciled_blocks.Remove(range);
+    context_.RaiseMinClearSequence();
+  }
+  std::erase_if(captures_, [](const auto& capture) { return capture.expired(); });
+  for (const auto& capture : captures_) capture.lock()->AddWrite(range, data);
+
+  const FrameHeader header = MakeWriteHeader(range, data, sequence);
+  ReplicaMask recipient_mask = 0;
+  for (Replica* replica : context_.replicas.Select()) {
+    if (replica->IsRequired()) {
+      if (replica->IsUsable()) SendWrite(*replica, header, data);
+    } else if (replica->role() == ReplicaRole::kTarget && replica->link.HasCredit(header)) {
+      replica->dirty_blocks.Remove(range);
+      SendWrite(*replica, header, data);
+    } else {
+      context_.RecordMissedWrite(*replica, range);
+      continue;
+    }
+    recipient_mask |= replica->mask();
+  }
+  pending_ranges_.AddRange(range, sequence);
+  pending_writes_.emplace_hint(pending_writes_.end(), sequence,
+                               std::make_unique<PendingWrite>(PendingWrite{
+                                   .sequence = sequence,
+                                   .range = range,
+                                   .data = std::move(data),
+                                   .submit_time = context_.clock.GetTime(),
+                                   .arrival_time = arrival_time,
+                                   .unanswered_mask = recipient_mask,
+                                   .unrefused_mask = reconciles_blocks ? kAllReplicasMask : recipient_mask,
+                                   .callback = std::move(callback)}));
+  context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
+}
+
+void WritePath::SubmitPaced(ByteRange range, Buffer data, MonotonicTime arrival_time,
+                            StatusCallback callback) {
+  if (held_writes_.empty() && !pacer_.MustHold(MakeWriteHeader(range, data, 0), arrival_time))
+    return Submit(range, std::move(data), arrival_time, std::move(callback));
+  held_writes_.push_back({range, std::move(data), arrival_time, std::move(callback)});
+}
+
+void WritePath::ReleaseHeldWrites() {
+  while (!held_writes_.empty()) ReleaseOldestHeldWrite();
+}
+
+void WritePath::ReleaseDueWrites() {
+  while (!held_writes_.empty()) {
+    const HeldWrite& write = held_writes_.front();
+    if (pacer_.MustHold(MakeWriteHeader(write.range, write.data, 0), write.arrival_time)) return;
+    ReleaseOldestHeldWrite();
+  }
+}
+
+void WritePath::ReleaseOldestHeldWrite() {
+  HeldWrite write = std::move(held_writes_.front());
+  held_writes_.pop_front();
+  Submit(write.range, std::move(write.data), write.arrival_time, std::move(write.callback));
+}
+
+void WritePath::SendWrite(Replica& replica, const FrameHeader& header, const Buffer& data) {
+  replica.link.Send(header, data, [this, &replica](const FrameHeader& request, const Frame& reply) {
+    HandleReply(replica, request, reply);
+  });
+}
+
+void WritePath::ResendWrites(Replica& replica) {
+  for (auto& [sequence, write] : pending_writes_) {
+    if ((write->unanswered_mask & replica.mask()) == 0) continue;
+    write->unrefused_mask = kAllReplicasMask;
+    CountRareBranch("mirror.write_resent");
+    SendWrite(replica, MakeWriteHeader(write->range, write->data, sequence), write->data);
+  }
+}
+
+void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const Frame& reply) {
+  const auto entry = pending_writes_.find(request.sequence);
+  const bool is_trailing = entry == pending_writes_.end();
+  if (is_trailing && --replica.trailing_write_count == 0 && replica.IsRequired()) context_.clock.WakeNow();
+  if (!IsSuccessful(reply) && (is_trailing || !replica.IsRequired())) {
+    CountRareBranch("mirror.target_write_failed");
+    context_.RecordMissedWrite(replica, request.range());
+    return replica.link.Disconnect(GetReplyStatus(reply));
+  }
+  if (replica.role() == ReplicaRole::kTarget) pacer_.RecordTargetReply(replica);
+  if (!held_writes_.empty()) context_.clock.WakeNow();
+  if (is_trailing || IsDisconnected(reply)) return;
+
+  PendingWrite& write = *entry->second;
+  write.unanswered_mask &= ~replica.mask();
+  if (!IsSuccessful(reply)) {
+    write.failed_mask |= replica.mask();
+    write.error = GetReplyStatus(reply);
+    if (IsRefusal(write.error)) write.unrefused_mask &= ~replica.mask();
+  } else if (replica.IsRequired()) {
+    const MonotonicTime current_time = context_.clock.GetTime();
+    const Duration queue_time =
+        replica.health.RecordWriteLatency(current_time - write.submit_time, current_time);
+    if (queue_time > write.queue_time) {
+      context_.counters.queue_time += queue_time - write.queue_time;
+      write.queue_time = queue_time;
+    }
+  }
+  if (write.failed_mask != 0) context_.clock.WakeNow();
+  CompleteIfAnswered(write);
+}
+
+void WritePath::CompleteIfAnswered(PendingWrite& write) {
+  const ReplicaMask required_mask = context_.replicas.GetRequiredMask();
+  if ((write.unanswered_mask & required_mask) != 0) return;
+  if ((write.failed_mask & required_mask) == 0) return Complete(write, absl::OkStatus());
+  if ((context_.replicas.GetInSyncMask() & ~write.failed_mask) != 0) return;
+  // A failure can overtake an earlier write, and captures rely on overlapping writes leaving in order.
+  if (FindOverlappingWrites(write.range).front() != &write) {
+    needs_completion_pass_ = true;
+    return context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
+  }
+  CountRareBranch("mirror.write_failed_everywhere");
+  // A replica that was not a recipient may have got the data through a resync copy.
+  const bool is_refused = write.unrefused_mask == 0 && context_.replicas.Select(~write.failed_mask).empty();
+  if (!is_refused) context_.RecordDivergence(write.range);
+  for (const auto& capture : captures_) {
+    if (!capture.expired()) capture.lock()->RecordFailedWrite(write.range);
+  }
+  Complete(write, SetRefusal(write.error, is_refused));
+}
+
+void WritePath::Complete(PendingWrite& write, const absl::Status& status) {
+  pacer_.RecordSourceReply(write.submit_time, pending_writes_.begin()->second->submit_time);
+  const WriteMap::node_type owner = pending_writes_.extract(write.sequence);
+  pending_ranges_.RemoveRange(write.range, write.sequence);
+  for (Replica* replica : context_.replicas.Select(write.unanswered_mask)) ++replica->trailing_write_count;
+  write.callback(status);
+  for (StatusCallback& waiter : write.waiters) waiter(status);
+}
+
+void WritePath::ExcludeReplica(Replica& replica, bool was_required) {
+  if (was_required) {
+    // A resync target may have copied this replica's version of an unreconciled block.
+    for (Replica* other : context_.replicas.Select(~context_.replicas.GetRequiredMask()))
+      other->unverified_blocks.Add(context_.unreconciled_blocks);
+  }
+  if (std::popcount(context_.replicas.GetRequiredMask()) < 2) context_.unreconciled_blocks.Clear();
+  for (auto& [sequence, write] : pending_writes_) {
+    if (((write->unanswered_mask | write->failed_mask) & replica.mask()) != 0)
+      context_.RecordMissedWrite(replica, write->range);
+    write->unanswered_mask &= ~replica.mask();
+    write->failed_mask &= ~replica.mask();
+  }
+  // The next open waits for the writes that the disk still holds, so none can land on top of resynced data.
+  replica.link.Disconnect(absl::CancelledError("the replica is stale"));
+  needs_completion_pass_ = true;
+  context_.clock.WakeNow();
+}
+
+void WritePath::Advance() {
+  ReleaseDueWrites();
+  if (!std::exchange(needs_completion_pass_, false)) return;
+  // A completion invalidates the iterators.
+  for (auto entry = pending_writes_.begin(); entry != pending_writes_.end();) {
+    const uint64_t sequence = entry->first;
+    CompleteIfAnswered(*entry->second);
+    entry = pending_writes_.upper_bound(sequence);
+  }
+}
+
+void WritePath::FailWrites(const absl::Status& error) {
+  while (!pending_writes_.empty()) Complete(*pending_writes_.begin()->second, error);
+  for (HeldWrite& write : std::exchange(held_writes_, {})) write.callback(error);
+}
+
+std::shared_ptr<WriteCapture> WritePath::StartCapture(ByteRange range, ReplicaMask source_mask) {
+  auto capture = std::make_shared<WriteCapture>(range);
+  for (const PendingWrite* write : FindOverlappingWrites(range)) {
+    if ((write->unanswered_mask & source_mask) != 0) capture->AddWrite(write->range, write->data);
+    if ((write->failed_mask & source_mask) != 0) capture->RecordFailedWrite(write->range);
+  }
+  std::erase_if(captures_, [](const auto& other) { return other.expired(); });
+  captures_.push_back(capture);
+  return capture;
+}
+
+absl::InlinedVector<PendingWrite*, 4> WritePath::FindOverlappingWrites(ByteRange range) {
+  absl::InlinedVector<PendingWrite*, 4> writes;
+  for (const uint64_t sequence : pending_ranges_.FindOverlaps(range))
+    writes.push_back(pending_writes_.at(sequence).get());
+  return writes;
+}
+
+uint64_t WritePath::GetCompletedSequence() const {
+  return pending_writes_.empty() ? context_.last_write_sequence : pending_writes_.begin()->first - 1;
+}
+
+}  // namespace sidewinder

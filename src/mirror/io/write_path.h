@@ -1,0 +1,94 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "mirror/io/range_index.h"
+#include "mirror/io/write_capture.h"
+#include "mirror/mirror_context.h"
+#include "mirror/repair/write_pacer.h"
+
+namespace sidewinder {
+
+// A write that has not been acknowledged.
+struct PendingWrite {
+  uint64_t sequence = 0;
+  ByteRange range;
+  Buffer data;  // Empty for zeroes.
+  MonotonicTime submit_time;
+  Duration queue_time{};  // The longest of the replicas that have answered.
+  // Arrival of the oldest guest request that waits for this write. Nothing ever moves it forward.
+  MonotonicTime arrival_time;
+  ReplicaMask unanswered_mask = 0;
+  ReplicaMask failed_mask = 0;
+  // Recipients that have not refused it. Never empty for a write that was resent or that reconciles blocks.
+  ReplicaMask unrefused_mask = 0;
+  absl::Status error;
+  StatusCallback callback;
+  std::vector<StatusCallback> waiters;
+};
+
+// Returns the request for a write of `data`, or of zeroes if it is empty.
+FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequence);
+
+// Sends each write to all replicas in one order, and acknowledges it once every required replica has stored
+// it. A write fails only if it fails on every in-sync replica; otherwise it waits for an ejection.
+class WritePath {
+ public:
+  // By sequence. A B-tree, since the cache misses of std::map slow down a volume with a backlog.
+  using WriteMap = absl::btree_map<uint64_t, std::unique_ptr<PendingWrite>>;
+
+  explicit WritePath(MirrorContext& context) : context_(context) {}
+
+  // `range` must fit in one frame. Empty `data` means zeroes.
+  void Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback);
+  // As Submit, but first holds the write, in order, while WritePacer says so.
+  void SubmitPaced(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback);
+  // Submits every write that SubmitPaced holds.
+  void ReleaseHeldWrites();
+
+  // Sends a replica's unanswered writes on its new stream. Servers answer overlapping writes in order, so
+  // this cannot put a write on top of a later one.
+  void ResendWrites(Replica& replica);
+  // Call it once `replica` is stale: what it has not stored becomes dirty. The next Advance acknowledges what
+  // waited for it.
+  void ExcludeReplica(Replica& replica, bool was_required);
+  void Advance();
+  void FailWrites(const absl::Status& error);
+
+  // Captures the writes to `range` that a replica of `source_mask` has not answered, and all later ones.
+  std::shared_ptr<WriteCapture> StartCapture(ByteRange range, ReplicaMask source_mask);
+
+  // In submission order. The pointers are valid until a write completes.
+  absl::InlinedVector<PendingWrite*, 4> FindOverlappingWrites(ByteRange range);
+  const WriteMap& pending_writes() const { return pending_writes_; }
+  // Every write up to the returned sequence has completed.
+  uint64_t GetCompletedSequence() const;
+
+ private:
+  struct HeldWrite {
+    ByteRange range;
+    Buffer data;
+    MonotonicTime arrival_time;
+    StatusCallback callback;
+  };
+
+  void ReleaseOldestHeldWrite();
+  void ReleaseDueWrites();
+  void SendWrite(Replica& replica, const FrameHeader& header, const Buffer& data);
+  void HandleReply(Replica& replica, const FrameHeader& request, const Frame& reply);
+  void CompleteIfAnswered(PendingWrite& write);
+  void Complete(PendingWrite& write, const absl::Status& status);
+
+  MirrorContext& context_;
+  WritePacer pacer_{context_};
+  std::list<HeldWrite> held_writes_;
+  WriteMap pending_writes_;
+  RangeIndex pending_ranges_;
+  std::vector<std::weak_ptr<WriteCapture>> captures_;
+  bool needs_completion_pass_ = false;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,120 @@
+#include "mirror/membership/ejector.h"
+
+#include "absl/algorithm/container.h"
+#include "base/coverage.h"
+
+namespace sidewinder {
+
+Ejector::SuspectList Ejector::FindSuspects() {
+  SuspectList failing;
+  SuspectList retiring;
+  const auto judge_replica = [&](const Replica* replica, bool may_retire) {
+    const auto decision = detector_.EvaluateReplica(*replica, may_retire);
+    if (!decision || !context_.clock.CheckDeadline(decision->prepare_time)) return;
+    (decision->cause == EjectionDecision::Cause::kRetired ? retiring : failing)
+        .push_back({replica, *decision});
+  };
+  for (const Replica* replica : context_.replicas.Select(context_.replicas.GetRequiredMask()))
+    judge_replica(replica, /*may_retire=*/true);
+  if (failing.empty()) return retiring;
+  // A working replica is not retired while another one is failing. One that fails too leaves in the same
+  // record.
+  for (const Suspect& suspect : retiring) judge_replica(suspect.replica, /*may_retire=*/false);
+  const auto get_rank = [this](const Suspect& suspect) {
+    return std::pair(suspect.replica->mask() != failed_survivor_mask_, suspect.decision.commit_time);
+  };
+  absl::c_stable_sort(
+      failing, [&](const Suspect& left, const Suspect& right) { return get_rank(left) < get_rank(right); });
+  return failing;
+}
+
+void Ejector::HandleConflict(const Suspect& suspect) {
+  CountRareBranch("mirror.conflicting_decisions");
+  const ReplicaMask mask = suspect.replica->mask();
+  if (failed_survivor_mask_ == 0 && membership_.HasReduction() &&
+      (membership_.GetUnpreparedMask() & mask) != 0 &&
+      context_.clock.CheckDeadline(std::max(suspect.decision.commit_time,
+                                            membership_.GetProposalTime() + context_.config.stall_timeout))) {
+    failed_survivor_mask_ = mask;
+    context_.clock.WakeNow();
+  }
+}
+
+MonotonicTime Ejector::GetCommitTime(const SuspectList& suspects) const {
+  MonotonicTime commit_time = suspects.back().decision.commit_time;
+  for (const auto& [replica, decision] : suspects) {
+    if (decision.blocked_write == nullptr) continue;
+    const MonotonicTime deadline = decision.blocked_write->arrival_time + context_.config.request_deadline;
+    commit_time = std::min(commit_time, std::max(decision.commit_time, deadline));
+  }
+  return commit_time;
+}
+
+std::optional<MonotonicTime> Ejector::FindArrivalTime(const SuspectList& suspects) {
+  std::optional<MonotonicTime> arrival_time;
+  for (const auto& [replica, decision] : suspects) {
+    if (decision.blocked_write != nullptr)
+      arrival_time =
+          std::min(arrival_time.value_or(MonotonicTime::max()), decision.blocked_write->arrival_time);
+  }
+  return arrival_time;
+}
+
+MonotonicTime Ejector::GetFinalizeTime(const SuspectList& suspects) const {
+  const std::optional<MonotonicTime> arrival_time = FindArrivalTime(suspects);
+  return std::min(GetCommitTime(suspects),
+                  arrival_time ? *arrival_time + kHealthyLatency : MonotonicTime::max());
+}
+
+void Ejector::Advance() {
+  if (membership_.IsAwaitingEtcd()) return;
+  const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
+  SuspectList accepted;
+  ReplicaMask ejected_mask = unresponsive_mask_;
+  ReplicaMask survivor_mask = in_sync_mask & ~unresponsive_mask_;
+  for (const Suspect& suspect : FindSuspects()) {
+    if ((survivor_mask & suspect.decision.survivor_mask) == 0) {
+      HandleConflict(suspect);
+      continue;
+    }
+    survivor_mask &= suspect.decision.survivor_mask;
+    ejected_mask |= suspect.replica->mask();
+    accepted.push_back(suspect);
+  }
+  const bool has_failing_replica =
+      !accepted.empty() && accepted.front().decision.cause != EjectionDecision::Cause::kRetired;
+  if (!has_failing_replica) failed_survivor_mask_ = 0;
+  if (!has_failing_replica && std::exchange(unresponsive_mask_, 0) != 0) return context_.clock.WakeNow();
+  if (accepted.empty()) return membership_.WithdrawReduction();
+
+  const bool is_final = context_.clock.CheckDeadline(GetFinalizeTime(accepted));
+  membership_.PrepareReduction(in_sync_mask & ~ejected_mask,
+                               is_final ? RecordKind::kFinal : RecordKind::kTentative);
+  if (membership_.GetUnpreparedMask() != 0) {
+    if (has_failing_replica) ExcludeUnresponsiveSurvivors(accepted, survivor_mask);
+    return;
+  }
+  if (!is_final || !context_.clock.CheckDeadline(GetCommitTime(accepted))) return;
+  EjectionEvidence evidence;
+  evidence.fill("it did not store a membership record in time");
+  for (const Suspect& suspect : accepted)
+    evidence[suspect.replica->slot_index] = detector_.DescribeDecision(*suspect.replica, suspect.decision);
+  unresponsive_mask_ = failed_survivor_mask_ = 0;
+  membership_.CommitReduction(evidence);
+}
+
+void Ejector::ExcludeUnresponsiveSurvivors(const SuspectList& suspects, ReplicaMask survivor_mask) {
+  const ReplicaMask unprepared_mask = membership_.GetUnpreparedMask();
+  const ReplicaMask prepared_mask = survivor_mask & ~unprepared_mask;
+  if (prepared_mask == 0) return;
+  const StallDetector::RecordWait wait{membership_.GetProposalTime(), prepared_mask,
+                                       membership_.GetStoreLatency(), FindArrivalTime(suspects)};
+  for (const Replica* replica : context_.replicas.Select(unprepared_mask)) {
+    if (!context_.clock.CheckDeadline(detector_.GetRecordDeadline(*replica, wait))) continue;
+    CountRareBranch("mirror.unresponsive_survivor");
+    unresponsive_mask_ |= replica->mask();
+    context_.clock.WakeNow();
+  }
+}
+
+}  // namespace sidewinder

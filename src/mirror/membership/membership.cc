@@ -1,0 +1,300 @@
+#include "mirror/membership/membership.h"
+
+#include "base/check.h"
+#include "base/coverage.h"
+#include "fmt/format.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kRecordRetryInterval = 50ms;
+// Replies are timed from the start of a proposal. A tentative one can be old, so its members get more time.
+constexpr Duration kMaxFinalizedProposalAge = 200ms;
+// An ejection after this long in sync counts as a first one.
+constexpr Duration kEjectionHistoryWindow = 120s;
+
+bool IsRoleChangeAllowed(ReplicaRole old_role, ReplicaRole new_role) {
+  using enum ReplicaRole;
+  switch (new_role) {
+    case kStale:
+      return old_role == kTarget || old_role == kJoining || old_role == kLeaving;
+    case kTarget:
+      return old_role == kStale;
+    case kJoining:
+      return old_role == kTarget;
+    case kLeaving:
+      return old_role == kJoining || old_role == kInSync;
+    case kInSync:
+      return old_role == kStale || old_role == kJoining;
+  }
+  return false;
+}
+
+}  // namespace
+
+void Membership::SetRole(Replica& replica, ReplicaRole role) {
+  SW_CHECK_THAT(IsRoleChangeAllowed(replica.role_, role),
+                fmt::format("replica_id={:016x} old_role={} new_role={}", replica.id(),
+                            static_cast<int>(replica.role_), static_cast<int>(role)));
+  replica.role_ = role;
+}
+
+void Membership::MakeStale(Replica& replica) {
+  const bool was_required = replica.IsRequired();
+  SetRole(replica, ReplicaRole::kStale);
+  write_path_.ExcludeReplica(replica, was_required);
+}
+
+void Membership::AdoptMembers(ReplicaMask member_mask) {
+  SW_CHECK(!context_.is_serving && context_.replicas.GetRequiredMask() == 0);
+  for (Replica* replica : context_.replicas.Select(member_mask)) SetRole(*replica, ReplicaRole::kInSync);
+}
+
+bool Membership::HoldsCommittedRecord(const Replica& replica) const {
+  return GetVersion(replica.open_reply.record()) == GetVersion(*committed_record_);
+}
+
+bool Membership::FlagInconsistent(Replica& replica) {
+  if (HoldsCommittedRecord(replica)) return true;
+  // Until etcd confirms an ejection, the ejected replica is still current, and no other may deny that.
+  if (is_awaiting_etcd_ || (flagging_mask_ & replica.mask()) != 0) return false;
+  flagging_mask_ |= replica.mask();
+  pb::StoreRecordRequest request;
+  *request.mutable_record() = *committed_record_;
+  replica.link.StoreRecord(std::move(request), [this, &replica, record = *committed_record_](
+                                                   const FrameHeader&, const Frame& reply) {
+    flagging_mask_ &= ~replica.mask();
+    if (!IsSuccessful(reply)) return replica.link.Disconnect(GetReplyStatus(reply));
+    *replica.open_reply.mutable_record() = record;
+  });
+  return false;
+}
+
+void Membership::StartResync(Replica& replica) {
+  SW_CHECK_THAT(HoldsCommittedRecord(replica) && !IsInSync(replica.open_reply.record(), replica.id()),
+                fmt::format("replica_id={:016x} holds {}", replica.id(),
+                            replica.open_reply.record().ShortDebugString()));
+  SetRole(replica, ReplicaRole::kTarget);
+}
+
+void Membership::CancelResync(Replica& replica) {
+  const bool is_rejoin_started = (rejoining_mask_ & replica.mask()) != 0;
+  if (replica.role() == ReplicaRole::kTarget ||
+      (replica.role() == ReplicaRole::kJoining && !is_rejoin_started))
+    MakeStale(replica);
+}
+
+void Membership::CheckInvariants() const {
+  const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
+  const ReplicaMask required_mask = context_.replicas.GetRequiredMask();
+  const auto describe_state = [&] {
+    return fmt::format("in_sync_mask={:b} required_mask={:b} rejoining_mask={:b} committed_record={{{}}}",
+                       in_sync_mask, required_mask, rejoining_mask_, committed_record_->ShortDebugString());
+  };
+  // Exactly the members of the committed record serve reads, and there is one.
+  SW_CHECK_THAT(in_sync_mask != 0 && in_sync_mask == context_.replicas.GetRecordMask(*committed_record_),
+                describe_state());
+  // Writes wait for each replica that a rejoin record may name.
+  SW_CHECK_THAT((rejoining_mask_ & ~required_mask) == 0, describe_state());
+}
+
+void Membership::StoreState() {
+  pb::MirrorState state;
+  state.set_generation(context_.fence.generation());
+  state.set_incarnation(context_.fence.incarnation());
+  if (committed_record_) *state.mutable_record() = *committed_record_;
+  *state.mutable_layout() = context_.layout;
+  context_.environment.state_file.StoreState(state);
+}
+
+pb::MembershipRecord Membership::GetCommittedRecord() const {
+  pb::MembershipRecord record = *committed_record_;
+  *record.mutable_marks() = context_.GetMarks(kAllReplicasMask);
+  return record;
+}
+
+void Membership::Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_kind) {
+  const ReplicaSet& replicas = context_.replicas;
+  pb::MembershipRecord record;
+  record.set_generation(context_.fence.generation());
+  record.set_incarnation(context_.fence.incarnation());
+  record.set_epoch(++last_epoch_);
+  record.set_size_bytes(context_.layout.size_bytes());
+  for (const Replica* replica : replicas.Select(mask)) record.add_in_sync_replica_ids(replica->id());
+  const ReplicaMask ejected_mask = replicas.GetInSyncMask() & ~mask & ~replicas.GetSurplusMask();
+  record.set_ejection_count(ejection_count_ + std::popcount(ejected_mask));
+  if (record_kind == RecordKind::kTentative) {
+    for (const Replica* replica : replicas.Select(ejected_mask))
+      record.add_suspect_replica_ids(replica->id());
+  }
+  *record.mutable_marks() = context_.GetMarks(kAllReplicasMask);
+  if (kind == ProposalKind::kRejoin) unreported_record_ = record;
+  proposal_ = {.kind = kind,
+               .mask = mask,
+               .record = std::move(record),
+               .first_epoch = last_epoch_,
+               .start_time = context_.clock.GetTime()};
+}
+
+void Membership::PrepareReduction(ReplicaMask mask, RecordKind record_kind) {
+  SW_CHECK(mask != 0 && (mask & ~context_.replicas.GetInSyncMask()) == 0 && !is_awaiting_etcd_);
+  if (IsProposed(ProposalKind::kReduction) && proposal_->mask == mask) {
+    if (record_kind == RecordKind::kFinal && IsTentative()) FinalizeReduction();
+    return;
+  }
+  CountRareBranch("mirror.reduction_prepared");
+  if (context_.is_serving) ++context_.counters.prepared_ejection_count;
+  Propose(ProposalKind::kReduction, mask, record_kind);
+}
+
+void Membership::FinalizeReduction() {
+  CountRareBranch("mirror.reduction_finalized");
+  if (GetUnpreparedMask() == 0)
+    proposal_->start_time =
+        std::max(proposal_->start_time, context_.clock.GetTime() - kMaxFinalizedProposalAge);
+  proposal_->record.clear_suspect_replica_ids();
+  proposal_->record.set_epoch(++last_epoch_);
+  proposal_->sent_mask = proposal_->received_mask = 0;
+}
+
+void Membership::WithdrawReduction() {
+  if (!IsProposed(ProposalKind::kReduction)) return;
+  CountRareBranch("mirror.ejection_withdrawn");
+  Propose(ProposalKind::kWithdrawal, context_.replicas.GetInSyncMask());
+}
+
+void Membership::ProposeRejoin(const Replica& replica) {
+  if (IsProposed(ProposalKind::kReduction) || IsProposed(ProposalKind::kRejoin) || is_awaiting_etcd_) return;
+  // etcd may hold an earlier rejoin, and must not lose a replica that is still required.
+  rejoining_mask_ |= replica.mask();
+  Propose(ProposalKind::kRejoin, context_.replicas.GetInSyncMask() | rejoining_mask_);
+}
+
+void Membership::CommitProposal() {
+  SW_CHECK_THAT(GetUnpreparedMask() == 0 &&
+                    (!committed_record_ || GetVersion(proposal_->record) > GetVersion(*committed_record_)),
+                fmt::format("unprepared_mask={:b} record={{{}}}", GetUnpreparedMask(),
+                            proposal_->record.ShortDebugString()));
+  committed_record_ = std::move(proposal_->record);
+  proposal_.reset();
+  ejection_count_ = committed_record_->ejection_count();
+  StoreState();
+}
+
+void Membership::CommitReduction(const EjectionEvidence& evidence) {
+  SW_CHECK(IsProposed(ProposalKind::kReduction) && !IsTentative());
+  const ReplicaSet& replicas = context_.replicas;
+  const ReplicaMask excluded_mask = ~proposal_->mask;
+  const ReplicaMask surplus_mask = replicas.GetSurplusMask();
+  const MonotonicTime current_time = context_.clock.GetTime();
+  CommitProposal();
+  unreported_record_ = committed_record_;
+  rejoining_mask_ = 0;
+
+  for (Replica* replica : replicas.Select(excluded_mask & replicas.GetRequiredMask())) {
+    const bool was_in_sync = replica->IsInSync();
+    SetRole(*replica, ReplicaRole::kLeaving);
+    if (was_in_sync && current_time - replica->last_rejoin_time > kEjectionHistoryWindow)
+      replica->recent_ejection_count = 0;
+    ++replica->recent_ejection_count;
+    replica->last_ejection_time = current_time;
+    if (!was_in_sync) continue;
+    replica->resync_copied_bytes = 0;
+    const bool is_surplus = (surplus_mask & replica->mask()) != 0;
+    context_.EmitEvent(is_surplus ? MirrorEvent::Kind::kRetired : MirrorEvent::Kind::kEjected, replica,
+                       evidence[replica->slot_index]);
+  }
+  is_awaiting_etcd_ =
+      context_.config.ejection_witness == EjectionWitness::kEtcd && !replicas.Select(excluded_mask).empty();
+  if (!is_awaiting_etcd_) ExcludeLeavingReplicas();
+}
+
+void Membership::ExcludeLeavingReplicas() {
+  for (Replica* replica : context_.replicas.Select()) {
+    if (replica->role() == ReplicaRole::kLeaving) MakeStale(*replica);
+  }
+}
+
+void Membership::CommitRejoin() {
+  CommitProposal();
+  context_.has_intent = true;
+  for (Replica* replica : context_.replicas.Select(std::exchange(rejoining_mask_, 0))) {
+    SetRole(*replica, ReplicaRole::kInSync);
+    replica->last_rejoin_time = context_.clock.GetTime();
+    context_.EmitEvent(MirrorEvent::Kind::kRejoined, replica,
+                       fmt::format("resync copied {} bytes", replica->resync_copied_bytes));
+  }
+  context_.clock.WakeNow();
+}
+
+void Membership::Advance() {
+  if (context_.is_serving) CheckInvariants();
+  if (context_.is_serving && !unreported_record_ && rejoining_mask_ == 0 && needs_repeated_report_) {
+    needs_repeated_report_ = false;
+    unreported_record_ = GetCommittedRecord();
+  }
+  if (unreported_record_) {
+    ReportToEtcd();
+    if (IsProposed(ProposalKind::kRejoin)) return;
+  } else if (is_awaiting_etcd_) {
+    is_awaiting_etcd_ = false;
+    ExcludeLeavingReplicas();
+    context_.clock.WakeNow();
+  }
+  if (!proposal_) return;
+  if (GetUnpreparedMask() != 0) return StoreOnReplicas();
+  if (IsProposed(ProposalKind::kRejoin)) return CommitRejoin();
+  if (IsProposed(ProposalKind::kWithdrawal)) proposal_.reset();
+}
+
+void Membership::StoreOnReplicas() {
+  if (!context_.clock.CheckDeadline(proposal_->retry_time)) return;
+  for (Replica* replica : context_.replicas.Select(proposal_->mask & ~proposal_->sent_mask)) {
+    if (replica->IsUsable()) SendRecord(*replica);
+  }
+}
+
+void Membership::SendRecord(Replica& replica) {
+  const ReplicaMask mask = replica.mask();
+  const uint64_t epoch = last_epoch_;
+  proposal_->sent_mask |= mask;
+  pb::StoreRecordRequest request;
+  *request.mutable_record() = proposal_->record;
+  replica.link.StoreRecord(std::move(request), [this, mask, epoch, send_time = context_.clock.GetTime()](
+                                                   const FrameHeader&, const Frame& reply) {
+    if (!proposal_ || epoch < proposal_->first_epoch) return;
+    if (IsSuccessful(reply)) {
+      proposal_->stored_mask |= mask;
+      proposal_->store_latency = std::min(proposal_->store_latency, context_.clock.GetTime() - send_time);
+    }
+    if (epoch != last_epoch_) return;
+    if (IsSuccessful(reply)) {
+      proposal_->received_mask |= mask;
+    } else {
+      proposal_->sent_mask &= ~mask;
+      proposal_->retry_time = context_.clock.GetTime() + kRecordRetryInterval;
+      // On an idle volume no write exposes a failed disk. Without a stream, it is ejected as unavailable.
+      const ReplicaMask working_mask = context_.replicas.GetMask(&Replica::IsWorking);
+      if (IsProposed(ProposalKind::kRejoin) && (proposal_->stored_mask & working_mask & ~mask) != 0)
+        context_.replicas.Select(mask).front()->link.Disconnect(GetReplyStatus(reply));
+    }
+  });
+  if (epoch == proposal_->first_epoch) return;
+  replica.link.AwaitRecordReceipt([this, mask, epoch](const FrameHeader&, const Frame& reply) {
+    if (!proposal_ || epoch != last_epoch_ || !IsSuccessful(reply)) return;
+    proposal_->received_mask |= mask;
+    context_.clock.WakeNow();
+  });
+}
+
+void Membership::ReportToEtcd() {
+  if (!report_call_.IsDue()) return;
+  context_.environment.control_plane.ReportRecord(
+      *unreported_record_,
+      report_call_.StartAttempt([this, epoch = unreported_record_->epoch()](const absl::Status&) {
+        if (unreported_record_->epoch() == epoch) unreported_record_.reset();
+      }));
+}
+
+}  // namespace sidewinder

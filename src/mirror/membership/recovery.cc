@@ -1,0 +1,431 @@
+#include "mirror/membership/recovery.h"
+
+#include "absl/algorithm/container.h"
+#include "absl/strings/str_join.h"
+#include "base/coverage.h"
+#include "fmt/format.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+// Exceeds the number of writes that the previous owner can have sent to an unseen replica only.
+constexpr uint64_t kSequenceGap = 1 << 24;
+// A restarted host performs the TLS handshakes of all its volumes at once, so early silence is weak evidence.
+constexpr Duration kIdleHandshakeTimeout = 3s;
+// A delayed request of a crashed daemon can take a later grant without a change of the assignment.
+constexpr Duration kGenerationCheckInterval = 30s;
+
+bool NamesCurrentMount(const MarkList& marks, const Replica& replica) {
+  return FindMark(marks, replica.id()).value_or(WriteMark{}).mount_id ==
+         replica.mount_history.back().mount_id;
+}
+
+// True if an earlier owner wrote to the current mount of the replica's disk. It checked its marks first, and
+// the disk cannot have lost anything since.
+bool IsMountVerified(const Replica& replica) {
+  return replica.open_reply.is_written_since_mount() ||
+         NamesCurrentMount(replica.open_reply.record().marks(), replica) ||
+         NamesCurrentMount(replica.open_reply.intent_base_marks(), replica);
+}
+
+// A tentative record counts as withdrawn, since the fence keeps its final record out. But a disk that was
+// mounted again may have lost the final record, so the ejection may have been committed.
+pb::MembershipRecord GetEffectiveRecord(const Replica& replica, const ReplicaSet& replicas) {
+  pb::MembershipRecord record = replica.open_reply.record();
+  if (record.suspect_replica_ids().empty() || !NamesCurrentMount(record.marks(), replica)) return record;
+  CountRareBranch("mirror.tentative_record_discarded");
+  for (const ReplicaId replica_id : record.suspect_replica_ids()) {
+    if (replicas.Find(replica_id) == nullptr) continue;  // A restore of etcd removed it from the layout.
+    record.add_in_sync_replica_ids(replica_id);
+    record.set_ejection_count(record.ejection_count() - 1);
+  }
+  return record;
+}
+
+// A grant lists the controller's mark of a disk after the last owner's mark of the replica. If the owner used
+// a later mount, it has already checked that the replica lacks none of its writes.
+// etcd may not know of that mount, but a write to it shows the same.
+bool IsMarkSuperseded(WriteMark disk_mark, WriteMark owner_mark, const Replica& replica) {
+  if (disk_mark == owner_mark) return false;
+  if (replica.open_reply.is_written_since_mount()) owner_mark = replica.mount_history.back();
+  return disk_mark.mount_id != owner_mark.mount_id &&
+         (owner_mark.mount_id == replica.mount_history.back().mount_id ||
+          GetMountCount(owner_mark.mount_id) >= GetMountCount(disk_mark.mount_id));
+}
+
+bool IsStrictSuperset(const pb::MembershipRecord& superset, const pb::MembershipRecord& subset) {
+  return superset.in_sync_replica_ids_size() > subset.in_sync_replica_ids_size() &&
+         absl::c_all_of(subset.in_sync_replica_ids(),
+                        [&](ReplicaId replica_id) { return IsInSync(superset, replica_id); });
+}
+
+}  // namespace
+
+Recovery::Recovery(MirrorContext& context, const StallDetector& detector, Membership& membership)
+    : context_(context),
+      detector_(detector),
+      membership_(membership),
+      control_call_(context),
+      generation_check_time_(context.clock.GetTime() + kGenerationCheckInterval) {
+  context_.fence.Clear();
+  context_.fence.set_session_id(context_.environment.loop.GenerateRandom() | 1);
+  // An attach without a record starts again, since only a grant carries the controller's marks of the disks.
+  if (const auto state = context_.environment.state_file.LoadState(); state && state->has_record())
+    Restart(*state);
+  context_.ApplyLayout();
+  context_.clock.WakeNow();
+}
+
+void Recovery::Restart(const pb::MirrorState& state) {
+  is_restart_ = true;
+  open_time_ = context_.clock.GetTime();
+  context_.fence.set_generation(state.generation());
+  context_.fence.set_incarnation(state.incarnation() + 1);
+  context_.AdoptLayout(state.layout());
+  context_.ApplyLayout();
+  witness_record_ = state.record();
+  for (Replica* replica : context_.replicas.Select())
+    replica->mark = context_.environment.state_file.LoadMark(replica->id());
+  AdoptMissingMarks(state.record());
+  // Replicas may now have other slots, so the record keeps the marks and the slots are emptied.
+  *witness_record_->mutable_marks() = context_.GetMarks(kAllReplicasMask);
+  membership_.SetEjectionCount(state.record().ejection_count());
+  membership_.SetWitnessRecord(witness_record_);
+  membership_.StoreState();
+  // The next restart could otherwise load an outdated mark from a replica's previous slot.
+  for (int slot_index = 0; slot_index < kMaxReplicaCount; ++slot_index)
+    context_.environment.state_file.StoreMark(slot_index, 0, {});
+}
+
+void Recovery::HandleGrant(const pb::Grant& grant) {
+  open_time_ = context_.clock.GetTime();
+  context_.fence.set_generation(grant.generation());
+  context_.fence.set_incarnation(1);
+  context_.AdoptLayout(grant.layout());
+  context_.ApplyLayout();
+  previous_generation_ = grant.previous_generation();
+  etcd_record_ = grant.record();
+  if (grant.clean()) witness_record_ = grant.record();
+  membership_.SetEjectionCount(grant.record().ejection_count());
+  membership_.SetWitnessRecord(witness_record_);
+  membership_.StoreState();
+}
+
+void Recovery::FetchEtcdRecord() {
+  if (etcd_record_ || !control_call_.IsDue()) return;
+  ControlPlane& control_plane = context_.environment.control_plane;
+  if (is_restart_) {
+    control_plane.FetchRecord(
+        context_.fence.generation(),
+        control_call_.StartAttempt([this](const auto& record) { HandleFetchedRecord(*record); }));
+  } else {
+    control_plane.AcquireVolume(
+        context_.fence.session_id(),
+        control_call_.StartAttempt([this](const auto& grant) { HandleGrant(*grant); }));
+  }
+}
+
+void Recovery::RequestGenerationCheck() {
+  generation_check_time_ = context_.clock.GetTime();
+  context_.clock.WakeNow();
+}
+
+void Recovery::CheckGeneration() {
+  if (!etcd_record_ || !context_.clock.CheckDeadline(generation_check_time_) || !control_call_.IsDue())
+    return;
+  context_.environment.control_plane.FetchRecord(
+      context_.fence.generation(),
+      control_call_.StartAttempt([this, check_time = generation_check_time_](const auto&) {
+        // A request that arrived during the call needs another one.
+        if (generation_check_time_ == check_time)
+          generation_check_time_ = context_.clock.GetTime() + kGenerationCheckInterval;
+      }));
+}
+
+void Recovery::Advance(std::optional<MonotonicTime> arrival_time) {
+  if (NeedsEtcdRecord()) FetchEtcdRecord();
+  if (!HasDecided() && HasFence()) DecideInSyncSet();
+  if (HasDecided() && !is_committed_ && PrepareInSyncSet(arrival_time)) CommitInSyncSet();
+  if (!is_committed_) CheckGeneration();
+  context_.is_serving = is_committed_ && !membership_.IsAwaitingEtcd();
+  context_.serving_start_time = context_.clock.GetTime();
+}
+
+pb::MembershipRecord Recovery::GetHighestRecord() const {
+  pb::MembershipRecord highest = witness_record_.value_or(etcd_record_.value_or(pb::MembershipRecord()));
+  const auto observe_record = [&](const pb::MembershipRecord& record) {
+    if (GetVersion(record) > GetVersion(highest)) highest = record;
+  };
+  if (etcd_record_) observe_record(*etcd_record_);
+  for (const Replica* replica : context_.replicas.Select())
+    observe_record(GetEffectiveRecord(*replica, context_.replicas));
+  return highest;
+}
+
+void Recovery::AdoptMissingMarks(const pb::MembershipRecord& record) {
+  for (Replica* replica : context_.replicas.Select()) {
+    if (replica->mark.mount_id == 0)
+      replica->mark = FindMark(record.marks(), replica->id()).value_or(WriteMark{});
+  }
+}
+
+void Recovery::CheckMarks(const pb::MembershipRecord& record) {
+  for (const pb::ReplicaMark& entry : record.marks()) {
+    Replica* replica = context_.replicas.Find(entry.replica_id());
+    if (replica == nullptr) continue;
+    const WriteMark mark = DecodeMark(entry.mark());
+    if (replica->link.IsOpen() && !IsMarkSuperseded(mark, *FindMark(record.marks(), replica->id()), *replica))
+      replica->CheckMark(mark);
+  }
+}
+
+void Recovery::HandleFetchedRecord(const pb::MembershipRecord& record) {
+  // Only a rejoin reaches etcd before the state file.
+  const auto is_rejoin = [&] {
+    return IsStrictSuperset(record, *witness_record_) &&
+           record.ejection_count() == witness_record_->ejection_count();
+  };
+  if (witness_record_ && NeedsEtcdRecord() && GetVersion(record) > GetVersion(*witness_record_) &&
+      !is_rejoin()) {
+    return context_.observer.HandleLaterOwner(context_.fence.generation());
+  }
+  etcd_record_ = record;
+}
+
+void Recovery::DetectOutdatedGrant() {
+  // This attach overwrites the fence, but the record remains for the next one.
+  const auto has_later_history = [&](const Replica& replica) {
+    return replica.open_reply.previous_fence().generation() > previous_generation_ ||
+           FollowsUnknownRejoin(replica.open_reply.record(), *etcd_record_);
+  };
+  if (is_restart_ || is_etcd_outdated_ || context_.replicas.GetMask(has_later_history) == 0) return;
+  CountRareBranch("mirror.grant_outdated");
+  is_etcd_outdated_ = true;
+  witness_record_.reset();
+  membership_.SetWitnessRecord(std::nullopt);
+  membership_.StoreState();
+}
+
+RecordSummary Recovery::SummarizeRecord(const pb::MembershipRecord& record) const {
+  RecordSummary summary{GetVersion(record), context_.replicas.GetRecordMask(record)};
+  for (const ReplicaId replica_id : record.in_sync_replica_ids()) {
+    if (context_.replicas.Find(replica_id) == nullptr &&
+        !absl::c_linear_search(context_.layout.lost_replica_ids(), replica_id))
+      summary.member_mask |= kUnknownReplicaMask;
+  }
+  return summary;
+}
+
+AttachEvidence Recovery::CollectEvidence() const {
+  const ReplicaSet& replicas = context_.replicas;
+  AttachEvidence evidence{.fenced_mask = replicas.GetMask(&Replica::IsUsable),
+                          .lost_mask = replicas.GetMask(&Replica::is_lost),
+                          .is_etcd_outdated = is_etcd_outdated_};
+  if (etcd_record_) evidence.etcd_record = SummarizeRecord(*etcd_record_);
+  if (witness_record_) evidence.witness_record = SummarizeRecord(*witness_record_);
+  for (const Replica* replica : replicas.Select()) {
+    evidence.layout_mask |= replica->mask();
+    if (replica->open_reply.has_record())
+      evidence.replica_records[replica->slot_index] = SummarizeRecord(GetEffectiveRecord(*replica, replicas));
+  }
+  return evidence;
+}
+
+std::string Recovery::DescribeWait(const AttachDecision& decision) const {
+  if (!witness_record_ && !etcd_record_)
+    return "waiting for a controller: the state file has no committed record";
+  std::vector<std::string> reasons;
+  for (const Replica* replica : context_.replicas.Select(decision.unfenced_mask))
+    reasons.push_back(replica->DescribeUnavailability());
+  if ((decision.unfenced_mask & kUnknownReplicaMask) != 0)
+    reasons.emplace_back("an in-sync replica is not in the layout");
+  std::string text = reasons.empty() ? "every in-sync replica was declared lost"
+                                     : "waiting for a replica that may hold the only current copy: " +
+                                           absl::StrJoin(reasons, "; ");
+  for (const Replica* replica : context_.replicas.Select(decision.inconsistent_mask))
+    text += fmt::format("; the resync of {} did not finish", replica->location.server());
+  return text;
+}
+
+void Recovery::AddToStatus(MirrorStatus& status) const {
+  status.wait_reason = wait_reason_;
+  const ReplicaMask member_mask =
+      HasDecided() ? context_.replicas.GetInSyncMask() : DecideAttach(CollectEvidence()).member_mask;
+  for (ReplicaStatus& replica : status.replicas)
+    replica.is_excluded =
+        replica.is_connected && (context_.replicas.Find(replica.replica_id)->mask() & member_mask) == 0;
+}
+
+bool Recovery::CanDecide(const AttachDecision& decision) {
+  if (decision.candidate_mask == 0) {
+    wait_reason_ = DescribeWait(decision);
+    return false;
+  }
+  if (!first_fence_time_) first_fence_time_ = context_.clock.GetTime();
+
+  // Until etcd confirms the state file, any replica may show that the file is an old one.
+  const ReplicaSet::List awaited_replicas =
+      context_.replicas.Select((etcd_record_ ? decision.member_mask : kAllReplicasMask) &
+                               ~context_.replicas.GetMask(&Replica::IsUsable));
+  if (awaited_replicas.empty() && decision.unfenced_mask == 0) return true;
+  wait_reason_ = "waiting briefly for the other replicas and etcd";
+  const bool is_etcd_awaited = !etcd_record_ && !control_call_.HasFailed();
+  MonotonicTime deadline = is_etcd_awaited ? open_time_ + context_.config.stall_timeout : open_time_;
+  for (const Replica* replica : awaited_replicas) {
+    deadline = std::max(deadline, detector_.GetReplyDeadline(*replica, open_time_, decision.candidate_mask));
+  }
+  return context_.clock.CheckDeadline(deadline);
+}
+
+void Recovery::DecideInSyncSet() {
+  DetectOutdatedGrant();
+  const pb::MembershipRecord highest_record = GetHighestRecord();
+  if (std::tuple(highest_record.generation(), highest_record.incarnation()) >= GetVersion(context_.fence)) {
+    return context_.observer.HandleLaterOwner(highest_record.generation());
+  }
+  if (etcd_record_) CheckMarks(*etcd_record_);
+  if (etcd_record_ || witness_record_) CheckMarks(highest_record);
+  const AttachDecision decision = DecideAttach(CollectEvidence());
+  if (!CanDecide(decision)) return;
+
+  const ReplicaMask candidate_mask = decision.candidate_mask;
+  unverifiable_mask_ = witness_record_ ? decision.suspect_mask : FindUnverifiableReplicas(candidate_mask);
+  if ((candidate_mask & ~unverifiable_mask_) == 0) unverifiable_mask_ = 0;
+  kept_mask_ = candidate_mask & ~unverifiable_mask_;
+  // A prepared record already counts the ejection that the commit is about to count.
+  membership_.SetEjectionCount(witness_record_.value_or(highest_record).ejection_count());
+  // Only now, since a record that was the highest earlier may predate the repair of a replica that was not
+  // yet open.
+  if (witness_record_) AdoptMissingMarks(*witness_record_);
+  AdoptMissingMarks(highest_record);
+  membership_.AdoptMembers(decision.member_mask);
+  for (Replica* replica : context_.replicas.Select(kept_mask_))
+    context_.RecordMark(*replica, replica->mount_history.back());
+  for (const Replica* replica : context_.replicas.Select(unverifiable_mask_)) {
+    CountRareBranch("mirror.unverifiable_replica");
+    evidence_[replica->slot_index] =
+        witness_record_ ? "its ejection was prepared before the host stopped"
+                        : "it restarted together with the previous host, and may lack the last writes";
+  }
+  if (first_fence_time_) context_.attach_lag = context_.clock.GetTime() - *first_fence_time_;
+  InitializeDataPath();
+}
+
+void Recovery::InitializeDataPath() {
+  const MarkList& base_marks = context_.replicas.Select(kept_mask_).front()->open_reply.intent_base_marks();
+  // A replica that enters the layout later may miss writes. It gets no base mark, and so is compared in full.
+  for (Replica* replica : context_.replicas.Select()) {
+    replica->intent_base_mark = base_marks.empty() ? WriteMark{} : FindMark(base_marks, replica->id());
+    context_.last_write_sequence =
+        std::max(context_.last_write_sequence, replica->open_reply.last_write_sequence() + kSequenceGap);
+  }
+  initial_write_sequence_ = context_.last_write_sequence;
+}
+
+void Recovery::LoadIntentBitmaps() {
+  const ReplicaSet& replicas = context_.replicas;
+  for (Replica* replica : replicas.Select(kept_mask_ & ~replicas.GetMask(&Replica::is_difference_known))) {
+    intent_blocks_.Add(std::exchange(replica->intent_blocks, {}));
+    replica->is_difference_known = true;
+    context_.has_intent |= !intent_blocks_.IsEmpty();
+    if (std::popcount(replicas.GetMask(&Replica::is_difference_known)) > 1)
+      context_.unreconciled_blocks.Add(intent_blocks_);
+  }
+}
+
+// The marks of the last writes are lost with the previous host, so a disk that was mounted again since may be
+// an older copy. Such a replica is kept only if nothing suggests that a peer has more.
+ReplicaMask Recovery::FindUnverifiableReplicas(ReplicaMask candidate_mask) const {
+  const ReplicaSet& replicas = context_.replicas;
+  uint64_t highest_sequence = 0;
+  ReplicaMask remounted_mask = 0;
+  bool has_trusted_intent = false;
+  for (const Replica* replica : replicas.Select(candidate_mask)) {
+    highest_sequence = std::max(highest_sequence, replica->open_reply.last_write_sequence());
+    if (IsMountVerified(*replica)) {
+      has_trusted_intent |= !replica->intent_blocks.IsEmpty();
+    } else {
+      remounted_mask |= replica->mask();
+    }
+  }
+  return remounted_mask & replicas.GetMask([&](const Replica& replica) {
+    return has_trusted_intent || replica.open_reply.last_write_sequence() < highest_sequence;
+  });
+}
+
+// A replica that opens late can hold a higher sequence than the writes that have started. If it lost them,
+// only its mark in the record would show that.
+bool Recovery::NeedsLaterMark(const Replica& replica) const {
+  return !replica.is_difference_known && replica.open_reply.last_write_sequence() > initial_write_sequence_ &&
+         replica.link.IsWriteAwaited();
+}
+
+void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
+  const ReplicaSet& replicas = context_.replicas;
+  const MonotonicTime proposal_time = membership_.GetProposalTime();
+  const ReplicaMask prepared_mask = kept_mask_ & ~membership_.GetUnpreparedMask();
+  const StallDetector::RecordWait wait{proposal_time, prepared_mask, membership_.GetStoreLatency(),
+                                       arrival_time};
+  for (const Replica* replica : replicas.Select(prepared_mask == 0 ? 0 : kept_mask_ & ~prepared_mask)) {
+    if (!context_.clock.CheckDeadline(detector_.GetRecordDeadline(*replica, wait))) continue;
+    CountRareBranch("mirror.attach_record_retried");
+    unresponsive_mask_ |= replica->mask();
+  }
+  // Adding a member takes another record, for which a request that has waited this long has no time.
+  bool can_add_members =
+      !arrival_time || context_.clock.GetTime() < std::max(*arrival_time, open_time_) + kHealthyLatency;
+  // If the kept replicas fail in turn, the dropped ones may replace them.
+  if (prepared_mask == 0 &&
+      context_.clock.CheckDeadline(detector_.GetFallbackTime(proposal_time, arrival_time))) {
+    can_add_members = true;
+    unresponsive_mask_ = 0;
+    if (witness_record_) unverifiable_mask_ = 0;
+    context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
+  }
+  const ReplicaMask lost_mask = replicas.GetMask(&Replica::is_lost);
+  if ((kept_mask_ & ~lost_mask) == 0) unverifiable_mask_ = 0;
+  const auto can_keep = [this](const Replica& replica) {
+    return replica.IsInSync() && replica.IsUsable() && !replica.link.IsStalled() && !NeedsLaterMark(replica);
+  };
+  const ReplicaMask candidate_mask = kept_mask_ | (can_add_members ? replicas.GetMask(can_keep) : 0);
+  const ReplicaMask revised_mask = candidate_mask & ~unverifiable_mask_ & ~unresponsive_mask_;
+  if (kept_mask_ == revised_mask) return;
+  kept_mask_ = revised_mask;
+  context_.attach_lag +=
+      context_.clock.GetTime() - proposal_time - (prepared_mask != 0 ? wait.store_latency : Duration::zero());
+}
+
+bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
+  wait_reason_ = "waiting for the replicas to store the membership record";
+  if (membership_.HasReduction()) ReviseInSyncSet(arrival_time);
+  LoadIntentBitmaps();
+  membership_.PrepareReduction(kept_mask_);
+  if (membership_.GetUnpreparedMask() != 0) {
+    for (const Replica* replica : context_.replicas.Select(membership_.GetUnpreparedMask())) {
+      if (!replica->IsUsable()) wait_reason_ += "; " + replica->DescribeUnavailability();
+    }
+    return false;
+  }
+  const auto is_connecting = [](const Replica& replica) {
+    return replica.IsInSync() && !replica.is_lost && replica.link.IsConnecting();
+  };
+  return context_.replicas.GetMask(is_connecting) == 0 ||
+         context_.clock.CheckDeadline(open_time_ + (arrival_time ? kHealthyLatency : kIdleHandshakeTimeout));
+}
+
+void Recovery::CommitInSyncSet() {
+  for (Replica* replica : context_.replicas.Select(~kept_mask_)) {
+    replica->source_intent_blocks = intent_blocks_.Clone();
+    for (const Replica* source : context_.replicas.Select(kept_mask_))
+      replica->AddSourceTrackers(*source, initial_write_sequence_);
+    replica->is_difference_known = false;
+    std::string& evidence = evidence_[replica->slot_index];
+    if (evidence.empty()) evidence = "at attach: " + replica->DescribeUnavailability();
+  }
+  membership_.CommitReduction(evidence_);
+  is_committed_ = true;
+  wait_reason_ = "waiting for etcd to store the membership record";
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "mirror/detection/stall_detector.h"
+#include "mirror/membership/membership.h"
+
+namespace sidewinder {
+
+// Takes a volume from an attach or a daemon restart to its first committed record.
+//
+// It fences the replicas, passes what they and the witnesses hold to DecideAttach, and stores the chosen set.
+// A missing or rolled-back replica is not fenced.
+class Recovery {
+ public:
+  // Restarts from the state file if it holds a state, and attaches otherwise.
+  Recovery(MirrorContext& context, const StallDetector& detector, Membership& membership);
+
+  // Sets context.is_serving when it is done. `arrival_time` is that of the oldest waiting guest request.
+  void Advance(std::optional<MonotonicTime> arrival_time);
+
+  void RequestGenerationCheck();
+
+  // True once context.fence is in the state file, so that replicas may be opened.
+  bool HasFence() const { return context_.fence.generation() != 0; }
+  // True once guest requests may start, in parallel with the record. Their results count only after the
+  // commit, and a read's only if no replica whose data may remain has become readable since its start.
+  // Without a witness, a write would raise the sequence that exposes an unverifiable replica to the next
+  // attach.
+  bool CanStartRequests() const { return HasDecided() && (witness_record_ || unverifiable_mask_ == 0); }
+  // True if this is a restart that has not yet proposed a record, so that it can be replaced by an attach.
+  bool CanAttachInstead() const { return is_restart_ && !HasDecided(); }
+  // False while the state file may be an old one, whose marks can predate the repair of a rolled-back disk.
+  bool AreMarksConfirmed() const { return etcd_record_.has_value(); }
+  // True if the state file has a committed record of this generation, and so the latest marks. Once they are
+  // confirmed, a detach can hand both to etcd without having served.
+  bool HasOwnRecord() const {
+    return witness_record_ && witness_record_->generation() == context_.fence.generation();
+  }
+  // Keeps asking etcd to confirm the state file, even once the in-sync set is decided.
+  void RequestConfirmation() { is_confirmation_requested_ = true; }
+  // Sets the wait reason, and which replicas are excluded.
+  void AddToStatus(MirrorStatus& status) const;
+
+ private:
+  bool HasDecided() const { return kept_mask_ != 0; }
+  bool NeedsEtcdRecord() const { return !HasDecided() || (is_confirmation_requested_ && !is_committed_); }
+  void Restart(const pb::MirrorState& state);
+  void HandleGrant(const pb::Grant& grant);
+  void FetchEtcdRecord();
+  // A later grant may never reach a replica, and etcd takes no status from an outdated generation.
+  void CheckGeneration();
+
+  pb::MembershipRecord GetHighestRecord() const;
+  void AdoptMissingMarks(const pb::MembershipRecord& record);
+  void CheckMarks(const pb::MembershipRecord& record);
+  void HandleFetchedRecord(const pb::MembershipRecord& record);
+  void DetectOutdatedGrant();
+  RecordSummary SummarizeRecord(const pb::MembershipRecord& record) const;
+  AttachEvidence CollectEvidence() const;
+  std::string DescribeWait(const AttachDecision& decision) const;
+  // True if there are candidates, and the other replicas and etcd have had their time to answer.
+  bool CanDecide(const AttachDecision& decision);
+  void DecideInSyncSet();
+  ReplicaMask FindUnverifiableReplicas(ReplicaMask candidate_mask) const;
+  // Adds members that have been fenced since the decision, and drops those that do not store the record.
+  void ReviseInSyncSet(std::optional<MonotonicTime> arrival_time);
+  // Returns true once the record may be committed.
+  bool PrepareInSyncSet(std::optional<MonotonicTime> arrival_time);
+  // True if `replica` must answer its outstanding writes before a record may name it.
+  bool NeedsLaterMark(const Replica& replica) const;
+  // Prepares the write sequence and the resync of every replica, so that guest requests can start.
+  void InitializeDataPath();
+  // Makes the kept replicas readable.
+  void LoadIntentBitmaps();
+  void CommitInSyncSet();
+
+  MirrorContext& context_;
+  const StallDetector& detector_;
+  Membership& membership_;
+  RetryingCall control_call_;
+  bool is_restart_ = false;
+  uint64_t previous_generation_ = 0;
+  bool is_etcd_outdated_ = false;
+  MonotonicTime open_time_;
+  MonotonicTime generation_check_time_;
+  std::optional<pb::MembershipRecord> etcd_record_;
+  std::optional<pb::MembershipRecord> witness_record_;  // The last committed record, if it is known.
+  ReplicaMask kept_mask_ = 0;                           // Non-zero once decided.
+  ReplicaMask unverifiable_mask_ = 0;                   // Members that are kept only if no other one can be.
+  ReplicaMask unresponsive_mask_ = 0;                   // Dropped for not storing the record.
+  std::optional<MonotonicTime> first_fence_time_;       // Since when there are candidates.
+  BlockSet intent_blocks_;                              // Of every replica that has been kept.
+  uint64_t initial_write_sequence_ = 0;                 // Precedes this mirror's first write.
+  EjectionEvidence evidence_;
+  bool is_committed_ = false;
+  bool is_confirmation_requested_ = false;
+  std::string wait_reason_ = "waiting for a controller to grant the volume";
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,167 @@
+#include "mirror/repair/block_copier.h"
+
+#include "base/coverage.h"
+
+namespace sidewinder {
+namespace {
+
+// Within the background credits, so that a copy is never queued on the host, where a guest write could
+// overtake it.
+constexpr int kMaxOutstandingCopies = 64;
+constexpr uint64_t kMaxOutstandingBytes = kMiB;
+// The window is refilled once a quarter of it is free, so that small copies share messages and wake-ups.
+constexpr int kRefillCopyCount = kMaxOutstandingCopies * 3 / 4;
+constexpr uint64_t kRefillByteCount = kMaxOutstandingBytes * 3 / 4;
+constexpr Duration kFailedPassDelay = 250ms;
+// A source that has failed every read for this long no longer holds up what another source has delivered.
+// It is below the period of ResyncWatchdog, which would blame the target.
+constexpr Duration kFailedSourceTimeout = 20s;
+
+bool IsUnprotectedSource(const Replica& replica) {
+  return replica.IsInSync() &&
+         (!replica.open_reply.supports_checksums() || replica.open_reply.has_unprotected_data());
+}
+
+}  // namespace
+
+void BlockCopier::StartCopies() {
+  if (outstanding_count_ > kRefillCopyCount || outstanding_bytes_ > kRefillByteCount) return;
+  target_.disputed_blocks.Intersect(target_.dirty_blocks);
+  if (context_.replicas.GetMask(&Replica::IsReadable) == 0 || target_.role() != ReplicaRole::kTarget ||
+      !target_.link.IsOpen())
+    return;
+  while (outstanding_count_ < kMaxOutstandingCopies && outstanding_bytes_ < kMaxOutstandingBytes) {
+    std::optional<ByteRange> range = target_.dirty_blocks.FindRun(next_offset_, kMaxDataLength);
+    if (!range && IsIdle() && context_.clock.CheckDeadline(next_pass_time_))
+      range = target_.dirty_blocks.FindRun(0, kMaxDataLength);
+    if (!range) return;
+    next_offset_ = range->end();
+    ++outstanding_count_;
+    outstanding_bytes_ += range->length;
+    ReadNextSource(std::make_shared<Copy>(
+        Copy{*range, write_path_.StartCapture(*range, context_.replicas.GetRequiredMask())}));
+  }
+}
+
+void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {
+  const ReplicaSet& replicas = context_.replicas;
+  const ReplicaMask unread_mask = replicas.GetMask([&](const Replica& replica) {
+    const auto failure = failure_start_times_.find(replica.id());
+    const bool is_skipped = !copy->source_ids.empty() && failure != failure_start_times_.end() &&
+                            context_.clock.GetTime() - failure->second > kFailedSourceTimeout;
+    return replica.IsInSync() && !is_skipped && std::ranges::count(copy->source_ids, replica.id()) == 0;
+  });
+  const bool is_verified = !copy->source_ids.empty() && copy->content.damaged_ranges.IsEmpty() &&
+                           replicas.GetMask(IsUnprotectedSource) == 0;
+  if (is_verified || unread_mask == 0) return WriteContent(copy);
+  const ReplicaSet::List sources = replicas.Select(unread_mask & replicas.GetMask(&Replica::IsReadable));
+  if (sources.empty()) return AbandonCopy(copy->range);
+  Replica& source = *sources[source_failure_count_ % sources.size()];
+  copy->source_ids.push_back(source.id());
+  ReadAroundDamage(
+      source, copy->range,
+      scope_.Bind([this, copy, failure_count = source_failure_count_](absl::StatusOr<PartialData> content) {
+        if (!content.ok()) {
+          // Concurrent failures count once, or an even number of them would select the same source again.
+          source_failure_count_ = std::max(source_failure_count_, failure_count + 1);
+          if (absl::IsInternal(content.status()))
+            failure_start_times_.emplace(copy->source_ids.back(), context_.clock.GetTime());
+          return AbandonCopy(copy->range);
+        }
+        failure_start_times_.erase(copy->source_ids.back());
+        MergeContent(*copy, *std::move(content));
+        ReadNextSource(copy);
+      }));
+}
+
+void BlockCopier::MergeContent(Copy& copy, PartialData content) const {
+  if (copy.content.data.empty()) {
+    copy.content = std::move(content);
+    return;
+  }
+  copy.content.data = Buffer::CopyFrom(copy.content.data.span());
+  for (uint64_t position = 0; position < copy.range.length; position += kSectorSize) {
+    const ByteRange sector{copy.range.offset + position, kSectorSize};
+    if (!content.damaged_ranges.GetRuns(sector).empty()) continue;
+    const std::span<uint8_t> bytes = content.data.span().subspan(position, kSectorSize);
+    const std::span<uint8_t> merged_bytes = copy.content.data.span().subspan(position, kSectorSize);
+    if (copy.content.damaged_ranges.Remove(sector) > 0) {
+      std::ranges::copy(bytes, merged_bytes.begin());
+    } else if (!std::ranges::equal(bytes, merged_bytes) && !copy.capture->HasWriteIn(sector) &&
+               !context_.unreconciled_blocks.Overlaps(sector)) {
+      copy.different_blocks.Add(sector);
+    }
+  }
+}
+
+void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
+  const ByteRange range = copy->range;
+  const std::shared_ptr<WriteCapture> capture = std::move(copy->capture);
+  if (capture->has_failed_write() || !target_.link.IsOpen()) return AbandonCopy(range);
+  const Buffer data = capture->GetLatestContent(std::move(copy->content.data));
+  RangeSet unreadable_ranges;
+  for (const ByteRange run : copy->content.damaged_ranges.GetRuns()) {
+    for (ByteRange sector{run.offset, kSectorSize}; sector.offset < run.end(); sector.offset += kSectorSize) {
+      if (!capture->HasWriteIn(sector)) unreadable_ranges.Add(sector);
+    }
+  }
+  RangeSet readable_ranges({&range, 1});
+  readable_ranges.Remove(unreadable_ranges);
+  readable_ranges.Remove(RangeSet(copy->different_blocks.GetRuns(range)));
+  target_.disputed_blocks.Remove(range);
+  target_.disputed_blocks.Add(copy->different_blocks);
+
+  RangeSet sent_ranges;
+  for (const ByteRange run : readable_ranges.GetRuns()) {
+    if (SendWrite(copy, run, ElideZeroes(data.Slice(run.offset - range.offset, run.length)), kBackgroundFlag))
+      sent_ranges.Add(run);
+  }
+  for (const ByteRange run : unreadable_ranges.GetRuns()) {
+    CountRareBranch("mirror.unreadable_range_copied");
+    if (target_.open_reply.supports_checksums() && SendWrite(copy, run, {}, kBackgroundFlag | kChecksumFlag))
+      sent_ranges.Add(run);
+  }
+  const std::vector<ByteRange> sent_runs = sent_ranges.GetRuns();
+  if (sent_runs.empty()) return AbandonCopy(range);
+  for (const ByteRange run : sent_runs) target_.dirty_blocks.Remove(run);
+  if (sent_runs.front() != range) next_pass_time_ = context_.clock.GetTime() + kFailedPassDelay;
+}
+
+void BlockCopier::AbandonCopy(ByteRange range) {
+  CountRareBranch("mirror.copy_abandoned");
+  next_pass_time_ = context_.clock.GetTime() + kFailedPassDelay;
+  FinishCopy(range);
+}
+
+bool BlockCopier::SendWrite(const std::shared_ptr<Copy>& copy, ByteRange range, const Buffer& data,
+                            uint8_t flags) {
+  FrameHeader header = MakeWriteHeader(range, data, context_.last_write_sequence);
+  header.flags = flags;
+  if (!target_.link.HasCredit(header)) return false;
+  ++copy->outstanding_write_count;
+  // The callback outlives the copier, because a failure must still mark the blocks dirty.
+  target_.link.Send(header, data,
+                    [&context = context_, &target = target_, finish_copy = scope_.Bind([this, copy] {
+                      --copy->outstanding_write_count;
+                      if (copy->outstanding_write_count == 0) FinishCopy(copy->range);
+                    })](const FrameHeader& request, const Frame& write_reply) mutable {
+                      if (IsSuccessful(write_reply)) {
+                        target.resync_copied_bytes += request.length;
+                        context.counters.resync_copied_bytes += request.length;
+                      } else {
+                        target.dirty_blocks.Add(request.range());
+                        target.link.Disconnect(GetReplyStatus(write_reply));
+                      }
+                      finish_copy();
+                    });
+  return true;
+}
+
+void BlockCopier::FinishCopy(ByteRange range) {
+  --outstanding_count_;
+  outstanding_bytes_ -= range.length;
+  StartCopies();
+  if (IsIdle()) context_.clock.WakeNow();
+}
+
+}  // namespace sidewinder

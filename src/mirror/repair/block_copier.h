@@ -1,0 +1,54 @@
+#pragma once
+
+#include "mirror/io/partial_read.h"
+#include "mirror/io/write_path.h"
+
+namespace sidewinder {
+
+// Copies a target's dirty blocks from the in-sync replicas, as background traffic. A block stops being dirty
+// when its latest content is sent on the target's ordered stream, and becomes dirty again if that write
+// fails.
+//
+// Each sector comes from any source that can read it. One that is damaged on every in-sync replica becomes
+// unreadable on the target. Data without checksums is read from all sources, and copied only where they
+// agree.
+class BlockCopier {
+ public:
+  BlockCopier(MirrorContext& context, WritePath& write_path, Replica& target)
+      : context_(context), write_path_(write_path), target_(target) {}
+
+  // Fills the copy window, unless it is nearly full. Finished copies refill it.
+  void StartCopies();
+  bool IsIdle() const { return outstanding_count_ == 0; }
+
+ private:
+  struct Copy {
+    ByteRange range;
+    std::shared_ptr<WriteCapture> capture;
+    std::vector<ReplicaId> source_ids;  // Those that `content` includes.
+    PartialData content;
+    BlockSet different_blocks;
+    int outstanding_write_count = 0;
+  };
+
+  void ReadNextSource(const std::shared_ptr<Copy>& copy);
+  void MergeContent(Copy& copy, PartialData content) const;
+  void WriteContent(const std::shared_ptr<Copy>& copy);
+  // Returns false if the target has no credit.
+  bool SendWrite(const std::shared_ptr<Copy>& copy, ByteRange range, const Buffer& data, uint8_t flags);
+  void AbandonCopy(ByteRange range);
+  void FinishCopy(ByteRange range);
+
+  MirrorContext& context_;
+  WritePath& write_path_;
+  Replica& target_;
+  uint64_t next_offset_ = 0;
+  int outstanding_count_ = 0;
+  uint64_t outstanding_bytes_ = 0;
+  uint64_t source_failure_count_ = 0;  // Also selects the source.
+  MonotonicTime next_pass_time_;
+  std::map<ReplicaId, MonotonicTime> failure_start_times_;  // Of the sources whose last read failed.
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,163 @@
+#include "mirror/repair/comparison.h"
+
+#include <cstring>
+
+#include "absl/algorithm/container.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr int kMaxOutstandingRanges = 8;
+// Bounds the size of one allocation reply, and how long it occupies the server's and the host's thread.
+constexpr uint64_t kAllocationWindowSize = 4 * kGiB;
+
+BlockSet ExtractBlocksOutside(BlockSet& blocks, const BlockSet& kept_blocks) {
+  BlockSet extracted_blocks = blocks.Clone();
+  extracted_blocks.Remove(kept_blocks);
+  blocks.Intersect(kept_blocks);
+  return extracted_blocks;
+}
+
+}  // namespace
+
+Comparison::Comparison(MirrorContext& context, WritePath& write_path, ReplicaMask replica_mask,
+                       BlockSet blocks, OutcomeCallback handle_outcome)
+    : context_(context),
+      write_path_(write_path),
+      replica_mask_(replica_mask),
+      divergence_count_(context.divergence_count),
+      last_stream_number_(context.last_stream_number),
+      hash_seed_(context.environment.loop.GenerateRandom()),
+      remaining_blocks_(std::move(blocks)),
+      handle_outcome_(std::move(handle_outcome)),
+      allocated_everywhere_(remaining_blocks_.Clone()),
+      missing_allocation_count_(std::popcount(replica_mask)) {
+  for (Replica* replica : context_.replicas.Select(replica_mask_))
+    RequestAllocation(*replica, FindNextWindow(0).value_or(0), BlockSet());
+}
+
+bool Comparison::IsInterrupted() const {
+  const ReplicaMask unchanged_mask = context_.replicas.GetMask([&](const Replica& replica) {
+    return replica.link.IsOpen() && replica.link.stream_number() <= last_stream_number_;
+  });
+  return has_allocation_error_ || context_.divergence_count != divergence_count_ ||
+         (replica_mask_ & ~unchanged_mask) != 0;
+}
+
+std::optional<uint64_t> Comparison::FindNextWindow(uint64_t offset) const {
+  const std::optional<ByteRange> block = remaining_blocks_.FindRun(offset, kBlockSize);
+  if (!block) return std::nullopt;
+  return AlignDown(block->offset, kAllocationWindowSize);
+}
+
+void Comparison::RequestAllocation(Replica& replica, uint64_t window_offset, BlockSet allocated_blocks) {
+  replica.link.Send({.type = FrameType::kGetAllocation,
+                     .flags = kBackgroundFlag,
+                     .offset = window_offset,
+                     .length = kAllocationWindowSize},
+                    {},
+                    scope_.Bind([this, &replica, blocks = std::move(allocated_blocks)](
+                                    const FrameHeader& request, const Frame& reply) mutable {
+                      HandleAllocationReply(replica, request.range(), reply, std::move(blocks));
+                    }));
+}
+
+void Comparison::HandleAllocationReply(Replica& replica, ByteRange window, const Frame& reply,
+                                       BlockSet allocated_blocks) {
+  context_.clock.WakeNow();
+  const auto ranges = ParseRanges(reply.payload);
+  if (!IsSuccessful(reply) || !ranges.ok()) {
+    has_allocation_error_ = true;
+    return;
+  }
+  for (const ByteRange range : *ranges) allocated_blocks.Add(range);
+  if (const std::optional<uint64_t> next_offset = FindNextWindow(window.end())) {
+    return RequestAllocation(replica, *next_offset, std::move(allocated_blocks));
+  }
+  allocated_anywhere_.Add(allocated_blocks);
+  allocated_everywhere_.Intersect(allocated_blocks);
+  if (--missing_allocation_count_ > 0 || IsInterrupted()) return;
+  for (const ByteRange& run :
+       ExtractBlocksOutside(remaining_blocks_, allocated_anywhere_).GetRuns({0, kMaxVolumeSize})) {
+    handle_outcome_(run, Outcome::kUnallocated);
+  }
+}
+
+BlockSet Comparison::ExtractPartlyAllocatedBlocks() {
+  return ExtractBlocksOutside(remaining_blocks_, allocated_everywhere_);
+}
+
+void Comparison::StartHashing() {
+  while (outstanding_count_ < kMaxOutstandingRanges && !IsInterrupted()) {
+    const std::optional<ByteRange> range = remaining_blocks_.FindRun(0, kMaxDataLength);
+    if (!range) return;
+    remaining_blocks_.Remove(*range);
+    ++outstanding_count_;
+    auto request =
+        std::make_shared<HashRequest>(HashRequest{*range, write_path_.StartCapture(*range, replica_mask_)});
+    for (Replica* replica : context_.replicas.Select(replica_mask_)) {
+      replica->link.Send({.type = FrameType::kHash,
+                          .flags = kBackgroundFlag,
+                          .offset = range->offset,
+                          .length = range->length,
+                          .sequence = hash_seed_},
+                         {}, scope_.Bind([this, request](const FrameHeader&, Frame reply) {
+                           request->has_damage |= reply.header.status == FrameStatus::kDamaged;
+                           HandleResult(request, {IsSuccessful(reply) ? std::move(reply.payload) : Buffer()});
+                         }));
+    }
+  }
+}
+
+void Comparison::RequestData(const std::shared_ptr<HashRequest>& request) {
+  request->compares_data = true;
+  request->results.clear();
+  for (Replica* replica : context_.replicas.Select(replica_mask_)) {
+    ReadAroundDamage(*replica, request->range,
+                     scope_.Bind([this, request](absl::StatusOr<PartialData> result) {
+                       HandleResult(request, std::move(result).value_or(PartialData()));
+                     }));
+  }
+}
+
+void Comparison::HandleResult(const std::shared_ptr<HashRequest>& request, PartialData result) {
+  request->results.push_back(std::move(result));
+  if (std::ssize(request->results) < std::popcount(replica_mask_) || IsInterrupted()) return;
+  if (request->has_damage && !request->compares_data) return RequestData(request);
+  --outstanding_count_;
+  context_.counters.compared_bytes += request->range.length;
+  ReportOutcomes(*request);
+  StartHashing();
+  if (IsFinished()) context_.clock.WakeNow();
+}
+
+Comparison::Outcome Comparison::GetOutcome(const HashRequest& request, ByteRange block) {
+  const size_t size = request.compares_data ? kBlockSize : kBlockHashSize;
+  const size_t position = (block.offset - request.range.offset) / kBlockSize * size;
+  const PartialData& first = request.results.front();
+  bool is_equal = true;
+  for (const PartialData& result : request.results) {
+    if (result.damaged_ranges.GetRuns(block) != first.damaged_ranges.GetRuns(block))
+      return Outcome::kUnreadable;
+    is_equal &= std::memcmp(result.data.data() + position, first.data.data() + position, size) == 0;
+  }
+  if (is_equal) return Outcome::kEqual;
+  return request.capture->has_failed_write() || request.capture->HasWriteIn(block) ? Outcome::kRaced
+                                                                                   : Outcome::kDifferent;
+}
+
+void Comparison::ReportOutcomes(const HashRequest& request) {
+  if (absl::c_any_of(request.results, [](const PartialData& result) { return result.data.empty(); })) {
+    return handle_outcome_(request.range, Outcome::kUnreadable);
+  }
+  const auto get_outcome = [&](uint64_t offset) { return GetOutcome(request, {offset, kBlockSize}); };
+  for (ByteRange run{request.range.offset, 0}; run.end() < request.range.end();) {
+    run = {run.end(), kBlockSize};
+    const Outcome outcome = get_outcome(run.offset);
+    while (run.end() < request.range.end() && get_outcome(run.end()) == outcome) run.length += kBlockSize;
+    handle_outcome_(run, outcome);
+  }
+}
+
+}  // namespace sidewinder

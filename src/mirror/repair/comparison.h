@@ -1,0 +1,80 @@
+#pragma once
+
+#include <memory>
+
+#include "mirror/io/partial_read.h"
+#include "mirror/io/write_path.h"
+
+namespace sidewinder {
+
+// One pass that compares blocks on several replicas by hash, as background traffic. Blocks that no replica
+// has allocated are not read. The replicas must receive every write while it runs; equal hashes are then
+// conclusive.
+class Comparison {
+ public:
+  enum class Outcome {
+    kUnallocated,  // On every replica, and therefore equal.
+    kEqual,        // Any damage is in the same sectors on every replica.
+    kDifferent,
+    kRaced,       // The hashes differ, but a concurrent write may explain that.
+    kUnreadable,  // A replica failed to read the blocks, or has damage that another lacks.
+  };
+  static bool IsEqual(Outcome outcome) { return outcome <= Outcome::kEqual; }
+  using OutcomeCallback = absl::AnyInvocable<void(ByteRange range, Outcome outcome)>;
+
+  // Requires an open stream to each replica of `replica_mask`. Starts by fetching their allocation.
+  Comparison(MirrorContext& context, WritePath& write_path, ReplicaMask replica_mask, BlockSet blocks,
+             OutcomeCallback handle_outcome);
+
+  bool HasAllocation() const { return missing_allocation_count_ == 0; }
+  // Excludes from the pass, and returns, the blocks that some replica has not allocated. Requires
+  // HasAllocation().
+  BlockSet ExtractPartlyAllocatedBlocks();
+
+  // Requires HasAllocation(). Idempotent.
+  void StartHashing();
+
+  // True if a stream ended or a write diverged. No more outcomes follow.
+  bool IsInterrupted() const;
+  bool IsFinished() const {
+    return HasAllocation() && outstanding_count_ == 0 && remaining_blocks_.IsEmpty();
+  }
+  ReplicaMask replica_mask() const { return replica_mask_; }
+
+ private:
+  struct HashRequest {
+    ByteRange range;
+    std::shared_ptr<WriteCapture> capture;
+    bool has_damage = false;
+    bool compares_data = false;        // Servers do not hash a damaged range.
+    std::vector<PartialData> results;  // Hashes or data. Empty where the read failed.
+  };
+
+  // Returns the offset of the first allocation window at or after `offset` that has blocks to compare.
+  std::optional<uint64_t> FindNextWindow(uint64_t offset) const;
+  // `allocated_blocks` holds the results of the replica's earlier windows.
+  void RequestAllocation(Replica& replica, uint64_t window_offset, BlockSet allocated_blocks);
+  void HandleAllocationReply(Replica& replica, ByteRange window, const Frame& reply,
+                             BlockSet allocated_blocks);
+  void HandleResult(const std::shared_ptr<HashRequest>& request, PartialData result);
+  void RequestData(const std::shared_ptr<HashRequest>& request);
+  static Outcome GetOutcome(const HashRequest& request, ByteRange block);
+  void ReportOutcomes(const HashRequest& request);
+
+  MirrorContext& context_;
+  WritePath& write_path_;
+  const ReplicaMask replica_mask_;
+  const uint64_t divergence_count_;
+  const uint64_t last_stream_number_;
+  const uint64_t hash_seed_;  // Random, so that a guest cannot prepare colliding blocks.
+  BlockSet remaining_blocks_;
+  OutcomeCallback handle_outcome_;
+  BlockSet allocated_anywhere_;
+  BlockSet allocated_everywhere_;
+  int missing_allocation_count_;
+  int outstanding_count_ = 0;
+  bool has_allocation_error_ = false;
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,93 @@
+#include "mirror/repair/damage_repairer.h"
+
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+// A repair is journaled, so servers do not meter it. One batch per interval bounds it to 5 MiB/s.
+constexpr int kMaxBatchRepairCount = 16;
+constexpr Duration kBatchInterval = 50ms;
+constexpr Duration kFailedRepairDelay = 1s;
+constexpr Duration kMinEventInterval = 10s;
+
+}  // namespace
+
+RangeSet FindUnreadableRanges(const ReplicaSet& replicas) {
+  const ReplicaSet::List sources = replicas.Select(replicas.GetInSyncMask());
+  if (sources.empty()) return {};
+  RangeSet ranges = sources.front()->damage.damaged_ranges();
+  for (const Replica* source : sources) ranges.Intersect(source->damage.damaged_ranges());
+  return ranges;
+}
+
+void DamageRepairer::Advance() {
+  CountRepairs();
+  EmitEvents();
+  for (const Replica* replica : context_.replicas.Select()) {
+    if (outstanding_count_ == 0 && replica->IsReadable()) StartRepairs(*replica);
+  }
+}
+
+bool DamageRepairer::IsIdle() const {
+  const auto needs_repair = [this](const Replica& replica) {
+    return !FindRepairableRanges(replica).IsEmpty();
+  };
+  return outstanding_count_ == 0 && context_.replicas.GetMask(needs_repair) == 0;
+}
+
+RangeSet DamageRepairer::FindRepairableRanges(const Replica& replica) const {
+  if (!replica.IsInSync() || replica.damage.damaged_ranges().IsEmpty()) return {};
+  RangeSet ranges = replica.damage.damaged_ranges();
+  ranges.Remove(FindUnreadableRanges(context_.replicas));
+  return ranges;
+}
+
+void DamageRepairer::StartRepairs(const Replica& replica) {
+  const std::vector<ByteRange> runs = FindRepairableRanges(replica).GetRuns();
+  if (runs.empty() || !context_.clock.CheckDeadline(next_repair_time_)) return;
+  next_repair_time_ = context_.clock.GetTime() + kBatchInterval;
+  uint64_t remaining_bytes = kMaxDataLength;
+  for (const ByteRange run : runs) {
+    if (remaining_bytes == 0 || outstanding_count_ == kMaxBatchRepairCount) return;
+    const ByteRange range{
+        run.offset, std::min({run.length, remaining_bytes, kMaxDataLength - run.offset % kMaxDataLength})};
+    remaining_bytes -= range.length;
+    ++outstanding_count_;
+    read_path_.RewriteRange(range, replica.mask(), [this](const absl::Status& status) {
+      --outstanding_count_;
+      if (!status.ok() && !absl::IsDataLoss(status))
+        next_repair_time_ = context_.clock.GetTime() + kFailedRepairDelay;
+      context_.clock.WakeNow();
+    });
+  }
+}
+
+void DamageRepairer::CountRepairs() {
+  for (Replica* replica : context_.replicas.Select()) {
+    for (const ByteRange range : replica->damage.TakeRepairedRanges().GetRuns()) {
+      context_.counters.repaired_bytes += range.length;
+      unreported_repairs_[replica->id()].Add(range);
+    }
+  }
+}
+
+void DamageRepairer::EmitEvents() {
+  const RangeSet unreadable_ranges = FindUnreadableRanges(context_.replicas);
+  reported_unreadable_ranges_.Intersect(unreadable_ranges);
+  RangeSet new_ranges = unreadable_ranges;
+  new_ranges.Remove(reported_unreadable_ranges_);
+  if (new_ranges.IsEmpty() && unreported_repairs_.empty()) return;
+  if (!context_.clock.CheckDeadline(next_event_time_)) return;
+  next_event_time_ = context_.clock.GetTime() + kMinEventInterval;
+  reported_unreadable_ranges_ = unreadable_ranges;
+  if (!new_ranges.IsEmpty())
+    context_.EmitEvent(MirrorEvent::Kind::kUnreadable, nullptr,
+                       DescribeRanges(SummarizeRanges(new_ranges.GetRuns())));
+  for (const auto& [replica_id, ranges] : unreported_repairs_)
+    context_.EmitEvent(MirrorEvent::Kind::kRepaired, context_.replicas.Find(replica_id),
+                       DescribeRanges(SummarizeRanges(ranges.GetRuns())));
+  unreported_repairs_.clear();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "mirror/io/read_path.h"
+
+namespace sidewinder {
+
+// Returns the sectors that were last seen damaged on every in-sync replica.
+RangeSet FindUnreadableRanges(const ReplicaSet& replicas);
+
+// Rewrites the known damage of each in-sync replica from another one, whichever request found it, and reports
+// repairs and unreadable sectors as events.
+class DamageRepairer {
+ public:
+  DamageRepairer(MirrorContext& context, ReadPath& read_path) : context_(context), read_path_(read_path) {}
+
+  void Advance();
+  // True if no repair runs, and all known damage of the in-sync replicas is beyond repair.
+  bool IsIdle() const;
+
+ private:
+  RangeSet FindRepairableRanges(const Replica& replica) const;
+  void StartRepairs(const Replica& replica);
+  void CountRepairs();
+  void EmitEvents();
+
+  MirrorContext& context_;
+  ReadPath& read_path_;
+  int outstanding_count_ = 0;
+  MonotonicTime next_repair_time_;
+  MonotonicTime next_event_time_;
+  std::map<ReplicaId, RangeSet> unreported_repairs_;
+  RangeSet reported_unreadable_ranges_;
+};
+
+}  // namespace sidewinder

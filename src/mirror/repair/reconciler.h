@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "mirror/io/read_path.h"
+#include "mirror/repair/comparison.h"
+
+namespace sidewinder {
+
+// Empties MirrorContext::unreconciled_blocks in the background. Blocks with equal hashes are dropped from the
+// set; the others are read through the read path, which writes them back to every replica. Guest
+// requests can depend on such a write-back, so it waits for each server's background limit before it starts.
+class Reconciler {
+ public:
+  Reconciler(MirrorContext& context, WritePath& write_path, ReadPath& read_path)
+      : context_(context), write_path_(write_path), read_path_(read_path) {}
+
+  void Advance();
+
+ private:
+  void RepairNextRange();
+  void WriteBack(ByteRange range);
+
+  MirrorContext& context_;
+  WritePath& write_path_;
+  ReadPath& read_path_;
+  std::optional<Comparison> comparison_;
+  BlockSet different_blocks_;
+  bool is_repairing_ = false;
+  size_t unanswered_announcement_count_ = 0;
+  std::optional<ByteRange> announced_range_;
+  MonotonicTime next_pass_time_;
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder

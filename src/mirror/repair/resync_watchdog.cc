@@ -1,0 +1,37 @@
+#include "mirror/repair/resync_watchdog.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kProgressPeriod = 30s;
+// Exceeds the copies in flight, which become dirty again if they fail.
+constexpr uint64_t kMinProgressBytes = 4 * kMiB;
+constexpr Duration kMinAdmissionWait = 5s;
+
+}  // namespace
+
+void ResyncWatchdog::Advance() {
+  std::erase_if(periods_, [this](const auto& entry) {
+    const Replica* replica = context_.replicas.Find(entry.first);
+    return replica == nullptr || replica->IsInSync();
+  });
+  for (const Replica* replica : context_.replicas.Select(~context_.replicas.GetInSyncMask())) {
+    const auto [entry, is_first_period] = periods_.try_emplace(replica->id());
+    Period& period = entry->second;
+    if (!is_first_period && !context_.clock.CheckDeadline(period.end_time)) continue;
+    const uint64_t remaining_bytes = replica->GetResyncByteCount();
+    const bool has_progress = remaining_bytes + kMinProgressBytes < period.initial_remaining_bytes;
+    period = {context_.clock.GetTime() + kProgressPeriod, remaining_bytes,
+              !is_first_period && !has_progress && !IsExcused(*replica)};
+    context_.clock.WakeAt(period.end_time);
+  }
+}
+
+bool ResyncWatchdog::IsExcused(const Replica& replica) const {
+  const bool awaits_admission = replica.role() == ReplicaRole::kTarget && !replica.link.IsStalled() &&
+                                replica.link.GetOldestRequestAge(CreditClass::kControl) > kMinAdmissionWait;
+  const bool awaits_operator = replica.role() == ReplicaRole::kTarget && !replica.disputed_blocks.IsEmpty();
+  return awaits_admission || awaits_operator || context_.replicas.GetMask(&Replica::IsWorking) == 0;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,259 @@
+#include "policy/cluster_health.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+#include "policy/outage_tracker.h"
+#include "policy/server_record.h"
+
+namespace sidewinder {
+namespace {
+
+using pb::admin::ClusterStatus;
+using pb::admin::HealthCheck;
+using pb::admin::Server;
+using pb::admin::Volume;
+
+constexpr double kNearlyFullFraction = 0.75;
+constexpr double kFullFraction = 0.95;
+constexpr double kOvercommitWarningFraction = 0.8;
+constexpr size_t kMaxExampleCount = 3;
+constexpr uint64_t kMaxGuestWaitMicroseconds = 2'000'000;
+
+enum Check {
+  kEtcdFull,
+  kVolumeStalled,
+  kGuestIoDelayed,
+  kDataUnreadable,
+  kScrubMismatch,
+  kDiskFull,
+  kBackingStoreFull,
+  kRebuildsSuspended,
+  kRestoreUnverified,
+  kEtcdUnavailable,
+  kVolumeDegraded,
+  kServerDown,
+  kServerStalled,
+  kDiskFailed,
+  kDiskBadBlocks,
+  kDiskUnprotected,
+  kResyncStuck,
+  kHostDown,
+  kReplicasOrphaned,
+  kDiskNearlyFull,
+  kOvercommitHigh,
+  kCheckCount
+};
+
+struct CheckDefinition {
+  const char* code;
+  HealthCheck::Severity severity;
+  const char* subject;
+  const char* action;
+};
+
+// In the order of Check, which is worst first.
+constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
+    {"ETCD_FULL", HealthCheck::CRITICAL,
+     "etcd is over its quota, so attaches, rejoins and repairs wait, and this status may be out of date",
+     "compact and defragment etcd, then run `etcdctl alarm disarm`"},
+    {"VOLUME_STALLED", HealthCheck::CRITICAL, "volumes that cannot serve I/O",
+     "run `volume show` to see which node each needs"},
+    {"GUEST_IO_DELAYED", HealthCheck::CRITICAL, "a guest request has been waiting for over 2 s",
+     "run `volume list --sort latency --limit 20` to find the volumes"},
+    {"DATA_UNREADABLE", HealthCheck::CRITICAL, "volumes with sectors that no in-sync replica can read",
+     "`volume show` names them; overwrite them from a backup, then run `volume scrub`"},
+    {"SCRUB_MISMATCH", HealthCheck::CRITICAL, "volumes whose replicas differ in data without checksums",
+     "choose a replica with `volume scrub --keep SERVER`"},
+    {"DISK_FULL", HealthCheck::CRITICAL, "disks over 95% full", "move or delete volumes"},
+    {"BACKING_STORE_FULL", HealthCheck::CRITICAL, "disks whose file system or thin pool is out of space",
+     "free or add space there; `server show` prints the disk's path"},
+    {"REBUILDS_SUSPENDED", HealthCheck::CRITICAL,
+     "rebuilds are suspended because many servers are unavailable",
+     "restore the servers, or declare them lost"},
+    {"RESTORE_UNVERIFIED", HealthCheck::CRITICAL, "volumes not yet verified since etcd was restored",
+     "start every server or declare it lost, and remove the disks that do not mount"},
+    {"ETCD_UNAVAILABLE", HealthCheck::WARNING, "etcd does not answer, so attaches, rejoins and repairs wait",
+     "restore a majority of the etcd members"},
+    {"VOLUME_DEGRADED", HealthCheck::WARNING, "volumes with one in-sync replica",
+     "restore the server, or wait for the resync or rebuild"},
+    {"SERVER_DOWN", HealthCheck::WARNING, "servers down", "start the server, or declare it lost"},
+    {"SERVER_STALLED", HealthCheck::WARNING, "servers with a stalled disk",
+     "check the disks and their controller"},
+    {"DISK_FAILED", HealthCheck::WARNING, "failed disks", "replace the disk"},
+    {"DISK_BAD_BLOCKS", HealthCheck::WARNING, "disks with remapped bad blocks", "drain and replace the disk"},
+    {"DISK_UNPROTECTED", HealthCheck::WARNING, "disks with no room for checksums", "move or delete volumes"},
+    {"RESYNC_STUCK", HealthCheck::WARNING, "volumes whose resync makes no progress",
+     "the replica is replaced after rebuild_delay if another server has room"},
+    {"HOST_DOWN", HealthCheck::WARNING, "hosts down with volumes attached",
+     "start the host, or attach its volumes elsewhere with --takeover"},
+    {"REPLICAS_ORPHANED", HealthCheck::WARNING, "servers with replicas that belong to no volume",
+     "list them with `server show`, and free their space with `server delete-orphans`"},
+    {"DISK_NEARLY_FULL", HealthCheck::WARNING, "disks over 75% full", "add disks, or move volumes"},
+    {"OVERCOMMIT_HIGH", HealthCheck::WARNING, "provisioned space is over 80% of the overcommit limit",
+     "add disks, delete volumes, or raise overcommit_ratio"},
+}};
+
+class Findings {
+ public:
+  // `name` is empty for a finding about the whole cluster.
+  void AddIf(bool has_failed, Check check, const std::string& name = "") {
+    if (!has_failed) return;
+    if (++counts_[check] <= kMaxExampleCount && !name.empty()) examples_[check].push_back(name);
+  }
+
+  void WriteChecks(ClusterStatus& status) const {
+    for (int index = 0; index < kCheckCount; ++index) {
+      if (counts_[index] == 0) continue;
+      HealthCheck& check = *status.add_checks();
+      check.set_code(kChecks[index].code);
+      check.set_severity(kChecks[index].severity);
+      check.set_action(kChecks[index].action);
+      check.set_message(kChecks[index].subject);
+      if (!examples_[index].empty()) {
+        *check.mutable_message() +=
+            fmt::format(": {} ({}{})", counts_[index], fmt::join(examples_[index], ", "),
+                        counts_[index] > kMaxExampleCount ? ", ..." : "");
+      }
+      status.set_health(std::max(status.health(), check.severity()));
+    }
+  }
+
+ private:
+  std::array<size_t, kCheckCount> counts_{};
+  std::array<std::vector<std::string>, kCheckCount> examples_;
+};
+
+Server DescribeReport(const pb::ServerRecord& server, const Topology& topology,
+                      const pb::ServerReport& report, bool is_up) {
+  const pb::ServerRegistration& registration = server.registration();
+  const bool is_stalled =
+      std::ranges::count(report.disks(), pb::DiskReport::STALLED, &pb::DiskReport::state) > 0;
+  Server description;
+  description.set_name(registration.name());
+  description.set_state(!is_up ? Server::DOWN : is_stalled ? Server::STALLED : Server::UP);
+  description.set_failure_domain(GetFailureDomain(server));
+  description.set_control_address(registration.control_address());
+  description.set_data_address(registration.data_address());
+  description.set_bandwidth_bytes_per_second(report.bandwidth_bytes_per_second());
+  description.set_background_fraction(report.background_fraction());
+  description.set_guest_bytes_total(report.guest_bytes_total());
+  description.set_resync_bytes_total(report.resync_bytes_total());
+  description.set_provisioned_bytes(topology.GetServerProvisioning(registration.name()).bytes);
+  description.set_replica_count(topology.GetServerProvisioning(registration.name()).replica_count);
+  description.set_draining(server.draining());
+  description.set_lost(server.lost());
+  description.set_version(registration.version());
+  *description.mutable_orphaned_replicas() = server.orphaned_replicas();
+  for (const auto& disk_report : report.disks()) {
+    pb::admin::Disk& disk = *description.add_disks();
+    *disk.mutable_report() = disk_report;
+    disk.set_provisioned_bytes(topology.GetDiskProvisioning(disk_report.disk_id()).bytes);
+    disk.set_replica_count(topology.GetDiskProvisioning(disk_report.disk_id()).replica_count);
+    disk.set_draining(IsDiskDraining(server, disk_report.disk_id()));
+    description.set_capacity_bytes(description.capacity_bytes() + disk_report.capacity_bytes());
+    description.set_allocated_bytes(description.allocated_bytes() + disk_report.allocated_bytes());
+  }
+  return description;
+}
+
+void CountServer(const Server& server, ClusterStatus& status, Findings& findings) {
+  const bool is_down = server.state() == Server::DOWN;
+  status.set_up_server_count(status.up_server_count() + (server.state() == Server::UP));
+  status.set_stalled_server_count(status.stalled_server_count() + (server.state() == Server::STALLED));
+  status.set_down_server_count(status.down_server_count() + is_down);
+  status.set_disk_count(status.disk_count() + server.disks_size());
+  if (server.lost() && is_down) return;
+  status.set_capacity_bytes(status.capacity_bytes() + server.capacity_bytes());
+  status.set_allocated_bytes(status.allocated_bytes() + server.allocated_bytes());
+  status.set_provisioned_bytes(status.provisioned_bytes() + server.provisioned_bytes());
+  findings.AddIf(is_down, kServerDown, server.name());
+  findings.AddIf(!server.orphaned_replicas().empty(), kReplicasOrphaned, server.name());
+  findings.AddIf(server.state() == Server::STALLED, kServerStalled, server.name());
+  for (const auto& disk : server.disks()) {
+    const pb::DiskReport& report = disk.report();
+    const std::string name = fmt::format("{} disk {}", server.name(), report.index());
+    const bool has_failed = report.state() == pb::DiskReport::FAILED;
+    status.set_up_disk_count(status.up_disk_count() + (!is_down && report.state() == pb::DiskReport::UP));
+    status.set_failed_disk_count(status.failed_disk_count() + has_failed);
+    findings.AddIf(report.remapped_block_count() > 0, kDiskBadBlocks, name);
+    findings.AddIf(report.lacks_checksum_space(), kDiskUnprotected, name);
+    findings.AddIf(has_failed, report.is_out_of_space() ? kBackingStoreFull : kDiskFailed, name);
+    findings.AddIf(report.allocated_bytes() > kNearlyFullFraction * report.capacity_bytes(), kDiskNearlyFull,
+                   name);
+    findings.AddIf(report.allocated_bytes() > kFullFraction * report.capacity_bytes(), kDiskFull, name);
+  }
+}
+
+void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& findings) {
+  std::array<uint32_t, Volume::State_ARRAYSIZE> state_counts{};
+  for (const SharedVolume& volume : fleet.volumes) {
+    const VolumeHealth health = AssessVolume(*volume, fleet.topology);
+    const std::string& name = volume->layout().name();
+    ++state_counts[health.state];
+    const bool is_attached = !volume->owner_host().empty() && !volume->is_repair();
+    status.set_attached_volume_count(status.attached_volume_count() + is_attached);
+    status.set_moving_volume_count(status.moving_volume_count() + HasRetiringReplica(*volume));
+    for (const ReplicaAssessment& replica : health.replicas) {
+      if (replica.location->retiring()) continue;
+      status.set_resync_remaining_bytes(status.resync_remaining_bytes() +
+                                        replica.report->resync_remaining_bytes());
+    }
+    findings.AddIf(health.state == Volume::STALLED, kVolumeStalled, name);
+    findings.AddIf(std::ranges::count_if(health.replicas, &ReplicaAssessment::IsInSync) == 1, kVolumeDegraded,
+                   name);
+    findings.AddIf(volume->unreadable().total_bytes() > 0, kDataUnreadable, name);
+    findings.AddIf(std::ranges::any_of(health.replicas, &ReplicaAssessment::IsStuck), kResyncStuck, name);
+    findings.AddIf(volume->status().has_disputed() || volume->last_scrub().mismatch_bytes() > 0,
+                   kScrubMismatch, name);
+    findings.AddIf(!fleet.topology.IsVerified(*volume), kRestoreUnverified, name);
+  }
+  status.set_healthy_volume_count(state_counts[Volume::HEALTHY]);
+  status.set_degraded_volume_count(state_counts[Volume::DEGRADED]);
+  status.set_resyncing_volume_count(state_counts[Volume::RESYNCING]);
+  status.set_stalled_volume_count(state_counts[Volume::STALLED]);
+}
+
+}  // namespace
+
+Server DescribeServer(const pb::ServerRecord& server, const Topology& topology) {
+  return DescribeReport(server, topology, server.report(), topology.IsServerUp(server.registration().name()));
+}
+
+Server DescribeServer(const pb::ServerRecord& server, const Topology& topology,
+                      const pb::ServerReport& live_report) {
+  Server description = DescribeReport(server, topology, live_report, /*is_up=*/true);
+  description.set_refreshed(true);
+  return description;
+}
+
+ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& policy,
+                             const ControllerObservations& observations) {
+  const Topology& topology = fleet.topology;
+  ClusterStatus status;
+  Findings findings;
+  status.set_server_count(topology.servers.size());
+  status.set_host_count(topology.hosts.size());
+  status.set_volume_count(fleet.volumes.size());
+  for (const auto& [name, server] : topology.servers)
+    CountServer(DescribeServer(*server, topology), status, findings);
+  for (const auto& [name, host] : topology.hosts) {
+    status.set_up_host_count(status.up_host_count() + topology.IsHostUp(name));
+    findings.AddIf(!topology.IsHostUp(name) && topology.GetHostVolumeCount(name) > 0, kHostDown, name);
+  }
+  CountVolumes(fleet, status, findings);
+  findings.AddIf(AreRebuildsSuspended(topology, policy), kRebuildsSuspended);
+  const double provisioning_limit = policy.overcommit_ratio * status.capacity_bytes();
+  findings.AddIf(status.provisioned_bytes() > kOvercommitWarningFraction * provisioning_limit,
+                 kOvercommitHigh);
+  findings.AddIf(!observations.etcd_status.ok(),
+                 absl::IsResourceExhausted(observations.etcd_status) ? kEtcdFull : kEtcdUnavailable);
+  findings.AddIf(observations.traffic.oldest_wait_microseconds() > kMaxGuestWaitMicroseconds,
+                 kGuestIoDelayed);
+  *status.mutable_traffic() = observations.traffic;
+  findings.WriteChecks(status);
+  return status;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,205 @@
+#include "policy/grants.h"
+
+#include <fmt/format.h>
+
+#include "base/coverage.h"
+#include "base/status_macros.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+absl::Status MakeNotOwnerError(const pb::VolumeRecord& volume, const std::string& host) {
+  return absl::PermissionDeniedError(
+      fmt::format("host {} does not own volume {}", host, volume.layout().name()));
+}
+
+absl::Status CheckNotDetached(const pb::VolumeRecord& volume) {
+  if (!volume.clean()) return absl::OkStatus();
+  return absl::PermissionDeniedError(
+      fmt::format("generation={} of volume {} has detached", volume.generation(), volume.layout().name()));
+}
+
+// PermissionDenied stops the caller's mirror, so a grant that a restored record lacks gets Unavailable.
+absl::Status CheckGeneration(const pb::VolumeRecord& volume, const std::string& host, uint64_t generation) {
+  if (generation < volume.generation()) {
+    return absl::PermissionDeniedError(fmt::format("generation={} of volume {} is below the granted {}",
+                                                   generation, volume.layout().name(), volume.generation()));
+  }
+  const std::string& grantee = volume.session().host();  // Empty if a restore has lost it.
+  if (generation > volume.generation() || (grantee.empty() && host != volume.owner_host())) {
+    CountRareBranch("control.unknown_generation");
+    return absl::UnavailableError(
+        fmt::format("etcd holds no grant of generation={} of volume {}", generation, volume.layout().name()));
+  }
+  if (host != volume.owner_host() || (!grantee.empty() && host != grantee)) {
+    return MakeNotOwnerError(volume, host);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckMembers(const pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
+  if (record.in_sync_replica_ids().empty()) return absl::InvalidArgumentError("in_sync_replica_ids is empty");
+  for (const ReplicaId replica_id : record.in_sync_replica_ids()) {
+    // An attach does not fence a lost replica, so it must never rejoin and become a survivor.
+    const bool rejoins_after_loss = ContainsId(volume.layout().lost_replica_ids(), replica_id) &&
+                                    !IsInSync(volume.membership(), replica_id);
+    if (FindReplica(volume, replica_id) == nullptr || rejoins_after_loss) {
+      CountRareBranch("control.removed_replica_reported");
+      return absl::FailedPreconditionError(
+          fmt::format("replica_id={:016x} of volume {} was removed or declared lost", replica_id,
+                      volume.layout().name()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// The verification after a restore of etcd can miss a replica that was joining. The owner's first report then
+// names it, and only another verification can adopt it.
+absl::Status RevokeIncompleteVerification(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
+  if (volume.restore_epoch() == 0 || IsFromOwner(volume.membership())) return absl::OkStatus();
+  for (const ReplicaId replica_id : record.in_sync_replica_ids()) {
+    if (FindReplica(volume, replica_id) != nullptr ||
+        ContainsId(volume.layout().lost_replica_ids(), replica_id))
+      continue;
+    CountRareBranch("control.verification_revoked");
+    volume.clear_restore_epoch();
+    return absl::UnavailableError(
+        fmt::format("replica_id={:016x} of volume {} is unknown since the restore of etcd", replica_id,
+                    volume.layout().name()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ReplaceMembership(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
+  SW_RETURN_IF_ERROR(CheckMembers(volume, record));
+  // A restore stores version 0, with the count of a final record that the owner may since have withdrawn.
+  const uint64_t stored_count = IsFromOwner(volume.membership()) ? volume.membership().ejection_count() : 0;
+  const uint64_t ejection_count = std::max(stored_count, record.ejection_count());
+  *volume.mutable_membership() = record;
+  volume.clear_rolled_back_replica_ids();
+  volume.mutable_membership()->set_ejection_count(ejection_count);
+  for (const ReplicaId replica_id : record.in_sync_replica_ids()) {
+    SetIdPresent(*volume.mutable_incomplete_replica_ids(), replica_id, false);
+  }
+  return absl::OkStatus();
+}
+
+void AdoptLaterMarks(pb::MembershipRecord& record, const pb::MembershipRecord& source_record) {
+  const auto get_position = [](const pb::ReplicaMark& entry) {
+    return std::pair(GetMountCount(entry.mark().mount_id()), entry.mark().sequence());
+  };
+  auto& marks = *record.mutable_marks();
+  for (const pb::ReplicaMark& source_entry : source_record.marks()) {
+    const auto entry = std::ranges::find(marks, source_entry.replica_id(), &pb::ReplicaMark::replica_id);
+    if (entry == marks.end()) {
+      *marks.Add() = source_entry;
+    } else if (get_position(source_entry) > get_position(*entry)) {
+      *entry = source_entry;
+    }
+  }
+}
+
+absl::Status StartSession(pb::VolumeRecord& volume, const pb::AcquireVolumeRequest& request) {
+  if (volume.session().host() == request.caller().host() &&
+      request.unix_microseconds() < volume.session().request_unix_microseconds()) {
+    CountRareBranch("control.delayed_acquire");
+    return absl::UnavailableError(fmt::format("unix_microseconds={} precedes the last granted request at {}",
+                                              request.unix_microseconds(),
+                                              volume.session().request_unix_microseconds()));
+  }
+  pb::VolumeRecord::Session& session = *volume.mutable_session();
+  session.set_host(request.caller().host());
+  session.set_session_id(request.session_id());
+  session.set_request_unix_microseconds(request.unix_microseconds());
+  session.set_previous_generation(volume.generation());
+  session.set_was_clean(volume.clean());
+  volume.set_clean(false);
+  volume.clear_status();
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<pb::Grant> GrantVolume(pb::VolumeRecord& volume, const pb::AcquireVolumeRequest& request,
+                                      uint64_t unix_milliseconds) {
+  const std::string& host = request.caller().host();
+  if (host.empty() || (host != volume.owner_host() && host != volume.standby_host())) {
+    return MakeNotOwnerError(volume, host);
+  }
+  // A handover waits for the owner to finish its guest's requests, which may still need a grant.
+  if (host != volume.owner_host() || volume.transition() == pb::VolumeRecord::DETACH) {
+    return absl::UnavailableError(fmt::format("volume {} is changing its owner", volume.layout().name()));
+  }
+  if (volume.session().host() == host && volume.session().session_id() == request.session_id()) {
+    CountRareBranch("control.repeated_acquire");
+    SW_RETURN_IF_ERROR(CheckNotDetached(volume));
+  } else {
+    SW_RETURN_IF_ERROR(StartSession(volume, request));
+    volume.set_generation(AdvanceCounter(volume.generation(), unix_milliseconds));
+  }
+  pb::Grant grant;
+  grant.set_generation(volume.generation());
+  grant.set_previous_generation(volume.session().previous_generation());
+  grant.set_clean(volume.session().was_clean());
+  *grant.mutable_record() = volume.membership();
+  *grant.mutable_layout() = volume.layout();
+  return grant;
+}
+
+void AddDiskMarks(pb::Grant& grant, const pb::ServerRecord& server) {
+  if (grant.clean()) return;
+  for (const auto& replica : grant.layout().replicas()) {
+    for (const pb::DiskMark& disk_mark : server.marks()) {
+      if (disk_mark.disk_id() != replica.disk_id() || !AppliesToReplica(disk_mark, replica.replica_id()))
+        continue;
+      pb::ReplicaMark& replica_mark = *grant.mutable_record()->add_marks();
+      replica_mark.set_replica_id(replica.replica_id());
+      *replica_mark.mutable_mark() = disk_mark.mark();
+    }
+  }
+}
+
+absl::StatusOr<pb::MembershipRecord> FetchMembership(const pb::VolumeRecord& volume, const std::string& host,
+                                                     uint64_t generation) {
+  SW_RETURN_IF_ERROR(CheckGeneration(volume, host, generation));
+  SW_RETURN_IF_ERROR(CheckNotDetached(volume));
+  return volume.membership();
+}
+
+absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
+                             const pb::MembershipRecord& record) {
+  SW_RETURN_IF_ERROR(CheckGeneration(volume, host, record.generation()));
+  if (GetVersion(record) == GetVersion(volume.membership())) return absl::OkStatus();
+  SW_RETURN_IF_ERROR(CheckNotDetached(volume));
+  if (GetVersion(record) < GetVersion(volume.membership())) {
+    CountRareBranch("control.outdated_record");
+    return absl::FailedPreconditionError(
+        fmt::format("(incarnation={}, epoch={}) of volume {} is below the stored ({}, {})",
+                    record.incarnation(), record.epoch(), volume.layout().name(),
+                    volume.membership().incarnation(), volume.membership().epoch()));
+  }
+  SW_RETURN_IF_ERROR(RevokeIncompleteVerification(volume, record));
+  return ReplaceMembership(volume, record);
+}
+
+absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host,
+                               const pb::MembershipRecord& record) {
+  SW_RETURN_IF_ERROR(CheckGeneration(volume, host, record.generation()));
+  if (volume.clean()) return absl::OkStatus();
+  // A stopped mirror cannot change its record, so the detach ends without the clean flag. The next
+  // verification then has no serving owner, and waits for every server.
+  if (!RevokeIncompleteVerification(volume, record).ok()) return absl::OkStatus();
+  if (GetVersion(record) >= GetVersion(volume.membership())) {
+    SW_RETURN_IF_ERROR(ReplaceMembership(volume, record));
+  } else {
+    // etcd holds an uncommitted rejoin, whose marks predate the last writes.
+    CountRareBranch("control.detach_during_rejoin");
+    AdoptLaterMarks(*volume.mutable_membership(), record);
+  }
+  volume.set_clean(true);
+  volume.clear_status();
+  return absl::OkStatus();
+}
+
+}  // namespace sidewinder

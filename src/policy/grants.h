@@ -1,0 +1,30 @@
+#pragma once
+
+#include "policy/volume_record.h"
+
+// etcd's side of the membership protocol. mirror/membership/witnesses.h states the contracts and status
+// codes.
+//
+// Invariants: the stored set contains the true in-sync set, the stored version only rises, and only the owner
+// changes it, in the last generation granted.
+namespace sidewinder {
+
+// The attach transaction: raises the generation, and returns and clears the clean flag.
+absl::StatusOr<pb::Grant> GrantVolume(pb::VolumeRecord& volume, const pb::AcquireVolumeRequest& request,
+                                      uint64_t unix_milliseconds);
+
+// Adds to an unclean grant the marks of `server`'s disks, which stand in for those that the last owner did
+// not report. Call it for each server of the layout.
+void AddDiskMarks(pb::Grant& grant, const pb::ServerRecord& server);
+
+absl::StatusOr<pb::MembershipRecord> FetchMembership(const pb::VolumeRecord& volume, const std::string& host,
+                                                     uint64_t generation);
+
+// A record that names a replica which the verification after a restore of etcd has missed makes `volume`
+// unverified again. StoreMembership then returns Unavailable, so the caller must store `volume` in any case.
+absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
+                             const pb::MembershipRecord& record);
+absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host,
+                               const pb::MembershipRecord& record);
+
+}  // namespace sidewinder

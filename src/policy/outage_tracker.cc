@@ -1,0 +1,51 @@
+#include "policy/outage_tracker.h"
+
+#include <utility>
+
+namespace sidewinder {
+namespace {
+
+bool IsServerWorking(const Topology& topology, const pb::ServerRecord& server) {
+  return topology.IsServerUp(server.registration().name()) &&
+         std::ranges::count(server.report().disks(), pb::DiskReport::UP, &pb::DiskReport::state) > 0;
+}
+
+}  // namespace
+
+bool AreRebuildsSuspended(const Topology& topology, const ControlPolicy& policy) {
+  int unavailable_count = 0;
+  for (const auto& [name, server] : topology.servers) {
+    unavailable_count += !server->lost() && topology.GetServerProvisioning(name).replica_count > 0 &&
+                         !IsServerWorking(topology, *server);
+  }
+  return unavailable_count > std::max(1.0, policy.max_unavailable_server_fraction * topology.servers.size());
+}
+
+void OutageTracker::ObserveTopology(const Topology& topology, const ControlPolicy& policy,
+                                    MonotonicTime current_time) {
+  const auto previous_outages = std::exchange(outage_start_times_, {});
+  const auto previous_failures = std::exchange(failure_start_times_, {});
+  due_disk_ids_.clear();
+  const auto continue_timer = [&](DiskId disk_id, const auto& previous_times, auto& start_times,
+                                  Duration delay) {
+    const auto previous = previous_times.find(disk_id);
+    start_times[disk_id] = previous == previous_times.end() ? current_time : previous->second;
+    if (current_time - start_times[disk_id] >= delay) due_disk_ids_.insert(disk_id);
+  };
+  // A suspension restarts the outage timers, so the last servers to return get the full delay.
+  const bool is_suspended = AreRebuildsSuspended(topology, policy);
+  for (const auto& [name, server] : topology.servers) {
+    const bool is_working = IsServerWorking(topology, *server);
+    if (is_suspended && !is_working) continue;
+    for (const auto& disk : server->report().disks()) {
+      if (is_working && disk.state() == pb::DiskReport::UP) continue;
+      continue_timer(disk.disk_id(), previous_outages, outage_start_times_, policy.rebuild_delay);
+      if (is_working && disk.state() == pb::DiskReport::FAILED) {
+        continue_timer(disk.disk_id(), previous_failures, failure_start_times_,
+                       policy.failed_disk_rebuild_delay);
+      }
+    }
+  }
+}
+
+}  // namespace sidewinder

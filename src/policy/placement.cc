@@ -1,0 +1,183 @@
+#include "policy/placement.h"
+
+#include <fmt/format.h>
+
+#include <limits>
+
+#include "base/units.h"
+#include "policy/server_record.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr int kCandidateCount = 3;
+
+// Draws nodes until `get_cost` has accepted kCandidateCount, and returns the cheapest, or null.
+template <typename Node, typename CostFunction>
+const Node* ChooseCheapestOfSample(const absl::btree_map<std::string, std::shared_ptr<const Node>>& nodes,
+                                   std::mt19937_64& random, CostFunction get_cost) {
+  std::vector<const Node*> remaining;
+  remaining.reserve(nodes.size());
+  for (const auto& [name, node] : nodes) remaining.push_back(node.get());
+  const Node* best_node = nullptr;
+  double best_cost = std::numeric_limits<double>::infinity();
+  for (int candidate_count = 0; candidate_count < kCandidateCount && !remaining.empty();
+       remaining.pop_back()) {
+    std::swap(remaining[random() % remaining.size()], remaining.back());
+    const std::optional<double> cost = get_cost(*remaining.back());
+    if (!cost) continue;
+    ++candidate_count;
+    if (*cost < best_cost) {
+      best_cost = *cost;
+      best_node = remaining.back();
+    }
+  }
+  return best_node;
+}
+
+}  // namespace
+
+uint64_t GenerateId(std::mt19937_64& random) { return std::max<uint64_t>(random(), 1); }
+
+PlacementRequest MakeReplacementRequest(const pb::VolumeRecord& volume, ReplicaId old_replica_id) {
+  PlacementRequest request{.size_bytes = volume.layout().size_bytes()};
+  for (const pb::ReplicaLocation* replica : ListKeptReplicas(volume)) {
+    if (replica->replica_id() != old_replica_id) request.peer_servers.push_back(replica->server());
+  }
+  return request;
+}
+
+Placer::Placer(const Topology& topology, double overcommit_ratio, std::mt19937_64& random)
+    : topology_(topology), overcommit_ratio_(overcommit_ratio), random_(random) {}
+
+absl::StatusOr<pb::ReplicaLocation> Placer::PlaceReplica(const PlacementRequest& request) {
+  if (!request.required_server.empty()) return PlaceOnRequiredServer(request);
+  const pb::ServerRecord* chosen =
+      ChooseCheapestOfSample(topology_.servers, random_, [&](const auto& server) -> std::optional<double> {
+        if (FindServerConflict(server, request) || !ChooseDisk(server, request.size_bytes))
+          return std::nullopt;
+        return GetServerUtilization(server);
+      });
+  if (chosen != nullptr) return MakeLocation(*chosen, *ChooseDisk(*chosen, request.size_bytes));
+  return absl::ResourceExhaustedError(fmt::format(
+      "no available server{} has {}; start or add servers, delete volumes, or raise overcommit_ratio",
+      request.peer_servers.empty() ? "" : " in a second failure domain",
+      DescribeDiskRequirement(request.size_bytes)));
+}
+
+absl::StatusOr<pb::ReplicaLocation> Placer::PlaceOnRequiredServer(const PlacementRequest& request) {
+  const pb::ServerRecord* server = topology_.FindServer(request.required_server);
+  if (server == nullptr) return MakeNotFoundError("server", request.required_server);
+  if (const char* conflict = FindServerConflict(*server, request)) {
+    return absl::FailedPreconditionError(fmt::format("server {} {}", request.required_server, conflict));
+  }
+  if (const pb::DiskReport* disk = ChooseDisk(*server, request.size_bytes))
+    return MakeLocation(*server, *disk);
+  return absl::ResourceExhaustedError(fmt::format("server {} lacks {}", request.required_server,
+                                                  DescribeDiskRequirement(request.size_bytes)));
+}
+
+std::optional<std::string> Placer::ChooseRepairHost() {
+  const pb::HostRegistration* chosen =
+      ChooseCheapestOfSample(topology_.hosts, random_, [&](const auto& host) -> std::optional<double> {
+        if (!topology_.IsHostUp(host.name())) return std::nullopt;
+        return topology_.GetHostVolumeCount(host.name());
+      });
+  return chosen == nullptr ? std::nullopt : std::optional(chosen->name());
+}
+
+const char* Placer::FindServerConflict(const pb::ServerRecord& server,
+                                       const PlacementRequest& request) const {
+  const std::string& name = server.registration().name();
+  if (server.lost()) return "was declared lost";
+  if (server.draining()) return "is draining";
+  if (!topology_.IsServerUp(name)) return "is down";
+  if (std::ranges::count(request.excluded_servers, name) > 0) return "is excluded from this placement";
+  for (const std::string& peer_name : request.peer_servers) {
+    if (peer_name == name) return "already holds a replica of the volume";
+    const pb::ServerRecord* peer = topology_.FindServer(peer_name);
+    if (peer != nullptr && GetFailureDomain(*peer) == GetFailureDomain(server)) {
+      return "is in the same failure domain as the other replica";
+    }
+  }
+  return nullptr;
+}
+
+bool Placer::HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& disk,
+                         uint64_t size_bytes) const {
+  return disk.state() == pb::DiskReport::UP && !IsDiskWornOut(disk) &&
+         !IsDiskDraining(server, disk.disk_id()) &&
+         disk.allocated_bytes() < kMaxPlacementAllocatedFraction * disk.capacity_bytes() &&
+         IsWithinOvercommitLimit(disk, size_bytes);
+}
+
+int64_t Placer::GetProvisionedBytes(const pb::DiskReport& disk) const {
+  return topology_.GetDiskProvisioning(disk.disk_id()).bytes +
+         pending_.GetDiskProvisioning(disk.disk_id()).bytes;
+}
+
+bool Placer::IsWithinOvercommitLimit(const pb::DiskReport& disk, uint64_t added_bytes) const {
+  return GetProvisionedBytes(disk) + added_bytes <= overcommit_ratio_ * disk.capacity_bytes();
+}
+
+absl::Status Placer::CheckGrowth(const pb::VolumeRecord& volume, uint64_t added_bytes) const {
+  for (const pb::ReplicaLocation* replica : ListKeptReplicas(volume)) {
+    const pb::ServerRecord* server = topology_.FindServer(replica->server());
+    const pb::DiskReport* disk = server ? FindDiskById(server->report(), replica->disk_id()) : nullptr;
+    if (added_bytes == 0 || disk == nullptr || IsWithinOvercommitLimit(*disk, added_bytes)) continue;
+    return absl::ResourceExhaustedError(fmt::format(
+        "disk {} of server {} cannot take another {} within overcommit_ratio={}; move the replica first",
+        disk->index(), replica->server(), FormatSize(added_bytes), overcommit_ratio_));
+  }
+  return absl::OkStatus();
+}
+
+pb::ReplicaLocation Placer::MakeLocation(const pb::ServerRecord& server, const pb::DiskReport& disk) {
+  pb::ReplicaLocation location;
+  location.set_replica_id(GenerateId(random_));
+  location.set_server(server.registration().name());
+  location.set_data_address(server.registration().data_address());
+  location.set_disk_id(disk.disk_id());
+  location.set_disk_index(disk.index());
+  return location;
+}
+
+// Counts both the space in use and the space that thin replicas may still take.
+double Placer::GetUtilization(double provisioned_bytes, double allocated_bytes, double capacity_bytes) const {
+  return (provisioned_bytes / overcommit_ratio_ + allocated_bytes) / capacity_bytes;
+}
+
+double Placer::GetServerUtilization(const pb::ServerRecord& server) const {
+  double allocated_bytes = 0;
+  double capacity_bytes = 0;
+  for (const auto& disk : server.report().disks()) {
+    allocated_bytes += disk.allocated_bytes();
+    capacity_bytes += disk.capacity_bytes();
+  }
+  const std::string& name = server.registration().name();
+  return GetUtilization(
+      topology_.GetServerProvisioning(name).bytes + pending_.GetServerProvisioning(name).bytes,
+      allocated_bytes, capacity_bytes);
+}
+
+const pb::DiskReport* Placer::ChooseDisk(const pb::ServerRecord& server, uint64_t size_bytes) const {
+  const pb::DiskReport* best_disk = nullptr;
+  double best_utilization = std::numeric_limits<double>::infinity();
+  for (const auto& disk : server.report().disks()) {
+    if (!HasCapacity(server, disk, size_bytes)) continue;
+    const double utilization =
+        GetUtilization(GetProvisionedBytes(disk) + size_bytes, disk.allocated_bytes(), disk.capacity_bytes());
+    if (utilization < best_utilization) {
+      best_utilization = utilization;
+      best_disk = &disk;
+    }
+  }
+  return best_disk;
+}
+
+std::string Placer::DescribeDiskRequirement(uint64_t size_bytes) const {
+  return fmt::format("a working disk that is under {:.0f}% full and can take {} within overcommit_ratio={}",
+                     kMaxPlacementAllocatedFraction * 100, FormatSize(size_bytes), overcommit_ratio_);
+}
+
+}  // namespace sidewinder

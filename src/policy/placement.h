@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+#include <random>
+
+#include "policy/topology.h"
+
+namespace sidewinder {
+
+// A disk that has more than this fraction allocated takes no new replica.
+inline constexpr double kMaxPlacementAllocatedFraction = 0.85;
+
+struct PlacementRequest {
+  uint64_t size_bytes = 0;
+  std::vector<std::string> peer_servers;  // The replica goes into another failure domain than these.
+  std::vector<std::string> excluded_servers;
+  std::string required_server;  // Empty means any.
+};
+
+// A replica that has been placed and is not yet in a layout.
+struct PendingReplica {
+  pb::ReplicaLocation location;
+  uint64_t size_bytes = 0;
+};
+
+// The constraints on a replacement for `old_replica_id`. It may share a server with the replica that it
+// replaces.
+PlacementRequest MakeReplacementRequest(const pb::VolumeRecord& volume, ReplicaId old_replica_id);
+
+// Chooses disks and hosts. Taking the emptiest of a few random candidates balances the load, gives each
+// server many peers, and keeps a new, empty server from receiving every rebuild. The references must outlive
+// it.
+class Placer {
+ public:
+  // The sizes of a disk's replicas may sum to `overcommit_ratio` times its capacity.
+  Placer(const Topology& topology, double overcommit_ratio, std::mt19937_64& random);
+
+  void CountPendingReplica(const PendingReplica& replica) {
+    pending_.CountReplica(replica.location, replica.size_bytes, 1);
+  }
+
+  // Returns a location with a new replica id, or an error that names the unmet constraint.
+  absl::StatusOr<pb::ReplicaLocation> PlaceReplica(const PlacementRequest& request);
+
+  // ResourceExhausted if growing each replica by `added_bytes` would pass the overcommit limit of its disk.
+  absl::Status CheckGrowth(const pb::VolumeRecord& volume, uint64_t added_bytes) const;
+
+  // Returns nothing if no host is up.
+  std::optional<std::string> ChooseRepairHost();
+
+  // Returns the constraint of `request` that `server` violates, or null.
+  const char* FindServerConflict(const pb::ServerRecord& server, const PlacementRequest& request) const;
+  bool HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& disk, uint64_t size_bytes) const;
+  pb::ReplicaLocation MakeLocation(const pb::ServerRecord& server, const pb::DiskReport& disk);
+
+ private:
+  int64_t GetProvisionedBytes(const pb::DiskReport& disk) const;
+  bool IsWithinOvercommitLimit(const pb::DiskReport& disk, uint64_t added_bytes) const;
+  double GetUtilization(double provisioned_bytes, double allocated_bytes, double capacity_bytes) const;
+  double GetServerUtilization(const pb::ServerRecord& server) const;
+  const pb::DiskReport* ChooseDisk(const pb::ServerRecord& server, uint64_t size_bytes) const;
+  absl::StatusOr<pb::ReplicaLocation> PlaceOnRequiredServer(const PlacementRequest& request);
+  std::string DescribeDiskRequirement(uint64_t size_bytes) const;
+
+  const Topology& topology_;
+  Topology pending_;  // Only its provisioning is used.
+  const double overcommit_ratio_;
+  std::mt19937_64& random_;
+};
+
+// Returns a random, non-zero identifier.
+uint64_t GenerateId(std::mt19937_64& random);
+
+}  // namespace sidewinder

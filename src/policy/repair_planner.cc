@@ -1,0 +1,225 @@
+#include "policy/repair_planner.h"
+
+#include <fmt/format.h>
+
+#include "base/coverage.h"
+#include "base/status_macros.h"
+#include "policy/layout_changes.h"
+#include "policy/ownership.h"
+#include "policy/server_record.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+using Kind = RepairStep::Kind;
+
+std::optional<RepairStep> PlanLayoutCleanup(const pb::VolumeRecord& volume, const Topology& topology) {
+  for (const auto& replica : volume.layout().replicas()) {
+    if (IsReplicaRemovable(volume, replica)) return RepairStep{.kind = Kind::kRemoveRetired};
+    const pb::ServerRecord* server = topology.FindServer(replica.server());
+    const pb::DiskReport* disk = server ? FindDiskById(server->report(), replica.disk_id()) : nullptr;
+    if (disk == nullptr) continue;
+    const std::string& data_address = server->registration().data_address();
+    if (data_address == replica.data_address() && disk->index() == replica.disk_index()) continue;
+    RepairStep step{.kind = Kind::kUpdateLocation, .replica = replica};
+    step.replica.set_data_address(data_address);
+    step.replica.set_disk_index(disk->index());
+    return step;
+  }
+  return std::nullopt;
+}
+
+// Moves whose targets keep failing can fill the layout. Gives up the stale replica least likely to be of use.
+std::optional<RepairStep> PlanStaleRemoval(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                                           ReplicaId old_replica_id) {
+  const auto get_usefulness = [&](const ReplicaAssessment& replica) {
+    const ReplicaId replica_id = replica.location->replica_id();
+    return std::tuple(IsInSync(volume.membership(), replica_id), replica.IsReachable(),
+                      replica.condition == ReplicaCondition::kUnreachable, !replica.location->retiring());
+  };
+  const ReplicaAssessment least_useful = std::ranges::min(health.replicas, {}, get_usefulness);
+  const pb::ReplicaLocation& replica = *least_useful.location;
+  // The next step would create a usable replacement again.
+  const bool is_usable =
+      least_useful.IsReachable() && !replica.retiring() && replica.replica_id() != old_replica_id;
+  if (is_usable || IsInSync(volume.membership(), replica.replica_id())) return std::nullopt;
+  CountRareBranch("control.full_layout");
+  return RepairStep{.kind = Kind::kRemoveStale, .replica = replica};
+}
+
+// Whether a mirror could now resync a replica or finish a move.
+bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
+  if (!health.HasSource()) return false;
+  int kept_source_count = 0;
+  for (const ReplicaAssessment& replica : health.replicas) {
+    if (replica.location->retiring()) continue;
+    if (!replica.IsInSync() && replica.IsReachable()) return true;
+    // Only a mirror can eject it, which a full layout needs before it can be replaced.
+    if (!replica.IsReachable() && health.replicas.size() >= kFullLayoutReplicaCount &&
+        IsInSync(volume.membership(), replica.location->replica_id())) {
+      return true;
+    }
+    kept_source_count += replica.IsSource();
+  }
+  return HasRetiringReplica(volume) && kept_source_count >= 2;
+}
+
+// An unclean attach has to fence every replica of the stored set that is not lost.
+bool CanAttach(const pb::VolumeRecord& volume, const VolumeHealth& health) {
+  const auto blocks_attach = [&](const ReplicaAssessment& replica) {
+    return IsInSync(volume.membership(), replica.location->replica_id()) &&
+           replica.condition != ReplicaCondition::kAvailable && replica.condition != ReplicaCondition::kLost;
+  };
+  return health.HasSource() && (volume.clean() || std::ranges::none_of(health.replicas, blocks_attach));
+}
+
+bool IsRepairActive(const pb::VolumeRecord& volume, const VolumeHealth& health, uint64_t unix_milliseconds) {
+  // Stopping a mirror that does not serve would leave the volume unclean.
+  const pb::AttachmentStatus& status = volume.status();
+  const bool is_idle = status.state() == pb::AttachmentStatus::DEGRADED ||
+                       (status.state() == pb::AttachmentStatus::HEALTHY && status.unreconciled_bytes() == 0);
+  return !is_idle || status.scrub_remaining_bytes() > 0 ||
+         unix_milliseconds < volume.hold_until_unix_milliseconds() || HasMirrorWork(volume, health);
+}
+
+}  // namespace
+
+std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, MonotonicTime current_time,
+                                                   uint64_t unix_milliseconds) {
+  outages_.ObserveTopology(fleet.topology, policy_, current_time);
+  ObserveStuckReplicas(fleet, current_time);
+  Topology topology = fleet.topology;  // Also counts the load of the steps planned so far.
+  std::vector<RepairStep> steps;
+  for (const SharedVolume& volume : fleet.volumes) {
+    if (!topology.IsVerified(*volume)) continue;
+    const VolumeHealth health = AssessVolume(*volume, topology);
+    std::optional<RepairStep> step = PlanLayoutCleanup(*volume, topology);
+    if (!step) step = PlanReplacement(*volume, health, topology);
+    if (!step) step = PlanAttachment(*volume, health, topology, unix_milliseconds);
+    if (!step) continue;
+    step->volume = volume;
+    steps.push_back(*std::move(step));
+  }
+  return steps;
+}
+
+void RepairPlanner::ObserveStuckReplicas(const FleetSnapshot& fleet, MonotonicTime current_time) {
+  const auto previous_times = std::exchange(stuck_start_times_, {});
+  overdue_replica_ids_.clear();
+  for (const SharedVolume& volume : fleet.volumes) {
+    if (std::ranges::none_of(volume->status().replicas(), &pb::AttachmentStatus::Replica::is_resync_stuck))
+      continue;
+    for (const VolumeHealth health = AssessVolume(*volume, fleet.topology);
+         const ReplicaAssessment& replica : health.replicas) {
+      if (!replica.IsStuck()) continue;
+      const ReplicaId replica_id = replica.location->replica_id();
+      const auto previous = previous_times.find(replica_id);
+      stuck_start_times_[replica_id] = previous == previous_times.end() ? current_time : previous->second;
+      if (current_time - stuck_start_times_[replica_id] >= policy_.rebuild_delay)
+        overdue_replica_ids_.insert(replica_id);
+    }
+  }
+}
+
+const char* RepairPlanner::FindReplacementReason(const ReplicaAssessment& replica,
+                                                 const Topology& topology) const {
+  if (replica.location->retiring()) return nullptr;
+  if (replica.condition == ReplicaCondition::kLost) return "the replica was declared lost";
+  if (replica.condition == ReplicaCondition::kMissing) return "the replica is missing from its server";
+  if (replica.condition == ReplicaCondition::kRolledBack) return "the replica lacks acknowledged writes";
+  if (outages_.IsRebuildDue(replica.location->disk_id())) {
+    return replica.condition == ReplicaCondition::kDiskFailed ? "the disk has failed"
+                                                              : "the disk was unavailable for rebuild_delay";
+  }
+  if (overdue_replica_ids_.contains(replica.location->replica_id()))
+    return "the resync made no progress for rebuild_delay";
+  if (IsDiskWornOut(topology.GetDiskReport(*replica.location))) return "the disk has too many bad blocks";
+  const pb::ServerRecord* server = topology.FindServer(replica.location->server());
+  return server != nullptr && IsDiskDraining(*server, replica.location->disk_id()) ? "the disk is draining"
+                                                                                   : nullptr;
+}
+
+std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord& volume,
+                                                         const VolumeHealth& health, Topology& topology) {
+  if (!health.HasSource()) return std::nullopt;
+  const auto plan_step = [&](ReplicaId old_replica_id, const char* reason) -> std::optional<RepairStep> {
+    PlacementRequest request = MakeReplacementRequest(volume, old_replica_id);
+    if (overdue_replica_ids_.contains(old_replica_id))
+      request.excluded_servers.push_back(FindReplica(volume, old_replica_id)->server());
+    const auto location = Placer(topology, policy_.overcommit_ratio, random_).PlaceReplica(request);
+    if (!location.ok()) return std::nullopt;
+    if (health.replicas.size() >= kFullLayoutReplicaCount)
+      return PlanStaleRemoval(volume, health, old_replica_id);
+    topology.CountReplica(*location, volume.layout().size_bytes(), 1);
+    return RepairStep{
+        .kind = Kind::kReplace, .replica = *location, .old_replica_id = old_replica_id, .reason = reason};
+  };
+  if (ListKeptReplicas(volume).size() < 2) return plan_step(0, "the volume has one replica");
+  for (const ReplicaAssessment& replica : health.replicas) {
+    const char* reason = FindReplacementReason(replica, topology);
+    if (reason == nullptr) continue;
+    if (auto step = plan_step(replica.location->replica_id(), reason)) return step;
+  }
+  return std::nullopt;
+}
+
+std::optional<RepairStep> RepairPlanner::PlanAttachment(const pb::VolumeRecord& volume,
+                                                        const VolumeHealth& health, Topology& topology,
+                                                        uint64_t unix_milliseconds) {
+  if (volume.is_repair()) {
+    if (!topology.IsHostUp(volume.owner_host())) return RepairStep{.kind = Kind::kForceDetach};
+    const bool is_detaching = volume.transition() == pb::VolumeRecord::DETACH;
+    if (!is_detaching && IsRepairActive(volume, health, unix_milliseconds)) return std::nullopt;
+    return RepairStep{.kind = Kind::kDetach};
+  }
+  // Attaching an unclean volume reconciles it, after which one replica suffices for its next attach.
+  const bool needs_mirror = !volume.clean() || HasMirrorWork(volume, health);
+  if (!volume.owner_host().empty() || !needs_mirror || !CanAttach(volume, health)) return std::nullopt;
+  const std::optional<std::string> host =
+      Placer(topology, policy_.overcommit_ratio, random_).ChooseRepairHost();
+  if (!host) return std::nullopt;
+  ++topology.host_volume_counts[*host];
+  return RepairStep{.kind = Kind::kAttach, .host = *host};
+}
+
+absl::StatusOr<std::vector<pb::Tombstone>> ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step,
+                                                           uint64_t unix_milliseconds) {
+  const auto get_position = [](const pb::VolumeRecord& record) {
+    return std::tuple(record.layout().volume_id(), record.layout().revision(), record.assignment_sequence(),
+                      record.hold_until_unix_milliseconds());
+  };
+  if (get_position(volume) != get_position(*step.volume) ||
+      (step.kind == Kind::kRemoveStale && IsInSync(volume.membership(), step.replica.replica_id()))) {
+    return absl::AbortedError(
+        fmt::format("volume {} has changed since the step was planned", volume.layout().name()));
+  }
+  switch (step.kind) {
+    case Kind::kRemoveRetired:
+      return RemoveRetiredReplicas(volume, unix_milliseconds);
+    case Kind::kRemoveStale:
+      return RemoveStaleReplica(volume, step.replica.replica_id(), unix_milliseconds);
+    case Kind::kUpdateLocation:
+      for (auto& replica : *volume.mutable_layout()->mutable_replicas()) {
+        if (replica.replica_id() == step.replica.replica_id()) replica = step.replica;
+      }
+      RaiseLayoutRevision(volume, unix_milliseconds);
+      break;
+    case Kind::kReplace:
+      SW_RETURN_IF_ERROR(AddReplacement(volume, step.old_replica_id, step.replica, unix_milliseconds));
+      break;
+    case Kind::kAttach:
+      SW_RETURN_IF_ERROR(AssignHost(volume, step.host, AttachKind::kRepair, unix_milliseconds));
+      break;
+    case Kind::kDetach:
+      BeginDetach(volume, unix_milliseconds);
+      break;
+    case Kind::kForceDetach:
+      BeginDetach(volume, unix_milliseconds);
+      FinishTransition(volume, volume.assignment_sequence(), unix_milliseconds);
+      break;
+  }
+  return std::vector<pb::Tombstone>();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "policy/outage_tracker.h"
+#include "policy/placement.h"
+#include "policy/volume_health.h"
+
+namespace sidewinder {
+
+// The next step for one volume.
+struct RepairStep {
+  enum class Kind {
+    kRemoveRetired,   // A replacement is in sync.
+    kRemoveStale,     // The layout is full, and `replica` makes room for a replacement.
+    kUpdateLocation,  // `replica` has a new address or disk index.
+    kReplace,         // Create `replica` on its server first.
+    kAttach,          // Attach the detached volume to `host` for repair.
+    kDetach,          // The repair has ended or cannot continue.
+    kForceDetach,     // The repair host is down.
+  };
+
+  Kind kind{};
+  SharedVolume volume;  // The record that the step was planned for.
+  pb::ReplicaLocation replica;
+  ReplicaId old_replica_id = 0;  // For kReplace.
+  std::string reason;            // For kReplace.
+  std::string host;
+};
+
+// Plans rebuilds, drains and the repair of detached volumes. Deterministic.
+class RepairPlanner {
+ public:
+  RepairPlanner(const ControlPolicy& policy, uint64_t seed) : policy_(policy), random_(seed) {}
+
+  // Returns at most one step per volume. Call it about once a second, since it also times the outages.
+  std::vector<RepairStep> PlanRepairs(const FleetSnapshot& fleet, MonotonicTime current_time,
+                                      uint64_t unix_milliseconds);
+
+ private:
+  void ObserveStuckReplicas(const FleetSnapshot& fleet, MonotonicTime current_time);
+  const char* FindReplacementReason(const ReplicaAssessment& replica, const Topology& topology) const;
+  std::optional<RepairStep> PlanReplacement(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                                            Topology& topology);
+  std::optional<RepairStep> PlanAttachment(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                                           Topology& topology, uint64_t unix_milliseconds);
+
+  const ControlPolicy policy_;
+  std::mt19937_64 random_;
+  OutageTracker outages_;
+  absl::flat_hash_map<ReplicaId, MonotonicTime> stuck_start_times_;
+  absl::flat_hash_set<ReplicaId> overdue_replica_ids_;  // Stuck for rebuild_delay.
+};
+
+// Applies `step` to the current record; afterwards send the owner its assignment. Fails with Aborted if the
+// layout or the assignment has changed since the planning, so two leaders can waste work but never conflict.
+// Store the returned tombstones in the same transaction.
+absl::StatusOr<std::vector<pb::Tombstone>> ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step,
+                                                           uint64_t unix_milliseconds);
+
+}  // namespace sidewinder

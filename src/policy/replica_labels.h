@@ -1,0 +1,29 @@
+#pragma once
+
+#include "policy/topology.h"
+
+// Labels keep on the replicas what a restore of etcd must not lose: the volume's size, and which other
+// replicas exist. Both are therefore written to labels before they are committed in etcd.
+namespace sidewinder {
+
+// The label of `layout`, to be written to `replicas`.
+struct LabelUpdate {
+  pb::VolumeLayout layout;
+  std::vector<pb::ReplicaLocation> replicas;
+};
+
+// Labels the available replicas of `volume`.
+LabelUpdate PlanLabels(const pb::VolumeRecord& volume, const Topology& topology);
+// The same, with a label that also names `replacement`. It may enter this revision of the layout once one
+// replica has stored that label.
+LabelUpdate PlanAnnouncement(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replacement,
+                             const Topology& topology);
+
+// Grows `volume` if the replicas `labelled_ids`, which have stored `size_bytes`, include every in-sync one.
+// For a clean volume one suffices, since the next attach stores the size in its membership record.
+absl::Status CommitResize(pb::VolumeRecord& volume, uint64_t size_bytes, const IdList& labelled_ids,
+                          uint64_t unix_milliseconds);
+
+bool IsLabelOutdated(const pb::StoredReplica& stored, const pb::VolumeLayout& layout);
+
+}  // namespace sidewinder

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "policy/volume_health.h"
+
+// What an operator's declaration of loss does to one volume.
+//
+// Usually nothing: the replica gets an ordinary replacement. Only an attach that cannot learn the last
+// committed record needs more, namely the permission not to fence the replica. That permission is final: no
+// host opens the replica again, and its data is kept for a salvage.
+namespace sidewinder {
+
+enum class LossRisk {
+  kNone,       // Another replica is known to be in sync, or the loss was accepted earlier.
+  kUncertain,  // The last owner cannot be asked, so it may have ejected the other replicas.
+  kLost,       // No other replica is in sync.
+};
+
+// True if the owner's `status` is that of a mirror which has committed a record in the last generation.
+bool IsServingOwner(const pb::VolumeRecord& volume, const pb::AttachmentStatus& status);
+
+// `health` must include the owner's live status if `owner_is_serving`.
+LossRisk AssessReplicaLoss(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                           ReplicaId lost_replica_id, bool owner_is_serving);
+
+// Accepts LossRisk::kUncertain: lets an attach proceed without fencing `replica_id`. Returns false, and
+// changes nothing, if the stored set has no other replica that is not lost: the volume is then intact if that
+// replica ever returns.
+bool MarkReplicaLost(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds);
+
+// Returns the last replica that MarkReplicaLost gave up and whose disk is up again, or null.
+const pb::ReplicaLocation* FindReturnedReplica(const pb::VolumeRecord& volume, const Topology& topology);
+
+}  // namespace sidewinder

@@ -1,0 +1,128 @@
+#include "policy/server_record.h"
+
+#include "base/coverage.h"
+#include "base/time.h"
+#include "policy/volume_record.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr int kMaxEarlierMarkCount = 128;
+// Exceeds any delay of a call, and bounds how long a server whose clock was set back is ignored.
+constexpr Duration kMaxHeartbeatDelay = 30s;
+
+// Such a heartbeat can list disks that have been replaced since, and so make their successors look missing.
+bool IsFromEarlierProcess(const pb::ServerHeartbeat& heartbeat, const pb::ServerRegistration& stored) {
+  const uint64_t start_time = stored.start_unix_microseconds();
+  return heartbeat.registration().start_unix_microseconds() != start_time &&
+         heartbeat.unix_microseconds() < start_time &&
+         std::cmp_less(start_time - heartbeat.unix_microseconds(), kMaxHeartbeatDelay / 1us);
+}
+
+pb::DiskReport SummarizeDisk(const pb::DiskReport& disk, const pb::ServerReport& report,
+                             const pb::ServerReport& previous_report) {
+  pb::DiskReport summary;
+  if (disk.disk_id() != 0) {
+    summary.set_disk_id(disk.disk_id());
+    summary.set_capacity_bytes(disk.capacity_bytes());
+    summary.set_allocated_bytes(disk.allocated_bytes());
+    summary.set_bandwidth_bytes_per_second(disk.bandwidth_bytes_per_second());
+    *summary.mutable_rolled_back_replica_ids() = disk.rolled_back_replica_ids();
+  } else if (const pb::DiskReport* previous = FindDiskByIndex(previous_report, disk.index())) {
+    if (FindDiskById(report, previous->disk_id()) == nullptr) summary = *previous;
+  }
+  summary.set_index(disk.index());
+  summary.set_path(disk.path());
+  summary.set_state(disk.state());
+  summary.set_error(disk.error());
+  summary.set_is_out_of_space(disk.is_out_of_space());
+  return summary;
+}
+
+bool IsOfCurrentMount(const pb::DiskMark& stored, const pb::DiskReport& disk) {
+  return stored.disk_id() == disk.disk_id() && stored.mark().mount_id() == disk.mark().mount_id();
+}
+
+// Leaves in `stored` the replicas that `disk` lacks or has flagged. Returns false if none is left.
+bool RemoveIntactReplicas(pb::DiskMark& stored, const pb::DiskReport& disk) {
+  if (!disk.has_intact_replicas()) return false;
+  if (!stored.has_replicas()) *stored.mutable_replicas()->mutable_ids() = disk.rolled_back_replica_ids();
+  for (const ReplicaId replica_id : disk.intact_replicas().ids())
+    SetIdPresent(*stored.mutable_replicas()->mutable_ids(), replica_id, false);
+  return !stored.replicas().ids().empty();
+}
+
+void AdvanceMarks(pb::ServerRecord& server, const pb::DiskReport& disk,
+                  const pb::ServerHeartbeat& heartbeat) {
+  auto& marks = *server.mutable_marks();
+  const auto is_current = [&](const pb::DiskMark& stored) { return IsOfCurrentMount(stored, disk); };
+  const auto is_earlier = [&](const pb::DiskMark& stored) {
+    return stored.disk_id() == disk.disk_id() && !is_current(stored);
+  };
+  const auto is_unchecked = [&](const pb::DiskMark& stored) {
+    return is_earlier(stored) && std::ranges::count(heartbeat.checked_marks(), stored.SerializeAsString(),
+                                                    &pb::DiskMark::SerializeAsString) == 0;
+  };
+  if (std::ranges::none_of(marks, is_current)) {
+    if (std::ranges::any_of(marks, is_unchecked)) return CountRareBranch("control.unchecked_disk_mark");
+    for (auto stored = marks.begin(); stored != marks.end();)
+      stored = is_earlier(*stored) && !RemoveIntactReplicas(*stored, disk) ? marks.erase(stored) : stored + 1;
+    pb::DiskMark& added = *marks.Add();
+    added.set_disk_id(disk.disk_id());
+    *added.mutable_mark() = disk.mark();
+  }
+  pb::DiskMark& current = *std::ranges::find_if(marks, is_current);
+  if (disk.mark().sequence() < current.mark().sequence()) return;
+  *current.mutable_mark() = disk.mark();
+  if (disk.has_intact_replicas()) *current.mutable_replicas() = disk.intact_replicas();
+}
+
+void TrimMarks(pb::ServerRecord& server) {
+  auto& marks = *server.mutable_marks();
+  const int max_count = server.report().disks_size() + kMaxEarlierMarkCount;
+  for (auto mark = marks.begin(); mark != marks.end() && marks.size() > max_count;) {
+    const bool is_latest =
+        std::ranges::count(mark, marks.end(), mark->disk_id(), &pb::DiskMark::disk_id) == 1;
+    mark =
+        is_latest && FindDiskById(server.report(), mark->disk_id()) != nullptr ? mark + 1 : marks.erase(mark);
+  }
+}
+
+}  // namespace
+
+void ApplyServerHeartbeat(pb::ServerRecord& server, const pb::ServerHeartbeat& heartbeat) {
+  if (IsFromEarlierProcess(heartbeat, server.registration()))
+    return CountRareBranch("control.delayed_heartbeat");
+  *server.mutable_registration() = heartbeat.registration();
+  pb::ServerReport summary;
+  summary.set_bandwidth_bytes_per_second(heartbeat.report().bandwidth_bytes_per_second());
+  summary.set_background_fraction(heartbeat.report().background_fraction());
+  for (const auto& disk : heartbeat.report().disks()) {
+    *summary.add_disks() = SummarizeDisk(disk, heartbeat.report(), server.report());
+    if (disk.disk_id() != 0 && disk.mark().mount_id() != 0) AdvanceMarks(server, disk, heartbeat);
+  }
+  *server.mutable_report() = std::move(summary);
+  TrimMarks(server);
+}
+
+const pb::DiskReport* FindDiskById(const pb::ServerReport& report, DiskId disk_id) {
+  const auto disk = std::ranges::find(report.disks(), disk_id, &pb::DiskReport::disk_id);
+  return disk == report.disks().end() ? nullptr : &*disk;
+}
+
+const pb::DiskReport* FindDiskByIndex(const pb::ServerReport& report, uint32_t disk_index) {
+  const auto disk = std::ranges::find(report.disks(), disk_index, &pb::DiskReport::index);
+  return disk == report.disks().end() ? nullptr : &*disk;
+}
+
+bool IsDiskDraining(const pb::ServerRecord& server, DiskId disk_id) {
+  return server.draining() || ContainsId(server.draining_disk_ids(), disk_id);
+}
+
+const std::string& GetFailureDomain(const pb::ServerRecord& server) {
+  const pb::ServerRegistration& registration = server.registration();
+  return registration.failure_domain().empty() ? registration.name() : registration.failure_domain();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,84 @@
+#include "policy/topology.h"
+
+#include <fmt/format.h>
+
+#include "policy/server_record.h"
+
+namespace sidewinder {
+namespace {
+
+template <typename Map>
+typename Map::mapped_type GetOrDefault(const Map& map, const typename Map::key_type& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? typename Map::mapped_type() : entry->second;
+}
+
+}  // namespace
+
+const pb::ServerRecord* Topology::FindServer(const std::string& name) const {
+  const auto entry = servers.find(name);
+  return entry == servers.end() ? nullptr : entry->second.get();
+}
+
+const pb::HostRegistration* Topology::FindHost(const std::string& name) const {
+  return GetOrDefault(hosts, name).get();
+}
+
+const pb::DiskReport& Topology::GetDiskReport(const pb::ReplicaLocation& replica) const {
+  const pb::ServerRecord* server = FindServer(replica.server());
+  const pb::DiskReport* disk =
+      server != nullptr ? FindDiskById(server->report(), replica.disk_id()) : nullptr;
+  return disk != nullptr ? *disk : pb::DiskReport::default_instance();
+}
+
+Provisioning Topology::GetDiskProvisioning(DiskId disk_id) const {
+  return GetOrDefault(disk_provisioning, disk_id);
+}
+
+Provisioning Topology::GetServerProvisioning(const std::string& name) const {
+  return GetOrDefault(server_provisioning, name);
+}
+
+int Topology::GetHostVolumeCount(const std::string& name) const {
+  return GetOrDefault(host_volume_counts, name);
+}
+
+void Topology::CountVolume(const pb::VolumeRecord& volume, int sign) {
+  for (const auto& replica : volume.layout().replicas())
+    CountReplica(replica, volume.layout().size_bytes(), sign);
+  for (const std::string& host : {volume.owner_host(), volume.standby_host()}) {
+    if (!host.empty()) host_volume_counts[host] += sign;
+  }
+}
+
+void Topology::CountReplica(const pb::ReplicaLocation& replica, uint64_t size_bytes, int sign) {
+  for (Provisioning* total :
+       {&disk_provisioning[replica.disk_id()], &server_provisioning[replica.server()]}) {
+    total->replica_count += sign;
+    total->bytes += sign * static_cast<int64_t>(size_bytes);
+  }
+}
+
+ReplicaCondition Topology::GetReplicaCondition(const pb::VolumeRecord& volume,
+                                               const pb::ReplicaLocation& replica) const {
+  const pb::ServerRecord* server = FindServer(replica.server());
+  const bool is_up = server != nullptr && IsServerUp(replica.server());
+  if (ContainsId(volume.layout().lost_replica_ids(), replica.replica_id())) return ReplicaCondition::kLost;
+  if (server == nullptr) return ReplicaCondition::kUnreachable;
+  if (server->lost() && !is_up) return ReplicaCondition::kLost;
+  const pb::DiskReport* disk = FindDiskById(server->report(), replica.disk_id());
+  if (disk == nullptr || ContainsId(volume.missing_replica_ids(), replica.replica_id())) {
+    return ReplicaCondition::kMissing;
+  }
+  if (is_up && disk->state() == pb::DiskReport::FAILED) return ReplicaCondition::kDiskFailed;
+  if (!is_up || disk->state() != pb::DiskReport::UP) return ReplicaCondition::kUnreachable;
+  const bool is_rolled_back = ContainsId(disk->rolled_back_replica_ids(), replica.replica_id()) ||
+                              ContainsId(volume.rolled_back_replica_ids(), replica.replica_id());
+  return is_rolled_back ? ReplicaCondition::kRolledBack : ReplicaCondition::kAvailable;
+}
+
+absl::Status MakeNotFoundError(const std::string& kind, const std::string& name) {
+  return absl::NotFoundError(fmt::format("{} {} does not exist", kind, name));
+}
+
+}  // namespace sidewinder

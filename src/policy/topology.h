@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
+#include "policy/volume_record.h"
+
+namespace sidewinder {
+
+// Records are immutable once shared, which makes a snapshot of the fleet cheap.
+using SharedVolume = std::shared_ptr<const pb::VolumeRecord>;
+
+// What the layouts of all volumes put on one disk or server.
+struct Provisioning {
+  int64_t replica_count = 0;
+  int64_t bytes = 0;
+};
+
+// Whether a replica can be used, judged without the host. Says nothing about being in sync.
+enum class ReplicaCondition {
+  kAvailable,
+  kRolledBack,   // It answers, but lacks writes that it acknowledged.
+  kUnreachable,  // Its server is down, or its disk is stalled or not yet mounted.
+  kDiskFailed,
+  kMissing,  // Its disk was replaced or does not have it.
+  kLost,     // Declared by an operator.
+};
+
+// True once bad blocks have used half of the spare blocks. Such a disk is emptied.
+inline bool IsDiskWornOut(const pb::DiskReport& disk) {
+  return disk.remapped_block_count() > disk.spare_block_count();
+}
+
+// The nodes of the cluster, their liveness and their load. Copyable.
+struct Topology {
+  // Both return null for an unknown name.
+  const pb::ServerRecord* FindServer(const std::string& name) const;
+  const pb::HostRegistration* FindHost(const std::string& name) const;
+  const pb::DiskReport& GetDiskReport(
+      const pb::ReplicaLocation& replica) const;  // Empty for an unknown disk.
+  bool IsServerUp(const std::string& name) const { return server_presence_counts.contains(name); }
+  bool IsHostUp(const std::string& name) const { return host_presence_counts.contains(name); }
+
+  Provisioning GetDiskProvisioning(DiskId disk_id) const;
+  Provisioning GetServerProvisioning(const std::string& name) const;
+  int GetHostVolumeCount(const std::string& name) const;
+
+  // `sign` is 1 to add the load and -1 to remove it.
+  void CountVolume(const pb::VolumeRecord& volume, int sign);
+  void CountReplica(const pb::ReplicaLocation& replica, uint64_t size_bytes, int sign);
+
+  ReplicaCondition GetReplicaCondition(const pb::VolumeRecord& volume,
+                                       const pb::ReplicaLocation& replica) const;
+
+  // False from a restore of etcd until the record has been compared with the nodes; see restore.h.
+  bool IsVerified(const pb::VolumeRecord& volume) const {
+    return volume.restore_epoch() >= cluster.restore_epoch();
+  }
+
+  pb::ClusterRecord cluster;
+  absl::btree_map<std::string, std::shared_ptr<const pb::ServerRecord>> servers;
+  absl::btree_map<std::string, std::shared_ptr<const pb::HostRegistration>> hosts;
+
+  // The maps below are for look-up only, because their order is not deterministic.
+  // How many controllers receive each node's heartbeats. A node that is down has no entry.
+  absl::flat_hash_map<std::string, int> server_presence_counts;
+  absl::flat_hash_map<std::string, int> host_presence_counts;
+  absl::flat_hash_map<DiskId, Provisioning> disk_provisioning;
+  absl::flat_hash_map<std::string, Provisioning> server_provisioning;
+  absl::flat_hash_map<std::string, int> host_volume_counts;
+};
+
+struct FleetSnapshot {
+  Topology topology;
+  std::vector<SharedVolume> volumes;  // Sorted by name.
+};
+
+// NotFound, as in "server server9 does not exist".
+absl::Status MakeNotFoundError(const std::string& kind, const std::string& name);
+
+}  // namespace sidewinder

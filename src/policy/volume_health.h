@@ -1,0 +1,46 @@
+#pragma once
+
+#include "absl/container/inlined_vector.h"
+#include "policy/topology.h"
+#include "proto/admin.pb.h"
+
+namespace sidewinder {
+
+struct ReplicaAssessment {
+  bool IsInSync() const { return state == pb::admin::Replica::IN_SYNC; }
+  // It can serve reads and be the source of a resync now.
+  bool IsSource() const { return IsInSync() && condition == ReplicaCondition::kAvailable; }
+  bool IsReachable() const { return condition == ReplicaCondition::kAvailable; }
+  // Its server reports no fault, and yet its owner cannot resync it.
+  bool IsStuck() const { return IsReachable() && !location->retiring() && report->is_resync_stuck(); }
+
+  const pb::ReplicaLocation* location = nullptr;
+  const pb::AttachmentStatus::Replica* report = nullptr;  // Never null; empty if the owner has sent none.
+  ReplicaCondition condition = ReplicaCondition::kAvailable;
+  bool is_disconnected = false;  // From its owner. Known only from a live status.
+  pb::admin::Replica::State state = pb::admin::Replica::STALE;
+};
+
+// Points into the arguments of AssessVolume.
+struct VolumeHealth {
+  bool HasSource() const { return std::ranges::any_of(replicas, &ReplicaAssessment::IsSource); }
+
+  pb::admin::Volume::State state = pb::admin::Volume::STALLED;
+  absl::InlinedVector<ReplicaAssessment, kMaxReplicaCount> replicas;
+};
+
+// Combines what etcd, the servers and the owner say. A replica is in sync only if none of them denies it.
+// `live_status` is the owner's answer just now, or null to use its last stored report.
+VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topology,
+                          const pb::AttachmentStatus* live_status = nullptr);
+
+// Returns `volume` with the replicas that its owner has added or rejoined since it was read. `live_status`
+// must have been read after it. A whole move can lie in between, and would show as the loss of the old
+// replica.
+SharedVolume AddOwnerProgress(SharedVolume volume, const pb::AttachmentStatus& live_status);
+
+// Leaves `refreshed` unset.
+pb::admin::Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
+                                 const pb::AttachmentStatus* live_status = nullptr);
+
+}  // namespace sidewinder

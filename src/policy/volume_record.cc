@@ -1,0 +1,106 @@
+#include "policy/volume_record.h"
+
+#include <fmt/format.h>
+
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr int kMaxRecentRequestCount = 8;
+
+}  // namespace
+
+void SetIdPresent(IdList& ids, uint64_t id, bool is_present) {
+  const auto position = std::find(ids.begin(), ids.end(), id);
+  if (is_present && position == ids.end()) {
+    ids.Add(id);
+  } else if (!is_present && position != ids.end()) {
+    ids.erase(position);
+  }
+}
+
+absl::Status ValidateVolumeSize(uint64_t size_bytes) {
+  if (size_bytes > 0 && size_bytes % kSectorSize == 0 && size_bytes <= kMaxVolumeSize)
+    return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("size_bytes={} must be a positive multiple of {} up to {} TiB", size_bytes, kSectorSize,
+                  kMaxVolumeSize / kTiB));
+}
+
+pb::VolumeRecord MakeVolumeRecord(const pb::VolumeLayout& layout, uint64_t unix_milliseconds) {
+  pb::VolumeRecord volume;
+  *volume.mutable_layout() = layout;
+  volume.mutable_layout()->set_revision(AdvanceCounter(0, unix_milliseconds));
+  for (const auto& replica : layout.replicas()) {
+    volume.mutable_membership()->add_in_sync_replica_ids(replica.replica_id());
+  }
+  volume.set_clean(true);
+  volume.set_created_unix_milliseconds(unix_milliseconds);
+  return volume;
+}
+
+const pb::ReplicaLocation* FindReplica(const pb::VolumeRecord& volume, ReplicaId replica_id) {
+  for (const auto& replica : volume.layout().replicas()) {
+    if (replica.replica_id() == replica_id) return &replica;
+  }
+  return nullptr;
+}
+
+std::vector<const pb::ReplicaLocation*> ListKeptReplicas(const pb::VolumeRecord& volume) {
+  std::vector<const pb::ReplicaLocation*> replicas;
+  for (const auto& replica : volume.layout().replicas()) {
+    if (!replica.retiring()) replicas.push_back(&replica);
+  }
+  return replicas;
+}
+
+bool HasRetiringReplica(const pb::VolumeRecord& volume) {
+  return std::ranges::any_of(volume.layout().replicas(), &pb::ReplicaLocation::retiring);
+}
+
+bool HasReplicaOn(const pb::VolumeRecord& volume, const std::string& server) {
+  return std::ranges::count(volume.layout().replicas(), server, &pb::ReplicaLocation::server) > 0;
+}
+
+bool ApplyReplicaAudit(pb::VolumeRecord& volume, ReplicaId replica_id, const pb::StoredReplica* stored) {
+  const bool is_missing = stored == nullptr;
+  bool is_rolled_back = false;
+  if (!is_missing && volume.owner_host().empty()) {
+    std::vector<WriteMark> mount_history;
+    for (const auto& mark : stored->mount_history()) mount_history.push_back(DecodeMark(mark));
+    is_rolled_back = std::ranges::any_of(volume.membership().marks(), [&](const pb::ReplicaMark& entry) {
+      return entry.replica_id() == replica_id && !IsMarkCovered(DecodeMark(entry.mark()), mount_history);
+    });
+  }
+  const bool has_changed = is_missing != ContainsId(volume.missing_replica_ids(), replica_id) ||
+                           is_rolled_back != ContainsId(volume.rolled_back_replica_ids(), replica_id);
+  SetIdPresent(*volume.mutable_missing_replica_ids(), replica_id, is_missing);
+  SetIdPresent(*volume.mutable_rolled_back_replica_ids(), replica_id, is_rolled_back);
+  return has_changed;
+}
+
+std::string MakeReplicaLabel(const pb::VolumeLayout& layout, uint64_t restore_epoch) {
+  pb::ReplicaLabel label;
+  label.set_volume_name(layout.name());
+  label.set_size_bytes(layout.size_bytes());
+  label.set_restore_epoch(restore_epoch);
+  label.set_layout_revision(layout.revision());
+  for (const pb::ReplicaLocation& replica : layout.replicas()) {
+    label.add_replica_ids(replica.replica_id());
+    label.set_newest_server(replica.server());
+  }
+  return label.SerializeAsString();
+}
+
+bool WasRequestApplied(const pb::VolumeRecord& volume, uint64_t request_id) {
+  return ContainsId(volume.recent_request_ids(), request_id);
+}
+
+void RememberRequest(pb::VolumeRecord& volume, uint64_t request_id) {
+  IdList& request_ids = *volume.mutable_recent_request_ids();
+  SetIdPresent(request_ids, request_id, request_id != 0);
+  if (request_ids.size() > kMaxRecentRequestCount) request_ids.erase(request_ids.begin());
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <string>
+
+#include "base/types.h"
+#include "proto/records.pb.h"
+
+// src/policy holds the controller's decisions as pure functions on the records of proto/records.proto. The
+// caller reads a record, applies one transition and stores the result by compare-and-swap. A transition that
+// fails leaves the record unchanged. `unix_milliseconds` is always the caller's wall clock.
+namespace sidewinder {
+
+using IdList = google::protobuf::RepeatedField<uint64_t>;
+
+inline bool ContainsId(const IdList& ids, uint64_t id) { return std::ranges::count(ids, id) > 0; }
+// Adds or removes `id`.
+void SetIdPresent(IdList& ids, uint64_t id, bool is_present);
+
+// The next generation, layout revision or assignment sequence. Following the clock keeps these from repeating
+// after etcd is restored from a snapshot.
+constexpr uint64_t AdvanceCounter(uint64_t previous, uint64_t unix_milliseconds) {
+  return std::max(previous + 1, unix_milliseconds);
+}
+
+absl::Status ValidateVolumeSize(uint64_t size_bytes);
+
+// Returns a detached, clean volume. Requires that the replicas of `layout` exist and have equal content.
+pb::VolumeRecord MakeVolumeRecord(const pb::VolumeLayout& layout, uint64_t unix_milliseconds);
+
+// Returns null if the layout does not name `replica_id`.
+const pb::ReplicaLocation* FindReplica(const pb::VolumeRecord& volume, ReplicaId replica_id);
+
+// Replicas that are not retiring.
+std::vector<const pb::ReplicaLocation*> ListKeptReplicas(const pb::VolumeRecord& volume);
+bool HasRetiringReplica(const pb::VolumeRecord& volume);
+bool HasReplicaOn(const pb::VolumeRecord& volume, const std::string& server);
+
+// Records whether the replica is missing (`stored` is null), or lacks writes of a volume that is detached.
+// Returns whether the record has changed. `stored` must have been listed after `volume` got its membership.
+bool ApplyReplicaAudit(pb::VolumeRecord& volume, ReplicaId replica_id, const pb::StoredReplica* stored);
+
+// The value of ReplicaRequest.label.
+std::string MakeReplicaLabel(const pb::VolumeLayout& layout, uint64_t restore_epoch);
+
+// The record remembers its last few admin requests. A `request_id` of 0 is never remembered.
+bool WasRequestApplied(const pb::VolumeRecord& volume, uint64_t request_id);
+void RememberRequest(pb::VolumeRecord& volume, uint64_t request_id);
+
+}  // namespace sidewinder

@@ -1,0 +1,42 @@
+#include "policy/etcd_history.h"
+
+#include <gtest/gtest.h>
+
+namespace sidewinder {
+namespace {
+
+class EtcdHistoryTest : public testing::Test {
+ protected:
+  void StartTerm(int64_t revision, bool is_restore = false) {
+    SetTermStart(cluster_, BeginTerm(cluster_, is_restore, ++random_), revision);
+  }
+
+  pb::ClusterRecord cluster_;
+  uint64_t random_ = 0;
+};
+
+TEST_F(EtcdHistoryTest, RestartsOfControllersAreNoRestore) {
+  StartTerm(10);
+  const pb::ControlMark mark = MakeControlMark(cluster_, 19);
+  for (int64_t revision = 20; revision < 1000; ++revision) {
+    StartTerm(revision);
+    ASSERT_FALSE(ShowsUnrecordedRestore(mark, cluster_, revision)) << "revision=" << revision;
+  }
+}
+
+TEST_F(EtcdHistoryTest, NewWritesDoNotHideARestoreAndItsEpochNeverRepeats) {
+  StartTerm(10);
+  const pb::ClusterRecord snapshot = cluster_;
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    const pb::ControlMark mark = MakeControlMark(cluster_, 50);
+    const uint64_t lost_epoch = std::exchange(cluster_, snapshot).restore_epoch();
+    StartTerm(20);
+    EXPECT_TRUE(ShowsUnrecordedRestore(mark, cluster_, 100));
+    StartTerm(101, /*is_restore=*/true);
+    EXPECT_FALSE(ShowsUnrecordedRestore(mark, cluster_, 101));
+    EXPECT_NE(cluster_.restore_epoch(), lost_epoch);
+  }
+}
+
+}  // namespace
+}  // namespace sidewinder

@@ -1,0 +1,64 @@
+#include "policy/placement.h"
+
+#include "policy/rebalance.h"
+#include "tests/unit/policy/test_fleet.h"
+
+namespace sidewinder {
+namespace {
+
+TEST(PlacementTest, FleetIsBalancedAndServersHaveManyPeers) {
+  FleetSnapshot fleet = MakeTestFleet(300, 24);
+  std::mt19937_64 random(1);
+  Placer placer(fleet.topology, 8, random);
+  std::map<std::string, std::set<std::string>> peers;
+  for (int index = 0; index < 60'000; ++index) {
+    PlacementRequest request{.size_bytes = (1 + random() % 10) * 50 * kGiB};
+    for (int replica_index = 0; replica_index < 2; ++replica_index) {
+      const pb::ReplicaLocation location = placer.PlaceReplica(request).value();
+      fleet.topology.CountReplica(location, request.size_bytes, 1);
+      request.peer_servers.push_back(location.server());
+    }
+    ASSERT_NE(request.peer_servers[0], request.peer_servers[1]);
+    peers[request.peer_servers[0]].insert(request.peer_servers[1]);
+    peers[request.peer_servers[1]].insert(request.peer_servers[0]);
+  }
+  constexpr double kMeanBytes = 400 * 275.0 * kGiB;
+  for (const auto& [name, server] : fleet.topology.servers) {
+    EXPECT_NEAR(fleet.topology.GetServerProvisioning(name).bytes, kMeanBytes, 0.02 * kMeanBytes);
+    EXPECT_GE(peers[name].size(), 190);
+  }
+}
+
+TEST(PlacementTest, SkipsEveryUnsuitableServer) {
+  FleetSnapshot fleet = MakeTestFleet(9);
+  EditServer(fleet, 0).mutable_registration()->set_failure_domain("rack");
+  EditServer(fleet, 1).mutable_registration()->set_failure_domain("rack");
+  EditServer(fleet, 2).set_draining(true);
+  EditServer(fleet, 3).set_lost(true);
+  fleet.topology.server_presence_counts.erase("server4");
+  EditDisk(fleet, 5).set_state(pb::DiskReport::STALLED);
+  EditDisk(fleet, 6).set_allocated_bytes(900 * kGiB);
+  fleet.topology.CountReplica(MakeTestLocation(1, 7), 2 * kTiB, 1);
+  std::mt19937_64 random(1);
+  Placer placer(fleet.topology, 2, random);
+  PlacementRequest request{.size_bytes = kGiB, .peer_servers = {"server0"}};
+  EXPECT_EQ(placer.PlaceReplica(request)->server(), "server8");
+  request.excluded_servers = {"server8"};
+  EXPECT_TRUE(absl::IsResourceExhausted(placer.PlaceReplica(request).status()));
+}
+
+TEST(RebalanceTest, EvensOutAndThenPlansNothing) {
+  std::vector<pb::VolumeRecord> volumes;
+  for (int index = 0; index < 8; ++index) volumes.push_back(MakeTestVolume(index));
+  std::mt19937_64 random(1);
+  std::map<std::string, int> target_counts;
+  for (const RepairStep& step : PlanRebalance(MakeTestFleet(4, 1, volumes), 2, 100, random)) {
+    ++target_counts[step.replica.server()];
+    ASSERT_TRUE(ApplyRepairStep(volumes[step.old_replica_id / 10], step, kTestTime).ok());
+  }
+  EXPECT_THAT(target_counts, testing::ElementsAre(testing::Pair("server2", 4), testing::Pair("server3", 4)));
+  EXPECT_THAT(PlanRebalance(MakeTestFleet(4, 1, volumes), 2, 100, random), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace sidewinder

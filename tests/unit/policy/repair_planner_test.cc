@@ -1,0 +1,202 @@
+#include "policy/repair_planner.h"
+
+#include "policy/cluster_health.h"
+#include "policy/layout_changes.h"
+#include "policy/maintenance.h"
+#include "policy/replica_loss.h"
+#include "tests/unit/policy/test_fleet.h"
+
+namespace sidewinder {
+namespace {
+
+using Kind = RepairStep::Kind;
+
+class RepairPlannerTest : public testing::Test {
+ protected:
+  // Plans at `elapsed` and applies the step.
+  std::optional<Kind> RunStep(Duration elapsed) {
+    fleet_.volumes = {std::make_shared<pb::VolumeRecord>(volume_)};
+    const std::vector<RepairStep> steps = planner_.PlanRepairs(fleet_, MonotonicTime(elapsed), kTestTime);
+    if (steps.empty()) return std::nullopt;
+    last_step_ = steps.front();
+    const std::vector<pb::Tombstone> tombstones = ApplyRepairStep(volume_, last_step_, kTestTime).value();
+    for (const auto& tombstone : tombstones) deleted_replica_ids_.push_back(tombstone.replica().replica_id());
+    return last_step_.kind;
+  }
+
+  pb::VolumeRecord volume_ = MakeTestVolume();
+  FleetSnapshot fleet_ = MakeTestFleet(6, 2, {volume_, MakeTestVolume(1, 4, 5)});
+  RepairPlanner planner_{ControlPolicy(), /*seed=*/1};
+  RepairStep last_step_;
+  std::vector<ReplicaId> deleted_replica_ids_;
+};
+
+TEST_F(RepairPlannerTest, KeepsStaleReplicaUntilReplacementIsInSync) {
+  AttachTestHost(volume_, "host0");
+  fleet_.topology.server_presence_counts.erase("server0");
+  ASSERT_TRUE(ReportMembers(volume_, {2}).ok());
+  EXPECT_EQ(RunStep(0s), std::nullopt);
+  EXPECT_EQ(RunStep(299s), std::nullopt);
+  ASSERT_EQ(RunStep(300s), Kind::kReplace);
+  EXPECT_TRUE(absl::IsAborted(ApplyRepairStep(volume_, last_step_, kTestTime).status())) << "a second leader";
+  EXPECT_EQ(RunStep(301s), std::nullopt);
+
+  ASSERT_TRUE(ReportMembers(volume_, {2, last_step_.replica.replica_id()}).ok());
+  EXPECT_EQ(RunStep(302s), Kind::kRemoveRetired);
+  EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(1));
+}
+
+TEST_F(RepairPlannerTest, SuspensionRestartsOutageTimer) {
+  fleet_.topology.server_presence_counts.erase("server0");
+  EXPECT_EQ(RunStep(0s), std::nullopt);
+  fleet_.topology.server_presence_counts.erase("server4");
+  EXPECT_EQ(RunStep(1h), std::nullopt);
+  fleet_.topology.server_presence_counts["server4"] = 1;
+  EXPECT_EQ(RunStep(2h), std::nullopt);
+  EXPECT_EQ(RunStep(2h + 5min), Kind::kReplace);
+}
+
+TEST_F(RepairPlannerTest, SingleFailedDiskIsRebuiltSoonerThanFailedServer) {
+  EditDisk(fleet_, 0, 0).set_state(pb::DiskReport::FAILED);
+  EditDisk(fleet_, 0, 1).set_state(pb::DiskReport::FAILED);
+  EXPECT_EQ(RunStep(0s), std::nullopt);
+  EXPECT_EQ(RunStep(60s), std::nullopt);
+  EditDisk(fleet_, 0, 1).set_state(pb::DiskReport::UP);
+  EXPECT_EQ(RunStep(61s), std::nullopt);
+  EXPECT_EQ(RunStep(91s), Kind::kReplace);
+}
+
+TEST_F(RepairPlannerTest, NeverReplacesLastInSyncReplica) {
+  AttachTestHost(volume_, "host0");
+  ASSERT_TRUE(ReportMembers(volume_, {1}).ok());
+  EditDisk(fleet_, 0).set_disk_id(77);
+  EXPECT_EQ(RunStep(0s), std::nullopt);
+  EXPECT_EQ(RunStep(24h), std::nullopt);
+  EXPECT_EQ(AssessVolume(volume_, fleet_.topology).state, pb::admin::Volume::STALLED);
+}
+
+TEST_F(RepairPlannerTest, LostReplicaIsNoSourceEvenIfTheOwnerStillServesIt) {
+  AttachTestHost(volume_, "host0");
+  ASSERT_TRUE(ReportMembers(volume_, {1}).ok());
+  volume_.mutable_layout()->add_lost_replica_ids(1);
+  EXPECT_EQ(RunStep(0s), std::nullopt);
+  pb::AttachmentStatus status;
+  *status.mutable_assignment() = *MakeAssignment(volume_, "host0");
+  status.set_generation(volume_.generation());
+  status.set_state(pb::AttachmentStatus::DEGRADED);
+  pb::AttachmentStatus::Replica& report = *status.add_replicas();
+  report.set_replica_id(1);
+  report.set_state(pb::AttachmentStatus::Replica::IN_SYNC);
+  report.set_is_connected(true);
+  StoreStatus(volume_, "host0", status);
+  EditDisk(fleet_, 1).set_disk_id(77);
+  EXPECT_EQ(RunStep(1s), std::nullopt);
+  EXPECT_EQ(FindReturnedReplica(volume_, fleet_.topology), FindReplica(volume_, 1));
+}
+
+TEST_F(RepairPlannerTest, MoveThatEndsBetweenTheRecordAndTheLiveStatusLeavesTheVolumeHealthy) {
+  using Status = pb::AttachmentStatus;
+  Status status;
+  status.set_generation(AttachTestHost(volume_, "host0").generation());
+  const auto before_move = std::make_shared<pb::VolumeRecord>(volume_);
+  ASSERT_TRUE(AddReplacement(volume_, 1, MakeTestLocation(3, 2), kTestTime).ok());
+  const auto before_rejoin = std::make_shared<pb::VolumeRecord>(volume_);
+  *status.mutable_assignment() = *MakeAssignment(volume_, "host0");
+  status.set_state(Status::HEALTHY);
+  for (const ReplicaId replica_id : {1, 2, 3}) {
+    Status::Replica& report = *status.add_replicas();
+    report.set_replica_id(replica_id);
+    report.set_state(replica_id == 1 ? Status::Replica::STALE : Status::Replica::IN_SYNC);
+  }
+  const auto get_state = [&](const SharedVolume& volume) {
+    return AssessVolume(*AddOwnerProgress(volume, status), fleet_.topology, &status).state;
+  };
+  EXPECT_EQ(get_state(before_move), pb::admin::Volume::HEALTHY);
+  EXPECT_EQ(get_state(before_rejoin), pb::admin::Volume::HEALTHY);
+  status.set_generation(status.generation() - 1);
+  EXPECT_EQ(get_state(before_rejoin), pb::admin::Volume::DEGRADED) << "a displaced mirror is no witness";
+}
+
+TEST_F(RepairPlannerTest, FullLayoutKeepsAUsableReplacement) {
+  AttachTestHost(volume_, "host0");
+  ASSERT_TRUE(AddReplacement(volume_, 1, MakeTestLocation(3, 2), kTestTime).ok());
+  EXPECT_TRUE(absl::IsFailedPrecondition(AddReplacement(volume_, 2, MakeTestLocation(4, 3), kTestTime)));
+  ASSERT_TRUE(MarkReplicaLost(volume_, 2, kTestTime));
+  EXPECT_EQ(RunStep(0s), std::nullopt) << "the next step would only create replica 3 again";
+  EditDisk(fleet_, 2).set_disk_id(77);
+  EXPECT_EQ(RunStep(1s), Kind::kRemoveStale);
+}
+
+TEST_F(RepairPlannerTest, AttachesDetachedVolumeUntilRolledBackReplicaIsReplaced) {
+  EditDisk(fleet_, 0).add_rolled_back_replica_ids(1);
+  EXPECT_EQ(RunStep(0s), Kind::kReplace);
+  EXPECT_EQ(RunStep(0s), Kind::kAttach);
+  volume_.mutable_status()->set_state(pb::AttachmentStatus::RESYNCING);
+  EXPECT_EQ(RunStep(1s), std::nullopt);
+  EXPECT_THAT(deleted_replica_ids_, testing::IsEmpty());
+  *volume_.mutable_membership() = MakeMembership(1, 1, {2, volume_.layout().replicas(2).replica_id()});
+  for (const ReplicaId replica_id : volume_.membership().in_sync_replica_ids()) {
+    pb::AttachmentStatus::Replica& replica = *volume_.mutable_status()->add_replicas();
+    replica.set_replica_id(replica_id);
+    replica.set_state(pb::AttachmentStatus::Replica::IN_SYNC);
+  }
+  volume_.mutable_status()->set_state(pb::AttachmentStatus::HEALTHY);
+  EXPECT_EQ(RunStep(2s), Kind::kRemoveRetired);
+  EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(1));
+  EXPECT_EQ(RunStep(2s), Kind::kDetach);
+  fleet_.topology.host_presence_counts.clear();
+  EXPECT_EQ(RunStep(3s), Kind::kForceDetach);
+  EXPECT_EQ(volume_.owner_host(), "");
+}
+
+TEST_F(RepairPlannerTest, FullLayoutGivesUpMissingReplicaFirst) {
+  AttachTestHost(volume_, "host0");
+  ASSERT_TRUE(AddReplacement(volume_, 1, MakeTestLocation(3, 2), kTestTime).ok());
+  ASSERT_TRUE(ReportMembers(volume_, {2}).ok());
+  volume_.add_missing_replica_ids(3);
+  EXPECT_EQ(RunStep(0s), Kind::kRemoveStale);
+  EXPECT_EQ(RunStep(1s), Kind::kReplace);
+  EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(3));
+}
+
+TEST_F(RepairPlannerTest, FollowsNewServerAddress) {
+  EditServer(fleet_, 1).mutable_registration()->set_data_address("192.0.2.9:7421");
+  EXPECT_EQ(RunStep(0s), Kind::kUpdateLocation);
+  EXPECT_EQ(volume_.layout().replicas(1).data_address(), "192.0.2.9:7421");
+}
+
+TEST(VolumeHealthTest, OwnerReportOverridesOutdatedMembership) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  AttachTestHost(volume, "host0");
+  pb::AttachmentStatus status;
+  status.set_state(pb::AttachmentStatus::DEGRADED);
+  status.set_ejection_count(1);
+  status.add_replicas()->set_replica_id(2);
+  status.mutable_replicas(0)->set_state(pb::AttachmentStatus::Replica::IN_SYNC);
+  const pb::admin::Volume description = DescribeVolume(volume, MakeTestFleet(2).topology, &status);
+  EXPECT_EQ(description.state(), pb::admin::Volume::DEGRADED);
+  EXPECT_EQ(description.ejection_count(), 1);
+  EXPECT_EQ(description.replicas(0).state(), pb::admin::Replica::STALE);
+}
+
+TEST(ClusterHealthTest, WarnsBeforeDiskIsFull) {
+  FleetSnapshot fleet = MakeTestFleet(2);
+  EXPECT_EQ(SummarizeFleet(fleet, {}).health(), pb::admin::HealthCheck::OK);
+  EditDisk(fleet, 1).set_allocated_bytes(800 * kGiB);
+  EXPECT_EQ(SummarizeFleet(fleet, {}).checks(0).message(), "disks over 75% full: 1 (server1 disk 0)");
+  EditDisk(fleet, 1).set_allocated_bytes(1000 * kGiB);
+  EXPECT_EQ(SummarizeFleet(fleet, {}).health(), pb::admin::HealthCheck::CRITICAL);
+}
+
+TEST(ScrubScheduleTest, UsesEachServerOnceAndStartsWithMostOverdue) {
+  std::vector volumes = {MakeTestVolume(0, 0, 1), MakeTestVolume(1, 1, 2), MakeTestVolume(2, 3, 4)};
+  volumes[0].mutable_last_scrub()->set_unix_milliseconds(kTestTime + 1);
+  const FleetSnapshot fleet = MakeTestFleet(5, 1, volumes);
+  EXPECT_THAT(PlanScrubs(fleet, {}, 1s, kTestTime + 999), testing::IsEmpty());
+  EXPECT_THAT(PlanScrubs(fleet, {}, 1s, kTestTime + 2000),
+              testing::ElementsAre(fleet.volumes[1], fleet.volumes[2]));
+  EXPECT_THAT(PlanScrubs(fleet, {500}, 1s, kTestTime + 2000), testing::ElementsAre(fleet.volumes[2]));
+}
+
+}  // namespace
+}  // namespace sidewinder

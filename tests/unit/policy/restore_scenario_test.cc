@@ -1,0 +1,148 @@
+#include "policy/layout_changes.h"
+#include "protocol/messages.h"
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+class RestoreScenarioTest : public Scenario {
+ protected:
+  RestoreScenarioTest() { Write(); }
+
+  // Returns the write that waits for server1.
+  Request PrepareEjectionOfServer1(Duration wait_time) {
+    Request write = StartWrite();
+    world_.RunFor(wait_time);
+    EXPECT_EQ(GetStatus().mirror_counters().prepared_ejection_count(), 1);
+    return write;
+  }
+
+  void RestoreEtcd() {
+    world_.controller().RestoreEtcd(snapshot_);
+    ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
+  }
+
+  uint64_t GetStoredEjectionCount() {
+    return world_.GetVolumeRecord(kVolumeId).membership().ejection_count();
+  }
+
+  const EtcdContent snapshot_ = world_.controller().etcd();
+};
+
+TEST_F(RestoreScenarioTest, TentativeEjectionIsNotCounted) {
+  server1_.SetFault(FreezeFault{});
+  PrepareEjectionOfServer1(MirrorConfig{}.stall_timeout - 20ms);
+  host0_.LosePower();
+  server1_.ClearFaults();
+  RestoreEtcd();
+  EXPECT_EQ(GetStoredEjectionCount(), 0);
+
+  AttachToHost1(AttachKind::kTakeover);
+  Write();
+  WaitUntilSettled();
+  EXPECT_THAT(ListEjections(), testing::IsEmpty());
+  EXPECT_EQ(GetStoredEjectionCount(), 0);
+}
+
+TEST_F(RestoreScenarioTest, OnlyADetachThatTheRestoreLostExcusesADisconnectedGuest) {
+  world_.RunFor(1s);
+  world_.controller().RestoreEtcd(snapshot_);
+  world_.RunFor(1ms);
+  const auto is_service_owed_after_removal = [&](uint64_t sequence) {
+    EXPECT_TRUE(absl::IsUnavailable(host0_.RemoveAssignment(kVolumeId, sequence)));
+    return world_.FindOwner(kVolumeId)->IsServiceOwed(world_.scheduler().GetTime());
+  };
+  const uint64_t restored_sequence = world_.GetVolumeRecord(kVolumeId).assignment_sequence();
+  EXPECT_TRUE(is_service_owed_after_removal(restored_sequence));
+  EXPECT_FALSE(is_service_owed_after_removal(restored_sequence + 1));
+}
+
+TEST_F(RestoreScenarioTest, SizeOfAnUnfinishedResizeSurvivesTheOnlyDiskThatStoredIt) {
+  const uint64_t size_bytes = world_.config().volume_size + kMiB;
+  world_.SetBlocked(world_.controller(), server1_, true);
+  world_.controller().ResizeVolume(kVolumeId, size_bytes);
+  world_.RunFor(100ms);
+  world_.controller().Crash();
+  world_.SetBlocked(world_.controller(), server1_, false);
+  RestoreEtcd();
+  ASSERT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
+
+  host0_.LosePower();
+  server0_.LosePower();
+  server0_.ReplaceDisk(0, {});
+  server0_.Start();
+  RestoreEtcd();
+  EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
+}
+
+TEST_F(RestoreScenarioTest, ResizeNeedsEveryInSyncReplicaAndARejoinStoresTheSize) {
+  const auto resize_volume = [&](uint64_t size_bytes) {
+    world_.controller().ResizeVolume(kVolumeId, size_bytes);
+    world_.RunFor(3s);
+    return world_.GetVolumeRecord(kVolumeId).layout().size_bytes() == size_bytes;
+  };
+  const uint64_t size_bytes = world_.config().volume_size + kMiB;
+  world_.SetBlocked(world_.controller(), server1_, true);
+  EXPECT_FALSE(resize_volume(size_bytes));
+  EjectServer1();
+  ASSERT_TRUE(resize_volume(size_bytes));
+  server1_.ClearFaults();
+  WaitUntilSettled();
+
+  host0_.LosePower();
+  world_.ReplaceDisk(server0_, 0, {});
+  server0_.Start();
+  world_.SetBlocked(world_.controller(), server1_, false);
+  RestoreEtcd();
+  EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
+}
+
+TEST_F(RestoreScenarioTest, CommittedEjectionIsCounted) {
+  EjectServer1();
+  host0_.LosePower();
+  server1_.ClearFaults();
+  RestoreEtcd();
+  EXPECT_EQ(GetStoredEjectionCount(), 1);
+}
+
+// The server's restart hides whether the tentative record was committed, until the next owner decides.
+TEST_F(RestoreScenarioTest, EjectionWhoseFinalRecordWasLostIsCountedAtTheNextAttach) {
+  server1_.SetFault(FreezeFault{});
+  const Request write = PrepareEjectionOfServer1(MirrorConfig{}.stall_timeout - 20ms);
+  server0_.SetFault(FreezeFault{});
+  FinishRequest(write);
+  host0_.LosePower();
+  server0_.LosePower();
+  server0_.Start();
+  server1_.ClearFaults();
+  RestoreEtcd();
+  AttachToHost1(AttachKind::kTakeover);
+  WaitUntilSettled();
+  EXPECT_EQ(GetStoredEjectionCount(), 1);
+}
+
+class WitnessRestoreTest : public Scenario {
+ protected:
+  WitnessRestoreTest() : Scenario({.mirror = {.ejection_witness = EjectionWitness::kEtcd}}) {}
+};
+
+TEST_F(WitnessRestoreTest, ReportIsRepeatedIfTheRestoreOvertakesItsAcknowledgement) {
+  Write();
+  server1_.Crash();
+  RestartHost();
+  pb::VolumeRecord& volume = world_.controller().etcd().volumes.at(kVolumeId);
+  pb::MembershipRecord rebuilt_record;
+  *rebuilt_record.mutable_in_sync_replica_ids() = volume.membership().in_sync_replica_ids();
+  ASSERT_TRUE(
+      world_.scheduler().RunUntil([&] { return volume.membership().in_sync_replica_ids_size() == 1; }, 10s));
+  ASSERT_EQ(GetStatus().state(), pb::AttachmentStatus::OPENING);
+
+  // What the verification stores and sends.
+  *volume.mutable_membership() = rebuilt_record;
+  RaiseLayoutRevision(volume, /*unix_milliseconds=*/0);
+  ASSERT_TRUE(host0_.ApplyAssignment(*MakeAssignment(volume, host0_.name())).ok());
+  EXPECT_TRUE(world_.WaitUntil([&] { return IsFromOwner(volume.membership()); }, 10s));
+}
+
+}  // namespace
+}  // namespace sidewinder

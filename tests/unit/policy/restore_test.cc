@@ -1,0 +1,154 @@
+#include "policy/restore.h"
+
+#include "protocol/messages.h"
+#include "tests/unit/policy/test_fleet.h"
+
+namespace sidewinder {
+namespace {
+
+using testing::ElementsAre;
+
+class RestoreTest : public testing::Test {
+ protected:
+  RestoreTest() { topology_.cluster.set_restore_epoch(kTestTime); }
+
+  // `replica_id` 0 lists an empty server.
+  void ListServer(int server_index, ReplicaId replica_id = 0, const pb::MembershipRecord& record = {},
+                  uint64_t fence_generation = 0) {
+    pb::ListReplicasReply listing;
+    if (replica_id != 0) {
+      pb::StoredReplica& stored = *listing.add_replicas();
+      stored.set_disk_id(MakeTestLocation(replica_id, server_index).disk_id());
+      stored.set_replica_id(replica_id);
+      stored.set_volume_id(volume_.layout().volume_id());
+      stored.set_label(MakeReplicaLabel(volume_.layout(), 0));
+      stored.mutable_fence()->set_generation(std::max(record.generation(), fence_generation));
+      *stored.mutable_record() = record;
+    }
+    const pb::ServerRecord& server = *topology_.FindServer(GetServerName(server_index));
+    inventory_.AddServer(server.registration(), server.report(), listing);
+  }
+
+  absl::Status VerifyVolume() { return inventory_.VerifyVolume(volume_, topology_, kTestTime); }
+
+  Topology topology_ = MakeTestFleet(3).topology;
+  pb::VolumeRecord volume_ = MakeTestVolume();
+  FleetInventory inventory_;
+};
+
+TEST_F(RestoreTest, WaitsOnlyForItsOwnServersAndDistrustsCleanFlag) {
+  ListServer(0, 1);
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
+  EXPECT_FALSE(topology_.IsVerified(volume_));
+
+  ListServer(1, 2, MakeMembership(9, 1, {2}));
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_TRUE(topology_.IsVerified(volume_));
+  EXPECT_FALSE(volume_.clean());
+  EXPECT_EQ(volume_.generation(), 9);
+  EXPECT_EQ(volume_.membership().generation(), 0);
+  EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(1, 2));
+}
+
+TEST_F(RestoreTest, WaitsForAReplicaThatOnlyOneLabelNames) {
+  ListServer(0, 1);
+  *volume_.mutable_layout()->add_replicas() = MakeTestLocation(3, 2);
+  ListServer(1, 2);
+  volume_ = MakeTestVolume();
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
+  auto server = topology_.servers.extract("server2");
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume())) << "server2 is newer than the snapshot";
+  topology_.servers.insert(std::move(server));
+  ListServer(2);
+  EXPECT_TRUE(VerifyVolume().ok());
+}
+
+TEST_F(RestoreTest, FollowsMoveAfterSnapshot) {
+  ListServer(0);
+  ListServer(1, 2, MakeMembership(9, 3, {2, 3}));
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
+  ListServer(2, 3, MakeMembership(9, 4, {3}));
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(2, 3));
+  EXPECT_EQ(volume_.layout().replicas(1).server(), "server2");
+}
+
+TEST_F(RestoreTest, AdoptsSuccessorThatPreparedEjectionOmits) {
+  ListServer(0);
+  ListServer(1, 2, MakeMembership(9, 4, {2}));
+  ListServer(2, 3, MakeMembership(9, 3, {2, 3}));
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(2, 3));
+}
+
+TEST_F(RestoreTest, OwnerCorrectsTheCountOfAFinalRecordThatItWithdrew) {
+  const uint64_t generation = AttachTestHost(volume_, "host0").generation();
+  pb::MembershipRecord final_record = MakeMembership(generation, 2, {1});
+  final_record.set_ejection_count(1);
+  ListServer(0, 1, final_record);
+  ListServer(1, 2, MakeMembership(generation, 1, {1, 2}));
+  ListServer(2);
+  ASSERT_TRUE(VerifyVolume().ok());
+
+  ASSERT_TRUE(StoreMembership(volume_, "host0", MakeMembership(generation, 3, {1, 2})).ok());
+  EXPECT_EQ(volume_.membership().ejection_count(), 0);
+}
+
+TEST_F(RestoreTest, AdoptsReplicaThatTheLatestOwnerMayBeRejoining) {
+  ListServer(0, 1, MakeMembership(9, 1, {1, 2}));
+  ListServer(1, 2, MakeMembership(9, 1, {1, 2}));
+  ListServer(2, 3, {}, /*fence_generation=*/8);
+  ListServer(2, 4, {}, /*fence_generation=*/9);
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(1, 2, 4));
+}
+
+TEST_F(RestoreTest, VanishedMemberStaysInSet) {
+  ListServer(0);
+  ListServer(1, 2, MakeMembership(9, 1, {1, 2}));
+  ListServer(2);
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(1, 2))
+      << "it may have ejected replica 2";
+}
+
+TEST_F(RestoreTest, AdoptsAReplicaThatAnOwnerBeforeTheLatestMayStillJoin) {
+  ListServer(0, 1, MakeMembership(9, 1, {1, 2}));
+  ListServer(1, 2, MakeMembership(9, 1, {1, 2}), /*fence_generation=*/10);
+  ListServer(2, 3, {}, /*fence_generation=*/9);
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_TRUE(IsInSync(volume_.membership(), 3));
+}
+
+TEST_F(RestoreTest, SizeFromOneLabelWaitsOnlyForWorkingDisks) {
+  volume_.mutable_layout()->set_size_bytes(200 * kGiB);
+  ListServer(0, 1);
+  volume_ = MakeTestVolume();
+  ListServer(1, 2);
+  ListServer(2);
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
+  const LabelUpdate update = inventory_.PlanLabelUpdate(volume_, topology_);
+  EXPECT_EQ(update.layout.size_bytes(), 200 * kGiB);
+  EXPECT_THAT(update.replicas, ElementsAre(testing::Property(&pb::ReplicaLocation::replica_id, 2)));
+
+  const auto server = std::make_shared<pb::ServerRecord>(*topology_.FindServer("server1"));
+  server->mutable_report()->mutable_disks(0)->set_state(pb::DiskReport::STALLED);
+  topology_.servers["server1"] = server;
+  ListServer(1, 2);
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_EQ(volume_.layout().size_bytes(), 200 * kGiB);
+}
+
+TEST_F(RestoreTest, RecoversVolumeFromLabels) {
+  ListServer(0, 1);
+  ListServer(1, 2);
+  ListServer(2);
+  EXPECT_THAT(inventory_.ListUnknownVolumes({500}, topology_), testing::IsEmpty());
+  volume_ = inventory_.ListUnknownVolumes({}, topology_).at(0);
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_EQ(volume_.layout().name(), "vol0");
+  EXPECT_EQ(volume_.layout().size_bytes(), 100 * kGiB);
+}
+
+}  // namespace
+}  // namespace sidewinder
