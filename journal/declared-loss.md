@@ -19,7 +19,8 @@ concurrent move. Four files assigned `Replica::role`. Now only `Membership` can,
 
 **Not deleted.** The state file keeps four slots, since older records and restores can fill them. Three replicas are still in sync briefly at the end of a move, so
 the shortened second timeout that seed 82232588 exposed remains. An attach that has read a possibly committed ejection still waits if its survivors are then
-destroyed (83042541). It now reports the other replica as stale, so that a salvage is accepted.
+destroyed (83042541). It now reports the other replica as stale, so that a salvage is accepted. Neither cause can be removed. In the first, a healthy replica
+and a second silent one look alike when the 2 s end (`SecondTimeoutTest`). In the second, the disk that knew the outcome is gone (`LostReplicaTest`).
 
 ## The inconsistent flag
 
@@ -42,7 +43,7 @@ The price: a replica that has every write but waits for etcd to rejoin stays fla
 that were read all had a restore of etcd, which can bring back the name of a deleted replica, or its tombstone. The check now compares two listings, and a
 tombstone spares a lost replica.
 
-## A takeover beside frozen disks: modelled, not built
+## A takeover beside frozen disks has no safe rule
 
 A takeover waits for the whole freeze, because the frozen server cannot store the fence. The candidate: the server stores the generation in a state
 directory, ends the old stream, and reports its highest record.
@@ -53,8 +54,12 @@ directory, ends the old stream, and reports its highest record.
 | Only durable records are reported | Stale read |
 | A restart loses the fence | Stale read |
 
-In the last case, the old host reopens the thawed replica, ejects the other one, which it cannot reach, and acknowledges writes that the new owner lacks.
-So a fence in memory is not enough, and a directory that was *rolled back* is as bad. A server can notice a missing directory, but not an old one,
-since the frozen disks hold no trace of the fence. Asking a controller at every start would close that, but then running guests would need the
-control plane after a server restart. The rule is therefore safe if system disks are never rolled back, which no other promise assumes. It was not built,
-for lack of time as well. The command says that the old host is not fenced yet.
+The last row is the counterexample. Host H owns replicas A and B, and is cut off from A and from the controllers.
+
+1. B's disks freeze. A takeover fences A, and B's server stores the fence in its directory. The new owner ejects B and acknowledges writes on A.
+2. B's server restarts from an older copy of its system disk, with its data disks thawed and intact. It reaches no controller.
+3. H opens B, ejects A, and serves reads that lack those writes.
+
+B's server cannot tell step 2 from a restart without any takeover: neither the data disks nor the directory hold a trace of the fence. In that other run it must
+serve H, since running guests need no control plane. A missing directory can be noticed, but an old one cannot, and a node must tolerate
+an old disk. A fence in etcd or in memory fails in the same way, at an ordinary restart. So the takeover waits, and the command says that the old host is not fenced yet.

@@ -46,3 +46,24 @@ ones. Membership records carry the size, so a rejoin stores it.
 `DropRestoredMarks` and `ServerRecord.restore_epoch`; the clearing of the `rolled_back` flag; the reset of a target's mark and
 `is_full_comparison_started`; the table's `lost_mark_`; the wait for etcd before a host flags a replica; the skipping of a grant's marks after an
 unknown rejoin; `ControlMark.unix_milliseconds` and the skew allowance; the wall clock in the start-up and registration delays.
+
+## What a sweep and an audit still found
+
+384,000 seeds at 658ca29, three quarters with the recovery faults forced, had 64 failures. These are the ones in recovery.
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| 17 seeds did not heal | With a revision ahead of the clock, the verification reused one that an unreachable host held. | It skips a gap that depends on the restore. |
+| Stale read, 420532856 | Old disks outranked the record in the snapshot, so the survivor was removed as replaced. | etcd's record counts as evidence, and outlasts further restores. |
+| Stale read, 422912211 | A rebuilt record has no version, so it never refuted an old state file. | A set without any of the file's members does. |
+| Stale read, 422810112 | The generator rolled back a state file while the survivor's device was still absent. | That breaks its own rule, so it now waits. |
+| A volume shrank, 2 seeds | A size came from one label, and the other disk was stalled. | The owner stores each new size in a record. A write does not wait for it, so a window of one disk round remains. |
+| A lost replica was ejected, 420312448 | A restore brought back a declaration. | The ejection is right, and the check now knows declarations. |
+| Audit: guests hung after a restore and a power loss | A host without an attachment counted as detached. | The grant that each replica already stores names the owner. |
+| Audit: no in-sync replica for 7 s | `volume list` dropped the owner's layout. | It uses it, as `volume show` did. |
+| An empty replacement was served after an accepted loss | A replica without a record had no flag. | It is created with an empty record, which omits it. |
+
+Keeping the snapshot's owner was the other option for the hung guests. It attaches detached volumes again, and misses a takeover.
+
+Two entries left the list of undetectable faults. A declaration of a lost server now counts only for the restore in which it was made. And `etcdctl snapshot restore` starts a new Raft log
+under the old revision, which a controller notices at its start without any node. A copy of etcd's data directories keeps the log, and still needs `controller declare-restore`.

@@ -14,6 +14,7 @@ pb::AccessGrant MakeAccessGrant(const pb::VolumeRecord& volume) {
   grant.set_host(volume.owner_host());
   grant.set_generation(volume.generation());
   grant.set_assignment_sequence(volume.assignment_sequence());
+  grant.set_is_repair(volume.is_repair());
   return grant;
 }
 

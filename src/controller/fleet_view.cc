@@ -196,14 +196,17 @@ absl::StatusOr<admin::ListVolumesReply> FleetView::ListVolumes(const admin::List
                 [&](const SharedVolume& volume) { return !MatchesRecordFilters(request, *volume); });
   // A cache that is not current may lack a new node.
   if (is_current && fleet.volumes.empty()) SW_RETURN_IF_ERROR(CheckFilterNodesExist(request, fleet.topology));
-  std::vector<LiveVolume> live_volumes(fleet.volumes.size());
-  if (freshness == Freshness::kLive) live_volumes = QueryOwners(fleet.volumes, fleet.topology);
+  std::vector<LiveVolume> live_volumes;
+  if (freshness == Freshness::kLive) {
+    live_volumes = QueryOwners(fleet.volumes, fleet.topology);
+  } else {
+    for (const SharedVolume& volume : fleet.volumes) live_volumes.push_back({volume});
+  }
 
   admin::ListVolumesReply reply;
   auto& volumes = *reply.mutable_volumes();
-  for (size_t index = 0; index < fleet.volumes.size(); ++index) {
-    admin::Volume volume = DescribeLiveVolume(*fleet.volumes[index], live_volumes[index].status.get(),
-                                              fleet.topology, is_current);
+  for (const auto& [record, status] : live_volumes) {
+    admin::Volume volume = DescribeLiveVolume(*record, status.get(), fleet.topology, is_current);
     if (request.states().empty() || std::ranges::count(request.states(), volume.state()) > 0)
       volumes.Add(std::move(volume));
   }

@@ -195,10 +195,12 @@ pb::ReplicaRequest NodeClient::MakeLabelledRequest(const pb::VolumeLayout& layou
   return request;
 }
 
-absl::Status NodeClient::CreateReplica(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica) {
-  SW_RETURN_IF_ERROR(CallNode(replica.server(), &ServerStub::CreateReplica,
-                              MakeLabelledRequest(layout, replica), kCommandTimeout)
-                         .status());
+absl::Status NodeClient::CreateReplica(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
+                                       bool is_replacement) {
+  pb::ReplicaRequest request = MakeLabelledRequest(layout, replica);
+  request.set_is_replacement(is_replacement);
+  SW_RETURN_IF_ERROR(
+      CallNode(replica.server(), &ServerStub::CreateReplica, request, kCommandTimeout).status());
   if (const SharedVolume volume = cache_.FindVolumeById(layout.volume_id()))
     SendGrant(replica.server(), *volume);
   return absl::OkStatus();

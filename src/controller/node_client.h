@@ -46,7 +46,8 @@ class NodeClient {
   absl::StatusOr<ServerInventory> ListReplicas(const std::string& server);
   // Tells `server` the owner of `volume`. If that fails, its next heartbeat does.
   void SendGrant(const std::string& server, const pb::VolumeRecord& volume);
-  absl::Status CreateReplica(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica);
+  absl::Status CreateReplica(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
+                             bool is_replacement = false);
   absl::Status SetReplicaLabel(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica);
   // `source_replica_id` is on the disk of `target`.
   absl::Status CopyReplica(ReplicaId source_replica_id, const pb::ReplicaLocation& target);

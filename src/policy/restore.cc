@@ -51,8 +51,36 @@ void AdoptMembership(pb::VolumeRecord& volume, const pb::MembershipRecord& highe
       membership.add_in_sync_replica_ids(replica.replica_id());
   }
   *volume.mutable_membership() = membership;
+  *volume.mutable_highest_found_record() = highest_record;
   volume.set_clean(false);
   volume.clear_incomplete_replica_ids();
+}
+
+// A host that did not answer may hold a later revision than any that was found, and would ignore another
+// layout with the same one. The wall clock cannot rule that out, since a revision may be ahead of it. The gap
+// differs between two restores of one snapshot.
+void SkipLostRevisions(pb::VolumeRecord& volume, uint64_t restore_epoch, uint64_t unix_milliseconds) {
+  constexpr uint64_t kMinGap = 1 << 20;
+  RaiseLayoutRevision(volume, unix_milliseconds);
+  volume.mutable_layout()->set_revision(volume.layout().revision() + kMinGap + restore_epoch % kMinGap);
+}
+
+// A host that has lost power has forgotten its attachments, so only a grant tells that from a detach. Makes
+// the holder of `grant` the owner, unless `volume` has a later assignment. Returns false if `grant` is of
+// another generation or of an unknown host.
+bool AdoptGrant(pb::VolumeRecord& volume, const pb::StoredGrant& grant, const Topology& topology) {
+  const auto holder = std::ranges::find(topology.hosts, grant.host_hash(),
+                                        [](const auto& entry) { return HashHostName(entry.first); });
+  const std::string host = holder == topology.hosts.end() ? "" : holder->first;
+  if (grant.generation() != volume.generation() || grant.host_hash() != HashHostName(host)) return false;
+  if (grant.assignment_sequence() <= volume.assignment_sequence()) return true;
+  CountRareBranch("control.restore_adopts_grant");
+  volume.set_assignment_sequence(grant.assignment_sequence());
+  volume.set_owner_host(host);
+  volume.set_is_repair(grant.is_repair());
+  volume.clear_standby_host();
+  volume.clear_transition();
+  return true;
 }
 
 }  // namespace
@@ -123,6 +151,8 @@ void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::S
     if (GetVersion(stored.record()) > GetVersion(found.highest_record))
       found.highest_record = stored.record();
     found.highest_generation = std::max(found.highest_generation, stored.fence().generation());
+    if (GetGrantVersion(stored.grant()) > GetGrantVersion(found.latest_grant))
+      found.latest_grant = stored.grant();
   }
 }
 
@@ -137,18 +167,26 @@ void FleetInventory::AddHost(const std::string& host, const pb::HostStatus& stat
 
 bool FleetInventory::IsComplete(const Topology& topology) const {
   return std::ranges::all_of(topology.servers, [&](const auto& entry) {
-    return entry.second->lost() || listed_servers_.contains(entry.first);
+    return topology.IsLossCurrent(*entry.second) || listed_servers_.contains(entry.first);
   });
+}
+
+FleetInventory::FoundVolume FleetInventory::CollectEvidence(const pb::VolumeRecord& volume) const {
+  const auto entry = volumes_.find(volume.layout().volume_id());
+  FoundVolume found = entry == volumes_.end() ? FoundVolume() : entry->second;
+  for (const pb::MembershipRecord* record : {&volume.membership(), &volume.highest_found_record()}) {
+    if (GetVersion(*record) > GetVersion(found.highest_record)) found.highest_record = *record;
+  }
+  return found;
 }
 
 absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topology& topology,
                                           uint64_t unix_milliseconds) const {
-  const auto entry = volumes_.find(volume.layout().volume_id());
-  const FoundVolume found = entry == volumes_.end() ? FoundVolume() : entry->second;
+  const FoundVolume found = CollectEvidence(volume);
   pb::VolumeRecord rebuilt = volume;
   SW_RETURN_IF_ERROR(AdoptLayout(rebuilt, found, topology));
-  RaiseLayoutRevision(rebuilt, unix_milliseconds);
-  AdoptHosts(rebuilt, found);
+  AdoptHosts(rebuilt, found, topology);
+  SkipLostRevisions(rebuilt, topology.cluster.restore_epoch(), unix_milliseconds);
   // Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection.
   const pb::AttachmentStatus* owner = found.FindServingAttachment(rebuilt.owner_host());
   if (owner == nullptr) SW_RETURN_IF_ERROR(CheckReplicasListed(volume, found, topology));
@@ -165,10 +203,9 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
 }
 
 LabelUpdate FleetInventory::PlanLabelUpdate(const pb::VolumeRecord& volume, const Topology& topology) const {
-  const auto entry = volumes_.find(volume.layout().volume_id());
+  const FoundVolume found = CollectEvidence(volume);
   pb::VolumeRecord rebuilt = volume;
-  if (entry == volumes_.end() || !AdoptLayout(rebuilt, entry->second, topology).ok()) return {};
-  const FoundVolume& found = entry->second;
+  if (!AdoptLayout(rebuilt, found, topology).ok()) return {};
   uint64_t exposed_size_bytes = volume.layout().size_bytes();
   for (const auto& [host, attachment] : found.attachments)
     exposed_size_bytes = std::max(exposed_size_bytes, attachment.assignment().layout().size_bytes());
@@ -260,8 +297,8 @@ absl::Status FleetInventory::AddFoundReplicas(pb::VolumeRecord& volume, const Fo
   pb::VolumeLayout& layout = *volume.mutable_layout();
   auto& replicas = *layout.mutable_replicas();
 
-  const bool has_lost_server =
-      std::ranges::any_of(topology.servers, [](const auto& entry) { return entry.second->lost(); });
+  const bool has_lost_server = std::ranges::any_of(
+      topology.servers, [&](const auto& entry) { return topology.IsLossCurrent(*entry.second); });
   for (const ReplicaId replica_id : found.highest_record.in_sync_replica_ids()) {
     if (FindReplica(volume, replica_id) != nullptr) continue;
     const auto replica = found.replicas.find(replica_id);
@@ -289,7 +326,8 @@ absl::Status FleetInventory::AddFoundReplicas(pb::VolumeRecord& volume, const Fo
   return absl::OkStatus();
 }
 
-void FleetInventory::AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found) const {
+void FleetInventory::AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found,
+                                const Topology& topology) const {
   if (found.highest_generation > volume.generation()) {
     volume.set_generation(found.highest_generation);
     volume.clear_session();
@@ -308,18 +346,19 @@ void FleetInventory::AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& fou
     volume.set_is_repair(assignment.mode() == pb::ATTACHMENT_MODE_REPAIR);
     volume.clear_transition();
   }
+  const bool has_current_grant = AdoptGrant(volume, found.latest_grant, topology);
   // An owner that has detached or was displaced must not attach again, since that would fence its successor.
   const auto owner = found.attachments.find(volume.owner_host());
   const bool has_left =
       owner == found.attachments.end()
-          ? listed_hosts_.contains(volume.owner_host()) || !volume.has_session()
+          ? !has_current_grant && (listed_hosts_.contains(volume.owner_host()) || !volume.has_session())
           : owner->second.generation() != 0 && owner->second.generation() < volume.generation();
   if (has_left) {
     volume.clear_owner_host();
     volume.clear_standby_host();
     volume.clear_is_repair();
     volume.clear_transition();
-  } else if (owner != found.attachments.end()) {
+  } else if (!volume.owner_host().empty()) {
     // Ends a handover that was in progress.
     volume.set_assignment_sequence(volume.assignment_sequence() + 1);
   }

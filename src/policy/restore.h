@@ -25,7 +25,8 @@ class FleetInventory {
                  const pb::ListReplicasReply& replicas);
   void AddHost(const std::string& host, const pb::HostStatus& status);
 
-  // Whether every server that is not lost has listed all of its disks that have not failed.
+  // Whether every server has listed all of its disks that have not failed, or was declared lost since the
+  // restore.
   bool IsComplete(const Topology& topology) const;
 
   // Rebuilds `volume` and marks it as verified. It adopts the owner, the generation and the layout, clears
@@ -72,8 +73,11 @@ class FleetInventory {
     std::map<std::string, pb::AttachmentStatus> attachments;  // By host.
     pb::MembershipRecord highest_record;
     uint64_t highest_generation = 0;
+    pb::StoredGrant latest_grant;
   };
 
+  // Adds the records in `volume` to what the nodes hold, since their disks may be older than the snapshot.
+  FoundVolume CollectEvidence(const pb::VolumeRecord& volume) const;
   absl::Status CheckReplicasListed(const pb::VolumeRecord& volume, const FoundVolume& found,
                                    const Topology& topology) const;
   static bool WasReplaced(const pb::VolumeRecord& volume, const FoundVolume& found, ReplicaId replica_id);
@@ -82,7 +86,7 @@ class FleetInventory {
   static void RemoveReplacedReplicas(pb::VolumeRecord& volume, const FoundVolume& found);
   absl::Status AddFoundReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
                                 const Topology& topology) const;
-  void AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found) const;
+  void AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found, const Topology& topology) const;
 
   std::map<VolumeId, FoundVolume> volumes_;
   std::set<std::string> listed_servers_;

@@ -37,6 +37,11 @@ inline bool IsDiskWornOut(const pb::DiskReport& disk) {
 // The nodes of the cluster, their liveness and their load. Copyable.
 struct Topology {
   // Both return null for an unknown name.
+  // True if `server` was declared lost since the last restore of etcd. It may have been used again since an
+  // earlier declaration.
+  bool IsLossCurrent(const pb::ServerRecord& server) const {
+    return server.lost() && server.lost_restore_epoch() == cluster.restore_epoch();
+  }
   const pb::ServerRecord* FindServer(const std::string& name) const;
   const pb::HostRegistration* FindHost(const std::string& name) const;
   const pb::DiskReport& GetDiskReport(

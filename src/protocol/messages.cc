@@ -1,5 +1,7 @@
 #include "protocol/messages.h"
 
+#include <xxhash.h>
+
 #include "absl/algorithm/container.h"
 #include "base/range_set.h"
 #include "fmt/format.h"
@@ -103,6 +105,8 @@ std::optional<WriteMark> FindMark(const MarkList& marks, ReplicaId replica_id) {
   }
   return std::nullopt;
 }
+
+uint64_t HashHostName(std::string_view host) { return XXH64(host.data(), host.size(), 0); }
 
 bool IsInSync(const pb::MembershipRecord& record, ReplicaId replica_id) {
   return absl::c_linear_search(record.in_sync_replica_ids(), replica_id);

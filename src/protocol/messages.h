@@ -49,6 +49,8 @@ inline auto GetVersion(const pb::MembershipRecord& record) {
 inline auto GetVersion(const pb::Fence& fence) { return std::tuple(fence.generation(), fence.incarnation()); }
 // Of an AccessGrant or a StoredGrant.
 auto GetGrantVersion(const auto& grant) { return std::pair(grant.generation(), grant.assignment_sequence()); }
+// The value of StoredGrant.host_hash.
+uint64_t HashHostName(std::string_view host);
 
 // False for the record of a new volume or replica, and for one that was rebuilt after a restore of etcd.
 inline bool IsFromOwner(const pb::MembershipRecord& record) { return record.generation() != 0; }

@@ -75,6 +75,7 @@ class DiskServiceImpl final : public DiskService {
       entry.set_label(metadata.label());
       *entry.mutable_fence() = metadata.fence();
       if (metadata.has_record()) *entry.mutable_record() = metadata.record();
+      if (metadata.has_grant()) *entry.mutable_grant() = metadata.grant();
       entry.set_rolled_back(metadata.rolled_back());
       entry.set_open(replica->IsOpen());
       for (const WriteMark mark : mounted_->store->GetMountHistory()) {

@@ -1,7 +1,5 @@
 #include "replica/local_replica.h"
 
-#include <xxhash.h>
-
 #include "base/check.h"
 #include "base/coverage.h"
 #include "fmt/format.h"
@@ -16,10 +14,6 @@ constexpr uint64_t kMaxMetadataUpdateCount = 256;
 
 bool IsSameFence(const pb::Fence& left, const pb::Fence& right) {
   return GetVersion(left) == GetVersion(right) && left.session_id() == right.session_id();
-}
-
-uint64_t HashHostName(const pb::AccessGrant& grant) {
-  return XXH64(grant.host().data(), grant.host().size(), 0);
 }
 
 }  // namespace
@@ -42,16 +36,17 @@ const pb::Fence& LocalReplica::GetPreviousFence(const pb::Fence& fence) const {
 
 bool LocalReplica::IsGrantSuperseded(const pb::AccessGrant& grant) const {
   return GetGrantVersion(grant) < GetGrantVersion(metadata_.grant()) &&
-         HashHostName(grant) != metadata_.grant().host_hash();
+         HashHostName(grant.host()) != metadata_.grant().host_hash();
 }
 
 bool LocalReplica::AdoptGrant(const pb::AccessGrant& grant) {
   if (GetGrantVersion(grant) <= GetGrantVersion(metadata_.grant())) return false;
-  const bool is_same_host = HashHostName(grant) == metadata_.grant().host_hash();
+  const bool is_same_host = HashHostName(grant.host()) == metadata_.grant().host_hash();
   pb::StoredGrant& stored = *metadata_.mutable_grant();
-  stored.set_host_hash(HashHostName(grant));
+  stored.set_host_hash(HashHostName(grant.host()));
   stored.set_generation(grant.generation());
   stored.set_assignment_sequence(grant.assignment_sequence());
+  stored.set_is_repair(grant.is_repair());
   if (!is_same_host && end_handler_) std::exchange(end_handler_, nullptr)();
   return true;
 }

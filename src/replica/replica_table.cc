@@ -100,6 +100,7 @@ void ReplicaTable::StartCreate(const pb::ReplicaRequest& request) {
   pb::ReplicaMetadata metadata;
   metadata.set_volume_id(request.volume_id());
   metadata.set_label(request.label());
+  if (request.is_replacement()) metadata.mutable_record();
   store_.CreateReplica(replica_id, metadata.SerializeAsString(), [this, replica_id](absl::Status status) {
     // The store retries a creation that failed, so it may hold the replica already or soon.
     if (absl::IsAlreadyExists(status)) {

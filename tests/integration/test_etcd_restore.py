@@ -1,6 +1,9 @@
 """An etcd that is restored from an old snapshot gives no wrong answer and deletes no replica."""
 
+import shutil
+import subprocess
 import time
+import tomllib
 
 import nbd
 import pytest
@@ -85,6 +88,65 @@ def test_stopped_cluster_recovers_detached_volumes(start_cluster, start_load, tm
 
     wait_until_recovered(cluster, expected_volumes)
     read_back({name: cluster.attach_volume(name) for name in volumes}, state_file)
+
+
+def test_hosts_that_lost_power_get_their_volumes_back(start_cluster):
+    cluster = start_cluster(hosts=2, enable_power_loss=True)
+    volumes = change_everything_after_snapshot(cluster)
+    cluster.run("volume", "detach", "vol2")
+    del volumes["vol2"]
+    expected_volumes = describe_volumes(cluster)
+    cluster.run("cluster", "kill", "etcd0")
+    cluster.run("cluster", "power-loss", "host0", "host1")
+    restore_snapshot(cluster)
+    cluster.run("cluster", "start", "etcd0", "host0", "host1")
+
+    wait_until_recovered(cluster, expected_volumes)
+    for uri in volumes.values():
+        with connect_nbd(uri) as client:
+            client.pwrite(b"n" * BLOCK_SIZE, 0)
+
+
+def test_list_shows_the_owners_replicas_before_the_verification(start_cluster):
+    cluster = start_cluster(servers=4)
+    cluster.create_attached_volumes(1, "1G", lambda index: ("server0", "server1"))
+    take_snapshot(cluster)
+    for source, target in (("server0", "server2"), ("server1", "server3")):
+        cluster.run("volume", "move", "vol0", "--from", source, "--to", target, "--wait")
+    cluster.run("cluster", "kill", "etcd0")
+    restore_snapshot(cluster)
+    cluster.run("cluster", "start", "etcd0")
+
+    def is_verified():
+        was_verified = "RESTORE_UNVERIFIED" not in list_check_codes(cluster)
+        volume = cluster.list_volumes()["vol0"]
+        if volume["refreshed"]:
+            assert {(replica["server"], replica["state"]) for replica in volume["replicas"]} == {
+                ("server2", "in_sync"), ("server3", "in_sync")}
+        return was_verified
+
+    wait_for_control_plane(lambda: list_events(cluster, "etcd_restored"), "the restore is detected")
+    wait_for_control_plane(is_verified, "vol0 is verified")
+
+
+def test_restore_that_no_node_can_show_is_detected(start_cluster, tmp_path):
+    cluster = start_cluster(servers=2)
+    cluster.create_volume("vol0")
+    run_etcdctl(cluster, "snapshot", "save", tmp_path / "snapshot.db")
+    cluster.run("cluster", "down")
+    cluster.run("cluster", "up")
+    assert not list_events(cluster, "etcd_restored")
+
+    cluster.run("cluster", "down")
+    config = tomllib.loads((cluster.directory / "etcd0/etcd.toml").read_text())
+    shutil.rmtree(cluster.directory / "etcd0/data")
+    options = [f"--{key}={config[key]}" for key in ("name", "initial-cluster", "initial-advertise-peer-urls")]
+    subprocess.run(["etcdctl", "snapshot", "restore", tmp_path / "snapshot.db", *options,
+                    "--data-dir", cluster.directory / "etcd0/data"], check=True, capture_output=True)
+    cluster.run("cluster", "up")
+    wait_for_control_plane(lambda: list_events(cluster, "etcd_restored"), "the restore is detected")
+    assert [event["detail"] for event in list_events(cluster, "etcd_restored")] == [
+        "etcd has started a new Raft log"]
 
 
 def test_size_that_only_one_replica_stored_is_recovered(start_cluster):

@@ -24,17 +24,6 @@ def wait_for_host_counter(cluster, name, min_value):
     wait_until(lambda: cluster.read_metrics("host0")[metric] >= min_value, f"{metric} reaches {min_value}")
 
 
-def take_snapshot_with_server2_lost(cluster):
-    """Otherwise the verification waits for server2, which the labels name."""
-    cluster.run("cluster", "stop", "server2")
-    cluster.run("server", "declare-lost", "server2")
-    cluster.run("server", "allow", "server2")
-    take_snapshot(cluster)
-    cluster.run("cluster", "start", "server2")
-    cluster.run("server", "drain", "server2", "--cancel")
-    wait_for_control_plane(lambda: "SERVER_DOWN" not in list_check_codes(cluster), "server2 is up")
-
-
 def acknowledge_rejoin_in_etcd_only(cluster):
     """Moves vol0 to server2 until etcd has the rejoin. Leaves the old servers paused without that record."""
     cluster.run("cluster", "partition", "host0", "server2")
@@ -53,7 +42,7 @@ def test_replica_that_the_verification_missed_is_adopted(start_cluster):
     data = os.urandom(DATA_SIZE)
     with connect_nbd(uri) as client:
         client.pwrite(data, 0)
-    take_snapshot_with_server2_lost(cluster)
+    take_snapshot(cluster)
     acknowledge_rejoin_in_etcd_only(cluster)
 
     cluster.run("cluster", "pause", "host0", "server2")
@@ -62,9 +51,14 @@ def test_replica_that_the_verification_missed_is_adopted(start_cluster):
     restore_snapshot(cluster)
     cluster.run("cluster", "start", *restarted_nodes)
     wait_for_control_plane(lambda: cluster.run("controller", "declare-restore"), "the restore is declared")
+    # Otherwise the verification waits for server2, which the labels name.
+    wait_for_control_plane(lambda: cluster.run("server", "declare-lost", "server2", "--allow-data-loss"),
+                           "server2 is declared lost")
     wait_for_control_plane(lambda: "RESTORE_UNVERIFIED" not in list_check_codes(cluster), "vol0 is verified")
     assert list_replica_servers(cluster.get_volume("vol0")) == ["server0", "server1"]
 
+    cluster.run("server", "allow", "server2")
+    cluster.run("server", "drain", "server2", "--cancel")
     cluster.run("cluster", "pause", "controller0")
     cluster.run("cluster", "resume", "host0", "server2")
     wait_for_host_counter(cluster, "rejoins", 1)

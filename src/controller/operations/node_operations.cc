@@ -167,7 +167,10 @@ absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
   const auto mark_lost = [&](Transaction& transaction) {
     pb::ServerRecord& server = *transaction.value.mutable_server();
     server.mutable_registration()->set_name(request.server());
-    server.set_lost(server.lost() || !is_up);
+    if (!is_up) {
+      server.set_lost(true);
+      server.set_lost_restore_epoch(fleet.topology.cluster.restore_epoch());
+    }
     // A drain replaces the replicas of a failed disk without waiting for failed_disk_rebuild_delay.
     for (const LostReplica& lost : lost_replicas) {
       if (lost.failed_disk_id != 0)
@@ -205,7 +208,7 @@ absl::Status RemoveNode(const ControllerContext& context, const Identity& node) 
                                                      volume_count, is_server ? "drain it" : "detach them"));
   }
   const pb::ServerRecord* server = is_server ? fleet.topology.FindServer(node.name) : nullptr;
-  if (server != nullptr && !server->lost() && !AreVolumesVerified(fleet)) {
+  if (server != nullptr && !fleet.topology.IsLossCurrent(*server) && !AreVolumesVerified(fleet)) {
     return absl::FailedPreconditionError(
         fmt::format("etcd was restored, and server {} may hold unknown replicas; start it or declare it lost",
                     node.name));

@@ -143,6 +143,15 @@ absl::StatusOr<bool> EtcdClient::HasSpaceAlarm(Duration timeout) {
                              [](const std::string& error) { return absl::StrContains(error, "NOSPACE"); });
 }
 
+absl::StatusOr<int64_t> EtcdClient::ReadRaftIndex(int64_t min_revision) {
+  const auto response =
+      members_->Call(&etcd::Maintenance::Stub::Status, etcd::StatusRequest(), kDefaultTimeout);
+  if (!response.ok()) return ConvertError(response.status());
+  if (response->header().revision() < min_revision)
+    return absl::UnavailableError("the etcd member lags behind");
+  return response->raft_index();
+}
+
 absl::StatusOr<int64_t> EtcdClient::GrantLease(std::chrono::seconds time_to_live) {
   etcd::LeaseGrantRequest request;
   request.set_ttl_seconds(time_to_live.count());

@@ -49,6 +49,8 @@ class EtcdClient {
   absl::Status CompactHistory(int64_t revision);
   // Returns whether a member has exceeded its quota. etcd then serves reads and deletes, but no put.
   absl::StatusOr<bool> HasSpaceAlarm(Duration timeout);
+  // Returns the committed Raft index of a member that has applied `min_revision`.
+  absl::StatusOr<int64_t> ReadRaftIndex(int64_t min_revision);
 
   absl::StatusOr<int64_t> GrantLease(std::chrono::seconds time_to_live);
   // Returns false if the lease has expired.

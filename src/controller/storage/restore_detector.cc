@@ -29,12 +29,27 @@ absl::StatusOr<int64_t> RestoreDetector::CommitTerm(const std::function<uint64_t
   return result.revision;
 }
 
+absl::Status RestoreDetector::CheckRaftLog(const pb::ClusterRecord& cluster, int64_t revision) {
+  SW_ASSIGN_OR_RETURN(const int64_t raft_index, client_.ReadRaftIndex(revision));
+  if (cluster.has_min_raft_index_lead() && raft_index - revision < cluster.min_raft_index_lead())
+    SW_RETURN_IF_ERROR(RecordRestore("etcd has started a new Raft log", cluster.restore_epoch()));
+  SW_ASSIGN_OR_RETURN(const int64_t later_revision, client_.ReadRevision());
+  const auto store_lead = [&](Transaction& transaction) {
+    transaction.value.mutable_cluster()->set_min_raft_index_lead(raft_index - later_revision);
+    return absl::OkStatus();
+  };
+  return CommitMutation(client_, MakeClusterKey(), {}, store_lead).status();
+}
+
 absl::Status RestoreDetector::StartTerm() {
   if (const std::lock_guard lock(mutex_); start_) return absl::OkStatus();
-  const auto begin_term = [](Transaction& transaction) {
+  pb::ClusterRecord cluster;
+  const auto begin_term = [&](Transaction& transaction) {
+    cluster = transaction.value.cluster();
     return BeginTerm(*transaction.value.mutable_cluster(), /*is_restore=*/false, GetThreadRandom()());
   };
   SW_ASSIGN_OR_RETURN(const int64_t revision, CommitTerm(begin_term));
+  SW_RETURN_IF_ERROR(CheckRaftLog(cluster, revision));
   const std::lock_guard lock(mutex_);
   start_ = {revision, GetMonotonicTime()};
   return absl::OkStatus();

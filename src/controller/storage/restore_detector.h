@@ -29,6 +29,8 @@ class RestoreDetector {
   absl::Status CheckStartupDelay(int64_t create_revision);
 
  private:
+  // Records a restore that the Raft index shows. `cluster` must have been read at or before `revision`.
+  absl::Status CheckRaftLog(const pb::ClusterRecord& cluster, int64_t revision);
   struct Start {
     int64_t revision = 0;
     MonotonicTime time;

@@ -120,7 +120,8 @@ void Membership::Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_
   record.set_generation(context_.fence.generation());
   record.set_incarnation(context_.fence.incarnation());
   record.set_epoch(++last_epoch_);
-  record.set_size_bytes(context_.layout.size_bytes());
+  proposed_size_bytes_ = context_.layout.size_bytes();
+  record.set_size_bytes(proposed_size_bytes_);
   for (const Replica* replica : replicas.Select(mask)) record.add_in_sync_replica_ids(replica->id());
   const ReplicaMask ejected_mask = replicas.GetInSyncMask() & ~mask & ~replicas.GetSurplusMask();
   record.set_ejection_count(ejection_count_ + std::popcount(ejected_mask));
@@ -161,7 +162,7 @@ void Membership::FinalizeReduction() {
 void Membership::WithdrawReduction() {
   if (!IsProposed(ProposalKind::kReduction)) return;
   CountRareBranch("mirror.ejection_withdrawn");
-  Propose(ProposalKind::kWithdrawal, context_.replicas.GetInSyncMask());
+  Propose(ProposalKind::kRefresh, context_.replicas.GetInSyncMask());
 }
 
 void Membership::ProposeRejoin(const Replica& replica) {
@@ -242,10 +243,13 @@ void Membership::Advance() {
     ExcludeLeavingReplicas();
     context_.clock.WakeNow();
   }
+  // After a restore of etcd, a single label can be the source of a larger size.
+  if (context_.is_serving && !proposal_ && proposed_size_bytes_ < context_.layout.size_bytes())
+    Propose(ProposalKind::kRefresh, context_.replicas.GetInSyncMask());
   if (!proposal_) return;
   if (GetUnpreparedMask() != 0) return StoreOnReplicas();
   if (IsProposed(ProposalKind::kRejoin)) return CommitRejoin();
-  if (IsProposed(ProposalKind::kWithdrawal)) proposal_.reset();
+  if (IsProposed(ProposalKind::kRefresh)) proposal_.reset();
 }
 
 void Membership::StoreOnReplicas() {

@@ -91,7 +91,8 @@ class Membership {
   pb::MembershipRecord GetCommittedRecord() const;
 
  private:
-  enum class ProposalKind { kReduction, kWithdrawal, kRejoin };
+  // kRefresh stores the current set again, and is never committed.
+  enum class ProposalKind { kReduction, kRefresh, kRejoin };
   struct Proposal {
     ProposalKind kind;
     ReplicaMask mask;
@@ -127,6 +128,7 @@ class Membership {
   std::optional<Proposal> proposal_;
   uint64_t last_epoch_ = 0;
   uint64_t ejection_count_ = 0;
+  uint64_t proposed_size_bytes_ = 0;
   ReplicaMask rejoining_mask_ = 0;
   ReplicaMask flagging_mask_ = 0;  // Stale replicas with an outstanding request of FlagInconsistent.
   bool is_awaiting_etcd_ = false;

@@ -60,6 +60,18 @@ bool IsStrictSuperset(const pb::MembershipRecord& superset, const pb::Membership
                         [&](ReplicaId replica_id) { return IsInSync(superset, replica_id); });
 }
 
+// True if `etcd_record` shows that the state file is an old one.
+bool RefutesWitness(const pb::MembershipRecord& etcd_record, const pb::MembershipRecord& witness_record) {
+  // A record that was rebuilt after a restore has no version, but its set still contains the true one.
+  if (!IsFromOwner(etcd_record))
+    return absl::c_none_of(witness_record.in_sync_replica_ids(),
+                           [&](ReplicaId replica_id) { return IsInSync(etcd_record, replica_id); });
+  // Only a rejoin reaches etcd before the state file.
+  const bool is_rejoin = IsStrictSuperset(etcd_record, witness_record) &&
+                         etcd_record.ejection_count() == witness_record.ejection_count();
+  return GetVersion(etcd_record) > GetVersion(witness_record) && !is_rejoin;
+}
+
 }  // namespace
 
 Recovery::Recovery(MirrorContext& context, const StallDetector& detector, Membership& membership)
@@ -181,15 +193,8 @@ void Recovery::CheckMarks(const pb::MembershipRecord& record) {
 }
 
 void Recovery::HandleFetchedRecord(const pb::MembershipRecord& record) {
-  // Only a rejoin reaches etcd before the state file.
-  const auto is_rejoin = [&] {
-    return IsStrictSuperset(record, *witness_record_) &&
-           record.ejection_count() == witness_record_->ejection_count();
-  };
-  if (witness_record_ && NeedsEtcdRecord() && GetVersion(record) > GetVersion(*witness_record_) &&
-      !is_rejoin()) {
+  if (witness_record_ && NeedsEtcdRecord() && RefutesWitness(record, *witness_record_))
     return context_.observer.HandleLaterOwner(context_.fence.generation());
-  }
   etcd_record_ = record;
 }
 

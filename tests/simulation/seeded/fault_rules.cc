@@ -64,7 +64,9 @@ bool DoesEtcdExposeCopy(World& world, const std::string& server, uint32_t disk_i
 }
 
 bool CanRollBackStateFiles(World& world) {
+  // A removed device stays unreachable for a while after its fault has ended.
   return !AreMarksNeeded(world) && world.controller().AreVolumesVerified() &&
+         std::ranges::none_of(world.servers(), &SimulatedServer::HasRemovedDevice) &&
          world.impairments().GetRecoveryTime({kNetworkSubject}) != MonotonicTime::max();
 }
 

@@ -89,7 +89,7 @@ void AdministerServers(SimulatedController& controller) {
   etcd.servers.erase("lost");
   if (!controller.AreVolumesVerified()) {
     CountRareBranch("world.restore_needed_operator");
-    etcd.servers["lost"].set_lost(true);
+    controller.SetServerLost("lost");
   }
 }
 

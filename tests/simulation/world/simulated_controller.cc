@@ -152,6 +152,7 @@ void SimulatedController::CallServer(ServerMethod method, const pb::VolumeLayout
   request.set_replica_id(replica.replica_id());
   request.set_volume_id(layout.volume_id());
   request.set_label(MakeReplicaLabel(layout, etcd_.cluster.restore_epoch()));
+  request.set_is_replacement(etcd_.volumes.contains(layout.volume_id()));
   if (method == &SimulatedServer::DeleteReplica)
     *request.mutable_membership() = etcd_.volumes.at(layout.volume_id()).membership();
   SimulatedServer& server = world_.FindServer(replica.server());

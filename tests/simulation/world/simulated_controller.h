@@ -50,6 +50,11 @@ class SimulatedController final : public SimulatedNode {
   void MoveReplica(VolumeId volume_id, ReplicaId replica_id);
   void ResizeVolume(VolumeId volume_id, uint64_t size_bytes);
 
+  void SetServerLost(const std::string& server) {
+    etcd_.servers[server].set_lost(true);
+    etcd_.servers[server].set_lost_restore_epoch(etcd_.cluster.restore_epoch());
+  }
+
   // Stands for a change to a controller whose wall clock differs.
   void SetClockOffset(Duration offset) { clock_offset_ = offset; }
 

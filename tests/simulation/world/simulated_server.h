@@ -44,6 +44,7 @@ class SimulatedServer final : public SimulatedNode {
 
   // Lasts until defects(disk_index).Clear(). Requires IsRunning().
   void RemoveDevice(uint32_t disk_index);
+  bool HasRemovedDevice() const;
 
   // Allocates all free space of a mounted disk until ClearDiskFaults or a crash.
   void FillDisk(uint32_t disk_index);

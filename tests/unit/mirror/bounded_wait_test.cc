@@ -176,6 +176,40 @@ TEST_F(SurplusReplicaWaitTest, HealthySurplusReplicaStaysWhenItsSuccessorIsEject
   EXPECT_EQ(world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size(), 2);
 }
 
+// Seed 82232588. Both promises cannot hold: server1 is healthy, but looks the same as a second silent replica
+// when the 2 s run out. The wait takes precedence, since the ejection loses nothing.
+class SecondTimeoutTest : public Scenario {
+ protected:
+  SecondTimeoutTest() : Scenario({.server_count = 4}) { StartMoveWithThreeInSyncReplicas(); }
+
+  // A write waits for the timeout of server0 after a restart, and then `latency` for server1.
+  void WriteBesideSlowReplica(Duration latency) {
+    Write();
+    server0_.SetPaused(true);
+    RestartHost();
+    host0_.loop().SetPeakSendDelay(1s);  // Gives the longest timeouts.
+    const Request write = StartWrite();
+    world_.RunFor(100ms);
+    server1_.SetExtraLatency(0, [latency](const SimulatedDiskOperation& operation) {
+      return operation.range.offset == kProbeOffset ? Duration::zero() : latency;
+    });
+    EXPECT_LT(FinishRequest(write), Guest::kPromisedLatency);
+  }
+};
+
+TEST_F(SecondTimeoutTest, ReplicaThatAnswersInTheRestOfTheWaitStays) {
+  WriteBesideSlowReplica(340ms);
+  EXPECT_THAT(ListEjections(), testing::ElementsAre(testing::StartsWith("server0")));
+}
+
+TEST_F(SecondTimeoutTest, SlowerReplicaIsEjectedAndRejoins) {
+  WriteBesideSlowReplica(990ms);
+  EXPECT_THAT(ListEjections(), testing::Contains(testing::StartsWith("server1")));
+  server0_.SetPaused(false);
+  world_.SetBlocked(host0_, world_.servers()[3], false);
+  ExpectEqualReplicas();
+}
+
 TEST(BoundedWaitTest, RestartTakesTwoDiskRounds) {
   for (const int replica_count : {2, 3}) {
     for (const Access access : {Access::kWrite, Access::kRead})

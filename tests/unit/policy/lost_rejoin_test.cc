@@ -13,8 +13,7 @@ class LostRejoinTest : public Scenario {
   void SetUp() override {
     world_.RunFor(2s);
     Write();
-    EtcdContent snapshot = world_.controller().etcd();
-    snapshot.servers.at("server2").set_lost(true);  // Otherwise the verification waits for it.
+    const EtcdContent snapshot = world_.controller().etcd();
     world_.controller().MoveReplica(kVolumeId, GetVolume().layout().replicas(0).replica_id());
     ASSERT_TRUE(world_.scheduler().RunUntil(
         [&] { return GetVolume().membership().in_sync_replica_ids_size() == 3; }, 10s));
@@ -24,6 +23,7 @@ class LostRejoinTest : public Scenario {
 
     SetControllerBlocked(true);
     world_.controller().RestoreEtcd(snapshot);
+    world_.controller().SetServerLost("server2");  // Otherwise the verification waits for it.
     ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
     ASSERT_EQ(FindReplica(GetVolume(), new_replica_id_), nullptr);
 

@@ -67,6 +67,47 @@ TEST_F(LostReplicaTest, HalfResyncedReplicaIsNotServedAfterARestoreOfEtcd) {
   EXPECT_TRUE(KeepsWaiting(StartRead({63 * kMiB, kBlockSize})));
 }
 
+TEST_F(LostReplicaTest, EmptyReplacementIsNotServedAfterARestoreOfEtcd) {
+  world_.ReplaceDisk(server1_, 0, {});
+  server1_.Start();
+  Write();
+  world_.RunFor(1s);
+  host0_.LosePower();
+  world_.controller().etcd().servers.at(server1_.name()).set_draining(false);
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetVolume().layout().replicas_size() == 3; }));
+  world_.controller().RestoreEtcd(world_.controller().etcd());
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
+  DeclareServer0LostWithTheHost();
+  ASSERT_TRUE(DeclareLost(1));
+  AttachToHost1(AttachKind::kTakeover);
+  EXPECT_TRUE(KeepsWaiting(StartRead()));
+}
+
+// Seed 83042541. The attach cannot know that the ejection was never committed.
+TEST_F(LostReplicaTest, AttachThatHasReadAPreparedEjectionWaitsWhenItsSurvivorIsDestroyed) {
+  for (auto& [name, server] : world_.controller().etcd().servers) server.set_draining(false);
+  server1_.SetFault(FreezeFault{});
+  StartWrite();
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().mirror_counters().prepared_ejection_count() > 0; }));
+  world_.RunFor(20ms);
+  host0_.LosePower();
+  server0_.LosePower();
+  server0_.Start();
+  AttachToHost1(AttachKind::kTakeover);
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().replicas(0).is_connected(); }));
+  world_.ReplaceDisk(server0_, 0, {});
+  server0_.Start();
+  server1_.ClearFaults();
+  world_.RunFor(5s);
+  ASSERT_TRUE(DeclareLost(0));
+
+  world_.RunFor(5s);
+  const uint64_t revision = GetVolume().layout().revision();
+  EXPECT_TRUE(KeepsWaiting(StartRead()));
+  EXPECT_TRUE(GetStatus().replicas(1).is_excluded()) << "a salvage must be accepted";
+  EXPECT_EQ(GetVolume().layout().revision(), revision) << "the planner must not create replicas in a loop";
+}
+
 TEST_F(LostReplicaTest, ReturnedReplicaIsNeverOpenedAgain) {
   DeclareServer0LostWithTheHost();
   server0_.SetPaused(false);

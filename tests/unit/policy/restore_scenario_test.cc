@@ -97,6 +97,59 @@ TEST_F(RestoreScenarioTest, ResizeNeedsEveryInSyncReplicaAndARejoinStoresTheSize
   EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
 }
 
+TEST_F(RestoreScenarioTest, OwnerStoresASizeThatTheVerificationTookFromOneLabel) {
+  const uint64_t size_bytes = world_.config().volume_size + kMiB;
+  world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+    ASSERT_TRUE(GrowVolume(volume, size_bytes, unix_milliseconds).ok());
+  });
+  world_.RunFor(50ms);
+  world_.SetBlocked(world_.controller(), server1_, true);
+  Write({size_bytes - kBlockSize, kBlockSize});
+
+  host0_.LosePower();
+  world_.ReplaceDisk(server0_, 0, {});
+  server0_.Start();
+  world_.SetBlocked(world_.controller(), server1_, false);
+  RestoreEtcd();
+  EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
+}
+
+TEST_F(RestoreScenarioTest, HostThatMissesTheVerificationGetsALayoutWithANewRevision) {
+  const auto raise_revision = [&] {
+    world_.controller().UpdateVolume(kVolumeId, RaiseLayoutRevision);
+    world_.RunFor(100ms);
+  };
+  // Puts the revision ahead of the clock, so that each change adds 1.
+  world_.controller().SetClockOffset(24h);
+  raise_revision();
+  world_.controller().SetClockOffset(0s);
+  const EtcdContent snapshot = world_.controller().etcd();
+  raise_revision();
+  world_.SetBlocked(host0_, world_.controller(), true);
+  world_.controller().RestoreEtcd(snapshot);
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
+  world_.SetBlocked(host0_, world_.controller(), false);
+  EXPECT_TRUE(
+      world_.WaitUntil([&] { return IsFromOwner(world_.GetVolumeRecord(kVolumeId).membership()); }, 10s));
+}
+
+TEST_F(RestoreScenarioTest, RebuiltSetExposesAnOldStateFile) {
+  const SimulatedHost::StateFiles old_state_files = host0_.state_files();
+  server1_.SetFault(FreezeFault{});
+  Write();
+  world_.RunFor(1s);
+  // What a verification stores once both of the state file's replicas have been replaced.
+  host0_.Crash();
+  pb::MembershipRecord& membership = *world_.controller().etcd().volumes.at(kVolumeId).mutable_membership();
+  membership.Clear();
+  membership.add_in_sync_replica_ids(1);
+  server0_.Crash();
+  server1_.ClearFaults();
+  host0_.state_files() = old_state_files;
+  host0_.Start();
+  EXPECT_TRUE(KeepsWaiting(StartRead(), 5s));
+}
+
 TEST_F(RestoreScenarioTest, CommittedEjectionIsCounted) {
   EjectServer1();
   host0_.LosePower();

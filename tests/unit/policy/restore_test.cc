@@ -103,6 +103,28 @@ TEST_F(RestoreTest, AdoptsReplicaThatTheLatestOwnerMayBeRejoining) {
   EXPECT_THAT(volume_.membership().in_sync_replica_ids(), ElementsAre(1, 2, 4));
 }
 
+TEST_F(RestoreTest, OldDisksDoNotOutrankTheRecordInTheSnapshot) {
+  *volume_.mutable_membership() = MakeMembership(9, 7, {2});
+  ListServer(0, 1, MakeMembership(8, 1, {1, 3}));
+  ListServer(1);
+  ListServer(2, 3, MakeMembership(8, 1, {1, 3}));
+  for (const char* restore : {"first restore", "second restore"}) {
+    ASSERT_TRUE(VerifyVolume().ok());
+    EXPECT_TRUE(IsInSync(volume_.membership(), 2)) << restore;
+  }
+}
+
+TEST_F(RestoreTest, DeclarationInTheSnapshotDoesNotEndTheWaitForAServer) {
+  const auto server = std::make_shared<pb::ServerRecord>(*topology_.FindServer("server2"));
+  topology_.servers["server2"] = server;
+  server->set_lost(true);
+  ListServer(0);
+  ListServer(1, 2, MakeMembership(9, 1, {1, 2}));
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
+  server->set_lost_restore_epoch(topology_.cluster.restore_epoch());
+  EXPECT_TRUE(VerifyVolume().ok());
+}
+
 TEST_F(RestoreTest, VanishedMemberStaysInSet) {
   ListServer(0);
   ListServer(1, 2, MakeMembership(9, 1, {1, 2}));
