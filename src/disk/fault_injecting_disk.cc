@@ -6,6 +6,8 @@
 
 #include "base/check.h"
 
+#include "disk/file_disk.h"
+
 namespace sidewinder {
 namespace {
 
@@ -82,7 +84,7 @@ struct EffectSampler {
   }
   static FaultEffect FailIf(bool condition, int error_number) {
     if (!condition) return {};
-    return {.result = absl::ErrnoToStatus(error_number, "disk operation")};
+    return {.result = MakeDiskError(error_number, "disk operation")};
   }
   bool IsWriteInside(ByteRange range) const {
     return access.is_write && access.range.length > 0 && access.range.offset >= range.offset &&
@@ -200,9 +202,9 @@ void FaultInjectingDisk::CountBytes(TrafficClass traffic_class, uint64_t byte_co
 }
 
 absl::Status FaultInjectingDisk::ApplyDefects(const DiskAccess& access) {
-  if (!defects_->IsHandleValid(device_handle_)) return absl::ErrnoToStatus(ENODEV, "disk operation");
+  if (!defects_->IsHandleValid(device_handle_)) return MakeDiskError(ENODEV, "disk operation");
   if (!(access.is_write ? defects_->IsWritable(access.range) : defects_->IsReadable(access.range)))
-    return absl::ErrnoToStatus(EIO, "disk operation");
+    return MakeDiskError(EIO, "disk operation");
   if (access.is_write) defects_->RecordWrite(access.range);
   return absl::OkStatus();
 }

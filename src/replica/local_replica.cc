@@ -89,6 +89,7 @@ void LocalReplica::FinishOpen(const absl::Status& status) {
   reply.set_supports_checksums(true);
   reply.set_has_unprotected_data(store_.GetUnprotectedBytes(id_) > 0);
   reply.set_last_write_sequence(store_.GetLastWriteSequence(id_));
+  if (const auto sequence = store_.GetIntactWriteSequence(id_)) reply.set_intact_write_sequence(*sequence);
   reply.set_is_written_since_mount(IsWrittenSinceMount());
   reply.set_rolled_back(metadata_.rolled_back());
   *reply.mutable_write_trackers() = write_trackers_.GetReports();

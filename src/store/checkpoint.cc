@@ -10,7 +10,7 @@ namespace {
 // Bounds the time that one busy replica adds to each checkpoint.
 constexpr size_t kMaxIntentRangeCount = 32768;
 // Upper bounds of encoded sizes.
-constexpr uint64_t kReplicaSizeWithoutIntent = Store::kMaxMetadataSize + 64;
+constexpr uint64_t kReplicaSizeWithoutIntent = Store::kMaxMetadataSize + 80;
 constexpr uint64_t kRunSize = 8;
 
 using EncodedRuns = google::protobuf::RepeatedField<uint32_t>;
@@ -44,6 +44,7 @@ void EncodeReplica(const StoredReplica& replica, size_t max_range_count, pb::Che
   message.set_metadata(replica.metadata);
   message.set_last_write_sequence(replica.last_write_sequence);
   message.set_has_lost_writes(replica.has_lost_writes);
+  if (replica.intact_write_sequence) message.set_intact_write_sequence(*replica.intact_write_sequence);
   *message.mutable_intent_runs() =
       EncodeRuns(replica.intent.GetRanges(std::min(max_range_count, kMaxIntentRangeCount)), kIntentUnitSize);
 }
@@ -53,6 +54,7 @@ bool DecodeReplica(const pb::Checkpoint::Replica& message, StoredReplica& replic
   replica.metadata = message.metadata();
   replica.last_write_sequence = message.last_write_sequence();
   replica.has_lost_writes = message.has_lost_writes();
+  if (message.has_intact_write_sequence()) replica.intact_write_sequence = message.intact_write_sequence();
   return DecodeRuns(message.intent_runs(), kIntentUnitSize, kMaxVolumeSize,
                     [&](ByteRange range) { replica.intent.AddRange(range, 0); }) &&
          message.replica_number() != 0 && replica.metadata.size() <= Store::kMaxMetadataSize;

@@ -54,6 +54,7 @@ std::vector<JournalEntry> JournalReplay::ListUnconfirmedWrites() const {
 }
 
 absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
+  const std::map<ReplicaNumber, uint64_t> intact_sequences = FindIntactSequences(state);
   DurableRecordSet durable_records(applied_sequence_);
   for (const JournalEntry& entry : entries_) {
     const JournalRecord& record = entry.record;
@@ -73,7 +74,31 @@ absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
     ApplyEntry(state, entry);
     durable_records.AddRecord(record.sequence);
   }
+  for (auto& [replica_number, replica] : state.replicas) {
+    if (intact_sequences.contains(replica_number))
+      replica.intact_write_sequence = intact_sequences.at(replica_number);
+  }
   return durable_records.GetMark(state.mounts.back().mount_id);
+}
+
+// A replica without a write after a missing record needs no entry: its last write sequence shows any loss.
+std::map<ReplicaNumber, uint64_t> JournalReplay::FindIntactSequences(const StoreState& state) const {
+  std::map<ReplicaNumber, uint64_t> last_sequences;
+  for (const auto& [replica_number, replica] : state.replicas)
+    last_sequences[replica_number] = replica.last_write_sequence;
+  std::map<ReplicaNumber, uint64_t> intact_sequences;
+  uint64_t expected_sequence = applied_sequence_;
+  for (const JournalEntry& entry : entries_) {
+    const JournalRecord& record = entry.record;
+    const bool follows_hole = record.sequence != ++expected_sequence;
+    if (!record.ChangesData()) continue;
+    uint64_t& last_sequence = last_sequences[record.replica_number];
+    // The records of one write share its sequence.
+    if (follows_hole || IsUnconfirmed(record))
+      intact_sequences.emplace(record.replica_number, std::min(last_sequence, record.host_sequence - 1));
+    last_sequence = std::max(last_sequence, record.host_sequence);
+  }
+  return intact_sequences;
 }
 
 bool JournalReplay::IsUnconfirmed(const JournalRecord& record) const {

@@ -25,6 +25,8 @@ class JournalReplay {
 
  private:
   bool IsUnconfirmed(const JournalRecord& record) const;
+  // See Store::GetIntactWriteSequence.
+  std::map<ReplicaNumber, uint64_t> FindIntactSequences(const StoreState& state) const;
 
   const uint64_t applied_sequence_;
   const uint64_t durable_sequence_;

@@ -131,6 +131,10 @@ std::vector<ByteRange> JournaledStore::GetAllocatedRanges(ReplicaId replica_id, 
   return ranges;
 }
 
+std::optional<uint64_t> JournaledStore::GetIntactWriteSequence(ReplicaId replica_id) const {
+  return GetHandle(replica_id).replica->intact_write_sequence;
+}
+
 bool JournaledStore::HasLostWrites(ReplicaId replica_id) const {
   return GetHandle(replica_id).replica->has_lost_writes;
 }

@@ -27,6 +27,7 @@ class JournaledStore final : public Store {
   uint64_t GetLastWriteSequence(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetIntentRanges(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const override;
+  std::optional<uint64_t> GetIntactWriteSequence(ReplicaId replica_id) const override;
   bool HasLostWrites(ReplicaId replica_id) const override;
   uint64_t GetUnprotectedBytes(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetUnprotectedRanges(ReplicaId replica_id, ByteRange range) const override;

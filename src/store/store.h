@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -80,6 +81,10 @@ class Store {
   // The sorted, disjoint parts of `range` that may hold non-zero data.
   virtual std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const = 0;
 
+  // Set from a mount that skipped a torn or missing record, which may have been a write of this replica with
+  // a higher sequence, until the next write. Damage to the newest records looks the same. Requires that the
+  // replica exists.
+  virtual std::optional<uint64_t> GetIntactWriteSequence(ReplicaId replica_id) const = 0;
   // True if a mount found damage to the journal and could not tell whose acknowledged mutations it destroyed.
   // Stays true, across mounts too, until the next SetMetadata. Requires that the replica exists.
   virtual bool HasLostWrites(ReplicaId replica_id) const = 0;

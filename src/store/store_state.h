@@ -19,6 +19,7 @@ struct StoredReplica {
   uint64_t last_write_sequence = 0;
   IntentMap intent;
   bool has_lost_writes = false;
+  std::optional<uint64_t> intact_write_sequence;
 };
 
 // The contents of a store: the last checkpoint plus the durable journal records. A mount builds it, and the

@@ -29,6 +29,14 @@ bool IsMountVerified(const Replica& replica) {
          NamesCurrentMount(replica.open_reply.intent_base_marks(), replica);
 }
 
+// A record that a mount took for torn may have been acknowledged and then damaged. Later writes do not make
+// up for it.
+uint64_t GetIntactSequence(const Replica& replica) {
+  const pb::OpenReply& reply = replica.open_reply;
+  return reply.has_intact_write_sequence() && !IsMountVerified(replica) ? reply.intact_write_sequence()
+                                                                        : reply.last_write_sequence();
+}
+
 // A tentative record counts as withdrawn, since the fence keeps its final record out. But a disk that was
 // mounted again may have lost the final record, so the ejection may have been committed.
 pb::MembershipRecord GetEffectiveRecord(const Replica& replica, const ReplicaSet& replicas) {
@@ -347,7 +355,7 @@ ReplicaMask Recovery::FindUnverifiableReplicas(ReplicaMask candidate_mask) const
   ReplicaMask remounted_mask = 0;
   bool has_trusted_intent = false;
   for (const Replica* replica : replicas.Select(candidate_mask)) {
-    highest_sequence = std::max(highest_sequence, replica->open_reply.last_write_sequence());
+    highest_sequence = std::max(highest_sequence, GetIntactSequence(*replica));
     if (IsMountVerified(*replica)) {
       has_trusted_intent |= !replica->intent_blocks.IsEmpty();
     } else {
@@ -355,7 +363,7 @@ ReplicaMask Recovery::FindUnverifiableReplicas(ReplicaMask candidate_mask) const
     }
   }
   return remounted_mask & replicas.GetMask([&](const Replica& replica) {
-    return has_trusted_intent || replica.open_reply.last_write_sequence() < highest_sequence;
+    return has_trusted_intent || GetIntactSequence(replica) < highest_sequence;
   });
 }
 

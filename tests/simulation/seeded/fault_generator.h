@@ -17,6 +17,8 @@ class FaultGenerator {
   void ScheduleImmediateFault();
   // Ends every fault, and injects no more.
   void Stop();
+  // Empties the caches that hide damage from a scrub. Returns false if no disk is corrupt.
+  bool RestartCorruptServer();
 
  private:
   struct FaultKind {
@@ -70,6 +72,8 @@ class FaultGenerator {
   // none.
   std::optional<ByteRange> DrawWrittenBlock(DiskLocation disk, ByteRange area);
   DiskLocation GetCorruptDisk();
+  // The data, the checksums, or the journal and the other metadata.
+  ByteRange DrawArea();
   bool FlipBits();
   bool AddUnreadableBlock();
   bool AddUnwritableBlock();
@@ -114,8 +118,9 @@ class FaultGenerator {
   const Duration max_interval_;
   std::vector<FaultKind> enabled_kinds_;
   std::optional<DiskLocation> corrupt_disk_;
-  // Its data or its checksums. Losing the writes of both would leave no evidence on that disk.
+  // Writes are lost in only this area. Losing both data and checksums would leave no evidence on that disk.
   ByteRange corrupt_area_;
+  bool has_scattered_damage_ = false;  // Other damage is in any area.
   std::vector<Task> pending_ends_;
   std::vector<Snapshot> snapshots_;
   // While set and false, no fault is injected.

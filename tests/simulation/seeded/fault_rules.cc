@@ -80,6 +80,12 @@ bool CanDeclareLost(World& world, const std::string& server) {
          world.scheduler().random().DrawBool(0.3);
 }
 
+bool CanExposeLostRecords(World& world) {
+  return AreLatestMarksKnown(world) || std::ranges::all_of(world.guests(), [&](const Guest& guest) {
+           return world.corruption().HasIntactReplica(guest.volume_id());
+         });
+}
+
 bool CanDamageDisks(World& world, const std::string& server) {
   constexpr double kLastCopyLossProbability = 0.05;
   // Verifying any volume after a restore of etcd may need a declaration that would also cover this one.
@@ -89,7 +95,6 @@ bool CanDamageDisks(World& world, const std::string& server) {
 }
 
 bool HasIntactCopy(World& world, VolumeId volume_id) {
-  if (world.HasCorruptChecksums() && world.MayHaveUnreadableData(volume_id)) return false;
   const auto is_gone = [&](ReplicaId replica_id) {
     return world.IsDamaged(replica_id) ||
            ContainsId(world.GetVolumeRecord(volume_id).layout().lost_replica_ids(), replica_id);

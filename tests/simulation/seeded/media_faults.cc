@@ -2,6 +2,7 @@
 
 #include "store/layout.h"
 #include "tests/simulation/seeded/fault_generator.h"
+#include "tests/simulation/seeded/fault_rules.h"
 
 namespace sidewinder {
 
@@ -18,22 +19,34 @@ std::optional<ByteRange> FaultGenerator::DrawWrittenBlock(DiskLocation disk, Byt
 FaultGenerator::DiskLocation FaultGenerator::GetCorruptDisk() {
   if (!corrupt_disk_) {
     corrupt_disk_.emplace(DrawDisk());
-    const uint64_t size = world_.config().medium.size;
-    const uint64_t data_offset = ChooseLayout(size).GetExtentOffset(0);
-    const bool affects_checksums = random_.DrawBool(0.3);  // They are in the highest extents.
-    corrupt_area_ =
-        affects_checksums ? ByteRange{size / 2, size / 2} : ByteRange{data_offset, size / 2 - data_offset};
-    world_.RecordCorruptDisk(MakeDiskSubject(corrupt_disk_->server.name(), corrupt_disk_->disk_index),
-                             affects_checksums);
+    corrupt_area_ = DrawArea();
+    has_scattered_damage_ = random_.DrawBool(0.3);
+    world_.corruption().SetCorruptDisk(
+        MakeDiskSubject(corrupt_disk_->server.name(), corrupt_disk_->disk_index));
+    world_.corruption().handle_silent_loss = [this] {
+      if (!CanExposeLostRecords(world_)) world_.AbandonRun();
+    };
   }
   return *corrupt_disk_;
+}
+
+ByteRange FaultGenerator::DrawArea() {
+  const uint64_t size = world_.config().medium.size;
+  const uint64_t data_offset = ChooseLayout(size).GetExtentOffset(0);
+  const uint64_t position = random_.DrawInteger(0, 9);
+  if (position < 5) return {data_offset, size / 2 - data_offset};
+  world_.corruption().RecordMetadataDamage();
+  // The checksums and the second copy of the extent table are in the highest extents.
+  return position < 7 ? ByteRange{size / 2, size / 2}
+                      : ByteRange{kHeaderAreaSize, data_offset - kHeaderAreaSize};
 }
 
 bool FaultGenerator::FlipBits() {
   const DiskLocation disk = GetCorruptDisk();
   SimulatedMedium& medium = disk.server.medium(disk.disk_index);
   for (uint64_t count = random_.DrawElement({1, 4, 30}); count > 0; --count) {
-    const std::optional<ByteRange> block = DrawWrittenBlock(disk, corrupt_area_);
+    const std::optional<ByteRange> block =
+        DrawWrittenBlock(disk, has_scattered_damage_ ? DrawArea() : corrupt_area_);
     if (!block) return false;
     const uint64_t offset = block->offset + random_.DrawIndex(kBlockSize);
     const Buffer byte = medium.ReadBytes({offset, 1});
@@ -45,7 +58,8 @@ bool FaultGenerator::FlipBits() {
 
 bool FaultGenerator::AddUnreadableBlock() {
   const DiskLocation disk = GetCorruptDisk();
-  const std::optional<ByteRange> block = DrawWrittenBlock(disk, corrupt_area_);
+  const std::optional<ByteRange> block =
+      DrawWrittenBlock(disk, has_scattered_damage_ ? DrawArea() : corrupt_area_);
   if (block) disk.server.defects(disk.disk_index).AddBadRange(*block, OperationFilter::kReads);
   return block.has_value();
 }
@@ -66,6 +80,13 @@ bool FaultGenerator::MisplaceWrites() {
     disk.server.SetDiskFault(disk.disk_index, MisdirectedWriteFault{probability, corrupt_area_});
   }
   ScheduleEnd([disk] { disk.server.ClearDiskFaults(disk.disk_index); });
+  return true;
+}
+
+bool FaultGenerator::RestartCorruptServer() {
+  if (!corrupt_disk_) return false;
+  corrupt_disk_->server.Crash();
+  corrupt_disk_->server.Start();
   return true;
 }
 

@@ -144,7 +144,7 @@ std::set<ReplicaId> ListSalvageableReplicas(World& world) {
 void CheckFinalState(World& world) {
   std::vector<VolumeId> healed_volume_ids;
   for (const Guest& guest : world.guests()) {
-    if (!world.violation().empty()) return;
+    if (world.IsStopped()) return;
     if (!world.IsSettled(guest.volume_id()) && !HasIntactCopy(world, guest.volume_id())) {
       CountRareBranch("world.last_copy_destroyed");
       continue;
@@ -152,7 +152,7 @@ void CheckFinalState(World& world) {
     ReadBackVolume(world, guest.volume_id());
     healed_volume_ids.push_back(guest.volume_id());
   }
-  if (world.violation().empty()) CheckStoredReplicas(world, healed_volume_ids);
+  if (!world.IsStopped()) CheckStoredReplicas(world, healed_volume_ids);
 }
 
 // Counts the rare branches of the calling thread while it exists, and aims faults at them.
@@ -194,10 +194,14 @@ SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_k
   if (world.violation().empty() && !std::ranges::includes(ListSalvageableReplicas(world), salvageable_ids))
     world.ReportViolation("a replica that was declared lost has been deleted");
   workloads.clear();
-  if (world.config().server_count > 2 && world.IsSettled(1) && random.DrawBool(0.1)) {
-    CheckIdleRepair(world, 1);
+  const auto wait_for_recovery = [&] {
     world.RunFor(SimulatedController::kRecoveryDuration);
     WaitUntilHealed(world);
+  };
+  if (faults.RestartCorruptServer()) wait_for_recovery();
+  if (world.config().server_count > 2 && world.IsSettled(1) && random.DrawBool(0.1)) {
+    CheckIdleRepair(world, 1);
+    wait_for_recovery();
   }
   CheckFinalState(world);
   for (const char* branch : {"world.audit_detects_restore", "mirror.grant_outdated"}) {

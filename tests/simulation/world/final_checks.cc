@@ -32,8 +32,18 @@ absl::StatusOr<Result> WaitForResult(Scheduler& scheduler, Start start) {
   return *std::move(result);
 }
 
-absl::Status CheckStoredReplica(World& world, LinearizabilityChecker& checker,
-                                const pb::ReplicaLocation& replica, bool allows_damage) {
+bool AreAllSectorsLost(World& world, VolumeId volume_id, const RangeSet& ranges) {
+  for (const ByteRange range : ranges.GetRuns()) {
+    for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize) {
+      if (!world.corruption().HasLostSector(volume_id, {offset, kSectorSize}, MonotonicTime::max()))
+        return false;
+    }
+  }
+  return true;
+}
+
+absl::Status CheckStoredReplica(World& world, VolumeId volume_id, const pb::ReplicaLocation& replica) {
+  LinearizabilityChecker& checker = world.guest(volume_id).checker();
   SimulatedLoop loop(world.scheduler());
   SimulatedDisk disk(loop, world.FindServer(replica.server()).medium(replica.disk_index()));
   SW_ASSIGN_OR_RETURN(const auto store,
@@ -51,7 +61,7 @@ absl::Status CheckStoredReplica(World& world, LinearizabilityChecker& checker,
       store->Read(replica.replica_id(), range, TrafficClass::kGuest, callback);
     });
     if (const RangeSet damaged_ranges(GetDamagedRanges(data.status()));
-        allows_damage && !damaged_ranges.IsEmpty()) {
+        !damaged_ranges.IsEmpty() && AreAllSectorsLost(world, volume_id, damaged_ranges)) {
       RangeSet readable_ranges({&range, 1});
       readable_ranges.Remove(damaged_ranges);
       std::ranges::copy(readable_ranges.GetRuns(), std::back_inserter(reads));
@@ -107,10 +117,7 @@ void CheckStoredReplicas(World& world, const std::vector<VolumeId>& volume_ids) 
   for (SimulatedServer& server : world.servers()) server.LosePower();
   for (const VolumeId volume_id : volume_ids) {
     for (const pb::ReplicaLocation& replica : world.GetVolumeRecord(volume_id).layout().replicas()) {
-      const absl::Status status =
-          CheckStoredReplica(world, world.guest(volume_id).checker(), replica,
-                             world.MayHaveUnreadableData(volume_id) ||
-                                 (world.HasCorruptChecksums() && world.IsOnCorruptDisk(replica)));
+      const absl::Status status = CheckStoredReplica(world, volume_id, replica);
       if (!status.ok())
         world.ReportViolation(
             fmt::format("replica differs: vol{} on {}: {}", volume_id, replica.server(), status.ToString()));

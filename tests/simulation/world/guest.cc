@@ -75,14 +75,19 @@ void Guest::FinishRequest(RequestId request_id, const absl::Status& status, cons
   if (!requests_.contains(request_id)) return;
   const GuestRequest& request = *requests_.at(request_id);
   if (!status.ok()) {
-    const bool is_unreadable = absl::IsDataLoss(status) && world_.MayHaveUnreadableData(volume_id_);
+    const bool is_unreadable =
+        request.kind == Kind::kRead &&
+        world_.corruption().HasLostSector(volume_id_, request.range, request.arrival_time);
     if (!is_unreadable && request.attachment->IsServiceOwed(request.arrival_time))
       ReportViolation("I/O error", request_id, status.ToString());
     return RemoveRequest(request_id, status);
   }
   ++(request.IsWrite() ? statistics_.write_count : statistics_.read_count);
   statistics_.max_latency = std::max(statistics_.max_latency, loop_.GetTime() - request.arrival_time);
-  if (request.IsWrite()) request.attachment->RecordAcknowledgedWrite(request.arrival_time);
+  if (request.IsWrite()) {
+    request.attachment->RecordAcknowledgedWrite(request.arrival_time);
+    world_.corruption().RecordAcknowledgedWrite(volume_id_, request.range, request.arrival_time);
+  }
   if (request.kind == Kind::kRead || !data.empty()) {
     const absl::Status result = checker_.FinishRead(request_id, data.span());
     if (!result.ok()) ReportViolation("wrong read", request_id, std::string(result.message()));

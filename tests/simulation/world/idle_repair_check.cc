@@ -11,7 +11,7 @@ void CheckIdleRepair(World& world, VolumeId volume_id) {
   const pb::VolumeRecord& volume = world.GetVolumeRecord(volume_id);
   const int index = random.DrawElement({0, 1});
   const pb::ReplicaLocation replica = volume.layout().replicas(index);
-  if (world.IsOnCorruptDisk(volume.layout().replicas(1 - index))) world.RecordLossOfIntactReplica(volume_id);
+  world.corruption().SetDeadDisk(MakeDiskSubject(replica.server(), replica.disk_index()));
   SimulatedServer& server = world.FindServer(replica.server());
   server.SetDiskFault(
       replica.disk_index(),
@@ -24,6 +24,7 @@ void CheckIdleRepair(World& world, VolumeId volume_id) {
     world.ReportViolation("not healed: an idle volume stays on a failed disk: " +
                           DescribeVolumeRecord(volume));
   server.ClearDiskFaults(replica.disk_index());
+  world.corruption().SetDeadDisk("");
 }
 
 }  // namespace sidewinder

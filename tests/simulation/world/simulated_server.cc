@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/messages.h"
-#include "tests/simulation/world/record_observer.h"
+#include "tests/simulation/world/reply_observer.h"
 #include "tests/simulation/world/world.h"
 
 namespace sidewinder {
@@ -32,8 +32,9 @@ void SimulatedServer::CreateProcess() {
   for (uint32_t disk_index = 0; disk_index < disks_.size(); ++disk_index) MountDisk(disk_index);
   network().Listen([this](DiskId disk_id, std::unique_ptr<Connection> connection) {
     const uint32_t disk_index = group_->FindDiskIndex(disk_id).value_or(0);
-    connection = ObserveAcknowledgedRecords(
-        std::move(connection), std::bind_front(&SimulatedServer::RecordAcknowledgement, this, disk_index));
+    connection = ObserveReplies(std::move(connection),
+                                {std::bind_front(&SimulatedServer::RecordAcknowledgement, this, disk_index),
+                                 std::bind_front(&SimulatedServer::RecordDataReply, this, disk_index)});
     disks_[disk_index].service->AcceptConnection(disk_id, std::move(connection), nullptr);
   });
   RunPeriodically(SimulatedController::kHeartbeatInterval, [this] {
@@ -44,10 +45,10 @@ void SimulatedServer::CreateProcess() {
 }
 
 void SimulatedServer::DestroyProcess() {
-  for (const pb::ListReplicasReply reply = ListReplicas(); const auto& replica : reply.replicas())
-    world_.RecordStoredRecord(replica);
-  for (uint32_t disk_index = 0; disk_index < disks_.size(); ++disk_index)
+  for (uint32_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
+    RecordStoredState(disk_index);
     world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "fault", false);
+  }
   disks_.clear();
   group_.reset();
 }
@@ -76,7 +77,7 @@ void SimulatedServer::RemountReturnedDisks() {
     OpenDisk& disk = disks_[disk_index];
     const DeviceDefects& device = *defects_[disk_index];
     if (!disk.disk->IsRemoved() || !device.IsHandleValid(device.OpenHandle(loop().GetTime()))) continue;
-    for (const pb::StoredReplica& replica : disk.service->ListReplicas()) world_.RecordStoredRecord(replica);
+    RecordStoredState(disk_index);
     ClearDiskFaults(disk_index);
     disk.checked_marks.clear();
     disk.service.reset();
@@ -85,20 +86,69 @@ void SimulatedServer::RemountReturnedDisks() {
   }
 }
 
+void SimulatedServer::RecordStoredState(uint32_t disk_index) {
+  const DiskService& service = *disks_[disk_index].service;
+  if (service.GetDiskId() == 0) return;
+  DiskHistory& history = histories_[disk_index];
+  history.last_mark = DecodeMark(service.GetReport().mark());
+  for (const pb::StoredReplica& replica : service.ListReplicas()) {
+    world_.RecordStoredRecord(replica);
+    if (replica.rolled_back()) history.flagged_replica_ids.insert(replica.replica_id());
+  }
+}
+
+// Only damage can destroy a durable record. The result is that of a rollback.
+void SimulatedServer::CheckMountedDisk(uint32_t disk_index) {
+  const std::string subject = MakeDiskSubject(name(), disk_index);
+  const std::vector<pb::StoredReplica> replicas = disks_[disk_index].service->ListReplicas();
+  DiskHistory& history = histories_[disk_index];
+  const bool is_loss_noticed =
+      world_.corruption().HasMetadataDamage(subject) &&
+      std::ranges::any_of(replicas, [&](const pb::StoredReplica& replica) {
+        return replica.rolled_back() && !history.flagged_replica_ids.contains(replica.replica_id());
+      });
+  std::vector<WriteMark> marks;
+  if (!replicas.empty())
+    std::ranges::transform(replicas.front().mount_history(), std::back_inserter(marks), DecodeMark);
+  if (marks.empty() ? world_.corruption().HasMetadataDamage(subject)
+                    : is_loss_noticed || !IsMarkCovered(history.last_mark, marks)) {
+    if (!world_.corruption().IsCorruptDisk(subject))
+      return world_.ReportViolation("durable write lost: " + subject);
+    CountRareBranch("world.record_destroyed");
+    history = {};
+    ExpectFillerReplica(disk_index);
+    world_.RecordDamagedDisk(*this, disk_index);
+    if (!is_loss_noticed) world_.corruption().handle_silent_loss();
+  }
+  for (const pb::StoredReplica& replica : replicas) {
+    world_.RecordStoredRecord(replica);
+    if (GetVersion(replica.record()) < GetVersion(history.acknowledged_records[replica.replica_id()]))
+      world_.ReportViolation(
+          fmt::format("acknowledged record lost: {} replica_id={:016x}", subject, replica.replica_id()));
+  }
+}
+
 void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status& status) {
   const std::string subject = MakeDiskSubject(name(), disk_index);
   spdlog::info("{} mount: {}", subject, status.ToString());
   world_.impairments().SetImpaired(subject, "unmounted", !status.ok());
   if (status.ok()) {
-    for (const pb::StoredReplica& replica : disks_[disk_index].service->ListReplicas()) {
-      world_.RecordStoredRecord(replica);
-      if (GetVersion(replica.record()) < GetVersion(acknowledged_records_[disk_index][replica.replica_id()]))
-        world_.ReportViolation(
-            fmt::format("acknowledged record lost: {} replica_id={:016x}", subject, replica.replica_id()));
-    }
+    CheckMountedDisk(disk_index);
     return SendHeartbeat();
   }
   if (disks_[disk_index].disk->IsRemoved()) return;
+  const bool is_blank =
+      std::ranges::count(media_[disk_index].ReadBytes({0, kSectorSize}).span(), 0) == kSectorSize;
+  if (is_blank ? !defects_[disk_index]->IsWritable({0, world_.config().medium.size})
+               : absl::IsDataLoss(status) && world_.corruption().HasMetadataDamage(subject)) {
+    // An operator replaces a disk that cannot be formatted, or that has lost every copy of some metadata.
+    CountRareBranch("world.unmountable_disk");
+    world_.scheduler().Schedule(0s, [this, disk_index] {
+      world_.ReplaceDisk(*this, disk_index, {});
+      Start();
+    });
+    return;
+  }
   if (disks_[disk_index].last_fault_time == MonotonicTime{})
     return world_.ReportViolation(fmt::format("mount failure: {}: {}", subject, status.ToString()));
   // An operator restarts a server whose mount met an injected I/O error.
@@ -110,8 +160,15 @@ void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status&
 }
 
 void SimulatedServer::RecordAcknowledgement(uint32_t disk_index, const pb::StoreRecordRequest& request) {
-  pb::MembershipRecord& record = acknowledged_records_[disk_index][request.stream().replica_id()];
+  pb::MembershipRecord& record = histories_[disk_index].acknowledged_records[request.stream().replica_id()];
   if (GetVersion(request.record()) > GetVersion(record)) record = request.record();
+}
+
+void SimulatedServer::RecordDataReply(uint32_t disk_index, ReplicaId replica_id, const Frame& reply) {
+  const auto volume_id = volume_ids_.find(replica_id);
+  if (volume_id != volume_ids_.end() &&
+      world_.corruption().IsCorruptDisk(MakeDiskSubject(name(), disk_index)))
+    world_.corruption().RecordReply(volume_id->second, reply);
 }
 
 void SimulatedServer::CheckBackgroundLimit(const SimulatedDiskOperation& operation) {
@@ -193,7 +250,11 @@ void SimulatedServer::FillDisk(uint32_t disk_index) {
 void SimulatedServer::ReplaceDisk(uint32_t disk_index, SparseImage contents) {
   media_[disk_index].RestoreSnapshot(std::move(contents));
   defects_[disk_index]->Clear();
-  acknowledged_records_.erase(disk_index);
+  histories_.erase(disk_index);
+  ExpectFillerReplica(disk_index);
+}
+
+void SimulatedServer::ExpectFillerReplica(uint32_t disk_index) {
   if (!was_ever_filled_) return;
   filled_disk_indexes_.insert(disk_index);
   world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "full", true);
@@ -221,6 +282,7 @@ void SimulatedServer::CallDiskService(void (DiskService::*method)(const pb::Repl
 void SimulatedServer::CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback) {
   if (const auto disk_index = group_->FindDiskIndex(request.disk_id()); disk_index.ok())
     created_replica_ids_[*disk_index].push_back(request.replica_id());
+  volume_ids_[request.replica_id()] = request.volume_id();
   CallDiskService(&DiskService::CreateReplica, request, std::move(callback));
 }
 

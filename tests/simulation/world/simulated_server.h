@@ -75,17 +75,29 @@ class SimulatedServer final : public SimulatedNode {
     MonotonicTime last_fault_time;        // MonotonicTime::max() during a fault.
   };
 
+  // What a disk must still hold at its next mount, unless it is replaced or damaged.
+  struct DiskHistory {
+    std::map<ReplicaId, pb::MembershipRecord> acknowledged_records;  // The highest of each replica.
+    WriteMark last_mark;
+    std::set<ReplicaId> flagged_replica_ids;
+  };
+
   void CreateProcess() override;
   void DestroyProcess() override;
   void DropVolatileState() override;
 
   void MountDisk(uint32_t disk_index);
   void RemountReturnedDisks();
+  void RecordStoredState(uint32_t disk_index);
+  void CheckMountedDisk(uint32_t disk_index);
   void HandleMountResult(uint32_t disk_index, const absl::Status& status);
   void RecordAcknowledgement(uint32_t disk_index, const pb::StoreRecordRequest& request);
+  void RecordDataReply(uint32_t disk_index, ReplicaId replica_id, const Frame& reply);
   void CheckBackgroundLimit(const SimulatedDiskOperation& operation);
   void CallDiskService(void (DiskService::*method)(const pb::ReplicaRequest&, StatusCallback),
                        const pb::ReplicaRequest& request, StatusCallback callback);
+  // An older state of the disk may hold a filler that has been deleted since.
+  void ExpectFillerReplica(uint32_t disk_index);
   void DeleteFillerReplicas();
   void SendHeartbeat();
   void CheckStoredMark(const pb::DiskMark& stored_mark);
@@ -97,8 +109,8 @@ class SimulatedServer final : public SimulatedNode {
   std::set<uint32_t> filled_disk_indexes_;
   bool was_ever_filled_ = false;
   std::map<uint32_t, std::vector<ReplicaId>> created_replica_ids_;  // By disk index.
-  // The highest of each replica, by disk index, since the disk was last replaced.
-  std::map<uint32_t, std::map<ReplicaId, pb::MembershipRecord>> acknowledged_records_;
+  std::map<ReplicaId, VolumeId> volume_ids_;
+  std::map<uint32_t, DiskHistory> histories_;  // By disk index.
   SlidingWindow background_window_;
   Duration start_time_{};  // Of the process, in elapsed time.
 };

@@ -101,7 +101,7 @@ bool World::WaitUntil(absl::FunctionRef<bool()> condition, Duration timeout) {
   // Far more events than any workload causes in one interval.
   constexpr uint64_t kMaxEventsPerInterval = 2'000'000;
   const MonotonicTime deadline = scheduler_.GetTime() + timeout;
-  while (violation_.empty()) {
+  while (!IsStopped()) {
     if (condition()) return true;
     if (scheduler_.GetTime() >= deadline) break;
     const uint64_t max_event_count = scheduler_.GetEventCount() + kMaxEventsPerInterval;
@@ -143,6 +143,10 @@ void World::ReplaceDisk(SimulatedServer& server, uint32_t disk_index, SparseImag
   spdlog::info("{} is replaced", MakeDiskSubject(server.name(), disk_index));
   server.LosePower();
   server.ReplaceDisk(disk_index, std::move(contents));
+  RecordDamagedDisk(server, disk_index);
+}
+
+void World::RecordDamagedDisk(SimulatedServer& server, uint32_t disk_index) {
   for (const ReplicaId replica_id : server.ListCreatedReplicas(disk_index))
     damage_times_[replica_id] = scheduler_.GetTime();
 }
@@ -160,29 +164,12 @@ void World::RecordFlaggedReplica(ReplicaId replica_id) {
     CountRareBranch("world.repaired_replica_flagged");
 }
 
-void World::RecordCorruptDisk(const std::string& subject, bool affects_checksums) {
-  has_corrupt_checksums_ = affects_checksums;
-  corrupt_disk_subject_ = subject;
-  impairments_.SetImpaired(subject, "corrupt", true);
-}
-
-bool World::MayHaveUnreadableData(VolumeId volume_id) {
-  if (corrupt_disk_subject_.empty()) return false;
-  const auto is_intact = [&](ReplicaId replica_id) {
-    const pb::ReplicaLocation* replica = FindReplica(GetVolumeRecord(volume_id), replica_id);
-    return replica != nullptr && !IsDamaged(replica_id) && !IsOnCorruptDisk(*replica);
-  };
-  if (std::ranges::none_of(committed_records_[volume_id].in_sync_replica_ids(), is_intact))
-    exposed_volume_ids_.insert(volume_id);
-  return exposed_volume_ids_.contains(volume_id);
-}
-
 void World::RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record) {
   if (record.in_sync_replica_ids().empty())
     ReportViolation(fmt::format("empty set: vol{} committed no replica", volume_id));
   if (GetVersion(record) <= GetVersion(committed_records_[volume_id])) return;
   spdlog::info("vol{} commits {}", volume_id, DescribeMembership(record));
-  MayHaveUnreadableData(volume_id);  // Latches the result for the previous record.
+  corruption_.UpdateLostSectors(volume_id);
   committed_records_[volume_id] = record;
 }
 
@@ -206,8 +193,13 @@ void World::RecordMirrorEvent(const MirrorEvent& event) {
   CountRareBranch(kEventBranchNames.at(static_cast<size_t>(event.kind)));
 }
 
+void World::AbandonRun() {
+  CountRareBranch("world.run_abandoned");
+  is_abandoned_ = true;
+}
+
 void World::ReportViolation(const std::string& description) {
-  if (!violation_.empty()) return;
+  if (IsStopped()) return;
   spdlog::error("VIOLATION {}", description);
   violation_ = fmt::format("{} (at {:.6f} s)", description, ToSeconds(scheduler_.GetElapsedTime()));
 }

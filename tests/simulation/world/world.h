@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "policy/ownership.h"
+#include "tests/simulation/world/corruption_tracker.h"
 #include "tests/simulation/world/guest.h"
 #include "tests/simulation/world/impairments.h"
 #include "tests/simulation/world/simulated_controller.h"
@@ -26,6 +27,7 @@ class World {
   Scheduler& scheduler() { return scheduler_; }
   SimulatedNetwork& network() { return network_; }
   Impairments& impairments() { return impairments_; }
+  CorruptionTracker& corruption() { return corruption_; }
   SimulatedController& controller() { return controller_; }
   std::deque<SimulatedServer>& servers() { return servers_; }
   std::deque<SimulatedHost>& hosts() { return hosts_; }
@@ -56,6 +58,8 @@ class World {
 
   // Cuts the server's power and replaces a disk's contents. The replicas that it held count as damaged.
   void ReplaceDisk(SimulatedServer& server, uint32_t disk_index, SparseImage contents);
+  // The replicas that the disk has held may lack acknowledged writes from now on.
+  void RecordDamagedDisk(SimulatedServer& server, uint32_t disk_index);
   bool IsDamaged(ReplicaId replica_id) const { return damage_times_.contains(replica_id); }
   // The replica was in sync for a write that arrived at `time`, so damage from before then has been repaired.
   void RecordReplicaInUse(ReplicaId replica_id, MonotonicTime time);
@@ -64,17 +68,6 @@ class World {
   // disk was mounted again in between, nothing shows that the mark predates the repair, so it counts as
   // damaged again.
   void RecordFlaggedReplica(ReplicaId replica_id);
-
-  // The disk may damage any sector from now on.
-  void RecordCorruptDisk(const std::string& subject, bool affects_checksums);
-  // Such damage shows only at the next mount, which may also flag the disk's replicas as rolled back.
-  bool HasCorruptChecksums() const { return has_corrupt_checksums_; }
-  bool IsOnCorruptDisk(const pb::ReplicaLocation& replica) const {
-    return MakeDiskSubject(replica.server(), replica.disk_index()) == corrupt_disk_subject_;
-  }
-  // True once that disk has held the volume's only intact in-sync replica.
-  bool MayHaveUnreadableData(VolumeId volume_id);
-  void RecordLossOfIntactReplica(VolumeId volume_id) { exposed_volume_ids_.insert(volume_id); }
 
   void RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record);
   // The true in-sync set.
@@ -91,6 +84,9 @@ class World {
 
   // Keeps the first violation, which has the form "kind: details".
   void ReportViolation(const std::string& description);
+  // Ends every wait, and ignores later violations.
+  void AbandonRun();
+  bool IsStopped() const { return is_abandoned_ || !violation_.empty(); }
   const std::string& violation() const { return violation_; }
 
  private:
@@ -102,11 +98,10 @@ class World {
   SimulatedNetwork network_;
   Impairments impairments_{scheduler_};
   std::string violation_;
+  bool is_abandoned_ = false;
   bool are_calls_delayed_ = false;
   std::map<ReplicaId, MonotonicTime> damage_times_;
-  std::string corrupt_disk_subject_;
-  bool has_corrupt_checksums_ = false;
-  std::set<VolumeId> exposed_volume_ids_;
+  CorruptionTracker corruption_{*this};
   std::set<ReplicaId> repaired_replica_ids_;
   std::map<VolumeId, pb::MembershipRecord> committed_records_;
   std::map<VolumeId, std::map<ReplicaId, pb::MembershipRecord>> stored_records_;

@@ -95,6 +95,25 @@ TEST_F(DamageTest, RebuildPassesAnUnreadableBlockAndKeepsItUnreadable) {
   ExpectEqualReplicas();
 }
 
+TEST_F(DamageTest, OracleExcusesOnlyTheLostSectorUntilItIsOverwritten) {
+  CorruptionTracker& corruption = world_.corruption();
+  const auto is_excused = [&](ByteRange range) {
+    return corruption.HasLostSector(kVolumeId, range, world_.scheduler().GetTime());
+  };
+  corruption.SetCorruptDisk(MakeDiskSubject(server0_.name(), 0));
+  FlipBit(server0_, 8192);
+  Scrub();
+  EXPECT_FALSE(is_excused(kData));
+  EjectServer1();
+  FlipBit(server0_, 16384);
+  EXPECT_FALSE(KeepsWaiting(StartRead(kData)));
+  EXPECT_TRUE(is_excused({16384, kSectorSize}));
+  EXPECT_FALSE(is_excused({0, 16384}) || is_excused({16384 + kSectorSize, kData.length}));
+  Write({16384, kSectorSize});
+  world_.RunFor(10ms);
+  EXPECT_FALSE(is_excused(kData));
+}
+
 TEST_F(DamageTest, ReconciliationPassesAnUnreadableSector) {
   FlipBit(server0_, 8192);
   FlipBit(server1_, 8192);
@@ -102,6 +121,28 @@ TEST_F(DamageTest, ReconciliationPassesAnUnreadableSector) {
   RestartHost();
   WaitUntilSettled();
 }
+
+class NewestWriteDamageTest : public DamageTest, public testing::WithParamInterface<int> {};
+
+// The mount takes the damaged write for a torn one, and the marks are lost with the host.
+TEST_P(NewestWriteDamageTest, AttachKeepsTheReplicaThatHasTheWrite) {
+  const ByteRange direct_range{kData.end(), 64 * kKiB};
+  const Request direct_write = StartWrite(direct_range);
+  Write();
+  FinishRequest(direct_write);
+  SimulatedServer& server = world_.servers()[GetParam()];
+  world_.corruption().SetCorruptDisk(MakeDiskSubject(server.name(), 0));
+  FlipBit(server, direct_range.offset);
+  for (SimulatedNode* node : std::initializer_list<SimulatedNode*>{&host0_, &server0_, &server1_}) {
+    node->LosePower();
+    node->Start();
+  }
+  WaitUntilSettled();
+  Read(direct_range);
+  ExpectEqualReplicas();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachServer, NewestWriteDamageTest, testing::Values(0, 1));
 
 TEST_F(DamageTest, IdleVolumeLeavesADeadDisk) {
   server0_.SetFault(FailFault{});

@@ -177,6 +177,34 @@ TEST_F(DamageTest, DamageToTheLastBatchUncoversItsMark) {
   EXPECT_FALSE(IsMarkCovered(mark, store->GetMountHistory()));
 }
 
+TEST_F(DamageTest, UnconfirmedDirectWriteSurvivesAnUnreadableBlock) {
+  FillRange({0, 64 * kKiB}, 1);
+  const WriteMark mark = store->GetWriteMark();
+  Crash(/*loses_power=*/true);
+  FailRange(Kind::kRead, {data_offset_, 1});
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  EXPECT_TRUE(IsMarkCovered(mark, store->GetMountHistory()));
+  EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}), ElementsAre(ByteRange{0, kBlockSize}));
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, {kBlockSize, 64 * kKiB - kBlockSize}, 1));
+}
+
+TEST_F(DamageTest, SkippedWriteIsReportedUntilTheNextWrite) {
+  ASSERT_TRUE(Write(kFirstReplica, kMiB, CreateFilledBuffer(kBlockSize, 1), {.sequence = 5}).ok());
+  store->Write(kFirstReplica, 0, CreateFilledBuffer(64 * kKiB, 1), {.sequence = 6}, [](absl::Status) {});
+  ASSERT_TRUE(Write(kFirstReplica, kMiB, CreateFilledBuffer(kBlockSize, 2), {.sequence = 7}).ok());
+  scheduler.RunFor(5ms);
+  FlipBits(data_offset_ + layout_.extent_size);
+  for (int mount_count = 0; mount_count < 2; ++mount_count) {
+    Remount();
+    EXPECT_EQ(store->GetLastWriteSequence(kFirstReplica), 7);
+    EXPECT_EQ(store->GetIntactWriteSequence(kFirstReplica), 5);
+    EXPECT_EQ(store->GetIntactWriteSequence(kSecondReplica), std::nullopt);
+  }
+  FillRange({0, kBlockSize}, 3);
+  Remount();
+  EXPECT_EQ(store->GetIntactWriteSequence(kFirstReplica), std::nullopt);
+}
+
 TEST_F(DamageTest, DamagedCheckpointSlotLosesNothingAfterTheJournalIsReused) {
   FillRange({0, kBlockSize}, 1);
   scheduler.RunFor(20s);
