@@ -10,7 +10,6 @@ import math
 import os
 import subprocess
 import time
-import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -18,7 +17,9 @@ from typing import Iterator, Optional, Sequence
 
 from harness import BUILD_DIRECTORY, Cluster, CommandError, Load, wait_until
 from harness.benchmark import Summary, create_argument_parser, log_progress, start_benchmark_cluster
+from harness.cluster import JsonObject
 from harness.cpu_usage import read_cpu_seconds, read_resident_bytes
+from harness.metrics import fetch_url, scrape_metrics
 from harness.options import format_options
 from harness.timeline import save_timeline
 
@@ -147,6 +148,34 @@ class FleetRun:
         self._summary.add_target(f"{phase}: volumes not refreshed",
                                  sum(not volume["refreshed"] for volume in json.loads(output)), 0)
 
+    def measure_searches(self) -> None:
+        """Times the commands and the dashboard views with which an operator finds one volume."""
+        volumes = self._cluster.run_json("volume", "list")
+        name, host = volumes[0]["name"], volumes[0]["host"]
+        for command, target_seconds in (
+                (f"volume show {name}", 1), (f"events --volume {name}", 1), ("server list", 1), ("host list", 1),
+                (f"volume list --host {host} --sort bandwidth", 1), ("volume list --state degraded", 5),
+                (f"volume list --server {FROZEN_SERVER} --sort iops", 1),
+                (f"volume list --server {FROZEN_SERVER} --disk 0 --sort iops", 1),
+                ("volume list --sort latency --limit 20", 5), ("volume list --sort iops --limit 20", 5)):
+            with self._measure_time(command, target_seconds):
+                self._cluster.run(*command.split())
+
+        dashboard_url = self._cluster.run_json("cluster", "up")["dashboard_url"]
+        for query, target_seconds in (
+                ("", 1), ("state=all", 1), (f"state=all&offset={len(volumes) - 50}", 1), (f"volume={name}", 1),
+                (f"state=all&search={name}", 1), (f"state=all&server={FROZEN_SERVER}&sort=iops", 1),
+                ("state=all&sort=iops", 5)):
+            with self._measure_time(f"dashboard #{query}", target_seconds):
+                snapshot = json.loads(fetch_url(f"{dashboard_url}/snapshot?{query}"))
+
+        def list_fake_iops(rows: list[JsonObject]) -> list[int]:
+            return [row["activity"]["write_iops"] for row in rows if row["name"].startswith("fake")]
+
+        busiest_iops = list_fake_iops(snapshot["volumes"])
+        expected_iops = sorted(list_fake_iops(volumes), reverse=True)[:max(len(busiest_iops), 1)]
+        self._summary.add_requirement("wrong lists of the busiest volumes", int(busiest_iops != expected_iops))
+
     def measure_ejections(self, phase: str, target_seconds: Optional[float] = None) -> None:
         with self._measure_time(f"{phase}: all ejections visible", target_seconds):
             ejection_count = self.send_command(f"eject {FROZEN_SERVER}")["replica_count"]
@@ -183,11 +212,8 @@ class FleetRun:
 
 def find_etcd_leader(cluster: Cluster) -> Optional[str]:
     for name, node in cluster.list_nodes().items():
-        if node["role"] == "etcd":
-            opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-            with opener.open(f"http://{node['metrics_address']}/metrics") as response:
-                if b"\netcd_server_is_leader 1" in response.read():
-                    return name
+        if node["role"] == "etcd" and scrape_metrics(node["metrics_address"])["etcd_server_is_leader"]:
+            return name
     return None
 
 
@@ -197,6 +223,7 @@ def run_scenarios(arguments: argparse.Namespace, cluster: Cluster, run: FleetRun
     for index in range(3):
         run.measure_queries(f"run {index + 1}")
         run.measure_ejections(f"run {index + 1}", 2)
+    run.measure_searches()
     run.measure_reconnection()
     run.measure_node_loss("etcd leader killed", wait_until(lambda: find_etcd_leader(cluster)))
     run.measure_node_loss("controller killed", cluster.run_json("status")["leader"])

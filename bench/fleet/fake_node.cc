@@ -23,6 +23,15 @@ void AdvanceCounters(pb::RequestCounters& counters) {
   counters.set_latency_bucket_counts(4, counters.request_count());
 }
 
+// Constant, and different for most volumes, so that the order of a sorted list can be checked.
+pb::VolumeActivity MakeActivity(VolumeId volume_id) {
+  pb::VolumeActivity activity;
+  activity.set_write_iops(volume_id % 100'000);
+  activity.set_write_bytes_per_second(activity.write_iops() * 16 * kKiB);
+  activity.set_mean_latency_microseconds(volume_id % 999'983);
+  return activity;
+}
+
 }  // namespace
 
 FakeNode::FakeNode(std::string name, const TlsConfig& tls, std::vector<std::string> controllers,
@@ -140,6 +149,7 @@ grpc::Status FakeHost::ApplyAssignment(grpc::ServerContext*, const pb::ApplyAssi
   *volume.status.mutable_assignment() = request->assignment();
   if (volume.status.generation() == 0) {
     volume.status.set_generation(grant->generation());
+    *volume.status.mutable_activity() = MakeActivity(layout.volume_id());
     *volume.report.mutable_caller() = acquire.caller();
     for (const auto& location : layout.replicas()) {
       ReplicaReport& replica = *volume.status.add_replicas();

@@ -1,13 +1,16 @@
-"""Reads the Prometheus endpoint of one node."""
+"""Reads the HTTP endpoints of one node."""
 
-from contextlib import closing
-from http.client import HTTPConnection
+import urllib.request
+
+
+def fetch_url(url: str) -> str:
+    """Returns the body. Ignores the environment's proxy settings."""
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=60) as response:
+        return str(response.read().decode())
 
 
 def scrape_metrics(address: str) -> dict[str, float]:
     """Returns the samples by series, such as 'name{label="value"}'."""
-    with closing(HTTPConnection(address, timeout=60)) as connection:
-        connection.request("GET", "/metrics")
-        lines = connection.getresponse().read().decode().splitlines()
+    lines = fetch_url(f"http://{address}/metrics").splitlines()
     samples = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
     return {series: float(value) for series, value in samples}

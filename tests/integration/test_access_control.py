@@ -7,6 +7,7 @@ import subprocess
 import time
 from dataclasses import replace
 
+import nbd
 import pytest
 
 import wire_clients as wire
@@ -187,6 +188,67 @@ def test_host_cannot_call_about_foreign_volume(cluster):
     for method in ("NodeService/AcquireVolume", "NodeService/RequestHandover"):
         wait_until(lambda: call_method(cluster, "host1", "controller0", method, {1: caller}) == expected)
     check_volume_undisturbed(cluster)
+
+
+def test_repair_host_has_access_only_during_the_repair(start_cluster):
+    cluster = start_cluster(servers=3, disks_per_server=1, hosts=2, server_bandwidth="100M")
+    uri = cluster.create_attached_volumes(1, "1G", lambda index: ("server0", "server1"))["vol0"]
+    with connect_nbd(uri) as handle:
+        handle.pwrite(SECRET * 4096, 0)
+    cluster.run("volume", "detach", "vol0")
+    cluster.run("cluster", "stop", "host0")  # host1, which has never owned vol0, must run the repair.
+    wait_until(lambda: cluster.run_json("status")["up_host_count"] == 1, "host0 is down")
+    cluster.run("server", "background-limit", "--fraction", 0.01)
+    cluster.run("volume", "move", "vol0", "--from", "server1")
+    wait_until(lambda: cluster.get_volume("vol0")["state"] == "resyncing", "the repair runs")
+    attachment, directory = read_attachment(cluster, "host1"), cluster.directory / "host1"
+    assert DataConnection(directory, attachment).present_grant()[0] == wire.OK
+    assert is_grant_refused(cluster.directory / "host0", attachment)
+    assert not list(directory.glob("run/**/*.nbd")) + list(directory.glob("run/**/*.vhost"))
+
+    cluster.run("server", "background-limit", "--reset")
+    wait_until(lambda: not cluster.get_volume("vol0")["repair_host"], "the repair ends")
+    wait_until(lambda: is_grant_refused(directory, attachment), "the grant is refused")
+    check_former_owner_refused(directory, attachment)
+    caller = {1: "host1", 2: "vol0", 3: attachment.volume_id}
+    assert call_method(cluster, "host1", "controller0", "NodeService/FetchRecord",
+                       {1: caller, 2: attachment.generation})[0] == PERMISSION_DENIED
+
+
+def test_owner_serves_reads_only_to_its_standby(start_cluster):
+    def list_served_hosts():
+        request = {1: target.volume_id, 3: 512}
+        codes = {host: call_method(cluster, host, "host0", "HostService/ForwardRead", request)[0]
+                 for host in ("host1", "host2")}
+        assert set(codes.values()) <= {0, PERMISSION_DENIED}
+        return [host for host, code in codes.items() if code == 0]
+
+    cluster = start_cluster(servers=2, disks_per_server=1, hosts=3)
+    cluster.create_attached_volumes(1)
+    target = read_attachment(cluster, "host0")
+    cluster.run("volume", "attach", "vol0", "--host", "host1", "--standby")
+    assert list_served_hosts() == ["host1"]
+    assert is_grant_refused(cluster.directory / "host1", target)
+    cluster.run("volume", "detach", "vol0", "--host", "host1")
+    wait_until(lambda: list_served_hosts() == [], "the former standby is refused")
+
+
+@pytest.mark.parametrize("owner_name, is_accepted", [("host0", True), ("another", False)])
+def test_standby_accepts_data_only_from_the_named_owner(cluster, owner_name, is_accepted):
+    standby = cluster.run_json("volume", "attach", "vol0", "--host", "host1", "--standby")
+    owner_address = cluster.list_nodes()["host0"]["rpc_address"]
+    cluster.run("cluster", "kill", "controller0")  # A failed read would otherwise start a handover.
+    assignment = {1: read_attachment(cluster, "host0").layout, 2: 2**50, 3: 2, 4: owner_name, 5: owner_address}
+    assert call_method(cluster, "controller0", "host1", "HostService/ApplyAssignment",
+                       {1: assignment})[0] == 0
+    with connect_nbd(standby["nbd_uri"]) as handle:
+        buffer = nbd.Buffer(len(SECRET))
+        cookie = handle.aio_pread(buffer, 0)
+        deadline = time.monotonic() + (60 if is_accepted else 3)
+        while not (is_complete := handle.aio_command_completed(cookie)) and time.monotonic() < deadline:
+            handle.poll(100)
+        assert is_complete == is_accepted
+        assert not is_complete or buffer.to_bytearray() == SECRET
 
 
 def test_restore_does_not_adopt_attachment_without_grant(cluster):

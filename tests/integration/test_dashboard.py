@@ -10,7 +10,7 @@ import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
-from harness import wait_until
+from harness import connect_nbd, wait_until
 
 
 @pytest.fixture
@@ -70,6 +70,23 @@ def test_dashboard_shows_markup_as_text(browser, cluster):
 def open_dashboard(browser, cluster, fragment=""):
     browser.get(cluster.run_json("cluster", "up")["dashboard_url"] + fragment)
     wait_for_text(browser, "health", "ok")
+
+
+def test_resync_bar_shows_the_copied_share_of_each_resync(browser, start_cluster):
+    def get_bar_position():
+        return browser.execute_script("return document.querySelector('#volumes progress')?.position ?? -1")
+
+    cluster = start_cluster(servers=2, server_bandwidth="20M")
+    uri = cluster.create_attached_volumes(1, "50G")["vol0"]
+    open_dashboard(browser, cluster)
+    for _ in range(2):
+        cluster.run("fault", "freeze", "server0")
+        with connect_nbd(uri) as handle:
+            handle.pwrite(os.urandom(24 << 20), 0)
+        wait_until(lambda: get_bar_position() == 0, "the bar is empty")
+        cluster.run("fault", "clear", "server0")
+        wait_until(lambda: 0.1 < get_bar_position() < 0.9, "the bar is partly full")
+        wait_for_text(browser, "volumes-title", "not healthy (0)")
 
 
 def test_dashboard_pages_searches_and_opens_a_volume(browser, cluster):

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from harness import BUILD_DIRECTORY, build_vhost_user_arguments, connect_nbd, wait_until
-from harness.debian_programs import unpack_current_qemu
+from harness.debian_programs import unpack_qemu
 
 DRIVER_EXECUTABLE = BUILD_DIRECTORY / "bin/sidewinder-vhost-driver"
 WRITER_COUNT = 4
@@ -22,9 +22,9 @@ WRITER_SCRIPT = (
 MARKER_COMMAND = "echo {} | dd of=/dev/vda bs=4k seek=256 conv=sync oflag=direct status=none"
 
 
-def attach_new_volume(cluster, *options):
+def attach_new_volume(cluster, *options, frontend="vhost-user"):
     cluster.create_volume("vol0", "1G")
-    attachment = cluster.run_json("volume", "attach", "vol0", "--host", "host0", "--frontend", "vhost-user",
+    attachment = cluster.run_json("volume", "attach", "vol0", "--host", "host0", "--frontend", frontend,
                                   *options)
     cluster.wait_until_healthy()
     return attachment
@@ -163,12 +163,15 @@ def test_migration_while_source_daemon_is_down(start_cluster, start_guest):
     assert cluster.get_volume("vol0")["host"] == "host1"
 
 
-@pytest.mark.parametrize("qemu_version", ["7.2", "10.0"])
-def test_guest_survives_memory_hot_plug_and_host_restart(start_cluster, start_guest, qemu_version):
+# QEMU 7.2, 10.0, and one after 10.2, which no longer has the option `reconnect`.
+@pytest.mark.parametrize("suite", ["bookworm", "trixie", "trixie-backports"])
+@pytest.mark.parametrize("frontend", ["vhost-user", "nbd"])
+def test_guest_survives_memory_hot_plug_and_host_restart(start_cluster, start_guest, suite, frontend):
     module_count = 12
     cluster = start_cluster(servers=2)
-    attachment = attach_new_volume(cluster, "--qemu-version", qemu_version)
-    qemu_command = ["qemu-system-x86_64"] if qemu_version == "7.2" else unpack_current_qemu()
+    qemu_command = ["qemu-system-x86_64"] if suite == "bookworm" else unpack_qemu(suite)
+    qemu_version = subprocess.check_output([*qemu_command, "--version"], text=True).split()[3]
+    attachment = attach_new_volume(cluster, "--qemu-version", qemu_version, frontend=frontend)
     guest = start_guest([*attachment["qemu_arguments"], "-m", f"slots={module_count},maxmem=4G"],
                         qemu_command)
     start_writers(guest)
@@ -186,7 +189,7 @@ def test_guest_survives_memory_hot_plug_and_host_restart(start_cluster, start_gu
 def test_libblkio_client(cluster):
     attachment = attach_new_volume(cluster)
     options = f"driver=virtio-blk-vhost-user,path={attachment['vhost_user_socket_path']},cache.direct=on"
-    subprocess.run([*unpack_current_qemu("qemu-io"), "--image-opts", options, "-c", "write -P 7 4k 1M",
+    subprocess.run([*unpack_qemu("trixie", "qemu-io"), "--image-opts", options, "-c", "write -P 7 4k 1M",
                     "-c", "flush", "-c", "read -P 7 4k 1M"], check=True, timeout=120)
     with connect_nbd(attachment["nbd_uri"]) as client:
         assert client.pread(1 << 20, 4096) == bytes([7]) * (1 << 20)
