@@ -153,7 +153,8 @@ class FleetRun:
         volumes = self._cluster.run_json("volume", "list")
         name, host = volumes[0]["name"], volumes[0]["host"]
         for command, target_seconds in (
-                (f"volume show {name}", 1), (f"events --volume {name}", 1), ("server list", 1), ("host list", 1),
+                (f"volume show {name}", 1), (f"events --volume {name}", 1),
+                ("server list", 1), ("host list", 1),
                 (f"volume list --host {host} --sort bandwidth", 1), ("volume list --state degraded", 5),
                 (f"volume list --server {FROZEN_SERVER} --sort iops", 1),
                 (f"volume list --server {FROZEN_SERVER} --disk 0 --sort iops", 1),
@@ -162,19 +163,20 @@ class FleetRun:
                 self._cluster.run(*command.split())
 
         dashboard_url = self._cluster.run_json("cluster", "up")["dashboard_url"]
-        for query, target_seconds in (
-                ("", 1), ("state=all", 1), (f"state=all&offset={len(volumes) - 50}", 1), (f"volume={name}", 1),
-                (f"state=all&search={name}", 1), (f"state=all&server={FROZEN_SERVER}&sort=iops", 1),
-                ("state=all&sort=iops", 5)):
-            with self._measure_time(f"dashboard #{query}", target_seconds):
-                snapshot = json.loads(fetch_url(f"{dashboard_url}/snapshot?{query}"))
+        for path, target_seconds in (
+                ("snapshot", 1), (f"snapshot?volume={name}", 1), ("volumes", 1),
+                (f"volumes?state=all&offset={len(volumes) - 50}", 1), (f"volumes?state=all&search={name}", 1),
+                (f"volumes?state=all&server={FROZEN_SERVER}&sort=iops", 1),
+                ("volumes?state=all&sort=iops", 5)):
+            with self._measure_time(f"dashboard /{path}", target_seconds):
+                response = json.loads(fetch_url(f"{dashboard_url}/{path}"))
 
         def list_fake_iops(rows: list[JsonObject]) -> list[int]:
             return [row["activity"]["write_iops"] for row in rows if row["name"].startswith("fake")]
 
-        busiest_iops = list_fake_iops(snapshot["volumes"])
+        busiest_iops = list_fake_iops(response["volumes"])
         expected_iops = sorted(list_fake_iops(volumes), reverse=True)[:max(len(busiest_iops), 1)]
-        self._summary.add_requirement("wrong lists of the busiest volumes", int(busiest_iops != expected_iops))
+        self._summary.add_requirement("wrong lists of busiest volumes", int(busiest_iops != expected_iops))
 
     def measure_ejections(self, phase: str, target_seconds: Optional[float] = None) -> None:
         with self._measure_time(f"{phase}: all ejections visible", target_seconds):

@@ -7,7 +7,7 @@ in-flight region for 128 descriptors, and the queue then starts with 256. Printi
 domains. The back end now always allocates for 1,024 descriptors, which is 16 KiB per queue, and derives the layout from the region's size.
 
 No reconnect option works on both 7.2 and 10.2, and the CLI may run on another machine than QEMU, so `--qemu-version` selects it.
-No QEMU 10.2 was available to run. Its option, `reconnect-ms`, is tested on 10.0.
+`reconnect-ms` is tested on 10.0 and on 11.1 from trixie-backports.
 
 With `CONFIGURE_MEM_SLOTS`, QEMU changes a region by removing and adding it. A request in between would have stopped its queue, so
 a stopped queue now retries after each change.

@@ -14,3 +14,12 @@ Using the product as an operator showed status that was falsely good or falsely 
 | A volume's state came from its host's last report alone. | A dead host or two unavailable replicas make it stalled, unless the host answers and completes requests. | Calling an idle volume with one frozen server degraded: both replicas are still in sync. The replica gets the flag `unavailable`. |
 | Latency counted only completed requests, and the open-ended bucket was shown as 8.4 s. | Export the age of the oldest request. Bound the last bucket by the largest latency seen. | A queue of start times: it grows without bound behind one stuck request. |
 | Finding the busiest of 60,000 volumes. | Each host derives rates from two counter samples. A list already asks the owning hosts, and sorts their answers. | Rates in etcd: 60,000 writes per interval. Rates in a controller's memory: each sees only its own hosts. |
+
+## Searches at 60,000 volumes
+
+`bench/fleet_scale.py` on 12 cores of a busy machine: a list of one host, server or disk took 0.1-0.5 s, and a list of the whole fleet by
+activity 2.2-3.9 s, since it asks 4,000 hosts. The dashboard built its whole page under one lock, and cached it for three times the build time.
+With that list open, the page was grey and its health "unknown" in 11 of 15 samples, and every other viewer waited too.
+The list is now a request of its own, with its own cache and age.
+
+A sorted list also left out, without a word, the volumes whose host did not answer, which are the likeliest to be slow. It now counts them.

@@ -91,7 +91,7 @@ void MarkConnectedEndpoints(NodeClient& nodes, const pb::AttachmentStatus* owner
 }  // namespace
 
 absl::StatusOr<bool> FleetView::PrepareCache(Freshness freshness) const {
-  const bool is_current = freshness == Freshness::kLive && cache_.SynchronizeWithEtcd();
+  const bool is_current = freshness != Freshness::kCached && cache_.SynchronizeWithEtcd();
   SW_RETURN_IF_ERROR(cache_.CheckReady());
   if (is_current) SW_RETURN_IF_ERROR(WaitForPresence());
   return is_current;
@@ -207,6 +207,8 @@ absl::StatusOr<admin::ListVolumesReply> FleetView::ListVolumes(const admin::List
   auto& volumes = *reply.mutable_volumes();
   for (const auto& [record, status] : live_volumes) {
     admin::Volume volume = DescribeLiveVolume(*record, status.get(), fleet.topology, is_current);
+    if (freshness == Freshness::kLive && !record->owner_host().empty() && !status)
+      reply.set_unanswered_count(reply.unanswered_count() + 1);
     if (request.states().empty() || std::ranges::count(request.states(), volume.state()) > 0)
       volumes.Add(std::move(volume));
   }
@@ -230,7 +232,7 @@ absl::StatusOr<admin::ListServersReply> FleetView::ListServers(const admin::List
     if (MatchesFilter(request.name(), name)) *reply.add_servers() = DescribeServer(*server, topology);
   }
   if (!request.name().empty() && reply.servers().empty()) return MakeNotFoundError("server", request.name());
-  if (freshness == Freshness::kCached) return reply;
+  if (freshness != Freshness::kLive) return reply;
   RunInParallel(reply.servers_size(), NodeClient::kFanOut, [&](size_t index) {
     admin::Server& server = *reply.mutable_servers(index);
     const absl::StatusOr<pb::ServerReport> report = nodes_.GetServerReport(server.name());

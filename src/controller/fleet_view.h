@@ -6,8 +6,9 @@
 namespace sidewinder {
 
 enum class Freshness {
-  kCached,  // From memory, without a call to etcd or a node. Lags by about one heartbeat. For a dashboard.
-  kLive,    // Catches up with etcd and asks the nodes, for a few seconds at most.
+  kCached,        // From memory, without a call to etcd or a node. Lags by about one heartbeat.
+  kSynchronized,  // Catches up with etcd, and asks no node.
+  kLive,          // Catches up with etcd and asks the nodes, for a few seconds at most.
 };
 
 // A volume's record, and its owner's answer just now if there was one.

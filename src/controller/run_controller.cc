@@ -22,7 +22,7 @@ DashboardSource MakeDashboardSource(const FleetView& view) {
           .list_servers = [&](const auto& request) { return view.ListServers(request, Freshness::kCached); },
           .list_volumes =
               [&](const auto& request, bool asks_hosts) {
-                return view.ListVolumes(request, asks_hosts ? Freshness::kLive : Freshness::kCached);
+                return view.ListVolumes(request, asks_hosts ? Freshness::kLive : Freshness::kSynchronized);
               },
           .list_events = [&](const auto& request) { return view.ListEvents(request, Freshness::kCached); },
           .get_volume = [&](const std::string& name) { return view.GetVolume(name, Freshness::kLive); }};

@@ -3,7 +3,6 @@
 #include <httplib.h>
 #include <openssl/crypto.h>
 
-#include <map>
 #include <nlohmann/json.hpp>
 
 #include "absl/strings/ascii.h"
@@ -11,6 +10,7 @@
 #include "absl/strings/numbers.h"
 #include "base/status_macros.h"
 #include "dashboard/page_files.h"
+#include "dashboard/response_cache.h"
 #include "service/address.h"
 #include "service/files.h"
 #include "service/message_json.h"
@@ -24,8 +24,7 @@ constexpr uint32_t kMaxVolumeCount = 100;
 constexpr uint32_t kMaxEventCount = 50;
 // A longer list shows its volumes' activity only if it is sorted by that, since each host has to be asked.
 constexpr uint32_t kMaxQueriedVolumeCount = 1000;
-constexpr size_t kMaxCachedSnapshotCount = 32;
-constexpr Duration kMinCacheLifetime = 500ms;
+constexpr size_t kThreadCount = 16;  // Each viewer that waits for a slow list occupies one.
 
 // Only what the grid shows, since a fleet has thousands of disks.
 Json SummarizeServer(const admin::Server& server) {
@@ -94,93 +93,80 @@ absl::StatusOr<admin::ListVolumesRequest> ParseVolumeFilter(const httplib::Reque
   return filter;
 }
 
-struct Snapshot {
-  MonotonicTime time;
-  absl::StatusOr<std::string> json;
-};
+absl::StatusOr<std::string> BuildVolumeList(const DashboardSource& source,
+                                            const admin::ListVolumesRequest& filter) {
+  absl::StatusOr<admin::ListVolumesReply> reply = source.list_volumes(filter, IsSortedByActivity(filter));
+  // The state is filtered only after the hosts have answered, so it does not bound their number.
+  if (reply.ok() && !IsSortedByActivity(filter) && filter.states().empty() && reply->match_count() > 0 &&
+      reply->match_count() <= kMaxQueriedVolumeCount) {
+    reply = source.list_volumes(filter, /*asks_hosts=*/true);
+  }
+  if (absl::IsNotFound(reply.status())) reply = admin::ListVolumesReply();  // A name that is half typed.
+  SW_RETURN_IF_ERROR(reply.status());
+  Json list = ConvertMessageToJson(*reply);
+  list["page_size"] = kMaxVolumeCount;
+  return SerializeJson(list);
+}
 
-// Viewers of one query share a recent snapshot, and together never make more than one admin call at a time.
-class SnapshotCache {
+// Everything but the volume list. A `volume_name` selects the events, and adds that volume if it exists.
+absl::StatusOr<std::string> BuildSnapshot(const DashboardSource& source, const std::string& volume_name) {
+  // The status comes first, because it brings the cache behind the lists up to date.
+  SW_ASSIGN_OR_RETURN(const auto status, source.get_status());
+  SW_ASSIGN_OR_RETURN(const auto servers, source.list_servers({}));
+  Json snapshot = {{"status", ConvertMessageToJson(status)}, {"servers", Json::array()}};
+  for (const admin::Server& server : servers.servers())
+    snapshot["servers"].push_back(SummarizeServer(server));
+  if (!volume_name.empty()) {
+    const absl::StatusOr<admin::Volume> volume = source.get_volume(volume_name);
+    if (!volume.ok() && !absl::IsNotFound(volume.status())) return volume.status();
+    if (volume.ok()) snapshot["volume"] = ConvertMessageToJson(*volume);
+  }
+  admin::ListEventsRequest event_filter;
+  event_filter.set_limit(kMaxEventCount);
+  event_filter.set_volume(volume_name);
+  // The rest of the page stays useful while etcd, which holds the events, is down.
+  const auto events = source.list_events(event_filter);
+  snapshot["events"] = events.ok() ? ConvertMessageToJson(*events)["events"] : Json();
+  return SerializeJson(snapshot);
+}
+
+// A list that asks every host of a large fleet takes seconds. It has a cache of its own, so that it delays
+// neither the other lists nor the health.
+class QueryHandler {
  public:
-  explicit SnapshotCache(DashboardSource source) : source_(std::move(source)) {}
+  explicit QueryHandler(DashboardSource source) : source_(std::move(source)) {}
 
-  Snapshot GetSnapshot(const admin::ListVolumesRequest& filter, const std::string& volume_name) {
-    const std::lock_guard lock(mutex_);
-    const MonotonicTime start_time = std::chrono::steady_clock::now();
-    const std::pair key(volume_name, filter.SerializeAsString());
-    std::erase_if(entries_, [&](const auto& entry) { return entry.second.expiry_time <= start_time; });
-    if (const auto entry = entries_.find(key); entry != entries_.end()) return entry->second.snapshot;
-    Snapshot snapshot{start_time, BuildSnapshot(filter, volume_name)};
-    // In a large fleet, this bounds an open page's cost to a quarter of the time.
-    const MonotonicTime end_time = std::chrono::steady_clock::now();
-    if (entries_.size() < kMaxCachedSnapshotCount)
-      entries_[key] = {end_time + std::max(kMinCacheLifetime, 3 * (end_time - start_time)), snapshot};
-    return snapshot;
+  void ServeSnapshot(const httplib::Request& request, httplib::Response& response) {
+    const std::string name = request.get_param_value("volume");
+    SendResponse(snapshots_.GetResponse(name, [&] { return BuildSnapshot(source_, name); }), response);
+  }
+
+  void ServeVolumeList(const httplib::Request& request, httplib::Response& response) {
+    const absl::StatusOr<admin::ListVolumesRequest> filter = ParseVolumeFilter(request);
+    if (!filter.ok()) return SendResponse({.json = filter.status()}, response);
+    const bool asks_all_hosts =
+        IsSortedByActivity(*filter) && filter->host().empty() && filter->server().empty();
+    ResponseCache& cache = asks_all_hosts ? fleet_activity_lists_ : other_lists_;
+    SendResponse(
+        cache.GetResponse(filter->SerializeAsString(), [&] { return BuildVolumeList(source_, *filter); }),
+        response);
   }
 
  private:
-  struct Entry {
-    MonotonicTime expiry_time;
-    Snapshot snapshot;
-  };
-
-  absl::StatusOr<admin::ListVolumesReply> ListVolumes(const admin::ListVolumesRequest& filter) const {
-    if (!IsSortedByActivity(filter)) {
-      SW_ASSIGN_OR_RETURN(auto reply, source_.list_volumes(filter, /*asks_hosts=*/false));
-      // The state is filtered only after the hosts have answered, so it does not bound their number.
-      if (!filter.states().empty() || reply.match_count() == 0 ||
-          reply.match_count() > kMaxQueriedVolumeCount)
-        return reply;
+  static void SendResponse(const ResponseCache::Response& cached, httplib::Response& response) {
+    if (!cached.json.ok()) {
+      response.status = absl::IsInvalidArgument(cached.json.status()) ? 400 : 503;
+      return response.set_content(std::string(cached.json.status().message()), "text/plain; charset=utf-8");
     }
-    auto reply = source_.list_volumes(filter, /*asks_hosts=*/true);
-    if (absl::IsNotFound(reply.status())) return admin::ListVolumesReply();  // A name that is half typed.
-    return reply;
-  }
-
-  // Returns an empty list for an unknown name.
-  absl::StatusOr<admin::ListVolumesReply> ListOneVolume(const std::string& name) const {
-    admin::ListVolumesReply reply;
-    absl::StatusOr<admin::Volume> volume = source_.get_volume(name);
-    if (absl::IsNotFound(volume.status())) return reply;
-    SW_ASSIGN_OR_RETURN(*reply.add_volumes(), std::move(volume));
-    return reply;
-  }
-
-  absl::StatusOr<std::string> BuildSnapshot(const admin::ListVolumesRequest& filter,
-                                            const std::string& volume_name) const {
-    admin::ListEventsRequest event_filter;
-    event_filter.set_limit(kMaxEventCount);
-    event_filter.set_volume(volume_name);
-    // The status comes first, because it brings the cache behind the lists up to date.
-    SW_ASSIGN_OR_RETURN(const auto status, source_.get_status());
-    SW_ASSIGN_OR_RETURN(const auto servers, source_.list_servers({}));
-    SW_ASSIGN_OR_RETURN(const auto volumes,
-                        volume_name.empty() ? ListVolumes(filter) : ListOneVolume(volume_name));
-    Json snapshot = ConvertMessageToJson(volumes);
-    snapshot["page_size"] = kMaxVolumeCount;
-    snapshot["status"] = ConvertMessageToJson(status);
-    // The rest of the page stays useful while etcd, which holds the events, is down.
-    const auto events = source_.list_events(event_filter);
-    snapshot["events"] = events.ok() ? ConvertMessageToJson(*events)["events"] : Json();
-    Json& server_summaries = snapshot["servers"] = Json::array();
-    for (const admin::Server& server : servers.servers()) server_summaries.push_back(SummarizeServer(server));
-    return SerializeJson(snapshot);
+    response.set_header("Age", std::to_string((std::chrono::steady_clock::now() - cached.time) / 1s));
+    response.set_content(*cached.json, "application/json; charset=utf-8");
   }
 
   const DashboardSource source_;
-  std::mutex mutex_;
-  std::map<std::pair<std::string, std::string>, Entry> entries_;  // By volume name and filter.
+  ResponseCache snapshots_;
+  ResponseCache fleet_activity_lists_;
+  ResponseCache other_lists_;
 };
-
-absl::Status ServeSnapshot(SnapshotCache& cache, const httplib::Request& request,
-                           httplib::Response& response) {
-  SW_ASSIGN_OR_RETURN(const admin::ListVolumesRequest filter, ParseVolumeFilter(request));
-  const Snapshot snapshot = cache.GetSnapshot(filter, request.get_param_value("volume"));
-  SW_RETURN_IF_ERROR(snapshot.json.status());
-  response.set_header("Age", std::to_string((std::chrono::steady_clock::now() - snapshot.time) / 1s));
-  response.set_content(*snapshot.json, "application/json; charset=utf-8");
-  return absl::OkStatus();
-}
 
 // Checking the Host header keeps other web sites from reading the page through DNS rebinding.
 bool HasLoopbackHost(const httplib::Request& request) {
@@ -249,14 +235,10 @@ absl::StatusOr<std::unique_ptr<HttpServer>> StartDashboard(const DashboardConfig
   add_file("/", kPageHtml, "text/html");
   add_file("/page\\.css", kPageCss, "text/css");
   add_file("/page\\.js", kPageJavaScript, "text/javascript");
-  server->Get("/snapshot", [cache = std::make_shared<SnapshotCache>(std::move(source))](
-                               const httplib::Request& request, httplib::Response& response) {
-    const absl::Status status = ServeSnapshot(*cache, request, response);
-    if (status.ok()) return;
-    response.status = absl::IsInvalidArgument(status) ? 400 : 503;
-    response.set_content(std::string(status.message()), "text/plain; charset=utf-8");
-  });
-  return HttpServer::Start(std::move(server), config.address, /*thread_count=*/4);
+  const auto handler = std::make_shared<QueryHandler>(std::move(source));
+  server->Get("/snapshot", std::bind_front(&QueryHandler::ServeSnapshot, handler));
+  server->Get("/volumes", std::bind_front(&QueryHandler::ServeVolumeList, handler));
+  return HttpServer::Start(std::move(server), config.address, kThreadCount);
 }
 
 }  // namespace sidewinder

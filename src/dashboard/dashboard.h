@@ -14,7 +14,7 @@ struct DashboardConfig {
   std::string credentials;  // USER:PASSWORD for HTTP basic authentication. Empty only on a loopback address.
 };
 
-// The admin calls that the page needs. They run on the dashboard's threads, one at a time, and may block.
+// The admin calls that the page needs. They run concurrently on the dashboard's threads, and may block.
 // The lists may come from a cache, so their `refreshed` fields are ignored.
 struct DashboardSource {
   std::function<absl::StatusOr<pb::admin::ClusterStatus>()> get_status;

@@ -18,7 +18,8 @@ const filterForm = document.getElementById("filters");
 const trafficHistory = [];
 let shownStatus = null;
 let snapshotTime = null;
-let updateError = "";
+let shownList = null;  // The query, the time and the content of the volume list.
+const updateErrors = {snapshot: "", volumes: ""};
 let isPointerDown = false;
 let typingTimer;
 
@@ -122,6 +123,7 @@ function renderChecks(checks) {
 // Also runs between updates, so that a controller that has stopped answering is noticed before the timeout.
 function renderFreshness() {
   const isOld = snapshotTime !== null && Date.now() - snapshotTime > MAX_SNAPSHOT_AGE_MS;
+  const updateError = updateErrors.snapshot || updateErrors.volumes;
   const isUnknown = !shownStatus || isOld || updateError !== "";
   const health = isUnknown ? "unknown" : shownStatus.health;
   document.title = `Sidewinder: ${health}`;
@@ -229,6 +231,17 @@ function createActivityCells(activity) {
   ];
 }
 
+// A list that asks every host of a large fleet is refreshed less often than the rest of the page.
+function renderListFreshness() {
+  const isLoading = shownList?.query !== String(getFilters());
+  document.getElementById("volumes").classList.toggle("loading", isLoading);
+  if (isLoading) return setContent("list-note", "Loading…");
+  const unansweredCount = shownList.content.unanswered_count;
+  setContent("list-note",
+      Date.now() - shownList.time > MAX_SNAPSHOT_AGE_MS ? `This list is from ${new Date(shownList.time).toLocaleTimeString()}. ` : "",
+      unansweredCount > 0 ? `The hosts of ${formatCount(unansweredCount)} volumes did not answer, so those have no I/O figures.` : "");
+}
+
 function renderPages({volumes, match_count: matchCount, page_size: pageSize}) {
   const offset = Number(getFilters().get("offset"));
   const createPageLink = (text, pageOffset) => createLink(text, {...Object.fromEntries(getFilters()), offset: pageOffset});
@@ -302,35 +315,59 @@ function renderSnapshot(snapshot) {
   for (const element of document.querySelectorAll(".overview")) element.hidden = Boolean(volumeName);
   renderChecks(snapshot.status.checks);
   renderEvents(snapshot.events);
-  if (volumeName) return renderVolume(volumeName, snapshot.volumes[0]);
+  if (volumeName) return renderVolume(volumeName, snapshot.volume);
   renderTotals(snapshot.status);
   renderServers(snapshot.servers);
-  renderVolumes(snapshot);
-  renderPages(snapshot);
 }
 
-async function refreshPage() {
+// Calls `render` with the response and its time, unless the view has changed meanwhile.
+async function fetchAndRender(path, render) {
   const query = String(getFilters());
   try {
-    const url = `${location.origin}${location.pathname}snapshot?${query}`;
+    const url = `${location.origin}${location.pathname}${path}?${query}`;
     const response = await fetch(url, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
     if (!response.ok) throw new Error(await response.text() || response.statusText);
-    const snapshot = await response.json();
+    const content = await response.json();
     // A redraw between the press and the release of a button could move the link away from the pointer.
     if (query !== String(getFilters()) || isPointerDown) return;
-    renderSnapshot(snapshot);
-    shownStatus = snapshot.status;
-    snapshotTime = Date.now() - 1000 * Number(response.headers.get("Age"));
-    updateError = "";
+    render(content, Date.now() - 1000 * Number(response.headers.get("Age")));
+    updateErrors[path] = "";
   } catch (error) {
-    updateError = error.message;
+    updateErrors[path] = error.message;
   }
   renderFreshness();
 }
 
+const refreshSnapshot = () => fetchAndRender("snapshot", (snapshot, time) => {
+  renderSnapshot(snapshot);
+  shownStatus = snapshot.status;
+  snapshotTime = time;
+});
+
+async function refreshList() {
+  if (getFilters().get("volume")) {
+    updateErrors.volumes = "";
+    return;
+  }
+  renderListFreshness();
+  await fetchAndRender("volumes", (content, time) => {
+    renderVolumes(content);
+    renderPages(content);
+    shownList = {query: String(getFilters()), time, content};
+    renderListFreshness();
+  });
+}
+
+async function pollWhileVisible(refresh) {
+  for (;;) {
+    if (!document.hidden) await refresh();
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+  }
+}
+
 // A failed update leaves a gap in the chart.
 function addTrafficSample() {
-  trafficHistory.push(updateError || !shownStatus ? {} : shownStatus.traffic);
+  trafficHistory.push(updateErrors.snapshot || !shownStatus ? {} : shownStatus.traffic);
   if (trafficHistory.length > CHART_SAMPLE_COUNT) trafficHistory.shift();
   renderLatency();
 }
@@ -348,7 +385,7 @@ function handleFilterInput({target}) {
   const filters = [...new FormData(filterForm)].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
   history.replaceState(null, "", `#${new URLSearchParams(filters)}`);
   clearTimeout(typingTimer);
-  typingTimer = setTimeout(refreshPage, TYPING_DELAY_MS);
+  typingTimer = setTimeout(refreshList, TYPING_DELAY_MS);
 }
 
 filterForm.addEventListener("input", handleFilterInput);
@@ -357,14 +394,13 @@ addEventListener("pointerdown", (event) => isPointerDown = event.button === 0 &&
 for (const type of ["pointerup", "pointercancel", "contextmenu", "blur"]) addEventListener(type, () => isPointerDown = false);
 addEventListener("hashchange", () => {
   copyFiltersToForm();
-  refreshPage();
+  refreshSnapshot();
+  refreshList();
 });
 copyFiltersToForm();
-setInterval(renderFreshness, POLL_INTERVAL_MS);
-for (;;) {
-  if (!document.hidden) {
-    await refreshPage();
-    addTrafficSample();
-  }
-  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-}
+setInterval(() => {
+  renderFreshness();
+  renderListFreshness();
+}, POLL_INTERVAL_MS);
+pollWhileVisible(() => refreshSnapshot().then(addTrafficSample));
+pollWhileVisible(refreshList);

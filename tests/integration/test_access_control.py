@@ -238,7 +238,8 @@ def test_standby_accepts_data_only_from_the_named_owner(cluster, owner_name, is_
     standby = cluster.run_json("volume", "attach", "vol0", "--host", "host1", "--standby")
     owner_address = cluster.list_nodes()["host0"]["rpc_address"]
     cluster.run("cluster", "kill", "controller0")  # A failed read would otherwise start a handover.
-    assignment = {1: read_attachment(cluster, "host0").layout, 2: 2**50, 3: 2, 4: owner_name, 5: owner_address}
+    layout = read_attachment(cluster, "host0").layout
+    assignment = {1: layout, 2: 2**50, 3: 2, 4: owner_name, 5: owner_address}
     assert call_method(cluster, "controller0", "host1", "HostService/ApplyAssignment",
                        {1: assignment})[0] == 0
     with connect_nbd(standby["nbd_uri"]) as handle:

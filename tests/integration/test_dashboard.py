@@ -109,6 +109,13 @@ def test_dashboard_pages_searches_and_opens_a_volume(browser, cluster):
     assert kinds == ["volume_attached", "volume_created"]
 
 
+def test_dashboard_notes_hosts_that_do_not_answer(browser, cluster):
+    cluster.create_attached_volumes(2)
+    open_dashboard(browser, cluster, "#state=all&sort=latency")
+    cluster.run("cluster", "pause", "host0")
+    wait_for_text(browser, "list-note", "The hosts of 2 volumes did not answer")
+
+
 def test_dashboard_redraw_keeps_focus_selection_and_clicks(browser, cluster, start_load):
     start_load(cluster.create_attached_volumes(1), rate=200)
     open_dashboard(browser, cluster, "#state=all")

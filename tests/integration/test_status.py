@@ -155,6 +155,15 @@ def test_lists_find_the_busiest_and_the_slowest_volume(start_cluster, start_load
                                            check=False).stderr
 
 
+def test_sorted_list_warns_of_hosts_that_do_not_answer(start_cluster):
+    cluster = start_cluster(servers=2, hosts=2)
+    create_volumes(cluster, 4)
+    command = ("volume", "list", "--sort", "latency", "--limit", 1)
+    assert cluster.run(*command).stderr == ""
+    cluster.run("cluster", "pause", "host1")
+    assert "the hosts of 2 volumes did not answer" in cluster.run(*command).stderr
+
+
 def test_queue_time_explains_the_latency_of_an_overloaded_volume(cluster, start_load):
     volumes = create_volumes(cluster, 1)
     for server in ("server0", "server1"):

@@ -217,6 +217,10 @@ absl::Status ListVolumes(const Arguments& arguments, AdminClient& client) {
   admin::ListVolumesRequest::Order_Parse(absl::AsciiStrToUpper(arguments.GetText("--sort")), &order);
   request.set_order(order);
   SW_ASSIGN_OR_RETURN(const auto reply, client.Call(&AdminStub::ListVolumes, request));
+  if (reply.unanswered_count() > 0) {
+    fmt::print(stderr, "warning: the hosts of {} volumes did not answer, so those have no I/O figures\n",
+               reply.unanswered_count());
+  }
   return PrintVolumeList(arguments, reply);
 }
 

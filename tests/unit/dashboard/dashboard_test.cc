@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <httplib.h>
 
+#include <latch>
+#include <thread>
+
 #include "tests/support/temporary_directory.h"
 #include "tests/unit/service/loopback_address.h"
 
@@ -55,21 +58,45 @@ TEST(DashboardTest, AsksHostsOnlyForShortListsOrToSortByActivity) {
   const DashboardConfig config{AllocateLoopbackAddress()};
   const auto dashboard = StartDashboard(config, MakeSource()).value();
   httplib::Client client("http://" + config.address);
-  EXPECT_THAT(client.Get("/snapshot")->body, HasSubstr(" cached"));
-  EXPECT_THAT(client.Get("/snapshot?state=all&offset=200")->body, HasSubstr("offset: 200 cached"));
-  EXPECT_THAT(client.Get("/snapshot?state=all&host=host0")->body, HasSubstr(" live"));
-  EXPECT_THAT(client.Get("/snapshot?state=all&sort=iops")->body, HasSubstr(" live"));
-  EXPECT_EQ(client.Get("/snapshot?offset=-1")->status, 400);
-  EXPECT_EQ(client.Get("/snapshot?sort=other")->status, 400);
+  EXPECT_THAT(client.Get("/volumes")->body, HasSubstr(" cached"));
+  EXPECT_THAT(client.Get("/volumes?state=all&offset=200")->body, HasSubstr("offset: 200 cached"));
+  EXPECT_THAT(client.Get("/volumes?state=all&host=host0")->body, HasSubstr(" live"));
+  EXPECT_THAT(client.Get("/volumes?state=all&sort=iops")->body, HasSubstr(" live"));
+  EXPECT_EQ(client.Get("/volumes?offset=-1")->status, 400);
+  EXPECT_EQ(client.Get("/volumes?sort=other")->status, 400);
+}
+
+TEST(DashboardTest, ListThatAsksAllHostsDelaysNoOtherQuery) {
+  std::latch list_started(1);
+  std::latch list_released(1);
+  DashboardSource source = MakeSource();
+  source.list_volumes = [&](const admin::ListVolumesRequest& request, bool asks_hosts) {
+    if (asks_hosts && request.server().empty()) {
+      list_started.count_down();
+      list_released.wait();
+    }
+    return admin::ListVolumesReply();
+  };
+  const DashboardConfig config{AllocateLoopbackAddress()};
+  const auto dashboard = StartDashboard(config, source).value();
+  const std::jthread viewer([&] { httplib::Client("http://" + config.address).Get("/volumes?sort=iops"); });
+  list_started.wait();
+  httplib::Client client("http://" + config.address);
+  for (const char* path : {"/snapshot", "/volumes", "/volumes?server=server0&sort=iops"}) {
+    const httplib::Result result = client.Get(path);
+    EXPECT_TRUE(result && result->status == 200) << path;
+  }
+  list_released.count_down();
 }
 
 TEST(DashboardTest, ServesBoundedSnapshotOnlyToLoopbackNames) {
   const DashboardConfig config{AllocateLoopbackAddress()};
   const auto dashboard = StartDashboard(config, MakeSource()).value();
   httplib::Client client("http://" + config.address);
-  EXPECT_THAT(client.Get("/snapshot?state=healthy")->body,
-              testing::AllOf(HasSubstr("HEALTHY"), HasSubstr("limit: 100"), HasSubstr("\"events\":null")));
-  EXPECT_EQ(client.Get("/snapshot?state=other")->status, 400);
+  EXPECT_THAT(client.Get("/volumes?state=healthy")->body,
+              testing::AllOf(HasSubstr("HEALTHY"), HasSubstr("limit: 100")));
+  EXPECT_THAT(client.Get("/snapshot")->body, HasSubstr("\"events\":null"));
+  EXPECT_EQ(client.Get("/volumes?state=other")->status, 400);
   EXPECT_EQ(client.Get("/", {{"Host", "localhost"}})->status, 200);
   EXPECT_EQ(client.Get("/snapshot", {{"Host", "other.example"}})->status, 403);
 }
