@@ -50,8 +50,8 @@ void CorruptionTracker::UpdateLostSectors(VolumeId volume_id) {
 void CorruptionTracker::RecordAcknowledgedWrite(VolumeId volume_id, ByteRange range,
                                                 MonotonicTime arrival_time) {
   auto& sectors = volumes_[volume_id].lost_sectors;
-  for (auto& [offset, sector] :
-       std::ranges::subrange(sectors.lower_bound(range.offset), sectors.lower_bound(range.end()))) {
+  for (auto entry = sectors.lower_bound(range.offset); entry != sectors.lower_bound(range.end()); ++entry) {
+    LostSector& sector = entry->second;
     if (sector.loss_time < arrival_time)
       sector.overwrite_time = std::min(sector.overwrite_time, world_.scheduler().GetTime());
   }

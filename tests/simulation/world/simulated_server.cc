@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/coverage.h"
 #include "protocol/messages.h"
 #include "tests/simulation/world/reply_observer.h"
 #include "tests/simulation/world/world.h"
