@@ -69,7 +69,7 @@ Duration FakeNode::RunOnce() {
   if (!reply.ok()) return kRetryInterval;
   if (change_count > 0 && (change_count_ -= change_count) == 0) --counters_.pending_count;
   ++counters_.heartbeat_count;
-  control_mark_ = reply->control_mark();
+  etcd_position_ = reply->etcd_position();
   return reply->interval_milliseconds() * 1ms;
 }
 
@@ -122,7 +122,7 @@ absl::StatusOr<pb::HeartbeatReply> FakeServer::SendReports() {
   heartbeat.mutable_registration()->set_name(name());
   heartbeat.mutable_registration()->set_control_address(control_address_);
   heartbeat.mutable_registration()->set_data_address(control_address_);
-  *heartbeat.mutable_control_mark() = control_mark_;
+  *heartbeat.mutable_etcd_position() = etcd_position_;
   {
     // As under guest load, every heartbeat has new marks for etcd.
     const std::lock_guard lock(mutex_);
@@ -229,7 +229,7 @@ absl::StatusOr<pb::HeartbeatReply> FakeHost::SendReports() {
   heartbeat.mutable_registration()->set_name(name());
   heartbeat.mutable_registration()->set_control_address(control_address_);
   heartbeat.mutable_registration()->set_socket_directory("/run/sidewinder/sockets");
-  *heartbeat.mutable_control_mark() = control_mark_;
+  *heartbeat.mutable_etcd_position() = etcd_position_;
   {
     const std::lock_guard lock(mutex_);
     for (auto& [volume_id, volume] : volumes_) {

@@ -51,7 +51,7 @@ class FakeNode {
 
   std::mutex mutex_;  // Guards the state of the subclass.
   std::string control_address_;
-  pb::ControlMark control_mark_;
+  pb::EtcdPosition etcd_position_;
 
  private:
   Duration RunOnce();

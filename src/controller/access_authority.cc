@@ -8,16 +8,6 @@
 
 namespace sidewinder {
 
-pb::AccessGrant MakeAccessGrant(const pb::VolumeRecord& volume) {
-  pb::AccessGrant grant;
-  grant.set_volume_id(volume.layout().volume_id());
-  grant.set_host(volume.owner_host());
-  grant.set_generation(volume.generation());
-  grant.set_assignment_sequence(volume.assignment_sequence());
-  grant.set_is_repair(volume.is_repair());
-  return grant;
-}
-
 bool IsAssignedHost(const pb::VolumeRecord& volume, const std::string& host) {
   return host == volume.owner_host() || host == volume.standby_host();
 }

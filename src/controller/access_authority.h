@@ -2,12 +2,10 @@
 
 #include "controller/periodic_thread.h"
 #include "controller/storage/fleet_cache.h"
+#include "policy/grants.h"
 #include "service/grant_signature.h"
 
 namespace sidewinder {
-
-// States the volume's present owner.
-pb::AccessGrant MakeAccessGrant(const pb::VolumeRecord& volume);
 
 // True for the volume's owner and its standby.
 bool IsAssignedHost(const pb::VolumeRecord& volume, const std::string& host);

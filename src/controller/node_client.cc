@@ -188,10 +188,10 @@ absl::StatusOr<ServerInventory> NodeClient::ListReplicas(const std::string& serv
 
 pb::ReplicaRequest NodeClient::MakeLabelledRequest(const pb::VolumeLayout& layout,
                                                    const pb::ReplicaLocation& replica) const {
-  const uint64_t restore_epoch = cache_.GetRestoreEpoch();
+  const uint64_t restore_id = cache_.GetRestoreId();
   pb::ReplicaRequest request = MakeReplicaRequest(replica);
   request.set_volume_id(layout.volume_id());
-  request.set_label(MakeReplicaLabel(layout, restore_epoch));
+  request.set_label(MakeReplicaLabel(layout, restore_id));
   return request;
 }
 

@@ -118,7 +118,7 @@ class NodeService final : public pb::NodeService::Service {
     SW_RETURN_IF_ERROR(
         admission_.AuthorizeDaemon(call, {registration.name(), Role::kHost}, registration.instance_id()));
     SW_ASSIGN_OR_RETURN(auto reply, AcceptHeartbeat({registration.name(), Role::kHost},
-                                                    heartbeat.control_mark(), heartbeat.status()));
+                                                    heartbeat.etcd_position(), heartbeat.status()));
     const bool is_registered = context_.cache.ReadIndex([&](const FleetIndex& index) {
       const pb::HostRegistration* stored = index.topology().FindHost(registration.name());
       return stored != nullptr && stored->SerializeAsString() == registration.SerializeAsString();
@@ -144,7 +144,7 @@ class NodeService final : public pb::NodeService::Service {
     SW_RETURN_IF_ERROR(ParseHostPort(registration.control_address()).status());
     SW_RETURN_IF_ERROR(ParseHostPort(registration.data_address()).status());
     SW_ASSIGN_OR_RETURN(auto reply,
-                        AcceptHeartbeat({registration.name(), Role::kServer}, heartbeat.control_mark(), {}));
+                        AcceptHeartbeat({registration.name(), Role::kServer}, heartbeat.etcd_position(), {}));
     const auto store = [&](Transaction& transaction) {
       ApplyServerHeartbeat(*transaction.value.mutable_server(), heartbeat);
       return absl::OkStatus();
@@ -156,7 +156,7 @@ class NodeService final : public pb::NodeService::Service {
     return reply;
   }
 
-  absl::StatusOr<pb::HeartbeatReply> AcceptHeartbeat(const Identity& node, const pb::ControlMark& mark,
+  absl::StatusOr<pb::HeartbeatReply> AcceptHeartbeat(const Identity& node, const pb::EtcdPosition& mark,
                                                      const pb::HostStatus& status) {
     const Duration interval = std::max<Duration>(1s, context_.cache.ReadIndex([&](const FleetIndex& index) {
       return node.role == Role::kHost ? 1000ms * index.topology().hosts.size() / kHostHeartbeatsPerSecond
@@ -166,8 +166,8 @@ class NodeService final : public pb::NodeService::Service {
     session_.RecordHeartbeat(node, interval, SumTrafficCounters(status));
     pb::HeartbeatReply reply;
     reply.set_interval_milliseconds(interval / 1ms);
-    SW_ASSIGN_OR_RETURN(*reply.mutable_control_mark(),
-                        context_.restore_detector.ExchangeMark(context_.cache, node.name, mark));
+    SW_ASSIGN_OR_RETURN(*reply.mutable_etcd_position(),
+                        context_.restore_detector.ExchangePosition(context_.cache, node.name, mark));
     return reply;
   }
 

@@ -23,7 +23,7 @@ class HostHeartbeatSender {
 
   const HostContext& context_;
   AttachmentRegistry& registry_;
-  pb::ControlMark control_mark_;
+  pb::EtcdPosition etcd_position_;
   std::atomic<bool> is_controller_reachable_ = false;
   std::jthread thread_;
 };

@@ -35,18 +35,17 @@ void MirrorContext::ApplyLayout() {
 }
 
 void MirrorContext::RecordMark(Replica& replica, WriteMark mark) {
-  if (replica.IsRolledBack() || !mark.IsLaterThan(replica.mark)) return;
-  replica.mark = mark;
+  if (replica.IsRolledBack() || !replica.expected_mark.Advance(mark)) return;
   environment.state_file.StoreMark(replica.slot_index, replica.id(), mark);
 }
 
 google::protobuf::RepeatedPtrField<pb::ReplicaMark> MirrorContext::GetMarks(ReplicaMask mask) const {
   google::protobuf::RepeatedPtrField<pb::ReplicaMark> marks;
   for (const Replica* replica : replicas.Select(mask)) {
-    if (replica->mark.mount_id == 0) continue;
+    if (replica->expected_mark.mark().mount_id == 0) continue;
     pb::ReplicaMark& entry = *marks.Add();
     entry.set_replica_id(replica->id());
-    *entry.mutable_mark() = EncodeMark(replica->mark);
+    *entry.mutable_mark() = EncodeMark(replica->expected_mark.mark());
   }
   return marks;
 }

@@ -30,15 +30,8 @@ bool Replica::AcceptOpenReply(pb::OpenReply reply) {
   mount_history.clear();
   for (const pb::WriteMark& last_mark : open_reply.mount_history())
     mount_history.push_back(DecodeMark(last_mark));
-  has_uncovered_mark = false;
-  CheckMark(mark);
+  expected_mark.HandleOpen(mount_history);
   return true;
-}
-
-void Replica::CheckMark(WriteMark expected_mark) {
-  if (IsMarkCovered(expected_mark, mount_history)) return;
-  has_uncovered_mark = true;
-  mark = expected_mark;  // Later opens and records then carry the evidence.
 }
 
 void Replica::StoreRolledBackFlag() {

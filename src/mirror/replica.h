@@ -7,6 +7,7 @@
 
 #include "mirror/io/replica_link.h"
 #include "mirror/membership/attach_decision.h"
+#include "mirror/membership/expected_mark.h"
 #include "mirror/repair/block_set.h"
 #include "mirror/repair/damage_map.h"
 
@@ -32,9 +33,9 @@ struct Replica {
   // True if a write is acknowledged only once this replica has stored it.
   bool IsRequired() const { return role_ >= ReplicaRole::kJoining; }
   bool CanRejoin() const { return !is_removed && !is_lost; }
-  bool IsRolledBack() const { return has_uncovered_mark || open_reply.rolled_back(); }
+  bool IsRolledBack() const { return expected_mark.is_uncovered() || open_reply.rolled_back(); }
   bool HasLostData() const { return is_lost || is_missing || IsRolledBack(); }
-  bool NeedsRolledBackFlag() const { return has_uncovered_mark && !open_reply.rolled_back(); }
+  bool NeedsRolledBackFlag() const { return expected_mark.is_uncovered() && !open_reply.rolled_back(); }
   // True if the stream is open and the replica has everything that it acknowledged.
   bool IsUsable() const { return link.IsOpen() && !IsRolledBack(); }
   bool IsReadable() const { return IsInSync() && IsUsable() && is_difference_known; }
@@ -44,8 +45,6 @@ struct Replica {
 
   // Returns false, and changes nothing, if `reply` is malformed.
   bool AcceptOpenReply(pb::OpenReply reply);
-  // Sets has_uncovered_mark if the disk does not cover `expected_mark`. Requires an accepted open reply.
-  void CheckMark(WriteMark expected_mark);
   // Makes one attempt to store the replica's rolled_back flag, unless one is outstanding. Requires an open
   // stream.
   void StoreRolledBackFlag();
@@ -70,10 +69,8 @@ struct Replica {
   pb::OpenReply open_reply;
   std::vector<WriteMark> mount_history;
   BlockSet intent_blocks;
-  bool has_uncovered_mark = false;
   bool is_rollback_reported = false;
-  // The latest mark that the replica acknowledged.
-  WriteMark mark;
+  ExpectedMark expected_mark;
 
   // Outside these two sets, the replica equals the in-sync replicas once its outstanding writes succeed.
   BlockSet dirty_blocks;       // To be copied.

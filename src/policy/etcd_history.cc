@@ -17,12 +17,12 @@ uint64_t GetCurrentTermId(const pb::ClusterRecord& cluster) {
 }  // namespace
 
 uint64_t BeginTerm(pb::ClusterRecord& cluster, bool is_restore, uint64_t random) {
-  const uint64_t previous_id = std::max(GetCurrentTermId(cluster), cluster.restore_epoch());
+  const uint64_t previous_id = std::max(GetCurrentTermId(cluster), cluster.restore_id());
   const uint64_t term_id = (previous_id | kRandomMask) + 1 + (random & kRandomMask);
   auto& terms = *cluster.mutable_terms();
   if (terms.size() >= kMaxTermCount) terms.erase(terms.begin());
   terms.Add()->set_id(term_id);
-  if (is_restore) cluster.set_restore_epoch(term_id);
+  if (is_restore) cluster.set_restore_id(term_id);
   return term_id;
 }
 
@@ -33,23 +33,26 @@ void SetTermStart(pb::ClusterRecord& cluster, uint64_t term_id, int64_t revision
   }
 }
 
-pb::ControlMark MakeControlMark(const pb::ClusterRecord& cluster, int64_t revision) {
-  pb::ControlMark mark;
-  mark.set_revision(revision);
-  mark.set_term_id(GetCurrentTermId(cluster));
-  return mark;
+pb::EtcdPosition MakeEtcdPosition(const pb::ClusterRecord& cluster, int64_t revision) {
+  pb::EtcdPosition position;
+  position.set_revision(revision);
+  position.set_term_id(GetCurrentTermId(cluster));
+  return position;
 }
 
-bool ShowsUnrecordedRestore(const pb::ControlMark& mark, const pb::ClusterRecord& cluster, int64_t revision) {
+bool ShowsUnrecordedRestore(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster,
+                            int64_t revision) {
   const auto& terms = cluster.terms();
-  if (cluster.restore_epoch() != 0 && cluster.restore_epoch() >= GetCurrentTermId(cluster)) return false;
-  const auto next_term = std::ranges::upper_bound(terms, mark.term_id(), {}, &Term::id);
-  const bool is_term_known = next_term == terms.begin() ? mark.term_id() == 0 || terms.size() >= kMaxTermCount
-                                                        : std::prev(next_term)->id() == mark.term_id();
+  if (cluster.restore_id() != 0 && cluster.restore_id() >= GetCurrentTermId(cluster)) return false;
+  const auto next_term = std::ranges::upper_bound(terms, position.term_id(), {}, &Term::id);
+  const bool is_term_known = next_term == terms.begin()
+                                 ? position.term_id() == 0 || terms.size() >= kMaxTermCount
+                                 : std::prev(next_term)->id() == position.term_id();
   // A controller of release 1.0.0 names no term, and may run during any of them.
   const bool has_term_ended =
-      mark.term_id() != 0 && next_term != terms.end() && next_term->start_revision() != 0;
-  return !is_term_known || mark.revision() > (has_term_ended ? next_term->start_revision() - 1 : revision);
+      position.term_id() != 0 && next_term != terms.end() && next_term->start_revision() != 0;
+  return !is_term_known ||
+         position.revision() > (has_term_ended ? next_term->start_revision() - 1 : revision);
 }
 
 }  // namespace sidewinder

@@ -57,13 +57,13 @@ absl::Status CheckMembers(const pb::VolumeRecord& volume, const pb::MembershipRe
 // The verification after a restore of etcd can miss a replica that was joining. The owner's first report then
 // names it, and only another verification can adopt it.
 absl::Status RevokeIncompleteVerification(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
-  if (volume.restore_epoch() == 0 || IsFromOwner(volume.membership())) return absl::OkStatus();
+  if (volume.restore_id() == 0 || IsFromOwner(volume.membership())) return absl::OkStatus();
   for (const ReplicaId replica_id : record.in_sync_replica_ids()) {
     if (FindReplica(volume, replica_id) != nullptr ||
         ContainsId(volume.layout().lost_replica_ids(), replica_id))
       continue;
     CountRareBranch("control.verification_revoked");
-    volume.clear_restore_epoch();
+    volume.clear_restore_id();
     return absl::UnavailableError(
         fmt::format("replica_id={:016x} of volume {} is unknown since the restore of etcd", replica_id,
                     volume.layout().name()));
@@ -145,6 +145,16 @@ absl::StatusOr<pb::Grant> GrantVolume(pb::VolumeRecord& volume, const pb::Acquir
   grant.set_clean(volume.session().was_clean());
   *grant.mutable_record() = volume.membership();
   *grant.mutable_layout() = volume.layout();
+  return grant;
+}
+
+pb::AccessGrant MakeAccessGrant(const pb::VolumeRecord& volume) {
+  pb::AccessGrant grant;
+  grant.set_volume_id(volume.layout().volume_id());
+  grant.set_host(volume.owner_host());
+  grant.set_generation(volume.generation());
+  grant.set_assignment_sequence(volume.assignment_sequence());
+  grant.set_is_repair(volume.is_repair());
   return grant;
 }
 

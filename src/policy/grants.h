@@ -27,4 +27,7 @@ absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
 absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host,
                                const pb::MembershipRecord& record);
 
+// States the volume's present owner.
+pb::AccessGrant MakeAccessGrant(const pb::VolumeRecord& volume);
+
 }  // namespace sidewinder

@@ -24,7 +24,7 @@ LossRisk AssessReplicaLoss(const pb::VolumeRecord& volume, const VolumeHealth& h
   return volume.clean() || owner_is_serving ? LossRisk::kNone : LossRisk::kUncertain;
 }
 
-bool MarkReplicaLost(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds) {
+bool AcceptReplicaLoss(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds) {
   const IdList& lost_ids = volume.layout().lost_replica_ids();
   if (ContainsId(lost_ids, replica_id)) return true;
   const auto is_survivor = [&](ReplicaId other_id) {

@@ -25,9 +25,9 @@ LossRisk AssessReplicaLoss(const pb::VolumeRecord& volume, const VolumeHealth& h
 // Accepts LossRisk::kUncertain: lets an attach proceed without fencing `replica_id`. Returns false, and
 // changes nothing, if the stored set has no other replica that is not lost: the volume is then intact if that
 // replica ever returns.
-bool MarkReplicaLost(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds);
+bool AcceptReplicaLoss(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds);
 
-// Returns the last replica that MarkReplicaLost gave up and whose disk is up again, or null.
+// Returns the last replica that AcceptReplicaLoss gave up and whose disk is up again, or null.
 const pb::ReplicaLocation* FindReturnedReplica(const pb::VolumeRecord& volume, const Topology& topology);
 
 }  // namespace sidewinder

@@ -59,10 +59,10 @@ void AdoptMembership(pb::VolumeRecord& volume, const pb::MembershipRecord& highe
 // A host that did not answer may hold a later revision than any that was found, and would ignore another
 // layout with the same one. The wall clock cannot rule that out, since a revision may be ahead of it. The gap
 // differs between two restores of one snapshot.
-void SkipLostRevisions(pb::VolumeRecord& volume, uint64_t restore_epoch, uint64_t unix_milliseconds) {
+void SkipLostRevisions(pb::VolumeRecord& volume, uint64_t restore_id, uint64_t unix_milliseconds) {
   constexpr uint64_t kMinGap = 1 << 20;
   RaiseLayoutRevision(volume, unix_milliseconds);
-  volume.mutable_layout()->set_revision(volume.layout().revision() + kMinGap + restore_epoch % kMinGap);
+  volume.mutable_layout()->set_revision(volume.layout().revision() + kMinGap + restore_id % kMinGap);
 }
 
 // A host that has lost power has forgotten its attachments, so only a grant tells that from a detach. Makes
@@ -96,8 +96,16 @@ bool IsReplicaAheadOfEtcd(const pb::VolumeRecord& volume, const pb::StoredReplic
          FollowsUnknownRejoin(record, volume.membership());
 }
 
-bool IsDeletionDeferred(const pb::VolumeRecord& volume) {
-  return !IsFromOwner(volume.membership()) && !volume.clean();
+TombstoneAction DecideTombstone(const pb::Tombstone& tombstone, const pb::VolumeRecord* volume,
+                                uint64_t restore_id) {
+  if (volume == nullptr) return TombstoneAction::kDeleteReplica;
+  if (volume->restore_id() < restore_id || (!IsFromOwner(volume->membership()) && !volume->clean()))
+    return TombstoneAction::kWait;
+  const ReplicaId replica_id = tombstone.replica().replica_id();
+  return FindReplica(*volume, replica_id) != nullptr ||
+                 ContainsId(volume->layout().lost_replica_ids(), replica_id)
+             ? TombstoneAction::kDiscard
+             : TombstoneAction::kDeleteReplica;
 }
 
 const pb::AttachmentStatus* FleetInventory::FoundVolume::FindServingAttachment(
@@ -186,7 +194,7 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   pb::VolumeRecord rebuilt = volume;
   SW_RETURN_IF_ERROR(AdoptLayout(rebuilt, found, topology));
   AdoptHosts(rebuilt, found, topology);
-  SkipLostRevisions(rebuilt, topology.cluster.restore_epoch(), unix_milliseconds);
+  SkipLostRevisions(rebuilt, topology.cluster.restore_id(), unix_milliseconds);
   // Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection.
   const pb::AttachmentStatus* owner = found.FindServingAttachment(rebuilt.owner_host());
   if (owner == nullptr) SW_RETURN_IF_ERROR(CheckReplicasListed(volume, found, topology));
@@ -197,7 +205,7 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
                                               volume.layout().name()));
   }
   AdoptMembership(rebuilt, found.highest_record, owner);
-  rebuilt.set_restore_epoch(topology.cluster.restore_epoch());
+  rebuilt.set_restore_id(topology.cluster.restore_id());
   volume = std::move(rebuilt);
   return absl::OkStatus();
 }
@@ -371,9 +379,9 @@ std::vector<pb::VolumeRecord> FleetInventory::ListUnknownVolumes(const std::set<
   for (const auto& [volume_id, found] : volumes_) {
     if (known_volume_ids.contains(volume_id) || found.replicas.empty()) continue;
     const pb::ReplicaLabel& label = found.replicas.begin()->second.label;
-    // A label of this epoch belongs to a creation in progress, and a single unopened replica to one that
+    // A label of this restore belongs to a creation in progress, and a single unopened replica to one that
     // failed.
-    if (label.restore_epoch() == topology.cluster.restore_epoch() ||
+    if (label.restore_id() == topology.cluster.restore_id() ||
         !ValidateName("volume", label.volume_name()).ok() ||
         (found.replicas.size() < 2 && found.highest_generation == 0)) {
       continue;

@@ -13,9 +13,15 @@ namespace sidewinder {
 // True if `stored` has history that `volume` lacks. Conclusive only if `volume` was read after the listing.
 bool IsReplicaAheadOfEtcd(const pb::VolumeRecord& volume, const pb::StoredReplica& stored);
 
-// True if a replica of `volume` must not be deleted yet. A server refuses a delayed deletion by comparing
-// record versions, and a rebuilt record has none until an owner reports.
-bool IsDeletionDeferred(const pb::VolumeRecord& volume);
+enum class TombstoneAction {
+  kWait,     // A server refuses a delayed deletion by its record's version, and a rebuilt record has none.
+  kDiscard,  // A restore has brought the replica back, or it is kept for a salvage.
+  kDeleteReplica,  // And then discard the tombstone.
+};
+
+// `volume` is null if it was deleted.
+TombstoneAction DecideTombstone(const pb::Tombstone& tombstone, const pb::VolumeRecord* volume,
+                                uint64_t restore_id);
 
 // What the nodes hold. Collect it after the restore was recorded, when no set can grow any more.
 class FleetInventory {

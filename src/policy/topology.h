@@ -40,7 +40,7 @@ struct Topology {
   // True if `server` was declared lost since the last restore of etcd. It may have been used again since an
   // earlier declaration.
   bool IsLossCurrent(const pb::ServerRecord& server) const {
-    return server.lost() && server.lost_restore_epoch() == cluster.restore_epoch();
+    return server.lost() && server.lost_restore_id() == cluster.restore_id();
   }
   const pb::ServerRecord* FindServer(const std::string& name) const;
   const pb::HostRegistration* FindHost(const std::string& name) const;
@@ -62,7 +62,7 @@ struct Topology {
 
   // False from a restore of etcd until the record has been compared with the nodes; see restore.h.
   bool IsVerified(const pb::VolumeRecord& volume) const {
-    return volume.restore_epoch() >= cluster.restore_epoch();
+    return volume.restore_id() >= cluster.restore_id();
   }
 
   pb::ClusterRecord cluster;

@@ -80,11 +80,11 @@ bool ApplyReplicaAudit(pb::VolumeRecord& volume, ReplicaId replica_id, const pb:
   return has_changed;
 }
 
-std::string MakeReplicaLabel(const pb::VolumeLayout& layout, uint64_t restore_epoch) {
+std::string MakeReplicaLabel(const pb::VolumeLayout& layout, uint64_t restore_id) {
   pb::ReplicaLabel label;
   label.set_volume_name(layout.name());
   label.set_size_bytes(layout.size_bytes());
-  label.set_restore_epoch(restore_epoch);
+  label.set_restore_id(restore_id);
   label.set_layout_revision(layout.revision());
   for (const pb::ReplicaLocation& replica : layout.replicas()) {
     label.add_replica_ids(replica.replica_id());

@@ -42,7 +42,7 @@ bool HasReplicaOn(const pb::VolumeRecord& volume, const std::string& server);
 bool ApplyReplicaAudit(pb::VolumeRecord& volume, ReplicaId replica_id, const pb::StoredReplica* stored);
 
 // The value of ReplicaRequest.label.
-std::string MakeReplicaLabel(const pb::VolumeLayout& layout, uint64_t restore_epoch);
+std::string MakeReplicaLabel(const pb::VolumeLayout& layout, uint64_t restore_id);
 
 // The record remembers its last few admin requests. A `request_id` of 0 is never remembered.
 bool WasRequestApplied(const pb::VolumeRecord& volume, uint64_t request_id);

@@ -71,7 +71,7 @@ class HeartbeatSender {
     const auto reply =
         controllers_.Call(&pb::NodeService::Stub::SendServerHeartbeat, heartbeat_, kCallTimeout);
     if (!reply.ok()) return reply.status();
-    *heartbeat_.mutable_control_mark() = reply->control_mark();
+    *heartbeat_.mutable_etcd_position() = reply->etcd_position();
     for (const pb::DiskMark& stored : reply->stored_marks()) {
       if (!checked_marks.contains(stored.SerializeAsString())) StartMarkCheck(stored);
     }

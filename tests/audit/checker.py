@@ -59,8 +59,13 @@ def check_errors(history):
 
 
 def check_last_copy(history):
+    """Only an injected old disk may take the last in-sync replica, which must show as rolled back."""
     for sample in history.samples:
-        if not get_in_sync_replicas(sample):
+        old_disk_servers = {server for fault in history.list_faults(sample.start, sample.end)
+                            if fault.kind == "old_disk" for server in fault.targets}
+        is_rolled_back = sample.state == "stalled" and any(
+            replica.server in old_disk_servers and replica.rolled_back for replica in sample.replicas)
+        if not get_in_sync_replicas(sample) and not is_rolled_back:
             yield f"no replica is in sync at {sample.end:.3f}"
 
 

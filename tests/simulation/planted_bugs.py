@@ -37,10 +37,12 @@ PLANTED_BUGS = {
         "if (kind == ProposalKind::kRejoin) RepeatReport();",
     ),
     "etcd_witness_ignored": Substitution(
-        "mirror/membership/membership.cc", "context_.config.ejection_witness == EjectionWitness::kEtcd", "false"
+        "mirror/membership/membership.cc",
+        "context_.config.ejection_witness == EjectionWitness::kEtcd", "false"
     ),
     "takeover_fences_one_replica": Substitution(
-        "mirror/membership/attach_decision.cc", "evidence.witness_record || decision.unfenced_mask == 0", "true"
+        "mirror/membership/attach_decision.cc",
+        "evidence.witness_record || decision.unfenced_mask == 0", "true"
     ),
     "resync_target_not_flagged": Substitution(
         "mirror/membership/membership.cc", "*request.mutable_record() = *committed_record_;", ""
@@ -68,7 +70,9 @@ PLANTED_BUGS = {
     "early_read_not_repeated": Substitution(
         "mirror/io/early_read_validator.cc", "(source_mask & ~known_mask) == 0", "(source_mask & 0) == 0"
     ),
-    "late_replica_kept_without_mark": Substitution("mirror/membership/recovery.cc", "&& !NeedsLaterMark(replica)", ""),
+    "late_replica_kept_without_mark": Substitution(
+        "mirror/membership/recovery.cc", "&& !NeedsLaterMark(replica)", ""
+    ),
     "read_outlives_failed_write": Substitution("mirror/io/read_path.cc", "read.is_invalidated ||", ""),
     "intent_cleared_too_early": Substitution(
         "mirror/io/intent_cleaner.cc",
@@ -92,7 +96,8 @@ PLANTED_BUGS = {
         "oldest_age < 1h",
     ),
     "progress_ignores_failed_writes": Substitution(
-        "mirror/repair/progress_recorder.cc", "snapshot_->divergence_count != context_.divergence_count", "false"
+        "mirror/repair/progress_recorder.cc",
+        "snapshot_->divergence_count != context_.divergence_count", "false"
     ),
     "progress_ignores_dirty_blocks": Substitution(
         "mirror/repair/progress_recorder.cc", "&target_.dirty_blocks,", ""
@@ -126,7 +131,8 @@ PLANTED_BUGS = {
         "Durability::kVolatile, batch->traffic_class",
     ),
     "no_request_deadline": Substitution(
-        "mirror/detection/stall_detector.cc", "arrival_time + context_.config.request_deadline", "arrival_time + 1h"
+        "mirror/detection/stall_detector.cc",
+        "arrival_time + context_.config.request_deadline", "arrival_time + 1h"
     ),
     "plain_deadline": Substitution(
         "mirror/detection/stall_detector.cc",

@@ -59,8 +59,8 @@ Duration LeaderLoop::RunOnce() {
   // An audit can show a restore of etcd, so it runs before anything acts on the records.
   StartAudits(fleet.topology);
   if (is_starting) return kMinPassInterval;
-  const uint64_t restore_epoch = fleet.topology.cluster.restore_epoch();
-  if (std::exchange(term_->restore_epoch, restore_epoch) != restore_epoch)
+  const uint64_t restore_id = fleet.topology.cluster.restore_id();
+  if (std::exchange(term_->restore_id, restore_id) != restore_id)
     term_->recovery_start_time = start_time + kRegistrationDelay;
   if (start_time >= term_->recovery_start_time && NeedsRestoreRecovery(fleet))
     SubmitJob(jobs_, "recover from the restore", std::bind_front(RecoverFromRestore, context_));
@@ -83,7 +83,7 @@ void LeaderLoop::SubmitJob(WorkQueue& queue, const std::string& key, WorkQueue::
 
 void LeaderLoop::StartAudits(const Topology& topology) {
   for (const auto& [name, server] : topology.servers) {
-    std::vector<uint64_t> trigger = {topology.cluster.searched_restore_epoch()};
+    std::vector<uint64_t> trigger = {topology.cluster.searched_restore_id()};
     for (const auto& disk_mark : server->marks()) trigger.push_back(disk_mark.mark().mount_id());
     Audit& audit = term_->audits[name];
     OrphanSightings& sightings = orphan_sightings_[name];

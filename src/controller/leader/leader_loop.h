@@ -22,15 +22,15 @@ class LeaderLoop {
 
  private:
   struct Audit {
-    std::vector<uint64_t> trigger;  // A change of the restore epoch or of any mount id calls for an audit.
+    std::vector<uint64_t> trigger;  // A change of the restore id or of any mount id calls for an audit.
     MonotonicTime next_time;
     std::shared_ptr<std::atomic<bool>> has_succeeded;
   };
   // What the loop remembers while it leads.
   struct Term {
     RepairPlanner planner;
-    uint64_t restore_epoch = 0;
-    MonotonicTime recovery_start_time;  // For `restore_epoch`.
+    uint64_t restore_id = 0;
+    MonotonicTime recovery_start_time;  // For `restore_id`.
     std::map<std::string, Audit> audits;
     std::set<VolumeId> scrubbed_volume_ids;
     std::set<std::string> failing_check_codes;

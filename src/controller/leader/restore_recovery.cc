@@ -54,7 +54,7 @@ absl::StatusOr<std::optional<pb::VolumeRecord>> ClaimName(const ControllerContex
     displaced.reset();
     if (transaction.value.has_volume()) {
       // A verified volume may have been attached since the inventory.
-      const bool takes_name = stored.restore_epoch() < context.cache.GetRestoreEpoch() &&
+      const bool takes_name = stored.restore_id() < context.cache.GetRestoreId() &&
                               inventory.IsSuccessor(layout.volume_id(), stored.layout().volume_id());
       displaced = takes_name ? stored : volume;
       if (!takes_name) return absl::OkStatus();
@@ -85,15 +85,15 @@ absl::Status RecoverUnknownVolumes(const ControllerContext& context, const Fleet
   SW_RETURN_IF_ERROR(RunForEach(inventory.ListUnknownVolumes(known_volume_ids, topology), NodeClient::kFanOut,
                                 std::bind_front(StoreUnknownVolume, context, std::cref(inventory))));
   if (!inventory.IsComplete(topology)) return absl::OkStatus();
-  const auto mark_searched = [&](Transaction& transaction) {
-    transaction.value.mutable_cluster()->set_searched_restore_epoch(topology.cluster.restore_epoch());
+  const auto store_search = [&](Transaction& transaction) {
+    transaction.value.mutable_cluster()->set_searched_restore_id(topology.cluster.restore_id());
     return absl::OkStatus();
   };
-  return context.store.UpdateValue(MakeClusterKey(), mark_searched).status();
+  return context.store.UpdateValue(MakeClusterKey(), store_search).status();
 }
 
 bool NeedsSearch(const pb::ClusterRecord& cluster) {
-  return cluster.searched_restore_epoch() != cluster.restore_epoch();
+  return cluster.searched_restore_id() != cluster.restore_id();
 }
 
 }  // namespace

@@ -47,7 +47,7 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
   if (!is_ahead_of(volume)) return absl::OkStatus();
   return context.restore_detector.RecordRestore(
       fmt::format("server {} holds later history of volume {}", replica.server(), volume.layout().name()),
-      volume.restore_epoch());
+      volume.restore_id());
 }
 
 // An audit can overlap a replica's creation or deletion, so a replica is reported only once it stays unknown.
@@ -97,13 +97,10 @@ absl::Status AuditServer(const ControllerContext& context, const std::string& se
 
 absl::Status ReclaimReplicas(const ControllerContext& context, const std::vector<pb::Tombstone>& tombstones) {
   for (const pb::Tombstone& tombstone : tombstones) {
-    // After a restore of etcd, the verification may put the replica back into its layout.
     const SharedVolume volume = context.cache.FindVolumeById(tombstone.volume_id());
-    if (volume && (volume->restore_epoch() < context.cache.GetRestoreEpoch() || IsDeletionDeferred(*volume)))
-      continue;
-    const ReplicaId replica_id = tombstone.replica().replica_id();
-    if (!volume || (FindReplica(*volume, replica_id) == nullptr &&
-                    !ContainsId(volume->layout().lost_replica_ids(), replica_id))) {
+    const TombstoneAction action = DecideTombstone(tombstone, volume.get(), context.cache.GetRestoreId());
+    if (action == TombstoneAction::kWait) continue;
+    if (action == TombstoneAction::kDeleteReplica) {
       const absl::Status status = context.nodes.DeleteReplica(
           tombstone.replica(), volume ? volume->membership() : pb::MembershipRecord());
       // NotFound means that the server or the disk was removed.

@@ -36,7 +36,7 @@ absl::Status ReconcileAttachment(const ControllerContext& context, const std::st
     case AttachmentAction::kDeclareRestore:
       return context.restore_detector.RecordRestore(
           fmt::format("host {} holds a newer state of volume {}", host, volume.layout().name()),
-          volume.restore_epoch());
+          volume.restore_id());
     default:
       return absl::OkStatus();
   }
@@ -56,9 +56,9 @@ void ReconcileHost(const ControllerContext& context, const std::string& host, co
   absl::flat_hash_map<VolumeId, SharedVolume> reported_volumes;
   for (const auto& attachment : status.attachments())
     reported_volumes[attachment.assignment().layout().volume_id()] = nullptr;
-  uint64_t restore_epoch = 0;
+  uint64_t restore_id = 0;
   const std::vector<SharedVolume> assigned_volumes = context.cache.ReadIndex([&](const FleetIndex& index) {
-    restore_epoch = index.topology().cluster.restore_epoch();
+    restore_id = index.topology().cluster.restore_id();
     for (auto& [volume_id, volume] : reported_volumes) volume = index.FindVolumeById(volume_id);
     return index.ListHostVolumes(host);
   });
@@ -73,13 +73,12 @@ void ReconcileHost(const ControllerContext& context, const std::string& host, co
       if (!IsAttachmentDefunct(attachment)) continue;
       submit(volume_id, std::bind_front(&NodeClient::RemoveAssignment, &context.nodes, host, volume_id,
                                         attachment.assignment().sequence(), kHostWaitTime));
-    } else if (volume->restore_epoch() >= restore_epoch && NeedsReconciliation(*volume, host, attachment)) {
+    } else if (volume->restore_id() >= restore_id && NeedsReconciliation(*volume, host, attachment)) {
       submit(volume_id, std::bind_front(ReconcileAttachment, context, host, volume, attachment));
     }
   }
   for (const SharedVolume& volume : assigned_volumes) {
-    if (volume->restore_epoch() >= restore_epoch &&
-        !reported_volumes.contains(volume->layout().volume_id())) {
+    if (volume->restore_id() >= restore_id && !reported_volumes.contains(volume->layout().volume_id())) {
       submit(volume->layout().volume_id(), std::bind_front(ResendAssignment, context, volume));
     }
   }

@@ -66,14 +66,14 @@ std::vector<LostReplica> AssessServerLoss(const std::vector<LiveVolume>& volumes
 
 absl::Status CommitReplicaLoss(const ControllerContext& context, const LostReplica& lost) {
   if (!lost.is_uncertain) return absl::OkStatus();
-  const auto mark_lost = [&](pb::VolumeRecord& volume, Transaction&) {
+  const auto store_loss = [&](pb::VolumeRecord& volume, Transaction&) {
     // A record that an owner has reported since the assessment ends the uncertainty.
     if (FindReplica(volume, lost.replica_id) != nullptr && !volume.clean() &&
         GetVersion(volume.membership()) == GetVersion(lost.volume->membership()))
-      MarkReplicaLost(volume, lost.replica_id, GetUnixMilliseconds());
+      AcceptReplicaLoss(volume, lost.replica_id, GetUnixMilliseconds());
     return absl::OkStatus();
   };
-  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(lost.volume->layout(), mark_lost));
+  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(lost.volume->layout(), store_loss));
   DeliverAssignments(context, volume).IgnoreError();  // The owner may be down too.
   return absl::OkStatus();
 }
@@ -164,12 +164,12 @@ absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
   const bool is_safe = reply.lost_volumes().empty() && reply.uncertain_volumes().empty();
   if (!request.allow_data_loss() && !(is_safe && request.apply_if_safe())) return reply;
 
-  const auto mark_lost = [&](Transaction& transaction) {
+  const auto store_loss = [&](Transaction& transaction) {
     pb::ServerRecord& server = *transaction.value.mutable_server();
     server.mutable_registration()->set_name(request.server());
     if (!is_up) {
       server.set_lost(true);
-      server.set_lost_restore_epoch(fleet.topology.cluster.restore_epoch());
+      server.set_lost_restore_id(fleet.topology.cluster.restore_id());
     }
     // A drain replaces the replicas of a failed disk without waiting for failed_disk_rebuild_delay.
     for (const LostReplica& lost : lost_replicas) {
@@ -178,7 +178,7 @@ absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
     }
     return absl::OkStatus();
   };
-  SW_RETURN_IF_ERROR(context.store.UpdateValue(MakeServerKey(request.server()), mark_lost).status());
+  SW_RETURN_IF_ERROR(context.store.UpdateValue(MakeServerKey(request.server()), store_loss).status());
   const std::string detail = fmt::format("{} volumes, {} lost, {} uncertain", reply.volume_count(),
                                          reply.lost_volumes_size(), reply.uncertain_volumes_size());
   context.store.RecordEvent(MakeEvent({.kind = "server_declared_lost",

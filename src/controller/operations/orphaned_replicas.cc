@@ -36,7 +36,7 @@ pb::Event MakeOrphanEvent(const ControllerContext& context, const char* kind, co
 
 bool IsRestoreInProgress(const FleetSnapshot& fleet) {
   const pb::ClusterRecord& cluster = fleet.topology.cluster;
-  return cluster.searched_restore_epoch() != cluster.restore_epoch() ||
+  return cluster.searched_restore_id() != cluster.restore_id() ||
          !std::ranges::all_of(fleet.volumes,
                               [&](const SharedVolume& volume) { return fleet.topology.IsVerified(*volume); });
 }

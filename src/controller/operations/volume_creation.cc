@@ -85,7 +85,7 @@ absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
     }
     pb::VolumeRecord& volume = *transaction.value.mutable_volume() =
         MakeVolumeRecord(layout, GetUnixMilliseconds());
-    volume.set_restore_epoch(context.cache.GetRestoreEpoch());
+    volume.set_restore_id(context.cache.GetRestoreId());
     RememberRequest(volume, request_id);
     transaction.events.push_back(MakeEvent(event));
     return absl::OkStatus();

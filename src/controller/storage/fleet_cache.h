@@ -30,8 +30,8 @@ class FleetCache {
   SharedVolume FindVolumeById(VolumeId volume_id) const {
     return ReadIndex([&](const FleetIndex& index) { return index.FindVolumeById(volume_id); });
   }
-  uint64_t GetRestoreEpoch() const {
-    return ReadIndex([](const FleetIndex& index) { return index.topology().cluster.restore_epoch(); });
+  uint64_t GetRestoreId() const {
+    return ReadIndex([](const FleetIndex& index) { return index.topology().cluster.restore_id(); });
   }
   // Returns 0 for an absent key.
   int64_t GetCreateRevision(const std::string& key) const {

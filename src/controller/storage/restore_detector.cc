@@ -32,7 +32,7 @@ absl::StatusOr<int64_t> RestoreDetector::CommitTerm(const std::function<uint64_t
 absl::Status RestoreDetector::CheckRaftLog(const pb::ClusterRecord& cluster, int64_t revision) {
   SW_ASSIGN_OR_RETURN(const int64_t raft_index, client_.ReadRaftIndex(revision));
   if (cluster.has_min_raft_index_lead() && raft_index - revision < cluster.min_raft_index_lead())
-    SW_RETURN_IF_ERROR(RecordRestore("etcd has started a new Raft log", cluster.restore_epoch()));
+    SW_RETURN_IF_ERROR(RecordRestore("etcd has started a new Raft log", cluster.restore_id()));
   SW_ASSIGN_OR_RETURN(const int64_t later_revision, client_.ReadRevision());
   const auto store_lead = [&](Transaction& transaction) {
     transaction.value.mutable_cluster()->set_min_raft_index_lead(raft_index - later_revision);
@@ -55,10 +55,10 @@ absl::Status RestoreDetector::StartTerm() {
   return absl::OkStatus();
 }
 
-absl::Status RestoreDetector::RecordRestore(const std::string& reason, uint64_t max_restore_epoch) {
+absl::Status RestoreDetector::RecordRestore(const std::string& reason, uint64_t max_restore_id) {
   bool is_new = false;
   const auto begin_term = [&](Transaction& transaction) -> uint64_t {
-    is_new = transaction.value.cluster().restore_epoch() <= max_restore_epoch;
+    is_new = transaction.value.cluster().restore_id() <= max_restore_id;
     if (!is_new) return 0;
     transaction.events.push_back(MakeEvent({.kind = "etcd_restored", .detail = reason}));
     return BeginTerm(*transaction.value.mutable_cluster(), /*is_restore=*/true, GetThreadRandom()());
@@ -68,29 +68,30 @@ absl::Status RestoreDetector::RecordRestore(const std::string& reason, uint64_t 
   return absl::OkStatus();
 }
 
-absl::StatusOr<pb::ControlMark> RestoreDetector::ExchangeMark(const FleetCache& cache,
-                                                              const std::string& node,
-                                                              const pb::ControlMark& mark) {
-  pb::ControlMark next_mark;
-  uint64_t restore_epoch = 0;
+absl::StatusOr<pb::EtcdPosition> RestoreDetector::ExchangePosition(const FleetCache& cache,
+                                                                   const std::string& node,
+                                                                   const pb::EtcdPosition& position) {
+  pb::EtcdPosition next_position;
+  uint64_t restore_id = 0;
   const auto shows_restore = [&] {
     const int64_t revision = cache.GetRevision();
     return cache.ReadIndex([&](const FleetIndex& index) {
       const pb::ClusterRecord& cluster = index.topology().cluster;
-      next_mark = MakeControlMark(cluster, revision);
-      restore_epoch = cluster.restore_epoch();
-      return ShowsUnrecordedRestore(mark, cluster, revision);
+      next_position = MakeEtcdPosition(cluster, revision);
+      restore_id = cluster.restore_id();
+      return ShowsUnrecordedRestore(position, cluster, revision);
     });
   };
-  // The mark may come from a controller whose cache is ahead of this one.
+  // The position may come from a controller whose cache is ahead of this one.
   for (bool is_cache_current = false; shows_restore(); is_cache_current = true) {
     if (is_cache_current) {
       SW_RETURN_IF_ERROR(RecordRestore(
-          fmt::format("{} has seen revision {}, which etcd has lost", node, mark.revision()), restore_epoch));
+          fmt::format("{} has seen revision {}, which etcd has lost", node, position.revision()),
+          restore_id));
     }
     if (!cache.SynchronizeWithEtcd()) return absl::UnavailableError("the controller's cache is behind etcd");
   }
-  return next_mark;
+  return next_position;
 }
 
 absl::Status RestoreDetector::CheckStartupDelay(int64_t create_revision) {

@@ -7,7 +7,7 @@
 
 namespace sidewinder {
 
-// Notices that etcd has lost history, and records that by raising ClusterRecord.restore_epoch. See
+// Notices that etcd has lost history, and records that by raising ClusterRecord.restore_id. See
 // control/etcd_history.h. Thread-safe.
 class RestoreDetector {
  public:
@@ -16,16 +16,16 @@ class RestoreDetector {
   // Begins this controller's term, unless it has. Must succeed before the controller writes anything else.
   absl::Status StartTerm();
 
-  // Has no effect if the restore epoch exceeds `max_restore_epoch`, the one in which the evidence was found.
-  absl::Status RecordRestore(const std::string& reason, uint64_t max_restore_epoch = UINT64_MAX);
+  // Has no effect if the restore id exceeds `max_restore_id`, the one in which the evidence was found.
+  absl::Status RecordRestore(const std::string& reason, uint64_t max_restore_id = UINT64_MAX);
 
-  // Records a restore if `node` holds a mark that etcd's history does not include. Returns the node's next
-  // mark.
-  absl::StatusOr<pb::ControlMark> ExchangeMark(const FleetCache& cache, const std::string& node,
-                                               const pb::ControlMark& mark);
+  // Records a restore if `node` holds a position that etcd's history does not include. Returns the node's
+  // next position.
+  absl::StatusOr<pb::EtcdPosition> ExchangePosition(const FleetCache& cache, const std::string& node,
+                                                    const pb::EtcdPosition& position);
 
-  // A controller that starts on a restored etcd learns of it only from the nodes' marks. So until they have
-  // had time to report, this refuses to act on a key that was created before the controller started.
+  // A controller that starts on a restored etcd learns of it only from the nodes' positions. So until they
+  // have had time to report, this refuses to act on a key that was created before the controller started.
   absl::Status CheckStartupDelay(int64_t create_revision);
 
  private:

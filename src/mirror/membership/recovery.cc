@@ -106,7 +106,7 @@ void Recovery::Restart(const pb::MirrorState& state) {
   context_.ApplyLayout();
   witness_record_ = state.record();
   for (Replica* replica : context_.replicas.Select())
-    replica->mark = context_.environment.state_file.LoadMark(replica->id());
+    replica->expected_mark.Initialize(context_.environment.state_file.LoadMark(replica->id()));
   AdoptMissingMarks(state.record());
   // Replicas may now have other slots, so the record keeps the marks and the slots are emptied.
   *witness_record_->mutable_marks() = context_.GetMarks(kAllReplicasMask);
@@ -184,10 +184,8 @@ pb::MembershipRecord Recovery::GetHighestRecord() const {
 }
 
 void Recovery::AdoptMissingMarks(const pb::MembershipRecord& record) {
-  for (Replica* replica : context_.replicas.Select()) {
-    if (replica->mark.mount_id == 0)
-      replica->mark = FindMark(record.marks(), replica->id()).value_or(WriteMark{});
-  }
+  for (Replica* replica : context_.replicas.Select())
+    replica->expected_mark.Initialize(FindMark(record.marks(), replica->id()).value_or(WriteMark{}));
 }
 
 void Recovery::CheckMarks(const pb::MembershipRecord& record) {
@@ -196,7 +194,7 @@ void Recovery::CheckMarks(const pb::MembershipRecord& record) {
     if (replica == nullptr) continue;
     const WriteMark mark = DecodeMark(entry.mark());
     if (replica->link.IsOpen() && !IsMarkSuperseded(mark, *FindMark(record.marks(), replica->id()), *replica))
-      replica->CheckMark(mark);
+      replica->expected_mark.Require(mark, replica->mount_history);
   }
 }
 

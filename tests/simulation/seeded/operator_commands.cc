@@ -93,7 +93,7 @@ bool FaultGenerator::LoseServerAndHosts(SimulatedServer& server) {
                                      [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
                                        for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
                                          if (replica.server() == server.name())
-                                           MarkReplicaLost(volume, replica.replica_id(), unix_milliseconds);
+                                           AcceptReplicaLoss(volume, replica.replica_id(), unix_milliseconds);
                                        }
                                      });
   }

@@ -44,6 +44,7 @@ WorldConfig DrawWorldConfig(uint64_t seed) {
   if (random.DrawBool(0.4)) config.control.rebuild_delay = config.control.failed_disk_rebuild_delay = 1s;
   // Most simulated resyncs are shorter than the default.
   if (random.DrawBool(0.8)) config.mirror.resync_checkpoint_interval = random.DrawLogDuration(200us, 50ms);
+  config.uses_grants = random.DrawBool();
   spdlog::info("seed={} volume_size={} disk_bytes_per_second={} stall_timeout={}ms is_etcd_witness={}", seed,
                config.volume_size, config.disk_bytes_per_second, config.mirror.stall_timeout / 1ms,
                config.mirror.ejection_witness == EjectionWitness::kEtcd);
@@ -75,7 +76,7 @@ void AdministerVolume(World& world, VolumeId volume_id) {
       const ReplicaId replica_id = replica.replica_id();
       if ((replica.is_missing() || replica.is_rolled_back()) &&
           !ContainsId(volume.layout().lost_replica_ids(), replica_id) &&
-          MarkReplicaLost(volume, replica_id, unix_milliseconds)) {
+          AcceptReplicaLoss(volume, replica_id, unix_milliseconds)) {
         CountRareBranch("world.attach_needed_operator");
       }
     }

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "policy/etcd_history.h"
+#include "policy/grants.h"
 #include "policy/layout_changes.h"
 #include "policy/ownership.h"
 #include "policy/placement.h"
@@ -60,14 +61,19 @@ pb::HeartbeatReply SimulatedController::HandleServerHeartbeat(const pb::ServerHe
   heartbeat_times_[heartbeat.registration().name()] = loop().GetTime();
   pb::ServerRecord& server = etcd_.servers[heartbeat.registration().name()];
   ApplyServerHeartbeat(server, heartbeat);
-  if (ShowsUnrecordedRestore(heartbeat.control_mark(), etcd_.cluster, ++etcd_.revision)) {
-    CountRareBranch("world.mark_shows_restore");
+  if (ShowsUnrecordedRestore(heartbeat.etcd_position(), etcd_.cluster, ++etcd_.revision)) {
+    CountRareBranch("world.position_shows_restore");
     StartTerm(/*is_restore=*/true);
   }
 
   pb::HeartbeatReply reply;
-  *reply.mutable_control_mark() = MakeControlMark(etcd_.cluster, etcd_.revision);
+  *reply.mutable_etcd_position() = MakeEtcdPosition(etcd_.cluster, etcd_.revision);
   *reply.mutable_stored_marks() = server.marks();
+  for (const auto& [volume_id, volume] : etcd_.volumes) {
+    if (world_.config().uses_grants && volume.generation() != 0 &&
+        HasReplicaOn(volume, heartbeat.registration().name()))
+      *reply.mutable_grants()->add_grants() = MakeAccessGrant(volume);
+  }
   return reply;
 }
 
@@ -151,7 +157,7 @@ void SimulatedController::CallServer(ServerMethod method, const pb::VolumeLayout
   request.set_disk_id(replica.disk_id());
   request.set_replica_id(replica.replica_id());
   request.set_volume_id(layout.volume_id());
-  request.set_label(MakeReplicaLabel(layout, etcd_.cluster.restore_epoch()));
+  request.set_label(MakeReplicaLabel(layout, etcd_.cluster.restore_id()));
   request.set_is_replacement(etcd_.volumes.contains(layout.volume_id()));
   if (method == &SimulatedServer::DeleteReplica)
     *request.mutable_membership() = etcd_.volumes.at(layout.volume_id()).membership();
@@ -206,16 +212,21 @@ void SimulatedController::ResizeVolume(VolumeId volume_id, uint64_t size_bytes) 
 
 void SimulatedController::AuditServer(SimulatedServer& server) {
   if (!server.IsRunning() || !world_.network().IsReachable(server.name(), name())) return;
-  for (const auto listing = server.ListReplicas(); const auto& stored : listing.replicas()) {
-    const auto volume = etcd_.volumes.find(stored.volume_id());
-    if (volume == etcd_.volumes.end() || !IsVerified(volume->second) ||
-        FindReplica(volume->second, stored.replica_id()) == nullptr)
-      continue;
-    if (IsLabelOutdated(stored, volume->second.layout()))
-      WriteLabels({volume->second.layout(), {*FindReplica(volume->second, stored.replica_id())}});
-    if (!IsReplicaAheadOfEtcd(volume->second, stored)) continue;
-    CountRareBranch("world.audit_detects_restore");
-    StartTerm(/*is_restore=*/true);
+  const pb::ServerReport report = server.GetReport();
+  const pb::ListReplicasReply listing = server.ListReplicas();
+  for (auto& [volume_id, volume] : etcd_.volumes) {
+    for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
+      if (!IsVerified(volume) || FindDiskById(report, replica.disk_id()) == nullptr) continue;
+      const auto entry =
+          std::ranges::find(listing.replicas(), replica.replica_id(), &pb::StoredReplica::replica_id);
+      const pb::StoredReplica* stored = entry == listing.replicas().end() ? nullptr : &*entry;
+      ApplyReplicaAudit(volume, replica.replica_id(), stored);
+      if (stored == nullptr) continue;
+      if (IsLabelOutdated(*stored, volume.layout())) WriteLabels({volume.layout(), {replica}});
+      if (!IsReplicaAheadOfEtcd(volume, *stored)) continue;
+      CountRareBranch("world.audit_detects_restore");
+      StartTerm(/*is_restore=*/true);
+    }
   }
 }
 
@@ -226,11 +237,11 @@ void SimulatedController::RunRepairs() {
     fleet.volumes.push_back(std::make_shared<pb::VolumeRecord>(volume));
   for (const RepairStep& step : planner_->PlanRepairs(fleet, loop().GetTime(), GetUnixMilliseconds()))
     ApplyStep(step);
-  for (const auto& [replica_id, tombstone] : etcd_.tombstones) {
+  for (const auto& [replica_id, tombstone] : std::map(etcd_.tombstones)) {
     const pb::VolumeRecord& volume = etcd_.volumes.at(tombstone.volume_id());
-    if (!IsVerified(volume) || IsDeletionDeferred(volume) || FindReplica(volume, replica_id) != nullptr ||
-        ContainsId(volume.layout().lost_replica_ids(), replica_id))
-      continue;
+    const TombstoneAction action = DecideTombstone(tombstone, &volume, etcd_.cluster.restore_id());
+    if (action == TombstoneAction::kDiscard) etcd_.tombstones.erase(replica_id);
+    if (action != TombstoneAction::kDeleteReplica) continue;
     CallServer(&SimulatedServer::DeleteReplica, volume.layout(), tombstone.replica(),
                [this, deleted_id = replica_id](const absl::Status& status) {
                  if (status.ok()) etcd_.tombstones.erase(deleted_id);
@@ -289,8 +300,8 @@ void SimulatedController::CollectInventory() {
         });
   }
   loop().StartTimer(loop().GetTime() + kInventoryTimeout,
-                    [this, inventory, restore_epoch = etcd_.cluster.restore_epoch()] {
-                      if (restore_epoch == etcd_.cluster.restore_epoch()) VerifyVolumes(*inventory);
+                    [this, inventory, restore_id = etcd_.cluster.restore_id()] {
+                      if (restore_id == etcd_.cluster.restore_id()) VerifyVolumes(*inventory);
                     });
 }
 

@@ -31,7 +31,7 @@ class SimulatedController final : public SimulatedNode {
 
   EtcdContent& etcd() { return etcd_; }
   bool IsVerified(const pb::VolumeRecord& volume) const {
-    return volume.restore_epoch() >= etcd_.cluster.restore_epoch();
+    return volume.restore_id() >= etcd_.cluster.restore_id();
   }
 
   bool AreVolumesVerified() const {
@@ -52,7 +52,7 @@ class SimulatedController final : public SimulatedNode {
 
   void SetServerLost(const std::string& server) {
     etcd_.servers[server].set_lost(true);
-    etcd_.servers[server].set_lost_restore_epoch(etcd_.cluster.restore_epoch());
+    etcd_.servers[server].set_lost_restore_id(etcd_.cluster.restore_id());
   }
 
   // Stands for a change to a controller whose wall clock differs.

@@ -15,6 +15,15 @@ constexpr double kPromisedBackgroundFraction = 0.2;
 constexpr std::array kFaultNames = {"limit", "slow",      "hang",        "freeze",
                                     "fail",  "read-only", "lose-writes", "misdirect-writes"};
 
+class TrustedPeer final : public HostPeer {
+ public:
+  std::optional<pb::AccessGrant> VerifyGrant(const std::string& signed_grant) override {
+    pb::AccessGrant grant;
+    return !signed_grant.empty() && grant.ParseFromString(signed_grant) ? std::optional(grant) : std::nullopt;
+  }
+  void ReportRefusal(const std::string& reason) override { spdlog::debug("refused {}", reason); }
+};
+
 }  // namespace
 
 SimulatedServer::SimulatedServer(World& world, std::string name) : SimulatedNode(world, std::move(name)) {
@@ -36,7 +45,9 @@ void SimulatedServer::CreateProcess() {
     connection = ObserveReplies(std::move(connection),
                                 {std::bind_front(&SimulatedServer::RecordAcknowledgement, this, disk_index),
                                  std::bind_front(&SimulatedServer::RecordDataReply, this, disk_index)});
-    disks_[disk_index].service->AcceptConnection(disk_id, std::move(connection), nullptr);
+    disks_[disk_index].service->AcceptConnection(
+        disk_id, std::move(connection),
+        world_.config().uses_grants ? std::make_unique<TrustedPeer>() : nullptr);
   });
   RunPeriodically(SimulatedController::kHeartbeatInterval, [this] {
     RemountReturnedDisks();
@@ -334,7 +345,14 @@ void SimulatedServer::SendHeartbeat() {
       [this](const absl::StatusOr<pb::HeartbeatReply>& reply) {
         if (!reply.ok()) return;
         for (const pb::DiskMark& stored_mark : reply->stored_marks()) CheckStoredMark(stored_mark);
+        ApplyGrants(reply->grants());
       });
+}
+
+void SimulatedServer::ApplyGrants(const pb::AccessGrantList& list) {
+  std::map<VolumeId, pb::AccessGrant> grants;
+  for (const pb::AccessGrant& grant : list.grants()) grants[grant.volume_id()] = grant;
+  for (OpenDisk& disk : disks_) disk.service->ApplyGrants(grants);
 }
 
 void SimulatedServer::CheckStoredMark(const pb::DiskMark& stored_mark) {

@@ -43,6 +43,7 @@ class SimulatedServer final : public SimulatedNode {
   }
 
   // Lasts until defects(disk_index).Clear(). Requires IsRunning().
+  void ApplyGrants(const pb::AccessGrantList& list);
   void RemoveDevice(uint32_t disk_index);
   bool HasRemovedDevice() const;
 

@@ -1,9 +1,19 @@
 #include "tests/simulation/world/simulated_state_file.h"
 
+#include "proto/access.pb.h"
 #include "protocol/messages.h"
 #include "tests/simulation/world/world.h"
 
 namespace sidewinder {
+
+void SimulatedStateFile::AdoptGrant(const std::string& grant) {
+  const auto get_version = [](const std::string& bytes) {
+    pb::AccessGrant message;
+    message.ParseFromString(bytes);
+    return GetGrantVersion(message);
+  };
+  if (get_version(grant) >= get_version(content_.signed_grant())) content_.set_signed_grant(grant);
+}
 
 std::optional<pb::MirrorState> SimulatedStateFile::LoadState() {
   return content_.has_mirror_state() ? std::optional(content_.mirror_state()) : std::nullopt;

@@ -20,6 +20,8 @@ class SimulatedStateFile final : public AttachmentStateFile {
   void StoreAssignment(const pb::Assignment& assignment) override {
     *content_.mutable_assignment() = assignment;
   }
+  // Keeps the later of `grant` and the stored one.
+  void AdoptGrant(const std::string& grant);
   std::optional<pb::MirrorState> LoadState() override;
   void StoreState(const pb::MirrorState& state) override;
   void EraseState() override;

@@ -26,15 +26,20 @@ void SimulatedVolumeClient::AcquireVolume(uint64_t session_id, ResultCallback<pb
   request.mutable_caller()->set_host(host_.name());
   request.set_session_id(session_id);
   request.set_unix_microseconds(world_.scheduler().GetElapsedTime() / 1us);
-  CallController(std::move(callback),
-                 [request, &etcd = world_.controller().etcd()](pb::VolumeRecord& volume, const std::string&,
-                                                               uint64_t unix_milliseconds) {
-                   absl::StatusOr<pb::Grant> grant = GrantVolume(volume, request, unix_milliseconds);
-                   for (const auto& [name, server] : etcd.servers) {
-                     if (grant.ok()) AddDiskMarks(*grant, server);
-                   }
-                   return grant;
-                 });
+  ResultCallback<pb::Grant> store_grant =
+      scope_.Bind([this, callback = std::move(callback)](absl::StatusOr<pb::Grant> grant) mutable {
+        if (grant.ok()) state_file_.AdoptGrant(grant->signed_grant());
+        callback(std::move(grant));
+      });
+  CallController(
+      std::move(store_grant),
+      [request, &world = world_](pb::VolumeRecord& volume, const std::string&, uint64_t unix_milliseconds) {
+        absl::StatusOr<pb::Grant> grant = GrantVolume(volume, request, unix_milliseconds);
+        if (!grant.ok()) return grant;
+        for (const auto& [name, server] : world.controller().etcd().servers) AddDiskMarks(*grant, server);
+        if (world.config().uses_grants) grant->set_signed_grant(MakeAccessGrant(volume).SerializeAsString());
+        return grant;
+      });
 }
 
 void SimulatedVolumeClient::FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "attachment/attachment_environment.h"
+#include "tests/simulation/world/simulated_state_file.h"
 
 namespace sidewinder {
 
@@ -10,10 +10,11 @@ class World;
 // An attachment's calls to the controller and to its migration peer.
 class SimulatedVolumeClient final : public ControlPlane, public MigrationClient {
  public:
-  SimulatedVolumeClient(World& world, SimulatedHost& host, const AttachmentStateFile& state_file)
+  SimulatedVolumeClient(World& world, SimulatedHost& host, SimulatedStateFile& state_file)
       : world_(world), host_(host), state_file_(state_file) {}
 
   void AcquireVolume(uint64_t session_id, ResultCallback<pb::Grant> callback) override;
+  std::string GetSignedGrant() const override { return state_file_.content().signed_grant(); }
   void FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) override;
   void ReportRecord(const pb::MembershipRecord& record, StatusCallback callback) override;
   void ReportDetach(const pb::MembershipRecord& record, StatusCallback callback) override;
@@ -27,7 +28,8 @@ class SimulatedVolumeClient final : public ControlPlane, public MigrationClient 
 
   World& world_;
   SimulatedHost& host_;
-  const AttachmentStateFile& state_file_;
+  SimulatedStateFile& state_file_;
+  CallbackScope scope_;
 };
 
 }  // namespace sidewinder

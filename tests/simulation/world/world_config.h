@@ -12,6 +12,7 @@ struct WorldConfig {
   uint64_t seed = 1;
   int server_count = 2;
   int disks_per_server = 1;
+  bool uses_grants = false;  // As with TLS, but without signatures.
   int host_count = 2;
   int volume_count = 1;
   uint64_t volume_size = 256 * kMiB;

@@ -66,7 +66,7 @@ class PreparedEjectionTest : public Scenario {
   void DeclareReplicaLost(int layout_index) {
     world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
       EXPECT_TRUE(
-          MarkReplicaLost(volume, volume.layout().replicas(layout_index).replica_id(), unix_milliseconds));
+          AcceptReplicaLoss(volume, volume.layout().replicas(layout_index).replica_id(), unix_milliseconds));
     });
   }
 
@@ -143,7 +143,7 @@ TEST_F(PreparedEjectionTest, AttachDoesNotWaitForASuspectThatARestoreOfEtcdOmits
   world_.controller().RestoreEtcd(snapshot);
   ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
   world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
-    EXPECT_TRUE(MarkReplicaLost(volume, moved_replica_id, unix_milliseconds));
+    EXPECT_TRUE(AcceptReplicaLoss(volume, moved_replica_id, unix_milliseconds));
   });
   AttachToHost1(AttachKind::kTakeover);
   Read();

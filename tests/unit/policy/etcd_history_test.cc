@@ -17,10 +17,10 @@ class EtcdHistoryTest : public testing::Test {
 
 TEST_F(EtcdHistoryTest, RestartsOfControllersAreNoRestore) {
   StartTerm(10);
-  const pb::ControlMark mark = MakeControlMark(cluster_, 19);
+  const pb::EtcdPosition position = MakeEtcdPosition(cluster_, 19);
   for (int64_t revision = 20; revision < 1000; ++revision) {
     StartTerm(revision);
-    ASSERT_FALSE(ShowsUnrecordedRestore(mark, cluster_, revision)) << "revision=" << revision;
+    ASSERT_FALSE(ShowsUnrecordedRestore(position, cluster_, revision)) << "revision=" << revision;
   }
 }
 
@@ -28,13 +28,13 @@ TEST_F(EtcdHistoryTest, NewWritesDoNotHideARestoreAndItsEpochNeverRepeats) {
   StartTerm(10);
   const pb::ClusterRecord snapshot = cluster_;
   for (int restore_count = 0; restore_count < 2; ++restore_count) {
-    const pb::ControlMark mark = MakeControlMark(cluster_, 50);
-    const uint64_t lost_epoch = std::exchange(cluster_, snapshot).restore_epoch();
+    const pb::EtcdPosition position = MakeEtcdPosition(cluster_, 50);
+    const uint64_t lost_epoch = std::exchange(cluster_, snapshot).restore_id();
     StartTerm(20);
-    EXPECT_TRUE(ShowsUnrecordedRestore(mark, cluster_, 100));
+    EXPECT_TRUE(ShowsUnrecordedRestore(position, cluster_, 100));
     StartTerm(101, /*is_restore=*/true);
-    EXPECT_FALSE(ShowsUnrecordedRestore(mark, cluster_, 101));
-    EXPECT_NE(cluster_.restore_epoch(), lost_epoch);
+    EXPECT_FALSE(ShowsUnrecordedRestore(position, cluster_, 101));
+    EXPECT_NE(cluster_.restore_id(), lost_epoch);
   }
 }
 

@@ -36,21 +36,21 @@ TEST(GrantsTest, UnknownMemberAfterARestoreRevokesTheVerification) {
     volume.mutable_membership()->clear_generation();
     EXPECT_TRUE(absl::IsFailedPrecondition(store_report(volume, "host0", record)));
 
-    volume.set_restore_epoch(5);
+    volume.set_restore_id(5);
     volume.mutable_layout()->add_lost_replica_ids(98);
     EXPECT_TRUE(absl::IsPermissionDenied(store_report(volume, "host1", record)));
     EXPECT_TRUE(
         absl::IsFailedPrecondition(store_report(volume, "host0", MakeMembership(generation, 3, {98}))));
-    EXPECT_EQ(volume.restore_epoch(), 5);
+    EXPECT_EQ(volume.restore_id(), 5);
 
     pb::VolumeRecord reported_volume = volume;
     EXPECT_TRUE(StoreMembership(reported_volume, "host0", MakeMembership(generation, 2, {1})).ok());
     EXPECT_TRUE(absl::IsFailedPrecondition(store_report(reported_volume, "host0", record)));
-    EXPECT_EQ(reported_volume.restore_epoch(), 5);
+    EXPECT_EQ(reported_volume.restore_id(), 5);
 
     EXPECT_EQ(store_report(volume, "host0", record).code(),
               store_report == StoreMembership ? absl::StatusCode::kUnavailable : absl::StatusCode::kOk);
-    EXPECT_EQ(volume.restore_epoch(), 0);
+    EXPECT_EQ(volume.restore_id(), 0);
     EXPECT_FALSE(volume.clean());
   }
 }
@@ -96,8 +96,8 @@ TEST(GrantsTest, LostOrRemovedReplicaCannotRejoin) {
   pb::VolumeRecord volume = MakeTestVolume();
   AttachTestHost(volume, "host0");
   ASSERT_TRUE(ReportMembers(volume, {1}).ok());
-  EXPECT_FALSE(MarkReplicaLost(volume, 1, kTestTime));
-  EXPECT_TRUE(MarkReplicaLost(volume, 2, kTestTime));
+  EXPECT_FALSE(AcceptReplicaLoss(volume, 1, kTestTime));
+  EXPECT_TRUE(AcceptReplicaLoss(volume, 2, kTestTime));
   EXPECT_TRUE(absl::IsFailedPrecondition(ReportMembers(volume, {1, 2})));
   EXPECT_TRUE(absl::IsFailedPrecondition(ReportMembers(volume, {1, 7})));
 }
@@ -142,7 +142,7 @@ TEST(OwnershipTest, ReplicaStaysLostWhenAHostReportsItOpen) {
   pb::VolumeRecord volume = MakeTestVolume();
   pb::AttachmentStatus status;
   status.set_generation(AttachTestHost(volume, "host0").generation());
-  ASSERT_TRUE(MarkReplicaLost(volume, 1, kTestTime));
+  ASSERT_TRUE(AcceptReplicaLoss(volume, 1, kTestTime));
   *status.mutable_assignment() = *MakeAssignment(volume, "host0");
   status.add_replicas()->set_replica_id(1);
   status.mutable_replicas(0)->set_is_connected(true);

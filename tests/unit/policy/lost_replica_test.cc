@@ -23,7 +23,7 @@ class LostReplicaTest : public Scenario {
     bool is_accepted = false;
     world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
       is_accepted =
-          MarkReplicaLost(volume, volume.layout().replicas(layout_index).replica_id(), unix_milliseconds);
+          AcceptReplicaLoss(volume, volume.layout().replicas(layout_index).replica_id(), unix_milliseconds);
     });
     return is_accepted;
   }

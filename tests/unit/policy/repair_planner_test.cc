@@ -121,7 +121,7 @@ TEST_F(RepairPlannerTest, FullLayoutKeepsAUsableReplacement) {
   AttachTestHost(volume_, "host0");
   ASSERT_TRUE(AddReplacement(volume_, 1, MakeTestLocation(3, 2), kTestTime).ok());
   EXPECT_TRUE(absl::IsFailedPrecondition(AddReplacement(volume_, 2, MakeTestLocation(4, 3), kTestTime)));
-  ASSERT_TRUE(MarkReplicaLost(volume_, 2, kTestTime));
+  ASSERT_TRUE(AcceptReplicaLoss(volume_, 2, kTestTime));
   EXPECT_EQ(RunStep(0s), std::nullopt) << "the next step would only create replica 3 again";
   EditDisk(fleet_, 2).set_disk_id(77);
   EXPECT_EQ(RunStep(1s), Kind::kRemoveStale);

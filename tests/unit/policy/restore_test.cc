@@ -10,7 +10,7 @@ using testing::ElementsAre;
 
 class RestoreTest : public testing::Test {
  protected:
-  RestoreTest() { topology_.cluster.set_restore_epoch(kTestTime); }
+  RestoreTest() { topology_.cluster.set_restore_id(kTestTime); }
 
   // `replica_id` 0 lists an empty server.
   void ListServer(int server_index, ReplicaId replica_id = 0, const pb::MembershipRecord& record = {},
@@ -121,7 +121,7 @@ TEST_F(RestoreTest, DeclarationInTheSnapshotDoesNotEndTheWaitForAServer) {
   ListServer(0);
   ListServer(1, 2, MakeMembership(9, 1, {1, 2}));
   EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
-  server->set_lost_restore_epoch(topology_.cluster.restore_epoch());
+  server->set_lost_restore_id(topology_.cluster.restore_id());
   EXPECT_TRUE(VerifyVolume().ok());
 }
 

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "base/write_mark.h"
+
+namespace sidewinder {
+
+// The write mark that a replica's disk must cover, and whether it does. A mark that the disk lacks is
+// evidence of a rollback, so no acknowledgement replaces it.
+class ExpectedMark {
+ public:
+  // WriteMark{} until one is known.
+  WriteMark mark() const { return mark_; }
+  bool is_uncovered() const { return is_uncovered_; }
+
+  // Has no effect if a mark is known. The next open checks it.
+  void Initialize(WriteMark mark) {
+    if (mark_.mount_id == 0) mark_ = mark;
+  }
+
+  // Judges the disk anew, since the current one may have returned.
+  void HandleOpen(const std::vector<WriteMark>& mount_history) {
+    is_uncovered_ = !IsMarkCovered(mark_, mount_history);
+  }
+
+  // Adopts another holder's `mark` if `mount_history` lacks it, so that later opens and records carry it.
+  void Require(WriteMark mark, const std::vector<WriteMark>& mount_history) {
+    if (IsMarkCovered(mark, mount_history)) return;
+    is_uncovered_ = true;
+    mark_ = mark;
+  }
+
+  // Returns whether the acknowledged `mark` has become the expected one.
+  bool Advance(WriteMark mark) {
+    if (is_uncovered_ || !mark.IsLaterThan(mark_)) return false;
+    mark_ = mark;
+    return true;
+  }
+
+ private:
+  WriteMark mark_;
+  bool is_uncovered_ = false;
+};
+
+}  // namespace sidewinder
