@@ -2,4 +2,3 @@ sidewinder_add_library(controller
   DEPENDS sidewinder_policy sidewinder_dashboard sidewinder_service
           grpc_admin grpc_etcd grpc_host grpc_node grpc_server
   TEST_DEPENDS nlohmann_json::nlohmann_json)
-target_compile_definitions(controller_test PRIVATE FIXTURE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/fixtures")

@@ -50,7 +50,7 @@ enum class FrameType : uint8_t {
   // ProgressRequest -> ProgressReply. Answered at once, without an open. Makes the server probe an idle disk.
   kGetProgress = 11,
   // ReadLatency -> ReadLatency. Answered once the disk's value differs from the request's, without an open.
-  // At most one per connection is outstanding. Requires OpenReply::supports_watch_read_latency.
+  // At most one per connection is outstanding.
   kWatchReadLatency = 12,
 };
 

@@ -1,4 +1,3 @@
 sidewinder_add_library(store
   DEPENDS sidewinder_base proto_store absl::node_hash_map PkgConfig::xxhash
-  TEST_DEPENDS sidewinder_simulated proto_replica z)
-target_compile_definitions(store_test PRIVATE FIXTURE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/fixtures")
+  TEST_DEPENDS sidewinder_simulated proto_replica)

@@ -125,7 +125,7 @@ void ReplicaLink::HandleOpenReply(const Frame& reply) {
   transition_time_ = context_.clock.GetTime();
   progress_mark_ = replica_.mount_history.back();
   replica_.health.RecordWriteProgress(transition_time_, write_wait_start_);
-  if (replica_.open_reply.supports_watch_read_latency()) WatchReadLatency({});
+  WatchReadLatency({});
   context_.observer.HandleStreamOpened(replica_);
   context_.clock.WakeNow();
 }

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "absl/strings/escaping.h"
@@ -10,6 +9,7 @@
 #include "policy/grants.h"
 #include "policy/ownership.h"
 #include "policy/volume_health.h"
+#include "tests/support/fixture.h"
 
 namespace sidewinder {
 namespace {
@@ -22,7 +22,7 @@ using pb::admin::Volume;
 class StoredFormatTest : public testing::Test {
  protected:
   StoredFormatTest() {
-    const auto fixture = nlohmann::json::parse(std::ifstream(FIXTURE_DIRECTORY "/etcd-v1.json"));
+    const auto fixture = nlohmann::json::parse(ReadFixture("etcd-v1.json"));
     for (const auto& item : fixture["kvs"]) {
       etcdserverpb::KeyValue& entry = entries_.emplace_back();
       absl::Base64Unescape(item["key"].get<std::string>(), entry.mutable_key());

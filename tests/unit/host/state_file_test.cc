@@ -8,6 +8,7 @@
 #include "base/time.h"
 #include "host/state_directory.h"
 #include "service/files.h"
+#include "tests/support/fixture.h"
 #include "tests/support/temporary_directory.h"
 
 namespace sidewinder {
@@ -15,6 +16,7 @@ namespace {
 
 constexpr std::string_view kBootId = "11111111-2222-3333-4444-555555555555";
 constexpr size_t kVersionOffset = 8;
+constexpr size_t kBootIdOffset = 12;
 
 pb::Assignment MakeAssignment(VolumeId volume_id) {
   pb::Assignment assignment;
@@ -61,6 +63,26 @@ TEST_F(StateFileTest, KeepsStateAndMarksUntilErased) {
   EXPECT_FALSE(file->LoadState());
   EXPECT_EQ(file->LoadMark(42), WriteMark{});
   EXPECT_EQ(file->content().assignment().layout().volume_id(), 7);
+}
+
+// In each fixture, the host has ejected the replica on server0.
+TEST_F(StateFileTest, OpensFilesOfEarlierBuilds) {
+  for (const std::string name : {"state-v1.gz", "state-v1-grant.gz"}) {
+    SCOPED_TRACE(name);
+    const std::string content = ReadFixture(name);
+    std::ofstream(path) << content;
+    const auto file = MappedStateFile::Open(path, content.substr(kBootIdOffset, kBootId.size())).value();
+    const pb::MirrorState state = file->LoadState().value();
+    EXPECT_EQ(state.layout().name(), "vol0");
+    EXPECT_EQ(state.layout().size_bytes(), 50 * kGiB);
+    const pb::ReplicaLocation& survivor = state.layout().replicas(1);
+    EXPECT_EQ(survivor.server(), "server1");
+    ASSERT_EQ(state.record().in_sync_replica_ids_size(), 1);
+    EXPECT_EQ(state.record().in_sync_replica_ids(0), survivor.replica_id());
+    EXPECT_EQ(state.record().ejection_count(), 1);
+    EXPECT_GT(file->LoadMark(survivor.replica_id()).sequence, 0);
+    EXPECT_EQ(file->content().signed_grant().empty(), name == "state-v1.gz");
+  }
 }
 
 TEST_F(StateFileTest, FileFromAnotherBootOrTruncatedIsInvalid) {

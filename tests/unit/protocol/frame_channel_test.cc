@@ -1,9 +1,11 @@
 #include "protocol/frame_channel.h"
 
+#include <map>
 #include <vector>
 
 #include "gmock/gmock.h"
 #include "protocol/messages.h"
+#include "tests/support/fixture.h"
 
 namespace sidewinder {
 namespace {
@@ -53,6 +55,31 @@ TEST_F(FrameChannelTest, ReassemblesFramesFromAnySegmentation) {
     EXPECT_THAT(data, testing::ElementsAreArray(frames_[0].payload.data(), frames_[0].payload.size()));
     EXPECT_EQ(frames_[1].header.request_id, 7U);
   }
+}
+
+TEST_F(FrameChannelTest, ParsesFramesOfVersion1) {
+  std::ranges::copy(ReadFixture("wire-v1.bin.gz"), std::back_inserter(connection_->bytes));
+  DeliverInSegments(connection_->bytes.size());
+  ASSERT_EQ(close_reason_, absl::OkStatus());
+  std::map<FrameType, Frame> requests;
+  std::map<FrameType, Frame> replies;
+  for (const Frame& frame : frames_) (frame.header.IsReply() ? replies : requests)[frame.header.type] = frame;
+  ASSERT_EQ(requests.size(), 12U);
+  ASSERT_EQ(replies.size(), 12U);
+
+  pb::OpenRequest open_request;
+  ASSERT_TRUE(ParseMessage(requests[FrameType::kOpen].payload, open_request));
+  EXPECT_EQ(open_request.max_protocol_version(), 1U);
+  pb::OpenReply open_reply;
+  ASSERT_TRUE(ParseMessage(replies[FrameType::kOpen].payload, open_reply));
+  const FrameHeader& write_reply = replies[FrameType::kWrite].header;
+  EXPECT_EQ(write_reply.mark.mount_id, open_reply.mount_history().rbegin()->mount_id());
+  EXPECT_EQ(write_reply.sequence, 0x100'0001U);
+  EXPECT_EQ(write_reply.range(), (ByteRange{kMiB, kBlockSize}));
+  EXPECT_EQ(requests[FrameType::kWriteZeroes].header.range(), (ByteRange{2 * kMiB, 2 * kBlockSize}));
+  EXPECT_EQ(replies[FrameType::kRead].payload.data()[0], 'a');
+  EXPECT_TRUE(requests[FrameType::kHash].header.IsBackground());
+  EXPECT_EQ(ParseRanges(replies[FrameType::kGetAllocation].payload).value().at(0).offset, kMiB);
 }
 
 TEST_F(FrameChannelTest, StopsAtARangeThatOverflows) {

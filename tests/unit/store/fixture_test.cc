@@ -5,10 +5,10 @@
 // table's pages, the log and the journal. store-v1-full.img.gz has no free extent.
 
 #include <gmock/gmock.h>
-#include <zlib.h>
 
 #include "proto/replica.pb.h"
 #include "store/ranges.h"
+#include "tests/support/fixture.h"
 #include "tests/unit/store/store_harness.h"
 
 namespace sidewinder {
@@ -24,11 +24,9 @@ class StoreImageTest : public testing::Test, public StoreHarness {
   StoreImageTest() : StoreHarness({.size = 16 * kMiB}) {}
 
   void LoadImage(const std::string& name) {
-    const Buffer image = Buffer::Allocate(disk->GetSize());
-    gzFile file = gzopen((FIXTURE_DIRECTORY "/store-" + name + ".img.gz").c_str(), "rb");
-    ASSERT_EQ(gzread(file, image.data(), image.size()), image.size());
-    gzclose(file);
-    medium.WriteBytes(0, image.span());
+    const std::string image = ReadFixture("store-" + name + ".img.gz");
+    ASSERT_EQ(image.size(), disk->GetSize());
+    medium.WriteBytes(0, {reinterpret_cast<const uint8_t*>(image.data()), image.size()});
   }
 
   absl::Status ProtectRange(ReplicaId replica_id, ByteRange range) {
