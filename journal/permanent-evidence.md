@@ -59,6 +59,7 @@ unknown rejoin; `ControlMark.unix_milliseconds` and the skew allowance; the wall
 | Stale read, 422810112 | The generator rolled back a state file while the survivor's device was still absent. | That breaks its own rule, so it now waits. |
 | A volume shrank, 2 seeds | A size came from one label, and the other disk was stalled. | The owner stores each new size in a record. A write does not wait for it, so a window of one disk round remains. |
 | A lost replica was ejected, 420312448 | A restore brought back a declaration. | The ejection is right, and the check now knows declarations. |
+| A good replica was flagged, 440012796 | A restore brought back a rolled-back replica whose mark the host had dropped. It was resynced, and an old state file had that mark. | A later record of a later mount supersedes the file's mark. |
 | Audit: guests hung after a restore and a power loss | A host without an attachment counted as detached. | The grant that each replica already stores names the owner. |
 | Audit: no in-sync replica for 7 s | `volume list` dropped the owner's layout. | It uses it, as `volume show` did. |
 | An empty replacement was served after an accepted loss | A replica without a record had no flag. | It is created with an empty record, which omits it. |

@@ -30,7 +30,7 @@ bool Replica::AcceptOpenReply(pb::OpenReply reply) {
   mount_history.clear();
   for (const pb::WriteMark& last_mark : open_reply.mount_history())
     mount_history.push_back(DecodeMark(last_mark));
-  expected_mark.HandleOpen(mount_history);
+  expected_mark.HandleOpen(mount_history, open_reply.record(), id());
   return true;
 }
 

@@ -106,7 +106,8 @@ void Recovery::Restart(const pb::MirrorState& state) {
   context_.ApplyLayout();
   witness_record_ = state.record();
   for (Replica* replica : context_.replicas.Select())
-    replica->expected_mark.Initialize(context_.environment.state_file.LoadMark(replica->id()));
+    replica->expected_mark.Initialize(context_.environment.state_file.LoadMark(replica->id()),
+                                      state.record());
   AdoptMissingMarks(state.record());
   // Replicas may now have other slots, so the record keeps the marks and the slots are emptied.
   *witness_record_->mutable_marks() = context_.GetMarks(kAllReplicasMask);
@@ -185,7 +186,7 @@ pb::MembershipRecord Recovery::GetHighestRecord() const {
 
 void Recovery::AdoptMissingMarks(const pb::MembershipRecord& record) {
   for (Replica* replica : context_.replicas.Select())
-    replica->expected_mark.Initialize(FindMark(record.marks(), replica->id()).value_or(WriteMark{}));
+    replica->expected_mark.Initialize(FindMark(record.marks(), replica->id()).value_or(WriteMark{}), record);
 }
 
 void Recovery::CheckMarks(const pb::MembershipRecord& record) {
