@@ -239,7 +239,7 @@ function renderListFreshness() {
   const unansweredCount = shownList.content.unanswered_count;
   setContent("list-note",
       Date.now() - shownList.time > MAX_SNAPSHOT_AGE_MS ? `This list is from ${new Date(shownList.time).toLocaleTimeString()}. ` : "",
-      unansweredCount > 0 ? `The hosts of ${formatCount(unansweredCount)} volumes did not answer, so those have no I/O figures.` : "");
+      unansweredCount > 0 ? `Volumes without I/O figures, since their host did not answer: ${formatCount(unansweredCount)}` : "");
 }
 
 function renderPages({volumes, match_count: matchCount, page_size: pageSize}) {

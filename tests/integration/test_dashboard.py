@@ -113,7 +113,7 @@ def test_dashboard_notes_hosts_that_do_not_answer(browser, cluster):
     cluster.create_attached_volumes(2)
     open_dashboard(browser, cluster, "#state=all&sort=latency")
     cluster.run("cluster", "pause", "host0")
-    wait_for_text(browser, "list-note", "The hosts of 2 volumes did not answer")
+    wait_for_text(browser, "list-note", "their host did not answer: 2")
 
 
 def test_dashboard_redraw_keeps_focus_selection_and_clicks(browser, cluster, start_load):

@@ -161,7 +161,7 @@ def test_sorted_list_warns_of_hosts_that_do_not_answer(start_cluster):
     command = ("volume", "list", "--sort", "latency", "--limit", 1)
     assert cluster.run(*command).stderr == ""
     cluster.run("cluster", "pause", "host1")
-    assert "the hosts of 2 volumes did not answer" in cluster.run(*command).stderr
+    assert "their host did not answer: 2" in cluster.run(*command).stderr
 
 
 def test_queue_time_explains_the_latency_of_an_overloaded_volume(cluster, start_load):

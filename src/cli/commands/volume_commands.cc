@@ -218,7 +218,7 @@ absl::Status ListVolumes(const Arguments& arguments, AdminClient& client) {
   request.set_order(order);
   SW_ASSIGN_OR_RETURN(const auto reply, client.Call(&AdminStub::ListVolumes, request));
   if (reply.unanswered_count() > 0) {
-    fmt::print(stderr, "warning: the hosts of {} volumes did not answer, so those have no I/O figures\n",
+    fmt::print(stderr, "warning: volumes without I/O figures, since their host did not answer: {}\n",
                reply.unanswered_count());
   }
   return PrintVolumeList(arguments, reply);
