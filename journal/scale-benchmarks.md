@@ -138,3 +138,91 @@ because faults end with the process. Two restarts each:
 The checker took 0.8 cores of the burst, in `std::map` searches that missed the CPU cache. It now keeps pointers in a B-tree, and finds the
 end of a range by iteration instead of a second search. A single-threaded replay of the reference sizes and skew on 400 volumes, on a busy
 machine, took 8.3, 7.0 and 8.4 µs per request before, and 3.4, 3.1 and 2.9 µs after, alternating. The two changes were not measured apart.
+
+## Runs on two machines, before checksums and flow control
+
+### Method
+
+All processes, including the load generator, share one virtual machine with 32 AMD EPYC vCPUs. Machine A also ran builds and simulations on about eight of them, and machine B nothing else.
+The hypervisor withholds cores at times, and the CPU time for the same work varies by half. The runs use NBD, TLS over loopback, disks on tmpfs, a server
+bandwidth of 3 GiB/s and default timeouts. The [load generator](../bench/README.md#load-generator) is open loop and checks every read; no run had a wrong read
+or an I/O error. A single figure is from one run. The commit is b86b997 on machine A, and bfaa513 on machine B unless stated.
+
+Unless stated otherwise, 400 volumes on 400 host processes take 13,000 IOPS. Each has one replica on a shared 24-disk
+server and the other on one of four more.
+
+### Mass freeze
+
+`bench/mass_freeze.py --data-directory /dev/shm` freezes the shared server for 60 s. The maxima include the thaw and the resync.
+
+| | Three runs on B | One run on A | Target |
+| --- | --- | --- | --- |
+| Cores lost to the hypervisor before the freeze | 0, 8.8, 0 | 0.6 | |
+| Longest write, ms | 512, 547, 510 | 510 | 750 |
+| Longest read, ms | 29, 43, 30 | 31 | 50 |
+| Longest read that overlaps a blocked write, ms | 432, 477, 490 | 490 | 2,000 |
+| Longest delay of the generator itself, ms | 11, 40, 6 | 11 | |
+| From the thaw until all are healthy, s | 8.7, 8.9, 8.8 | 8.6 | |
+
+Every run ejected the frozen replica of the 360 written volumes and nothing else. Idle and read-only volumes stayed healthy.
+
+| Variant, on A | Longest wait, of 2,000 ms |
+| --- | --- |
+| `--control-plane-down` | 523 ms, and 32 ms for a read |
+| `--survivor-burst`: 130,000 IOPS and the reference tails on the survivors, through the freeze and the resync | 1,061 and 998 ms |
+| The same with `--interface vhost-user` | 1,181 ms |
+
+### Burst
+
+`bench/burst.py` offers 130,000 IOPS to two servers, each with all 400 replicas. The reference tails are a disk latency with median
+20 ms, p99 300 ms and maximum 900 ms. A run has over 10 million writes, and completes at least 128,400 IOPS in each busy variant.
+
+| Disks, on A | Longest wait in three runs, ms | Through vhost-user | Ejections | Hedged reads | Cores |
+| --- | --- | --- | --- | --- | --- |
+| Reference tails on both sides | 1,159, 1,044, 1,131 | 1,149 | 0 | 0.7–0.8% | 14–15 |
+| Reference tails on one side | 984, 970, 976 | 977 | 0 | 0.2% | 14–16 |
+| Constant 300 ms | 654, 684, 696 | 671 | 0 | 1.1–1.2% | 14–16 |
+| Reference tails and 300 ms server pauses | 1,327, 1,489, 1,509 | 1,364 | 0 | 1.9–2.1% | 14–16 |
+| Nearly idle (48 IOPS), tails on both sides | 842, 751, 809 | 842 | 0 | 1.2–3.0% | 1.2 |
+| Nearly idle, tails on one side | 421, 693, 862 | 901 | 0 | 0.3–0.7% | 1.1–1.2 |
+| Target | 2,000 | 2,000 | 0 | 10% | |
+
+- **The burst fails when the hypervisor withholds four or more cores.** The runs above lost at most 0.3. On machine B, commit dd65b31 passed one of three runs.
+  Every variant that failed had lost 4–12 cores, and every one that passed at most 2.7 ([journal](event-batching.md#result)).
+
+  | Run on B | Most cores lost in a variant | Longest wait, s | Ejections | Hedged reads |
+  | --- | --- | --- | --- | --- |
+  | 1 | 9.9 | **11.3** | **485** | **15.6%** |
+  | 2 | 2.7 | 1.5 | 0 | 2.5% |
+  | 3 | 12.0 | **6.7** | **60** | **19.9%** |
+
+- A nearly idle variant has only 750 writes. In the simulator, a nearly idle disk with tails and pauses had no ejection in 30 million.
+- Servers [report slow disks](idle-hedging.md) to their hosts, so a volume avoids them and rarely hedges between two slow ones. If one of two slow
+  replicas freezes, a read waits eight times their latency.
+
+`bench/partial_stall.py` covers disks that still complete some work. No good replica was ejected. On machine A:
+
+| Fault | Longest wait (2 s: met) |
+| --- | --- |
+| One disk completes 10 operations per second | 1,709 ms |
+| One operation in 1,000 hangs | 1,701 ms |
+| Only writes freeze | 510 ms |
+| Only reads freeze | 53 ms |
+
+### Resync storm
+
+`bench/resync_storm.py --data-directory /dev/shm` leaves 400 stale replicas that miss 2,375 MiB. Counters are sampled every 10 ms, so the
+busiest second has a lower and an upper bound.
+
+| | One run, beside other work | Target |
+| --- | --- | --- |
+| From the thaw until all are healthy, s | 5.7 | 5.9 |
+| Mean time degraded after the thaw, s | 1.6 | |
+| Guest p99 in the resync, ms (6.0 before the freeze) | **19.5** | 16.0 |
+| Busiest second at the target's disk layer, % of the bandwidth | 18.3 to 24.7 | 20 |
+| The same at a source | 5.5 to 5.9 | 20 |
+| Bytes copied, % of the distinct blocks written | 96 | 125 |
+
+The time target is 1.25 times what the limit allows, plus 1 s. The p99 may rise by half, or by 10 ms if that is more; this run missed that.
+Guests and servers share the cores here, and late samples widen the bounds of the busiest second. The journal compares
+[ways of pacing](resync-pacing.md) and [admission orders](resync-admission.md).
