@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "fmt/format.h"
+#include "mirror/detection/capacity_prober.h"
 #include "mirror/io/early_read_validator.h"
 #include "mirror/io/intent_cleaner.h"
 #include "mirror/io/request_splitter.h"
@@ -205,6 +206,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     reconciler_.Advance();
     repairer_.Advance();
     watchdog_.Advance();
+    capacity_prober_.Advance();
     scrubber_.Advance();
     intent_cleaner_.Advance();
   }
@@ -361,6 +363,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   Reconciler reconciler_{context_, write_path_, read_path_};
   DamageRepairer repairer_{context_, read_path_};
   ResyncWatchdog watchdog_{context_};
+  CapacityProber capacity_prober_{context_};
   Scrubber scrubber_{context_, write_path_, read_path_, repairer_};
   IntentCleaner intent_cleaner_{context_, write_path_};
   std::optional<Recovery> recovery_;

@@ -16,6 +16,7 @@ uint64_t GetMaxRangeLength(FrameType type) {
     case FrameType::kRead:
     case FrameType::kWrite:
     case FrameType::kHash:
+    case FrameType::kProbeWrite:
       return kMaxDataLength;
     case FrameType::kWriteZeroes:
       return kMaxZeroLength;
@@ -29,14 +30,16 @@ uint64_t GetMaxRangeLength(FrameType type) {
 absl::Status ValidateRequestRange(const FrameHeader& header) {
   const uint64_t max_length = header.IsUnreadableWrite() ? kMaxDataLength : GetMaxRangeLength(header.type);
   if (max_length == 0) return absl::OkStatus();
-  const uint64_t alignment = header.type == FrameType::kHash ? kBlockSize : kSectorSize;
+  const uint64_t alignment =
+      header.type == FrameType::kHash || header.type == FrameType::kProbeWrite ? kBlockSize : kSectorSize;
   if (header.length == 0 || header.length > max_length || !header.range().IsAligned(alignment) ||
       !header.range().FitsIn(kMaxVolumeSize)) {
     return absl::InvalidArgumentError(fmt::format(
         "frame offset={} length={} must be multiples of {}, with length in 1..{} and end at most {}",
         header.offset, header.length, alignment, max_length, kMaxVolumeSize));
   }
-  const uint64_t expected_size = header.type == FrameType::kWrite ? header.length : 0;
+  const uint64_t expected_size =
+      header.type == FrameType::kWrite || header.type == FrameType::kProbeWrite ? header.length : 0;
   if (header.payload_size != expected_size) {
     return absl::InvalidArgumentError(
         fmt::format("frame payload_size={}, expected {}", header.payload_size, expected_size));
@@ -59,7 +62,7 @@ absl::Status ValidateFrameHeader(const FrameHeader& header) {
     return absl::InvalidArgumentError(
         fmt::format("frame magic={:#x}, expected {:#x}", header.magic, kFrameMagic));
   }
-  if (header.type < FrameType::kOpen || header.type > FrameType::kWatchReadLatency ||
+  if (header.type < FrameType::kOpen || header.type > FrameType::kProbeWrite ||
       header.status > FrameStatus::kDamaged ||
       (header.flags &
        ~(kBackgroundFlag | kChecksumFlag | kReplyFlag | (header.IsReply() ? kRefusalFlag : 0))) != 0) {

@@ -20,7 +20,7 @@ inline constexpr uint64_t kMaxReplyPayloadSize = 64 * kMiB;  // Fits the range l
 inline constexpr size_t kBlockHashSize = 16;
 
 // A host has two connections per replica. The stream connection starts with kOpen and carries data. The
-// control connection carries only kStoreRecord and the types after it, which thus never queue behind data.
+// control connection carries only kStoreRecord to kWatchReadLatency, which thus never queue behind data.
 // Each request gets one reply with the same type and request_id, in any order unless stated here.
 enum class FrameType : uint8_t {
   // OpenRequest -> OpenReply. Durably raises the fence and ends older streams: their queued requests are
@@ -52,6 +52,10 @@ enum class FrameType : uint8_t {
   // ReadLatency -> ReadLatency. Answered once the disk's value differs from the request's, without an open.
   // At most one per connection is outstanding.
   kWatchReadLatency = 12,
+  // length, data -> nothing. Costs the link, the server and the device what a kWrite does, and stores
+  // nothing.
+  // Fails with kIoError if it would wait for the device. Requires OpenReply::supports_probe_writes.
+  kProbeWrite = 13,
 };
 
 enum class FrameStatus : uint8_t {

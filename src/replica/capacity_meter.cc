@@ -92,6 +92,18 @@ void CapacityMeter::ProbeCapacity(const Throughput& required_capacity) {
     disk_.Write(probe_area_.offset, {zeroes}, Durability::kDurable, TrafficClass::kMetadata, record_result);
 }
 
+void CapacityMeter::WriteProbe(uint64_t byte_count, StatusCallback callback) {
+  if (byte_count > probe_area_.length ||
+      !disk_.window().IsOpen(OperationKind::kDurableWrite, loop_.GetTime()))
+    return callback(absl::UnavailableError("the device has no room for a probe"));
+  disk_.Write(probe_area_.offset, {Buffer::AllocateZeroed(byte_count)}, Durability::kDurable,
+              TrafficClass::kMetadata,
+              [this, byte_count, callback = std::move(callback)](const absl::Status& status) mutable {
+                if (status.ok()) RecordRequest(byte_count, /*is_write=*/true);
+                callback(status);
+              });
+}
+
 void CapacityMeter::FillReport(pb::LoadReport& report) const {
   const MonotonicTime current_time = loop_.GetTime();
   ThroughputHistory writes;

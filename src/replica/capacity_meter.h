@@ -20,6 +20,8 @@ class CapacityMeter {
   // A lightly loaded device with a long latency shows little of its capacity. This sends it, at a bounded
   // rate, as many concurrent probes as can show `required_capacity`.
   void ProbeCapacity(const Throughput& required_capacity);
+  // Serves FrameType::kProbeWrite. May run `callback` inside the call.
+  void WriteProbe(uint64_t byte_count, StatusCallback callback);
   // Sets the capacities and throughputs.
   void FillReport(pb::LoadReport& report) const;
 

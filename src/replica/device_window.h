@@ -22,7 +22,7 @@ struct SharedQueueState {
 // Bounds the queue at a device, so that the backlog forms where it can be scheduled. The window is a small
 // minimum plus what the device has completed within its base latency and 50 ms, in operations and in bytes.
 // It therefore grows with each round trip until a queue forms, and is small again after an idle period.
-// Performs no I/O and reads no clock. See journal/device-window.md.
+// Performs no I/O and reads no clock. See journal/overload.md.
 class DeviceWindow {
  public:
   struct Amount {

@@ -55,6 +55,10 @@ void DiskConnection::HandleStreamRequest(Frame request) {
       const auto ranges = disk_.store->GetAllocatedRanges(stream_->replica().id(), header.range());
       return SendResult(header, SerializeMessage(EncodeRanges(ranges)));
     }
+    case FrameType::kProbeWrite:
+      return disk_.capacity.WriteProbe(header.length, scope_.Bind([this, header](const absl::Status& status) {
+        SendReply(header, status.ok() ? FrameStatus::kOk : FrameStatus::kIoError);
+      }));
     case FrameType::kClearIntent:
       return HandleClearIntent(request);
     case FrameType::kAcquireResync: {
@@ -106,6 +110,7 @@ void DiskConnection::HandleOpen(const Frame& request) {
       [this, header](absl::StatusOr<pb::OpenReply> reply) {
         if (reply.ok()) {
           reply->set_supports_watch_read_latency(true);
+          reply->set_supports_probe_writes(true);
           return SendResult(header, SerializeMessage(*reply));
         }
         stream_.reset();

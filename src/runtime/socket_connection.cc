@@ -6,6 +6,7 @@
 
 #include "base/status_macros.h"
 #include "runtime/socket_error.h"
+#include "runtime/tcp_socket.h"
 
 namespace sidewinder {
 namespace {
@@ -102,7 +103,10 @@ void SocketConnection::Flush() {
   is_flush_pending_ = GetUnsentByteCount() > 0;
   write_watcher_->SetEnabled(is_flush_pending_);
   if (GetUnsentByteCount() >= previous_byte_count) return;
-  RecordTransfer(previous_byte_count - GetUnsentByteCount(), is_flush_pending_);
+  const size_t sent_byte_count = previous_byte_count - GetUnsentByteCount();
+  if (!socket_.is_unix_socket && send_window_.RecordSend(sent_byte_count, loop_.GetTime()))
+    AdjustSendWindow(socket_.descriptor, send_window_, loop_.GetTime());
+  RecordTransfer(sent_byte_count, is_flush_pending_);
   receiver_->HandleSendProgress();
 }
 

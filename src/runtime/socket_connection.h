@@ -5,6 +5,7 @@
 
 #include "base/network.h"
 #include "base/revocation_list.h"
+#include "base/send_window.h"
 #include "runtime/descriptor_watcher.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/send_queue.h"
@@ -54,6 +55,7 @@ class SocketConnection : public Connection {
   std::optional<DescriptorWatcher> read_watcher_;
   std::optional<DescriptorWatcher> write_watcher_;
   SendQueue send_queue_;
+  SendWindow send_window_;
   Buffer unsent_ciphertext_;
   bool is_receive_paused_ = false;
   bool is_flush_pending_ = false;  // Posted to the loop, or waiting for `write_watcher_`.

@@ -1,8 +1,8 @@
 #include "runtime/tcp_socket.h"
 
 #include <fmt/format.h>
+#include <linux/tcp.h>
 #include <netdb.h>
-#include <netinet/tcp.h>
 
 #include <cstring>
 
@@ -21,9 +21,6 @@ constexpr int kKeepaliveProbeCount = 3;
 // BBR paces large writes with timers, which slow the sending thread; see journal/data-path.md. Every kernel
 // lets every user select Reno. A route's `congctl lock` overrides this.
 constexpr std::string_view kCongestionControl = "reno";
-// Bounds what one connection has in the network, and so the queue that it adds to a shared link. The kernel
-// doubles it, which allows 2 GB/s at a round trip of 0.2 ms.
-constexpr int kSendBufferSize = 208 * 1024;
 
 absl::StatusOr<std::vector<SocketAddress>> GetAddresses(const std::string& address, int flags) {
   const size_t colon_index = address.rfind(':');
@@ -51,13 +48,18 @@ void SetOption(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof(value));
 }
 
+// The kernel doubles the value.
+void SetSendBufferSize(const FileDescriptor& socket, uint64_t size) {
+  SetOption(socket, SOL_SOCKET, SO_SNDBUF, static_cast<int>(size / 2));
+}
+
 absl::StatusOr<FileDescriptor> CreateTcpSocket(const SocketAddress& address) {
   FileDescriptor descriptor(socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.IsOpen()) return CreateSocketError("socket", errno);
   SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
   setsockopt(descriptor.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
              kCongestionControl.size());
-  SetOption(descriptor, SOL_SOCKET, SO_SNDBUF, kSendBufferSize);
+  SetSendBufferSize(descriptor, SendWindow::kMaxSize);
   SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   SetOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
@@ -98,6 +100,18 @@ absl::StatusOr<FileDescriptor> ListenOnTcpAddress(const std::string& address) {
   if (RetryWhileInUse(EADDRINUSE, bind_socket) != 0 || listen(socket.get(), SOMAXCONN) != 0)
     return CreateSocketError("cannot listen on address=" + address, errno);
   return socket;
+}
+
+void AdjustSendWindow(const FileDescriptor& socket, SendWindow& window, MonotonicTime current_time) {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  const uint64_t previous_size = window.size();
+  window.Adjust(std::chrono::microseconds(info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt)),
+                current_time);
+  // With fewer segments in flight, the receiver would delay each acknowledgement.
+  const uint64_t min_size = std::min(uint64_t{3} * info.tcpi_snd_mss, SendWindow::kMaxSize);
+  if (window.size() != previous_size) SetSendBufferSize(socket, std::max(window.size(), min_size));
 }
 
 uint16_t GetLocalPort(const FileDescriptor& socket) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/send_window.h"
 #include "base/types.h"
 #include "runtime/file_descriptor.h"
 
@@ -26,6 +27,10 @@ absl::StatusOr<std::vector<SocketAddress>> ResolveAddress(const std::string& add
 absl::StatusOr<FileDescriptor> StartTcpConnect(SocketAddress address);
 // May block.
 absl::StatusOr<FileDescriptor> ListenOnTcpAddress(const std::string& address);
+
+// Gives `window` the kernel's round trip times, which a busy peer process does not raise, and applies its
+// size.
+void AdjustSendWindow(const FileDescriptor& socket, SendWindow& window, MonotonicTime current_time);
 
 uint16_t GetLocalPort(const FileDescriptor& socket);
 std::string FormatPeerAddress(const FileDescriptor& socket);

@@ -8,9 +8,6 @@
 namespace sidewinder {
 namespace {
 
-// A saturated replica spends at least half of its time on either operations or bytes. A peer with twice its
-// capacity therefore cannot deliver more than four times both.
-constexpr double kCapacityFactor = 4;
 constexpr Duration kSampleLifetime = 4 * kLoadReportInterval;
 constexpr Duration kMaxGapAllowance = 5s;
 // No working link or CPU of a server is saturated below both of these rates.
@@ -18,22 +15,24 @@ constexpr Throughput kMinServerCapacity{500, 2 * kMiB};
 
 }  // namespace
 
+bool LoadSample::IsCurrent(MonotonicTime current_time) const {
+  return std::chrono::abs(current_time - time) <= kSampleLifetime;
+}
+
 std::optional<Throughput> GetRequiredPeerCapacity(const LoadSample& sample) {
   if (!sample.max_device_capacity) return std::nullopt;
   return sample.max_device_capacity->Scale(kCapacityFactor);
 }
 
 bool LacksCapacity(const LoadSample& suspect, const LoadSample& peer) {
-  if (std::chrono::abs(suspect.time - peer.time) > kSampleLifetime) return false;
+  if (!suspect.IsCurrent(peer.time)) return false;
   if (const auto required = GetRequiredPeerCapacity(suspect))
     return peer.min_device_capacity.Exceeds(*required);
-  // A link or a CPU is the limit. Either can be fast for an instant, so only sustained rates count. The
-  // servers' rates exclude that neighbours take the capacity, and the volume's own exclude that the host is
-  // the limit.
-  return std::ranges::any_of(std::array{&RecentThroughput::current, &RecentThroughput::peak}, [&](auto rate) {
-    return (peer.server_writes.*rate).Exceeds((suspect.server_requests.*rate).Scale(kCapacityFactor)) &&
-           (peer.volume_writes.*rate).Exceeds((suspect.volume_writes.*rate).Scale(kCapacityFactor));
-  });
+  // A link or a CPU can be fast for an instant, so only what the peer is sustaining counts. The servers'
+  // rates exclude that neighbours take the capacity, and the volume's own exclude that the host is the limit.
+  return suspect.has_path_backlog &&
+         peer.server_writes.current.Exceeds(suspect.server_requests.current.Scale(kCapacityFactor)) &&
+         peer.volume_writes.Exceeds(suspect.volume_writes.Scale(kCapacityFactor));
 }
 
 void LoadEvidence::RecordReply(uint64_t byte_count, bool is_write, MonotonicTime current_time) {
@@ -45,9 +44,10 @@ void LoadEvidence::RecordReply(uint64_t byte_count, bool is_write, MonotonicTime
   complete_group_start_time_ = group_start_time_;
 }
 
-void LoadEvidence::RecordSample(const LoadSample& sample) {
+void LoadEvidence::RecordSample(const LoadSample& sample, MonotonicTime wait_start) {
   sample_ = sample;
-  sample_.volume_writes = writes_.GetHistory(sample.time).GetRecent();
+  sample_.volume_writes = writes_.GetHistory(sample.time).GetCurrent();
+  sample_.has_path_backlog = std::max(wait_start, receipt_time_) < sample.time - kHealthyPause;
 }
 
 void LoadEvidence::RecordComparison(bool lacks_capacity, MonotonicTime current_time) {

@@ -6,15 +6,22 @@
 
 namespace sidewinder {
 
+// A saturated replica spends at least half of its time on either operations or bytes. A peer with twice its
+// capacity therefore cannot deliver more than four times both.
+inline constexpr double kCapacityFactor = 4;
+
 // A server's pb::LoadReport, and what the host itself measured when it arrived.
 struct LoadSample {
+  bool IsCurrent(MonotonicTime current_time) const;
+
   MonotonicTime time;
   Duration write_service_time{};
   std::optional<Throughput> max_device_capacity;  // Only of a saturated device.
   Throughput min_device_capacity;
   RecentThroughput server_writes;
   RecentThroughput server_requests;
-  RecentThroughput volume_writes;
+  Throughput volume_writes;       // Probe writes included.
+  bool has_path_backlog = false;  // Writes wait for the link or the server's CPU, and not for its disk.
 };
 
 // Returns what a peer's device must deliver for the saturated device of `sample` to lack capacity.
@@ -28,12 +35,15 @@ class LoadEvidence {
  public:
   // The stream has answered a read or a write.
   void RecordReply(uint64_t byte_count, bool is_write, MonotonicTime current_time);
+  void RecordProbeReply(uint64_t byte_count, MonotonicTime current_time) {
+    writes_.AddOperation(byte_count, current_time);
+  }
   // The server has everything that the stream transmitted before `send_time`.
   void RecordReceipt(MonotonicTime send_time) { receipt_time_ = send_time; }
   // Of the write that was answered last.
   void RecordQueueTime(Duration queue_time) { last_queue_time_ = queue_time; }
-  // Fills in the volume's own throughput.
-  void RecordSample(const LoadSample& sample);
+  // Fills in what the host has measured. `wait_start` is when the oldest unanswered write was sent.
+  void RecordSample(const LoadSample& sample, MonotonicTime wait_start);
   // Takes the result of LacksCapacity against all peers, whenever it may have changed.
   void RecordComparison(bool lacks_capacity, MonotonicTime current_time);
 

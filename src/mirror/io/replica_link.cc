@@ -168,6 +168,8 @@ void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCall
   if (request.type != FrameType::kStoreRecord) last_stream_activity_time_ = context_.clock.GetTime();
   if (request.type == FrameType::kOpen) return HandleOpenReply(reply);
 
+  if (request.type == FrameType::kProbeWrite && IsSuccessful(reply))
+    replica_.health.load().RecordProbeReply(request.length, context_.clock.GetTime());
   if (replica_.damage.RecordReply(request, reply)) context_.clock.WakeNow();
   if (EndsStream(reply.header.status)) {
     CountRareBranch("mirror.stream_refused");
@@ -233,10 +235,13 @@ void ReplicaLink::PollProgress() {
 }
 
 bool ReplicaLink::NeedsLoadReport() const {
-  return is_open_ && context_.replicas.GetMask([](const Replica& replica) {
-    return replica.link.GetOldestRequestAge(CreditClass::kWrite) >= kLoadReportAge;
-  }) != 0;
+  return is_open_ &&
+         context_.replicas.GetMask([](const Replica& replica) { return replica.link.HasLateWrite(); }) != 0;
 }
+
+bool ReplicaLink::HasLateWrite() const { return GetOldestRequestAge(CreditClass::kWrite) >= kLoadReportAge; }
+
+bool ReplicaLink::SupportsProbeWrites() const { return replica_.open_reply.supports_probe_writes(); }
 
 void ReplicaLink::SendPoll(bool requests_load) {
   is_polling_ = true;
@@ -247,7 +252,7 @@ void ReplicaLink::SendPoll(bool requests_load) {
   request.set_requests_load(requests_load);
   for (const Replica* peer : context_.replicas.Select(~replica_.mask())) {
     const std::optional<Throughput> required = GetRequiredPeerCapacity(peer->health.load().sample());
-    if (required && peer->link.GetOldestRequestAge(CreditClass::kWrite) >= kLoadReportAge)
+    if (required && peer->link.HasLateWrite())
       *request.mutable_required_capacity() = EncodeThroughput(*required);
   }
   request.set_skips_read_probe(stream_channel_->GetOldestSendTime(CreditClass::kRead) ==
@@ -268,8 +273,7 @@ void ReplicaLink::RecordSilentPause() {
 void ReplicaLink::PingStream() {
   const MonotonicTime silence_start = GetStreamSilenceStart();
   if (silence_start == MonotonicTime::max()) return;
-  const bool needs_receipt =
-      outstanding_ping_count_ == 0 && GetOldestRequestAge(CreditClass::kWrite) >= kLoadReportAge;
+  const bool needs_receipt = outstanding_ping_count_ == 0 && HasLateWrite();
   if (!context_.clock.CheckDeadline(needs_receipt ? ping_send_time_ + kLoadReportInterval
                                                   : std::max(silence_start, ping_send_time_) + kPingInterval))
     return;
@@ -313,7 +317,7 @@ void ReplicaLink::RecordLoadReport(const pb::LoadReport& report) {
                     .server_requests = DecodeRecentThroughput(report.server_requests())};
   if (report.has_max_device_capacity())
     sample.max_device_capacity = DecodeThroughput(report.max_device_capacity());
-  replica_.health.load().RecordSample(sample);
+  replica_.health.load().RecordSample(sample, GetWriteWaitStart());
   for (Replica* suspect : context_.replicas.Select()) {
     LoadEvidence& load = suspect->health.load();
     const ReplicaMask faster_mask = context_.replicas.GetMask([&](const Replica& peer) {

@@ -35,6 +35,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   void AwaitRecordReceipt(ReplyCallback callback);
 
   bool IsOpen() const { return is_open_; }
+  bool SupportsProbeWrites() const;
   // True until the first open succeeds or is refused, or the server reports a stalled disk.
   bool IsConnecting() const;
   // True if a write, record or open has waited for stall_timeout without progress on the disk.
@@ -63,6 +64,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   MonotonicTime GetOverdueTime() const;
   void PollProgress();
   void SendPoll(bool requests_load);
+  bool HasLateWrite() const;
   bool NeedsLoadReport() const;
   void RecordLoadReport(const pb::LoadReport& report);
   void RecordSilentPause();

@@ -133,14 +133,22 @@ void SimulatedLink::TransmitSegments(int side) {
   if (sender.loop == nullptr || reset_reason_ != nullptr) return;
   const SimulatedNetworkOptions& options = network_.options_;
   const size_t previous_unsent_size = sender.unsent_size;
-  while (!sender.unsent.empty() && peer.inbound_size < options.window_bytes) {
+  // A full window stands for the receive buffer too, which a send window does not limit.
+  const auto has_room = [&] {
+    const bool has_queue = sender.send_window.size() < SendWindow::kMaxSize;
+    return peer.inbound_size <
+           (has_queue ? std::min(options.window_bytes, sender.send_window.size()) : options.window_bytes);
+  };
+  while (!sender.unsent.empty() && has_room()) {
     Segment& segment = sender.unsent.front();
     sender.transmit_end_time = std::max(sender.transmit_end_time, scheduler_.GetTime());
     if (options.bytes_per_second != 0)
       sender.transmit_end_time += Duration(1s) * segment.bytes.size() / options.bytes_per_second;
-    segment.arrival_time =
-        network_.QueueSegment(sender.node, peer.node, segment.bytes.size(), sender.transmit_end_time) +
-        DrawLatency();
+    const MonotonicTime queue_end_time =
+        network_.QueueSegment(sender.node, peer.node, segment.bytes.size(), sender.transmit_end_time);
+    segment.arrival_time = queue_end_time + DrawLatency();
+    if (sender.send_window.RecordSend(segment.bytes.size(), scheduler_.GetTime()))
+      sender.send_window.Adjust(queue_end_time - sender.transmit_end_time, scheduler_.GetTime());
     sender.loop->ChargeTransfer(segment.bytes.size());
     sender.unsent_size -= segment.bytes.size();
     peer.inbound_size += segment.bytes.size();

@@ -4,6 +4,7 @@
 #include <list>
 #include <optional>
 
+#include "base/send_window.h"
 #include "tests/simulation/simulated/simulated_network.h"
 
 namespace sidewinder {
@@ -41,6 +42,7 @@ class SimulatedLink : public std::enable_shared_from_this<SimulatedLink> {
     size_t unsent_size = 0;
     std::list<Segment> inbound;
     size_t inbound_size = 0;
+    SendWindow send_window;
     MonotonicTime transmit_end_time;
     bool is_transmit_scheduled = false;
     bool is_delivery_scheduled = false;
