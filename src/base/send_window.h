@@ -35,8 +35,7 @@ class SendWindow {
   }
 
  private:
-  // Above the 40 ms of a delayed acknowledgement, which therefore does not count as a queue.
-  static constexpr Duration kTargetDelay = 50ms;
+  static constexpr Duration kTargetDelay = 20ms;
 
   uint64_t size_ = kMaxSize;
   uint64_t sent_byte_count_ = 0;

@@ -40,6 +40,7 @@ void CapacityMeter::RecordCompletion(const DeviceWindow::Operation& operation,
                                      const DeviceWindow::Completion& completion) {
   const MonotonicTime current_time = loop_.GetTime();
   load_.device_operations.AddOperation(operation.byte_count, current_time);
+  if (operation.kind == OperationKind::kVolatileWrite) load_.write_back_operations.AddAmount(1, current_time);
   busy_nanoseconds_.AddAmount(completion.busy_time / 1ns, current_time);
   if (completion.is_in_order)
     (completion.was_queued ? load_.queued_operations : load_.unqueued_operations).AddAmount(1, current_time);
@@ -113,6 +114,8 @@ void CapacityMeter::FillReport(pb::LoadReport& report) const {
   for (const DiskGroup::Member& member : group_.members()) {
     writes.AddHistory(member.load.write_requests.GetHistory(current_time));
     requests.AddHistory(member.load.read_requests.GetHistory(current_time));
+    // Write-back takes CPU time from requests, and a peer's probe writes cause none.
+    requests.operations.AddHistory(member.load.write_back_operations.GetHistory(current_time));
     if (member.load.IsSaturated(current_time))
       saturated_devices.AddHistory(member.load.device_operations.GetHistory(current_time));
   }

@@ -13,6 +13,7 @@ constexpr DeviceWindow::Amount kMinWindow{8, 256 * kKiB};
 constexpr double kSaturatedMinimumFactor = 0.5;
 constexpr Duration kTargetQueueDelay = 50ms;
 constexpr Duration kMinQueueDelay = kTargetQueueDelay / 4;
+constexpr Duration kIdleQueueDelay = 2ms;
 constexpr Duration kMaxBaseLatency = 1s;
 // One doubling per round trip is too slow for a device with a long latency. Its window grows by this factor
 // while it serves operations in parallel, and up to kMaxMinimumFactor before its first completion.
@@ -26,6 +27,10 @@ constexpr Duration kServerQueueLifetime = 250ms;
 }  // namespace
 
 Duration DeviceWindow::Queue::GetTargetLatency() const { return base_latency * 5 / 4 + kTargetQueueDelay; }
+
+Duration DeviceWindow::Queue::GetMaxUnqueuedLatency() const {
+  return GetTargetLatency() - kTargetQueueDelay + kMinQueueDelay;
+}
 
 double DeviceWindow::Queue::GetCreditDecay(MonotonicTime current_time) const {
   if (current_time == credit_time) return 1;
@@ -93,6 +98,15 @@ bool DeviceWindow::IsOpen(OperationKind kind, MonotonicTime current_time) const 
   return has_room();
 }
 
+bool DeviceWindow::HasRoomForIdleWrite(MonotonicTime current_time) const {
+  const Queue& queue = GetQueue(OperationKind::kVolatileWrite);
+  const Duration target_latency = queue.GetTargetLatency();
+  const double fraction = queue.GetCreditDecay(current_time) *
+                          ToSeconds(target_latency - kTargetQueueDelay + kIdleQueueDelay) /
+                          ToSeconds(target_latency);
+  return queue.GetLength() < 1 + fraction * queue.operation_credit;
+}
+
 DeviceWindow::Operation DeviceWindow::StartOperation(OperationKind kind, uint64_t byte_count,
                                                      MonotonicTime current_time) {
   Queue& queue = GetQueue(kind);
@@ -121,17 +135,8 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
       .busy_time = current_time - busy_start_time_};
   const bool is_draining = current_time < drain_end_time_;
   UpdateBaseLatency(operation, completion.busy_time, current_time);
-  // A thread that is short of CPU time sees completions late. An operation has certainly been at the device
-  // only until the previous batch of completions.
   if (current_time != completion_times_[0]) completion_times_ = {current_time, completion_times_[0]};
-  const Duration max_unqueued_latency = queue.GetTargetLatency() - kTargetQueueDelay + kMinQueueDelay;
-  const MonotonicTime shared_time = shared_queue_.completion_time;
-  const bool follows_shared_queue =
-      shared_time < current_time && shared_queue_.start_time.load() <= operation.start_time;
-  const MonotonicTime previous_time =
-      std::max(completion_times_[1], follows_shared_queue ? shared_time : MonotonicTime{});
-  completion.was_queued =
-      completion.is_in_order && previous_time - operation.start_time > max_unqueued_latency;
+  completion.was_queued = completion.is_in_order && WasQueued(operation, current_time);
   // A device with random latencies also delays operations, but reorders them widely.
   if (queue.finished_start_time - operation.start_time > latency / 2) {
     queued_run_length_ = 0;
@@ -143,16 +148,7 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
       completion.is_in_order &&
       (&queue == &writes || (writes.GetLength() > 0 && operation.start_time <= writes.wait_start_time));
 
-  minimum_factor_ = completion.was_queued || outstanding_count_ == 1 || latency < kTargetQueueDelay
-                        ? 1
-                        : GetMinimumFactor(current_time);
-  if (completion.was_queued && latency > queue.GetTargetLatency()) saturation_time_ = current_time;
-  if (HasStandingQueue()) {
-    shared_queue_.start_time = operation.start_time;
-    shared_queue_.completion_time = current_time;
-  }
-  if (HasStandingQueue() && current_time < saturation_time_ + kDrainInterval)
-    StartDrainIfDue(operation, current_time);
+  UpdateCongestion(operation, completion.was_queued, current_time);
   --outstanding_count_;
   busy_start_time_ = current_time;
   if (completion.is_in_order) {
@@ -160,15 +156,43 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
     queue.finished_start_time = operation.start_time;
     queue.wait_start_time = current_time;
   }
+  AddCredit(operation, current_time);
+  return completion;
+}
 
-  const bool has_spare_capacity = operation.is_parallel && latency <= max_unqueued_latency &&
+// A thread that is short of CPU time sees completions late. An operation has certainly been at the device
+// only until the previous batch of completions.
+bool DeviceWindow::WasQueued(const Operation& operation, MonotonicTime current_time) const {
+  const MonotonicTime shared_time = shared_queue_.completion_time;
+  const bool follows_shared_queue =
+      shared_time < current_time && shared_queue_.start_time.load() <= operation.start_time;
+  const MonotonicTime previous_time =
+      std::max(completion_times_[1], follows_shared_queue ? shared_time : MonotonicTime{});
+  return previous_time - operation.start_time > GetQueue(operation.kind).GetMaxUnqueuedLatency();
+}
+
+void DeviceWindow::UpdateCongestion(const Operation& operation, bool was_queued, MonotonicTime current_time) {
+  const Duration latency = current_time - operation.start_time;
+  minimum_factor_ = was_queued || outstanding_count_ == 1 || latency < kTargetQueueDelay
+                        ? 1
+                        : GetMinimumFactor(current_time);
+  if (was_queued && latency > GetQueue(operation.kind).GetTargetLatency()) saturation_time_ = current_time;
+  if (!HasStandingQueue()) return;
+  shared_queue_.start_time = operation.start_time;
+  shared_queue_.completion_time = current_time;
+  if (current_time < saturation_time_ + kDrainInterval) StartDrainIfDue(operation, current_time);
+}
+
+void DeviceWindow::AddCredit(const Operation& operation, MonotonicTime current_time) {
+  Queue& queue = GetQueue(operation.kind);
+  const Duration latency = current_time - operation.start_time;
+  const bool has_spare_capacity = operation.is_parallel && latency <= queue.GetMaxUnqueuedLatency() &&
                                   latency > kTargetQueueDelay / 2 && !IsCongested(current_time);
   const double gain = has_spare_capacity ? kParallelGain : 1;
   const double decay = queue.GetCreditDecay(current_time);
   queue.operation_credit = queue.operation_credit * decay + gain;
   queue.byte_credit = queue.byte_credit * decay + gain * operation.byte_count;
   queue.credit_time = current_time;
-  return completion;
 }
 
 // A device with a queue completes work continuously, so a time without any completion is base latency.

@@ -48,6 +48,8 @@ class DeviceWindow {
   explicit DeviceWindow(SharedQueueState& shared_queue) : shared_queue_(shared_queue) {}
 
   bool IsOpen(OperationKind kind, MonotonicTime current_time) const;
+  // True if one more volatile write would add hardly any delay to later requests.
+  bool HasRoomForIdleWrite(MonotonicTime current_time) const;
   // Counts a write that the store sends at the end of this loop iteration, in a batch with others.
   void ReserveBatchBytes(uint64_t byte_count, MonotonicTime current_time) {
     batch_byte_count_ = GetBatchBytes(current_time) + byte_count;
@@ -70,6 +72,7 @@ class DeviceWindow {
   struct Queue {
     uint64_t GetLength() const { return started.operation_count - finished.operation_count; }
     Duration GetTargetLatency() const;
+    Duration GetMaxUnqueuedLatency() const;
     double GetCreditDecay(MonotonicTime current_time) const;
 
     Amount started;
@@ -93,6 +96,9 @@ class DeviceWindow {
   // True if a long latency is more likely a queue, or a pause with a queue behind it, than base latency.
   bool IsCongested(MonotonicTime current_time) const;
   double GetMinimumFactor(MonotonicTime current_time) const;
+  bool WasQueued(const Operation& operation, MonotonicTime current_time) const;
+  void UpdateCongestion(const Operation& operation, bool was_queued, MonotonicTime current_time);
+  void AddCredit(const Operation& operation, MonotonicTime current_time);
   void UpdateBaseLatency(const Operation& operation, Duration busy_time, MonotonicTime current_time);
   void StartDrainIfDue(const Operation& operation, MonotonicTime current_time);
 

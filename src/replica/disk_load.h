@@ -15,6 +15,7 @@ struct DiskLoad {
   ThroughputMeter read_requests;
   ThroughputMeter write_requests;
   ThroughputMeter device_operations;
+  RateMeter write_back_operations;
   // Of the device operations that completed in order.
   RateMeter queued_operations;
   RateMeter unqueued_operations;

@@ -87,6 +87,13 @@ bool RequestScheduler::CanStart(const StreamState& stream, CreditClass credit_cl
                        loop_.GetTime());
 }
 
+// Write-back may queue at the device only where guests already do, or wait for it.
+bool RequestScheduler::CanStartWriteBack() const {
+  const DeviceWindow& window = disk_.window();
+  return window.IsOpen(OperationKind::kVolatileWrite, loop_.GetTime()) &&
+         (!waiting_streams_.empty() || has_waiting_write_() || window.HasRoomForIdleWrite(loop_.GetTime()));
+}
+
 std::optional<CreditClass> RequestScheduler::SelectGuestClass(const StreamState& stream) const {
   const CreditClass other_class =
       stream.last_class == CreditClass::kRead ? CreditClass::kWrite : CreditClass::kRead;
@@ -138,8 +145,7 @@ bool RequestScheduler::StartNextOperation(bool& may_start_background) {
       best_time = stream->virtual_time;
     }
   }
-  const bool prefers_write_back = disk_.HasHeldWrite() && write_back_time_ < best_time &&
-                                  disk_.window().IsOpen(OperationKind::kVolatileWrite, loop_.GetTime());
+  const bool prefers_write_back = disk_.HasHeldWrite() && write_back_time_ < best_time && CanStartWriteBack();
   if (prefers_write_back) best_time = write_back_time_;
   if (may_start_background && background_time_ < best_time) {
     may_start_background = StartBackgroundRequest();

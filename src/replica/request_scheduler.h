@@ -61,6 +61,7 @@ class RequestScheduler {
   };
 
   bool CanStart(const StreamState& stream, CreditClass credit_class) const;
+  bool CanStartWriteBack() const;
   // Returns the class of the stream's next guest request that can start. Reads and writes alternate.
   std::optional<CreditClass> SelectGuestClass(const StreamState& stream) const;
   void UpdateWaitingStreams(StreamState& stream);

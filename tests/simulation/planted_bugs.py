@@ -136,9 +136,10 @@ PLANTED_BUGS = {
     ),
     "plain_deadline": Substitution(
         "mirror/detection/stall_detector.cc",
-        "std::max(stall_time, GetGraceEnd(survivor_mask)), survivor_mask, &write});",
-        """write.submit_time + context_.config.stall_timeout, survivor_mask, &write});
-        decisions.back().prepare_time = decisions.back().commit_time - kStallPrepareLead;""",
+        "  return evidence;",
+        """evidence.stall_time = evidence.earliest_stall_time = write.submit_time + context_.config.stall_timeout;
+        evidence.grace_end_time = {};
+        return evidence;""",
     ),
     "host_pause_is_evidence": Substitution(
         "mirror/detection/running_clock.cc", "kLatenessTolerance = 20ms", "kLatenessTolerance = 1h"

@@ -44,19 +44,14 @@ std::optional<EjectionDecision> StallDetector::EvaluateReplica(const Replica& re
     if (oldest_write == nullptr) oldest_write = &write;
     arrival_time = std::min(arrival_time, write.arrival_time);
   }
-  if (oldest_write != nullptr)
-    EvaluateBlockedWrite(replica, *oldest_write, arrival_time, get_survivor_mask(*oldest_write), decisions);
-
-  std::optional<EjectionDecision> earliest;
-  MonotonicTime prepare_time = MonotonicTime::max();
-  for (const EjectionDecision& decision : decisions) {
-    if (!earliest || decision.commit_time < earliest->commit_time) earliest = decision;
-    if (decision.commit_time == earliest->commit_time && decision.cause == earliest->cause)
-      earliest->survivor_mask |= decision.survivor_mask;
-    prepare_time = std::min(prepare_time, decision.prepare_time);
-    earliest->prepare_time = prepare_time;
+  if (oldest_write != nullptr) {
+    for (EjectionDecision& decision : ApplyEjectionRules(
+             CollectEvidence(replica, *oldest_write, arrival_time, get_survivor_mask(*oldest_write)))) {
+      decision.blocked_write = oldest_write;
+      decisions.push_back(decision);
+    }
   }
-  return earliest;
+  return SelectEarliestDecision(decisions);
 }
 
 void StallDetector::EvaluateAvailability(const Replica& replica, ReplicaMask peer_mask, bool may_retire,
@@ -82,42 +77,28 @@ void StallDetector::EvaluateAvailability(const Replica& replica, ReplicaMask pee
   }
 }
 
-void StallDetector::EvaluateBlockedWrite(const Replica& replica, const PendingWrite& write,
-                                         MonotonicTime arrival_time, ReplicaMask survivor_mask,
-                                         DecisionList& decisions) const {
+BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, const PendingWrite& write,
+                                                    MonotonicTime arrival_time,
+                                                    ReplicaMask survivor_mask) const {
   const MonotonicTime send_time =
       context_.HasAwaitedAttach(arrival_time) ? write.submit_time : context_.GetSendTime(write.submit_time);
-  const MonotonicTime stall_time = replica.health.GetStallTime(send_time);
-  decisions.push_back(
-      {Cause::kNoProgress,
-       std::min(replica.health.GetEarliestStallTime(write.submit_time), stall_time) - kStallPrepareLead,
-       std::max(stall_time, GetGraceEnd(survivor_mask)), survivor_mask, &write});
-
-  // A replica that makes progress is ejected only for a survivor that keeps up, and only if it lacks capacity
-  // or no queue explains the wait.
-  const MonotonicTime current_time = context_.clock.GetTime();
-  const Duration timeout = context_.config.request_deadline;
   const LoadEvidence& load = replica.health.load();
-  const MonotonicTime deadline =
-      std::max(arrival_time + timeout, send_time + GetMinReplyTimeout(arrival_time));
-  // A volume with little backlog cannot have caused the queue. Its write gets no more time after the queue
-  // than it spent in it, so a queue that ends early does not postpone the ejection.
-  const Duration queue_time = std::max<Duration>(load.GetQueueEndTime() - send_time, 0s);
-  MonotonicTime queued_deadline = deadline + queue_time - kQueueAllowance;
-  if (!replica.link.HasWriteBacklog())
-    queued_deadline = std::min(queued_deadline, send_time + 2 * queue_time);
+  BlockedWriteEvidence evidence{.send_time = send_time,
+                                .request_deadline = std::max(arrival_time + context_.config.request_deadline,
+                                                             send_time + GetMinReplyTimeout(arrival_time)),
+                                .stall_time = replica.health.GetStallTime(send_time),
+                                .earliest_stall_time = replica.health.GetEarliestStallTime(write.submit_time),
+                                .grace_end_time = GetGraceEnd(survivor_mask),
+                                .queue_end_time = load.GetQueueEndTime(),
+                                .has_write_backlog = replica.link.HasWriteBacklog()};
+  const std::optional<MonotonicTime> loss_time = load.GetCapacityLossTime(context_.clock.GetTime());
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
-    if (survivor->link.GetWriteServiceTime() > kHealthyLatency) continue;
-    const auto add_decision = [&](Cause cause, MonotonicTime evidence_time) {
-      const MonotonicTime commit_time =
-          std::max({deadline, evidence_time, survivor->health.last_late_reply_time() + kHealthyLatency});
-      decisions.push_back({cause, commit_time - kDeadlinePrepareLead, commit_time, survivor->mask(), &write});
-    };
-    add_decision(Cause::kRequestDeadline, queued_deadline);
-    const std::optional<MonotonicTime> loss_time = load.GetCapacityLossTime(current_time);
-    if (loss_time && LacksCapacity(load.sample(), survivor->health.load().sample()))
-      add_decision(Cause::kLowCapacity, *loss_time + kCapacityConfirmation);
+    const bool is_faster = loss_time && LacksCapacity(load.sample(), survivor->health.load().sample());
+    evidence.survivors.push_back({survivor->mask(), survivor->link.GetWriteServiceTime(),
+                                  survivor->health.last_late_reply_time(),
+                                  is_faster ? loss_time : std::nullopt});
   }
+  return evidence;
 }
 
 Duration StallDetector::GetMinReplyTimeout(MonotonicTime arrival_time) const {

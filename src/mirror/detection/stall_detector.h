@@ -3,32 +3,12 @@
 #include <optional>
 #include <string>
 
+#include "mirror/detection/ejection_rules.h"
 #include "mirror/io/write_path.h"
 
 namespace sidewinder {
 
-// When a required replica is to be ejected, if the evidence does not change.
-struct EjectionDecision {
-  enum class Cause {
-    kWriteError,
-    kNoProgress,
-    kRequestDeadline,
-    kLowCapacity,
-    kUnavailable,
-    kDataLost,
-    kRetired
-  };
-
-  Cause cause;
-  // Storing the record starts here, so that the survivor's latency adds nothing to the guest's wait.
-  MonotonicTime prepare_time;
-  MonotonicTime commit_time;
-  // The ejection is valid only in favour of one of these replicas.
-  ReplicaMask survivor_mask;
-  const PendingWrite* blocked_write = nullptr;
-};
-
-// Tells a stalled replica from a slow one. Reads the mirror's state and changes nothing.
+// Collects the evidence about each replica from the mirror's state, for the ejection rules. Changes nothing.
 class StallDetector {
  public:
   StallDetector(const MirrorContext& context, const WritePath& write_path)
@@ -62,12 +42,10 @@ class StallDetector {
   std::string DescribeDecision(const Replica& replica, const EjectionDecision& decision) const;
 
  private:
-  using DecisionList = absl::InlinedVector<EjectionDecision, 4>;
-
   void EvaluateAvailability(const Replica& replica, ReplicaMask peer_mask, bool may_retire,
                             DecisionList& decisions) const;
-  void EvaluateBlockedWrite(const Replica& replica, const PendingWrite& write, MonotonicTime arrival_time,
-                            ReplicaMask survivor_mask, DecisionList& decisions) const;
+  BlockedWriteEvidence CollectEvidence(const Replica& replica, const PendingWrite& write,
+                                       MonotonicTime arrival_time, ReplicaMask survivor_mask) const;
   // Returns how long a replica gets to answer even if the request that arrived at `arrival_time` is past its
   // deadline: kHealthyLatency, less what the attach has already spent on waiting for replicas.
   Duration GetMinReplyTimeout(MonotonicTime arrival_time) const;

@@ -45,9 +45,11 @@ inline constexpr Duration kLoadReportInterval = 100ms;
 // A lack of capacity must last this long, which a healthy pause does not.
 inline constexpr Duration kCapacityConfirmation = 500ms;
 static_assert(kCapacityConfirmation > kHealthyPause + RateHistory::kInterval);
+// The ejection is then complete by the request deadline.
+inline constexpr Duration kCapacityDeadlineLead = 100ms;
 // The slow replica's report, the peer's capacity probe and its report, and the confirmation.
 static_assert(RateHistory::kCurrentPeriod + RateHistory::kInterval + 3 * kLoadReportInterval + kHealthyPause +
                   kCapacityConfirmation <=
-              kDefaultRequestDeadline);
+              kDefaultRequestDeadline - kCapacityDeadlineLead);
 
 }  // namespace sidewinder

@@ -8,18 +8,18 @@ namespace sidewinder {
 Ejector::SuspectList Ejector::FindSuspects() {
   SuspectList failing;
   SuspectList retiring;
-  const auto judge_replica = [&](const Replica* replica, bool may_retire) {
+  const auto evaluate_replica = [&](const Replica* replica, bool may_retire) {
     const auto decision = detector_.EvaluateReplica(*replica, may_retire);
     if (!decision || !context_.clock.CheckDeadline(decision->prepare_time)) return;
     (decision->cause == EjectionDecision::Cause::kRetired ? retiring : failing)
         .push_back({replica, *decision});
   };
   for (const Replica* replica : context_.replicas.Select(context_.replicas.GetRequiredMask()))
-    judge_replica(replica, /*may_retire=*/true);
+    evaluate_replica(replica, /*may_retire=*/true);
   if (failing.empty()) return retiring;
   // A working replica is not retired while another one is failing. One that fails too leaves in the same
   // record.
-  for (const Suspect& suspect : retiring) judge_replica(suspect.replica, /*may_retire=*/false);
+  for (const Suspect& suspect : retiring) evaluate_replica(suspect.replica, /*may_retire=*/false);
   const auto get_rank = [this](const Suspect& suspect) {
     return std::pair(suspect.replica->mask() != failed_survivor_mask_, suspect.decision.commit_time);
   };

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/send_window.h"
 #include "tests/simulation/overload/queued_load.h"
 #include "tests/simulation/world/world.h"
 
@@ -20,7 +21,6 @@ constexpr std::array<Resource, 6> kResources{{{4 * kKiB, 400},
                                               {64 * kKiB, 1000},
                                               {64 * kKiB, 500}}};
 constexpr Duration kStep = 1ms;
-constexpr uint64_t kSocketBufferSize = 416 * kKiB;
 
 class OverloadRun {
  public:
@@ -33,7 +33,7 @@ class OverloadRun {
                 .volume_count = case_.busy_volume_count + 1,
                 .volume_size = 128 * kMiB,
                 .medium = {.size = 16 * kGiB},
-                .network = {.window_bytes = kSocketBufferSize},
+                .network = {.window_bytes = SendWindow::kMaxSize},
                 .checks_timing = false}) {}
 
   OverloadResult Run() {

@@ -51,7 +51,9 @@ Duration SimulatedLink::DrawLatency() const {
   const SimulatedNetworkOptions& options = network_.options_;
   SeededRandom& random = scheduler_.random();
   Duration latency = random.DrawDuration(options.min_latency, options.max_latency);
-  for (Duration timeout = kMinRetransmissionTimeout; random.DrawBool(options.loss_probability); timeout *= 2)
+  const bool is_lossy = options.lossy_node.empty() || sides_[kServerSide].node == options.lossy_node;
+  const double loss_probability = is_lossy ? options.loss_probability : 0;
+  for (Duration timeout = kMinRetransmissionTimeout; random.DrawBool(loss_probability); timeout *= 2)
     latency += timeout;
   return std::min(latency, SimulatedNetwork::kMaxDelay);
 }

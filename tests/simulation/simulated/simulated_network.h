@@ -22,6 +22,7 @@ struct SimulatedNetworkOptions {
   uint64_t bytes_per_second = 0;
   // The probability that a segment is lost. It is sent again after 200 ms, doubling with each further loss.
   double loss_probability = 0;
+  std::string lossy_node;  // If set, only its links lose segments.
   // The probability that a delivery is split at a random byte, applied again to the remainder.
   double split_probability = 0.2;
 };

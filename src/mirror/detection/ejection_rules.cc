@@ -1,0 +1,56 @@
+#include "mirror/detection/ejection_rules.h"
+
+#include <algorithm>
+
+#include "mirror/detection/timing.h"
+
+namespace sidewinder {
+namespace {
+
+// Queue time postpones the deadline. A volume with little backlog cannot have caused the queue, so its write
+// gets no more time after the queue than it spent in it.
+MonotonicTime GetQueuedDeadline(const BlockedWriteEvidence& evidence) {
+  const Duration queue_time = std::max<Duration>(evidence.queue_end_time - evidence.send_time, 0s);
+  const MonotonicTime deadline = evidence.request_deadline + queue_time - kQueueAllowance;
+  return evidence.has_write_backlog ? deadline : std::min(deadline, evidence.send_time + 2 * queue_time);
+}
+
+}  // namespace
+
+DecisionList ApplyEjectionRules(const BlockedWriteEvidence& evidence) {
+  DecisionList decisions{{EjectionDecision::Cause::kNoProgress,
+                          std::min(evidence.earliest_stall_time, evidence.stall_time) - kStallPrepareLead,
+                          std::max(evidence.stall_time, evidence.grace_end_time), 0}};
+  for (const BlockedWriteEvidence::Survivor& survivor : evidence.survivors) {
+    decisions.front().survivor_mask |= survivor.mask;
+    // A replica that makes progress is ejected only for a survivor that keeps up, and only if it lacks
+    // capacity or no queue explains the wait.
+    if (survivor.write_service_time > kHealthyLatency) continue;
+    const auto add_decision = [&](EjectionDecision::Cause cause, MonotonicTime deadline,
+                                  MonotonicTime evidence_time) {
+      const MonotonicTime commit_time =
+          std::max({deadline, evidence_time, survivor.last_late_reply_time + kHealthyLatency});
+      decisions.push_back({cause, commit_time - kDeadlinePrepareLead, commit_time, survivor.mask});
+    };
+    add_decision(EjectionDecision::Cause::kRequestDeadline, evidence.request_deadline,
+                 GetQueuedDeadline(evidence));
+    if (survivor.capacity_loss_time) {
+      add_decision(EjectionDecision::Cause::kLowCapacity, evidence.request_deadline - kCapacityDeadlineLead,
+                   *survivor.capacity_loss_time + kCapacityConfirmation);
+    }
+  }
+  return decisions;
+}
+
+std::optional<EjectionDecision> SelectEarliestDecision(const DecisionList& decisions) {
+  if (decisions.empty()) return std::nullopt;
+  EjectionDecision earliest = std::ranges::min(decisions, {}, &EjectionDecision::commit_time);
+  for (const EjectionDecision& decision : decisions) {
+    if (decision.commit_time == earliest.commit_time && decision.cause == earliest.cause)
+      earliest.survivor_mask |= decision.survivor_mask;
+    earliest.prepare_time = std::min(earliest.prepare_time, decision.prepare_time);
+  }
+  return earliest;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,63 @@
+#include "mirror/detection/ejection_rules.h"
+
+#include <gtest/gtest.h>
+
+#include "mirror/detection/load_evidence.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr MonotonicTime kBlockedWriteTime(100s);
+
+// The suspect makes progress, the write is in no queue, and the survivor keeps up.
+BlockedWriteEvidence CreateLateWriteEvidence() {
+  return {.send_time = kBlockedWriteTime,
+          .request_deadline = kBlockedWriteTime + 1700ms,
+          .stall_time = kBlockedWriteTime + 60s,
+          .earliest_stall_time = kBlockedWriteTime + 60s,
+          .survivors = {{.mask = 1}}};
+}
+
+void ExpectDecision(const BlockedWriteEvidence& evidence, EjectionDecision::Cause cause, Duration delay) {
+  const EjectionDecision decision = SelectEarliestDecision(ApplyEjectionRules(evidence)).value();
+  EXPECT_EQ(decision.cause, cause);
+  EXPECT_EQ((decision.commit_time - kBlockedWriteTime) / 1ms, delay / 1ms);
+  EXPECT_EQ(decision.survivor_mask, 1U);
+}
+
+TEST(EjectionRulesTest, OnlyTimeOutsideQueuesCounts) {
+  BlockedWriteEvidence evidence = CreateLateWriteEvidence();
+  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 1700ms);
+  evidence.queue_end_time = kBlockedWriteTime + 1s;
+  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2s);
+  evidence.has_write_backlog = true;
+  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2500ms);
+}
+
+TEST(EjectionRulesTest, ConfirmedLackOfCapacityOverridesTheQueue) {
+  BlockedWriteEvidence evidence = CreateLateWriteEvidence();
+  evidence.queue_end_time = kBlockedWriteTime + 10s;
+  evidence.survivors[0].capacity_loss_time = kBlockedWriteTime + 1500ms;
+  ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 2s);
+}
+
+TEST(EjectionRulesTest, SlowSurvivorLeavesOnlyTheStallRule) {
+  BlockedWriteEvidence evidence = CreateLateWriteEvidence();
+  evidence.survivors[0].write_service_time = 1100ms;
+  ExpectDecision(evidence, EjectionDecision::Cause::kNoProgress, 60s);
+}
+
+TEST(LacksCapacityTest, OnlyTheCurrentRateOfThePeerCounts) {
+  const Throughput slow_rate{100, 1 * kMiB};
+  const Throughput fast_rate = slow_rate.Scale(5);
+  LoadSample suspect{
+      .server_requests = {slow_rate, slow_rate}, .volume_writes = slow_rate, .has_path_backlog = true};
+  EXPECT_TRUE(LacksCapacity(suspect, {.server_writes = {fast_rate, fast_rate}, .volume_writes = fast_rate}));
+  // A peer that has thawed completes its backlog at once.
+  EXPECT_FALSE(LacksCapacity(suspect, {.server_writes = {slow_rate, fast_rate}, .volume_writes = fast_rate}));
+  suspect.has_path_backlog = false;
+  EXPECT_FALSE(LacksCapacity(suspect, {.server_writes = {fast_rate, fast_rate}, .volume_writes = fast_rate}));
+}
+
+}  // namespace
+}  // namespace sidewinder
