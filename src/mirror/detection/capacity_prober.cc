@@ -10,6 +10,8 @@ namespace {
 constexpr double kProbeRateFactor = 1.5 * kCapacityFactor;
 // A suspect that delivers enough to need more than this is not worth the traffic.
 constexpr Throughput kMaxProbeThroughput{60'000, 512 * kMiB};
+// A lossy link delivers in bursts, which the probes must outpace too.
+constexpr Throughput kMinSuspectThroughput{500, 8 * kMiB};
 constexpr double kMaxProbeWindow = 192;  // Leaves control credits for other requests.
 constexpr Duration kMaxProbeLatency = 60ms;
 constexpr Duration kProbeSendInterval = 5ms;
@@ -18,6 +20,12 @@ constexpr Duration kProbeSendInterval = 5ms;
 constexpr Duration kProbeRampTime = 250ms;
 constexpr Duration kProbeResultTime = 2 * RateHistory::kCurrentPeriod;
 constexpr Duration kProbeRepeatInterval = 10s;
+
+// Returns the mean size of the suspect's requests, in whole blocks.
+uint64_t GetProbeSize(const Throughput& requests) {
+  const double mean_size = requests.bytes_per_second / std::max(requests.operations_per_second, 1.0);
+  return std::clamp(AlignDown(static_cast<uint64_t>(mean_size), kBlockSize), kBlockSize, kMaxDataLength);
+}
 
 }  // namespace
 
@@ -41,7 +49,7 @@ void CapacityProber::Advance() {
 bool CapacityProber::IsSuspect(const Replica& suspect, Duration min_delay) const {
   const LoadSample& sample = suspect.health.load().sample();
   return suspect.IsRequired() && sample.has_path_backlog && !sample.max_device_capacity &&
-         sample.IsCurrent(context_.clock.GetTime()) && sample.server_requests.current.Exceeds({}) &&
+         sample.IsCurrent(context_.clock.GetTime()) &&
          kMaxProbeThroughput.Exceeds(sample.server_requests.current.Scale(kProbeRateFactor)) &&
          suspect.link.GetOldestRequestAge(CreditClass::kWrite) >= min_delay;
 }
@@ -86,11 +94,13 @@ void CapacityProber::SendProbes(const Replica& suspect, Replica& peer) {
   context_.clock.WakeAfter(kProbeSendInterval);
   if (!IsSuspect(suspect, 0s) || peer.link.GetOldestRequestAge(CreditClass::kWrite) > kMaxProbeLatency)
     return;
-  const auto [operation_rate, byte_rate] = suspect.health.load().sample().server_requests.current;
-  const auto block_count = static_cast<uint64_t>(byte_rate / operation_rate / kBlockSize);
-  const uint64_t probe_size = std::clamp(block_count * kBlockSize, kBlockSize, kMaxDataLength);
-  const std::chrono::duration<double> interval(1 / kProbeRateFactor /
-                                               std::max(operation_rate, byte_rate / probe_size));
+  const RecentThroughput& requests = suspect.health.load().sample().server_requests;
+  const uint64_t probe_size = GetProbeSize(requests.peak);
+  const double min_rate = std::min(kMinSuspectThroughput.operations_per_second,
+                                   kMinSuspectThroughput.bytes_per_second / probe_size);
+  const double suspect_rate = std::max(
+      {requests.current.operations_per_second, requests.current.bytes_per_second / probe_size, min_rate});
+  const std::chrono::duration<double> interval(1 / (kProbeRateFactor * suspect_rate));
   const MonotonicTime current_time = context_.clock.GetTime();
   run_->next_send_time = std::max(run_->next_send_time, current_time - kMaxProbeLatency);
   Buffer payload;
