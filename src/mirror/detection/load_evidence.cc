@@ -13,6 +13,10 @@ constexpr Duration kMaxGapAllowance = 5s;
 // No working link or CPU of a server is saturated below both of these rates.
 constexpr Throughput kMinServerCapacity{500, 2 * kMiB};
 
+bool IsServerLoaded(const LoadSample& sample) {
+  return !kMinServerCapacity.Exceeds(sample.server_requests.peak);
+}
+
 }  // namespace
 
 bool LoadSample::IsCurrent(MonotonicTime current_time) const {
@@ -48,12 +52,19 @@ void LoadEvidence::RecordSample(const LoadSample& sample, MonotonicTime wait_sta
   sample_ = sample;
   sample_.volume_writes = writes_.GetHistory(sample.time).GetCurrent();
   sample_.has_path_backlog = std::max(wait_start, receipt_time_) < sample.time - kHealthyPause;
+  if (sample.max_device_capacity || sample_.has_path_backlog || IsServerLoaded(sample))
+    congestion_time_ = sample.time;
 }
 
+// At a few operations per second, single reports miss the evidence. That does not undo a confirmation.
 void LoadEvidence::RecordComparison(bool lacks_capacity, MonotonicTime current_time) {
-  capacity_loss_time_ =
-      lacks_capacity ? std::optional(GetCapacityLossTime(current_time).value_or(current_time)) : std::nullopt;
-  comparison_time_ = current_time;
+  capacity_loss_time_ = GetCapacityLossTime(current_time);
+  if (lacks_capacity) {
+    capacity_loss_time_ = capacity_loss_time_.value_or(current_time);
+    comparison_time_ = current_time;
+  } else if (capacity_loss_time_ && comparison_time_ < *capacity_loss_time_ + kCapacityConfirmation) {
+    capacity_loss_time_.reset();
+  }
 }
 
 std::optional<MonotonicTime> LoadEvidence::GetCapacityLossTime(MonotonicTime current_time) const {
@@ -61,16 +72,16 @@ std::optional<MonotonicTime> LoadEvidence::GetCapacityLossTime(MonotonicTime cur
 }
 
 // A write is behind the volume's own data while the stream keeps delivering full frames. Once the server has
-// it, it is in a queue unless the disk is serving some write for long.
+// it, it is in a queue unless the disk is serving some write for long. No queue forms without a saturated
+// resource.
 MonotonicTime LoadEvidence::GetQueueEndTime() const {
-  const bool is_server_loaded = !kMinServerCapacity.Exceeds(sample_.server_requests.peak);
   // On a congested link, TCP starves single connections for seconds. A volume that already waits long for its
   // own backlog gains little from ejecting for that.
   const Duration gap_allowance =
       std::clamp<Duration>(2 * (last_queue_time_ - kHealthyLatency), 0s, kMaxGapAllowance);
   const MonotonicTime link_time = std::max(
-      receipt_time_, is_server_loaded ? complete_group_start_time_ + gap_allowance : MonotonicTime{});
-  return std::min(link_time, sample_.time - sample_.write_service_time);
+      receipt_time_, IsServerLoaded(sample_) ? complete_group_start_time_ + gap_allowance : MonotonicTime{});
+  return std::min({link_time, sample_.time - sample_.write_service_time, congestion_time_});
 }
 
 }  // namespace sidewinder

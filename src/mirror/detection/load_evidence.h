@@ -50,20 +50,21 @@ class LoadEvidence {
   const LoadSample& sample() const { return sample_; }
   // Returns until when the unanswered writes are known to have waited in a queue that moves.
   MonotonicTime GetQueueEndTime() const;
-  // Since when every comparison has found a lack of capacity.
+  // Since when the comparisons have found a lack of capacity.
   std::optional<MonotonicTime> GetCapacityLossTime(MonotonicTime current_time) const;
 
  private:
   LoadSample sample_;
   ThroughputMeter writes_;
   MonotonicTime receipt_time_;
+  MonotonicTime congestion_time_;  // Of the last sample in which a resource may have been saturated.
   Duration last_queue_time_{};
   // Replies are counted in groups of at least one full frame.
   uint64_t group_byte_count_ = 0;
   MonotonicTime group_start_time_;
   MonotonicTime complete_group_start_time_;
   std::optional<MonotonicTime> capacity_loss_time_;
-  MonotonicTime comparison_time_;
+  MonotonicTime comparison_time_;  // Of the last one that found a lack of capacity.
 };
 
 }  // namespace sidewinder
