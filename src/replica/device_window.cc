@@ -177,6 +177,10 @@ void DeviceWindow::UpdateCongestion(const Operation& operation, bool was_queued,
                         ? 1
                         : GetMinimumFactor(current_time);
   if (was_queued && latency > GetQueue(operation.kind).GetTargetLatency()) saturation_time_ = current_time;
+  // A device that is idle and fast without a drain has no queue left.
+  if (operation.is_alone && latency < kMinQueueDelay &&
+      operation.start_time >= drain_sample_time_ + kTargetQueueDelay)
+    saturation_time_ = {};
   if (!HasStandingQueue()) return;
   shared_queue_.start_time = operation.start_time;
   shared_queue_.completion_time = current_time;
