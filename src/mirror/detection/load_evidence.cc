@@ -51,7 +51,9 @@ void LoadEvidence::RecordReply(uint64_t byte_count, bool is_write, MonotonicTime
 void LoadEvidence::RecordSample(const LoadSample& sample, MonotonicTime wait_start) {
   sample_ = sample;
   sample_.volume_writes = writes_.GetHistory(sample.time).GetCurrent();
-  sample_.has_path_backlog = std::max(wait_start, receipt_time_) < sample.time - kHealthyPause;
+  // Receipts are requested only for late writes.
+  sample_.has_path_backlog = wait_start < sample.time - kLoadReportAge - kLoadReportInterval &&
+                             receipt_time_ < sample.time - kHealthyPause;
   if (sample.max_device_capacity || sample_.has_path_backlog || IsServerLoaded(sample))
     congestion_time_ = sample.time;
 }

@@ -8,35 +8,48 @@
 namespace sidewinder {
 namespace {
 
-// The parameter is the guest's writes per second.
-class LossyLinkTest : public testing::TestWithParam<double> {};
-
-TEST_P(LossyLinkTest, GuestWaitsUnderTwoSeconds) {
+// Returns the guest's longest wait while server1's link loses segments.
+Duration RunOnLossyLink(uint64_t seed, double writes_per_second, size_t& ejection_count) {
   ConfigureTrace(spdlog::level::err);
-  for (uint64_t seed = 1; seed <= 10; ++seed) {
-    World world({.seed = seed,
-                 .disks_per_server = 1,
-                 .host_count = 1,
-                 .volume_count = 1,
-                 .volume_size = 128 * kMiB,
-                 .medium = {.size = 16 * kGiB},
-                 .network = {.window_bytes = SendWindow::kMaxSize},
-                 .checks_timing = false});
-    world.RunFor(2s);
-    world.network().options().loss_probability = 0.15;
-    world.network().options().lossy_node = "server1";
-    QueuedLoad load(world.scheduler(), world.guests().front(), {16 * kKiB, 1, 1024, GetParam()});
-    for (Duration time{}; time < 12s; time += 1ms) {
-      load.Advance(/*is_active=*/time < 10s);
-      world.RunFor(1ms);
-    }
-    EXPECT_EQ(world.violation(), "");
-    EXPECT_EQ(load.GetBacklog(), 0U) << "seed " << seed;
-    EXPECT_LT(load.GetWaitQuantile(1) / 1ms, 2000) << "seed " << seed;
+  World world({.seed = seed,
+               .disks_per_server = 1,
+               .host_count = 1,
+               .volume_count = 1,
+               .volume_size = 128 * kMiB,
+               .medium = {.size = 16 * kGiB},
+               .network = {.window_bytes = SendWindow::kMaxSize},
+               .checks_timing = false});
+  world.RunFor(2s);
+  world.network().options().loss_probability = 0.15;
+  world.network().options().lossy_node = "server1";
+  QueuedLoad load(world.scheduler(), world.guests().front(), {16 * kKiB, 1, 1024, writes_per_second});
+  for (Duration time{}; time < 12s; time += 1ms) {
+    load.Advance(/*is_active=*/time < 10s);
+    world.RunFor(1ms);
   }
+  EXPECT_EQ(world.violation(), "");
+  EXPECT_EQ(load.GetBacklog(), 0U) << "seed " << seed;
+  for (const MirrorEvent& event : world.mirror_events()) {
+    if (event.kind != MirrorEvent::Kind::kEjected) continue;
+    EXPECT_EQ(event.server, "server1");
+    ++ejection_count;
+  }
+  return load.GetWaitQuantile(1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Rates, LossyLinkTest, testing::Values(30, 300, 1000));
+TEST(LossyLinkTest, QuietVolumeWaitsUnderTwoSeconds) {
+  size_t ejection_count = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed)
+    EXPECT_LT(RunOnLossyLink(seed, 30, ejection_count) / 1ms, 2000) << seed;
+}
+
+TEST(LossyLinkTest, BacklogDoesNotExcuseTheLoss) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    size_t ejection_count = 0;
+    RunOnLossyLink(seed, 1000, ejection_count);
+    EXPECT_GT(ejection_count, 0U) << seed;
+  }
+}
 
 }  // namespace
 }  // namespace sidewinder

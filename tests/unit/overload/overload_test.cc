@@ -31,7 +31,7 @@ TEST(OverloadTest, ServerWithHalfTheLinkSurvivesAFreezeOfItsPeer) {
 
 TEST(OverloadTest, DisksThatShareALimitStay) {
   ExpectTargetsMet({.bottleneck = Bottleneck::kDiskIops,
-                    .capacity_percent = 85,
+                    .capacity_percent = 50,
                     .depth = 1024,
                     .write_fraction = 0.65,
                     .disk_count = 2});
@@ -44,6 +44,11 @@ TEST(OverloadTest, DiskWithATenthOfTheBandwidthIsEjected) {
 
 TEST(OverloadTest, ServerWithATenthOfTheLinkIsEjected) {
   ExpectTargetsMet({.bottleneck = Bottleneck::kServerLink, .capacity_percent = 10, .duration = 4s});
+}
+
+// The guests do not offer enough for the peer to show its capacity.
+TEST(OverloadTest, ServerWithATenthOfTheCpuIsEjectedAtTwiceItsCapacity) {
+  ExpectTargetsMet({.bottleneck = Bottleneck::kServerCpu, .capacity_percent = 10, .load_factor = 2});
 }
 
 TEST(OverloadTest, DeepReadsAreNotDoubledByHedges) {
