@@ -41,3 +41,37 @@ simulator, and one at 30 IOPS 3.1 s.
 
 The independent audit saw quiet volumes ejected on 512 MiB disks, probably because their 64 MiB journals had filled. A write that waits
 for moving write-back now counts as queued.
+
+## Links and CPUs: probe writes and a send window
+
+The passive comparison had two faults. It needed guests to offer four times the slow replica's rate, so five simulated cases with a tenth of
+the link or CPU were never ejected. To catch short bursts it also used the peak of the last 2 s, and a peer that completed its backlog after a
+thaw then ejected a replica with half its capacity, in 3 of 120 cases on a local cluster. So two designs that had been rejected by argument
+were built after all.
+
+| Change | Effect by itself |
+| --- | --- |
+| Probe writes to the peer, and no peak rates | All link and CPU cases of the simulator met their targets. On a local cluster the ejections after a thaw ended, but a server with half the CPU time was ejected in 2 of 12 cases: its write-back took CPU time, and probes cause none. |
+| Write-back counts in the suspect's rate | No false ejection in 12 such cases. |
+| A send window with a target of 50 ms | No effect on ten machines, whose capped links drop packets at 50 ms. Quiet p99 109–310 ms. The target had been chosen to stay above delayed acknowledgements; a minimum of three segments does that instead. |
+| A target of 20 ms | Quiet p99 67–306 ms, no ejection in two runs. These runs had an MTU of 9,000. The 3 ejections and 0.4–1.0 s before were at 60,000, where a connection's congestion window is one or two segments, so they are not comparable. |
+| Write-back keeps 2 ms at the device while no guest waits | A quiet volume's mean latency 2 s after the backlog fell from 50–97 ms to 14–27 ms under an IOPS limit. |
+
+Rate-paced probes were rejected on paper: several volumes would each send the whole deficit, and queue seconds of work at an equally slow peer.
+
+The simulator's lossy link delivers in bursts at about the offered rate, so the lack of capacity comes and goes. With probes at a minimum rate, 7 of 20
+runs at 300 and 1,000 IOPS still wait 2.3–5.4 s; 9 had waited 3.5–9.9 s. Retransmission counts would not help: a shallow switch buffer gives an
+overloaded link the same loss. On ten machines, 15% loss on one server's replies gave at most 1.7 s at depths 1 to 256.
+
+## Failing seeds of the detector
+
+300,000 seeds had 12 late writes or false ejections, of these kinds.
+
+| Cause | Change |
+| --- | --- |
+| At 5–15 operations per second, one report without a saturated device restarted the 500 ms of confirmation. | A confirmed result survives gaps of 400 ms. |
+| A disk with random latencies of seconds completed three operations in order, which excused a write but did not count as saturation. | Only a saturated resource excuses. |
+| Within 2 s of an earlier saturation, a step to a constant 300 ms was taken for a queue, and the window stayed at 30 operations per second. | A lone fast operation ends the congestion. |
+
+Two disks behind one limit took each other's remaining queue for base latency during a drain (quiet p99 496 ms at 200 IOPS). A drain now raises the
+base latency only if it did not lower the latency (255 ms). With four such disks the minimum windows add up to 0.3–1.0 s.

@@ -207,7 +207,8 @@ void DeviceWindow::UpdateBaseLatency(const Operation& operation, Duration busy_t
   if (operation.is_alone && (current_time < drain_end_time_ || !IsCongested(current_time))) {
     // What looked like a queue was a rise of the base latency, so the window may grow quickly again.
     if (latency > 4 * GetQueue(operation.kind).GetTargetLatency()) saturation_time_ = {};
-    base_latency = latency;
+    // A drain that has lowered the latency has met a queue, of which other disks may have left a part.
+    if (current_time >= drain_end_time_ || latency >= drained_latency_ * 7 / 8) base_latency = latency;
     if (operation.kind == drained_kind_ &&
         (operation.start_time >= drain_sample_time_ || latency < kMinQueueDelay / 4))
       drain_end_time_ = {};
@@ -231,6 +232,7 @@ void DeviceWindow::StartDrainIfDue(const Operation& operation, MonotonicTime cur
   drain_sample_time_ = current_time + latency * 3 / 4;
   drain_end_time_ = current_time + 3 * latency;
   drained_kind_ = operation.kind;
+  drained_latency_ = current_time - operation.start_time;
 }
 
 }  // namespace sidewinder

@@ -116,6 +116,7 @@ class DeviceWindow {
   MonotonicTime drain_end_time_;
   MonotonicTime drain_sample_time_;  // Other disks that share the queue have drained by then.
   OperationKind drained_kind_{};
+  Duration drained_latency_{};  // When the drain began.
 };
 
 }  // namespace sidewinder

@@ -35,6 +35,16 @@ TEST_F(StreamTest, ReadsWritesZeroesAndHashes) {
   EXPECT_EQ(report.resync_bytes_total(), 2 * kBlockSize);
 }
 
+TEST_F(StreamTest, ProbeWriteChangesNoData) {
+  Frame probe = MakeWriteRequest(kFirstBlock, 7);
+  probe.header.type = FrameType::kProbeWrite;
+  const Frame reply = client_->RunRequest(probe);
+  EXPECT_EQ(reply.header.status, FrameStatus::kOk);
+  EXPECT_EQ(reply.header.mark.mount_id, 0u);
+  EXPECT_EQ(client_->ReadByte(0), 0);
+  EXPECT_EQ(server_.ConnectClient()->GetRequestStatus(probe), FrameStatus::kInvalidRequest);
+}
+
 TEST_F(StreamTest, FenceSurvivesPowerLoss) {
   EXPECT_EQ(server_.ConnectClient()->OpenStream(MakeStreamId(1, 5, 50, 3)).previous_fence().generation(), 1u);
   server_.RestartProcess();
