@@ -137,7 +137,8 @@ PLANTED_BUGS = {
     "plain_deadline": Substitution(
         "mirror/detection/stall_detector.cc",
         "  return evidence;",
-        """evidence.stall_time = evidence.earliest_stall_time = write.submit_time + context_.config.stall_timeout;
+        """evidence.stall_time = write.submit_time + context_.config.stall_timeout;
+        evidence.earliest_stall_time = evidence.stall_time;
         evidence.grace_end_time = {};
         return evidence;""",
     ),

@@ -10,8 +10,9 @@ constexpr Duration kAllowedLag = 500ms;
 constexpr double kMinAllowedWriteCount = 16;
 // A target that has kept up and then freezes is silent for this long before it exceeds the allowed lag.
 constexpr Duration kMaxTargetSilence = kAllowedLag / 2;
-// Twice the ratio up to which pacing is promised, as a margin for noise.
-constexpr double kMaxCapacityRatio = 4;
+// Pacing is promised up to a ratio of 2. A paced source looks twice as fast as it is, because it does its
+// write-back while idle. The rest is a margin for noise.
+constexpr double kMaxCapacityRatio = 6;
 
 double GetDecayFactor(Duration elapsed) { return std::exp(-ToSeconds(elapsed) / ToSeconds(kAllowedLag)); }
 
