@@ -17,6 +17,20 @@ a stopped queue now retries after each change.
 It rejects or drops `<reconnect>` on an NBD disk. `<qemu:commandline>` could pass the option, but hides the disk from libvirt. The default XML
 is now vhost-user, whose only extra requirement is shared guest memory.
 
+## The package under systemd and AppArmor
+
+A Debian 12 virtual machine with libvirt 9.0 and the package ran a nested guest on the printed XML, set up by `docs/deployment.md`. One run each:
+
+| Check | Result |
+| --- | --- |
+| Shutdown with a guest that ignores the request | systemd stopped the host daemon 0.6 s after `libvirt-guests` had timed out |
+| Boot with `virsh autostart` | The guest started and wrote |
+| The socket appears 45 s after `virsh start` | The vhost-user guest waited for it, and started |
+| An enforcing AppArmor profile, with the package's rule | Guests start, on both front ends |
+| The same without the rule | They start too, with no denial |
+
+So this run shows that the rule is harmless, and not that it is needed. Probably kernel 6.1 does not check a connection to a socket's path.
+
 ## NBD_CMD_DISC
 
 A client sent 8,200 writes and `NBD_CMD_DISC`, and closed its socket. Commit 4ed11a3 wrote 8,195 of them, and 6,104 with an IOPS limit.

@@ -20,6 +20,6 @@ Using the product as an operator showed status that was falsely good or falsely 
 `bench/fleet_scale.py` on 12 cores of a busy machine: a list of one host, server or disk took 0.1-0.5 s, and a list of the whole fleet by
 activity 2.2-3.9 s, since it asks 4,000 hosts. The dashboard built its whole page under one lock, and cached it for three times the build time.
 With that list open, the page was grey and its health "unknown" in 11 of 15 samples, and every other viewer waited too.
-The list is now a request of its own, with its own cache and age.
+The list is now a request of its own, with its own cache and age, and the health was current in 15 of 15 samples.
 
 A sorted list also left out, without a word, the volumes whose host did not answer, which are the likeliest to be slow. It now counts them.
