@@ -12,6 +12,7 @@
 #include "mirror/repair/resync.h"
 #include "mirror/repair/resync_watchdog.h"
 #include "mirror/repair/scrubber.h"
+#include "mirror/repair/write_failure_monitor.h"
 #include "mirror/status_report.h"
 
 namespace sidewinder {
@@ -200,6 +201,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
       AdvanceResyncs();
     }
     membership_.Advance();
+    write_failure_monitor_.Advance();
     write_path_.Advance();
     read_path_.Advance();
     if (!context_.is_serving || !detach_callbacks_.empty()) return;
@@ -331,7 +333,11 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     if (replica.IsRequired() && replica.IsUsable()) write_path_.ResendWrites(replica);
   }
 
-  void HandleStreamClosed(Replica& replica) override { membership_.CancelResync(replica); }
+  void HandleStreamClosed(Replica& replica) override {
+    replica.is_failing_writes = false;
+    if (replica.IsInSync() && !is_stopped_) context_.DistrustUnsettledRanges();
+    membership_.CancelResync(replica);
+  }
 
   void HandleDivergence(ByteRange range) override { read_path_.InvalidateReads(range); }
 
@@ -364,6 +370,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   DamageRepairer repairer_{context_, read_path_};
   ResyncWatchdog watchdog_{context_};
   CapacityProber capacity_prober_{context_};
+  WriteFailureMonitor write_failure_monitor_{context_};
   Scrubber scrubber_{context_, write_path_, read_path_, repairer_};
   IntentCleaner intent_cleaner_{context_, write_path_};
   std::optional<Recovery> recovery_;

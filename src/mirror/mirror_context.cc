@@ -68,6 +68,10 @@ void MirrorContext::RecordDivergence(ByteRange range) {
   clock.WakeNow();
 }
 
+void MirrorContext::DistrustUnsettledRanges() {
+  for (const ByteRange range : std::exchange(unsettled_ranges, {}).GetRuns()) RecordDivergence(range);
+}
+
 Duration MirrorContext::AddJitter(Duration delay) const {
   return delay - Duration(environment.loop.GenerateRandom() % (delay.count() / 2 + 1));
 }

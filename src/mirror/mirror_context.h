@@ -42,6 +42,8 @@ struct MirrorContext {
   void RecordMissedWrite(Replica& replica, ByteRange range);
   // Notes that the replicas may hold different bytes in `range`, none of them acknowledged.
   void RecordDivergence(ByteRange range);
+  // Records the divergence of `unsettled_ranges`, and empties them.
+  void DistrustUnsettledRanges();
   // Makes reads include the writes that are now outstanding, and keeps their intent, until they complete.
   void RaiseMinClearSequence() { min_clear_sequence = last_write_sequence; }
 
@@ -76,6 +78,8 @@ struct MirrorContext {
 
   // Blocks in which the required replicas may differ once their outstanding writes succeed.
   BlockSet unreconciled_blocks;
+  // Copies of these ranges included writes that a source had failed. It completes them, unless it crashes.
+  RangeSet unsettled_ranges;
   // A comparison that spans a change of this counter is void.
   uint64_t divergence_count = 0;
 

@@ -61,6 +61,9 @@ struct Replica {
   bool is_removed = false;  // No longer in the layout.
   bool is_lost = false;     // Declared by an operator. It is never opened again.
   bool is_missing = false;
+  // From a write error on the open stream until its disk works again.
+  bool is_failing_writes = false;
+  bool has_failed_rejoin_record = false;  // It is in sync, but could not store the committed record.
   ReplicaHealth health;
   DamageMap damage;
   ReplicaLink link;
@@ -130,6 +133,9 @@ class ReplicaSet {
 
   ReplicaMask GetInSyncMask() const { return GetMask(&Replica::IsInSync); }
   ReplicaMask GetRequiredMask() const { return GetMask(&Replica::IsRequired); }
+  bool AreSourcesFailingWrites() const {
+    return (GetInSyncMask() & ~GetMask(&Replica::is_failing_writes)) == 0;
+  }
   ReplicaMask GetRecordMask(const pb::MembershipRecord& record) const;
   // Returns the retiring replicas that the volume no longer needs.
   ReplicaMask GetSurplusMask() const;

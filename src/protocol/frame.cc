@@ -81,9 +81,10 @@ absl::Status ValidateFrameHeader(const FrameHeader& header) {
 absl::Status GetReplyStatus(const Frame& reply) {
   if (reply.header.status == FrameStatus::kOk) return absl::OkStatus();
   const std::string message = GetErrorMessage(reply.payload);
+  const bool is_refusal = (reply.header.flags & kRefusalFlag) != 0;
   switch (reply.header.status) {
     case FrameStatus::kNoSpace:
-      return SetRefusal(absl::ResourceExhaustedError(message), (reply.header.flags & kRefusalFlag) != 0);
+      return SetRefusal(absl::ResourceExhaustedError(message), is_refusal);
     case FrameStatus::kDamaged:
       return absl::DataLossError("the range has damaged sectors");
     case FrameStatus::kFenced:
@@ -99,7 +100,7 @@ absl::Status GetReplyStatus(const Frame& reply) {
     case FrameStatus::kAccessDenied:
       return absl::PermissionDeniedError("the server does not accept this host's grant");
     default:
-      return absl::InternalError(message);
+      return SetRefusal(absl::InternalError(message), is_refusal);
   }
 }
 

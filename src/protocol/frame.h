@@ -75,10 +75,12 @@ enum class FrameStatus : uint8_t {
 // Resync, rebuild, reconciliation or scrub traffic: the server meters it. Valid on kRead to kHash.
 inline constexpr uint8_t kBackgroundFlag = 1;
 inline constexpr uint8_t kReplyFlag = 2;
-// On a kNoSpace reply: the write has had no effect and will have none.
+// On a kNoSpace or kIoError reply: the write has had no effect and will have none, or the read overlaps a
+// write that failed and may still take effect.
 inline constexpr uint8_t kRefusalFlag = 4;
 // Requires OpenReply::supports_checksums. A kWriteZeroes of at most kMaxDataLength then makes its range read
-// as damaged. A kHash then adds checksums to the unprotected data in its range, and has an empty reply.
+// as damaged. A kHash then adds checksums to the unprotected data in its range, and has an empty reply. A
+// kRead that was refused without this flag then includes the failed writes.
 inline constexpr uint8_t kChecksumFlag = 128;
 
 // The wire layout, little-endian. `payload_size` bytes follow. An error reply other than kFenced to a kOpen
@@ -100,6 +102,7 @@ struct FrameHeader {
   bool IsBackground() const { return (flags & kBackgroundFlag) != 0; }
   bool IsReply() const { return (flags & kReplyFlag) != 0; }
   bool IsUnreadableWrite() const { return type == FrameType::kWriteZeroes && (flags & kChecksumFlag) != 0; }
+  bool IncludesFailedWrites() const { return type == FrameType::kRead && (flags & kChecksumFlag) != 0; }
   bool IsProtection() const { return type == FrameType::kHash && (flags & kChecksumFlag) != 0; }
   bool IsWrite() const { return type == FrameType::kWrite || type == FrameType::kWriteZeroes; }
   // See FrameType::kRead. Empty for other requests.

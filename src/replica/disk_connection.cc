@@ -161,6 +161,7 @@ void DiskConnection::HandleGetProgress(const Frame& request) {
   if (!AdmitRequest(request.header, guard_.CheckDiskAccess())) return;
   if (message.has_proof()) return SendReply(request.header, FrameStatus::kOk);
   pb::ProgressReply reply = disk_.prober.PollProgress(message);
+  reply.set_is_failing_writes(disk_.store->IsFailingWrites());
   if (message.requests_load()) {
     disk_.capacity.ProbeCapacity(DecodeThroughput(message.required_capacity()));
     disk_.capacity.FillReport(*reply.mutable_load());

@@ -17,6 +17,8 @@ void StartStoreOperation(Store& store, LocalReplica& replica, Frame request, Cal
 
   const FrameHeader& header = request.header;
   const TrafficClass traffic_class = header.IsBackground() ? TrafficClass::kBackground : TrafficClass::kGuest;
+  if (header.IncludesFailedWrites())
+    return store.ReadWithFailedWrites(replica.id(), header.range(), std::move(finish));
   if (!header.IsWrite() && !header.IsProtection())
     return store.Read(replica.id(), header.range(), traffic_class, std::move(finish));
 

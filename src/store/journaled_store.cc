@@ -65,7 +65,8 @@ JournaledStore::JournaledStore(EventLoop& loop, std::unique_ptr<StoreState> stat
   for (auto& [replica_number, replica] : state_->replicas) {
     handles_[replica.replica_id] = {replica.replica_id, replica_number, &replica};
   }
-  state_->disk.RetryOnError([this](const absl::Status& status) { HandleDiskError(status); });
+  state_->disk.RetryOnError(
+      [this](const absl::Status& status) { status.ok() ? AdmitWaitingRequests() : HandleDiskError(status); });
   state_->cache.SetClient({[this] { AdmitWaitingRequests(); },
                            [this] { return pipeline_.mutations().size() + waiting_data_.size(); },
                            [this] { return journal_.GetFillRatio(); }});
@@ -197,10 +198,22 @@ void JournaledStore::Read(ReplicaId replica_id, ByteRange range, TrafficClass tr
     return blocked_reads_.push_back(
         {replica_id, range, traffic_class, std::move(callback), state_->disk.GetAttemptCount()});
   }
-  reader_.ReadRange(handle->replica_number, range, traffic_class,
-                    [this, range, callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
-                      callback(RejectPoison(state_->device.poison(), range.offset, std::move(data)));
-                    });
+  reader_.ReadRange(handle->replica_number, range, traffic_class, ReportDamage(range, std::move(callback)));
+}
+
+void JournaledStore::ReadWithFailedWrites(ReplicaId replica_id, ByteRange range,
+                                          ResultCallback<Buffer> callback) {
+  CheckRange(range, kMaxTransferSize);
+  const ReplicaHandle* handle = FindUsableHandle(replica_id);
+  if (handle == nullptr) return PostResult(std::move(callback), MakeNotFoundError(replica_id));
+  reader_.ReadRange(handle->replica_number, range, TrafficClass::kBackground,
+                    ReportDamage(range, std::move(callback)), /*includes_unapplied_writes=*/true);
+}
+
+ResultCallback<Buffer> JournaledStore::ReportDamage(ByteRange range, ResultCallback<Buffer> callback) {
+  return [this, range, callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
+    callback(RejectPoison(state_->device.poison(), range.offset, std::move(data)));
+  };
 }
 
 void JournaledStore::Write(ReplicaId replica_id, uint64_t offset, Buffer data, StoreWriteOptions options,
@@ -264,10 +277,13 @@ void JournaledStore::SubmitRequest(Request request) {
   std::list<Request>& queue = request.IsData() ? waiting_data_ : waiting_metadata_;
   if (queue.empty() && EnsureSpace(request)) return AdmitRequest(request);
   CountRareBranch("store.request_waits_for_space");
+  request.earlier_attempt_count = state_->disk.GetAttemptCount();
   queue.push_back(std::move(request));
 }
 
 bool JournaledStore::EnsureSpace(const Request& request) {
+  // Admitting it would make its range unreadable for as long as the disk fails.
+  if (request.IsData() && IsFailingWrites()) return false;
   const bool has_space = request.IsData()
                              ? journal_.HasSpaceForData() && !state_->cache.IsFull() &&
                                    !state_->checksums.IsFull() &&
@@ -380,7 +396,8 @@ void JournaledStore::ScheduleExtentRelease() {
 }
 
 // What waits could otherwise wait for as long as the disk keeps failing.
-void JournaledStore::HandleDiskError(const absl::Status& status) {
+void JournaledStore::HandleDiskError(const absl::Status& error) {
+  const absl::Status status = SetRefusal(error, true);
   while (!blocked_reads_.empty() &&
          state_->disk.IsErrorNewerThan(blocked_reads_.front().earlier_attempt_count)) {
     ResultCallback<Buffer> callback = std::move(blocked_reads_.front().callback);
@@ -388,7 +405,11 @@ void JournaledStore::HandleDiskError(const absl::Status& status) {
     callback(status);
   }
   for (std::list<Request>* queue : {&waiting_metadata_, &waiting_data_}) {
-    for (Request& request : std::exchange(*queue, {})) request.callback(status);
+    while (!queue->empty() && state_->disk.IsErrorNewerThan(queue->front().earlier_attempt_count)) {
+      StatusCallback callback = std::move(queue->front().callback);
+      queue->pop_front();
+      callback(status);
+    }
   }
 }
 

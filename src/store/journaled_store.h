@@ -37,13 +37,15 @@ class JournaledStore final : public Store {
 
   void Read(ReplicaId replica_id, ByteRange range, TrafficClass traffic_class,
             ResultCallback<Buffer> callback) override;
+  void ReadWithFailedWrites(ReplicaId replica_id, ByteRange range, ResultCallback<Buffer> callback) override;
   void Write(ReplicaId replica_id, uint64_t offset, Buffer data, StoreWriteOptions options,
              StatusCallback callback) override;
   void WriteZeroes(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
                    StatusCallback callback) override;
   void WriteUnreadable(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
                        StatusCallback callback) override;
-  bool HasWaitingWrite() const override { return !waiting_data_.empty(); }
+  bool HasWaitingWrite() const override { return !waiting_data_.empty() && !IsFailingWrites(); }
+  bool IsFailingWrites() const override { return state_->disk.IsFailingWrites(); }
   ByteRange GetProbeArea() const override { return {kProbeOffset, kProbeAreaSize}; }
   void Probe(ProbeKind kind, StatusCallback callback) override;
 
@@ -56,6 +58,7 @@ class JournaledStore final : public Store {
     Buffer data;
     StoreWriteOptions options;
     StatusCallback callback;
+    uint64_t earlier_attempt_count = 0;
 
     bool IsData() const { return type == RecordType::kWrite || type == RecordType::kWriteZeroes; }
   };
@@ -74,6 +77,7 @@ class JournaledStore final : public Store {
   template <typename Callback>
   void PostResult(Callback callback, absl::Status status);
 
+  ResultCallback<Buffer> ReportDamage(ByteRange range, ResultCallback<Buffer> callback);
   void SubmitMetadata(RecordType type, ReplicaId replica_id, const std::string& metadata,
                       StatusCallback callback);
   void SubmitRequest(Request request);
@@ -87,7 +91,7 @@ class JournaledStore final : public Store {
   absl::Status AddHandle(ReplicaId replica_id);
   void HandleApplied(const Mutation& mutation);
   void ScheduleExtentRelease();
-  void HandleDiskError(const absl::Status& status);
+  void HandleDiskError(const absl::Status& error);
 
   EventLoop& loop_;
   const std::unique_ptr<StoreState> state_;

@@ -34,12 +34,19 @@ void ReplicaReader::Read::OverrideSectors(ByteRange source_range, const uint8_t*
     overridden_sectors[(offset - range.offset) / kSectorSize] = true;
 }
 
+void ReplicaReader::Read::OverrideSectors(const Mutation& mutation) {
+  for (const JournalEntry& entry : mutation.entries) {
+    if (entry.record.ChangesData()) OverrideSectors(entry.record.range, entry.GetSectors().data());
+  }
+}
+
 void ReplicaReader::ReadRange(ReplicaNumber replica_number, ByteRange range, TrafficClass traffic_class,
-                              ResultCallback<Buffer> callback) {
+                              ResultCallback<Buffer> callback, bool includes_unapplied_writes) {
   const auto position =
       reads_.emplace(std::piecewise_construct, std::tuple(replica_number, range.offset), std::tuple());
   Read& read = position->second;
   read.range = range;
+  read.includes_unapplied_writes = includes_unapplied_writes;
   read.callback = std::move(callback);
   state_.extents.ForEachExtent(replica_number, range,
                                [&](ByteRange part, ExtentIndex extent) { PlanPart(read, part, extent); });
@@ -55,10 +62,7 @@ void ReplicaReader::HandleApplied(const Mutation& mutation) {
   for (auto read =
            reads_.lower_bound({replica_number, range.offset - std::min(range.offset, kMaxTransferSize)});
        read != reads_.end() && read->first < std::pair(replica_number, range.end()); ++read) {
-    for (const JournalEntry& entry : mutation.entries) {
-      if (entry.record.ChangesData())
-        read->second.OverrideSectors(entry.record.range, entry.GetSectors().data());
-    }
+    read->second.OverrideSectors(mutation);
   }
 }
 
@@ -119,6 +123,11 @@ void ReplicaReader::HandleCompletion(ReadMap::iterator position, const absl::Sta
   if (--position->second.pending_count > 0) return;
   const auto node = reads_.extract(position);
   Read& read = node.mapped();
+  if (read.includes_unapplied_writes) {
+    for (const Mutation& mutation : mutations_) {
+      if (mutation.handle->replica_number == node.key().first) read.OverrideSectors(mutation);
+    }
+  }
   for (const Part& part : read.parts) {
     if (read.status.ok()) {
       Buffer data = part.blocks.Slice(part.range.offset % kBlockSize, part.range.length);

@@ -16,7 +16,7 @@ class ReplicaReader {
       : loop_(loop), state_(state), mutations_(mutations) {}
 
   void ReadRange(ReplicaNumber replica_number, ByteRange range, TrafficClass traffic_class,
-                 ResultCallback<Buffer> callback);
+                 ResultCallback<Buffer> callback, bool includes_unapplied_writes = false);
   // The disk may give a read in flight any version of the mutation's sectors, so the read takes them from
   // here.
   void HandleApplied(const Mutation& mutation);
@@ -35,6 +35,7 @@ class ReplicaReader {
     std::span<uint8_t> GetOutput(ByteRange part);
     // Makes `source` the result for `source_range`, whatever the disk returns. Null stands for zeroes.
     void OverrideSectors(ByteRange source_range, const uint8_t* source);
+    void OverrideSectors(const Mutation& mutation);
     bool IsOverridden(uint64_t offset) const {
       return overridden_sectors[(offset - range.offset) / kSectorSize];
     }
@@ -46,6 +47,7 @@ class ReplicaReader {
     std::bitset<kMaxTransferSize / kSectorSize> overridden_sectors;
     absl::Status status;
     int pending_count = 0;
+    bool includes_unapplied_writes = false;
   };
   using ReadMap = std::multimap<std::pair<ReplicaNumber, uint64_t>, Read>;  // By replica and offset.
 

@@ -58,7 +58,13 @@ void RetryingDisk::FinishAttempt(std::unique_ptr<Request> request, const absl::S
     return;
   }
   reported_attempt_number_ = request->attempt_number;
+  const bool was_failing_writes = IsFailingWrites();
+  if (request->is_write) {
+    uint64_t& number = status.ok() ? successful_write_number_ : failed_write_number_;
+    number = std::max(number, request->attempt_number);
+  }
   request->ReportAttempt(status);
+  if (was_failing_writes && !IsFailingWrites()) on_error_(status);
   if (!status.ok()) {
     request->has_failed = true;
     failed_requests_.push_back(std::move(request));

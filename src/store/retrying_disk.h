@@ -34,8 +34,11 @@ class RetryingDisk {
   // For mounting. Operations in flight keep `owner` alive. After the first error no callback runs, except
   // `on_abort` once nothing is in flight.
   void AbortOnError(std::weak_ptr<void> owner, StatusCallback on_abort);
-  // For normal operation. `on_error` runs after each failed attempt.
+  // For normal operation. `on_error` runs after each failed attempt, and with OK when IsFailingWrites()
+  // becomes false.
   void RetryOnError(AttemptCallback on_error);
+  // True if a write has failed, and no write that started later has succeeded.
+  bool IsFailingWrites() const { return failed_write_number_ > successful_write_number_; }
 
   // An error says nothing about a request that arrived during the attempt, since the disk may have recovered.
   // In a callback that reports an error, IsErrorNewerThan tells if its attempt started after GetAttemptCount
@@ -46,10 +49,11 @@ class RetryingDisk {
   // `operation` takes a Disk& and a StatusCallback, and starts one attempt. `callback` is as AttemptCallback.
   // They share one allocation.
   template <typename Operation, typename Callback>
-  void Run(Operation operation, Callback callback) {
+  void Run(Operation operation, Callback callback, bool is_write = false) {
     auto request =
         std::make_unique<TypedRequest<Operation, Callback>>(std::move(operation), std::move(callback));
     request->owner = owner_.lock();
+    request->is_write = is_write;
     StartAttempt(std::move(request));
   }
   void Read(ByteRange range, absl::AnyInvocable<void(Buffer)> on_success);
@@ -59,7 +63,7 @@ class RetryingDisk {
     auto operation = [=, data = std::move(data)](Disk& disk, StatusCallback done) {
       disk.Write(offset, data, durability, traffic_class, std::move(done));
     };
-    Run(std::move(operation), std::move(callback));
+    Run(std::move(operation), std::move(callback), /*is_write=*/true);
   }
   void Flush(FlushCallback callback);
 
@@ -71,6 +75,7 @@ class RetryingDisk {
 
     std::shared_ptr<void> owner;
     uint64_t attempt_number = 0;
+    bool is_write = false;
     bool has_failed = false;
   };
   template <typename Operation, typename Callback>
@@ -94,6 +99,8 @@ class RetryingDisk {
   size_t in_flight_count_ = 0;
   uint64_t attempt_count_ = 0;
   uint64_t reported_attempt_number_ = 0;
+  uint64_t failed_write_number_ = 0;  // Both are the highest attempt number.
+  uint64_t successful_write_number_ = 0;
   AttemptCallback on_error_;
 
   std::weak_ptr<void> owner_;

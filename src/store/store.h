@@ -49,7 +49,7 @@ enum class ProbeKind : uint8_t { kRead, kDurableWrite };
 // NotFound (replica), ResourceExhausted (no space; never for metadata), DataLoss (a read of damaged sectors;
 // see base/damage.h), others (disk error). The store works again once the disk does: a mutation that failed
 // with a disk error may then still take effect, in call order. Until it has, overlapping reads and writes
-// wait for its next attempt and share its error.
+// wait for its next attempt and share its error. The error of such a read is a refusal (base/refusal.h).
 class Store {
  public:
   static constexpr size_t kMaxMetadataSize = 2048;
@@ -106,6 +106,9 @@ class Store {
   // Reads and writes are at most 1 MiB; WriteZeroes has no limit and frees whole extents.
   virtual void Read(ReplicaId replica_id, ByteRange range, TrafficClass traffic_class,
                     ResultCallback<Buffer> callback) = 0;
+  // A background read that does not wait for failed writes, but includes them. A crash may undo them.
+  virtual void ReadWithFailedWrites(ReplicaId replica_id, ByteRange range,
+                                    ResultCallback<Buffer> callback) = 0;
   virtual void Write(ReplicaId replica_id, uint64_t offset, Buffer data, StoreWriteOptions options,
                      StatusCallback callback) = 0;
   virtual void WriteZeroes(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
@@ -117,6 +120,9 @@ class Store {
   // True while a write waits for write-back or a checkpoint to free space. Later writes would queue behind
   // it. Becomes false only in the completion of a disk operation.
   virtual bool HasWaitingWrite() const = 0;
+  // True while the disk's latest write has failed. New writes then wait for its next attempt, and are refused
+  // if that fails too.
+  virtual bool IsFailingWrites() const = 0;
 
   // Sends one small operation on a reserved area straight to the disk. Probes do not wait for each other.
   virtual void Probe(ProbeKind kind, StatusCallback callback) = 0;

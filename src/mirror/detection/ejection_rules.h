@@ -15,6 +15,7 @@ struct PendingWrite;
 struct EjectionDecision {
   enum class Cause {
     kWriteError,
+    kRecordError,
     kNoProgress,
     kRequestDeadline,
     kLowCapacity,

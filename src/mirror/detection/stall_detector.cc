@@ -62,6 +62,8 @@ void StallDetector::EvaluateAvailability(const Replica& replica, ReplicaMask pee
   const bool are_successors_working = (replicas.GetInSyncMask() & ~surplus_mask & ~peer_mask) == 0;
   if (replica.HasLostData()) {
     decisions.push_back({Cause::kDataLost, current_time, current_time, peer_mask});
+  } else if (replica.has_failed_rejoin_record) {
+    decisions.push_back({Cause::kRecordError, current_time, current_time, peer_mask});
   } else if (((surplus_mask & replica.mask()) != 0 && are_successors_working) ||
              (!replica.CanRejoin() && !replica.IsInSync())) {
     if (may_retire) decisions.push_back({Cause::kRetired, current_time, current_time, peer_mask});
@@ -151,6 +153,8 @@ std::string StallDetector::DescribeDecision(const Replica& replica, const Ejecti
   switch (decision.cause) {
     case Cause::kWriteError:
       return fmt::format("a write failed ({}) that {} stored", write->error.ToString(), survivor);
+    case Cause::kRecordError:
+      return fmt::format("its disk failed the membership record that {} stored", survivor);
     case Cause::kNoProgress:
       return fmt::format(
           "no disk progress for {} ms{}; a write waited {} ms that {} stored",

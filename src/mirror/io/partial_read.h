@@ -8,10 +8,15 @@ namespace sidewinder {
 struct PartialData {
   Buffer data;  // Holds zeroes in the damaged sectors.
   RangeSet damaged_ranges;
+  bool has_failed_writes = false;
 };
+
+// Whether a range with writes that failed, and that the replica still retries, gives an error or their data.
+enum class FailedWrites { kReject, kInclude };
 
 // Reads every undamaged sector of `range` from one replica, as background traffic. Fails on any error other
 // than damage. Requires an open stream.
-void ReadAroundDamage(Replica& replica, ByteRange range, ResultCallback<PartialData> callback);
+void ReadAroundDamage(Replica& replica, ByteRange range, FailedWrites failed_writes,
+                      ResultCallback<PartialData> callback);
 
 }  // namespace sidewinder

@@ -13,6 +13,7 @@ constexpr int kMaxPassesPerHedgeDelay = 8;
 constexpr Duration kMinHedgeRetryInterval = 5ms;
 // An urgent read has no time for the hedge delay of a slow disk, and needs no hedge budget.
 constexpr Duration kUrgentHedgeDelay = 25ms;
+constexpr Duration kBlockedReadDelay = 25ms;
 
 // Returns true if a sector of `data`, which was read from `range`, equals what `write` puts there.
 bool HasSectorOfWrite(ByteRange range, const Buffer& data, const PendingWrite& write) {
@@ -32,7 +33,8 @@ void ReadPath::Read(ByteRange range, MonotonicTime arrival_time, ResultCallback<
   router_.CountRead();
   Start({.header = {.type = FrameType::kRead, .offset = range.offset, .length = range.length},
          .arrival_time = arrival_time,
-         .callback = std::move(callback)});
+         .callback = std::move(callback),
+         .awaits_failed_writes = true});
 }
 
 void ReadPath::RewriteRange(ByteRange range, ReplicaMask excluded_mask, StatusCallback callback) {
@@ -70,13 +72,15 @@ void ReadPath::Start(PendingRead read) {
 
 bool ReadPath::Dispatch(uint64_t read_id) {
   PendingRead& read = *reads_.at(read_id);
+  if (read.is_retry && !context_.clock.CheckDeadline(read.start_time)) return false;
   if (Replica* replica = router_.SelectReplica(read.header, read.failed_mask)) {
     SendAttempt(read_id, read, *replica);
     return true;
   }
   if ((context_.replicas.GetInSyncMask() & ~read.failed_mask) != 0) return false;
   CountRareBranch("mirror.read_failed_everywhere");
-  Complete(read_id, read.error);
+  read.is_blocked&& read.awaits_failed_writes ? Restart(read_id, kBlockedReadDelay)
+                                              : Complete(read_id, read.error);
   return true;
 }
 
@@ -167,6 +171,7 @@ void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
   if (!IsSuccessful(reply) && !IsDisconnected(reply)) {
     read.failed_mask |= replica.mask();
     read.error = GetReplyStatus(reply);
+    read.is_blocked |= IsRefusal(read.error);
   }
   if (read.outstanding_mask == 0) unsent_read_ids_.insert(attempt.read_id);
 }
@@ -222,8 +227,8 @@ void ReadPath::ReleaseReply(uint64_t read_id, PendingRead& read) {
   if (read.error.ok() || read.source_mask == context_.replicas.GetRequiredMask())
     return Complete(read_id, BufferList{std::move(read.data)});
   // A failed write may be on one replica only. The data can be returned only after a successful write-back.
-  if (read.is_retry) return Complete(read_id, read.error);
-  Restart(read_id);
+  if (!read.is_retry) return Restart(read_id);
+  read.awaits_failed_writes ? Restart(read_id, kBlockedReadDelay) : Complete(read_id, read.error);
 }
 
 void ReadPath::SplitRead(uint64_t read_id, uint64_t offset) {
@@ -254,17 +259,20 @@ void ReadPath::SplitRead(uint64_t read_id, uint64_t offset) {
            .arrival_time = whole.arrival_time,
            .callback = finish_part,
            .excluded_mask = whole.excluded_mask,
+           .awaits_failed_writes = whole.awaits_failed_writes,
            .is_urgent = true});
   }
 }
 
-void ReadPath::Restart(uint64_t read_id) {
+void ReadPath::Restart(uint64_t read_id, Duration delay) {
   CountRareBranch("mirror.read_restarted");
   PendingRead read = std::move(*reads_.extract(read_id).mapped());
   Start({.header = read.header,
          .arrival_time = read.arrival_time,
          .callback = std::move(read.callback),
          .excluded_mask = read.excluded_mask,
+         .awaits_failed_writes = read.awaits_failed_writes,
+         .start_time = context_.clock.GetTime() + delay,
          .is_retry = true});
 }
 

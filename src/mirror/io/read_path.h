@@ -13,7 +13,8 @@ namespace sidewinder {
 //
 // Reads are linearizable per sector because a reply is held until every overlapping write whose data it
 // contains is acknowledged. A read of unreconciled blocks, or one that failed on a replica, also writes its
-// data back to all replicas before it returns.
+// data back to all replicas before it returns. A guest read whose result depends on a failed write waits
+// until a replica has stored that write.
 class ReadPath {
  public:
   ReadPath(MirrorContext& context, WritePath& write_path)
@@ -22,7 +23,8 @@ class ReadPath {
   // `range` must fit in one frame.
   void Read(ByteRange range, MonotonicTime arrival_time, ResultCallback<BufferList> callback);
   void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback);
-  // Reads `range` from a replica outside `excluded_mask`, and writes it to all. It must fit in one frame.
+  // Reads `range` from a replica outside `excluded_mask`, and writes it to all if that mask is not empty or
+  // the range is unreconciled. It must fit in one frame.
   void RewriteRange(ByteRange range, ReplicaMask excluded_mask, StatusCallback callback);
 
   // Hedges overdue reads, and sends those that had no replica.
@@ -43,6 +45,9 @@ class ReadPath {
     ReplicaMask failed_mask = 0;
     ReplicaMask excluded_mask = 0;  // The initial `failed_mask`.
     absl::Status error;
+    bool awaits_failed_writes = false;  // Instead of sharing their error.
+    bool is_blocked = false;            // A replica has refused it for such a write.
+    MonotonicTime start_time;
     bool is_retry = false;
     bool is_invalidated = false;
     bool is_urgent = false;  // An attach or a write-back takes part of its 2 s.
@@ -64,7 +69,10 @@ class ReadPath {
   bool Dispatch(uint64_t read_id);
   // Stops at the first waiting read that accepts any replica, so its cost does not grow with the backlog.
   void DispatchUnsentReads();
-  bool AcceptsAnyReplica(uint64_t read_id) const { return reads_.at(read_id)->failed_mask == 0; }
+  bool AcceptsAnyReplica(uint64_t read_id) const {
+    const PendingRead& read = *reads_.at(read_id);
+    return read.failed_mask == 0 && read.start_time <= context_.clock.GetTime();
+  }
   void SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica);
   void HandleReply(const Attempt& attempt, Frame reply);
   // Sets read.data if `data` is usable, and writes it back if the attempt requires that.
@@ -75,7 +83,7 @@ class ReadPath {
   bool IsUnreconciled(const PendingRead& read) const;
   // Replaces a read by two that meet at `offset`, so that each sector can come from another replica.
   void SplitRead(uint64_t read_id, uint64_t offset);
-  void Restart(uint64_t read_id);
+  void Restart(uint64_t read_id, Duration delay = {});
   void Complete(uint64_t read_id, absl::StatusOr<BufferList> result);
 
   MirrorContext& context_;

@@ -107,6 +107,7 @@ void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const 
   PendingWrite& write = *entry->second;
   write.unanswered_mask &= ~replica.mask();
   if (!IsSuccessful(reply)) {
+    replica.is_failing_writes = true;
     write.failed_mask |= replica.mask();
     write.error = GetReplyStatus(reply);
     if (IsRefusal(write.error)) write.unrefused_mask &= ~replica.mask();

@@ -9,6 +9,7 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kRecordRetryInterval = 50ms;
+constexpr Duration kRejoinFailureTimeout = 1s;
 // Replies are timed from the start of a proposal. A tentative one can be old, so its members get more time.
 constexpr Duration kMaxFinalizedProposalAge = 200ms;
 // An ejection after this long in sync counts as a first one.
@@ -43,6 +44,7 @@ void Membership::SetRole(Replica& replica, ReplicaRole role) {
 void Membership::MakeStale(Replica& replica) {
   const bool was_required = replica.IsRequired();
   SetRole(replica, ReplicaRole::kStale);
+  replica.has_failed_rejoin_record = false;
   write_path_.ExcludeReplica(replica, was_required);
 }
 
@@ -173,7 +175,7 @@ void Membership::ProposeRejoin(const Replica& replica) {
 }
 
 void Membership::CommitProposal() {
-  SW_CHECK_THAT(GetUnpreparedMask() == 0 &&
+  SW_CHECK_THAT((GetUnpreparedMask() == 0 || HaveSourcesFailedRejoin()) &&
                     (!committed_record_ || GetVersion(proposal_->record) > GetVersion(*committed_record_)),
                 fmt::format("unprepared_mask={:b} record={{{}}}", GetUnpreparedMask(),
                             proposal_->record.ShortDebugString()));
@@ -217,7 +219,19 @@ void Membership::ExcludeLeavingReplicas() {
   }
 }
 
+bool Membership::HaveSourcesFailedRejoin() {
+  const ReplicaMask source_mask = context_.replicas.GetInSyncMask();
+  return IsProposed(ProposalKind::kRejoin) && GetUnpreparedMask() == source_mask &&
+         (source_mask & ~proposal_->failed_mask) == 0 &&
+         context_.clock.CheckDeadline(*proposal_->first_failure_time + kRejoinFailureTimeout);
+}
+
 void Membership::CommitRejoin() {
+  for (Replica* replica : context_.replicas.Select(GetUnpreparedMask())) {
+    CountRareBranch("mirror.rejoin_without_source");
+    replica->has_failed_rejoin_record = true;
+  }
+  context_.DistrustUnsettledRanges();
   CommitProposal();
   context_.has_intent = true;
   for (Replica* replica : context_.replicas.Select(std::exchange(rejoining_mask_, 0))) {
@@ -247,7 +261,7 @@ void Membership::Advance() {
   if (context_.is_serving && !proposal_ && proposed_size_bytes_ < context_.layout.size_bytes())
     Propose(ProposalKind::kRefresh, context_.replicas.GetInSyncMask());
   if (!proposal_) return;
-  if (GetUnpreparedMask() != 0) return StoreOnReplicas();
+  if (GetUnpreparedMask() != 0 && !HaveSourcesFailedRejoin()) return StoreOnReplicas();
   if (IsProposed(ProposalKind::kRejoin)) return CommitRejoin();
   if (IsProposed(ProposalKind::kRefresh)) proposal_.reset();
 }
@@ -269,6 +283,7 @@ void Membership::SendRecord(Replica& replica) {
                                                    const FrameHeader&, const Frame& reply) {
     if (!proposal_ || epoch < proposal_->first_epoch) return;
     if (IsSuccessful(reply)) {
+      context_.replicas.Select(mask).front()->has_failed_rejoin_record = false;
       proposal_->stored_mask |= mask;
       proposal_->store_latency = std::min(proposal_->store_latency, context_.clock.GetTime() - send_time);
     }
@@ -276,6 +291,10 @@ void Membership::SendRecord(Replica& replica) {
     if (IsSuccessful(reply)) {
       proposal_->received_mask |= mask;
     } else {
+      if (!IsDisconnected(reply)) {
+        proposal_->failed_mask |= mask;
+        if (!proposal_->first_failure_time) proposal_->first_failure_time = context_.clock.GetTime();
+      }
       proposal_->sent_mask &= ~mask;
       proposal_->retry_time = context_.clock.GetTime() + kRecordRetryInterval;
       // On an idle volume no write exposes a failed disk. Without a stream, it is ejected as unavailable.

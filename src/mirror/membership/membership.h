@@ -19,7 +19,8 @@ enum class RecordKind { kTentative, kFinal };
 //   reduction (attach, ejection):  the remaining replicas, then the state file (the commit), then etcd
 //   rejoin:                        etcd, then all replicas, then the state file (the commit)
 //
-// So etcd's set always contains the true in-sync set. Other components decide when a change is due.
+// So etcd's set always contains the true in-sync set. Other components decide when a change is due. If every
+// in-sync replica keeps failing a rejoin record, the rejoin is committed without them, and they are ejected.
 //
 // A reduction may start with a tentative record, which names the replicas that it would eject. Its commit
 // then needs either record on each member's disk, and the final one in the memory of each member's server. So
@@ -101,6 +102,8 @@ class Membership {
     MonotonicTime start_time;
     MonotonicTime retry_time;
     Duration store_latency = Duration::max();
+    std::optional<MonotonicTime> first_failure_time;
+    ReplicaMask failed_mask = 0;
     ReplicaMask sent_mask = 0;
     ReplicaMask received_mask = 0;
     ReplicaMask stored_mask = 0;  // Hold `record` or its tentative predecessor durably.
@@ -118,6 +121,7 @@ class Membership {
   void StoreOnReplicas();
   void SendRecord(Replica& replica);
   void CommitProposal();
+  bool HaveSourcesFailedRejoin();
   void CommitRejoin();
   void ExcludeLeavingReplicas();
   void ReportToEtcd();

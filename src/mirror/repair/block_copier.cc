@@ -60,6 +60,7 @@ void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {
   copy->source_ids.push_back(source.id());
   ReadAroundDamage(
       source, copy->range,
+      std::has_single_bit(replicas.GetInSyncMask()) ? FailedWrites::kInclude : FailedWrites::kReject,
       scope_.Bind([this, copy, failure_count = source_failure_count_](absl::StatusOr<PartialData> content) {
         if (!content.ok()) {
           // Concurrent failures count once, or an even number of them would select the same source again.
@@ -69,6 +70,10 @@ void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {
           return AbandonCopy(copy->range);
         }
         failure_start_times_.erase(copy->source_ids.back());
+        if (content->has_failed_writes) {
+          CountRareBranch("mirror.failed_write_copied");
+          context_.unsettled_ranges.Add(copy->range);
+        }
         MergeContent(*copy, *std::move(content));
         ReadNextSource(copy);
       }));

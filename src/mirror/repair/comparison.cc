@@ -114,7 +114,7 @@ void Comparison::RequestData(const std::shared_ptr<HashRequest>& request) {
   request->compares_data = true;
   request->results.clear();
   for (Replica* replica : context_.replicas.Select(replica_mask_)) {
-    ReadAroundDamage(*replica, request->range,
+    ReadAroundDamage(*replica, request->range, FailedWrites::kReject,
                      scope_.Bind([this, request](absl::StatusOr<PartialData> result) {
                        HandleResult(request, std::move(result).value_or(PartialData()));
                      }));

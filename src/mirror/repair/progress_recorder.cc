@@ -25,6 +25,7 @@ BlockSet FindEqualBlocks(const pb::WriteTracker& source_tracker, const pb::Write
 void ProgressRecorder::Advance() {
   const MonotonicTime next_time = context_.clock.GetTime() + context_.config.resync_checkpoint_interval;
   if (!next_checkpoint_time_) next_checkpoint_time_ = next_time;
+  if (!context_.unsettled_ranges.IsEmpty()) return snapshot_.reset();
   if (outstanding_count_ > 0 || !context_.clock.CheckDeadline(*next_checkpoint_time_)) return;
   Replica* source = FindSource();
   // In either case, a write that was outstanding at the snapshot may have failed on the source.

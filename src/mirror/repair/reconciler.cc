@@ -62,7 +62,7 @@ void Reconciler::RepairNextRange() {
 }
 
 void Reconciler::WriteBack(ByteRange range) {
-  read_path_.Read(range, context_.clock.GetTime(), [this](const absl::StatusOr<BufferList>&) {
+  read_path_.RewriteRange(range, /*excluded_mask=*/0, [this](const absl::Status&) {
     is_repairing_ = false;
     context_.clock.WakeNow();
   });

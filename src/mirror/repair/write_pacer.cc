@@ -37,6 +37,12 @@ void WritePacer::RecordSourceReply(MonotonicTime submit_time, MonotonicTime busy
 }
 
 bool WritePacer::MustHold(const FrameHeader& header, MonotonicTime hold_time) {
+  // The write would fail and make its blocks dirty, so no resync could end. It succeeds after the rejoin.
+  const auto is_resyncing = [](const Replica& replica) {
+    return IsTarget(replica) || replica.role() == ReplicaRole::kJoining;
+  };
+  if (context_.replicas.AreSourcesFailingWrites() && context_.replicas.GetMask(is_resyncing) != 0)
+    return true;
   for (const Replica* target : context_.replicas.Select(context_.replicas.GetMask(IsTarget))) {
     const TargetReplies& replies = target_replies_[target->slot_index];
     const double reply_count = replies.count * GetDecayFactor(context_.clock.GetTime() - replies.last_time);

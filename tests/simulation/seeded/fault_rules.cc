@@ -81,9 +81,16 @@ bool CanDeclareLost(World& world, const std::string& server) {
 }
 
 bool CanExposeLostRecords(World& world) {
-  return AreLatestMarksKnown(world) || std::ranges::all_of(world.guests(), [&](const Guest& guest) {
-           return world.corruption().HasIntactReplica(guest.volume_id());
-         });
+  // An attach cannot tell whether a prepared ejection was committed.
+  const auto has_intact_peer = [&](const Guest& guest) {
+    const VolumeId volume_id = guest.volume_id();
+    const pb::MembershipRecord& committed = world.GetCommittedRecord(volume_id);
+    const pb::MembershipRecord prepared = world.GetHighestStoredRecord(volume_id);
+    return world.corruption().HasIntactMember(volume_id, committed) &&
+           (GetVersion(prepared) <= GetVersion(committed) ||
+            world.corruption().HasIntactMember(volume_id, prepared));
+  };
+  return AreLatestMarksKnown(world) || std::ranges::all_of(world.guests(), has_intact_peer);
 }
 
 bool CanDamageDisks(World& world, const std::string& server) {

@@ -24,7 +24,8 @@ FaultGenerator::DiskLocation FaultGenerator::GetCorruptDisk() {
     world_.corruption().SetCorruptDisk(
         MakeDiskSubject(corrupt_disk_->server.name(), corrupt_disk_->disk_index));
     world_.corruption().handle_silent_loss = [this] {
-      if (!CanExposeLostRecords(world_)) world_.AbandonRun();
+      const bool has_old_state_file = resume_condition_ && !resume_condition_();
+      if (has_old_state_file || !CanExposeLostRecords(world_)) world_.AbandonRun();
     };
   }
   return *corrupt_disk_;

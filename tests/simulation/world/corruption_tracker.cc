@@ -16,9 +16,9 @@ void CorruptionTracker::SetDeadDisk(const std::string& subject) {
   dead_subject_ = subject;
 }
 
-bool CorruptionTracker::HasIntactReplica(VolumeId volume_id) {
+bool CorruptionTracker::HasIntactMember(VolumeId volume_id, const pb::MembershipRecord& record) {
   const pb::VolumeRecord& volume = world_.GetVolumeRecord(volume_id);
-  return std::ranges::any_of(world_.GetCommittedRecord(volume_id).in_sync_replica_ids(), [&](ReplicaId id) {
+  return std::ranges::any_of(record.in_sync_replica_ids(), [&](ReplicaId id) {
     const pb::ReplicaLocation* replica = FindReplica(volume, id);
     if (replica == nullptr || world_.IsDamaged(id) || ContainsId(volume.layout().lost_replica_ids(), id))
       return false;
@@ -39,7 +39,8 @@ void CorruptionTracker::RecordReply(VolumeId volume_id, const Frame& reply) {
 
 void CorruptionTracker::UpdateLostSectors(VolumeId volume_id) {
   VolumeDamage& damage = volumes_[volume_id];
-  if (damage.unrepaired_ranges.IsEmpty() || HasIntactReplica(volume_id)) return;
+  if (damage.unrepaired_ranges.IsEmpty() || HasIntactMember(volume_id, world_.GetCommittedRecord(volume_id)))
+    return;
   CountRareBranch("world.sector_lost");
   for (const ByteRange range : std::exchange(damage.unrepaired_ranges, {}).GetRuns()) {
     for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize)

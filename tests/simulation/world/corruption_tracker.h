@@ -39,8 +39,8 @@ class CorruptionTracker {
   // True if a sector of `range` has been lost at any time since `time`.
   bool HasLostSector(VolumeId volume_id, ByteRange range, MonotonicTime time);
 
-  // True if the volume has an in-sync replica outside the corrupt disk that has all its data.
-  bool HasIntactReplica(VolumeId volume_id);
+  // True if `record` has a member outside the corrupt disk that has all its data.
+  bool HasIntactMember(VolumeId volume_id, const pb::MembershipRecord& record);
 
   // Runs when a mount of the corrupt disk has lost a record without noticing that.
   std::function<void()> handle_silent_loss = [] {};

@@ -128,6 +128,7 @@ void SimulatedServer::CheckMountedDisk(uint32_t disk_index) {
       return world_.ReportViolation("durable write lost: " + subject);
     CountRareBranch("world.record_destroyed");
     history = {};
+    for (const pb::StoredReplica& replica : replicas) world_.RecordStoredRecord(replica, /*is_final=*/true);
     ExpectFillerReplica(disk_index);
     world_.RecordDamagedDisk(*this, disk_index);
     if (!is_loss_noticed) world_.corruption().handle_silent_loss();

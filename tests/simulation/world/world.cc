@@ -173,10 +173,10 @@ void World::RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record)
   committed_records_[volume_id] = record;
 }
 
-void World::RecordStoredRecord(const pb::StoredReplica& replica) {
+void World::RecordStoredRecord(const pb::StoredReplica& replica, bool is_final) {
   spdlog::info("replica_id={:016x} holds {}", replica.replica_id(), DescribeMembership(replica.record()));
   pb::MembershipRecord& record = stored_records_[replica.volume_id()][replica.replica_id()];
-  if (!IsDamaged(replica.replica_id()) || GetVersion(replica.record()) > GetVersion(record))
+  if (is_final || !IsDamaged(replica.replica_id()) || GetVersion(replica.record()) > GetVersion(record))
     record = replica.record();
 }
 

@@ -74,7 +74,8 @@ class World {
   const pb::MembershipRecord& GetCommittedRecord(VolumeId volume_id) { return committed_records_[volume_id]; }
 
   // Called when a server crashes and when it mounts a disk.
-  void RecordStoredRecord(const pb::StoredReplica& replica);
+  // `is_final` means that no disk with a later record of the replica can return.
+  void RecordStoredRecord(const pb::StoredReplica& replica, bool is_final = false);
   // The highest record that a server held when it crashed, unless the next mount of the undamaged disk showed
   // that it was not durable. It may be an ejection that was never committed.
   pb::MembershipRecord GetHighestStoredRecord(VolumeId volume_id);

@@ -1,0 +1,99 @@
+// The disk of the only in-sync replica, server0, fails every write.
+
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+class FailingSurvivorTest : public Scenario {
+ protected:
+  static constexpr ByteRange kData{0, 256 * kKiB};
+  static constexpr ByteRange kFailedRange{8 * kKiB, kSectorSize};
+
+  FailingSurvivorTest() : Scenario({.server_count = 2}) {
+    server1_.Crash();
+    Write(kData);
+    world_.RunFor(1s);
+    server0_.SetFault(FailFault{OperationFilter::kWrites});
+  }
+
+  void FailWrite(ByteRange range) {
+    const Request write = StartWrite(range);
+    ASSERT_FALSE(KeepsWaiting(write, 200ms));
+    EXPECT_FALSE(write->status->ok());
+  }
+
+  void WaitUntilServer0IsEjected() {
+    EXPECT_TRUE(world_.WaitUntil([&] { return ListEjections().back().starts_with("server0"); }, 5min));
+  }
+};
+
+TEST_F(FailingSurvivorTest, LaterWritesAreRefusedAndLeaveTheirRangesReadable) {
+  FailWrite(kFailedRange);
+  FailWrite({kFailedRange.end(), 64 * kKiB});
+  EXPECT_LT(Read({kFailedRange.end(), 64 * kKiB}), 10ms);
+  EXPECT_LT(Read({0, kFailedRange.offset}), 10ms);
+}
+
+TEST_F(FailingSurvivorTest, ReadOfAFailedWriteWaitsForTheDisk) {
+  FailWrite(kFailedRange);
+  const Request read = StartRead(kData);
+  EXPECT_TRUE(KeepsWaiting(read));
+  server0_.ClearFaults();
+  EXPECT_FALSE(KeepsWaiting(read, 200ms));
+  FinishRequest(read);
+}
+
+TEST_F(FailingSurvivorTest, StaleReplicaTakesOverAnIdleVolume) {
+  server1_.Start();
+  WaitUntilServer0IsEjected();
+  Write(kData);
+  server0_.ClearFaults();
+  ExpectEqualReplicas();
+}
+
+TEST_F(FailingSurvivorTest, StaleReplicaTakesOverUnderLoad) {
+  FailWrite(kFailedRange);
+  const Request read = StartRead(kData);
+  {
+    const Workload workload(world_.scheduler(), guest_, {.mean_interval = 2ms});
+    world_.RunFor(1s);
+    server1_.Start();
+    WaitUntilServer0IsEjected();
+    FinishRequest(read);
+    world_.RunFor(2s);
+  }
+  server0_.ClearFaults();
+  ExpectEqualReplicas();
+}
+
+// The copy includes a write that the source then loses.
+TEST_F(FailingSurvivorTest, CrashOfTheSourceInvalidatesCopiesOfFailedWrites) {
+  FailWrite(kFailedRange);
+  world_.SetBlocked(host0_, world_.controller(), true);
+  server1_.Start();
+  world_.RunFor(5s);
+  EXPECT_GE(GetStatus().mirror_counters().resync_copied_bytes(), kData.length);
+  server0_.LosePower();
+  server0_.Start();
+  Read(kData);
+  world_.SetBlocked(host0_, world_.controller(), false);
+  ExpectEqualReplicas();
+}
+
+TEST_F(FailingSurvivorTest, HeldWriteContinuesWhenTheDiskRecovers) {
+  FailWrite(kFailedRange);
+  world_.SetBlocked(host0_, world_.controller(), true);
+  server1_.Start();
+  world_.RunFor(3s);
+  const Request write = StartWrite();
+  EXPECT_TRUE(KeepsWaiting(write, 5s));
+  server0_.ClearFaults();
+  EXPECT_FALSE(KeepsWaiting(write, 200ms));
+  FinishRequest(write);
+  world_.SetBlocked(host0_, world_.controller(), false);
+  ExpectEqualReplicas();
+}
+
+}  // namespace
+}  // namespace sidewinder
