@@ -77,6 +77,7 @@ class DiskServiceImpl final : public DiskService {
       if (metadata.has_record()) *entry.mutable_record() = metadata.record();
       if (metadata.has_grant()) *entry.mutable_grant() = metadata.grant();
       entry.set_rolled_back(metadata.rolled_back());
+      entry.set_is_copy_target(copier_->IsTarget(replica_id));
       entry.set_open(replica->IsOpen());
       for (const WriteMark mark : mounted_->store->GetMountHistory()) {
         *entry.add_mount_history() = EncodeMark(mark);

@@ -1,5 +1,7 @@
 #include "replica/replica_copier.h"
 
+#include "base/damage.h"
+#include "base/range_set.h"
 #include "base/status_macros.h"
 #include "fmt/format.h"
 #include "replica/store_operation.h"
@@ -56,9 +58,24 @@ void ReplicaCopier::ListNextRanges(Copy& copy) const {
   }
 }
 
+bool ReplicaCopier::SplitAtDamage(Copy& copy, ByteRange range, const absl::Status& error) {
+  copy.damaged_ranges = GetDamagedRanges(error);
+  if (copy.damaged_ranges.empty()) return false;
+  RangeSet readable_ranges({&range, 1});
+  readable_ranges.Remove(RangeSet(copy.damaged_ranges));
+  std::ranges::copy(readable_ranges.GetRuns(), std::front_inserter(copy.remaining_ranges));
+  return true;
+}
+
 void ReplicaCopier::CopyNextRange(Copy& copy) {
   const absl::StatusOr<LocalReplica*> target = FindWritableTarget(copy.source_id, copy.target_id);
   if (!target.ok()) return FinishCopy(copy, target.status());
+  if (!copy.damaged_ranges.empty()) {
+    Frame request = MakeRequest(FrameType::kWriteZeroes, copy.damaged_ranges.back());
+    request.header.flags |= kChecksumFlag;
+    copy.damaged_ranges.pop_back();
+    return disk_.scheduler.SubmitRequest(copy.stream_key, std::move(request));
+  }
   ListNextRanges(copy);
   if (copy.remaining_ranges.empty()) {
     return (*target)->SetCopySource(copy.source_id,
@@ -75,7 +92,9 @@ void ReplicaCopier::StartRequest(Copy& copy, Frame request, const RequestSchedul
   const FrameHeader& header = request.header;
   const auto finish = [this, &copy, header, started](absl::StatusOr<Buffer> data) {
     disk_.scheduler.FinishRequest(started);
-    if (!data.ok()) return FinishCopy(copy, data.status());
+    if (!data.ok())
+      return SplitAtDamage(copy, header.range(), data.status()) ? CopyNextRange(copy)
+                                                                : FinishCopy(copy, data.status());
     disk_.background_byte_count += header.length;
     if (header.IsWrite()) return CopyNextRange(copy);
     disk_.scheduler.SubmitRequest(copy.stream_key,

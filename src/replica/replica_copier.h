@@ -15,6 +15,7 @@ class ReplicaCopier {
   // `callback` may run inside the call, and must not use the copier. A second call for a running copy ends
   // the wait of the first with Unavailable.
   void CopyReplica(ReplicaId source_id, ReplicaId target_id, StatusCallback callback);
+  bool IsTarget(ReplicaId replica_id) const { return copies_.contains(replica_id); }
 
  private:
   struct Copy {
@@ -23,6 +24,7 @@ class ReplicaCopier {
     StatusCallback callback;
     uint64_t listed_size = 0;
     std::deque<ByteRange> remaining_ranges;  // Allocated, below `listed_size` and not yet copied.
+    std::vector<ByteRange> damaged_ranges;   // Not yet stored as unreadable.
     RequestScheduler::StreamKey stream_key = 0;
   };
 
@@ -30,6 +32,8 @@ class ReplicaCopier {
   absl::StatusOr<LocalReplica*> FindWritableTarget(ReplicaId source_id, ReplicaId target_id) const;
   // Leaves `remaining_ranges` empty only at the end of the source.
   void ListNextRanges(Copy& copy) const;
+  // Returns false if `error`, the result of reading `range`, is not damage.
+  static bool SplitAtDamage(Copy& copy, ByteRange range, const absl::Status& error);
   void CopyNextRange(Copy& copy);
   void StartRequest(Copy& copy, Frame request, const RequestScheduler::StartedRequest& started);
   void FinishCopy(Copy& copy, absl::Status status);

@@ -1,6 +1,7 @@
 """Automatic rebuilds after dead disks and servers, and recovery from their loss."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -252,7 +253,7 @@ def test_salvage_copies_stale_replica_and_leaves_original(cluster):
     assert attach_and_read(cluster, "vol0") == b"n" * BLOCK_SIZE
 
 
-def test_salvage_outlasts_the_timeout_of_an_admin_call(cluster):
+def test_long_salvage_outlasts_admin_timeout_and_is_no_orphan(cluster):
     cluster.create_volume("vol0", servers=("server0", "server1"))
     write_and_detach(cluster, "vol0", b"o" * (18 << 20))
     cluster.run("cluster", "kill", "server0")
@@ -262,6 +263,18 @@ def test_salvage_outlasts_the_timeout_of_an_admin_call(cluster):
     cluster.run("cluster", "start", "server0")
     wait_until(lambda: cluster.run_json("status")["up_disk_count"] == 4, "server0 is up")
     cluster.run("fault", "limit", "server0", "--bandwidth", "1M")  # Reading and writing 18 MiB takes 36 s.
-    cluster.run("volume", "salvage", "vol0", "--new-name", "copy", "--allow-data-loss")
+    with ThreadPoolExecutor() as executor:
+        salvage = executor.submit(cluster.run, "volume", "salvage", "vol0", "--new-name", "copy",
+                                  "--allow-data-loss")
+        time.sleep(2)
+        replica, = (replica for replica in cluster.get_volume("vol0")["replicas"]
+                    if replica["server"] == "server0")
+        # A new mount makes the controller look for orphans.
+        cluster.run("fault", "remove", "server0", "--disk", (replica["disk"] + 1) % 4, "--duration", "1s")
+        while not salvage.done():
+            reply = cluster.run_json("server", "delete-orphans", "server0", "--allow-data-loss")
+            assert reply["replicas"] == []
+            time.sleep(1)
+        salvage.result()
     cluster.run("fault", "clear", "server0")
     assert attach_and_read(cluster, "copy") == b"o" * BLOCK_SIZE

@@ -61,6 +61,10 @@ absl::Status ReportOrphans(const ControllerContext& context, const std::string& 
   }
   std::vector<pb::OrphanedReplica> confirmed_orphans;
   for (const pb::OrphanedReplica& orphan : FindOrphanedReplicas(context.cache, listing)) {
+    // A salvage names its replica only after the copy, which can take hours.
+    const auto stored =
+        std::ranges::find(listing.replicas(), orphan.replica_id(), &pb::StoredReplica::replica_id);
+    if (stored->is_copy_target()) previous_times.erase(orphan.replica_id());
     previous_times.try_emplace(orphan.replica_id(), current_time + kOrphanConfirmationDelay);
     const MonotonicTime report_time = previous_times.at(orphan.replica_id());
     sightings.report_times[orphan.replica_id()] = report_time;

@@ -1,5 +1,7 @@
 #include "mirror/repair/write_failure_monitor.h"
 
+#include "protocol/messages.h"
+
 namespace sidewinder {
 namespace {
 

@@ -231,7 +231,7 @@ TEST_F(ResyncProgressTest, ProgressOmitsAWriteThatFailsOnTheSourceAfterACheckpoi
   for (uint64_t offset = 0; offset < 8 * kMiB; offset += 32 * kKiB) StartWrite({kGiB + offset, 32 * kKiB});
   world_.RunFor(10ms);
   const Request write = StartWrite();
-  world_.RunFor(2s);
+  ASSERT_FALSE(KeepsWaiting(write, 4s));
   ASSERT_FALSE(write->status.value_or(absl::OkStatus()).ok());
   RestartHostAndReconnect(server0_);
   ExpectScrubbedEqualReplicas();

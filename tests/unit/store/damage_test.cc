@@ -256,6 +256,30 @@ TEST_F(DamageTest, UnreadableBlockKeepsSectorWritesAndHealsWhenOverwritten) {
   EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kMiB}, 1));
 }
 
+TEST_F(DamageTest, BlockThatFailsThreeReadsKeepsItsOtherSectorsUnderASectorWrite) {
+  FillRange({0, kBlockSize}, 1);
+  Remount();
+  FillRange({512, 512}, 2);
+  int failure_count = 0;
+  disk->options().should_fail = [&](const auto& operation) {
+    return operation.kind == Kind::kRead && operation.range.offset == data_offset_ && ++failure_count <= 3;
+  };
+  scheduler.RunFor(20s);
+  EXPECT_EQ(failure_count, 4);
+  Remount();
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, 512}, 1) && IsFilledWith(kFirstReplica, {512, 512}, 2) &&
+              IsFilledWith(kFirstReplica, {1024, 3072}, 1));
+}
+
+TEST_F(DamageTest, WriteDoesNotShareTheErrorOfAnEarlierAttempt) {
+  disk->options().min_latency = disk->options().max_latency = 100ms;
+  FailRange(Kind::kWrite, {0, disk->GetSize()});
+  ASSERT_FALSE(Write(kFirstReplica, 0, CreateFilledBuffer(kBlockSize, 1)).ok());
+  scheduler.RunFor(80ms);  // A retry is in flight, and will fail.
+  disk->options().should_fail = nullptr;
+  FillRange({kMiB, kBlockSize}, 2);
+}
+
 TEST_F(DamageTest, FailureOfTheWholeDeviceDamagesNothing) {
   FillRange({0, kMiB}, 1);
   FillRange({512, 512}, 1);

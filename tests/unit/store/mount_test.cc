@@ -136,7 +136,7 @@ TEST_F(MountTest, CopyThatLacksADelayedWriteDoesNotCoverItsMark) {
   disk->options().should_fail = [](const auto&) { return true; };
   ASSERT_FALSE(Write(kReplicaId, 0, CreateFilledBuffer(kBlockSize, 1)).ok());
   disk->options().should_fail = nullptr;
-  WriteBlock(kMiB, 2);
+  ASSERT_TRUE(SetMetadata(kReplicaId, "overtakes the write").ok());
   const WriteMark copied_mark = store->GetWriteMark();
   const SparseImage copy = medium.TakeSnapshot();
   ASSERT_TRUE(IsFilledWith(kReplicaId, {0, kBlockSize}, 1));
