@@ -31,6 +31,22 @@ TEST(ServerRecordTest, DelayedHeartbeatOfAnEarlierProcessIsIgnored) {
   EXPECT_TRUE(report_disk(5, 1h, 1h)) << "the clock was set back by more than any call is delayed";
 }
 
+TEST(ServerRecordTest, KeepsWhatRepairsAndScrubsArePlannedFrom) {
+  pb::ServerHeartbeat heartbeat = MakeHeartbeat(1, {});
+  pb::DiskReport& disk = *heartbeat.mutable_report()->mutable_disks(0);
+  disk.set_remapped_block_count(3);
+  disk.set_spare_block_count(2);
+  disk.set_lacks_checksum_space(true);
+  disk.add_unprotected_replica_ids(7);
+  pb::ServerRecord server;
+  ApplyServerHeartbeat(server, heartbeat);
+  const pb::DiskReport& stored = server.report().disks(0);
+  EXPECT_EQ(stored.remapped_block_count(), 3);
+  EXPECT_EQ(stored.spare_block_count(), 2);
+  EXPECT_TRUE(stored.lacks_checksum_space());
+  EXPECT_EQ(stored.unprotected_replica_ids_size(), 1);
+}
+
 TEST(ServerRecordTest, MarkOfEarlierMountStaysUntilChecked) {
   pb::ServerRecord server;
   ApplyServerHeartbeat(server, MakeHeartbeat(1000, {1, 30, 0b10}));
