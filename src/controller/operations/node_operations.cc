@@ -11,7 +11,7 @@
 #include "policy/cluster_health.h"
 #include "policy/maintenance.h"
 #include "policy/rebalance.h"
-#include "policy/replica_loss.h"
+#include "policy/server_loss.h"
 #include "policy/server_record.h"
 #include "protocol/messages.h"
 #include "service/parallel.h"
@@ -29,48 +29,9 @@ absl::StatusOr<FleetSnapshot> TakeCurrentSnapshot(const ControllerContext& conte
   return context.cache.TakeSnapshot();
 }
 
-struct LostReplica {
-  SharedVolume volume;
-  ReplicaId replica_id = 0;
-  bool is_uncertain = false;
-  DiskId failed_disk_id = 0;  // Set if its disk has failed.
-};
-
-// On a server that is up, only the replicas that it is known to have lost are affected.
-std::vector<LostReplica> AssessServerLoss(const std::vector<LiveVolume>& volumes, const Topology& topology,
-                                          const std::string& server, admin::DeclareServerLostReply& reply) {
-  std::vector<LostReplica> lost_replicas;
-  for (const auto& [volume, status] : volumes) {
-    const VolumeHealth health = AssessVolume(*volume, topology, status.get());
-    const bool owner_is_serving = status != nullptr && IsServingOwner(*volume, *status);
-    for (const ReplicaAssessment& replica : health.replicas) {
-      const bool is_intact = replica.condition == ReplicaCondition::kAvailable ||
-                             replica.condition == ReplicaCondition::kUnreachable;
-      if (replica.location->server() != server || (topology.IsServerUp(server) && is_intact)) continue;
-      reply.set_volume_count(reply.volume_count() + 1);
-      const LossRisk risk =
-          AssessReplicaLoss(*volume, health, replica.location->replica_id(), owner_is_serving);
-      if (risk == LossRisk::kLost) {
-        reply.add_lost_volumes(volume->layout().name());
-        continue;
-      }
-      const bool is_uncertain = risk == LossRisk::kUncertain || !topology.IsVerified(*volume);
-      if (is_uncertain) reply.add_uncertain_volumes(volume->layout().name());
-      lost_replicas.push_back(
-          {volume, replica.location->replica_id(), is_uncertain,
-           replica.condition == ReplicaCondition::kDiskFailed ? replica.location->disk_id() : 0});
-    }
-  }
-  return lost_replicas;
-}
-
-absl::Status CommitReplicaLoss(const ControllerContext& context, const LostReplica& lost) {
-  if (!lost.is_uncertain) return absl::OkStatus();
+absl::Status CommitReplicaLoss(const ControllerContext& context, const UncertainReplica& lost) {
   const auto store_loss = [&](pb::VolumeRecord& volume, Transaction&) {
-    // A record that an owner has reported since the assessment ends the uncertainty.
-    if (FindReplica(volume, lost.replica_id) != nullptr && !volume.clean() &&
-        GetVersion(volume.membership()) == GetVersion(lost.volume->membership()))
-      AcceptReplicaLoss(volume, lost.replica_id, GetUnixMilliseconds());
+    lost.AcceptLoss(volume, GetUnixMilliseconds());
     return absl::OkStatus();
   };
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(lost.volume->layout(), store_loss));
@@ -143,39 +104,22 @@ absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
   if (fleet.topology.FindServer(request.server()) == nullptr && AreVolumesVerified(fleet))
     return MakeNotFoundError("server", request.server());
   SW_RETURN_IF_ERROR(ValidateName("server", request.server()));
-  // Any unverified volume may have a replica there that etcd does not know.
-  std::vector<std::string> unverified_names;
-  std::erase_if(fleet.volumes, [&](const SharedVolume& volume) {
-    if (HasReplicaOn(*volume, request.server())) return false;
-    if (!fleet.topology.IsVerified(*volume)) unverified_names.push_back(volume->layout().name());
-    return true;
-  });
   const FleetView view(context);
   view.ProbeServers(fleet.topology);
-  admin::DeclareServerLostReply reply;
-  const std::vector<LostReplica> lost_replicas = AssessServerLoss(
-      view.QueryOwners(fleet.volumes, fleet.topology), fleet.topology, request.server(), reply);
-  const bool is_up = fleet.topology.IsServerUp(request.server());
-  if (is_up && reply.volume_count() == 0) {
-    return absl::FailedPreconditionError(fmt::format(
-        "server {} is up and has all of its replicas; drain it, or stop it first", request.server()));
-  }
-  if (!is_up) reply.mutable_uncertain_volumes()->Add(unverified_names.begin(), unverified_names.end());
-  const bool is_safe = reply.lost_volumes().empty() && reply.uncertain_volumes().empty();
-  if (!request.allow_data_loss() && !(is_safe && request.apply_if_safe())) return reply;
+  ServerLoss loss(fleet.topology, request.server());
+  std::erase_if(fleet.volumes, [&](const SharedVolume& volume) {
+    if (HasReplicaOn(*volume, request.server())) return false;
+    loss.AddVolume(volume, nullptr);
+    return true;
+  });
+  for (const auto& [volume, status] : view.QueryOwners(fleet.volumes, fleet.topology))
+    loss.AddVolume(volume, status.get());
+  SW_RETURN_IF_ERROR(loss.CheckApplicable());
+  admin::DeclareServerLostReply reply = loss.report();
+  if (!request.allow_data_loss() && !(loss.IsSafe() && request.apply_if_safe())) return reply;
 
   const auto store_loss = [&](Transaction& transaction) {
-    pb::ServerRecord& server = *transaction.value.mutable_server();
-    server.mutable_registration()->set_name(request.server());
-    if (!is_up) {
-      server.set_lost(true);
-      server.set_lost_restore_id(fleet.topology.cluster.restore_id());
-    }
-    // A drain replaces the replicas of a failed disk without waiting for failed_disk_rebuild_delay.
-    for (const LostReplica& lost : lost_replicas) {
-      if (lost.failed_disk_id != 0)
-        SetIdPresent(*server.mutable_draining_disk_ids(), lost.failed_disk_id, true);
-    }
+    loss.ApplyToServer(*transaction.value.mutable_server());
     return absl::OkStatus();
   };
   SW_RETURN_IF_ERROR(context.store.UpdateValue(MakeServerKey(request.server()), store_loss).status());
@@ -186,7 +130,7 @@ absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
                                        .detail = detail,
                                        .actor = context.actor}));
   const absl::Status status =
-      RunForEach(lost_replicas, NodeClient::kFanOut, std::bind_front(CommitReplicaLoss, context));
+      RunForEach(loss.uncertain_replicas(), NodeClient::kFanOut, std::bind_front(CommitReplicaLoss, context));
   if (!status.ok()) {
     return absl::Status(status.code(), fmt::format("only some replicas of server {} were declared lost; "
                                                    "repeat this command: {}",

@@ -63,6 +63,12 @@ bool FaultGenerator::ScrubVolume() {
 
 bool FaultGenerator::DeclareServerLost() {
   SimulatedServer& server = DrawServer();
+  // Without --allow-data-loss the command must be harmless at any time, even if the server returns.
+  if (random_.DrawBool(0.25)) {
+    if (random_.DrawBool()) StopNode(server, /*loses_power=*/true);
+    world_.controller().DeclareServerLost(server, /*allows_data_loss=*/false);
+    return true;
+  }
   if (random_.DrawBool()) return LoseServerAndHosts(server);
   // First makes it the survivor of an ejection that etcd does not learn of.
   SimulatedHost& host = DrawHost();
@@ -88,6 +94,14 @@ bool FaultGenerator::LoseServerAndHosts(SimulatedServer& server) {
   const bool keeps_disks = random_.DrawBool(0.4);
   for (int disk_index = 0; disk_index < world_.config().disks_per_server && !keeps_disks; ++disk_index)
     world_.ReplaceDisk(server, disk_index, {});
+  if (random_.DrawBool(0.3)) {
+    StopNode(server, /*loses_power=*/true);
+    // It would also accept the loss of every replica that the restored etcd does not know.
+    if (world_.controller().AreVolumesVerified())
+      world_.controller().DeclareServerLost(server, /*allows_data_loss=*/true);
+    return true;
+  }
+  // Earlier releases flagged every replica of the server.
   for (const Guest& guest : world_.guests()) {
     world_.controller().UpdateVolume(guest.volume_id(),
                                      [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {

@@ -83,10 +83,15 @@ void AdministerVolume(World& world, VolumeId volume_id) {
   });
 }
 
-// Ends drains, and declares a server lost while a restore of etcd waits for a replica that no server has.
+// Ends drains and declarations, and declares a server lost while a restore of etcd waits for a replica that
+// no server has.
 void AdministerServers(SimulatedController& controller) {
   EtcdContent& etcd = controller.etcd();
-  for (auto& [name, server] : etcd.servers) server.set_draining(false);
+  for (auto& [name, server] : etcd.servers) {
+    server.clear_draining();
+    server.clear_draining_disk_ids();
+    server.clear_lost();
+  }
   etcd.servers.erase("lost");
   if (!controller.AreVolumesVerified()) {
     CountRareBranch("world.restore_needed_operator");

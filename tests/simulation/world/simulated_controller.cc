@@ -8,6 +8,7 @@
 #include "policy/layout_changes.h"
 #include "policy/ownership.h"
 #include "policy/placement.h"
+#include "policy/server_loss.h"
 #include "policy/server_record.h"
 #include "protocol/messages.h"
 #include "tests/simulation/world/trace.h"
@@ -210,8 +211,35 @@ void SimulatedController::ResizeVolume(VolumeId volume_id, uint64_t size_bytes) 
   });
 }
 
+void SimulatedController::DeclareServerLost(const SimulatedServer& server, bool allows_data_loss) {
+  if (!IsRunning()) return;
+  Topology topology = BuildTopology();
+  if (!IsAnswering(server)) topology.server_presence_counts.erase(server.name());
+  ServerLoss loss(topology, server.name());
+  for (const auto& [volume_id, stored] : etcd_.volumes) {
+    const SharedVolume volume = std::make_shared<pb::VolumeRecord>(stored);
+    if (SimulatedAttachment* owner = world_.FindOwner(volume_id);
+        owner != nullptr && IsAnswering(owner->host())) {
+      const pb::AttachmentStatus status = owner->product().GetStatus();
+      loss.AddVolume(AddOwnerProgress(volume, status), &status);
+    } else {
+      loss.AddVolume(volume, nullptr);
+    }
+  }
+  if (!loss.CheckApplicable().ok() || !(allows_data_loss || loss.IsSafe())) return;
+  CountRareBranch(loss.IsSafe() ? "world.safe_declaration" : "world.risky_declaration");
+  loss.ApplyToServer(etcd_.servers[server.name()]);
+  for (const UncertainReplica& replica : loss.uncertain_replicas())
+    UpdateVolume(replica.volume->layout().volume_id(),
+                 std::bind_front(&UncertainReplica::AcceptLoss, &replica));
+}
+
+bool SimulatedController::IsAnswering(const SimulatedNode& node) const {
+  return node.IsRunning() && world_.network().IsReachable(node.name(), name());
+}
+
 void SimulatedController::AuditServer(SimulatedServer& server) {
-  if (!server.IsRunning() || !world_.network().IsReachable(server.name(), name())) return;
+  if (!IsAnswering(server)) return;
   const pb::ServerReport report = server.GetReport();
   const pb::ListReplicasReply listing = server.ListReplicas();
   for (auto& [volume_id, volume] : etcd_.volumes) {

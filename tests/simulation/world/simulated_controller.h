@@ -49,6 +49,7 @@ class SimulatedController final : public SimulatedNode {
   void CreateVolume(const pb::VolumeLayout& layout);
   void MoveReplica(VolumeId volume_id, ReplicaId replica_id);
   void ResizeVolume(VolumeId volume_id, uint64_t size_bytes);
+  void DeclareServerLost(const SimulatedServer& server, bool allows_data_loss);
 
   void SetServerLost(const std::string& server) {
     etcd_.servers[server].set_lost(true);
@@ -69,6 +70,7 @@ class SimulatedController final : public SimulatedNode {
 
   Topology BuildTopology() const;
   uint64_t GetUnixMilliseconds() const;
+  bool IsAnswering(const SimulatedNode& node) const;
   void HandleAttachmentStatus(SimulatedHost& host, const pb::AttachmentStatus& status);
   // Sends `host` its assignment or a removal, and ends a transition that waited for that.
   void SendAssignment(SimulatedHost& host, const pb::VolumeRecord& volume);

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "policy/volume_health.h"
+
+namespace sidewinder {
+
+// A replica that may hold writes which no other one has.
+struct UncertainReplica {
+  // Has no effect if an owner has reported a record since the assessment, which ends the uncertainty.
+  void AcceptLoss(pb::VolumeRecord& current, uint64_t unix_milliseconds) const;
+
+  SharedVolume volume;  // As assessed.
+  ReplicaId replica_id = 0;
+};
+
+// One `server declare-lost`: what it risks, and what it changes. On a server that is up, it affects only the
+// replicas that the server is known to have lost.
+class ServerLoss {
+ public:
+  // `topology` must outlive this object.
+  ServerLoss(const Topology& topology, std::string server)
+      : topology_(topology), server_(std::move(server)), is_up_(topology.IsServerUp(server_)) {}
+
+  // Call for every volume. `owner_status` is live, or null. It matters only with a replica on the server.
+  void AddVolume(const SharedVolume& volume, const pb::AttachmentStatus* owner_status);
+
+  absl::Status CheckApplicable() const;
+  bool IsSafe() const { return report_.lost_volumes().empty() && report_.uncertain_volumes().empty(); }
+  const pb::admin::DeclareServerLostReply& report() const { return report_; }
+
+  void ApplyToServer(pb::ServerRecord& server) const;
+  const std::vector<UncertainReplica>& uncertain_replicas() const { return uncertain_replicas_; }
+
+ private:
+  const Topology& topology_;
+  const std::string server_;
+  const bool is_up_;
+  pb::admin::DeclareServerLostReply report_;
+  std::vector<UncertainReplica> uncertain_replicas_;
+  std::vector<DiskId> failed_disk_ids_;
+};
+
+}  // namespace sidewinder
