@@ -255,8 +255,11 @@ std::string Recovery::DescribeWait(const AttachDecision& decision) const {
   std::string text = reasons.empty() ? "every in-sync replica was declared lost"
                                      : "waiting for a replica that may hold the only current copy: " +
                                            absl::StrJoin(reasons, "; ");
-  for (const Replica* replica : context_.replicas.Select(decision.inconsistent_mask))
-    text += fmt::format("; the resync of {} did not finish", replica->location.server());
+  for (const Replica* replica : context_.replicas.Select(decision.inconsistent_mask)) {
+    // A replacement that no resync has started has nothing to salvage.
+    if (IsFromOwner(replica->open_reply.record()))
+      text += fmt::format("; the resync of {} did not finish", replica->location.server());
+  }
   return text;
 }
 
