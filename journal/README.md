@@ -32,7 +32,8 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 ## Server
 
 - [Store layout: journal or in place](store-layout.md)
-- [Checksums of data, write-once and bad blocks](checksums.md)
+- [Checksums of data and bad blocks](checksums.md)
+- [Writing overwrites once](write-once.md)
 - [Granularity of the write intent](intent-granularity.md)
 - [Metering background traffic](background-limit.md)
 - [Resync admission and the resync storm](resync-admission.md)

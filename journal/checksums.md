@@ -1,4 +1,4 @@
-# Checksums of data, write-once and bad blocks
+# Checksums of data and bad blocks
 
 **Problem.** One flipped bit in a replica was returned to guests and spread by moves. One unwritable block filled the journal
 and prevented the next mount. Checksums must also reveal lost and misdirected writes, so they cannot be stored beside the
@@ -36,23 +36,6 @@ The first row misses the budget of 10%. A profile showed cache misses in the has
 separate allocation of the headers, measured together, gave 42.8 (40.5-44.8) against 44.3 (37.3-45.7) in five alternating runs
 on a busy machine, and 48.0 (39.6-48.1) against 49.5 (46.9-50.5) in three more. User CPU time per request was still
 12.0 against 9.5 µs in the five runs, so the better ratio may be noise.
-
-## Write-once
-
-Format 1 wrote a large overwrite in place, in parallel with its record. If only the data lands before a power loss, no stored
-checksum matches it. Calling that corruption fails reads after an ordinary crash, and accepting it lets corruption through.
-So an overwrite in place needs its record first. Sequential overwrites of 256 KiB at depth 32:
-
-| Design | IOPS | Disk bytes per byte | Disk rounds |
-| --- | --- | --- | --- |
-| Format 1 | 5,649 (5,014-6,666) | 1.00 | 1 |
-| Through the journal | 2,975 (2,922-3,618) | 2.05 | 1 |
-| Record first, then in place | 5,647 (5,000-5,877) | 1.03 | 2 |
-
-Guests use the journal, since two serial rounds can pass the request deadline in a burst and the reference traffic has few such
-writes. Background writes put the record first. Replay handles both, so changing the policy needs no new format. Writing to a
-new location was not built: per extent it helps only aligned writes of up to 1 MiB, and per block it needs a second map that does
-not fit in memory. For 4 KiB writes, the journal already [matches the raw disk](store-layout.md).
 
 ## Bad blocks
 

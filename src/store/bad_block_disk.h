@@ -20,6 +20,10 @@ class BadBlockDisk final : public Disk {
 
   const Poison& poison() const { return poison_; }
   RemapTable& remap_table() { return remap_table_; }
+  // True if the poison of the block at `offset` stands for a read error, and is not what the block stores.
+  bool IsUnreadable(uint64_t offset) const {
+    return unreadable_offsets_.contains(remap_table_.GetDeviceOffset(AlignDown(offset, kBlockSize)));
+  }
   // See Store::Probe.
   void Probe(ProbeKind kind, StatusCallback callback);
 

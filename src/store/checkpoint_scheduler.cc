@@ -11,10 +11,12 @@ constexpr uint64_t kJournalBytesPerTableByte = 16;
 }  // namespace
 
 CheckpointScheduler::CheckpointScheduler(EventLoop& loop, StoreState& state, Journal& journal,
-                                         const SequenceTracker& sequences, Task on_finished)
+                                         const SequenceTracker& sequences, RelocationPlanner& relocations,
+                                         Task on_finished)
     : state_(state),
       journal_(journal),
       sequences_(sequences),
+      relocations_(relocations),
       on_finished_(std::move(on_finished)),
       timer_(loop) {}
 
@@ -28,7 +30,7 @@ void CheckpointScheduler::HandleChange() {
 void CheckpointScheduler::ReclaimSpace() {
   if (phase_ != Phase::kIdle) return;
   if (journal_.GetEpochSize() > 0 || state_.checksums.NeedsPageWrites() ||
-      state_.extents.allocator().NeedsCheckpoint())
+      state_.extents.allocator().NeedsCheckpoint() || relocations_.GetReplacementCount() > 0)
     StartCheckpoint();
 }
 
@@ -36,14 +38,20 @@ bool CheckpointScheduler::IsEpochFull() const {
   if (state_.checksums.NeedsPageWrites()) return true;
   const uint64_t size_limit =
       std::max(kMinEpochSize, kJournalBytesPerTableByte * state_.extents.table().GetDirtySize());
-  return journal_.GetEpochSize() > std::min(size_limit, state_.layout.GetJournalSize() / 8);
+  // Replaced extents wait for a checkpoint as segments do, but cost no write-back.
+  const uint64_t replaced_size =
+      (relocations_.GetReleasedCount() - earlier_released_count_) * state_.layout.extent_size;
+  return journal_.GetEpochSize() + replaced_size / 2 >
+         std::min(size_limit, state_.layout.GetJournalSize() / 8);
 }
 
 void CheckpointScheduler::StartCheckpoint() {
   timer_.Cancel();
-  has_changed_ = false;
   phase_ = Phase::kWaitingForRecords;
   options_ = {.journal_epoch = journal_.StartEpoch(), .applied_sequence = sequences_.GetLastSequence()};
+  relocations_.CancelIdleRelocations();
+  has_changed_ = relocations_.GetReplacementCount() > 0;  // The next checkpoint may have to cancel them.
+  earlier_released_count_ = relocations_.GetReleasedCount();
   state_.extents.allocator().StartCheckpoint();
   WriteIfRecordsCompleted();
 }

@@ -2,6 +2,7 @@
 
 #include "store/checkpoint.h"
 #include "store/journal.h"
+#include "store/relocation_planner.h"
 
 namespace sidewinder {
 
@@ -10,7 +11,7 @@ class CheckpointScheduler {
  public:
   // `on_finished` runs after each checkpoint.
   CheckpointScheduler(EventLoop& loop, StoreState& state, Journal& journal, const SequenceTracker& sequences,
-                      Task on_finished);
+                      RelocationPlanner& relocations, Task on_finished);
 
   // Call after each change of the state.
   void HandleChange();
@@ -28,11 +29,13 @@ class CheckpointScheduler {
   StoreState& state_;
   Journal& journal_;
   const SequenceTracker& sequences_;
+  RelocationPlanner& relocations_;
   Task on_finished_;
   Timer timer_;
   Phase phase_ = Phase::kIdle;
   CheckpointOptions options_;
-  bool has_changed_ = false;  // Since the last checkpoint started.
+  bool has_changed_ = false;             // Since the last checkpoint started.
+  uint64_t earlier_released_count_ = 0;  // At that time.
 };
 
 }  // namespace sidewinder

@@ -5,7 +5,7 @@
 namespace sidewinder {
 
 ExtentIndex ExtentAllocator::AllocateExtent() {
-  const ExtentIndex extent = free_.isEmpty() ? first_unused_ : free_.minimum();
+  const ExtentIndex extent = GetLowestFreeExtent();
   ClaimExtent(extent);
   return extent;
 }
@@ -14,6 +14,10 @@ ExtentIndex ExtentAllocator::AllocateHighestExtent() {
   const ExtentIndex extent = first_unused_ < extent_count_ ? extent_count_ - 1 : free_.maximum();
   ClaimExtent(extent);
   return extent;
+}
+
+ExtentIndex ExtentAllocator::GetNextReplacement() const {
+  return untrimmed_.isEmpty() ? GetLowestFreeExtent() : untrimmed_.minimum();
 }
 
 bool ExtentAllocator::IsClaimable(ExtentIndex extent) const {
@@ -56,8 +60,8 @@ void ExtentAllocator::FinishCheckpoint() {
 }
 
 // Trims from the top, since the lowest extents are the next to be reused.
-ExtentRun ExtentAllocator::StartTrim(uint32_t max_extent_count) {
-  if (untrimmed_.isEmpty()) return {};
+ExtentRun ExtentAllocator::StartTrim(uint32_t max_extent_count, uint32_t kept_count) {
+  if (untrimmed_.cardinality() <= kept_count) return {};
   ExtentRun run{untrimmed_.maximum() + 1, 0};
   while (run.extent_count < max_extent_count && run.first_extent > 0 &&
          untrimmed_.contains(run.first_extent - 1)) {

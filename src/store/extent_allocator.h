@@ -21,12 +21,15 @@ class ExtentAllocator {
 
   uint32_t GetFreeCount() const { return free_count_; }
   uint32_t GetAllocatedCount() const { return allocated_count_; }
-  // Whether extents will become free without any further release.
-  bool IsReclaiming() const { return free_count_ + allocated_count_ < extent_count_; }
+  // The extents that will become free without any further release.
+  uint32_t GetReclaimingCount() const { return extent_count_ - free_count_ - allocated_count_; }
+  bool IsReclaiming() const { return GetReclaimingCount() > 0; }
 
-  // Both require GetFreeCount() > 0.
+  // These three require GetFreeCount() > 0.
   ExtentIndex AllocateExtent();
   ExtentIndex AllocateHighestExtent();
+  // The extent to claim for a relocation: if possible one that still occupies space on the medium.
+  ExtentIndex GetNextReplacement() const;
   // For mounting. Whether `extent` is free or was released since the last StartCheckpoint, as ClaimExtent
   // requires.
   bool IsClaimable(ExtentIndex extent) const;
@@ -38,11 +41,13 @@ class ExtentAllocator {
   void FinishCheckpoint();
 
   // Withholds a run of free extents that still occupy space on the medium, until FinishTrim. The run is empty
-  // if there is none.
-  ExtentRun StartTrim(uint32_t max_extent_count);
+  // unless there are more than `kept_count` such extents.
+  ExtentRun StartTrim(uint32_t max_extent_count, uint32_t kept_count = 0);
   void FinishTrim(ExtentRun run);
 
  private:
+  ExtentIndex GetLowestFreeExtent() const { return free_.isEmpty() ? first_unused_ : free_.minimum(); }
+
   const uint32_t extent_count_;
   uint32_t free_count_;
   uint32_t allocated_count_ = 0;

@@ -77,6 +77,23 @@ ExtentIndex ExtentMap::AllocateExtent(ReplicaNumber replica_number, uint64_t off
   return extent;
 }
 
+ExtentIndex ExtentMap::AllocateReplacement(ExtentIndex extent) {
+  const ExtentEntry entry = table_.GetEntry(extent);
+  const ExtentIndex replacement = allocator_.GetNextReplacement();
+  allocator_.ClaimExtent(replacement);
+  table_.SetEntry(replacement, {entry.replica_number, entry.logical_index, area_.IsAllocated()});
+  PinExtent(replacement);
+  return replacement;
+}
+
+ExtentIndex ExtentMap::SwitchToReplacement(ExtentIndex replacement) {
+  const ExtentEntry entry = table_.GetEntry(replacement);
+  const ExtentIndex extent =
+      std::exchange(extents_.at(entry.replica_number).at(entry.logical_index), replacement);
+  if (extent != replacement) SetValidUnits(extent, 0);
+  return extent;
+}
+
 void ExtentMap::ForEachExtent(ReplicaNumber replica_number, ByteRange range,
                               absl::FunctionRef<void(ByteRange, ExtentIndex)> visit) const {
   for (uint64_t offset = range.offset; offset < range.end();) {
@@ -164,9 +181,11 @@ void ExtentMap::MapExtent(ReplicaNumber replica_number, uint64_t offset, ExtentI
 void ExtentMap::ReleaseIfUnused(ExtentIndex extent) {
   const ExtentEntry entry = table_.GetEntry(extent);
   if (entry.valid_units != 0 || pin_counts_.contains(extent)) return;
-  const auto replica = extents_.find(entry.replica_number);
-  replica->second.erase(entry.logical_index);
-  if (replica->second.empty()) extents_.erase(replica);
+  if (FindExtent(entry.replica_number, entry.logical_index * layout_.extent_size) == extent) {
+    const auto replica = extents_.find(entry.replica_number);
+    replica->second.erase(entry.logical_index);
+    if (replica->second.empty()) extents_.erase(replica);
+  }
   table_.SetEntry(extent, {});
   checksummed_units_.erase(extent);
   allocator_.ReleaseExtent(extent);

@@ -20,6 +20,7 @@ class ExtentMap {
 
   ExtentTable& table() { return table_; }
   ExtentAllocator& allocator() { return allocator_; }
+  const ExtentAllocator& allocator() const { return allocator_; }
 
   // Builds the map from the loaded table. Drops the entries of unknown replicas, and a second extent for one
   // offset. If an unfinished checkpoint wrote them, replay restores them.
@@ -30,6 +31,10 @@ class ExtentMap {
   std::optional<ExtentIndex> FindExtent(ReplicaNumber replica_number, uint64_t offset) const;
   // Requires a free extent, and that `offset` has none. The caller must pin the result.
   ExtentIndex AllocateExtent(ReplicaNumber replica_number, uint64_t offset);
+  // Allocates and pins a second extent for the offset that `extent` holds. Requires a free extent.
+  ExtentIndex AllocateReplacement(ExtentIndex extent);
+  // Makes `replacement` the extent of its offset. Returns the previous one, which loses its valid units.
+  ExtentIndex SwitchToReplacement(ExtentIndex replacement);
   // Calls `visit`, which may release the extent, with each mapped part of `range` in ascending order.
   void ForEachExtent(ReplicaNumber replica_number, ByteRange range,
                      absl::FunctionRef<void(ByteRange, ExtentIndex)> visit) const;

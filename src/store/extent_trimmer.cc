@@ -10,6 +10,7 @@ constexpr uint64_t kMaxTrimSize = 8 * kMiB;
 constexpr int kPauseRatio = 19;
 constexpr Duration kMinPause = 1ms;
 constexpr Duration kMaxPause = 5s;
+constexpr Duration kKeepDuration = 30s;
 
 }  // namespace
 
@@ -22,9 +23,18 @@ ExtentTrimmer::ExtentTrimmer(EventLoop& loop, Disk& disk, const StoreLayout& lay
       on_extents_returned_(std::move(on_extents_returned)),
       pause_timer_(loop) {}
 
+void ExtentTrimmer::KeepReplacedExtent() {
+  if (kept_count_ * layout_.extent_size < layout_.GetJournalSize()) ++kept_count_;
+  keep_timer_.Start(kKeepDuration, [this] {
+    kept_count_ = 0;
+    StartTrimming();
+  });
+}
+
 void ExtentTrimmer::StartTrimming() {
   if (is_in_flight_ || pause_timer_.IsPending()) return;
-  const ExtentRun run = allocator_.StartTrim(std::max<uint64_t>(1, kMaxTrimSize / layout_.extent_size));
+  const ExtentRun run =
+      allocator_.StartTrim(std::max<uint64_t>(1, kMaxTrimSize / layout_.extent_size), kept_count_);
   if (run.extent_count == 0) return;
   is_in_flight_ = true;
   const ByteRange range{layout_.GetExtentOffset(run.first_extent), run.extent_count * layout_.extent_size};

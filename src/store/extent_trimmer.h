@@ -16,6 +16,8 @@ class ExtentTrimmer {
 
   // Has no effect while trimming is under way.
   void StartTrimming();
+  // Leaves one more free extent untrimmed while relocations go on, since they would soon fill it again.
+  void KeepReplacedExtent();
 
  private:
   EventLoop& loop_;
@@ -25,6 +27,8 @@ class ExtentTrimmer {
   Task on_extents_returned_;
   Timer pause_timer_;
   bool is_in_flight_ = false;
+  Timer keep_timer_{loop_};
+  uint32_t kept_count_ = 0;
 };
 
 }  // namespace sidewinder

@@ -16,17 +16,25 @@ bool IsValidDataRecord(const StoreLayout& layout, const JournalRecord& record) {
   const ByteRange range = record.range;
   if (range.length == 0 || !range.FitsIn(kMaxVolumeSize) || record.intent_unit_count == 0 ||
       !record.GetIntentRange().FitsIn(kMaxVolumeSize) ||
-      !range.IsAligned(record.type == RecordType::kDirectWrite ? kBlockSize : kSectorSize)) {
+      !range.IsAligned(record.IsDirect() ? kBlockSize : kSectorSize)) {
     return false;
   }
-  return !record.HasExtent() || (record.extent < layout.extent_count &&
-                                 range.offset % kMinExtentSize + range.length <= kMinExtentSize);
+  if (!record.HasExtent()) return true;
+  if (record.extent >= layout.extent_count) return false;
+  if (record.type == RecordType::kRelocation) {
+    return range.offset % layout.extent_size == 0 && range.length == layout.extent_size &&
+           range.length <= kMaxRelocationSize;
+  }
+  return (record.type != RecordType::kStagedWrite || record.operand < layout.extent_count) &&
+         range.offset % kMinExtentSize + range.length <= kMinExtentSize;
 }
 
 bool IsValidRecord(const StoreLayout& layout, const JournalRecord& record) {
   switch (record.type) {
     case RecordType::kWrite:
     case RecordType::kDirectWrite:
+    case RecordType::kRelocation:
+    case RecordType::kStagedWrite:
     case RecordType::kWriteZeroes:
       return IsValidDataRecord(layout, record);
     case RecordType::kCreateReplica:
@@ -115,6 +123,19 @@ absl::StatusOr<uint64_t> DecodeBatch(const StoreLayout& layout, const Buffer& by
 uint64_t JournalRecord::GetPayloadSize() const {
   if (type == RecordType::kWrite) return AlignOutward(range, kBlockSize).length;
   return type == RecordType::kCreateReplica || type == RecordType::kSetMetadata ? kBlockSize : 0;
+}
+
+void JournalRecord::AddIntentRange(ByteRange intent_range) {
+  const ByteRange previous = intent_unit_count == 0 ? intent_range : GetIntentRange();
+  intent_first_unit = std::min(previous.offset, intent_range.offset) / kIntentUnitSize;
+  intent_unit_count = std::max(previous.end(), intent_range.end()) / kIntentUnitSize - intent_first_unit;
+}
+
+Buffer PadToBlocks(Buffer data, ByteRange range) {
+  if (range.IsAligned(kBlockSize) && reinterpret_cast<uintptr_t>(data.data()) % kBlockSize == 0) return data;
+  Buffer blocks = Buffer::AllocateZeroed(AlignOutward(range, kBlockSize).length);
+  std::copy_n(data.data(), data.size(), blocks.data() + range.offset % kBlockSize);
+  return blocks;
 }
 
 BufferList EncodeBatch(std::span<const JournalEntry> entries, uint64_t epoch, uint64_t durable_sequence,

@@ -13,16 +13,22 @@ namespace sidewinder {
 
 // The granularity of stored intent ranges.
 inline constexpr uint64_t kIntentUnitSize = 64 * kKiB;
+// Bounds the checksums of one record.
+inline constexpr uint64_t kMaxRelocationSize = 4 * kMiB;
 
 enum class RecordType : uint64_t {
-  kWrite = 1,        // The payload is the blocks that `range` touches.
+  // The payload is the blocks that `range` touches. If a kRelocation to `extent` was in flight, `operand` is
+  // the replaced extent plus 1.
+  kWrite = 1,
   kDirectWrite = 2,  // The data is written in place. In format 1, `operand` is its checksum.
-  // The data of the kDirectWrite with the same sequence is durable, so replay need not verify it.
+  // The data of the direct record with the same sequence is durable, so replay need not verify it.
   kConfirm = 3,
   kWriteZeroes = 4,
   kCreateReplica = 5,  // As kSetMetadata. `operand` is the replica id.
   kSetMetadata = 6,    // The first `range.length` bytes of the payload are the metadata.
   kDeleteReplica = 7,
+  kRelocation = 8,   // As kDirectWrite, of a whole extent. `extent` replaces the one that held `range`.
+  kStagedWrite = 9,  // As kWrite, but the payload is in the extent `operand`, which a kRelocation may adopt.
 };
 
 // Self-contained, so that replay can apply it although earlier records are missing.
@@ -30,17 +36,27 @@ struct JournalRecord {
   RecordType type{};
   uint64_t sequence = 0;  // Consecutive from 1 in each mount.
   ReplicaNumber replica_number = 0;
-  ExtentIndex extent = 0;  // Holds `range` of a kWrite or kDirectWrite.
+  ExtentIndex extent = 0;  // Holds `range` of a write.
   ByteRange range;
   uint64_t host_sequence = 0;
   uint32_t intent_first_unit = 0;
   uint32_t intent_unit_count = 0;
   uint64_t operand = 0;
 
-  bool HasExtent() const { return type == RecordType::kWrite || type == RecordType::kDirectWrite; }
+  bool HasReplacement() const { return type == RecordType::kRelocation || type == RecordType::kStagedWrite; }
+  // True if the data is written to an extent instead of the journal.
+  bool IsDirect() const { return type == RecordType::kDirectWrite || HasReplacement(); }
+  bool HasExtent() const { return type == RecordType::kWrite || IsDirect(); }
   bool ChangesData() const { return HasExtent() || type == RecordType::kWriteZeroes; }
   ByteRange GetIntentRange() const {
     return {intent_first_unit * kIntentUnitSize, intent_unit_count * kIntentUnitSize};
+  }
+  // Widens the intent to include `intent_range`, which is aligned to kIntentUnitSize.
+  void AddIntentRange(ByteRange intent_range);
+  ExtentIndex GetDirectExtent() const { return type == RecordType::kStagedWrite ? operand : extent; }
+  // Where the data of a direct record is.
+  ByteRange GetDirectRange(const StoreLayout& layout) const {
+    return {layout.GetDiskOffset(GetDirectExtent(), range.offset), range.length};
   }
   ByteRange GetDiskRange(const StoreLayout& layout) const {
     return {layout.GetDiskOffset(extent, range.offset), range.length};
@@ -71,13 +87,18 @@ inline constexpr size_t kMaxRecordsPerBatch = (kBlockSize - sizeof(BatchHeader))
 
 struct JournalEntry {
   JournalRecord record;
-  Buffer payload;
-  SectorChecksums checksums;  // Of GetSectors(). A direct write of format 1 has none.
+  Buffer payload;             // Of a kRelocation, only the last part, which has not been staged.
+  SectorChecksums checksums;  // Of all the record's sectors. A direct write of format 1 has none.
   bool is_damaged = false;    // Decoding found a torn or corrupt payload, and has poisoned those sectors.
 
+  // The part of the replica that GetSectors() holds.
+  ByteRange GetPayloadRange() const {
+    if (record.type != RecordType::kRelocation) return record.range;
+    return {record.range.end() - payload.size(), payload.size()};
+  }
   // The payload without the padding of a write.
   std::span<uint8_t> GetSectors() const {
-    if (payload.empty()) return {};
+    if (payload.empty() || record.IsDirect()) return payload.span();
     return payload.span().subspan(record.HasExtent() ? record.range.offset % kBlockSize : 0,
                                   record.GetChecksumCount() * kSectorSize);
   }
@@ -102,6 +123,9 @@ struct JournalContents {
   std::vector<JournalEntry> entries;
   uint64_t durable_sequence = 0;  // The maximum over the batches.
 };
+
+// Returns the payload for `data`: the whole, aligned blocks that `range` touches.
+Buffer PadToBlocks(Buffer data, ByteRange range);
 
 BufferList EncodeBatch(std::span<const JournalEntry> entries, uint64_t epoch, uint64_t durable_sequence,
                        uint64_t seed);

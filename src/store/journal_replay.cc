@@ -26,6 +26,18 @@ void ApplyTornWrite(StoreState& state, const JournalEntry& entry, const Buffer& 
   }
 }
 
+// A write that followed a relocation goes to the replaced extent if that relocation is missing or torn.
+JournalEntry ResolveExtent(const StoreState& state, JournalEntry entry) {
+  JournalRecord& record = entry.record;
+  if (record.type != RecordType::kWrite || record.operand == 0) return entry;
+  const std::optional<ExtentIndex> extent =
+      state.extents.FindExtent(record.replica_number, record.range.offset);
+  if (extent != record.operand - 1) return entry;
+  CountRareBranch("store.replay_missing_relocation");
+  record.extent = *extent;
+  return entry;
+}
+
 }  // namespace
 
 JournalReplay::JournalReplay(JournalContents contents, const pb::Checkpoint& checkpoint)
@@ -56,7 +68,8 @@ std::vector<JournalEntry> JournalReplay::ListUnconfirmedWrites() const {
 absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
   const std::map<ReplicaNumber, uint64_t> intact_sequences = FindIntactSequences(state);
   DurableRecordSet durable_records(applied_sequence_);
-  for (const JournalEntry& entry : entries_) {
+  for (const JournalEntry& stored_entry : entries_) {
+    const JournalEntry entry = ResolveExtent(state, stored_entry);
     const JournalRecord& record = entry.record;
     // The checkpoint may already include the replica's deletion.
     const auto replica = state.replicas.find(record.replica_number);
@@ -102,7 +115,7 @@ std::map<ReplicaNumber, uint64_t> JournalReplay::FindIntactSequences(const Store
 }
 
 bool JournalReplay::IsUnconfirmed(const JournalRecord& record) const {
-  return record.type == RecordType::kDirectWrite && record.sequence > durable_sequence_ &&
+  return record.IsDirect() && record.sequence > durable_sequence_ &&
          !confirmed_sequences_.contains(record.sequence);
 }
 

@@ -58,7 +58,7 @@ JournaledStore::JournaledStore(EventLoop& loop, std::unique_ptr<StoreState> stat
       reader_(loop, *state_, pipeline_.mutations()),
       trimmer_(loop, state_->device, state_->layout, state_->extents.allocator(),
                [this] { AdmitWaitingRequests(); }),
-      checkpoints_(loop, *state_, journal_, sequences_, [this] {
+      checkpoints_(loop, *state_, journal_, sequences_, relocations_, [this] {
         AdmitWaitingRequests();
         trimmer_.StartTrimming();
       }) {
@@ -77,13 +77,14 @@ JournaledStore::JournaledStore(EventLoop& loop, std::unique_ptr<StoreState> stat
 StoreUsage JournaledStore::GetUsage() const {
   const uint64_t extent_size = state_->layout.extent_size;
   const uint64_t reserved_size = state_->area.extents().size() * extent_size;
+  const uint64_t allocated_count =
+      state_->extents.allocator().GetAllocatedCount() - relocations_.GetReplacementCount();
   const RemapTable& remap_table = state_->device.remap_table();
-  StoreUsage usage{
-      .capacity_bytes = state_->layout.GetDataSize() - reserved_size,
-      .allocated_bytes = state_->extents.allocator().GetAllocatedCount() * extent_size - reserved_size,
-      .has_checksums = state_->area.IsAllocated(),
-      .remapped_block_count = remap_table.GetRemappedCount(),
-      .spare_block_count = remap_table.GetFreeSpareCount()};
+  StoreUsage usage{.capacity_bytes = state_->layout.GetDataSize() - reserved_size,
+                   .allocated_bytes = allocated_count * extent_size - reserved_size,
+                   .has_checksums = state_->area.IsAllocated(),
+                   .remapped_block_count = remap_table.GetRemappedCount(),
+                   .spare_block_count = remap_table.GetFreeSpareCount()};
   for (const auto& [replica_number, replica] : state_->replicas)
     usage.unprotected_bytes += state_->extents.GetUnprotectedSize(replica_number);
   return usage;
@@ -284,11 +285,12 @@ void JournaledStore::SubmitRequest(Request request) {
 bool JournaledStore::EnsureSpace(const Request& request) {
   // Admitting it would make its range unreadable for as long as the disk fails.
   if (request.IsData() && IsFailingWrites()) return false;
-  const bool has_space = request.IsData()
-                             ? journal_.HasSpaceForData() && !state_->cache.IsFull() &&
-                                   !state_->checksums.IsFull() &&
-                                   !(state_->extents.allocator().IsReclaiming() && LacksExtents(request))
-                             : journal_.HasSpaceForMetadata();
+  const bool expects_free_extents =
+      state_->extents.allocator().IsReclaiming() || relocations_.GetReplacementCount() > 0;
+  const bool has_space = request.IsData() ? journal_.HasSpaceForData() && !state_->cache.IsFull() &&
+                                                !state_->checksums.IsFull() &&
+                                                !(expects_free_extents && LacksExtents(request))
+                                          : journal_.HasSpaceForMetadata();
   if (!has_space) checkpoints_.ReclaimSpace();
   return has_space;
 }
@@ -327,9 +329,10 @@ absl::Status JournaledStore::PlanData(const Request& request, Mutation& mutation
   mutation.range = request.range;
   mutation.traffic_class = request.options.traffic_class;
   if (request.type == RecordType::kWrite) {
-    PlanWrite(*state_, request.data, request.options.sequence, pipeline_.AcceptsDirectWrites(), mutation);
+    PlanWrite(*state_, relocations_, request.data, request.options.sequence, pipeline_.AcceptsDirectWrites(),
+              mutation);
   } else {
-    PlanWriteZeroes(request.options.sequence, mutation);
+    PlanWriteZeroes(relocations_, request.options.sequence, mutation);
   }
   return absl::OkStatus();
 }
@@ -368,6 +371,11 @@ absl::Status JournaledStore::AddHandle(ReplicaId replica_id) {
 
 void JournaledStore::HandleApplied(const Mutation& mutation) {
   reader_.HandleApplied(mutation);
+  for (const JournalEntry& entry : mutation.entries) {
+    if (entry.record.type != RecordType::kRelocation) continue;
+    relocations_.FinishRelocation(entry.record);
+    trimmer_.KeepReplacedExtent();
+  }
   if (mutation.range.Overlaps(kMetadataRange)) {
     ReplicaHandle& handle = *mutation.handle;
     const auto replica = state_->replicas.find(handle.replica_number);

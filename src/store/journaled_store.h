@@ -98,6 +98,7 @@ class JournaledStore final : public Store {
   absl::node_hash_map<ReplicaId, ReplicaHandle> handles_;
   SequenceTracker sequences_;
   Journal journal_;
+  RelocationPlanner relocations_{*state_};
   MutationPipeline pipeline_;
   ReplicaReader reader_;
   ExtentTrimmer trimmer_;

@@ -61,6 +61,7 @@ struct StoreLayout {
   uint64_t GetExtentOffset(uint64_t extent) const {
     return AlignUp(GetTablePageOffset(GetTablePageCount()), kMiB) + extent * extent_size;
   }
+  ByteRange GetExtentRange(ExtentIndex extent) const { return {GetExtentOffset(extent), extent_size}; }
   // Where `extent` stores the byte at `replica_offset`.
   uint64_t GetDiskOffset(ExtentIndex extent, uint64_t replica_offset) const {
     return GetExtentOffset(extent) + replica_offset % extent_size;

@@ -49,6 +49,7 @@ bool DecodeMessage(const Buffer& bytes, uint64_t seed, google::protobuf::Message
 
 absl::StatusOr<Buffer> EncodeSuperblock(const Superblock& superblock) {
   pb::Superblock message;
+  message.set_incompatible_features(kStoreFeatures);
   message.set_disk_id(superblock.identity.disk_id);
   message.set_server(superblock.identity.server);
   message.set_bandwidth_bytes_per_second(superblock.identity.bandwidth_bytes_per_second);
@@ -70,7 +71,7 @@ absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t 
   SW_RETURN_IF_ERROR(CheckFormatVersion(header_area));
   pb::Superblock message;
   if (!DecodeMessage(header_area, 0, message)) return absl::DataLossError("the superblock is corrupt");
-  if (message.incompatible_features() != 0) {
+  if ((message.incompatible_features() & ~kStoreFeatures) != 0) {
     return absl::FailedPreconditionError(
         fmt::format("the disk has incompatible_features={:#x}, which this release does not support",
                     message.incompatible_features()));
@@ -82,7 +83,8 @@ absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t 
   return Superblock{{message.disk_id(), message.server(), message.bandwidth_bytes_per_second()},
                     message.checksum_seed(),
                     layout,
-                    LoadValue<MessageHeader>(header_area.span(), 0).format_version};
+                    LoadValue<MessageHeader>(header_area.span(), 0).format_version == kStoreFormatVersion &&
+                        message.incompatible_features() == kStoreFeatures};
 }
 
 Buffer EncodeCheckpoint(const Superblock& superblock, const pb::Checkpoint& checkpoint) {

@@ -12,6 +12,7 @@ namespace sidewinder {
 
 inline constexpr uint64_t kStoreMagic = 0x52444e5745444953;  // "SIDEWNDR"
 inline constexpr uint32_t kStoreFormatVersion = 2;
+inline constexpr uint64_t kStoreFeatures = 1;  // See pb::Superblock::incompatible_features.
 
 // Precedes a serialized message. The checksum covers the rest of the header and the message.
 struct MessageHeader {
@@ -26,7 +27,7 @@ struct Superblock {
   StoreIdentity identity;
   uint64_t checksum_seed = 0;
   StoreLayout layout;
-  uint32_t format_version = kStoreFormatVersion;  // As decoded. Encoding always gives the current version.
+  bool is_current = true;  // As decoded. Encoding always gives the current version and features.
 };
 
 // The result is padded to whole blocks.

@@ -29,15 +29,16 @@ absl::Status ValidateReplicas(const StoreState& state) {
 }
 
 // An unreadable sector is damage, and no sign of a torn write. Rejecting the write for it would lose the
-// whole of a write that may have been acknowledged.
+// whole of a write that may have been acknowledged. Stored poison is merely what the write did not reach.
 bool IsDirectWriteIntact(const JournalEntry& entry, const Buffer& data, StoreState& state) {
   if (entry.checksums.empty())
     return ComputeChecksum(data.span(), state.journal_seed) == entry.record.operand;
   const SectorChecksums checksums = ComputeSectorChecksums(data.span());
   if (checksums.size() != entry.checksums.size()) return false;
+  const uint64_t offset = entry.record.GetDirectRange(state.layout).offset;
   for (size_t index = 0; index < checksums.size(); ++index) {
     if (checksums[index] != entry.checksums[index] &&
-        !state.device.poison().IsPoisoned(data.span().subspan(index * kSectorSize, kSectorSize)))
+        !state.device.IsUnreadable(offset + index * kSectorSize))
       return false;
   }
   return true;
@@ -156,14 +157,33 @@ class Mount {
       return DecodeSegment(layout_, bytes, epochs[index], state_->journal_seed + ranges[index].offset,
                            state_->device.poison(), contents_);
     };
-    ReadRanges(ranges, decode_segment, [this] { VerifyDirectWrites(); });
+    ReadRanges(ranges, decode_segment, [this] { ReadStagedPayloads(); });
+  }
+
+  // If a payload has been overwritten since, a relocation supersedes its write.
+  void ReadStagedPayloads() {
+    std::vector<JournalEntry*> writes;
+    std::vector<ByteRange> ranges;
+    for (JournalEntry& entry : contents_.entries) {
+      if (entry.record.type != RecordType::kStagedWrite) continue;
+      writes.push_back(&entry);
+      ranges.push_back(entry.record.GetDirectRange(layout_));
+    }
+    auto keep_payload = [this, writes](size_t index, const Buffer& data) {
+      writes[index]->payload = data;
+      ForEachMismatchedSector(data.span(), writes[index]->checksums, [&](std::span<uint8_t> sector) {
+        state_->device.poison().FillSectors(sector);
+      });
+      return absl::OkStatus();
+    };
+    ReadRanges(std::move(ranges), keep_payload, [this] { VerifyDirectWrites(); });
   }
 
   void VerifyDirectWrites() {
     replay_.emplace(std::move(contents_), checkpoint_);
     const std::vector<JournalEntry> writes = replay_->ListUnconfirmedWrites();
     std::vector<ByteRange> ranges;
-    for (const JournalEntry& write : writes) ranges.push_back(write.record.GetDiskRange(layout_));
+    for (const JournalEntry& write : writes) ranges.push_back(write.record.GetDirectRange(layout_));
     auto verify_data = [this, writes](size_t index, const Buffer& data) {
       if (IsDirectWriteIntact(writes[index], data, *state_)) {
         CountRareBranch("store.replay_verified_direct_write");
@@ -185,11 +205,10 @@ class Mount {
     UpgradeSuperblock();
   }
 
-  // From here on a release that knows only format 1 refuses the disk. Every other structure shows its own
-  // format.
+  // From here on an older release refuses the disk. Every other structure shows its own format.
   void UpgradeSuperblock() {
     if (absl::Status status = ValidateReplicas(*state_); !status.ok()) return callback_(status);
-    if (state_->superblock.format_version == kStoreFormatVersion) return StoreVerifiedWrites();
+    if (state_->superblock.is_current) return StoreVerifiedWrites();
     const absl::StatusOr<Buffer> bytes = EncodeSuperblock(state_->superblock);
     if (!bytes.ok()) return callback_(bytes.status());
     state_->disk.Write(0, {*bytes}, Durability::kDurable, TrafficClass::kMetadata,

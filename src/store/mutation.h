@@ -20,6 +20,7 @@ struct ReplicaHandle {
   WriteOrder<Mutation> order;
   size_t failed_mutation_count = 0;     // Not applied yet.
   uint64_t last_admitted_sequence = 0;  // The highest host sequence in this mount.
+  uint64_t large_write_end = 0;         // Of the last large write. Reveals a sequential stream.
 };
 
 // One call that changes a replica, from its admission until it has been applied.
@@ -28,7 +29,6 @@ struct Mutation {
   ByteRange range;  // Mutations of a replica whose ranges overlap are applied in call order.
   TrafficClass traffic_class = TrafficClass::kMetadata;
   StatusCallback callback;  // Null after a failure.
-  // The payload of a kDirectWrite is written in place instead of to the journal.
   absl::InlinedVector<JournalEntry, 1> entries;
   bool writes_records_first = false;  // The direct writes overwrite valid data.
 

@@ -37,11 +37,9 @@ void MutationPipeline::SubmitMutation(Mutation new_mutation) {
   });
   for (JournalEntry& entry : mutation.entries) {
     entry.record.sequence = sequences_.AllocateSequence();
-    if (entry.record.type == RecordType::kDirectWrite) {
-      // Until it is confirmed, replay accepts a direct write only if its data is intact.
-      state_.cache.LockRange(entry.record.GetDiskRange(state_.layout));
-      ++unconfirmed_count_;
-    }
+    if (entry.record.HasExtent()) state_.extents.PinExtent(entry.record.extent);
+    if (entry.record.type == RecordType::kStagedWrite) state_.extents.PinExtent(entry.record.operand);
+    if (entry.record.IsDirect()) LockDirectData(entry.record);
     const bool is_overhead =
         mutation.traffic_class == TrafficClass::kBackground && entry.record.type != RecordType::kWrite;
     journal_.AppendEntry(entry, is_overhead ? TrafficClass::kMetadata : mutation.traffic_class,
@@ -52,10 +50,27 @@ void MutationPipeline::SubmitMutation(Mutation new_mutation) {
 
 void MutationPipeline::StartDirectWrites(Mutation& mutation) {
   for (const JournalEntry& entry : mutation.entries) {
-    if (entry.record.type != RecordType::kDirectWrite) continue;
-    state_.disk.Write(entry.record.GetDiskRange(state_.layout).offset, {entry.payload}, Durability::kDurable,
-                      mutation.traffic_class, AddPendingWrite(mutation));
+    if (!entry.record.IsDirect()) continue;
+    state_.disk.Write(entry.record.GetDirectRange(state_.layout).end() - entry.payload.size(),
+                      {entry.payload}, Durability::kDurable, mutation.traffic_class,
+                      AddPendingWrite(mutation));
   }
+}
+
+// Until it is confirmed, replay accepts a direct record only if its data is intact.
+void MutationPipeline::LockDirectData(const JournalRecord& record) {
+  ++unconfirmed_count_;
+  if (!record.HasReplacement()) return state_.cache.LockRange(record.GetDiskRange(state_.layout));
+  if (replacement_lock_counts_[record.GetDirectExtent()]++ == 0)
+    state_.cache.LockRange(state_.layout.GetExtentRange(record.GetDirectExtent()));
+}
+
+void MutationPipeline::UnlockDirectData(const JournalRecord& record) {
+  --unconfirmed_count_;
+  if (!record.HasReplacement()) return state_.cache.UnlockRange(record.GetDiskRange(state_.layout));
+  if (--replacement_lock_counts_[record.GetDirectExtent()] > 0) return;
+  replacement_lock_counts_.erase(record.GetDirectExtent());
+  state_.cache.UnlockRange(state_.layout.GetExtentRange(record.GetDirectExtent()));
 }
 
 AttemptCallback MutationPipeline::AddPendingWrite(Mutation& mutation) {
@@ -68,15 +83,16 @@ AttemptCallback MutationPipeline::AddPendingWrite(Mutation& mutation) {
   };
 }
 
+void MutationPipeline::ConfirmRecord(const JournalRecord& record) {
+  durable_records_.AddRecord(record.sequence);
+  if (!record.IsDirect()) return;
+  journal_.AppendConfirmation(record.sequence, RunOnSuccess([this, record] { UnlockDirectData(record); }));
+}
+
+// A relocation includes the data of the staged writes before it, so it is durable only once it is applied.
 void MutationPipeline::HandleDurable(Mutation& mutation) {
   for (const JournalEntry& entry : mutation.entries) {
-    durable_records_.AddRecord(entry.record.sequence);
-    if (entry.record.type != RecordType::kDirectWrite) continue;
-    auto unlock_range = [this, range = entry.record.GetDiskRange(state_.layout)] {
-      --unconfirmed_count_;
-      state_.cache.UnlockRange(range);
-    };
-    journal_.AppendConfirmation(entry.record.sequence, RunOnSuccess(unlock_range));
+    if (entry.record.type != RecordType::kRelocation) ConfirmRecord(entry.record);
   }
   if (mutation.predecessor_count > 0) return;
   ready_mutations_.push_back(&mutation);
@@ -109,7 +125,9 @@ void MutationPipeline::ApplyDeferredDiscards() {
 
 void MutationPipeline::ApplyMutation(Mutation& mutation) {
   for (const JournalEntry& entry : mutation.entries) {
+    if (entry.record.type == RecordType::kRelocation) ConfirmRecord(entry.record);
     ApplyEntry(state_, entry);
+    if (entry.record.type == RecordType::kStagedWrite) state_.extents.UnpinExtent(entry.record.operand);
     if (entry.record.HasExtent()) state_.extents.UnpinExtent(entry.record.extent);
     sequences_.MarkCompleted(entry.record.sequence);
   }

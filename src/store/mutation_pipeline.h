@@ -15,8 +15,7 @@ class MutationPipeline {
   MutationPipeline(EventLoop& loop, StoreState& state, Journal& journal, SequenceTracker& sequences,
                    absl::AnyInvocable<void(const Mutation&)> on_applied);
 
-  // Assigns the records their sequences. Their extents must be pinned, and are unpinned when they are
-  // applied.
+  // Assigns the records their sequences, and pins their extents until they are applied.
   void SubmitMutation(Mutation mutation);
 
   bool AcceptsDirectWrites() const { return unconfirmed_count_ < journal_.GetMaxUnconfirmedCount(); }
@@ -25,6 +24,9 @@ class MutationPipeline {
 
  private:
   void StartDirectWrites(Mutation& mutation);
+  void LockDirectData(const JournalRecord& record);
+  void UnlockDirectData(const JournalRecord& record);
+  void ConfirmRecord(const JournalRecord& record);
   AttemptCallback AddPendingWrite(Mutation& mutation);
   void HandleDurable(Mutation& mutation);
   void ApplyReadyMutations();
@@ -43,6 +45,7 @@ class MutationPipeline {
   Timer discard_timer_;
   DurableRecordSet durable_records_;
   size_t unconfirmed_count_ = 0;
+  absl::flat_hash_map<ExtentIndex, int> replacement_lock_counts_;  // Its unconfirmed records.
   uint64_t failure_count_ = 0;
 };
 

@@ -36,7 +36,7 @@ void ReplicaReader::Read::OverrideSectors(ByteRange source_range, const uint8_t*
 
 void ReplicaReader::Read::OverrideSectors(const Mutation& mutation) {
   for (const JournalEntry& entry : mutation.entries) {
-    if (entry.record.ChangesData()) OverrideSectors(entry.record.range, entry.GetSectors().data());
+    if (entry.record.ChangesData()) OverrideSectors(entry.GetPayloadRange(), entry.GetSectors().data());
   }
 }
 

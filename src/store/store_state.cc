@@ -30,7 +30,11 @@ void ZeroUnitRemainders(StoreState& state, ByteRange range, ExtentIndex extent) 
 void ApplyWrite(StoreState& state, const JournalEntry& entry) {
   const JournalRecord& record = entry.record;
   const ByteRange disk_range = record.GetDiskRange(state.layout);
-  if (record.type == RecordType::kDirectWrite) {
+  if (record.type == RecordType::kRelocation) {
+    const ExtentIndex replaced_extent = state.extents.SwitchToReplacement(record.extent);
+    state.cache.DiscardRange(state.layout.GetExtentRange(replaced_extent));
+  }
+  if (record.type == RecordType::kDirectWrite || record.type == RecordType::kRelocation) {
     state.cache.DiscardRange(disk_range);
   } else {
     ZeroUnitRemainders(state, record.range, record.extent);
@@ -121,6 +125,8 @@ void ApplyEntry(StoreState& state, const JournalEntry& entry) {
   switch (record.type) {
     case RecordType::kWrite:
     case RecordType::kDirectWrite:
+    case RecordType::kRelocation:
+    case RecordType::kStagedWrite:
       return ApplyWrite(state, entry);
     case RecordType::kWriteZeroes:
       return ZeroRange(state, record.replica_number, record.range);

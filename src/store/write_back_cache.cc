@@ -126,14 +126,18 @@ bool WriteBackCache::IsRangeIdle(ByteRange range) const {
 }
 
 void WriteBackCache::LockRange(ByteRange range) {
-  UpdateGroup(range.offset, [&](Group& group) { group.locked_mask |= GetBlockMask(range); });
+  ForEachPart(range, kBlockGroupSize, [&](ByteRange part) {
+    UpdateGroup(part.offset, [&](Group& group) { group.locked_mask |= GetBlockMask(part); });
+  });
 }
 
 void WriteBackCache::UnlockRange(ByteRange range) {
-  UpdateGroup(range.offset, [&](Group& group) {
-    if ((group.dirty_mask & GetBlockMask(range)) != 0) CountRareBranch("store.write_back_locked");
-    group.locked_mask &= ~GetBlockMask(range);
-    PrioritizeUndrained(group, range.offset, GetBlockMask(range));
+  ForEachPart(range, kBlockGroupSize, [&](ByteRange part) {
+    UpdateGroup(part.offset, [&](Group& group) {
+      if ((group.dirty_mask & GetBlockMask(part)) != 0) CountRareBranch("store.write_back_locked");
+      group.locked_mask &= ~GetBlockMask(part);
+      PrioritizeUndrained(group, part.offset, GetBlockMask(part));
+    });
   });
   StartWriteBack();
 }

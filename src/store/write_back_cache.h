@@ -43,8 +43,7 @@ class WriteBackCache {
   // touches.
   void ForEachCachedRange(ByteRange range, absl::FunctionRef<void(ByteRange, const uint8_t*)> visit) const;
 
-  // A locked range is not written back. It must lie in one block group, and be idle: no block is cached or
-  // locked.
+  // A locked range is not written back. It must be idle: no block is cached or locked.
   bool IsRangeIdle(ByteRange range) const;
   bool IsBlockLocked(uint64_t offset) const;
   void LockRange(ByteRange range);

@@ -11,19 +11,9 @@ constexpr uint64_t kMinDirectWriteSize = 64 * kKiB;
 
 JournalRecord CreateDataRecord(ReplicaHandle& handle, ByteRange intent_range, uint64_t host_sequence) {
   handle.last_admitted_sequence = std::max(handle.last_admitted_sequence, host_sequence);
-  const ByteRange regions = handle.replica->intent.AddRange(intent_range, host_sequence);
-  return {.replica_number = handle.replica_number,
-          .host_sequence = host_sequence,
-          .intent_first_unit = static_cast<uint32_t>(regions.offset / kIntentUnitSize),
-          .intent_unit_count = static_cast<uint32_t>(regions.length / kIntentUnitSize)};
-}
-
-// Returns the whole, aligned blocks that `range` touches.
-Buffer PadToBlocks(Buffer data, ByteRange range) {
-  if (range.IsAligned(kBlockSize) && reinterpret_cast<uintptr_t>(data.data()) % kBlockSize == 0) return data;
-  Buffer blocks = Buffer::AllocateZeroed(AlignOutward(range, kBlockSize).length);
-  std::copy_n(data.data(), data.size(), blocks.data() + range.offset % kBlockSize);
-  return blocks;
+  JournalRecord record{.replica_number = handle.replica_number, .host_sequence = host_sequence};
+  record.AddIntentRange(handle.replica->intent.AddRange(intent_range, host_sequence));
+  return record;
 }
 
 // A direct write must need no padding, and must not race with the write-back of older data.
@@ -45,15 +35,24 @@ void ChooseDirectWrite(const StoreState& state, JournalEntry& entry, Mutation& m
                              GetRangeMask(record.range, state.layout.GetUnitSize())) != 0;
   if (is_overwrite) {
     // Without the checksums in its record, nothing could tell that data from corruption. So the record goes
-    // first, which takes a second disk round. See journal/checksums.md.
+    // first, which takes a second disk round. See journal/write-once.md.
     if (mutation.traffic_class != TrafficClass::kBackground) return;
     mutation.writes_records_first = true;
   }
   record.type = RecordType::kDirectWrite;
 }
 
-bool PrefersDirectWrite(const Mutation& mutation) {
-  return mutation.range.length >= kMinDirectWriteSize || mutation.traffic_class == TrafficClass::kBackground;
+// `record` describes the write of `data` to one extent.
+void PlanExtentWrite(const StoreState& state, const JournalRecord& record, const Buffer& data,
+                     bool tries_direct_write, Mutation& mutation) {
+  ForEachPart(record.range, kMinExtentSize, [&](ByteRange part) {
+    JournalEntry& entry = mutation.entries.emplace_back();
+    entry.record = record;
+    entry.record.range = part;
+    entry.payload = PadToBlocks(data.Slice(part.offset - record.range.offset, part.length), part);
+    entry.checksums = ComputeSectorChecksums(entry.GetSectors());
+    if (tries_direct_write) ChooseDirectWrite(state, entry, mutation);
+  });
 }
 
 }  // namespace
@@ -66,28 +65,34 @@ uint32_t CountMissingExtents(const StoreState& state, ReplicaNumber replica_numb
   return missing_count;
 }
 
-void PlanWrite(StoreState& state, const Buffer& data, uint64_t host_sequence, bool allows_direct_writes,
-               Mutation& mutation) {
+void PlanWrite(StoreState& state, RelocationPlanner& relocations, const Buffer& data, uint64_t host_sequence,
+               bool allows_direct_writes, Mutation& mutation) {
   ReplicaHandle& handle = *mutation.handle;
   const ByteRange range = mutation.range;
+  const bool is_large = range.length >= kMinDirectWriteSize;
+  const bool is_background = mutation.traffic_class == TrafficClass::kBackground;
+  const bool is_sequential = is_large && std::exchange(handle.large_write_end, range.end()) == range.offset;
   const bool tries_direct_write =
-      allows_direct_writes && PrefersDirectWrite(mutation) && !handle.order.HasOverlap(range);
-  JournalRecord record = CreateDataRecord(handle, range, host_sequence);
-  record.type = RecordType::kWrite;
-  ForEachPart(range, kMinExtentSize, [&](ByteRange part) {
+      allows_direct_writes && (is_large || is_background) && !handle.order.HasOverlap(range);
+  JournalRecord first_record = CreateDataRecord(handle, range, host_sequence);
+  first_record.type = RecordType::kWrite;
+  ForEachPart(range, state.layout.extent_size, [&](ByteRange part) {
     const std::optional<ExtentIndex> extent = state.extents.FindExtent(handle.replica_number, part.offset);
+    JournalRecord record = first_record;
     record.extent = extent ? *extent : state.extents.AllocateExtent(handle.replica_number, part.offset);
     record.range = part;
-    state.extents.PinExtent(record.extent);
-    JournalEntry& entry = mutation.entries.emplace_back();
-    entry.record = record;
-    entry.payload = PadToBlocks(data.Slice(part.offset - range.offset, part.length), part);
-    entry.checksums = ComputeSectorChecksums(entry.GetSectors());
-    if (tries_direct_write) ChooseDirectWrite(state, entry, mutation);
+    const Buffer part_data = data.Slice(part.offset - range.offset, part.length);
+    if (tries_direct_write && !is_background &&
+        relocations.PlanWrite(record, part_data, is_sequential, mutation))
+      return;
+    relocations.CancelRelocations(handle.replica_number, part);
+    relocations.RedirectRecord(record);
+    PlanExtentWrite(state, record, part_data, tries_direct_write, mutation);
   });
 }
 
-void PlanWriteZeroes(uint64_t host_sequence, Mutation& mutation) {
+void PlanWriteZeroes(RelocationPlanner& relocations, uint64_t host_sequence, Mutation& mutation) {
+  relocations.CancelRelocations(mutation.handle->replica_number, mutation.range);
   JournalRecord record = CreateDataRecord(*mutation.handle, mutation.range, host_sequence);
   record.type = RecordType::kWriteZeroes;
   record.range = mutation.range;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/mutation.h"
+#include "store/relocation_planner.h"
 
 // Turns the writes of Store into journal records. Each Plan function takes a mutation that has its handle,
 // range and traffic class, records its intent, and adds its entries.
@@ -9,10 +9,10 @@ namespace sidewinder {
 // How many extents PlanWrite would allocate.
 uint32_t CountMissingExtents(const StoreState& state, ReplicaNumber replica_number, ByteRange range);
 
-// Allocates and pins the extents, and chooses for each part between the journal and a direct write.
-void PlanWrite(StoreState& state, const Buffer& data, uint64_t host_sequence, bool allows_direct_writes,
-               Mutation& mutation);
+// Allocates the extents, and chooses for each part between the journal, a direct write and a relocation.
+void PlanWrite(StoreState& state, RelocationPlanner& relocations, const Buffer& data, uint64_t host_sequence,
+               bool allows_direct_writes, Mutation& mutation);
 
-void PlanWriteZeroes(uint64_t host_sequence, Mutation& mutation);
+void PlanWriteZeroes(RelocationPlanner& relocations, uint64_t host_sequence, Mutation& mutation);
 
 }  // namespace sidewinder

@@ -56,6 +56,7 @@ class CrashScenario {
     bool is_deleting = false;
     int acknowledged_version = 0;  // Of the metadata.
     int last_version = 0;
+    uint64_t stream_offset = 0;
   };
 
   static void ExpectOk(const absl::Status& status) {
@@ -136,6 +137,7 @@ class CrashScenario {
     const double choice = random_.DrawFraction();
     if (choice < 0.005 || (replica.is_deleting && choice < 0.5)) return SendDelete(replica_id, replica);
     if (!replica.must_exist && !replica.is_deleting) return SendCreate(replica_id, replica);
+    if (choice < sequential_probability_) return SendSequentialWrites(replica_id, replica);
     if (choice < 0.55) return SendWrite(replica_id, replica, false);
     if (choice < 0.70) return SendWrite(replica_id, replica, true);
     if (choice < 0.92) return SendRead(replica_id, replica, DrawRange(kMiB));
@@ -169,10 +171,23 @@ class CrashScenario {
   }
 
   void SendWrite(ReplicaId replica_id, Replica& replica, bool is_zeroes) {
-    const ByteRange range = DrawRange(is_zeroes ? kReplicaSize : kMiB);
+    WriteRange(replica_id, replica, DrawRange(is_zeroes ? kReplicaSize : kMiB), is_zeroes,
+               random_.DrawBool(0.25) ? TrafficClass::kBackground : TrafficClass::kGuest);
+  }
+
+  void SendSequentialWrites(ReplicaId replica_id, Replica& replica) {
+    for (uint64_t count = random_.DrawInteger(1, 4); count > 0; --count) {
+      const uint64_t length = random_.DrawElement({68 * kKiB, 128 * kKiB, 256 * kKiB, 512 * kKiB, kMiB});
+      const ByteRange range = ByteRange{replica.stream_offset, length}.Intersect({0, kReplicaSize});
+      replica.stream_offset = range.end() % kReplicaSize;
+      WriteRange(replica_id, replica, range, /*is_zeroes=*/false, TrafficClass::kGuest);
+    }
+  }
+
+  void WriteRange(ReplicaId replica_id, Replica& replica, ByteRange range, bool is_zeroes,
+                  TrafficClass traffic_class) {
     const ReplicaModel::WriteId write_id = replica.data.StartWrite(range, is_zeroes);
-    const StoreWriteOptions options{
-        write_id, random_.DrawBool(0.25) ? TrafficClass::kBackground : TrafficClass::kGuest};
+    const StoreWriteOptions options{write_id, traffic_class};
     StatusCallback callback = TrackRequest(replica, [&replica, write_id](bool succeeded) {
       ExpectOk(replica.data.FinishWrite(write_id, succeeded));
     });
@@ -275,6 +290,7 @@ class CrashScenario {
   std::array<ReplicaId, kReplicaCount> active_ids_{};
   std::vector<WriteMark> marks_;
   std::set<uint64_t> unwritable_offsets_;
+  const double sequential_probability_ = random_.DrawElement({0.0, 0.0, 0.1, 0.45});
   double error_probability_ = 0;
   int outstanding_count_ = 0;
 };

@@ -338,6 +338,22 @@ TEST_F(DamageTest, RequestsThatMissTheChecksumCacheTakeOneDiskRound) {
   ForEachPart({0, kSize}, kMiB, [&](ByteRange part) { EXPECT_TRUE(IsFilledWith(kFirstReplica, part, 1)); });
 }
 
+TEST_F(DamageTest, TornWriteOverOldPoisonIsNotCorruption) {
+  const ByteRange extent_range{0, kMinExtentSize};
+  ASSERT_TRUE(
+      AwaitResult([&](auto done) { store->WriteUnreadable(kSecondReplica, extent_range, {}, done); }).ok());
+  FillRange(extent_range, 1);
+  const Buffer poison = medium.ReadBytes({data_offset_, kBlockSize});
+  ASSERT_TRUE(DeleteReplica(kSecondReplica).ok());
+  Remount();
+  scheduler.RunFor(1s);  // The next write relocates to the extent that held the poison.
+  FillRange(extent_range, 2);
+  ASSERT_EQ(medium.ReadBytes({data_offset_, 1}).data()[0], 2);
+  medium.WriteBytes(data_offset_, poison.span());
+  Remount();
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, extent_range, 1));
+}
+
 TEST_F(DamageTest, PowerLossDuringALargeOverwriteIsNotCorruption) {
   FillRange({0, 4 * kMiB}, 1);
   for (uint8_t value = 2; value < 20; ++value) {

@@ -210,6 +210,35 @@ TEST_F(StoreTest, HungOperationsDelayNoOtherRequest) {
     EXPECT_TRUE(IsFilledWith(kReplica, {offset, kMiB}, 1));
 }
 
+// The parameters are the sizes of the disk and of each write.
+class SequentialWriteTest : public StoreTest,
+                            public testing::WithParamInterface<std::pair<uint64_t, uint64_t>> {
+ protected:
+  SequentialWriteTest() : StoreTest(GetParam().first) {}
+};
+INSTANTIATE_TEST_SUITE_P(Sizes, SequentialWriteTest,
+                         testing::Values(std::pair(kTiB, 256 * kKiB), std::pair(4 * kTiB, 256 * kKiB),
+                                         std::pair(4 * kTiB, kMiB), std::pair(4 * kTiB, 640 * kKiB),
+                                         std::pair(16 * kTiB, kMiB)));
+
+TEST_P(SequentialWriteTest, OverwritesBypassTheJournalInOneDiskRound) {
+  constexpr uint64_t kSize = 160 * kMiB;
+  WriteSequentially(kSize, kMiB);
+  scheduler.RunFor(20s);
+  SetConstantLatency(1ms);
+  operations_.clear();
+  ForEachPart({0, kSize}, GetParam().second, [&](ByteRange range) {
+    store->Write(kReplica, range.offset, CreateFilledBuffer(range.length, 2), {}, TimeRequest());
+    ASSERT_TRUE(scheduler.RunUntil([&] { return outstanding_count_ == 0; }));
+  });
+  EXPECT_EQ(max_latency_, 1ms);
+  scheduler.RunFor(60s);
+  EXPECT_LT(CountWrittenBytes(), kSize * 1.1);
+  EXPECT_EQ(store->GetUsage().allocated_bytes, kSize);
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  ForEachPart({0, kSize}, kMiB, [&](ByteRange range) { EXPECT_TRUE(IsFilledWith(kReplica, range, 2)); });
+}
+
 TEST_F(StoreTest, LargeFirstWritesBypassTheJournal) {
   WriteSequentially(64 * kMiB, 256 * kKiB);
   scheduler.RunFor(20s);
@@ -358,6 +387,16 @@ TEST_F(SmallStoreTest, FullDiskRefusesOnlyNewExtents) {
   ASSERT_TRUE(WriteZeroes(kReplica, {0, kMinExtentSize}).ok());
   EXPECT_TRUE(Write(kReplica, capacity, data).ok());
   EXPECT_TRUE(IsFilledWith(kReplica, {capacity + data.size(), kMiB}, 0));
+}
+
+TEST_F(SmallStoreTest, UnfinishedRelocationTakesNoCapacity) {
+  const uint64_t capacity = store->GetUsage().capacity_bytes;
+  WriteSequentially(2 * kMinExtentSize, kMinExtentSize);
+  WriteSequentially(kMinExtentSize * 3 / 2, kMinExtentSize / 2);
+  const Buffer block = CreateFilledBuffer(kBlockSize, 2);
+  for (uint64_t offset = 2 * kMinExtentSize; offset < capacity; offset += kMinExtentSize)
+    ASSERT_EQ(Write(kReplica, offset, block), absl::OkStatus());
+  EXPECT_EQ(store->GetUsage().allocated_bytes, capacity);
 }
 
 TEST_F(SmallStoreTest, MetadataPassesDataThatWaitsForJournalSpace) {
