@@ -161,6 +161,7 @@ case "$*" in
   test | test\ *) run_tests "${@:2}" ;;
   package)
     build_product
+    rm -f build/release/sidewinder_*.deb
     cpack --config build/release/CPackConfig.cmake -B build/release
     ;;
   help | -h | --help) print_usage ;;

@@ -20,6 +20,8 @@ install_systemd_unit(host
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
+set(CPACK_SIDEWINDER_EXECUTABLE ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/sidewinder)
+set(CPACK_PROJECT_CONFIG_FILE ${CMAKE_CURRENT_SOURCE_DIR}/debian/package_version.cmake)
 set(CPACK_PACKAGE_CONTACT "Sidewinder maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Mirrored network block volumes that keep serving through a stalled server")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)

@@ -74,6 +74,13 @@ def test_example_config_lacks_only_certificates(package_root, tmp_path, role):
     assert ".crt: No such file" in subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
 
 
+def test_package_has_the_version_of_its_program(package_root):
+    package_path = next(package_root.parent.glob("*.deb"))
+    version = subprocess.check_output(["dpkg-deb", "--field", package_path, "Version"], text=True)
+    version_line = subprocess.check_output([package_root / "usr/bin/sidewinder", "--version"], text=True)
+    assert version_line == f"sidewinder {version}"
+
+
 def test_package_has_units_and_completion(package_root):
     for role in ("host", "server", "controller"):
         unit = (package_root / f"usr/lib/systemd/system/sidewinder-{role}.service").read_text()
