@@ -120,7 +120,22 @@ PLANTED_BUGS = {
         "mirror/io/write_path.cc", "context_.RecordMissedWrite(replica, write->range);", "{}"
     ),
     "resync_overwrites_newer_data": Substitution(
-        "mirror/repair/block_copier.cc", "capture.GetLatestContent(std::move(reply.payload))", "reply.payload"
+        "mirror/repair/block_copier.cc",
+        "capture->GetLatestContent(std::move(copy->content.data))", "copy->content.data"
+    ),
+    "copy_widens_damage": Substitution(
+        "mirror/repair/block_copier.cc",
+        "unreadable_ranges.Add(sector);", "unreadable_ranges.Add(AlignOutward(sector, kBlockSize));"
+    ),
+    "skipped_write_ignored": Substitution(
+        "mirror/membership/recovery.cc", "reply.has_intact_write_sequence()", "false"
+    ),
+    "copy_of_failed_write_trusted": Substitution(
+        "mirror/repair/block_copier.cc", "context_.unsettled_ranges.Add(copy->range);", ""
+    ),
+    "replay_skips_first_record": Substitution(
+        "store/journal_replay.cc",
+        "entry.record.sequence > applied_sequence_", "entry.record.sequence > applied_sequence_ + 1"
     ),
     "read_returns_unacknowledged_write": Substitution(
         "mirror/io/read_path.cc", "if (writes.empty())", "if (writes.empty() || !read.data.empty())"

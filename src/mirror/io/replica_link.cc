@@ -256,7 +256,8 @@ void ReplicaLink::SendPoll(bool requests_load) {
       *request.mutable_required_capacity() = EncodeThroughput(*required);
   }
   request.set_skips_read_probe(stream_channel_->GetOldestSendTime(CreditClass::kRead) ==
-                               MonotonicTime::max());
+                                   MonotonicTime::max() &&
+                               GetOldestRequestAge(CreditClass::kBackground) < kStreamTimeout / 2);
   control_channel_->Send({.type = FrameType::kGetProgress}, SerializeMessage(request),
                          [](const FrameHeader&, const Frame&) {});
 }
@@ -356,6 +357,13 @@ absl::Status ReplicaLink::CheckTimeouts() {
   const MonotonicTime silence_start = GetStreamSilenceStart();
   if (silence_start != MonotonicTime::max() && context_.clock.CheckDeadline(silence_start + kStreamTimeout)) {
     return absl::DeadlineExceededError("no reply on the stream");
+  }
+  // No guest waits for a repair, so nothing else would make it leave a frozen source.
+  const MonotonicTime send_time = stream_channel_->GetOldestSendTime(CreditClass::kBackground);
+  if (send_time != MonotonicTime::max() &&
+      context_.clock.CheckDeadline(std::max(send_time, replica_.health.last_read_progress_time()) +
+                                   kStreamTimeout)) {
+    return absl::DeadlineExceededError("the disk completes no read");
   }
   return absl::OkStatus();
 }

@@ -15,7 +15,8 @@ void CheckIdleRepair(World& world, VolumeId volume_id) {
   SimulatedServer& server = world.FindServer(replica.server());
   server.SetDiskFault(
       replica.disk_index(),
-      random.DrawElement<DiskFault>({FailFault{}, FailFault{OperationFilter::kReads}, ReadOnlyFault{}}));
+      random.DrawElement<DiskFault>({FailFault{}, FailFault{OperationFilter::kReads}, ReadOnlyFault{},
+                                     FreezeFault{}, FreezeFault{OperationFilter::kReads}}));
   server.ProbeDisks();
   const auto is_repaired = [&] {
     return FindReplica(volume, replica.replica_id()) == nullptr && world.IsSettled(volume_id);

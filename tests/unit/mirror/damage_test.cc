@@ -151,6 +151,24 @@ TEST_F(DamageTest, IdleVolumeLeavesADeadDisk) {
   ExpectEqualReplicas();
 }
 
+class FrozenSourceTest : public DamageTest,
+                         public testing::WithParamInterface<std::tuple<int, OperationFilter>> {};
+
+TEST_P(FrozenSourceTest, IdleVolumeLeavesAFrozenDisk) {
+  SimulatedServer& server = world_.servers()[std::get<0>(GetParam())];
+  server.SetFault(FreezeFault{std::get<1>(GetParam())});
+  server.ProbeDisks();
+  world_.RunFor(world_.config().control.rebuild_delay);
+  WaitUntilReplaced(server);
+  server.ClearFaults();
+  ExpectEqualReplicas();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachServer, FrozenSourceTest,
+                         testing::Combine(testing::Values(0, 1),
+                                          testing::Values(OperationFilter::kAll, OperationFilter::kReads,
+                                                          OperationFilter::kWrites)));
+
 TEST_F(DamageTest, ReplicaThatOnlyItsHostCannotReachIsReplaced) {
   world_.SetBlocked(host0_, server1_, true);
   Write();
