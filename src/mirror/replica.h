@@ -61,7 +61,7 @@ struct Replica {
   bool is_removed = false;  // No longer in the layout.
   bool is_lost = false;     // Declared by an operator. It is never opened again.
   bool is_missing = false;
-  // From a write error on the open stream until its disk works again.
+  // From a failed write or record on the open stream until its disk works again.
   bool is_failing_writes = false;
   bool has_failed_rejoin_record = false;  // It is in sync, but could not store the committed record.
   ReplicaHealth health;

@@ -44,7 +44,7 @@ class JournaledStore final : public Store {
                    StatusCallback callback) override;
   void WriteUnreadable(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
                        StatusCallback callback) override;
-  bool HasWaitingWrite() const override { return !waiting_data_.empty() && !IsFailingWrites(); }
+  bool HasWaitingWrite() const override { return !waiting_data_.empty(); }
   bool IsFailingWrites() const override { return state_->disk.IsFailingWrites(); }
   ByteRange GetProbeArea() const override { return {kProbeOffset, kProbeAreaSize}; }
   void Probe(ProbeKind kind, StatusCallback callback) override;

@@ -21,7 +21,8 @@ std::optional<EjectionDecision> StallDetector::EvaluateReplica(const Replica& re
   // A write that failed on a peer waits for this replica to store the peer's ejection.
   const auto is_blocked = [&](const PendingWrite& write) {
     return (write.unanswered_mask & replica.mask()) != 0 ||
-           (write.failed_mask != 0 && !write.waiters.empty() && replica.link.IsStalled());
+           (write.failed_mask != 0 && !write.waiters.empty() &&
+            (replica.link.IsStalled() || replica.is_failing_writes));
   };
   // A survivor must have stored the write. It may have failed it instead if the suspect is only joining, or
   // if the suspect's silence also blocks reads, which the survivor can serve.

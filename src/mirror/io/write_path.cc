@@ -141,7 +141,11 @@ void WritePath::CompleteIfAnswered(PendingWrite& write) {
   for (const auto& capture : captures_) {
     if (!capture.expired()) capture.lock()->RecordFailedWrite(write.range);
   }
-  Complete(write, SetRefusal(write.error, is_refused));
+  // Such a range is compared, and a hash could overtake the write on a target. Its next open waits for it.
+  const ReplicaMask unordered_mask = write.range.length > kMaxDataLength ? write.unanswered_mask : 0;
+  const absl::Status error = SetRefusal(write.error, is_refused);
+  Complete(write, error);
+  for (Replica* target : context_.replicas.Select(unordered_mask)) target->link.Disconnect(error);
 }
 
 void WritePath::Complete(PendingWrite& write, const absl::Status& status) {

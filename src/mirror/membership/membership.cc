@@ -292,6 +292,7 @@ void Membership::SendRecord(Replica& replica) {
       proposal_->received_mask |= mask;
     } else {
       if (!IsDisconnected(reply)) {
+        context_.replicas.Select(mask).front()->is_failing_writes = true;
         proposal_->failed_mask |= mask;
         if (!proposal_->first_failure_time) proposal_->first_failure_time = context_.clock.GetTime();
       }

@@ -75,11 +75,7 @@ void Guest::FinishRequest(RequestId request_id, const absl::Status& status, cons
   if (!requests_.contains(request_id)) return;
   const GuestRequest& request = *requests_.at(request_id);
   if (!status.ok()) {
-    const bool is_unreadable =
-        request.kind == Kind::kRead &&
-        world_.corruption().HasLostSector(volume_id_, request.range, request.arrival_time);
-    if (!is_unreadable && request.attachment->IsServiceOwed(request.arrival_time))
-      ReportViolation("I/O error", request_id, status.ToString());
+    if (IsAnswerOwed(request)) ReportViolation("I/O error", request_id, status.ToString());
     return RemoveRequest(request_id, status);
   }
   ++(request.IsWrite() ? statistics_.write_count : statistics_.read_count);
@@ -93,6 +89,12 @@ void Guest::FinishRequest(RequestId request_id, const absl::Status& status, cons
     if (!result.ok()) ReportViolation("wrong read", request_id, std::string(result.message()));
   }
   RemoveRequest(request_id, status);
+}
+
+bool Guest::IsAnswerOwed(const GuestRequest& request) {
+  return request.attachment->IsServiceOwed(request.arrival_time) &&
+         (request.kind != Kind::kRead ||
+          !world_.corruption().HasLostSector(volume_id_, request.range, request.arrival_time));
 }
 
 void Guest::RemoveRequest(RequestId request_id, const absl::Status& status) {
@@ -110,7 +112,7 @@ void Guest::CheckLatencies() {
     const Duration remaining_time = request->arrival_time + kPromisedLatency - loop_.GetTime();
     if (remaining_time >= 0s) return latency_timer_.Start(remaining_time + 1ns, [this] { CheckLatencies(); });
     last_overdue_request_id_ = request_id;
-    if (world_.config().checks_timing && request->attachment->IsServiceOwed(request->arrival_time))
+    if (world_.config().checks_timing && IsAnswerOwed(*request))
       ReportViolation("wait over 2 s", request_id, "an in-sync replica was healthy throughout");
   }
 }

@@ -64,6 +64,8 @@ class Guest {
   void DeliverRequest(RequestId request_id);
   void FinishAllocationQuery(RequestId request_id, const absl::StatusOr<std::vector<ByteRange>>& ranges);
   void FinishRequest(RequestId request_id, const absl::Status& status, const Buffer& data = {});
+  // False if no healthy replica could answer it, which includes a read of a lost sector.
+  bool IsAnswerOwed(const GuestRequest& request);
   void RemoveRequest(RequestId request_id, const absl::Status& status);
   void CheckLatencies();
   void ReportViolation(const std::string& kind, RequestId request_id, const std::string& detail);

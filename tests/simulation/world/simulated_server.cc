@@ -61,6 +61,7 @@ void SimulatedServer::DestroyProcess() {
     RecordStoredState(disk_index);
     world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "fault", false);
   }
+  retried_byte_count_ = 0;
   disks_.clear();
   group_.reset();
 }
@@ -178,6 +179,10 @@ void SimulatedServer::RecordAcknowledgement(uint32_t disk_index, const pb::Store
 }
 
 void SimulatedServer::RecordDataReply(uint32_t disk_index, ReplicaId replica_id, const Frame& reply) {
+  const FrameHeader& header = reply.header;
+  if (header.type == FrameType::kWrite && header.IsBackground() && header.status == FrameStatus::kIoError &&
+      (header.flags & kRefusalFlag) == 0)
+    retried_byte_count_ += header.length;
   const auto volume_id = volume_ids_.find(replica_id);
   if (volume_id != volume_ids_.end() &&
       world_.corruption().IsCorruptDisk(MakeDiskSubject(name(), disk_index)))
@@ -192,7 +197,12 @@ void SimulatedServer::CheckBackgroundLimit(const SimulatedDiskOperation& operati
   const uint64_t bandwidth = config.replica.server_bandwidth_bytes_per_second != 0
                                  ? config.replica.server_bandwidth_bytes_per_second
                                  : config.disk_bytes_per_second * config.disks_per_server;
-  const uint64_t byte_count = background_window_.AddBytes(loop().GetTime(), operation.range.length);
+  const uint64_t retried_size = operation.kind == SimulatedDiskOperation::Kind::kWrite
+                                    ? std::min(operation.range.length, retried_byte_count_)
+                                    : 0;
+  retried_byte_count_ -= retried_size;
+  const uint64_t byte_count =
+      background_window_.AddBytes(loop().GetTime(), operation.range.length - retried_size);
   if (byte_count > kPromisedBackgroundFraction * bandwidth)
     world_.ReportViolation(fmt::format("background limit: {} moved {} bytes in 1 s at bandwidth={}", name(),
                                        byte_count, bandwidth));

@@ -113,6 +113,8 @@ class SimulatedServer final : public SimulatedNode {
   std::map<ReplicaId, VolumeId> volume_ids_;
   std::map<uint32_t, DiskHistory> histories_;  // By disk index.
   SlidingWindow background_window_;
+  uint64_t retried_byte_count_ =
+      0;                   // Of failed background writes. The 20% limit does not delay their retries.
   Duration start_time_{};  // Of the process, in elapsed time.
 };
 

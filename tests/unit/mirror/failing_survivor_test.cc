@@ -95,5 +95,45 @@ TEST_F(FailingSurvivorTest, HeldWriteContinuesWhenTheDiskRecovers) {
   ExpectEqualReplicas();
 }
 
+class FailedDiscardTest : public Scenario {
+ protected:
+  FailedDiscardTest() : Scenario({.disk_bytes_per_second = 50 * kMiB}) {}
+};
+
+// A hash could overtake the discard on the target, and find its blocks equal.
+TEST_F(FailedDiscardTest, RefusedDiscardDoesNotStayOnTheTarget) {
+  Write();
+  EjectServer1();
+  Write({kMiB, 16 * kMiB});
+  server1_.ClearFaults();
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().mirror_counters().resync_copied_bytes() > kMiB; }));
+  server0_.SetFault(FailFault{OperationFilter::kWrites});
+  server0_.SetFault(SlowFault{5ms, 5ms});
+  StartWrite({kGiB, kBlockSize});
+  world_.RunFor(10ms);
+  server1_.SetFault(FreezeFault{OperationFilter::kWrites});
+  const Request discard = StartRequest(GuestRequest::Kind::kWriteZeroes, {0, 512 * kKiB});
+  ASSERT_FALSE(KeepsWaiting(discard, 1s));
+  server0_.ClearFaults();
+  world_.RunFor(300ms);
+  server1_.ClearFaults();
+  ExpectEqualReplicas();
+}
+
+class FailingEjectionTest : public Scenario {};
+
+TEST_F(FailingEjectionTest, ReadDoesNotWaitForASurvivorThatFailsTheRecord) {
+  Write();
+  server0_.SetFault(FailFault{OperationFilter::kWrites});
+  server0_.SetFault(SlowFault{20ms, 20ms});
+  StartWrite();
+  world_.RunFor(10ms);
+  server1_.SetFault(FailFault{OperationFilter::kWrites});
+  world_.RunFor(100ms);
+  server0_.ClearFaults();
+  world_.RunFor(200ms);
+  EXPECT_LT(Read(), 2s);
+}
+
 }  // namespace
 }  // namespace sidewinder
