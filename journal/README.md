@@ -34,6 +34,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Store layout: journal or in place](store-layout.md)
 - [Checksums of data and bad blocks](checksums.md)
 - [Writing overwrites once](write-once.md)
+- [Admitting writes while a checkpoint is slow](store-admission.md)
 - [Granularity of the write intent](intent-granularity.md)
 - [Metering background traffic](background-limit.md)
 - [Resync admission and the resync storm](resync-admission.md)

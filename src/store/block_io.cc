@@ -1,7 +1,5 @@
 #include "store/block_io.h"
 
-#include "store/run_concurrently.h"
-
 namespace sidewinder {
 namespace {
 
@@ -56,6 +54,27 @@ void WriteBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets, size_
                RunOnSuccess(std::move(done)));
   };
   RunConcurrently(runs.size(), max_concurrency, std::move(write_run), std::move(on_finished));
+}
+
+void UpdateBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets,
+                  ConcurrencyLimit get_max_concurrency, absl::AnyInvocable<bool(size_t)> needs_read,
+                  absl::AnyInvocable<void(size_t, std::span<uint8_t>)> update_block, Task on_finished) {
+  const std::vector<BlockRun> runs = FindRuns(offsets);
+  auto update_run = [&disk, runs, needs_read = std::move(needs_read), update_block = std::move(update_block)](
+                        size_t run_index, Task done) mutable {
+    const BlockRun run = runs[run_index];
+    auto write_run = [&disk, run, &update_block, done = std::move(done)](Buffer bytes) mutable {
+      for (size_t index = 0; index < run.block_count; ++index)
+        update_block(run.first_index + index, bytes.span().subspan(index * kBlockSize, kBlockSize));
+      disk.Write(run.offset, {std::move(bytes)}, Durability::kVolatile, TrafficClass::kMetadata,
+                 RunOnSuccess(std::move(done)));
+    };
+    for (size_t index = 0; index < run.block_count; ++index) {
+      if (needs_read(run.first_index + index)) return disk.Read(run.GetRange(), std::move(write_run));
+    }
+    write_run(Buffer::Allocate(run.GetRange().length));
+  };
+  RunConcurrently(runs.size(), std::move(get_max_concurrency), std::move(update_run), std::move(on_finished));
 }
 
 }  // namespace sidewinder

@@ -12,6 +12,9 @@ constexpr size_t kMaxIntentRangeCount = 32768;
 // Upper bounds of encoded sizes.
 constexpr uint64_t kReplicaSizeWithoutIntent = Store::kMaxMetadataSize + 80;
 constexpr uint64_t kRunSize = 8;
+// The flushes and commits of a checkpoint, and their share of its progress.
+constexpr int kMaxRoundCount = 5;
+constexpr double kRoundShare = 0.2;
 
 using EncodedRuns = google::protobuf::RepeatedField<uint32_t>;
 
@@ -124,8 +127,18 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
     checkpoint.set_table_version_sum(state.extents.table().GetVersionSum());
   }
 
+  size_t CountUnwrittenBlocks() const {
+    return state.cache.GetUndrainedBlockCount() + 2 * state.checksums.GetUnwrittenPageCount() +
+           2 * table_pages.size() - std::min(table_write_count, 2 * table_pages.size());
+  }
+
+  double GetProgress() const {
+    const double unwritten_fraction = std::min(1.0, CountUnwrittenBlocks() / (initial_block_count + 1.0));
+    return (1 - kRoundShare) * (1 - unwritten_fraction) + kRoundShare * finished_round_count / kMaxRoundCount;
+  }
+
   void WriteChecksums() {
-    state.checksums.WriteChanges(state.cache.GetMaxConcurrency(),
+    state.checksums.WriteChanges([this] { return state.cache.GetMaxConcurrency(); },
                                  [self = shared_from_this()] { self->FlushData(); });
   }
 
@@ -138,6 +151,7 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
   // Replay trusts that a unit which the table calls valid has its checksums, so the previous checkpoint must
   // refer to them before the table changes.
   void CommitChecksums() {
+    finished_round_count = 1;
     state.checksums.FinishCheckpoint();
     if (table_pages.empty()) return CommitBothSlots();
     pb::Checkpoint& previous = state.last_checkpoint;
@@ -148,9 +162,13 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
   }
 
   void WriteTablePages() {
+    finished_round_count = 2;
     std::vector<uint32_t> page_indexes;
     for (const EncodedPage& page : table_pages) page_indexes.push_back(page.index);
-    auto get_page = [this](size_t index) { return table_pages[index % table_pages.size()].bytes; };
+    auto get_page = [this](size_t index) {
+      ++table_write_count;
+      return table_pages[index % table_pages.size()].bytes;
+    };
     WriteBlocks(state.disk, state.area.ListTablePageOffsets(page_indexes), state.cache.GetMaxConcurrency(),
                 get_page, [self = shared_from_this()] { self->FlushTable(); });
   }
@@ -163,25 +181,33 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
 
   // If one slot is damaged later, the other must not lead to journal segments that have been reused.
   void CommitBothSlots() {
+    finished_round_count = 3;
     checkpoint.set_checkpoint_number(state.last_checkpoint.checkpoint_number());
     state.last_checkpoint = std::move(checkpoint);
-    CommitCheckpoint(
-        state, [self = shared_from_this()] { CommitCheckpoint(self->state, std::move(self->on_durable)); });
+    CommitCheckpoint(state, [self = shared_from_this()] {
+      self->finished_round_count = 4;
+      CommitCheckpoint(self->state, std::move(self->on_durable));
+    });
   }
 
   StoreState& state;
   pb::Checkpoint checkpoint;
   const std::vector<EncodedPage> table_pages;
   Task on_durable;
+  size_t initial_block_count = 0;
+  size_t table_write_count = 0;
+  int finished_round_count = 0;
 };
 
 }  // namespace
 
-void WriteCheckpoint(StoreState& state, CheckpointOptions options, Task on_durable) {
+CheckpointProgress WriteCheckpoint(StoreState& state, CheckpointOptions options, Task on_durable) {
   const auto writer = std::make_shared<CheckpointWriter>(state, options, std::move(on_durable));
   state.cache.StartDrain(options.write_back_concurrency);
+  writer->initial_block_count = writer->CountUnwrittenBlocks();
   state.cache.StartWriteBack();
   writer->WriteChecksums();
+  return [writer] { return writer->GetProgress(); };
 }
 
 void CommitCheckpoint(StoreState& state, Task on_durable) {

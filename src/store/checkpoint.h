@@ -10,10 +10,13 @@ struct CheckpointOptions {
   size_t write_back_concurrency = 0;  // See WriteBackCache::StartDrain.
 };
 
+// Estimates the finished part of a checkpoint, from 0 to 1.
+using CheckpointProgress = absl::AnyInvocable<double() const>;
+
 // Makes the state at the time of the call durable: first the cached data and the checksums, then the table
 // entries that make the data visible, and last, in both slots, the checkpoint that retires the journal
 // records. One checkpoint at a time.
-void WriteCheckpoint(StoreState& state, CheckpointOptions options, Task on_durable);
+CheckpointProgress WriteCheckpoint(StoreState& state, CheckpointOptions options, Task on_durable);
 
 // Stores `state.last_checkpoint` under the next checkpoint number, and nothing else.
 void CommitCheckpoint(StoreState& state, Task on_durable);

@@ -27,6 +27,11 @@ void CheckpointScheduler::HandleChange() {
   if (!timer_.IsPending()) timer_.Start(kCheckpointDelay, [this] { StartCheckpoint(); });
 }
 
+bool CheckpointScheduler::HasSpaceForData() const {
+  const double progress = get_progress_ ? get_progress_() : 0;
+  return journal_.GetFreeDataSize() > pacer_.GetWithheldSize(progress) && !state_.checksums.IsFull(progress);
+}
+
 void CheckpointScheduler::ReclaimSpace() {
   if (phase_ != Phase::kIdle) return;
   if (journal_.GetEpochSize() > 0 || state_.checksums.NeedsPageWrites() ||
@@ -49,6 +54,7 @@ void CheckpointScheduler::StartCheckpoint() {
   timer_.Cancel();
   phase_ = Phase::kWaitingForRecords;
   options_ = {.journal_epoch = journal_.StartEpoch(), .applied_sequence = sequences_.GetLastSequence()};
+  pacer_ = JournalPacer(journal_.GetFreeDataSize(), journal_.GetUsedSize());
   relocations_.CancelIdleRelocations();
   has_changed_ = relocations_.GetReplacementCount() > 0;  // The next checkpoint may have to cancel them.
   earlier_released_count_ = relocations_.GetReleasedCount();
@@ -61,10 +67,12 @@ void CheckpointScheduler::WriteIfRecordsCompleted() {
     return;
   phase_ = Phase::kWriting;
   journal_.SendConfirmations();  // Unlocks the cached blocks that the checkpoint must write.
-  WriteCheckpoint(state_, options_, [this] { FinishCheckpoint(); });
+  get_progress_ = WriteCheckpoint(state_, options_, [this] { FinishCheckpoint(); });
 }
 
 void CheckpointScheduler::FinishCheckpoint() {
+  get_progress_ = nullptr;
+  pacer_ = {};
   state_.extents.allocator().FinishCheckpoint();
   journal_.ReleaseOldEpochs();
   phase_ = Phase::kIdle;

@@ -2,11 +2,12 @@
 
 #include "store/checkpoint.h"
 #include "store/journal.h"
+#include "store/journal_pacer.h"
 #include "store/relocation_planner.h"
 
 namespace sidewinder {
 
-// Decides when a mounted store writes a checkpoint. No request waits for one unless the journal is full.
+// Decides when a mounted store writes a checkpoint. No request waits for one unless space is short.
 class CheckpointScheduler {
  public:
   // `on_finished` runs after each checkpoint.
@@ -15,6 +16,8 @@ class CheckpointScheduler {
 
   // Call after each change of the state.
   void HandleChange();
+  // False while the space that checkpoints free is short. It returns in small steps as they progress.
+  bool HasSpaceForData() const;
   // Starts a checkpoint now, if none is running and it would free journal space or extents.
   void ReclaimSpace();
 
@@ -34,6 +37,8 @@ class CheckpointScheduler {
   Timer timer_;
   Phase phase_ = Phase::kIdle;
   CheckpointOptions options_;
+  CheckpointProgress get_progress_;  // Null unless the phase is kWriting.
+  JournalPacer pacer_;
   bool has_changed_ = false;             // Since the last checkpoint started.
   uint64_t earlier_released_count_ = 0;  // At that time.
 };

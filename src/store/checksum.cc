@@ -12,15 +12,21 @@ namespace {
 
 // The format reserves the lower values; see docs/disk-format.md.
 constexpr SectorChecksum kMinSectorChecksum = 2;
-constexpr uintptr_t kCacheLineSize = 64;
-constexpr uintptr_t kPrefetchDistance = 2 * kKiB;
+constexpr size_t kCacheLineSize = 64;
+constexpr size_t kPrefetchDistance = 2 * kKiB;
 
-SectorChecksum ComputeSectorChecksum(const uint8_t* sector) {
-  // Data from a disk or the network is rarely in the CPU's cache, and hardware prefetch stops at each page.
-  for (uintptr_t offset = 0; offset < kSectorSize; offset += kCacheLineSize)
-    __builtin_prefetch(
-        reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(sector) + kPrefetchDistance + offset));
-  return std::max(static_cast<SectorChecksum>(XXH3_64bits(sector, kSectorSize)), kMinSectorChecksum);
+// Calls `visit` with the index and the checksum of each sector. Data from a disk or the network is rarely in
+// the CPU's cache, and hardware prefetch stops at each page.
+template <typename Visitor>
+void ForEachSectorChecksum(std::span<const uint8_t> sectors, Visitor visit) {
+  size_t prefetched_size = 0;
+  for (size_t offset = 0; offset < sectors.size(); offset += kSectorSize) {
+    const size_t prefetch_end = std::min(offset + kPrefetchDistance, sectors.size());
+    for (; prefetched_size < prefetch_end; prefetched_size += kCacheLineSize)
+      __builtin_prefetch(&sectors[prefetched_size]);
+    const auto hash = static_cast<SectorChecksum>(XXH3_64bits(&sectors[offset], kSectorSize));
+    visit(offset / kSectorSize, std::max(hash, kMinSectorChecksum));
+  }
 }
 
 }  // namespace
@@ -39,19 +45,17 @@ bool HasValidChecksum(std::span<const uint8_t> structure, uint64_t seed) {
 
 SectorChecksums ComputeSectorChecksums(std::span<const uint8_t> sectors) {
   SectorChecksums checksums(sectors.size() / kSectorSize);
-  for (const uint8_t* sector = sectors.data(); SectorChecksum & checksum : checksums) {
-    checksum = ComputeSectorChecksum(sector);
-    sector += kSectorSize;
-  }
+  ForEachSectorChecksum(sectors, [&](size_t index, SectorChecksum checksum) { checksums[index] = checksum; });
   return checksums;
 }
 
 void ForEachMismatchedSector(std::span<uint8_t> sectors, std::span<const SectorChecksum> checksums,
                              absl::FunctionRef<void(std::span<uint8_t>)> visit) {
-  for (const SectorChecksum checksum : checksums) {
-    if (ComputeSectorChecksum(sectors.data()) != checksum) visit(sectors.first(kSectorSize));
-    sectors = sectors.subspan(kSectorSize);
-  }
+  ForEachSectorChecksum(sectors.first(checksums.size() * kSectorSize),
+                        [&](size_t index, SectorChecksum checksum) {
+                          if (checksum != checksums[index])
+                            visit(sectors.subspan(index * kSectorSize, kSectorSize));
+                        });
 }
 
 }  // namespace sidewinder

@@ -1,7 +1,6 @@
 #include "store/checksum_table.h"
 
 #include "base/coverage.h"
-#include "store/block_io.h"
 #include "store/ranges.h"
 
 namespace sidewinder {
@@ -9,6 +8,8 @@ namespace {
 
 constexpr uint64_t kCacheSizePerTebibyte = 24 * kMiB;  // Of allocated extents.
 constexpr uint64_t kMinCacheSize = 32 * kMiB;          // Less on a disk under 4 GiB.
+// Bounds the duration of the checkpoint that writes them.
+constexpr size_t kMaxChangedPageCount = 32768;
 
 bool HasUnknownChecksum(std::span<const SectorChecksum> checksums) {
   return std::ranges::find(checksums, kUnknownChecksum) != checksums.end();
@@ -16,10 +17,10 @@ bool HasUnknownChecksum(std::span<const SectorChecksum> checksums) {
 
 }  // namespace
 
-size_t ChecksumTable::GetCapacity() const {
+uint64_t ChecksumTable::GetCapacity() const {
   const uint64_t allocated_size = allocator_.GetAllocatedCount() * layout_.extent_size;
   const uint64_t min_size = std::min(kMinCacheSize, layout_.GetJournalSize() / 16);
-  return std::max(min_size, allocated_size / (kTiB / kCacheSizePerTebibyte)) / kBlockSize;
+  return std::max(min_size, allocated_size / (kTiB / kCacheSizePerTebibyte));
 }
 
 template <typename Visitor>
@@ -37,6 +38,8 @@ ChecksumTable::PageIterator ChecksumTable::PinPage(uint64_t page_index) {
   if (is_new) {
     page = pinned_pages_.emplace(pinned_pages_.end());
     page->index = page_index;
+    writing_changes_.ApplyChanges(page_index, *page->checksums);
+    changes_.ApplyChanges(page_index, *page->checksums);
   } else if (page->pin_count == 0) {
     pinned_pages_.splice(pinned_pages_.end(), unpinned_pages_, page);
   }
@@ -47,7 +50,14 @@ ChecksumTable::PageIterator ChecksumTable::PinPage(uint64_t page_index) {
 void ChecksumTable::UnpinPage(PageIterator page) {
   if (--page->pin_count > 0) return;
   unpinned_pages_.splice(unpinned_pages_.end(), pinned_pages_, page);
-  for (const size_t capacity = GetCapacity(); pages_.size() > capacity && !unpinned_pages_.empty();) {
+  EvictPages();
+}
+
+void ChecksumTable::EvictPages() {
+  const uint64_t capacity = GetCapacity();
+  const uint64_t change_size = changes_.GetMemorySize() + writing_changes_.GetMemorySize();
+  while (pages_.size() * kBlockSize + std::min(change_size, capacity * 7 / 8) > capacity &&
+         !unpinned_pages_.empty()) {
     pages_.erase(unpinned_pages_.front().index);
     unpinned_pages_.pop_front();
   }
@@ -69,12 +79,12 @@ void ChecksumTable::SetChecksums(uint64_t offset, std::span<const SectorChecksum
 void ChecksumTable::UpdatePages(uint64_t offset, std::span<const SectorChecksum> checksums) {
   ForEachPagePart({offset, checksums.size() * kSectorSize},
                   [&](uint64_t page_index, size_t first, size_t count) {
-                    const PageIterator page = PinPage(page_index);
-                    std::copy_n(checksums.begin(), count, page->checksums->begin() + first);
+                    changes_.SetChecksums(page_index, first, checksums.first(count));
+                    if (const auto page = pages_.find(page_index); page != pages_.end())
+                      std::copy_n(checksums.begin(), count, page->second->checksums->begin() + first);
                     checksums = checksums.subspan(count);
-                    page->is_dirty ? UnpinPage(page) : dirty_pages_.push_back(page);
-                    page->is_dirty = true;
                   });
+  EvictPages();
 }
 
 void ChecksumTable::PinRange(ByteRange range, absl::FunctionRef<void(uint64_t)> load_page) {
@@ -108,58 +118,56 @@ void ChecksumTable::UnpinRange(ByteRange range) {
 }
 
 bool ChecksumTable::NeedsPageWrites() const {
-  return log_.NeedsReset() || dirty_pages_.size() >= GetCapacity() * 3 / 4;
+  return log_.NeedsReset() || changes_.GetPageCount() >= kMaxChangedPageCount ||
+         changes_.GetMemorySize() >= GetCapacity() / 4;
+}
+
+bool ChecksumTable::IsFull(double checkpoint_progress) const {
+  return changes_.GetMemorySize() >= GetCapacity() * (3 + checkpoint_progress) / 8;
 }
 
 ChecksumLogPosition ChecksumTable::StartCheckpoint() {
-  SW_CHECK(writing_pages_.empty());
+  SW_CHECK(writing_changes_.GetPageCount() == 0);
   if (NeedsPageWrites()) {
     CountRareBranch("store.checksum_pages_written");
-    writing_pages_.swap(dirty_pages_);
-    for (const PageIterator page : writing_pages_) page->is_dirty = false;
-    std::ranges::sort(writing_pages_, {}, &Page::index);
+    std::swap(writing_changes_, changes_);
+    unwritten_page_count_ = writing_changes_.GetPageCount();
     log_.ResetLog();
   }
   log_.SealBlocks();
   return log_.position();
 }
 
-void ChecksumTable::WriteChanges(size_t max_concurrency, Task on_written) {
-  if (writing_pages_.empty()) return log_.WriteSealedBlocks(max_concurrency, std::move(on_written));
-  ReadPages(max_concurrency, [this, max_concurrency, on_written = std::move(on_written)]() mutable {
-    WritePages(max_concurrency, std::move(on_written));
-  });
-}
-
-void ChecksumTable::ReadPages(size_t max_concurrency, Task on_read) {
-  std::vector<PageIterator> pages;
-  std::ranges::copy_if(writing_pages_, std::back_inserter(pages), [](PageIterator page) {
-    return !page->is_merged && HasUnknownChecksum(*page->checksums);
-  });
-  auto merge_page = [this, pages](size_t index, const Buffer& bytes) {
-    MergeStoredPage(pages[index]->index, bytes);
-  };
-  ReadBlocks(disk_, ListPageOffsets(pages), max_concurrency, std::move(merge_page), std::move(on_read));
-}
-
 // A page may include changes made after StartCheckpoint. Those are in the journal, so replay repeats them.
-void ChecksumTable::WritePages(size_t max_concurrency, Task on_written) {
-  auto encode_page = [this](size_t index) {
-    Buffer bytes = Buffer::Allocate(kBlockSize);
-    StoreValue(bytes.span(), 0, *writing_pages_[index]->checksums);
-    return bytes;
-  };
-  WriteBlocks(disk_, ListPageOffsets(writing_pages_), max_concurrency, encode_page, std::move(on_written));
-}
-
-std::vector<uint64_t> ChecksumTable::ListPageOffsets(const std::vector<PageIterator>& pages) const {
+void ChecksumTable::WriteChanges(ConcurrencyLimit get_max_concurrency, Task on_written) {
+  if (writing_changes_.GetPageCount() == 0)
+    return log_.WriteSealedBlocks(get_max_concurrency(), std::move(on_written));
+  const auto page_indexes = std::make_shared<std::vector<uint64_t>>(writing_changes_.ListPageIndexes());
+  unwritten_page_count_ = page_indexes->size();
   std::vector<uint64_t> offsets;
-  for (const PageIterator page : pages) offsets.push_back(area_.GetChecksumPageOffset(page->index));
-  return offsets;
+  for (const uint64_t page_index : *page_indexes) offsets.push_back(area_.GetChecksumPageOffset(page_index));
+  auto needs_read = [this, page_indexes](size_t index) {
+    PageChecksums checksums{};
+    CopyKnownChecksums((*page_indexes)[index], checksums);
+    return HasUnknownChecksum(checksums);
+  };
+  auto update_page = [this, page_indexes](size_t index, std::span<uint8_t> bytes) {
+    CopyKnownChecksums((*page_indexes)[index], *reinterpret_cast<PageChecksums*>(bytes.data()));
+    --unwritten_page_count_;
+  };
+  UpdateBlocks(disk_, offsets, std::move(get_max_concurrency), needs_read, update_page,
+               std::move(on_written));
 }
 
-void ChecksumTable::FinishCheckpoint() {
-  for (const PageIterator page : std::exchange(writing_pages_, {})) UnpinPage(page);
+void ChecksumTable::CopyKnownChecksums(uint64_t page_index, PageChecksums& checksums) const {
+  if (const auto page = pages_.find(page_index); page != pages_.end() && page->second->is_merged) {
+    checksums = *page->second->checksums;
+    return;
+  }
+  writing_changes_.ApplyChanges(page_index, checksums);
+  changes_.ApplyChanges(page_index, checksums);
 }
+
+void ChecksumTable::FinishCheckpoint() { writing_changes_ = {}; }
 
 }  // namespace sidewinder

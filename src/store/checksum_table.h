@@ -1,9 +1,10 @@
 #pragma once
 
-#include <array>
 #include <list>
 
 #include "absl/container/flat_hash_map.h"
+#include "store/block_io.h"
+#include "store/checksum_changes.h"
 #include "store/checksum_log.h"
 #include "store/extent_allocator.h"
 
@@ -11,7 +12,7 @@ namespace sidewinder {
 
 // The checksum of each sector of the extents. They are stored apart from the data, so a lost or misdirected
 // write of either gives a mismatch, as does damage to either. Only a cache of the table's pages is in memory.
-// A change reads nothing: it stays in its page and in the log until a checkpoint writes all changed pages.
+// A change reads nothing: it stays in memory and in the log until a checkpoint writes all changed pages.
 //
 // Ranges are disk ranges in the extents. Passing one requires that `area` is allocated.
 class ChecksumTable {
@@ -35,39 +36,38 @@ class ChecksumTable {
                        absl::FunctionRef<void(std::span<uint8_t>)> visit) const;
   void UnpinRange(ByteRange range);
 
-  // True if the next checkpoint would write the pages, which lets them leave memory.
+  // True if the next checkpoint would write the pages, which lets their changes leave memory.
   bool NeedsPageWrites() const;
-  // True if changes must wait for that.
-  bool IsFull() const { return dirty_pages_.size() + writing_pages_.size() >= 2 * GetCapacity(); }
+  // True if changes must wait for that. The limit rises with `checkpoint_progress`, from 0 to 1.
+  bool IsFull(double checkpoint_progress) const;
 
   // The steps of a checkpoint. The returned position is valid once the volatile writes of WriteChanges, which
   // may be repeated, have been flushed.
   ChecksumLogPosition StartCheckpoint();
-  void WriteChanges(size_t max_concurrency, Task on_written);
+  void WriteChanges(ConcurrencyLimit get_max_concurrency, Task on_written);
+  size_t GetUnwrittenPageCount() const { return unwritten_page_count_; }
   void FinishCheckpoint();
 
  private:
-  using PageChecksums = std::array<SectorChecksum, kDataSizePerChecksumPage / kSectorSize>;
   struct Page {
     uint64_t index = 0;
     uint32_t pin_count = 0;
-    bool is_dirty = false;
     bool is_merged = false;
-    // kUnknownChecksum means "as stored". The separate allocation keeps the fields above in the CPU's cache.
+    // The separate allocation keeps the fields above in the CPU's cache.
     const std::unique_ptr<PageChecksums> checksums = std::make_unique<PageChecksums>();
   };
   using PageIterator = std::list<Page>::iterator;
 
-  size_t GetCapacity() const;  // In pages.
+  uint64_t GetCapacity() const;  // In bytes, for the cached pages and the changes together.
   // Calls `visit` with a page index, the first element in that page, and the number of elements.
   template <typename Visitor>
   void ForEachPagePart(ByteRange range, Visitor visit) const;
   PageIterator PinPage(uint64_t page_index);
   void UnpinPage(PageIterator page);
   void UpdatePages(uint64_t offset, std::span<const SectorChecksum> checksums);
-  void ReadPages(size_t max_concurrency, Task on_read);
-  void WritePages(size_t max_concurrency, Task on_written);
-  std::vector<uint64_t> ListPageOffsets(const std::vector<PageIterator>& pages) const;
+  void EvictPages();
+  // Overwrites the elements of `checksums` that are known without reading the page.
+  void CopyKnownChecksums(uint64_t page_index, PageChecksums& checksums) const;
 
   RetryingDisk& disk_;
   const StoreLayout layout_;
@@ -78,9 +78,10 @@ class ChecksumTable {
   absl::flat_hash_map<uint64_t, PageIterator> pages_;
   std::list<Page> pinned_pages_;
   std::list<Page> unpinned_pages_;  // The least recently used is first.
-  // Each element of these holds a pin.
-  std::vector<PageIterator> dirty_pages_;
-  std::vector<PageIterator> writing_pages_;  // By index.
+  // Cached pages include both.
+  ChecksumChanges changes_;
+  ChecksumChanges writing_changes_;  // The older ones, which a checkpoint is writing to their pages.
+  size_t unwritten_page_count_ = 0;
 };
 
 }  // namespace sidewinder

@@ -26,13 +26,20 @@ Journal::Journal(EventLoop& loop, RetryingDisk& disk, const StoreLayout& layout,
       free_segment_count_(layout.segment_count) {}
 
 // Sizes count double, since a batch that does not fit leaves the end of a segment unused.
-bool Journal::HasSpace(uint64_t reserved_size) const {
-  return free_segment_count_ * layout_.segment_size >
-         2 * (unwritten_size_ + reserved_size) + kReservedSegmentCount * layout_.segment_size;
+uint64_t Journal::GetRequiredSize(uint64_t reserved_size) const {
+  return 2 * (unwritten_size_ + reserved_size) + kReservedSegmentCount * layout_.segment_size;
 }
 
-bool Journal::HasSpaceForData() const { return HasSpace(kMiB + layout_.GetJournalSize() / 16); }
-bool Journal::HasSpaceForMetadata() const { return HasSpace(0); }
+// The rest of the current segment makes the result fall evenly, but a new epoch drops it.
+uint64_t Journal::GetFreeDataSize() const {
+  const uint64_t free_size = free_segment_count_ * layout_.segment_size + remaining_size_;
+  const uint64_t required_size = GetRequiredSize(kMiB + layout_.GetJournalSize() / 16) + layout_.segment_size;
+  return free_size - std::min(free_size, required_size);
+}
+
+bool Journal::HasSpaceForMetadata() const {
+  return free_segment_count_ * layout_.segment_size > GetRequiredSize(0);
+}
 
 void Journal::AppendEntry(JournalEntry entry, TrafficClass traffic_class, AttemptCallback callback) {
   AddConfirmations(traffic_class);

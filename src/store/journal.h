@@ -23,8 +23,11 @@ class Journal {
           const SequenceTracker& sequences, Task on_space_available);
 
   // Part of the journal is reserved for metadata, and part of that for confirmations.
-  bool HasSpaceForData() const;
+  uint64_t GetFreeDataSize() const;
   bool HasSpaceForMetadata() const;
+  uint64_t GetUsedSize() const {
+    return (layout_.segment_count - free_segment_count_) * layout_.segment_size;
+  }
   double GetFillRatio() const { return 1 - static_cast<double>(free_segment_count_) / layout_.segment_count; }
   size_t GetMaxUnconfirmedCount() const { return layout_.segment_size / kBlockSize; }
 
@@ -60,7 +63,8 @@ class Journal {
     AttemptCallback callback;
   };
 
-  bool HasSpace(uint64_t reserved_size) const;
+  // The free space that the unwritten batches and `reserved_size` need.
+  uint64_t GetRequiredSize(uint64_t reserved_size) const;
   bool IsFree(const Segment& segment) const;
   void AddToBatch(JournalEntry entry, TrafficClass traffic_class, AttemptCallback callback);
   void AddConfirmations(TrafficClass traffic_class);

@@ -67,8 +67,7 @@ JournaledStore::JournaledStore(EventLoop& loop, std::unique_ptr<StoreState> stat
   }
   state_->disk.RetryOnError(
       [this](const absl::Status& status) { status.ok() ? AdmitWaitingRequests() : HandleDiskError(status); });
-  state_->cache.SetClient({[this] { AdmitWaitingRequests(); },
-                           [this] { return pipeline_.mutations().size() + waiting_data_.size(); },
+  state_->cache.SetClient({[this] { return pipeline_.mutations().size() + waiting_data_.size(); },
                            [this] { return journal_.GetFillRatio(); }});
   trimmer_.StartTrimming();
   ScheduleExtentRelease();
@@ -287,8 +286,7 @@ bool JournaledStore::EnsureSpace(const Request& request) {
   if (request.IsData() && IsFailingWrites()) return false;
   const bool expects_free_extents =
       state_->extents.allocator().IsReclaiming() || relocations_.GetReplacementCount() > 0;
-  const bool has_space = request.IsData() ? journal_.HasSpaceForData() && !state_->cache.IsFull() &&
-                                                !state_->checksums.IsFull() &&
+  const bool has_space = request.IsData() ? checkpoints_.HasSpaceForData() && !state_->cache.IsFull() &&
                                                 !(expects_free_extents && LacksExtents(request))
                                           : journal_.HasSpaceForMetadata();
   if (!has_space) checkpoints_.ReclaimSpace();

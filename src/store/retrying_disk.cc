@@ -14,10 +14,10 @@ void RetryingDisk::AbortOnError(std::weak_ptr<void> owner, StatusCallback on_abo
   on_abort_ = std::move(on_abort);
 }
 
-void RetryingDisk::RetryOnError(AttemptCallback on_error) {
+void RetryingDisk::RetryOnError(AttemptCallback on_attempt) {
   owner_.reset();
   on_abort_ = nullptr;
-  on_error_ = std::move(on_error);
+  on_attempt_ = std::move(on_attempt);
 }
 
 void RetryingDisk::Read(ByteRange range, absl::AnyInvocable<void(Buffer)> on_success) {
@@ -58,22 +58,21 @@ void RetryingDisk::FinishAttempt(std::unique_ptr<Request> request, const absl::S
     return;
   }
   reported_attempt_number_ = request->attempt_number;
-  const bool was_failing_writes = IsFailingWrites();
   if (request->is_write) {
     uint64_t& number = status.ok() ? successful_write_number_ : failed_write_number_;
     number = std::max(number, request->attempt_number);
   }
+  const bool is_mounted = on_attempt_ != nullptr;  // The last callback of a mount may destroy this object.
   request->ReportAttempt(status);
-  if (was_failing_writes && !IsFailingWrites()) on_error_(status);
   if (!status.ok()) {
     request->has_failed = true;
     failed_requests_.push_back(std::move(request));
     ScheduleRetry();
-    on_error_(status);
   } else if (request->has_failed) {
     CountRareBranch("store.retry_succeeded");
     for (auto& failed_request : std::exchange(failed_requests_, {})) StartAttempt(std::move(failed_request));
   }
+  if (is_mounted) on_attempt_(status);
 }
 
 // A dead disk gets one operation per interval. The first success restarts all the others.

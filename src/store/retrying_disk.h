@@ -34,9 +34,8 @@ class RetryingDisk {
   // For mounting. Operations in flight keep `owner` alive. After the first error no callback runs, except
   // `on_abort` once nothing is in flight.
   void AbortOnError(std::weak_ptr<void> owner, StatusCallback on_abort);
-  // For normal operation. `on_error` runs after each failed attempt, and with OK when IsFailingWrites()
-  // becomes false.
-  void RetryOnError(AttemptCallback on_error);
+  // For normal operation. `on_attempt` runs after each attempt's own callback.
+  void RetryOnError(AttemptCallback on_attempt);
   // True if a write has failed, and no write that started later has succeeded.
   bool IsFailingWrites() const { return failed_write_number_ > successful_write_number_; }
 
@@ -101,7 +100,7 @@ class RetryingDisk {
   uint64_t reported_attempt_number_ = 0;
   uint64_t failed_write_number_ = 0;  // Both are the highest attempt number.
   uint64_t successful_write_number_ = 0;
-  AttemptCallback on_error_;
+  AttemptCallback on_attempt_;
 
   std::weak_ptr<void> owner_;
   StatusCallback on_abort_;

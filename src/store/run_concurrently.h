@@ -11,4 +11,9 @@ using ConcurrentStep = absl::AnyInvocable<void(size_t, Task)>;
 // there are no steps.
 void RunConcurrently(size_t step_count, size_t max_concurrency, ConcurrentStep step, Task on_finished);
 
+// The same with a limit that may change. It is at least 1.
+using ConcurrencyLimit = absl::AnyInvocable<size_t() const>;
+void RunConcurrently(size_t step_count, ConcurrencyLimit get_max_concurrency, ConcurrentStep step,
+                     Task on_finished);
+
 }  // namespace sidewinder

@@ -206,14 +206,12 @@ void WriteBackCache::ReadMissingSectors(uint64_t offset) {
 
 void WriteBackCache::FinishOperation(ByteRange range) {
   --in_flight_count_;
-  const bool was_full = IsFull();
   UpdateGroup(range.offset, [&](Group& group) {
     const bool is_listed = group.GetWrittenMask() != group.flushing_mask;
     if (!is_listed) written_group_offsets_.push_back(GetGroupOffset(range.offset));
     group.busy_mask &= ~GetBlockMask(range);
     PrioritizeUndrained(group, range.offset, GetBlockMask(range));
   });
-  if (was_full && !IsFull()) client_.on_space_available();
   StartWriteBack();
 }
 

@@ -21,7 +21,6 @@ namespace sidewinder {
 class WriteBackCache {
  public:
   struct Client {
-    Task on_space_available = [] {};  // Runs whenever IsFull() becomes false through write-back.
     absl::AnyInvocable<size_t() const> count_outstanding_writes = [] { return 0; };
     // From 0 to 1. Journal space too is only freed by write-back.
     absl::AnyInvocable<double() const> get_journal_fill_ratio = [] { return 0.0; };
@@ -56,6 +55,7 @@ class WriteBackCache {
   void StartWriteBack();
   // Makes the next FlushDisk wait until everything inserted so far has been written or discarded.
   void StartDrain(size_t min_concurrency);
+  size_t GetUndrainedBlockCount() const { return undrained_block_count_; }
   // Flushes the disk after the drain. Reports kCacheLost if any flush has failed since the last report. The
   // cache then drains again, and the caller must repeat its own volatile writes and this call. One at a time.
   void FlushDisk(FlushCallback callback);

@@ -375,6 +375,37 @@ TEST_F(StoreTest, ReadWaitsForAFailedWriteUnderALaterOne) {
   EXPECT_TRUE(IsFilledWith(kReplica, {0, kBlockSize}, 1));
 }
 
+// The parameter is the size of the range that is written: a small one fills the journal, and a large one the
+// memory for checksums.
+class SaturatedStoreTest : public StoreTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  SaturatedStoreTest() : StoreTest(GetParam() < kGiB ? 512 * kMiB : kTiB) {}
+};
+INSTANTIATE_TEST_SUITE_P(Ranges, SaturatedStoreTest, testing::Values(16 * kMiB, 500 * kGiB));
+
+TEST_P(SaturatedStoreTest, NoWriteWaitsForAWholeCheckpoint) {
+  constexpr Duration kServiceTime = 2ms;
+  MonotonicTime idle_time;
+  // Write-back has a fixed share of the disk, as under RequestScheduler.
+  disk->options().get_extra_latency = [&](const auto& operation) -> Duration {
+    if (operation.durability == Durability::kDurable || operation.kind == Kind::kFlush) return 5ms;
+    idle_time = std::max(idle_time, scheduler.GetTime()) + kServiceTime;
+    return idle_time - scheduler.GetTime();
+  };
+  const Buffer data = CreateFilledBuffer(kBlockSize, 1);
+  int stalled_step_count = 0;
+  for (int step = 0; step < (GetParam() < kGiB ? 20'000 : 200'000); ++step) {
+    while (outstanding_count_ < 64 && !store->HasWaitingWrite())
+      store->Write(kReplica, scheduler.random().DrawIndex(GetParam() / kBlockSize) * kBlockSize, data, {},
+                   TimeRequest());
+    stalled_step_count += store->HasWaitingWrite();
+    scheduler.RunFor(kServiceTime);
+  }
+  EXPECT_TRUE(scheduler.RunUntil([&] { return outstanding_count_ == 0; }));
+  EXPECT_GT(stalled_step_count, 0);
+  EXPECT_LT(ToMilliseconds(max_latency_), 1000);
+}
+
 TEST_F(SmallStoreTest, FullDiskRefusesOnlyNewExtents) {
   const uint64_t capacity = store->GetUsage().capacity_bytes;
   const Buffer data = CreateFilledBuffer(2 * kBlockSize, 2);
