@@ -18,9 +18,10 @@ for etcd when its survivors are lost; the shorter `unavailable_timeout` of a los
 concurrent move. Four files assigned `Replica::role`. Now only `Membership` can, and it asserts each transition.
 
 **Not deleted.** The state file keeps four slots, since older records and restores can fill them. Three replicas are still in sync briefly at the end of a move, so
-the shortened second timeout that seed 82232588 exposed remains. An attach that has read a possibly committed ejection still waits if its survivors are then
-destroyed (83042541). It now reports the other replica as stale, so that a salvage is accepted. Neither cause can be removed. In the first, a healthy replica
-and a second silent one look alike when the 2 s end (`SecondTimeoutTest`). In the second, the disk that knew the outcome is gone (`LostReplicaTest`).
+the shortened second timeout that seed 82232588 exposed remains. A healthy replica and a second silent one look alike when the 2 s end (`SecondTimeoutTest`).
+
+In seed 83042541 an attach had read a tentative ejection whose survivors were then destroyed, and waited for ever. Such a record now counts as withdrawn. The attach still waits for
+a declaration, whose risk is exactly that the ejection was committed. If the attach had already chosen the survivor, it reports the other replica as stale, so that a salvage is accepted.
 
 ## The inconsistent flag
 

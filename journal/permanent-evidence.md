@@ -68,3 +68,13 @@ Keeping the snapshot's owner was the other option for the hung guests. It attach
 
 Two entries left the list of undetectable faults. A declaration of a lost server now counts only for the restore in which it was made. And `etcdctl snapshot restore` starts a new Raft log
 under the old revision, which a controller notices at its start without any node. A copy of etcd's data directories keeps the log, and still needs `controller declare-restore`.
+
+The next sweep, of 1,200,000 seeds at f7a9234, had 27 failures. Half of its seeds ran with grants, which the simulator had lacked.
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| An attach was refused for ever, 7 seeds | A grant from a skewed clock reached the servers, and its host never opened them. | A grant's generation counts like a fence's. |
+| Stale read, 483331376 | The snapshot had a replica as lost which a later owner, in another history, had made the survivor. | That owner's record voids the declaration. |
+| Stale read, 483140513 | A rebuilt record counted as confirming an old state file, so the restart did not ask the survivor. | It confirms nothing. |
+| A volume shrank, 3 seeds | The resize reached the host after the listing. The new gap then let the smaller layout win. | A host never lowers a size, an attach takes the record's, and etcd adopts it. The verification also needs the label of one in-sync replica. |
+| An endless attach, 483401379 | The holder of the highest record was wiped, and an older record named a deleted replica. | The verification lists such members as lost. |

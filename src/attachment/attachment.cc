@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "attachment/status_encoding.h"
+#include "protocol/messages.h"
 
 namespace sidewinder {
 namespace {
@@ -55,7 +56,7 @@ absl::Status Attachment::StartRemoval(uint64_t sequence) {
 void Attachment::ApplyLayout(const pb::VolumeLayout& layout) {
   if (layout.revision() > assignment().layout().revision()) {
     pb::Assignment merged = assignment();
-    *merged.mutable_layout() = layout;
+    *merged.mutable_layout() = MergeLayouts(assignment().layout(), layout);
     environment_.state_file.StoreAssignment(merged);
     if (mirror_) mirror_->UpdateLayout(merged.layout());
   }

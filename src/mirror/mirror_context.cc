@@ -13,7 +13,7 @@ MirrorContext::MirrorContext(const MirrorConfig& mirror_config, MirrorEnvironmen
 
 bool MirrorContext::AdoptLayout(const pb::VolumeLayout& new_layout) {
   if (new_layout.revision() <= layout.revision() && !layout.replicas().empty()) return false;
-  layout = new_layout;
+  layout = MergeLayouts(layout, new_layout);
   clock.WakeNow();
   return true;
 }

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/status_macros.h"
+#include "policy/layout_changes.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -71,11 +72,19 @@ absl::Status RevokeIncompleteVerification(pb::VolumeRecord& volume, const pb::Me
   return absl::OkStatus();
 }
 
+// The verification after a restore of etcd can miss a resize whose assignment was still on its way.
+void AdoptLostSize(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
+  if (volume.restore_id() == 0 || record.size_bytes() <= volume.layout().size_bytes()) return;
+  CountRareBranch("control.lost_size_adopted");
+  GrowVolume(volume, record.size_bytes(), /*unix_milliseconds=*/0).IgnoreError();
+}
+
 absl::Status ReplaceMembership(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
   SW_RETURN_IF_ERROR(CheckMembers(volume, record));
   // A restore stores version 0, with the count of a final record that the owner may since have withdrawn.
   const uint64_t stored_count = IsFromOwner(volume.membership()) ? volume.membership().ejection_count() : 0;
   const uint64_t ejection_count = std::max(stored_count, record.ejection_count());
+  AdoptLostSize(volume, record);
   *volume.mutable_membership() = record;
   volume.clear_highest_found_record();
   volume.clear_rolled_back_replica_ids();
@@ -181,7 +190,10 @@ absl::StatusOr<pb::MembershipRecord> FetchMembership(const pb::VolumeRecord& vol
 absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
                              const pb::MembershipRecord& record) {
   SW_RETURN_IF_ERROR(CheckGeneration(volume, host, record.generation()));
-  if (GetVersion(record) == GetVersion(volume.membership())) return absl::OkStatus();
+  if (GetVersion(record) == GetVersion(volume.membership())) {
+    AdoptLostSize(volume, record);
+    return absl::OkStatus();
+  }
   SW_RETURN_IF_ERROR(CheckNotDetached(volume));
   if (GetVersion(record) < GetVersion(volume.membership())) {
     CountRareBranch("control.outdated_record");

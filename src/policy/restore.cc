@@ -25,6 +25,11 @@ void RetireSurplusReplicas(pb::VolumeRecord& volume, const pb::MembershipRecord&
   }
 }
 
+// A grant refuses every earlier generation of another host, even if its own host never opened the replica.
+uint64_t GetHighestGeneration(const pb::StoredReplica& stored) {
+  return std::max(stored.fence().generation(), stored.grant().generation());
+}
+
 absl::Status MakeUnlistedReplicaError(const pb::VolumeRecord& volume, ReplicaId replica_id) {
   CountRareBranch("control.restore_waits_for_server");
   return absl::UnavailableError(fmt::format("no server has listed replica_id={:016x} of volume {}",
@@ -92,7 +97,7 @@ bool IsReplicaAheadOfEtcd(const pb::VolumeRecord& volume, const pb::StoredReplic
                                   GetVersion(record) > GetVersion(volume.membership()) &&
                                   !(std::ranges::all_of(record.in_sync_replica_ids(), is_known) &&
                                     std::ranges::all_of(record.suspect_replica_ids(), is_known));
-  return stored.fence().generation() > volume.generation() || has_unknown_member ||
+  return GetHighestGeneration(stored) > volume.generation() || has_unknown_member ||
          FollowsUnknownRejoin(record, volume.membership());
 }
 
@@ -114,7 +119,7 @@ const pb::AttachmentStatus* FleetInventory::FoundVolume::FindServingAttachment(
   const auto entry = attachments.find(host);
   const Status::State state = entry == attachments.end() ? Status::STOPPED : entry->second.state();
   const bool is_serving = state == Status::HEALTHY || state == Status::DEGRADED || state == Status::RESYNCING;
-  return is_serving ? &entry->second : nullptr;
+  return is_serving && entry->second.generation() == highest_generation ? &entry->second : nullptr;
 }
 
 bool FleetInventory::FoundVolume::HasAllReplicas() const {
@@ -158,7 +163,7 @@ void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::S
     replica.location.set_disk_index(disk->index());
     if (GetVersion(stored.record()) > GetVersion(found.highest_record))
       found.highest_record = stored.record();
-    found.highest_generation = std::max(found.highest_generation, stored.fence().generation());
+    found.highest_generation = std::max(found.highest_generation, GetHighestGeneration(stored));
     if (GetGrantVersion(stored.grant()) > GetGrantVersion(found.latest_grant))
       found.latest_grant = stored.grant();
   }
@@ -197,7 +202,13 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   SkipLostRevisions(rebuilt, topology.cluster.restore_id(), unix_milliseconds);
   // Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection.
   const pb::AttachmentStatus* owner = found.FindServingAttachment(rebuilt.owner_host());
-  if (owner == nullptr) SW_RETURN_IF_ERROR(CheckReplicasListed(volume, found, topology));
+  // A resize that it has not heard of is in the label of each in-sync replica.
+  const auto is_listed_member = [&](const pb::AttachmentStatus::Replica& replica) {
+    return replica.state() == pb::AttachmentStatus::Replica::IN_SYNC &&
+           found.replicas.contains(replica.replica_id());
+  };
+  if (owner == nullptr || std::ranges::none_of(owner->replicas(), is_listed_member))
+    SW_RETURN_IF_ERROR(CheckReplicasListed(volume, found, topology));
   if (const LabelUpdate update = PlanLabelUpdate(volume, topology); !update.replicas.empty()) {
     CountRareBranch("control.restore_waits_for_label");
     return absl::UnavailableError(fmt::format("server {} has not stored size_bytes={} of volume {}",
@@ -275,6 +286,12 @@ absl::Status FleetInventory::AdoptLayout(pb::VolumeRecord& volume, const FoundVo
                                          const Topology& topology) const {
   pb::VolumeLayout& layout = *volume.mutable_layout();
   const std::string name = layout.name();
+  // No host opens a lost replica, so a later owner shows that the declaration belongs to another history of
+  // etcd.
+  for (const auto& [replica_id, replica] : found.replicas) {
+    if (replica.record.generation() > volume.generation() && IsInSync(replica.record, replica_id))
+      SetIdPresent(*layout.mutable_lost_replica_ids(), replica_id, false);
+  }
   for (const auto& [host, attachment] : found.attachments) {
     if (attachment.assignment().layout().revision() > layout.revision())
       layout = attachment.assignment().layout();
@@ -285,8 +302,10 @@ absl::Status FleetInventory::AdoptLayout(pb::VolumeRecord& volume, const FoundVo
         std::max({layout.size_bytes(), replica.label.size_bytes(), replica.record.size_bytes()}));
     layout.set_revision(std::max(layout.revision(), replica.label.layout_revision()));
   }
-  if (found.HasAllReplicas() || IsComplete(topology)) RemoveReplacedReplicas(volume, found);
+  const bool is_listing_complete = found.HasAllReplicas() || IsComplete(topology);
+  if (is_listing_complete) RemoveReplacedReplicas(volume, found);
   SW_RETURN_IF_ERROR(AddFoundReplicas(volume, found, topology));
+  if (is_listing_complete) ExcludeDeletedMembers(volume, found);
   RetireSurplusReplicas(volume, found.highest_record);
   return absl::OkStatus();
 }
@@ -297,6 +316,17 @@ void FleetInventory::RemoveReplacedReplicas(pb::VolumeRecord& volume, const Foun
     const ReplicaId replica_id = replica->replica_id();
     const bool was_replaced = !found.replicas.contains(replica_id) && WasReplaced(volume, found, replica_id);
     replica = was_replaced ? replicas.erase(replica) : replica + 1;
+  }
+}
+
+// The rebuilt record has no version, so an attach that misses the highest record takes an older one as the
+// latest. It must not wait for a member of that one which has since been deleted.
+void FleetInventory::ExcludeDeletedMembers(pb::VolumeRecord& volume, const FoundVolume& found) {
+  for (const auto& [replica_id, replica] : found.replicas) {
+    for (const ReplicaId member_id : replica.record.in_sync_replica_ids()) {
+      if (FindReplica(volume, member_id) == nullptr && !found.replicas.contains(member_id))
+        SetIdPresent(*volume.mutable_layout()->mutable_lost_replica_ids(), member_id, true);
+    }
   }
 }
 
@@ -358,9 +388,10 @@ void FleetInventory::AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& fou
   // An owner that has detached or was displaced must not attach again, since that would fence its successor.
   const auto owner = found.attachments.find(volume.owner_host());
   const bool has_left =
-      owner == found.attachments.end()
-          ? !has_current_grant && (listed_hosts_.contains(volume.owner_host()) || !volume.has_session())
-          : owner->second.generation() != 0 && owner->second.generation() < volume.generation();
+      !has_current_grant &&
+      (owner == found.attachments.end()
+           ? listed_hosts_.contains(volume.owner_host()) || !volume.has_session()
+           : owner->second.generation() != 0 && owner->second.generation() < volume.generation());
   if (has_left) {
     volume.clear_owner_host();
     volume.clear_standby_host();

@@ -67,7 +67,7 @@ class FleetInventory {
     bool is_rolled_back = false;
   };
   struct FoundVolume {
-    // Returns null unless `host` serves the volume.
+    // Returns null unless `host` serves the volume in the highest generation.
     const pb::AttachmentStatus* FindServingAttachment(const std::string& host) const;
     // True if the labels name only replicas that were found. Each replica is named in a label before it
     // enters the layout, so no other server can then hold one.
@@ -90,6 +90,7 @@ class FleetInventory {
   absl::Status AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found,
                            const Topology& topology) const;
   static void RemoveReplacedReplicas(pb::VolumeRecord& volume, const FoundVolume& found);
+  static void ExcludeDeletedMembers(pb::VolumeRecord& volume, const FoundVolume& found);
   absl::Status AddFoundReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
                                 const Topology& topology) const;
   void AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found, const Topology& topology) const;

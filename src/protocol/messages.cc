@@ -106,6 +106,11 @@ std::optional<WriteMark> FindMark(const MarkList& marks, ReplicaId replica_id) {
   return std::nullopt;
 }
 
+pb::VolumeLayout MergeLayouts(const pb::VolumeLayout& held, pb::VolumeLayout update) {
+  update.set_size_bytes(std::max(held.size_bytes(), update.size_bytes()));
+  return update;
+}
+
 uint64_t HashHostName(std::string_view host) { return XXH64(host.data(), host.size(), 0); }
 
 bool IsInSync(const pb::MembershipRecord& record, ReplicaId replica_id) {

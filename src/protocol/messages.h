@@ -49,6 +49,9 @@ inline auto GetVersion(const pb::MembershipRecord& record) {
 inline auto GetVersion(const pb::Fence& fence) { return std::tuple(fence.generation(), fence.incarnation()); }
 // Of an AccessGrant or a StoredGrant.
 auto GetGrantVersion(const auto& grant) { return std::pair(grant.generation(), grant.assignment_sequence()); }
+// Returns `update` with the larger size. A restore of etcd can lose a resize that a guest has seen.
+pb::VolumeLayout MergeLayouts(const pb::VolumeLayout& held, pb::VolumeLayout update);
+
 // The value of StoredGrant.host_hash.
 uint64_t HashHostName(std::string_view host);
 

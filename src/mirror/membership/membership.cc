@@ -112,6 +112,7 @@ void Membership::StoreState() {
 
 pb::MembershipRecord Membership::GetCommittedRecord() const {
   pb::MembershipRecord record = *committed_record_;
+  record.set_size_bytes(context_.layout.size_bytes());
   *record.mutable_marks() = context_.GetMarks(kAllReplicasMask);
   return record;
 }

@@ -38,10 +38,15 @@ uint64_t GetIntactSequence(const Replica& replica) {
 }
 
 // A tentative record counts as withdrawn, since the fence keeps its final record out. But a disk that was
-// mounted again may have lost the final record, so the ejection may have been committed.
+// mounted again may have lost the final record, so the ejection may have been committed. If every survivor
+// has lost its data, the attach waits for a declaration of loss anyway, and that accepts exactly this risk.
 pb::MembershipRecord GetEffectiveRecord(const Replica& replica, const ReplicaSet& replicas) {
   pb::MembershipRecord record = replica.open_reply.record();
-  if (record.suspect_replica_ids().empty() || !NamesCurrentMount(record.marks(), replica)) return record;
+  if (record.suspect_replica_ids().empty()) return record;
+  const bool has_survivor = absl::c_any_of(record.in_sync_replica_ids(), [&](ReplicaId replica_id) {
+    return replicas.Find(replica_id) == nullptr || !replicas.Find(replica_id)->HasLostData();
+  });
+  if (has_survivor && !NamesCurrentMount(record.marks(), replica)) return record;
   CountRareBranch("mirror.tentative_record_discarded");
   for (const ReplicaId replica_id : record.suspect_replica_ids()) {
     if (replicas.Find(replica_id) == nullptr) continue;  // A restore of etcd removed it from the layout.
@@ -279,9 +284,11 @@ bool Recovery::CanDecide(const AttachDecision& decision) {
   }
   if (!first_fence_time_) first_fence_time_ = context_.clock.GetTime();
 
-  // Until etcd confirms the state file, any replica may show that the file is an old one.
+  // Until etcd confirms the state file, any replica may show that the file is an old one. A record that was
+  // rebuilt after a restore confirms nothing.
+  const bool is_confirmed = etcd_record_ && (!is_restart_ || IsFromOwner(*etcd_record_));
   const ReplicaSet::List awaited_replicas =
-      context_.replicas.Select((etcd_record_ ? decision.member_mask : kAllReplicasMask) &
+      context_.replicas.Select((is_confirmed ? decision.member_mask : kAllReplicasMask) &
                                ~context_.replicas.GetMask(&Replica::IsUsable));
   if (awaited_replicas.empty() && decision.unfenced_mask == 0) return true;
   wait_reason_ = "waiting briefly for the other replicas and etcd";
@@ -314,6 +321,7 @@ void Recovery::DecideInSyncSet() {
   // yet open.
   if (witness_record_) AdoptMissingMarks(*witness_record_);
   AdoptMissingMarks(highest_record);
+  context_.layout.set_size_bytes(std::max(context_.layout.size_bytes(), highest_record.size_bytes()));
   membership_.AdoptMembers(decision.member_mask);
   for (Replica* replica : context_.replicas.Select(kept_mask_))
     context_.RecordMark(*replica, replica->mount_history.back());

@@ -83,8 +83,8 @@ TEST_F(LostReplicaTest, EmptyReplacementIsNotServedAfterARestoreOfEtcd) {
   EXPECT_TRUE(KeepsWaiting(StartRead()));
 }
 
-// Seed 83042541. The attach cannot know that the ejection was never committed.
-TEST_F(LostReplicaTest, AttachThatHasReadAPreparedEjectionWaitsWhenItsSurvivorIsDestroyed) {
+// Seed 83042541. Only the destroyed disk knew that the ejection was never committed.
+TEST_F(LostReplicaTest, DeclarationEndsTheWaitForTheDestroyedSurvivorOfAPreparedEjection) {
   for (auto& [name, server] : world_.controller().etcd().servers) server.set_draining(false);
   server1_.SetFault(FreezeFault{});
   StartWrite();
@@ -97,15 +97,17 @@ TEST_F(LostReplicaTest, AttachThatHasReadAPreparedEjectionWaitsWhenItsSurvivorIs
   ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().replicas(0).is_connected(); }));
   world_.ReplaceDisk(server0_, 0, {});
   server0_.Start();
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().replicas(0).is_missing(); }));
   server1_.ClearFaults();
-  world_.RunFor(5s);
-  ASSERT_TRUE(DeclareLost(0));
-
-  world_.RunFor(5s);
+  world_.RunFor(10s);
   const uint64_t revision = GetVolume().layout().revision();
-  EXPECT_TRUE(KeepsWaiting(StartRead()));
-  EXPECT_TRUE(GetStatus().replicas(1).is_excluded()) << "a salvage must be accepted";
+  const Request read = StartRead();
+  EXPECT_TRUE(KeepsWaiting(read));
+  EXPECT_FALSE(GetStatus().replicas(1).is_excluded()) << "declare-lost must list the volume as uncertain";
   EXPECT_EQ(GetVolume().layout().revision(), revision) << "the planner must not create replicas in a loop";
+
+  ASSERT_TRUE(DeclareLost(0));
+  FinishRequest(read);
 }
 
 TEST_F(LostReplicaTest, ReturnedReplicaIsNeverOpenedAgain) {

@@ -150,6 +150,59 @@ TEST_F(RestoreScenarioTest, RebuiltSetExposesAnOldStateFile) {
   EXPECT_TRUE(KeepsWaiting(StartRead(), 5s));
 }
 
+TEST_F(RestoreScenarioTest, RestartAsksEveryReplicaWhileEtcdHasARebuiltRecord) {
+  EjectServer1();
+  const SimulatedHost::StateFiles old_state_files = host0_.state_files();
+  server1_.ClearFaults();
+  // The rejoin's record never reaches the disk of server0.
+  ASSERT_TRUE(world_.scheduler().RunUntil(
+      [&] { return GetStatus().replicas(1).state() == pb::AttachmentStatus::Replica::RESYNCING; }, 10s));
+  server0_.SetFault(ReadOnlyFault{});
+  ASSERT_TRUE(world_.WaitUntil([&] { return ListEjections().size() == 2; }));
+  Write();
+  host0_.Crash();
+  server0_.LosePower();
+  server0_.Start();
+  RestoreEtcd();
+
+  world_.SetBlocked(host0_, server1_, true);
+  world_.scheduler().Schedule(100ms, [&] { world_.SetBlocked(host0_, server1_, false); });
+  host0_.state_files() = old_state_files;
+  host0_.Start();
+  Read();
+}
+
+TEST_F(RestoreScenarioTest, ResizeThatReachesTheHostAfterTheVerificationIsKept) {
+  pb::VolumeRecord resized = world_.GetVolumeRecord(kVolumeId);
+  const uint64_t size_bytes = world_.config().volume_size + kMiB;
+  ASSERT_TRUE(GrowVolume(resized, size_bytes, /*unix_milliseconds=*/0).ok());
+  RestoreEtcd();
+  ASSERT_TRUE(host0_.ApplyAssignment(*MakeAssignment(resized, host0_.name())).ok());
+  Write({size_bytes - kBlockSize, kBlockSize});
+  world_.RunFor(3s);
+  EXPECT_EQ(world_.FindOwner(kVolumeId)->device().GetSize(), size_bytes);
+  EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
+}
+
+TEST_F(RestoreScenarioTest, ServingOwnerDoesNotProveTheSize) {
+  const uint64_t size_bytes = world_.config().volume_size + kMiB;
+  world_.RunFor(2s);
+  world_.SetBlocked(world_.controller(), host0_, true);
+  world_.controller().ResizeVolume(kVolumeId, size_bytes);
+  world_.RunFor(100ms);
+  world_.controller().Crash();
+  world_.RunFor(10s);
+  const auto set_servers_blocked = [&](bool is_blocked) {
+    for (SimulatedServer& server : world_.servers())
+      world_.SetBlocked(world_.controller(), server, is_blocked);
+  };
+  set_servers_blocked(true);
+  world_.SetBlocked(world_.controller(), host0_, false);
+  world_.scheduler().Schedule(2s, [&] { set_servers_blocked(false); });
+  RestoreEtcd();
+  EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
+}
+
 TEST_F(RestoreScenarioTest, CommittedEjectionIsCounted) {
   EjectServer1();
   host0_.LosePower();
@@ -172,6 +225,40 @@ TEST_F(RestoreScenarioTest, EjectionWhoseFinalRecordWasLostIsCountedAtTheNextAtt
   AttachToHost1(AttachKind::kTakeover);
   WaitUntilSettled();
   EXPECT_EQ(GetStoredEjectionCount(), 1);
+}
+
+class GrantRestoreTest : public Scenario {
+ protected:
+  GrantRestoreTest() : Scenario({.uses_grants = true}) {}
+
+  void RestoreEtcd() {
+    world_.controller().RestoreEtcd(snapshot_);
+    ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
+  }
+
+  const EtcdContent snapshot_ = world_.controller().etcd();
+};
+
+TEST_F(GrantRestoreTest, OwnerThatLostPowerGetsItsVolumeBack) {
+  AttachToHost1(AttachKind::kTakeover);
+  Write();
+  host1_.LosePower();
+  RestoreEtcd();
+  host1_.Start();
+  WaitUntilSettled();
+  EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).owner_host(), host1_.name());
+}
+
+TEST_F(GrantRestoreTest, GrantThatNoHostUsedDoesNotOutrankLaterOnes) {
+  world_.controller().SetClockOffset(24h);
+  for (SimulatedServer& server : world_.servers()) world_.SetBlocked(host1_, server, true);
+  AttachToHost1(AttachKind::kTakeover);
+  world_.RunFor(3s);
+  host1_.LosePower();
+  world_.controller().SetClockOffset(0s);
+  RestoreEtcd();
+  world_.AttachVolume(kVolumeId, host0_, AttachKind::kTakeover);
+  WaitUntilSettled();
 }
 
 class WitnessRestoreTest : public Scenario {

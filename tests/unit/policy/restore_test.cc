@@ -125,6 +125,23 @@ TEST_F(RestoreTest, DeclarationInTheSnapshotDoesNotEndTheWaitForAServer) {
   EXPECT_TRUE(VerifyVolume().ok());
 }
 
+TEST_F(RestoreTest, DeclarationInTheSnapshotDoesNotHideTheSurvivorOfALaterOwner) {
+  volume_.set_generation(8);
+  volume_.mutable_layout()->add_lost_replica_ids(2);
+  ListServer(0, 1, MakeMembership(8, 1, {1, 2}));
+  ListServer(1, 2, MakeMembership(9, 1, {2}));
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_THAT(volume_.layout().lost_replica_ids(), testing::IsEmpty());
+}
+
+TEST_F(RestoreTest, AttachNeedNotFenceADeletedMemberOfAnOlderRecord) {
+  ListServer(0);
+  ListServer(1, 2, MakeMembership(9, 3, {2, 3}));
+  ListServer(2, 3, MakeMembership(9, 2, {1, 2, 3}));
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_THAT(volume_.layout().lost_replica_ids(), ElementsAre(1));
+}
+
 TEST_F(RestoreTest, VanishedMemberStaysInSet) {
   ListServer(0);
   ListServer(1, 2, MakeMembership(9, 1, {1, 2}));
