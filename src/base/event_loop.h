@@ -41,6 +41,15 @@ class EventLoop {
   virtual void RecordClientRequest(MonotonicTime& /*last_request_time*/) {}
   // A hint for how to wait: a request has completed. `source` identifies its volume or disk.
   virtual void RecordLatency(const void* /*source*/, Duration /*latency*/) {}
+
+  // The loop handles each event at once, not in batches, while a copy of the result exists.
+  std::shared_ptr<const void> SuspendBatching() const { return batching_suspension_; }
+
+ protected:
+  bool IsBatchingSuspended() const { return batching_suspension_.use_count() > 1; }
+
+ private:
+  const std::shared_ptr<const void> batching_suspension_ = std::make_shared<char>();
 };
 
 // A one-shot timer that is cancelled on destruction.

@@ -143,7 +143,11 @@ void DiskConnection::HandleStoreRecord(const Frame& request) {
     return SendReply(request.header, FrameStatus::kOk);
   }
   if (!AdmitMetadataUpdate(request.header, *replica)) return;
-  replica->StoreRecord(message, MakeReplyCallback(request.header));
+  // Guests wait for a final record.
+  const bool is_final = message.has_record() && message.record().suspect_replica_ids().empty();
+  replica->StoreRecord(message, [reply = MakeReplyCallback(request.header),
+                                 batching_suspension = is_final ? disk_.loop.SuspendBatching() : nullptr](
+                                    absl::Status status) mutable { reply(std::move(status)); });
 }
 
 void DiskConnection::HandleClearIntent(const Frame& request) {

@@ -15,7 +15,8 @@ namespace sidewinder {
 struct MountedDisk {
   MountedDisk(EventLoop& loop, MonitoredDisk& disk, std::unique_ptr<Store> mounted_store, DiskGroup& group,
               uint32_t disk_index, uint64_t bandwidth)
-      : store(std::move(mounted_store)),
+      : loop(loop),
+        store(std::move(mounted_store)),
         prober(loop, disk, *store, group.config().probe_interval),
         latency_monitor(loop, prober, group, disk_index),
         replica_table(loop, *store),
@@ -24,6 +25,7 @@ struct MountedDisk {
         capacity(loop, disk, group, disk_index, store->GetProbeArea()),
         admission(loop, group.config()) {}
 
+  EventLoop& loop;
   const std::unique_ptr<Store> store;
   DiskProber prober;
   ReadLatencyMonitor latency_monitor;

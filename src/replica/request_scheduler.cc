@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kOperationCost = 64 * kKiB;  // Added to the bytes of each operation.
 // Background requests get one part of a saturated disk for this many parts of the other flows.
 constexpr uint64_t kGuestPartsPerBackgroundPart = 8;
+// A disk whose requests mostly take longer has no time to spare for batching: two rounds must fit into 2 s.
+constexpr Duration kMaxBatchedLatency = 600ms;
 // The device window also opens with time.
 constexpr Duration kWindowCheckInterval = 25ms;
 
@@ -68,7 +70,8 @@ void RequestScheduler::FinishRequest(const StartedRequest& started) {
     limiter_.Release(started.background_cost);
   } else {
     --started_guest_request_count_;
-    loop_.RecordLatency(this, loop_.GetTime() - started.start_time);
+    const Duration latency = loop_.GetTime() - started.start_time;
+    loop_.RecordLatency(this, latency < kMaxBatchedLatency ? latency : 0s);
   }
   ScheduleDispatch();
 }

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kBatchingPeriod = 100ms;
 constexpr Duration kMinSlowLatency = 8ms;
 constexpr Duration kMaxLatencySample = 100ms;
+// With fewer slow requests, pauses of a process raise the mean, and the requests between them are fast.
+constexpr double kMinSlowFraction = 0.35;
 // The interval is the latency over the first divisor on an idle machine, and over the second under overload.
 constexpr int kIdleLatencyDivisor = 12;
 constexpr int kOverloadLatencyDivisor = 2;
@@ -44,8 +46,9 @@ MonotonicTime BatchingPolicy::GetIntervalEnd(MonotonicTime timer_deadline) const
 
 void BatchingPolicy::RecordLatency(const void* source, Duration latency) {
   LatencySum& sum = latency_sums_[source];
-  sum.total += std::min(latency, kMaxLatencySample);
+  sum.total += std::clamp<Duration>(latency - batch_delay_, 0s, kMaxLatencySample);
   ++sum.sample_count;
+  if (latency >= kMinSlowLatency) ++sum.slow_sample_count;
 }
 
 void BatchingPolicy::RecordWakeUpDelay(Duration delay) {
@@ -56,21 +59,27 @@ void BatchingPolicy::RecordUnixSocketTransfer(uint64_t byte_count) {
   has_large_transfer_ |= byte_count >= kLargeTransferSize;
 }
 
-void BatchingPolicy::StartIteration(MonotonicTime current_time, Duration event_gap) {
-  short_gap_fraction_ += ((event_gap < interval_ ? 1 : 0) - short_gap_fraction_) / kAveragedSampleCount;
+void BatchingPolicy::StartIteration(MonotonicTime current_time, bool has_batch) {
+  const Duration gap = current_time - std::exchange(iteration_start_time_, current_time);
+  batch_delay_ = has_batch ? gap : 0s;
+  const bool is_short_gap = gap - batch_delay_ < interval_;
+  short_gap_fraction_ += ((is_short_gap ? 1 : 0) - short_gap_fraction_) / kAveragedSampleCount;
   if (current_time - period_start_time_ >= kBatchingPeriod) {
     period_start_time_ = current_time;
     max_interval_ = ComputeMaxInterval();
     latency_sums_.clear();
   }
-  const Duration step = (current_time - std::exchange(iteration_start_time_, current_time)) / kGrowthDivisor;
+  const Duration step = gap / kGrowthDivisor;
   interval_ =
       std::min(std::exchange(has_large_transfer_, false) ? interval_ / 2 : interval_ + step, max_interval_);
 }
 
 Duration BatchingPolicy::ComputeMaxInterval() const {
   Duration latency = Duration::max();
-  for (const auto& [source, sum] : latency_sums_) latency = std::min(latency, sum.total / sum.sample_count);
+  for (const auto& [source, sum] : latency_sums_) {
+    if (sum.slow_sample_count < kMinSlowFraction * sum.sample_count) return 0s;
+    latency = std::min(latency, sum.total / sum.sample_count);
+  }
   if (latency_sums_.empty() || latency < kMinSlowLatency) return 0s;
   const Duration cpu_wait = std::max<Duration>(wake_up_delay_ - kIdleWakeUpDelay, 0s);
   return std::min({latency / kIdleLatencyDivisor + kCpuWaitFactor * cpu_wait,

@@ -18,26 +18,28 @@ class BatchingPolicy {
   // Returns when the next iteration starts, given the deadline of the loop's earliest timer.
   MonotonicTime GetIntervalEnd(MonotonicTime timer_deadline) const;
 
-  // The `source` with the lowest mean in a period decides, so a slow volume does not delay a fast one.
+  // The `source` with the lowest mean in a period decides, so a slow volume does not delay a fast one. The
+  // policy discounts its own delay, and so does not keep fast requests slow.
   void RecordLatency(const void* source, Duration latency);
   // `delay` is the time from the end of an interval until the thread ran again.
   void RecordWakeUpDelay(Duration delay);
   void RecordUnixSocketTransfer(uint64_t byte_count);
 
-  // `event_gap` is the time from the start of the previous iteration until an event was ready, or zero if one
-  // became ready during the interval.
-  void StartIteration(MonotonicTime current_time, Duration event_gap);
+  // `has_batch` is true if the iteration follows an interval during which an event became ready.
+  void StartIteration(MonotonicTime current_time, bool has_batch);
 
  private:
   struct LatencySum {
-    Duration total{};
+    Duration total{};  // Without the time that completions may have waited for their batch.
     int64_t sample_count = 0;
+    int64_t slow_sample_count = 0;
   };
 
   Duration ComputeMaxInterval() const;
 
   Duration interval_{};
   Duration max_interval_{};
+  Duration batch_delay_{};  // The longest that an event of this iteration can have waited for it.
   // Exponential moving averages.
   double short_gap_fraction_ = 0;
   Duration wake_up_delay_{};

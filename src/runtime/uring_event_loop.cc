@@ -97,8 +97,8 @@ void UringEventLoop::Run() {
     const bool has_batch = WaitForBatch();
     if (!has_batch) WaitForEvents();
     // Read before the completions: after a pause of the process, no timer may expire ahead of pending input.
-    const MonotonicTime previous_time = std::exchange(current_time_, ReadClock());
-    batching_policy_.StartIteration(current_time_, has_batch ? 0s : current_time_ - previous_time);
+    current_time_ = ReadClock();
+    batching_policy_.StartIteration(current_time_, has_batch);
     for (const Follower& follower : followers_) follower.loop.current_time_ = current_time_;
     RunCompletions();
     FinishIteration();
@@ -196,6 +196,12 @@ bool UringEventLoop::HasTasks() const {
          std::ranges::any_of(followers_, [](const Follower& follower) { return follower.loop.HasTasks(); });
 }
 
+bool UringEventLoop::HasUrgentWork() const {
+  return IsBatchingSuspended() || std::ranges::any_of(followers_, [](const Follower& follower) {
+           return follower.loop.IsBatchingSuspended();
+         });
+}
+
 MonotonicTime UringEventLoop::GetNextDeadline() const {
   MonotonicTime deadline = timers_->GetNextDeadline();
   for (const Follower& follower : followers_) deadline = std::min(deadline, follower.loop.GetNextDeadline());
@@ -213,7 +219,7 @@ bool UringEventLoop::WaitForBatch() {
   // A timer without a delay continues work that was split to let events through.
   const bool has_work =
       std::exchange(skips_batch_interval_, false) || HasTasks() || GetNextDeadline() <= current_time_;
-  if (batching_policy_.GetIterationInterval() == 0s || has_work) return false;
+  if (batching_policy_.GetIterationInterval() == 0s || has_work || HasUrgentWork()) return false;
   // A poll that is submitted after the sleep usually completes at once, without a wait queue.
   if (std::exchange(has_queued_io_, false)) CheckEnterResult(io_uring_submit(ring_.get()));
   const MonotonicTime end_time = batching_policy_.GetIntervalEnd(GetNextDeadline());

@@ -112,8 +112,9 @@ class UringEventLoop final : public EventLoop {
   void DetachFromRunner();
   void AttachToRunner(UringEventLoop& runner);
 
-  // Both include the followers.
+  // These include the followers.
   bool HasTasks() const;
+  bool HasUrgentWork() const;
   MonotonicTime GetNextDeadline() const;
 
   void FinishIteration();

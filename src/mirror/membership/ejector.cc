@@ -67,6 +67,7 @@ MonotonicTime Ejector::GetFinalizeTime(const SuspectList& suspects) const {
 }
 
 void Ejector::Advance() {
+  batching_suspension_.reset();
   if (membership_.IsAwaitingEtcd()) return;
   const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
   SuspectList accepted;
@@ -88,6 +89,7 @@ void Ejector::Advance() {
   if (accepted.empty()) return membership_.WithdrawReduction();
 
   const bool is_final = context_.clock.CheckDeadline(GetFinalizeTime(accepted));
+  if (is_final) batching_suspension_ = context_.environment.loop.SuspendBatching();
   membership_.PrepareReduction(in_sync_mask & ~ejected_mask,
                                is_final ? RecordKind::kFinal : RecordKind::kTentative);
   if (membership_.GetUnpreparedMask() != 0) {

@@ -43,6 +43,7 @@ class Ejector {
   // A survivor that did not store the record before a decision against it was due. That decision then goes
   // first.
   ReplicaMask failed_survivor_mask_ = 0;
+  std::shared_ptr<const void> batching_suspension_;  // While guests wait for a final record.
 };
 
 }  // namespace sidewinder

@@ -15,9 +15,12 @@ class BatchingPolicyTest : public testing::Test {
   Duration RunIterations(const std::vector<Duration>& latencies, Duration event_gap = 100us,
                          uint64_t transfer_size = kBlockSize) {
     for (const MonotonicTime end_time = current_time_ + 1s; current_time_ < end_time;) {
-      current_time_ += std::max(event_gap, policy_.GetIterationInterval());
-      policy_.StartIteration(current_time_, event_gap);
-      for (const Duration& latency : latencies) policy_.RecordLatency(&latency, latency);
+      const Duration interval = policy_.GetIterationInterval();
+      current_time_ += std::max(event_gap, interval);
+      policy_.StartIteration(current_time_, /*has_batch=*/event_gap <= interval);
+      // Each completion has waited for the whole interval.
+      for (const Duration& latency : latencies)
+        policy_.RecordLatency(&latency, latency + (event_gap <= interval ? interval : 0s));
       policy_.RecordUnixSocketTransfer(transfer_size);
       policy_.RecordWakeUpDelay(wake_up_delay_);
     }
@@ -57,8 +60,20 @@ TEST_F(BatchingPolicyTest, LongIntervalEndsAlignedAndDelaysNoTimerPastTheLimit) 
 
 TEST_F(BatchingPolicyTest, CacheHitsDoNotHideASlowDisk) {
   for (int index = 0; index < 100; ++index) policy_.RecordLatency(this, index < 60 ? 0ms : 30ms);
-  policy_.StartIteration(current_time_ + 1s, 0s);
+  policy_.StartIteration(current_time_ + 1s, /*has_batch=*/false);
   EXPECT_TRUE(policy_.AreRequestsSlow());
+}
+
+TEST_F(BatchingPolicyTest, PausesAmongFastRequestsStartNoBatching) {
+  for (int index = 0; index < 100; ++index) policy_.RecordLatency(this, index < 75 ? 500us : 45ms);
+  policy_.StartIteration(current_time_ + 1s, /*has_batch=*/false);
+  EXPECT_FALSE(policy_.AreRequestsSlow());
+}
+
+TEST_F(BatchingPolicyTest, OwnDelayDoesNotKeepFastRequestsSlow) {
+  wake_up_delay_ = 2ms;
+  ASSERT_EQ(RunIterations({900ms}), 32ms);
+  EXPECT_EQ(RunIterations({200us}), 0s);
 }
 
 TEST_F(BatchingPolicyTest, FastVolumeIsNotDelayedByASlowOne) {
@@ -86,7 +101,7 @@ TEST_F(BatchingPolicyTest, SmallTransfersBetweenLargeOnesStartNoLongSleep) {
     policy_.RecordLatency(this, 100ms);
     policy_.RecordUnixSocketTransfer(index % 3 == 0 ? 200 * kKiB : kBlockSize);
     current_time_ += std::max<Duration>(100us, policy_.GetIterationInterval());
-    policy_.StartIteration(current_time_, 0s);
+    policy_.StartIteration(current_time_, /*has_batch=*/true);
   }
   EXPECT_LT(policy_.GetIterationInterval(), 200us);
 }
