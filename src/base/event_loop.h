@@ -14,7 +14,7 @@ class EventLoop {
  public:
   using TimerId = uint64_t;  // Never 0.
 
-  // While requests are slow, the loop may handle events in batches, which delays a timer by at most this.
+  // The loop may handle a timer together with later events, which delays it by at most this.
   static constexpr Duration kMaxTimerDelay = 16ms;
 
   virtual ~EventLoop() = default;

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "absl/container/btree_set.h"
+#include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
 #include "base/event_loop.h"
 
@@ -13,12 +13,14 @@ class TimerQueue {
  public:
   using TimerId = EventLoop::TimerId;
 
-  TimerId Add(MonotonicTime deadline, Task task);
+  // The timer needs a wake-up of its own only `slack` after `deadline`.
+  TimerId Add(MonotonicTime deadline, Duration slack, Task task);
   // Returns null if the timer is not pending.
   Task Remove(TimerId timer_id);
 
-  // Returns MonotonicTime::max() if no timer is pending.
+  // Both return MonotonicTime::max() if no timer is pending.
   MonotonicTime GetNextDeadline() const;
+  MonotonicTime GetWakeUpTime() const;
 
   // Stops at the first timer that was added during the call, so that timers cannot starve I/O.
   void RunExpired(MonotonicTime current_time);
@@ -29,7 +31,7 @@ class TimerQueue {
     Task task;
   };
 
-  absl::btree_set<std::pair<MonotonicTime, TimerId>> order_;
+  absl::btree_map<std::pair<MonotonicTime, TimerId>, Duration> slacks_;
   absl::flat_hash_map<TimerId, Entry> entries_;
   TimerId last_timer_id_ = 0;
 };

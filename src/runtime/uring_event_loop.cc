@@ -22,6 +22,10 @@ constexpr unsigned kCompletionQueueSize = 256;
 constexpr int kMaxPostRoundCount = 16;
 constexpr Duration kMaxWaitTimeout = 1h;
 constexpr Duration kDrainTimeout = 1s;
+// A long timer usually finds an I/O event within its slack, and then causes no wake-up.
+constexpr Duration kTimerSlack = 4ms;
+constexpr Duration kMinDelayWithSlack = 40ms;
+static_assert(kTimerSlack <= EventLoop::kMaxTimerDelay);
 
 // The offset keeps the contract of GetTime on a machine that has just booted.
 MonotonicTime ReadClock() { return std::chrono::steady_clock::now() + 1h; }
@@ -168,7 +172,8 @@ void UringEventLoop::AttachToRunner(UringEventLoop& runner) {
 }
 
 EventLoop::TimerId UringEventLoop::StartTimer(MonotonicTime deadline, Task task) {
-  return timers_->Add(deadline, std::move(task));
+  const Duration slack = deadline >= current_time_ + kMinDelayWithSlack ? kTimerSlack : 0s;
+  return timers_->Add(deadline, slack, std::move(task));
 }
 
 void UringEventLoop::CancelTimer(TimerId timer_id) { timers_->Remove(timer_id); }
@@ -210,8 +215,11 @@ MonotonicTime UringEventLoop::GetNextDeadline() const {
 
 Duration UringEventLoop::GetWaitTimeout() const {
   if (HasTasks()) return 0s;
+  MonotonicTime wake_up_time = timers_->GetWakeUpTime();
+  for (const Follower& follower : followers_)
+    wake_up_time = std::min(wake_up_time, follower.loop.timers_->GetWakeUpTime());
   const MonotonicTime time = ReadClock();
-  return std::clamp(GetNextDeadline(), time, time + kMaxWaitTimeout) - time;
+  return std::clamp(wake_up_time, time, time + kMaxWaitTimeout) - time;
 }
 
 // Lets events accumulate until the iteration interval ends. Returns true if there is work by then.
