@@ -22,6 +22,10 @@ constexpr Duration kAlignment = 2ms;
 // The timer slack and the wake-up of an idle CPU. Any further delay is a wait for a CPU.
 constexpr Duration kIdleWakeUpDelay = 100us;
 constexpr int kCpuWaitFactor = 64;
+// Above this, the process's own threads compete for the CPUs, so each one's batching relieves the others.
+constexpr double kMaxWaitingThreadCount = 5;
+constexpr Duration kContentionStep = 2ms;
+constexpr Duration kMaxContentionInterval = 16ms;
 // The interval shrinks before a Unix socket's buffer fills, since it would then limit the bandwidth.
 constexpr uint64_t kLargeTransferSize = 96 * kKiB;
 // It grows with time, not with iterations, since those of a backlogged socket follow each other closely.
@@ -55,6 +59,12 @@ void BatchingPolicy::RecordWakeUpDelay(Duration delay) {
   wake_up_delay_ += (std::min(delay, kMaxInterval) - wake_up_delay_) / kAveragedSampleCount;
 }
 
+void BatchingPolicy::RecordWaitingThreadCount(double thread_count) {
+  contention_interval_ = thread_count > kMaxWaitingThreadCount
+                             ? std::min(contention_interval_ + kContentionStep, kMaxContentionInterval)
+                             : std::max<Duration>(contention_interval_ - kContentionStep, 0s);
+}
+
 void BatchingPolicy::RecordUnixSocketTransfer(uint64_t byte_count) {
   has_large_transfer_ |= byte_count >= kLargeTransferSize;
 }
@@ -66,7 +76,8 @@ void BatchingPolicy::StartIteration(MonotonicTime current_time, bool has_batch) 
   short_gap_fraction_ += ((is_short_gap ? 1 : 0) - short_gap_fraction_) / kAveragedSampleCount;
   if (current_time - period_start_time_ >= kBatchingPeriod) {
     period_start_time_ = current_time;
-    max_interval_ = ComputeMaxInterval();
+    if (latency_sums_.empty()) contention_interval_ = 0s;
+    max_interval_ = std::max(contention_interval_, ComputeSlowRequestInterval());
     latency_sums_.clear();
   }
   const Duration step = gap / kGrowthDivisor;
@@ -74,7 +85,7 @@ void BatchingPolicy::StartIteration(MonotonicTime current_time, bool has_batch) 
       std::min(std::exchange(has_large_transfer_, false) ? interval_ / 2 : interval_ + step, max_interval_);
 }
 
-Duration BatchingPolicy::ComputeMaxInterval() const {
+Duration BatchingPolicy::ComputeSlowRequestInterval() const {
   Duration latency = Duration::max();
   for (const auto& [source, sum] : latency_sums_) {
     if (sum.slow_sample_count < kMinSlowFraction * sum.sample_count) return 0s;

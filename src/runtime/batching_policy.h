@@ -23,6 +23,9 @@ class BatchingPolicy {
   void RecordLatency(const void* source, Duration latency);
   // `delay` is the time from the end of an interval until the thread ran again.
   void RecordWakeUpDelay(Duration delay);
+  // Takes each sample of CpuWaitMeter. While the process's threads queue for CPUs, even fast requests are
+  // handled in batches.
+  void RecordWaitingThreadCount(double thread_count);
   void RecordUnixSocketTransfer(uint64_t byte_count);
 
   // `has_batch` is true if the iteration follows an interval during which an event became ready.
@@ -35,10 +38,11 @@ class BatchingPolicy {
     int64_t slow_sample_count = 0;
   };
 
-  Duration ComputeMaxInterval() const;
+  Duration ComputeSlowRequestInterval() const;
 
   Duration interval_{};
   Duration max_interval_{};
+  Duration contention_interval_{};
   Duration batch_delay_{};  // The longest that an event of this iteration can have waited for it.
   // Exponential moving averages.
   double short_gap_fraction_ = 0;

@@ -65,6 +65,7 @@ UringEventLoop::UringEventLoop(std::unique_ptr<io_uring> ring, FileDescriptor wa
                                Duration max_poll_duration)
     : ring_(std::move(ring)),
       polling_policy_(max_poll_duration),
+      cpu_wait_meter_(ReadClock()),
       current_time_(ReadClock()),
       random_engine_(CreateRandomEngine()),
       timers_(std::make_unique<TimerQueue>()),
@@ -111,6 +112,8 @@ void UringEventLoop::Run() {
     peak_send_delay_.AddSample(send_time - current_time_, send_time);
     for (const Follower& follower : followers_)
       follower.loop.peak_send_delay_.AddSample(send_time - current_time_, send_time);
+    if (const std::optional<double> thread_count = cpu_wait_meter_.SampleWaitingThreadCount(send_time))
+      batching_policy_.RecordWaitingThreadCount(*thread_count);
     if (sharing_policy_) BalanceGroup(send_time);
   }
   ReleaseFollowers();

@@ -11,6 +11,7 @@
 #include "base/event_loop.h"
 #include "base/recent_peak.h"
 #include "runtime/batching_policy.h"
+#include "runtime/cpu_wait_meter.h"
 #include "runtime/polling_policy.h"
 #include "runtime/task_inbox.h"
 #include "runtime/thread_sharing_policy.h"
@@ -135,6 +136,7 @@ class UringEventLoop final : public EventLoop {
   int worker_limit_ = 1;
   PollingPolicy polling_policy_;
   BatchingPolicy batching_policy_;
+  CpuWaitMeter cpu_wait_meter_;
   bool skips_batch_interval_ = false;
   bool has_queued_io_ = false;        // An entry other than a poll may be unsubmitted.
   UringEventLoop* leader_ = nullptr;  // Null outside a group.

@@ -76,6 +76,18 @@ TEST_F(BatchingPolicyTest, OwnDelayDoesNotKeepFastRequestsSlow) {
   EXPECT_EQ(RunIterations({200us}), 0s);
 }
 
+TEST_F(BatchingPolicyTest, FastRequestsAreBatchedOnlyWhileManyThreadsWaitForACpu) {
+  const auto run_with_waiting_threads = [&](double thread_count) {
+    for (int index = 0; index < 10; ++index) policy_.RecordWaitingThreadCount(thread_count);
+    return RunIterations({1ms});
+  };
+  ASSERT_EQ(run_with_waiting_threads(1), 0s);
+  EXPECT_EQ(run_with_waiting_threads(14), 16ms);
+  EXPECT_EQ(run_with_waiting_threads(4), 0s);
+  EXPECT_EQ(run_with_waiting_threads(14), 16ms);
+  EXPECT_EQ(RunIterations({}), 0s);
+}
+
 TEST_F(BatchingPolicyTest, FastVolumeIsNotDelayedByASlowOne) {
   EXPECT_EQ(RunIterations({100ms, 200us, 100ms}), 0s);
 }
