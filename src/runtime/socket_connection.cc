@@ -50,6 +50,7 @@ void SocketConnection::Close(absl::Status reason) {
   scope_.Reset();
   read_watcher_.reset();
   write_watcher_.reset();
+  batching_suspension_.reset();
   const EstablishedSocket socket = std::exchange(socket_, {});
   receiver_->HandleClose(std::move(reason));
 }
@@ -102,6 +103,7 @@ void SocketConnection::Flush() {
     return Close(std::move(status));
   is_flush_pending_ = GetUnsentByteCount() > 0;
   write_watcher_->SetEnabled(is_flush_pending_);
+  batching_suspension_ = is_flush_pending_ && !socket_.is_unix_socket ? loop_.SuspendBatching() : nullptr;
   if (GetUnsentByteCount() >= previous_byte_count) return;
   const size_t sent_byte_count = previous_byte_count - GetUnsentByteCount();
   if (!socket_.is_unix_socket && send_window_.RecordSend(sent_byte_count, loop_.GetTime()))

@@ -59,6 +59,8 @@ class SocketConnection : public Connection {
   Buffer unsent_ciphertext_;
   bool is_receive_paused_ = false;
   bool is_flush_pending_ = false;  // Posted to the loop, or waiting for `write_watcher_`.
+  // While the send window is full, since a sleep would add to the round trip that limits the bandwidth.
+  std::shared_ptr<const void> batching_suspension_;
   CallbackScope scope_;
 };
 
