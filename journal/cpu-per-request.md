@@ -61,11 +61,37 @@ probably a run that never shared. With a limit of 0.85, six later runs took 101-
 | Product code; no function has 1% | 11% | 24% |
 | jemalloc | 2% | 6% |
 
-Not built:
+Thin traffic mostly pays for cold caches. The server's own code and allocator take about 30 µs per request at 11,000 requests/s, and 4.5 µs
+at depth 128. At depth 128 on tmpfs the server's one thread is the limit: 42% kernel (most of it tmpfs copies), 36% product code with no function
+above 3%, 8% jemalloc. No single change can give the 2.2 times that was the target.
 
-- **Threads shared among a server's disks.** A file system can block a submission, and io_uring completes an operation only on the thread
-  that submitted it. One frozen disk would thus hold up the operations that its neighbours have in flight, even if their loops moved away.
-- **Fewer system calls and allocations.** Receives and sends in the ring gain about 1 µs per batch ([event-loop.md](event-loop.md)).
+Not built, since the profile gives each at most 4%: multishot polls, receives and sends in the ring ([event-loop.md](event-loop.md)), encryption
+without the copy into the record, and one allocation per buffer instead of two.
+
+## Threads shared among a server's disks
+
+An idle machine, NBD, one or two runs of 2 s. Cells are a server's CPU time per request and the guests' median latency, in µs.
+
+| | 11,000 requests/s, tmpfs | The same on ext4 | Burst, tmpfs |
+| --- | --- | --- | --- |
+| A thread per disk (kept) | 101, 96; 565, 541 | 144, 142; 1,491, 1,491 | 74, 74; 463, 471 |
+| [Shared threads](../experiments/shared_disk_threads/README.md): 12 disks each, 2 in the burst | 81, 85; 582, 606 | not possible | 59, 58; 430, 426 |
+| A thread per disk, all confined to 2 CPUs | 86; 533 | 116; 1,589 | 61; 565 |
+| The same with 3 CPUs | 84; 504 | 124; 1,425 | 69; 459 |
+| Huge pages for the heap | 100; 573 | | 73; 438 |
+
+Sharing saves 16–21%, or 0.2 cores of a server at peak. We had expected the host's 35%. It would reach neither target, and it costs a promise: a file
+system or a driver can block a submission, and io_uring completes an operation only on the thread that submitted it. One frozen disk would hold up
+the operations that its neighbours have in flight, even if a watchdog moved their loops away. Linux AIO has no such tie, but would need a second I/O path
+for what it cannot do without blocking.
+
+Confinement keeps the disks independent and gains nearly as much. We left it to the operator's `CPUAffinity=`, since a server that picks its own
+CPUs cannot know which ones others use, and a burst would start on too few.
+
+## Timer slack
+
+10–13% of a server's iterations at 11,000 requests/s, and 10–18% of a host's at 500 IOPS, ran only timers. A timer of 40 ms or more may now wait
+4 ms for an I/O event.
 
 ## Checksums and flow control
 

@@ -223,3 +223,48 @@ with only its frozen replica. The old code's runs lost far more CPU time.
 
 On a machine that lost at most 0.3 cores, the final batching passed [four of four bursts and three of three with a freeze](../docs/performance.md#burst). A machine that withholds
 an eighth of its cores or more still fails. We did not profile that case. One session would probably help, since it left 6 ejections instead of 485 at a similar loss.
+
+## The price of batching, removed where it counts
+
+**Ejections.** A freeze beside a slow survivor takes two disk rounds in sequence, and batching added about 60 ms to each. Now neither the host nor the server
+batches while a final record is outstanding, and a server does not batch for a disk whose requests mostly take over 600 ms. Longest wait in ms on 2 cores with six busy
+processes, four runs each, old and new side by side:
+
+| The survivor's latency, ms | Before | After |
+| --- | --- | --- |
+| 930 | 1,943–1,971 | 1,890–1,950 |
+| 950 | **2,133–2,353** | 1,931–1,978 |
+
+Not built: no batching while any request is old. A backlog would then switch batching off just when the machine needs it.
+
+**Closed loops under a CPU limit.** A host that was stopped for 40 ms of every 50 saw slow requests and late wake-ups. It slept for half of the latency, which
+kept the requests slow. The policy now subtracts its own delay from each sample, and needs 35% of the requests to be slow. Goodput at depth 16, in percent
+of that at depth 128 (`bench/overload.py --percents 100 --loads depth16`), on a busy machine:
+
+| Limit | Before | After | No batching |
+| --- | --- | --- | --- |
+| `host-cpu` | 59, **4** | 52, 65 | 62, 57 |
+| `server-cpu` | 17, 16 | 15, 20 | 17, 17 |
+| A quota on the CPU time used, instead of fixed stops: host; server | 55; 61 | 49; 63 | |
+
+Wrong guess: that batching caused the `server-cpu` row. The benchmark stops the two servers out of phase, and a write needs both. 64 outstanding writes then complete
+twice per 50 ms, which is the 2,560 IOPS that every variant gets. The rest of the gap to 100% is probably the higher cost per request of smaller batches.
+
+## Servers that are short of CPU time on fast disks
+
+On [25 machines with real disks](real-fleet.md#real-file-systems), 15 of a server's 24 disk threads were runnable on average, on 3 cores shared with the network
+tunnel. Their requests took 2–5 ms, so they never batched. Each setting below ran on a third of the 13 servers in turn, at 88,000 IOPS (99,000 for the last two rows). Figures are medians.
+
+| Setting | Cores of the disk threads | Threads waiting for a CPU | Idle cores |
+| --- | --- | --- | --- |
+| No batching | 0.90 | 14.7 | 0.27 |
+| A fixed interval of 4 ms | 0.90 | 12.2 | 0.29 |
+| A fixed interval of 10 ms | 0.79 | 6.3 | 0.71 |
+| `SCHED_BATCH` | 0.94 | 14.6 | |
+| Each thread pinned to a CPU | 0.99 | 14.4 | |
+
+Most of the gain is outside the daemon: fewer device operations, interrupts and packets. The interval now grows by 2 ms per 100 ms, up to 16 ms, while more than five of
+the process's threads wait for a CPU, and shrinks at the same rate otherwise. A thread's own wait is not the signal, because a guest at depth 1 beside other processes would then
+pay for batches of one request.
+
+A thread also stays awake while a TCP send buffer is full, since its sleep would add to the round trip of a connection that is limited by its window. We did not measure that alone.

@@ -309,3 +309,120 @@ and each copy takes two round trips, so that machine's latency probably limited 
 
 The target of `bench/resync_storm.py`, 5 s plus 1.5 times the time of the distinct blocks at the limit, is roughly 9–10 s for these runs. That is an estimate from the
 copied bytes, as we did not count distinct blocks. The 25 machines missed it even without that volume, and the 14 were at it.
+
+## Runs on tmpfs
+
+[`bench/multi_machine.py`](../bench/README.md#several-machines) ran on virtual machines: three with 8 cores for etcd and the
+controllers, one with 3 cores per server, and one with 4 cores per 16 hosts and their load generator. Each server has 24 disks on
+tmpfs, and each host 15 volumes of 50–500 GiB. TLS is on and every read is checked. Traffic passes through user-space tunnels that
+take about one core of each machine, and processor speeds differ by up to a factor of two.
+
+**No run had a wrong read or an I/O error**. Those with 800 hosts served 213 million requests and a read-back of 53 GB. All volumes healed unaided.
+
+### 8, 14 and 25 machines
+
+One run per size at commit 88774b5, on newly started machines, with one 4-core control machine. Steps last 12–30 s. The rates are offered loads, not
+maxima. Latencies cover every request of every machine. On 8 machines, three servers were frozen in turn, and lists have one figure per cycle.
+
+| Machines: hosts / servers / volumes | Step, IOPS per host machine | Completed IOPS | p50, ms | p99, ms | Longest wait, ms | Ejections without a fault |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8: 48 / 4 / 720 | First load, 5,000 | 14,900 | 6 | 85 | 619 | 0 |
+| | 6,000 | 18,000 | 6 | 23 | 109 | 0 |
+| | 8,000 | 24,000 | 7, 8, 7 | 33, 34, 33 | 419, 339, 320 | 0 |
+| | 8,000, a server frozen | 24,000 | 5, 8, 6 | 262, 230, 230 | 697, 721, 782 | 0 |
+| | 8,000, its resync (8.7, 8.6, 8.4 s) | 24,000 | 10, 9, 11 | 67, 40, 50 | 252, 192, 340 | 0 |
+| 14: 96 / 7 / 1,440 | First load, 5,000 | 29,900 | 6 | 1,130 | **2,892** | **360** |
+| | 6,000 | 36,100 | 5 | 45 | 332 | 0 |
+| | 8,000 | 48,000 | 10 | 82 | 532 | 0 |
+| | 8,000, a server frozen | 48,000 | 10 | 129 | 638 | 0 |
+| | 8,000, its resync (9.4 s) | 48,200 | 13 | 87 | 454 | 0 |
+| 25: 176 / 13 / 2,640 | First load, 5,000 | 54,700 | 8 | 665 | **2,847** | **101** |
+| | 6,000 | 66,100 | 6 | 51 | 607 | 0 |
+| | 8,000 | 88,000 | 13 | 93 | 1,286 | 0 |
+| | 8,000, a server frozen | 88,100 | 12 | 79 | 1,208 | 0 |
+| | 8,000, its resync (**17.2 s**) | 88,300 | 13 | 78 | 592 | 0 |
+
+**The first load missed the 2 s bound on 14 and 25 machines**, for 11 volumes and for one. As on 113 machines below, the servers ran short of CPU time while
+their tmpfs disks grew into never-used memory. Each of those volumes had both replicas on such servers. All ejections came within 7 s, for writes
+that took over 1 s, and 454 of the 461 were on the three servers with at most 0.05 idle cores. After the first load no wait exceeded 1.3 s at any size.
+
+| Guest p99 in the resync; the target is 1.25 | 8 machines | 14 machines | 25 machines |
+| --- | --- | --- | --- |
+| Over the p99 before the freeze | **2.07**, 1.18, **1.54** | 1.05 | 0.84 |
+| Over the p99 afterwards | **2.07**, **1.42**, **1.57** | **1.58** | 1.25 |
+| Volumes with a replica on the frozen server | 49–51% | 29% | 15% |
+
+**The resync misses its p99 target on the smaller sizes.** Copies pass through the hosts, and only servers limit their rate. On 8 machines they add 28% to each host
+machine's traffic, and volumes that do not resync slow down as much as those that do.
+
+**One resync on 25 machines took 17.2 s**, and the other 397 at most 11.0 s, against a target of about 10 s. It was of the busiest volume on the host machine with the most
+stolen CPU time and the slowest requests.
+
+The hypervisor withheld up to 0.75 cores of a host machine and 0.4 of a server per step. The runs served 18.9 million requests, including a read-back of 21 GB.
+The [journal](real-fleet.md#the-same-sizes-at-88774b5) has the evidence for each cause.
+
+### 113 machines
+
+800 hosts, 60 servers and 12,000 volumes, at commit cd1c51f with [a trace of each ejection](../experiments/ejection_trace/README.md). Steps
+last 12–30 s. Lists have one figure per run, and ranges span the runs. The table covers 48 of the 50 host machines; the two slowest follow it.
+
+| IOPS per host machine | Frozen server | Median machine: p50 / p99 / longest, ms | Longest wait, s | Machines over 2 s | Ejections without a fault |
+| --- | --- | --- | --- | --- | --- |
+| 6,000 | no | 9–10 / 40–52 / 165–305 | 1.0, 0.4, 0.6, 0.7, 1.1 | 0, 0, 0, 0, 0 | 0, 0, 0, 0, 0 |
+| | yes | 8–10 / 45–60 / 531–534 | 0.6, 0.6 | 0, 0 | 0, 0 |
+| 7,000 | no | 12–16 / 56–74 / 194–310 | **2.1**, 1.1, 1.1, 0.6, 1.3 | 2, 0, 0, 0, 0 | 45, 0, 0, 0, 0 |
+| | yes | 11–16 / 57–109 / 578–661 | 1.7, 1.1 | 0, 0 | 5, 0 |
+| 8,000 | no | 20–22 / 85–96 / 328–793 | **7.1**, 1.7, 1.7, 1.9, 1.8 | 1, 0, 0, 0, 0 | 48, 1, 2, 1, 2 |
+| | yes | 18–23 / 75–92 / 571–720 | **2.6**, 0.7 | 1, 0 | 3, 0 |
+
+| Slowest machines | Stolen cores, of 4 (median machine: 0.1–0.2) | Longest wait of a run, s | Ejections without a fault |
+| --- | --- | --- | --- |
+| One, in the three runs that loaded it | 1.6–2.0 | **74, 74, 59**; behind from 6,000 IOPS | 652, 384, 369 |
+| The other, in the first run | 1.5–2.1 | **139**; behind from 6,000 IOPS | 639 |
+| The same in the last three runs | 0.2–0.5 | **3.5**, 2.0, **4.3**; over 2 s only at 8,000 IOPS | 4, 4, 3 |
+
+**No run with all 50 machines kept the 2 s bound.** The other 48 kept it in every run at 6,000 IOPS each, and in four of five at 8,000 (385,000 in all).
+On each machine that missed it, the hypervisor withheld at least 10% of the CPU time. Such a machine's tunnel falls behind, with round trips of up to
+1.2 s where sampled, so no replica is healthy as seen from there.
+
+**The first load on newly started machines also misses the bound.** At 5,000 IOPS per host machine, the same 48 waited up to 4.5 s and ejected 1,687
+replicas, nearly all within 7 s. The tmpfs disks grow by 135 MiB/s per server, and these virtual machines provide never-used memory at 217 MiB/s per
+core, against 1,515 for reused memory. With both kinds in one run, the 30 servers on new memory had 1,022 ejections and the other 30 had none.
+
+Of 5,397 traced ejections without a fault, 5,396 were of a replica that took over 1 s, network included, as the [guarantees](../docs/guarantees.md) allow.
+One had only 997 ms, because cd1c51f counted the host's own delay in sending. The current code excludes that delay ([journal](real-fleet.md#were-the-ejected-replicas-healthy)).
+
+On older code (90d7f6b), 113 machines also ran 4,000 hosts, 300 servers and 60,000 volumes at 150,000 IOPS, twice. The longest wait was 0.5 s,
+or 0.6 s with a frozen server, and no other replica was ejected.
+
+### 553 machines
+
+This ran once, on older code: before [event batching](event-batching.md), and with a silence timeout of 0.5 s instead of 1 s.
+646 of its ejections were for lack of progress ([journal](real-fleet.md)).
+
+| Hosts / servers / volumes | IOPS | Frozen server | Median machine: p50 / p99 / longest, ms | Longest wait, s | Machines over 2 s, of 250 | Ejections without a fault |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4,000 / 300 / 60,000 | 500,000 | no | 4 / 26 / 147 | 0.5 | 0 | 0 |
+| | 1,000,000 | no | 6 / 111 / 696 | 1.7 | 0 | 257 |
+| | 1,000,000 | yes | 5 / 30 / 504 | 1.5 | 0 | 84 |
+| | 1,500,000 | no | 12 / 69 / 724 | 2.9 | 3 | 127 |
+| | 2,000,000 | no | 28 / 143 / 690 | 35 | 46 | 317 |
+| | 2,000,000 | yes | 27 / 142 / 711 | 34 | 57 | 497 |
+
+The full fleet carried 2.0 million IOPS and 20 GiB/s with a server frozen, but **kept the 2 s bound only up to 1 million**. It served 146
+million requests and a read-back of 254 GB. 2 million IOPS is 8,000 per host machine, where the runs on 113 machines also missed
+the bound on the slowest machines.
+
+## Real file systems
+
+From here on, each server's 24 disks are sparse files on its one ext4 virtio disk, with direct I/O. The first run on 25 machines failed. Its servers had no spare CPU time: of
+3 cores, the daemon took 0.95, the hypervisor withheld 0.45, 0.26 were idle, and the rest went to the tunnel and the kernel's direct I/O.
+
+| 25 machines, 88,000 IOPS, one run each | Median machine's p99, ms | Machines over 2 s in a step, of 11 | Ejections without a fault |
+| --- | --- | --- | --- |
+| First run | 470–847 | 3–11 | 45, on three servers |
+| With [batching under contention](event-batching.md#servers-that-are-short-of-cpu-time-on-fast-disks), and the [probe writes and send window](overload.md) | 120–210 | 0–1 | 0 |
+
+43 of those ejections were for a write that had waited 0.85–2.0 s outside any queue, while the device's mean latency was 1 ms. Wrong guess: that writes into holes queued
+at io_uring's one worker per file. A trace showed that reads had the same maxima as writes, 0.4–0.9 s, so the disk's thread was not collecting completions. Single threads spent
+over 90% of a second in the run queue.
