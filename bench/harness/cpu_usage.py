@@ -11,8 +11,7 @@ from .load import Load
 
 def read_cpu_seconds(pid: int) -> float:
     """Returns the user and system time of all threads of a process, io_uring workers included."""
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    return time.clock_gettime(~pid << 3 | 2)  # The clock of clock_getcpuclockid(pid), in nanoseconds.
 
 
 def read_resident_bytes(pid: int) -> int:
