@@ -205,13 +205,21 @@ absl::Status FaultInjectingDisk::ApplyDefects(const DiskAccess& access) {
   if (!defects_->IsHandleValid(device_handle_)) return MakeDiskError(ENODEV, "disk operation");
   if (!(access.is_write ? defects_->IsWritable(access.range) : defects_->IsReadable(access.range)))
     return MakeDiskError(EIO, "disk operation");
-  if (access.is_write) defects_->RecordWrite(access.range);
   return absl::OkStatus();
 }
 
 template <typename Callback, typename Forward>
 void FaultInjectingDisk::AccessDevice(const DiskAccess& access, Callback callback, Forward& forward) {
   const absl::Status status = ApplyDefects(access);
+  if constexpr (std::is_same_v<Callback, StatusCallback>) {
+    // Healing the range any earlier would let a read return its old contents.
+    if (access.is_write && !defects_->IsReadable(access.range)) {
+      callback = [this, range = access.range, callback = std::move(callback)](absl::Status result) mutable {
+        if (result.ok()) defects_->RecordWrite(range);
+        callback(std::move(result));
+      };
+    }
+  }
   if (status.ok()) return forward(access.range.offset, std::move(callback));
   loop_.Post(scope_.Bind([callback = std::move(callback), status]() mutable { callback(status); }));
 }

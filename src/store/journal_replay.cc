@@ -48,8 +48,10 @@ JournalReplay::JournalReplay(JournalContents contents, const pb::Checkpoint& che
     if (entry.record.type == RecordType::kConfirm) {
       ConfirmWrite(entry.record.sequence);
     } else if (entry.record.sequence > applied_sequence_) {
-      if (entry.is_damaged && (entry.record.sequence > durable_sequence_ || !entry.record.HasExtent()))
+      if (entry.is_damaged && (entry.record.sequence > durable_sequence_ || !entry.record.HasExtent())) {
+        skipped_records_.push_back(entry.record);
         continue;
+      }
       if (entry.is_damaged) CountRareBranch("store.replay_damaged_payload");
       entries_.push_back(std::move(entry));
     }
@@ -110,6 +112,12 @@ std::map<ReplicaNumber, uint64_t> JournalReplay::FindIntactSequences(const Store
     if (follows_hole || IsUnconfirmed(record))
       intact_sequences.emplace(record.replica_number, std::min(last_sequence, record.host_sequence - 1));
     last_sequence = std::max(last_sequence, record.host_sequence);
+  }
+  for (const JournalRecord& record : skipped_records_) {
+    if (!record.ChangesData()) continue;
+    uint64_t& sequence =
+        intact_sequences.emplace(record.replica_number, last_sequences[record.replica_number]).first->second;
+    sequence = std::min(sequence, record.host_sequence - 1);
   }
   return intact_sequences;
 }

@@ -30,7 +30,8 @@ class JournalReplay {
 
   const uint64_t applied_sequence_;
   const uint64_t durable_sequence_;
-  std::vector<JournalEntry> entries_;  // By sequence.
+  std::vector<JournalEntry> entries_;           // By sequence.
+  std::vector<JournalRecord> skipped_records_;  // Their payloads are torn.
   absl::btree_set<uint64_t> confirmed_sequences_;
   std::map<uint64_t, Buffer> torn_data_;  // By sequence.
 };

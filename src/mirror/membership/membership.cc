@@ -220,11 +220,10 @@ void Membership::ExcludeLeavingReplicas() {
   }
 }
 
-bool Membership::HaveSourcesFailedRejoin() {
+bool Membership::HaveSourcesFailedRejoin() const {
   const ReplicaMask source_mask = context_.replicas.GetInSyncMask();
   return IsProposed(ProposalKind::kRejoin) && GetUnpreparedMask() == source_mask &&
-         (source_mask & ~proposal_->failed_mask) == 0 &&
-         context_.clock.CheckDeadline(*proposal_->first_failure_time + kRejoinFailureTimeout);
+         (source_mask & ~proposal_->failed_mask) == 0;
 }
 
 void Membership::CommitRejoin() {
@@ -294,8 +293,9 @@ void Membership::SendRecord(Replica& replica) {
     } else {
       if (!IsDisconnected(reply)) {
         context_.replicas.Select(mask).front()->is_failing_writes = true;
-        proposal_->failed_mask |= mask;
-        if (!proposal_->first_failure_time) proposal_->first_failure_time = context_.clock.GetTime();
+        proposal_->first_failure_time = std::min(proposal_->first_failure_time, context_.clock.GetTime());
+        if (send_time >= proposal_->first_failure_time + kRejoinFailureTimeout)
+          proposal_->failed_mask |= mask;
       }
       proposal_->sent_mask &= ~mask;
       proposal_->retry_time = context_.clock.GetTime() + kRecordRetryInterval;

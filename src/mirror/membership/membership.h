@@ -102,8 +102,8 @@ class Membership {
     MonotonicTime start_time;
     MonotonicTime retry_time;
     Duration store_latency = Duration::max();
-    std::optional<MonotonicTime> first_failure_time;
-    ReplicaMask failed_mask = 0;
+    MonotonicTime first_failure_time = MonotonicTime::max();
+    ReplicaMask failed_mask = 0;  // Still failed the record long after that.
     ReplicaMask sent_mask = 0;
     ReplicaMask received_mask = 0;
     ReplicaMask stored_mask = 0;  // Hold `record` or its tentative predecessor durably.
@@ -121,7 +121,7 @@ class Membership {
   void StoreOnReplicas();
   void SendRecord(Replica& replica);
   void CommitProposal();
-  bool HaveSourcesFailedRejoin();
+  bool HaveSourcesFailedRejoin() const;
   void CommitRejoin();
   void ExcludeLeavingReplicas();
   void ReportToEtcd();

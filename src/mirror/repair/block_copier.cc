@@ -46,10 +46,7 @@ void BlockCopier::StartCopies() {
 void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {
   const ReplicaSet& replicas = context_.replicas;
   const ReplicaMask unread_mask = replicas.GetMask([&](const Replica& replica) {
-    const auto failure = failure_start_times_.find(replica.id());
-    const bool is_skipped = !copy->source_ids.empty() && failure != failure_start_times_.end() &&
-                            context_.clock.GetTime() - failure->second > kFailedSourceTimeout;
-    return replica.IsInSync() && !is_skipped && std::ranges::count(copy->source_ids, replica.id()) == 0;
+    return replica.IsInSync() && std::ranges::count(copy->source_ids, replica.id()) == 0;
   });
   const bool is_verified = !copy->source_ids.empty() && copy->content.damaged_ranges.IsEmpty() &&
                            replicas.GetMask(IsUnprotectedSource) == 0;
@@ -65,8 +62,8 @@ void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {
         if (!content.ok()) {
           // Concurrent failures count once, or an even number of them would select the same source again.
           source_failure_count_ = std::max(source_failure_count_, failure_count + 1);
-          if (absl::IsInternal(content.status()))
-            failure_start_times_.emplace(copy->source_ids.back(), context_.clock.GetTime());
+          if (RecordSourceFailure(copy->source_ids.back(), content.status()) && !copy->content.data.empty())
+            return ReadNextSource(copy);
           return AbandonCopy(copy->range);
         }
         failure_start_times_.erase(copy->source_ids.back());
@@ -77,6 +74,15 @@ void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {
         MergeContent(*copy, *std::move(content));
         ReadNextSource(copy);
       }));
+}
+
+bool BlockCopier::RecordSourceFailure(ReplicaId source_id, const absl::Status& error) {
+  // A source whose server restarts may soon deliver.
+  const Replica* source = context_.replicas.Find(source_id);
+  if (!absl::IsInternal(error) && !absl::IsDeadlineExceeded(source->link.last_error())) return false;
+  const MonotonicTime current_time = context_.clock.GetTime();
+  return current_time - failure_start_times_.emplace(source_id, current_time).first->second >
+         kFailedSourceTimeout;
 }
 
 void BlockCopier::MergeContent(Copy& copy, PartialData content) const {

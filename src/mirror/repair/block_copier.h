@@ -32,6 +32,8 @@ class BlockCopier {
   };
 
   void ReadNextSource(const std::shared_ptr<Copy>& copy);
+  // Returns true if the source has failed for so long that a copy may go on without it.
+  bool RecordSourceFailure(ReplicaId source_id, const absl::Status& error);
   void MergeContent(Copy& copy, PartialData content) const;
   void WriteContent(const std::shared_ptr<Copy>& copy);
   // Returns false if the target has no credit.

@@ -23,9 +23,10 @@ FaultGenerator::DiskLocation FaultGenerator::GetCorruptDisk() {
     has_scattered_damage_ = random_.DrawBool(0.3);
     world_.corruption().SetCorruptDisk(
         MakeDiskSubject(corrupt_disk_->server.name(), corrupt_disk_->disk_index));
-    world_.corruption().handle_silent_loss = [this] {
+    world_.corruption().check_evidence = [this] {
       const bool has_old_state_file = resume_condition_ && !resume_condition_();
-      if (has_old_state_file || !CanExposeLostRecords(world_)) world_.AbandonRun();
+      if (AreMarksNeeded(world_) && (has_old_state_file || !CanExposeLostRecords(world_)))
+        world_.AbandonRun();
     };
   }
   return *corrupt_disk_;

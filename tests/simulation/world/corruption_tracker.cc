@@ -27,6 +27,17 @@ bool CorruptionTracker::HasIntactMember(VolumeId volume_id, const pb::Membership
   });
 }
 
+void CorruptionTracker::RecordDestroyedRecord(bool is_noticed) {
+  has_silent_loss_ = !is_noticed;
+  check_evidence();
+}
+
+void CorruptionTracker::RecordJournalHole(const std::string& subject) {
+  if (IsCorruptDisk(subject)) return;
+  hole_time_ = world_.scheduler().GetTime();
+  if (has_silent_loss_) check_evidence();
+}
+
 void CorruptionTracker::RecordReply(VolumeId volume_id, const Frame& reply) {
   RangeSet& unrepaired_ranges = volumes_[volume_id].unrepaired_ranges;
   if (reply.header.IsWrite() && reply.header.status == FrameStatus::kOk) {
@@ -50,7 +61,9 @@ void CorruptionTracker::UpdateLostSectors(VolumeId volume_id) {
 
 void CorruptionTracker::RecordAcknowledgedWrite(VolumeId volume_id, ByteRange range,
                                                 MonotonicTime arrival_time) {
-  auto& sectors = volumes_[volume_id].lost_sectors;
+  VolumeDamage& damage = volumes_[volume_id];
+  damage.last_write_time = std::max(damage.last_write_time, arrival_time);
+  auto& sectors = damage.lost_sectors;
   for (auto entry = sectors.lower_bound(range.offset); entry != sectors.lower_bound(range.end()); ++entry) {
     LostSector& sector = entry->second;
     if (sector.loss_time < arrival_time)

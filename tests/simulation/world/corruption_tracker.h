@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/event_loop.h"
@@ -42,8 +43,16 @@ class CorruptionTracker {
   // True if `record` has a member outside the corrupt disk that has all its data.
   bool HasIntactMember(VolumeId volume_id, const pb::MembershipRecord& record);
 
-  // Runs when a mount of the corrupt disk has lost a record without noticing that.
-  std::function<void()> handle_silent_loss = [] {};
+  // A mount of the corrupt disk lacks a durable record. `is_noticed` is true if the store has flagged that.
+  void RecordDestroyedRecord(bool is_noticed);
+  // A mount has met a crash's hole, so that disk may seem to lack the same writes as the corrupt one.
+  void RecordJournalHole(const std::string& subject);
+  // True if another disk has had one since the volume's last acknowledged write.
+  bool HasRecentJournalHole(VolumeId volume_id) { return hole_time_ >= volumes_[volume_id].last_write_time; }
+  // True if the store did not notice the last destroyed record.
+  bool HasSilentLoss() const { return has_silent_loss_; }
+  // Runs after either of those two calls.
+  std::function<void()> check_evidence = [] {};
 
  private:
   struct LostSector {
@@ -51,6 +60,7 @@ class CorruptionTracker {
     MonotonicTime overwrite_time = MonotonicTime::max();
   };
   struct VolumeDamage {
+    MonotonicTime last_write_time;  // The arrival of the latest acknowledged write.
     RangeSet unrepaired_ranges;
     std::map<uint64_t, LostSector> lost_sectors;  // By offset.
   };
@@ -59,6 +69,8 @@ class CorruptionTracker {
   std::string corrupt_subject_;
   std::string dead_subject_;
   bool has_metadata_damage_ = false;
+  bool has_silent_loss_ = false;
+  std::optional<MonotonicTime> hole_time_;
   std::map<VolumeId, VolumeDamage> volumes_;
 };
 

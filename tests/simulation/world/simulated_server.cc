@@ -132,8 +132,9 @@ void SimulatedServer::CheckMountedDisk(uint32_t disk_index) {
     for (const pb::StoredReplica& replica : replicas) world_.RecordStoredRecord(replica, /*is_final=*/true);
     ExpectFillerReplica(disk_index);
     world_.RecordDamagedDisk(*this, disk_index);
-    if (!is_loss_noticed) world_.corruption().handle_silent_loss();
+    world_.corruption().RecordDestroyedRecord(is_loss_noticed);
   }
+  if (marks.size() > 1 && marks[marks.size() - 2].holes.any()) world_.corruption().RecordJournalHole(subject);
   for (const pb::StoredReplica& replica : replicas) {
     world_.RecordStoredRecord(replica);
     if (GetVersion(replica.record()) < GetVersion(history.acknowledged_records[replica.replica_id()]))
@@ -145,7 +146,8 @@ void SimulatedServer::CheckMountedDisk(uint32_t disk_index) {
 void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status& status) {
   const std::string subject = MakeDiskSubject(name(), disk_index);
   spdlog::info("{} mount: {}", subject, status.ToString());
-  world_.impairments().SetImpaired(subject, "unmounted", !status.ok());
+  world_.impairments().SetImpaired(subject, "unmounted",
+                                   !status.ok() || disks_[disk_index].disk->IsRemoved());
   if (status.ok()) {
     CheckMountedDisk(disk_index);
     return SendHeartbeat();
@@ -182,7 +184,7 @@ void SimulatedServer::RecordDataReply(uint32_t disk_index, ReplicaId replica_id,
   const FrameHeader& header = reply.header;
   if (header.type == FrameType::kWrite && header.IsBackground() && header.status == FrameStatus::kIoError &&
       (header.flags & kRefusalFlag) == 0)
-    retried_byte_count_ += header.length;
+    retried_byte_count_ += header.length + 2 * kBlockSize;  // With its journal header and padding.
   const auto volume_id = volume_ids_.find(replica_id);
   if (volume_id != volume_ids_.end() &&
       world_.corruption().IsCorruptDisk(MakeDiskSubject(name(), disk_index)))

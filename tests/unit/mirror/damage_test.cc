@@ -164,6 +164,15 @@ TEST_P(FrozenSourceTest, IdleVolumeLeavesAFrozenDisk) {
   ExpectEqualReplicas();
 }
 
+TEST_F(DamageTest, RebuildPassesASectorThatOnlyAFrozenSourceHas) {
+  FlipBit(server0_, 0);
+  server1_.SetFault(FreezeFault{OperationFilter::kReads});
+  server1_.ProbeDisks();
+  world_.RunFor(world_.config().control.rebuild_delay);
+  WaitUntilReplaced(server1_);
+  EXPECT_EQ(DescribeRanges(world_.GetVolumeRecord(kVolumeId).unreadable()), "512 bytes at 0+512");
+}
+
 INSTANTIATE_TEST_SUITE_P(EachServer, FrozenSourceTest,
                          testing::Combine(testing::Values(0, 1),
                                           testing::Values(OperationFilter::kAll, OperationFilter::kReads,

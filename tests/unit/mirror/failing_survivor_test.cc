@@ -120,7 +120,7 @@ TEST_F(FailedDiscardTest, RefusedDiscardDoesNotStayOnTheTarget) {
   ExpectEqualReplicas();
 }
 
-class FailingEjectionTest : public Scenario {};
+class FailingEjectionTest : public Scenario, public testing::WithParamInterface<int> {};
 
 TEST_F(FailingEjectionTest, ReadDoesNotWaitForASurvivorThatFailsTheRecord) {
   Write();
@@ -134,6 +134,27 @@ TEST_F(FailingEjectionTest, ReadDoesNotWaitForASurvivorThatFailsTheRecord) {
   world_.RunFor(200ms);
   EXPECT_LT(Read(), 2s);
 }
+
+// Each replica fails a write that the other has stored, and then fails the record that ejects the other.
+TEST_P(FailingEjectionTest, ReplicaThatRecoversFirstSurvives) {
+  server0_.SetFault(FailFault{OperationFilter::kWrites});
+  server0_.SetFault(SlowFault{20ms, 20ms});
+  StartWrite();
+  world_.RunFor(10ms);
+  server1_.SetFault(FailFault{OperationFilter::kWrites});
+  world_.RunFor(100ms);
+  server0_.ClearFaults();
+  world_.RunFor(100ms);
+  StartWrite({kMiB, kBlockSize});
+  world_.RunFor(200ms);
+  server0_.SetFault(FailFault{OperationFilter::kWrites});
+  world_.RunFor(3s);
+  world_.servers()[GetParam()].ClearFaults();
+  world_.RunFor(200ms);
+  EXPECT_LT(Write({2 * kMiB, kBlockSize}), 2s);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachServer, FailingEjectionTest, testing::Values(0, 1));
 
 }  // namespace
 }  // namespace sidewinder

@@ -205,6 +205,15 @@ TEST_F(DamageTest, SkippedWriteIsReportedUntilTheNextWrite) {
   EXPECT_EQ(store->GetIntactWriteSequence(kFirstReplica), std::nullopt);
 }
 
+TEST_F(DamageTest, WriteThatLosesOneOfItsRecordsIsNotIntact) {
+  ASSERT_TRUE(Write(kFirstReplica, kMinExtentSize - kBlockSize, CreateFilledBuffer(2 * kBlockSize, 1),
+                    {.sequence = 5})
+                  .ok());
+  FlipBits(journal_offset_ + 2 * kBlockSize);
+  Remount();
+  EXPECT_EQ(store->GetIntactWriteSequence(kFirstReplica), 4);
+}
+
 TEST_F(DamageTest, DamagedCheckpointSlotLosesNothingAfterTheJournalIsReused) {
   FillRange({0, kBlockSize}, 1);
   scheduler.RunFor(20s);
