@@ -78,3 +78,6 @@ The next sweep, of 1,200,000 seeds at f7a9234, had 27 failures. Half of its seed
 | Stale read, 483140513 | A rebuilt record counted as confirming an old state file, so the restart did not ask the survivor. | It confirms nothing. |
 | A volume shrank, 3 seeds | The resize reached the host after the listing. The new gap then let the smaller layout win. | A host never lowers a size, an attach takes the record's, and etcd adopts it. The verification also needs the label of one in-sync replica. |
 | An endless attach, 483401379 | The holder of the highest record was wiped, and an older record named a deleted replica. | The verification lists such members as lost. |
+
+Of 2,000,000 seeds at 9d773bb, 35 failed, two of them in recovery (491520087, a stale read, and 490791400). A deleted replica on a rolled-back disk counted as the successor of the
+one that the rollback had removed. A successor's record must now be later than etcd's.

@@ -25,6 +25,10 @@ void RetireSurplusReplicas(pb::VolumeRecord& volume, const pb::MembershipRecord&
   }
 }
 
+const pb::MembershipRecord& GetHighestEtcdRecord(const pb::VolumeRecord& volume) {
+  return IsFromOwner(volume.membership()) ? volume.membership() : volume.highest_found_record();
+}
+
 // A grant refuses every earlier generation of another host, even if its own host never opened the replica.
 uint64_t GetHighestGeneration(const pb::StoredReplica& stored) {
   return std::max(stored.fence().generation(), stored.grant().generation());
@@ -187,9 +191,8 @@ bool FleetInventory::IsComplete(const Topology& topology) const {
 FleetInventory::FoundVolume FleetInventory::CollectEvidence(const pb::VolumeRecord& volume) const {
   const auto entry = volumes_.find(volume.layout().volume_id());
   FoundVolume found = entry == volumes_.end() ? FoundVolume() : entry->second;
-  for (const pb::MembershipRecord* record : {&volume.membership(), &volume.highest_found_record()}) {
-    if (GetVersion(*record) > GetVersion(found.highest_record)) found.highest_record = *record;
-  }
+  if (GetVersion(GetHighestEtcdRecord(volume)) > GetVersion(found.highest_record))
+    found.highest_record = GetHighestEtcdRecord(volume);
   return found;
 }
 
@@ -272,8 +275,9 @@ bool FleetInventory::WasReplaced(const pb::VolumeRecord& volume, const FoundVolu
                                  ReplicaId replica_id) {
   const auto is_successor = [&](const auto& entry) {
     const pb::MembershipRecord& record = entry.second.record;
+    // A disk that was rolled back can hold a predecessor instead.
     return FindReplica(volume, entry.first) == nullptr && IsInSync(record, entry.first) &&
-           !IsInSync(record, replica_id);
+           !IsInSync(record, replica_id) && GetVersion(record) > GetVersion(GetHighestEtcdRecord(volume));
   };
   const auto is_new = [&](ReplicaId member_id) { return FindReplica(volume, member_id) == nullptr; };
   const IdList& member_ids = found.highest_record.in_sync_replica_ids();

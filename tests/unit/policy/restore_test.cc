@@ -142,6 +142,15 @@ TEST_F(RestoreTest, AttachNeedNotFenceADeletedMemberOfAnOlderRecord) {
   EXPECT_THAT(volume_.layout().lost_replica_ids(), ElementsAre(1));
 }
 
+TEST_F(RestoreTest, PredecessorOnAnOldDiskDoesNotReplaceAVanishedMember) {
+  *volume_.mutable_membership() = MakeMembership(9, 7, {1, 2});
+  ListServer(0, 1, MakeMembership(9, 8, {1}));
+  ListServer(1, 3, MakeMembership(9, 3, {3}));
+  ListServer(2);
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_TRUE(IsInSync(volume_.membership(), 2));
+}
+
 TEST_F(RestoreTest, VanishedMemberStaysInSet) {
   ListServer(0);
   ListServer(1, 2, MakeMembership(9, 1, {1, 2}));
