@@ -37,6 +37,9 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
     }
     recipient_mask |= replica->mask();
   }
+  // A write that takes the place of a reconciliation or a copy leaves a difference even if it is refused.
+  const bool replaces_repair =
+      reconciles_blocks || (recipient_mask & ~context_.replicas.GetRequiredMask()) != 0;
   pending_ranges_.AddRange(range, sequence);
   pending_writes_.emplace_hint(pending_writes_.end(), sequence,
                                std::make_unique<PendingWrite>(PendingWrite{
@@ -46,7 +49,7 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
                                    .submit_time = context_.clock.GetTime(),
                                    .arrival_time = arrival_time,
                                    .unanswered_mask = recipient_mask,
-                                   .unrefused_mask = reconciles_blocks ? kAllReplicasMask : recipient_mask,
+                                   .unrefused_mask = replaces_repair ? kAllReplicasMask : recipient_mask,
                                    .callback = std::move(callback)}));
   context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
 }

@@ -23,7 +23,7 @@ struct PendingWrite {
   MonotonicTime arrival_time;
   ReplicaMask unanswered_mask = 0;
   ReplicaMask failed_mask = 0;
-  // Recipients that have not refused it. Never empty for a write that was resent or that reconciles blocks.
+  // Recipients that have not refused it. Never empty for a write that was resent or replaces a repair.
   ReplicaMask unrefused_mask = 0;
   absl::Status error;
   StatusCallback callback;

@@ -40,6 +40,30 @@ TEST_F(FullDiskTest, ReadSucceedsOverAWriteThatEveryReplicaRefused) {
   EXPECT_TRUE(absl::IsResourceExhausted(write->status.value()));
 }
 
+TEST_F(FullDiskTest, RefusedWriteDoesNotReplaceTheCopyOfADirtyBlock) {
+  const ByteRange dirty_block{16 * kMiB - kBlockSize, kBlockSize};
+  Write(dirty_block);
+  server1_.SetFault(FreezeFault{});
+  for (int count = 0; count < 2; ++count) Write(dirty_block);  // The thawed disk completes the first.
+  world_.SetBlocked(host0_, server1_, true);
+  server1_.ClearFaults();
+  for (SimulatedServer& server : world_.servers()) server.FillDisk(0);
+  world_.RunFor(20s);
+  server0_.SetFault(FailFault{OperationFilter::kReads});
+  world_.SetBlocked(host0_, server1_, false);
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().state() == pb::AttachmentStatus::RESYNCING; }));
+  world_.RunFor(20ms);
+
+  const Request write = StartWrite({dirty_block.offset, 2 * kBlockSize});
+  // A new layout wakes the mirror, so the target joins before the refusals arrive.
+  world_.controller().UpdateVolume(kVolumeId, RaiseLayoutRevision);
+  ASSERT_TRUE(host0_.ApplyAssignment(*MakeAssignment(world_.GetVolumeRecord(kVolumeId), host0_.name())).ok());
+  ASSERT_FALSE(KeepsWaiting(write));
+  ASSERT_TRUE(absl::IsResourceExhausted(write->status.value()));
+  for (SimulatedServer& server : world_.servers()) server.ClearFaults();
+  ExpectEqualReplicas();
+}
+
 TEST_F(FullDiskTest, RefusedWriteDoesNotStayOnAResyncTargetThatCopiedIt) {
   constexpr ByteRange kAllocated{0, kMiB};
   constexpr uint64_t kWriteSize = 32 * kKiB;
