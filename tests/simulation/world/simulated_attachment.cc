@@ -53,6 +53,9 @@ void SimulatedAttachment::HandleMirrorEvent(const MirrorEvent& event) {
 }
 
 MonotonicTime SimulatedAttachment::GetRecoveryTime(ReplicaId replica_id) const {
+  // A declaration of loss is final, even for an intact replica.
+  if (ContainsId(state_file_.content().assignment().layout().lost_replica_ids(), replica_id))
+    return MonotonicTime::max();
   for (const pb::ReplicaLocation& replica : state_file_.content().mirror_state().layout().replicas()) {
     if (replica.replica_id() != replica_id || world_.IsDamaged(replica_id)) continue;
     return world_.impairments().GetRecoveryTime({kNetworkSubject, replica.server(),
@@ -102,10 +105,6 @@ void SimulatedAttachment::RecordAcknowledgedWrite(MonotonicTime arrival_time) {
 // An ejection is false if the replica has been healthy since before a write that this mirror acknowledged,
 // and before every outstanding request.
 void SimulatedAttachment::CheckEjection(const MirrorEvent& event) {
-  // A restore of etcd can bring back a declaration of loss, which is final.
-  if (std::ranges::count(state_file_.content().assignment().layout().lost_replica_ids(), event.replica_id) >
-      0)
-    return;
   if (last_write_generation_ == state_file_.content().mirror_state().generation() &&
       GetRecoveryTime(event.replica_id) <
           std::min(last_write_arrival_time_, world_.guest(volume_id_).GetOldestArrivalTime()) -
