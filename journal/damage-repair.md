@@ -29,3 +29,45 @@ had lost. A 60 s timeout did not fix it, because the target was replaced as stuc
 
 Losing the writes of both data and checksums on one disk was suspected in some wrong reads, and the simulator now damages only one
 of the two in a run. Damaged checksums that are cached show only after a mount, and a scrub does not see them before.
+
+## Damage to the newest records
+
+Three of 30,000 seeds ended with "lacks writes that it acknowledged". In two, a bit flipped in a direct write that no later batch had
+confirmed, and the mount took the write for torn. In the third, both copies of a checksum log block were lost. All three were on the only
+in-sync replica, and the marks or the store exposed the loss, so the oracle was wrong to demand healing. But another seed read zeroes: the
+host had lost its marks too, and the attach reconciled towards the damaged replica although its peer was intact.
+
+| Option | Result |
+| --- | --- |
+| Poison every mismatched sector of an unconfirmed write | A plain power loss would give read errors. Not built. |
+| Acknowledge only after the confirmation | Two disk rounds, and the confirmation is then the newest record. Not built. |
+| Lower the replica's last write sequence at a skipped record | Not built: rollback detection and the crash test rely on the maximum. |
+| Report a second sequence, up to which nothing was skipped | Chosen. The attach keeps the replica with the higher one. |
+| Report each recent write, and take the newest per block | Exact also when both journals have holes, but needs writes from before the last checkpoint. Not built. |
+
+The chosen option fails if the peer's journal has a hole of its own below the damaged write: 1 of 576,000 seeds. With no peer and no marks, nothing
+can tell the two cases apart. The simulator ends such runs: 120 of 6,000 seeds that force corruption and power loss.
+
+The old oracle excused any read error of a volume once its corrupt replica had been alone. It now excuses single sectors, until they are
+overwritten. With journals and metadata corrupted too, it found two rebuilds that never ended, both on a frozen source.
+
+## The only in-sync disk fails writes
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| A read of a failed write | The old data: the store still retries the write, so the sector would change later. The new data: a crash would undo it. | Wait. |
+| Later writes | Admit them: each makes its range unreadable | Refuse them, so only the first failed writes block reads |
+| Copying the failed writes | Keep their data on the host: it cannot tell which ones the server will complete | The server includes them on request. The host distrusts those ranges once the source's stream ends. |
+| Guest writes during the resync | Fail them: each makes the target dirty again | Hold them. They succeed after the rejoin. |
+| The rejoin record | A record that names only the target: a second protocol | The usual record, committed after the source has failed it for 1 s. The source is then ejected. |
+
+A new replica is still not created for such a volume, because no replica can store the label that names it for a restore of etcd. Nor can a
+restarted host open the failing disk.
+
+Refusals exposed an older bug in 1 of 30,000 seeds. A large discard failed on the source while it was outstanding on the target, a hash
+overtook it there, and the target rejoined with zeroes.
+
+## What only a running cluster showed
+
+The controller stored a summary of each disk report that lacked the bad blocks and the unprotected replicas. So `status`, `ok-to-stop`, the
+evacuation of a worn-out disk and the scrub after an upgrade never saw them. The first integration test of a bad block found that.

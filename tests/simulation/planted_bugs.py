@@ -125,7 +125,7 @@ PLANTED_BUGS = {
     ),
     "copy_widens_damage": Substitution(
         "mirror/repair/block_copier.cc",
-        "unreadable_ranges.Add(sector);", "unreadable_ranges.Add(AlignOutward(sector, kBlockSize));"
+        "unreadable_ranges.Add(sector);", "unreadable_ranges.Add({sector.offset & ~4095UL, 4096});"
     ),
     "skipped_write_ignored": Substitution(
         "mirror/membership/recovery.cc", "reply.has_intact_write_sequence()", "false"
