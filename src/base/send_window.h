@@ -15,7 +15,7 @@ class SendWindow {
  public:
   // Twice Linux's default net.core.wmem_max. Allows 2 GB/s at a round trip of 0.2 ms.
   static constexpr uint64_t kMaxSize = 416 * kKiB;
-  static constexpr uint64_t kMinSize = 32 * kKiB;
+  static constexpr uint64_t kMinSize = 64 * kKiB;
 
   uint64_t size() const { return size_; }
 
@@ -35,7 +35,8 @@ class SendWindow {
   }
 
  private:
-  static constexpr Duration kTargetDelay = 20ms;
+  // A lower one throttles busy volumes behind queues that others cause.
+  static constexpr Duration kTargetDelay = 50ms;
 
   uint64_t size_ = kMaxSize;
   uint64_t sent_byte_count_ = 0;

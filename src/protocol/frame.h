@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/buffer.h"
+#include "base/time.h"
 #include "base/types.h"
 #include "base/write_mark.h"
 
@@ -83,6 +84,9 @@ inline constexpr uint8_t kRefusalFlag = 4;
 // kRead that was refused without this flag then includes the failed writes.
 inline constexpr uint8_t kChecksumFlag = 128;
 
+// A server whose thread keeps running late says so in each reply, since its reports are late too.
+inline constexpr Duration kServerLagUnit = 20ms;
+
 // The wire layout, little-endian. `payload_size` bytes follow. An error reply other than kFenced to a kOpen
 // may carry a text message as its payload.
 struct FrameHeader {
@@ -90,7 +94,7 @@ struct FrameHeader {
   FrameType type{};
   FrameStatus status = FrameStatus::kOk;
   uint8_t flags = 0;
-  uint8_t reserved = 0;
+  uint8_t server_lag = 0;  // In a reply, in units of kServerLagUnit.
   uint32_t payload_size = 0;
   uint32_t request_id = 0;
   uint64_t offset = 0;

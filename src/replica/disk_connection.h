@@ -28,6 +28,7 @@ class DiskConnection final : public HostConnection {
   void SendStatus(const FrameHeader& request, const absl::Status& status);
 
   void HandleRequest(Frame request) override;
+  Duration GetLag() const override { return disk_.prober.GetLag(); }
   void HandleStreamRequest(Frame request);
   void HandleOpen(const Frame& request);
   void HandleStoreRecord(const Frame& request);

@@ -7,6 +7,7 @@
 
 #include "replica/device_window.h"
 #include "replica/disk_load.h"
+#include "replica/lag_meter.h"
 #include "replica/replica_config.h"
 #include "replica/window_budget.h"
 
@@ -31,6 +32,7 @@ class DiskGroup {
   const ReplicaConfig& config() const { return config_; }
   const std::vector<Member>& members() const { return members_; }
   SharedQueueState& shared_queue() { return shared_queue_; }
+  ServerLag& server_lag() { return server_lag_; }
   Member& GetMember(uint32_t disk_index) { return members_.at(disk_index); }
 
   // Publishes a mounted disk. Fails if another disk has the same id.
@@ -55,6 +57,7 @@ class DiskGroup {
   std::vector<Member> members_;
   std::atomic<double> background_fraction_;
   SharedQueueState shared_queue_;
+  ServerLag server_lag_;
   std::mutex registration_mutex_;
   WindowBudget background_budget_;
 };

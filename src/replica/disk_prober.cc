@@ -20,11 +20,27 @@ Duration GetWaitDuration(const DeviceActivity& activity, MonotonicTime current_t
 
 }  // namespace
 
-DiskProber::DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store, Duration probe_interval)
-    : loop_(loop), disk_(disk), store_(store), probe_interval_(probe_interval), timer_(loop) {}
+DiskProber::DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store, DiskGroup& group)
+    : loop_(loop),
+      disk_(disk),
+      store_(store),
+      probe_interval_(group.config().probe_interval),
+      lag_meter_(group.server_lag()),
+      timer_(loop) {}
 
 void DiskProber::HandleOperationStart() {
-  if (!timer_.IsPending()) timer_.Start(probe_interval_, [this] { SendDueProbes(); });
+  if (!timer_.IsPending()) StartTimer(probe_interval_);
+}
+
+void DiskProber::StartTimer(Duration delay) {
+  timer_deadline_ = loop_.GetTime() + delay;
+  timer_.Start(delay, [this] { SendDueProbes(); });
+}
+
+// A poll can restart the timer before it has run.
+void DiskProber::RecordTimerDelay() {
+  const MonotonicTime deadline = std::exchange(timer_deadline_, MonotonicTime::max());
+  if (deadline < loop_.GetTime()) lag_meter_.RecordTimerDelay(loop_.GetTime() - deadline, loop_.GetTime());
 }
 
 void DiskProber::ProbeIfIdle(const pb::ProgressRequest& request) {
@@ -89,6 +105,7 @@ std::optional<MonotonicTime> DiskProber::GetNextProbeTime(const ProbeState& stat
 }
 
 void DiskProber::SendDueProbes() {
+  RecordTimerDelay();
   const MonotonicTime current_time = loop_.GetTime();
   std::optional<Duration> timer_delay;
   for (ProbeState& state : states_) {
@@ -100,7 +117,7 @@ void DiskProber::SendDueProbes() {
       timer_delay = std::min(timer_delay.value_or(probe_interval_), *probe_time - current_time);
     }
   }
-  if (timer_delay) timer_.Start(*timer_delay, [this] { SendDueProbes(); });
+  if (timer_delay) StartTimer(*timer_delay);
   ReportStateChange();
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/event_loop.h"
 #include "proto/data.pb.h"
+#include "replica/disk_group.h"
 #include "replica/monitored_disk.h"
 #include "store/store.h"
 
@@ -16,7 +17,7 @@ namespace sidewinder {
 // no probe and no timer. See journal/disk-probes.md.
 class DiskProber {
  public:
-  DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store, Duration probe_interval);
+  DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store, DiskGroup& group);
 
   // Must be called whenever a device operation starts.
   void HandleOperationStart();
@@ -28,13 +29,15 @@ class DiskProber {
   // Sends one probe now, in addition to those that are due.
   void SendReadProbe(StatusCallback callback);
 
-  // These two are for operators and the controller. Hosts judge by PollProgress.
+  // These two are for operators and the controller. Hosts use PollProgress.
   bool IsStalled() const;
   // Returns the last error if reads or writes fail persistently.
   absl::Status GetPersistentError() const;
   // `handler` may be empty. It runs within one probe interval after either of the two changes.
   void SetStateChangeHandler(std::function<void()> handler) { state_change_handler_ = std::move(handler); }
 
+  // Of the server's threads, measured with their probe timers.
+  Duration GetLag() const { return lag_meter_.GetLag(loop_.GetTime()); }
   uint64_t GetProbeCount() const { return probe_count_; }
 
  private:
@@ -46,6 +49,8 @@ class DiskProber {
   };
 
   std::optional<MonotonicTime> GetNextProbeTime(const ProbeState& state) const;
+  void StartTimer(Duration delay);
+  void RecordTimerDelay();
   void SendDueProbes();
   bool HasWork(const ProbeState& state) const;
   void SendProbe(ProbeState& state, StatusCallback callback);
@@ -60,6 +65,8 @@ class DiskProber {
   std::function<void()> state_change_handler_;
   bool was_stalled_ = false;
   bool was_failed_ = false;
+  LagMeter lag_meter_;
+  MonotonicTime timer_deadline_ = MonotonicTime::max();
   Timer timer_;
 };
 

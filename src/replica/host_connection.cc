@@ -24,6 +24,7 @@ void HostConnection::SendReply(const FrameHeader& request, FrameStatus status, W
   FrameHeader reply = request;
   reply.flags |= kReplyFlag;
   reply.status = status;
+  reply.server_lag = std::min<int64_t>(GetLag() / kServerLagUnit, UINT8_MAX);
   reply.mark = mark;
   channel_.Send(reply, std::move(payload));
   UpdateReceivePause();

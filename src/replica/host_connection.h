@@ -25,6 +25,7 @@ class HostConnection : private FrameChannel::Handler {
 
  protected:
   virtual void HandleRequest(Frame request) = 0;
+  virtual Duration GetLag() const { return 0s; }
 
  private:
   friend class ConnectionTable;

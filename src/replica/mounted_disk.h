@@ -17,7 +17,7 @@ struct MountedDisk {
               uint32_t disk_index, uint64_t bandwidth)
       : loop(loop),
         store(std::move(mounted_store)),
-        prober(loop, disk, *store, group.config().probe_interval),
+        prober(loop, disk, *store, group),
         latency_monitor(loop, prober, group, disk_index),
         replica_table(loop, *store),
         scheduler(

@@ -7,12 +7,17 @@
 namespace sidewinder {
 namespace {
 
-// Queue time postpones the deadline. A volume with little backlog cannot have caused the queue, so its write
-// gets no more time after the queue than it spent in it.
-MonotonicTime GetQueuedDeadline(const BlockedWriteEvidence& evidence) {
+// Queue time postpones the deadline, and so does the wait for a server's CPU. A volume with little backlog
+// cannot have caused the queue, so its write gets no more time after the queue than it spent in it.
+MonotonicTime GetQueuedDeadline(const BlockedWriteEvidence& evidence, Duration survivor_lag) {
   const Duration queue_time = std::max<Duration>(evidence.queue_end_time - evidence.send_time, 0s);
-  const MonotonicTime deadline = evidence.request_deadline + queue_time - kQueueAllowance;
-  return evidence.has_write_backlog ? deadline : std::min(deadline, evidence.send_time + 2 * queue_time);
+  const MonotonicTime postponed_deadline = evidence.request_deadline + queue_time - kQueueAllowance;
+  const MonotonicTime deadline =
+      evidence.has_write_backlog
+          ? std::max(postponed_deadline, evidence.queue_end_time + kHealthyLatency + kHealthyPause)
+          : std::min(postponed_deadline, evidence.send_time + 2 * queue_time);
+  return std::max(deadline, evidence.request_deadline) +
+         kLagRoundCount * std::max(evidence.server_lag, survivor_lag);
 }
 
 }  // namespace
@@ -33,8 +38,8 @@ DecisionList ApplyEjectionRules(const BlockedWriteEvidence& evidence) {
       decisions.push_back({cause, commit_time - kDeadlinePrepareLead, commit_time, survivor.mask});
     };
     add_decision(EjectionDecision::Cause::kRequestDeadline, evidence.request_deadline,
-                 GetQueuedDeadline(evidence));
-    if (survivor.capacity_loss_time) {
+                 GetQueuedDeadline(evidence, survivor.server_lag));
+    if (survivor.capacity_loss_time && survivor.server_lag <= kMaxSurvivorLag) {
       add_decision(EjectionDecision::Cause::kLowCapacity, evidence.request_deadline - kCapacityDeadlineLead,
                    *survivor.capacity_loss_time + kCapacityConfirmation);
     }

@@ -40,6 +40,7 @@ struct BlockedWriteEvidence {
     ReplicaMask mask = 0;
     Duration write_service_time{};  // Of its oldest unanswered write, outside queues.
     MonotonicTime last_late_reply_time;
+    Duration server_lag{};
     // Since when the suspect has lacked capacity, if it does against this survivor.
     std::optional<MonotonicTime> capacity_loss_time;
   };
@@ -50,7 +51,8 @@ struct BlockedWriteEvidence {
   MonotonicTime earliest_stall_time;  // The same if its server confirms the stall from now on.
   MonotonicTime grace_end_time;       // Until when the survivors' own stall excuses the suspect's.
   MonotonicTime queue_end_time;       // Until when the write is known to have been in a moving queue.
-  bool has_write_backlog = false;     // The volume has enough writes outstanding to have caused that queue.
+  Duration server_lag{};
+  bool has_write_backlog = false;  // The volume has enough writes outstanding to have caused that queue.
   absl::InlinedVector<Survivor, 2> survivors;
 };
 

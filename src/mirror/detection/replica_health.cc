@@ -60,9 +60,12 @@ void ReplicaHealth::RecordDiskLatency(Duration latency) {
 }
 
 MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start) const {
-  const MonotonicTime idle_start = std::max(wait_start, last_write_progress_time_);
-  const Duration silence_timeout = std::clamp(kSilenceLatencyFactor * peak_reply_latency_.GetPeak(idle_start),
-                                              kHealthyLatency, kMaxSilenceTimeout);
+  const MonotonicTime progress_time = std::max(wait_start, last_write_progress_time_);
+  const MonotonicTime idle_start =
+      progress_time + std::min(kSilentLagRoundCount * GetServerLag(progress_time), kMaxSilentLagAllowance);
+  const Duration silence_timeout =
+      std::clamp(kSilenceLatencyFactor * peak_reply_latency_.GetPeak(progress_time), kHealthyLatency,
+                 kMaxSilenceTimeout);
   const MonotonicTime silent_time =
       idle_start + std::max(std::max(stall_timeout_, silence_timeout) - silent_pause_, kMinSecondTimeout);
   const MonotonicTime confirmed_time =

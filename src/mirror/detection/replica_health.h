@@ -3,6 +3,7 @@
 #include "base/moving_median.h"
 #include "base/recent_peak.h"
 #include "mirror/detection/load_evidence.h"
+#include "mirror/detection/timing.h"
 #include "mirror/mirror_config.h"
 
 namespace sidewinder {
@@ -20,6 +21,7 @@ class ReplicaHealth {
   void RecordObservation(Duration round_trip, MonotonicTime current_time);
   // The time that the host did not run while the server was silent. It shortens the silence timeout.
   void SetSilentPause(Duration pause) { silent_pause_ = pause; }
+  void RecordServerLag(Duration lag, MonotonicTime current_time) { server_lag_.AddSample(lag, current_time); }
   void RecordReadProgress(MonotonicTime progress_time);
   // Returns the part of `latency` that the write spent in queues.
   Duration RecordWriteLatency(Duration latency, MonotonicTime current_time);
@@ -34,6 +36,10 @@ class ReplicaHealth {
   MonotonicTime GetStallTime(MonotonicTime wait_start) const;
   MonotonicTime GetEarliestStallTime(MonotonicTime wait_start) const {
     return std::max(wait_start, last_write_progress_time_) + stall_timeout_;
+  }
+  // By how much the server's thread has recently run late, beyond what the timeouts have room for.
+  Duration GetServerLag(MonotonicTime time) const {
+    return std::max<Duration>(server_lag_.GetPeak(time) - kToleratedServerLag, 0s);
   }
   // Writes stand in for reads on a replica that has had none recently.
   Duration GetMedianReadLatency() const { return read_latency_.GetMedian(); }
@@ -73,6 +79,7 @@ class ReplicaHealth {
   MonotonicTime last_read_reply_time_;
   RecentPeak peak_read_latency_{2s};
   RecentPeak peak_reply_latency_{10s};
+  RecentPeak server_lag_{2s};
   // The latest run of observations without a gap.
   MonotonicTime first_observation_time_;
   MonotonicTime last_observation_time_;

@@ -93,13 +93,14 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
                                 .earliest_stall_time = replica.health.GetEarliestStallTime(write.submit_time),
                                 .grace_end_time = GetGraceEnd(survivor_mask),
                                 .queue_end_time = load.GetQueueEndTime(),
+                                .server_lag = replica.health.GetServerLag(context_.clock.GetTime()),
                                 .has_write_backlog = replica.link.HasWriteBacklog()};
   const std::optional<MonotonicTime> loss_time = load.GetCapacityLossTime(context_.clock.GetTime());
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
     const bool is_faster = loss_time && LacksCapacity(load.sample(), survivor->health.load().sample());
-    evidence.survivors.push_back({survivor->mask(), survivor->link.GetWriteServiceTime(),
-                                  survivor->health.last_late_reply_time(),
-                                  is_faster ? loss_time : std::nullopt});
+    evidence.survivors.push_back(
+        {survivor->mask(), survivor->link.GetWriteServiceTime(), survivor->health.last_late_reply_time(),
+         survivor->health.GetServerLag(context_.clock.GetTime()), is_faster ? loss_time : std::nullopt});
   }
   return evidence;
 }

@@ -39,6 +39,15 @@ static_assert(kHealthyLatency < kDefaultRequestDeadline && kDefaultRequestDeadli
 inline constexpr Duration kQueueAllowance = 200ms;
 static_assert(kDefaultRequestDeadline - kQueueAllowance > kHealthyLatency + kHealthyPause);
 
+// A server that is short of CPU time handles each event late by its lag. A write and the report that explains
+// it take several such rounds, and one round can be twice as late as any before it.
+inline constexpr Duration kToleratedServerLag = 40ms;
+inline constexpr int kLagRoundCount = 8;
+inline constexpr int kSilentLagRoundCount = 3;
+inline constexpr Duration kMaxSilentLagAllowance = 3s;
+// A replica whose server lags more than this has no capacity to spare.
+inline constexpr Duration kMaxSurvivorLag = 60ms;
+
 // A write of this age makes the host ask all replicas for load reports.
 inline constexpr Duration kLoadReportAge = 450ms;
 inline constexpr Duration kLoadReportInterval = 100ms;

@@ -91,6 +91,8 @@ Duration ReadRouter::GetHedgeDelay() const {
 
 bool ReadRouter::AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_mask, const Replica& target) {
   const MonotonicTime current_time = context_.clock.GetTime();
+  // Replies come in bursts while the servers are short of CPU time, and hedges would add to that load.
+  const Duration lag_allowance = kSilentLagRoundCount * target.health.GetServerLag(current_time);
   MonotonicTime progress_time = send_time;
   bool is_queued = false;
   for (const Replica* replica : context_.replicas.Select(outstanding_mask)) {
@@ -102,10 +104,10 @@ bool ReadRouter::AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_m
   const bool is_balanced =
       is_queued && current_time - send_time < kQueueImbalanceFactor * GetQueueDelay(target);
   const bool is_stalled =
-      current_time - progress_time >=
+      current_time - progress_time - lag_allowance >=
       std::max({kMinReadStallTime, GetHedgeDelay(), target.health.peak_read_latency().GetPeak(current_time)});
-  if (!is_stalled && (is_balanced || (hedge_budget_ < 1 && current_time - send_time < kMaxHedgeDelay)))
-    return false;
+  const bool may_be_lost = current_time - send_time >= kMaxHedgeDelay + kLagRoundCount * lag_allowance;
+  if (!is_stalled && (is_balanced || (hedge_budget_ < 1 && !may_be_lost))) return false;
   hedge_budget_ = std::max(hedge_budget_ - 1, 0.0);
   return true;
 }

@@ -156,6 +156,8 @@ void ReplicaLink::AwaitRecordReceipt(ReplyCallback callback) {
 }
 
 void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) {
+  if (reply.header.server_lag != 0)
+    replica_.health.RecordServerLag(reply.header.server_lag * kServerLagUnit, context_.clock.GetTime());
   if (is_polling_) {
     pause_before_silence_ = context_.clock.GetTotalPause();
     replica_.health.SetSilentPause(0s);
@@ -350,8 +352,9 @@ absl::Status ReplicaLink::CheckTimeouts() {
       replica_.IsRequired() || !context_.is_serving
           ? std::min(kRequiredSilenceTimeout + 3 * peak_latency, kStaleSilenceTimeout)
           : kStaleSilenceTimeout;
-  if (is_polling_ &&
-      context_.clock.CheckDeadline(std::max(poll_send_time_, last_stream_activity_time_) + silence_timeout)) {
+  const MonotonicTime activity_time = std::max(poll_send_time_, last_stream_activity_time_);
+  const Duration lag_allowance = kLagRoundCount * replica_.health.GetServerLag(activity_time);
+  if (is_polling_ && context_.clock.CheckDeadline(activity_time + silence_timeout + lag_allowance)) {
     return absl::DeadlineExceededError("no reply to a progress poll");
   }
   const MonotonicTime silence_start = GetStreamSilenceStart();

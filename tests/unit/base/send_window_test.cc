@@ -17,7 +17,7 @@ TEST(SendWindowTest, ConnectionsKeepASharedQueueShortAndRecover) {
   for (; time < MonotonicTime(1s); time += 1ms) {
     if (window.RecordSend(kBlockSize, time)) window.Adjust(get_queue_delay(), time);
   }
-  EXPECT_NEAR(ToSeconds(get_queue_delay()), 0.02, 0.002);
+  EXPECT_NEAR(ToSeconds(get_queue_delay()), 0.05, 0.005);
   for (; time < MonotonicTime(2s); time += 1ms) {
     if (window.RecordSend(kBlockSize, time)) window.Adjust(0s, time);
   }

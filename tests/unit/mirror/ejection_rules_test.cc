@@ -41,6 +41,16 @@ TEST(EjectionRulesTest, ConfirmedLackOfCapacityOverridesTheQueue) {
   ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 2s);
 }
 
+TEST(EjectionRulesTest, LagOfEitherServerIsQueueTime) {
+  BlockedWriteEvidence evidence = CreateLateWriteEvidence();
+  evidence.server_lag = 100ms;
+  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2500ms);
+  evidence.survivors[0].capacity_loss_time = kBlockedWriteTime;
+  ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 1600ms);
+  evidence.survivors[0].server_lag = 200ms;
+  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 3300ms);
+}
+
 TEST(EjectionRulesTest, SlowSurvivorLeavesOnlyTheStallRule) {
   BlockedWriteEvidence evidence = CreateLateWriteEvidence();
   evidence.survivors[0].write_service_time = 1100ms;
