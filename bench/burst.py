@@ -15,6 +15,7 @@ from harness.reference_scenario import (REFERENCE_BURST_DELAYS, SHARED_SERVER, R
 from harness.timeline import save_timeline
 
 IDLE_RATE_PER_DISK = 2
+WRITE_FRACTION = 0.65  # Of the reference traffic.
 TARGET_WRITE_COUNT = 10_000_000
 ABORT_WAIT_MS = 5000  # A longer wait shows that the machine cannot sustain the rate.
 
@@ -53,6 +54,8 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     parser.add_argument("--burst-factor", type=float, default=10, help="multiplies --rate")
     parser.add_argument("--writes", type=int, default=2_500_000, help="writes in each busy variant")
     parser.add_argument("--idle-writes", type=int, default=750, help="writes in each idle variant")
+    parser.add_argument("--overloaded", action="store_true",
+                        help="for too few cores: offer all --writes, however long requests wait")
     # The fault layer supplies the latency; one physical disk could not serve the burst of all 48. With one
     # peer, both servers hold 400 replicas and take a whole server's burst.
     parser.set_defaults(data_directory=Path("/dev/shm"), peer_servers=1)
@@ -84,7 +87,11 @@ def run_variant(scenario: ReferenceScenario, name: str, arguments: argparse.Name
         write_count = status["phases"][name]["write"]["count"]
         if write_count >= get_required_write_count(variant, arguments):
             break
-        if status["max_outstanding_age_ms"] > ABORT_WAIT_MS:
+        if arguments.overloaded:
+            if (time.monotonic() - start_time) * rate * WRITE_FRACTION >= get_required_write_count(
+                    variant, arguments):
+                break
+        elif status["max_outstanding_age_ms"] > ABORT_WAIT_MS:
             log_progress(f"aborting {name}: a request has waited over {ABORT_WAIT_MS} ms")
             break  # Fails the requirement on write_count.
         time.sleep(generator.uniform(0.8, 1.2))
@@ -125,8 +132,12 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     save_timeline(report, title, arguments.output_directory)
     summary = Summary(title)
     summary.add_load_correctness(report)
-    summary.add_wait_requirement(report)
     summary.add_requirement("whole run: ejections", len(ejections))
+    if arguments.overloaded:
+        summary.add_figure("longest wait, ms", report.max_latency_ms)
+        summary.add_figure("completed writes", report.get_latency("write")["count"])
+        return summary
+    summary.add_wait_requirement(report)
     summary.add_minimum_target("burst writes", sum(result.write_count for result in results.values()),
                                TARGET_WRITE_COUNT)
     for name, result in results.items():

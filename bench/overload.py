@@ -96,8 +96,10 @@ def check_result(result: Result, busy_volume_count: int) -> Summary:
     max_busy_wait_ms = max(MAX_GUEST_WAIT_MS, round(1250 * burst.queue_seconds))
     pause_ms = BOTTLENECKS[case.bottleneck].pause_ms
     if case.expects_ejection:
-        summary.add_target("slow server ejected after, ms", get_last_ejection_ms(result, busy_volume_count),
-                           MAX_EJECTION_MS)
+        # A replica that delays no write until the request deadline may stay.
+        if result.busy_report.max_latency_ms > MAX_EJECTION_MS:
+            summary.add_target("slow server ejected after, ms",
+                               get_last_ejection_ms(result, busy_volume_count), MAX_EJECTION_MS)
         max_busy_wait_ms = max(MAX_GUEST_WAIT_MS, round(1250 * burst.queue_seconds) + MAX_EJECTION_MS)
     elif FROZEN_SERVERS[case.freeze]:
         max_busy_wait_ms += MAX_FREEZE_COST_MS
@@ -142,9 +144,9 @@ def save_plot(results: list[Result], arguments: argparse.Namespace) -> None:
 def print_table(results: list[Result], summaries: list[Summary]) -> None:
     print(f"{'':<42}", *FIGURES, sep="  ")
     for result, summary in zip(results, summaries):
-        verdict = "FAILED" if summary.failure_count else "MISSED" if summary.miss_count else "ok"
+        outcome = "FAILED" if summary.failure_count else "MISSED" if summary.miss_count else "ok"
         cells = (f"{get_value(result):>{len(name)},.0f}" for name, get_value in FIGURES.items())
-        print(f"{result.case!s:<42}", *cells, verdict, sep="  ")
+        print(f"{result.case!s:<42}", *cells, outcome, sep="  ")
 
 
 def run_benchmark(arguments: argparse.Namespace) -> Summary:

@@ -55,6 +55,7 @@ were built after all.
 | Write-back counts in the suspect's rate | No false ejection in 12 such cases. |
 | A send window with a target of 50 ms | No effect on ten machines, whose capped links drop packets at 50 ms. Quiet p99 109–310 ms. The target had been chosen to stay above delayed acknowledgements; a minimum of three segments does that instead. |
 | A target of 20 ms | Quiet p99 67–306 ms, no ejection in two runs. These runs had an MTU of 9,000. The 3 ejections and 0.4–1.0 s before were at 60,000, where a connection's congestion window is one or two segments, so they are not comparable. |
+| Back to 50 ms | On 25 machines whose network had 15–25 ms of delay under load, the 20 ms had throttled the busiest volumes, which waited 2.3–4.7 s beside idle cores. |
 | Write-back keeps 2 ms at the device while no guest waits | A quiet volume's mean latency 2 s after the backlog fell from 50–97 ms to 14–27 ms under an IOPS limit. |
 
 Rate-paced probes were rejected on paper: several volumes would each send the whole deficit, and queue seconds of work at an equally slow peer.
@@ -75,3 +76,30 @@ overloaded link the same loss. On ten machines, 15% loss on one server's replies
 
 Two disks behind one limit took each other's remaining queue for base latency during a drain (quiet p99 496 ms at 200 IOPS). A drain now raises the
 base latency only if it did not lower the latency (255 ms). With four such disks the minimum windows add up to 0.3–1.0 s.
+
+## Servers that are short of CPU time
+
+The reference burst on 8 cores, half of what it needs, still ejected 610–664 replicas (491–517 at 4ed11a3). The 48 disk threads competed with 400 host
+threads, and one iteration of a disk thread took 0.5–4 s. Every kind of evidence then came too late: reports were up to 2.5 s old, and some hosts had
+none. The service time in them included the thread's own delay. The simulator had missed this, because its limited CPUs serve events in short turns.
+
+| Change | Ejections in the first variant |
+| --- | --- |
+| None | 275, 350 |
+| Each reply carries its thread's lag, which postpones deadlines | 4, 15 |
+| The lag is the whole server's; a lagging peer is not faster; a write behind a backlog gets 1.3 s after the queue | 0 in six variants |
+
+Hedged reads fell from 38–49% to 6–16% with the last step. Scaling the deadlines by the round trip of polls would need no new field, but a lossy
+link would then excuse itself. A lag is at most four times the delay before it, so that a freeze between two short delays does not lengthen the next timeout.
+
+## Lower timeouts
+
+A simulated sweep of the burst on both servers with 300 ms pauses, nearly idle, had these false ejections in 6 million writes each.
+
+| `stall_timeout`, ms | 400 | 425 | 450 | 500 |
+| --- | --- | --- | --- | --- |
+| Ejections | 35 | 4 | 0 | 0 |
+
+The rate falls about ninefold per 25 ms, which predicts one in 13 million writes at 450 ms. That is too close to the 10 million of one burst, so 500 ms stays.
+A silence timeout of 600 ms instead of 1 s changed nothing in 1 million writes at 0.5% and at 2% of segment loss. It was not taken: a disk thread's first
+delay under CPU overload was over 700 ms, and comes before any lag is reported.
