@@ -3,6 +3,8 @@
 // store-v1.img.gz and store-v2.img.gz hold the same replicas, with a checkpoint and each type of record in
 // the journal. The second also has a remapped block, a sector stored as unreadable, and checksums in the
 // table's pages, the log and the journal. store-v1-full.img.gz has no free extent.
+// The journal of store-v2-relocation.img.gz has a relocation, a finished sequence of staged writes, and an
+// unfinished one.
 
 #include <gmock/gmock.h>
 
@@ -98,6 +100,15 @@ TEST_F(StoreImageTest, Format2KeepsItsChecksumsAndBadBlocks) {
   EXPECT_EQ(store->GetUsage().unprotected_bytes, 0);
   EXPECT_EQ(store->GetUsage().remapped_block_count, 1);
   EXPECT_THAT(FindDamage(kSurvivingReplica, {0, kMiB}), ElementsAre(ByteRange{200 * kKiB, kSectorSize}));
+}
+
+TEST_F(StoreImageTest, ReplaysRelocationsAndStagedWrites) {
+  LoadImage("v2-relocation");
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  EXPECT_TRUE(IsFilledWith(kHealthyReplica, {0, 256 * kKiB}, 2));
+  EXPECT_TRUE(IsFilledWith(kHealthyReplica, {256 * kKiB, 384 * kKiB}, 3));
+  EXPECT_TRUE(IsFilledWith(kHealthyReplica, {640 * kKiB, 384 * kKiB}, 1));
+  EXPECT_EQ(store->GetUsage().allocated_bytes, kMiB);
 }
 
 TEST_F(StoreImageTest, MigrationAndProtectionSurviveACrashAtEveryStep) {
