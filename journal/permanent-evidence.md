@@ -82,3 +82,6 @@ The next sweep, of 1,200,000 seeds at f7a9234, had 27 failures. Half of its seed
 Of 2,000,000 seeds at 9d773bb, 35 failed, two of them in recovery (491520087, a stale read, and 490791400). A deleted replica on a rolled-back disk counted as the successor of the
 one that the rollback had removed. A successor's record must now be later than etcd's.
 A third, 493760620, lost a write: a guest write made a target's dirty blocks clean, and both disks then refused it. A write to a target no longer counts as refused.
+
+With state file rollbacks forced as well, 2 of 50,000 seeds failed. A listing showed a label whose write had failed, and now shows only stored ones. In 500030453 an old state file
+had a layout from a lost history, which the controller took for another restore. It then could not refute the file, whose layout lacked the survivor. That is the documented limit of such a file.

@@ -72,7 +72,7 @@ class DiskServiceImpl final : public DiskService {
       entry.set_disk_id(GetDiskId());
       entry.set_replica_id(replica_id);
       entry.set_volume_id(metadata.volume_id());
-      entry.set_label(metadata.label());
+      entry.set_label(replica->GetDurableLabel());
       *entry.mutable_fence() = metadata.fence();
       if (metadata.has_record()) *entry.mutable_record() = metadata.record();
       if (metadata.has_grant()) *entry.mutable_grant() = metadata.grant();

@@ -126,8 +126,14 @@ absl::Status LocalReplica::CheckUpdateCapacity() const {
 
 void LocalReplica::SetLabel(VolumeId volume_id, const std::string& label, StatusCallback callback) {
   metadata_.set_volume_id(volume_id);
+  if (!durable_label_) durable_label_ = metadata_.label();
   metadata_.set_label(MergeReplicaLabels(metadata_.label(), label));
-  StoreMetadata(std::move(callback));
+  StoreMetadata(
+      [this, stored_label = metadata_.label(), callback = std::move(callback)](absl::Status status) mutable {
+        if (status.ok() && durable_label_) durable_label_ = MergeReplicaLabels(*durable_label_, stored_label);
+        if (status.ok() && stored_label == metadata_.label()) durable_label_.reset();
+        callback(std::move(status));
+      });
 }
 
 void LocalReplica::SetCopySource(ReplicaId source_id, StatusCallback callback) {

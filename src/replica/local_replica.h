@@ -32,6 +32,8 @@ class LocalReplica {
 
   ReplicaId id() const { return id_; }
   const pb::ReplicaMetadata& metadata() const { return metadata_; }
+  // A restore of etcd must not adopt a size that a restart would lose.
+  const std::string& GetDurableLabel() const { return durable_label_ ? *durable_label_ : metadata_.label(); }
   WriteTrackers& write_trackers() { return write_trackers_; }
   bool IsOpen() const { return is_open_; }
   bool IsCurrentStream(const pb::StreamId& stream) const;
@@ -83,6 +85,7 @@ class LocalReplica {
   Store& store_;
   const ReplicaId id_;
   pb::ReplicaMetadata metadata_;
+  std::optional<std::string> durable_label_;  // Set while the label in `metadata_` is not stored.
   bool is_checked_;
   const uint64_t mount_write_sequence_;
   bool is_open_ = false;

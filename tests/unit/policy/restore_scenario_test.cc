@@ -203,6 +203,15 @@ TEST_F(RestoreScenarioTest, ServingOwnerDoesNotProveTheSize) {
   EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
 }
 
+TEST_F(RestoreScenarioTest, SizeThatNoDiskHasStoredIsNotAdopted) {
+  world_.RunFor(2s);
+  for (SimulatedServer* server : {&server0_, &server1_}) server->SetFault(FreezeFault{});
+  world_.controller().ResizeVolume(kVolumeId, world_.config().volume_size + kMiB);
+  world_.RunFor(100ms);
+  RestoreEtcd();
+  EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), world_.config().volume_size);
+}
+
 TEST_F(RestoreScenarioTest, CommittedEjectionIsCounted) {
   EjectServer1();
   host0_.LosePower();
