@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "base/types.h"
 
 namespace sidewinder {
 
@@ -20,6 +21,9 @@ struct Throughput {
   double operations_per_second = 0;
   double bytes_per_second = 0;
 };
+
+// No working link or CPU of a server is saturated below both of these rates.
+inline constexpr Throughput kMinServerCapacity{500, 2 * kMiB};
 
 // Sums of the complete intervals of the last 2 s. Intervals are aligned, so histories can be added.
 class RateHistory {

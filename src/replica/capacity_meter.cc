@@ -108,23 +108,18 @@ void CapacityMeter::WriteProbe(uint64_t byte_count, StatusCallback callback) {
 void CapacityMeter::FillReport(pb::LoadReport& report) const {
   const MonotonicTime current_time = loop_.GetTime();
   ThroughputHistory writes;
-  ThroughputHistory requests;
   // Saturated disks may share one limit, such as their controller's. Each alone could then deliver their sum.
   ThroughputHistory saturated_devices;
   for (const DiskGroup::Member& member : group_.members()) {
     writes.AddHistory(member.load.write_requests.GetHistory(current_time));
-    requests.AddHistory(member.load.read_requests.GetHistory(current_time));
-    // Write-back takes CPU time from requests, and a peer's probe writes cause none.
-    requests.operations.AddHistory(member.load.write_back_operations.GetHistory(current_time));
     if (member.load.IsSaturated(current_time))
       saturated_devices.AddHistory(member.load.device_operations.GetHistory(current_time));
   }
   if (load_.IsSaturated(current_time))
     *report.mutable_max_device_capacity() = EncodeThroughput(saturated_devices.GetCurrent());
   *report.mutable_min_device_capacity() = EncodeThroughput(GetMinCapacity());
-  requests.AddHistory(writes);
   *report.mutable_server_writes() = EncodeRecentThroughput(writes.GetRecent());
-  *report.mutable_server_requests() = EncodeRecentThroughput(requests.GetRecent());
+  *report.mutable_server_requests() = EncodeRecentThroughput(group_.GetRequestThroughput(current_time));
 }
 
 }  // namespace sidewinder

@@ -47,6 +47,16 @@ int DiskGroup::CountSlowDisks() const {
   return std::ranges::count_if(members_, [](const Member& member) { return member.is_slow.load(); });
 }
 
+RecentThroughput DiskGroup::GetRequestThroughput(MonotonicTime current_time) const {
+  ThroughputHistory requests;
+  for (const Member& member : members_) {
+    requests.AddHistory(member.load.read_requests.GetHistory(current_time));
+    requests.AddHistory(member.load.write_requests.GetHistory(current_time));
+    requests.operations.AddHistory(member.load.write_back_operations.GetHistory(current_time));
+  }
+  return requests.GetRecent();
+}
+
 uint64_t DiskGroup::GetServerBandwidth() const {
   if (config_.server_bandwidth_bytes_per_second != 0) return config_.server_bandwidth_bytes_per_second;
   uint64_t bandwidth = 0;

@@ -43,6 +43,9 @@ class DiskGroup {
   void NotifyLatencyChange(bool is_slow) const;
   int CountSlowDisks() const;
 
+  // Each write-back counts as an operation: it takes CPU time too, and a peer's probe writes cause none.
+  RecentThroughput GetRequestThroughput(MonotonicTime current_time) const;
+
   uint64_t GetServerBandwidth() const;
   double GetBackgroundFraction() const { return background_fraction_; }
   // Requires `fraction` in (0, 1].

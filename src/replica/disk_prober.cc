@@ -24,6 +24,7 @@ DiskProber::DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store,
     : loop_(loop),
       disk_(disk),
       store_(store),
+      group_(group),
       probe_interval_(group.config().probe_interval),
       lag_meter_(group.server_lag()),
       timer_(loop) {}
@@ -40,7 +41,11 @@ void DiskProber::StartTimer(Duration delay) {
 // A poll can restart the timer before it has run.
 void DiskProber::RecordTimerDelay() {
   const MonotonicTime deadline = std::exchange(timer_deadline_, MonotonicTime::max());
-  if (deadline < loop_.GetTime()) lag_meter_.RecordTimerDelay(loop_.GetTime() - deadline, loop_.GetTime());
+  const MonotonicTime current_time = loop_.GetTime();
+  // A server that is late without load is pausing, and not overloaded.
+  if (deadline <= current_time - LagMeter::kMinDelay &&
+      !kMinServerCapacity.Exceeds(group_.GetRequestThroughput(current_time).peak))
+    lag_meter_.RecordTimerDelay(current_time - deadline, current_time);
 }
 
 void DiskProber::ProbeIfIdle(const pb::ProgressRequest& request) {

@@ -59,6 +59,7 @@ class DiskProber {
   EventLoop& loop_;
   const MonitoredDisk& disk_;
   Store& store_;
+  const DiskGroup& group_;
   const Duration probe_interval_;
   std::array<ProbeState, 2> states_{{{ProbeKind::kRead}, {ProbeKind::kDurableWrite}}};  // By ProbeKind.
   uint64_t probe_count_ = 0;

@@ -31,10 +31,12 @@ class ServerLag {
 // Measures how late one thread handles its events while it is short of CPU time. A single pause is no lag.
 class LagMeter {
  public:
+  static constexpr Duration kMinDelay = 40ms;
+
   explicit LagMeter(ServerLag& server_lag) : server_lag_(server_lag) {}
 
+  // Requires `delay` >= kMinDelay.
   void RecordTimerDelay(Duration delay, MonotonicTime current_time) {
-    if (delay < kMinDelay) return;
     const Duration previous_delay = std::exchange(last_delay_, delay);
     const Duration gap = current_time - delay - std::exchange(last_late_time_, current_time);
     if (gap < kMaxGap)
@@ -43,7 +45,6 @@ class LagMeter {
   Duration GetLag(MonotonicTime current_time) const { return server_lag_.GetLag(current_time); }
 
  private:
-  static constexpr Duration kMinDelay = 40ms;
   static constexpr Duration kMaxGap = 500ms;
   static constexpr int kMaxGrowthFactor = 4;
 

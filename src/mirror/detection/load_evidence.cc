@@ -10,8 +10,6 @@ namespace {
 
 constexpr Duration kSampleLifetime = 4 * kLoadReportInterval;
 constexpr Duration kMaxGapAllowance = 5s;
-// No working link or CPU of a server is saturated below both of these rates.
-constexpr Throughput kMinServerCapacity{500, 2 * kMiB};
 
 bool IsServerLoaded(const LoadSample& sample) {
   return !kMinServerCapacity.Exceeds(sample.server_requests.peak);
@@ -54,8 +52,7 @@ void LoadEvidence::RecordSample(const LoadSample& sample, MonotonicTime wait_sta
   // Receipts are requested only for late writes.
   sample_.has_path_backlog = wait_start < sample.time - kLoadReportAge - kLoadReportInterval &&
                              receipt_time_ < sample.time - kHealthyPause;
-  if (sample.max_device_capacity || sample_.has_path_backlog || IsServerLoaded(sample))
-    congestion_time_ = sample.time;
+  if (sample.max_device_capacity || IsServerLoaded(sample)) congestion_time_ = sample.time;
 }
 
 // At a few operations per second, single reports miss the evidence. That does not undo a confirmation.

@@ -40,6 +40,8 @@ class LoadEvidence {
   }
   // The server has everything that the stream transmitted before `send_time`.
   void RecordReceipt(MonotonicTime send_time) { receipt_time_ = send_time; }
+  // The stream has ended, and its queues with it.
+  void RecordDisconnect() { congestion_time_ = {}; }
   // Of the write that was answered last.
   void RecordQueueTime(Duration queue_time) { last_queue_time_ = queue_time; }
   // Fills in what the host has measured. `wait_start` is when the oldest unanswered write was sent.

@@ -100,6 +100,7 @@ void ReplicaLink::Disconnect(absl::Status reason) {
   if (absl::IsUnavailable(reason)) replica_.health.RecordObservation(Duration::zero(), current_time);
   last_error_ = std::move(reason);
   is_polling_ = false;
+  replica_.health.load().RecordDisconnect();
   replica_.health.RecordDiskLatency(Duration::zero());
   for (auto* channel : {&stream_channel_, &control_channel_})
     std::exchange(*channel, nullptr)->FailRequests();
