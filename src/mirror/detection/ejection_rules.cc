@@ -8,14 +8,16 @@ namespace sidewinder {
 namespace {
 
 // Queue time postpones the deadline, and so does the wait for a server's CPU. A volume with little backlog
-// cannot have caused the queue, so its write gets no more time after the queue than it spent in it.
+// cannot have caused the queue, so its write gets no more time after the queue than it spent in it, and only
+// while the server reports.
 MonotonicTime GetQueuedDeadline(const BlockedWriteEvidence& evidence, Duration survivor_lag) {
   const Duration queue_time = std::max<Duration>(evidence.queue_end_time - evidence.send_time, 0s);
   const MonotonicTime postponed_deadline = evidence.request_deadline + queue_time - kQueueAllowance;
   const MonotonicTime deadline =
       evidence.has_write_backlog
           ? std::max(postponed_deadline, evidence.queue_end_time + kHealthyLatency + kHealthyPause)
-          : std::min(postponed_deadline, evidence.send_time + 2 * queue_time);
+          : std::min({postponed_deadline, evidence.send_time + 2 * queue_time,
+                      evidence.report_time + kMaxReportGap});
   return std::max(deadline, evidence.request_deadline) +
          kLagRoundCount * std::max(evidence.server_lag, survivor_lag);
 }

@@ -51,6 +51,7 @@ struct BlockedWriteEvidence {
   MonotonicTime earliest_stall_time;  // The same if its server confirms the stall from now on.
   MonotonicTime grace_end_time;       // Until when the survivors' own stall excuses the suspect's.
   MonotonicTime queue_end_time;       // Until when the write is known to have been in a moving queue.
+  MonotonicTime report_time;          // Of the last load report.
   Duration server_lag{};
   bool has_write_backlog = false;  // The volume has enough writes outstanding to have caused that queue.
   absl::InlinedVector<Survivor, 2> survivors;

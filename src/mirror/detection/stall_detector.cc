@@ -93,6 +93,7 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
                                 .earliest_stall_time = replica.health.GetEarliestStallTime(write.submit_time),
                                 .grace_end_time = GetGraceEnd(survivor_mask),
                                 .queue_end_time = load.GetQueueEndTime(),
+                                .report_time = load.sample().time,
                                 .server_lag = replica.health.GetServerLag(context_.clock.GetTime()),
                                 .has_write_backlog = replica.link.HasWriteBacklog()};
   const std::optional<MonotonicTime> loss_time = load.GetCapacityLossTime(context_.clock.GetTime());

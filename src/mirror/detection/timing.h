@@ -51,6 +51,7 @@ inline constexpr Duration kMaxSurvivorLag = 60ms;
 // A write of this age makes the host ask all replicas for load reports.
 inline constexpr Duration kLoadReportAge = 450ms;
 inline constexpr Duration kLoadReportInterval = 100ms;
+inline constexpr Duration kMaxReportGap = kLoadReportInterval + kMinSecondTimeout;
 // A lack of capacity must last this long, which a healthy pause does not.
 inline constexpr Duration kCapacityConfirmation = 500ms;
 static_assert(kCapacityConfirmation > kHealthyPause + RateHistory::kInterval);

@@ -28,7 +28,9 @@ void ExpectDecision(const BlockedWriteEvidence& evidence, EjectionDecision::Caus
 TEST(EjectionRulesTest, OnlyTimeOutsideQueuesCounts) {
   BlockedWriteEvidence evidence = CreateLateWriteEvidence();
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 1700ms);
-  evidence.queue_end_time = kBlockedWriteTime + 1s;
+  evidence.queue_end_time = evidence.report_time = kBlockedWriteTime + 1s;
+  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 1700ms);
+  evidence.report_time = kBlockedWriteTime + 1900ms;
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2s);
   evidence.has_write_backlog = true;
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2500ms);
@@ -36,7 +38,7 @@ TEST(EjectionRulesTest, OnlyTimeOutsideQueuesCounts) {
 
 TEST(EjectionRulesTest, ConfirmedLackOfCapacityOverridesTheQueue) {
   BlockedWriteEvidence evidence = CreateLateWriteEvidence();
-  evidence.queue_end_time = kBlockedWriteTime + 10s;
+  evidence.queue_end_time = evidence.report_time = kBlockedWriteTime + 10s;
   evidence.survivors[0].capacity_loss_time = kBlockedWriteTime + 1500ms;
   ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 2s);
 }
