@@ -21,7 +21,10 @@ Only the chosen options were built.
 `bench/corruption.py`, one run on tmpfs: 10,000 flips, 9,536 sectors repaired, none left damaged, 45 ejections, 194,407 checked
 requests with no wrong read or error, and a longest wait of 507 ms. The other flips were never seen by a read.
 
-That run passed while the store still had a bug that the simulator found in 8 of 4,000 seeds: write-back completed a partial block from
+A second run, after the changes below: 9,642 sectors repaired, none left damaged, 39 ejections, 134,237 checked requests with no wrong read
+or error, and a longest wait of 506 ms.
+
+The first run passed while the store still had a bug that the simulator found in 8 of 4,000 seeds: write-back completed a partial block from
 the disk, and reads then took those sectors from the cache unverified. The first guess, an extent that had lost its protected flag, was wrong.
 
 The simulator's check without guest I/O found a rebuild that waited for ever for a dead in-sync disk to supply a sector that the live one
