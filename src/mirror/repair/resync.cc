@@ -80,6 +80,8 @@ bool Resync::PrepareComparison() {
   if (comparison_ && (comparison_->IsInterrupted() || comparison_->IsFinished())) comparison_.reset();
   if (!comparison_) {
     if (target_.unverified_blocks.IsEmpty()) return true;
+    // A comparison could overtake an outdated copy on the target.
+    if (!copier_.IsIdle()) return false;
     const ReplicaMask source_mask = std::bit_floor(context_.replicas.GetMask(&Replica::IsReadable));
     if (source_mask == 0 || !CheckWritesCompleted(target_.last_missed_sequence)) return false;
     is_comparison_prepared_ = false;
