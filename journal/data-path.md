@@ -126,3 +126,156 @@ a few percent.
 Series 2 does show a loss through vhost-user. It probably is drift: the hypervisor withheld up to 5 s of CPU time per run, against 0.4 s
 in series 1, and its pairs were furthest apart. That is not proven. Series 1 had the same commit but a smaller volume and no reads, and series 3
 had the same workload but also the later savings in the server's CPU time.
+
+## Figures of release 1.0.0
+
+They were measured before checksums were added.
+
+### Method
+
+The machines are KVM guests with 32 AMD EPYC cores, Debian 12 and one virtio disk with a write-back cache. All processes
+share one machine and use loopback TCP. **Both copies share the one disk**, in fully written ext4 files, so the raw disk's
+write rates are halved below. Every write is durable. The peers use no encryption.
+
+```sh
+bench/data_path.py --seconds 2 --volume-mib 1024
+```
+
+One fio job uses one filled volume through NBD, after a warm-up of 1 s. Random requests are 4 KiB, at depth 128 unless stated,
+and sequential ones are 1 MiB at depth 8. A run of writes spans about 20 checkpoints, and reads precede it, so they come from
+the disk. "Per core" counts every process, fio included, but no kernel threads. Cells are the median (range) of three
+alternating runs. The machines drift by tens of percent: **compare only within a table.**
+
+The tables are from release 1.0.0. In 16 alternating pairs of runs on tmpfs with TLS, the last code without checksums differs from it by the
+amounts below (geometric mean and 95% confidence interval). [The journal](data-path.md#no-reproducible-loss-since-100)
+has the method and two more series, of which one had 9% fewer writes through vhost-user.
+
+| | Write IOPS | Write IOPS per core | Read IOPS | Read IOPS per core | Write latency at depth 1 |
+| --- | --- | --- | --- | --- | --- |
+| NBD | +2 ± 6% | +1 ± 6% | 0 ± 6% | −1 ± 6% | +1 ± 8% |
+| vhost-user | −1 ± 6% | −1 ± 4% | +7 ± 5% | +4 ± 4% | 0 ± 10% |
+
+### Against the disk
+
+An otherwise idle machine. `baseline` is the first complete version, commit 8876db6.
+
+| | Raw disk | `baseline`, TLS | TLS | Plaintext |
+| --- | --- | --- | --- | --- |
+| Write, k IOPS | 35 (30–38) | 29 (25–42) | 35 (34–39) | 38 (29–41) |
+| First write to a new volume, k IOPS | | 41 (27–44) | 31 (31–39) | 39 (37–39) |
+| Write, k IOPS per core | | 13.2 (12.7–16.7) | 15.8 (15.3–17.6) | 17.7 (15.5–19.0) |
+| Read, k IOPS | 128 (80–190) | 77 (71–94) | 86 (64–90) | 96 (86–107) |
+| Read, k IOPS per core | | 26 (25–32) | 29 (25–29) | 30 (28–34) |
+| Write at depth 1, µs | 273 (203–327) | 779 (518–979) | 400 (382–425) | 395 (382–449) |
+| Read at depth 1, µs | 113 (90–188) | 312 (285–360) | 167 (151–193) | 150 (148–187) |
+| Sequential write, MiB/s | 827 (726–956) | 299 (288–569) | 696 (417–722) | 815 (708–880) |
+| Sequential read, MiB/s | 1,678 (1,313–2,558) | 814 (726–1,039) | 1,148 (980–1,159) | 1,740 (1,464–1,945) |
+
+The raw disk has one fio job per file. The IOPS rows are within `baseline`'s range.
+
+### Against peers
+
+An otherwise idle machine. vhost-user uses `sidewinder-vhost-driver` instead of fio.
+
+| | Ceph 16.2 RBD | QEMU 7.2 quorum | TLS | TLS, vhost-user |
+| --- | --- | --- | --- | --- |
+| Write, k IOPS | 12.6 (12.5–13.0) | 1.7 (1.6–1.8) | 37 (36–43) | 39 (38–41) |
+| Write, k IOPS per core | 1.4 (1.4–1.5) | 1.3 (1.3–1.5) | 16.1 (15.4–17.7) | 26 (22–26) |
+| Read, k IOPS | 27 (24–31) | 10.6 (8.4–11.5) | 86 (86–90) | 89 (83–92) |
+| Read, k IOPS per core | 3.6 (3.6–4.3) | 5.2 (4.2–5.4) | 29 (28–30) | 54 (54–61) |
+| Write at depth 1, µs | 1,819 (1,811–2,027) | 894 (872–976) | 361 (340–378) | 330 (322–396) |
+| Read at depth 1, µs | 489 (427–501) | 456 (410–552) | 168 (160–178) | 148 (124–156) |
+| Sequential write, MiB/s | 464 (436–465) | 345 (324–361) | 672 (604–673) | |
+
+Vitastor 3.2.3, the fastest peer, ran with its own fio engine. It was measured only on a **busy** machine, at a load average
+of about 35. [The journal](data-path.md#vitastor-on-an-overloaded-machine) has a busier series, with worse ratios.
+
+| | Vitastor | TLS | Plaintext |
+| --- | --- | --- | --- |
+| Write, k IOPS | 12.6 (12.6–14.3) | 26.5 (19.5–27.5) | 21.2 (20.4–27.0) |
+| Write, k IOPS per core | 6.2 (5.7–6.7) | 13.7 (12.7–14.0) | 13.2 (12.7–13.9) |
+| Read, k IOPS | 50 (50–55) | 76 (38–82) | 49 (42–93) |
+| Read, k IOPS per core | 18.5 (18.5–19.7) | 26.5 (22.9–27.2) | 25.3 (23.5–29.6) |
+| Write at depth 1, µs | 1,190 (1,075–1,284) | 479 (470–1,284) | 1,081 (440–1,402) |
+| Read at depth 1, µs | 316 (289–407) | 163 (154–164) | 270 (145–377) |
+| Sequential write, MiB/s | 325 (320–355) | 516 (460–530) | 438 (410–493) |
+| Sequential read, MiB/s | 1,162 (1,121–1,164) | 891 (508–1,348) | 705 (620–1,095) |
+
+### Memory-backed disks
+
+Random writes, with `--data-directory /dev/shm --volume-mib 256 --seconds 1 --connections 3`. A volume has one host
+thread, and one disk on each server.
+
+| | k IOPS | k IOPS per host core |
+| --- | --- | --- |
+| NBD, TLS | 88 (84–92) | 87 (83–92) |
+| NBD, plaintext | 123 (100–135) | 125 (100–135) |
+| vhost-user, TLS | 83 (72–94) | 114 (92–129) |
+| vhost-user, plaintext | 111 (88–115) | 165 (131–174) |
+| vhost-user, TLS, `--volumes 8` | 509 (437–531) | 87 (78–90) |
+
+### Targets
+
+Ratios of medians, through NBD. The peer is Vitastor.
+
+| Target | TLS | Plaintext |
+| --- | --- | --- |
+| Write: 80% of the disk | met, 100% | met, 109% |
+| Write: 2× the peer | met narrowly, 2.1× | **missed**, 1.7× |
+| Read: 80% of the disk | **missed**, 67% | **missed**, 75% |
+| Read: 2× the peer | **missed**, 1.5× | **missed**, 1.0× |
+| Writes per core: 2× the peer, 3× in plaintext | met narrowly, 2.2× | **missed**, 2.1× |
+| Reads per core: the same | **missed**, 1.4× | **missed**, 1.4× |
+| Write latency: half the peer's | met in two of three runs, 0.40× | **missed**, 0.91× |
+| Read latency: below the peer's | met, 0.52× | met, 0.85× |
+| Sequential write: 80% of the disk | met narrowly, 84% | met, 99% |
+| Sequential read: 80% of the disk | **missed**, 68% | met, 104% |
+| First writes: within 1.5× of overwrites | met, 1.1× | met, 1.0× |
+| Writes per host core: 120,000, 250,000 in plaintext | **missed**, 87,000 | **missed**, 125,000 |
+| Near-linear to 8 threads (vhost-user) | **missed**, 6.1× | not measured |
+
+Plaintext trails TLS only on the busy machine, where the other jobs' load varied between runs.
+
+### Roofline and profile
+
+The work of a 4 KiB write, counted from the code. A batch is whatever one event loop iteration finds. The percentages below
+are from single `perf` runs on the busy machine.
+
+| Stage | System calls | Copies | Encryptions | Wake-ups | Device rounds |
+| --- | --- | --- | --- | --- | --- |
+| NBD client | several per request | 1 | | 1 per batch | |
+| Host | about 9 per batch | 4; 6 with TLS | 2 | up to 3 per batch | |
+| Each server | about 4 per batch | 2 | 1 | 2 per batch, and write-back | 1, and a write-back later |
+
+| Limit | Floor | Measured | What fills the gap |
+| --- | --- | --- | --- |
+| Latency at depth 1 | The disk, plus 22 µs for two polled round trips | Disk + 54 µs (read), + 127 µs (write) | The client's own wake-up. A write waits for the slower of two flushes. |
+| Reads through one NBD connection | The disk | 86,000 | fio uses 80–95% of a core. Over vhost-user the servers use one core, and 70% of that is in the kernel. |
+| Host CPU time per TLS write | About 4 µs: two batched sends of 1.6 µs, and a receive | 8.8 µs (vhost-user) | TCP sends with loopback delivery 25%, request handling 25%, copies 10%, encryption 9%, sleeping 9%. NBD adds 2.7 µs. |
+| Server CPU time per write on the disk | 12 µs, as for fio on the raw disk | 18 µs | 60% of the total is in the kernel, mostly direct I/O. |
+| Sequential reads with TLS | The disk | 1,148 MiB/s | The host thread copies each byte three times and decrypts it. It also waits 25% of the time, since only 8 MiB are in four stages. |
+
+Polling cuts the latency at depth 1 by over a third, and occupies one core of a process while a guest sends requests back to back.
+Data connections use Reno congestion control, unless a route locks another algorithm.
+
+### Other operations
+
+An otherwise idle machine, with 1 GiB of data and the background limit out of the way:
+
+```sh
+bench/volume_operations.py --seconds 2 --data-mib 1024 --set server.disk_bandwidth=20G
+```
+
+| Operation | Result | Probable limit (not profiled) |
+| --- | --- | --- |
+| Aligned 4 KiB writes, k IOPS | 39 (37–43) | The disk |
+| 512-byte writes, k IOPS | 26 (24–26) | Write-back first reads the block |
+| Unaligned 4 KiB writes, k IOPS | 21 (20–22) | The same for two blocks |
+| Degraded 4 KiB writes, k IOPS | 62 (57–64) | The disk, with one copy |
+| Resync after 3 s of those, s | 4.2 (4.1–4.3) | 64 scattered copies in flight |
+| Import with qemu-img; with nbdcopy, s | 1.9 (1.8–2.0); 1.8 (1.8–2.0) | The sequential write rate |
+| Rebuild of a replica (`volume move`), s | 2.7 (2.7–2.7) | 1 MiB in flight |
+| After a host crash: first read; reconciled, s | 0.09 (0.08–0.10); 1.2 (1.1–1.3) | Reading both copies |
+| Discard of 500 GiB, s | 0.13 (0.12–0.14) | 250 serial requests |
+
+With default settings, the 20% background limit bounds rebuild, resync and reconciliation first.

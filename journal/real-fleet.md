@@ -426,3 +426,9 @@ From here on, each server's 24 disks are sparse files on its one ext4 virtio dis
 43 of those ejections were for a write that had waited 0.85–2.0 s outside any queue, while the device's mean latency was 1 ms. Wrong guess: that writes into holes queued
 at io_uring's one worker per file. A trace showed that reads had the same maxima as writes, 0.4–0.9 s, so the disk's thread was not collecting completions. Single threads spent
 over 90% of a second in the run queue.
+
+On 113 new machines with the same cores, that code failed again: over 2,044 ejections without a fault, from the step to 400,000 IOPS on, and waits of 43 s. 1,913 of them blamed
+a write that waited outside any queue. Once [servers reported their lag](overload.md), 113 other machines had 47. With 6 cores per machine they had none.
+
+On 25 machines, the busiest connections had send buffers of 180 KB at round trips of 16–50 ms, which is 4–11 MB/s. A machine's busiest volume writes about 5 MB/s. The send window's
+target then rose from 20 to 50 ms. We did not measure that change alone.
