@@ -67,6 +67,19 @@ void AllocateVolumes(const StoreBenchmarkConfig& config) {
   RunLoopFor(*loop, 8s);  // Until the last checkpoint.
 }
 
+// Fills the cache of checksums. The reads report damage, since the data was dropped.
+void ReadRandomExtents(UringEventLoop& loop, Store& store, const StoreBenchmarkConfig& config,
+                       uint64_t extent_size) {
+  constexpr size_t kReadCount = 200'000;
+  auto read_block = [&, random = std::mt19937_64()](size_t, Task done) mutable {
+    const ByteRange range{AlignDown(random() % config.volume_size, extent_size), kBlockSize};
+    store.Read(random() % config.volume_count + 1, range, TrafficClass::kGuest,
+               [done = std::move(done)](const absl::StatusOr<Buffer>&) mutable { done(); });
+  };
+  RunConcurrently(kReadCount, 128, read_block, [&] { loop.Stop(); });
+  loop.Run();
+}
+
 double GetResidentMebibytes() {
   uint64_t total_page_count = 0;
   uint64_t resident_page_count = 0;
@@ -90,6 +103,8 @@ void RunScaleBenchmark(const StoreBenchmarkConfig& config) {
   report["mount_ms"] = MeasureMilliseconds([&] { store = OpenStore({*loop, *disk}); });
   report["allocated_tb"] = store->GetUsage().allocated_bytes / 1e12;
   report["memory_mib"] = GetResidentMebibytes() - initial_mebibytes;
+  ReadRandomExtents(*loop, *store, config, ChooseLayout(disk->GetSize()).extent_size);
+  report["memory_with_full_cache_mib"] = GetResidentMebibytes() - initial_mebibytes;
   report["discard_volume_ms"] = MeasureMilliseconds([&] {
     ThrowIfError(AwaitResult(*loop, [&](auto done) {
       store->WriteZeroes(1, {0, config.volume_size}, {}, done);

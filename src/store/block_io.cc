@@ -4,6 +4,8 @@ namespace sidewinder {
 namespace {
 
 constexpr size_t kMaxBlocksPerRun = 64;
+// Updates run beside guest requests, and nothing paces their reads.
+constexpr size_t kMaxBlocksPerUpdate = 8;
 
 struct BlockRun {
   uint64_t offset = 0;
@@ -13,10 +15,11 @@ struct BlockRun {
   ByteRange GetRange() const { return {offset, block_count * kBlockSize}; }
 };
 
-std::vector<BlockRun> FindRuns(const std::vector<uint64_t>& offsets) {
+std::vector<BlockRun> FindRuns(const std::vector<uint64_t>& offsets,
+                               size_t max_block_count = kMaxBlocksPerRun) {
   std::vector<BlockRun> runs;
   for (size_t index = 0; index < offsets.size(); ++index) {
-    if (runs.empty() || runs.back().block_count == kMaxBlocksPerRun ||
+    if (runs.empty() || runs.back().block_count == max_block_count ||
         runs.back().GetRange().end() != offsets[index]) {
       runs.push_back({offsets[index], index});
     }
@@ -59,7 +62,7 @@ void WriteBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets, size_
 void UpdateBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets,
                   ConcurrencyLimit get_max_concurrency, absl::AnyInvocable<bool(size_t)> needs_read,
                   absl::AnyInvocable<void(size_t, std::span<uint8_t>)> update_block, Task on_finished) {
-  const std::vector<BlockRun> runs = FindRuns(offsets);
+  const std::vector<BlockRun> runs = FindRuns(offsets, kMaxBlocksPerUpdate);
   auto update_run = [&disk, runs, needs_read = std::move(needs_read), update_block = std::move(update_block)](
                         size_t run_index, Task done) mutable {
     const BlockRun run = runs[run_index];
