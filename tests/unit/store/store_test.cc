@@ -239,6 +239,27 @@ TEST_P(SequentialWriteTest, OverwritesBypassTheJournalInOneDiskRound) {
   ForEachPart({0, kSize}, kMiB, [&](ByteRange range) { EXPECT_TRUE(IsFilledWith(kReplica, range, 2)); });
 }
 
+TEST_F(StoreTest, RelocationKeepsTheIntentOfAStagedWriteWhoseRecordIsLost) {
+  constexpr uint64_t kHalfSize = kMinExtentSize / 2;
+  WriteSequentially(2 * kMinExtentSize, kMinExtentSize);
+  WriteSequentially(kMinExtentSize, kMinExtentSize);  // The next write continues this one.
+  ASSERT_TRUE(ClearIntent(kReplica, 0).ok());
+  scheduler.RunFor(60s);
+  const uint64_t data_offset = ChooseLayout(kTiB).GetExtentOffset(0);
+  disk->options().should_apply_early = [](const auto&) { return false; };
+  disk->options().get_extra_latency = [&](const auto& operation) {
+    return operation.range.offset < data_offset ? 1h : 0h;
+  };
+  for (const uint64_t offset : {2 * kHalfSize, 3 * kHalfSize}) {
+    store->Write(kReplica, offset, CreateFilledBuffer(kHalfSize, 2), {}, [](absl::Status) { ADD_FAILURE(); });
+    scheduler.RunFor(10ms);
+    disk->options().get_extra_latency = nullptr;
+  }
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  EXPECT_TRUE(IsFilledWith(kReplica, {kMinExtentSize, kMinExtentSize}, 2));
+  EXPECT_THAT(store->GetIntentRanges(kReplica), ElementsAre(ByteRange{kMinExtentSize, kMinExtentSize}));
+}
+
 TEST_F(StoreTest, LargeFirstWritesBypassTheJournal) {
   WriteSequentially(64 * kMiB, 256 * kKiB);
   scheduler.RunFor(20s);
