@@ -30,12 +30,27 @@ Cells are thousands of IOPS, as median (range).
 | Disk bytes per byte of reference traffic | 1.62 | 1.77 | 1.64 |
 
 **Choice: table and log.** Neither helps the cold cases, where a read is two operations and a write costs a page read and a
-page write. A compact in-memory form of the changes would let more of them share a page write. That was not built.
+page write. Changes have since got a [compact form](store-admission.md), which lets more of them share a page write.
 
 The first row misses the budget of 10%. A profile showed cache misses in the hash and in the page headers. Prefetching and
 separate allocation of the headers, measured together, gave 42.8 (40.5-44.8) against 44.3 (37.3-45.7) in five alternating runs
 on a busy machine, and 48.0 (39.6-48.1) against 49.5 (46.9-50.5) in three more. User CPU time per request was still
 12.0 against 9.5 µs in the five runs, so the better ratio may be noise.
+
+## Against 4ed11a3
+
+The [figures](../docs/performance.md#cost-of-checksums) are of f00b38e, from `sidewinder-store-benchmark load` on fully written files on ext4:
+4 s per run on 2 GiB of volumes, and for the cold rows 10 s of writes or 3 s of reads over 24 GiB, six times what the cache covers. That
+setup differs from the one above, so its -27% for cold writes does not compare with the earlier -58%.
+
+- **Cold reads** stay at two operations each. The memory budget is a quarter of a byte per 4 KiB block, so no cache avoids that. The thread
+  was then short of CPU time: 12 µs per read against 6, of which 7 in the kernel.
+- **Cold writes** moved 3.2 bytes per byte against 2.0. Spread over terabytes, no two share a page, and each costs a page read and a page write.
+- **CPU time.** On tmpfs at depth 4, checksums take 28% of the user time of reference traffic and the allocator 16%. No other function
+  exceeds 6%. The compact changes cut the user time of a uniform 4 KiB write from 5.4 (5.0-5.5) to 4.3 (4.1-4.4) µs, against 3.8 in
+  format 1. On reference traffic they gave 8.0 (6.9-9.1) against 6.6 (6.6-7.1), and 4.9 in format 1. Prefetching from the first byte
+  instead of 2 KiB ahead gave 7.1 (7.0-7.7) there and 4.6 (4.4-5.2) for the writes, which is within the noise.
+- **A write at depth 1** took 182 (164-195) µs against 170 (145-186). It is one durable write, so the store has no round to remove.
 
 ## Bad blocks
 

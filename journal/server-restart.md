@@ -19,3 +19,6 @@ Disks of 4,880 GiB are the worst case: a slightly larger one gets 2 MiB extents 
 
 The mount needed no change. It takes about one core-second per disk, and the disks mount in parallel, so a server with very few
 cores would miss the target. That was not run.
+
+With format 2, a mount reads both copies of each table: 4.0 GiB of metadata in all. With 24 disks on one ext4 disk and 40 hosts, on a
+machine with a load average of 56 on 32 cores, the restarts took 8.4, 7.7 and 7.5 s. The checksum logs were nearly empty; a full one adds 32 MiB per disk.
