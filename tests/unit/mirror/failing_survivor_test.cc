@@ -81,6 +81,20 @@ TEST_F(FailingSurvivorTest, CrashOfTheSourceInvalidatesCopiesOfFailedWrites) {
   ExpectEqualReplicas();
 }
 
+// The copies of the failed writes are still queued on the target when their ranges are compared again.
+TEST_F(FailingSurvivorTest, ComparisonDoesNotOvertakeCopiesOfLostWrites) {
+  FailWrite({kData.end() - kBlockSize, 2 * kBlockSize});
+  // A server delays background requests until it has run for 1 s.
+  do {
+    server1_.Crash();
+    server1_.Start();
+  } while (!world_.WaitUntil([&] { return GetStatus().replicas(1).is_connected(); }, 100ms));
+  world_.RunFor(300ms);
+  server0_.LosePower();
+  server0_.Start();
+  ExpectEqualReplicas();
+}
+
 TEST_F(FailingSurvivorTest, HeldWriteContinuesWhenTheDiskRecovers) {
   FailWrite(kFailedRange);
   world_.SetBlocked(host0_, world_.controller(), true);

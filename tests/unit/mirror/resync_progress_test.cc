@@ -227,11 +227,17 @@ TEST_F(ResyncProgressTest, ProgressOmitsAWriteThatFailsOnTheSourceAfterACheckpoi
   CopyHalf();
   server0_.SetFault(SlowFault{1s, 1s});
   server0_.SetFault(FailFault{OperationFilter::kWrites});
-  // These fill the source's journal, so the last write fails without ever taking effect there.
-  for (uint64_t offset = 0; offset < 8 * kMiB; offset += 32 * kKiB) StartWrite({kGiB + offset, 32 * kKiB});
-  world_.RunFor(10ms);
+  // The source refuses writes once this update has failed, so the next one never takes effect there.
+  pb::ReplicaRequest label;
+  label.set_volume_id(kVolumeId);
+  label.set_replica_id(world_.GetVolumeRecord(kVolumeId).layout().replicas(0).replica_id());
+  label.set_disk_id(server0_.GetReport().disks(0).disk_id());
+  bool has_failed = false;
+  server0_.SetReplicaLabel(label, [&](const absl::Status& status) { has_failed = !status.ok(); });
+  ASSERT_TRUE(world_.WaitUntil([&] { return has_failed; }));
   const Request write = StartWrite();
   ASSERT_FALSE(KeepsWaiting(write, 4s));
+  world_.RunFor(400ms);  // The next checkpoint.
   ASSERT_FALSE(write->status.value_or(absl::OkStatus()).ok());
   RestartHostAndReconnect(server0_);
   ExpectScrubbedEqualReplicas();
