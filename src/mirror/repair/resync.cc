@@ -58,9 +58,9 @@ void Resync::Advance() {
     if (comparison_ || !target_.dirty_blocks.IsEmpty() || !copier_.IsIdle()) return TransferBlocks();
     StartJoining();
   }
-  // Nothing can be reconciled, but as a target the replica gets copies of those blocks.
-  if (std::has_single_bit(context_.replicas.GetInSyncMask()) && context_.replicas.AreSourcesFailingWrites() &&
-      !context_.unreconciled_blocks.IsEmpty())
+  // A single source may be unable to write or read those blocks, but as a target the replica gets copies of
+  // them.
+  if (std::has_single_bit(context_.replicas.GetInSyncMask()) && !context_.unreconciled_blocks.IsEmpty())
     membership_.CancelResync(target_);
   // A guest write makes its blocks clean when it is sent, so the target is current only once those writes are
   // stored, or, if they failed, reconciled.

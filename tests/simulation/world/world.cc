@@ -183,6 +183,11 @@ void World::RecordStoredRecord(const pb::StoredReplica& replica, bool is_final) 
 pb::MembershipRecord World::GetHighestStoredRecord(VolumeId volume_id) {
   pb::MembershipRecord highest_record;
   for (const auto& [replica_id, record] : stored_records_[volume_id]) {
+    // A withdrawal that was destroyed with its disk no longer refutes the prepared record.
+    if (IsDamaged(replica_id) &&
+        std::ranges::is_permutation(record.in_sync_replica_ids(),
+                                    committed_records_[volume_id].in_sync_replica_ids()))
+      continue;
     if (GetVersion(record) > GetVersion(highest_record)) highest_record = record;
   }
   return highest_record;
