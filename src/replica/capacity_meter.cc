@@ -16,6 +16,7 @@ constexpr Duration kCapacityProbeInterval = 2s;
 constexpr Duration kMinCapacityProbeDuration = 25ms;
 // A shorter base latency may include the operations of other disks, and would make the probes a long queue.
 constexpr Duration kLongBaseLatency = 200ms;
+constexpr Duration kMaxLagOfDeviceMeasurement = 100ms;
 constexpr double kCapacityProbeMargin = 1.5;
 constexpr double kMinCapacityProbeCount = 8;
 constexpr double kMaxCapacityProbeCount = 256;
@@ -112,10 +113,13 @@ void CapacityMeter::FillReport(pb::LoadReport& report) const {
   ThroughputHistory saturated_devices;
   for (const DiskGroup::Member& member : group_.members()) {
     writes.AddHistory(member.load.write_requests.GetHistory(current_time));
+    writes.operations.AddHistory(member.load.write_back_operations.GetHistory(current_time));
     if (member.load.IsSaturated(current_time))
       saturated_devices.AddHistory(member.load.device_operations.GetHistory(current_time));
   }
-  if (load_.IsSaturated(current_time))
+  // A thread that sees completions late delivers less than its device can.
+  if (load_.IsSaturated(current_time) &&
+      group_.server_lag().GetLag(current_time) <= kMaxLagOfDeviceMeasurement)
     *report.mutable_max_device_capacity() = EncodeThroughput(saturated_devices.GetCurrent());
   *report.mutable_min_device_capacity() = EncodeThroughput(GetMinCapacity());
   *report.mutable_server_writes() = EncodeRecentThroughput(writes.GetRecent());

@@ -42,8 +42,9 @@ DecisionList ApplyEjectionRules(const BlockedWriteEvidence& evidence) {
     add_decision(EjectionDecision::Cause::kRequestDeadline, evidence.request_deadline,
                  GetQueuedDeadline(evidence, survivor.server_lag));
     if (survivor.capacity_loss_time && survivor.server_lag <= kMaxSurvivorLag) {
-      add_decision(EjectionDecision::Cause::kLowCapacity, evidence.request_deadline - kCapacityDeadlineLead,
-                   *survivor.capacity_loss_time + kCapacityConfirmation);
+      add_decision(
+          EjectionDecision::Cause::kLowCapacity, evidence.request_deadline - kCapacityDeadlineLead,
+          *survivor.capacity_loss_time + kCapacityConfirmation + kSilentLagRoundCount * evidence.server_lag);
     }
   }
   return decisions;

@@ -60,16 +60,16 @@ void ReplicaHealth::RecordDiskLatency(Duration latency) {
 }
 
 MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start) const {
-  const MonotonicTime progress_time = std::max(wait_start, last_write_progress_time_);
-  const MonotonicTime idle_start =
-      progress_time + std::min(kSilentLagRoundCount * GetServerLag(progress_time), kMaxSilentLagAllowance);
+  const MonotonicTime idle_start = std::max(wait_start, last_write_progress_time_);
+  const Duration lag = GetServerLag(idle_start);
   const Duration silence_timeout =
-      std::clamp(kSilenceLatencyFactor * peak_reply_latency_.GetPeak(progress_time), kHealthyLatency,
-                 kMaxSilenceTimeout);
+      std::max(std::clamp(kSilenceLatencyFactor * peak_reply_latency_.GetPeak(idle_start), kHealthyLatency,
+                          kMaxSilenceTimeout),
+               std::min(kHealthyLatency + kSilentLagRoundCount * lag, kMaxLaggingSilenceTimeout));
   const MonotonicTime silent_time =
       idle_start + std::max(std::max(stall_timeout_, silence_timeout) - silent_pause_, kMinSecondTimeout);
   const MonotonicTime confirmed_time =
-      std::max(idle_start, first_observation_time_ - kMaxObservationDelay) + stall_timeout_;
+      std::max(idle_start, first_observation_time_ - kMaxObservationDelay) + stall_timeout_ + lag;
   return last_observation_time_ >= confirmed_time - kMaxObservationAge ? std::min(confirmed_time, silent_time)
                                                                        : silent_time;
 }

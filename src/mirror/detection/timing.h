@@ -44,7 +44,7 @@ static_assert(kDefaultRequestDeadline - kQueueAllowance > kHealthyLatency + kHea
 inline constexpr Duration kToleratedServerLag = 40ms;
 inline constexpr int kLagRoundCount = 8;
 inline constexpr int kSilentLagRoundCount = 3;
-inline constexpr Duration kMaxSilentLagAllowance = 3s;
+inline constexpr Duration kMaxLaggingSilenceTimeout = 5s;
 // A replica whose server lags more than this has no capacity to spare.
 inline constexpr Duration kMaxSurvivorLag = 60ms;
 

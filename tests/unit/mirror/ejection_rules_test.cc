@@ -49,6 +49,8 @@ TEST(EjectionRulesTest, LagOfEitherServerIsQueueTime) {
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2500ms);
   evidence.survivors[0].capacity_loss_time = kBlockedWriteTime;
   ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 1600ms);
+  evidence.survivors[0].capacity_loss_time = kBlockedWriteTime + 1s;
+  ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 1800ms);
   evidence.survivors[0].server_lag = 200ms;
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 3300ms);
 }
