@@ -21,8 +21,8 @@ Only the chosen options were built.
 `bench/corruption.py`, one run on tmpfs: 10,000 flips, 9,536 sectors repaired, none left damaged, 45 ejections, 194,407 checked
 requests with no wrong read or error, and a longest wait of 507 ms. The other flips were never seen by a read.
 
-A second run, after the changes below: 9,642 sectors repaired, none left damaged, 39 ejections, 134,237 checked requests with no wrong read
-or error, and a longest wait of 506 ms.
+Two more runs, after the changes below: 9,642 and 9,694 sectors repaired, none left damaged, 134,237 and 116,346 checked requests with no
+wrong read or error, and a longest wait of 511 ms.
 
 The first run passed while the store still had a bug that the simulator found in 8 of 4,000 seeds: write-back completed a partial block from
 the disk, and reads then took those sectors from the cache unverified. The first guess, an extent that had lost its protected flag, was wrong.
@@ -68,7 +68,7 @@ A new replica is still not created for such a volume, because no replica can sto
 restarted host open the failing disk.
 
 Refusals exposed an older bug in 1 of 30,000 seeds. A large discard failed on the source while it was outstanding on the target, a hash
-overtook it there, and the target rejoined with zeroes.
+overtook it there, and the target rejoined with zeroes. A comparison could overtake an outdated copy in the same way, and now waits for copies.
 
 ## What only a running cluster showed
 
