@@ -268,3 +268,19 @@ the process's threads wait for a CPU, and shrinks at the same rate otherwise. A 
 pay for batches of one request.
 
 A thread also stays awake while a TCP send buffer is full, since its sleep would add to the round trip of a connection that is limited by its window. We did not measure that alone.
+
+## The burst with these changes
+
+`bench/burst.py --variants both-sides --writes 1000000` on an idle machine, in the order of the runs. No run ejected a replica.
+
+| Code | Longest wait, s | Cores |
+| --- | --- | --- |
+| The first run on a new machine, with every change | **7.0** | 29.9 |
+| The first run on a second new machine, without the discount of the policy's delay and the rule for full send buffers | **6.2** | 29.7 |
+| There: every change | 1.1, 1.1 | 18.0, 17.2 |
+| There: without the rule for full send buffers | 1.3, 1.2 | 17.6, 17.4 |
+| There: without both | 1.0 | 17.6 |
+
+So those two changes cost nothing measurable, and the first burst on a new machine fails with or without them. The probable cause is the price of
+[never-used memory](real-fleet.md#the-first-load-on-new-machines). We took no profile. After the first failure, the same cluster waited 2.2 s at a constant 300 ms
+and 1.8 s with pauses. On that machine a mass freeze then waited 508 ms, and 1,092 ms with survivors in the burst.
