@@ -96,10 +96,8 @@ def check_result(result: Result, busy_volume_count: int) -> Summary:
     max_busy_wait_ms = max(MAX_GUEST_WAIT_MS, round(1250 * burst.queue_seconds))
     pause_ms = BOTTLENECKS[case.bottleneck].pause_ms
     if case.expects_ejection:
-        # A replica that delays no write until the request deadline may stay.
-        if result.busy_report.max_latency_ms > MAX_EJECTION_MS:
-            summary.add_target("slow server ejected after, ms",
-                               get_last_ejection_ms(result, busy_volume_count), MAX_EJECTION_MS)
+        summary.add_target("slow server ejected after, ms", get_last_ejection_ms(result, busy_volume_count),
+                           MAX_EJECTION_MS)
         max_busy_wait_ms = max(MAX_GUEST_WAIT_MS, round(1250 * burst.queue_seconds) + MAX_EJECTION_MS)
     elif FROZEN_SERVERS[case.freeze]:
         max_busy_wait_ms += MAX_FREEZE_COST_MS

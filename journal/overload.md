@@ -103,3 +103,9 @@ A simulated sweep of the burst on both servers with 300 ms pauses, nearly idle, 
 The rate falls about ninefold per 25 ms, which predicts one in 13 million writes at 450 ms. That is too close to the 10 million of one burst, so 500 ms stays.
 A silence timeout of 600 ms instead of 1 s changed nothing in 1 million writes at 0.5% and at 2% of segment loss. It was not taken: a disk thread's first
 delay under CPU overload was over 700 ms, and comes before any lag is reported.
+
+## What the lag cost
+
+The independent audit starved one server, then paused it, and quiet volumes waited 2.0 and 2.4 s beside an idle peer. So the lag excuses a quiet volume's
+wait only if the survivor lags too. A survivor's lag now also postpones a stall, since a rarely used volume has heard no lag from a server that does not answer.
+Write-back counted only for the suspect made the capacity evidence flicker on a slow link (ejection after 6 s instead of 1.7 s), so it counts on both sides.

@@ -18,8 +18,18 @@ MonotonicTime GetQueuedDeadline(const BlockedWriteEvidence& evidence, Duration s
           ? std::max(postponed_deadline, evidence.queue_end_time + kHealthyLatency + kHealthyPause)
           : std::min({postponed_deadline, evidence.send_time + 2 * queue_time,
                       evidence.report_time + kMaxReportGap});
-  return std::max(deadline, evidence.request_deadline) +
-         kLagRoundCount * std::max(evidence.server_lag, survivor_lag);
+  // Such a volume keeps its 2 s if it has a replica on a server with CPU time to spare.
+  const bool is_lag_excused = evidence.has_write_backlog || survivor_lag > 0s;
+  const Duration lag = is_lag_excused ? std::max(evidence.server_lag, survivor_lag) : 0s;
+  return std::max(deadline, evidence.request_deadline) + kLagRoundCount * lag;
+}
+
+// The suspect of a rarely used volume may have had no occasion to report the lag that the survivors have.
+MonotonicTime GetStallCommitTime(const BlockedWriteEvidence& evidence) {
+  Duration timeout = kMaxLaggingSilenceTimeout;
+  for (const BlockedWriteEvidence::Survivor& survivor : evidence.survivors)
+    timeout = std::min(timeout, (kSilentLagRoundCount + 1) * survivor.server_lag);
+  return std::max({evidence.stall_time, evidence.grace_end_time, evidence.send_time + timeout});
 }
 
 }  // namespace
@@ -27,7 +37,7 @@ MonotonicTime GetQueuedDeadline(const BlockedWriteEvidence& evidence, Duration s
 DecisionList ApplyEjectionRules(const BlockedWriteEvidence& evidence) {
   DecisionList decisions{{EjectionDecision::Cause::kNoProgress,
                           std::min(evidence.earliest_stall_time, evidence.stall_time) - kStallPrepareLead,
-                          std::max(evidence.stall_time, evidence.grace_end_time), 0}};
+                          GetStallCommitTime(evidence), 0}};
   for (const BlockedWriteEvidence::Survivor& survivor : evidence.survivors) {
     decisions.front().survivor_mask |= survivor.mask;
     // A replica that makes progress is ejected only for a survivor that keeps up, and only if it lacks

@@ -46,6 +46,8 @@ TEST(EjectionRulesTest, ConfirmedLackOfCapacityOverridesTheQueue) {
 TEST(EjectionRulesTest, LagOfEitherServerIsQueueTime) {
   BlockedWriteEvidence evidence = CreateLateWriteEvidence();
   evidence.server_lag = 100ms;
+  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 1700ms);
+  evidence.has_write_backlog = true;
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2500ms);
   evidence.survivors[0].capacity_loss_time = kBlockedWriteTime;
   ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 1600ms);
@@ -53,6 +55,14 @@ TEST(EjectionRulesTest, LagOfEitherServerIsQueueTime) {
   ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 1800ms);
   evidence.survivors[0].server_lag = 200ms;
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 3300ms);
+}
+
+TEST(EjectionRulesTest, LaggingSurvivorPostponesAStall) {
+  BlockedWriteEvidence evidence = CreateLateWriteEvidence();
+  evidence.stall_time = kBlockedWriteTime + 1s;
+  ExpectDecision(evidence, EjectionDecision::Cause::kNoProgress, 1s);
+  evidence.survivors[0].server_lag = 500ms;
+  ExpectDecision(evidence, EjectionDecision::Cause::kNoProgress, 2s);
 }
 
 TEST(EjectionRulesTest, SlowSurvivorLeavesOnlyTheStallRule) {
