@@ -56,6 +56,7 @@ were built after all.
 | A send window with a target of 50 ms | No effect on ten machines, whose capped links drop packets at 50 ms. Quiet p99 109–310 ms. The target had been chosen to stay above delayed acknowledgements; a minimum of three segments does that instead. |
 | A target of 20 ms | Quiet p99 67–306 ms, no ejection in two runs. These runs had an MTU of 9,000. The 3 ejections and 0.4–1.0 s before were at 60,000, where a connection's congestion window is one or two segments, so they are not comparable. |
 | Back to 50 ms | On 25 machines whose network had 15–25 ms of delay under load, the 20 ms had throttled the busiest volumes, which waited 2.3–4.7 s beside idle cores. |
+| The window against a fixed 416 KiB, simulated with 30 busy volumes on a link that never drops | Quiet p99 61–72 ms against 421 ms, and 8–12% of reads hedged against 38–46%. |
 | Write-back keeps 2 ms at the device while no guest waits | A quiet volume's mean latency 2 s after the backlog fell from 50–97 ms to 14–27 ms under an IOPS limit. |
 
 Rate-paced probes were rejected on paper: several volumes would each send the whole deficit, and queue seconds of work at an equally slow peer.

@@ -51,6 +51,11 @@ TEST(OverloadTest, ServerWithATenthOfTheCpuIsEjectedAtTwiceItsCapacity) {
   ExpectTargetsMet({.bottleneck = Bottleneck::kServerCpu, .capacity_percent = 10, .load_factor = 2});
 }
 
+TEST(OverloadTest, ManyConnectionsKeepTheQueueOfALinkShort) {
+  ExpectTargetsMet(
+      {.bottleneck = Bottleneck::kHostLink, .depth = 16, .busy_volume_count = 30, .duration = 6s});
+}
+
 TEST(OverloadTest, DeepReadsAreNotDoubledByHedges) {
   ExpectTargetsMet(
       {.bottleneck = Bottleneck::kDiskIops, .capacity_percent = 85, .depth = 256, .write_fraction = 0});
