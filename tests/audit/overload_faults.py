@@ -2,6 +2,9 @@
 
 import contextlib
 import itertools
+import os
+import signal
+import time
 
 from .client import DeepQueueClient, run_client_processes
 from .faults import LocalFaultDriver
@@ -75,3 +78,19 @@ class OverloadFaultDriver(LocalFaultDriver):
 
     def run_host_link_overload_scenario(self):
         self._overload_links(self._hosts)
+
+    def run_starved_server_outage_scenario(self):
+        """A loaded server runs for 50 ms of every 350 ms, and then fails. Its peers stay healthy."""
+        self._cli.wait_until_healthy()
+        server = self._random.choice(self._get_volume(self._volumes[0])["replicas"])["server"]
+        pid = next(node["pid"] for node in self._cli.query_json("cluster", "nodes") if node["name"] == server)
+        with self._run_neighbours([(16, 8, 1)]), self._record_fault("starvation", server):
+            self._sleep_randomly(2, 3)
+            for _ in range(12):
+                time.sleep(0.05)
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(0.3)
+                os.kill(pid, signal.SIGCONT)
+            with self._random.choice([self._interrupt_nodes(server, kinds=["pause"]),
+                                      self._inject_disk_fault("freeze", server)]):
+                self._sleep_randomly(5, 6)
