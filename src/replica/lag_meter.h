@@ -15,14 +15,14 @@ class ServerLag {
   void AddSample(Duration lag, MonotonicTime current_time) {
     if (lag < GetLag(current_time)) return;
     lag_ = lag;
-    expiry_time_ = current_time + kMinLifetime + lag;
+    expiry_time_ = current_time + kLifetime;
   }
   Duration GetLag(MonotonicTime current_time) const {
     return current_time < expiry_time_.load() ? lag_.load() : 0s;
   }
 
  private:
-  static constexpr Duration kMinLifetime = 1s;
+  static constexpr Duration kLifetime = 1s;
 
   std::atomic<Duration> lag_;
   std::atomic<MonotonicTime> expiry_time_;

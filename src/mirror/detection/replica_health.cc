@@ -29,6 +29,17 @@ void ReplicaHealth::RecordObservation(Duration round_trip, MonotonicTime current
   last_observation_time_ = current_time - round_trip;
 }
 
+void ReplicaHealth::RecordServerLag(Duration lag, MonotonicTime current_time) {
+  last_reply_time_ = current_time;
+  if (lag == 0s) return;
+  server_lag_.AddSample(lag, current_time);
+  current_server_lag_.AddSample(lag, current_time);
+}
+
+Duration ReplicaHealth::GetCurrentServerLag() const {
+  return std::max<Duration>(current_server_lag_.GetPeak(last_reply_time_) - kToleratedServerLag, 0s);
+}
+
 void ReplicaHealth::RecordReadProgress(MonotonicTime progress_time) {
   last_read_progress_time_ = std::max(last_read_progress_time_, progress_time);
 }

@@ -21,7 +21,8 @@ class ReplicaHealth {
   void RecordObservation(Duration round_trip, MonotonicTime current_time);
   // The time that the host did not run while the server was silent. It shortens the silence timeout.
   void SetSilentPause(Duration pause) { silent_pause_ = pause; }
-  void RecordServerLag(Duration lag, MonotonicTime current_time) { server_lag_.AddSample(lag, current_time); }
+  // Takes the lag of every reply.
+  void RecordServerLag(Duration lag, MonotonicTime current_time);
   void RecordReadProgress(MonotonicTime progress_time);
   // Returns the part of `latency` that the write spent in queues.
   Duration RecordWriteLatency(Duration latency, MonotonicTime current_time);
@@ -41,6 +42,8 @@ class ReplicaHealth {
   Duration GetServerLag(MonotonicTime time) const {
     return std::max<Duration>(server_lag_.GetPeak(time) - kToleratedServerLag, 0s);
   }
+  // The same as of the last reply, so that it ends soon after the server has recovered.
+  Duration GetCurrentServerLag() const;
   // Writes stand in for reads on a replica that has had none recently.
   Duration GetMedianReadLatency() const { return read_latency_.GetMedian(); }
 
@@ -80,6 +83,8 @@ class ReplicaHealth {
   RecentPeak peak_read_latency_{2s};
   RecentPeak peak_reply_latency_{10s};
   RecentPeak server_lag_{2s};
+  RecentPeak current_server_lag_{250ms};
+  MonotonicTime last_reply_time_;
   // The latest run of observations without a gap.
   MonotonicTime first_observation_time_;
   MonotonicTime last_observation_time_;

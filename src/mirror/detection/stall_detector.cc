@@ -101,7 +101,7 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
     const bool is_faster = loss_time && LacksCapacity(load.sample(), survivor->health.load().sample());
     evidence.survivors.push_back(
         {survivor->mask(), survivor->link.GetWriteServiceTime(), survivor->health.last_late_reply_time(),
-         survivor->health.GetServerLag(context_.clock.GetTime()), is_faster ? loss_time : std::nullopt});
+         survivor->health.GetCurrentServerLag(), is_faster ? loss_time : std::nullopt});
   }
   return evidence;
 }

@@ -157,8 +157,7 @@ void ReplicaLink::AwaitRecordReceipt(ReplyCallback callback) {
 }
 
 void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) {
-  if (reply.header.server_lag != 0)
-    replica_.health.RecordServerLag(reply.header.server_lag * kServerLagUnit, context_.clock.GetTime());
+  replica_.health.RecordServerLag(reply.header.server_lag * kServerLagUnit, context_.clock.GetTime());
   if (is_polling_) {
     pause_before_silence_ = context_.clock.GetTotalPause();
     replica_.health.SetSilentPause(0s);
