@@ -110,4 +110,5 @@ delay under CPU overload was over 700 ms, and comes before any lag is reported.
 The independent audit starved one server, then paused it, and quiet volumes waited 2.0 and 2.4 s beside an idle peer. So the lag excuses a quiet volume's
 wait only if the survivor lags too. A survivor's lag now also postpones a stall, since a rarely used volume has heard no lag from a server that does not answer.
 That uses the survivor's lag of the last second only: with the peak of 4 s, two pauses of a survivor delayed an ejection past 2 s (seed 3926).
+A write that has been queued for 1.9 s counts as a backlog: the last few writes of a draining volume had ejected 1 to 69 replicas per run.
 Write-back counted only for the suspect made the capacity evidence flicker on a slow link (ejection after 6 s instead of 1.7 s), so it counts on both sides.

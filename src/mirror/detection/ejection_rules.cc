@@ -13,13 +13,14 @@ namespace {
 MonotonicTime GetQueuedDeadline(const BlockedWriteEvidence& evidence, Duration survivor_lag) {
   const Duration queue_time = std::max<Duration>(evidence.queue_end_time - evidence.send_time, 0s);
   const MonotonicTime postponed_deadline = evidence.request_deadline + queue_time - kQueueAllowance;
+  // The last writes of a long backlog are few, but have been queued for longer than any ejection could save.
+  const bool is_backlogged = evidence.has_write_backlog || queue_time >= kMaxPlannedWait;
   const MonotonicTime deadline =
-      evidence.has_write_backlog
-          ? std::max(postponed_deadline, evidence.queue_end_time + kHealthyLatency + kHealthyPause)
-          : std::min({postponed_deadline, evidence.send_time + 2 * queue_time,
-                      evidence.report_time + kMaxReportGap});
+      is_backlogged ? std::max(postponed_deadline, evidence.queue_end_time + kHealthyLatency + kHealthyPause)
+                    : std::min({postponed_deadline, evidence.send_time + 2 * queue_time,
+                                evidence.report_time + kMaxReportGap});
   // Such a volume keeps its 2 s if it has a replica on a server with CPU time to spare.
-  const bool is_lag_excused = evidence.has_write_backlog || survivor_lag > 0s;
+  const bool is_lag_excused = is_backlogged || survivor_lag > 0s;
   const Duration lag = is_lag_excused ? std::max(evidence.server_lag, survivor_lag) : 0s;
   return std::max(deadline, evidence.request_deadline) + kLagRoundCount * lag;
 }

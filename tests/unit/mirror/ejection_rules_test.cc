@@ -65,6 +65,13 @@ TEST(EjectionRulesTest, LaggingSurvivorPostponesAStall) {
   ExpectDecision(evidence, EjectionDecision::Cause::kNoProgress, 2s);
 }
 
+TEST(EjectionRulesTest, EndOfALongBacklogGetsAHealthyServiceTime) {
+  BlockedWriteEvidence evidence = CreateLateWriteEvidence();
+  evidence.request_deadline = kBlockedWriteTime + 1s;
+  evidence.queue_end_time = evidence.report_time = kBlockedWriteTime + 10s;
+  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 11300ms);
+}
+
 TEST(EjectionRulesTest, SlowSurvivorLeavesOnlyTheStallRule) {
   BlockedWriteEvidence evidence = CreateLateWriteEvidence();
   evidence.survivors[0].write_service_time = 1100ms;
