@@ -221,7 +221,7 @@ longest wait in seconds, the ejections and the most cores lost in a variant.
 With survivors in the burst, 321b50d waited **80, 9.7 and 7.3 s**, and b55e8ba (one session) 1.0, 1.3 and 1.3 s. The 80 s run ejected five good replicas, and left one volume
 with only its frozen replica. The old code's runs lost far more CPU time.
 
-On a machine that lost at most 0.3 cores, the final batching passed [four of four bursts and three of three with a freeze](../docs/performance.md#burst). A machine that withholds
+On a machine that lost at most 0.3 cores, the final batching passed [four of four bursts and three of three with a freeze](scale-benchmarks.md#burst). A machine that withholds
 an eighth of its cores or more still fails. We did not profile that case. One session would probably help, since it left 6 ejections instead of 485 at a similar loss.
 
 ## The price of batching, removed where it counts

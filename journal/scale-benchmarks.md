@@ -226,3 +226,11 @@ busiest second has a lower and an upper bound.
 The time target is 1.25 times what the limit allows, plus 1 s. The p99 may rise by half, or by 10 ms if that is more; this run missed that.
 Guests and servers share the cores here, and late samples widen the bounds of the busiest second. The journal compares
 [ways of pacing](resync-pacing.md) and [admission orders](resync-admission.md).
+
+### Latency plots
+
+![Latency through the mass freeze](../docs/images/freeze.png)
+
+![Latency through the bursts](../docs/images/burst.png)
+
+![Latency through the resync storm](../docs/images/resync.png)
