@@ -31,12 +31,11 @@ absl::Status MakeStoppedError() {
 class MirrorImpl final : public Mirror, private ComponentObserver {
  public:
   MirrorImpl(const MirrorConfig& config, const pb::VolumeLayout& layout, MirrorEnvironment environment)
-      : context_(config, std::move(environment), *this, [this] { Advance(); }) {
-    context_.layout = layout;
+      : context_(config, layout, std::move(environment), *this, [this] { Advance(); }) {
     recovery_.emplace(context_, detector_, membership_);
   }
 
-  uint64_t GetSize() const override { return context_.layout.size_bytes(); }
+  uint64_t GetSize() const override { return context_.layout().size_bytes(); }
 
   void Read(ByteRange range, ResultCallback<BufferList> callback) override {
     AdmitRequest(undecided_requests_, std::move(callback),
@@ -62,7 +61,6 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
 
   void UpdateLayout(const pb::VolumeLayout& layout) override {
     if (is_stopped_ || !context_.AdoptLayout(layout)) return;
-    context_.ApplyLayout();
     if (HasFence()) membership_.StoreState();
     membership_.RepeatReport();
   }
@@ -74,7 +72,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   void CancelQueuedRequests() override {
     ReleaseQueuedRequests(MakeStoppedError());
     write_path_.ReleaseHeldWrites();
-    context_.RaiseMinClearSequence();
+    context_.writes.RaiseBarrier();
   }
 
   void Detach(StatusCallback callback) override {
@@ -121,7 +119,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   void AdmitRequest(RequestQueue& queue, Callback callback, Start start) {
     if (is_stopped_ || !detach_callbacks_.empty()) return PostError(std::move(callback), MakeStoppedError());
     const MonotonicTime arrival_time = context_.clock.GetTime();
-    if (context_.is_serving) return start(arrival_time, std::move(callback));
+    if (context_.attach.is_serving()) return start(arrival_time, std::move(callback));
     context_.clock.WakeNow();
     if (!oldest_queued_arrival_time_) oldest_queued_arrival_time_ = arrival_time;
     queue.push_back([arrival_time, callback = std::move(callback),
@@ -135,19 +133,20 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     AdmitRequest(
         undecided_requests_, std::move(callback),
         [this, range, data = std::move(data)](MonotonicTime arrival_time, StatusCallback done) mutable {
-          if (!context_.is_serving) done = DeferUntilServing(std::move(done));
+          if (!context_.attach.is_serving()) done = DeferUntilServing(std::move(done));
           SubmitGuestWrite(write_path_, range, std::move(data), arrival_time, std::move(done));
         });
   }
 
   void StartRead(ByteRange range, MonotonicTime arrival_time, ResultCallback<BufferList> callback) {
-    if (context_.is_serving) return SubmitGuestRead(read_path_, range, arrival_time, std::move(callback));
-    const ReplicaMask known_mask = context_.replicas.GetMask(&Replica::is_difference_known);
+    if (context_.attach.is_serving())
+      return SubmitGuestRead(read_path_, range, arrival_time, std::move(callback));
+    const ReplicaMask known_mask = context_.replicas.GetMask(&Replica::IsDifferenceKnown);
     early_read_validator_->RecordRead(range);
     ResultCallback<BufferList> validate_result =
         [=, this, validator = early_read_validator_,
          callback = std::move(callback)](absl::StatusOr<BufferList> data) mutable {
-          if (!context_.is_serving || validator->IsResultValid(range, known_mask))
+          if (!context_.attach.is_serving() || validator->IsResultValid(range, known_mask))
             return callback(std::move(data));
           CountRareBranch("mirror.early_read_repeated");
           StartRead(range, arrival_time, std::move(callback));
@@ -159,7 +158,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   template <typename Result>
   absl::AnyInvocable<void(Result)> DeferUntilServing(absl::AnyInvocable<void(Result)> callback) {
     return [this, callback = std::move(callback)](Result result) mutable {
-      if (context_.is_serving) return callback(std::move(result));
+      if (context_.attach.is_serving()) return callback(std::move(result));
       CountRareBranch("mirror.early_result_deferred");
       uncommitted_requests_.push_back(
           [callback = std::move(callback), result = std::move(result)](const absl::Status& status) mutable {
@@ -196,7 +195,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     if (std::exchange(is_state_file_outdated_, false)) AttachWithoutStateFile();
     if (HasFence()) AdvanceReplicas();
     if (recovery_) AdvanceRecovery();
-    if (context_.is_serving) {
+    if (context_.attach.is_serving()) {
       ejector_.Advance();
       AdvanceResyncs();
     }
@@ -204,7 +203,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     write_failure_monitor_.Advance();
     write_path_.Advance();
     read_path_.Advance();
-    if (!context_.is_serving || !detach_callbacks_.empty()) return;
+    if (!context_.attach.is_serving() || !detach_callbacks_.empty()) return;
     reconciler_.Advance();
     repairer_.Advance();
     watchdog_.Advance();
@@ -217,31 +216,22 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     for (Replica* replica : context_.replicas.Select()) {
       std::optional<Resync>& resync = resyncs_[replica->slot_index];
       if (resync && resync->IsFinished()) resync.reset();
-      if (replica->is_removed && replica->role() == ReplicaRole::kStale) {
+      if (replica->is_removed() && replica->role() == ReplicaRole::kStale) {
         replica->link.Disconnect(absl::CancelledError("the replica left the layout"));
         context_.environment.state_file.StoreMark(replica->slot_index, 0, {});
         context_.replicas.Erase(*replica);
-        context_.ApplyLayout();
+        context_.replicas.ApplyLayout(context_);
         context_.clock.WakeNow();
         continue;
       }
-      if (!replica->is_lost) replica->link.Advance();
-      ReportRollback(*replica);
+      replica->Advance();
     }
-  }
-
-  void ReportRollback(Replica& replica) {
-    if (replica.IsRolledBack() && !replica.is_rollback_reported) {
-      context_.EmitEvent(MirrorEvent::Kind::kRolledBack, &replica, replica.DescribeUnavailability());
-    }
-    replica.is_rollback_reported = replica.IsRolledBack();
-    if (replica.link.IsOpen() && replica.NeedsRolledBackFlag()) replica.StoreRolledBackFlag();
   }
 
   void AdvanceRecovery() {
     recovery_->Advance(oldest_queued_arrival_time_);
-    if (!context_.is_serving) {
-      early_read_validator_->RecordKnownReplicas(context_.replicas.GetMask(&Replica::is_difference_known));
+    if (!context_.attach.is_serving()) {
+      early_read_validator_->RecordKnownReplicas(context_.replicas.GetMask(&Replica::IsDifferenceKnown));
       if (recovery_->CanStartRequests()) ReleaseQueue(undecided_requests_, absl::OkStatus());
       return;
     }
@@ -249,8 +239,8 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     std::exchange(early_read_validator_, nullptr)->RecordCommit(context_.replicas.GetInSyncMask());
     context_.clock.WakeNow();
     context_.EmitEvent(MirrorEvent::Kind::kServing, nullptr,
-                       fmt::format("generation={} incarnation={}", context_.fence.generation(),
-                                   context_.fence.incarnation()));
+                       fmt::format("generation={} incarnation={}", context_.attach.fence().generation(),
+                                   context_.attach.fence().incarnation()));
     ReleaseQueuedRequests(absl::OkStatus());
   }
 
@@ -287,7 +277,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   }
 
   void AdvanceDetach() {
-    if (context_.is_serving) {
+    if (context_.attach.is_serving()) {
       if (!DrainRequests()) return;
       detach_record_ = membership_.GetCommittedRecord();
     } else if (recovery_ && recovery_->HasOwnRecord()) {
@@ -313,7 +303,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
 
   void Stop() {
     is_stopped_ = true;
-    context_.is_serving = false;
+    context_.attach.StopServing();
     recovery_.reset();
     early_read_validator_.reset();
     DisconnectReplicas();
@@ -326,23 +316,22 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
 
   void HandleStreamOpened(Replica& replica) override {
     // FindUnverifiableReplicas relies on each write having a higher sequence than any replica held before.
-    context_.last_write_sequence =
-        std::max(context_.last_write_sequence, replica.open_reply.last_write_sequence());
+    context_.writes.SkipSequencesUpTo(replica.open_state.reply().last_write_sequence());
     // The server cannot tell which writes of older streams are still unacknowledged.
-    context_.RaiseMinClearSequence();
+    context_.writes.RaiseBarrier();
     if (replica.IsRequired() && replica.IsUsable()) write_path_.ResendWrites(replica);
   }
 
   void HandleStreamClosed(Replica& replica) override {
-    replica.is_failing_writes = false;
-    if (replica.IsInSync() && !is_stopped_) context_.DistrustUnsettledRanges();
+    replica.ClearWriteFailure();
+    if (replica.IsInSync() && !is_stopped_) context_.divergence.DistrustUnsettledRanges();
     membership_.CancelResync(replica);
   }
 
   void HandleDivergence(ByteRange range) override { read_path_.InvalidateReads(range); }
 
   void HandleLaterOwner(uint64_t generation) override {
-    if (generation == context_.fence.generation() && recovery_ && recovery_->CanAttachInstead()) {
+    if (generation == context_.attach.fence().generation() && recovery_ && recovery_->CanAttachInstead()) {
       is_state_file_outdated_ = true;
       return context_.clock.WakeNow();
     }
@@ -355,7 +344,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   }
 
   bool IsAwaited(const Replica& replica) const override {
-    return !context_.is_serving ||
+    return !context_.attach.is_serving() ||
            (replica.IsRequired() &&
             (!write_path_.pending_writes().empty() || !read_path_.IsIdle() || membership_.HasReduction()));
   }

@@ -3,7 +3,10 @@
 #include <string>
 
 #include "mirror/detection/running_clock.h"
+#include "mirror/io/write_history.h"
+#include "mirror/membership/attach_state.h"
 #include "mirror/mirror.h"
+#include "mirror/repair/volume_divergence.h"
 #include "mirror/replica.h"
 
 namespace sidewinder {
@@ -23,40 +26,29 @@ class ComponentObserver {
   virtual bool IsAwaited(const Replica& replica) const = 0;
 };
 
-// The state that the components of one mirror share. Requests and replies are handled as they arrive; all
-// other work is level-triggered: each wake-up of `clock` calls Advance on every component.
-struct MirrorContext {
-  MirrorContext(const MirrorConfig& mirror_config, MirrorEnvironment mirror_environment,
-                ComponentObserver& component_observer, Task advance);
+// The objects that the components of one mirror share. Each keeps its state private, and offers named
+// operations. Requests and replies are handled as they arrive; all other work is level-triggered: each
+// wake-up of `clock` calls Advance on every component.
+class MirrorContext {
+ public:
+  MirrorContext(const MirrorConfig& mirror_config, pb::VolumeLayout layout,
+                MirrorEnvironment mirror_environment, ComponentObserver& component_observer, Task advance);
 
-  // Replaces `layout` if the revision is higher, and returns whether it did.
+  const pb::VolumeLayout& layout() const { return layout_; }
+  // Replaces the layout if the revision is higher, and returns whether it did. Then applies it to `replicas`.
   bool AdoptLayout(const pb::VolumeLayout& new_layout);
-  // Adds and updates replicas from `layout`, and sets is_removed on those that it lacks.
-  void ApplyLayout();
+  // Has no effect if the volume is at least that large.
+  void GrowVolume(uint64_t size_bytes) { layout_.set_size_bytes(std::max(layout_.size_bytes(), size_bytes)); }
 
-  // Notes a mark from a reply. Only a later one replaces the replica's.
-  void RecordMark(Replica& replica, WriteMark mark);
-  google::protobuf::RepeatedPtrField<pb::ReplicaMark> GetMarks(ReplicaMask mask) const;
+  uint64_t last_stream_number() const { return last_stream_number_; }
+  uint64_t AllocateStreamNumber() { return ++last_stream_number_; }
 
-  // Notes that `replica`, which is not required, may lack a write to `range`.
-  void RecordMissedWrite(Replica& replica, ByteRange range);
-  // Notes that the replicas may hold different bytes in `range`, none of them acknowledged.
-  void RecordDivergence(ByteRange range);
-  // Records the divergence of `unsettled_ranges`, and empties them.
-  void DistrustUnsettledRanges();
-  // Makes reads include the writes that are now outstanding, and keeps their intent, until they complete.
-  void RaiseMinClearSequence() { min_clear_sequence = last_write_sequence; }
-
-  // True if the attach has used part of the 2 s of a request that arrived at `arrival_time`.
-  bool HasAwaitedAttach(MonotonicTime arrival_time) const {
-    return !is_serving || arrival_time <= serving_start_time;
-  }
   // Returns by when a request of `submit_time` has left the host. The 2 s of an attach have no room for that.
   MonotonicTime GetSendTime(MonotonicTime submit_time) const {
-    return HasAwaitedAttach(submit_time) ? submit_time
-                                         : submit_time + clock.GetSendDelay(ReplicaLink::kOverdueAge);
+    return attach.HasDelayed(submit_time) ? submit_time
+                                          : submit_time + clock.GetSendDelay(ReplicaLink::kOverdueAge);
   }
-  ByteRange GetVolumeRange() const { return {0, AlignUp(layout.size_bytes(), kBlockSize)}; }
+  ByteRange GetVolumeRange() const { return {0, AlignUp(layout_.size_bytes(), kBlockSize)}; }
   // Returns a random duration between half of `delay` and `delay`.
   Duration AddJitter(Duration delay) const;
   void EmitEvent(MirrorEvent::Kind kind, const Replica* replica, std::string detail);
@@ -65,27 +57,15 @@ struct MirrorContext {
   MirrorEnvironment environment;
   ComponentObserver& observer;
   RunningClock clock;
-  pb::VolumeLayout layout;
-  pb::Fence fence;
+  AttachState attach;
   ReplicaSet replicas;
-  MirrorCounters counters;
-  bool is_serving = false;
-  MonotonicTime serving_start_time;
-  // How long the attach has waited for late opens, and for records that it then had to replace.
-  Duration attach_lag{};
-  uint64_t last_stream_number = 0;
-  uint64_t last_write_sequence = 0;
+  WriteHistory writes;
+  VolumeDivergence divergence{*this};
+  MirrorCounters counters;  // Statistics only.
 
-  // Blocks in which the required replicas may differ once their outstanding writes succeed.
-  BlockSet unreconciled_blocks;
-  // Copies of these ranges included writes that a source had failed. It completes them, unless it crashes.
-  RangeSet unsettled_ranges;
-  // A comparison that spans a change of this counter is void.
-  uint64_t divergence_count = 0;
-
-  // True if a replica may have intent bits set.
-  bool has_intent = false;
-  uint64_t min_clear_sequence = 0;  // See RaiseMinClearSequence.
+ private:
+  pb::VolumeLayout layout_;
+  uint64_t last_stream_number_ = 0;
 };
 
 }  // namespace sidewinder

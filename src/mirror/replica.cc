@@ -8,59 +8,83 @@
 
 namespace sidewinder {
 
-Replica::Replica(MirrorContext& context, pb::ReplicaLocation replica_location, int slot)
-    : location(std::move(replica_location)),
-      slot_index(slot),
-      creation_sequence(context.last_write_sequence),
+Replica::Replica(MirrorContext& context, pb::ReplicaLocation location, int slot)
+    : slot_index(slot),
+      open_state(location.replica_id()),
+      difference(context.writes.last_sequence()),
       health(context.config.stall_timeout),
-      link(context, *this) {}
+      link(context, *this),
+      context_(context),
+      location_(std::move(location)) {}
 
-uint64_t Replica::GetResyncByteCount() const {
-  BlockSet compared_blocks = unverified_blocks.Clone();
-  compared_blocks.Add(source_intent_blocks);
-  return dirty_blocks.GetUnionByteCount(compared_blocks);
+void Replica::Advance() {
+  if (!is_lost_) link.Advance();
+  if (IsRolledBack() && !is_rollback_reported_)
+    context_.EmitEvent(MirrorEvent::Kind::kRolledBack, this, DescribeUnavailability());
+  is_rollback_reported_ = IsRolledBack();
+  const bool needs_flag = expected_mark.is_uncovered() && !open_state.reply().rolled_back();
+  if (needs_flag && link.IsOpen() && !is_flag_update_outstanding_) StoreRolledBackFlag();
 }
 
 bool Replica::AcceptOpenReply(pb::OpenReply reply) {
   const auto intent_ranges = DecodeRanges(reply.intent_ranges());
   if (!intent_ranges.ok() || reply.mount_history().empty()) return false;
-  if (!is_difference_known) intent_blocks = BlockSet(*intent_ranges);
-  reply.clear_intent_ranges();
-  open_reply = std::move(reply);
-  mount_history.clear();
-  for (const pb::WriteMark& last_mark : open_reply.mount_history())
-    mount_history.push_back(DecodeMark(last_mark));
-  expected_mark.HandleOpen(mount_history, open_reply.record(), id());
+  difference.SetIntentRanges(*intent_ranges);
+  open_state.RecordOpen(std::move(reply));
+  expected_mark.HandleOpen(open_state.mount_history(), open_state.reply().record(), id());
   return true;
 }
 
+void Replica::RecordMark(WriteMark mark) {
+  if (IsRolledBack() || !expected_mark.Advance(mark)) return;
+  context_.environment.state_file.StoreMark(slot_index, id(), mark);
+}
+
 void Replica::StoreRolledBackFlag() {
-  if (std::exchange(is_flag_update_outstanding, true)) return;
+  is_flag_update_outstanding_ = true;
   pb::StoreRecordRequest request;
   request.set_rolled_back(true);
   link.StoreRecord(std::move(request), [this](const FrameHeader&, const Frame& reply) {
-    is_flag_update_outstanding = false;
+    is_flag_update_outstanding_ = false;
     if (!IsSuccessful(reply)) return link.Disconnect(GetReplyStatus(reply));
-    open_reply.set_rolled_back(true);
+    open_state.RecordStoredRolledBackFlag();
   });
 }
 
-void Replica::AddSourceTrackers(const Replica& source, uint64_t initial_write_sequence) {
-  if (creation_sequence > initial_write_sequence) return;
-  std::ranges::copy(source.open_reply.write_trackers(), std::back_inserter(source_trackers));
-}
-
 std::string Replica::DescribeUnavailability() const {
-  if (is_lost) return fmt::format("{} was declared lost", location.server());
-  if (is_missing) return fmt::format("{} no longer has the replica", location.server());
-  if (IsRolledBack()) return fmt::format("{} lacks writes that it acknowledged", location.server());
-  if (link.last_error().ok()) return fmt::format("{} does not answer", location.server());
-  return fmt::format("{} is unavailable ({})", location.server(), link.last_error().ToString());
+  if (is_lost_) return fmt::format("{} was declared lost", location_.server());
+  if (open_state.is_missing()) return fmt::format("{} no longer has the replica", location_.server());
+  if (IsRolledBack()) return fmt::format("{} lacks writes that it acknowledged", location_.server());
+  if (link.last_error().ok()) return fmt::format("{} does not answer", location_.server());
+  return fmt::format("{} is unavailable ({})", location_.server(), link.last_error().ToString());
 }
 
-void ReplicaSet::Add(MirrorContext& context, const pb::ReplicaLocation& location) {
-  const auto slot = std::find(slots_.begin(), slots_.end(), nullptr);
-  if (slot != slots_.end()) *slot = std::make_unique<Replica>(context, location, slot - slots_.begin());
+void ReplicaSet::ApplyLayout(MirrorContext& context) {
+  const pb::VolumeLayout& layout = context.layout();
+  for (Replica* replica : Select()) replica->is_removed_ = true;
+  for (const pb::ReplicaLocation& location : layout.replicas()) {
+    if (Replica* replica = Find(location.replica_id())) {
+      replica->location_ = location;
+      replica->is_removed_ = false;
+    } else if (const auto slot = std::find(slots_.begin(), slots_.end(), nullptr); slot != slots_.end()) {
+      *slot = std::make_unique<Replica>(context, location, slot - slots_.begin());
+    }
+  }
+  for (Replica* replica : Select()) {
+    replica->is_lost_ = std::ranges::count(layout.lost_replica_ids(), replica->id()) > 0;
+    if (replica->is_lost_) replica->link.Disconnect(absl::CancelledError("the replica was declared lost"));
+  }
+}
+
+google::protobuf::RepeatedPtrField<pb::ReplicaMark> ReplicaSet::GetMarks(ReplicaMask mask) const {
+  google::protobuf::RepeatedPtrField<pb::ReplicaMark> marks;
+  for (const Replica* replica : Select(mask)) {
+    if (replica->expected_mark.mark().mount_id == 0) continue;
+    pb::ReplicaMark& entry = *marks.Add();
+    entry.set_replica_id(replica->id());
+    *entry.mutable_mark() = EncodeMark(replica->expected_mark.mark());
+  }
+  return marks;
 }
 
 Replica* ReplicaSet::Find(ReplicaId replica_id) const {
@@ -76,7 +100,7 @@ ReplicaMask ReplicaSet::GetRecordMask(const pb::MembershipRecord& record) const 
 
 ReplicaMask ReplicaSet::GetSurplusMask() const {
   const ReplicaMask retiring =
-      GetMask([](const Replica& replica) { return replica.location.retiring() || replica.is_removed; });
+      GetMask([](const Replica& replica) { return replica.location().retiring() || replica.is_removed(); });
   if (std::popcount(GetInSyncMask() & ~retiring) >= 2) return retiring;
   // A full layout needs a free slot for the next replacement.
   const ReplicaMask last_retiring = std::bit_floor(retiring);

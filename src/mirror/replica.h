@@ -7,9 +7,11 @@
 
 #include "mirror/io/replica_link.h"
 #include "mirror/membership/attach_decision.h"
+#include "mirror/membership/ejection_history.h"
 #include "mirror/membership/expected_mark.h"
-#include "mirror/repair/block_set.h"
+#include "mirror/membership/open_state.h"
 #include "mirror/repair/damage_map.h"
+#include "mirror/repair/replica_difference.h"
 
 namespace sidewinder {
 
@@ -21,87 +23,75 @@ enum class ReplicaRole {
   kInSync,
 };
 
-// What a mirror knows about one replica.
-struct Replica {
-  Replica(MirrorContext& context, pb::ReplicaLocation replica_location, int slot);
+// What a mirror knows about one replica. Each public member owns one part of that, and this class combines
+// them.
+class Replica {
+ public:
+  Replica(MirrorContext& context, pb::ReplicaLocation location, int slot);
 
-  ReplicaId id() const { return location.replica_id(); }
+  const pb::ReplicaLocation& location() const { return location_; }
+  ReplicaId id() const { return location_.replica_id(); }
   ReplicaMask mask() const { return 1U << slot_index; }
 
   ReplicaRole role() const { return role_; }
   bool IsInSync() const { return role_ == ReplicaRole::kInSync; }
   // True if a write is acknowledged only once this replica has stored it.
   bool IsRequired() const { return role_ >= ReplicaRole::kJoining; }
-  bool CanRejoin() const { return !is_removed && !is_lost; }
-  bool IsRolledBack() const { return expected_mark.is_uncovered() || open_reply.rolled_back(); }
-  bool HasLostData() const { return is_lost || is_missing || IsRolledBack(); }
-  bool NeedsRolledBackFlag() const { return expected_mark.is_uncovered() && !open_reply.rolled_back(); }
+  bool is_removed() const { return is_removed_; }  // No longer in the layout.
+  bool is_lost() const { return is_lost_; }        // Declared by an operator. It is never opened again.
+  bool CanRejoin() const { return !is_removed_ && !is_lost_; }
+  bool IsRolledBack() const { return expected_mark.is_uncovered() || open_state.reply().rolled_back(); }
+  bool HasLostData() const { return is_lost_ || open_state.is_missing() || IsRolledBack(); }
+  bool IsDifferenceKnown() const { return difference.is_known(); }
   // True if the stream is open and the replica has everything that it acknowledged.
   bool IsUsable() const { return link.IsOpen() && !IsRolledBack(); }
-  bool IsReadable() const { return IsInSync() && IsUsable() && is_difference_known; }
+  bool IsReadable() const { return IsInSync() && IsUsable() && IsDifferenceKnown(); }
   bool IsWorking() const { return IsReadable() && !link.IsStalled(); }
-  // Counts the blocks that are still to be copied or compared.
-  uint64_t GetResyncByteCount() const;
-
-  // Returns false, and changes nothing, if `reply` is malformed.
-  bool AcceptOpenReply(pb::OpenReply reply);
-  // Makes one attempt to store the replica's rolled_back flag, unless one is outstanding. Requires an open
-  // stream.
-  void StoreRolledBackFlag();
-  // Keeps the write trackers of an in-sync `source` for the first resync. `initial_write_sequence` precedes
-  // this mirror's first write.
-  void AddSourceTrackers(const Replica& source, uint64_t initial_write_sequence);
+  // True from a failed write or record on the open stream until its disk works again.
+  bool is_failing_writes() const { return is_failing_writes_; }
+  // True if it is in sync, but could not store the committed record.
+  bool has_failed_rejoin_record() const { return has_failed_rejoin_record_; }
   // Returns the server's name and why the replica does not answer.
   std::string DescribeUnavailability() const;
 
-  pb::ReplicaLocation location;
+  // Advances the link. Reports a rollback, and stores it in the replica's rolled_back flag.
+  void Advance();
+
+  // Returns false, and changes nothing, if `reply` is malformed.
+  bool AcceptOpenReply(pb::OpenReply reply);
+  // Notes a mark from a reply. Only a later one replaces the expected mark, also in the state file.
+  void RecordMark(WriteMark mark);
+  void RecordWriteFailure() { is_failing_writes_ = true; }
+  void ClearWriteFailure() { is_failing_writes_ = false; }
+
   const int slot_index;
-  // Writes up to this sequence predate this object, so its block sets do not account for them.
-  const uint64_t creation_sequence;
-  bool is_removed = false;  // No longer in the layout.
-  bool is_lost = false;     // Declared by an operator. It is never opened again.
-  bool is_missing = false;
-  // From a failed write or record on the open stream until its disk works again.
-  bool is_failing_writes = false;
-  bool has_failed_rejoin_record = false;  // It is in sync, but could not store the committed record.
+  OpenState open_state;
+  ExpectedMark expected_mark;
+  ReplicaDifference difference;
+  EjectionHistory ejections;
   ReplicaHealth health;
   DamageMap damage;
   ReplicaLink link;
 
-  // From the last open.
-  pb::OpenReply open_reply;
-  std::vector<WriteMark> mount_history;
-  BlockSet intent_blocks;
-  bool is_rollback_reported = false;
-  ExpectedMark expected_mark;
-
-  // Outside these two sets, the replica equals the in-sync replicas once its outstanding writes succeed.
-  BlockSet dirty_blocks;       // To be copied.
-  BlockSet unverified_blocks;  // To be compared.
-  BlockSet disputed_blocks;    // Dirty blocks that are not copied, because the in-sync replicas differ there.
-  // A comparison is conclusive only once the writes up to this one have completed on the source.
-  uint64_t last_missed_sequence = 0;
-  // False until these sets, or MirrorContext::unreconciled_blocks, account for what the replica held before
-  // this mirror started.
-  bool is_difference_known = false;
-  // The point of this replica against which the source's intent bitmap was cleared: WriteMark{} if it never
-  // was cleared, and nothing if it is not valid against this replica.
-  std::optional<WriteMark> intent_base_mark;
-  // What the in-sync replicas reported to the attach. The first resync consumes both.
-  BlockSet source_intent_blocks;
-  std::vector<pb::WriteTracker> source_trackers;
-  bool is_flag_update_outstanding = false;
-  uint64_t resync_copied_bytes = 0;  // Since it was last in sync.
-
-  int recent_ejection_count = 0;
-  MonotonicTime last_ejection_time;
-  MonotonicTime last_rejoin_time;
-  // Acknowledged writes that are still outstanding on this replica, because it was not required for them.
-  uint64_t trailing_write_count = 0;
-
  private:
-  friend class Membership;  // The only writer of `role_`.
+  friend class Membership;
+  friend class ReplicaSet;
+
+  void StoreRolledBackFlag();
+
+  MirrorContext& context_;
+  bool is_failing_writes_ = false;
+  bool is_rollback_reported_ = false;
+  bool is_flag_update_outstanding_ = false;
+
+  // Written only by ReplicaSet::ApplyLayout.
+  pb::ReplicaLocation location_;
+  bool is_removed_ = false;
+  bool is_lost_ = false;
+
+  // Written only by Membership.
   ReplicaRole role_ = ReplicaRole::kStale;
+  bool has_failed_rejoin_record_ = false;
 };
 
 // The replicas of a volume, in fixed slots.
@@ -109,8 +99,9 @@ class ReplicaSet {
  public:
   using List = absl::InlinedVector<Replica*, kMaxReplicaCount>;
 
-  // Has no effect if every slot is in use.
-  void Add(MirrorContext& context, const pb::ReplicaLocation& location);
+  // Adds and updates replicas from the layout of `context`, and flags those that it lacks as removed. A new
+  // replica is skipped while every slot is in use.
+  void ApplyLayout(MirrorContext& context);
   void Erase(const Replica& replica) { slots_[replica.slot_index].reset(); }
   Replica* Find(ReplicaId replica_id) const;
 
@@ -137,6 +128,7 @@ class ReplicaSet {
     return (GetInSyncMask() & ~GetMask(&Replica::is_failing_writes)) == 0;
   }
   ReplicaMask GetRecordMask(const pb::MembershipRecord& record) const;
+  google::protobuf::RepeatedPtrField<pb::ReplicaMark> GetMarks(ReplicaMask mask) const;
   // Returns the retiring replicas that the volume no longer needs.
   ReplicaMask GetSurplusMask() const;
   // True if at least two replicas are in sync, and every other one is surplus.

@@ -15,31 +15,32 @@ ReplicaState GetReplicaState(const Replica& replica) {
 }  // namespace
 
 MirrorStatus BuildStatusReport(const MirrorContext& context) {
-  MirrorStatus status{.generation = context.fence.generation(),
-                      .unreconciled_bytes = context.unreconciled_blocks.GetByteCount(),
+  MirrorStatus status{.generation = context.attach.fence().generation(),
+                      .unreconciled_bytes = context.divergence.unreconciled_blocks().GetByteCount(),
                       .counters = context.counters};
   status.unreadable_ranges = FindUnreadableRanges(context.replicas).GetRuns();
   bool has_resync = false;
   std::vector<std::string> wait_reasons;
   for (const Replica* replica : context.replicas.Select()) {
     // The last block or intent region can extend beyond the volume.
-    const uint64_t remaining_bytes = std::min(replica->GetResyncByteCount(), context.layout.size_bytes());
+    const uint64_t remaining_bytes =
+        std::min(replica->difference.GetRemainingByteCount(), context.layout().size_bytes());
     status.replicas.push_back({.replica_id = replica->id(),
                                .state = GetReplicaState(*replica),
                                .is_connected = replica->link.IsOpen(),
-                               .is_missing = replica->is_missing,
+                               .is_missing = replica->open_state.is_missing(),
                                .is_rolled_back = replica->IsRolledBack(),
                                .resync_remaining_bytes = remaining_bytes,
-                               .resync_copied_bytes = replica->resync_copied_bytes});
+                               .resync_copied_bytes = replica->difference.copied_bytes()});
     status.replicas.back().has_repairable_damage =
         replica->IsInSync() && replica->damage.damaged_ranges().GetRuns() != status.unreadable_ranges;
-    if (!replica->IsInSync() && !replica->disputed_blocks.IsEmpty())
-      status.disputed_ranges = replica->disputed_blocks.GetRuns(context.GetVolumeRange());
+    if (!replica->IsInSync() && !replica->difference.disputed_blocks().IsEmpty())
+      status.disputed_ranges = replica->difference.disputed_blocks().GetRuns(context.GetVolumeRange());
     has_resync |= status.replicas.back().state == ReplicaState::kResyncing;
     if (replica->IsInSync() && !replica->IsWorking())
       wait_reasons.push_back(replica->DescribeUnavailability());
   }
-  if (!context.is_serving) return status;
+  if (!context.attach.is_serving()) return status;
   if (context.replicas.GetMask(&Replica::IsWorking) == 0) {
     status.state = VolumeState::kStalled;
     status.wait_reason = "waiting for an in-sync replica: " + absl::StrJoin(wait_reasons, "; ");

@@ -22,7 +22,7 @@ std::optional<EjectionDecision> StallDetector::EvaluateReplica(const Replica& re
   const auto is_blocked = [&](const PendingWrite& write) {
     return (write.unanswered_mask & replica.mask()) != 0 ||
            (write.failed_mask != 0 && !write.waiters.empty() &&
-            (replica.link.IsStalled() || replica.is_failing_writes));
+            (replica.link.IsStalled() || replica.is_failing_writes()));
   };
   // A survivor must have stored the write. It may have failed it instead if the suspect is only joining, or
   // if the suspect's silence also blocks reads, which the survivor can serve.
@@ -63,7 +63,7 @@ void StallDetector::EvaluateAvailability(const Replica& replica, ReplicaMask pee
   const bool are_successors_working = (replicas.GetInSyncMask() & ~surplus_mask & ~peer_mask) == 0;
   if (replica.HasLostData()) {
     decisions.push_back({Cause::kDataLost, current_time, current_time, peer_mask});
-  } else if (replica.has_failed_rejoin_record) {
+  } else if (replica.has_failed_rejoin_record()) {
     decisions.push_back({Cause::kRecordError, current_time, current_time, peer_mask});
   } else if (((surplus_mask & replica.mask()) != 0 && are_successors_working) ||
              (!replica.CanRejoin() && !replica.IsInSync())) {
@@ -84,7 +84,7 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
                                                     MonotonicTime arrival_time,
                                                     ReplicaMask survivor_mask) const {
   const MonotonicTime send_time =
-      context_.HasAwaitedAttach(arrival_time) ? write.submit_time : context_.GetSendTime(write.submit_time);
+      context_.attach.HasDelayed(arrival_time) ? write.submit_time : context_.GetSendTime(write.submit_time);
   const LoadEvidence& load = replica.health.load();
   BlockedWriteEvidence evidence{.send_time = send_time,
                                 .request_deadline = std::max(arrival_time + context_.config.request_deadline,
@@ -107,8 +107,8 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
 }
 
 Duration StallDetector::GetMinReplyTimeout(MonotonicTime arrival_time) const {
-  if (!context_.HasAwaitedAttach(arrival_time)) return kHealthyLatency;
-  return std::max(kHealthyLatency - context_.attach_lag, kMinSecondTimeout);
+  if (!context_.attach.HasDelayed(arrival_time)) return kHealthyLatency;
+  return std::max(kHealthyLatency - context_.attach.lag(), kMinSecondTimeout);
 }
 
 MonotonicTime StallDetector::GetGraceEnd(ReplicaMask survivor_mask) const {
@@ -135,7 +135,7 @@ MonotonicTime StallDetector::GetRecordDeadline(const Replica& replica, const Rec
   const Duration max_wait =
       std::min(context_.config.request_deadline, kMaxPlannedWait - std::max(reserve, kMinRecordReserve));
   const Duration min_timeout =
-      context_.is_serving ? kMinSecondTimeout : GetMinReplyTimeout(*wait.arrival_time);
+      context_.attach.is_serving() ? kMinSecondTimeout : GetMinReplyTimeout(*wait.arrival_time);
   return std::min(reply_deadline, std::max({*wait.arrival_time + max_wait, wait.proposal_time + min_timeout,
                                             GetGraceEnd(wait.prepared_mask)}));
 }
@@ -152,7 +152,7 @@ MonotonicTime StallDetector::GetFallbackTime(MonotonicTime proposal_time,
 std::string StallDetector::DescribeDecision(const Replica& replica, const EjectionDecision& decision) const {
   const auto get_age = [&](MonotonicTime time) { return (context_.clock.GetTime() - time) / 1ms; };
   const PendingWrite* write = decision.blocked_write;
-  const std::string& survivor = context_.replicas.Select(decision.survivor_mask).front()->location.server();
+  const std::string& survivor = context_.replicas.Select(decision.survivor_mask).front()->location().server();
   switch (decision.cause) {
     case Cause::kWriteError:
       return fmt::format("a write failed ({}) that {} stored", write->error.ToString(), survivor);

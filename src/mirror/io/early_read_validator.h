@@ -7,7 +7,7 @@ namespace sidewinder {
 
 // Decides whether an early read, one that started before the mirror served, may return its result.
 //
-// Such a read reconciles only the replicas that are known at its start (Replica::is_difference_known). One
+// Such a read reconciles only the replicas that are known at its start (Replica::IsDifferenceKnown). One
 // that the attach keeps later may hold another version of the blocks, and that version may prevail.
 // tests/model/early_request_model_test.cc checks the rule.
 class EarlyReadValidator {

@@ -11,10 +11,10 @@ constexpr Duration kClearInterval = 5s;
 
 bool IntentCleaner::CanClear() const {
   const ReplicaSet& replicas = context_.replicas;
-  return context_.has_intent && IsIdle() && replicas.IsFullyRedundant() &&
+  return context_.writes.has_intent() && IsIdle() && replicas.IsFullyRedundant() &&
          replicas.GetMask(&Replica::IsReadable) == replicas.GetRequiredMask() &&
-         context_.unreconciled_blocks.IsEmpty() &&
-         write_path_.GetCompletedSequence() >= context_.min_clear_sequence;
+         context_.divergence.unreconciled_blocks().IsEmpty() &&
+         write_path_.GetCompletedSequence() >= context_.writes.barrier_sequence();
 }
 
 void IntentCleaner::Advance() {
@@ -26,16 +26,16 @@ void IntentCleaner::Advance() {
 void IntentCleaner::ClearIntent() {
   if (!CanClear()) return;
   clear_time_.reset();
-  context_.has_intent = !write_path_.pending_writes().empty();
+  context_.writes.RecordIntentClear(!write_path_.pending_writes().empty());
   const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
   pb::ClearIntentRequest request;
   request.set_sequence(write_path_.GetCompletedSequence());
-  *request.mutable_marks() = context_.GetMarks(in_sync_mask);
+  *request.mutable_marks() = context_.replicas.GetMarks(in_sync_mask);
   for (Replica* replica : context_.replicas.Select(in_sync_mask)) {
     ++outstanding_count_;
     replica->link.Send({.type = FrameType::kClearIntent}, SerializeMessage(request),
                        [this](const FrameHeader&, const Frame& reply) {
-                         if (!IsSuccessful(reply)) context_.has_intent = true;
+                         if (!IsSuccessful(reply)) context_.writes.RecordIntent();
                          if (--outstanding_count_ == 0) context_.clock.WakeNow();
                        });
   }

@@ -52,7 +52,7 @@ void ReadPath::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<By
     if (!ranges.ok()) return callback(ranges.status());
     // Reporting a hole is a read of zeroes, so blocks on which the replicas may disagree count as allocated.
     BlockSet blocks(*ranges);
-    for (const ByteRange& run : context_.unreconciled_blocks.GetRuns(range)) blocks.Add(run);
+    for (const ByteRange& run : context_.divergence.unreconciled_blocks().GetRuns(range)) blocks.Add(run);
     for (const PendingWrite* write : write_path_.FindOverlappingWrites(range)) blocks.Add(write->range);
     callback(blocks.GetRuns(range));
   };
@@ -97,7 +97,8 @@ void ReadPath::DispatchUnsentReads() {
 }
 
 bool ReadPath::IsUnreconciled(const PendingRead& read) const {
-  return read.header.type == FrameType::kRead && context_.unreconciled_blocks.Overlaps(read.header.range());
+  return read.header.type == FrameType::kRead &&
+         context_.divergence.unreconciled_blocks().Overlaps(read.header.range());
 }
 
 void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica) {
@@ -106,9 +107,9 @@ void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica
   Attempt attempt{read_id, &replica, read.send_time};
   if (read.header.type == FrameType::kRead) {
     attempt.needs_write_back = IsUnreconciled(read) || read.failed_mask != 0;
-    read.is_urgent |= attempt.needs_write_back || context_.HasAwaitedAttach(read.arrival_time);
+    read.is_urgent |= attempt.needs_write_back || context_.attach.HasDelayed(read.arrival_time);
     // Blocks leave the unreconciled set when a write to them is submitted, but differ until it completes.
-    if (attempt.needs_write_back || write_path_.GetCompletedSequence() < context_.min_clear_sequence)
+    if (attempt.needs_write_back || write_path_.GetCompletedSequence() < context_.writes.barrier_sequence())
       attempt.capture = write_path_.StartCapture(read.header.range(), replica.mask());
   }
   replica.link.Send(read.header, {}, [this, attempt = std::move(attempt)](const FrameHeader&, Frame reply) {
@@ -190,7 +191,7 @@ void ReadPath::AcceptData(const Attempt& attempt, PendingRead& read, Buffer data
   write_path_.Submit(range, ElideZeroes(read.data), read.arrival_time, [](const absl::Status&) {});
   // Later reads must capture even a repair. It may replace the version of a replica that an attach has not
   // yet kept, and the blocks stop being unreconciled if that replica becomes the only one.
-  context_.RaiseMinClearSequence();
+  context_.writes.RaiseBarrier();
 }
 
 void ReadPath::HoldReply(const Attempt& attempt, PendingRead& read, Buffer data) {

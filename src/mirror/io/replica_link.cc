@@ -58,7 +58,7 @@ void ReplicaLink::Advance() {
 }
 
 void ReplicaLink::Connect() {
-  const pb::ReplicaLocation& location = replica_.location;
+  const pb::ReplicaLocation& location = replica_.location();
   const DiskEndpoint endpoint{location.data_address(), location.server(), location.disk_id()};
   RequestChannel::Owner& owner = *this;
   for (auto* channel : {&stream_channel_, &control_channel_}) {
@@ -66,8 +66,8 @@ void ReplicaLink::Connect() {
                                                 context_.clock, owner);
   }
   stream_.set_replica_id(replica_.id());
-  *stream_.mutable_fence() = context_.fence;
-  stream_.set_stream_number(++context_.last_stream_number);
+  *stream_.mutable_fence() = context_.attach.fence();
+  stream_.set_stream_number(context_.AllocateStreamNumber());
   last_stream_activity_time_ = context_.clock.GetTime();
 
   pb::OpenRequest request;
@@ -93,8 +93,8 @@ void ReplicaLink::Disconnect(absl::Status reason) {
     if (current_time - transition_time_ >= kStableStreamAge) failure_count_ = 0;
     transition_time_ = current_time;
   }
-  const Duration delay =
-      GetBackoffDelay(10ms, failure_count_++, replica_.IsRequired() || !context_.is_serving ? 200ms : 1s);
+  const Duration delay = GetBackoffDelay(10ms, failure_count_++,
+                                         replica_.IsRequired() || !context_.attach.is_serving() ? 200ms : 1s);
   next_connect_time_ = current_time + context_.AddJitter(delay);
   has_open_result_ |= !absl::IsDeadlineExceeded(reason);
   if (absl::IsUnavailable(reason)) replica_.health.RecordObservation(Duration::zero(), current_time);
@@ -111,9 +111,9 @@ void ReplicaLink::Disconnect(absl::Status reason) {
 void ReplicaLink::HandleOpenReply(const Frame& reply) {
   pb::OpenReply open_reply;
   const bool is_parsed = ParseMessage(reply.payload, open_reply);
-  replica_.is_missing = reply.header.status == FrameStatus::kNotFound;
+  replica_.open_state.SetMissing(reply.header.status == FrameStatus::kNotFound);
   if (reply.header.status == FrameStatus::kFenced && is_parsed &&
-      GetVersion(open_reply.previous_fence()) >= GetVersion(context_.fence)) {
+      GetVersion(open_reply.previous_fence()) >= GetVersion(context_.attach.fence())) {
     context_.observer.HandleLaterOwner(open_reply.previous_fence().generation());
   }
   if (!IsSuccessful(reply)) return Disconnect(GetReplyStatus(reply));
@@ -124,7 +124,7 @@ void ReplicaLink::HandleOpenReply(const Frame& reply) {
   has_open_result_ = true;
   last_error_ = absl::OkStatus();
   transition_time_ = context_.clock.GetTime();
-  progress_mark_ = replica_.mount_history.back();
+  progress_mark_ = replica_.open_state.mount_history().back();
   replica_.health.RecordWriteProgress(transition_time_, write_wait_start_);
   WatchReadLatency({});
   context_.observer.HandleStreamOpened(replica_);
@@ -179,7 +179,7 @@ void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCall
     reply.header.status = FrameStatus::kUnavailable;
   } else if (IsSuccessful(reply) && reply.header.mark.mount_id != 0) {
     // A read's mark matters too: it can return a failed write that the server has stored since.
-    context_.RecordMark(replica_, reply.header.mark);
+    replica_.RecordMark(reply.header.mark);
     RecordProgress(request, reply.header.mark);
   }
   callback(request, std::move(reply));
@@ -243,7 +243,7 @@ bool ReplicaLink::NeedsLoadReport() const {
 
 bool ReplicaLink::HasLateWrite() const { return GetOldestRequestAge(CreditClass::kWrite) >= kLoadReportAge; }
 
-bool ReplicaLink::SupportsProbeWrites() const { return replica_.open_reply.supports_probe_writes(); }
+bool ReplicaLink::SupportsProbeWrites() const { return replica_.open_state.reply().supports_probe_writes(); }
 
 void ReplicaLink::SendPoll(bool requests_load) {
   is_polling_ = true;
@@ -349,7 +349,7 @@ absl::Status ReplicaLink::CheckTimeouts() {
   // On a congested network, reconnecting early would only add handshakes.
   const Duration peak_latency = replica_.health.peak_reply_latency().GetPeak(poll_send_time_);
   const Duration silence_timeout =
-      replica_.IsRequired() || !context_.is_serving
+      replica_.IsRequired() || !context_.attach.is_serving()
           ? std::min(kRequiredSilenceTimeout + 3 * peak_latency, kStaleSilenceTimeout)
           : kStaleSilenceTimeout;
   const MonotonicTime activity_time = std::max(poll_send_time_, last_stream_activity_time_);

@@ -8,8 +8,8 @@
 
 namespace sidewinder {
 
-struct MirrorContext;
-struct Replica;
+class MirrorContext;
+class Replica;
 
 // The two connections to one replica. Opens a stream, reopens it after any failure, polls for progress while
 // a request is overdue, and keeps the replica's health, mark and open reply current. It resends nothing.

@@ -13,12 +13,11 @@ FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequen
 }
 
 void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback) {
-  const uint64_t sequence = ++context_.last_write_sequence;
-  context_.has_intent = true;
-  const bool reconciles_blocks = context_.unreconciled_blocks.Overlaps(range);
+  const uint64_t sequence = context_.writes.AllocateSequence();
+  const bool reconciles_blocks = context_.divergence.unreconciled_blocks().Overlaps(range);
   if (reconciles_blocks) {
-    context_.unreconciled_blocks.Remove(range);
-    context_.RaiseMinClearSequence();
+    context_.divergence.RecordReconciledRange(range);
+    context_.writes.RaiseBarrier();
   }
   std::erase_if(captures_, [](const auto& capture) { return capture.expired(); });
   for (const auto& capture : captures_) capture.lock()->AddWrite(range, data);
@@ -29,10 +28,10 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
     if (replica->IsRequired()) {
       if (replica->IsUsable()) SendWrite(*replica, header, data);
     } else if (replica->role() == ReplicaRole::kTarget && replica->link.HasCredit(header)) {
-      replica->dirty_blocks.Remove(range);
+      replica->difference.RecordSentRange(range);
       SendWrite(*replica, header, data);
     } else {
-      context_.RecordMissedWrite(*replica, range);
+      context_.divergence.RecordMissedWrite(*replica, range);
       continue;
     }
     recipient_mask |= replica->mask();
@@ -97,10 +96,13 @@ void WritePath::ResendWrites(Replica& replica) {
 void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const Frame& reply) {
   const auto entry = pending_writes_.find(request.sequence);
   const bool is_trailing = entry == pending_writes_.end();
-  if (is_trailing && --replica.trailing_write_count == 0 && replica.IsRequired()) context_.clock.WakeNow();
+  if (is_trailing) {
+    replica.difference.RemoveTrailingWrite();
+    if (replica.difference.trailing_write_count() == 0 && replica.IsRequired()) context_.clock.WakeNow();
+  }
   if (!IsSuccessful(reply) && (is_trailing || !replica.IsRequired())) {
     CountRareBranch("mirror.target_write_failed");
-    context_.RecordMissedWrite(replica, request.range());
+    context_.divergence.RecordMissedWrite(replica, request.range());
     return replica.link.Disconnect(GetReplyStatus(reply));
   }
   if (replica.role() == ReplicaRole::kTarget) pacer_.RecordTargetReply(replica);
@@ -110,7 +112,7 @@ void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const 
   PendingWrite& write = *entry->second;
   write.unanswered_mask &= ~replica.mask();
   if (!IsSuccessful(reply)) {
-    replica.is_failing_writes = true;
+    replica.RecordWriteFailure();
     write.failed_mask |= replica.mask();
     write.error = GetReplyStatus(reply);
     if (IsRefusal(write.error)) write.unrefused_mask &= ~replica.mask();
@@ -140,7 +142,7 @@ void WritePath::CompleteIfAnswered(PendingWrite& write) {
   CountRareBranch("mirror.write_failed_everywhere");
   // A replica that was not a recipient may have got the data through a resync copy.
   const bool is_refused = write.unrefused_mask == 0 && context_.replicas.Select(~write.failed_mask).empty();
-  if (!is_refused) context_.RecordDivergence(write.range);
+  if (!is_refused) context_.divergence.RecordFailedWrite(write.range);
   for (const auto& capture : captures_) {
     if (!capture.expired()) capture.lock()->RecordFailedWrite(write.range);
   }
@@ -155,21 +157,17 @@ void WritePath::Complete(PendingWrite& write, const absl::Status& status) {
   pacer_.RecordSourceReply(write.submit_time, pending_writes_.begin()->second->submit_time);
   const WriteMap::node_type owner = pending_writes_.extract(write.sequence);
   pending_ranges_.RemoveRange(write.range, write.sequence);
-  for (Replica* replica : context_.replicas.Select(write.unanswered_mask)) ++replica->trailing_write_count;
+  for (Replica* replica : context_.replicas.Select(write.unanswered_mask))
+    replica->difference.AddTrailingWrite();
   write.callback(status);
   for (StatusCallback& waiter : write.waiters) waiter(status);
 }
 
 void WritePath::ExcludeReplica(Replica& replica, bool was_required) {
-  if (was_required) {
-    // A resync target may have copied this replica's version of an unreconciled block.
-    for (Replica* other : context_.replicas.Select(~context_.replicas.GetRequiredMask()))
-      other->unverified_blocks.Add(context_.unreconciled_blocks);
-  }
-  if (std::popcount(context_.replicas.GetRequiredMask()) < 2) context_.unreconciled_blocks.Clear();
+  context_.divergence.HandleExclusion(was_required);
   for (auto& [sequence, write] : pending_writes_) {
     if (((write->unanswered_mask | write->failed_mask) & replica.mask()) != 0)
-      context_.RecordMissedWrite(replica, write->range);
+      context_.divergence.RecordMissedWrite(replica, write->range);
     write->unanswered_mask &= ~replica.mask();
     write->failed_mask &= ~replica.mask();
   }
@@ -214,7 +212,7 @@ absl::InlinedVector<PendingWrite*, 4> WritePath::FindOverlappingWrites(ByteRange
 }
 
 uint64_t WritePath::GetCompletedSequence() const {
-  return pending_writes_.empty() ? context_.last_write_sequence : pending_writes_.begin()->first - 1;
+  return pending_writes_.empty() ? context_.writes.last_sequence() : pending_writes_.begin()->first - 1;
 }
 
 }  // namespace sidewinder

@@ -33,7 +33,7 @@ void Ejector::HandleConflict(const Suspect& suspect) {
   const ReplicaMask mask = suspect.replica->mask();
   // A slow survivor is given up only once, since its successor may be no faster.
   const bool can_give_up =
-      failed_survivor_mask_ == 0 || (failed_survivor_mask_ != mask && suspect.replica->is_failing_writes);
+      failed_survivor_mask_ == 0 || (failed_survivor_mask_ != mask && suspect.replica->is_failing_writes());
   if (can_give_up && membership_.HasReduction() && (membership_.GetUnpreparedMask() & mask) != 0 &&
       context_.clock.CheckDeadline(std::max(suspect.decision.commit_time,
                                             membership_.GetProposalTime() + context_.config.stall_timeout))) {

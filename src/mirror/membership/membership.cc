@@ -12,8 +12,6 @@ constexpr Duration kRecordRetryInterval = 50ms;
 constexpr Duration kRejoinFailureTimeout = 1s;
 // Replies are timed from the start of a proposal. A tentative one can be old, so its members get more time.
 constexpr Duration kMaxFinalizedProposalAge = 200ms;
-// An ejection after this long in sync counts as a first one.
-constexpr Duration kEjectionHistoryWindow = 120s;
 
 bool IsRoleChangeAllowed(ReplicaRole old_role, ReplicaRole new_role) {
   using enum ReplicaRole;
@@ -44,17 +42,17 @@ void Membership::SetRole(Replica& replica, ReplicaRole role) {
 void Membership::MakeStale(Replica& replica) {
   const bool was_required = replica.IsRequired();
   SetRole(replica, ReplicaRole::kStale);
-  replica.has_failed_rejoin_record = false;
+  replica.has_failed_rejoin_record_ = false;
   write_path_.ExcludeReplica(replica, was_required);
 }
 
 void Membership::AdoptMembers(ReplicaMask member_mask) {
-  SW_CHECK(!context_.is_serving && context_.replicas.GetRequiredMask() == 0);
+  SW_CHECK(!context_.attach.is_serving() && context_.replicas.GetRequiredMask() == 0);
   for (Replica* replica : context_.replicas.Select(member_mask)) SetRole(*replica, ReplicaRole::kInSync);
 }
 
 bool Membership::HoldsCommittedRecord(const Replica& replica) const {
-  return GetVersion(replica.open_reply.record()) == GetVersion(*committed_record_);
+  return GetVersion(replica.open_state.reply().record()) == GetVersion(*committed_record_);
 }
 
 bool Membership::FlagInconsistent(Replica& replica) {
@@ -68,15 +66,15 @@ bool Membership::FlagInconsistent(Replica& replica) {
                                                    const FrameHeader&, const Frame& reply) {
     flagging_mask_ &= ~replica.mask();
     if (!IsSuccessful(reply)) return replica.link.Disconnect(GetReplyStatus(reply));
-    *replica.open_reply.mutable_record() = record;
+    replica.open_state.RecordStoredRecord(record);
   });
   return false;
 }
 
 void Membership::StartResync(Replica& replica) {
-  SW_CHECK_THAT(HoldsCommittedRecord(replica) && !IsInSync(replica.open_reply.record(), replica.id()),
+  SW_CHECK_THAT(HoldsCommittedRecord(replica) && !IsInSync(replica.open_state.reply().record(), replica.id()),
                 fmt::format("replica_id={:016x} holds {}", replica.id(),
-                            replica.open_reply.record().ShortDebugString()));
+                            replica.open_state.reply().record().ShortDebugString()));
   SetRole(replica, ReplicaRole::kTarget);
 }
 
@@ -103,27 +101,27 @@ void Membership::CheckInvariants() const {
 
 void Membership::StoreState() {
   pb::MirrorState state;
-  state.set_generation(context_.fence.generation());
-  state.set_incarnation(context_.fence.incarnation());
+  state.set_generation(context_.attach.fence().generation());
+  state.set_incarnation(context_.attach.fence().incarnation());
   if (committed_record_) *state.mutable_record() = *committed_record_;
-  *state.mutable_layout() = context_.layout;
+  *state.mutable_layout() = context_.layout();
   context_.environment.state_file.StoreState(state);
 }
 
 pb::MembershipRecord Membership::GetCommittedRecord() const {
   pb::MembershipRecord record = *committed_record_;
-  record.set_size_bytes(context_.layout.size_bytes());
-  *record.mutable_marks() = context_.GetMarks(kAllReplicasMask);
+  record.set_size_bytes(context_.layout().size_bytes());
+  *record.mutable_marks() = context_.replicas.GetMarks(kAllReplicasMask);
   return record;
 }
 
 void Membership::Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_kind) {
   const ReplicaSet& replicas = context_.replicas;
   pb::MembershipRecord record;
-  record.set_generation(context_.fence.generation());
-  record.set_incarnation(context_.fence.incarnation());
+  record.set_generation(context_.attach.fence().generation());
+  record.set_incarnation(context_.attach.fence().incarnation());
   record.set_epoch(++last_epoch_);
-  proposed_size_bytes_ = context_.layout.size_bytes();
+  proposed_size_bytes_ = context_.layout().size_bytes();
   record.set_size_bytes(proposed_size_bytes_);
   for (const Replica* replica : replicas.Select(mask)) record.add_in_sync_replica_ids(replica->id());
   const ReplicaMask ejected_mask = replicas.GetInSyncMask() & ~mask & ~replicas.GetSurplusMask();
@@ -132,7 +130,7 @@ void Membership::Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_
     for (const Replica* replica : replicas.Select(ejected_mask))
       record.add_suspect_replica_ids(replica->id());
   }
-  *record.mutable_marks() = context_.GetMarks(kAllReplicasMask);
+  *record.mutable_marks() = context_.replicas.GetMarks(kAllReplicasMask);
   if (kind == ProposalKind::kRejoin) unreported_record_ = record;
   proposal_ = {.kind = kind,
                .mask = mask,
@@ -148,7 +146,7 @@ void Membership::PrepareReduction(ReplicaMask mask, RecordKind record_kind) {
     return;
   }
   CountRareBranch("mirror.reduction_prepared");
-  if (context_.is_serving) ++context_.counters.prepared_ejection_count;
+  if (context_.attach.is_serving()) ++context_.counters.prepared_ejection_count;
   Propose(ProposalKind::kReduction, mask, record_kind);
 }
 
@@ -199,12 +197,9 @@ void Membership::CommitReduction(const EjectionEvidence& evidence) {
   for (Replica* replica : replicas.Select(excluded_mask & replicas.GetRequiredMask())) {
     const bool was_in_sync = replica->IsInSync();
     SetRole(*replica, ReplicaRole::kLeaving);
-    if (was_in_sync && current_time - replica->last_rejoin_time > kEjectionHistoryWindow)
-      replica->recent_ejection_count = 0;
-    ++replica->recent_ejection_count;
-    replica->last_ejection_time = current_time;
+    replica->ejections.RecordEjection(was_in_sync, current_time);
     if (!was_in_sync) continue;
-    replica->resync_copied_bytes = 0;
+    replica->difference.ResetCopiedBytes();
     const bool is_surplus = (surplus_mask & replica->mask()) != 0;
     context_.EmitEvent(is_surplus ? MirrorEvent::Kind::kRetired : MirrorEvent::Kind::kEjected, replica,
                        evidence[replica->slot_index]);
@@ -229,23 +224,23 @@ bool Membership::HaveSourcesFailedRejoin() const {
 void Membership::CommitRejoin() {
   for (Replica* replica : context_.replicas.Select(GetUnpreparedMask())) {
     CountRareBranch("mirror.rejoin_without_source");
-    replica->has_failed_rejoin_record = true;
+    replica->has_failed_rejoin_record_ = true;
   }
-  context_.DistrustUnsettledRanges();
+  context_.divergence.DistrustUnsettledRanges();
   CommitProposal();
-  context_.has_intent = true;
+  context_.writes.RecordIntent();
   for (Replica* replica : context_.replicas.Select(std::exchange(rejoining_mask_, 0))) {
     SetRole(*replica, ReplicaRole::kInSync);
-    replica->last_rejoin_time = context_.clock.GetTime();
+    replica->ejections.RecordRejoin(context_.clock.GetTime());
     context_.EmitEvent(MirrorEvent::Kind::kRejoined, replica,
-                       fmt::format("resync copied {} bytes", replica->resync_copied_bytes));
+                       fmt::format("resync copied {} bytes", replica->difference.copied_bytes()));
   }
   context_.clock.WakeNow();
 }
 
 void Membership::Advance() {
-  if (context_.is_serving) CheckInvariants();
-  if (context_.is_serving && !unreported_record_ && rejoining_mask_ == 0 && needs_repeated_report_) {
+  if (context_.attach.is_serving()) CheckInvariants();
+  if (context_.attach.is_serving() && !unreported_record_ && rejoining_mask_ == 0 && needs_repeated_report_) {
     needs_repeated_report_ = false;
     unreported_record_ = GetCommittedRecord();
   }
@@ -258,7 +253,7 @@ void Membership::Advance() {
     context_.clock.WakeNow();
   }
   // After a restore of etcd, a single label can be the source of a larger size.
-  if (context_.is_serving && !proposal_ && proposed_size_bytes_ < context_.layout.size_bytes())
+  if (context_.attach.is_serving() && !proposal_ && proposed_size_bytes_ < context_.layout().size_bytes())
     Propose(ProposalKind::kRefresh, context_.replicas.GetInSyncMask());
   if (!proposal_) return;
   if (GetUnpreparedMask() != 0 && !HaveSourcesFailedRejoin()) return StoreOnReplicas();
@@ -283,7 +278,7 @@ void Membership::SendRecord(Replica& replica) {
                                                    const FrameHeader&, const Frame& reply) {
     if (!proposal_ || epoch < proposal_->first_epoch) return;
     if (IsSuccessful(reply)) {
-      context_.replicas.Select(mask).front()->has_failed_rejoin_record = false;
+      context_.replicas.Select(mask).front()->has_failed_rejoin_record_ = false;
       proposal_->stored_mask |= mask;
       proposal_->store_latency = std::min(proposal_->store_latency, context_.clock.GetTime() - send_time);
     }
@@ -292,7 +287,7 @@ void Membership::SendRecord(Replica& replica) {
       proposal_->received_mask |= mask;
     } else {
       if (!IsDisconnected(reply)) {
-        context_.replicas.Select(mask).front()->is_failing_writes = true;
+        context_.replicas.Select(mask).front()->RecordWriteFailure();
         proposal_->first_failure_time = std::min(proposal_->first_failure_time, context_.clock.GetTime());
         if (send_time >= proposal_->first_failure_time + kRejoinFailureTimeout)
           proposal_->failed_mask |= mask;

@@ -18,21 +18,21 @@ constexpr Duration kGenerationCheckInterval = 30s;
 
 bool NamesCurrentMount(const MarkList& marks, const Replica& replica) {
   return FindMark(marks, replica.id()).value_or(WriteMark{}).mount_id ==
-         replica.mount_history.back().mount_id;
+         replica.open_state.mount_history().back().mount_id;
 }
 
 // True if an earlier owner wrote to the current mount of the replica's disk. It checked its marks first, and
 // the disk cannot have lost anything since.
 bool IsMountVerified(const Replica& replica) {
-  return replica.open_reply.is_written_since_mount() ||
-         NamesCurrentMount(replica.open_reply.record().marks(), replica) ||
-         NamesCurrentMount(replica.open_reply.intent_base_marks(), replica);
+  return replica.open_state.reply().is_written_since_mount() ||
+         NamesCurrentMount(replica.open_state.reply().record().marks(), replica) ||
+         NamesCurrentMount(replica.open_state.reply().intent_base_marks(), replica);
 }
 
 // A record that a mount took for torn may have been acknowledged and then damaged. Later writes do not make
 // up for it.
 uint64_t GetIntactSequence(const Replica& replica) {
-  const pb::OpenReply& reply = replica.open_reply;
+  const pb::OpenReply& reply = replica.open_state.reply();
   return reply.has_intact_write_sequence() && !IsMountVerified(replica) ? reply.intact_write_sequence()
                                                                         : reply.last_write_sequence();
 }
@@ -41,7 +41,7 @@ uint64_t GetIntactSequence(const Replica& replica) {
 // mounted again may have lost the final record, so the ejection may have been committed. If every survivor
 // has lost its data, the attach waits for a declaration of loss anyway, and that accepts exactly this risk.
 pb::MembershipRecord GetEffectiveRecord(const Replica& replica, const ReplicaSet& replicas) {
-  pb::MembershipRecord record = replica.open_reply.record();
+  pb::MembershipRecord record = replica.open_state.reply().record();
   if (record.suspect_replica_ids().empty()) return record;
   const bool has_survivor = absl::c_any_of(record.in_sync_replica_ids(), [&](ReplicaId replica_id) {
     return replicas.Find(replica_id) == nullptr || !replicas.Find(replica_id)->HasLostData();
@@ -61,9 +61,10 @@ pb::MembershipRecord GetEffectiveRecord(const Replica& replica, const ReplicaSet
 // etcd may not know of that mount, but a write to it shows the same.
 bool IsMarkSuperseded(WriteMark disk_mark, WriteMark owner_mark, const Replica& replica) {
   if (disk_mark == owner_mark) return false;
-  if (replica.open_reply.is_written_since_mount()) owner_mark = replica.mount_history.back();
+  if (replica.open_state.reply().is_written_since_mount())
+    owner_mark = replica.open_state.mount_history().back();
   return disk_mark.mount_id != owner_mark.mount_id &&
-         (owner_mark.mount_id == replica.mount_history.back().mount_id ||
+         (owner_mark.mount_id == replica.open_state.mount_history().back().mount_id ||
           GetMountCount(owner_mark.mount_id) >= GetMountCount(disk_mark.mount_id));
 }
 
@@ -93,29 +94,26 @@ Recovery::Recovery(MirrorContext& context, const StallDetector& detector, Member
       membership_(membership),
       control_call_(context),
       generation_check_time_(context.clock.GetTime() + kGenerationCheckInterval) {
-  context_.fence.Clear();
-  context_.fence.set_session_id(context_.environment.loop.GenerateRandom() | 1);
+  context_.attach.StartSession(context_.environment.loop.GenerateRandom() | 1);
   // An attach without a record starts again, since only a grant carries the controller's marks of the disks.
   if (const auto state = context_.environment.state_file.LoadState(); state && state->has_record())
     Restart(*state);
-  context_.ApplyLayout();
+  context_.replicas.ApplyLayout(context_);
   context_.clock.WakeNow();
 }
 
 void Recovery::Restart(const pb::MirrorState& state) {
   is_restart_ = true;
   open_time_ = context_.clock.GetTime();
-  context_.fence.set_generation(state.generation());
-  context_.fence.set_incarnation(state.incarnation() + 1);
+  context_.attach.SetFence(state.generation(), state.incarnation() + 1);
   context_.AdoptLayout(state.layout());
-  context_.ApplyLayout();
   witness_record_ = state.record();
   for (Replica* replica : context_.replicas.Select())
     replica->expected_mark.Initialize(context_.environment.state_file.LoadMark(replica->id()),
                                       state.record());
   AdoptMissingMarks(state.record());
   // Replicas may now have other slots, so the record keeps the marks and the slots are emptied.
-  *witness_record_->mutable_marks() = context_.GetMarks(kAllReplicasMask);
+  *witness_record_->mutable_marks() = context_.replicas.GetMarks(kAllReplicasMask);
   membership_.SetEjectionCount(state.record().ejection_count());
   membership_.SetWitnessRecord(witness_record_);
   membership_.StoreState();
@@ -126,10 +124,8 @@ void Recovery::Restart(const pb::MirrorState& state) {
 
 void Recovery::HandleGrant(const pb::Grant& grant) {
   open_time_ = context_.clock.GetTime();
-  context_.fence.set_generation(grant.generation());
-  context_.fence.set_incarnation(1);
+  context_.attach.SetFence(grant.generation(), /*incarnation=*/1);
   context_.AdoptLayout(grant.layout());
-  context_.ApplyLayout();
   previous_generation_ = grant.previous_generation();
   etcd_record_ = grant.record();
   if (grant.clean()) witness_record_ = grant.record();
@@ -143,11 +139,11 @@ void Recovery::FetchEtcdRecord() {
   ControlPlane& control_plane = context_.environment.control_plane;
   if (is_restart_) {
     control_plane.FetchRecord(
-        context_.fence.generation(),
+        context_.attach.fence().generation(),
         control_call_.StartAttempt([this](const auto& record) { HandleFetchedRecord(*record); }));
   } else {
     control_plane.AcquireVolume(
-        context_.fence.session_id(),
+        context_.attach.fence().session_id(),
         control_call_.StartAttempt([this](const auto& grant) { HandleGrant(*grant); }));
   }
 }
@@ -161,7 +157,7 @@ void Recovery::CheckGeneration() {
   if (!etcd_record_ || !context_.clock.CheckDeadline(generation_check_time_) || !control_call_.IsDue())
     return;
   context_.environment.control_plane.FetchRecord(
-      context_.fence.generation(),
+      context_.attach.fence().generation(),
       control_call_.StartAttempt([this, check_time = generation_check_time_](const auto&) {
         // A request that arrived during the call needs another one.
         if (generation_check_time_ == check_time)
@@ -174,8 +170,7 @@ void Recovery::Advance(std::optional<MonotonicTime> arrival_time) {
   if (!HasDecided() && HasFence()) DecideInSyncSet();
   if (HasDecided() && !is_committed_ && PrepareInSyncSet(arrival_time)) CommitInSyncSet();
   if (!is_committed_) CheckGeneration();
-  context_.is_serving = is_committed_ && !membership_.IsAwaitingEtcd();
-  context_.serving_start_time = context_.clock.GetTime();
+  if (is_committed_ && !membership_.IsAwaitingEtcd()) context_.attach.StartServing(context_.clock.GetTime());
 }
 
 pb::MembershipRecord Recovery::GetHighestRecord() const {
@@ -200,21 +195,21 @@ void Recovery::CheckMarks(const pb::MembershipRecord& record) {
     if (replica == nullptr) continue;
     const WriteMark mark = DecodeMark(entry.mark());
     if (replica->link.IsOpen() && !IsMarkSuperseded(mark, *FindMark(record.marks(), replica->id()), *replica))
-      replica->expected_mark.Require(mark, replica->mount_history);
+      replica->expected_mark.Require(mark, replica->open_state.mount_history());
   }
 }
 
 void Recovery::HandleFetchedRecord(const pb::MembershipRecord& record) {
   if (witness_record_ && NeedsEtcdRecord() && RefutesWitness(record, *witness_record_))
-    return context_.observer.HandleLaterOwner(context_.fence.generation());
+    return context_.observer.HandleLaterOwner(context_.attach.fence().generation());
   etcd_record_ = record;
 }
 
 void Recovery::DetectOutdatedGrant() {
   // This attach overwrites the fence, but the record remains for the next one.
   const auto has_later_history = [&](const Replica& replica) {
-    return replica.open_reply.previous_fence().generation() > previous_generation_ ||
-           FollowsUnknownRejoin(replica.open_reply.record(), *etcd_record_);
+    return replica.open_state.reply().previous_fence().generation() > previous_generation_ ||
+           FollowsUnknownRejoin(replica.open_state.reply().record(), *etcd_record_);
   };
   if (is_restart_ || is_etcd_outdated_ || context_.replicas.GetMask(has_later_history) == 0) return;
   CountRareBranch("mirror.grant_outdated");
@@ -228,7 +223,7 @@ RecordSummary Recovery::SummarizeRecord(const pb::MembershipRecord& record) cons
   RecordSummary summary{GetVersion(record), context_.replicas.GetRecordMask(record)};
   for (const ReplicaId replica_id : record.in_sync_replica_ids()) {
     if (context_.replicas.Find(replica_id) == nullptr &&
-        !absl::c_linear_search(context_.layout.lost_replica_ids(), replica_id))
+        !absl::c_linear_search(context_.layout().lost_replica_ids(), replica_id))
       summary.member_mask |= kUnknownReplicaMask;
   }
   return summary;
@@ -243,7 +238,7 @@ AttachEvidence Recovery::CollectEvidence() const {
   if (witness_record_) evidence.witness_record = SummarizeRecord(*witness_record_);
   for (const Replica* replica : replicas.Select()) {
     evidence.layout_mask |= replica->mask();
-    if (replica->open_reply.has_record())
+    if (replica->open_state.reply().has_record())
       evidence.replica_records[replica->slot_index] = SummarizeRecord(GetEffectiveRecord(*replica, replicas));
   }
   return evidence;
@@ -262,8 +257,8 @@ std::string Recovery::DescribeWait(const AttachDecision& decision) const {
                                            absl::StrJoin(reasons, "; ");
   for (const Replica* replica : context_.replicas.Select(decision.inconsistent_mask)) {
     // A replacement that no resync has started has nothing to salvage.
-    if (IsFromOwner(replica->open_reply.record()))
-      text += fmt::format("; the resync of {} did not finish", replica->location.server());
+    if (IsFromOwner(replica->open_state.reply().record()))
+      text += fmt::format("; the resync of {} did not finish", replica->location().server());
   }
   return text;
 }
@@ -303,7 +298,8 @@ bool Recovery::CanDecide(const AttachDecision& decision) {
 void Recovery::DecideInSyncSet() {
   DetectOutdatedGrant();
   const pb::MembershipRecord highest_record = GetHighestRecord();
-  if (std::tuple(highest_record.generation(), highest_record.incarnation()) >= GetVersion(context_.fence)) {
+  if (std::tuple(highest_record.generation(), highest_record.incarnation()) >=
+      GetVersion(context_.attach.fence())) {
     return context_.observer.HandleLaterOwner(highest_record.generation());
   }
   if (etcd_record_) CheckMarks(*etcd_record_);
@@ -321,39 +317,39 @@ void Recovery::DecideInSyncSet() {
   // yet open.
   if (witness_record_) AdoptMissingMarks(*witness_record_);
   AdoptMissingMarks(highest_record);
-  context_.layout.set_size_bytes(std::max(context_.layout.size_bytes(), highest_record.size_bytes()));
+  context_.GrowVolume(highest_record.size_bytes());
   membership_.AdoptMembers(decision.member_mask);
   for (Replica* replica : context_.replicas.Select(kept_mask_))
-    context_.RecordMark(*replica, replica->mount_history.back());
+    replica->RecordMark(replica->open_state.mount_history().back());
   for (const Replica* replica : context_.replicas.Select(unverifiable_mask_)) {
     CountRareBranch("mirror.unverifiable_replica");
     evidence_[replica->slot_index] =
         witness_record_ ? "its ejection was prepared before the host stopped"
                         : "it restarted together with the previous host, and may lack the last writes";
   }
-  if (first_fence_time_) context_.attach_lag = context_.clock.GetTime() - *first_fence_time_;
+  if (first_fence_time_) context_.attach.SetLag(context_.clock.GetTime() - *first_fence_time_);
   InitializeDataPath();
 }
 
 void Recovery::InitializeDataPath() {
-  const MarkList& base_marks = context_.replicas.Select(kept_mask_).front()->open_reply.intent_base_marks();
+  const MarkList& base_marks =
+      context_.replicas.Select(kept_mask_).front()->open_state.reply().intent_base_marks();
   // A replica that enters the layout later may miss writes. It gets no base mark, and so is compared in full.
   for (Replica* replica : context_.replicas.Select()) {
-    replica->intent_base_mark = base_marks.empty() ? WriteMark{} : FindMark(base_marks, replica->id());
-    context_.last_write_sequence =
-        std::max(context_.last_write_sequence, replica->open_reply.last_write_sequence() + kSequenceGap);
+    replica->difference.SetIntentBaseMark(base_marks.empty() ? WriteMark{}
+                                                             : FindMark(base_marks, replica->id()));
+    context_.writes.SkipSequencesUpTo(replica->open_state.reply().last_write_sequence() + kSequenceGap);
   }
-  initial_write_sequence_ = context_.last_write_sequence;
+  initial_write_sequence_ = context_.writes.last_sequence();
 }
 
 void Recovery::LoadIntentBitmaps() {
   const ReplicaSet& replicas = context_.replicas;
-  for (Replica* replica : replicas.Select(kept_mask_ & ~replicas.GetMask(&Replica::is_difference_known))) {
-    intent_blocks_.Add(std::exchange(replica->intent_blocks, {}));
-    replica->is_difference_known = true;
-    context_.has_intent |= !intent_blocks_.IsEmpty();
-    if (std::popcount(replicas.GetMask(&Replica::is_difference_known)) > 1)
-      context_.unreconciled_blocks.Add(intent_blocks_);
+  for (Replica* replica : replicas.Select(kept_mask_ & ~replicas.GetMask(&Replica::IsDifferenceKnown))) {
+    intent_blocks_.Add(replica->difference.AdoptAsSource());
+    if (!intent_blocks_.IsEmpty()) context_.writes.RecordIntent();
+    if (std::popcount(replicas.GetMask(&Replica::IsDifferenceKnown)) > 1)
+      context_.divergence.AddIntentBlocks(intent_blocks_);
   }
 }
 
@@ -367,7 +363,7 @@ ReplicaMask Recovery::FindUnverifiableReplicas(ReplicaMask candidate_mask) const
   for (const Replica* replica : replicas.Select(candidate_mask)) {
     highest_sequence = std::max(highest_sequence, GetIntactSequence(*replica));
     if (IsMountVerified(*replica)) {
-      has_trusted_intent |= !replica->intent_blocks.IsEmpty();
+      has_trusted_intent |= !replica->difference.intent_blocks().IsEmpty();
     } else {
       remounted_mask |= replica->mask();
     }
@@ -380,7 +376,8 @@ ReplicaMask Recovery::FindUnverifiableReplicas(ReplicaMask candidate_mask) const
 // A replica that opens late can hold a higher sequence than the writes that have started. If it lost them,
 // only its mark in the record would show that.
 bool Recovery::NeedsLaterMark(const Replica& replica) const {
-  return !replica.is_difference_known && replica.open_reply.last_write_sequence() > initial_write_sequence_ &&
+  return !replica.IsDifferenceKnown() &&
+         replica.open_state.reply().last_write_sequence() > initial_write_sequence_ &&
          replica.link.IsWriteAwaited();
 }
 
@@ -415,8 +412,8 @@ void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
   const ReplicaMask revised_mask = candidate_mask & ~unverifiable_mask_ & ~unresponsive_mask_;
   if (kept_mask_ == revised_mask) return;
   kept_mask_ = revised_mask;
-  context_.attach_lag +=
-      context_.clock.GetTime() - proposal_time - (prepared_mask != 0 ? wait.store_latency : Duration::zero());
+  context_.attach.AddLag(context_.clock.GetTime() - proposal_time -
+                         (prepared_mask != 0 ? wait.store_latency : Duration::zero()));
 }
 
 bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
@@ -431,7 +428,7 @@ bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
     return false;
   }
   const auto is_connecting = [](const Replica& replica) {
-    return replica.IsInSync() && !replica.is_lost && replica.link.IsConnecting();
+    return replica.IsInSync() && !replica.is_lost() && replica.link.IsConnecting();
   };
   return context_.replicas.GetMask(is_connecting) == 0 ||
          context_.clock.CheckDeadline(open_time_ + (arrival_time ? kHealthyLatency : kIdleHandshakeTimeout));
@@ -439,10 +436,9 @@ bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
 
 void Recovery::CommitInSyncSet() {
   for (Replica* replica : context_.replicas.Select(~kept_mask_)) {
-    replica->source_intent_blocks = intent_blocks_.Clone();
+    replica->difference.ExcludeAtAttach(intent_blocks_.Clone());
     for (const Replica* source : context_.replicas.Select(kept_mask_))
-      replica->AddSourceTrackers(*source, initial_write_sequence_);
-    replica->is_difference_known = false;
+      replica->difference.AddSourceTrackers(source->open_state, initial_write_sequence_);
     std::string& evidence = evidence_[replica->slot_index];
     if (evidence.empty()) evidence = "at attach: " + replica->DescribeUnavailability();
   }

@@ -17,13 +17,13 @@ class Recovery {
   // Restarts from the state file if it holds a state, and attaches otherwise.
   Recovery(MirrorContext& context, const StallDetector& detector, Membership& membership);
 
-  // Sets context.is_serving when it is done. `arrival_time` is that of the oldest waiting guest request.
+  // Starts serving when it is done. `arrival_time` is that of the oldest waiting guest request.
   void Advance(std::optional<MonotonicTime> arrival_time);
 
   void RequestGenerationCheck();
 
-  // True once context.fence is in the state file, so that replicas may be opened.
-  bool HasFence() const { return context_.fence.generation() != 0; }
+  // True once the fence is in the state file, so that replicas may be opened.
+  bool HasFence() const { return context_.attach.HasFence(); }
   // True once guest requests may start, in parallel with the record. Their results count only after the
   // commit, and a read's only if no replica whose data may remain has become readable since its start.
   // Without a witness, a write would raise the sequence that exposes an unverifiable replica to the next
@@ -36,7 +36,7 @@ class Recovery {
   // True if the state file has a committed record of this generation, and so the latest marks. Once they are
   // confirmed, a detach can hand both to etcd without having served.
   bool HasOwnRecord() const {
-    return witness_record_ && witness_record_->generation() == context_.fence.generation();
+    return witness_record_ && witness_record_->generation() == context_.attach.fence().generation();
   }
   // Keeps asking etcd to confirm the state file, even once the in-sync set is decided.
   void RequestConfirmation() { is_confirmation_requested_ = true; }

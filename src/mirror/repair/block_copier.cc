@@ -18,22 +18,22 @@ constexpr Duration kFailedPassDelay = 250ms;
 constexpr Duration kFailedSourceTimeout = 20s;
 
 bool IsUnprotectedSource(const Replica& replica) {
-  return replica.IsInSync() &&
-         (!replica.open_reply.supports_checksums() || replica.open_reply.has_unprotected_data());
+  return replica.IsInSync() && (!replica.open_state.reply().supports_checksums() ||
+                                replica.open_state.reply().has_unprotected_data());
 }
 
 }  // namespace
 
 void BlockCopier::StartCopies() {
   if (outstanding_count_ > kRefillCopyCount || outstanding_bytes_ > kRefillByteCount) return;
-  target_.disputed_blocks.Intersect(target_.dirty_blocks);
+  target_.difference.PruneDisputedBlocks();
   if (context_.replicas.GetMask(&Replica::IsReadable) == 0 || target_.role() != ReplicaRole::kTarget ||
       !target_.link.IsOpen())
     return;
   while (outstanding_count_ < kMaxOutstandingCopies && outstanding_bytes_ < kMaxOutstandingBytes) {
-    std::optional<ByteRange> range = target_.dirty_blocks.FindRun(next_offset_, kMaxDataLength);
+    std::optional<ByteRange> range = target_.difference.dirty_blocks().FindRun(next_offset_, kMaxDataLength);
     if (!range && IsIdle() && context_.clock.CheckDeadline(next_pass_time_))
-      range = target_.dirty_blocks.FindRun(0, kMaxDataLength);
+      range = target_.difference.dirty_blocks().FindRun(0, kMaxDataLength);
     if (!range) return;
     next_offset_ = range->end();
     ++outstanding_count_;
@@ -69,7 +69,7 @@ void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {
         failure_start_times_.erase(copy->source_ids.back());
         if (content->has_failed_writes) {
           CountRareBranch("mirror.failed_write_copied");
-          context_.unsettled_ranges.Add(copy->range);
+          context_.divergence.AddUnsettledRange(copy->range);
         }
         MergeContent(*copy, *std::move(content));
         ReadNextSource(copy);
@@ -99,7 +99,7 @@ void BlockCopier::MergeContent(Copy& copy, PartialData content) const {
     if (copy.content.damaged_ranges.Remove(sector) > 0) {
       std::ranges::copy(bytes, merged_bytes.begin());
     } else if (!std::ranges::equal(bytes, merged_bytes) && !copy.capture->HasWriteIn(sector) &&
-               !context_.unreconciled_blocks.Overlaps(sector)) {
+               !context_.divergence.unreconciled_blocks().Overlaps(sector)) {
       copy.different_blocks.Add(sector);
     }
   }
@@ -119,8 +119,7 @@ void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
   RangeSet readable_ranges({&range, 1});
   readable_ranges.Remove(unreadable_ranges);
   readable_ranges.Remove(RangeSet(copy->different_blocks.GetRuns(range)));
-  target_.disputed_blocks.Remove(range);
-  target_.disputed_blocks.Add(copy->different_blocks);
+  target_.difference.SetDisputedBlocks(range, copy->different_blocks);
 
   RangeSet sent_ranges;
   for (const ByteRange run : readable_ranges.GetRuns()) {
@@ -129,12 +128,13 @@ void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
   }
   for (const ByteRange run : unreadable_ranges.GetRuns()) {
     CountRareBranch("mirror.unreadable_range_copied");
-    if (target_.open_reply.supports_checksums() && SendWrite(copy, run, {}, kBackgroundFlag | kChecksumFlag))
+    if (target_.open_state.reply().supports_checksums() &&
+        SendWrite(copy, run, {}, kBackgroundFlag | kChecksumFlag))
       sent_ranges.Add(run);
   }
   const std::vector<ByteRange> sent_runs = sent_ranges.GetRuns();
   if (sent_runs.empty()) return AbandonCopy(range);
-  for (const ByteRange run : sent_runs) target_.dirty_blocks.Remove(run);
+  for (const ByteRange run : sent_runs) target_.difference.RecordSentRange(run);
   if (sent_runs.front() != range) next_pass_time_ = context_.clock.GetTime() + kFailedPassDelay;
 }
 
@@ -146,7 +146,7 @@ void BlockCopier::AbandonCopy(ByteRange range) {
 
 bool BlockCopier::SendWrite(const std::shared_ptr<Copy>& copy, ByteRange range, const Buffer& data,
                             uint8_t flags) {
-  FrameHeader header = MakeWriteHeader(range, data, context_.last_write_sequence);
+  FrameHeader header = MakeWriteHeader(range, data, context_.writes.last_sequence());
   header.flags = flags;
   if (!target_.link.HasCredit(header)) return false;
   ++copy->outstanding_write_count;
@@ -157,10 +157,10 @@ bool BlockCopier::SendWrite(const std::shared_ptr<Copy>& copy, ByteRange range, 
                       if (copy->outstanding_write_count == 0) FinishCopy(copy->range);
                     })](const FrameHeader& request, const Frame& write_reply) mutable {
                       if (IsSuccessful(write_reply)) {
-                        target.resync_copied_bytes += request.length;
+                        target.difference.AddCopiedBytes(request.length);
                         context.counters.resync_copied_bytes += request.length;
                       } else {
-                        target.dirty_blocks.Add(request.range());
+                        target.difference.AddDirtyRange(request.range());
                         target.link.Disconnect(GetReplyStatus(write_reply));
                       }
                       finish_copy();

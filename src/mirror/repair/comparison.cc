@@ -26,8 +26,8 @@ Comparison::Comparison(MirrorContext& context, WritePath& write_path, ReplicaMas
     : context_(context),
       write_path_(write_path),
       replica_mask_(replica_mask),
-      divergence_count_(context.divergence_count),
-      last_stream_number_(context.last_stream_number),
+      divergence_count_(context.divergence.change_count()),
+      last_stream_number_(context.last_stream_number()),
       hash_seed_(context.environment.loop.GenerateRandom()),
       remaining_blocks_(std::move(blocks)),
       handle_outcome_(std::move(handle_outcome)),
@@ -41,7 +41,7 @@ bool Comparison::IsInterrupted() const {
   const ReplicaMask unchanged_mask = context_.replicas.GetMask([&](const Replica& replica) {
     return replica.link.IsOpen() && replica.link.stream_number() <= last_stream_number_;
   });
-  return has_allocation_error_ || context_.divergence_count != divergence_count_ ||
+  return has_allocation_error_ || context_.divergence.change_count() != divergence_count_ ||
          (replica_mask_ & ~unchanged_mask) != 0;
 }
 

@@ -25,11 +25,11 @@ BlockSet FindEqualBlocks(const pb::WriteTracker& source_tracker, const pb::Write
 void ProgressRecorder::Advance() {
   const MonotonicTime next_time = context_.clock.GetTime() + context_.config.resync_checkpoint_interval;
   if (!next_checkpoint_time_) next_checkpoint_time_ = next_time;
-  if (!context_.unsettled_ranges.IsEmpty()) return snapshot_.reset();
+  if (context_.divergence.HasUnsettledRanges()) return snapshot_.reset();
   if (outstanding_count_ > 0 || !context_.clock.CheckDeadline(*next_checkpoint_time_)) return;
   Replica* source = FindSource();
   // In either case, a write that was outstanding at the snapshot may have failed on the source.
-  if (source == nullptr || (snapshot_ && snapshot_->divergence_count != context_.divergence_count))
+  if (source == nullptr || (snapshot_ && snapshot_->divergence_count != context_.divergence.change_count()))
     snapshot_.reset();
   if (snapshot_ && !AreSnapshotWritesAnswered()) return;
   const ReplicaSet::List sources = context_.replicas.Select(context_.replicas.GetMask(&Replica::IsReadable));
@@ -47,14 +47,15 @@ Replica* ProgressRecorder::FindSource() const {
 
 void ProgressRecorder::TakeSnapshot() {
   uint64_t end_offset = context_.GetVolumeRange().end();
-  for (const BlockSet* blocks :
-       {&target_.dirty_blocks, &target_.unverified_blocks, &context_.unreconciled_blocks}) {
+  for (const BlockSet* blocks : {&target_.difference.dirty_blocks(), &target_.difference.unverified_blocks(),
+                                 &context_.divergence.unreconciled_blocks()}) {
     if (const std::optional<ByteRange> first_block = blocks->FindRun(0, kBlockSize))
       end_offset = std::min(end_offset, first_block->offset);
   }
   // After a missed write at a low offset, the confirmed tracker covers more.
   if (end_offset < confirmed_offset_) return;
-  snapshot_ = {end_offset, context_.clock.GetTime(), context_.last_write_sequence, context_.divergence_count};
+  snapshot_ = {end_offset, context_.clock.GetTime(), context_.writes.last_sequence(),
+               context_.divergence.change_count()};
 }
 
 bool ProgressRecorder::AreSnapshotWritesAnswered() const {
@@ -88,10 +89,10 @@ void ProgressRecorder::SendCheckpoint(Replica& source) {
   }
 }
 
-BlockSet FindResyncedBlocks(const Replica& target, std::span<const pb::WriteTracker> source_trackers) {
+BlockSet FindResyncedBlocks(const OpenState& target, std::span<const pb::WriteTracker> source_trackers) {
   BlockSet blocks;
-  for (const pb::WriteTracker& target_tracker : target.open_reply.write_trackers()) {
-    if (target_tracker.target_replica_id() != target.id()) continue;
+  for (const pb::WriteTracker& target_tracker : target.reply().write_trackers()) {
+    if (target_tracker.target_replica_id() != target.replica_id()) continue;
     for (const pb::WriteTracker& source_tracker : source_trackers) {
       if (source_tracker.id() == target_tracker.id())
         blocks.Add(FindEqualBlocks(source_tracker, target_tracker));

@@ -51,6 +51,6 @@ class ProgressRecorder {
 
 // Returns the blocks in which `target`, when it was last opened, equaled a replica of `source_trackers`
 // when that one reported them.
-BlockSet FindResyncedBlocks(const Replica& target, std::span<const pb::WriteTracker> source_trackers);
+BlockSet FindResyncedBlocks(const OpenState& target, std::span<const pb::WriteTracker> source_trackers);
 
 }  // namespace sidewinder

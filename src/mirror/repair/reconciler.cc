@@ -20,7 +20,7 @@ void Reconciler::Advance() {
     announced_range_.reset();
     WriteBack(range);
   }
-  if (context_.unreconciled_blocks.IsEmpty()) return;
+  if (context_.divergence.unreconciled_blocks().IsEmpty()) return;
   // Hashes use the whole limit, which leaves no room for the store's batches of writes in place.
   if (!comparison_) RepairNextRange();
   if (comparison_ && comparison_->HasAllocation()) comparison_->StartHashing();
@@ -28,9 +28,10 @@ void Reconciler::Advance() {
     return;
   if (!context_.clock.CheckDeadline(next_pass_time_)) return;
   next_pass_time_ = context_.clock.GetTime() + kMinPassInterval;
-  comparison_.emplace(context_, write_path_, required_mask, context_.unreconciled_blocks.Clone(),
+  comparison_.emplace(context_, write_path_, required_mask, context_.divergence.unreconciled_blocks().Clone(),
                       [this](ByteRange range, Comparison::Outcome outcome) {
-                        if (Comparison::IsEqual(outcome)) return context_.unreconciled_blocks.Remove(range);
+                        if (Comparison::IsEqual(outcome))
+                          return context_.divergence.RecordReconciledRange(range);
                         different_blocks_.Add(range);
                         context_.clock.WakeNow();
                       });
@@ -38,7 +39,7 @@ void Reconciler::Advance() {
 
 void Reconciler::RepairNextRange() {
   if (is_repairing_) return;
-  different_blocks_.Intersect(context_.unreconciled_blocks);
+  different_blocks_.Intersect(context_.divergence.unreconciled_blocks());
   const std::optional<ByteRange> range = different_blocks_.FindRun(0, kMaxWriteBackLength);
   if (!range) return;
   CountRareBranch("mirror.difference_reconciled");

@@ -29,7 +29,6 @@ class Resync {
  private:
   enum class Admission { kNone, kRequested, kGranted };
 
-  void DetermineDifference();
   // Returns false while the allocation, and so the amount of work, is unknown.
   bool PrepareComparison();
   void TransferBlocks();

@@ -19,7 +19,7 @@ void ResyncWatchdog::Advance() {
     const auto [entry, is_first_period] = periods_.try_emplace(replica->id());
     Period& period = entry->second;
     if (!is_first_period && !context_.clock.CheckDeadline(period.end_time)) continue;
-    const uint64_t remaining_bytes = replica->GetResyncByteCount();
+    const uint64_t remaining_bytes = replica->difference.GetRemainingByteCount();
     const bool has_progress = remaining_bytes + kMinProgressBytes < period.initial_remaining_bytes;
     period = {context_.clock.GetTime() + kProgressPeriod, remaining_bytes,
               !is_first_period && !has_progress && !IsExcused(*replica)};
@@ -30,7 +30,8 @@ void ResyncWatchdog::Advance() {
 bool ResyncWatchdog::IsExcused(const Replica& replica) const {
   const bool awaits_admission = replica.role() == ReplicaRole::kTarget && !replica.link.IsStalled() &&
                                 replica.link.GetOldestRequestAge(CreditClass::kControl) > kMinAdmissionWait;
-  const bool awaits_operator = replica.role() == ReplicaRole::kTarget && !replica.disputed_blocks.IsEmpty();
+  const bool awaits_operator =
+      replica.role() == ReplicaRole::kTarget && !replica.difference.disputed_blocks().IsEmpty();
   return awaits_admission || awaits_operator || context_.replicas.GetMask(&Replica::IsWorking) == 0;
 }
 

@@ -15,7 +15,7 @@ constexpr uint64_t kProtectionAlignment = kMiB;
 
 absl::Status Scrubber::CheckPreconditions(ReplicaId kept_replica_id) const {
   if (run_) return absl::FailedPreconditionError("a scrub of the volume is already running");
-  if (!context_.is_serving || std::popcount(context_.replicas.GetInSyncMask()) < 2) {
+  if (!context_.attach.is_serving() || std::popcount(context_.replicas.GetInSyncMask()) < 2) {
     return absl::FailedPreconditionError("a scrub needs two in-sync replicas");
   }
   const Replica* kept_replica = context_.replicas.Find(kept_replica_id);
@@ -67,7 +67,7 @@ void Scrubber::AdvanceComparison() {
   std::optional<Comparison>& comparison = run_->comparison;
   if (comparison && comparison->IsInterrupted()) comparison.reset();
   // Unreconciled blocks may differ legitimately.
-  if (!comparison && context_.unreconciled_blocks.IsEmpty() &&
+  if (!comparison && context_.divergence.unreconciled_blocks().IsEmpty() &&
       context_.replicas.GetMask(&Replica::IsReadable) == run_->replica_mask) {
     comparison.emplace(
         context_, write_path_, run_->replica_mask, run_->remaining_blocks.Clone(),
@@ -113,8 +113,8 @@ void Scrubber::StartNextPass() {
 // Errors are ignored: the server keeps reporting unprotected data, and the controller repeats the scrub.
 void Scrubber::ProtectNextRanges() {
   const ReplicaMask mask = context_.replicas.GetMask([](const Replica& replica) {
-    return replica.IsReadable() && replica.open_reply.supports_checksums() &&
-           replica.open_reply.has_unprotected_data();
+    return replica.IsReadable() && replica.open_state.reply().supports_checksums() &&
+           replica.open_state.reply().has_unprotected_data();
   });
   if (mask == 0) run_->equal_blocks.Clear();
   while (!run_->equal_blocks.IsEmpty() && run_->outstanding_count < kMaxProtectionRequestCount) {

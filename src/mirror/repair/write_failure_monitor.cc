@@ -18,8 +18,8 @@ void WriteFailureMonitor::Advance() {
     replica->link.AwaitRecordReceipt(scope_.Bind([this, replica](const FrameHeader&, const Frame& reply) {
       polled_mask_ &= ~replica->mask();
       pb::ProgressReply progress;
-      replica->is_failing_writes &=
-          IsSuccessful(reply) && ParseMessage(reply.payload, progress) && progress.is_failing_writes();
+      if (!IsSuccessful(reply) || !ParseMessage(reply.payload, progress) || !progress.is_failing_writes())
+        replica->ClearWriteFailure();
       context_.clock.WakeNow();
     }));
   }

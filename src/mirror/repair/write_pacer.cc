@@ -46,8 +46,8 @@ bool WritePacer::MustHold(const FrameHeader& header, MonotonicTime hold_time) {
   for (const Replica* target : context_.replicas.Select(context_.replicas.GetMask(IsTarget))) {
     const TargetReplies& replies = target_replies_[target->slot_index];
     const double reply_count = replies.count * GetDecayFactor(context_.clock.GetTime() - replies.last_time);
-    const bool is_behind =
-        target->trailing_write_count > kMinAllowedWriteCount + reply_count || !target->link.HasCredit(header);
+    const bool is_behind = target->difference.trailing_write_count() > kMinAllowedWriteCount + reply_count ||
+                           !target->link.HasCredit(header);
     if (!is_behind || kMaxCapacityRatio * reply_count < source_reply_count_) continue;
     // With half of the source's capacity, the target needs twice as long for the volume's own queue.
     const MonotonicTime hold_end_time = hold_time + kAllowedLag + 2 * peak_source_latency_;

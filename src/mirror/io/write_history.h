@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace sidewinder {
+
+// Numbers a mirror's writes, and tracks whether their intent bits remain to be cleared.
+// Invariant: barrier_sequence() <= last_sequence(), and neither decreases.
+class WriteHistory {
+ public:
+  uint64_t last_sequence() const { return last_sequence_; }
+  // Until the writes up to this sequence complete, reads must include them, and no intent may be cleared.
+  uint64_t barrier_sequence() const { return barrier_sequence_; }
+  // True if a replica may have intent bits set.
+  bool has_intent() const { return has_intent_; }
+
+  // Returns the sequence of a new write.
+  uint64_t AllocateSequence() {
+    has_intent_ = true;
+    return ++last_sequence_;
+  }
+  // Gives later writes a sequence above `sequence`.
+  void SkipSequencesUpTo(uint64_t sequence) { last_sequence_ = std::max(last_sequence_, sequence); }
+  void RaiseBarrier() { barrier_sequence_ = last_sequence_; }
+
+  // For intent bits that no new write has set.
+  void RecordIntent() { has_intent_ = true; }
+  // A clear leaves the bits of pending writes. If it fails, call RecordIntent.
+  void RecordIntentClear(bool has_pending_writes) { has_intent_ = has_pending_writes; }
+
+ private:
+  uint64_t last_sequence_ = 0;
+  uint64_t barrier_sequence_ = 0;
+  bool has_intent_ = false;
+};
+
+}  // namespace sidewinder

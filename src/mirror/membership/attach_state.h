@@ -1,0 +1,51 @@
+#pragma once
+
+#include "base/check.h"
+#include "base/event_loop.h"
+#include "proto/volume.pb.h"
+
+namespace sidewinder {
+
+// A mirror's claim to its volume, and how long the claim took. Recovery makes every change but StopServing.
+class AttachState {
+ public:
+  const pb::Fence& fence() const { return fence_; }
+  bool HasFence() const { return fence_.generation() != 0; }
+  // True from the commit of the attach's record until the mirror stops.
+  bool is_serving() const { return is_serving_; }
+  // How long the attach has waited for late opens, and for records that it then had to replace.
+  Duration lag() const { return lag_; }
+  // True if the attach has used part of the 2 s of a request that arrived at `arrival_time`.
+  bool HasDelayed(MonotonicTime arrival_time) const {
+    return !is_serving_ || arrival_time <= serving_start_time_;
+  }
+
+  // Discards the fence of an earlier attempt.
+  void StartSession(uint64_t session_id) {
+    SW_CHECK(!is_serving_);
+    fence_.Clear();
+    fence_.set_session_id(session_id);
+  }
+  // A session has one fence, since its streams and records carry it.
+  void SetFence(uint64_t generation, uint64_t incarnation) {
+    SW_CHECK_THAT(!HasFence(), fence_.ShortDebugString());
+    fence_.set_generation(generation);
+    fence_.set_incarnation(incarnation);
+  }
+  void SetLag(Duration lag) { lag_ = lag; }
+  void AddLag(Duration lag) { lag_ += lag; }
+  void StartServing(MonotonicTime current_time) {
+    SW_CHECK(HasFence() && !is_serving_);
+    is_serving_ = true;
+    serving_start_time_ = current_time;
+  }
+  void StopServing() { is_serving_ = false; }
+
+ private:
+  pb::Fence fence_;
+  bool is_serving_ = false;
+  MonotonicTime serving_start_time_;
+  Duration lag_{};
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "base/types.h"
+#include "base/write_mark.h"
+#include "proto/data.pb.h"
+
+namespace sidewinder {
+
+// What a replica's server reported at the last open, with the metadata that this mirror has stored since.
+class OpenState {
+ public:
+  explicit OpenState(ReplicaId replica_id) : replica_id_(replica_id) {}
+
+  ReplicaId replica_id() const { return replica_id_; }
+  // Both are empty before the first open. The reply has no intent ranges; see ReplicaDifference.
+  const pb::OpenReply& reply() const { return reply_; }
+  const std::vector<WriteMark>& mount_history() const { return mount_history_; }
+  bool is_missing() const { return is_missing_; }
+
+  // Requires that `reply` has a mount history.
+  void RecordOpen(pb::OpenReply reply);
+  void SetMissing(bool is_missing) { is_missing_ = is_missing; }
+  void RecordStoredRecord(const pb::MembershipRecord& record) { *reply_.mutable_record() = record; }
+  void RecordStoredRolledBackFlag() { reply_.set_rolled_back(true); }
+
+ private:
+  const ReplicaId replica_id_;
+  pb::OpenReply reply_;
+  std::vector<WriteMark> mount_history_;
+  bool is_missing_ = false;
+};
+
+}  // namespace sidewinder

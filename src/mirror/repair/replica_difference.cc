@@ -1,0 +1,86 @@
+#include "mirror/repair/replica_difference.h"
+
+#include "base/check.h"
+#include "base/coverage.h"
+#include "mirror/repair/progress_recorder.h"
+
+namespace sidewinder {
+
+uint64_t ReplicaDifference::GetRemainingByteCount() const {
+  BlockSet compared_blocks = unverified_blocks_.Clone();
+  compared_blocks.Add(source_intent_blocks_);
+  return dirty_blocks_.GetUnionByteCount(compared_blocks);
+}
+
+void ReplicaDifference::SetIntentRanges(std::span<const ByteRange> ranges) {
+  if (!is_known_) intent_blocks_ = BlockSet(ranges);
+}
+
+BlockSet ReplicaDifference::AdoptAsSource() {
+  SW_CHECK(!is_known_);
+  is_known_ = true;
+  return std::exchange(intent_blocks_, {});
+}
+
+void ReplicaDifference::ExcludeAtAttach(BlockSet source_intent_blocks) {
+  source_intent_blocks_ = std::move(source_intent_blocks);
+  is_known_ = false;
+}
+
+void ReplicaDifference::AddSourceTrackers(const OpenState& source, uint64_t initial_write_sequence) {
+  if (creation_sequence_ > initial_write_sequence) return;
+  std::ranges::copy(source.reply().write_trackers(), std::back_inserter(source_trackers_));
+}
+
+bool ReplicaDifference::AreIntentBitmapsValid(const OpenState& target) const {
+  if (!intent_base_mark_) return false;
+  return intent_base_mark_->mount_id == 0 ? target.reply().intent_base_marks().empty()
+                                          : IsMarkCovered(*intent_base_mark_, target.mount_history());
+}
+
+void ReplicaDifference::StartResync(const OpenState& target, ByteRange volume_range,
+                                    uint64_t last_write_sequence) {
+  BlockSet blocks = std::exchange(source_intent_blocks_, {});
+  blocks.Add(std::exchange(intent_blocks_, {}));
+  if (!is_known_ && !AreIntentBitmapsValid(target)) {
+    CountRareBranch("mirror.full_comparison");
+    blocks.Add(volume_range);
+  }
+  const BlockSet resynced_blocks = FindResyncedBlocks(target, std::exchange(source_trackers_, {}));
+  if (!resynced_blocks.IsEmpty()) {
+    CountRareBranch("mirror.resync_progress_used");
+    // Not from the member sets, which hold what the replica has missed since the attach.
+    blocks.Remove(resynced_blocks);
+  }
+  unverified_blocks_.Add(blocks);
+  last_missed_sequence_ = last_write_sequence;
+  is_known_ = true;
+}
+
+void ReplicaDifference::RemoveTrailingWrite() {
+  SW_CHECK(trailing_write_count_ > 0);
+  --trailing_write_count_;
+}
+
+void ReplicaDifference::AddUnverifiedRange(ByteRange range, uint64_t last_write_sequence) {
+  unverified_blocks_.Add(range);
+  last_missed_sequence_ = last_write_sequence;
+}
+
+void ReplicaDifference::RecordComparison(ByteRange range, bool is_equal) {
+  SW_CHECK(is_known_);
+  unverified_blocks_.Remove(range);
+  if (!is_equal) dirty_blocks_.Add(range);
+}
+
+void ReplicaDifference::SkipComparison(const BlockSet& blocks) {
+  dirty_blocks_.Add(blocks);
+  unverified_blocks_.Remove(blocks);
+}
+
+void ReplicaDifference::SetDisputedBlocks(ByteRange range, const BlockSet& blocks) {
+  disputed_blocks_.Remove(range);
+  disputed_blocks_.Add(blocks);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "mirror/membership/open_state.h"
+#include "mirror/repair/block_set.h"
+
+namespace sidewinder {
+
+// Where one replica may differ from the in-sync replicas.
+//
+// Invariant: if is_known(), then outside dirty_blocks() and unverified_blocks() the replica equals the
+// in-sync replicas once its outstanding writes succeed.
+class ReplicaDifference {
+ public:
+  // Writes up to `creation_sequence` predate this object, so it does not account for them.
+  explicit ReplicaDifference(uint64_t creation_sequence) : creation_sequence_(creation_sequence) {}
+
+  // False until this object, or VolumeDivergence, accounts for what the replica held before the attach.
+  bool is_known() const { return is_known_; }
+  // The replica's own intent bitmap. Empty once is_known().
+  const BlockSet& intent_blocks() const { return intent_blocks_; }
+  const BlockSet& dirty_blocks() const { return dirty_blocks_; }            // To be copied.
+  const BlockSet& unverified_blocks() const { return unverified_blocks_; }  // To be compared.
+  // Dirty blocks that are not copied, because the in-sync replicas differ there.
+  const BlockSet& disputed_blocks() const { return disputed_blocks_; }
+  // A comparison is conclusive only once the writes up to this one have completed on the source.
+  uint64_t last_missed_sequence() const { return last_missed_sequence_; }
+  // Acknowledged writes that are still outstanding on the replica, because it was not required for them.
+  uint64_t trailing_write_count() const { return trailing_write_count_; }
+  // Since the replica was last in sync.
+  uint64_t copied_bytes() const { return copied_bytes_; }
+  // Counts the blocks that are still to be copied or compared.
+  uint64_t GetRemainingByteCount() const;
+
+  // The attach.
+
+  // Has no effect if is_known().
+  void SetIntentRanges(std::span<const ByteRange> ranges);
+  // `mark` is the point of this replica against which the source's intent bitmap was cleared: WriteMark{} if
+  // it never was cleared, and nothing if the bitmap is not valid against this replica.
+  void SetIntentBaseMark(std::optional<WriteMark> mark) { intent_base_mark_ = mark; }
+  // The attach keeps the replica. Returns its intent bitmap, which the caller must reconcile. Requires
+  // !is_known().
+  BlockSet AdoptAsSource();
+  // The attach commits without the replica. `source_intent_blocks` covers every replica that it has kept.
+  void ExcludeAtAttach(BlockSet source_intent_blocks);
+  // Keeps the write trackers of an in-sync `source` for the first resync. `initial_write_sequence` precedes
+  // this mirror's first write.
+  void AddSourceTrackers(const OpenState& source, uint64_t initial_write_sequence);
+
+  // Writes and the resync.
+
+  // Makes the difference known. The replica must receive every write after `last_write_sequence`.
+  void StartResync(const OpenState& target, ByteRange volume_range, uint64_t last_write_sequence);
+  void AddTrailingWrite() { ++trailing_write_count_; }
+  void RemoveTrailingWrite();
+  void AddDirtyRange(ByteRange range) { dirty_blocks_.Add(range); }
+  void AddUnverifiedRange(ByteRange range, uint64_t last_write_sequence);
+  void AddUnverifiedBlocks(const BlockSet& blocks) { unverified_blocks_.Add(blocks); }
+  // The current content of `range` has been sent to the replica. If that write fails, add the range again.
+  void RecordSentRange(ByteRange range) { dirty_blocks_.Remove(range); }
+  void RecordComparison(ByteRange range, bool is_equal);
+  // Makes the unverified `blocks` dirty.
+  void SkipComparison(const BlockSet& blocks);
+  // Replaces the disputed blocks within `range`.
+  void SetDisputedBlocks(ByteRange range, const BlockSet& blocks);
+  // Ends the dispute of the blocks that a guest has overwritten.
+  void PruneDisputedBlocks() { disputed_blocks_.Intersect(dirty_blocks_); }
+  void AddCopiedBytes(uint64_t byte_count) { copied_bytes_ += byte_count; }
+  void ResetCopiedBytes() { copied_bytes_ = 0; }
+
+ private:
+  bool AreIntentBitmapsValid(const OpenState& target) const;
+
+  const uint64_t creation_sequence_;
+  bool is_known_ = false;
+  BlockSet dirty_blocks_;
+  BlockSet unverified_blocks_;
+  BlockSet disputed_blocks_;
+  uint64_t last_missed_sequence_ = 0;
+  uint64_t trailing_write_count_ = 0;
+  uint64_t copied_bytes_ = 0;
+
+  // Evidence from the attach. The first resync consumes it.
+  std::optional<WriteMark> intent_base_mark_;
+  BlockSet intent_blocks_;
+  BlockSet source_intent_blocks_;
+  std::vector<pb::WriteTracker> source_trackers_;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,41 @@
+#include "mirror/repair/volume_divergence.h"
+
+#include <bit>
+
+#include "mirror/mirror_context.h"
+
+namespace sidewinder {
+
+void VolumeDivergence::RecordMissedWrite(Replica& replica, ByteRange range) {
+  if (range.length <= kMaxDataLength) return replica.difference.AddDirtyRange(range);
+  // Only zeroing is this long. A comparison skips what neither replica has allocated; a copy would not.
+  replica.difference.AddUnverifiedRange(range, context_.writes.last_sequence());
+  if (replica.role() == ReplicaRole::kTarget) ++change_count_;
+}
+
+void VolumeDivergence::RecordFailedWrite(ByteRange range) {
+  ++change_count_;
+  const ReplicaMask required_mask = context_.replicas.GetRequiredMask();
+  for (Replica* replica : context_.replicas.Select(~required_mask)) RecordMissedWrite(*replica, range);
+  if (std::popcount(required_mask) > 1) {
+    unreconciled_blocks_.Add(range);
+    context_.observer.HandleDivergence(range);
+  }
+  context_.clock.WakeNow();
+}
+
+void VolumeDivergence::HandleExclusion(bool was_required) {
+  const ReplicaMask required_mask = context_.replicas.GetRequiredMask();
+  if (was_required) {
+    // A resync target may have copied the excluded replica's version of an unreconciled block.
+    for (Replica* replica : context_.replicas.Select(~required_mask))
+      replica->difference.AddUnverifiedBlocks(unreconciled_blocks_);
+  }
+  if (std::popcount(required_mask) < 2) unreconciled_blocks_.Clear();
+}
+
+void VolumeDivergence::DistrustUnsettledRanges() {
+  for (const ByteRange range : std::exchange(unsettled_ranges_, {}).GetRuns()) RecordFailedWrite(range);
+}
+
+}  // namespace sidewinder
