@@ -193,7 +193,7 @@ int FakeHost::SetReplicasInSync(const std::string& server, bool is_in_sync) {
 void FakeHost::CommitMembership(Volume& volume) {
   pb::MembershipRecord& record = *volume.report.mutable_record();
   record.set_generation(volume.status.generation());
-  record.set_epoch(record.epoch() + 1);
+  record.set_proposal_number(record.proposal_number() + 1);
   record.set_ejection_count(volume.status.ejection_count());
   record.clear_in_sync_replica_ids();
   for (const auto& replica : volume.status.replicas()) {

@@ -77,7 +77,7 @@ admin::Volume DescribeLiveVolume(const pb::VolumeRecord& record, const pb::Attac
   return volume;
 }
 
-void MarkConnectedEndpoints(NodeClient& nodes, const pb::AttachmentStatus* owner_status,
+void FlagConnectedEndpoints(NodeClient& nodes, const pb::AttachmentStatus* owner_status,
                             admin::Volume& description) {
   if (description.has_attachment() && owner_status != nullptr)
     description.mutable_attachment()->set_has_client(owner_status->has_client());
@@ -182,7 +182,7 @@ absl::StatusOr<admin::Volume> FleetView::GetVolume(const std::string& name, Fres
   admin::Volume description = cache_.ReadIndex([&](const FleetIndex& index) {
     return DescribeLiveVolume(*volume.record, volume.status.get(), index.topology(), is_current);
   });
-  if (freshness == Freshness::kLive) MarkConnectedEndpoints(nodes_, volume.status.get(), description);
+  if (freshness == Freshness::kLive) FlagConnectedEndpoints(nodes_, volume.status.get(), description);
   return description;
 }
 

@@ -35,7 +35,7 @@ class FleetView {
   absl::StatusOr<pb::admin::ListEventsReply> ListEvents(const pb::admin::ListEventsRequest& request,
                                                         Freshness freshness) const;
 
-  // Marks the servers that do not answer now as down. Heartbeats time out only after some seconds, which is
+  // Shows the servers that do not answer now as down. Heartbeats time out only after some seconds, which is
   // too late for a decision about a volume's last replica.
   void ProbeServers(Topology& topology) const;
   // Calls each owner once.

@@ -198,9 +198,9 @@ absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
   if (GetVersion(record) < GetVersion(volume.membership())) {
     CountRareBranch("control.outdated_record");
     return absl::FailedPreconditionError(
-        fmt::format("(incarnation={}, epoch={}) of volume {} is below the stored ({}, {})",
-                    record.incarnation(), record.epoch(), volume.layout().name(),
-                    volume.membership().incarnation(), volume.membership().epoch()));
+        fmt::format("(incarnation={}, proposal_number={}) of volume {} is below the stored ({}, {})",
+                    record.incarnation(), record.proposal_number(), volume.layout().name(),
+                    volume.membership().incarnation(), volume.membership().proposal_number()));
   }
   SW_RETURN_IF_ERROR(RevokeIncompleteVerification(volume, record));
   return ReplaceMembership(volume, record);

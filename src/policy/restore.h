@@ -35,7 +35,7 @@ class FleetInventory {
   // restore.
   bool IsComplete(const Topology& topology) const;
 
-  // Rebuilds `volume` and marks it as verified. It adopts the owner, the generation and the layout, clears
+  // Rebuilds `volume` and flags it as verified. It adopts the owner, the generation and the layout, clears
   // the clean flag, and stores a superset of the in-sync set with version 0, so that any replica's record
   // wins. Fails with Unavailable, and changes nothing, while a server that may hold a newer record has not
   // answered, or while PlanLabelUpdate returns a replica.

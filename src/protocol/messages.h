@@ -44,7 +44,7 @@ inline bool AppliesToReplica(const pb::DiskMark& mark, ReplicaId replica_id) {
 }
 
 inline auto GetVersion(const pb::MembershipRecord& record) {
-  return std::tuple(record.generation(), record.incarnation(), record.epoch());
+  return std::tuple(record.generation(), record.incarnation(), record.proposal_number());
 }
 inline auto GetVersion(const pb::Fence& fence) { return std::tuple(fence.generation(), fence.incarnation()); }
 // Of an AccessGrant or a StoredGrant.

@@ -34,7 +34,7 @@ class ConfigReader::Document {
 
   template <typename Value, typename Converter>
   Value ReadValue(const std::string& key, const std::optional<Value>& default_value, Converter convert) {
-    MarkParentTables(key);
+    RecordParentTables(key);
     if (const toml::node* node = FindNode(key)) {
       known_nodes_.insert(node);
       absl::StatusOr<Value> value = convert(*node);
@@ -68,7 +68,7 @@ class ConfigReader::Document {
   }
 
  private:
-  void MarkParentTables(const std::string& key) {
+  void RecordParentTables(const std::string& key) {
     for (size_t end = key.find('.'); end != std::string::npos; end = key.find('.', end + 1)) {
       const toml::node* parent = FindNode(key.substr(0, end));
       if (parent == nullptr) return;

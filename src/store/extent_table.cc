@@ -24,10 +24,10 @@ void ExtentTable::SetEntry(ExtentIndex extent, const ExtentEntry& entry) {
   while (pages_.size() <= page) {
     pages_.push_back(std::make_unique<Page>());
     is_dirty_.push_back(false);
-    MarkDirty(pages_.size() - 1);
+    SetPageDirty(pages_.size() - 1);
   }
   pages_[page]->entries[extent % kTableEntriesPerPage] = entry;
-  MarkDirty(page);
+  SetPageDirty(page);
 }
 
 void ExtentTable::StartLoading(uint32_t page_count) {
@@ -61,7 +61,7 @@ absl::Status ExtentTable::FinishLoading(int copy_count, uint64_t min_version_sum
           fmt::format("the extent table is corrupt at offset={}", layout_.GetTablePageOffset(page)));
     }
     const auto [oldest, latest] = std::ranges::minmax(sectors, {}, &LoadedSector::version);
-    if (intact_count < copy_count || oldest.version != latest.version) MarkDirty(page);
+    if (intact_count < copy_count || oldest.version != latest.version) SetPageDirty(page);
     pages_[page]->version = latest.version;
     version_sum_ += latest.version;
     oldest_version_sum += oldest.version;
@@ -85,11 +85,11 @@ std::vector<EncodedPage> ExtentTable::TakeDirtyPages(uint64_t version) {
   return encoded_pages;
 }
 
-void ExtentTable::MarkAllPagesDirty() {
-  for (size_t page = 0; page < pages_.size(); ++page) MarkDirty(page);
+void ExtentTable::SetAllPagesDirty() {
+  for (size_t page = 0; page < pages_.size(); ++page) SetPageDirty(page);
 }
 
-void ExtentTable::MarkDirty(size_t page) {
+void ExtentTable::SetPageDirty(size_t page) {
   if (!is_dirty_[page]) ++dirty_page_count_;
   is_dirty_[page] = true;
 }

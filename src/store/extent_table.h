@@ -47,7 +47,7 @@ class ExtentTable {
 
   // Encodes the pages that changed since the last call. `version` exceeds that of every stored page.
   std::vector<EncodedPage> TakeDirtyPages(uint64_t version);
-  void MarkAllPagesDirty();
+  void SetAllPagesDirty();
   uint64_t GetVersionSum() const { return version_sum_; }
   uint64_t GetDirtySize() const { return dirty_page_count_ * kBlockSize; }
 
@@ -61,7 +61,7 @@ class ExtentTable {
     int copy_count = 0;  // With that version.
   };
 
-  void MarkDirty(size_t page);
+  void SetPageDirty(size_t page);
   Buffer EncodePage(size_t page) const;
 
   const StoreLayout layout_;

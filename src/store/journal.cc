@@ -127,16 +127,16 @@ void Journal::WriteBatch(const std::shared_ptr<Batch>& batch) {
   batch->segment = current_segment_;
   Segment& segment = segments_[current_segment_];
   ++segment.pending_batch_count;
-  batch->pending_write_count = segment.is_marked ? 1 : 2;
+  batch->pending_write_count = segment.has_marker ? 1 : 2;
   stored_durable_sequence_ = sequences_.GetCompletedSequence();
   disk_.Write(offset, EncodeBatch(batch->entries, epoch_, stored_durable_sequence_, seed_ + offset),
               Durability::kDurable, batch->traffic_class,
               [this, batch](const absl::Status& status) { HandleAttempt(*batch, status); });
-  if (segment.is_marked) return;
+  if (segment.has_marker) return;
   const uint64_t marker_offset = layout_.GetMarkerOffset(current_segment_);
   disk_.Write(marker_offset, {EncodeMarker(epoch_, seed_ + marker_offset)}, Durability::kDurable,
               TrafficClass::kMetadata, [this, batch](const absl::Status& status) {
-                if (status.ok()) segments_[batch->segment].is_marked = true;
+                if (status.ok()) segments_[batch->segment].has_marker = true;
                 HandleAttempt(*batch, status);
               });
 }

@@ -56,7 +56,7 @@ class Journal {
   struct Segment {
     uint64_t epoch = 0;
     uint32_t pending_batch_count = 0;
-    bool is_marked = false;
+    bool has_marker = false;
   };
   struct Confirmation {
     uint64_t sequence;

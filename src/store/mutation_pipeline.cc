@@ -129,7 +129,7 @@ void MutationPipeline::ApplyMutation(Mutation& mutation) {
     ApplyEntry(state_, entry);
     if (entry.record.type == RecordType::kStagedWrite) state_.extents.UnpinExtent(entry.record.operand);
     if (entry.record.HasExtent()) state_.extents.UnpinExtent(entry.record.extent);
-    sequences_.MarkCompleted(entry.record.sequence);
+    sequences_.RecordCompletion(entry.record.sequence);
   }
   mutation.handle->order.RemoveWrite(mutation.range, &mutation);
   for (Mutation* successor : mutation.successors) {

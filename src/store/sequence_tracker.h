@@ -13,7 +13,7 @@ class SequenceTracker {
     return GetLastSequence();
   }
 
-  void MarkCompleted(uint64_t sequence) {
+  void RecordCompletion(uint64_t sequence) {
     is_completed_[sequence - completed_sequence_ - 1] = true;
     for (; !is_completed_.empty() && is_completed_.front(); is_completed_.pop_front()) ++completed_sequence_;
   }

@@ -88,7 +88,7 @@ bool AllocateReservedArea(StoreState& state) {
   std::vector<ExtentIndex> extents(state.area.GetRequiredExtentCount());
   std::generate(extents.rbegin(), extents.rend(), [&] { return allocator.AllocateHighestExtent(); });
   state.area.SetExtents(std::move(extents));
-  state.extents.table().MarkAllPagesDirty();
+  state.extents.table().SetAllPagesDirty();
   return true;
 }
 

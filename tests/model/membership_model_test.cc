@@ -50,7 +50,7 @@ enum class PlantedBug {
 enum class Phase : uint8_t { kIdle, kOpening, kAttaching, kServing, kReducing, kRejoining };
 
 struct Record {
-  uint8_t generation, incarnation, epoch;
+  uint8_t generation, incarnation, proposal_number;
   Mask in_sync;
   Mask suspects;  // Non-zero in a tentative record, until the server that holds it restarts.
   auto operator<=>(const Record&) const = default;  // NOLINT(modernize-use-nullptr): false positive
@@ -58,7 +58,7 @@ struct Record {
 
 struct Host {
   Phase phase;
-  uint8_t generation, incarnation, epoch;
+  uint8_t generation, incarnation, proposal_number;
   Record file_record;  // An empty set means that the state file has no record.
   Record old_file_record;
   Record proposal;  // In kOpening: the highest record seen.
@@ -162,7 +162,7 @@ class Search {
   static void Propose(Host& host, Phase phase, Mask in_sync, Mask suspects = 0) {
     host.phase = phase;
     host.stored = host.stored_tentatively = 0;
-    host.proposal = {host.generation, host.incarnation, ++host.epoch, in_sync, suspects};
+    host.proposal = {host.generation, host.incarnation, ++host.proposal_number, in_sync, suspects};
   }
 
   static Record RestoreSuspects(Record record) {
@@ -301,7 +301,7 @@ class Search {
   }
 
   static RecordSummary SummarizeRecord(const Record& record) {
-    return {{record.generation, record.incarnation, record.epoch}, record.in_sync};
+    return {{record.generation, record.incarnation, record.proposal_number}, record.in_sync};
   }
 
   // Returns the replicas of which an opening host may keep any subset.

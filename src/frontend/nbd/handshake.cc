@@ -10,7 +10,7 @@ namespace {
 constexpr uint32_t kMaxOptionLength = 64 * kKiB;
 constexpr int kMaxOptionCount = 256;
 
-// Reads the fields of an option. A read past the end returns an empty value and marks the data as truncated.
+// Reads the fields of an option. A read past the end returns an empty value and flags the data as truncated.
 class OptionReader {
  public:
   explicit OptionReader(std::string_view data) : data_(data) {}

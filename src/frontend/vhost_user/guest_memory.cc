@@ -90,7 +90,7 @@ bool GuestMemory::HasFaulted() const {
   return std::ranges::any_of(regions_, [](const auto& region) { return region.second.owner->HasFaulted(); });
 }
 
-void DirtyLog::MarkRange(ByteRange guest_range) const {
+void DirtyLog::AddRange(ByteRange guest_range) const {
   constexpr uint64_t kPageSize = 4096;  // Fixed by the protocol.
   if (!is_enabled_) return;
   const uint64_t end_page = std::min((guest_range.end() - 1) / kPageSize + 1, bitmap_.bytes.size() * 8);

@@ -59,7 +59,7 @@ class DirtyLog {
   void SetEnabled(bool is_enabled) { is_enabled_ = is_enabled; }
 
   // Must follow the write. Ignores the pages that the bitmap does not cover.
-  void MarkRange(ByteRange guest_range) const;
+  void AddRange(ByteRange guest_range) const;
 
  private:
   SharedMapping bitmap_;

@@ -112,7 +112,7 @@ void RequestQueue::CompleteRequest(DescriptorChain& chain, const absl::StatusOr<
 
 void RequestQueue::WriteSegment(GuestBuffer::Segment segment, const uint8_t* data) const {
   std::memcpy(segment.bytes.data(), data, segment.bytes.size());
-  guest_.dirty_log.MarkRange({segment.guest_address, segment.bytes.size()});
+  guest_.dirty_log.AddRange({segment.guest_address, segment.bytes.size()});
 }
 
 void RequestQueue::ScheduleNotification() {

@@ -27,7 +27,7 @@ class RequestQueue {
   // The source QEMU of a completed migration also reconnects, with requests that the destination has since
   // completed and overwritten. So the queue then runs only while this host owns the volume, until a new
   // request shows that the guest is running here.
-  void MarkReconnected() { may_guest_have_migrated_ = true; }
+  void RecordReconnect() { may_guest_have_migrated_ = true; }
   Virtqueue& virtqueue() { return *virtqueue_; }
 
   // Takes no new requests. Once none is in flight, passes the next index of the available ring to `callback`,

@@ -222,7 +222,7 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
                       Virtqueue::Create(guest_, queue.size, queue.addresses, std::move(inflight_log)));
   queue.server.emplace(loop_, device_, guest_, std::move(virtqueue), std::move(kick_event), queue.call_event,
                        fmt::format("{} queue_index={}", name_, queue_index));
-  if (is_reconnect) queue.server->MarkReconnected();
+  if (is_reconnect) queue.server->RecordReconnect();
   queue.server->SetEnabled(queue.is_enabled || (guest_.features & kProtocolFeaturesFeature) == 0);
   if (queue_index == 0) ReportSizeChange();
   return absl::OkStatus();

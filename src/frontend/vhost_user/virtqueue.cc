@@ -81,7 +81,7 @@ void Virtqueue::RecoverRequests() {
 void Virtqueue::UpdateLogging(const QueueAddresses& addresses) {
   if ((addresses.flags & QueueAddresses::kLogUsedRingFlag) == 0) return used_ring_.SetStoreObserver(nullptr);
   used_ring_.SetStoreObserver([this, address = addresses.used_ring_guest_address](ByteRange range) {
-    guest_.dirty_log.MarkRange({address + range.offset, range.length});
+    guest_.dirty_log.AddRange({address + range.offset, range.length});
   });
 }
 

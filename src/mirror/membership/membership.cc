@@ -120,7 +120,7 @@ void Membership::Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_
   pb::MembershipRecord record;
   record.set_generation(context_.attach.fence().generation());
   record.set_incarnation(context_.attach.fence().incarnation());
-  record.set_epoch(++last_epoch_);
+  record.set_proposal_number(++last_proposal_number_);
   proposed_size_bytes_ = context_.layout().size_bytes();
   record.set_size_bytes(proposed_size_bytes_);
   for (const Replica* replica : replicas.Select(mask)) record.add_in_sync_replica_ids(replica->id());
@@ -135,7 +135,7 @@ void Membership::Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_
   proposal_ = {.kind = kind,
                .mask = mask,
                .record = std::move(record),
-               .first_epoch = last_epoch_,
+               .first_proposal_number = last_proposal_number_,
                .start_time = context_.clock.GetTime()};
 }
 
@@ -156,7 +156,7 @@ void Membership::FinalizeReduction() {
     proposal_->start_time =
         std::max(proposal_->start_time, context_.clock.GetTime() - kMaxFinalizedProposalAge);
   proposal_->record.clear_suspect_replica_ids();
-  proposal_->record.set_epoch(++last_epoch_);
+  proposal_->record.set_proposal_number(++last_proposal_number_);
   proposal_->sent_mask = proposal_->received_mask = 0;
 }
 
@@ -270,39 +270,40 @@ void Membership::StoreOnReplicas() {
 
 void Membership::SendRecord(Replica& replica) {
   const ReplicaMask mask = replica.mask();
-  const uint64_t epoch = last_epoch_;
+  const uint64_t proposal_number = last_proposal_number_;
   proposal_->sent_mask |= mask;
   pb::StoreRecordRequest request;
   *request.mutable_record() = proposal_->record;
-  replica.link.StoreRecord(std::move(request), [this, mask, epoch, send_time = context_.clock.GetTime()](
-                                                   const FrameHeader&, const Frame& reply) {
-    if (!proposal_ || epoch < proposal_->first_epoch) return;
-    if (IsSuccessful(reply)) {
-      context_.replicas.Select(mask).front()->has_failed_rejoin_record_ = false;
-      proposal_->stored_mask |= mask;
-      proposal_->store_latency = std::min(proposal_->store_latency, context_.clock.GetTime() - send_time);
-    }
-    if (epoch != last_epoch_) return;
-    if (IsSuccessful(reply)) {
-      proposal_->received_mask |= mask;
-    } else {
-      if (!IsDisconnected(reply)) {
-        context_.replicas.Select(mask).front()->RecordWriteFailure();
-        proposal_->first_failure_time = std::min(proposal_->first_failure_time, context_.clock.GetTime());
-        if (send_time >= proposal_->first_failure_time + kRejoinFailureTimeout)
-          proposal_->failed_mask |= mask;
-      }
-      proposal_->sent_mask &= ~mask;
-      proposal_->retry_time = context_.clock.GetTime() + kRecordRetryInterval;
-      // On an idle volume no write exposes a failed disk. Without a stream, it is ejected as unavailable.
-      const ReplicaMask working_mask = context_.replicas.GetMask(&Replica::IsWorking);
-      if (IsProposed(ProposalKind::kRejoin) && (proposal_->stored_mask & working_mask & ~mask) != 0)
-        context_.replicas.Select(mask).front()->link.Disconnect(GetReplyStatus(reply));
-    }
-  });
-  if (epoch == proposal_->first_epoch) return;
-  replica.link.AwaitRecordReceipt([this, mask, epoch](const FrameHeader&, const Frame& reply) {
-    if (!proposal_ || epoch != last_epoch_ || !IsSuccessful(reply)) return;
+  replica.link.StoreRecord(
+      std::move(request), [this, mask, proposal_number, send_time = context_.clock.GetTime()](
+                              const FrameHeader&, const Frame& reply) {
+        if (!proposal_ || proposal_number < proposal_->first_proposal_number) return;
+        if (IsSuccessful(reply)) {
+          context_.replicas.Select(mask).front()->has_failed_rejoin_record_ = false;
+          proposal_->stored_mask |= mask;
+          proposal_->store_latency = std::min(proposal_->store_latency, context_.clock.GetTime() - send_time);
+        }
+        if (proposal_number != last_proposal_number_) return;
+        if (IsSuccessful(reply)) {
+          proposal_->received_mask |= mask;
+        } else {
+          if (!IsDisconnected(reply)) {
+            context_.replicas.Select(mask).front()->RecordWriteFailure();
+            proposal_->first_failure_time = std::min(proposal_->first_failure_time, context_.clock.GetTime());
+            if (send_time >= proposal_->first_failure_time + kRejoinFailureTimeout)
+              proposal_->failed_mask |= mask;
+          }
+          proposal_->sent_mask &= ~mask;
+          proposal_->retry_time = context_.clock.GetTime() + kRecordRetryInterval;
+          // On an idle volume no write exposes a failed disk. Without a stream, it is ejected as unavailable.
+          const ReplicaMask working_mask = context_.replicas.GetMask(&Replica::IsWorking);
+          if (IsProposed(ProposalKind::kRejoin) && (proposal_->stored_mask & working_mask & ~mask) != 0)
+            context_.replicas.Select(mask).front()->link.Disconnect(GetReplyStatus(reply));
+        }
+      });
+  if (proposal_number == proposal_->first_proposal_number) return;
+  replica.link.AwaitRecordReceipt([this, mask, proposal_number](const FrameHeader&, const Frame& reply) {
+    if (!proposal_ || proposal_number != last_proposal_number_ || !IsSuccessful(reply)) return;
     proposal_->received_mask |= mask;
     context_.clock.WakeNow();
   });
@@ -312,9 +313,10 @@ void Membership::ReportToEtcd() {
   if (!report_call_.IsDue()) return;
   context_.environment.control_plane.ReportRecord(
       *unreported_record_,
-      report_call_.StartAttempt([this, epoch = unreported_record_->epoch()](const absl::Status&) {
-        if (unreported_record_->epoch() == epoch) unreported_record_.reset();
-      }));
+      report_call_.StartAttempt(
+          [this, proposal_number = unreported_record_->proposal_number()](const absl::Status&) {
+            if (unreported_record_->proposal_number() == proposal_number) unreported_record_.reset();
+          }));
 }
 
 }  // namespace sidewinder

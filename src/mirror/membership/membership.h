@@ -98,7 +98,7 @@ class Membership {
     ProposalKind kind;
     ReplicaMask mask;
     pb::MembershipRecord record;
-    uint64_t first_epoch;  // Below the record's if it replaced a tentative one.
+    uint64_t first_proposal_number;  // Below the record's if it replaced a tentative one.
     MonotonicTime start_time;
     MonotonicTime retry_time;
     Duration store_latency = Duration::max();
@@ -130,7 +130,7 @@ class Membership {
   WritePath& write_path_;
   std::optional<pb::MembershipRecord> committed_record_;
   std::optional<Proposal> proposal_;
-  uint64_t last_epoch_ = 0;
+  uint64_t last_proposal_number_ = 0;
   uint64_t ejection_count_ = 0;
   uint64_t proposed_size_bytes_ = 0;
   ReplicaMask rejoining_mask_ = 0;

@@ -150,7 +150,7 @@ bool BlockCopier::SendWrite(const std::shared_ptr<Copy>& copy, ByteRange range, 
   header.flags = flags;
   if (!target_.link.HasCredit(header)) return false;
   ++copy->outstanding_write_count;
-  // The callback outlives the copier, because a failure must still mark the blocks dirty.
+  // The callback outlives the copier, because a failure must still make the blocks dirty.
   target_.link.Send(header, data,
                     [&context = context_, &target = target_, finish_copy = scope_.Bind([this, copy] {
                       --copy->outstanding_write_count;

@@ -32,8 +32,8 @@ void SetTraceClock(const Scheduler* scheduler) { trace_clock = scheduler; }
 std::string DescribeMembership(const pb::MembershipRecord& record) {
   std::vector<std::string> members;
   std::ranges::transform(record.in_sync_replica_ids(), std::back_inserter(members), AbbreviateId);
-  return fmt::format("version={}.{}.{} in_sync={}", record.generation(), record.incarnation(), record.epoch(),
-                     fmt::join(members, ","));
+  return fmt::format("version={}.{}.{} in_sync={}", record.generation(), record.incarnation(),
+                     record.proposal_number(), fmt::join(members, ","));
 }
 
 std::string DescribeVolumeRecord(const pb::VolumeRecord& volume) {

@@ -10,9 +10,9 @@ constexpr WriteMark kFirstMount{MakeMountId(1, 0), 5};
 constexpr WriteMark kLostWrite{MakeMountId(1, 0), 9};
 constexpr WriteMark kSecondMount{MakeMountId(2, 0), 3};
 
-pb::MembershipRecord MakeRecord(uint64_t epoch, WriteMark mark) {
+pb::MembershipRecord MakeRecord(uint64_t proposal_number, WriteMark mark) {
   pb::MembershipRecord record;
-  record.set_epoch(epoch);
+  record.set_proposal_number(proposal_number);
   record.add_in_sync_replica_ids(kReplicaId);
   pb::ReplicaMark& entry = *record.add_marks();
   entry.set_replica_id(kReplicaId);

@@ -24,17 +24,17 @@ TEST_F(EtcdHistoryTest, RestartsOfControllersAreNoRestore) {
   }
 }
 
-TEST_F(EtcdHistoryTest, NewWritesDoNotHideARestoreAndItsEpochNeverRepeats) {
+TEST_F(EtcdHistoryTest, NewWritesDoNotHideARestoreAndItsIdNeverRepeats) {
   StartTerm(10);
   const pb::ClusterRecord snapshot = cluster_;
   for (int restore_count = 0; restore_count < 2; ++restore_count) {
     const pb::EtcdPosition position = MakeEtcdPosition(cluster_, 50);
-    const uint64_t lost_epoch = std::exchange(cluster_, snapshot).restore_id();
+    const uint64_t lost_restore_id = std::exchange(cluster_, snapshot).restore_id();
     StartTerm(20);
     EXPECT_TRUE(ShowsUnrecordedRestore(position, cluster_, 100));
     StartTerm(101, /*is_restore=*/true);
     EXPECT_FALSE(ShowsUnrecordedRestore(position, cluster_, 101));
-    EXPECT_NE(cluster_.restore_id(), lost_epoch);
+    EXPECT_NE(cluster_.restore_id(), lost_restore_id);
   }
 }
 

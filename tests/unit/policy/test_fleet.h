@@ -47,18 +47,19 @@ inline pb::Grant AttachTestHost(pb::VolumeRecord& volume, const std::string& hos
   return GrantVolume(volume, MakeAcquireRequest(host, volume.session().session_id() + 10), kTestTime).value();
 }
 
-inline pb::MembershipRecord MakeMembership(uint64_t generation, uint64_t epoch,
+inline pb::MembershipRecord MakeMembership(uint64_t generation, uint64_t proposal_number,
                                            const std::vector<ReplicaId>& replica_ids) {
   pb::MembershipRecord record;
   record.set_generation(generation);
-  record.set_epoch(epoch);
+  record.set_proposal_number(proposal_number);
   record.mutable_in_sync_replica_ids()->Add(replica_ids.begin(), replica_ids.end());
   return record;
 }
 
 inline absl::Status ReportMembers(pb::VolumeRecord& volume, const std::vector<ReplicaId>& replica_ids) {
-  return StoreMembership(volume, volume.owner_host(),
-                         MakeMembership(volume.generation(), volume.membership().epoch() + 1, replica_ids));
+  return StoreMembership(
+      volume, volume.owner_host(),
+      MakeMembership(volume.generation(), volume.membership().proposal_number() + 1, replica_ids));
 }
 
 // Servers with disks of 1 TiB, and host0, all up.

@@ -67,7 +67,7 @@ TEST(ReplicaTableTest, DelayedDeletionKeepsAReplicaThatHasRejoined) {
   pb::StoreRecordRequest rejoin;
   *rejoin.mutable_stream() = MakeStreamId(1);
   rejoin.mutable_record()->set_generation(1);
-  rejoin.mutable_record()->set_epoch(7);
+  rejoin.mutable_record()->set_proposal_number(7);
   rejoin.mutable_record()->add_in_sync_replica_ids(1);
   ASSERT_EQ(client->GetRequestStatus(MakeMessageRequest(FrameType::kStoreRecord, rejoin)), FrameStatus::kOk);
 
@@ -75,9 +75,9 @@ TEST(ReplicaTableTest, DelayedDeletionKeepsAReplicaThatHasRejoined) {
   request.mutable_membership()->add_in_sync_replica_ids(2);  // No version, as before the first attach.
   EXPECT_TRUE(absl::IsFailedPrecondition(server.CallService(&DiskService::DeleteReplica, request)));
   request.mutable_membership()->set_generation(1);
-  request.mutable_membership()->set_epoch(3);
+  request.mutable_membership()->set_proposal_number(3);
   EXPECT_TRUE(absl::IsFailedPrecondition(server.CallService(&DiskService::DeleteReplica, request)));
-  request.mutable_membership()->set_epoch(8);
+  request.mutable_membership()->set_proposal_number(8);
   EXPECT_TRUE(server.CallService(&DiskService::DeleteReplica, request).ok());
   EXPECT_TRUE(server.service().ListReplicas().empty());
 }

@@ -84,7 +84,7 @@ TEST_F(StreamTest, OpenReportsTheHeldWriteAndRecordOfTheOlderStream) {
 
   const pb::OpenReply reply = server_.ConnectClient()->OpenStream(MakeStreamId(1, 2, 2));
   EXPECT_EQ(reply.last_write_sequence(), 42u);
-  EXPECT_EQ(reply.record().epoch(), 8u);
+  EXPECT_EQ(reply.record().proposal_number(), 8u);
   EXPECT_GT(reply.intent_ranges().runs_size(), 0);
 }
 
@@ -96,7 +96,7 @@ TEST_F(StreamTest, StoresOnlyHigherRecordsOfTheCurrentStream) {
   server_.RestartProcess();
   EXPECT_EQ(server_.ConnectClient()->GetRequestStatus(MakeRecordRequest(MakeStreamId(1), 7)),
             FrameStatus::kFenced);
-  EXPECT_EQ(server_.ConnectClient()->OpenStream(MakeStreamId(1, 2)).record().epoch(), 5u);
+  EXPECT_EQ(server_.ConnectClient()->OpenStream(MakeStreamId(1, 2)).record().proposal_number(), 5u);
 }
 
 TEST_F(StreamTest, RepeatedRecordIsNotAcknowledgedWhileTheDiskFails) {
@@ -133,7 +133,7 @@ TEST(RequestSizeTest, LimitsAdmitTheLargestMarksOfEveryReplica) {
   pb::MembershipRecord& record = *request.mutable_record();
   record.set_generation(UINT64_MAX);
   record.set_incarnation(UINT64_MAX);
-  record.set_epoch(UINT64_MAX);
+  record.set_proposal_number(UINT64_MAX);
   record.set_ejection_count(UINT64_MAX);
   while (std::cmp_less(record.marks_size(), kMaxReplicaCount)) {
     record.add_in_sync_replica_ids(1);

@@ -48,11 +48,11 @@ inline Frame MakeOpenRequest(const pb::StreamId& stream, uint32_t protocol_versi
   return MakeMessageRequest(FrameType::kOpen, message);
 }
 
-inline Frame MakeRecordRequest(const pb::StreamId& stream, uint64_t epoch,
+inline Frame MakeRecordRequest(const pb::StreamId& stream, uint64_t proposal_number,
                                std::optional<bool> rolled_back = {}) {
   pb::StoreRecordRequest message;
   *message.mutable_stream() = stream;
-  message.mutable_record()->set_epoch(epoch);
+  message.mutable_record()->set_proposal_number(proposal_number);
   if (rolled_back) message.set_rolled_back(*rolled_back);
   return MakeMessageRequest(FrameType::kStoreRecord, message);
 }
