@@ -160,6 +160,7 @@ void Attachment::CreateMirror() {
   mirror_ = Mirror::Create(config_, assignment().layout(),
                            {.loop = environment_.loop,
                             .network = environment_.network,
+                            .lagging_servers = environment_.lagging_servers,
                             .state_file = environment_.state_file,
                             .control_plane = environment_.control_plane,
                             .handle_event = [this](const MirrorEvent& event) { HandleMirrorEvent(event); }});

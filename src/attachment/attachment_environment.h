@@ -2,6 +2,7 @@
 
 #include "attachment/migration_router.h"
 #include "base/network.h"
+#include "mirror/detection/lagging_servers.h"
 #include "mirror/membership/witnesses.h"
 #include "mirror/mirror_status.h"
 #include "proto/host.pb.h"
@@ -40,6 +41,7 @@ class AttachmentHandler {
 struct AttachmentEnvironment {
   EventLoop& loop;
   Network& network;
+  LaggingServers& lagging_servers;
   AttachmentStateFile& state_file;
   ControlPlane& control_plane;
   MigrationClient& migration_client;

@@ -25,6 +25,7 @@ ExportedVolume::ExportedVolume(UringEventLoop& loop, Network& network, const Hos
       client_(loop, context.rpc, *state_file_),
       attachment_(context.config.mirror, {.loop = loop,
                                           .network = network,
+                                          .lagging_servers = context.lagging_servers,
                                           .state_file = *state_file_,
                                           .control_plane = client_,
                                           .migration_client = client_,

@@ -4,6 +4,7 @@
 #include "host/report_queue.h"
 #include "host/state_directory.h"
 #include "host/volume_client.h"
+#include "mirror/detection/lagging_servers.h"
 #include "runtime/tcp_connector.h"
 
 namespace sidewinder {
@@ -15,6 +16,7 @@ struct HostContext {
   TcpConnector& connector;
   RpcResources& rpc;
   ReportQueue& reports;
+  LaggingServers& lagging_servers;
 };
 
 }  // namespace sidewinder

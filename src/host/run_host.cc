@@ -68,7 +68,8 @@ absl::Status RunHost(const std::filesystem::path& config_path) {
   FailoverClient controllers(transport, config.node.controllers, Role::kController);
   RpcResources rpc{.host_name = config.node.name, .transport = transport, .controllers = controllers};
   ReportQueue reports;
-  return ServeVolumes({config, state_directory, *connector, rpc, reports});
+  LaggingServers lagging_servers;
+  return ServeVolumes({config, state_directory, *connector, rpc, reports, lagging_servers});
 }
 
 }  // namespace sidewinder

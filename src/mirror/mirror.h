@@ -5,6 +5,7 @@
 #include "base/block_device.h"
 #include "base/event_loop.h"
 #include "base/network.h"
+#include "mirror/detection/lagging_servers.h"
 #include "mirror/membership/witnesses.h"
 #include "mirror/mirror_config.h"
 #include "mirror/mirror_status.h"
@@ -15,6 +16,7 @@ namespace sidewinder {
 struct MirrorEnvironment {
   EventLoop& loop;
   Network& network;
+  LaggingServers& lagging_servers;
   StateFile& state_file;
   ControlPlane& control_plane;
   // Called synchronously at the moment of the event. Must not call or destroy the mirror.

@@ -39,7 +39,7 @@ void CapacityProber::Advance() {
   } else if (IsRunFinished(*suspect)) {
     end_time_ = context_.clock.GetTime();
     suspect_throughput_ = suspect->health.load().sample().server_requests.current;
-    was_peer_faster_ = suspect->health.load().GetCapacityLossTime(end_time_).has_value();
+    was_peer_faster_ = suspect->health.load().MayLackCapacity(end_time_);
     run_.reset();
   } else {
     SendProbes(*suspect, *peer);
@@ -48,10 +48,13 @@ void CapacityProber::Advance() {
 
 bool CapacityProber::IsSuspect(const Replica& suspect, Duration min_delay) const {
   const LoadSample& sample = suspect.health.load().sample();
-  return suspect.IsRequired() && sample.has_path_backlog && !sample.max_device_capacity &&
-         sample.IsCurrent(context_.clock.GetTime()) &&
+  const Duration delay = suspect.link.GetOldestRequestAge(CreditClass::kWrite);
+  // A silent server is left to the stall rule.
+  const bool is_responsive =
+      context_.clock.GetTime() - suspect.health.last_write_progress_time() < delay - kLoadReportInterval;
+  return suspect.IsRequired() && sample.has_path_backlog && !sample.max_device_capacity && is_responsive &&
          kMaxProbeThroughput.Exceeds(sample.server_requests.current.Scale(kProbeRateFactor)) &&
-         suspect.link.GetOldestRequestAge(CreditClass::kWrite) >= min_delay;
+         delay >= min_delay;
 }
 
 // The last result stands until the suspect gets much slower, or a successful run may now lead to an ejection.
@@ -82,7 +85,7 @@ bool CapacityProber::IsRunFinished(const Replica& suspect) const {
   const MonotonicTime current_time = context_.clock.GetTime();
   const Duration run_time = current_time - run_->start_time;
   const LoadEvidence& load = suspect.health.load();
-  if (load.GetCapacityLossTime(current_time)) {
+  if (load.MayLackCapacity(current_time)) {
     const Duration min_delay = run_time < kMaxGuestWait ? kLoadReportAge : kHealthyLatency;
     return suspect.link.GetOldestRequestAge(CreditClass::kWrite) < min_delay;
   }

@@ -9,8 +9,9 @@ namespace {
 
 // Queue time postpones the deadline, and so does the wait for a server's CPU. A volume with little backlog
 // cannot have caused the queue, so its write gets no more time after the queue than it spent in it, and only
-// while the server reports.
-MonotonicTime GetQueuedDeadline(const BlockedWriteEvidence& evidence, Duration survivor_lag) {
+// while the overload is confirmed or the survivor shares it.
+MonotonicTime GetQueuedDeadline(const BlockedWriteEvidence& evidence,
+                                const BlockedWriteEvidence::Survivor& survivor) {
   const Duration queue_time = std::max<Duration>(evidence.queue_end_time - evidence.send_time, 0s);
   const MonotonicTime postponed_deadline = evidence.request_deadline + queue_time - kQueueAllowance;
   // The last writes of a long backlog are few, but have been queued for longer than any ejection could save.
@@ -18,10 +19,10 @@ MonotonicTime GetQueuedDeadline(const BlockedWriteEvidence& evidence, Duration s
   const MonotonicTime deadline =
       is_backlogged ? std::max(postponed_deadline, evidence.queue_end_time + kHealthyLatency + kHealthyPause)
                     : std::min({postponed_deadline, evidence.send_time + 2 * queue_time,
-                                evidence.report_time + kMaxReportGap});
+                                survivor.has_queue ? MonotonicTime::max() : evidence.overload_end_time});
   // Such a volume keeps its 2 s if it has a replica on a server with CPU time to spare.
-  const bool is_lag_excused = is_backlogged || survivor_lag > 0s;
-  const Duration lag = is_lag_excused ? std::max(evidence.server_lag, survivor_lag) : 0s;
+  const bool is_lag_excused = is_backlogged || (survivor.server_lag > 0s && evidence.is_server_lagging);
+  const Duration lag = is_lag_excused ? std::max(evidence.server_lag, survivor.server_lag) : 0s;
   return std::max(deadline, evidence.request_deadline) + kLagRoundCount * lag;
 }
 
@@ -30,7 +31,9 @@ MonotonicTime GetStallCommitTime(const BlockedWriteEvidence& evidence) {
   Duration timeout = kMaxLaggingSilenceTimeout;
   for (const BlockedWriteEvidence::Survivor& survivor : evidence.survivors)
     timeout = std::min(timeout, (kSilentLagRoundCount + 1) * survivor.server_lag);
-  return std::max({evidence.stall_time, evidence.grace_end_time, evidence.send_time + timeout});
+  return std::max(
+      std::min(std::max(evidence.stall_time, evidence.send_time + timeout), evidence.latest_stall_time),
+      evidence.grace_end_time);
 }
 
 }  // namespace
@@ -44,19 +47,13 @@ DecisionList ApplyEjectionRules(const BlockedWriteEvidence& evidence) {
     // A replica that makes progress is ejected only for a survivor that keeps up, and only if it lacks
     // capacity or no queue explains the wait.
     if (survivor.write_service_time > kHealthyLatency) continue;
-    const auto add_decision = [&](EjectionDecision::Cause cause, MonotonicTime deadline,
-                                  MonotonicTime evidence_time) {
-      const MonotonicTime commit_time =
-          std::max({deadline, evidence_time, survivor.last_late_reply_time + kHealthyLatency});
+    const auto add_decision = [&](EjectionDecision::Cause cause, MonotonicTime deadline) {
+      const MonotonicTime commit_time = std::max(deadline, survivor.last_late_reply_time + kHealthyLatency);
       decisions.push_back({cause, commit_time - kDeadlinePrepareLead, commit_time, survivor.mask});
     };
-    add_decision(EjectionDecision::Cause::kRequestDeadline, evidence.request_deadline,
-                 GetQueuedDeadline(evidence, survivor.server_lag));
-    if (survivor.capacity_loss_time && survivor.server_lag <= kMaxSurvivorLag) {
-      add_decision(
-          EjectionDecision::Cause::kLowCapacity, evidence.request_deadline - kCapacityDeadlineLead,
-          *survivor.capacity_loss_time + kCapacityConfirmation + kSilentLagRoundCount * evidence.server_lag);
-    }
+    add_decision(EjectionDecision::Cause::kRequestDeadline, GetQueuedDeadline(evidence, survivor));
+    if (survivor.is_faster && survivor.server_lag <= kMaxSurvivorLag)
+      add_decision(EjectionDecision::Cause::kLowCapacity, evidence.request_deadline - kCapacityDeadlineLead);
   }
   return decisions;
 }

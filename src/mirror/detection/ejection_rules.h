@@ -41,18 +41,20 @@ struct BlockedWriteEvidence {
     Duration write_service_time{};  // Of its oldest unanswered write, outside queues.
     MonotonicTime last_late_reply_time;
     Duration server_lag{};
-    // Since when the suspect has lacked capacity, if it does against this survivor.
-    std::optional<MonotonicTime> capacity_loss_time;
+    bool is_faster = false;  // The suspect's lack of capacity against it is confirmed.
+    bool has_queue = false;  // It has answered a write after over kHealthyLatency too, since `send_time`.
   };
 
   MonotonicTime send_time;
   MonotonicTime request_deadline;     // For a write that has waited in no queue.
   MonotonicTime stall_time;           // When the suspect's lack of progress counts as a stall.
   MonotonicTime earliest_stall_time;  // The same if its server confirms the stall from now on.
+  MonotonicTime latest_stall_time;    // The same under any lag.
   MonotonicTime grace_end_time;       // Until when the survivors' own stall excuses the suspect's.
   MonotonicTime queue_end_time;       // Until when the write is known to have been in a moving queue.
-  MonotonicTime report_time;          // Of the last load report.
+  MonotonicTime overload_end_time;    // See LoadEvidence::GetOverloadEndTime.
   Duration server_lag{};
+  bool is_server_lagging = false;  // It has stated a lag to any volume since `send_time`.
   bool has_write_backlog = false;  // The volume has enough writes outstanding to have caused that queue.
   absl::InlinedVector<Survivor, 2> survivors;
 };

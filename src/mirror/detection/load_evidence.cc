@@ -8,7 +8,6 @@
 namespace sidewinder {
 namespace {
 
-constexpr Duration kSampleLifetime = 4 * kLoadReportInterval;
 constexpr Duration kMaxGapAllowance = 5s;
 
 bool IsServerLoaded(const LoadSample& sample) {
@@ -18,7 +17,7 @@ bool IsServerLoaded(const LoadSample& sample) {
 }  // namespace
 
 bool LoadSample::IsCurrent(MonotonicTime current_time) const {
-  return std::chrono::abs(current_time - time) <= kSampleLifetime;
+  return std::chrono::abs(current_time - time) <= kLoadSampleLifetime;
 }
 
 std::optional<Throughput> GetRequiredPeerCapacity(const LoadSample& sample) {
@@ -27,11 +26,11 @@ std::optional<Throughput> GetRequiredPeerCapacity(const LoadSample& sample) {
 }
 
 bool LacksCapacity(const LoadSample& suspect, const LoadSample& peer) {
-  if (!suspect.IsCurrent(peer.time)) return false;
-  if (const auto required = GetRequiredPeerCapacity(suspect))
+  if (const auto required = GetRequiredPeerCapacity(suspect); required && suspect.IsCurrent(peer.time))
     return peer.min_device_capacity.Exceeds(*required);
   // A link or a CPU can be fast for an instant, so only what the peer is sustaining counts. The servers'
   // rates exclude that neighbours take the capacity, and the volume's own exclude that the host is the limit.
+  // A lossy link delays the reports too, so the last one stands.
   return suspect.has_path_backlog &&
          peer.server_writes.current.Exceeds(suspect.server_requests.current.Scale(kCapacityFactor)) &&
          peer.volume_writes.Exceeds(suspect.volume_writes.Scale(kCapacityFactor));
@@ -46,28 +45,34 @@ void LoadEvidence::RecordReply(uint64_t byte_count, bool is_write, MonotonicTime
   complete_group_start_time_ = group_start_time_;
 }
 
-void LoadEvidence::RecordSample(const LoadSample& sample, MonotonicTime wait_start) {
+void LoadEvidence::RecordSample(const LoadSample& sample) {
   sample_ = sample;
-  sample_.volume_writes = writes_.GetHistory(sample.time).GetCurrent();
-  // Receipts are requested only for late writes.
-  sample_.has_path_backlog = wait_start < sample.time - kLoadReportAge - kLoadReportInterval &&
-                             receipt_time_ < sample.time - kHealthyPause;
   if (sample.max_device_capacity || IsServerLoaded(sample)) congestion_time_ = sample.time;
 }
 
-// At a few operations per second, single reports miss the evidence. That does not undo a confirmation.
-void LoadEvidence::RecordComparison(bool lacks_capacity, MonotonicTime current_time) {
-  capacity_loss_time_ = GetCapacityLossTime(current_time);
-  if (lacks_capacity) {
-    capacity_loss_time_ = capacity_loss_time_.value_or(current_time);
-    comparison_time_ = current_time;
-  } else if (capacity_loss_time_ && comparison_time_ < *capacity_loss_time_ + kCapacityConfirmation) {
-    capacity_loss_time_.reset();
-  }
+void LoadEvidence::RecordHostMeasurements(MonotonicTime wait_start, MonotonicTime current_time) {
+  sample_.volume_writes = writes_.GetHistory(current_time).GetCurrent();
+  // Receipts are requested only for late writes.
+  sample_.has_path_backlog = wait_start < current_time - kLoadReportAge - kLoadReportInterval &&
+                             receipt_time_ < current_time - kHealthyPause;
 }
 
-std::optional<MonotonicTime> LoadEvidence::GetCapacityLossTime(MonotonicTime current_time) const {
-  return current_time - comparison_time_ <= kSampleLifetime ? capacity_loss_time_ : std::nullopt;
+void LoadEvidence::RecordComparison(ReplicaMask faster_mask, Duration server_lag,
+                                    MonotonicTime current_time) {
+  const Duration confirmation = kCapacityConfirmation + kSilentLagRoundCount * server_lag;
+  capacity_lack_.AddSample(faster_mask != 0, confirmation + kLoadSampleLifetime, current_time);
+  capacity_lack_end_time_ = capacity_lack_.GetExpiryTime(confirmation);
+  if (faster_mask != 0) faster_mask_ = faster_mask;
+
+  const bool is_path_saturated = !kMinServerCapacity.Exceeds(sample_.server_requests.current) &&
+                                 sample_.time - GetQueueEndTime() <= kMaxReportGap;
+  const bool is_saturated =
+      sample_.IsCurrent(current_time) && (sample_.max_device_capacity || is_path_saturated);
+  overload_.AddSample(is_saturated && faster_mask == 0, 2 * kCapacityConfirmation, current_time);
+}
+
+ReplicaMask LoadEvidence::GetFasterMask(MonotonicTime current_time) const {
+  return current_time < capacity_lack_end_time_ ? faster_mask_ : 0;
 }
 
 // A write is behind the volume's own data while the stream keeps delivering full frames. Once the server has

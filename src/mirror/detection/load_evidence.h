@@ -3,6 +3,8 @@
 #include <optional>
 
 #include "base/throughput_meter.h"
+#include "mirror/detection/evidence_counter.h"
+#include "mirror/membership/attach_decision.h"
 
 namespace sidewinder {
 
@@ -10,7 +12,7 @@ namespace sidewinder {
 // capacity therefore cannot deliver more than four times both.
 inline constexpr double kCapacityFactor = 4;
 
-// A server's pb::LoadReport, and what the host itself measured when it arrived.
+// A server's pb::LoadReport, and what the host itself has measured since.
 struct LoadSample {
   bool IsCurrent(MonotonicTime current_time) const;
 
@@ -44,16 +46,21 @@ class LoadEvidence {
   void RecordDisconnect() { congestion_time_ = {}; }
   // Of the write that was answered last.
   void RecordQueueTime(Duration queue_time) { last_queue_time_ = queue_time; }
-  // Fills in what the host has measured. `wait_start` is when the oldest unanswered write was sent.
-  void RecordSample(const LoadSample& sample, MonotonicTime wait_start);
-  // Takes the result of LacksCapacity against all peers, whenever it may have changed.
-  void RecordComparison(bool lacks_capacity, MonotonicTime current_time);
+  void RecordSample(const LoadSample& sample);
+  // These two follow each report of any replica. `wait_start` is when the oldest unanswered write was sent.
+  void RecordHostMeasurements(MonotonicTime wait_start, MonotonicTime current_time);
+  // `faster_mask` has the peers for which LacksCapacity holds.
+  void RecordComparison(ReplicaMask faster_mask, Duration server_lag, MonotonicTime current_time);
 
   const LoadSample& sample() const { return sample_; }
   // Returns until when the unanswered writes are known to have waited in a queue that moves.
   MonotonicTime GetQueueEndTime() const;
-  // Since when the comparisons have found a lack of capacity.
-  std::optional<MonotonicTime> GetCapacityLossTime(MonotonicTime current_time) const;
+  // Returns until when the reports confirm that the replica is saturated, at a capacity like that of its
+  // peers.
+  MonotonicTime GetOverloadEndTime() const { return overload_.GetExpiryTime(kCapacityConfirmation); }
+  bool MayLackCapacity(MonotonicTime current_time) const { return capacity_lack_.HasEvidence(current_time); }
+  // Returns the peers against which a lack of capacity is confirmed.
+  ReplicaMask GetFasterMask(MonotonicTime current_time) const;
 
  private:
   LoadSample sample_;
@@ -65,8 +72,10 @@ class LoadEvidence {
   uint64_t group_byte_count_ = 0;
   MonotonicTime group_start_time_;
   MonotonicTime complete_group_start_time_;
-  std::optional<MonotonicTime> capacity_loss_time_;
-  MonotonicTime comparison_time_;  // Of the last one that found a lack of capacity.
+  EvidenceCounter overload_;
+  EvidenceCounter capacity_lack_;
+  MonotonicTime capacity_lack_end_time_;
+  ReplicaMask faster_mask_ = 0;  // The last that was not empty.
 };
 
 }  // namespace sidewinder

@@ -50,6 +50,7 @@ Duration ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime curre
   load_.RecordQueueTime(latency - service_time);
   peak_reply_latency_.AddSample(service_time, current_time);
   if (service_time > kHealthyLatency) last_late_reply_time_ = current_time;
+  if (latency > kHealthyLatency) last_slow_reply_time_ = current_time;
   return latency - service_time;
 }
 
@@ -83,6 +84,15 @@ MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start) const {
       std::max(idle_start, first_observation_time_ - kMaxObservationDelay) + stall_timeout_ + lag;
   return last_observation_time_ >= confirmed_time - kMaxObservationAge ? std::min(confirmed_time, silent_time)
                                                                        : silent_time;
+}
+
+// Polls are sequential, so the thread that answers one this late has handled its completions since the
+// previous.
+MonotonicTime ReplicaHealth::GetLatestStallTime(MonotonicTime wait_start,
+                                                MonotonicTime lagging_reply_time) const {
+  const MonotonicTime idle_start = std::max(wait_start, last_write_progress_time_);
+  const bool is_confirmed = last_observation_time_ >= idle_start + stall_timeout_;
+  return (is_confirmed ? idle_start : std::max(idle_start, lagging_reply_time)) + kMaxStallDetectionTime;
 }
 
 }  // namespace sidewinder

@@ -38,6 +38,8 @@ class ReplicaHealth {
   MonotonicTime GetEarliestStallTime(MonotonicTime wait_start) const {
     return std::max(wait_start, last_write_progress_time_) + stall_timeout_;
   }
+  // Bounds GetStallTime under any lag. `lagging_reply_time` is from LaggingServers.
+  MonotonicTime GetLatestStallTime(MonotonicTime wait_start, MonotonicTime lagging_reply_time) const;
   // By how much the server's thread has recently run late, beyond what the timeouts have room for.
   Duration GetServerLag(MonotonicTime time) const {
     return std::max<Duration>(server_lag_.GetPeak(time) - kToleratedServerLag, 0s);
@@ -66,6 +68,8 @@ class ReplicaHealth {
   MonotonicTime resume_time() const { return resume_time_; }
   // When a write that exceeded kHealthyLatency outside queues was last answered.
   MonotonicTime last_late_reply_time() const { return last_late_reply_time_; }
+  // The same, queues included.
+  MonotonicTime last_slow_reply_time() const { return last_slow_reply_time_; }
 
  private:
   const Duration stall_timeout_;
@@ -73,6 +77,7 @@ class ReplicaHealth {
   MonotonicTime last_read_progress_time_;
   MonotonicTime resume_time_;
   MonotonicTime last_late_reply_time_;
+  MonotonicTime last_slow_reply_time_;
   Duration silent_pause_{};
   Duration last_read_latency_{};
   MonotonicTime answered_read_send_time_;

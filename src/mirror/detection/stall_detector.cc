@@ -86,22 +86,26 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
   const MonotonicTime send_time =
       context_.attach.HasDelayed(arrival_time) ? write.submit_time : context_.GetSendTime(write.submit_time);
   const LoadEvidence& load = replica.health.load();
-  BlockedWriteEvidence evidence{.send_time = send_time,
-                                .request_deadline = std::max(arrival_time + context_.config.request_deadline,
-                                                             send_time + GetMinReplyTimeout(arrival_time)),
-                                .stall_time = replica.health.GetStallTime(send_time),
-                                .earliest_stall_time = replica.health.GetEarliestStallTime(write.submit_time),
-                                .grace_end_time = GetGraceEnd(survivor_mask),
-                                .queue_end_time = load.GetQueueEndTime(),
-                                .report_time = load.sample().time,
-                                .server_lag = replica.health.GetServerLag(context_.clock.GetTime()),
-                                .has_write_backlog = replica.link.HasWriteBacklog()};
-  const std::optional<MonotonicTime> loss_time = load.GetCapacityLossTime(context_.clock.GetTime());
+  const MonotonicTime lagging_reply_time = replica.link.GetLaggingReplyTime();
+  BlockedWriteEvidence evidence{
+      .send_time = send_time,
+      .request_deadline = std::max(arrival_time + context_.config.request_deadline,
+                                   send_time + GetMinReplyTimeout(arrival_time)),
+      .stall_time = replica.health.GetStallTime(send_time),
+      .earliest_stall_time = replica.health.GetEarliestStallTime(write.submit_time),
+      .latest_stall_time = replica.health.GetLatestStallTime(send_time, lagging_reply_time),
+      .grace_end_time = GetGraceEnd(survivor_mask),
+      .queue_end_time = load.GetQueueEndTime(),
+      .overload_end_time = load.GetOverloadEndTime(),
+      .server_lag = replica.health.GetServerLag(context_.clock.GetTime()),
+      .is_server_lagging = lagging_reply_time > send_time,
+      .has_write_backlog = replica.link.HasWriteBacklog()};
+  const ReplicaMask faster_mask = load.GetFasterMask(context_.clock.GetTime());
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
-    const bool is_faster = loss_time && LacksCapacity(load.sample(), survivor->health.load().sample());
     evidence.survivors.push_back(
         {survivor->mask(), survivor->link.GetWriteServiceTime(), survivor->health.last_late_reply_time(),
-         survivor->health.GetCurrentServerLag(), is_faster ? loss_time : std::nullopt});
+         survivor->health.GetCurrentServerLag(), (faster_mask & survivor->mask()) != 0,
+         survivor->health.last_slow_reply_time() > send_time});
   }
   return evidence;
 }

@@ -45,6 +45,10 @@ inline constexpr Duration kToleratedServerLag = 40ms;
 inline constexpr int kLagRoundCount = 8;
 inline constexpr int kSilentLagRoundCount = 3;
 inline constexpr Duration kMaxLaggingSilenceTimeout = 5s;
+// No lag postpones a stall beyond this, unless the server keeps answering other volumes and has yet to
+// confirm it.
+inline constexpr Duration kMaxStallDetectionTime = kDefaultRequestDeadline;
+static_assert(kMaxSilenceTimeout <= kMaxStallDetectionTime && kMaxStallTimeout <= kMaxStallDetectionTime);
 // A replica whose server lags more than this has no capacity to spare.
 inline constexpr Duration kMaxSurvivorLag = 60ms;
 
@@ -52,7 +56,8 @@ inline constexpr Duration kMaxSurvivorLag = 60ms;
 inline constexpr Duration kLoadReportAge = 450ms;
 inline constexpr Duration kLoadReportInterval = 100ms;
 inline constexpr Duration kMaxReportGap = kLoadReportInterval + kMinSecondTimeout;
-// A lack of capacity must last this long, which a healthy pause does not.
+inline constexpr Duration kLoadSampleLifetime = 4 * kLoadReportInterval;
+// An overload or a lack of capacity must last this long, which a healthy pause and the burst after it do not.
 inline constexpr Duration kCapacityConfirmation = 500ms;
 static_assert(kCapacityConfirmation > kHealthyPause + RateHistory::kInterval);
 // The ejection is then complete by the request deadline.

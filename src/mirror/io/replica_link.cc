@@ -60,6 +60,7 @@ void ReplicaLink::Advance() {
 void ReplicaLink::Connect() {
   const pb::ReplicaLocation& location = replica_.location();
   const DiskEndpoint endpoint{location.data_address(), location.server(), location.disk_id()};
+  lagging_reply_time_ = &context_.environment.lagging_servers.GetReplyTime(location.server());
   RequestChannel::Owner& owner = *this;
   for (auto* channel : {&stream_channel_, &control_channel_}) {
     *channel = std::make_unique<RequestChannel>(context_.environment.network.Connect(endpoint),
@@ -158,6 +159,7 @@ void ReplicaLink::AwaitRecordReceipt(ReplyCallback callback) {
 
 void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) {
   replica_.health.RecordServerLag(reply.header.server_lag * kServerLagUnit, context_.clock.GetTime());
+  if (reply.header.server_lag != 0) *lagging_reply_time_ = context_.environment.loop.GetTime();
   if (is_polling_) {
     pause_before_silence_ = context_.clock.GetTotalPause();
     replica_.health.SetSilentPause(0s);
@@ -320,13 +322,16 @@ void ReplicaLink::RecordLoadReport(const pb::LoadReport& report) {
                     .server_requests = DecodeRecentThroughput(report.server_requests())};
   if (report.has_max_device_capacity())
     sample.max_device_capacity = DecodeThroughput(report.max_device_capacity());
-  replica_.health.load().RecordSample(sample, GetWriteWaitStart());
+  replica_.health.load().RecordSample(sample);
+  for (Replica* replica : context_.replicas.Select())
+    replica->health.load().RecordHostMeasurements(replica->link.GetWriteWaitStart(), sample.time);
   for (Replica* suspect : context_.replicas.Select()) {
     LoadEvidence& load = suspect->health.load();
     const ReplicaMask faster_mask = context_.replicas.GetMask([&](const Replica& peer) {
-      return &peer != suspect && peer.IsInSync() && LacksCapacity(load.sample(), peer.health.load().sample());
+      return &peer != suspect && peer.IsInSync() && peer.health.load().sample().IsCurrent(sample.time) &&
+             LacksCapacity(load.sample(), peer.health.load().sample());
     });
-    load.RecordComparison(faster_mask != 0, sample.time);
+    load.RecordComparison(faster_mask, suspect->health.GetServerLag(sample.time), sample.time);
   }
 }
 
@@ -381,6 +386,11 @@ bool ReplicaLink::IsStalled() const {
   const MonotonicTime wait_start = GetWriteWaitStart();
   return wait_start != MonotonicTime::max() &&
          context_.clock.GetTime() >= replica_.health.GetStallTime(context_.GetSendTime(wait_start));
+}
+
+MonotonicTime ReplicaLink::GetLaggingReplyTime() const {
+  return lagging_reply_time_ != nullptr ? lagging_reply_time_->load() - context_.clock.GetTotalPause()
+                                        : MonotonicTime{};
 }
 
 bool ReplicaLink::HasWriteBacklog() const {

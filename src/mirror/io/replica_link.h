@@ -46,6 +46,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   Duration GetOldestRequestAge(CreditClass credit_class) const;
   // The age of the oldest write, without its time in queues.
   Duration GetWriteServiceTime() const;
+  // See LaggingServers. Returns a time of the mirror's clock.
+  MonotonicTime GetLaggingReplyTime() const;
   // True if the unanswered writes are several times what a connection holds.
   bool HasWriteBacklog() const;
   int CountRequests(CreditClass credit_class) const {
@@ -86,6 +88,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   Replica& replica_;
   std::unique_ptr<RequestChannel> stream_channel_;
   std::unique_ptr<RequestChannel> control_channel_;
+  std::atomic<MonotonicTime>* lagging_reply_time_ = nullptr;  // Set by Connect.
   pb::StreamId stream_;
   WriteMark progress_mark_;  // Of the last reply that counted as write progress.
   absl::Status last_error_;

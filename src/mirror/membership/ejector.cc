@@ -38,6 +38,7 @@ void Ejector::HandleConflict(const Suspect& suspect) {
       context_.clock.CheckDeadline(std::max(suspect.decision.commit_time,
                                             membership_.GetProposalTime() + context_.config.stall_timeout))) {
     failed_survivor_mask_ = mask;
+    unresponsive_mask_ = 0;  // They were late only in comparison with that survivor.
     context_.clock.WakeNow();
   }
 }

@@ -12,8 +12,8 @@ SimulatedAttachment::SimulatedAttachment(World& world, SimulatedHost& host, Simu
       state_file_(state_file),
       volume_id_(state_file.content().assignment().layout().volume_id()),
       client_(world, host, state_file),
-      attachment_(world.config().mirror, {host.loop(), host.network(), state_file, client_, client_, *this}) {
-}
+      attachment_(world.config().mirror, {host.loop(), host.network(), host.lagging_servers(), state_file,
+                                          client_, client_, *this}) {}
 
 SimulatedAttachment::~SimulatedAttachment() {
   world_.guest(volume_id_).Disconnect(*this);

@@ -15,6 +15,7 @@ class SimulatedHost final : public SimulatedNode {
 
   // Change them only while the host is down.
   StateFiles& state_files() { return state_files_; }
+  LaggingServers& lagging_servers() { return lagging_servers_; }
   // Returns null if the volume is not attached.
   SimulatedAttachment* FindAttachment(VolumeId volume_id);
 
@@ -34,6 +35,7 @@ class SimulatedHost final : public SimulatedNode {
   void SendHeartbeat();
 
   StateFiles state_files_;
+  LaggingServers lagging_servers_;
   std::map<VolumeId, SimulatedAttachment> attachments_;
 };
 

@@ -60,10 +60,11 @@ struct AttachmentTest : testing::Test, AttachmentHandler {
   SimulatedLoop loop{scheduler};
   SimulatedNetwork network{scheduler};
   NetworkNode node{network, loop, "host0"};
+  LaggingServers lagging_servers;
   MemoryStateFile state_file;
   testing::NiceMock<MockClient> client;
   std::unique_ptr<Attachment> attachment = std::make_unique<Attachment>(
-      MirrorConfig(), AttachmentEnvironment{loop, node, state_file, client, client, *this});
+      MirrorConfig(), AttachmentEnvironment{loop, node, lagging_servers, state_file, client, client, *this});
   absl::Status socket_status;
   bool is_listening = false;
   int resize_count = 0;

@@ -70,7 +70,8 @@ struct HostServiceTest : testing::Test {
   FailoverClient controllers{transport, {controller_port.address}, Role::kController};
   RpcResources rpc{.host_name = "host0", .transport = transport, .controllers = controllers};
   ReportQueue reports;
-  const HostContext context{config, state_directory, *connector, rpc, reports};
+  LaggingServers lagging_servers;
+  const HostContext context{config, state_directory, *connector, rpc, reports, lagging_servers};
   AttachmentRegistry registry{context};
   HostService service{registry};
   const std::unique_ptr<RpcServer> server = transport.StartServer(host_port.address, {&service}).value();

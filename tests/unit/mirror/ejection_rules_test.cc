@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "mirror/detection/load_evidence.h"
+#include "mirror/detection/replica_health.h"
 
 namespace sidewinder {
 namespace {
@@ -15,6 +15,7 @@ BlockedWriteEvidence CreateLateWriteEvidence() {
           .request_deadline = kBlockedWriteTime + 1700ms,
           .stall_time = kBlockedWriteTime + 60s,
           .earliest_stall_time = kBlockedWriteTime + 60s,
+          .latest_stall_time = kBlockedWriteTime + 60s,
           .survivors = {{.mask = 1}}};
 }
 
@@ -28,19 +29,26 @@ void ExpectDecision(const BlockedWriteEvidence& evidence, EjectionDecision::Caus
 TEST(EjectionRulesTest, OnlyTimeOutsideQueuesCounts) {
   BlockedWriteEvidence evidence = CreateLateWriteEvidence();
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 1700ms);
-  evidence.queue_end_time = evidence.report_time = kBlockedWriteTime + 1s;
+  evidence.queue_end_time = evidence.overload_end_time = kBlockedWriteTime + 1s;
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 1700ms);
-  evidence.report_time = kBlockedWriteTime + 1900ms;
+  evidence.overload_end_time = kBlockedWriteTime + 2350ms;
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2s);
   evidence.has_write_backlog = true;
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2500ms);
 }
 
+TEST(EjectionRulesTest, QueueAtTheSurvivorNeedsNoConfirmedOverload) {
+  BlockedWriteEvidence evidence = CreateLateWriteEvidence();
+  evidence.queue_end_time = kBlockedWriteTime + 1s;
+  evidence.survivors[0].has_queue = true;
+  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2s);
+}
+
 TEST(EjectionRulesTest, ConfirmedLackOfCapacityOverridesTheQueue) {
   BlockedWriteEvidence evidence = CreateLateWriteEvidence();
-  evidence.queue_end_time = evidence.report_time = kBlockedWriteTime + 10s;
-  evidence.survivors[0].capacity_loss_time = kBlockedWriteTime + 1500ms;
-  ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 2s);
+  evidence.queue_end_time = evidence.overload_end_time = kBlockedWriteTime + 10s;
+  evidence.survivors[0].is_faster = true;
+  ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 1600ms);
 }
 
 TEST(EjectionRulesTest, LagOfEitherServerIsQueueTime) {
@@ -49,12 +57,18 @@ TEST(EjectionRulesTest, LagOfEitherServerIsQueueTime) {
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 1700ms);
   evidence.has_write_backlog = true;
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2500ms);
-  evidence.survivors[0].capacity_loss_time = kBlockedWriteTime;
+  evidence.survivors[0].is_faster = true;
   ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 1600ms);
-  evidence.survivors[0].capacity_loss_time = kBlockedWriteTime + 1s;
-  ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 1800ms);
   evidence.survivors[0].server_lag = 200ms;
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 3300ms);
+}
+
+TEST(EjectionRulesTest, QuietVolumeWaitsOnlyIfBothServersLag) {
+  BlockedWriteEvidence evidence = CreateLateWriteEvidence();
+  evidence.survivors[0].server_lag = 100ms;
+  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 1700ms);
+  evidence.is_server_lagging = true;
+  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2500ms);
 }
 
 TEST(EjectionRulesTest, LaggingSurvivorPostponesAStall) {
@@ -62,13 +76,37 @@ TEST(EjectionRulesTest, LaggingSurvivorPostponesAStall) {
   evidence.stall_time = kBlockedWriteTime + 1s;
   ExpectDecision(evidence, EjectionDecision::Cause::kNoProgress, 1s);
   evidence.survivors[0].server_lag = 500ms;
+  evidence.is_server_lagging = true;
   ExpectDecision(evidence, EjectionDecision::Cause::kNoProgress, 2s);
+  evidence.latest_stall_time = kBlockedWriteTime + 1700ms;
+  ExpectDecision(evidence, EjectionDecision::Cause::kNoProgress, 1700ms);
+}
+
+TEST(LatestStallTimeTest, OnlyRepliesToOtherVolumesPostponeAnUnconfirmedStall) {
+  ReplicaHealth health(500ms);
+  EXPECT_EQ(health.GetLatestStallTime(kBlockedWriteTime, {}), kBlockedWriteTime + 1700ms);
+  EXPECT_EQ(health.GetLatestStallTime(kBlockedWriteTime, kBlockedWriteTime + 1s), kBlockedWriteTime + 2700ms);
+  health.RecordObservation(/*round_trip=*/500ms, kBlockedWriteTime + 1s);
+  EXPECT_EQ(health.GetLatestStallTime(kBlockedWriteTime, kBlockedWriteTime + 1s), kBlockedWriteTime + 1700ms);
+}
+
+TEST(EvidenceCounterTest, SingleSamplesNeitherResetNorConfirm) {
+  EvidenceCounter mostly_true;
+  EvidenceCounter alternating;
+  MonotonicTime time = kBlockedWriteTime;
+  for (int index = 0; index < 11; ++index) {
+    time += 100ms;
+    mostly_true.AddSample(index % 4 != 3, 1s, time);
+    alternating.AddSample(index % 2 == 0, 1s, time);
+  }
+  EXPECT_EQ(mostly_true.GetExpiryTime(500ms), time + 200ms);
+  EXPECT_EQ(alternating.GetExpiryTime(500ms), MonotonicTime{});
 }
 
 TEST(EjectionRulesTest, EndOfALongBacklogGetsAHealthyServiceTime) {
   BlockedWriteEvidence evidence = CreateLateWriteEvidence();
   evidence.request_deadline = kBlockedWriteTime + 1s;
-  evidence.queue_end_time = evidence.report_time = kBlockedWriteTime + 10s;
+  evidence.queue_end_time = evidence.overload_end_time = kBlockedWriteTime + 10s;
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 11300ms);
 }
 

@@ -44,9 +44,9 @@ TEST(LossyLinkTest, QuietVolumeWaitsUnderTwoSeconds) {
 }
 
 TEST(LossyLinkTest, BacklogDoesNotExcuseTheLoss) {
-  for (uint64_t seed = 1; seed <= 4; ++seed) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
     size_t ejection_count = 0;
-    RunOnLossyLink(seed, 1000, ejection_count);
+    EXPECT_LT(RunOnLossyLink(seed, 1000, ejection_count) / 1ms, 2000) << seed;
     EXPECT_GT(ejection_count, 0U) << seed;
   }
 }

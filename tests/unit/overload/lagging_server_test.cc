@@ -1,0 +1,49 @@
+#include <gmock/gmock.h>
+
+#include "tests/simulation/overload/queued_load.h"
+#include "tests/simulation/world/trace.h"
+#include "tests/simulation/world/world.h"
+
+namespace sidewinder {
+namespace {
+
+// Both servers run for 60 ms of every 550, beside a busy volume. Then `freeze_server` is applied to server1.
+void ExpectBoundedWaitBesideLaggingSurvivor(const std::function<void(SimulatedServer&)>& freeze_server) {
+  constexpr Duration kFreezeTime = 4s;
+  constexpr Duration kPeriod = 550ms;
+  ConfigureTrace(spdlog::level::err);
+  World world({.disks_per_server = 1,
+               .host_count = 1,
+               .volume_count = 2,
+               .volume_size = 128 * kMiB,
+               .medium = {.size = 16 * kGiB},
+               .checks_timing = false});
+  world.RunFor(2s);
+  QueuedLoad quiet_load(world.scheduler(), world.guests().front(), {kBlockSize, 1, 1024, 30});
+  QueuedLoad busy_load(world.scheduler(), world.guests().back(), {kBlockSize, 1, 1024, 1000});
+  for (Duration time{}; time < 2 * kFreezeTime; time += 1ms) {
+    for (SimulatedServer& server : world.servers()) server.SetPaused(time % kPeriod >= 60ms);
+    if (time >= kFreezeTime) freeze_server(world.servers()[1]);
+    quiet_load.Advance(/*is_active=*/true);
+    busy_load.Advance(/*is_active=*/true);
+    world.RunFor(1ms);
+  }
+  EXPECT_EQ(world.violation(), "");
+  EXPECT_LT(quiet_load.GetWaitQuantile(1) / 1ms, 2000);
+  std::vector<std::string> ejected_servers;
+  for (const MirrorEvent& event : world.mirror_events()) {
+    if (event.kind == MirrorEvent::Kind::kEjected) ejected_servers.push_back(event.server);
+  }
+  EXPECT_THAT(ejected_servers, testing::ElementsAre("server1", "server1"));
+}
+
+TEST(LaggingServerTest, StoppedPeerCostsUnderTwoSeconds) {
+  ExpectBoundedWaitBesideLaggingSurvivor([](SimulatedServer& server) { server.SetPaused(true); });
+}
+
+TEST(LaggingServerTest, FrozenPeerDiskCostsUnderTwoSeconds) {
+  ExpectBoundedWaitBesideLaggingSurvivor([](SimulatedServer& server) { server.SetFault(FreezeFault{}); });
+}
+
+}  // namespace
+}  // namespace sidewinder
