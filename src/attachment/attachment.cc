@@ -235,4 +235,11 @@ VolumeCounters Attachment::GetCounters() const {
   return counters;
 }
 
+bool HasReachedMode(const pb::AttachmentStatus& status) {
+  const pb::AttachmentStatus::State state = status.state();
+  if (status.assignment().mode() == pb::ATTACHMENT_MODE_STANDBY)
+    return state == pb::AttachmentStatus::STANDBY;
+  return state != pb::AttachmentStatus::OPENING && state != pb::AttachmentStatus::STOPPED;
+}
+
 }  // namespace sidewinder

@@ -11,6 +11,9 @@
 
 namespace sidewinder {
 
+// True once an owner has finished opening the volume, or a standby has released it.
+bool HasReachedMode(const pb::AttachmentStatus& status);
+
 // One volume on one host: starts and releases the mirror as the assignment requires. Performs no I/O itself.
 // A guest request passes through RateLimiter, MigrationRouter, RequestTracker and Mirror.
 // Destroying an attachment is equivalent to a crash of the daemon.

@@ -12,27 +12,11 @@ bool IsAssignedHost(const pb::VolumeRecord& volume, const std::string& host) {
   return host == volume.owner_host() || host == volume.standby_host();
 }
 
-absl::StatusOr<std::unique_ptr<AccessAuthority>> AccessAuthority::Start(const std::optional<TlsConfig>& tls,
-                                                                        const FleetCache& cache) {
-  std::unique_ptr<AccessAuthority> authority(new AccessAuthority(tls, cache));
-  SW_RETURN_IF_ERROR(authority->LoadFiles());
-  return authority;
-}
-
-AccessAuthority::AccessAuthority(const std::optional<TlsConfig>& tls, const FleetCache& cache)
-    : cache_(cache),
-      signer_(tls ? std::make_unique<GrantSigner>(*tls) : nullptr),
-      verifier_(tls ? std::make_unique<GrantVerifier>(tls->ca_file) : nullptr),
-      thread_([this] { return Refresh(); }) {}
-
-absl::Status AccessAuthority::LoadFiles() {
-  if (!signer_) return absl::OkStatus();
-  SW_RETURN_IF_ERROR(verifier_->LoadFiles());
-  return signer_->LoadFiles();
-}
+AccessAuthority::AccessAuthority(std::unique_ptr<GrantKeys> keys, const FleetCache& cache)
+    : cache_(cache), keys_(std::move(keys)), thread_([this] { return Refresh(); }) {}
 
 Duration AccessAuthority::Refresh() {
-  LoadFiles().IgnoreError();  // The files do not match while they are being replaced.
+  if (keys_) keys_->LoadFiles().IgnoreError();  // The files do not match while they are being replaced.
   if (cache_.GetRevision() != 0) RefreshRevocationList().IgnoreError();
   return 1s;
 }
@@ -44,7 +28,7 @@ absl::Status AccessAuthority::RefreshRevocationList() const {
 }
 
 std::string AccessAuthority::SignGrant(const pb::VolumeRecord& volume) const {
-  return signer_ ? signer_->SignGrant(MakeAccessGrant(volume)) : "";
+  return keys_ ? keys_->SignGrant(MakeAccessGrant(volume)) : "";
 }
 
 void AccessAuthority::AddRevocations(uint64_t known_version, pb::HeartbeatReply& reply) const {
@@ -56,8 +40,8 @@ void AccessAuthority::AddRevocations(uint64_t known_version, pb::HeartbeatReply&
 
 void AccessAuthority::AddUpdates(const pb::HostHeartbeat& heartbeat, pb::HeartbeatReply& reply) const {
   AddRevocations(heartbeat.revocation_version(), reply);
-  if (!signer_) return;
-  const uint64_t signer_id = signer_->GetSignerId();
+  if (!keys_) return;
+  const uint64_t signer_id = keys_->GetSignerId();
   for (const pb::AttachmentStatus& attachment : heartbeat.status().attachments()) {
     if (!attachment.has_grant_signer_id() || attachment.grant_signer_id() == signer_id) continue;
     const VolumeId volume_id = attachment.assignment().layout().volume_id();
@@ -73,7 +57,7 @@ void AccessAuthority::AddUpdates(const pb::HostHeartbeat& heartbeat, pb::Heartbe
 
 void AccessAuthority::AddUpdates(const pb::ServerHeartbeat& heartbeat, pb::HeartbeatReply& reply) const {
   AddRevocations(heartbeat.revocation_version(), reply);
-  if (!signer_) return;
+  if (!keys_) return;
   const std::vector<SharedVolume> volumes = cache_.ReadIndex(
       [&](const FleetIndex& index) { return index.ListServerVolumes(heartbeat.registration().name()); });
   pb::AccessGrantList list;
@@ -89,8 +73,8 @@ bool AccessAuthority::IsAttachmentProven(const std::string& host,
                                          const pb::AttachmentStatus& attachment) const {
   const VolumeId volume_id = attachment.assignment().layout().volume_id();
   const SharedVolume volume = cache_.FindVolumeById(volume_id);
-  if (!verifier_ || (volume && IsAssignedHost(*volume, host))) return true;
-  const std::optional<pb::AccessGrant> grant = verifier_->VerifyGrant(attachment.signed_grant(), host);
+  if (!keys_ || (volume && IsAssignedHost(*volume, host))) return true;
+  const std::optional<pb::AccessGrant> grant = keys_->VerifyGrant(attachment.signed_grant(), host);
   return grant && grant->volume_id() == volume_id && attachment.generation() <= grant->generation() &&
          (!volume || GetGrantVersion(*grant) >= GetGrantVersion(MakeAccessGrant(*volume)));
 }

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "controller/grant_keys.h"
 #include "controller/periodic_thread.h"
 #include "controller/storage/fleet_cache.h"
 #include "policy/grants.h"
-#include "service/grant_signature.h"
 
 namespace sidewinder {
 
@@ -14,8 +14,8 @@ bool IsAssignedHost(const pb::VolumeRecord& volume, const std::string& host);
 // process's RevocationList equal to etcd's. In plaintext there are no grants. Thread-safe.
 class AccessAuthority {
  public:
-  static absl::StatusOr<std::unique_ptr<AccessAuthority>> Start(const std::optional<TlsConfig>& tls,
-                                                                const FleetCache& cache);
+  // `keys` is null in plaintext.
+  AccessAuthority(std::unique_ptr<GrantKeys> keys, const FleetCache& cache);
 
   // Must precede the authorization of a caller. Fails until the cache has been loaded once.
   absl::Status RefreshRevocationList() const;
@@ -30,15 +30,11 @@ class AccessAuthority {
   bool IsAttachmentProven(const std::string& host, const pb::AttachmentStatus& attachment) const;
 
  private:
-  AccessAuthority(const std::optional<TlsConfig>& tls, const FleetCache& cache);
-
-  absl::Status LoadFiles();
   Duration Refresh();
   void AddRevocations(uint64_t known_version, pb::HeartbeatReply& reply) const;
 
   const FleetCache& cache_;
-  const std::unique_ptr<GrantSigner> signer_;  // Both are null in plaintext.
-  const std::unique_ptr<GrantVerifier> verifier_;
+  const std::unique_ptr<GrantKeys> keys_;
   PeriodicThread thread_;
 };
 

@@ -6,7 +6,7 @@ namespace sidewinder {
 
 pb::Event MakeEvent(const EventFields& fields) {
   pb::Event event;
-  event.set_unix_microseconds(std::chrono::system_clock::now().time_since_epoch() / 1us);
+  event.set_unix_microseconds(GetExecutionEnvironment().GetUnixTime() / 1us);
   event.set_id(GetThreadRandom()());
   event.set_kind(fields.kind);
   event.set_volume(fields.volume);

@@ -105,7 +105,7 @@ absl::Status FleetView::WaitForPresence() const {
       return absl::UnavailableError("the controller has just started, and waits up to " +
                                     FormatDuration(delay) + " for the nodes' heartbeats");
     }
-    std::this_thread::sleep_for(kPresencePollInterval);
+    SleepFor(kPresencePollInterval);
   }
 }
 
@@ -122,7 +122,7 @@ void FleetView::ProbeServers(Topology& topology) const {
 std::vector<LiveVolume> FleetView::QueryOwners(const std::vector<SharedVolume>& volumes,
                                                const Topology& topology) const {
   std::vector<LiveVolume> results(volumes.size());
-  absl::flat_hash_map<std::string, absl::flat_hash_map<VolumeId, LiveVolume*>> results_by_host;
+  std::map<std::string, absl::flat_hash_map<VolumeId, LiveVolume*>> results_by_host;
   for (size_t index = 0; index < volumes.size(); ++index) {
     const SharedVolume& volume = results[index].record = volumes[index];
     if (!volume->owner_host().empty())

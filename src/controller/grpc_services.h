@@ -2,17 +2,14 @@
 
 #include <grpcpp/impl/codegen/service_type.h>
 
-#include "controller/context.h"
-#include "controller/controller_session.h"
-#include "controller/work_queue.h"
+#include "controller/controller.h"
 #include "service/rpc.h"
 
 namespace sidewinder {
 
 // The services of proto/admin.proto and proto/node.proto. The arguments must outlive them.
 std::unique_ptr<grpc::Service> CreateAdminService(const ControllerContext& context);
-std::unique_ptr<grpc::Service> CreateNodeService(const ControllerContext& context, ControllerSession& session,
-                                                 WorkQueue& reconciliation_queue);
+std::unique_ptr<grpc::Service> CreateNodeService(Controller& controller);
 
 template <typename Reply>
 grpc::Status FinishCall(absl::StatusOr<Reply> result, Reply* reply) {

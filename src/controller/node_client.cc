@@ -1,20 +1,15 @@
 #include "controller/node_client.h"
 
 #include <fmt/format.h>
-#include <grpcpp/channel.h>
 
 #include "base/status_macros.h"
 #include "controller/access_authority.h"
-#include "proto/access.grpc.pb.h"
-#include "proto/host.grpc.pb.h"
-#include "proto/server.grpc.pb.h"
-#include "service/rpc.h"
+#include "proto/access.pb.h"
+#include "proto/host.pb.h"
+#include "proto/server.pb.h"
 
 namespace sidewinder {
 namespace {
-
-using HostStub = pb::HostService::Stub;
-using ServerStub = pb::ServerService::Stub;
 
 // For calls that read a whole volume. Keepalive pings end them if the node stops.
 constexpr Duration kBulkTimeout = 30 * 24h;
@@ -39,55 +34,26 @@ std::string NodeClient::GetAddress(const Identity& node) const {
   });
 }
 
-absl::StatusOr<std::shared_ptr<grpc::Channel>> NodeClient::GetChannel(const Identity& node) {
+template <typename Reply>
+absl::StatusOr<Reply> NodeClient::CallNode(const Identity& node, NodeMethod method,
+                                           const google::protobuf::Message& request, Duration timeout) {
   const std::string address = GetAddress(node);
   if (address.empty()) return MakeNotFoundError(GetRoleName(node.role), node.name);
-  const std::pair key(node.role, node.name);
-  if (const std::lock_guard lock(mutex_); connections_[key].address == address) {
-    // A channel in back-off would fail the call without trying a node that has just restarted.
-    const std::shared_ptr<grpc::Channel>& channel = connections_[key].channel;
-    if (channel->GetState(/*try_to_connect=*/false) != GRPC_CHANNEL_TRANSIENT_FAILURE) return channel;
-  }
-  const std::shared_ptr<grpc::Channel> channel = transport_.CreateChannel(address, node.name);
-  const std::lock_guard lock(mutex_);
-  connections_[key] = {address, channel};
-  return channel;
-}
-
-template <typename Status, typename Stub, typename Request, typename Reply>
-absl::StatusOr<Reply> NodeClient::CallNode(Role role, const std::string& name,
-                                           Status (Stub::*method)(grpc::ClientContext*, const Request&,
-                                                                  Reply*),
-                                           const Request& request, Duration timeout) {
-  SW_ASSIGN_OR_RETURN(const auto channel, GetChannel({name, role}));
-  grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + timeout);
-  std::unique_lock lock(mutex_);
-  if (is_cancelled_) return absl::CancelledError("the controller is stopping");
-  active_contexts_.insert(&context);
-  lock.unlock();
   Reply reply;
-  absl::Status status = FromGrpcStatus((Stub(channel).*method)(&context, request, &reply));
-  if (status.ok()) status = CheckResponder(context, /*expected_name=*/"");
-  lock.lock();
-  active_contexts_.erase(&context);
-  lock.unlock();
+  const absl::Status status = transport_.SendCall({node, address, method, request, reply, timeout});
   if (status.ok()) return reply;
-  return absl::Status(status.code(), fmt::format("{} {}{}: {}", GetRoleName(role), name,
+  return absl::Status(status.code(), fmt::format("{} {}{}: {}", GetRoleName(node.role), node.name,
                                                  IsOutcomeUnknown(status) ? " does not answer" : "",
                                                  std::string(status.message())));
 }
 
-template <typename Method, typename Stub, typename Request>
-auto NodeClient::CallNode(const std::string& name, Method Stub::*method, const Request& request,
-                          Duration timeout) {
-  return CallNode(std::is_same_v<Stub, HostStub> ? Role::kHost : Role::kServer, name, method, request,
-                  timeout);
+absl::Status NodeClient::ChangeReplica(const std::string& server, NodeMethod method,
+                                       const google::protobuf::Message& request, Duration timeout) {
+  return CallNode<pb::ReplicaReply>({server, Role::kServer}, method, request, timeout).status();
 }
 
 absl::StatusOr<pb::Instance> NodeClient::GetInstance(const Identity& node) {
-  return CallNode(node.role, node.name, &pb::InstanceService::Stub::GetInstance, pb::GetInstanceRequest(),
-                  kQueryTimeout);
+  return CallNode<pb::Instance>(node, NodeMethod::kGetInstance, pb::GetInstanceRequest(), kQueryTimeout);
 }
 
 void NodeClient::SendGrant(const std::string& server, const pb::VolumeRecord& volume) {
@@ -95,19 +61,14 @@ void NodeClient::SendGrant(const std::string& server, const pb::VolumeRecord& vo
   if (!transport_.IsSecure() || volume.generation() == 0) return;
   pb::AccessGrantList request;
   *request.add_grants() = MakeAccessGrant(volume);
-  CallNode(Role::kServer, server, &pb::GrantService::Stub::ApplyGrants, request, kTimeout).IgnoreError();
+  CallNode<pb::ApplyGrantsReply>({server, Role::kServer}, NodeMethod::kApplyGrants, request, kTimeout)
+      .IgnoreError();
 }
 
 absl::StatusOr<pb::HostStatus> NodeClient::GetHostStatusWithGrants(const std::string& host) {
   pb::GetHostStatusRequest request;
   request.set_includes_grants(true);
-  return CallNode(host, &HostStub::GetHostStatus, request, kCommandTimeout);
-}
-
-bool NodeClient::IsHostConnected(const std::string& host) {
-  const std::lock_guard lock(mutex_);
-  const std::shared_ptr<grpc::Channel>& channel = connections_[{Role::kHost, host}].channel;
-  return channel && channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY;
+  return CallNode<pb::HostStatus>({host, Role::kHost}, NodeMethod::kGetHostStatus, request, kCommandTimeout);
 }
 
 bool NodeClient::ConnectToNextHost() {
@@ -121,17 +82,11 @@ bool NodeClient::ConnectToNextHost() {
   while (!unchecked_hosts_.empty()) {
     const std::string host = std::move(unchecked_hosts_.back());
     unchecked_hosts_.pop_back();
-    if (IsHostConnected(host)) continue;
+    if (transport_.IsConnected({host, Role::kHost})) continue;
     GetHostStatus(host, {}, kQueryTimeout).IgnoreError();
     return true;
   }
   return false;
-}
-
-void NodeClient::CancelCalls() {
-  const std::lock_guard lock(mutex_);
-  is_cancelled_ = true;
-  for (grpc::ClientContext* context : active_contexts_) context->TryCancel();
 }
 
 absl::StatusOr<pb::HostStatus> NodeClient::GetHostStatus(const std::string& host,
@@ -139,7 +94,7 @@ absl::StatusOr<pb::HostStatus> NodeClient::GetHostStatus(const std::string& host
                                                          Duration timeout) {
   pb::GetHostStatusRequest request;
   request.mutable_volume_ids()->Add(volume_ids.begin(), volume_ids.end());
-  return CallNode(host, &HostStub::GetHostStatus, request, timeout);
+  return CallNode<pb::HostStatus>({host, Role::kHost}, NodeMethod::kGetHostStatus, request, timeout);
 }
 
 absl::StatusOr<pb::AttachmentStatus> NodeClient::ApplyAssignment(const std::string& host,
@@ -149,7 +104,8 @@ absl::StatusOr<pb::AttachmentStatus> NodeClient::ApplyAssignment(const std::stri
   pb::ApplyAssignmentRequest request;
   *request.mutable_assignment() = std::move(assignment);
   request.set_wait_milliseconds(wait_time / 1ms);
-  return CallNode(host, &HostStub::ApplyAssignment, request, wait_time + kCommandTimeout);
+  return CallNode<pb::AttachmentStatus>({host, Role::kHost}, NodeMethod::kApplyAssignment, request,
+                                        wait_time + kCommandTimeout);
 }
 
 absl::Status NodeClient::RemoveAssignment(const std::string& host, VolumeId volume_id, uint64_t sequence,
@@ -157,7 +113,9 @@ absl::Status NodeClient::RemoveAssignment(const std::string& host, VolumeId volu
   pb::RemoveAssignmentRequest request;
   request.set_volume_id(volume_id);
   request.set_sequence(sequence);
-  return CallNode(host, &HostStub::RemoveAssignment, request, timeout).status();
+  return CallNode<pb::RemoveAssignmentReply>({host, Role::kHost}, NodeMethod::kRemoveAssignment, request,
+                                             timeout)
+      .status();
 }
 
 absl::StatusOr<pb::ScrubAttachmentReply> NodeClient::ScrubAttachment(const std::string& host,
@@ -166,18 +124,21 @@ absl::StatusOr<pb::ScrubAttachmentReply> NodeClient::ScrubAttachment(const std::
   pb::ScrubAttachmentRequest request;
   request.set_kept_replica_id(kept_replica_id);
   request.set_volume_id(volume_id);
-  return CallNode(host, &HostStub::ScrubAttachment, request, kBulkTimeout);
+  return CallNode<pb::ScrubAttachmentReply>({host, Role::kHost}, NodeMethod::kScrubAttachment, request,
+                                            kBulkTimeout);
 }
 
 absl::StatusOr<pb::ServerReport> NodeClient::GetServerReport(const std::string& server) {
-  return CallNode(server, &ServerStub::GetServerReport, pb::GetServerReportRequest(), kQueryTimeout);
+  return CallNode<pb::ServerReport>({server, Role::kServer}, NodeMethod::kGetServerReport,
+                                    pb::GetServerReportRequest(), kQueryTimeout);
 }
 
 absl::StatusOr<ServerInventory> NodeClient::ListReplicas(const std::string& server) {
   ServerInventory inventory;
   SW_ASSIGN_OR_RETURN(inventory.report, GetServerReport(server));
-  SW_ASSIGN_OR_RETURN(inventory.replicas, CallNode(server, &ServerStub::ListReplicas,
-                                                   pb::ListReplicasRequest(), kCommandTimeout));
+  SW_ASSIGN_OR_RETURN(inventory.replicas,
+                      CallNode<pb::ListReplicasReply>({server, Role::kServer}, NodeMethod::kListReplicas,
+                                                      pb::ListReplicasRequest(), kCommandTimeout));
   SW_ASSIGN_OR_RETURN(const pb::ServerReport later_report, GetServerReport(server));
   const auto get_mount_id = [](const pb::DiskReport& disk) { return disk.mark().mount_id(); };
   if (!std::ranges::equal(inventory.report.disks(), later_report.disks(), {}, get_mount_id, get_mount_id)) {
@@ -199,41 +160,42 @@ absl::Status NodeClient::CreateReplica(const pb::VolumeLayout& layout, const pb:
                                        bool is_replacement) {
   pb::ReplicaRequest request = MakeLabelledRequest(layout, replica);
   request.set_is_replacement(is_replacement);
-  SW_RETURN_IF_ERROR(
-      CallNode(replica.server(), &ServerStub::CreateReplica, request, kCommandTimeout).status());
+  SW_RETURN_IF_ERROR(ChangeReplica(replica.server(), NodeMethod::kCreateReplica, request));
   if (const SharedVolume volume = cache_.FindVolumeById(layout.volume_id()))
     SendGrant(replica.server(), *volume);
   return absl::OkStatus();
 }
 
 absl::Status NodeClient::SetReplicaLabel(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica) {
-  return CallNode(replica.server(), &ServerStub::SetReplicaLabel, MakeLabelledRequest(layout, replica),
-                  kCommandTimeout)
-      .status();
+  return ChangeReplica(replica.server(), NodeMethod::kSetReplicaLabel, MakeLabelledRequest(layout, replica));
 }
 
 absl::Status NodeClient::CopyReplica(ReplicaId source_replica_id, const pb::ReplicaLocation& target) {
   pb::CopyReplicaRequest request;
   request.set_source_replica_id(source_replica_id);
   *request.mutable_target() = MakeReplicaRequest(target);
-  return CallNode(target.server(), &ServerStub::CopyReplica, request, kBulkTimeout).status();
+  return ChangeReplica(target.server(), NodeMethod::kCopyReplica, request, kBulkTimeout);
 }
 
 absl::Status NodeClient::DeleteReplica(const pb::ReplicaLocation& replica,
                                        const pb::MembershipRecord& membership) {
   pb::ReplicaRequest request = MakeReplicaRequest(replica);
   *request.mutable_membership() = membership;
-  return CallNode(replica.server(), &ServerStub::DeleteReplica, request, kCommandTimeout).status();
+  return ChangeReplica(replica.server(), NodeMethod::kDeleteReplica, request);
 }
 
 absl::Status NodeClient::SetBackgroundLimit(const std::string& server, double background_fraction) {
   pb::BackgroundLimitRequest request;
   request.set_background_fraction(background_fraction);
-  return CallNode(server, &ServerStub::SetBackgroundLimit, request, kCommandTimeout).status();
+  return CallNode<pb::BackgroundLimitReply>({server, Role::kServer}, NodeMethod::kSetBackgroundLimit, request,
+                                            kCommandTimeout)
+      .status();
 }
 
 absl::Status NodeClient::SetDiskFault(const std::string& server, const pb::DiskFaultRequest& fault) {
-  return CallNode(server, &ServerStub::SetDiskFault, fault, kCommandTimeout).status();
+  return CallNode<pb::DiskFaultReply>({server, Role::kServer}, NodeMethod::kSetDiskFault, fault,
+                                      kCommandTimeout)
+      .status();
 }
 
 }  // namespace sidewinder

@@ -1,13 +1,9 @@
 #pragma once
 
-#include "absl/container/flat_hash_set.h"
+#include "controller/node_transport.h"
 #include "controller/storage/fleet_cache.h"
 #include "service/call_outcome.h"
 #include "service/identity.h"
-
-namespace grpc {
-class Channel;
-}  // namespace grpc
 
 namespace sidewinder {
 
@@ -25,7 +21,7 @@ class NodeClient {
   static constexpr Duration kQueryTimeout = 1s;
   static constexpr Duration kCommandTimeout = 4s;
 
-  NodeClient(const RpcTransport& transport, const FleetCache& cache) : transport_(transport), cache_(cache) {}
+  NodeClient(NodeTransport& transport, const FleetCache& cache) : transport_(transport), cache_(cache) {}
 
   absl::StatusOr<pb::Instance> GetInstance(const Identity& node);
 
@@ -60,36 +56,20 @@ class NodeClient {
   // Thousands of TLS handshakes would not fit into one volume list. Only one thread may call it.
   bool ConnectToNextHost();
 
-  // Makes current and future calls fail.
-  void CancelCalls();
-
  private:
-  struct Connection {
-    std::string address;
-    std::shared_ptr<grpc::Channel> channel;
-  };
-
-  // For a method of HostService or ServerService, which implies the role.
-  template <typename Method, typename Stub, typename Request>
-  auto CallNode(const std::string& name, Method Stub::*method, const Request& request, Duration timeout);
-  template <typename Status, typename Stub, typename Request, typename Reply>
-  absl::StatusOr<Reply> CallNode(Role role, const std::string& name,
-                                 Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
-                                 const Request& request, Duration timeout);
+  template <typename Reply>
+  absl::StatusOr<Reply> CallNode(const Identity& node, NodeMethod method,
+                                 const google::protobuf::Message& request, Duration timeout);
+  absl::Status ChangeReplica(const std::string& server, NodeMethod method,
+                             const google::protobuf::Message& request, Duration timeout = kCommandTimeout);
   // Returns "" for an unknown node.
   std::string GetAddress(const Identity& node) const;
-  absl::StatusOr<std::shared_ptr<grpc::Channel>> GetChannel(const Identity& node);
-  bool IsHostConnected(const std::string& host);
   pb::ReplicaRequest MakeLabelledRequest(const pb::VolumeLayout& layout,
                                          const pb::ReplicaLocation& replica) const;
 
-  const RpcTransport& transport_;
+  NodeTransport& transport_;
   const FleetCache& cache_;
   std::vector<std::string> unchecked_hosts_;  // Belongs to the caller of ConnectToNextHost.
-  std::mutex mutex_;
-  absl::flat_hash_map<std::pair<Role, std::string>, Connection> connections_;
-  absl::flat_hash_set<grpc::ClientContext*> active_contexts_;
-  bool is_cancelled_ = false;
 };
 
 }  // namespace sidewinder

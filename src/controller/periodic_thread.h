@@ -1,9 +1,6 @@
 #pragma once
 
-#include <functional>
-#include <thread>
-
-#include "service/wakeup_signal.h"
+#include "service/execution_environment.h"
 
 namespace sidewinder {
 
@@ -11,17 +8,21 @@ namespace sidewinder {
 // Declare it after the members that `run_once` uses.
 class PeriodicThread {
  public:
-  explicit PeriodicThread(std::function<Duration()> run_once)
-      : thread_([this, run_once = std::move(run_once)](const std::stop_token& stop) {
-          while (!stop.stop_requested()) wakeup_.WaitFor(stop, run_once());
-        }) {}
+  explicit PeriodicThread(std::function<Duration()> run_once);
+  ~PeriodicThread();
 
   // Ends the current or the next sleep.
-  void WakeUp() { wakeup_.Notify(); }
+  void WakeUp();
 
  private:
-  WakeupSignal wakeup_;
-  std::jthread thread_;
+  void RunUntilStopped();
+
+  const std::function<Duration()> run_once_;
+  std::mutex mutex_;
+  ConditionVariable wakeup_;
+  bool is_woken_ = false;
+  bool is_stopped_ = false;
+  const std::unique_ptr<JoinableThread> thread_;
 };
 
 }  // namespace sidewinder

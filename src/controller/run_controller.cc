@@ -6,8 +6,9 @@
 #include "base/status_macros.h"
 #include "controller/controller_config.h"
 #include "controller/controller_metrics.h"
+#include "controller/grpc_node_transport.h"
 #include "controller/grpc_services.h"
-#include "controller/leader/leader_loop.h"
+#include "controller/storage/grpc_etcd_client.h"
 #include "service/daemon.h"
 
 namespace sidewinder {
@@ -34,28 +35,20 @@ absl::Status RunController(const std::filesystem::path& config_path) {
   SW_ASSIGN_OR_RETURN(const ControllerConfig config, ReadControllerConfig(config_path));
   SW_RETURN_IF_ERROR(InitializeDaemon(config.node));
   const RpcTransport transport(config.node.tls);
-  EtcdClient etcd_client(transport, config.etcd_endpoints);
-  RestoreDetector restore_detector(etcd_client);
-  FleetCache cache(etcd_client, [&](bool has_regressed) {
-    SW_RETURN_IF_ERROR(restore_detector.StartTerm());
-    return has_regressed ? restore_detector.RecordRestore("its revision went backwards") : absl::OkStatus();
-  });
-  RecordStore store(etcd_client, cache);
-  NodeClient nodes(transport, cache);
-  ReplicaReserver reserver(cache, config.policy.overcommit_ratio);
-  SW_ASSIGN_OR_RETURN(const auto access, AccessAuthority::Start(config.node.tls, cache));
-  const ControllerContext context{config.policy, cache, store, restore_detector, nodes, reserver, *access};
+  GrpcEtcdClient etcd_client(transport, config.etcd_endpoints);
+  GrpcNodeTransport node_transport(transport);
+  SW_ASSIGN_OR_RETURN(auto grant_keys, LoadGrantKeys(config.node.tls));
+  Controller controller(config.node.name, config.policy, etcd_client, node_transport, std::move(grant_keys));
+  const ControllerContext& context = controller.context();
+  const FleetCache& cache = context.cache;
   const FleetView view(context);
-  ControllerSession session(config.node.name, etcd_client, store);
-  WorkQueue reconciliation_queue(NodeClient::kFanOut);
-  LeaderLoop leader_loop(config.node.name, context);
-  PeriodicThread host_connector([&]() -> Duration { return nodes.ConnectToNextHost() ? 1ms : 5s; });
+  PeriodicThread host_connector([&]() -> Duration { return context.nodes.ConnectToNextHost() ? 1ms : 5s; });
 
   const auto collect_metrics = [&](MetricsWriter& writer) {
     writer.AddGauge("sidewinder_controller_leader", "1 if this controller runs the repairs.",
-                    leader_loop.IsLeader());
+                    controller.IsLeader());
     writer.AddGauge("sidewinder_controller_jobs", "Background jobs that wait or run.",
-                    reconciliation_queue.GetJobCount() + leader_loop.GetJobCount());
+                    controller.GetJobCount());
     writer.AddGauge("sidewinder_controller_etcd_up", "1 if etcd answers and the cache is current.",
                     cache.SynchronizeWithEtcd());
     writer.AddGauge("sidewinder_controller_etcd_revision", "The revision of the cache.", cache.GetRevision());
@@ -68,14 +61,14 @@ absl::Status RunController(const std::filesystem::path& config_path) {
     return cache.CheckReady();
   };
   const auto admin_service = CreateAdminService(context);
-  const auto node_service = CreateNodeService(context, session, reconciliation_queue);
+  const auto node_service = CreateNodeService(controller);
   std::unique_ptr<HttpServer> metrics_endpoint;
   std::unique_ptr<HttpServer> dashboard;
   std::unique_ptr<RpcServer> server;
   // Runs before every destructor above, each of which waits for threads that may be in a call.
   const absl::Cleanup cancel_calls = [&] {
     etcd_client.CancelCalls();
-    nodes.CancelCalls();
+    node_transport.CancelCalls();
   };
   SW_ASSIGN_OR_RETURN(dashboard, StartDashboard(config.dashboard, MakeDashboardSource(view)));
   SW_ASSIGN_OR_RETURN(
@@ -84,7 +77,7 @@ absl::Status RunController(const std::filesystem::path& config_path) {
   SW_ASSIGN_OR_RETURN(metrics_endpoint, StartMetricsEndpoint(config.node, collect_metrics, check_health));
   spdlog::info("listening on {}", config.node.rpc.listen_address);
   WaitForTerminationSignal();
-  session.ResignLeadership();
+  controller.session().ResignLeadership();
   return absl::OkStatus();
 }
 

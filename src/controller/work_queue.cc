@@ -2,12 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/thread_start.h"
-
 namespace sidewinder {
 
 WorkQueue::~WorkQueue() {
-  for (std::jthread& thread : threads_) thread.request_stop();
+  const std::lock_guard lock(mutex_);
+  is_stopped_ = true;
+  job_added_.NotifyAll();
 }
 
 void WorkQueue::SubmitLatest(const std::string& key, Job job) {
@@ -16,15 +16,16 @@ void WorkQueue::SubmitLatest(const std::string& key, Job job) {
   if (!is_new || running_keys_.contains(key)) return;
   ready_keys_.push_back(key);
   if (threads_.size() < std::min(max_thread_count_, ready_keys_.size() + running_keys_.size())) {
-    const absl::Status status =
-        TryStartThread([this] { threads_.emplace_back(std::bind_front(&WorkQueue::RunJobs, this)); });
-    if (threads_.empty()) {
-      spdlog::warn("{}: {}", key, status.ToString());
+    auto thread = GetExecutionEnvironment().StartThread([this] { RunJobs(); });
+    if (thread.ok()) {
+      threads_.push_back(*std::move(thread));
+    } else if (threads_.empty()) {
+      spdlog::warn("{}: {}", key, thread.status().ToString());
       ready_keys_.clear();
       waiting_jobs_.clear();
     }
   }
-  job_added_.notify_one();
+  job_added_.NotifyOne();
 }
 
 void WorkQueue::SubmitIfIdle(const std::string& key, Job job) {
@@ -41,9 +42,11 @@ size_t WorkQueue::GetJobCount() const {
   return waiting_jobs_.size() + running_keys_.size();
 }
 
-void WorkQueue::RunJobs(const std::stop_token& stop) {
+void WorkQueue::RunJobs() {
   std::unique_lock lock(mutex_);
-  while (job_added_.wait(lock, stop, [this] { return !ready_keys_.empty(); }) && !stop.stop_requested()) {
+  while (true) {
+    job_added_.WaitUntil(lock, MonotonicTime::max(), [this] { return is_stopped_ || !ready_keys_.empty(); });
+    if (is_stopped_) return;
     const std::string key = std::move(ready_keys_.front());
     ready_keys_.pop_front();
     const Job job = std::move(waiting_jobs_.extract(key).mapped());

@@ -1,15 +1,14 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "absl/status/status.h"
+#include "service/execution_environment.h"
 
 namespace sidewinder {
 
@@ -33,15 +32,16 @@ class WorkQueue {
   size_t GetJobCount() const;
 
  private:
-  void RunJobs(const std::stop_token& stop);
+  void RunJobs();
 
   const size_t max_thread_count_;
   mutable std::mutex mutex_;
-  std::condition_variable_any job_added_;
+  ConditionVariable job_added_;
+  bool is_stopped_ = false;
   absl::flat_hash_map<std::string, Job> waiting_jobs_;
   std::deque<std::string> ready_keys_;  // Waiting and not running.
   absl::flat_hash_set<std::string> running_keys_;
-  std::vector<std::jthread> threads_;
+  std::vector<std::unique_ptr<JoinableThread>> threads_;
 };
 
 }  // namespace sidewinder

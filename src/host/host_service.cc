@@ -49,13 +49,6 @@ absl::StatusOr<Result> RunOperation(
   }
 }
 
-bool HasReachedMode(const pb::AttachmentStatus& status) {
-  const pb::AttachmentStatus::State state = status.state();
-  if (status.assignment().mode() == pb::ATTACHMENT_MODE_STANDBY)
-    return state == pb::AttachmentStatus::STANDBY;
-  return state != pb::AttachmentStatus::OPENING && state != pb::AttachmentStatus::STOPPED;
-}
-
 grpc::Status RequireController(const grpc::ServerContext& context) {
   return ToGrpcStatus(RequireRole(context, {Role::kController}));
 }

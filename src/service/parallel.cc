@@ -2,9 +2,8 @@
 
 #include <algorithm>
 #include <atomic>
-#include <thread>
 
-#include "base/thread_start.h"
+#include "service/execution_environment.h"
 
 namespace sidewinder {
 
@@ -13,9 +12,11 @@ void RunInParallel(size_t count, size_t max_thread_count, const std::function<vo
   const auto run_remaining = [&] {
     for (size_t index = next_index++; index < count; index = next_index++) run(index);
   };
-  std::vector<std::jthread> threads;
+  std::vector<std::unique_ptr<JoinableThread>> threads;
   while (threads.size() + 1 < std::min(count, max_thread_count) && next_index < count) {
-    if (!TryStartThread([&] { threads.emplace_back(run_remaining); }).ok()) break;
+    auto thread = GetExecutionEnvironment().StartThread(run_remaining);
+    if (!thread.ok()) break;
+    threads.push_back(*std::move(thread));
   }
   run_remaining();
 }

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "controller/operations/assignment_delivery.h"
@@ -70,11 +68,11 @@ absl::StatusOr<pb::AttachmentStatus> DeliverAttachment(const ControllerContext& 
                                                        pb::VolumeRecord& volume) {
   constexpr Duration kRetryTimeout = 6s;
   constexpr Duration kRetryInterval = 100ms;
-  const MonotonicTime deadline = MonotonicTime::clock::now() + kRetryTimeout;
+  const MonotonicTime deadline = GetMonotonicTime() + kRetryTimeout;
   while (true) {
     absl::StatusOr<pb::AttachmentStatus> status = DeliverAssignments(context, volume, kHostWaitTime);
-    if (!absl::IsUnavailable(status.status()) || MonotonicTime::clock::now() >= deadline) return status;
-    std::this_thread::sleep_for(kRetryInterval);
+    if (!absl::IsUnavailable(status.status()) || GetMonotonicTime() >= deadline) return status;
+    SleepFor(kRetryInterval);
   }
 }
 

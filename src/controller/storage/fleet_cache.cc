@@ -43,7 +43,7 @@ void FleetCache::FollowEtcd() {
     const std::lock_guard lock(progress_mutex_);
     revision_ = response.events().rbegin()->kv().mod_revision();
     compactor_.RecordChanges(revision_, response.ByteSizeLong());
-    progress_changed_.notify_all();
+    progress_changed_.NotifyAll();
   });
   needs_load_ = absl::IsOutOfRange(status);
 }
@@ -60,7 +60,7 @@ absl::Status FleetCache::LoadIndex() {
   if (revision_ == 0 || index_.controllers().empty()) StartPresenceDelay();
   revision_ = revision;
   loaded_regression_count_ = regression_count;
-  progress_changed_.notify_all();
+  progress_changed_.NotifyAll();
   return absl::OkStatus();
 }
 
@@ -89,7 +89,7 @@ bool FleetCache::IsLoaded() const {
 
 absl::Status FleetCache::CheckReady() const {
   if (std::unique_lock lock(progress_mutex_);
-      !progress_changed_.wait_for(lock, kWaitTimeout, [&] { return IsLoaded(); })) {
+      !progress_changed_.WaitFor(lock, kWaitTimeout, [&] { return IsLoaded(); })) {
     return absl::UnavailableError(
         "the controller has not loaded the cluster's state; check that etcd is running");
   }
@@ -104,7 +104,7 @@ int64_t FleetCache::GetRevision() const {
 bool FleetCache::WaitForRevision(int64_t revision) const {
   std::unique_lock lock(progress_mutex_);
   const int64_t initial_revision = revision_;
-  if (progress_changed_.wait_for(lock, kWaitTimeout, [&] { return revision_ >= revision; })) return true;
+  if (progress_changed_.WaitFor(lock, kWaitTimeout, [&] { return revision_ >= revision; })) return true;
   if (revision_ == initial_revision) client_.InterruptWatch();  // The watched member has stopped silently.
   return false;
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <condition_variable>
-
 #include "controller/periodic_thread.h"
 #include "controller/storage/etcd_client.h"
 #include "controller/storage/fleet_index.h"
@@ -9,8 +7,8 @@
 
 namespace sidewinder {
 
-// Keeps a FleetIndex current through one watch, so that no request scans etcd. Thread-safe. Call
-// EtcdClient::CancelCalls before destroying it.
+// Keeps a FleetIndex current through one watch, so that no request scans etcd. Thread-safe. Cancel
+// the calls of `client` before destroying it.
 class FleetCache {
  public:
   // `prepare_load` must succeed before each load. Its argument is whether etcd's revision has gone backwards.
@@ -63,7 +61,7 @@ class FleetCache {
   FleetIndex index_;
   MonotonicTime presence_deadline_;
   mutable std::mutex progress_mutex_;
-  mutable std::condition_variable progress_changed_;
+  mutable ConditionVariable progress_changed_;
   int64_t revision_ = 0;
   uint64_t loaded_regression_count_ = 0;
   HistoryCompactor compactor_{client_};

@@ -33,7 +33,7 @@ absl::Status RestoreDetector::CheckRaftLog(const pb::ClusterRecord& cluster, int
   SW_ASSIGN_OR_RETURN(const int64_t raft_index, client_.ReadRaftIndex(revision));
   if (cluster.has_min_raft_index_lead() && raft_index - revision < cluster.min_raft_index_lead())
     SW_RETURN_IF_ERROR(RecordRestore("etcd has started a new Raft log", cluster.restore_id()));
-  SW_ASSIGN_OR_RETURN(const int64_t later_revision, client_.ReadRevision());
+  SW_ASSIGN_OR_RETURN(const int64_t later_revision, client_.ReadRevision(EtcdClient::kDefaultTimeout));
   const auto store_lead = [&](Transaction& transaction) {
     transaction.value.mutable_cluster()->set_min_raft_index_lead(raft_index - later_revision);
     return absl::OkStatus();

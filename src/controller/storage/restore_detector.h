@@ -8,7 +8,7 @@
 namespace sidewinder {
 
 // Notices that etcd has lost history, and records that by raising ClusterRecord.restore_id. See
-// control/etcd_history.h. Thread-safe.
+// policy/etcd_history.h. Thread-safe.
 class RestoreDetector {
  public:
   explicit RestoreDetector(EtcdClient& client) : client_(client) {}

@@ -1,4 +1,4 @@
-#include "controller/storage/etcd_client.h"
+#include "controller/storage/grpc_etcd_client.h"
 
 #include <fmt/format.h>
 
@@ -19,16 +19,16 @@ std::string MakeZeroKey() { return std::string(1, '\0'); }
 
 }  // namespace
 
-EtcdClient::EtcdClient(const RpcTransport& transport, const std::vector<std::string>& endpoints)
+GrpcEtcdClient::GrpcEtcdClient(const RpcTransport& transport, const std::vector<std::string>& endpoints)
     : members_(std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd)),
       watch_members_(std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd)),
-      batcher_(std::bind_front(&EtcdClient::RunTransaction, this), kMaxBatchDelay) {}
+      batcher_(std::bind_front(&GrpcEtcdClient::RunTransaction, this), kMaxBatchDelay) {}
 
-EtcdClient::~EtcdClient() = default;
+GrpcEtcdClient::~GrpcEtcdClient() = default;
 
 // A linearizable call sees at least every revision that was known before it began, unless etcd was restored.
 template <typename Method, typename Request>
-auto EtcdClient::CallLinearizable(Method method, const Request& request, Duration timeout) {
+auto GrpcEtcdClient::CallLinearizable(Method method, const Request& request, Duration timeout) {
   const uint64_t regression_count = regression_count_;
   const int64_t known_revision = highest_revision_;
   auto response = members_->Call(method, request, timeout);
@@ -48,28 +48,28 @@ auto EtcdClient::CallLinearizable(Method method, const Request& request, Duratio
   return response;
 }
 
-void EtcdClient::RecordRevision(int64_t revision, uint64_t regression_count) {
+void GrpcEtcdClient::RecordRevision(int64_t revision, uint64_t regression_count) {
   const std::lock_guard lock(mutex_);
   if (regression_count_ == regression_count && revision > highest_revision_) highest_revision_ = revision;
 }
 
-absl::Status EtcdClient::ConvertError(const absl::Status& status) {
+absl::Status GrpcEtcdClient::ConvertError(const absl::Status& status) {
   ++error_count_;
   return absl::UnavailableError("etcd is unavailable: " + std::string(status.message()));
 }
 
-absl::StatusOr<int64_t> EtcdClient::ReadRevision(Duration timeout) {
+absl::StatusOr<int64_t> GrpcEtcdClient::ReadRevision(Duration timeout) {
   etcd::RangeRequest request;
   request.set_key(MakeZeroKey());
   SW_ASSIGN_OR_RETURN(const auto response, CallLinearizable(&etcd::KV::Stub::Range, request, timeout));
   return response.header().revision();
 }
 
-absl::StatusOr<etcd::TxnResponse> EtcdClient::RunTransaction(const etcd::TxnRequest& request) {
+absl::StatusOr<etcd::TxnResponse> GrpcEtcdClient::RunTransaction(const etcd::TxnRequest& request) {
   return CallLinearizable(&etcd::KV::Stub::Txn, request, kDefaultTimeout);
 }
 
-absl::StatusOr<int64_t> EtcdClient::ScanKeys(const std::function<void(const etcd::KeyValue&)>& visit_entry) {
+absl::StatusOr<int64_t> GrpcEtcdClient::ScanKeys(const EntryVisitor& visit_entry) {
   etcd::RangeRequest request;
   request.set_key(MakeZeroKey());
   request.set_range_end(MakeZeroKey());
@@ -83,8 +83,7 @@ absl::StatusOr<int64_t> EtcdClient::ScanKeys(const std::function<void(const etcd
   }
 }
 
-absl::Status EtcdClient::WatchKeys(int64_t revision,
-                                   const std::function<void(const etcd::WatchResponse&)>& apply_changes) {
+absl::Status GrpcEtcdClient::WatchKeys(int64_t revision, const ChangeHandler& apply_changes) {
   const uint64_t regression_count = regression_count_;
   const auto set_watch_context = [this](grpc::ClientContext* context) {
     const std::lock_guard lock(mutex_);
@@ -92,7 +91,7 @@ absl::Status EtcdClient::WatchKeys(int64_t revision,
   };
   return watch_members_->RunAttempts(kWatchLifetime, [&](const auto& channel, grpc::ClientContext& context) {
     // A watch on a restored etcd would silently wait for `revision`.
-    if (!ReadRevision().ok() || regression_count_ != regression_count) {
+    if (!ReadRevision(kDefaultTimeout).ok() || regression_count_ != regression_count) {
       return grpc::Status(grpc::StatusCode::ABORTED, "cannot confirm etcd's revision");
     }
     context.AddMetadata("hasleader", "true");  // A member that loses its quorum ends the stream.
@@ -123,12 +122,12 @@ absl::Status EtcdClient::WatchKeys(int64_t revision,
   });
 }
 
-void EtcdClient::InterruptWatch() {
+void GrpcEtcdClient::InterruptWatch() {
   const std::lock_guard lock(mutex_);
   if (watch_context_ != nullptr) watch_context_->TryCancel();
 }
 
-absl::Status EtcdClient::CompactHistory(int64_t revision) {
+absl::Status GrpcEtcdClient::CompactHistory(int64_t revision) {
   etcd::CompactionRequest request;
   request.set_revision(revision);
   const absl::Status status = members_->Call(&etcd::KV::Stub::Compact, request, kDefaultTimeout).status();
@@ -136,14 +135,14 @@ absl::Status EtcdClient::CompactHistory(int64_t revision) {
   return status.ok() || absl::IsOutOfRange(status) ? absl::OkStatus() : ConvertError(status);
 }
 
-absl::StatusOr<bool> EtcdClient::HasSpaceAlarm(Duration timeout) {
+absl::StatusOr<bool> GrpcEtcdClient::HasSpaceAlarm(Duration timeout) {
   const auto response = members_->Call(&etcd::Maintenance::Stub::Status, etcd::StatusRequest(), timeout);
   if (!response.ok()) return ConvertError(response.status());
   return std::ranges::any_of(response->errors(),
                              [](const std::string& error) { return absl::StrContains(error, "NOSPACE"); });
 }
 
-absl::StatusOr<int64_t> EtcdClient::ReadRaftIndex(int64_t min_revision) {
+absl::StatusOr<int64_t> GrpcEtcdClient::ReadRaftIndex(int64_t min_revision) {
   const auto response =
       members_->Call(&etcd::Maintenance::Stub::Status, etcd::StatusRequest(), kDefaultTimeout);
   if (!response.ok()) return ConvertError(response.status());
@@ -152,7 +151,7 @@ absl::StatusOr<int64_t> EtcdClient::ReadRaftIndex(int64_t min_revision) {
   return response->raft_index();
 }
 
-absl::StatusOr<int64_t> EtcdClient::GrantLease(std::chrono::seconds time_to_live) {
+absl::StatusOr<int64_t> GrpcEtcdClient::GrantLease(std::chrono::seconds time_to_live) {
   etcd::LeaseGrantRequest request;
   request.set_ttl_seconds(time_to_live.count());
   const auto response = members_->Call(&etcd::Lease::Stub::LeaseGrant, request, kDefaultTimeout);
@@ -160,7 +159,7 @@ absl::StatusOr<int64_t> EtcdClient::GrantLease(std::chrono::seconds time_to_live
   return response->id();
 }
 
-absl::StatusOr<bool> EtcdClient::RenewLease(int64_t lease_id) {
+absl::StatusOr<bool> GrpcEtcdClient::RenewLease(int64_t lease_id) {
   etcd::LeaseKeepAliveRequest request;
   request.set_id(lease_id);
   etcd::LeaseResponse response;
@@ -174,7 +173,7 @@ absl::StatusOr<bool> EtcdClient::RenewLease(int64_t lease_id) {
   return response.ttl_seconds() > 0;
 }
 
-void EtcdClient::CancelCalls() {
+void GrpcEtcdClient::CancelCalls() {
   members_->CancelCalls();
   watch_members_->CancelCalls();
 }

@@ -1,0 +1,201 @@
+#include "controller/operations/node_requests.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "controller/operations/assignment_delivery.h"
+#include "controller/operations/attachment_operations.h"
+#include "controller/operations/host_reconciliation.h"
+#include "policy/grants.h"
+#include "policy/server_record.h"
+#include "policy/traffic.h"
+#include "service/address.h"
+
+namespace sidewinder {
+namespace {
+
+// Beyond these rates for the whole fleet, heartbeats become less frequent than one a second. A server's
+// heartbeat usually writes its disks' marks to etcd; a host's usually writes nothing.
+constexpr int kHostHeartbeatsPerSecond = 1000;
+constexpr int kServerHeartbeatsPerSecond = 100;
+constexpr int kMaxReportedEventCount = 100;
+constexpr size_t kMaxEventBytes = 4096;
+// PermissionDenied would stop a running guest, although the volume may be missing only from a restored
+// snapshot.
+constexpr absl::StatusCode kUnknownServedVolumeCode = absl::StatusCode::kUnavailable;
+
+}  // namespace
+
+absl::StatusOr<pb::Grant> NodeRequestHandler::AcquireVolume(const pb::AcquireVolumeRequest& request) {
+  pb::Grant grant;
+  const auto acquire = [&](pb::VolumeRecord& volume, Transaction&) {
+    SW_RETURN_IF_ERROR(context_.restore_detector.CheckStartupDelay(
+        context_.cache.GetCreateRevision(MakeVolumeKey(volume.layout().name()))));
+    SW_ASSIGN_OR_RETURN(grant, GrantVolume(volume, request, GetUnixMilliseconds()));
+    return absl::OkStatus();
+  };
+  SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume, UpdateCallerVolume(request.caller(), acquire));
+  AddServerMarks(grant);
+  grant.set_signed_grant(context_.access.SignGrant(volume));
+  return grant;
+}
+
+absl::StatusOr<pb::MembershipRecord> NodeRequestHandler::FetchRecord(const pb::FetchRecordRequest& request) {
+  pb::MembershipRecord record;
+  const auto fetch = [&](pb::VolumeRecord& volume, Transaction&) {
+    SW_ASSIGN_OR_RETURN(record, FetchMembership(volume, request.caller().host(), request.generation()));
+    return absl::OkStatus();
+  };
+  SW_RETURN_IF_ERROR(UpdateCallerVolume(request.caller(), fetch, kUnknownServedVolumeCode).status());
+  return record;
+}
+
+absl::Status NodeRequestHandler::ReportRecord(const pb::ReportRecordRequest& request) {
+  absl::Status report_status;
+  const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
+    report_status = StoreMembership(volume, request.caller().host(), request.record());
+    // A refusal of the owner can change the volume too.
+    return IsAssignedHost(volume, request.caller().host()) ? absl::OkStatus() : report_status;
+  };
+  SW_RETURN_IF_ERROR(UpdateCallerVolume(request.caller(), store, kUnknownServedVolumeCode).status());
+  return report_status;
+}
+
+absl::Status NodeRequestHandler::ReportDetach(const pb::ReportRecordRequest& request) {
+  const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
+    return StoreDetachReport(volume, request.caller().host(), request.record());
+  };
+  return UpdateCallerVolume(request.caller(), store).status();
+}
+
+absl::Status NodeRequestHandler::RequestHandover(const pb::HandoverRequest& request) {
+  ControllerContext context = context_;
+  context.actor = request.caller().host();
+  SW_ASSIGN_OR_RETURN(
+      pb::VolumeRecord volume,
+      UpdateCallerVolume(request.caller(), std::bind_front(RecordHandover, context, context.actor)));
+  return DeliverAssignments(context, volume).status();
+}
+
+absl::StatusOr<pb::HeartbeatReply> NodeRequestHandler::HandleHostHeartbeat(
+    const pb::HostHeartbeat& heartbeat) {
+  const pb::HostRegistration& registration = heartbeat.registration();
+  SW_ASSIGN_OR_RETURN(auto reply, AcceptHeartbeat({registration.name(), Role::kHost},
+                                                  heartbeat.etcd_position(), heartbeat.status()));
+  const bool is_registered = context_.cache.ReadIndex([&](const FleetIndex& index) {
+    const pb::HostRegistration* stored = index.topology().FindHost(registration.name());
+    return stored != nullptr && stored->SerializeAsString() == registration.SerializeAsString();
+  });
+  if (!is_registered) {
+    SW_RETURN_IF_ERROR(ParseHostPort(registration.control_address()).status());
+    const auto store = [&](Transaction& transaction) {
+      *transaction.value.mutable_host() = registration;
+      return absl::OkStatus();
+    };
+    SW_RETURN_IF_ERROR(context_.store.UpdateValue(MakeHostKey(registration.name()), store).status());
+  }
+  context_.access.AddUpdates(heartbeat, reply);
+  ReconcileHost(context_, registration.name(), heartbeat.status(), controller_.reconciliation_queue());
+  return reply;
+}
+
+absl::StatusOr<pb::HeartbeatReply> NodeRequestHandler::HandleServerHeartbeat(
+    const pb::ServerHeartbeat& heartbeat) {
+  const pb::ServerRegistration& registration = heartbeat.registration();
+  SW_RETURN_IF_ERROR(ParseHostPort(registration.control_address()).status());
+  SW_RETURN_IF_ERROR(ParseHostPort(registration.data_address()).status());
+  SW_ASSIGN_OR_RETURN(auto reply,
+                      AcceptHeartbeat({registration.name(), Role::kServer}, heartbeat.etcd_position(), {}));
+  const auto store = [&](Transaction& transaction) {
+    ApplyServerHeartbeat(*transaction.value.mutable_server(), heartbeat);
+    return absl::OkStatus();
+  };
+  SW_ASSIGN_OR_RETURN(const auto value,
+                      context_.store.UpdateValue(MakeServerKey(registration.name()), store));
+  context_.access.AddUpdates(heartbeat, reply);
+  *reply.mutable_stored_marks() = value.server().marks();
+  return reply;
+}
+
+absl::StatusOr<pb::HeartbeatReply> NodeRequestHandler::AcceptHeartbeat(const Identity& node,
+                                                                       const pb::EtcdPosition& position,
+                                                                       const pb::HostStatus& status) {
+  const Duration interval = std::max<Duration>(1s, context_.cache.ReadIndex([&](const FleetIndex& index) {
+    return node.role == Role::kHost ? 1000ms * index.topology().hosts.size() / kHostHeartbeatsPerSecond
+                                    : 1000ms * index.topology().servers.size() / kServerHeartbeatsPerSecond;
+  }));
+  SW_RETURN_IF_ERROR(context_.cache.CheckReady());
+  controller_.session().RecordHeartbeat(node, interval, SumTrafficCounters(status));
+  pb::HeartbeatReply reply;
+  reply.set_interval_milliseconds(interval / 1ms);
+  SW_ASSIGN_OR_RETURN(*reply.mutable_etcd_position(),
+                      context_.restore_detector.ExchangePosition(context_.cache, node.name, position));
+  return reply;
+}
+
+absl::Status NodeRequestHandler::StoreEvents(Role role, const pb::ReportEventsRequest& request) {
+  if (request.events_size() > kMaxReportedEventCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} events exceed the limit of {}", request.events_size(), kMaxReportedEventCount));
+  }
+  std::vector<etcd::RequestOp> operations;
+  for (pb::Event event : request.events()) {
+    if (event.ByteSizeLong() > kMaxEventBytes) {
+      return absl::InvalidArgumentError(
+          fmt::format("an event of {} bytes exceeds the limit of {}", event.ByteSizeLong(), kMaxEventBytes));
+    }
+    event.set_actor(request.node());
+    if (role == Role::kHost) ConfineHostEvent(event);
+    operations.push_back(MakePutOperation(event));
+  }
+  return context_.store.ApplyOperations(operations);
+}
+
+// A host speaks only of itself and of its volumes. An event can arrive after a detach, so it is kept, but
+// outside the volume's history.
+void NodeRequestHandler::ConfineHostEvent(pb::Event& event) const {
+  if (event.kind() != "access_refused") event.set_host(event.actor());
+  if (event.volume().empty() || event.kind() == "volume_fenced") return;
+  const SharedVolume volume = context_.cache.ReadIndex(
+      [&](const FleetIndex& index) { return index.FindVolumeByName(event.volume()); });
+  if (!volume || IsAssignedHost(*volume, event.actor()) || volume->session().host() == event.actor()) return;
+  event.set_detail(
+      fmt::format("about volume {}, which the host does not own: {}", event.volume(), event.detail()));
+  event.clear_volume();
+}
+
+absl::StatusOr<pb::VolumeRecord> NodeRequestHandler::UpdateCallerVolume(
+    const pb::VolumeCaller& caller, const RecordStore::VolumeMutation& mutate,
+    absl::StatusCode unknown_volume_code) {
+  // A volume that was recovered after a restore may have another name than the caller knows.
+  const SharedVolume cached = context_.cache.FindVolumeById(caller.volume_id());
+  pb::VolumeLayout layout;
+  layout.set_volume_id(caller.volume_id());
+  layout.set_name(cached ? cached->layout().name() : caller.volume());
+  bool is_foreign = false;
+  absl::StatusOr<pb::VolumeRecord> volume =
+      context_.store.UpdateVolume(layout, [&](pb::VolumeRecord& record, Transaction& transaction) {
+        is_foreign = !IsAssignedHost(record, caller.host());
+        return mutate(record, transaction);
+      });
+  const bool is_unknown = absl::IsNotFound(volume.status());
+  if (volume.ok() || (!is_unknown && !is_foreign)) return volume;
+  // The original message would reveal the volume's name and generation.
+  const std::string reason =
+      fmt::format("host {} does not own volume_id={:016x}", caller.host(), caller.volume_id());
+  if (is_foreign) handle_refusal_({caller.host(), Role::kHost}, reason);
+  return absl::Status(is_unknown ? unknown_volume_code : volume.status().code(), reason);
+}
+
+void NodeRequestHandler::AddServerMarks(pb::Grant& grant) const {
+  std::set<std::string> servers;
+  for (const auto& replica : grant.layout().replicas()) servers.insert(replica.server());
+  context_.cache.ReadIndex([&](const FleetIndex& index) {
+    for (const std::string& name : servers) {
+      const pb::ServerRecord* server = index.topology().FindServer(name);
+      if (server != nullptr) AddDiskMarks(grant, *server);
+    }
+  });
+}
+
+}  // namespace sidewinder

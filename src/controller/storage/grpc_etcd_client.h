@@ -1,0 +1,60 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "controller/storage/etcd_client.h"
+#include "controller/storage/transaction_batcher.h"
+
+namespace grpc {
+class ClientContext;
+}  // namespace grpc
+
+namespace sidewinder {
+
+class FailoverClient;
+class RpcTransport;
+
+// Calls any member of an etcd cluster that answers.
+class GrpcEtcdClient final : public EtcdClient {
+ public:
+  GrpcEtcdClient(const RpcTransport& transport, const std::vector<std::string>& endpoints);
+  ~GrpcEtcdClient() override;
+
+  absl::StatusOr<int64_t> ReadRevision(Duration timeout) override;
+  absl::StatusOr<etcd::TxnResponse> RunTransaction(const etcd::TxnRequest& request) override;
+  absl::StatusOr<etcd::TxnResponse> RunCompareAndSwap(const etcd::TxnRequest& request) override {
+    return batcher_.RunTransaction(request);
+  }
+  absl::StatusOr<int64_t> ScanKeys(const EntryVisitor& visit_entry) override;
+  absl::Status WatchKeys(int64_t revision, const ChangeHandler& apply_changes) override;
+  void InterruptWatch() override;
+  absl::Status CompactHistory(int64_t revision) override;
+  absl::StatusOr<bool> HasSpaceAlarm(Duration timeout) override;
+  absl::StatusOr<int64_t> ReadRaftIndex(int64_t min_revision) override;
+  absl::StatusOr<int64_t> GrantLease(std::chrono::seconds time_to_live) override;
+  absl::StatusOr<bool> RenewLease(int64_t lease_id) override;
+  uint64_t GetRegressionCount() const override { return regression_count_; }
+
+  uint64_t GetErrorCount() const { return error_count_; }
+  // Makes current and future calls fail.
+  void CancelCalls();
+
+ private:
+  template <typename Method, typename Request>
+  auto CallLinearizable(Method method, const Request& request, Duration timeout);
+  void RecordRevision(int64_t revision, uint64_t regression_count);
+  absl::Status ConvertError(const absl::Status& status);
+
+  const std::unique_ptr<FailoverClient> members_;
+  const std::unique_ptr<FailoverClient> watch_members_;
+  TransactionBatcher batcher_;
+  std::atomic<uint64_t> error_count_ = 0;
+  std::mutex mutex_;  // Guards changes to the members below.
+  std::atomic<uint64_t> regression_count_ = 0;
+  std::atomic<int64_t> highest_revision_ = 0;
+  grpc::ClientContext* watch_context_ = nullptr;
+};
+
+}  // namespace sidewinder
