@@ -20,7 +20,8 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 ## Protocol
 
 - [Membership with moves and tentative records](membership.md)
-- [Declarations of loss, the inconsistent flag, and a takeover beside frozen disks](declared-loss.md)
+- [Declarations of loss and the inconsistent flag](declared-loss.md)
+- [Fences that outlive a rolled-back or frozen disk](fence-generations.md)
 - [Which witness commits an ejection](ejection-witness.md)
 - [Telling a stalled replica from a slow one](stall-detector.md)
 - [Disk progress and probes](disk-probes.md)

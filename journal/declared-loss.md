@@ -44,7 +44,9 @@ The price: a replica that has every write but waits for etcd to rejoin stays fla
 that were read all had a restore of etcd, which can bring back the name of a deleted replica, or its tombstone. The check now compares two listings, and a
 tombstone spares a lost replica.
 
-## A takeover beside frozen disks has no safe rule
+## A takeover beside frozen disks has no safe rule on a system disk
+
+[A memory-backed directory](fence-generations.md) later gave a safe one.
 
 A takeover waits for the whole freeze, because the frozen server cannot store the fence. The candidate: the server stores the generation in a state
 directory, ends the old stream, and reports its highest record.

@@ -11,12 +11,12 @@ function(install_systemd_unit role)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/sidewinder-${role}.service DESTINATION lib/systemd/system)
 endfunction()
 install_systemd_unit(controller PrivateDevices=yes)
-install_systemd_unit(server SupplementaryGroups=disk StateDirectory=sidewinder)
+# The files of `run_directory` must outlive the daemon.
+set(run_directory_settings RuntimeDirectory=sidewinder RuntimeDirectoryPreserve=yes)
+install_systemd_unit(server SupplementaryGroups=disk StateDirectory=sidewinder ${run_directory_settings})
 # systemd stops units in the reverse order, so guests shut down while they still have their disks.
 set(unit_settings "Before=libvirtd.service virtqemud.service libvirt-guests.service virt-guest-shutdown.target")
-# State files must outlive the daemon.
-install_systemd_unit(host
-  SupplementaryGroups=kvm RuntimeDirectory=sidewinder RuntimeDirectoryPreserve=yes OOMScoreAdjust=-900)
+install_systemd_unit(host SupplementaryGroups=kvm ${run_directory_settings} OOMScoreAdjust=-900)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

@@ -79,12 +79,12 @@ def write_deployment(directory: Path, nodes: Sequence[Node], server_config: Mapp
         if node.role == "controller":
             config["etcd_endpoints"] = list_addresses("etcd")
         else:
-            config["controllers"] = list_addresses("controller")
+            config |= {"controllers": list_addresses("controller"), "run_directory": "run"}
         if node.role == "server":
             config |= {"data_listen_address": node.get_address(1), "failure_domain": node.machine,
                        "fault_injection": True, **server_config}
         if node.role == "host":
-            config |= {"run_directory": "run", "socket_directory": "run/sockets"}
+            config["socket_directory"] = "run/sockets"
         write_config(node_directory, node.role, config)
 
     (directory / "admin").mkdir(parents=True)

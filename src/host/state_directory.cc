@@ -14,7 +14,7 @@ constexpr std::string_view kExtension = ".state";
 }  // namespace
 
 absl::StatusOr<StateDirectory> StateDirectory::Open(const std::filesystem::path& path) {
-  SW_ASSIGN_OR_RETURN(std::string boot_id, ReadFile("/proc/sys/kernel/random/boot_id"));
+  SW_ASSIGN_OR_RETURN(std::string boot_id, ReadBootId());
   SW_ASSIGN_OR_RETURN(FileDescriptor lock,
                       LockPrivateDirectory(path, std::filesystem::perms::owner_all, "state.lock"));
   return StateDirectory(path, std::move(boot_id), std::move(lock));

@@ -45,6 +45,8 @@ class Replica {
   bool IsDifferenceKnown() const { return difference.is_known(); }
   // True if the stream is open and the replica has everything that it acknowledged.
   bool IsUsable() const { return link.IsOpen() && !IsRolledBack(); }
+  // As IsUsable, but the open may still wait for the disk.
+  bool IsFenced() const { return link.IsFenced() && !IsRolledBack(); }
   bool IsReadable() const { return IsInSync() && IsUsable() && IsDifferenceKnown(); }
   bool IsWorking() const { return IsReadable() && !link.IsStalled(); }
   // True from a failed write or record on the open stream until its disk works again.

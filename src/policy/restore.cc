@@ -31,7 +31,7 @@ const pb::MembershipRecord& GetHighestEtcdRecord(const pb::VolumeRecord& volume)
 
 // A grant refuses every earlier generation of another host, even if its own host never opened the replica.
 uint64_t GetHighestGeneration(const pb::StoredReplica& stored) {
-  return std::max(stored.fence().generation(), stored.grant().generation());
+  return std::max({stored.fence().generation(), stored.grant().generation(), stored.min_generation()});
 }
 
 absl::Status MakeUnlistedReplicaError(const pb::VolumeRecord& volume, ReplicaId replica_id) {
@@ -159,6 +159,7 @@ void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::S
     replica.record = stored.record();
     replica.fence_generation = stored.fence().generation();
     replica.is_rolled_back = stored.rolled_back();
+    replica.is_unconfirmed = stored.is_unconfirmed();
     replica.is_disk_up = disk->state() == pb::DiskReport::UP;
     replica.location.set_replica_id(stored.replica_id());
     replica.location.set_server(server.name());
@@ -205,10 +206,11 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   SkipLostRevisions(rebuilt, topology.cluster.restore_id(), unix_milliseconds);
   // Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection.
   const pb::AttachmentStatus* owner = found.FindServingAttachment(rebuilt.owner_host());
-  // A resize that it has not heard of is in the label of each in-sync replica.
+  // Each in-sync replica shows a resize that it has not heard of, and each confirmed one a takeover.
   const auto is_listed_member = [&](const pb::AttachmentStatus::Replica& replica) {
     return replica.state() == pb::AttachmentStatus::Replica::IN_SYNC &&
-           found.replicas.contains(replica.replica_id());
+           found.replicas.contains(replica.replica_id()) &&
+           !found.replicas.at(replica.replica_id()).is_unconfirmed;
   };
   if (owner == nullptr || std::ranges::none_of(owner->replicas(), is_listed_member))
     SW_RETURN_IF_ERROR(CheckReplicasListed(volume, found, topology));

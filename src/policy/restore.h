@@ -65,6 +65,7 @@ class FleetInventory {
     uint64_t fence_generation = 0;
     bool is_disk_up = false;
     bool is_rolled_back = false;
+    bool is_unconfirmed = false;
   };
   struct FoundVolume {
     // Returns null unless `host` serves the volume in the highest generation.

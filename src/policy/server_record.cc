@@ -110,6 +110,20 @@ void ApplyServerHeartbeat(pb::ServerRecord& server, const pb::ServerHeartbeat& h
   TrimMarks(server);
 }
 
+google::protobuf::Map<VolumeId, uint64_t> FindUnconfirmedGenerations(
+    const pb::ServerReport& report, uint64_t restore_id,
+    absl::FunctionRef<const pb::VolumeRecord*(VolumeId)> find_volume) {
+  google::protobuf::Map<VolumeId, uint64_t> generations;
+  for (const pb::DiskReport& disk : report.disks()) {
+    for (const VolumeId volume_id : disk.unconfirmed_volume_ids()) {
+      const pb::VolumeRecord* volume = find_volume(volume_id);
+      if (volume != nullptr && volume->restore_id() >= restore_id)
+        generations[volume_id] = volume->generation();
+    }
+  }
+  return generations;
+}
+
 const pb::DiskReport* FindDiskById(const pb::ServerReport& report, DiskId disk_id) {
   const auto disk = std::ranges::find(report.disks(), disk_id, &pb::DiskReport::disk_id);
   return disk == report.disks().end() ? nullptr : &*disk;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "absl/functional/function_ref.h"
 #include "base/types.h"
 #include "proto/records.pb.h"
 
@@ -12,6 +13,11 @@ namespace sidewinder {
 // the old mark and still reports the replica as intact. So an old copy of a disk neither erases the evidence
 // against it, nor becomes evidence against the real disk. A mark stays valid through a restore of etcd.
 void ApplyServerHeartbeat(pb::ServerRecord& server, const pb::ServerHeartbeat& heartbeat);
+
+// Returns HeartbeatReply.generations. `find_volume` returns null for an unknown volume.
+google::protobuf::Map<VolumeId, uint64_t> FindUnconfirmedGenerations(
+    const pb::ServerReport& report, uint64_t restore_id,
+    absl::FunctionRef<const pb::VolumeRecord*(VolumeId)> find_volume);
 
 // Both return null if the server has no such disk.
 const pb::DiskReport* FindDiskById(const pb::ServerReport& report, DiskId disk_id);

@@ -113,6 +113,14 @@ pb::VolumeLayout MergeLayouts(const pb::VolumeLayout& held, pb::VolumeLayout upd
 
 uint64_t HashHostName(std::string_view host) { return XXH64(host.data(), host.size(), 0); }
 
+bool IsInSyncOnLaterMount(const pb::MembershipRecord& record, ReplicaId replica_id, WriteMark mark,
+                          const std::vector<WriteMark>& mount_history) {
+  const WriteMark owner_mark = FindMark(record.marks(), replica_id).value_or(WriteMark{});
+  const auto owner_mount = std::ranges::find(mount_history, owner_mark.mount_id, &WriteMark::mount_id);
+  return IsInSync(record, replica_id) && owner_mount != mount_history.end() &&
+         owner_mount > std::ranges::find(mount_history, mark.mount_id, &WriteMark::mount_id);
+}
+
 bool IsInSync(const pb::MembershipRecord& record, ReplicaId replica_id) {
   return absl::c_linear_search(record.in_sync_replica_ids(), replica_id);
 }

@@ -69,5 +69,10 @@ inline bool FollowsUnknownRejoin(const pb::MembershipRecord& record,
 }
 
 bool IsInSync(const pb::MembershipRecord& record, ReplicaId replica_id);
+// True if the owner that made `record` kept the replica on a mount that follows the mount of `mark`. That
+// owner checked its own marks, so the replica owes nothing to `mark`. Only the disk's `mount_history` orders
+// two mounts.
+bool IsInSyncOnLaterMount(const pb::MembershipRecord& record, ReplicaId replica_id, WriteMark mark,
+                          const std::vector<WriteMark>& mount_history);
 
 }  // namespace sidewinder

@@ -97,10 +97,18 @@ void DiskConnection::HandleOpen(const Frame& request) {
   if (!AdmitRequest(header, access)) return;
   LocalReplica* replica = FindReplica(header, message.stream().replica_id());
   if (replica == nullptr) return;
+  if (!replica->min_generation()) {
+    CountRareBranch("replica.open_unconfirmed");
+    return SendError(
+        header, FrameStatus::kUnavailable,
+        "the server has rebooted, and waits for a controller to confirm the volume's generation");
+  }
   if (replica->IsFenced(message.stream())) {
     CountRareBranch("replica.open_fenced");
     pb::OpenReply reply;
     *reply.mutable_previous_fence() = replica->GetPreviousFence(message.stream().fence());
+    if (generation < replica->min_generation())
+      reply.mutable_previous_fence()->set_generation(*replica->min_generation());
     return SendReply(header, FrameStatus::kFenced, {}, SerializeMessage(reply));
   }
 
@@ -166,6 +174,13 @@ void DiskConnection::HandleGetProgress(const Frame& request) {
   if (message.has_proof()) return SendReply(request.header, FrameStatus::kOk);
   pb::ProgressReply reply = disk_.prober.PollProgress(message);
   reply.set_is_failing_writes(disk_.store->IsFailingWrites());
+  if (message.has_opening_stream()) {
+    const pb::StreamId& stream = message.opening_stream();
+    if (!AdmitRequest(request.header, guard_.CheckReplicaAccess(stream.replica_id(), 0))) return;
+    LocalReplica* replica = disk_.replica_table.FindReplica(stream.replica_id()).value_or(nullptr);
+    if (auto pending = replica == nullptr ? std::nullopt : replica->GetPendingOpenReply(stream))
+      *reply.mutable_pending_open() = *std::move(pending);
+  }
   if (message.requests_load()) {
     disk_.capacity.ProbeCapacity(DecodeThroughput(message.required_capacity()));
     disk_.capacity.FillReport(*reply.mutable_load());

@@ -25,10 +25,11 @@ void ReportIntegrity(const Store& store, pb::DiskReport& report) {
 
 class DiskServiceImpl final : public DiskService {
  public:
-  DiskServiceImpl(EventLoop& loop, Disk& disk, DiskGroup& group, DiskServiceOptions options,
-                  StatusCallback mount_callback)
+  DiskServiceImpl(EventLoop& loop, Disk& disk, DiskGroup& group, GenerationStore& generations,
+                  DiskServiceOptions options, StatusCallback mount_callback)
       : loop_(loop),
         group_(group),
+        generations_(generations),
         options_(std::move(options)),
         member_(group.GetMember(options_.disk_index)),
         disk_(loop, disk, group.shared_queue()),
@@ -78,6 +79,8 @@ class DiskServiceImpl final : public DiskService {
       if (metadata.has_grant()) *entry.mutable_grant() = metadata.grant();
       entry.set_rolled_back(metadata.rolled_back());
       entry.set_is_copy_target(copier_->IsTarget(replica_id));
+      entry.set_min_generation(replica->min_generation().value_or(0));
+      entry.set_is_unconfirmed(!replica->min_generation());
       entry.set_open(replica->IsOpen());
       for (const WriteMark mark : mounted_->store->GetMountHistory()) {
         *entry.add_mount_history() = EncodeMark(mark);
@@ -110,6 +113,14 @@ class DiskServiceImpl final : public DiskService {
     for (const auto& [replica_id, replica] : mounted_->replica_table.replicas()) {
       const auto grant = grants.find(replica->metadata().volume_id());
       if (grant != grants.end()) replica->StoreGrant(grant->second);
+    }
+  }
+
+  void ConfirmGenerations(const GenerationMap& generations) override {
+    if (!IsMounted()) return;
+    for (const auto& [replica_id, replica] : mounted_->replica_table.replicas()) {
+      const auto entry = generations.find(replica->metadata().volume_id());
+      if (entry != generations.end()) replica->ConfirmGeneration(entry->second);
     }
   }
 
@@ -146,7 +157,7 @@ class DiskServiceImpl final : public DiskService {
     const StoreIdentity identity = store->GetIdentity();
     const uint64_t bandwidth = options_.bandwidth_bytes_per_second != 0 ? options_.bandwidth_bytes_per_second
                                                                         : identity.bandwidth_bytes_per_second;
-    mounted_.emplace(loop_, disk_, std::move(store), group_, options_.disk_index, bandwidth);
+    mounted_.emplace(loop_, disk_, std::move(store), group_, generations_, options_.disk_index, bandwidth);
     SW_RETURN_IF_ERROR(mounted_->replica_table.LoadReplicas());
     mounted_->prober.SetStateChangeHandler(options_.state_change_handler);
     copier_.emplace(loop_, *mounted_);
@@ -186,6 +197,7 @@ class DiskServiceImpl final : public DiskService {
     report.set_replica_count(mounted_->replica_table.replicas().size());
     auto& intact_ids = *report.mutable_intact_replicas()->mutable_ids();
     for (const auto& [replica_id, replica] : mounted_->replica_table.replicas()) {
+      if (!replica->min_generation()) report.add_unconfirmed_volume_ids(replica->metadata().volume_id());
       if (replica->IsOpen()) report.set_open_replica_count(report.open_replica_count() + 1);
       (replica->metadata().rolled_back() ? *report.mutable_rolled_back_replica_ids() : intact_ids)
           .Add(replica_id);
@@ -212,6 +224,7 @@ class DiskServiceImpl final : public DiskService {
 
   EventLoop& loop_;
   DiskGroup& group_;
+  GenerationStore& generations_;
   const DiskServiceOptions options_;
   DiskGroup::Member& member_;
   MonitoredDisk disk_;
@@ -226,8 +239,10 @@ class DiskServiceImpl final : public DiskService {
 }  // namespace
 
 std::unique_ptr<DiskService> StartDiskService(EventLoop& loop, Disk& disk, DiskGroup& group,
-                                              DiskServiceOptions options, StatusCallback mount_callback) {
-  return std::make_unique<DiskServiceImpl>(loop, disk, group, std::move(options), std::move(mount_callback));
+                                              GenerationStore& generations, DiskServiceOptions options,
+                                              StatusCallback mount_callback) {
+  return std::make_unique<DiskServiceImpl>(loop, disk, group, generations, std::move(options),
+                                           std::move(mount_callback));
 }
 
 }  // namespace sidewinder

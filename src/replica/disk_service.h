@@ -13,8 +13,11 @@
 #include "proto/server.pb.h"
 #include "replica/access_guard.h"
 #include "replica/disk_group.h"
+#include "replica/generation_store.h"
 
 namespace sidewinder {
+
+using GenerationMap = google::protobuf::Map<VolumeId, uint64_t>;
 
 struct DiskServiceOptions {
   std::string server;  // The node name.
@@ -48,6 +51,9 @@ class DiskService {
                                 std::unique_ptr<HostPeer> peer) = 0;
   // Revokes the earlier grants of these volumes. Has no effect before the mount.
   virtual void ApplyGrants(const std::map<VolumeId, pb::AccessGrant>& grants) = 0;
+  // Takes HeartbeatReply.generations, and lets hosts open the replicas that waited for them. Has no effect
+  // before the mount.
+  virtual void ConfirmGenerations(const GenerationMap& generations) = 0;
 
   // proto/server.proto states the contracts of these four. They ignore `disk_id`.
   virtual void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback) = 0;
@@ -61,8 +67,9 @@ class DiskService {
 };
 
 // Starts to mount `disk`, and formats it if it is blank. `mount_callback` gets the result, with the errors of
-// MountStore. `loop`, `disk` and `group` must outlive the service.
+// MountStore. `loop`, `disk`, `group` and `generations` must outlive the service.
 std::unique_ptr<DiskService> StartDiskService(EventLoop& loop, Disk& disk, DiskGroup& group,
-                                              DiskServiceOptions options, StatusCallback mount_callback);
+                                              GenerationStore& generations, DiskServiceOptions options,
+                                              StatusCallback mount_callback);
 
 }  // namespace sidewinder

@@ -18,12 +18,23 @@ bool IsSameFence(const pb::Fence& left, const pb::Fence& right) {
 
 }  // namespace
 
-bool LocalReplica::IsCurrentStream(const pb::StreamId& stream) const {
-  return is_open_ && IsSameFence(stream.fence(), metadata_.fence()) &&
+bool LocalReplica::IsLatestStream(const pb::StreamId& stream) const {
+  return IsSameFence(stream.fence(), metadata_.fence()) &&
          stream.stream_number() == metadata_.stream_number();
 }
 
+void LocalReplica::ConfirmGeneration(uint64_t generation) {
+  if (!min_generation_) RaiseMinGeneration(std::max(generation, metadata_.fence().generation()));
+}
+
+void LocalReplica::RaiseMinGeneration(uint64_t generation) {
+  if (min_generation_ >= generation) return;
+  min_generation_ = generation;
+  generations_.StoreGeneration(id_, generation);
+}
+
 bool LocalReplica::IsFenced(const pb::StreamId& stream) const {
+  if (stream.fence().generation() < min_generation_) return true;
   if (!metadata_.has_fence() || GetVersion(stream.fence()) > GetVersion(metadata_.fence())) return false;
   return !IsSameFence(stream.fence(), metadata_.fence()) ||
          stream.stream_number() <= metadata_.stream_number();
@@ -59,7 +70,8 @@ void LocalReplica::StoreGrant(const pb::AccessGrant& grant) {
 
 void LocalReplica::OpenStream(const pb::StreamId& stream, Task end_handler,
                               ResultCallback<pb::OpenReply> callback) {
-  SW_CHECK(!IsFenced(stream));
+  SW_CHECK(min_generation_ && !IsFenced(stream));
+  RaiseMinGeneration(stream.fence().generation());
   *metadata_.mutable_previous_fence() = pb::Fence(GetPreviousFence(stream.fence()));
   *metadata_.mutable_fence() = stream.fence();
   metadata_.mutable_fence()->DiscardUnknownFields();
@@ -78,7 +90,14 @@ void LocalReplica::OpenStream(const pb::StreamId& stream, Task end_handler,
 void LocalReplica::FinishOpen(const absl::Status& status) {
   if (!status.ok()) return std::exchange(open_callback_, nullptr)(status);
   is_open_ = true;
+  std::exchange(open_callback_, nullptr)(MakeOpenReply());
+}
 
+std::optional<pb::OpenReply> LocalReplica::GetPendingOpenReply(const pb::StreamId& stream) {
+  return open_callback_ && IsLatestStream(stream) ? std::optional(MakeOpenReply()) : std::nullopt;
+}
+
+pb::OpenReply LocalReplica::MakeOpenReply() {
   pb::OpenReply reply;
   reply.set_protocol_version(kProtocolVersion);
   *reply.mutable_previous_fence() = metadata_.previous_fence();
@@ -93,7 +112,7 @@ void LocalReplica::FinishOpen(const absl::Status& status) {
   reply.set_is_written_since_mount(IsWrittenSinceMount());
   reply.set_rolled_back(metadata_.rolled_back());
   *reply.mutable_write_trackers() = write_trackers_.GetReports();
-  std::exchange(open_callback_, nullptr)(std::move(reply));
+  return reply;
 }
 
 void LocalReplica::CloseStream() {
@@ -173,13 +192,7 @@ bool LocalReplica::IsChecked(WriteMark lost_mark) const {
   if (is_checked_ || IsWrittenSinceMount()) return true;
   // A restore of etcd can bring back an earlier mark of the same mount.
   if (checked_mark.mount_id == lost_mark.mount_id && checked_mark.sequence >= lost_mark.sequence) return true;
-  // An owner that kept the replica in a later mount had checked it. Only the history can show
-  // which of two mounts is later.
-  const std::vector<WriteMark> history = store_.GetMountHistory();
-  const auto lost_mount = std::ranges::find(history, lost_mark.mount_id, &WriteMark::mount_id);
-  const WriteMark owner_mark = FindMark(metadata_.record().marks(), id_).value_or(WriteMark{});
-  const auto owner_mount = std::ranges::find(history, owner_mark.mount_id, &WriteMark::mount_id);
-  return IsInSync(metadata_.record(), id_) && owner_mount != history.end() && owner_mount > lost_mount;
+  return IsInSyncOnLaterMount(metadata_.record(), id_, lost_mark, store_.GetMountHistory());
 }
 
 void LocalReplica::RecordLostMark(WriteMark lost_mark, StatusCallback callback) {

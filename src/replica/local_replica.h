@@ -5,6 +5,7 @@
 #include "proto/access.pb.h"
 #include "proto/data.pb.h"
 #include "proto/replica.pb.h"
+#include "replica/generation_store.h"
 #include "replica/write_trackers.h"
 #include "store/store.h"
 
@@ -23,9 +24,12 @@ class LocalReplica {
   static_assert(kMaxStoreRecordRequestSize + kMaxClearIntentRequestSize + kMaxLabelSize + 512 <=
                 Store::kMaxMetadataSize);
 
-  LocalReplica(Store& store, ReplicaId id, pb::ReplicaMetadata metadata, bool is_new)
+  LocalReplica(Store& store, GenerationStore& generations, ReplicaId id, pb::ReplicaMetadata metadata,
+               bool is_new)
       : store_(store),
+        generations_(generations),
         id_(id),
+        min_generation_(generations.LoadGeneration(id)),
         metadata_(std::move(metadata)),
         is_checked_(is_new),
         mount_write_sequence_(is_new ? 0 : store.GetLastWriteSequence(id)) {}
@@ -36,7 +40,13 @@ class LocalReplica {
   const std::string& GetDurableLabel() const { return durable_label_ ? *durable_label_ : metadata_.label(); }
   WriteTrackers& write_trackers() { return write_trackers_; }
   bool IsOpen() const { return is_open_; }
-  bool IsCurrentStream(const pb::StreamId& stream) const;
+  bool IsCurrentStream(const pb::StreamId& stream) const { return is_open_ && IsLatestStream(stream); }
+  // No host with a lower generation may open the replica. Absent while it is *unconfirmed*: the disk may have
+  // lost a fence, so no host may open it at all.
+  std::optional<uint64_t> min_generation() const { return min_generation_; }
+  // `generation` must not be below any fence that the replica has had. Has no effect once it is confirmed.
+  void ConfirmGeneration(uint64_t generation);
+  // Requires min_generation().
   bool IsFenced(const pb::StreamId& stream) const;
   // Returns the highest fence of a session other than that of `fence`.
   const pb::Fence& GetPreviousFence(const pb::Fence& fence) const;
@@ -53,6 +63,9 @@ class LocalReplica {
   // fence. `end_handler` runs when a later open, a flag or a deletion ends this stream, and must call
   // CloseStream.
   void OpenStream(const pb::StreamId& stream, Task end_handler, ResultCallback<pb::OpenReply> callback);
+  // Returns what the open of `stream` would answer now, if that open waits for the disk. Earlier generations
+  // are already fenced, but their unacknowledged writes may still land.
+  std::optional<pb::OpenReply> GetPendingOpenReply(const pb::StreamId& stream);
   // Drops the handler and the callback of OpenStream.
   void CloseStream();
   // Ends the stream, then runs `task` once no disk operation is outstanding, possibly inside the call.
@@ -80,10 +93,15 @@ class LocalReplica {
   bool IsChecked(WriteMark lost_mark) const;
   bool IsWrittenSinceMount() const { return store_.GetLastWriteSequence(id_) > mount_write_sequence_; }
   void StoreMetadata(StatusCallback callback);
+  bool IsLatestStream(const pb::StreamId& stream) const;
+  void RaiseMinGeneration(uint64_t generation);
+  pb::OpenReply MakeOpenReply();
   void FinishOpen(const absl::Status& status);
 
   Store& store_;
+  GenerationStore& generations_;
   const ReplicaId id_;
+  std::optional<uint64_t> min_generation_;
   pb::ReplicaMetadata metadata_;
   std::optional<std::string> durable_label_;  // Set while the label in `metadata_` is not stored.
   bool is_checked_;

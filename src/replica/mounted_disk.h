@@ -14,12 +14,12 @@ namespace sidewinder {
 // What the connections of one disk share.
 struct MountedDisk {
   MountedDisk(EventLoop& loop, MonitoredDisk& disk, std::unique_ptr<Store> mounted_store, DiskGroup& group,
-              uint32_t disk_index, uint64_t bandwidth)
+              GenerationStore& generations, uint32_t disk_index, uint64_t bandwidth)
       : loop(loop),
         store(std::move(mounted_store)),
         prober(loop, disk, *store, group),
         latency_monitor(loop, prober, group, disk_index),
-        replica_table(loop, *store),
+        replica_table(loop, *store, generations),
         scheduler(
             loop, disk, [this] { return store->HasWaitingWrite(); }, group, bandwidth),
         capacity(loop, disk, group, disk_index, store->GetProbeArea()),

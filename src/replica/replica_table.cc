@@ -33,7 +33,9 @@ absl::Status ReplicaTable::LoadReplica(ReplicaId replica_id, bool is_new) {
     return absl::DataLossError(fmt::format("the metadata of replica_id={:016x} is malformed", replica_id));
   }
   if (store_.HasLostWrites(replica_id)) metadata.set_rolled_back(true);
-  replicas_[replica_id] = std::make_unique<LocalReplica>(store_, replica_id, std::move(metadata), is_new);
+  replicas_[replica_id] =
+      std::make_unique<LocalReplica>(store_, generations_, replica_id, std::move(metadata), is_new);
+  if (is_new) replicas_[replica_id]->ConfirmGeneration(0);
   return absl::OkStatus();
 }
 
@@ -120,6 +122,7 @@ void ReplicaTable::StartDelete(ReplicaId replica_id) {
     });
   };
   auto entry = replicas_.extract(replica_id);
+  generations_.EraseGeneration(replica_id);
   if (entry.empty()) return delete_from_store();
   Command& command = commands_.at(replica_id).front();
   command.deleted_replica = std::move(entry.mapped());

@@ -15,7 +15,8 @@ namespace sidewinder {
 // A callback may run inside the call, and must not use the table.
 class ReplicaTable {
  public:
-  ReplicaTable(EventLoop& loop, Store& store) : loop_(loop), store_(store) {}
+  ReplicaTable(EventLoop& loop, Store& store, GenerationStore& generations)
+      : loop_(loop), store_(store), generations_(generations) {}
 
   absl::Status LoadReplicas();
 
@@ -44,6 +45,7 @@ class ReplicaTable {
 
   EventLoop& loop_;
   Store& store_;
+  GenerationStore& generations_;
   std::map<ReplicaId, std::unique_ptr<LocalReplica>> replicas_;
   std::map<ReplicaId, std::deque<Command>> commands_;
   size_t command_count_ = 0;

@@ -75,20 +75,30 @@ void DiskPool::AcceptConnection(DiskId disk_id, EstablishedSocket socket, std::u
 absl::Status DiskPool::ApplyGrants(const pb::AccessGrantList& list) {
   const auto grants = std::make_shared<std::map<VolumeId, pb::AccessGrant>>();
   for (const pb::AccessGrant& grant : list.grants()) grants->emplace(grant.volume_id(), grant);
+  return PostToServices([grants](DiskService& service) { service.ApplyGrants(*grants); });
+}
+
+// A disk that drops the task asks again with the next heartbeat.
+void DiskPool::ConfirmGenerations(const GenerationMap& generations) {
+  PostToServices([generations](DiskService& service) {
+    service.ConfirmGenerations(generations);
+  }).IgnoreError();
+}
+
+absl::Status DiskPool::PostToServices(const std::function<void(DiskService&)>& task) {
   absl::Status status;
   for (const auto& worker : workers_) {
-    status.Update(worker->PostTask([grants](DiskWorker::Resources& resources) {
-      if (resources.service) resources.service->ApplyGrants(*grants);
+    status.Update(worker->PostTask([task](DiskWorker::Resources& resources) {
+      if (resources.service) task(*resources.service);
     }));
   }
   return status;
 }
 
 void DiskPool::BroadcastLatencyChange(bool is_slow) {
-  const auto notify = [is_slow](DiskWorker::Resources& resources) {
-    if (resources.service) resources.service->HandleNeighborLatencyChange(is_slow);
-  };
-  for (const auto& worker : workers_) worker->PostTask(notify).IgnoreError();
+  PostToServices([is_slow](DiskService& service) {
+    service.HandleNeighborLatencyChange(is_slow);
+  }).IgnoreError();
 }
 
 pb::ServerReport DiskPool::GetReport() {

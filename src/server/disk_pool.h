@@ -23,9 +23,10 @@ class DiskPool {
   // OK once a disk is mounted, an error once every mount has failed, and empty before.
   std::optional<absl::Status> GetMountResult() const;
 
-  // Neither blocks. See DiskService.
+  // None of these blocks. See DiskService.
   void AcceptConnection(DiskId disk_id, EstablishedSocket socket, std::unique_ptr<HostPeer> peer);
   absl::Status ApplyGrants(const pb::AccessGrantList& list);
+  void ConfirmGenerations(const GenerationMap& generations);
 
   // Returns promptly, with older data for a disk whose thread is blocked.
   pb::ServerReport GetReport();
@@ -36,6 +37,8 @@ class DiskPool {
  private:
   DiskPool(const ServerConfig& config, std::unique_ptr<LoopThread> missing_disk_thread);
 
+  // Posts `task` to each disk that has a service. Fails if a thread drops it.
+  absl::Status PostToServices(const std::function<void(DiskService&)>& task);
   void BroadcastLatencyChange(bool is_slow);
 
   const ServerConfig& config_;

@@ -113,8 +113,8 @@ void DiskWorker::MountDisk(DiskGroup& group) {
       ScheduleMountRetry(group);
     }
   };
-  resources_.service =
-      StartDiskService(resources_.loop, *resources_.disk, group, std::move(options), handle_result);
+  resources_.service = StartDiskService(resources_.loop, *resources_.disk, group, generations_,
+                                        std::move(options), handle_result);
 }
 
 absl::Status DiskWorker::OpenDisk() {

@@ -8,6 +8,7 @@
 #include "disk/fault_injecting_disk.h"
 #include "replica/disk_service.h"
 #include "runtime/loop_thread.h"
+#include "server/generation_directory.h"
 #include "server/server_config.h"
 
 namespace sidewinder {
@@ -63,6 +64,7 @@ class DiskWorker {
   const ServerConfig& config_;
   const uint32_t disk_index_;
   const std::function<void()> state_change_handler_;
+  GenerationDirectory generations_{config_.run_directory};
   std::atomic<uint32_t> waiting_task_count_ = 0;
 
   mutable std::mutex mutex_;  // Guards this group. Never held during I/O.

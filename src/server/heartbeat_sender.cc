@@ -80,6 +80,7 @@ class HeartbeatSender {
       const absl::Status status = disks_.ApplyGrants(reply->grants());
       heartbeat_.set_grants_hash(status.ok() ? reply->grants_hash() : 0);
     }
+    if (!reply->generations().empty()) disks_.ConfirmGenerations(reply->generations());
     SendEvents();
     return std::chrono::milliseconds(reply->interval_milliseconds());
   }

@@ -72,6 +72,7 @@ absl::StatusOr<ServerConfig> ReadServerConfig(const std::filesystem::path& path)
   if (const absl::Status status = ValidateName("failure domain", config.failure_domain); !status.ok()) {
     reader.RejectValue("failure_domain", fmt::format("is invalid: {}", std::string(status.message())));
   }
+  config.run_directory = reader.GetPath("run_directory", "/run/sidewinder/server");
   config.disk_paths = ReadDiskPaths(reader);
   config.create_disk_size = ReadCreateDiskSize(reader);
   config.disk_bandwidth_bytes_per_second = ReadBandwidth(reader, "disk_bandwidth");

@@ -14,6 +14,7 @@ struct ServerConfig {
   NodeConfig node;
   ListenConfig data;
   std::string failure_domain;
+  std::filesystem::path run_directory;
   std::vector<std::filesystem::path> disk_paths;
   uint64_t create_disk_size = 0;                 // 0 means that a missing disk is an error.
   uint64_t disk_bandwidth_bytes_per_second = 0;  // 0 means the value stored on each disk.

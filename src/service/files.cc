@@ -42,6 +42,8 @@ absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path) {
   return absl::ErrnoToStatus(EFBIG, context);
 }
 
+absl::StatusOr<std::string> ReadBootId() { return ReadFile("/proc/sys/kernel/random/boot_id"); }
+
 absl::Status ReplaceFile(const std::filesystem::path& path, std::string_view content, FileOptions options) {
   const std::string context = "cannot write " + path.string();
   std::string temporary_path = path.string() + ".XXXXXX";

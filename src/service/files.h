@@ -8,7 +8,7 @@
 
 #include "absl/status/statusor.h"
 
-// Blocking access to small files. Never call these on a data-path thread.
+// Blocking access to small files. A data-path thread may use these only on a memory-backed file system.
 namespace sidewinder {
 
 struct FileOptions {
@@ -18,6 +18,9 @@ struct FileOptions {
 
 // Refuses a file larger than 16 MiB.
 absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path);
+
+// Returns the text that identifies the current boot of the machine.
+absl::StatusOr<std::string> ReadBootId();
 
 // Readers see the old content or the new content, never a mix. The new file keeps the old file's owner.
 absl::Status ReplaceFile(const std::filesystem::path& path, std::string_view content,

@@ -28,8 +28,11 @@ struct Bounds {
   // Adds one declaration of loss at any time, and resyncs that stop halfway. The lost replica and all hosts
   // keep running.
   bool has_declaration = false;
-  // Adds fences that a server with a frozen disk stores in its state directory. Requires tentative records.
-  bool has_directory_fences = false;
+  // Adds opens that wait for a frozen disk, and count as fences. Requires tentative records.
+  bool has_pending_opens = false;
+  // The server restart may be a reboot, and its disk may return as it was before the second owner's fence.
+  // Requires tentative records.
+  bool has_lost_fences = false;
 };
 
 enum class PlantedBug {
@@ -44,8 +47,9 @@ enum class PlantedBug {
   kServerRestartIgnored,
   kResyncSkipsFlag,
   kLostReplicaIsOpened,
-  kDirectoryFenceIsForgotten,
-  kDirectoryFenceOmitsPendingRecord
+  kFenceIsOnlyOnDisk,
+  kRebootSkipsConfirmation,
+  kPendingOpenOmitsPendingRecord
 };
 enum class Phase : uint8_t { kIdle, kOpening, kAttaching, kServing, kReducing, kRejoining };
 
@@ -65,17 +69,18 @@ struct Host {
   Record report;    // On its way to etcd; outlives the process.
   Mask streams, stored, readable, required, etcd_set;
   Mask stored_tentatively;
-  Mask lost, directory_fenced;
+  Mask lost, pending_opens;
   bool has_old_file;
 };
 
 struct State {
   std::array<Host, 2> hosts;
-  std::array<Record, 3> fences, records, durable_records;
-  std::array<uint8_t, 3> directory_generations;
+  std::array<Record, 3> fences, records, durable_records, snapshot_records;
+  std::array<uint8_t, 3> min_generations;
   Record etcd_record;
   uint8_t generation, clean, restart_count, change_count, server_restart_count;
-  Mask layout, deleted, stale, lost, half_resynced;
+  Mask layout, deleted, stale, lost, half_resynced, unconfirmed, rolled_back;
+  bool has_second_owner_written;
 };
 
 bool Contains(Mask superset, Mask subset) { return (subset & ~superset) == 0; }
@@ -121,6 +126,11 @@ class Search {
   }
 
   void ExploreController(const State& state) {
+    if (state.unconfirmed != 0) {
+      State next = state;
+      next.min_generations[std::countr_zero(std::exchange(next.unconfirmed, 0))] = state.generation;
+      AddState(next);
+    }
     for (const Mask replica : {1, 2, 4}) {
       State next = state;
       if (!Contains(state.layout | state.deleted, replica)) {
@@ -153,10 +163,24 @@ class Search {
       ++next.server_restart_count;
       if (bug_ != PlantedBug::kServerRestartIgnored) next.durable_records[index].suspects = 0;
       next.records[index] = next.durable_records[index];
-      if (bug_ == PlantedBug::kDirectoryFenceIsForgotten) next.directory_generations[index] = 0;
       for (Host& host : next.hosts) host.streams &= ~(1 << index);
       AddState(next);
+      if (!bounds_.has_lost_fences) continue;
+      AddState(RebootServer(next, index));
+      if (next.fences[index].generation < 2) continue;
+      next.fences[index] = {};
+      next.records[index] = next.durable_records[index] = next.snapshot_records[index];
+      next.rolled_back = 1 << index;
+      if (next.has_second_owner_written) next.stale |= next.rolled_back;
+      AddState(next);
+      AddState(RebootServer(next, index));
     }
+  }
+
+  State RebootServer(State state, int index) const {
+    state.min_generations[index] = 0;
+    if (bug_ != PlantedBug::kRebootSkipsConfirmation) state.unconfirmed = 1 << index;
+    return state;
   }
 
   static void Propose(Host& host, Phase phase, Mask in_sync, Mask suspects = 0) {
@@ -183,9 +207,10 @@ class Search {
     for (int index = 0; index < 3; ++index) ExploreReplica(state, current, index);
     ExploreChanges(state, current);
     AddStep(current.phase >= Phase::kServing && Contains(current.streams, current.required),
-            [](State& next, Host& host) {
+            [&](State& next, Host& host) {
               const bool is_loss_accepted = Contains(next.lost & ~host.lost, host.readable);
               if (!is_loss_accepted) next.stale |= kAllReplicas & ~host.required;
+              next.has_second_owner_written |= bounds_.has_lost_fences && host.generation == 2;
             });
     AddStep(current.lost != state.lost, [](State& next, Host& host) {
       host.lost = next.lost;
@@ -240,16 +265,19 @@ class Search {
     const Mask replica = 1 << index;
     const Record fence{current.generation, current.incarnation};
     // A removed replica stays on its server for an arbitrary time.
-    const bool can_open = Contains(state.layout | state.deleted, replica) && state.fences[index] <= fence &&
-                          state.directory_generations[index] <= current.generation &&
+    // The second owner's write marks expose a rollback, but the first one's predate it.
+    const bool can_open = !Contains(state.unconfirmed, replica) &&
+                          (current.generation == 1 || !Contains(state.rolled_back, replica)) &&
+                          Contains(state.layout | state.deleted, replica) && state.fences[index] <= fence &&
+                          state.min_generations[index] <= current.generation &&
                           (!Contains(current.lost, replica) || bug_ == PlantedBug::kLostReplicaIsOpened);
-    AddStep(can_open && bounds_.has_directory_fences && current.phase == Phase::kOpening &&
+    AddStep(can_open && bounds_.has_pending_opens && current.phase == Phase::kOpening &&
                 current.file_record.in_sync == 0 && !Contains(current.streams, replica),
             [&](State& next, Host& host) {
-              next.directory_generations[index] = host.generation;
+              next.min_generations[index] = host.generation;
               next.hosts[1 - host_index_].streams &= ~replica;
-              host.directory_fenced |= replica;
-              const bool omits_pending = bug_ == PlantedBug::kDirectoryFenceOmitsPendingRecord;
+              host.pending_opens |= replica;
+              const bool omits_pending = bug_ == PlantedBug::kPendingOpenOmitsPendingRecord;
               host.proposal =
                   std::max(host.proposal,
                            RestoreSuspects((omits_pending ? next.durable_records : next.records)[index]));
@@ -257,6 +285,11 @@ class Search {
     for (const bool is_old_version : {false, true}) {
       Record record = state.records[index];
       AddStep(can_open && (!is_old_version || record.suspects != 0), [&](State& next, Host& host) {
+        if (bounds_.has_lost_fences && next.fences[index].generation < 2 && host.generation == 2) {
+          next.snapshot_records[index] = next.durable_records[index];
+          next.snapshot_records[index].suspects = 0;
+        }
+        if (bug_ != PlantedBug::kFenceIsOnlyOnDisk) next.min_generations[index] = host.generation;
         next.fences[index] = fence;
         next.hosts[1 - host_index_].streams &= ~replica;
         host.streams |= replica;
@@ -311,10 +344,9 @@ class Search {
     if (bug_ == PlantedBug::kRestartTrustsStateFile && Contains(current.streams, state.layout) &&
         state.etcd_record == current.file_record)
       return current.file_record.in_sync;
-    AttachEvidence evidence{
-        .layout_mask = kAllReplicas,
-        .fenced_mask = static_cast<ReplicaMask>(current.streams | current.directory_fenced),
-        .lost_mask = current.lost};
+    AttachEvidence evidence{.layout_mask = kAllReplicas,
+                            .fenced_mask = static_cast<ReplicaMask>(current.streams | current.pending_opens),
+                            .lost_mask = current.lost};
     if (bug_ == PlantedBug::kAttachFencesTwo && std::popcount(current.streams) == 2)
       evidence.fenced_mask = kAllReplicas;
     if (current.etcd_set != 0) evidence.etcd_record = {.member_mask = current.etcd_set};
@@ -337,7 +369,7 @@ class Search {
       AddStep((is_opening || can_retry) && Contains(members & current.streams, kept),
               [&](State&, Host& host) {
                 Propose(host, Phase::kAttaching, kept);
-                host.etcd_set = host.directory_fenced = 0;
+                host.etcd_set = host.pending_opens = 0;
                 host.has_old_file = false;
               });
       const bool can_reduce = current.phase >= Phase::kServing && state.change_count < bounds_.change_count &&
@@ -406,18 +438,18 @@ TEST(MembershipModelTest, DeclarationLosesOnlyTheAcceptedWrites) {
   EXPECT_EQ(Search(PlantedBug::kLostReplicaIsOpened, kDeclarationBounds).FindViolation(), "stale read");
 }
 
-constexpr Bounds kDirectoryFenceBounds{
-    .change_count = 1, .has_tentative_records = true, .has_directory_fences = true};
+constexpr Bounds kLostFenceBounds{
+    .change_count = 1, .has_tentative_records = true, .has_pending_opens = true, .has_lost_fences = true};
 
-TEST(MembershipModelTest, DirectoryFenceIsSafeOnlyIfItIsDurableAndReportsPendingRecords) {
-  EXPECT_EQ(Search(PlantedBug::kNone, kDirectoryFenceBounds).FindViolation(), "");
-  for (const PlantedBug bug :
-       {PlantedBug::kDirectoryFenceIsForgotten, PlantedBug::kDirectoryFenceOmitsPendingRecord})
-    EXPECT_EQ(Search(bug, kDirectoryFenceBounds).FindViolation(), "stale read");
+TEST(MembershipModelTest, FenceOutlivesAFrozenDiskARollbackAndAReboot) {
+  EXPECT_EQ(Search(PlantedBug::kNone, kLostFenceBounds).FindViolation(), "");
+  for (const PlantedBug bug : {PlantedBug::kFenceIsOnlyOnDisk, PlantedBug::kRebootSkipsConfirmation,
+                               PlantedBug::kPendingOpenOmitsPendingRecord})
+    EXPECT_EQ(Search(bug, kLostFenceBounds).FindViolation(), "stale read");
 }
 
 TEST(MembershipModelTest, DISABLED_LargerBoundsAreSafe) {
-  for (Bounds bounds : {kDeclarationBounds, kDirectoryFenceBounds}) {
+  for (Bounds bounds : {kDeclarationBounds, kLostFenceBounds}) {
     bounds.change_count = 2;
     EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
   }

@@ -11,8 +11,8 @@ from variant_builder import Substitution, VariantBuilder, open_variant_builder
 PLANTED_BUGS = {
     "no_fence": Substitution(
         "replica/local_replica.cc",
-        "if (!metadata_.has_fence() || GetVersion(stream.fence()) > GetVersion(metadata_.fence()))",
-        "if (true)",
+        "if (stream.fence().generation() < min_generation_) return true;",
+        "if (min_generation_) return false;",
     ),
     "open_without_drain": Substitution(
         "replica/local_replica.cc", "if (operation_count_ == 0) return task();", "return task();"

@@ -110,12 +110,12 @@ toml::table MakeDaemonConfig(const ClusterPaths& paths, const ClusterManifest& m
     return config;
   }
   config.insert("controllers", ListRpcAddresses(manifest, Role::kController));
+  config.insert("run_directory", "run");
   if (node.role == Role::kServer) {
     AddServerKeys(manifest, node, config);
     return config;
   }
   const std::filesystem::path link = GetShortLinkPath(paths, manifest);
-  config.insert("run_directory", "run");
   config.insert("socket_directory",
                 link.empty() ? "run/sockets" : (link / node.name / "run/sockets").string());
   return config;

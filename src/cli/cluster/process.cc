@@ -28,7 +28,7 @@ std::string ReadStatField(pid_t pid, size_t field_number) {
 }
 
 std::string FormatPidFile(pid_t pid) {
-  static const std::string boot_id = ReadFile("/proc/sys/kernel/random/boot_id").value_or("");
+  static const std::string boot_id = ReadBootId().value_or("");
   return fmt::format("{}\n{}\n{}", pid, ReadStatField(pid, kStartTimeField), boot_id);
 }
 

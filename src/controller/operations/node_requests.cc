@@ -24,6 +24,20 @@ constexpr size_t kMaxEventBytes = 4096;
 // snapshot.
 constexpr absl::StatusCode kUnknownServedVolumeCode = absl::StatusCode::kUnavailable;
 
+void AddGenerations(const ControllerContext& context, const pb::ServerReport& report,
+                    pb::HeartbeatReply& reply) {
+  const auto find_generations = [&](const FleetIndex& index) {
+    return FindUnconfirmedGenerations(report, index.topology().cluster.restore_id(), [&](VolumeId volume_id) {
+      return index.FindVolumeById(volume_id).get();
+    });
+  };
+  // An orphaned replica stays unconfirmed, and must not cost a read of etcd per heartbeat.
+  if (!context.cache.ReadIndex(find_generations).empty() &&
+      context.restore_detector.CheckStartupDelay(/*create_revision=*/0).ok() &&
+      context.cache.SynchronizeWithEtcd())
+    *reply.mutable_generations() = context.cache.ReadIndex(find_generations);
+}
+
 }  // namespace
 
 absl::StatusOr<pb::Grant> NodeRequestHandler::AcquireVolume(const pb::AcquireVolumeRequest& request) {
@@ -114,6 +128,7 @@ absl::StatusOr<pb::HeartbeatReply> NodeRequestHandler::HandleServerHeartbeat(
                       context_.store.UpdateValue(MakeServerKey(registration.name()), store));
   context_.access.AddUpdates(heartbeat, reply);
   *reply.mutable_stored_marks() = value.server().marks();
+  AddGenerations(context_, heartbeat.report(), reply);
   return reply;
 }
 

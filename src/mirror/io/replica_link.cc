@@ -100,6 +100,7 @@ void ReplicaLink::Disconnect(absl::Status reason) {
   has_open_result_ |= !absl::IsDeadlineExceeded(reason);
   if (absl::IsUnavailable(reason)) replica_.health.RecordObservation(Duration::zero(), current_time);
   last_error_ = std::move(reason);
+  is_open_pending_ = false;
   is_polling_ = false;
   replica_.health.load().RecordDisconnect();
   replica_.health.RecordDiskLatency(Duration::zero());
@@ -254,6 +255,9 @@ void ReplicaLink::SendPoll(bool requests_load) {
   pb::ProgressRequest request;
   request.set_skips_write_probe(!IsWriteAwaited());
   request.set_requests_load(requests_load);
+  // A pending open fences earlier generations for good, but not earlier incarnations.
+  if (!IsFenced() && !context_.attach.is_serving() && stream_.fence().incarnation() == 1)
+    *request.mutable_opening_stream() = stream_;
   for (const Replica* peer : context_.replicas.Select(~replica_.mask())) {
     const std::optional<Throughput> required = GetRequiredPeerCapacity(peer->health.load().sample());
     if (required && peer->link.HasLateWrite())
@@ -311,6 +315,10 @@ void ReplicaLink::HandleProgressReply(const Frame& reply) {
                                       write_wait_start_);
   replica_.health.RecordObservation(current_time - poll_send_time_, current_time);
   if (!first_poll_reply_time_) first_poll_reply_time_ = current_time;
+  if (progress.has_pending_open() && !IsFenced()) {
+    CountRareBranch("mirror.open_pending");
+    is_open_pending_ = replica_.AcceptOpenReply(progress.pending_open());
+  }
   if (progress.has_load()) RecordLoadReport(progress.load());
 }
 

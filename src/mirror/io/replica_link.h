@@ -35,6 +35,9 @@ class ReplicaLink final : private RequestChannel::Owner {
   void AwaitRecordReceipt(ReplyCallback callback);
 
   bool IsOpen() const { return is_open_; }
+  // True once the server refuses every earlier generation, and has reported the replica's state. During an
+  // attach, that can precede IsOpen(), since it needs no disk.
+  bool IsFenced() const { return is_open_ || is_open_pending_; }
   bool SupportsProbeWrites() const;
   // True until the first open succeeds or is refused, or the server reports a stalled disk.
   bool IsConnecting() const;
@@ -93,6 +96,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   WriteMark progress_mark_;  // Of the last reply that counted as write progress.
   absl::Status last_error_;
   bool is_open_ = false;
+  bool is_open_pending_ = false;  // The server has sent ProgressReply.pending_open for this stream.
   bool has_open_result_ = false;
   bool is_polling_ = false;
   int outstanding_ping_count_ = 0;

@@ -29,7 +29,7 @@ struct AttachEvidence {
   // By slot. Absent if the replica has not been opened or holds no record.
   std::array<std::optional<RecordSummary>, kMaxReplicaCount> replica_records;
   ReplicaMask layout_mask = 0;
-  ReplicaMask fenced_mask = 0;    // Open, and holding every write that they acknowledged.
+  ReplicaMask fenced_mask = 0;    // They refuse earlier owners, and hold every write that they acknowledged.
   ReplicaMask lost_mask = 0;      // An operator has accepted the loss of the writes that only they hold.
   bool is_etcd_outdated = false;  // A replica has history that etcd lacks, so etcd's set proves nothing.
 };

@@ -58,9 +58,12 @@ pb::MembershipRecord GetEffectiveRecord(const Replica& replica, const ReplicaSet
 
 // A grant lists the controller's mark of a disk after the last owner's mark of the replica. If the owner used
 // a later mount, it has already checked that the replica lacks none of its writes.
-// etcd may not know of that mount, but a write to it shows the same.
+// etcd may not know of that mount, but a write or a record on it shows the same.
 bool IsMarkSuperseded(WriteMark disk_mark, WriteMark owner_mark, const Replica& replica) {
   if (disk_mark == owner_mark) return false;
+  if (IsInSyncOnLaterMount(replica.open_state.reply().record(), replica.id(), disk_mark,
+                           replica.open_state.mount_history()))
+    return true;
   if (replica.open_state.reply().is_written_since_mount())
     owner_mark = replica.open_state.mount_history().back();
   return disk_mark.mount_id != owner_mark.mount_id &&
@@ -194,7 +197,8 @@ void Recovery::CheckMarks(const pb::MembershipRecord& record) {
     Replica* replica = context_.replicas.Find(entry.replica_id());
     if (replica == nullptr) continue;
     const WriteMark mark = DecodeMark(entry.mark());
-    if (replica->link.IsOpen() && !IsMarkSuperseded(mark, *FindMark(record.marks(), replica->id()), *replica))
+    if (replica->link.IsFenced() &&
+        !IsMarkSuperseded(mark, *FindMark(record.marks(), replica->id()), *replica))
       replica->expected_mark.Require(mark, replica->open_state.mount_history());
   }
 }
@@ -231,7 +235,7 @@ RecordSummary Recovery::SummarizeRecord(const pb::MembershipRecord& record) cons
 
 AttachEvidence Recovery::CollectEvidence() const {
   const ReplicaSet& replicas = context_.replicas;
-  AttachEvidence evidence{.fenced_mask = replicas.GetMask(&Replica::IsUsable),
+  AttachEvidence evidence{.fenced_mask = replicas.GetMask(&Replica::IsFenced),
                           .lost_mask = replicas.GetMask(&Replica::is_lost),
                           .is_etcd_outdated = is_etcd_outdated_};
   if (etcd_record_) evidence.etcd_record = SummarizeRecord(*etcd_record_);
@@ -244,11 +248,11 @@ AttachEvidence Recovery::CollectEvidence() const {
   return evidence;
 }
 
-std::string Recovery::DescribeWait(const AttachDecision& decision) const {
+std::string Recovery::DescribeWait(const AttachDecision& decision, ReplicaMask awaited_mask) const {
   if (!witness_record_ && !etcd_record_)
     return "waiting for a controller: the state file has no committed record";
   std::vector<std::string> reasons;
-  for (const Replica* replica : context_.replicas.Select(decision.unfenced_mask))
+  for (const Replica* replica : context_.replicas.Select(awaited_mask))
     reasons.push_back(replica->DescribeUnavailability());
   if ((decision.unfenced_mask & kUnknownReplicaMask) != 0)
     reasons.emplace_back("an in-sync replica is not in the layout");
@@ -272,11 +276,7 @@ void Recovery::AddToStatus(MirrorStatus& status) const {
         replica.is_connected && (context_.replicas.Find(replica.replica_id)->mask() & member_mask) == 0;
 }
 
-bool Recovery::CanDecide(const AttachDecision& decision) {
-  if (decision.candidate_mask == 0) {
-    wait_reason_ = DescribeWait(decision);
-    return false;
-  }
+bool Recovery::CanDecide(const AttachDecision& decision, ReplicaMask open_mask) {
   if (!first_fence_time_) first_fence_time_ = context_.clock.GetTime();
 
   // Until etcd confirms the state file, any replica may show that the file is an old one. A record that was
@@ -290,7 +290,7 @@ bool Recovery::CanDecide(const AttachDecision& decision) {
   const bool is_etcd_awaited = !etcd_record_ && !control_call_.HasFailed();
   MonotonicTime deadline = is_etcd_awaited ? open_time_ + context_.config.stall_timeout : open_time_;
   for (const Replica* replica : awaited_replicas) {
-    deadline = std::max(deadline, detector_.GetReplyDeadline(*replica, open_time_, decision.candidate_mask));
+    deadline = std::max(deadline, detector_.GetReplyDeadline(*replica, open_time_, open_mask));
   }
   return context_.clock.CheckDeadline(deadline);
 }
@@ -305,12 +305,17 @@ void Recovery::DecideInSyncSet() {
   if (etcd_record_) CheckMarks(*etcd_record_);
   if (etcd_record_ || witness_record_) CheckMarks(highest_record);
   const AttachDecision decision = DecideAttach(CollectEvidence());
-  if (!CanDecide(decision)) return;
-
   const ReplicaMask candidate_mask = decision.candidate_mask;
+  const ReplicaMask open_mask = candidate_mask & context_.replicas.GetMask(&Replica::IsUsable);
   unverifiable_mask_ = witness_record_ ? decision.suspect_mask : FindUnverifiableReplicas(candidate_mask);
   if ((candidate_mask & ~unverifiable_mask_) == 0) unverifiable_mask_ = 0;
-  kept_mask_ = candidate_mask & ~unverifiable_mask_;
+  if ((open_mask & ~unverifiable_mask_) == 0) {
+    wait_reason_ = DescribeWait(decision, decision.unfenced_mask | (candidate_mask & ~open_mask));
+    return;
+  }
+  if (!CanDecide(decision, open_mask)) return;
+
+  kept_mask_ = open_mask & ~unverifiable_mask_;
   // A prepared record already counts the ejection that the commit is about to count.
   membership_.SetEjectionCount(witness_record_.value_or(highest_record).ejection_count());
   // Only now, since a record that was the highest earlier may predate the repair of a replica that was not

@@ -59,9 +59,9 @@ class Recovery {
   void DetectOutdatedGrant();
   RecordSummary SummarizeRecord(const pb::MembershipRecord& record) const;
   AttachEvidence CollectEvidence() const;
-  std::string DescribeWait(const AttachDecision& decision) const;
-  // True if there are candidates, and the other replicas and etcd have had their time to answer.
-  bool CanDecide(const AttachDecision& decision);
+  std::string DescribeWait(const AttachDecision& decision, ReplicaMask awaited_mask) const;
+  // True if etcd and the replicas outside `open_mask`, which is not 0, have had their time to answer.
+  bool CanDecide(const AttachDecision& decision, ReplicaMask open_mask);
   void DecideInSyncSet();
   ReplicaMask FindUnverifiableReplicas(ReplicaMask candidate_mask) const;
   // Adds members that have been fenced since the decision, and drops those that do not store the record.

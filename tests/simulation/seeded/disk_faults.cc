@@ -65,7 +65,7 @@ bool FaultGenerator::WipeDisk() {
   const DiskLocation disk = DrawDisk();
   if (!CanDamageDisks(world_, disk.server.name())) return false;
   world_.ReplaceDisk(disk.server, disk.disk_index, {});
-  return StopNode(disk.server, /*loses_power=*/true);
+  return StopNode(disk.server, /*loses_power=*/random_.DrawBool());
 }
 
 bool FaultGenerator::RollBackDisk() {
@@ -74,7 +74,7 @@ bool FaultGenerator::RollBackDisk() {
   if (!AreLatestMarksKnown(world_)) return false;
   world_.ReplaceDisk(disk.server, disk.disk_index,
                      DrawSnapshot().disks.at(MakeDiskSubject(disk.server.name(), disk.disk_index)));
-  return StopNode(disk.server, /*loses_power=*/true);
+  return StopNode(disk.server, /*loses_power=*/random_.DrawBool());
 }
 
 // Leaves etcd as the only holder of evidence against the disk, also through a restore.
@@ -98,7 +98,7 @@ bool FaultGenerator::LoseHostAndDisk() {
     CountRareBranch("fault.restore_etcd");
     world_.controller().RestoreEtcd(world_.controller().etcd());
   }
-  return StopNode(disk.server, /*loses_power=*/true);
+  return StopNode(disk.server, /*loses_power=*/random_.DrawBool());
 }
 
 }  // namespace sidewinder

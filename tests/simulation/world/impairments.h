@@ -54,6 +54,7 @@ inline constexpr char kNetworkSubject[] = "network";
 inline std::string MakeDiskSubject(const std::string& server, uint32_t disk_index) {
   return server + "/disk" + std::to_string(disk_index);
 }
+inline std::string MakeReplicaSubject(uint64_t replica_id) { return "replica" + std::to_string(replica_id); }
 inline std::string MakePathSubject(const std::string& first_node, const std::string& second_node) {
   return std::min(first_node, second_node) + "-" + std::max(first_node, second_node);
 }

@@ -59,6 +59,7 @@ MonotonicTime SimulatedAttachment::GetRecoveryTime(ReplicaId replica_id) const {
   for (const pb::ReplicaLocation& replica : state_file_.content().mirror_state().layout().replicas()) {
     if (replica.replica_id() != replica_id || world_.IsDamaged(replica_id)) continue;
     return world_.impairments().GetRecoveryTime({kNetworkSubject, replica.server(),
+                                                 MakeReplicaSubject(replica_id),
                                                  MakeDiskSubject(replica.server(), replica.disk_index()),
                                                  MakePathSubject(host_.name(), replica.server())});
   }

@@ -70,6 +70,10 @@ pb::HeartbeatReply SimulatedController::HandleServerHeartbeat(const pb::ServerHe
   pb::HeartbeatReply reply;
   *reply.mutable_etcd_position() = MakeEtcdPosition(etcd_.cluster, etcd_.revision);
   *reply.mutable_stored_marks() = server.marks();
+  *reply.mutable_generations() =
+      FindUnconfirmedGenerations(heartbeat.report(), etcd_.cluster.restore_id(), [this](VolumeId volume_id) {
+        return etcd_.volumes.contains(volume_id) ? &etcd_.volumes.at(volume_id) : nullptr;
+      });
   for (const auto& [volume_id, volume] : etcd_.volumes) {
     if (world_.config().uses_grants && volume.generation() != 0 &&
         HasReplicaOn(volume, heartbeat.registration().name()))

@@ -66,8 +66,23 @@ void SimulatedServer::DestroyProcess() {
   group_.reset();
 }
 
-void SimulatedServer::DropVolatileState() {
+void SimulatedServer::LoseDiskPower() {
+  Crash();
   for (SimulatedMedium& medium : media_) medium.LosePower();
+}
+
+void SimulatedServer::DropVolatileState() {
+  LoseDiskPower();
+  generations_.LosePower();
+  for (const auto& [replica_id, volume_id] : volume_ids_)
+    world_.impairments().SetImpaired(MakeReplicaSubject(replica_id), "rebooted", true);
+}
+
+void SimulatedServer::RecordConfirmedReplicas() {
+  for (const auto& [replica_id, volume_id] : volume_ids_) {
+    if (generations_.LoadGeneration(replica_id))
+      world_.impairments().SetImpaired(MakeReplicaSubject(replica_id), "rebooted", false);
+  }
 }
 
 void SimulatedServer::MountDisk(uint32_t disk_index) {
@@ -79,7 +94,7 @@ void SimulatedServer::MountDisk(uint32_t disk_index) {
   disk.device = device.get();
   disk.disk = std::make_unique<FaultInjectingDisk>(loop(), std::move(device), defects_[disk_index]);
   disk.service = StartDiskService(
-      loop(), *disk.disk, *group_,
+      loop(), *disk.disk, *group_, generations_,
       {name(), disk_index, world_.config().disk_bytes_per_second, [this] { SendHeartbeat(); }},
       std::bind_front(&SimulatedServer::HandleMountResult, this, disk_index));
 }
@@ -359,6 +374,8 @@ void SimulatedServer::SendHeartbeat() {
         if (!reply.ok()) return;
         for (const pb::DiskMark& stored_mark : reply->stored_marks()) CheckStoredMark(stored_mark);
         ApplyGrants(reply->grants());
+        for (OpenDisk& disk : disks_) disk.service->ConfirmGenerations(reply->generations());
+        RecordConfirmedReplicas();
       });
 }
 

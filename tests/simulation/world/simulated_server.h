@@ -8,6 +8,7 @@
 #include "replica/disk_service.h"
 #include "tests/simulation/checkers/sliding_window.h"
 #include "tests/simulation/simulated/simulated_disk.h"
+#include "tests/simulation/simulated/simulated_generation_store.h"
 #include "tests/simulation/world/disk_filler.h"
 #include "tests/simulation/world/simulated_node.h"
 
@@ -50,6 +51,8 @@ class SimulatedServer final : public SimulatedNode {
   // Allocates all free space of a mounted disk until ClearDiskFaults or a crash.
   void FillDisk(uint32_t disk_index);
 
+  // Kills the daemon and drops unsynced writes, but the machine does not reboot.
+  void LoseDiskPower();
   // Requires !IsRunning().
   void ReplaceDisk(uint32_t disk_index, SparseImage contents);
 
@@ -100,11 +103,14 @@ class SimulatedServer final : public SimulatedNode {
   // An older state of the disk may hold a filler that has been deleted since.
   void ExpectFillerReplica(uint32_t disk_index);
   void DeleteFillerReplicas();
+  // After a power loss, the start of a server includes one heartbeat that names each replica's volume.
+  void RecordConfirmedReplicas();
   void SendHeartbeat();
   void CheckStoredMark(const pb::DiskMark& stored_mark);
 
   std::deque<SimulatedMedium> media_;
   std::vector<std::shared_ptr<DeviceDefects>> defects_;
+  SimulatedGenerationStore generations_;
   std::optional<DiskGroup> group_;
   std::vector<OpenDisk> disks_;
   std::set<uint32_t> filled_disk_indexes_;

@@ -141,7 +141,7 @@ Duration World::DrawCallDelay() {
 
 void World::ReplaceDisk(SimulatedServer& server, uint32_t disk_index, SparseImage contents) {
   spdlog::info("{} is replaced", MakeDiskSubject(server.name(), disk_index));
-  server.LosePower();
+  server.LoseDiskPower();
   server.ReplaceDisk(disk_index, std::move(contents));
   RecordDamagedDisk(server, disk_index);
 }

@@ -179,7 +179,7 @@ TEST_F(PreparedEjectionTest, EjectionCountExposesARestoreOfEtcdThatNoNodeReports
   WaitUntilSettled();
   // server0 keeps a record that names only itself, but is then the replica that is ejected.
   const Request write = PrepareEjection(server1_);
-  server0_.LosePower();
+  server0_.LoseDiskPower();
   server1_.ClearFaults();
   FinishRequest(write);
   Write();
@@ -256,7 +256,7 @@ TEST_F(PreparedEjectionTest, RestoreOfEtcdAfterALostFinalRecordDoesNotRestoreThe
   ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
   AttachToHost1(AttachKind::kTakeover);
   Read();
-  EXPECT_EQ(world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size(), 1);
+  EXPECT_EQ(world_.GetCommittedRecord(kVolumeId).ejection_count(), 1);
   ExpectEqualReplicas();
 }
 

@@ -149,7 +149,11 @@ TEST_F(RecoveryTest, WaitingAttachKeepsItsGenerationWhenAStandbyIsAdded) {
   EXPECT_EQ(GetStatus().generation(), generation);
 }
 
-TEST_F(RecoveryTest, AttachKeepsAReplicaThatARestartCheckedAfterARollback) {
+// The parameter is whether the disk is mounted once more before the attach, as in seed 800070715.
+class CheckedRollbackTest : public Scenario, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, CheckedRollbackTest, testing::Bool());
+
+TEST_P(CheckedRollbackTest, AttachKeepsAReplicaThatARestartChecked) {
   Write();
   world_.RunFor(20s);
   const SparseImage snapshot = server1_.medium(0).TakeSnapshot();
@@ -171,6 +175,12 @@ TEST_F(RecoveryTest, AttachKeepsAReplicaThatARestartCheckedAfterARollback) {
   // The next grant carries the controller's mark from before the rollback.
   host0_.LosePower();
   world_.SetBlocked(server1_, world_.controller(), true);
+  if (GetParam()) {
+    for (SimulatedServer& server : world_.servers()) {
+      server.Crash();
+      server.Start();
+    }
+  }
   world_.controller().Start();
   AttachToHost1(AttachKind::kTakeover);
   Read();

@@ -10,6 +10,7 @@
 #include "protocol/messages.h"
 #include "replica/disk_service.h"
 #include "tests/simulation/simulated/simulated_disk.h"
+#include "tests/simulation/simulated/simulated_generation_store.h"
 #include "tests/simulation/simulated/simulated_network.h"
 
 namespace sidewinder {
@@ -180,7 +181,7 @@ class TestServer {
       stack.device = device.get();
       stack.fault_disk = std::make_unique<FaultInjectingDisk>(process_->loop, std::move(device));
       status.Update(WaitForStatus([&](StatusCallback callback) {
-        stack.service = StartDiskService(process_->loop, *stack.fault_disk, process_->group,
+        stack.service = StartDiskService(process_->loop, *stack.fault_disk, process_->group, generations_,
                                          {"server0", index, options_.disk_bandwidth}, std::move(callback));
       }));
     }
@@ -255,6 +256,7 @@ class TestServer {
   SimulatedNetwork network_{scheduler};
   SimulatedLoop client_loop_{scheduler};
   std::vector<std::unique_ptr<SimulatedMedium>> media_;
+  SimulatedGenerationStore generations_;  // Never lost, since there is no controller.
   std::optional<Process> process_;
 };
 

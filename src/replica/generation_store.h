@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+
+#include "base/types.h"
+
+namespace sidewinder {
+
+// The lowest generation that may open each replica of a server. A disk can return with an old fence, or be
+// too slow to store a new one, so these values are kept outside the disks. They survive the daemon but not
+// the machine: a value may be lost, but an older one never returns. See journal/fence-generations.md.
+//
+// No call waits for a disk. Calls for different replicas may run concurrently.
+class GenerationStore {
+ public:
+  virtual ~GenerationStore() = default;
+
+  virtual std::optional<uint64_t> LoadGeneration(ReplicaId replica_id) = 0;
+  virtual void StoreGeneration(ReplicaId replica_id, uint64_t generation) = 0;
+  virtual void EraseGeneration(ReplicaId replica_id) = 0;
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,37 @@
+#include "server/generation_directory.h"
+
+#include <unistd.h>
+
+#include "base/check.h"
+#include "service/counter_file.h"
+#include "spdlog/spdlog.h"
+
+namespace sidewinder {
+
+std::optional<uint64_t> GenerationDirectory::LoadGeneration(ReplicaId replica_id) {
+  return LoadCounterFile(GetFilePath(replica_id));
+}
+
+void GenerationDirectory::StoreGeneration(ReplicaId replica_id, uint64_t generation) {
+  std::error_code error;
+  std::filesystem::create_directories(directory_, error);
+  const absl::Status status = error
+                                  ? absl::ErrnoToStatus(error.value(), "cannot create " + directory_.string())
+                                  : StoreCounterFile(GetFilePath(replica_id), generation);
+  if (status.ok()) return;
+  spdlog::error(
+      "run_directory is not writable, so replica_id={:016x} will need a controller after a restart: {}",
+      replica_id, status.ToString());
+  EraseGeneration(replica_id);
+}
+
+void GenerationDirectory::EraseGeneration(ReplicaId replica_id) {
+  const std::filesystem::path path = GetFilePath(replica_id);
+  SW_CHECK_THAT(unlink(path.c_str()) == 0 || !LoadCounterFile(path), "cannot delete " + path.string());
+}
+
+std::filesystem::path GenerationDirectory::GetFilePath(ReplicaId replica_id) const {
+  return directory_ / fmt::format("{:016x}.generation", replica_id);
+}
+
+}  // namespace sidewinder

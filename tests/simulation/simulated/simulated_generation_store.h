@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+
+#include "replica/generation_store.h"
+
+namespace sidewinder {
+
+class SimulatedGenerationStore final : public GenerationStore {
+ public:
+  std::optional<uint64_t> LoadGeneration(ReplicaId replica_id) override {
+    const auto entry = generations_.find(replica_id);
+    return entry == generations_.end() ? std::nullopt : std::optional(entry->second);
+  }
+  void StoreGeneration(ReplicaId replica_id, uint64_t generation) override {
+    generations_[replica_id] = generation;
+  }
+  void EraseGeneration(ReplicaId replica_id) override { generations_.erase(replica_id); }
+
+  void LosePower() { generations_.clear(); }
+
+ private:
+  std::map<ReplicaId, uint64_t> generations_;
+};
+
+}  // namespace sidewinder
