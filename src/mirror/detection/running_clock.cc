@@ -8,6 +8,7 @@ namespace {
 // Timer lateness up to this value is batching or ordinary scheduling delay.
 constexpr Duration kLatenessTolerance = 20ms;
 static_assert(kLatenessTolerance > EventLoop::kMaxTimerDelay);
+constexpr Duration kMaxWakeupDeferral = 1s;
 
 }  // namespace
 
@@ -26,6 +27,19 @@ Duration RunningClock::GetSendDelay(Duration wakeup_delay) const {
 }
 
 void RunningClock::WakeAt(MonotonicTime time) {
+  required_wakeup_time_ = std::min(required_wakeup_time_, time);
+  WakeUnlessAnswered(time);
+}
+
+void RunningClock::RecordAllAnswered() {
+  const MonotonicTime current_time = GetTime();
+  // A due timer must run, since its lateness is the current pause.
+  if (current_time >= wakeup_time_ || required_wakeup_time_ <= wakeup_time_) return;
+  wakeup_time_ = MonotonicTime::max();
+  WakeAt(std::min(required_wakeup_time_, current_time + kMaxWakeupDeferral));
+}
+
+void RunningClock::WakeUnlessAnswered(MonotonicTime time) {
   if (time >= wakeup_time_) return;
   const MonotonicTime current_time = GetTime();
   if (current_time >= wakeup_time_) return;
@@ -33,7 +47,7 @@ void RunningClock::WakeAt(MonotonicTime time) {
   timer_.Start(wakeup_time_ - current_time, [this] {
     last_pause_time_ = GetLastPauseTime();
     total_pause_ += GetCurrentPause();
-    wakeup_time_ = MonotonicTime::max();
+    wakeup_time_ = required_wakeup_time_ = MonotonicTime::max();
     handle_wakeup_();
   });
 }

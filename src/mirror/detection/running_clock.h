@@ -22,6 +22,10 @@ class RunningClock {
   void WakeAt(MonotonicTime time);
   void WakeAfter(Duration delay) { WakeAt(GetTime() + delay); }
   void WakeNow() { WakeAt(GetTime()); }
+  // As WakeAt, for a wake-up that is needed only if a read or write is still unanswered at `time`.
+  void WakeUnlessAnswered(MonotonicTime time);
+  // Every read and write has been answered. Defers the requests of WakeUnlessAnswered by up to a second.
+  void RecordAllAnswered();
 
   // Returns true if `time` has been reached, and otherwise requests a wake-up for it.
   bool CheckDeadline(MonotonicTime time);
@@ -33,6 +37,7 @@ class RunningClock {
   Task handle_wakeup_;
   Timer timer_;
   MonotonicTime wakeup_time_ = MonotonicTime::max();
+  MonotonicTime required_wakeup_time_ = MonotonicTime::max();  // The earliest request of WakeAt.
   Duration total_pause_{};
   MonotonicTime last_pause_time_;
 };

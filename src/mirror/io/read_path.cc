@@ -118,7 +118,8 @@ void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica
     // A disconnection can occur inside another component, so its retries wait for Advance.
     if (!is_disconnected && !unsent_read_ids_.empty()) DispatchUnsentReads();
   });
-  context_.clock.WakeAt(read.send_time + (read.is_urgent ? kUrgentHedgeDelay : router_.GetHedgeDelay()));
+  context_.clock.WakeUnlessAnswered(read.send_time +
+                                    (read.is_urgent ? kUrgentHedgeDelay : router_.GetHedgeDelay()));
 }
 
 void ReadPath::Advance() {

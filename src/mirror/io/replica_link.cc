@@ -135,7 +135,11 @@ void ReplicaLink::HandleOpenReply(const Frame& reply) {
 
 void ReplicaLink::Send(const FrameHeader& header, Buffer payload, ReplyCallback callback) {
   stream_channel_->Send(header, std::move(payload), std::move(callback));
-  context_.clock.WakeAfter(kOverdueAge);
+  const MonotonicTime overdue_time = context_.clock.GetTime() + kOverdueAge;
+  const CreditClass credit_class = GetCreditClass(header);
+  if (credit_class != CreditClass::kRead && credit_class != CreditClass::kWrite)
+    return context_.clock.WakeAt(overdue_time);
+  context_.clock.WakeUnlessAnswered(overdue_time);
 }
 
 void ReplicaLink::StoreRecord(pb::StoreRecordRequest request, ReplyCallback callback) {
@@ -185,6 +189,11 @@ void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCall
     replica_.RecordMark(reply.header.mark);
     RecordProgress(request, reply.header.mark);
   }
+  if (!IsSuccessful(reply)) context_.clock.WakeAfter(kOverdueAge);
+  const auto needs_supervision = [](const Replica& replica) {
+    return !replica.IsInSync() || !replica.link.IsIdle();
+  };
+  if (IsIdle() && context_.replicas.GetMask(needs_supervision) == 0) context_.clock.RecordAllAnswered();
   callback(request, std::move(reply));
 }
 

@@ -63,6 +63,9 @@ class ReplicaLink final : private RequestChannel::Owner {
   const absl::Status& last_error() const { return last_error_; }
 
  private:
+  bool IsIdle() const {
+    return is_open_ && CountRequests(CreditClass::kRead) == 0 && CountRequests(CreditClass::kWrite) == 0;
+  }
   void Connect();
   void HandleOpenReply(const Frame& reply);
   // Returns when a foreground request is overdue on a disk that has shown no recent progress.

@@ -13,6 +13,8 @@ FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequen
 }
 
 void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback) {
+  if (!context_.writes.has_intent())
+    context_.clock.WakeAfter(ReplicaLink::kOverdueAge);  // For IntentCleaner.
   const uint64_t sequence = context_.writes.AllocateSequence();
   const bool reconciles_blocks = context_.divergence.unreconciled_blocks().Overlaps(range);
   if (reconciles_blocks) {
@@ -50,7 +52,7 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
                                    .unanswered_mask = recipient_mask,
                                    .unrefused_mask = replaces_repair ? kAllReplicasMask : recipient_mask,
                                    .callback = std::move(callback)}));
-  context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
+  context_.clock.WakeUnlessAnswered(context_.clock.GetTime() + ReplicaLink::kOverdueAge);
 }
 
 void WritePath::SubmitPaced(ByteRange range, Buffer data, MonotonicTime arrival_time,
