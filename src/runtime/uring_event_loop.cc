@@ -8,7 +8,6 @@
 
 #include "base/check.h"
 #include "runtime/descriptor_watcher.h"
-#include "runtime/timer_queue.h"
 
 namespace sidewinder {
 namespace {
@@ -68,7 +67,6 @@ UringEventLoop::UringEventLoop(std::unique_ptr<io_uring> ring, FileDescriptor wa
       cpu_wait_meter_(ReadClock()),
       current_time_(ReadClock()),
       random_engine_(CreateRandomEngine()),
-      timers_(std::make_unique<TimerQueue>()),
       inbox_(std::make_shared<TaskInbox>(std::move(wakeup_event))) {
   inbox_watcher_ =
       std::make_unique<DescriptorWatcher>(*this, inbox_->wakeup_event_.get(), Readiness::kReadable, [this] {
@@ -81,7 +79,7 @@ UringEventLoop::~UringEventLoop() {
   inbox_watcher_.reset();
   // Tasks may own objects whose destructors use the loop.
   inbox_->Close();
-  std::exchange(timers_, std::make_unique<TimerQueue>());
+  std::exchange(timers_, {});
   std::exchange(posted_tasks_, {});
   std::exchange(flush_tasks_, {});
   DrainOperations();
@@ -98,20 +96,19 @@ void UringEventLoop::DrainOperations() {
 }
 
 void UringEventLoop::Run() {
+  UpdateSchedule();
   while (!std::exchange(is_stopping_, false)) {
     const bool has_batch = WaitForBatch();
-    if (!has_batch) WaitForEvents();
     // Read before the completions: after a pause of the process, no timer may expire ahead of pending input.
-    current_time_ = ReadClock();
+    current_time_ = has_batch ? ReadClock() : WaitForEvents();
     batching_policy_.StartIteration(current_time_, has_batch);
-    for (const Follower& follower : followers_) follower.loop.current_time_ = current_time_;
     RunCompletions();
-    FinishIteration();
-    for (const Follower& follower : followers_) follower.loop.FinishIteration();
+    // A follower that joins meanwhile waits for the next iteration, which has its pending input.
+    for (size_t index = 0, loop_count = schedule_.size(); index < loop_count; ++index) {
+      if (schedule_[index].deadline <= current_time_) schedule_[index].loop->FinishIteration();
+    }
     const MonotonicTime send_time = ReadClock();
     peak_send_delay_.AddSample(send_time - current_time_, send_time);
-    for (const Follower& follower : followers_)
-      follower.loop.peak_send_delay_.AddSample(send_time - current_time_, send_time);
     if (const std::optional<double> thread_count = cpu_wait_meter_.SampleWaitingThreadCount(send_time))
       batching_policy_.RecordWaitingThreadCount(*thread_count);
     if (sharing_policy_) BalanceGroup(send_time);
@@ -121,9 +118,15 @@ void UringEventLoop::Run() {
 
 void UringEventLoop::FinishIteration() {
   RunPostedTasks();
-  timers_->RunExpired(current_time_);
+  timers_.RunExpired(GetTime());
   RunPostedTasks();
   RunTasks(flush_tasks_);
+  UpdateSchedule();
+}
+
+void UringEventLoop::UpdateSchedule() {
+  if (posted_tasks_.empty() && flush_tasks_.empty())
+    runner_->schedule_[schedule_index_] = {this, timers_.GetNextDeadline(), timers_.GetWakeUpTime()};
 }
 
 void UringEventLoop::JoinGroup(const LoopGroup& group) {
@@ -135,8 +138,7 @@ void UringEventLoop::JoinGroup(const LoopGroup& group) {
 
 void UringEventLoop::BalanceGroup(MonotonicTime current_time) {
   sharing_policy_->RecordIteration(current_time - current_time_, current_time);
-  const auto is_stopping = [](const Follower& follower) { return follower.loop.is_stopping_; };
-  if (sharing_policy_->ShouldSpread() || std::ranges::any_of(followers_, is_stopping)) {
+  if (std::exchange(has_stopping_loop_, false) || sharing_policy_->ShouldSpread()) {
     ReleaseFollowers();
   } else if (sharing_policy_->ShouldShare() && leader_inbox_ != inbox_ && !is_stopping_) {
     FollowLeader();
@@ -146,21 +148,26 @@ void UringEventLoop::BalanceGroup(MonotonicTime current_time) {
 void UringEventLoop::FollowLeader() {
   DetachFromRunner();
   DrainOperations();  // A poll keeps its descriptor's file open until it is cancelled.
-  Follower follower{*this};
-  const std::future<void> release = follower.release.get_future();
-  leader_inbox_->Post([leader = leader_, follower = std::move(follower)]() mutable {
-    // The loop's time advances only in the next iteration, so no timer expires ahead of pending input.
-    follower.loop.AttachToRunner(*leader);
-    leader->followers_.push_back(std::move(follower));
+  std::promise<void> promise;
+  const std::future<void> release = promise.get_future();
+  leader_inbox_->Post([this, promise = std::move(promise)]() mutable {
+    AttachToRunner(*leader_);
+    leader_->follower_releases_.push_back(std::move(promise));
   });
   release.wait();
+  schedule_.clear();
   AttachToRunner(*this);
   sharing_policy_->Restart(ReadClock());
 }
 
 void UringEventLoop::ReleaseFollowers() {
-  for (const Follower& follower : followers_) follower.loop.DetachFromRunner();
-  followers_.clear();
+  for (; schedule_.size() > 1; schedule_.pop_back()) {
+    UringEventLoop& follower = *schedule_.back().loop;
+    follower.current_time_ = std::max(follower.current_time_, current_time_);
+    follower.peak_send_delay_.AddSample(peak_send_delay_.GetPeak(current_time_), current_time_);
+    follower.DetachFromRunner();
+  }
+  follower_releases_.clear();
 }
 
 void UringEventLoop::DetachFromRunner() {
@@ -171,15 +178,21 @@ void UringEventLoop::DetachFromRunner() {
 void UringEventLoop::AttachToRunner(UringEventLoop& runner) {
   SW_CHECK(runner_ == nullptr);
   runner_ = &runner;
+  schedule_index_ = runner.schedule_.size();
+  runner.schedule_.push_back({this});
   for (DescriptorWatcher* watcher : watchers_) watcher->Resume();
 }
 
 EventLoop::TimerId UringEventLoop::StartTimer(MonotonicTime deadline, Task task) {
-  const Duration slack = deadline >= current_time_ + kMinDelayWithSlack ? kTimerSlack : 0s;
-  return timers_->Add(deadline, slack, std::move(task));
+  const Duration slack = deadline >= GetTime() + kMinDelayWithSlack ? kTimerSlack : 0s;
+  MarkActive();
+  return timers_.Add(deadline, slack, std::move(task));
 }
 
-void UringEventLoop::CancelTimer(TimerId timer_id) { timers_->Remove(timer_id); }
+void UringEventLoop::CancelTimer(TimerId timer_id) {
+  MarkActive();
+  timers_.Remove(timer_id);
+}
 
 void UringEventLoop::Submit(const io_uring_sqe& entry, Operation* operation) {
   if (runner_ != this) return runner_->Submit(entry, operation);
@@ -199,37 +212,25 @@ void UringEventLoop::AdjustWorkerLimit(int worker_count_change) {
   SW_CHECK(io_uring_register_iowq_max_workers(ring_.get(), limits) == 0);
 }
 
-bool UringEventLoop::HasTasks() const {
-  return !posted_tasks_.empty() || !flush_tasks_.empty() ||
-         std::ranges::any_of(followers_, [](const Follower& follower) { return follower.loop.HasTasks(); });
-}
-
 bool UringEventLoop::HasUrgentWork() const {
-  return IsBatchingSuspended() || std::ranges::any_of(followers_, [](const Follower& follower) {
-           return follower.loop.IsBatchingSuspended();
-         });
+  return std::ranges::any_of(schedule_,
+                             [](const ScheduledLoop& entry) { return entry.loop->IsBatchingSuspended(); });
 }
 
 MonotonicTime UringEventLoop::GetNextDeadline() const {
-  MonotonicTime deadline = timers_->GetNextDeadline();
-  for (const Follower& follower : followers_) deadline = std::min(deadline, follower.loop.GetNextDeadline());
-  return deadline;
+  return std::ranges::min(schedule_, {}, &ScheduledLoop::deadline).deadline;
 }
 
-Duration UringEventLoop::GetWaitTimeout() const {
-  if (HasTasks()) return 0s;
-  MonotonicTime wake_up_time = timers_->GetWakeUpTime();
-  for (const Follower& follower : followers_)
-    wake_up_time = std::min(wake_up_time, follower.loop.timers_->GetWakeUpTime());
-  const MonotonicTime time = ReadClock();
-  return std::clamp(wake_up_time, time, time + kMaxWaitTimeout) - time;
+Duration UringEventLoop::GetWaitTimeout(MonotonicTime current_time) const {
+  const MonotonicTime wake_up_time =
+      std::ranges::min(schedule_, {}, &ScheduledLoop::wake_up_time).wake_up_time;
+  return std::clamp(wake_up_time, current_time, current_time + kMaxWaitTimeout) - current_time;
 }
 
 // Lets events accumulate until the iteration interval ends. Returns true if there is work by then.
 bool UringEventLoop::WaitForBatch() {
   // A timer without a delay continues work that was split to let events through.
-  const bool has_work =
-      std::exchange(skips_batch_interval_, false) || HasTasks() || GetNextDeadline() <= current_time_;
+  const bool has_work = std::exchange(skips_batch_interval_, false) || GetNextDeadline() <= current_time_;
   if (batching_policy_.GetIterationInterval() == 0s || has_work || HasUrgentWork()) return false;
   // A poll that is submitted after the sleep usually completes at once, without a wait queue.
   if (std::exchange(has_queued_io_, false)) CheckEnterResult(io_uring_submit(ring_.get()));
@@ -239,28 +240,31 @@ bool UringEventLoop::WaitForBatch() {
     batching_policy_.RecordWakeUpDelay(ReadClock() - end_time);
   }
   SubmitAndWait(0s);
-  return io_uring_cq_ready(ring_.get()) > 0 || GetWaitTimeout() == 0s;
+  return io_uring_cq_ready(ring_.get()) > 0 || GetWaitTimeout(ReadClock()) == 0s;
 }
 
-void UringEventLoop::WaitForEvents() {
-  const Duration timeout = GetWaitTimeout();
-  if (timeout == 0s) return SubmitAndWait(0s);
+MonotonicTime UringEventLoop::WaitForEvents() {
   const MonotonicTime start_time = ReadClock();
-  if (batching_policy_.AreRequestsSlow() || !PollForCompletion(start_time, timeout))
-    SubmitAndWait(GetWaitTimeout());
-  polling_policy_.RecordWait(ReadClock() - start_time, io_uring_cq_ready(ring_.get()) > 0);
+  const Duration timeout = GetWaitTimeout(start_time);
+  const Duration poll_duration =
+      timeout == 0s || batching_policy_.AreRequestsSlow() ? 0s : PollForCompletion(start_time, timeout);
+  if (poll_duration == 0s || io_uring_cq_ready(ring_.get()) == 0) SubmitAndWait(timeout - poll_duration);
+  const MonotonicTime end_time = ReadClock();
+  if (timeout > 0s) polling_policy_.RecordWait(end_time - start_time, io_uring_cq_ready(ring_.get()) > 0);
+  return end_time;
 }
 
 // After the submission, enters the kernel only when the ring's flags announce work.
-bool UringEventLoop::PollForCompletion(MonotonicTime start_time, Duration timeout) {
+Duration UringEventLoop::PollForCompletion(MonotonicTime start_time, Duration timeout) {
   const PollingPolicy::Poll poll = polling_policy_.StartPoll();
-  if (poll.duration == 0s) return false;
-  const MonotonicTime deadline = start_time + std::min(timeout, poll.duration);
+  if (poll.duration == 0s) return 0s;
   CheckEnterResult(io_uring_submit(ring_.get()));
-  for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(ring_.get(), &entry) != 0;) {
-    if (ReadClock() >= deadline) return false;
-  }
-  return true;
+  Duration elapsed_time{};
+  io_uring_cqe* entry = nullptr;
+  do {
+    elapsed_time = ReadClock() - start_time;
+  } while (io_uring_peek_cqe(ring_.get(), &entry) != 0 && elapsed_time < std::min(timeout, poll.duration));
+  return std::min(elapsed_time, timeout);
 }
 
 void UringEventLoop::SubmitAndWait(Duration timeout) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <future>
-#include <list>
 #include <memory>
 #include <optional>
 #include <random>
@@ -15,6 +14,7 @@
 #include "runtime/polling_policy.h"
 #include "runtime/task_inbox.h"
 #include "runtime/thread_sharing_policy.h"
+#include "runtime/timer_queue.h"
 
 struct io_uring;
 struct io_uring_sqe;
@@ -22,7 +22,6 @@ struct io_uring_sqe;
 namespace sidewinder {
 
 class DescriptorWatcher;
-class TimerQueue;
 class UringEventLoop;
 
 // Event loops that all run on the thread of one of them, the leader, while their total load is low.
@@ -52,7 +51,7 @@ class UringEventLoop final : public EventLoop {
 
   // Returns at the end of the iteration that calls Stop. May be called again.
   void Run();
-  void Stop() { is_stopping_ = true; }
+  void Stop() { is_stopping_ = runner_->has_stopping_loop_ = true; }
 
   // Returns a group without members, whose leader is this loop. Thread-safe.
   LoopGroup CreateGroup() { return {this, inbox_}; }
@@ -63,18 +62,23 @@ class UringEventLoop final : public EventLoop {
   // Thread-safe.
   const std::shared_ptr<TaskInbox>& inbox() const { return inbox_; }
 
-  MonotonicTime GetTime() const override { return current_time_; }
+  MonotonicTime GetTime() const override { return runner_->current_time_; }
   uint64_t GenerateRandom() override { return random_engine_(); }
-  void Post(Task task) override { posted_tasks_.push_back(std::move(task)); }
+  void Post(Task task) override {
+    posted_tasks_.push_back(std::move(task));
+    MarkActive();
+  }
   TimerId StartTimer(MonotonicTime deadline, Task task) override;
   void CancelTimer(TimerId timer_id) override;
-  Duration GetPeakSendDelay() const override { return peak_send_delay_.GetPeak(current_time_); }
+  Duration GetPeakSendDelay() const override {
+    return std::max(peak_send_delay_.GetPeak(GetTime()), runner_->peak_send_delay_.GetPeak(GetTime()));
+  }
   void RecordQueueDepth(size_t request_count) override {
     runner_->polling_policy_.RecordQueueDepth(request_count);
   }
   void RecordClientRequest(MonotonicTime& last_request_time) override {
-    runner_->polling_policy_.RecordRequestInterval(current_time_ - last_request_time);
-    last_request_time = current_time_;
+    runner_->polling_policy_.RecordRequestInterval(GetTime() - last_request_time);
+    last_request_time = GetTime();
   }
   void RecordLatency(const void* source, Duration latency) override {
     runner_->batching_policy_.RecordLatency(source, latency);
@@ -87,7 +91,10 @@ class UringEventLoop final : public EventLoop {
   void SkipBatchInterval() { runner_->skips_batch_interval_ = true; }
 
   // Runs `task` after the posted tasks and timers of this iteration, so that it sees all of their output.
-  void PostFlush(Task task) { flush_tasks_.push_back(std::move(task)); }
+  void PostFlush(Task task) {
+    flush_tasks_.push_back(std::move(task));
+    MarkActive();
+  }
 
   // Copies `entry` into the submission queue. A null `operation` discards the result.
   void Submit(const io_uring_sqe& entry, Operation* operation);
@@ -98,9 +105,12 @@ class UringEventLoop final : public EventLoop {
  private:
   friend class DescriptorWatcher;
 
-  struct Follower {
-    UringEventLoop& loop;
-    std::promise<void> release;  // Its destruction wakes the loop's own thread.
+  // A loop that this thread runs. An iteration reads the loop's own memory only once `deadline` has passed.
+  struct ScheduledLoop {
+    UringEventLoop* loop;
+    // Those of its timers. Both are in the past while it has tasks, or its timers have changed.
+    MonotonicTime deadline;
+    MonotonicTime wake_up_time;
   };
 
   UringEventLoop(std::unique_ptr<io_uring> ring, FileDescriptor wakeup_event, Duration max_poll_duration);
@@ -113,17 +123,21 @@ class UringEventLoop final : public EventLoop {
   void DetachFromRunner();
   void AttachToRunner(UringEventLoop& runner);
 
+  void MarkActive() { runner_->schedule_[schedule_index_] = {this}; }
+  void UpdateSchedule();
+
   // These include the followers.
-  bool HasTasks() const;
   bool HasUrgentWork() const;
   MonotonicTime GetNextDeadline() const;
 
   void FinishIteration();
   bool WaitForBatch();
-  void WaitForEvents();
-  bool PollForCompletion(MonotonicTime start_time, Duration timeout);
+  // Returns the time after the wait.
+  MonotonicTime WaitForEvents();
+  // Returns how much of `timeout` it has used.
+  Duration PollForCompletion(MonotonicTime start_time, Duration timeout);
   void SubmitAndWait(Duration timeout);
-  Duration GetWaitTimeout() const;
+  Duration GetWaitTimeout(MonotonicTime current_time) const;
   void RunCompletions();
   void RunPostedTasks();
   void RunTasks(std::vector<Task>& tasks);
@@ -138,25 +152,29 @@ class UringEventLoop final : public EventLoop {
   BatchingPolicy batching_policy_;
   CpuWaitMeter cpu_wait_meter_;
   bool skips_batch_interval_ = false;
+  bool has_stopping_loop_ = false;
   bool has_queued_io_ = false;        // An entry other than a poll may be unsubmitted.
   UringEventLoop* leader_ = nullptr;  // Null outside a group.
   std::shared_ptr<TaskInbox> leader_inbox_;
   std::optional<ThreadSharingPolicy> sharing_policy_;
-  std::list<Follower> followers_;  // The other loops that this thread runs.
+  std::vector<ScheduledLoop> schedule_{{this}};  // This loop, then its followers.
+  std::vector<std::promise<void>>
+      follower_releases_;  // The destruction of one wakes a follower's own thread.
+  MonotonicTime current_time_;
+  RecentPeak peak_send_delay_{2s};
 
   // These belong to the thread of `runner_`.
   UringEventLoop* runner_ = this;  // Or the group's leader.
-  absl::flat_hash_set<DescriptorWatcher*> watchers_;
-  MonotonicTime current_time_;
-  RecentPeak peak_send_delay_{2s};
-  std::mt19937_64 random_engine_;
-  std::unique_ptr<TimerQueue> timers_;
+  size_t schedule_index_ = 0;
+  bool is_stopping_ = false;
+  TimerQueue timers_;
   std::vector<Task> posted_tasks_;
   std::vector<Task> flush_tasks_;
   std::vector<Task> running_tasks_;
+  absl::flat_hash_set<DescriptorWatcher*> watchers_;
+  std::mt19937_64 random_engine_;
   std::shared_ptr<TaskInbox> inbox_;
   std::unique_ptr<DescriptorWatcher> inbox_watcher_;
-  bool is_stopping_ = false;
 };
 
 }  // namespace sidewinder
