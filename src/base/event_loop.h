@@ -16,6 +16,9 @@ class EventLoop {
 
   // The loop may handle a timer together with later events, which delays it by at most this.
   static constexpr Duration kMaxTimerDelay = 16ms;
+  // In one iteration, a client's messages start only within this many bytes. With larger batches, a deep
+  // queue moves as a whole from process to process, and only one of them works at a time.
+  static constexpr uint64_t kMaxBatchSize = 64 * kKiB;
 
   virtual ~EventLoop() = default;
 

@@ -21,6 +21,8 @@ class MessageAssembler {
     return true;
   }
 
+  size_t filled_size() const { return filled_size_; }
+
  private:
   size_t filled_size_ = 0;
 };

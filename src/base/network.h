@@ -18,6 +18,8 @@ class Connection {
     virtual ~Receiver() = default;
     // `bytes` is valid only during the call and must be consumed in full.
     virtual void HandleBytes(std::span<const uint8_t> bytes) = 0;
+    // Returns how many bytes complete the current message. The connection may deliver them in one call.
+    virtual size_t GetMissingByteCount() const { return 0; }
     // GetUnsentByteCount() has decreased.
     virtual void HandleSendProgress() {}
     // The last call. `reason` is never OK.

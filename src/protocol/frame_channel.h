@@ -30,6 +30,9 @@ class FrameChannel final : private Connection::Receiver {
 
  private:
   void HandleBytes(std::span<const uint8_t> bytes) override;
+  size_t GetMissingByteCount() const override {
+    return has_header_ ? frame_.payload.size() - assembler_.filled_size() : 0;
+  }
   void HandleSendProgress() override;
   void HandleClose(absl::Status reason) override;
 

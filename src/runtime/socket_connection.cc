@@ -72,11 +72,12 @@ void SocketConnection::SetReceivePaused(bool paused) {
 
 void SocketConnection::Receive() {
   ScratchBuffers& scratch = GetScratchBuffers();
-  const ssize_t size =
-      recv(socket_.descriptor.get(), scratch.input.data(), scratch.input.size(), MSG_DONTWAIT);
+  const size_t max_size =
+      std::min(receiver_->GetMissingByteCount() + EventLoop::kMaxBatchSize, kMaxTransferSize);
+  const ssize_t size = recv(socket_.descriptor.get(), scratch.input.data(), max_size, MSG_DONTWAIT);
   if (size < 0 && errno == EAGAIN) return;
   if (size <= 0) return Close(size == 0 ? CreatePeerClosedError() : CreateSocketError("recv", errno));
-  RecordTransfer(size, size == kMaxTransferSize);
+  RecordTransfer(size, std::cmp_equal(size, max_size));
   const std::span<const uint8_t> bytes(scratch.input.data(), size);
   if (!socket_.tls) return receiver_->HandleBytes(bytes);
 

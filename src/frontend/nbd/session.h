@@ -56,6 +56,9 @@ class Session final : private Connection::Receiver {
   enum class Phase { kHandshake, kHeader, kAdmission, kPayload, kRefusedPayload, kDisconnecting, kClosed };
 
   void HandleBytes(std::span<const uint8_t> bytes) override;
+  size_t GetMissingByteCount() const override {
+    return phase_ == Phase::kPayload ? payload_.size() - assembler_.filled_size() : 0;
+  }
   void HandleSendProgress() override { owner_.HandleRelease(); }
   void HandleClose(absl::Status reason) override;
 

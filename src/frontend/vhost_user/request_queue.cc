@@ -8,8 +8,6 @@
 namespace sidewinder::vhost_user {
 namespace {
 
-// Per loop iteration, so that one guest's copies cannot delay the other volumes of the thread.
-constexpr uint64_t kMaxBatchSize = kMiB;
 constexpr Duration kOwnershipPollInterval = 20ms;
 
 uint8_t ToVirtioStatus(const absl::Status& status) {
@@ -73,7 +71,7 @@ void RequestQueue::ProcessRequests() {
   while (CanTakeRequest() && device_.CanStartRequest() && virtqueue_->PollForRequest()) {
     if (MustWaitForOwnership())
       return ownership_timer_.Start(kOwnershipPollInterval, [this] { ProcessRequests(); });
-    if (batch_size >= kMaxBatchSize) {
+    if (batch_size >= EventLoop::kMaxBatchSize) {
       eventfd_write(kick_event_.get(), 1);
       return;
     }
@@ -81,7 +79,7 @@ void RequestQueue::ProcessRequests() {
     if (const absl::Status status = virtqueue_->TakeRequest(chain); !status.ok()) return Fail(status);
     GuestBuffer input = std::move(chain.readable);
     const uint64_t output_size = chain.writable.size() - 1;
-    batch_size += input.size();
+    batch_size += input.size() + output_size;
     ++in_flight_count_;
     loop_.RecordClientRequest(last_request_time_);
     const GuestMemory& memory = *chain.memory;
