@@ -242,4 +242,14 @@ bool HasReachedMode(const pb::AttachmentStatus& status) {
   return state != pb::AttachmentStatus::OPENING && state != pb::AttachmentStatus::STOPPED;
 }
 
+pb::ScrubAttachmentReply MakeScrubReply(const ScrubResult& result) {
+  pb::ScrubAttachmentReply reply;
+  reply.set_compared_bytes(result.compared_bytes);
+  reply.set_repaired_bytes(result.repaired_bytes);
+  *reply.mutable_mismatched() = SummarizeRanges(result.mismatched_ranges);
+  *reply.mutable_unreadable() = SummarizeRanges(result.unreadable_ranges);
+  reply.set_mismatch_bytes(result.mismatch_bytes);
+  return reply;
+}
+
 }  // namespace sidewinder

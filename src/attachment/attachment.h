@@ -14,6 +14,8 @@ namespace sidewinder {
 // True once an owner has finished opening the volume, or a standby has released it.
 bool HasReachedMode(const pb::AttachmentStatus& status);
 
+pb::ScrubAttachmentReply MakeScrubReply(const ScrubResult& result);
+
 // One volume on one host: starts and releases the mirror as the assignment requires. Performs no I/O itself.
 // A guest request passes through RateLimiter, MigrationRouter, RequestTracker and Mirror.
 // Destroying an attachment is equivalent to a crash of the daemon.

@@ -115,11 +115,7 @@ grpc::Status HostService::ScrubAttachment(grpc::ServerContext* context,
         attachment.Scrub(std::move(callback), request->kept_replica_id());
       });
   if (!result.ok()) return ToGrpcStatus(result.status());
-  reply->set_compared_bytes(result->compared_bytes);
-  reply->set_repaired_bytes(result->repaired_bytes);
-  *reply->mutable_mismatched() = SummarizeRanges(result->mismatched_ranges);
-  *reply->mutable_unreadable() = SummarizeRanges(result->unreadable_ranges);
-  reply->set_mismatch_bytes(result->mismatch_bytes);
+  *reply = MakeScrubReply(*result);
   return grpc::Status::OK;
 }
 

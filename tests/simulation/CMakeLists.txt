@@ -1,5 +1,6 @@
 add_subdirectory(simulated)
 add_subdirectory(checkers)
+add_subdirectory(control_plane)
 add_subdirectory(world)
 add_subdirectory(seeded)
 add_subdirectory(overload)

@@ -73,31 +73,6 @@ absl::StatusOr<pb::VolumeLayout> CreateReplicas(const ControllerContext& context
   }
 }
 
-absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
-                                              const pb::VolumeLayout& layout, uint64_t request_id,
-                                              const EventFields& event) {
-  const auto stored = context.store.UpdateValue(MakeVolumeKey(layout.name()), [&](Transaction& transaction) {
-    if (transaction.value.has_volume()) {
-      const pb::VolumeRecord& existing = transaction.value.volume();
-      const bool is_own =
-          existing.layout().volume_id() == layout.volume_id() || WasRequestApplied(existing, request_id);
-      return is_own ? absl::OkStatus() : MakeExistsError(layout.name());
-    }
-    pb::VolumeRecord& volume = *transaction.value.mutable_volume() =
-        MakeVolumeRecord(layout, GetUnixMilliseconds());
-    volume.set_restore_id(context.cache.GetRestoreId());
-    RememberRequest(volume, request_id);
-    transaction.events.push_back(MakeEvent(event));
-    return absl::OkStatus();
-  });
-  if (stored.ok() ? stored->volume().layout().volume_id() != layout.volume_id()
-                  : !IsOutcomeUnknown(stored.status())) {
-    DiscardReplicas(context, layout);
-  }
-  SW_RETURN_IF_ERROR(stored.status());
-  return stored->volume();
-}
-
 absl::StatusOr<pb::ReplicaLocation> FindSalvageSource(const ControllerContext& context,
                                                       const admin::SalvageVolumeRequest& request) {
   SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
@@ -139,6 +114,31 @@ absl::StatusOr<pb::VolumeRecord> CopyStaleReplica(const ControllerContext& conte
 }
 
 }  // namespace
+
+absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
+                                              const pb::VolumeLayout& layout, uint64_t request_id,
+                                              const EventFields& event) {
+  const auto stored = context.store.UpdateValue(MakeVolumeKey(layout.name()), [&](Transaction& transaction) {
+    if (transaction.value.has_volume()) {
+      const pb::VolumeRecord& existing = transaction.value.volume();
+      const bool is_own =
+          existing.layout().volume_id() == layout.volume_id() || WasRequestApplied(existing, request_id);
+      return is_own ? absl::OkStatus() : MakeExistsError(layout.name());
+    }
+    pb::VolumeRecord& volume = *transaction.value.mutable_volume() =
+        MakeVolumeRecord(layout, GetUnixMilliseconds());
+    volume.set_restore_id(context.cache.GetRestoreId());
+    RememberRequest(volume, request_id);
+    transaction.events.push_back(MakeEvent(event));
+    return absl::OkStatus();
+  });
+  if (stored.ok() ? stored->volume().layout().volume_id() != layout.volume_id()
+                  : !IsOutcomeUnknown(stored.status())) {
+    DiscardReplicas(context, layout);
+  }
+  SW_RETURN_IF_ERROR(stored.status());
+  return stored->volume();
+}
 
 absl::StatusOr<admin::Volume> CreateVolume(const ControllerContext& context,
                                            const admin::CreateVolumeRequest& request) {

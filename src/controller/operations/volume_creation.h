@@ -12,4 +12,9 @@ absl::StatusOr<pb::admin::Volume> CreateVolume(const ControllerContext& context,
 absl::StatusOr<pb::admin::SalvageVolumeReply> SalvageVolume(const ControllerContext& context,
                                                             const pb::admin::SalvageVolumeRequest& request);
 
+// Stores the record of a new volume whose replicas exist, or discards them if the name is in use.
+absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
+                                              const pb::VolumeLayout& layout, uint64_t request_id,
+                                              const EventFields& event);
+
 }  // namespace sidewinder

@@ -26,6 +26,7 @@ bool HoldsLastCopy(World& world, const std::string& server) {
 }  // namespace
 
 bool AreLatestMarksKnown(World& world) {
+  if (world.admin().IsRunningRiskyCall()) return false;
   return std::ranges::all_of(world.guests(), [&](const Guest& guest) {
     const pb::VolumeRecord& volume = world.GetVolumeRecord(guest.volume_id());
     if (!world.controller().IsVerified(volume)) return false;

@@ -9,25 +9,32 @@ namespace sidewinder {
 bool FaultGenerator::TakeOverVolume() {
   if (AreMarksNeeded(world_)) return false;
   const SimulatedHost& host = world_.hosts()[random_.DrawIndex(world_.hosts().size())];
-  world_.AttachVolume(DrawVolume(), host, AttachKind::kTakeover);
+  const VolumeId volume_id = DrawVolume();
+  // An owner that the controller reaches detaches cleanly, and needs no fence.
+  if (const std::string& owner = world_.GetVolumeRecord(volume_id).owner_host();
+      !owner.empty() && owner != host.name() && random_.DrawBool(0.6)) {
+    const auto set_blocked = std::bind_front(&World::SetBlocked, &world_, std::cref(world_.controller()),
+                                             std::cref(world_.FindHost(owner)));
+    set_blocked(true);
+    ScheduleEnd(std::bind_front(set_blocked, false));
+  }
+  world_.admin().AttachVolume(volume_id, host.name(), AttachKind::kTakeover);
   return true;
 }
 
 bool FaultGenerator::DetachVolume() {
   const VolumeId volume_id = DrawVolume();
   const bool is_forced = !AreMarksNeeded(world_) && random_.DrawBool(0.2);
-  world_.controller().UpdateVolume(volume_id, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
-    BeginDetach(volume, unix_milliseconds);
-    if (is_forced) FinishTransition(volume, volume.assignment_sequence(), unix_milliseconds);
-  });
-  ScheduleEnd([this, volume_id] { world_.AttachVolume(volume_id, DrawHost(), AttachKind::kGuest); });
+  world_.admin().DetachVolume(volume_id, is_forced);
+  ScheduleEnd(
+      [this, volume_id] { world_.admin().AttachVolume(volume_id, DrawHost().name(), AttachKind::kGuest); });
   return true;
 }
 
 bool FaultGenerator::MigrateVolume() {
   const VolumeId volume_id = DrawVolume();
-  world_.AttachVolume(volume_id, DrawHost(), AttachKind::kStandby);
-  ScheduleEnd([this, volume_id] { world_.controller().UpdateVolume(volume_id, RemoveStandby); });
+  world_.admin().AttachVolume(volume_id, DrawHost().name(), AttachKind::kStandby);
+  ScheduleEnd([this, volume_id] { world_.admin().DetachStandby(volume_id); });
   return true;
 }
 
@@ -41,7 +48,7 @@ bool FaultGenerator::MoveReplica() {
 
 bool FaultGenerator::DrainServer() {
   const auto set_draining = [this, &server = DrawServer()](bool is_draining) {
-    world_.controller().etcd().servers.at(server.name()).set_draining(is_draining);
+    world_.admin().DrainServer(server.name(), /*is_cancellation=*/!is_draining);
   };
   set_draining(true);
   ScheduleEnd(std::bind_front(set_draining, false));
@@ -66,7 +73,7 @@ bool FaultGenerator::DeclareServerLost() {
   // Without --allow-data-loss the command must be harmless at any time, even if the server returns.
   if (random_.DrawBool(0.25)) {
     if (random_.DrawBool()) StopNode(server, /*loses_power=*/true);
-    world_.controller().DeclareServerLost(server, /*allows_data_loss=*/false);
+    world_.admin().DeclareServerLost(server.name(), /*allows_data_loss=*/false);
     return true;
   }
   if (random_.DrawBool()) return LoseServerAndHosts(server);
@@ -98,7 +105,7 @@ bool FaultGenerator::LoseServerAndHosts(SimulatedServer& server) {
     StopNode(server, /*loses_power=*/true);
     // It would also accept the loss of every replica that the restored etcd does not know.
     if (world_.controller().AreVolumesVerified())
-      world_.controller().DeclareServerLost(server, /*allows_data_loss=*/true);
+      world_.admin().DeclareServerLost(server.name(), /*allows_data_loss=*/true);
     return true;
   }
   // Earlier releases flagged every replica of the server.

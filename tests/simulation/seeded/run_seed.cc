@@ -18,6 +18,8 @@ namespace {
 
 // Exceeds the longest rejoin back-off plus a resync at the lowest bandwidth.
 constexpr Duration kHealTimeout = 120s;
+// Exceeds the controller's startup and registration delays.
+constexpr Duration kRestoreTimeout = 10s;
 // How long a volume without an intact copy is observed for wrong answers.
 constexpr Duration kLostVolumeObservationPeriod = 5s;
 
@@ -65,37 +67,45 @@ WorkloadConfig DrawWorkloadConfig(SeededRandom& random, uint64_t disk_size) {
   return config;
 }
 
-// What an operator does after the faults: attach the volume to one host, and declare a damaged replica lost
-// if an attach waits for it.
-void AdministerVolume(World& world, VolumeId volume_id) {
-  world.AttachVolume(volume_id, world.hosts().front(), AttachKind::kGuest);
+void DeclareReplicaLost(World& world, VolumeId volume_id, const pb::ReplicaLocation& replica) {
+  CountRareBranch("world.attach_needed_operator");
+  if (std::ranges::all_of(world.guests(),
+                          [&](const Guest& guest) { return HasIntactCopy(world, guest.volume_id()); }))
+    return world.admin().DeclareServerLost(replica.server(), /*allows_data_loss=*/true);
+  // The command would also accept the loss of another volume's data.
   world.controller().UpdateVolume(volume_id, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
-    RemoveStandby(volume, unix_milliseconds);
-    if (volume.status().state() != pb::AttachmentStatus::OPENING || !HasIntactCopy(world, volume_id)) return;
-    for (const auto& replica : volume.status().replicas()) {
-      const ReplicaId replica_id = replica.replica_id();
-      if ((replica.is_missing() || replica.is_rolled_back()) &&
-          !ContainsId(volume.layout().lost_replica_ids(), replica_id) &&
-          AcceptReplicaLoss(volume, replica_id, unix_milliseconds)) {
-        CountRareBranch("world.attach_needed_operator");
-      }
-    }
+    AcceptReplicaLoss(volume, replica.replica_id(), unix_milliseconds);
   });
 }
 
-// Ends drains and declarations, and declares a server lost while a restore of etcd waits for a replica that
-// no server has.
-void AdministerServers(SimulatedController& controller) {
-  EtcdContent& etcd = controller.etcd();
-  for (auto& [name, server] : etcd.servers) {
-    server.clear_draining();
-    server.clear_draining_disk_ids();
-    server.clear_lost();
+// What an operator does after the faults: attach the volume to one host, and declare a damaged replica lost
+// if an attach waits for it.
+void AdministerVolume(World& world, VolumeId volume_id) {
+  const pb::VolumeRecord& volume = world.GetVolumeRecord(volume_id);
+  if (volume.owner_host().empty() || volume.is_repair())
+    world.admin().AttachVolume(volume_id, world.hosts().front().name(), AttachKind::kGuest);
+  world.admin().DetachStandby(volume_id);
+  if (volume.status().state() != pb::AttachmentStatus::OPENING || !HasIntactCopy(world, volume_id)) return;
+  for (const auto& replica : volume.status().replicas()) {
+    const pb::ReplicaLocation* location = FindReplica(volume, replica.replica_id());
+    if (location != nullptr && (replica.is_missing() || replica.is_rolled_back()) &&
+        !ContainsId(volume.layout().lost_replica_ids(), replica.replica_id()))
+      return DeclareReplicaLost(world, volume_id, *location);
   }
-  etcd.servers.erase("lost");
-  if (!controller.AreVolumesVerified()) {
+}
+
+// Ends drains and declarations. If a restore of etcd is overdue, it waits for a replica that no server has,
+// so this declares a server lost that etcd does not know.
+void AdministerServers(World& world, bool is_restore_overdue) {
+  const auto& records = world.controller().etcd().servers;
+  for (const SimulatedServer& server : world.servers()) {
+    const pb::ServerRecord& record = records.at(server.name());
+    if (record.draining() || record.lost() || !record.draining_disk_ids().empty())
+      world.admin().DrainServer(server.name(), /*is_cancellation=*/true);
+  }
+  if (is_restore_overdue && !world.controller().AreVolumesVerified()) {
     CountRareBranch("world.restore_needed_operator");
-    controller.SetServerLost("lost");
+    world.admin().DeclareServerLost("unregistered", /*allows_data_loss=*/true);
   }
 }
 
@@ -108,10 +118,11 @@ bool HasLostReplica(const pb::VolumeRecord& volume) {
 
 void WaitUntilHealed(World& world) {
   const MonotonicTime observation_end = world.scheduler().GetTime() + kLostVolumeObservationPeriod;
+  const MonotonicTime restore_deadline = world.scheduler().GetTime() + kRestoreTimeout;
   VolumeId unsettled_volume_id = 0;
   const auto are_volumes_healed = [&] {
     world.RunFor(200ms);
-    AdministerServers(world.controller());
+    AdministerServers(world, world.scheduler().GetTime() >= restore_deadline);
     unsettled_volume_id = 0;
     for (const Guest& guest : world.guests()) {
       const VolumeId volume_id = guest.volume_id();
@@ -210,10 +221,10 @@ SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_k
     wait_for_recovery();
   }
   CheckFinalState(world);
-  for (const char* branch : {"world.audit_detects_restore", "mirror.grant_outdated"}) {
-    if (result.branch_counts.contains(branch) && !result.branch_counts.contains("fault.restore_etcd"))
-      world.ReportViolation(std::string(branch) + " without a restore of etcd");
-  }
+  const bool is_restore_suspected = world.controller().etcd().cluster.restore_id() != 0 ||
+                                    result.branch_counts.contains("mirror.grant_outdated");
+  if (is_restore_suspected && !result.branch_counts.contains("fault.restore_etcd"))
+    world.ReportViolation("false restore: etcd was not restored");
 
   result.violation = world.violation();
   result.event_count = world.scheduler().GetEventCount();

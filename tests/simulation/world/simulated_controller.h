@@ -1,25 +1,12 @@
 #pragma once
 
-#include "policy/repair_planner.h"
-#include "policy/restore.h"
-#include "tests/simulation/world/simulated_node.h"
+#include "controller/operations/node_requests.h"
+#include "tests/simulation/control_plane/simulated_etcd_client.h"
+#include "tests/simulation/world/simulated_node_transport.h"
 
 namespace sidewinder {
 
-class SimulatedHost;
-class SimulatedServer;
-
-// Everything in etcd. A copy is a snapshot.
-struct EtcdContent {
-  int64_t revision = 1;  // Counts only terms and heartbeats.
-  pb::ClusterRecord cluster;
-  std::map<VolumeId, pb::VolumeRecord> volumes;
-  std::map<std::string, pb::ServerRecord> servers;
-  std::map<ReplicaId, pb::Tombstone> tombstones;
-};
-
-// All controllers and etcd as one node. Every decision is made by src/policy; this class stands for the
-// calls and transactions of src/controller.
+// One machine with the shipped controller and a model of etcd, wired as in RunController.
 class SimulatedController final : public SimulatedNode {
  public:
   static constexpr Duration kHeartbeatInterval = 1s;
@@ -29,68 +16,91 @@ class SimulatedController final : public SimulatedNode {
   using SimulatedNode::SimulatedNode;
   ~SimulatedController() override { Crash(); }
 
-  EtcdContent& etcd() { return etcd_; }
+  const EtcdContent& etcd() const { return etcd_.content(); }
+  // False from a restore of etcd until the controller has noticed it and verified `volume`.
   bool IsVerified(const pb::VolumeRecord& volume) const {
-    return volume.restore_id() >= etcd_.cluster.restore_id();
+    return etcd().cluster.restore_id() != snapshot_restore_id_ &&
+           volume.restore_id() >= etcd().cluster.restore_id();
   }
-
   bool AreVolumesVerified() const {
-    return std::ranges::all_of(etcd_.volumes, [this](const auto& entry) { return IsVerified(entry.second); });
+    return std::ranges::all_of(etcd().volumes,
+                               [this](const auto& entry) { return IsVerified(entry.second); });
   }
 
-  pb::HeartbeatReply HandleServerHeartbeat(const pb::ServerHeartbeat& heartbeat);
-  void HandleHostHeartbeat(SimulatedHost& host, const pb::HostStatus& status);
+  // A call of proto/node.proto.
+  template <typename Result, typename Request>
+  void ReceiveCall(SimulatedNode& caller, Result (NodeRequestHandler::*method)(const Request&),
+                   Request request, std::type_identity_t<Reply<Result>> callback) {
+    auto handler = [this, method, request = std::move(request)](Reply<Result> reply) mutable {
+      environment_->StartDetachedThread(
+          [this, method, request = std::move(request), reply = std::move(reply)]() mutable {
+            Result result = std::invoke(method, *request_handler_, request);
+            if (!environment_->is_stopped()) reply(std::move(result));
+          });
+    };
+    caller.CallNode<Result>(*this, std::move(handler), std::move(callback));
+  }
 
-  // One transaction, followed by the calls to hosts that it requires. `update` also gets the Unix time in
-  // milliseconds. Does nothing while the controller is down or the volume is not verified.
-  void UpdateVolume(VolumeId volume_id, absl::FunctionRef<void(pb::VolumeRecord&, uint64_t)> update);
+  // Starts `operation`, which may block. Does nothing while the controller is down.
+  void StartOperation(std::string description,
+                      std::function<absl::Status(const ControllerContext&)> operation);
 
-  // Admin calls that take several steps. A step that fails ends the call.
-  void CreateVolume(const pb::VolumeLayout& layout);
+  // Starts a call of proto/admin.proto. The result expires when the call has ended.
+  template <typename Result, typename Request>
+  std::weak_ptr<const void> StartAdminCall(Result (*function)(const ControllerContext&, const Request&),
+                                           const Request& request) {
+    const auto shared_request = std::make_shared<const Request>(request);
+    StartOperation(Request::descriptor()->name() + " " + request.ShortDebugString(),
+                   [=](const ControllerContext& context) {
+                     return GetResultStatus(function(context, *shared_request));
+                   });
+    return shared_request;
+  }
   void MoveReplica(VolumeId volume_id, ReplicaId replica_id);
   void ResizeVolume(VolumeId volume_id, uint64_t size_bytes);
-  void DeclareServerLost(const SimulatedServer& server, bool allows_data_loss);
 
-  void SetServerLost(const std::string& server) {
-    etcd_.servers[server].set_lost(true);
-    etcd_.servers[server].set_lost_restore_id(etcd_.cluster.restore_id());
-  }
+  // These write etcd directly, so that a scripted scenario can set up an exact state.
+  // `update` also gets the Unix time in milliseconds. The hosts then get their assignments. Does nothing
+  // while the controller is down or the volume is not verified.
+  void UpdateVolume(VolumeId volume_id, absl::FunctionRef<void(pb::VolumeRecord&, uint64_t)> update);
+  void StoreVolume(const pb::VolumeRecord& volume);
+  void SetServerDraining(const std::string& server, bool is_draining);
+  void SetServerLost(const std::string& server);
 
   // Stands for a change to a controller whose wall clock differs.
   void SetClockOffset(Duration offset) { clock_offset_ = offset; }
 
-  // Restarts from `snapshot`, and declares the restore.
+  // Restarts from `snapshot` with a new Raft log, as `etcdutl snapshot restore` does.
   void RestoreEtcd(EtcdContent snapshot);
+  // Restarts from an old copy of etcd's data directory. Only the nodes can expose that.
+  void RollBackEtcd(EtcdContent copy);
 
  private:
-  using ServerMethod = void (SimulatedServer::*)(const pb::ReplicaRequest&, StatusCallback);
-
   void CreateProcess() override;
-  void DestroyProcess() override { planner_.reset(); }
+  void DestroyProcess() override;
 
-  Topology BuildTopology() const;
-  uint64_t GetUnixMilliseconds() const;
-  bool IsAnswering(const SimulatedNode& node) const;
-  void HandleAttachmentStatus(SimulatedHost& host, const pb::AttachmentStatus& status);
-  // Sends `host` its assignment or a removal, and ends a transition that waited for that.
-  void SendAssignment(SimulatedHost& host, const pb::VolumeRecord& volume);
-  void CallServer(ServerMethod method, const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
-                  StatusCallback callback);
-  // `callback` gets the replicas that have stored the label.
-  void WriteLabels(const LabelUpdate& update, const std::function<void(const IdList&)>& callback = nullptr);
-  void StartTerm(bool is_restore);
-  // Stands for the detection of a restore by the leader's audit.
-  void AuditServer(SimulatedServer& server);
-  void RunRepairs();
-  void ApplyStep(const RepairStep& step);
-  void CollectInventory();
-  void VerifyVolumes(const FleetInventory& inventory);
+  static absl::Status GetResultStatus(absl::Status status) { return status; }
+  template <typename Value>
+  static absl::Status GetResultStatus(const absl::StatusOr<Value>& result) {
+    return result.status();
+  }
 
-  EtcdContent etcd_;
+  void UpdateServer(const std::string& server, absl::FunctionRef<void(pb::ServerRecord&)> update);
+  void HandleEtcdChanges(const etcd::WatchResponse& changes);
+  // Passes what has changed in etcd to the ground truth and the trace.
+  void ObserveVolumes();
+
+  SimulatedEtcd etcd_{std::bind_front(&SimulatedController::HandleEtcdChanges, this)};
   Duration clock_offset_{};
-  bool is_restore_declared_ = false;  // For the next start.
-  std::map<std::string, MonotonicTime> heartbeat_times_;
-  std::optional<RepairPlanner> planner_;
+  std::optional<uint64_t> snapshot_restore_id_;  // That of the last restored snapshot.
+  std::map<VolumeId, pb::VolumeRecord> observed_volumes_;
+
+  // The process.
+  std::optional<SimulatedEnvironment> environment_;
+  std::optional<SimulatedEtcdClient> etcd_client_;
+  std::optional<SimulatedNodeTransport> transport_;
+  std::optional<Controller> controller_;
+  std::optional<NodeRequestHandler> request_handler_;
 };
 
 }  // namespace sidewinder

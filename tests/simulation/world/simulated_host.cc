@@ -1,10 +1,13 @@
 #include "tests/simulation/world/simulated_host.h"
 
+#include "controller/operations/assignment_delivery.h"
+#include "tests/simulation/world/unsigned_grants.h"
 #include "tests/simulation/world/world.h"
 
 namespace sidewinder {
 
 void SimulatedHost::CreateProcess() {
+  etcd_position_.Clear();
   for (const auto& [volume_id, state_file] : state_files_)
     ApplyAssignment(pb::Assignment(state_file.content().assignment())).IgnoreError();
   RunPeriodically(SimulatedController::kHeartbeatInterval, [this] { SendHeartbeat(); });
@@ -20,19 +23,59 @@ absl::Status SimulatedHost::ApplyAssignment(const pb::Assignment& assignment) {
   SimulatedStateFile& state_file = state_files_.try_emplace(volume_id, world_, assignment).first->second;
   Attachment& attachment =
       attachments_.try_emplace(volume_id, world_, *this, state_file).first->second.product();
-  absl::Status status = attachment.ApplyAssignment(assignment);
-  if (assignment.mode() == pb::ATTACHMENT_MODE_STANDBY &&
-      attachment.GetStatus().state() != pb::AttachmentStatus::STANDBY)
-    status.Update(absl::UnavailableError("the volume is not yet a standby"));
-  return status;
+  return attachment.ApplyAssignment(assignment);
 }
 
-absl::Status SimulatedHost::RemoveAssignment(VolumeId volume_id, uint64_t sequence) {
-  SimulatedAttachment* attachment = FindAttachment(volume_id);
-  if (attachment == nullptr) return absl::OkStatus();
-  absl::Status status = attachment->StartRemoval(sequence);
-  status.Update(absl::UnavailableError("the volume is not yet detached"));
-  return status;
+void SimulatedHost::PollUntil(absl::AnyInvocable<bool()> try_finish, Duration interval) {
+  if (try_finish()) return;
+  loop().StartTimer(loop().GetTime() + interval,
+                    [this, interval, try_finish = std::move(try_finish)]() mutable {
+                      PollUntil(std::move(try_finish), std::min<Duration>(2 * interval, 50ms));
+                    });
+}
+
+void SimulatedHost::ServeStatus(const pb::GetHostStatusRequest& /*request*/,
+                                ResultCallback<pb::HostStatus> reply) {
+  reply(GetStatus());
+}
+
+void SimulatedHost::ServeAssignment(const pb::ApplyAssignmentRequest& request,
+                                    ResultCallback<pb::AttachmentStatus> reply) {
+  if (const absl::Status status = ApplyAssignment(request.assignment()); !status.ok()) return reply(status);
+  const VolumeId volume_id = request.assignment().layout().volume_id();
+  const MonotonicTime deadline = loop().GetTime() + request.wait_milliseconds() * 1ms;
+  PollUntil([=, this, reply = std::move(reply)]() mutable {
+    absl::StatusOr<pb::AttachmentStatus> status =
+        absl::AbortedError("the volume was detached during the call");
+    if (SimulatedAttachment* attachment = FindAttachment(volume_id))
+      status = attachment->product().GetStatus();
+    if (status.ok() && !HasReachedMode(*status) && loop().GetTime() < deadline) return false;
+    reply(std::move(status));
+    return true;
+  });
+}
+
+void SimulatedHost::ServeRemoval(const pb::RemoveAssignmentRequest& request, StatusCallback reply) {
+  const MonotonicTime cancellation_time = loop().GetTime() + kHostWaitTime;
+  PollUntil([=, this, reply = std::move(reply)]() mutable {
+    SimulatedAttachment* attachment = FindAttachment(request.volume_id());
+    const absl::Status status =
+        attachment != nullptr ? attachment->StartRemoval(request.sequence()) : absl::OkStatus();
+    if (attachment != nullptr && status.ok()) return loop().GetTime() >= cancellation_time;
+    reply(status);
+    return true;
+  });
+}
+
+void SimulatedHost::ServeScrub(const pb::ScrubAttachmentRequest& request,
+                               ResultCallback<pb::ScrubAttachmentReply> reply) {
+  SimulatedAttachment* attachment = FindAttachment(request.volume_id());
+  if (attachment == nullptr) return reply(absl::NotFoundError("the volume is not attached"));
+  attachment->product().Scrub(
+      [reply = std::move(reply)](const absl::StatusOr<ScrubResult>& result) mutable {
+        result.ok() ? reply(MakeScrubReply(*result)) : reply(result.status());
+      },
+      request.kept_replica_id());
 }
 
 void SimulatedHost::EraseAttachment(VolumeId volume_id) {
@@ -43,8 +86,12 @@ void SimulatedHost::EraseAttachment(VolumeId volume_id) {
 
 pb::HostStatus SimulatedHost::GetStatus() {
   pb::HostStatus status;
-  for (auto& [volume_id, attachment] : attachments_)
-    *status.add_attachments() = attachment.product().GetStatus();
+  for (auto& [volume_id, attachment] : attachments_) {
+    const std::string& grant = state_files_.at(volume_id).content().signed_grant();
+    pb::AttachmentStatus& entry = *status.add_attachments() = attachment.product().GetStatus();
+    entry.set_signed_grant(grant);
+    entry.set_grant_signer_id(grant.empty() ? 0 : UnsignedGrantKeys::kSignerId);
+  }
   return status;
 }
 
@@ -53,13 +100,21 @@ void SimulatedHost::RequestHeartbeat() {
 }
 
 void SimulatedHost::SendHeartbeat() {
-  CallNode<absl::Status>(
-      world_.controller(),
-      [this, status = GetStatus()](auto reply) {
-        world_.controller().HandleHostHeartbeat(*this, status);
-        reply(absl::OkStatus());
-      },
-      [](const absl::Status&) {});
+  pb::HostHeartbeat heartbeat;
+  heartbeat.mutable_registration()->set_name(name());
+  heartbeat.mutable_registration()->set_control_address(GetAddress());
+  *heartbeat.mutable_etcd_position() = etcd_position_;
+  *heartbeat.mutable_status() = GetStatus();
+  const auto handle_reply = [this](const absl::StatusOr<pb::HeartbeatReply>& reply) {
+    if (!reply.ok()) return;
+    etcd_position_ = reply->etcd_position();
+    for (auto& [volume_id, state_file] : state_files_) {
+      if (reply->signed_grants().contains(volume_id))
+        state_file.AdoptGrant(reply->signed_grants().at(volume_id));
+    }
+  };
+  world_.controller().ReceiveCall(*this, &NodeRequestHandler::HandleHostHeartbeat, std::move(heartbeat),
+                                  handle_reply);
 }
 
 }  // namespace sidewinder

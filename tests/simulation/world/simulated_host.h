@@ -19,10 +19,14 @@ class SimulatedHost final : public SimulatedNode {
   // Returns null if the volume is not attached.
   SimulatedAttachment* FindAttachment(VolumeId volume_id);
 
-  // The calls of proto/host.proto. Each fails until the mode STANDBY, or the removal, has taken effect.
   absl::Status ApplyAssignment(const pb::Assignment& assignment);
-  absl::Status RemoveAssignment(VolumeId volume_id, uint64_t sequence);
   pb::HostStatus GetStatus();
+
+  // The calls of proto/host.proto.
+  void ServeStatus(const pb::GetHostStatusRequest& request, ResultCallback<pb::HostStatus> reply);
+  void ServeAssignment(const pb::ApplyAssignmentRequest& request, ResultCallback<pb::AttachmentStatus> reply);
+  void ServeRemoval(const pb::RemoveAssignmentRequest& request, StatusCallback reply);
+  void ServeScrub(const pb::ScrubAttachmentRequest& request, ResultCallback<pb::ScrubAttachmentReply> reply);
 
   void RequestHeartbeat();
   void EraseAttachment(VolumeId volume_id);
@@ -33,7 +37,10 @@ class SimulatedHost final : public SimulatedNode {
   void DropVolatileState() override { state_files_.clear(); }
 
   void SendHeartbeat();
+  // Calls `try_finish` now, and then at growing intervals until it returns true.
+  void PollUntil(absl::AnyInvocable<bool()> try_finish, Duration interval = 1ms);
 
+  pb::EtcdPosition etcd_position_;
   StateFiles state_files_;
   LaggingServers lagging_servers_;
   std::map<VolumeId, SimulatedAttachment> attachments_;

@@ -19,6 +19,7 @@ class SimulatedNode {
   virtual ~SimulatedNode() = default;
 
   const std::string& name() const { return name_; }
+  std::string GetAddress() const { return name_ + ":1"; }
   bool IsRunning() const { return loop_.has_value(); }
   // These two require IsRunning().
   SimulatedLoop& loop() { return *loop_; }
@@ -34,13 +35,15 @@ class SimulatedNode {
   // after its deadline or after this node has crashed.
   template <typename Result>
   void CallNode(SimulatedNode& callee, absl::AnyInvocable<void(Reply<Result>)> handler,
-                Reply<Result> callback) {
+                Reply<Result> callback, Duration timeout = kCallTimeout) {
     auto finish = [callback = std::make_shared<Reply<Result>>(std::move(callback))](Result result) {
       if (*callback) std::exchange(*callback, nullptr)(std::move(result));
     };
-    const auto timer_id =
-        loop_->StartTimer(loop_->GetTime() + (callee.IsRunning() ? kCallTimeout : 1ms),
-                          [finish] { finish(absl::UnavailableError("the call got no reply")); });
+    const absl::StatusCode error_code =
+        callee.IsRunning() ? absl::StatusCode::kDeadlineExceeded : absl::StatusCode::kUnavailable;
+    const auto timer_id = loop_->StartTimer(
+        loop_->GetTime() + (callee.IsRunning() ? timeout : 1ms),
+        [finish, error_code] { finish(absl::Status(error_code, "the call got no reply")); });
     auto handle_reply = process_scope_.Bind([this, finish, timer_id](Result result) {
       loop_->CancelTimer(timer_id);
       finish(std::move(result));

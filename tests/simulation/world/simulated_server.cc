@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "protocol/messages.h"
 #include "tests/simulation/world/reply_observer.h"
+#include "tests/simulation/world/unsigned_grants.h"
 #include "tests/simulation/world/world.h"
 
 namespace sidewinder {
@@ -18,8 +19,7 @@ constexpr std::array kFaultNames = {"limit", "slow",      "hang",        "freeze
 class TrustedPeer final : public HostPeer {
  public:
   std::optional<pb::AccessGrant> VerifyGrant(const std::string& signed_grant) override {
-    pb::AccessGrant grant;
-    return !signed_grant.empty() && grant.ParseFromString(signed_grant) ? std::optional(grant) : std::nullopt;
+    return ParseUnsignedGrant(signed_grant);
   }
   void ReportRefusal(const std::string& reason) override { spdlog::debug("refused {}", reason); }
 };
@@ -34,6 +34,7 @@ SimulatedServer::SimulatedServer(World& world, std::string name) : SimulatedNode
 }
 
 void SimulatedServer::CreateProcess() {
+  etcd_position_.Clear();
   start_time_ = world_.scheduler().GetElapsedTime();
   group_.emplace(world_.config().replica, media_.size(), [this](bool is_slow) {
     for (OpenDisk& disk : disks_) disk.service->HandleNeighborLatencyChange(is_slow);
@@ -353,7 +354,8 @@ pb::ServerRegistration SimulatedServer::GetRegistration() const {
   pb::ServerRegistration registration;
   registration.set_start_unix_microseconds(start_time_ / 1us);
   registration.set_name(name());
-  registration.set_data_address(name());
+  registration.set_data_address(GetAddress());
+  registration.set_control_address(GetAddress());
   return registration;
 }
 
@@ -365,18 +367,22 @@ void SimulatedServer::SendHeartbeat() {
   for (const OpenDisk& disk : disks_) {
     for (const std::string& mark : disk.checked_marks) heartbeat.add_checked_marks()->ParseFromString(mark);
   }
-  CallNode<absl::StatusOr<pb::HeartbeatReply>>(
-      world_.controller(),
-      [this, heartbeat = std::move(heartbeat)](auto reply) {
-        reply(world_.controller().HandleServerHeartbeat(heartbeat));
-      },
-      [this](const absl::StatusOr<pb::HeartbeatReply>& reply) {
-        if (!reply.ok()) return;
-        for (const pb::DiskMark& stored_mark : reply->stored_marks()) CheckStoredMark(stored_mark);
-        ApplyGrants(reply->grants());
-        for (OpenDisk& disk : disks_) disk.service->ConfirmGenerations(reply->generations());
-        RecordConfirmedReplicas();
-      });
+  *heartbeat.mutable_etcd_position() = etcd_position_;
+  const auto handle_reply = [this](const absl::StatusOr<pb::HeartbeatReply>& reply) {
+    if (!reply.ok()) return;
+    etcd_position_ = reply->etcd_position();
+    for (const pb::DiskMark& stored_mark : reply->stored_marks()) CheckStoredMark(stored_mark);
+    ApplyGrants(reply->grants());
+    for (OpenDisk& disk : disks_) disk.service->ConfirmGenerations(reply->generations());
+    RecordConfirmedReplicas();
+  };
+  world_.controller().ReceiveCall(*this, &NodeRequestHandler::HandleServerHeartbeat, std::move(heartbeat),
+                                  handle_reply);
+}
+
+void SimulatedServer::ServeGrants(const pb::AccessGrantList& request, StatusCallback callback) {
+  ApplyGrants(request);
+  callback(absl::OkStatus());
 }
 
 void SimulatedServer::ApplyGrants(const pb::AccessGrantList& list) {

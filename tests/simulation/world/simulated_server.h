@@ -60,9 +60,17 @@ class SimulatedServer final : public SimulatedNode {
   void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback);
   void DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback);
   void SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback);
+  void ServeGrants(const pb::AccessGrantList& request, StatusCallback callback);
+  void ServeReport(const pb::GetServerReportRequest& /*request*/, ResultCallback<pb::ServerReport> callback) {
+    callback(GetReport());
+  }
+  void ServeListing(const pb::ListReplicasRequest& /*request*/,
+                    ResultCallback<pb::ListReplicasReply> callback) {
+    callback(ListReplicas());
+  }
+
   pb::ServerReport GetReport() const;
   pb::ListReplicasReply ListReplicas() const;
-
   pb::ServerRegistration GetRegistration() const;
   // Includes those that were deleted since.
   const std::vector<ReplicaId>& ListCreatedReplicas(uint32_t disk_index) {
@@ -118,6 +126,7 @@ class SimulatedServer final : public SimulatedNode {
   std::map<uint32_t, std::vector<ReplicaId>> created_replica_ids_;  // By disk index.
   std::map<ReplicaId, VolumeId> volume_ids_;
   std::map<uint32_t, DiskHistory> histories_;  // By disk index.
+  pb::EtcdPosition etcd_position_;
   SlidingWindow background_window_;
   uint64_t retried_byte_count_ =
       0;                   // Of failed background writes. The 20% limit does not delay their retries.

@@ -22,9 +22,8 @@ class SimulatedVolumeClient final : public ControlPlane, public MigrationClient 
   void RequestHandover(StatusCallback callback) override;
 
  private:
-  // Has the controller run transition(volume record, host name, Unix time in milliseconds).
-  template <typename Result, typename Transition>
-  void CallController(absl::AnyInvocable<void(Result)> callback, Transition transition);
+  template <typename Method, typename Request, typename Callback>
+  void CallController(Method method, Request request, Callback callback);
 
   World& world_;
   SimulatedHost& host_;

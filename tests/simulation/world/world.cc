@@ -4,7 +4,8 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
-#include "policy/placement.h"
+#include "base/status_macros.h"
+#include "controller/operations/volume_creation.h"
 #include "protocol/messages.h"
 #include "tests/simulation/world/trace.h"
 
@@ -24,6 +25,15 @@ Node& FindNode(std::deque<Node>& nodes, const std::string& name) {
   return *node;
 }
 
+// CreateVolume would choose the ids and the disks.
+absl::Status CreateFixedVolume(const pb::VolumeLayout& layout, const ControllerContext& context) {
+  SW_CHECK(context.cache.SynchronizeWithEtcd());
+  for (const pb::ReplicaLocation& replica : layout.replicas())
+    SW_RETURN_IF_ERROR(context.nodes.CreateReplica(layout, replica));
+  return CommitVolume(context, layout, /*request_id=*/0, {.kind = "volume_created", .volume = layout.name()})
+      .status();
+}
+
 }  // namespace
 
 World::World(const WorldConfig& config)
@@ -38,14 +48,20 @@ World::World(const WorldConfig& config)
   CreateVolumes();
 }
 
-World::~World() { SetTraceClock(nullptr); }
+World::~World() {
+  controller_.Crash();  // Its threads refer to the other nodes while they unwind.
+  SetTraceClock(nullptr);
+}
 
 void World::CreateVolumes() {
   for (const SimulatedServer& server : servers_) {
     SW_CHECK(WaitUntil(
         [&] { return std::ranges::count(server.GetReport().disks(), 0, &pb::DiskReport::disk_id) == 0; }));
   }
-  for (const Guest& guest : guests_) controller_.CreateVolume(MakeInitialLayout(guest.volume_id()));
+  SW_CHECK(WaitUntil([&] { return controller_.etcd().servers.size() == servers_.size(); }));
+  for (const Guest& guest : guests_)
+    controller_.StartOperation("create a volume",
+                               std::bind_front(CreateFixedVolume, MakeInitialLayout(guest.volume_id())));
   SW_CHECK(WaitUntil([&] { return controller_.etcd().volumes.size() == guests_.size(); }));
   for (const Guest& guest : guests_)
     AttachVolume(guest.volume_id(), hosts_[(guest.volume_id() - 1) % hosts_.size()], AttachKind::kGuest);
@@ -65,7 +81,7 @@ pb::VolumeLayout World::MakeInitialLayout(VolumeId volume_id) {
     pb::ReplicaLocation& replica = *layout.add_replicas();
     replica.set_replica_id(scheduler_.random().DrawBits());
     replica.set_server(server.name());
-    replica.set_data_address(server.name());
+    replica.set_data_address(server.GetAddress());
     replica.set_disk_index((volume_id - 1) % config_.disks_per_server);
     replica.set_disk_id(server.GetReport().disks(replica.disk_index()).disk_id());
   }

@@ -8,6 +8,7 @@
 #include "tests/simulation/world/impairments.h"
 #include "tests/simulation/world/simulated_controller.h"
 #include "tests/simulation/world/simulated_host.h"
+#include "tests/simulation/world/simulated_operator.h"
 #include "tests/simulation/world/simulated_server.h"
 #include "tests/simulation/world/world_config.h"
 
@@ -29,6 +30,7 @@ class World {
   Impairments& impairments() { return impairments_; }
   CorruptionTracker& corruption() { return corruption_; }
   SimulatedController& controller() { return controller_; }
+  SimulatedOperator& admin() { return admin_; }
   std::deque<SimulatedServer>& servers() { return servers_; }
   std::deque<SimulatedHost>& hosts() { return hosts_; }
   std::deque<Guest>& guests() { return guests_; }
@@ -50,6 +52,7 @@ class World {
   // Ends early after a violation.
   void RunFor(Duration duration);
 
+  // Changes the assignment in etcd at once. Unlike admin().AttachVolume, it does not ask an owner to detach.
   void AttachVolume(VolumeId volume_id, const SimulatedHost& host, AttachKind kind);
   void SetBlocked(const SimulatedNode& source, const SimulatedNode& destination, bool is_blocked);
   // While set, control plane messages take up to several seconds, which reorders them.
@@ -109,6 +112,7 @@ class World {
   std::vector<MirrorEvent> mirror_events_;
   std::deque<Guest> guests_;
   SimulatedController controller_{*this, "controller"};
+  SimulatedOperator admin_{*this};
   std::deque<SimulatedServer> servers_;
   std::deque<SimulatedHost> hosts_;
 };

@@ -17,7 +17,7 @@ class FourReplicaTest : public Scenario {
   }
 
   void SetDraining(const std::string& server, bool is_draining) {
-    world_.controller().etcd().servers.at(server).set_draining(is_draining);
+    world_.controller().SetServerDraining(server, is_draining);
   }
 
   SimulatedServer& server2_ = world_.servers()[2];

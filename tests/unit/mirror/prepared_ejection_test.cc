@@ -254,7 +254,11 @@ TEST_F(PreparedEjectionTest, RestoreOfEtcdAfterALostFinalRecordDoesNotRestoreThe
   LoseFinalRecordAndHost();
   world_.controller().RestoreEtcd(snapshot);
   ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
-  AttachToHost1(AttachKind::kTakeover);
+  const pb::MembershipRecord& record = world_.GetCommittedRecord(kVolumeId);
+  const uint64_t old_generation = record.generation();
+  world_.AttachVolume(kVolumeId, host1_, AttachKind::kTakeover);
+  ASSERT_TRUE(world_.scheduler().RunUntil([&] { return record.generation() > old_generation; }));
+  EXPECT_EQ(record.in_sync_replica_ids_size(), 1);
   Read();
   EXPECT_EQ(world_.GetCommittedRecord(kVolumeId).ejection_count(), 1);
   ExpectEqualReplicas();

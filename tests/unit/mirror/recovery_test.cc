@@ -55,7 +55,7 @@ class RecoveryTest : public Scenario {
 
   // etcd takes a status only from the latest generation.
   void ExpectWaitReasonInEtcd(Duration timeout) {
-    world_.RunFor(timeout);
+    world_.RunFor(timeout + 2s);  // The controller ignores the first 2 s of an attach.
     EXPECT_THAT(world_.GetVolumeRecord(kVolumeId).status().wait_reason(), HasSubstr("server1"));
   }
 };

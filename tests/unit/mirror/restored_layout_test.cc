@@ -48,12 +48,6 @@ class RestoredLayoutTest : public Scenario {
     Write();
   }
 
-  void RestoreEtcdWithoutDeclaration(const EtcdContent& snapshot) {
-    world_.controller().Crash();
-    world_.controller().etcd() = snapshot;
-    world_.controller().Start();
-  }
-
   // The world reports stale data as a violation.
   void ReadOnHost1() {
     ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
@@ -146,7 +140,7 @@ TEST_F(RestoredLayoutTest, DetectedRestoreNeedsAReplicaThatTheSnapshotLacks) {
   EjectServer0AfterAPreparedEjection(server2_);
   for (SimulatedNode* node : std::initializer_list<SimulatedNode*>{&host0_, &host1_, &server2_})
     node->LosePower();
-  RestoreEtcdWithoutDeclaration(snapshot);
+  world_.controller().RollBackEtcd(snapshot);
   for (SimulatedServer& server : world_.servers()) server.Start();
   host1_.Start();
   world_.RunFor(10s);
@@ -210,8 +204,10 @@ TEST_F(RestoredLayoutTest, DeletionWaitsUntilTheRecordHasAVersion) {
   world_.controller().MoveReplica(kVolumeId, GetVolume().layout().replicas(1).replica_id());
   ASSERT_TRUE(world_.WaitUntil([&] { return !world_.controller().etcd().tombstones.empty(); }));
   SetPartitioned(host0_, world_.controller(), true);
-  // As rebuilt by a verification.
-  world_.controller().etcd().volumes.at(kVolumeId).mutable_membership()->clear_generation();
+  world_.RunFor(50ms);  // A report may be in flight.
+                        // As rebuilt by a verification.
+  world_.controller().UpdateVolume(
+      kVolumeId, [](pb::VolumeRecord& volume, uint64_t) { volume.mutable_membership()->clear_generation(); });
   world_.SetBlocked(world_.controller(), server1_, false);
   world_.RunFor(10s);
   EXPECT_EQ(server1_.ListReplicas().replicas_size(), 1);

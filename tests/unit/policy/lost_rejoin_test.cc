@@ -23,6 +23,7 @@ class LostRejoinTest : public Scenario {
 
     SetControllerBlocked(true);
     world_.controller().RestoreEtcd(snapshot);
+    ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().etcd().cluster.restore_id() != 0; }));
     world_.controller().SetServerLost("server2");  // Otherwise the verification waits for it.
     ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
     ASSERT_EQ(FindReplica(GetVolume(), new_replica_id_), nullptr);
@@ -57,7 +58,7 @@ TEST_F(LostRejoinTest, ReportOfTheOwnerHealsTheVolume) {
 TEST_F(LostRejoinTest, DetachEndsWithASetThatNamesTheNewReplica) {
   world_.controller().UpdateVolume(kVolumeId, BeginDetach);
   // The mirror stops before it can report its record.
-  EXPECT_FALSE(host0_.RemoveAssignment(kVolumeId, GetVolume().assignment_sequence()).ok());
+  EXPECT_TRUE(host0_.FindAttachment(kVolumeId)->StartRemoval(GetVolume().assignment_sequence()).ok());
   world_.RunFor(5s);
   SetControllerBlocked(false);
   ASSERT_TRUE(world_.WaitUntil([&] { return GetVolume().owner_host().empty(); }));

@@ -14,7 +14,8 @@ class LostReplicaTest : public Scenario {
     world_.RunFor(2s);
     Write();
     world_.RunFor(2s);
-    for (auto& [name, server] : world_.controller().etcd().servers) server.set_draining(true);
+    for (const SimulatedServer& server : world_.servers())
+      world_.controller().SetServerDraining(server.name(), true);
   }
 
   const pb::VolumeRecord& GetVolume() { return world_.GetVolumeRecord(kVolumeId); }
@@ -73,7 +74,7 @@ TEST_F(LostReplicaTest, EmptyReplacementIsNotServedAfterARestoreOfEtcd) {
   Write();
   world_.RunFor(1s);
   host0_.LosePower();
-  world_.controller().etcd().servers.at(server1_.name()).set_draining(false);
+  world_.controller().SetServerDraining(server1_.name(), false);
   ASSERT_TRUE(world_.WaitUntil([&] { return GetVolume().layout().replicas_size() == 3; }));
   world_.controller().RestoreEtcd(world_.controller().etcd());
   ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
@@ -85,7 +86,8 @@ TEST_F(LostReplicaTest, EmptyReplacementIsNotServedAfterARestoreOfEtcd) {
 
 // Seed 83042541. Only the destroyed disk knew that the ejection was never committed.
 TEST_F(LostReplicaTest, DeclarationEndsTheWaitForTheDestroyedSurvivorOfAPreparedEjection) {
-  for (auto& [name, server] : world_.controller().etcd().servers) server.set_draining(false);
+  for (const SimulatedServer& server : world_.servers())
+    world_.controller().SetServerDraining(server.name(), false);
   server1_.SetFault(FreezeFault{});
   StartWrite();
   ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().mirror_counters().prepared_ejection_count() > 0; }));
@@ -170,7 +172,8 @@ TEST_F(LostReplicaTest, ReplacedReplicaIsKeptForASalvage) {
   const ReplicaId lost_replica_id = GetVolume().layout().replicas(0).replica_id();
   DeclareServer0LostWithTheHost();
   server0_.SetPaused(false);
-  for (auto& [name, server] : world_.controller().etcd().servers) server.set_draining(false);
+  for (const SimulatedServer& server : world_.servers())
+    world_.controller().SetServerDraining(server.name(), false);
   AttachToHost1(AttachKind::kTakeover);
   ASSERT_TRUE(world_.WaitUntil([&] { return FindReplica(GetVolume(), lost_replica_id) == nullptr; }));
   world_.RunFor(10s);

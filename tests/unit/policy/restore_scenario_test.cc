@@ -49,7 +49,7 @@ TEST_F(RestoreScenarioTest, OnlyADetachThatTheRestoreLostExcusesADisconnectedGue
   world_.controller().RestoreEtcd(snapshot_);
   world_.RunFor(1ms);
   const auto is_service_owed_after_removal = [&](uint64_t sequence) {
-    EXPECT_TRUE(absl::IsUnavailable(host0_.RemoveAssignment(kVolumeId, sequence)));
+    EXPECT_TRUE(host0_.FindAttachment(kVolumeId)->StartRemoval(sequence).ok());
     return world_.FindOwner(kVolumeId)->IsServiceOwed(world_.scheduler().GetTime());
   };
   const uint64_t restored_sequence = world_.GetVolumeRecord(kVolumeId).assignment_sequence();
@@ -140,9 +140,10 @@ TEST_F(RestoreScenarioTest, RebuiltSetExposesAnOldStateFile) {
   world_.RunFor(1s);
   // What a verification stores once both of the state file's replicas have been replaced.
   host0_.Crash();
-  pb::MembershipRecord& membership = *world_.controller().etcd().volumes.at(kVolumeId).mutable_membership();
-  membership.Clear();
-  membership.add_in_sync_replica_ids(1);
+  world_.controller().UpdateVolume(kVolumeId, [](pb::VolumeRecord& volume, uint64_t) {
+    volume.clear_membership();
+    volume.mutable_membership()->add_in_sync_replica_ids(1);
+  });
   server0_.Crash();
   server1_.ClearFaults();
   host0_.state_files() = old_state_files;
@@ -279,7 +280,7 @@ TEST_F(WitnessRestoreTest, ReportIsRepeatedIfTheRestoreOvertakesItsAcknowledgeme
   Write();
   server1_.Crash();
   RestartHost();
-  pb::VolumeRecord& volume = world_.controller().etcd().volumes.at(kVolumeId);
+  const pb::VolumeRecord& volume = world_.GetVolumeRecord(kVolumeId);
   pb::MembershipRecord rebuilt_record;
   *rebuilt_record.mutable_in_sync_replica_ids() = volume.membership().in_sync_replica_ids();
   ASSERT_TRUE(
@@ -287,8 +288,10 @@ TEST_F(WitnessRestoreTest, ReportIsRepeatedIfTheRestoreOvertakesItsAcknowledgeme
   ASSERT_EQ(GetStatus().state(), pb::AttachmentStatus::OPENING);
 
   // What the verification stores and sends.
-  *volume.mutable_membership() = rebuilt_record;
-  RaiseLayoutRevision(volume, /*unix_milliseconds=*/0);
+  pb::VolumeRecord rebuilt_volume = volume;
+  *rebuilt_volume.mutable_membership() = rebuilt_record;
+  RaiseLayoutRevision(rebuilt_volume, /*unix_milliseconds=*/0);
+  world_.controller().StoreVolume(rebuilt_volume);
   ASSERT_TRUE(host0_.ApplyAssignment(*MakeAssignment(volume, host0_.name())).ok());
   EXPECT_TRUE(world_.WaitUntil([&] { return IsFromOwner(volume.membership()); }, 10s));
 }

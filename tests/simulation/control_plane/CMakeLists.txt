@@ -1,0 +1,1 @@
+sidewinder_add_library(control_plane DEPENDS sidewinder_controller sidewinder_simulated)

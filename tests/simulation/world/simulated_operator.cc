@@ -1,0 +1,55 @@
+#include "tests/simulation/world/simulated_operator.h"
+
+#include "controller/operations/attachment_operations.h"
+#include "controller/operations/node_operations.h"
+#include "tests/simulation/world/world.h"
+
+namespace sidewinder {
+
+void SimulatedOperator::AttachVolume(VolumeId volume_id, const std::string& host, AttachKind kind) {
+  pb::admin::AttachVolumeRequest request;
+  request.set_name(world_.GetVolumeRecord(volume_id).layout().name());
+  request.set_host(host);
+  request.set_takeover(kind == AttachKind::kTakeover);
+  request.set_standby(kind == AttachKind::kStandby);
+  request.set_request_id(world_.scheduler().random().DrawBits());
+  const auto call = world_.controller().StartAdminCall(sidewinder::AttachVolume, request);
+  if (request.takeover()) risky_calls_.push_back(call);
+}
+
+void SimulatedOperator::DetachStandby(VolumeId volume_id) {
+  const std::string& host = world_.GetVolumeRecord(volume_id).standby_host();
+  if (!host.empty()) DetachHost(volume_id, host, /*is_forced=*/false);
+}
+
+void SimulatedOperator::DetachHost(VolumeId volume_id, const std::string& host, bool is_forced) {
+  pb::admin::DetachVolumeRequest request;
+  request.set_name(world_.GetVolumeRecord(volume_id).layout().name());
+  request.set_host(host);
+  request.set_force(is_forced);
+  request.set_request_id(world_.scheduler().random().DrawBits());
+  const auto call = world_.controller().StartAdminCall(sidewinder::DetachVolume, request);
+  if (is_forced) risky_calls_.push_back(call);
+}
+
+void SimulatedOperator::DrainServer(const std::string& server, bool is_cancellation) {
+  pb::admin::DrainServerRequest request;
+  request.set_server(server);
+  request.set_cancel(is_cancellation);
+  world_.controller().StartAdminCall(sidewinder::DrainServer, request);
+}
+
+void SimulatedOperator::DeclareServerLost(const std::string& server, bool allows_data_loss) {
+  pb::admin::DeclareServerLostRequest request;
+  request.set_server(server);
+  request.set_apply_if_safe(true);
+  request.set_allow_data_loss(allows_data_loss);
+  const auto call = world_.controller().StartAdminCall(sidewinder::DeclareServerLost, request);
+  if (allows_data_loss) risky_calls_.push_back(call);
+}
+
+bool SimulatedOperator::IsRunningRiskyCall() const {
+  return std::ranges::any_of(risky_calls_, [](const auto& call) { return !call.expired(); });
+}
+
+}  // namespace sidewinder

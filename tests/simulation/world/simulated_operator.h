@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+#include "policy/ownership.h"
+
+namespace sidewinder {
+
+class World;
+
+// Starts admin calls as the CLI does, and ignores their results. Has no effect while the controller is down.
+class SimulatedOperator {
+ public:
+  explicit SimulatedOperator(World& world) : world_(world) {}
+
+  void AttachVolume(VolumeId volume_id, const std::string& host, AttachKind kind);
+  void DetachVolume(VolumeId volume_id, bool is_forced) { DetachHost(volume_id, /*host=*/"", is_forced); }
+  // Has no effect without a standby.
+  void DetachStandby(VolumeId volume_id);
+  void DrainServer(const std::string& server, bool is_cancellation);
+  void DeclareServerLost(const std::string& server, bool allows_data_loss);
+
+  // True while a takeover, a forced detach or a declaration that allows data loss is in progress.
+  bool IsRunningRiskyCall() const;
+
+ private:
+  void DetachHost(VolumeId volume_id, const std::string& host, bool is_forced);
+
+  World& world_;
+  std::vector<std::weak_ptr<const void>> risky_calls_;
+};
+
+}  // namespace sidewinder
