@@ -6,7 +6,7 @@ namespace sidewinder {
 
 Controller::Controller(const std::string& name, const ControlPolicy& policy, EtcdClient& etcd_client,
                        NodeTransport& transport, std::unique_ptr<GrantKeys> grant_keys)
-    : restore_detector_(etcd_client),
+    : restore_detector_(etcd_client, policy.startup_delay),
       cache_(etcd_client, std::bind_front(&Controller::PrepareLoad, this)),
       store_(etcd_client, cache_),
       nodes_(transport, cache_),

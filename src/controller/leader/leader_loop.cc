@@ -19,8 +19,6 @@ constexpr int kIdleTimePerPassTime = 9;  // A large fleet costs the loop a tenth
 // After a longer gap between passes, a server may have returned unseen, so the outage timers restart.
 constexpr Duration kMaxObservationGap = 10s;
 constexpr Duration kJobRetryInterval = 1s;
-// Nodes that joined after a restored snapshot register again within this time.
-constexpr Duration kRegistrationDelay = 5s;
 constexpr Duration kAuditInterval = 30min;
 constexpr size_t kJobThreadCount = 32;
 constexpr size_t kAuditThreadCount = 1;
@@ -61,7 +59,7 @@ Duration LeaderLoop::RunOnce() {
   if (is_starting) return kMinPassInterval;
   const uint64_t restore_id = fleet.topology.cluster.restore_id();
   if (std::exchange(term_->restore_id, restore_id) != restore_id)
-    term_->recovery_start_time = start_time + kRegistrationDelay;
+    term_->recovery_start_time = start_time + context_.policy.registration_delay;
   if (start_time >= term_->recovery_start_time && NeedsRestoreRecovery(fleet))
     SubmitJob(jobs_, "recover from the restore", std::bind_front(RecoverFromRestore, context_));
   for (const RepairStep& step : term_->planner.PlanRepairs(fleet, start_time, GetUnixMilliseconds())) {

@@ -8,11 +8,6 @@
 #include "policy/etcd_history.h"
 
 namespace sidewinder {
-namespace {
-
-constexpr Duration kStartupDelay = 2s;
-
-}  // namespace
 
 absl::StatusOr<int64_t> RestoreDetector::CommitTerm(const std::function<uint64_t(Transaction&)>& begin_term) {
   uint64_t term_id = 0;
@@ -96,7 +91,7 @@ absl::StatusOr<pb::EtcdPosition> RestoreDetector::ExchangePosition(const FleetCa
 
 absl::Status RestoreDetector::CheckStartupDelay(int64_t create_revision) {
   const std::lock_guard lock(mutex_);
-  if (start_ && (create_revision > start_->revision || GetMonotonicTime() >= start_->time + kStartupDelay))
+  if (start_ && (create_revision > start_->revision || GetMonotonicTime() >= start_->time + startup_delay_))
     return absl::OkStatus();
   return absl::UnavailableError("the controller has just started, and waits for the nodes' heartbeats");
 }

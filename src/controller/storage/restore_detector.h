@@ -11,7 +11,8 @@ namespace sidewinder {
 // policy/etcd_history.h. Thread-safe.
 class RestoreDetector {
  public:
-  explicit RestoreDetector(EtcdClient& client) : client_(client) {}
+  RestoreDetector(EtcdClient& client, Duration startup_delay)
+      : client_(client), startup_delay_(startup_delay) {}
 
   // Begins this controller's term, unless it has. Must succeed before the controller writes anything else.
   absl::Status StartTerm();
@@ -40,6 +41,7 @@ class RestoreDetector {
   absl::StatusOr<int64_t> CommitTerm(const std::function<uint64_t(Transaction&)>& begin_term);
 
   EtcdClient& client_;
+  const Duration startup_delay_;
   std::mutex mutex_;
   std::optional<Start> start_;
 };
