@@ -85,6 +85,13 @@ def get_last_ejection_ms(result: Result, busy_volume_count: int) -> float:
     return 1000 * max(seconds.values()) if len(seconds) == busy_volume_count else math.inf
 
 
+def get_ejection_deadline_ms(case: Case) -> int:
+    """Returns when a write has first waited MAX_EJECTION_MS. An open loop builds up its backlog gradually."""
+    if case.queue_depth:
+        return MAX_EJECTION_MS
+    return round(MAX_EJECTION_MS / max(1 - case.percent / 100 / case.load_factor, 0.01))
+
+
 def check_result(result: Result, busy_volume_count: int) -> Summary:
     case, burst, quiet_report = result.case, result.burst, result.quiet_report
     summary = Summary(f"{case}: capacity {result.capacity_iops:,.0f} IOPS")
@@ -96,8 +103,10 @@ def check_result(result: Result, busy_volume_count: int) -> Summary:
     max_busy_wait_ms = max(MAX_GUEST_WAIT_MS, round(1250 * burst.queue_seconds))
     pause_ms = BOTTLENECKS[case.bottleneck].pause_ms
     if case.expects_ejection:
-        summary.add_target("slow server ejected after, ms", get_last_ejection_ms(result, busy_volume_count),
-                           MAX_EJECTION_MS)
+        if result.ejections or result.busy_report.max_latency_ms > MAX_EJECTION_MS:
+            summary.add_target("slow server ejected after, ms",
+                               get_last_ejection_ms(result, busy_volume_count),
+                               get_ejection_deadline_ms(case))
         max_busy_wait_ms = max(MAX_GUEST_WAIT_MS, round(1250 * burst.queue_seconds) + MAX_EJECTION_MS)
     elif FROZEN_SERVERS[case.freeze]:
         max_busy_wait_ms += MAX_FREEZE_COST_MS

@@ -13,6 +13,7 @@ from .cluster import Cluster
 KIB = 1 << 10
 MIB = 1 << 20
 CPU_PERIOD_SECONDS = 0.05
+MAX_PAUSE_SECONDS = 0.3  # A longer one may count as a stall.
 
 
 @contextmanager
@@ -44,9 +45,13 @@ def limit_cpu(cluster: Cluster, node: str, running_fraction: float,
     stop_event = threading.Event()
 
     def throttle_process() -> None:
+        # A busy machine stops the process late. The next pauses make up for that.
+        resume_time = due_time = time.monotonic()
         while not stop_event.wait(running_fraction * period_seconds):
             os.kill(pid, signal.SIGSTOP)
-            time.sleep((1 - running_fraction) * period_seconds)
+            due_time += (time.monotonic() - resume_time) / running_fraction
+            stop_event.wait(min(due_time - time.monotonic(), max(period_seconds, MAX_PAUSE_SECONDS)))
+            resume_time = time.monotonic()
             os.kill(pid, signal.SIGCONT)
 
     thread = threading.Thread(target=throttle_process)

@@ -39,6 +39,11 @@ class Case:
         return int(self.load.removeprefix("depth")) if self.load.startswith("depth") else None
 
     @property
+    def load_factor(self) -> float:
+        """Requires an open loop."""
+        return float(self.load.removesuffix("x"))
+
+    @property
     def expects_ejection(self) -> bool:
         return self.percent <= MAX_EJECTED_PERCENT
 
@@ -122,7 +127,7 @@ def run_burst(arguments: argparse.Namespace, case: Case, load: Load, capacity_io
         load.drain_requests(timeout=600)
         return Burst(goodput_iops, capacity_iops, case.queue_depth * arguments.busy_volumes / capacity_iops)
     # A higher factor offers the same work in less time, so every overload saturates for equally long.
-    factor = float(case.load.removesuffix("x"))
+    factor = case.load_factor
     start_time = time.monotonic()
     load.set_rate(factor * capacity_iops)
     time.sleep(arguments.seconds / max(1, factor))

@@ -17,6 +17,7 @@ class StreamQueue {
   // Returns null if no request of the class may start.
   const FrameHeader* Peek(CreditClass credit_class) const;
   // Requires that Peek returns a request.
+  size_t GetLength(CreditClass credit_class) const { return GetQueue(credit_class).size(); }
   Frame Pop(CreditClass credit_class);
 
   bool HasBackgroundRequest() const { return !GetQueue(CreditClass::kBackground).empty(); }

@@ -50,16 +50,18 @@ void LoadEvidence::RecordSample(const LoadSample& sample) {
   if (sample.max_device_capacity || IsServerLoaded(sample)) congestion_time_ = sample.time;
 }
 
-void LoadEvidence::RecordHostMeasurements(MonotonicTime wait_start, MonotonicTime current_time) {
+void LoadEvidence::RecordHostMeasurements(MonotonicTime wait_start, Duration server_lag,
+                                          MonotonicTime current_time) {
   sample_.volume_writes = writes_.GetHistory(current_time).GetCurrent();
   // Receipts are requested only for late writes.
   sample_.has_path_backlog = wait_start < current_time - kLoadReportAge - kLoadReportInterval &&
-                             receipt_time_ < current_time - kHealthyPause;
+                             (receipt_time_ < current_time - kHealthyPause || server_lag > 0s);
 }
 
 void LoadEvidence::RecordComparison(ReplicaMask faster_mask, Duration server_lag,
                                     MonotonicTime current_time) {
-  const Duration confirmation = kCapacityConfirmation + kSilentLagRoundCount * server_lag;
+  const Duration confirmation =
+      std::min(kCapacityConfirmation + kSilentLagRoundCount * server_lag, kMaxCapacityConfirmation);
   capacity_lack_.AddSample(faster_mask != 0, confirmation + kLoadSampleLifetime, current_time);
   capacity_lack_end_time_ = capacity_lack_.GetExpiryTime(confirmation);
   if (faster_mask != 0) faster_mask_ = faster_mask;

@@ -48,7 +48,7 @@ class LoadEvidence {
   void RecordQueueTime(Duration queue_time) { last_queue_time_ = queue_time; }
   void RecordSample(const LoadSample& sample);
   // These two follow each report of any replica. `wait_start` is when the oldest unanswered write was sent.
-  void RecordHostMeasurements(MonotonicTime wait_start, MonotonicTime current_time);
+  void RecordHostMeasurements(MonotonicTime wait_start, Duration server_lag, MonotonicTime current_time);
   // `faster_mask` has the peers for which LacksCapacity holds.
   void RecordComparison(ReplicaMask faster_mask, Duration server_lag, MonotonicTime current_time);
 

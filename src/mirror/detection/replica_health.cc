@@ -7,6 +7,7 @@ namespace {
 
 // A sample replaces a median that is older than this, so a nearly idle volume adapts in one request.
 constexpr Duration kReadSampleLifetime = 1s;
+constexpr int kReadIntervalSampleCount = 8;
 // Each further loss of a TCP segment about triples its delay.
 constexpr int kSilenceLatencyFactor = 4;
 // Observations confirm a stall if they start this soon after the last progress, have no longer gap than this,
@@ -56,6 +57,9 @@ Duration ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime curre
 
 void ReplicaHealth::RecordReadLatency(Duration latency, bool is_delivered, MonotonicTime current_time) {
   last_read_latency_ = latency;
+  read_interval_ +=
+      (std::min({latency, current_time - last_read_reply_time_, kHealthyPause}) - read_interval_) /
+      kReadIntervalSampleCount;
   answered_read_send_time_ = std::max(answered_read_send_time_, current_time - latency);
   if (is_delivered && latency <= kHealthyLatency) peak_read_latency_.AddSample(latency, current_time);
   if (current_time - std::exchange(last_read_reply_time_, current_time) > kReadSampleLifetime) {

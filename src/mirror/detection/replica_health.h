@@ -52,6 +52,8 @@ class ReplicaHealth {
   LoadEvidence& load() { return load_; }
   const LoadEvidence& load() const { return load_; }
   Duration last_read_latency() const { return last_read_latency_; }
+  // The mean time between read replies while reads are outstanding.
+  Duration read_interval() const { return read_interval_; }
   MonotonicTime last_read_reply_time() const { return last_read_reply_time_; }
   // The latest among the answered reads.
   MonotonicTime answered_read_send_time() const { return answered_read_send_time_; }
@@ -80,6 +82,7 @@ class ReplicaHealth {
   MonotonicTime last_slow_reply_time_;
   Duration silent_pause_{};
   Duration last_read_latency_{};
+  Duration read_interval_{};
   MonotonicTime answered_read_send_time_;
   LoadEvidence load_;
   Duration disk_latency_{};

@@ -62,6 +62,10 @@ inline constexpr Duration kCapacityConfirmation = 500ms;
 static_assert(kCapacityConfirmation > kHealthyPause + RateHistory::kInterval);
 // The ejection is then complete by the request deadline.
 inline constexpr Duration kCapacityDeadlineLead = 100ms;
+// A lagging server delivers in bursts, so it gets as long as that deadline allows.
+inline constexpr Duration kMaxCapacityConfirmation = 800ms;
+static_assert(kLoadReportAge + 3 * kLoadReportInterval + kMaxCapacityConfirmation <=
+              kDefaultRequestDeadline - kCapacityDeadlineLead);
 // The slow replica's report, the peer's capacity probe and its report, and the confirmation.
 static_assert(RateHistory::kCurrentPeriod + RateHistory::kInterval + 3 * kLoadReportInterval + kHealthyPause +
                   kCapacityConfirmation <=

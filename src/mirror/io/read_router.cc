@@ -16,7 +16,7 @@ constexpr double kHedgeBudgetPerRead = 0.05;
 constexpr double kMaxHedgeBudget = 8;
 // Saved budget would let every nearly idle volume hedge all of its reads in a burst.
 constexpr Duration kHedgeBudgetLifetime = 10s;
-// A deep queue is split by length, which keeps both replicas busy.
+// A deep queue is split by length and speed, which keeps both replicas busy.
 constexpr Duration kMaxRankedLatency = 400ms;
 constexpr Duration kQueuedReadCost = 5ms;
 constexpr int kMaxUnqueuedReadCount = 8;
@@ -25,7 +25,7 @@ constexpr int kMaxUnqueuedReadCount = 8;
 constexpr uint64_t kExplorationInterval = 64;
 
 Duration GetQueueCost(const Replica& replica) {
-  return kQueuedReadCost *
+  return std::max(kQueuedReadCost, replica.health.read_interval()) *
          std::max(replica.link.CountRequests(CreditClass::kRead) - kMaxUnqueuedReadCount, 0);
 }
 

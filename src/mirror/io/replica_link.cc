@@ -341,7 +341,8 @@ void ReplicaLink::RecordLoadReport(const pb::LoadReport& report) {
     sample.max_device_capacity = DecodeThroughput(report.max_device_capacity());
   replica_.health.load().RecordSample(sample);
   for (Replica* replica : context_.replicas.Select())
-    replica->health.load().RecordHostMeasurements(replica->link.GetWriteWaitStart(), sample.time);
+    replica->health.load().RecordHostMeasurements(replica->link.GetWriteWaitStart(),
+                                                  replica->health.GetServerLag(sample.time), sample.time);
   for (Replica* suspect : context_.replicas.Select()) {
     LoadEvidence& load = suspect->health.load();
     const ReplicaMask faster_mask = context_.replicas.GetMask([&](const Replica& peer) {
