@@ -4,6 +4,7 @@ import os
 import subprocess
 import tempfile
 from pathlib import Path
+from typing import Optional
 
 # Runs when its standard input closes, so nothing stays frozen even if this process receives SIGKILL.
 CLEANUP_SCRIPT = """read -r _
@@ -17,10 +18,13 @@ def can_mount_loop_devices() -> bool:
 
 
 class LoopFileSystem:
-    """Backed by a sparse image below TMPDIR. Use it as a context manager."""
+    """Backed by a sparse image below TMPDIR, or on `parent`, whose freeze then stalls the device.
 
-    def __init__(self) -> None:
-        self._directory = Path(tempfile.mkdtemp(prefix="sw-loop-"))
+    Use it as a context manager."""
+
+    def __init__(self, parent: Optional["LoopFileSystem"] = None) -> None:
+        parent_directory = parent._mount_point if parent else None
+        self._directory = Path(tempfile.mkdtemp(prefix="sw-loop-", dir=parent_directory))
         self._mount_point = self._directory / "mount"
         self._cleanup_process = subprocess.Popen(
             ["sh", "-c", CLEANUP_SCRIPT, self._directory], start_new_session=True,
@@ -31,7 +35,8 @@ class LoopFileSystem:
         image.touch()
         self._mount_point.mkdir()
         subprocess.run(["mkfs.ext4", "-q", "-b", "4096", "-N", "256", image, "8G"], check=True)
-        subprocess.run(["mount", "-o", "loop", image, self._mount_point], check=True)
+        # A journal commit that waits for a stalled device blocks the submission of writes.
+        subprocess.run(["mount", "-o", "loop,commit=1", image, self._mount_point], check=True)
         return self
 
     def __exit__(self, *exception: object) -> None:

@@ -7,7 +7,10 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/utsname.h>
 #include <sys/vfs.h>
+
+#include <cstring>
 
 #include "base/status_macros.h"
 #include "runtime/retry_while_in_use.h"
@@ -22,6 +25,13 @@ absl::Status MakeErrnoError(std::string_view operation, const std::filesystem::p
         fmt::format("disk path={} is in use: it is mounted, or locked by another server", path.string()));
   }
   return absl::ErrnoToStatus(error_number, fmt::format("cannot {} disk path={}", operation, path.string()));
+}
+
+// Whether the file system sets FMODE_DIO_PARALLEL_WRITE, which no system call reports.
+bool HasParallelDirectWrites(const struct statfs& file_system) {
+  utsname kernel{};
+  return (file_system.f_type == EXT4_SUPER_MAGIC || file_system.f_type == XFS_SUPER_MAGIC) &&
+         uname(&kernel) == 0 && strverscmp(kernel.release, "6.4") >= 0;
 }
 
 absl::Status ReadGeometry(DiskFile& file) {
@@ -39,6 +49,7 @@ absl::Status ReadGeometry(DiskFile& file) {
     file.sector_size = std::max<uint32_t>(status.stx_dio_offset_align, kSectorSize);
     file.size = AlignDown(status.stx_size, file.sector_size);
     file.is_memory_backed = file_system.f_type == TMPFS_MAGIC;
+    file.can_share_thread = file.is_memory_backed || HasParallelDirectWrites(file_system);
   } else {
     return absl::InvalidArgumentError(
         fmt::format("disk path={} is neither a block device nor a regular file", file.path.string()));

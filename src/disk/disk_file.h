@@ -14,6 +14,9 @@ struct DiskFile {
   uint64_t size = 0;
   uint32_t sector_size = 0;
   bool is_memory_backed = false;  // On tmpfs. Every other file uses O_DIRECT.
+  // False if io_uring's workers serialize the file's writes. They do so by a 6-bit hash of the inode, so a
+  // blocked write could hold up the other files of its thread.
+  bool can_share_thread = true;
 };
 
 // Returns NotFound if `path` does not exist, and FailedPrecondition if it is locked or mounted. May block for

@@ -24,10 +24,7 @@ constexpr const char* kOpcodeNames[] = {"read", "write", "durable write", "fallo
 // gone.
 class FileQueue : public std::enable_shared_from_this<FileQueue> {
  public:
-  FileQueue(UringEventLoop& loop, DiskFile file) : loop_(loop), file_(std::move(file)) {
-    loop_.AdjustWorkerLimit(kMaxOperationsInFlight);
-  }
-  ~FileQueue() { loop_.AdjustWorkerLimit(-kMaxOperationsInFlight); }
+  FileQueue(UringEventLoop& loop, DiskFile file) : loop_(loop), file_(std::move(file)) { UpdateThreadPin(); }
 
   const DiskFile& file() const { return file_; }
   bool IsRemoved() const {
@@ -50,6 +47,7 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
   // Drops the operations that have not been submitted, and every callback.
   void Close() {
     is_closed_ = true;
+    UpdateThreadPin();
     waiting_operations_.clear();
     interrupted_operations_.clear();
     resubmit_timer_.Cancel();
@@ -58,7 +56,10 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
  private:
   struct FileOperation final : UringEventLoop::Operation {
     void HandleCompletion(int result) override {
-      queue->Complete(std::unique_ptr<FileOperation>(this), result);
+      std::unique_ptr<FileOperation> self(this);
+      if (thread_pin || !follower_token.expired()) return queue->Complete(std::move(self), result);
+      const std::shared_ptr<TaskInbox> inbox = queue->inbox_;
+      inbox->Post(BindCompletion(std::move(self), result));
     }
 
     // Removes the transferred prefix after a short read or write.
@@ -76,15 +77,43 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
     BufferList buffers;
     absl::InlinedVector<iovec, 2> vectors;
     StatusCallback callback;
+    // The first is set by a submission on the loop's own thread, and the second by one on a leader's.
+    UringEventLoop::ThreadPin thread_pin;
+    std::weak_ptr<const void> follower_token;
   };
 
+  static Task BindCompletion(std::unique_ptr<FileOperation> operation, int result) {
+    return [operation = std::move(operation), result]() mutable {
+      FileQueue& queue = *operation->queue;
+      queue.Complete(std::move(operation), result);
+    };
+  }
+
+  // Closing the file may block, and so may IsRemoved after an error.
+  void UpdateThreadPin() {
+    const bool may_block = is_closed_ || last_error_ != 0 || !file_.can_share_thread;
+    thread_pin_ = may_block ? loop_.PinToOwnThread() : nullptr;
+  }
+
   void Submit(std::unique_ptr<FileOperation> operation) {
+    // Kernel workers may serialize fallocate across files; see DiskFile::can_share_thread.
+    if (operation->opcode == Opcode::kPunchHole && loop_.IsFollowing()) {
+      return loop_.PostToOwnThread([this, operation = std::move(operation)]() mutable {
+        if (!is_closed_) Submit(std::move(operation));
+      });
+    }
     if (in_flight_count_ == kMaxOperationsInFlight)
       return waiting_operations_.push_back(std::move(operation));
     ++in_flight_count_;
     if (file_.is_memory_backed) return SubmitToLoop(std::move(operation));
     io_uring_sqe entry{};
     PrepareEntry(*operation, entry);
+    if (loop_.IsFollowing()) {
+      entry.flags |= IOSQE_ASYNC;  // Only a kernel worker enters the file system and the driver.
+      operation->follower_token = loop_.GetFollowerToken();
+    } else {
+      operation->thread_pin = loop_.PinToOwnThread();
+    }
     loop_.Submit(entry, operation.release());
   }
 
@@ -108,10 +137,13 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
 
   // tmpfs has no device to wait for, but io_uring would hand each of its operations to a kernel worker.
   void SubmitToLoop(std::unique_ptr<FileOperation> operation) {
-    loop_.Post([this, operation = std::move(operation)]() mutable {
+    const bool is_write_back = operation->opcode == Opcode::kWrite;
+    Task execute = [this, operation = std::move(operation)]() mutable {
       const ssize_t result = ExecuteInMemory(*operation);
       Complete(std::move(operation), result < 0 ? -errno : static_cast<int>(result));
-    });
+    };
+    // Otherwise a chain of writes would hold up the iteration's replies.
+    is_write_back ? loop_.PostFlush(std::move(execute)) : loop_.Post(std::move(execute));
   }
 
   ssize_t ExecuteInMemory(const FileOperation& operation) const {
@@ -124,9 +156,11 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
   }
 
   void Complete(std::unique_ptr<FileOperation> operation, int result) {
+    const bool is_short = !operation->vectors.empty() && std::cmp_less(result, operation->range.length);
+    if ((result < 0 || is_short) && loop_.IsFollowing())
+      return loop_.PostToOwnThread(BindCompletion(std::move(operation), result));
     --in_flight_count_;
     if (is_closed_) return;
-    const bool is_short = !operation->vectors.empty() && std::cmp_less(result, operation->range.length);
     if (is_short && result > 0) {
       operation->Advance(result);
       return Submit(std::move(operation));
@@ -137,6 +171,7 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
     }
     if (result == -EAGAIN || result == -EINTR) return ResubmitLater(std::move(operation));
     last_error_ = result < 0 ? -result : (is_short ? EIO : 0);
+    UpdateThreadPin();
     if (last_error_ == 0) return operation->callback(absl::OkStatus());
     operation->callback(MakeDiskError(
         last_error_,
@@ -154,6 +189,8 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
   }
 
   UringEventLoop& loop_;
+  const std::shared_ptr<TaskInbox> inbox_ = loop_.inbox();
+  UringEventLoop::ThreadPin thread_pin_;
   const DiskFile file_;
   int in_flight_count_ = 0;
   std::deque<std::unique_ptr<FileOperation>> waiting_operations_;

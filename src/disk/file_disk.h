@@ -9,11 +9,11 @@
 
 namespace sidewinder {
 
-// Returns the Disk for a block device or file. Must be called on the thread of `loop`.
+// Returns the Disk for a block device or file.
 //
-// Operations that would block run on kernel workers, and each disk adds as many workers to its thread's limit
-// as it can have operations in flight. A file system can still block a submission while it reads its own
-// metadata from a frozen device, so only disks on different threads are fully isolated.
+// A file system can block a submission while it reads its own metadata from a frozen device. That affects
+// only the loop's own thread: on a shared one, kernel workers submit every operation, and the loop leaves
+// before any other call that may block. Create and destroy the disk on the loop's own thread.
 std::unique_ptr<Disk> CreateFileDisk(UringEventLoop& loop, DiskFile file);
 
 // Converts the errno of a failed operation. absl::ErrnoToStatus would report an offline device (ENODEV) as

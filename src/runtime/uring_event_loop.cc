@@ -17,6 +17,9 @@ namespace {
 constexpr unsigned kSubmissionQueueSize = 64;
 constexpr unsigned kCompletionQueueSize = 256;
 
+// Blocked file operations must not take all of a thread's kernel workers, so their submitters limit them.
+constexpr unsigned kMaxFileWorkerCount = 65536;
+
 // Bounds how long tasks that keep posting tasks can delay I/O.
 constexpr int kMaxPostRoundCount = 16;
 constexpr Duration kMaxWaitTimeout = 1h;
@@ -73,6 +76,8 @@ UringEventLoop::UringEventLoop(std::unique_ptr<io_uring> ring, FileDescriptor wa
         for (Task& task : inbox_->TakeTasks()) Post(std::move(task));
       });
   inbox_watcher_->SetEnabled(true);
+  unsigned worker_limits[2] = {kMaxFileWorkerCount, 0};  // Unchanged for sockets.
+  SW_CHECK(io_uring_register_iowq_max_workers(ring_.get(), worker_limits) == 0);
 }
 
 UringEventLoop::~UringEventLoop() {
@@ -111,9 +116,13 @@ void UringEventLoop::Run() {
     peak_send_delay_.AddSample(send_time - current_time_, send_time);
     if (const std::optional<double> thread_count = cpu_wait_meter_.SampleWaitingThreadCount(send_time))
       batching_policy_.RecordWaitingThreadCount(*thread_count);
+    if (std::exchange(has_leaving_loop_, false)) ReleaseLeavingFollowers();
     if (sharing_policy_) BalanceGroup(send_time);
+    if (iteration_handler_ && !is_stopping_) {
+      iteration_handler_(send_time - current_time_ + std::exchange(long_poll_time_, 0s), send_time);
+    }
   }
-  ReleaseFollowers();
+  ReleaseFollowers(GetFollowerCount());
 }
 
 void UringEventLoop::FinishIteration() {
@@ -138,40 +147,61 @@ void UringEventLoop::JoinGroup(const LoopGroup& group) {
 
 void UringEventLoop::BalanceGroup(MonotonicTime current_time) {
   sharing_policy_->RecordIteration(current_time - current_time_, current_time);
-  if (std::exchange(has_stopping_loop_, false) || sharing_policy_->ShouldSpread()) {
-    ReleaseFollowers();
+  if (sharing_policy_->ShouldSpread()) {
+    ReleaseFollowers(GetFollowerCount());
   } else if (sharing_policy_->ShouldShare() && leader_inbox_ != inbox_ && !is_stopping_) {
-    FollowLeader();
+    sharing_policy_->Restart(FollowLeader(leader_, *leader_inbox_));
   }
 }
 
-void UringEventLoop::FollowLeader() {
+MonotonicTime UringEventLoop::FollowLeader(UringEventLoop* leader, TaskInbox& leader_inbox) {
+  SW_CHECK(!IsPinned());
   DetachFromRunner();
   DrainOperations();  // A poll keeps its descriptor's file open until it is cancelled.
   std::promise<void> promise;
   const std::future<void> release = promise.get_future();
-  leader_inbox_->Post([this, promise = std::move(promise)]() mutable {
-    AttachToRunner(*leader_);
-    leader_->follower_releases_.push_back(std::move(promise));
+  follower_token_ = std::make_shared<char>();
+  leader_inbox.Post([this, leader, promise = std::move(promise)]() mutable {
+    AttachToRunner(*leader);
+    leader->follower_releases_.push_back(std::move(promise));
   });
   release.wait();
   schedule_.clear();
   AttachToRunner(*this);
-  sharing_policy_->Restart(ReadClock());
+  return ReadClock();
 }
 
-void UringEventLoop::ReleaseFollowers() {
-  for (; schedule_.size() > 1; schedule_.pop_back()) {
-    UringEventLoop& follower = *schedule_.back().loop;
-    follower.current_time_ = std::max(follower.current_time_, current_time_);
-    follower.peak_send_delay_.AddSample(peak_send_delay_.GetPeak(current_time_), current_time_);
-    follower.DetachFromRunner();
+void UringEventLoop::ReleaseFollowers(size_t follower_count) {
+  for (; follower_count > 0; --follower_count) ReleaseFollower(GetFollowerCount());
+}
+
+void UringEventLoop::ReleaseLeavingFollowers() {
+  for (size_t index = GetFollowerCount(); index > 0; --index) {
+    if (schedule_[index].loop->IsPinned() || schedule_[index].loop->is_stopping_) ReleaseFollower(index);
   }
-  follower_releases_.clear();
+}
+
+void UringEventLoop::ReleaseFollower(size_t schedule_index) {
+  UringEventLoop& follower = *schedule_[schedule_index].loop;
+  follower.current_time_ = std::max(follower.current_time_, current_time_);
+  follower.peak_send_delay_.AddSample(peak_send_delay_.GetPeak(current_time_), current_time_);
+  follower.DetachFromRunner();
+  schedule_.erase(schedule_.begin() + schedule_index);
+  for (size_t index = schedule_index; index < schedule_.size(); ++index)
+    schedule_[index].loop->schedule_index_ = index;
+  follower_releases_.erase(follower_releases_.begin() + schedule_index - 1);
+}
+
+// The leader releases the loop only after the iteration, which may have yet to read the inbox.
+void UringEventLoop::PostToOwnThread(Task task) {
+  inbox_->Post([this, pin = PinToOwnThread(), task = std::move(task)]() mutable {
+    IsFollowing() ? PostToOwnThread(std::move(task)) : task();
+  });
 }
 
 void UringEventLoop::DetachFromRunner() {
   for (DescriptorWatcher* watcher : watchers_) watcher->Suspend();
+  follower_token_.reset();
   runner_ = nullptr;
 }
 
@@ -204,12 +234,6 @@ void UringEventLoop::Submit(const io_uring_sqe& entry, Operation* operation) {
   has_queued_io_ |= entry.opcode != IORING_OP_POLL_ADD;
   io_uring_sqe_set_data(queue_entry, operation);
   ++operation_count_;
-}
-
-void UringEventLoop::AdjustWorkerLimit(int worker_count_change) {
-  worker_limit_ += worker_count_change;
-  unsigned limits[2] = {static_cast<unsigned>(worker_limit_), 0};  // For files; unchanged for sockets.
-  SW_CHECK(io_uring_register_iowq_max_workers(ring_.get(), limits) == 0);
 }
 
 bool UringEventLoop::HasUrgentWork() const {
@@ -264,6 +288,7 @@ Duration UringEventLoop::PollForCompletion(MonotonicTime start_time, Duration ti
   do {
     elapsed_time = ReadClock() - start_time;
   } while (io_uring_peek_cqe(ring_.get(), &entry) != 0 && elapsed_time < std::min(timeout, poll.duration));
+  if (poll.budget) long_poll_time_ = elapsed_time;
   return std::min(elapsed_time, timeout);
 }
 

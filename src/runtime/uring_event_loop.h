@@ -51,13 +51,34 @@ class UringEventLoop final : public EventLoop {
 
   // Returns at the end of the iteration that calls Stop. May be called again.
   void Run();
-  void Stop() { is_stopping_ = runner_->has_stopping_loop_ = true; }
+  void Stop() { is_stopping_ = runner_->has_leaving_loop_ = true; }
 
   // Returns a group without members, whose leader is this loop. Thread-safe.
   LoopGroup CreateGroup() { return {this, inbox_}; }
   // From now on, the thread that runs this loop may change between iterations, so no task may block or keep
   // thread-local state. Only DescriptorWatcher may call Submit. The leader must join too.
   void JoinGroup(const LoopGroup& group);
+
+  // `handler` runs on the loop's own thread after each iteration there. `busy_time` includes a long poll.
+  using IterationHandler = absl::AnyInvocable<void(Duration busy_time, MonotonicTime current_time)>;
+  void SetIterationHandler(IterationHandler handler) { iteration_handler_ = std::move(handler); }
+  // These three are for an IterationHandler. FollowLeader requires an unpinned loop, blocks while the
+  // leader's thread runs it, and returns the time of its release. `leader` is used only in its inbox.
+  MonotonicTime FollowLeader(UringEventLoop* leader, TaskInbox& leader_inbox);
+  size_t GetFollowerCount() const { return follower_releases_.size(); }
+  void ReleaseFollowers(size_t follower_count);  // The newest ones.
+
+  // True while a leader's thread runs this loop. No task may block then.
+  bool IsFollowing() const { return runner_ != this; }
+  // The loop returns to its own thread after this iteration, and stays while a copy of the result exists.
+  using ThreadPin = std::shared_ptr<const void>;
+  ThreadPin PinToOwnThread() {
+    runner_->has_leaving_loop_ = true;
+    return thread_pin_;
+  }
+  bool IsPinned() const { return thread_pin_.use_count() > 1; }
+  // As Post, but `task` runs on the loop's own thread, so it may block.
+  void PostToOwnThread(Task task);
 
   // Thread-safe.
   const std::shared_ptr<TaskInbox>& inbox() const { return inbox_; }
@@ -99,8 +120,9 @@ class UringEventLoop final : public EventLoop {
   // Copies `entry` into the submission queue. A null `operation` discards the result.
   void Submit(const io_uring_sqe& entry, Operation* operation);
 
-  // Changes the limit on this thread's kernel workers for blocking file operations by `worker_count_change`.
-  void AdjustWorkerLimit(int worker_count_change);
+  // Requires IsFollowing. An operation completes on the thread that submitted it. There, the result has
+  // expired if the loop has left since, and the completion must then go through the loop's inbox.
+  std::weak_ptr<const void> GetFollowerToken() const { return follower_token_; }
 
  private:
   friend class DescriptorWatcher;
@@ -116,9 +138,8 @@ class UringEventLoop final : public EventLoop {
   UringEventLoop(std::unique_ptr<io_uring> ring, FileDescriptor wakeup_event, Duration max_poll_duration);
 
   void BalanceGroup(MonotonicTime current_time);
-  // Blocks while the leader's thread runs this loop.
-  void FollowLeader();
-  void ReleaseFollowers();
+  void ReleaseLeavingFollowers();
+  void ReleaseFollower(size_t schedule_index);
   // A loop moves between threads by DetachFromRunner on the old one, then AttachToRunner on the new one.
   void DetachFromRunner();
   void AttachToRunner(UringEventLoop& runner);
@@ -147,12 +168,13 @@ class UringEventLoop final : public EventLoop {
   std::unique_ptr<io_uring> ring_;
   size_t operation_count_ = 0;
   std::vector<std::pair<Operation*, int>> completions_;
-  int worker_limit_ = 1;
+  IterationHandler iteration_handler_;
+  Duration long_poll_time_{};  // Of this iteration.
   PollingPolicy polling_policy_;
   BatchingPolicy batching_policy_;
   CpuWaitMeter cpu_wait_meter_;
   bool skips_batch_interval_ = false;
-  bool has_stopping_loop_ = false;
+  bool has_leaving_loop_ = false;     // A follower may be pinned or stopping.
   bool has_queued_io_ = false;        // An entry other than a poll may be unsubmitted.
   UringEventLoop* leader_ = nullptr;  // Null outside a group.
   std::shared_ptr<TaskInbox> leader_inbox_;
@@ -171,6 +193,8 @@ class UringEventLoop final : public EventLoop {
   std::vector<Task> posted_tasks_;
   std::vector<Task> flush_tasks_;
   std::vector<Task> running_tasks_;
+  const ThreadPin thread_pin_ = std::make_shared<char>();
+  std::shared_ptr<const void> follower_token_;
   absl::flat_hash_set<DescriptorWatcher*> watchers_;
   std::mt19937_64 random_engine_;
   std::shared_ptr<TaskInbox> inbox_;

@@ -15,8 +15,14 @@ absl::StatusOr<std::unique_ptr<DiskPool>> DiskPool::Create(
     const ServerConfig& config, const std::function<void()>& state_change_handler) {
   SW_ASSIGN_OR_RETURN(auto missing_disk_thread, LoopThread::Start("missing-disk"));
   std::unique_ptr<DiskPool> pool(new DiskPool(config, std::move(missing_disk_thread)));
+  const size_t shared_thread_count =
+      config.thread_sharing == ThreadSharing::kNever ? 0 : config.disk_paths.size() / 2;
+  SW_ASSIGN_OR_RETURN(
+      pool->shared_threads_,
+      SharedThreadPool::Create(shared_thread_count, config.thread_sharing == ThreadSharing::kAlways));
   for (uint32_t index = 0; index < config.disk_paths.size(); ++index) {
     SW_ASSIGN_OR_RETURN(auto thread, LoopThread::Start(fmt::format("disk{}", index)));
+    pool->shared_threads_->AddLoop(*thread);
     pool->workers_.push_back(
         std::make_unique<DiskWorker>(config, index, std::move(thread), state_change_handler));
   }

@@ -7,10 +7,11 @@
 #include "replica/host_connection.h"
 #include "runtime/socket_connection.h"
 #include "server/disk_worker.h"
+#include "server/shared_thread_pool.h"
 
 namespace sidewinder {
 
-// The disks of a server, each on its own thread. Thread-safe. See journal/server-threads.md.
+// The disks of a server, each on its own event loop. Thread-safe. See journal/server-threads.md.
 class DiskPool {
  public:
   // Starts the threads and touches no disk. `config` must outlive the pool. `state_change_handler` runs on a
@@ -43,6 +44,7 @@ class DiskPool {
 
   const ServerConfig& config_;
   DiskGroup group_;
+  std::unique_ptr<SharedThreadPool> shared_threads_;
   std::vector<std::unique_ptr<DiskWorker>> workers_;
   ConnectionTable missing_disk_connections_;  // Used only on `missing_disk_thread_`.
   const std::unique_ptr<LoopThread> missing_disk_thread_;

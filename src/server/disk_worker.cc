@@ -37,7 +37,12 @@ DiskWorker::DiskWorker(const ServerConfig& config, uint32_t disk_index, std::uni
       thread_(std::move(thread)) {}
 
 void DiskWorker::StartMount(DiskGroup& group) {
-  thread_->Post([this, &group] { MountDisk(group); });
+  thread_->Post([this, &group] {
+    mount_pin_ = resources_.loop.PinToOwnThread();
+    resources_.loop.PostToOwnThread([this, &group] {
+      if (!is_stopped_) MountDisk(group);
+    });
+  });
 }
 
 void DiskWorker::Stop() {
@@ -107,6 +112,7 @@ void DiskWorker::MountDisk(DiskGroup& group) {
     PublishMountResult(status);
     if (status.ok()) {
       was_mounted_ = true;
+      mount_pin_.reset();
       mount_retry_delay_ = {};
       ScheduleIdleProbe(group);
     } else if (!IsContentRefused(status)) {
@@ -142,6 +148,7 @@ void DiskWorker::CloseDisk() {
 }
 
 void DiskWorker::ScheduleMountRetry(DiskGroup& group) {
+  mount_pin_ = resources_.loop.PinToOwnThread();
   mount_retry_delay_ = std::min(mount_retry_delay_ + kMountRetryStep, kMaxMountRetryDelay);
   timer_.Start(mount_retry_delay_, [this, &group] {
     CloseDisk();

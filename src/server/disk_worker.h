@@ -13,8 +13,8 @@
 
 namespace sidewinder {
 
-// The thread that owns one disk, from opening it onwards. The kernel may block that thread for as long as the
-// disk is frozen, so no method other than Stop waits for it without a deadline. Thread-safe.
+// The event loop that owns one disk, from opening it onwards. The kernel may block its own thread for as long
+// as the disk is frozen, so no method other than Stop waits for it without a deadline. Thread-safe.
 class DiskWorker {
  public:
   // What a task may use on the thread.
@@ -77,6 +77,7 @@ class DiskWorker {
   Resources resources_;           // Used only on the thread.
   Timer timer_{resources_.loop};  // For the next mount or idle probe. Used only on the thread.
   // These too are used only on the thread.
+  UringEventLoop::ThreadPin mount_pin_;
   Duration mount_retry_delay_{};
   bool was_mounted_ = false;
   bool is_stopped_ = false;

@@ -61,6 +61,12 @@ ReplicaConfig ReadReplicaConfig(ConfigReader& reader) {
   return config;
 }
 
+ThreadSharing ReadThreadSharing(ConfigReader& reader) {
+  const auto choice = reader.GetChoice("thread_sharing", {"auto", "always", "never"}, "auto");
+  if (choice == "auto") return ThreadSharing::kAuto;
+  return choice == "always" ? ThreadSharing::kAlways : ThreadSharing::kNever;
+}
+
 }  // namespace
 
 absl::StatusOr<ServerConfig> ReadServerConfig(const std::filesystem::path& path) {
@@ -77,6 +83,7 @@ absl::StatusOr<ServerConfig> ReadServerConfig(const std::filesystem::path& path)
   config.create_disk_size = ReadCreateDiskSize(reader);
   config.disk_bandwidth_bytes_per_second = ReadBandwidth(reader, "disk_bandwidth");
   config.replica = ReadReplicaConfig(reader);
+  config.thread_sharing = ReadThreadSharing(reader);
   config.fault_injection = reader.GetBool("fault_injection", false);
   config.simulate_power_loss = reader.GetBool("simulate_power_loss", false);
   SW_RETURN_IF_ERROR(reader.Finish());

@@ -9,6 +9,8 @@
 
 namespace sidewinder {
 
+enum class ThreadSharing : uint8_t { kAuto, kAlways, kNever };
+
 // packaging/examples/server.toml describes each key.
 struct ServerConfig {
   NodeConfig node;
@@ -19,6 +21,9 @@ struct ServerConfig {
   uint64_t create_disk_size = 0;                 // 0 means that a missing disk is an error.
   uint64_t disk_bandwidth_bytes_per_second = 0;  // 0 means the value stored on each disk.
   ReplicaConfig replica;
+  // kNever has a lower latency under load, for more CPU time. kAlways shares on an idle server too, which
+  // gains nothing and is for tests. See journal/server-threads.md.
+  ThreadSharing thread_sharing = ThreadSharing::kAuto;
   // Both are off by default and only for test clusters: the first lets an administrator stall disks, and the
   // second makes a crash lose unsynced writes and adds disk rounds. See journal/server-threads.md.
   bool fault_injection = false;

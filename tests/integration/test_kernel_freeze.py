@@ -1,6 +1,7 @@
 """Freezes that the product cannot see coming: its threads block in the kernel, on a frozen file system."""
 
 import time
+from pathlib import Path
 
 import pytest
 
@@ -15,8 +16,8 @@ FREEZE_SECONDS = 3  # Longer than a guest may wait.
 @pytest.fixture
 def move_to_loop_file_system(exit_stack):
     """Returns a function that restarts `nodes` with `paths` on a new LoopFileSystem, and returns that."""
-    def move_paths(cluster, nodes, paths):
-        file_system = exit_stack.enter_context(LoopFileSystem())
+    def move_paths(cluster, nodes, paths, parent=None):
+        file_system = exit_stack.enter_context(LoopFileSystem(parent))
         cluster.run("cluster", "stop", *nodes)
         for path in paths:
             file_system.adopt_path(cluster.directory / path)
@@ -75,6 +76,44 @@ def test_one_frozen_disk_of_24_affects_no_other(start_cluster, start_load, move_
     cluster.wait_until_healthy()
 
     # A volume that had waited for the frozen disk would have ejected a replica, or exceeded the longest wait.
+    ejections = {(ejection["volume"], ejection["server"]) for ejection in cluster.list_ejections()}
+    assert ejections == {(name, "server0") for name in affected_names}
+    load.read_back()
+    load.stop().check()
+
+
+def is_disk_on_shared_thread(cluster, disk_index):
+    """The disk's own thread does not run while a shared thread runs its event loop."""
+    threads = Path(f"/proc/{cluster.list_nodes()['server0']['pid']}/task")
+    thread = next(path for path in threads.iterdir() if (path / "comm").read_text() == f"disk{disk_index}\n")
+    statistics = (thread / "schedstat").read_text()
+    time.sleep(0.1)
+    return (thread / "schedstat").read_text() == statistics
+
+
+def test_frozen_device_affects_no_other_disk_of_its_thread(start_cluster, start_load, exit_stack,
+                                                           move_to_loop_file_system):
+    """Unlike a frozen file system, a frozen device below ext4's journal blocks io_uring's submission."""
+    cluster = start_cluster(servers=2, disks_per_server=8, set=['server.thread_sharing="always"'])
+    device = exit_stack.enter_context(LoopFileSystem())
+    move_to_loop_file_system(cluster, ["server0"], ["server0/data/disk0.img"], parent=device)
+    move_to_loop_file_system(cluster, ["server0"], ["server0/data/disk1.img", "server0/data/disk2.img"])
+    volumes = create_volumes_in_turn(cluster, 8)
+    affected_names = list_volumes_on_first_disk(cluster)
+    assert 0 < len(affected_names) < len(volumes)
+    load = start_load(volumes, rate=1000, volume_skew=0, working_set="1M", zero_fraction=0)
+    load.wait_for_writes(300)
+    wait_until(lambda: is_disk_on_shared_thread(cluster, 1) and is_disk_on_shared_thread(cluster, 0),
+               "the disks run on shared threads")
+
+    device.freeze()
+    try:
+        time.sleep(FREEZE_SECONDS)
+        cluster.wait_until_ejected(affected_names, "server0")
+    finally:
+        device.thaw()  # The file system on the device cannot be unmounted before.
+    cluster.wait_until_healthy()
+
     ejections = {(ejection["volume"], ejection["server"]) for ejection in cluster.list_ejections()}
     assert ejections == {(name, "server0") for name in affected_names}
     load.read_back()

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
+#include "runtime/loop_thread.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/unit/disk/blocking_disk.h"
 #include "tests/unit/runtime/test_loop.h"
@@ -63,6 +64,82 @@ TEST_P(FileDiskTest, ReadsBackGatheredWritesAndZeroes) {
   ASSERT_TRUE(disk_.WriteZeroes({2 * size, size}).ok());
   ASSERT_TRUE(disk_.Flush().ok());
   EXPECT_EQ(disk_.Read({0, 5 * size}).value(), zeroes + first + zeroes + second + zeroes);
+}
+
+// The loop follows a leader whenever it may, and the leader releases it after every few iterations.
+class MovingFileDiskTest : public FileDiskTest {
+ protected:
+  MovingFileDiskTest() {
+    UringEventLoop& leader = leader_->loop();
+    leader_->Call([&leader] {
+      leader.SetIterationHandler([&leader](Duration, MonotonicTime) {
+        if (leader.GenerateRandom() % 8 == 0) leader.ReleaseFollowers(leader.GetFollowerCount());
+      });
+    });
+    loop_->SetIterationHandler([this, &leader](Duration, MonotonicTime) {
+      if (!loop_->IsPinned()) loop_->FollowLeader(&leader, *leader.inbox());
+    });
+  }
+
+  // Calls `start_operation` on the leader's thread, and runs the loop until the operation has completed.
+  absl::Status RunOnLeader(const std::function<void(StatusCallback)>& start_operation) {
+    absl::Status result;
+    std::function<void()> try_start = [&] {
+      if (!loop_->IsFollowing()) return static_cast<void>(loop_->StartTimer(loop_->GetTime(), try_start));
+      start_operation([&](const absl::Status& status) {
+        result = status;
+        has_completed_on_own_thread_ = std::this_thread::get_id() == own_thread_id_;
+        EXPECT_NE(has_completed_on_own_thread_, loop_->IsFollowing());
+        loop_->Stop();
+      });
+    };
+    loop_->Post(try_start);
+    loop_->Run();
+    return result;
+  }
+
+  const std::unique_ptr<LoopThread> leader_ = LoopThread::Start("leader").value();
+  const std::thread::id own_thread_id_ = std::this_thread::get_id();
+  bool has_completed_on_own_thread_ = false;
+};
+INSTANTIATE_TEST_SUITE_P(DirectIo, MovingFileDiskTest, testing::Values("/var/tmp"));
+
+TEST_P(MovingFileDiskTest, CompletionsFollowTheLoop) {
+  int forwarded_count = 0;
+  std::string content;
+  for (int index = 0; index < 200; ++index) {
+    const std::string block = fmt::format("{:4096}", index);
+    const auto write_block = [&](StatusCallback callback) {
+      file_disk_->Write(content.size(), {ToBuffer(block)}, Durability::kVolatile, TrafficClass::kGuest,
+                        std::move(callback));
+    };
+    ASSERT_TRUE(RunOnLeader(write_block).ok());
+    forwarded_count += has_completed_on_own_thread_ ? 1 : 0;
+    content += block;
+  }
+  EXPECT_THAT(forwarded_count, testing::AllOf(testing::Gt(0), testing::Lt(200)));
+  EXPECT_EQ(disk_.Read({0, content.size()}).value(), content);
+}
+
+TEST_P(MovingFileDiskTest, DeallocatesAndReportsErrorsOnTheLoopsOwnThread) {
+  ASSERT_TRUE(disk_.Write(0, {ToBuffer(std::string(kBlockSize, 'a'))}).ok());
+  const auto write_zeroes = [&](StatusCallback callback) {
+    file_disk_->WriteZeroes({0, kBlockSize}, TrafficClass::kGuest, std::move(callback));
+  };
+  EXPECT_TRUE(RunOnLeader(write_zeroes).ok());
+  EXPECT_TRUE(has_completed_on_own_thread_);
+  EXPECT_EQ(disk_.Read({0, kBlockSize}).value(), std::string(kBlockSize, '\0'));
+
+  std::filesystem::resize_file(path_, 0);
+  const auto read_block = [&](StatusCallback callback) {
+    file_disk_->Read({0, kBlockSize}, TrafficClass::kGuest,
+                     [callback = std::move(callback)](const absl::StatusOr<Buffer>& data) mutable {
+                       callback(data.status());
+                     });
+  };
+  EXPECT_FALSE(RunOnLeader(read_block).ok());
+  EXPECT_TRUE(has_completed_on_own_thread_);
+  EXPECT_TRUE(loop_->IsPinned());
 }
 
 class FileDiskErrorTest : public FileDiskTest {};

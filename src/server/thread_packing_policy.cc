@@ -1,0 +1,83 @@
+#include "server/thread_packing_policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kLoadTimeConstant = 400ms;
+
+// All in cores. Below these total loads, a shared thread would sleep between most events too.
+constexpr double kMinTotalLoadToShare = 0.2;
+constexpr double kMinTotalLoadToKeepSharing = 0.1;
+constexpr double kMaxLoopLoad = 0.4;
+// A thread takes the loops of a later thread, takes one loop, releases one loop, and releases all loops.
+constexpr double kMaxMergedLoad = 0.55;
+constexpr double kMaxPackedLoad = 0.62;
+constexpr double kMaxSustainedLoad = 0.72;
+constexpr double kSaturatedLoad = 0.97;
+// A loop's load on a shared thread, divided by that on its own.
+constexpr double kSharedCostFactor = 0.7;
+
+double GetLoad(const ThreadPackingPolicy::LoadSample& sample) {
+  return ToSeconds(sample.busy_time) / ToSeconds(sample.elapsed_time);
+}
+
+double GetDecay(Duration elapsed_time) {
+  return std::exp(-ToSeconds(elapsed_time) / ToSeconds(kLoadTimeConstant));
+}
+
+}  // namespace
+
+// The samples of several threads overlap, and then add up.
+void ThreadPackingPolicy::Load::AddSample(const LoadSample& sample) {
+  const MonotonicTime end_time = std::max(update_time, sample.end_time);
+  value = value * GetDecay(end_time - update_time) + GetLoad(sample) * (1 - GetDecay(sample.elapsed_time));
+  update_time = end_time;
+}
+
+void ThreadPackingPolicy::RecordLoopLoad(const LoadSample& sample) {
+  const std::lock_guard lock(mutex_);
+  total_load_.AddSample(sample);
+}
+
+std::optional<size_t> ThreadPackingPolicy::AssignThread(const LoadSample& sample) {
+  const std::lock_guard lock(mutex_);
+  const double load = GetLoad(sample);
+  const bool is_idle = !shares_when_idle_ && total_load_.value - load < kMinTotalLoadToShare;
+  if (is_idle || load > kMaxLoopLoad) return std::nullopt;
+  const std::optional<size_t> thread_index = FindThread(kSharedCostFactor * load, kMaxPackedLoad);
+  if (thread_index) {
+    Load& thread_load = thread_loads_[*thread_index];
+    if (thread_load.value == 0) thread_load.update_time = sample.end_time;
+    thread_load.value += kSharedCostFactor * load;
+  }
+  return thread_index;
+}
+
+size_t ThreadPackingPolicy::RecordThreadLoad(size_t thread_index, const LoadSample& sample,
+                                             size_t loop_count) {
+  const std::lock_guard lock(mutex_);
+  Load& load = thread_loads_[thread_index];
+  total_load_.AddSample(sample);
+  load.AddSample(sample);
+  const bool is_idle = !shares_when_idle_ && total_load_.value < kMinTotalLoadToKeepSharing;
+  if (loop_count == 0 || GetLoad(sample) > kSaturatedLoad || is_idle ||
+      FindThread(load.value, kMaxMergedLoad).value_or(thread_index) < thread_index) {
+    load.value = 0;
+    return loop_count;
+  }
+  if (load.value <= kMaxSustainedLoad) return 0;
+  load.value -= load.value / loop_count;
+  return 1;
+}
+
+std::optional<size_t> ThreadPackingPolicy::FindThread(double load, double max_total_load) const {
+  for (size_t index = 0; index < thread_loads_.size(); ++index) {
+    if (thread_loads_[index].value + load <= max_total_load) return index;
+  }
+  return std::nullopt;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,65 @@
+#include "server/thread_packing_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace sidewinder {
+namespace {
+
+struct ThreadPackingPolicyTest : testing::Test {
+  ThreadPackingPolicy::LoadSample CreateSample(double load) const {
+    return {std::chrono::duration_cast<Duration>(interval * load), interval, current_time};
+  }
+
+  void AdvanceTime(Duration duration) {
+    interval = duration;
+    current_time += duration;
+  }
+
+  // Returns the number of loops that move to each shared thread.
+  std::vector<size_t> AssignLoops(int loop_count, double load) {
+    AdvanceTime(10s);
+    for (int index = 0; index < loop_count; ++index) policy.RecordLoopLoad(CreateSample(load));
+    std::vector<size_t> loop_counts(3);
+    for (int index = 0; index < loop_count; ++index) {
+      if (const auto thread_index = policy.AssignThread(CreateSample(load))) ++loop_counts[*thread_index];
+    }
+    return loop_counts;
+  }
+
+  ThreadPackingPolicy policy{3, /*shares_when_idle=*/false};
+  MonotonicTime current_time{1h};
+  Duration interval{};
+};
+
+TEST_F(ThreadPackingPolicyTest, FillsTheFirstThreadsAndLeavesTheRemainingLoops) {
+  EXPECT_EQ(AssignLoops(3, 0.3), (std::vector<size_t>{2, 1, 0}));
+  EXPECT_EQ(AssignLoops(24, 0.3), (std::vector<size_t>{0, 1, 2}));
+}
+
+TEST_F(ThreadPackingPolicyTest, SharesNeitherOnANearlyIdleServerNorABusyLoop) {
+  EXPECT_EQ(AssignLoops(24, 0.005), std::vector<size_t>(3));
+  EXPECT_EQ(AssignLoops(1, 0.35), std::vector<size_t>(3));
+  EXPECT_EQ(AssignLoops(24, 0.5), std::vector<size_t>(3));
+}
+
+TEST_F(ThreadPackingPolicyTest, ReleasesOneLoopUnderSustainedLoadAndAllAtSaturation) {
+  ASSERT_EQ(AssignLoops(10, 0.05)[0], 10);
+  AdvanceTime(ThreadPackingPolicy::kSampleInterval);
+  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.85), 10), 0);
+  AdvanceTime(2s);
+  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.85), 10), 1);
+  AdvanceTime(ThreadPackingPolicy::kSampleInterval);
+  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(1), 9), 9);
+}
+
+TEST_F(ThreadPackingPolicyTest, EmptiesTheLastThreadAndThenTheFirstAsTheLoadFalls) {
+  ASSERT_EQ(AssignLoops(4, 0.3), (std::vector<size_t>{2, 2, 0}));
+  AdvanceTime(10s);
+  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.2), 2), 0);
+  EXPECT_EQ(policy.RecordThreadLoad(1, CreateSample(0.2), 2), 2);
+  AdvanceTime(10s);
+  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.05), 4), 4);
+}
+
+}  // namespace
+}  // namespace sidewinder
