@@ -1,14 +1,28 @@
 #include "service/rpc.h"
 
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
 
 #include <list>
 #include <thread>
 
+#include "absl/cleanup/cleanup.h"
 #include "proto/server.grpc.pb.h"
 #include "service/failover_client.h"
 #include "tests/unit/service/loopback_address.h"
 #include "tests/unit/service/test_credentials.h"
+
+namespace {
+std::atomic<time_t> wall_clock_offset_seconds = 0;
+}  // namespace
+
+// With a positive offset, the kernel's wall clock seems to step back after each reading.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved
+extern "C" int clock_gettime(clockid_t clock_id, timespec* time) noexcept {
+  const auto result = static_cast<int>(syscall(SYS_clock_gettime, clock_id, time));
+  if (clock_id == CLOCK_REALTIME) time->tv_sec += wall_clock_offset_seconds;
+  return result;
+}
 
 namespace sidewinder {
 namespace {
@@ -94,6 +108,23 @@ TEST_F(RpcTest, FailsOverBetweenPlaintextServers) {
   }
   client.CancelCalls();
   EXPECT_TRUE(absl::IsCancelled(call()));
+}
+
+TEST_F(RpcTest, ReconnectsAfterTheWallClockStepsBack) {
+  wall_clock_offset_seconds = 60;
+  const absl::Cleanup reset_offset = [] { wall_clock_offset_seconds = 0; };
+  FailoverClient client = Connect(std::nullopt);
+  const auto connects_within = [&](Duration timeout) {
+    for (const auto deadline = std::chrono::steady_clock::now() + timeout;
+         std::chrono::steady_clock::now() < deadline;) {
+      if (client.Call(&Stub::GetServerReport, pb::GetServerReportRequest(), 30s).ok())
+        return std::chrono::steady_clock::now() < deadline;
+    }
+    return false;
+  };
+  EXPECT_FALSE(connects_within(3s));  // Abseil reads the kernel's clock only every 2 s.
+  const auto server = StartServer(std::nullopt, address_);
+  EXPECT_TRUE(connects_within(20s));
 }
 
 TEST_F(RpcTest, RefusesPortInUse) {
