@@ -53,9 +53,20 @@ source gives it, the guest is not paced.
 With disks limited to 60 MiB/s and formatted as 500 MiB/s, a resync alone took 98% of the first second, and then 22, 18, 21, 19, 19, 19, 19 and 20%,
 with the store's metadata, sampled on a busy machine. The servers learned 58 and 59 MiB/s.
 
-A disk that has recovered from a fault cannot be told from one with a burst allowance without saturating it. A learned value therefore
-lasts for 10 minutes after the last saturation. The first version needed an unsaturated interval for its base latency, and
+A learned value lasts for 10 minutes after the last saturation. The first version needed an unsaturated interval for its base latency, and
 learned nothing on a disk that was saturated from its mount. It now starts from the latency at formatting.
+
+### Recovery from a fault
+
+After a `slow` fault of 4.5 s the estimate stayed at 9 MB/s, and repairs ran at 1.8 MB/s. At 20% load, a recovered disk and one with a burst allowance answer equally fast.
+
+| Option (only the last was built) | Against |
+| --- | --- |
+| Raise the estimate gradually, or keep it for less time | A throttled disk saturates only at five times its bandwidth, so the 20% would be exceeded most of the time. |
+| Tell latency from queueing while learning | Throttles that refill in slices look like added latency, and it misses a limit that is lifted. |
+| **Compare the mean rate since the saturation with the learned value** | It needs load, so the server reads at depth 1 until the mean is twice that value, or three reads were too slow for that. |
+
+A saturated disk has no allowance left, so a throttled one cannot pass this test. One that reads much faster than it writes can. If it saturates again within 3 s, it is not probed for 10 minutes.
 
 ## Reconciliation
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -10,11 +11,14 @@ namespace sidewinder {
 // Learns the bandwidth that a device sustains from the periods in which it is saturated. The measurement at
 // formatting is too short for that: it sees only a cache or a burst allowance. Reads no clock. See
 // journal/resync-pacing.md.
+//
+// A fault can look like saturation. But a saturated device has no allowance left, so from then on its mean
+// rate cannot exceed its bandwidth. If it does, the device has recovered, and the learned value is discarded.
 class BandwidthEstimator {
  public:
-  // A device that has recovered from a fault looks like one with a burst allowance, until it is saturated
-  // again. So a learned value returns to the initial one after this long without saturation.
+  // A learned value returns to the initial one after this long without saturation.
   static constexpr Duration kRetentionTime = 600s;
+  static constexpr uint64_t kProbeSize = 256 * kKiB;
 
   explicit BandwidthEstimator(uint64_t initial_bandwidth);
 
@@ -23,6 +27,10 @@ class BandwidthEstimator {
 
   // In bytes per second.
   uint64_t GetBandwidth() const { return bandwidth_; }
+
+  // True while reads of kProbeSize, one at a time, may prove a recovery. Pass their latencies to RecordProbe.
+  bool NeedsProbe() const { return can_probe_ && slow_probe_allowance_ > 0; }
+  void RecordProbe(Duration latency);
 
  private:
   // Sums over the operations that completed since `start_time`.
@@ -34,13 +42,21 @@ class BandwidthEstimator {
   };
 
   void FinishInterval(MonotonicTime current_time);
+  void DetectRecovery(MonotonicTime current_time);
 
   uint64_t initial_bandwidth_;
   uint64_t bandwidth_;
   Interval interval_;
   double base_latency_seconds_;          // The lowest mean of an interval, or that at formatting.
   std::vector<double> saturated_rates_;  // Of the latest intervals, which were all saturated.
-  MonotonicTime last_saturation_time_;
+  MonotonicTime last_saturation_time_;   // The start of the last interval that set the bandwidth.
+  uint64_t bytes_since_saturation_ = 0;
+  uint64_t bandwidth_before_saturation_ = 0;
+  bool has_base_latency_ = false;  // In the last interval.
+  bool can_probe_ = false;
+  int slow_probe_allowance_ = 0;
+  std::optional<MonotonicTime> last_recovery_time_;
+  MonotonicTime earliest_recovery_time_;
 };
 
 }  // namespace sidewinder

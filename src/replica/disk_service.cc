@@ -3,7 +3,7 @@
 #include "base/status_macros.h"
 #include "fmt/format.h"
 #include "protocol/messages.h"
-#include "replica/bandwidth_estimator.h"
+#include "replica/bandwidth_learner.h"
 #include "replica/disk_connection.h"
 #include "replica/missing_disk_connection.h"
 #include "replica/replica_copier.h"
@@ -175,14 +175,9 @@ class DiskServiceImpl final : public DiskService {
   }
 
   void StartLearningBandwidth(uint64_t initial_bandwidth) {
-    disk_.AddCompletionHandler([this, estimator = BandwidthEstimator(initial_bandwidth)](
-                                   const auto& operation, const auto&, const absl::Status& status) mutable {
-      if (!status.ok()) return;
-      estimator.RecordCompletion(operation.byte_count, loop_.GetTime() - operation.start_time,
-                                 loop_.GetTime());
-      if (estimator.GetBandwidth() == member_.bandwidth_bytes_per_second) return;
-      member_.bandwidth_bytes_per_second = estimator.GetBandwidth();
-      mounted_->scheduler.limiter().SetDiskBandwidth(estimator.GetBandwidth());
+    bandwidth_learner_.emplace(loop_, disk_, initial_bandwidth, [this](uint64_t bandwidth) {
+      member_.bandwidth_bytes_per_second = bandwidth;
+      mounted_->scheduler.limiter().SetDiskBandwidth(bandwidth);
     });
   }
 
@@ -232,6 +227,7 @@ class DiskServiceImpl final : public DiskService {
   absl::Status mount_error_;
   std::optional<MountedDisk> mounted_;
   std::optional<ReplicaCopier> copier_;
+  std::optional<BandwidthLearner> bandwidth_learner_;
   ConnectionTable connections_;
   CallbackScope scope_;
 };

@@ -51,5 +51,36 @@ TEST_F(BandwidthEstimatorTest, FollowsADeviceThatRecovers) {
   EXPECT_EQ(RunDevice(BandwidthEstimator::kRetentionTime + 2s, 1, 100us), kInitialMib);
 }
 
+TEST_F(BandwidthEstimatorTest, MeanRateAboveTheLearnedValueRestoresTheEarlierOne) {
+  RunDevice(1s, 5, 100us);
+  RunDevice(2s, 100, 80ms);
+  RunDevice(5s, 5, 100us);
+  EXPECT_NEAR(RunDevice(4500ms, 9, 300ms), 9, 1);
+  EXPECT_FALSE(estimator_.NeedsProbe());
+  EXPECT_NEAR(RunDevice(600ms, 2, 100us), 9, 1);
+  EXPECT_TRUE(estimator_.NeedsProbe());
+  EXPECT_NEAR(RunDevice(50ms, 500, 100us), 100, 1);
+}
+
+TEST_F(BandwidthEstimatorTest, ProbesEndWhenTheAllowanceIsUsed) {
+  RunDevice(1s, 5, 100us);
+  RunDevice(2s, 100, 80ms);
+  RunDevice(600ms, 2, 100us);
+  EXPECT_NEAR(RunDevice(30ms, 2000, 100us), 100, 1);
+  for (int probe_count = 0; probe_count < 3; ++probe_count) {
+    EXPECT_TRUE(estimator_.NeedsProbe());
+    estimator_.RecordProbe(2500us);
+  }
+  EXPECT_FALSE(estimator_.NeedsProbe());
+}
+
+TEST_F(BandwidthEstimatorTest, FalseRecoveryIsNotRepeated) {
+  RunDevice(1s, 5, 100us);
+  for (const double expected_mib : {kInitialMib, 100.0}) {
+    EXPECT_NEAR(RunDevice(2s, 100, 80ms), 100, 1);
+    EXPECT_NEAR(RunDevice(600ms, 1000, 100us), expected_mib, 1);
+  }
+}
+
 }  // namespace
 }  // namespace sidewinder
