@@ -112,6 +112,10 @@ void ReadBackVolume(World& world, VolumeId volume_id) {
 }
 
 void CheckStoredReplicas(World& world, const std::vector<VolumeId>& volume_ids) {
+  // A move that was commanded during the faults can add its empty replica at any later time.
+  if (!world.WaitUntil(
+          [&] { return std::ranges::all_of(volume_ids, std::bind_front(&World::IsSettled, &world)); }))
+    return world.ReportViolation("not healed: a volume does not settle after its final scrub");
   world.controller().Crash();
   for (SimulatedHost& host : world.hosts()) host.LosePower();
   for (SimulatedServer& server : world.servers()) server.LosePower();
