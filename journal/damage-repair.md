@@ -54,6 +54,25 @@ can tell the two cases apart. The simulator ends such runs: 120 of 6,000 seeds t
 The old oracle excused any read error of a volume once its corrupt replica had been alone. It now excuses single sectors, until they are
 overwritten. With journals and metadata corrupted too, it found two rebuilds that never ended, both on a frozen source.
 
+### Evidence outside the journal
+
+The proof that a record was durable lay in the next batch, a few blocks on, so one fault could destroy both however old the record was. An unreadable
+last batch also counted as torn.
+
+| Option | Result |
+| --- | --- |
+| **The write mark in the header area, stored when idle and every 500 ms** | Chosen. It replaces the idle confirmation, so it costs two writes a second on a busy disk. |
+| **An unreadable block is damage, never a tear** | Chosen. An unreadable block just after the last batch flags the disk although it held nothing. |
+| A second copy of each header | Not built: a crash can leave both headers and a torn payload. |
+| Search for one flipped bit | Not built: with 32-bit checksums, one torn sector in a million would be "corrected" into wrong data. |
+| A parity sector per batch | Not built: a pass over all written data, and it covers neither lost writes nor two sectors. |
+
+What remains cannot be removed in one round: a lost write just before a crash leaves the same bytes as a crash just before that write.
+
+Abandoned seeds of 6,000: 27 before, 33 with the store's changes alone. The guess that they were all silent losses was wrong. The simulator also gave up when
+the store had noticed the loss but the replicas were flagged already (5 without that), or a state file had been rolled back (2 without that). A new check fails
+a run whose mount misses the loss of a record that had been durable for a heartbeat interval.
+
 ## The only in-sync disk fails writes
 
 | Question | Rejected | Chosen |

@@ -21,6 +21,7 @@ class RangeSet {
   void Intersect(const RangeSet& other);
 
   bool IsEmpty() const { return offsets_by_end_.empty(); }
+  bool Overlaps(ByteRange range) const { return !GetRuns(range).empty(); }
   // Returns the maximal runs in order, clipped to `range`.
   std::vector<ByteRange> GetRuns(ByteRange range = {0, UINT64_MAX}) const;
 

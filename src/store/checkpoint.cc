@@ -90,12 +90,7 @@ absl::Status DecodeReservedArea(const pb::Checkpoint& checkpoint, StoreState& st
 
 pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& options) {
   pb::Checkpoint checkpoint;
-  for (const WriteMark mark : state.mounts) {
-    pb::Checkpoint::Mount& mount = *checkpoint.add_mounts();
-    mount.set_mount_id(mark.mount_id);
-    mount.set_mark_sequence(mark.sequence);
-    mount.set_mark_holes(EncodeHoleBitmap(mark.holes));
-  }
+  for (const WriteMark mark : state.mounts) *checkpoint.add_mounts() = EncodeMount(mark);
   checkpoint.set_journal_seed(state.journal_seed);
   checkpoint.set_journal_epoch(options.journal_epoch);
   checkpoint.set_applied_sequence(options.applied_sequence);
@@ -232,9 +227,7 @@ absl::Status LoadCheckpoint(StoreState& state) {
   }
   state.journal_seed = checkpoint.journal_seed();
   state.last_replica_number = checkpoint.last_replica_number();
-  for (const pb::Checkpoint::Mount& mount : checkpoint.mounts()) {
-    state.mounts.push_back({mount.mount_id(), mount.mark_sequence(), DecodeHoleBitmap(mount.mark_holes())});
-  }
+  for (const pb::Checkpoint::Mount& mount : checkpoint.mounts()) state.mounts.push_back(DecodeMount(mount));
   for (const pb::Checkpoint::Replica& message : checkpoint.replicas()) {
     if (message.replica_number() > state.last_replica_number ||
         !DecodeReplica(message, state.replicas[message.replica_number()])) {

@@ -128,8 +128,7 @@ void Journal::WriteBatch(const std::shared_ptr<Batch>& batch) {
   Segment& segment = segments_[current_segment_];
   ++segment.pending_batch_count;
   batch->pending_write_count = segment.has_marker ? 1 : 2;
-  stored_durable_sequence_ = sequences_.GetCompletedSequence();
-  disk_.Write(offset, EncodeBatch(batch->entries, epoch_, stored_durable_sequence_, seed_ + offset),
+  disk_.Write(offset, EncodeBatch(batch->entries, epoch_, sequences_.GetCompletedSequence(), seed_ + offset),
               Durability::kDurable, batch->traffic_class,
               [this, batch](const absl::Status& status) { HandleAttempt(*batch, status); });
   if (segment.has_marker) return;
@@ -145,7 +144,6 @@ void Journal::HandleAttempt(Batch& batch, const absl::Status& status) {
   if (status.ok() && --batch.pending_write_count > 0) return;
   for (AttemptCallback& callback : batch.callbacks) callback(status);
   if (!status.ok()) return;
-  ScheduleIdleConfirmation();
   --segments_[batch.segment].pending_batch_count;
   if (IsFree(segments_[batch.segment])) {
     CountRareBranch("store.batch_outlived_checkpoint");
@@ -153,13 +151,11 @@ void Journal::HandleAttempt(Batch& batch, const absl::Status& status) {
   }
 }
 
-// Replay takes a corrupt record for a torn one unless a later batch calls it durable.
 void Journal::ScheduleIdleConfirmation() {
   if (idle_timer_.IsPending()) return;
   idle_timer_.Start(kIdleConfirmationDelay, [this, last_sequence = sequences_.GetLastSequence()] {
     if (sequences_.GetLastSequence() != last_sequence) return ScheduleIdleConfirmation();
-    if (sequences_.GetCompletedSequence() == stored_durable_sequence_) return;
-    AppendEntry({{.type = RecordType::kConfirm}}, TrafficClass::kMetadata, [](const absl::Status&) {});
+    SendConfirmations();
   });
 }
 

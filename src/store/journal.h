@@ -96,7 +96,6 @@ class Journal {
   uint64_t epoch_ = 0;
   uint64_t oldest_live_epoch_ = 0;
   uint32_t epoch_segment_count_ = 0;
-  uint64_t stored_durable_sequence_ = 0;  // In the last batch written.
   Timer idle_timer_{loop_};
   CallbackScope scope_;
 };

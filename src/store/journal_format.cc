@@ -12,6 +12,18 @@ constexpr size_t kMarkerSize = kChecksumSize + sizeof(uint64_t);
 
 constexpr size_t GetRecordOffset(size_t index) { return sizeof(BatchHeader) + index * sizeof(JournalRecord); }
 
+BatchSize GetBatchSize(std::span<const JournalEntry> entries) {
+  BatchSize size;
+  for (const JournalEntry& entry : entries) size.AddRecord(entry.record);
+  return size;
+}
+
+// `bytes` are part of the segment's.
+bool IsUnreadable(const SegmentImage& segment, std::span<const uint8_t> bytes) {
+  return segment.unreadable_ranges.Overlaps(
+      {static_cast<uint64_t>(bytes.data() - segment.bytes.data()), bytes.size()});
+}
+
 bool IsValidDataRecord(const StoreLayout& layout, const JournalRecord& record) {
   const ByteRange range = record.range;
   if (range.length == 0 || !range.FitsIn(kMaxVolumeSize) || record.intent_unit_count == 0 ||
@@ -47,7 +59,7 @@ bool IsValidRecord(const StoreLayout& layout, const JournalRecord& record) {
   return false;
 }
 
-// These two take the entries of the batch that `bytes` starts with, and add the rest of it to their records.
+// These two take the entries of a batch, and add the rest of it to their records.
 // They return the size of the batch, or nothing if it is torn.
 std::optional<uint64_t> DecodeFormat1Payloads(const Buffer& bytes, uint64_t seed,
                                               std::vector<JournalEntry>& entries) {
@@ -66,14 +78,11 @@ std::optional<uint64_t> DecodeFormat1Payloads(const Buffer& bytes, uint64_t seed
   return offset;
 }
 
-std::optional<uint64_t> DecodePayloads(const Buffer& bytes, uint64_t seed, const Poison& poison,
-                                       std::vector<JournalEntry>& entries) {
-  BatchSize size;
+std::optional<uint64_t> DecodePayloads(const Buffer& bytes, uint64_t seed, const SegmentImage& segment,
+                                       const Poison& poison, std::vector<JournalEntry>& entries) {
+  const BatchSize size = GetBatchSize(entries);
   size_t checksum_count = 0;
-  for (const JournalEntry& entry : entries) {
-    size.AddRecord(entry.record);
-    checksum_count += entry.record.GetChecksumCount();
-  }
+  for (const JournalEntry& entry : entries) checksum_count += entry.record.GetChecksumCount();
   if (size.GetTotalSize() > bytes.size()) return std::nullopt;
   const auto checksum_bytes =
       bytes.span().subspan(GetRecordOffset(entries.size()), checksum_count * sizeof(SectorChecksum));
@@ -89,16 +98,19 @@ std::optional<uint64_t> DecodePayloads(const Buffer& bytes, uint64_t seed, const
     offset += entry.payload.size();
     ForEachMismatchedSector(entry.GetSectors(), entry.checksums, [&](std::span<uint8_t> sector) {
       poison.FillSectors(sector);
-      entry.is_damaged = true;
+      entry.damage = std::max(entry.damage, IsUnreadable(segment, sector) ? PayloadDamage::kUnreadable
+                                                                          : PayloadDamage::kMismatch);
     });
   }
   return offset;
 }
 
-// Decodes the batch at the start of `bytes`, if there is one. Returns how many bytes to advance.
-absl::StatusOr<uint64_t> DecodeBatch(const StoreLayout& layout, const Buffer& bytes, uint64_t epoch,
-                                     uint64_t seed, const Poison& poison, JournalContents& contents) {
-  if (DecodeBatchEpoch(bytes, seed) != epoch) return kBlockSize;
+// Decodes the batch at `offset`, if there is one. Returns its size, or 0.
+absl::StatusOr<uint64_t> DecodeBatch(const StoreLayout& layout, const SegmentImage& segment, uint64_t offset,
+                                     const Poison& poison, JournalContents& contents) {
+  const Buffer bytes = segment.bytes.Slice(offset, segment.bytes.size() - offset);
+  const uint64_t seed = segment.seed + offset;
+  if (DecodeBatchEpoch(bytes, seed) != segment.epoch) return 0;
   const auto header = LoadValue<BatchHeader>(bytes.span(), 0);
   std::vector<JournalEntry> entries;
   for (size_t index = 0; index < header.record_count; ++index) {
@@ -111,9 +123,13 @@ absl::StatusOr<uint64_t> DecodeBatch(const StoreLayout& layout, const Buffer& by
   }
   contents.durable_sequence = std::max(contents.durable_sequence, header.durable_sequence);
   const std::optional<uint64_t> batch_size = header.magic == BatchHeader::kMagic
-                                                 ? DecodePayloads(bytes, seed, poison, entries)
+                                                 ? DecodePayloads(bytes, seed, segment, poison, entries)
                                                  : DecodeFormat1Payloads(bytes, seed, entries);
-  if (!batch_size) return kBlockSize;
+  if (!batch_size) {
+    contents.has_unreadable_header |=
+        segment.unreadable_ranges.Overlaps({offset, GetBatchSize(entries).GetPayloadOffset()});
+    return 0;
+  }
   std::ranges::move(entries, std::back_inserter(contents.entries));
   return *batch_size;
 }
@@ -140,8 +156,7 @@ Buffer PadToBlocks(Buffer data, ByteRange range) {
 
 BufferList EncodeBatch(std::span<const JournalEntry> entries, uint64_t epoch, uint64_t durable_sequence,
                        uint64_t seed) {
-  BatchSize size;
-  for (const JournalEntry& entry : entries) size.AddRecord(entry.record);
+  const BatchSize size = GetBatchSize(entries);
   BufferList buffers;
   buffers.reserve(entries.size() + 1);
   const std::span<uint8_t> bytes =
@@ -172,13 +187,16 @@ std::optional<uint64_t> DecodeBatchEpoch(const Buffer& block, uint64_t seed) {
   return header.epoch;
 }
 
-absl::Status DecodeSegment(const StoreLayout& layout, const Buffer& segment, uint64_t epoch, uint64_t seed,
-                           const Poison& poison, JournalContents& contents) {
-  for (uint64_t offset = 0; offset < segment.size();) {
-    const absl::StatusOr<uint64_t> size = DecodeBatch(layout, segment.Slice(offset, segment.size() - offset),
-                                                      epoch, seed + offset, poison, contents);
+absl::Status DecodeSegment(const StoreLayout& layout, const SegmentImage& segment, const Poison& poison,
+                           JournalContents& contents) {
+  bool expects_batch = true;
+  for (uint64_t offset = 0; offset < segment.bytes.size();) {
+    contents.has_unreadable_header |=
+        expects_batch && segment.unreadable_ranges.Overlaps({offset, kBlockSize});
+    const absl::StatusOr<uint64_t> size = DecodeBatch(layout, segment, offset, poison, contents);
     if (!size.ok()) return size.status();
-    offset += *size;
+    expects_batch = *size > 0;
+    offset += std::max(*size, kBlockSize);
   }
   return absl::OkStatus();
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/range_set.h"
 #include "store/layout.h"
 #include "store/poison.h"
 
@@ -85,11 +86,17 @@ static_assert(sizeof(BatchHeader) == 48);
 
 inline constexpr size_t kMaxRecordsPerBatch = (kBlockSize - sizeof(BatchHeader)) / sizeof(JournalRecord);
 
+enum class PayloadDamage : uint8_t {
+  kNone,
+  kUnreadable,  // No crash causes that.
+  kMismatch,    // Torn or corrupt.
+};
+
 struct JournalEntry {
   JournalRecord record;
   Buffer payload;             // Of a kRelocation, only the last part, which has not been staged.
   SectorChecksums checksums;  // Of all the record's sectors. A direct write of format 1 has none.
-  bool is_damaged = false;    // Decoding found a torn or corrupt payload, and has poisoned those sectors.
+  PayloadDamage damage = PayloadDamage::kNone;  // The worst that decoding found. It poisons those sectors.
 
   // The part of the replica that GetSectors() holds.
   ByteRange GetPayloadRange() const {
@@ -121,7 +128,16 @@ class BatchSize {
 
 struct JournalContents {
   std::vector<JournalEntry> entries;
-  uint64_t durable_sequence = 0;  // The maximum over the batches.
+  uint64_t durable_sequence = 0;       // The maximum over the batches and the stored mark.
+  bool has_unreadable_header = false;  // Of a batch, or where the next batch would start.
+};
+
+// A segment as a mount has read it.
+struct SegmentImage {
+  Buffer bytes;
+  uint64_t epoch = 0;
+  uint64_t seed = 0;
+  RangeSet unreadable_ranges;  // Relative to the segment.
 };
 
 // Returns the payload for `data`: the whole, aligned blocks that `range` touches.
@@ -131,9 +147,10 @@ BufferList EncodeBatch(std::span<const JournalEntry> entries, uint64_t epoch, ui
                        uint64_t seed);
 // Returns the epoch of the batch that starts with `block`, if there is one.
 std::optional<uint64_t> DecodeBatchEpoch(const Buffer& block, uint64_t seed);
-// Adds the batches of `epoch` to `contents`, wherever they are. Fails if one has an invalid record.
-absl::Status DecodeSegment(const StoreLayout& layout, const Buffer& segment, uint64_t epoch, uint64_t seed,
-                           const Poison& poison, JournalContents& contents);
+// Adds the batches of the segment's epoch to `contents`, wherever they are. Fails if one has an invalid
+// record.
+absl::Status DecodeSegment(const StoreLayout& layout, const SegmentImage& segment, const Poison& poison,
+                           JournalContents& contents);
 
 // A segment's marker names the epoch in which the segment was last opened.
 Buffer EncodeMarker(uint64_t epoch, uint64_t seed);

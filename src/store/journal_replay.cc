@@ -43,20 +43,29 @@ JournalEntry ResolveExtent(const StoreState& state, JournalEntry entry) {
 JournalReplay::JournalReplay(JournalContents contents, const pb::Checkpoint& checkpoint)
     : applied_sequence_(checkpoint.applied_sequence()),
       durable_sequence_(contents.durable_sequence),
+      has_destroyed_record_(contents.has_unreadable_header),
       confirmed_sequences_(checkpoint.verified_sequences().begin(), checkpoint.verified_sequences().end()) {
   for (JournalEntry& entry : contents.entries) {
     if (entry.record.type == RecordType::kConfirm) {
       ConfirmWrite(entry.record.sequence);
     } else if (entry.record.sequence > applied_sequence_) {
-      if (entry.is_damaged && (entry.record.sequence > durable_sequence_ || !entry.record.HasExtent())) {
-        skipped_records_.push_back(entry.record);
-        continue;
-      }
-      if (entry.is_damaged) CountRareBranch("store.replay_damaged_payload");
-      entries_.push_back(std::move(entry));
+      AddEntry(std::move(entry));
     }
   }
   std::ranges::sort(entries_, {}, [](const JournalEntry& entry) { return entry.record.sequence; });
+}
+
+void JournalReplay::AddEntry(JournalEntry entry) {
+  if (entry.damage != PayloadDamage::kNone) {
+    const bool is_torn =
+        entry.damage == PayloadDamage::kMismatch && entry.record.sequence > durable_sequence_;
+    if (is_torn || !entry.record.HasExtent()) {
+      has_destroyed_record_ |= !is_torn;
+      return skipped_records_.push_back(entry.record);
+    }
+    CountRareBranch("store.replay_damaged_payload");
+  }
+  entries_.push_back(std::move(entry));
 }
 
 std::vector<JournalEntry> JournalReplay::ListUnconfirmedWrites() const {
@@ -136,7 +145,7 @@ bool JournalReplay::HasLostRecords() const {
     }
     ++expected_sequence;
   }
-  return expected_sequence <= durable_sequence_;
+  return has_destroyed_record_ || expected_sequence <= durable_sequence_;
 }
 
 }  // namespace sidewinder

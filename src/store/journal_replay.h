@@ -7,8 +7,8 @@ namespace sidewinder {
 
 // The records that a mount found after its checkpoint. A record that is missing or torn was never
 // acknowledged, and neither was any later record that overlaps it, so the others are applied regardless. But
-// if a later batch calls that record durable, it is corrupt: its damaged sectors are applied as poison, or
-// HasLostRecords() is true.
+// if that record is unreadable, or a later batch or the stored mark calls it durable, it is corrupt: its
+// damaged sectors are applied as poison, or HasLostRecords() is true.
 class JournalReplay {
  public:
   JournalReplay(JournalContents contents, const pb::Checkpoint& checkpoint);
@@ -24,12 +24,14 @@ class JournalReplay {
   absl::StatusOr<WriteMark> ApplyRecords(StoreState& state) const;
 
  private:
+  void AddEntry(JournalEntry entry);
   bool IsUnconfirmed(const JournalRecord& record) const;
   // See Store::GetIntactWriteSequence.
   std::map<ReplicaNumber, uint64_t> FindIntactSequences(const StoreState& state) const;
 
   const uint64_t applied_sequence_;
   const uint64_t durable_sequence_;
+  bool has_destroyed_record_;
   std::vector<JournalEntry> entries_;           // By sequence.
   std::vector<JournalRecord> skipped_records_;  // Their payloads are torn.
   absl::btree_set<uint64_t> confirmed_sequences_;

@@ -382,6 +382,7 @@ void JournaledStore::HandleApplied(const Mutation& mutation) {
     ScheduleExtentRelease();
   }
   checkpoints_.HandleChange();
+  mark_writer_.ScheduleWrite();
   for (BlockedRead& read : std::exchange(blocked_reads_, {})) {
     const ReplicaHandle* handle = FindUsableHandle(read.replica_id);
     if (handle != nullptr && OverlapsFailedMutation(*handle, read.range)) {

@@ -5,6 +5,7 @@
 #include "store/extent_trimmer.h"
 #include "store/mutation_pipeline.h"
 #include "store/replica_reader.h"
+#include "store/stored_mark.h"
 
 namespace sidewinder {
 
@@ -103,6 +104,9 @@ class JournaledStore final : public Store {
   ReplicaReader reader_;
   ExtentTrimmer trimmer_;
   CheckpointScheduler checkpoints_;
+  MarkWriter mark_writer_{loop_, state_->device, state_->superblock.checksum_seed, [this] {
+                            return StoredMark{GetWriteMark(), sequences_.GetCompletedSequence()};
+                          }};
   Timer release_timer_{loop_};
   // The caller's own limits bound these three.
   std::list<Request> waiting_metadata_;

@@ -87,6 +87,18 @@ absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t 
                         message.incompatible_features() == kStoreFeatures};
 }
 
+pb::Checkpoint::Mount EncodeMount(WriteMark mark) {
+  pb::Checkpoint::Mount mount;
+  mount.set_mount_id(mark.mount_id);
+  mount.set_mark_sequence(mark.sequence);
+  mount.set_mark_holes(EncodeHoleBitmap(mark.holes));
+  return mount;
+}
+
+WriteMark DecodeMount(const pb::Checkpoint::Mount& mount) {
+  return {mount.mount_id(), mount.mark_sequence(), DecodeHoleBitmap(mount.mark_holes())};
+}
+
 Buffer EncodeCheckpoint(const Superblock& superblock, const pb::Checkpoint& checkpoint) {
   Buffer bytes = EncodeMessage(checkpoint,
                                superblock.checksum_seed + GetCheckpointOffset(superblock.layout, checkpoint));

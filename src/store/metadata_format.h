@@ -39,6 +39,9 @@ absl::StatusOr<Buffer> EncodeSuperblock(const Superblock& superblock);
 // `header_area` is the start of the disk. Fails as MountStore does.
 absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t disk_size);
 
+pb::Checkpoint::Mount EncodeMount(WriteMark mark);
+WriteMark DecodeMount(const pb::Checkpoint::Mount& mount);
+
 Buffer EncodeCheckpoint(const Superblock& superblock, const pb::Checkpoint& checkpoint);
 uint64_t GetCheckpointOffset(const StoreLayout& layout, const pb::Checkpoint& checkpoint);
 // How much of a slot to read, given its first block.

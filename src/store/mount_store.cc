@@ -53,6 +53,7 @@ class Mount {
       : loop_(loop),
         state_(std::make_unique<StoreState>(loop, disk, std::move(superblock))),
         layout_(state_->layout),
+        stored_mark_(DecodeStoredMark(header_area, state_->superblock.checksum_seed)),
         callback_(std::move(callback)) {
     state_->device.remap_table().LoadTable(header_area);
   }
@@ -154,8 +155,12 @@ class Mount {
       epochs.push_back(*epoch);
     }
     auto decode_segment = [this, ranges, epochs](size_t index, const Buffer& bytes) {
-      return DecodeSegment(layout_, bytes, epochs[index], state_->journal_seed + ranges[index].offset,
-                           state_->device.poison(), contents_);
+      SegmentImage segment{bytes, epochs[index], state_->journal_seed + ranges[index].offset};
+      for (uint64_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
+        if (state_->device.IsUnreadable(ranges[index].offset + offset))
+          segment.unreadable_ranges.Add({offset, kBlockSize});
+      }
+      return DecodeSegment(layout_, segment, state_->device.poison(), contents_);
     };
     ReadRanges(ranges, decode_segment, [this] { ReadStagedPayloads(); });
   }
@@ -180,6 +185,8 @@ class Mount {
   }
 
   void VerifyDirectWrites() {
+    if (stored_mark_.mark.mount_id == state_->mounts.back().mount_id)
+      contents_.durable_sequence = std::max(contents_.durable_sequence, stored_mark_.durable_sequence);
     replay_.emplace(std::move(contents_), checkpoint_);
     const std::vector<JournalEntry> writes = replay_->ListUnconfirmedWrites();
     std::vector<ByteRange> ranges;
@@ -202,6 +209,9 @@ class Mount {
     if (!last_mark.ok()) return callback_(last_mark.status());
     state_->mounts.back() = *last_mark;
     has_lost_writes_ |= replay_->HasLostRecords();
+    // The mark of an earlier mount was checked by its successor.
+    if (GetMountCount(stored_mark_.mark.mount_id) >= GetMountCount(last_mark->mount_id))
+      has_lost_writes_ |= !IsMarkCovered(stored_mark_.mark, state_->mounts);
     UpgradeSuperblock();
   }
 
@@ -266,6 +276,7 @@ class Mount {
   EventLoop& loop_;
   std::unique_ptr<StoreState> state_;
   const StoreLayout layout_;
+  const StoredMark stored_mark_;
   ResultCallback<std::unique_ptr<Store>> callback_;
 
   absl::AnyInvocable<absl::Status(size_t, const Buffer&)> consume_;

@@ -56,6 +56,9 @@ PLANTED_BUGS = {
         "AdoptLaterMarks(*volume.mutable_membership(), record);",
         "AdoptLaterMarks(*volume.mutable_membership(), {});",
     ),
+    "stored_mark_ignored": Substitution(
+        "store/stored_mark.cc", "{DecodeMount(message.mount()), message.durable_sequence()}", "{}"
+    ),
     "rollback_undetected": Substitution(
         "base/write_mark.cc", "return IsSubset(mark, last_mark);", "return IsSubset({}, last_mark);"
     ),

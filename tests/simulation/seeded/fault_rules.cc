@@ -92,8 +92,7 @@ bool CanExposeLostRecords(World& world) {
            (GetVersion(prepared) <= GetVersion(committed) ||
             world.corruption().HasIntactMember(volume_id, prepared));
   };
-  return !world.corruption().HasSilentLoss() || AreLatestMarksKnown(world) ||
-         std::ranges::all_of(world.guests(), has_intact_peer);
+  return AreLatestMarksKnown(world) || std::ranges::all_of(world.guests(), has_intact_peer);
 }
 
 bool CanDamageDisks(World& world, const std::string& server) {

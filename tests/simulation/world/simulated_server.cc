@@ -51,6 +51,7 @@ void SimulatedServer::CreateProcess() {
         world_.config().uses_grants ? std::make_unique<TrustedPeer>() : nullptr);
   });
   RunPeriodically(SimulatedController::kHeartbeatInterval, [this] {
+    SampleMarks();
     RemountReturnedDisks();
     SendHeartbeat();
     DeleteFillerReplicas();
@@ -126,6 +127,19 @@ void SimulatedServer::RecordStoredState(uint32_t disk_index) {
   }
 }
 
+void SimulatedServer::SampleMarks() {
+  for (uint32_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
+    OpenDisk& disk = disks_[disk_index];
+    const WriteMark mark = DecodeMark(disk.service->GetReport().mark());
+    const MonotonicTime recovery_time =
+        std::max(disk.last_delay_time, world_.impairments().GetRecoveryTime({name()}));
+    if (mark.mount_id != 0 && mark.mount_id == disk.sampled_mark.mount_id && !disk.disk->IsRemoved() &&
+        recovery_time < loop().GetTime() - SimulatedController::kHeartbeatInterval)
+      histories_[disk_index].settled_mark = disk.sampled_mark;
+    disk.sampled_mark = mark;
+  }
+}
+
 // Only damage can destroy a durable record. The result is that of a rollback.
 void SimulatedServer::CheckMountedDisk(uint32_t disk_index) {
   const std::string subject = MakeDiskSubject(name(), disk_index);
@@ -144,11 +158,14 @@ void SimulatedServer::CheckMountedDisk(uint32_t disk_index) {
     if (!world_.corruption().IsCorruptDisk(subject))
       return world_.ReportViolation("durable write lost: " + subject);
     CountRareBranch("world.record_destroyed");
+    const bool are_all_flagged = std::ranges::all_of(replicas, &pb::StoredReplica::rolled_back);
+    if (!are_all_flagged && !IsMarkCovered(history.settled_mark, marks))
+      return world_.ReportViolation("damage to the journal is unnoticed: " + subject);
     history = {};
     for (const pb::StoredReplica& replica : replicas) world_.RecordStoredRecord(replica, /*is_final=*/true);
     ExpectFillerReplica(disk_index);
     world_.RecordDamagedDisk(*this, disk_index);
-    world_.corruption().RecordDestroyedRecord(is_loss_noticed);
+    world_.corruption().RecordDestroyedRecord(are_all_flagged);
   }
   if (marks.size() > 1 && marks[marks.size() - 2].holes.any()) world_.corruption().RecordJournalHole(subject);
   for (const pb::StoredReplica& replica : replicas) {
@@ -234,6 +251,8 @@ void SimulatedServer::SetDiskFault(uint32_t disk_index, const DiskFault& fault, 
   spdlog::info("{} fault={} keeps_disk_healthy={}", subject, kFaultNames[fault.index()], keeps_disk_healthy);
   if (!keeps_disk_healthy) world_.impairments().SetImpaired(subject, "fault", true);
   disk.last_fault_time = MonotonicTime::max();
+  if (!std::holds_alternative<LostWriteFault>(fault) && !std::holds_alternative<MisdirectedWriteFault>(fault))
+    disk.last_delay_time = MonotonicTime::max();
   disk.disk->SetFault(fault);
 }
 
@@ -242,6 +261,7 @@ void SimulatedServer::ClearDiskFaults(uint32_t disk_index) {
   spdlog::info("{} faults end", MakeDiskSubject(name(), disk_index));
   world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "fault", false);
   disks_[disk_index].last_fault_time = loop().GetTime();
+  disks_[disk_index].last_delay_time = std::min(disks_[disk_index].last_delay_time, loop().GetTime());
   disks_[disk_index].filler.reset();
   disks_[disk_index].disk->ClearFaults();
 }
@@ -256,7 +276,10 @@ void SimulatedServer::ClearFaults() {
 }
 
 void SimulatedServer::PauseDisks(Duration duration) {
-  for (OpenDisk& disk : disks_) disk.disk->SetFault(FreezeFault{}, duration);
+  for (OpenDisk& disk : disks_) {
+    disk.last_delay_time = std::max(disk.last_delay_time, loop().GetTime() + duration);
+    disk.disk->SetFault(FreezeFault{}, duration);
+  }
 }
 
 void SimulatedServer::SetExtraLatency(uint32_t disk_index,

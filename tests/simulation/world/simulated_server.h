@@ -85,12 +85,15 @@ class SimulatedServer final : public SimulatedNode {
     std::unique_ptr<DiskFiller> filler;
     std::set<std::string> checked_marks;  // Each is a serialized DiskMark.
     MonotonicTime last_fault_time;        // MonotonicTime::max() during a fault.
+    MonotonicTime last_delay_time;        // The same, for the faults that delay or fail operations.
+    WriteMark sampled_mark;               // At the last heartbeat.
   };
 
   // What a disk must still hold at its next mount, unless it is replaced or damaged.
   struct DiskHistory {
     std::map<ReplicaId, pb::MembershipRecord> acknowledged_records;  // The highest of each replica.
     WriteMark last_mark;
+    WriteMark settled_mark;  // The store has had a whole heartbeat interval to store it outside its journal.
     std::set<ReplicaId> flagged_replica_ids;
   };
 
@@ -101,6 +104,7 @@ class SimulatedServer final : public SimulatedNode {
   void MountDisk(uint32_t disk_index);
   void RemountReturnedDisks();
   void RecordStoredState(uint32_t disk_index);
+  void SampleMarks();
   void CheckMountedDisk(uint32_t disk_index);
   void HandleMountResult(uint32_t disk_index, const absl::Status& status);
   void RecordAcknowledgement(uint32_t disk_index, const pb::StoreRecordRequest& request);

@@ -177,6 +177,42 @@ TEST_F(DamageTest, DamageToTheLastBatchUncoversItsMark) {
   EXPECT_FALSE(IsMarkCovered(mark, store->GetMountHistory()));
 }
 
+TEST_F(DamageTest, StoredMarkExposesTheLossOfEveryBatch) {
+  for (const Duration interval : {10ms, 110ms}) {  // A busy store, then an idle one.
+    ASSERT_TRUE(SetMetadata(kFirstReplica, "checked").ok());
+    Remount();
+    ASSERT_FALSE(store->HasLostWrites(kFirstReplica));
+    for (int write_count = interval == 10ms ? 55 : 1; write_count > 0; --write_count) {
+      FillRange({0, kBlockSize}, 1);
+      scheduler.RunFor(interval);
+    }
+    medium.WriteBytes(journal_offset_, Buffer::AllocateZeroed(layout_.segment_size).span());
+    Remount();
+    EXPECT_TRUE(store->HasLostWrites(kFirstReplica));
+  }
+}
+
+TEST_F(DamageTest, StoredMarkExposesDamageToTheLastPayload) {
+  FillRange({0, kBlockSize}, 1);
+  scheduler.RunFor(60ms);
+  FlipBits(journal_offset_ + kBlockSize);
+  Remount();
+  EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}), ElementsAre(ByteRange{0, 512}));
+  EXPECT_FALSE(store->HasLostWrites(kFirstReplica));
+}
+
+TEST_F(DamageTest, UnreadableLastBatchIsNoTornWrite) {
+  FillRange({0, kBlockSize}, 1);
+  const SparseImage image = medium.TakeSnapshot();
+  for (const bool is_header : {false, true}) {
+    RestoreSnapshot(image);
+    FailRange(Kind::kRead, {journal_offset_ + (is_header ? 0 : kBlockSize), 1});
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    EXPECT_EQ(store->HasLostWrites(kFirstReplica), is_header);
+    EXPECT_EQ(FindDamage(kFirstReplica, {0, kMiB}).empty(), is_header);
+  }
+}
+
 TEST_F(DamageTest, UnconfirmedDirectWriteSurvivesAnUnreadableBlock) {
   FillRange({0, 64 * kKiB}, 1);
   const WriteMark mark = store->GetWriteMark();

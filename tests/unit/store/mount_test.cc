@@ -163,7 +163,7 @@ TEST(JournalFormatTest, BatchInGuestDataIsNotReplayed) {
   auto count_records = [](const BufferList& segment, uint64_t epoch, uint64_t seed) {
     JournalContents contents;
     EXPECT_TRUE(
-        DecodeSegment(ChooseLayout(kGiB), JoinBuffers(segment), epoch, seed, Poison(0), contents).ok());
+        DecodeSegment(ChooseLayout(kGiB), {JoinBuffers(segment), epoch, seed}, Poison(0), contents).ok());
     return contents.entries.size();
   };
   EXPECT_EQ(count_records({batch}, 0, kSeed), 1);

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "base/event_loop.h"
+#include "base/write_mark.h"
+#include "disk/disk.h"
+
+namespace sidewinder {
+
+// Which journal records were durable, stored apart from the journal. Without it, a mount would take damage to
+// the newest batches for writes that a crash has torn.
+struct StoredMark {
+  WriteMark mark;
+  uint64_t durable_sequence = 0;  // As in BatchHeader.
+
+  bool operator==(const StoredMark&) const = default;
+};
+
+// Returns an empty mark if the disk has no intact one.
+StoredMark DecodeStoredMark(const Buffer& header_area, uint64_t checksum_seed);
+
+// Stores the mark once the store is idle, and periodically while it is busy. No request waits for that.
+class MarkWriter {
+ public:
+  MarkWriter(EventLoop& loop, Disk& disk, uint64_t checksum_seed, absl::AnyInvocable<StoredMark()> get_mark)
+      : disk_(disk), checksum_seed_(checksum_seed), get_mark_(std::move(get_mark)), timer_(loop) {}
+
+  // Call it when the mark has changed.
+  void ScheduleWrite();
+
+ private:
+  void WaitUntilIdle(Duration remaining_delay);
+  void WriteCurrentMark();
+
+  Disk& disk_;
+  const uint64_t checksum_seed_;
+  absl::AnyInvocable<StoredMark()> get_mark_;
+  bool is_write_pending_ = false;  // Scheduled or in flight.
+  Timer timer_;
+};
+
+}  // namespace sidewinder
