@@ -17,32 +17,27 @@ const absl::Status& GetStatus(const absl::StatusOr<Result>& result) {
 }  // namespace
 
 Duration RequestTracker::GetOldestWait() const {
-  return IsIdle() ? Duration::zero() : loop_.GetTime() - std::ranges::min(start_times_);
-}
-
-size_t RequestTracker::RecordStart() {
-  if (free_indexes_.empty()) {
-    free_indexes_.push_back(start_times_.size());
-    start_times_.emplace_back();
-  }
-  const size_t index = free_indexes_.back();
-  free_indexes_.pop_back();
-  start_times_[index] = loop_.GetTime();
-  loop_.RecordQueueDepth(GetOutstandingCount());
-  return index;
+  MonotonicTime start_time = loop_.GetTime();
+  requests_.VisitSlots(
+      [&](const Request& request) { start_time = std::min(start_time, request.start_time); });
+  return loop_.GetTime() - start_time;
 }
 
 template <typename Callback>
 Callback RequestTracker::TrackRequest(RequestCounters* counters, uint64_t byte_count, Callback callback) {
-  return [this, counters, byte_count, index = RecordStart(),
-          callback = std::move(callback)](auto result) mutable {
-    const MonotonicTime start_time = std::exchange(start_times_[index], MonotonicTime::max());
-    free_indexes_.push_back(index);
+  const size_t index =
+      requests_.Add({loop_.GetTime(), counters, byte_count,
+                     decltype(Request::callback)(std::in_place_type<Callback>, std::move(callback))});
+  loop_.RecordQueueDepth(requests_.size());
+  return [this, index](auto result) {
+    Request request = requests_.Extract(index);
+    auto& callback = std::get<Callback>(request.callback);
     const absl::Status& status = GetStatus(result);
     if (!status.ok() && absl::IsAborted(status)) return aborted_callbacks_.push_back(std::move(callback));
-    const Duration latency = loop_.GetTime() - start_time;
+    const Duration latency = loop_.GetTime() - request.start_time;
     loop_.RecordLatency(this, latency);
-    if (counters != nullptr) counters->RecordRequest(byte_count, latency, status.ok());
+    if (request.counters != nullptr)
+      request.counters->RecordRequest(request.byte_count, latency, status.ok());
     callback(std::move(result));
   };
 }

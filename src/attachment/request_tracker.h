@@ -1,8 +1,11 @@
 #pragma once
 
+#include <variant>
+
 #include "attachment/volume_counters.h"
 #include "base/block_device.h"
 #include "base/event_loop.h"
+#include "base/slot_pool.h"
 
 namespace sidewinder {
 
@@ -15,7 +18,7 @@ class RequestTracker final : public BlockDevice {
   RequestTracker(EventLoop& loop, BlockDevice& device, VolumeCounters& counters)
       : loop_(loop), device_(device), counters_(counters) {}
 
-  bool IsIdle() const { return GetOutstandingCount() == 0; }
+  bool IsIdle() const { return requests_.size() == 0; }
   // Returns the age of the oldest outstanding request, or zero.
   Duration GetOldestWait() const;
   // Runs the callbacks of the aborted requests.
@@ -28,9 +31,13 @@ class RequestTracker final : public BlockDevice {
   void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override;
 
  private:
-  size_t GetOutstandingCount() const { return start_times_.size() - free_indexes_.size(); }
-  // Returns the request's index in `start_times_`.
-  size_t RecordStart();
+  struct Request {
+    MonotonicTime start_time = MonotonicTime::max();
+    RequestCounters* counters = nullptr;
+    uint64_t byte_count = 0;
+    std::variant<StatusCallback, ResultCallback<BufferList>, ResultCallback<std::vector<ByteRange>>> callback;
+  };
+
   // `counters` may be null.
   template <typename Callback>
   Callback TrackRequest(RequestCounters* counters, uint64_t byte_count, Callback callback);
@@ -38,8 +45,7 @@ class RequestTracker final : public BlockDevice {
   EventLoop& loop_;
   BlockDevice& device_;
   VolumeCounters& counters_;
-  std::vector<MonotonicTime> start_times_;  // MonotonicTime::max() at each of `free_indexes_`.
-  std::vector<size_t> free_indexes_;
+  SlotPool<Request> requests_;
   std::vector<StatusCallback> aborted_callbacks_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <utility>
 
@@ -92,18 +93,46 @@ class CallbackScope {
   CallbackScope() = default;
   CallbackScope(const CallbackScope&) = delete;
   CallbackScope& operator=(const CallbackScope&) = delete;
+  ~CallbackScope() { token_.Expire(); }
 
   template <typename Function>
   auto Bind(Function function) const {
-    return [token = std::weak_ptr(token_), function = std::move(function)](auto&&... arguments) mutable {
-      if (!token.expired()) function(std::forward<decltype(arguments)>(arguments)...);
+    return [token = token_, function = std::move(function)](auto&&... arguments) mutable {
+      if (!token.IsExpired()) function(std::forward<decltype(arguments)>(arguments)...);
     };
   }
 
-  void Reset() { token_ = std::make_shared<char>(); }
+  void Reset() { std::exchange(token_, {}).Expire(); }
 
  private:
-  std::shared_ptr<char> token_ = std::make_shared<char>();
+  // A shared flag. It has half the size of std::weak_ptr, so a Task holds it and `this` without an
+  // allocation.
+  class Token {
+   public:
+    Token() = default;
+    Token(const Token& other) : state_(other.state_) { ++state_->reference_count; }
+    Token(Token&& other) noexcept : state_(std::exchange(other.state_, nullptr)) {}
+    Token& operator=(Token other) noexcept {
+      std::swap(state_, other.state_);
+      return *this;
+    }
+    ~Token() {
+      if (state_ != nullptr && --state_->reference_count == 0) delete state_;
+    }
+
+    bool IsExpired() const { return state_->is_expired; }
+    void Expire() { state_->is_expired = true; }
+
+   private:
+    struct State {
+      std::atomic<size_t> reference_count = 1;
+      std::atomic<bool> is_expired = false;
+    };
+
+    State* state_ = new State;
+  };
+
+  Token token_;
 };
 
 }  // namespace sidewinder

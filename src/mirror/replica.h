@@ -124,8 +124,12 @@ class ReplicaSet {
     return mask;
   }
 
-  ReplicaMask GetInSyncMask() const { return GetMask(&Replica::IsInSync); }
-  ReplicaMask GetRequiredMask() const { return GetMask(&Replica::IsRequired); }
+  ReplicaMask GetInSyncMask() const {
+    return GetMask([](const Replica& replica) { return replica.IsInSync(); });
+  }
+  ReplicaMask GetRequiredMask() const {
+    return GetMask([](const Replica& replica) { return replica.IsRequired(); });
+  }
   bool AreSourcesFailingWrites() const {
     return (GetInSyncMask() & ~GetMask(&Replica::is_failing_writes)) == 0;
   }

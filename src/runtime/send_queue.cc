@@ -13,9 +13,9 @@ constexpr size_t kMaxOpenPrefixSize = 16 * kKiB;
 }  // namespace
 
 SendQueue::Segment& SendQueue::GetOpenSegment() {
-  const bool is_open =
-      !segments_.empty() && segments_.back().buffer.empty() && segments_.back().size() < kMaxOpenPrefixSize;
-  return is_open ? segments_.back() : segments_.emplace_back();
+  if (segments_.empty()) return segments_.Append();
+  Segment& last = *std::prev(segments_.end());
+  return last.buffer.empty() && last.size() < kMaxOpenPrefixSize ? last : segments_.Append();
 }
 
 void SendQueue::Append(Buffer buffer) {
@@ -48,10 +48,14 @@ std::span<iovec> SendQueue::Gather(std::span<iovec> vectors, size_t max_byte_cou
 
 void SendQueue::Consume(size_t byte_count) {
   byte_count_ -= byte_count;
+  if (byte_count_ == 0) {
+    front_offset_ = 0;
+    return segments_.Clear();
+  }
   front_offset_ += byte_count;
-  while (!segments_.empty() && front_offset_ >= segments_.front().size()) {
-    front_offset_ -= segments_.front().size();
-    segments_.pop_front();
+  while (!segments_.empty() && front_offset_ >= segments_.begin()->size()) {
+    front_offset_ -= segments_.begin()->size();
+    segments_.RemoveFront();
   }
 }
 

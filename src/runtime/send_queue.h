@@ -2,10 +2,10 @@
 
 #include <sys/uio.h>
 
-#include <deque>
 #include <span>
 
 #include "base/buffer.h"
+#include "base/vector_queue.h"
 
 namespace sidewinder {
 
@@ -36,9 +36,9 @@ class SendQueue {
   // Returns the last segment, after adding one if that cannot be extended.
   Segment& GetOpenSegment();
 
-  std::deque<Segment> segments_;
   size_t front_offset_ = 0;  // Consumed bytes of the first segment.
   size_t byte_count_ = 0;
+  VectorQueue<Segment> segments_;
 };
 
 }  // namespace sidewinder

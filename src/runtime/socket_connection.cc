@@ -30,7 +30,10 @@ ScratchBuffers& GetScratchBuffers() {
 // Returns the number of bytes sent, which is 0 if the socket is full.
 absl::StatusOr<size_t> SendVectors(const FileDescriptor& socket, std::span<iovec> vectors) {
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-  const ssize_t size = sendmsg(socket.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  constexpr int kFlags = MSG_DONTWAIT | MSG_NOSIGNAL;
+  const ssize_t size = vectors.size() == 1
+                           ? send(socket.get(), vectors[0].iov_base, vectors[0].iov_len, kFlags)
+                           : sendmsg(socket.get(), &message, kFlags);
   if (size >= 0) return size;
   if (errno == EAGAIN) return 0;
   return CreateSocketError("send", errno);

@@ -174,13 +174,7 @@ void Session::SubmitRequest() {
 }
 
 void Session::SubmitToDevice(const Request& request, Buffer payload) {
-  if (free_indexes_.empty()) {
-    free_indexes_.push_back(requests_.size());
-    requests_.emplace_back();
-  }
-  const size_t index = free_indexes_.back();
-  free_indexes_.pop_back();
-  requests_[index] = request;
+  const size_t index = requests_.Add(request);
   request_byte_count_ += GetBufferSize(request);
   loop_.RecordClientRequest(last_request_time_);
 
@@ -233,8 +227,7 @@ void Session::CompleteWithStatus(size_t request_index, const absl::Status& statu
 }
 
 void Session::ReleaseRequest(size_t request_index) {
-  request_byte_count_ -= GetBufferSize(requests_[request_index]);
-  free_indexes_.push_back(request_index);
+  request_byte_count_ -= GetBufferSize(requests_.Extract(request_index));
   owner_.HandleRelease();
 }
 

@@ -7,6 +7,7 @@
 #include "base/block_device.h"
 #include "base/event_loop.h"
 #include "base/network.h"
+#include "base/slot_pool.h"
 #include "frontend/nbd/handshake.h"
 #include "frontend/nbd/request.h"
 
@@ -50,7 +51,7 @@ class Session final : private Connection::Receiver {
   bool IsClosed() const { return phase_ == Phase::kClosed; }
   // True while the connection is open, and after NBD_CMD_DISC until the requests have completed.
   bool IsActive() const { return !IsClosed() || (has_disconnect_request_ && GetRequestCount() > 0); }
-  size_t GetRequestCount() const { return requests_.size() - free_indexes_.size(); }
+  size_t GetRequestCount() const { return requests_.size(); }
 
  private:
   enum class Phase { kHandshake, kHeader, kAdmission, kPayload, kRefusedPayload, kDisconnecting, kClosed };
@@ -102,9 +103,7 @@ class Session final : private Connection::Receiver {
   Buffer payload_;
   uint64_t refused_payload_size_ = 0;
 
-  // Requests at the device. A callback captures only `this` and an index, so it needs no allocation.
-  std::vector<Request> requests_;
-  std::vector<size_t> free_indexes_;
+  SlotPool<Request> requests_;  // At the device.
   uint64_t request_byte_count_ = 0;
   MonotonicTime last_request_time_;
 

@@ -64,14 +64,14 @@ void ReadPath::Start(PendingRead read) {
   read.failed_mask = read.excluded_mask;
   if (read.excluded_mask != 0) read.error = absl::AbortedError("the source of the repair is not in sync");
   const uint64_t read_id = next_read_id_++;
-  reads_.emplace_hint(reads_.end(), read_id, std::make_unique<PendingRead>(std::move(read)));
+  reads_.Append(read_id, std::make_unique<PendingRead>(std::move(read)));
   if (unsent_read_ids_.empty() && Dispatch(read_id)) return;
   if (unsent_read_ids_.empty() || !AcceptsAnyReplica(*unsent_read_ids_.rbegin())) context_.clock.WakeNow();
   unsent_read_ids_.insert(read_id);
 }
 
 bool ReadPath::Dispatch(uint64_t read_id) {
-  PendingRead& read = *reads_.at(read_id);
+  PendingRead& read = *reads_.Find(read_id);
   if (read.is_retry && !context_.clock.CheckDeadline(read.start_time)) return false;
   if (Replica* replica = router_.SelectReplica(read.header, read.failed_mask)) {
     SendAttempt(read_id, read, *replica);
@@ -112,14 +112,14 @@ void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica
     if (attempt.needs_write_back || write_path_.GetCompletedSequence() < context_.writes.barrier_sequence())
       attempt.capture = write_path_.StartCapture(read.header.range(), replica.mask());
   }
+  context_.clock.WakeUnlessAnswered(read.send_time +
+                                    (read.is_urgent ? kUrgentHedgeDelay : router_.GetHedgeDelay()));
   replica.link.Send(read.header, {}, [this, attempt = std::move(attempt)](const FrameHeader&, Frame reply) {
     const bool is_disconnected = IsDisconnected(reply);
     HandleReply(attempt, std::move(reply));
     // A disconnection can occur inside another component, so its retries wait for Advance.
     if (!is_disconnected && !unsent_read_ids_.empty()) DispatchUnsentReads();
   });
-  context_.clock.WakeUnlessAnswered(read.send_time +
-                                    (read.is_urgent ? kUrgentHedgeDelay : router_.GetHedgeDelay()));
 }
 
 void ReadPath::Advance() {
@@ -150,8 +150,8 @@ void ReadPath::Advance() {
 
 void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
   Replica& replica = *attempt.replica;
-  const auto entry = reads_.find(attempt.read_id);
-  const bool is_awaited = entry != reads_.end() && entry->second->awaited_write_count == 0;
+  PendingRead* const match = reads_.Find(attempt.read_id);
+  const bool is_awaited = match != nullptr && match->awaited_write_count == 0;
   if (!IsDisconnected(reply)) {
     // An error counts as a slow read, which steers later reads to the other replica.
     const MonotonicTime current_time = context_.clock.GetTime();
@@ -159,7 +159,7 @@ void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
                                      is_awaited && IsSuccessful(reply), current_time);
   }
   if (!is_awaited) return;
-  PendingRead& read = *entry->second;
+  PendingRead& read = *match;
   read.outstanding_mask &= ~replica.mask();
   if (IsSuccessful(reply) && replica.IsInSync()) {
     if (read.header.type == FrameType::kRead) return HoldReply(attempt, read, std::move(reply.payload));
@@ -216,9 +216,9 @@ void ReadPath::HoldReply(const Attempt& attempt, PendingRead& read, Buffer data)
 }
 
 void ReadPath::HandleAwaitedWrite(uint64_t read_id, const absl::Status& status) {
-  const auto entry = reads_.find(read_id);
-  if (entry == reads_.end()) return;
-  PendingRead& read = *entry->second;
+  PendingRead* const match = reads_.Find(read_id);
+  if (match == nullptr) return;
+  PendingRead& read = *match;
   // Data that came from a replica cannot contain a refused write.
   if (!IsRefusal(status) || read.source_mask == 0) read.error.Update(status);
   if (--read.awaited_write_count == 0) ReleaseReply(read_id, read);
@@ -241,7 +241,7 @@ void ReadPath::SplitRead(uint64_t read_id, uint64_t offset) {
     absl::Status status;
     int remaining_count = 2;
   };
-  const auto parts = std::make_shared<Parts>(Parts{std::move(reads_.extract(read_id).mapped())});
+  const auto parts = std::make_shared<Parts>(Parts{reads_.Extract(read_id)});
   const PendingRead& whole = *parts->whole;
   const std::array bounds = {whole.header.offset, offset, whole.header.range().end()};
   for (const size_t index : {0, 1}) {
@@ -268,7 +268,7 @@ void ReadPath::SplitRead(uint64_t read_id, uint64_t offset) {
 
 void ReadPath::Restart(uint64_t read_id, Duration delay) {
   CountRareBranch("mirror.read_restarted");
-  PendingRead read = std::move(*reads_.extract(read_id).mapped());
+  PendingRead read = std::move(*reads_.Extract(read_id));
   Start({.header = read.header,
          .arrival_time = read.arrival_time,
          .callback = std::move(read.callback),
@@ -279,7 +279,7 @@ void ReadPath::Restart(uint64_t read_id, Duration delay) {
 }
 
 void ReadPath::Complete(uint64_t read_id, absl::StatusOr<BufferList> result) {
-  reads_.extract(read_id).mapped()->callback(std::move(result));
+  reads_.Extract(read_id)->callback(std::move(result));
 }
 
 void ReadPath::InvalidateReads(ByteRange range) {
@@ -289,7 +289,7 @@ void ReadPath::InvalidateReads(ByteRange range) {
 
 void ReadPath::FailReads(const absl::Status& error) {
   unsent_read_ids_.clear();
-  while (!reads_.empty()) Complete(reads_.begin()->first, error);
+  while (!reads_.empty()) Complete(reads_.front().first, error);
 }
 
 }  // namespace sidewinder

@@ -3,7 +3,7 @@
 #include <memory>
 #include <set>
 
-#include "absl/container/btree_map.h"
+#include "base/sequence_map.h"
 #include "mirror/io/read_router.h"
 #include "mirror/io/write_path.h"
 
@@ -70,7 +70,7 @@ class ReadPath {
   // Stops at the first waiting read that accepts any replica, so its cost does not grow with the backlog.
   void DispatchUnsentReads();
   bool AcceptsAnyReplica(uint64_t read_id) const {
-    const PendingRead& read = *reads_.at(read_id);
+    const PendingRead& read = *reads_.Find(read_id);
     return read.failed_mask == 0 && read.start_time <= context_.clock.GetTime();
   }
   void SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica);
@@ -89,7 +89,7 @@ class ReadPath {
   MirrorContext& context_;
   WritePath& write_path_;
   ReadRouter router_;
-  absl::btree_map<uint64_t, std::unique_ptr<PendingRead>> reads_;
+  SequenceMap<PendingRead> reads_;
   std::set<uint64_t> unsent_read_ids_;
   uint64_t next_read_id_ = 0;
 };

@@ -27,38 +27,38 @@ bool RequestChannel::HasCredit(const FrameHeader& header) const {
 }
 
 void RequestChannel::Send(FrameHeader header, Buffer payload, ReplyCallback callback) {
-  Request request{header, std::move(payload), std::move(callback), clock_.GetTime()};
+  std::unique_ptr<Request> request(
+      new Request{header, std::move(payload), std::move(callback), clock_.GetTime()});
   if (HasCredit(header)) return Transmit(std::move(request));
   queues_[GetQueueIndex(header)].unsent.push_back(std::move(request));
 }
 
-void RequestChannel::Transmit(Request request) {
-  const size_t queue_index = GetQueueIndex(request.header);
+void RequestChannel::Transmit(std::unique_ptr<Request> request) {
+  const size_t queue_index = GetQueueIndex(request->header);
   const uint64_t key = next_key_ + queue_index;
   next_key_ += kCreditClassCount;
-  request.header.request_id = static_cast<uint32_t>(key);
-  credits_.Acquire(request.header);
-  channel_.Send(request.header, std::move(request.payload));
-  auto& sent = queues_[queue_index].sent;
-  sent.emplace_hint(sent.end(), key, std::make_unique<Request>(std::move(request)));
+  request->header.request_id = static_cast<uint32_t>(key);
+  credits_.Acquire(request->header);
+  channel_.Send(request->header, std::move(request->payload));
+  queues_[queue_index].sent.Append(key, std::move(request));
 }
 
 MonotonicTime RequestChannel::GetOldestSendTime(CreditClass credit_class) const {
   const auto& sent = queues_[static_cast<size_t>(credit_class)].sent;
-  return sent.empty() ? MonotonicTime::max() : sent.begin()->second->send_time;
+  return sent.empty() ? MonotonicTime::max() : sent.front().second->send_time;
 }
 
 void RequestChannel::HandleFrame(Frame reply) {
   const uint64_t key = next_key_ - static_cast<uint32_t>(next_key_ - reply.header.request_id);
   RequestQueue& queue = queues_[key % kCreditClassCount];
-  const auto entry = queue.sent.find(key);
-  if (entry == queue.sent.end() || !IsValidReply(entry->second->header, reply)) {
+  if (const Request* match = queue.sent.Find(key); match == nullptr || !IsValidReply(match->header, reply))
+      [[unlikely]] {
     return owner_.Disconnect(absl::InvalidArgumentError(
         fmt::format("reply with request_id={} matches no request", reply.header.request_id)));
   }
-  const std::unique_ptr<Request> request = std::move(queue.sent.extract(entry).mapped());
+  const std::unique_ptr<Request> request = queue.sent.Extract(key);
   credits_.Release(request->header);
-  while (!queue.unsent.empty() && credits_.CanAcquire(queue.unsent.front().header)) {
+  while (!queue.unsent.empty() && credits_.CanAcquire(queue.unsent.front()->header)) {
     Transmit(std::move(queue.unsent.front()));
     queue.unsent.pop_front();
   }
@@ -74,7 +74,7 @@ void RequestChannel::FailRequests() {
   };
   for (RequestQueue& queue : queues_) {
     for (auto& [key, request] : queue.sent) fail_request(*request);
-    for (Request& request : queue.unsent) fail_request(request);
+    for (const auto& request : queue.unsent) fail_request(*request);
   }
 }
 

@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "absl/container/btree_map.h"
+#include "base/sequence_map.h"
 #include "mirror/detection/running_clock.h"
 #include "protocol/credits.h"
 #include "protocol/frame_channel.h"
@@ -53,11 +53,11 @@ class RequestChannel final : private FrameChannel::Handler {
     MonotonicTime send_time;
   };
   struct RequestQueue {
-    absl::btree_map<uint64_t, std::unique_ptr<Request>> sent;
-    std::list<Request> unsent;
+    SequenceMap<Request> sent;
+    std::list<std::unique_ptr<Request>> unsent;
   };
 
-  void Transmit(Request request);
+  void Transmit(std::unique_ptr<Request> request);
   void HandleFrame(Frame reply) override;
   void HandleClose(absl::Status reason) override;
 

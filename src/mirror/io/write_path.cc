@@ -41,17 +41,15 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
   // A write that takes the place of a reconciliation or a copy leaves a difference even if it is refused.
   const bool replaces_repair =
       reconciles_blocks || (recipient_mask & ~context_.replicas.GetRequiredMask()) != 0;
-  pending_ranges_.AddRange(range, sequence);
-  pending_writes_.emplace_hint(pending_writes_.end(), sequence,
-                               std::make_unique<PendingWrite>(PendingWrite{
-                                   .sequence = sequence,
-                                   .range = range,
-                                   .data = std::move(data),
-                                   .submit_time = context_.clock.GetTime(),
-                                   .arrival_time = arrival_time,
-                                   .unanswered_mask = recipient_mask,
-                                   .unrefused_mask = replaces_repair ? kAllReplicasMask : recipient_mask,
-                                   .callback = std::move(callback)}));
+  pending_writes_.Append(sequence, std::make_unique<PendingWrite>(PendingWrite{
+                                       .sequence = sequence,
+                                       .range = range,
+                                       .data = std::move(data),
+                                       .submit_time = context_.clock.GetTime(),
+                                       .arrival_time = arrival_time,
+                                       .unanswered_mask = recipient_mask,
+                                       .unrefused_mask = replaces_repair ? kAllReplicasMask : recipient_mask,
+                                       .callback = std::move(callback)}));
   context_.clock.WakeUnlessAnswered(context_.clock.GetTime() + ReplicaLink::kOverdueAge);
 }
 
@@ -96,8 +94,8 @@ void WritePath::ResendWrites(Replica& replica) {
 }
 
 void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const Frame& reply) {
-  const auto entry = pending_writes_.find(request.sequence);
-  const bool is_trailing = entry == pending_writes_.end();
+  PendingWrite* const match = pending_writes_.Find(request.sequence);
+  const bool is_trailing = match == nullptr;
   if (is_trailing) {
     replica.difference.RemoveTrailingWrite();
     if (replica.difference.trailing_write_count() == 0 && replica.IsRequired()) context_.clock.WakeNow();
@@ -111,7 +109,7 @@ void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const 
   if (!held_writes_.empty()) context_.clock.WakeNow();
   if (is_trailing || IsDisconnected(reply)) return;
 
-  PendingWrite& write = *entry->second;
+  PendingWrite& write = *match;
   write.unanswered_mask &= ~replica.mask();
   if (!IsSuccessful(reply)) {
     replica.RecordWriteFailure();
@@ -156,9 +154,9 @@ void WritePath::CompleteIfAnswered(PendingWrite& write) {
 }
 
 void WritePath::Complete(PendingWrite& write, const absl::Status& status) {
-  pacer_.RecordSourceReply(write.submit_time, pending_writes_.begin()->second->submit_time);
-  const WriteMap::node_type owner = pending_writes_.extract(write.sequence);
-  pending_ranges_.RemoveRange(write.range, write.sequence);
+  pacer_.RecordSourceReply(write.submit_time, pending_writes_.front().second->submit_time);
+  const std::unique_ptr<PendingWrite> owner = pending_writes_.Extract(write.sequence);
+  if (write.sequence <= indexed_sequence_) pending_ranges_.RemoveRange(write.range, write.sequence);
   for (Replica* replica : context_.replicas.Select(write.unanswered_mask))
     replica->difference.AddTrailingWrite();
   write.callback(status);
@@ -184,14 +182,14 @@ void WritePath::Advance() {
   if (!std::exchange(needs_completion_pass_, false)) return;
   // A completion invalidates the iterators.
   for (auto entry = pending_writes_.begin(); entry != pending_writes_.end();) {
-    const uint64_t sequence = entry->first;
-    CompleteIfAnswered(*entry->second);
-    entry = pending_writes_.upper_bound(sequence);
+    const uint64_t sequence = (*entry).first;
+    CompleteIfAnswered(*(*entry).second);
+    entry = pending_writes_.FindAfter(sequence);
   }
 }
 
 void WritePath::FailWrites(const absl::Status& error) {
-  while (!pending_writes_.empty()) Complete(*pending_writes_.begin()->second, error);
+  while (!pending_writes_.empty()) Complete(*pending_writes_.front().second, error);
   for (HeldWrite& write : std::exchange(held_writes_, {})) write.callback(error);
 }
 
@@ -208,13 +206,19 @@ std::shared_ptr<WriteCapture> WritePath::StartCapture(ByteRange range, ReplicaMa
 
 absl::InlinedVector<PendingWrite*, 4> WritePath::FindOverlappingWrites(ByteRange range) {
   absl::InlinedVector<PendingWrite*, 4> writes;
+  if (pending_writes_.empty()) return writes;
+  for (auto entry = pending_writes_.FindAfter(indexed_sequence_); entry != pending_writes_.end(); ++entry) {
+    const auto& [sequence, write] = *entry;
+    pending_ranges_.AddRange(write->range, sequence);
+    indexed_sequence_ = sequence;
+  }
   for (const uint64_t sequence : pending_ranges_.FindOverlaps(range))
-    writes.push_back(pending_writes_.at(sequence).get());
+    writes.push_back(pending_writes_.Find(sequence));
   return writes;
 }
 
 uint64_t WritePath::GetCompletedSequence() const {
-  return pending_writes_.empty() ? context_.writes.last_sequence() : pending_writes_.begin()->first - 1;
+  return pending_writes_.empty() ? context_.writes.last_sequence() : pending_writes_.front().first - 1;
 }
 
 }  // namespace sidewinder

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "absl/container/btree_map.h"
+#include "base/sequence_map.h"
 #include "mirror/io/range_index.h"
 #include "mirror/io/write_capture.h"
 #include "mirror/mirror_context.h"
@@ -37,9 +37,6 @@ FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequen
 // it. A write fails only if it fails on every in-sync replica; otherwise it waits for an ejection.
 class WritePath {
  public:
-  // By sequence. A B-tree, since the cache misses of std::map slow down a volume with a backlog.
-  using WriteMap = absl::btree_map<uint64_t, std::unique_ptr<PendingWrite>>;
-
   explicit WritePath(MirrorContext& context) : context_(context) {}
 
   // `range` must fit in one frame. Empty `data` means zeroes.
@@ -63,7 +60,7 @@ class WritePath {
 
   // In submission order. The pointers are valid until a write completes.
   absl::InlinedVector<PendingWrite*, 4> FindOverlappingWrites(ByteRange range);
-  const WriteMap& pending_writes() const { return pending_writes_; }
+  const SequenceMap<PendingWrite>& pending_writes() const { return pending_writes_; }
   // Every write up to the returned sequence has completed.
   uint64_t GetCompletedSequence() const;
 
@@ -85,8 +82,10 @@ class WritePath {
   MirrorContext& context_;
   WritePacer pacer_{context_};
   std::list<HeldWrite> held_writes_;
-  WriteMap pending_writes_;
+  SequenceMap<PendingWrite> pending_writes_;
+  // The pending writes up to `indexed_sequence_`. A query adds the later ones, so most writes never enter it.
   RangeIndex pending_ranges_;
+  uint64_t indexed_sequence_ = 0;
   std::vector<std::weak_ptr<WriteCapture>> captures_;
   bool needs_completion_pass_ = false;
 };
