@@ -112,3 +112,27 @@ wait only if the survivor lags too. A survivor's lag now also postpones a stall,
 That uses the survivor's lag of the last second only: with the peak of 4 s, two pauses of a survivor delayed an ejection past 2 s (seed 3926).
 A write that has been queued for 1.9 s counts as a backlog: the last few writes of a draining volume had ejected 1 to 69 replicas per run.
 Write-back counted only for the suspect made the capacity evidence flicker on a slow link (ejection after 6 s instead of 1.7 s), so it counts on both sides.
+
+## Real throttles, and two stable collapses
+
+Real disk caps ejected 26 replicas in three runs, and the burst at a constant 300 ms collapsed in two of four. A trace of every device operation showed what
+the simulated disk lacked. Linux throttles in periods of 100 ms, separately for reads and writes. Below its cap a disk answers in 1 ms, and above it in batches, out of order.
+
+| Cause | Change | Effect by itself |
+| --- | --- | --- |
+| Throughput per busy second, and one batch of probes, measured the peer's burst allowance. | `CapacityProbe` must sustain the rate for 700 ms. Busy time is no evidence any more. | Caps of 100 and 50 MiB/s: 15 of 15 busy volumes ejected before, none after. |
+| A step to a long latency directly after a saturation was a queue for ever. A drain measured one kind of operation, and the others kept the congestion alive. | 250 ms without a completion end the congestion. | Simulated backlog after 8 s: 6.6 s and rising before, 0.2 s after. |
+
+Four more changes were measured only together. The quiet volumes' p99 fell from 705–881 to 340–470 ms at 80 MiB/s, and from 931–1,678 to 319–474 ms at 500 IOPS.
+
+- A lone fast read no longer ends a congestion of writes. That had opened the window fourfold about every 5 s.
+- A late operation returns less than its size to the window. A batch had returned the whole queue, so nothing shortened it.
+- Progress probes wait 125 ms on a congested disk. At 500 IOPS they had been about 40% of its durable writes.
+- A small request of a volume that has skipped its turn starts at once.
+
+The first version of the second row kept the window's growth during the silence. After a freeze of a saturated disk, a quiet stream then waited 4.9 s.
+The first sustained probe began with 37 ms of the required rate. On an equally capped peer, those 60 durable writes completed as one batch after
+600 ms of silence, and 22 replicas were ejected. It now begins with what the base latency calls for, and spares a congested peer.
+
+A wrong guess: the store sizes its write-back by its outstanding writes, which fall when writes wait for write-back. Sizing it by the device's queue depth
+changed nothing on disks of 4 and 16 GB, and was removed.

@@ -30,6 +30,7 @@ struct SlowFault {
 struct LimitFault {
   uint64_t operations_per_second = 0;
   uint64_t bytes_per_second = 0;
+  Duration burst_allowance{};  // Up to this much unused time serves later operations at once.
   std::shared_ptr<std::atomic<MonotonicTime>> queue_end_time = std::make_shared<std::atomic<MonotonicTime>>();
 };
 

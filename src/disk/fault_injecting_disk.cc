@@ -74,7 +74,7 @@ struct EffectSampler {
     MonotonicTime queue_end_time = fault.queue_end_time->load();
     MonotonicTime release_time;
     do {
-      release_time = std::max(queue_end_time, current_time) + service_time;
+      release_time = std::max(queue_end_time, current_time - fault.burst_allowance) + service_time;
     } while (!fault.queue_end_time->compare_exchange_weak(queue_end_time, release_time));
     return {.release_time = release_time};
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "proto/data.pb.h"
+#include "replica/capacity_probe.h"
 #include "replica/disk_group.h"
 #include "replica/monitored_disk.h"
 
@@ -17,8 +18,7 @@ class CapacityMeter {
     (is_write ? load_.write_requests : load_.read_requests).AddOperation(byte_count, loop_.GetTime());
   }
 
-  // A lightly loaded device with a long latency shows little of its capacity. This sends it, at a bounded
-  // rate, as many concurrent probes as can show `required_capacity`.
+  // A lightly loaded device shows little of its capacity. This starts a CapacityProbe, at a bounded rate.
   void ProbeCapacity(const Throughput& required_capacity);
   // Serves FrameType::kProbeWrite. May run `callback` inside the call.
   void WriteProbe(uint64_t byte_count, StatusCallback callback);
@@ -27,6 +27,8 @@ class CapacityMeter {
 
  private:
   void RecordCompletion(const DeviceWindow::Operation& operation, const DeviceWindow::Completion& completion);
+  // Per second of busy time. A burst allowance inflates it.
+  Throughput GetBusyThroughput() const;
   Throughput GetMinCapacity() const;
 
   EventLoop& loop_;
@@ -35,9 +37,7 @@ class CapacityMeter {
   DiskLoad& load_;
   const ByteRange probe_area_;
   RateMeter busy_nanoseconds_;
-  MonotonicTime probe_time_;
-  Throughput probe_target_;
-  Throughput probed_capacity_;
+  std::optional<CapacityProbe> probe_;
 };
 
 }  // namespace sidewinder

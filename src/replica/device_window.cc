@@ -22,7 +22,8 @@ constexpr uint64_t kMinParallelCount = 4;
 constexpr double kMaxMinimumFactor = 256;
 // Drains are aligned to multiples of this, because disks behind one controller share a queue.
 constexpr Duration kDrainInterval = 2s;
-constexpr Duration kServerQueueLifetime = 250ms;
+// A queue is gone once it has completed nothing for this time.
+constexpr Duration kQueueLifetime = 250ms;
 
 }  // namespace
 
@@ -56,8 +57,21 @@ double DeviceWindow::GetMinimumFactor(MonotonicTime current_time) const {
 }
 
 bool DeviceWindow::IsCongested(MonotonicTime current_time) const {
-  return busy_start_time_ < saturation_time_ + kDrainInterval ||
-         current_time < shared_queue_.completion_time.load() + kServerQueueLifetime;
+  return busy_start_time_ < saturation_time_ + kDrainInterval || IsSharedQueueMoving(current_time);
+}
+
+bool DeviceWindow::IsSharedQueueMoving(MonotonicTime current_time) const {
+  return current_time < shared_queue_.completion_time.load() + kQueueLifetime;
+}
+
+// After a pause, the next operations lower the base latency again. After a rise of the base latency, only a
+// drain of every kind could raise it, and the window would stay at its minimum until then.
+void DeviceWindow::ForgetQueue(MonotonicTime current_time) {
+  if (!IsCongested(current_time)) return;
+  resume_time_ = busy_start_time_ = current_time;
+  saturation_time_ = {};
+  drain_end_time_ = {};
+  queued_run_length_ = 0;
 }
 
 MonotonicTime DeviceWindow::GetSharedWriteProgressTime() const {
@@ -133,6 +147,7 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
   Completion completion{
       .is_in_order = operation.started_total.operation_count > queue.finished.operation_count,
       .busy_time = current_time - busy_start_time_};
+  if (completion.busy_time >= kQueueLifetime && !IsSharedQueueMoving(current_time)) ForgetQueue(current_time);
   const bool is_draining = current_time < drain_end_time_;
   UpdateBaseLatency(operation, completion.busy_time, current_time);
   if (current_time != completion_times_[0]) completion_times_ = {current_time, completion_times_[0]};
@@ -149,6 +164,8 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
       (&queue == &writes || (writes.GetLength() > 0 && operation.start_time <= writes.wait_start_time));
 
   UpdateCongestion(operation, completion.was_queued, current_time);
+  completion.shows_saturation = completion.was_queued || (latency > queue.GetMaxUnqueuedLatency() &&
+                                                          current_time < saturation_time_ + kQueueLifetime);
   --outstanding_count_;
   busy_start_time_ = current_time;
   if (completion.is_in_order) {
@@ -176,11 +193,9 @@ void DeviceWindow::UpdateCongestion(const Operation& operation, bool was_queued,
   minimum_factor_ = was_queued || outstanding_count_ == 1 || latency < kTargetQueueDelay
                         ? 1
                         : GetMinimumFactor(current_time);
+  if (latency > GetQueue(operation.kind).GetMaxUnqueuedLatency()) delay_time_ = current_time;
+  if (current_time >= delay_time_ + kDrainInterval / 2) saturation_time_ = {};
   if (was_queued && latency > GetQueue(operation.kind).GetTargetLatency()) saturation_time_ = current_time;
-  // A device that is idle and fast without a drain has no queue left.
-  if (operation.is_alone && latency < kMinQueueDelay &&
-      operation.start_time >= drain_sample_time_ + kTargetQueueDelay)
-    saturation_time_ = {};
   if (!HasStandingQueue()) return;
   shared_queue_.start_time = operation.start_time;
   shared_queue_.completion_time = current_time;
@@ -191,8 +206,13 @@ void DeviceWindow::AddCredit(const Operation& operation, MonotonicTime current_t
   Queue& queue = GetQueue(operation.kind);
   const Duration latency = current_time - operation.start_time;
   const bool has_spare_capacity = operation.is_parallel && latency <= queue.GetMaxUnqueuedLatency() &&
-                                  latency > kTargetQueueDelay / 2 && !IsCongested(current_time);
-  const double gain = has_spare_capacity ? kParallelGain : 1;
+                                  latency > kTargetQueueDelay / 2 && !IsCongested(current_time) &&
+                                  operation.start_time >= resume_time_;
+  double gain = has_spare_capacity ? kParallelGain : 1;
+  // A device that completes its whole queue in one batch would otherwise get the same queue again.
+  const Duration known_latency = completion_times_[1] - operation.start_time;
+  if (known_latency > queue.GetTargetLatency() && IsCongested(current_time))
+    gain = ToSeconds(queue.GetTargetLatency()) / ToSeconds(known_latency);
   const double decay = queue.GetCreditDecay(current_time);
   queue.operation_credit = queue.operation_credit * decay + gain;
   queue.byte_credit = queue.byte_credit * decay + gain * operation.byte_count;

@@ -40,6 +40,8 @@ class DeviceWindow {
   struct Completion {
     bool is_in_order = false;  // No later operation of its kind has overtaken it.
     bool was_queued = false;   // It is in order, and took clearly longer than the base latency.
+    // The same, or it was late soon after such an operation: a throttle releases its queue in batches.
+    bool shows_saturation = false;
     // It is in order, and is a durable write or was ahead of the one that has waited since then.
     bool advances_writes = false;
     Duration busy_time{};  // Since the previous completion, or since the device got work.
@@ -64,6 +66,8 @@ class DeviceWindow {
   Duration GetBaseLatency(OperationKind kind) const { return GetQueue(kind).base_latency; }
   // True if the last few operations have all waited in a queue.
   bool HasStandingQueue() const { return queued_run_length_ >= 3; }
+  // True if a long latency is more likely a queue, or a pause with a queue behind it, than base latency.
+  bool IsCongested(MonotonicTime current_time) const;
   // True if the standing queue, its own or a shared one, has moved within a few of its service times.
   bool IsQueueMoving(MonotonicTime current_time) const;
 
@@ -93,8 +97,8 @@ class DeviceWindow {
   uint64_t GetBatchBytes(MonotonicTime current_time) const {
     return current_time == batch_time_ ? batch_byte_count_ : 0;
   }
-  // True if a long latency is more likely a queue, or a pause with a queue behind it, than base latency.
-  bool IsCongested(MonotonicTime current_time) const;
+  bool IsSharedQueueMoving(MonotonicTime current_time) const;
+  void ForgetQueue(MonotonicTime current_time);
   double GetMinimumFactor(MonotonicTime current_time) const;
   bool WasQueued(const Operation& operation, MonotonicTime current_time) const;
   void UpdateCongestion(const Operation& operation, bool was_queued, MonotonicTime current_time);
@@ -112,6 +116,8 @@ class DeviceWindow {
   uint64_t queued_run_length_ = 0;
   double minimum_factor_ = 1;
   MonotonicTime saturation_time_;
+  MonotonicTime resume_time_;  // The end of the last long silence of a congested device.
+  MonotonicTime delay_time_;   // Of the last completion that took clearly longer than the base latency.
   // A standing queue hides the base latency, so it is drained periodically.
   MonotonicTime drain_end_time_;
   MonotonicTime drain_sample_time_;  // Other disks that share the queue have drained by then.

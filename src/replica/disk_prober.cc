@@ -10,6 +10,7 @@ namespace {
 // After this time without a completion the disk is reported as stalled, and probes back off geometrically.
 constexpr Duration kStallDuration = 1s;
 constexpr Duration kSlowProbeInterval = 250ms;
+constexpr Duration kMaxBatchInterval = 125ms;  // Linux and QEMU throttle in periods of 100 ms.
 constexpr uint64_t kMaxOutstandingProbeCount = 1024;
 constexpr uint64_t kPersistentErrorCount = 8;
 constexpr Duration kPersistentErrorDuration = 2s;
@@ -104,6 +105,10 @@ std::optional<MonotonicTime> DiskProber::GetNextProbeTime(const ProbeState& stat
                                                               : std::max(probe_interval_, kSlowProbeInterval);
   // A probe would only join that queue.
   if (disk_.window().IsQueueMoving(loop_.GetTime())) delay = std::max(delay, kSlowProbeInterval);
+  // A throttled device completes its queue in batches, and probes in each gap would take much of its
+  // capacity.
+  if (state.last_probe_time <= activity.wait_start_time && disk_.window().IsCongested(loop_.GetTime()))
+    delay = std::max(delay, kMaxBatchInterval);
   const Duration wait_duration = GetWaitDuration(activity, state.last_probe_time);
   if (wait_duration >= kStallDuration) delay = wait_duration / 2;
   return std::max(activity.wait_start_time, state.last_probe_time) + delay;

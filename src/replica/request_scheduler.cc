@@ -84,9 +84,15 @@ bool RequestScheduler::CanStart(const StreamState& stream, CreditClass credit_cl
   // At each error of the device, the store fails all of its waiting writes at once.
   const bool is_failing = disk_.GetActivity(ProbeKind::kDurableWrite).consecutive_error_count > 0;
   if (request->IsWrite() && !is_failing && has_waiting_write_()) return false;
+  const bool is_only_request = stream.queue.GetLength(credit_class) == 1;
   // While the window is still growing, a lone request must not wait for a second round.
   const DeviceWindow& window = disk_.window();
-  if (stream.started_counts[static_cast<size_t>(credit_class)] == 0 && !window.HasStandingQueue())
+  if (stream.started_counts[static_cast<size_t>(credit_class)] == 0 && !window.HasStandingQueue() &&
+      (is_only_request || !window.IsCongested(loop_.GetTime())))
+    return true;
+  // Nor does a stream that has skipped its turn wait for a window that others have filled.
+  if (is_only_request && !request->IsBackground() &&
+      stream.virtual_time + GetRequestCost(*request) <= virtual_time_ && request->length <= kOperationCost)
     return true;
   return window.IsOpen(request->IsWrite() ? OperationKind::kDurableWrite : OperationKind::kRead,
                        loop_.GetTime());

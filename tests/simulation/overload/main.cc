@@ -91,6 +91,9 @@ int main(int argc, char** argv) {
   app.add_option_function<int>("--seconds",
                                [&](int count) { matrix.base.duration = std::chrono::seconds(count); })
       ->check(CLI::Range(4, 3600));
+  app.add_option_function<unsigned>("--burst-allowance-ms", [&](unsigned count) {
+    matrix.base.burst_allowance = std::chrono::milliseconds(count);
+  });
   app.add_option("--seed", matrix.base.seed);
   app.add_option("--threads", thread_count)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);

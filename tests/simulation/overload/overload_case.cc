@@ -91,9 +91,12 @@ class OverloadRun {
     switch (case_.bottleneck) {
       case Bottleneck::kDiskIops:
         return world_.FindServer(node.name())
-            .SetFault(LimitFault{.operations_per_second = requests_per_second});
+            .SetFault(LimitFault{.operations_per_second = requests_per_second,
+                                 .burst_allowance = case_.burst_allowance});
       case Bottleneck::kDiskBandwidth:
-        return world_.FindServer(node.name()).SetFault(LimitFault{.bytes_per_second = bytes_per_second});
+        return world_.FindServer(node.name())
+            .SetFault(
+                LimitFault{.bytes_per_second = bytes_per_second, .burst_allowance = case_.burst_allowance});
       case Bottleneck::kServerCpu:
       case Bottleneck::kHostCpu:
         return node.loop().SetCpuCost({5us, 500ns, Duration(1s) * kKiB / bytes_per_second});

@@ -24,6 +24,7 @@ struct OverloadCase {
   int disk_count = 1;                      // Of each server. They share its limit.
   std::optional<int> frozen_server_index;  // Freezes half-way through.
   bool starts_unlimited = false;           // The limits are 10 times higher for the first second.
+  Duration burst_allowance{};              // Of a disk limit.
   Duration duration = 8s;
   uint64_t seed = 1;
 };

@@ -17,6 +17,14 @@ TEST(OverloadTest, DiskWithHalfTheIopsStays) {
       {.bottleneck = Bottleneck::kDiskIops, .capacity_percent = 50, .depth = 1024, .write_fraction = 0.65});
 }
 
+// Within its allowance, the peer completes every operation at once.
+TEST(OverloadTest, DiskWithHalfTheBandwidthOfAThrottledPeerStays) {
+  ExpectTargetsMet({.bottleneck = Bottleneck::kDiskBandwidth,
+                    .capacity_percent = 50,
+                    .burst_allowance = 100ms,
+                    .duration = 4s});
+}
+
 TEST(OverloadTest, ServerWithHalfTheCpuStays) {
   ExpectTargetsMet(
       {.bottleneck = Bottleneck::kServerCpu, .capacity_percent = 50, .depth = 400, .duration = 4s});
