@@ -22,8 +22,8 @@ class SimulatedEnvironment::Thread final : public JoinableThread {
   Thread* joiner_ = nullptr;
 };
 
-SimulatedEnvironment::SimulatedEnvironment(SimulatedLoop& loop, const Duration& clock_offset)
-    : loop_(loop), clock_offset_(clock_offset), random_(loop.GenerateRandom()) {}
+SimulatedEnvironment::SimulatedEnvironment(SimulatedLoop& loop)
+    : loop_(loop), random_(loop.GenerateRandom()) {}
 
 SimulatedEnvironment::~SimulatedEnvironment() { SW_CHECK(is_stopped_); }
 

@@ -10,14 +10,15 @@ namespace sidewinder {
 // Runs the threads of blocking code as fibers on `loop`, in virtual time. A thread runs until it blocks.
 class SimulatedEnvironment final : public ExecutionEnvironment {
  public:
-  // The Unix time is the elapsed time plus `clock_offset`. Both references must outlive the environment.
-  SimulatedEnvironment(SimulatedLoop& loop, const Duration& clock_offset);
+  explicit SimulatedEnvironment(SimulatedLoop& loop);
   // Requires a call of Stop.
   ~SimulatedEnvironment() override;
 
   // Calls `function` with this as the calling thread's environment. It may not block before Stop.
   void RunInside(absl::FunctionRef<void()> function);
   void StartDetachedThread(Task task);
+  // The Unix time is the elapsed time plus `offset`.
+  void SetClockOffset(Duration offset) { clock_offset_ = offset; }
 
   // Calls `start(callback)`, and blocks until `callback` gets the result. Returns Cancelled after Stop.
   template <typename Result, typename Start>
@@ -66,7 +67,7 @@ class SimulatedEnvironment final : public ExecutionEnvironment {
   bool WakeWaiter(const std::condition_variable& condition);
 
   SimulatedLoop& loop_;
-  const Duration& clock_offset_;
+  Duration clock_offset_{};
   std::mt19937_64 random_;
   bool is_stopped_ = false;
   MonotonicTime last_skipped_deadline_;

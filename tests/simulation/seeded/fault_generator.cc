@@ -37,6 +37,8 @@ const std::vector<FaultGenerator::FaultKind>& FaultGenerator::ListFaultKinds() {
       {"fault.delay_calls", &FaultGenerator::DelayCalls},
       {"fault.roll_back_state_files", &FaultGenerator::RollBackStateFiles},
       {"fault.restore_etcd", &FaultGenerator::RestoreEtcd},
+      {"fault.roll_back_etcd", &FaultGenerator::RollBackEtcd},
+      {"fault.pause_controller", &FaultGenerator::PauseController},
       {"fault.skew_clock", &FaultGenerator::SkewClock},
       {"fault.lose_host_and_disk", &FaultGenerator::LoseHostAndDisk},
       {"fault.take_over_volume", &FaultGenerator::TakeOverVolume},
@@ -45,6 +47,7 @@ const std::vector<FaultGenerator::FaultKind>& FaultGenerator::ListFaultKinds() {
       {"fault.move_replica", &FaultGenerator::MoveReplica},
       {"fault.drain_server", &FaultGenerator::DrainServer},
       {"fault.resize_volume", &FaultGenerator::ResizeVolume},
+      {"fault.create_or_delete_volume", &FaultGenerator::CreateOrDeleteVolume},
       {"fault.scrub_volume", &FaultGenerator::ScrubVolume},
       {"fault.declare_server_lost", &FaultGenerator::DeclareServerLost},
   };
@@ -95,7 +98,8 @@ void FaultGenerator::TakeSnapshot() {
     return std::ranges::count(enabled_kinds_, inject, &FaultKind::inject) > 0;
   };
   Snapshot& snapshot = snapshots_.emplace_back();
-  if (is_enabled(&FaultGenerator::RestoreEtcd)) snapshot.etcd = world_.controller().etcd();
+  if (is_enabled(&FaultGenerator::RestoreEtcd) || is_enabled(&FaultGenerator::RollBackEtcd))
+    snapshot.etcd = world_.controller().etcd();
   for (SimulatedHost& host : world_.hosts()) snapshot.state_files.emplace(host.name(), host.state_files());
   if (!is_enabled(&FaultGenerator::RollBackDisk) && !is_enabled(&FaultGenerator::LoseHostAndDisk)) return;
   for (SimulatedServer& server : world_.servers()) {
@@ -116,6 +120,12 @@ void FaultGenerator::EndFaults() {
   for (Task& end : pending_ends_) {
     if (end) std::exchange(end, nullptr)();
   }
+}
+
+void FaultGenerator::SuspendFaults(Duration duration) {
+  resume_condition_ = [this, resume_time = loop_.GetTime() + duration] {
+    return loop_.GetTime() >= resume_time;
+  };
 }
 
 void FaultGenerator::Stop() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tests/simulation/seeded/scratch_volume.h"
 #include "tests/simulation/world/world.h"
 
 namespace sidewinder {
@@ -17,6 +18,7 @@ class FaultGenerator {
   void ScheduleImmediateFault();
   // Ends every fault, and injects no more.
   void Stop();
+  ScratchVolume& scratch_volume() { return scratch_volume_; }
   // Empties the caches that hide damage from a scrub. Returns false if no disk is corrupt.
   bool RestartCorruptServer();
 
@@ -44,6 +46,7 @@ class FaultGenerator {
   void InjectFault();
   void TakeSnapshot();
   void EndFaults();
+  void SuspendFaults(Duration duration);
   void ScheduleEnd(Task end) { ScheduleEnd(DrawFaultDuration(), std::move(end)); }
   void ScheduleEnd(Duration delay, Task end);
 
@@ -99,6 +102,8 @@ class FaultGenerator {
   bool DelayCalls();
   bool RollBackStateFiles();
   bool RestoreEtcd();
+  bool RollBackEtcd();
+  bool PauseController();
   bool SkewClock();
 
   // In operator_commands.cc.
@@ -109,6 +114,7 @@ class FaultGenerator {
   bool DrainServer();
   bool ResizeVolume();
   bool ScrubVolume();
+  bool CreateOrDeleteVolume() { return scratch_volume_.ToggleExistence(); }
   bool DeclareServerLost();
   bool LoseServerAndHosts(SimulatedServer& server);
 
@@ -123,6 +129,7 @@ class FaultGenerator {
   bool has_scattered_damage_ = false;  // Other damage is in any area.
   std::vector<Task> pending_ends_;
   std::vector<Snapshot> snapshots_;
+  ScratchVolume scratch_volume_{world_};
   // While set and false, no fault is injected.
   absl::AnyInvocable<bool()> resume_condition_;
 };

@@ -71,6 +71,18 @@ bool CanRollBackStateFiles(World& world) {
          world.impairments().GetRecoveryTime({kNetworkSubject}) != MonotonicTime::max();
 }
 
+bool CanRollBackEtcd(World& world) {
+  const std::string& controller = world.controller().name();
+  const auto is_reporting = [&](const SimulatedNode& node) {
+    return world.impairments().GetRecoveryTime(
+               {controller, node.name(), MakePathSubject(controller, node.name())}) <=
+           world.scheduler().GetTime() - kEtcdEvidencePeriod;
+  };
+  return world.config().control.startup_delay > 0s && !AreMarksNeeded(world) &&
+         std::ranges::all_of(world.servers(), is_reporting) &&
+         std::ranges::all_of(world.hosts(), is_reporting);
+}
+
 bool CanDeclareLost(World& world, const std::string& server) {
   if (AreMarksNeeded(world)) return false;
   if (!HoldsLastCopy(world, server)) return true;

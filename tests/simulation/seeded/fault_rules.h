@@ -20,6 +20,10 @@ bool DoesEtcdExposeCopy(World& world, const std::string& server, uint32_t disk_i
 // reach every server and etcd for this long.
 inline constexpr Duration kStateFileEvidencePeriod = 1500ms;
 bool CanRollBackStateFiles(World& world);
+// Likewise, only the nodes expose an old copy of etcd's data directory. So they can reach the controllers for
+// this long before and after it returns.
+inline constexpr Duration kEtcdEvidencePeriod = 2s;
+bool CanRollBackEtcd(World& world);
 
 // Rule 3. With the state file as the witness, declaring a server lost asserts that the other replicas are in
 // sync. So the operator does it only if that is true. With etcd as the witness that applies only after a

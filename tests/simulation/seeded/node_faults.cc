@@ -88,15 +88,30 @@ bool FaultGenerator::RollBackStateFiles() {
   host.Crash();
   host.state_files() = DrawSnapshot().state_files.at(host.name());
   host.Start();
-  resume_condition_ = [this, resume_time = loop_.GetTime() + kStateFileEvidencePeriod] {
-    return loop_.GetTime() >= resume_time;
-  };
+  SuspendFaults(kStateFileEvidencePeriod);
   return true;
 }
 
 bool FaultGenerator::RestoreEtcd() {
   if (AreMarksNeeded(world_)) return false;
   world_.controller().RestoreEtcd(DrawSnapshot().etcd);
+  return true;
+}
+
+bool FaultGenerator::RollBackEtcd() {
+  if (!CanRollBackEtcd(world_)) return false;
+  // Until a heartbeat has followed it, a lost creation looks like one that failed.
+  if (loop_.GetTime() < scratch_volume_.creation_time() + kEtcdEvidencePeriod) return false;
+  world_.controller().RollBackEtcd(DrawSnapshot().etcd);
+  SuspendFaults(kEtcdEvidencePeriod);
+  return true;
+}
+
+bool FaultGenerator::PauseController() {
+  constexpr Duration kLeaseExpiryDuration = 12s;
+  world_.controller().SetControllerPaused(true);
+  ScheduleEnd(random_.DrawBool(0.2) ? kLeaseExpiryDuration : DrawFaultDuration(),
+              [this] { world_.controller().SetControllerPaused(false); });
   return true;
 }
 

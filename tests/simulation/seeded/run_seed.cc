@@ -47,6 +47,7 @@ WorldConfig DrawWorldConfig(uint64_t seed) {
   // Most simulated resyncs are shorter than the default.
   if (random.DrawBool(0.8)) config.mirror.resync_checkpoint_interval = random.DrawLogDuration(200us, 50ms);
   config.uses_grants = random.DrawBool();
+  config.controller_count = random.DrawElement({1, 2});
   if (random.DrawBool(0.2)) {
     config.control.startup_delay = ControlPolicy{}.startup_delay;
     config.control.registration_delay = ControlPolicy{}.registration_delay;
@@ -98,8 +99,7 @@ void AdministerVolume(World& world, VolumeId volume_id) {
   }
 }
 
-// Ends drains and declarations. If a restore of etcd is overdue, it waits for a replica that no server has,
-// so this declares a server lost that etcd does not know.
+// Ends drains and declarations.
 void AdministerServers(World& world, bool is_restore_overdue) {
   const auto& records = world.controller().etcd().servers;
   for (const SimulatedServer& server : world.servers()) {
@@ -107,10 +107,7 @@ void AdministerServers(World& world, bool is_restore_overdue) {
     if (record.draining() || record.lost() || !record.draining_disk_ids().empty())
       world.admin().DrainServer(server.name(), /*is_cancellation=*/true);
   }
-  if (is_restore_overdue && !world.controller().AreVolumesVerified()) {
-    CountRareBranch("world.restore_needed_operator");
-    world.admin().DeclareServerLost("unregistered", /*allows_data_loss=*/true);
-  }
+  if (is_restore_overdue && !world.controller().AreVolumesVerified()) world.admin().UnblockRestore();
 }
 
 // The controller replaces such a replica even if it is in sync.
@@ -224,10 +221,12 @@ SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_k
     CheckIdleRepair(world, 1);
     wait_for_recovery();
   }
+  faults.scratch_volume().CheckAndDelete();
   CheckFinalState(world);
   const bool is_restore_suspected = world.controller().etcd().cluster.restore_id() != 0 ||
                                     result.branch_counts.contains("mirror.grant_outdated");
-  if (is_restore_suspected && !result.branch_counts.contains("fault.restore_etcd"))
+  if (is_restore_suspected && !result.branch_counts.contains("fault.restore_etcd") &&
+      !result.branch_counts.contains("fault.roll_back_etcd"))
     world.ReportViolation("false restore: etcd was not restored");
 
   result.violation = world.violation();

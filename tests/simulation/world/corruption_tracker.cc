@@ -39,6 +39,7 @@ void CorruptionTracker::RecordJournalHole(const std::string& subject) {
 }
 
 void CorruptionTracker::RecordReply(VolumeId volume_id, const Frame& reply) {
+  if (volume_id > world_.guests().size()) return;
   RangeSet& unrepaired_ranges = volumes_[volume_id].unrepaired_ranges;
   if (reply.header.IsWrite() && reply.header.status == FrameStatus::kOk) {
     UpdateLostSectors(volume_id);

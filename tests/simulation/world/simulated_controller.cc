@@ -7,15 +7,12 @@
 #include "controller/operations/volume_operations.h"
 #include "protocol/messages.h"
 #include "tests/simulation/world/trace.h"
-#include "tests/simulation/world/unsigned_grants.h"
 #include "tests/simulation/world/world.h"
 
 namespace sidewinder {
 namespace {
 
 constexpr Duration kLeaseCheckInterval = 500ms;
-// An operation makes several calls to etcd for each call that it serves.
-constexpr int kEtcdDelayDivisor = 8;
 
 auto GetAssignmentVersion(const pb::VolumeRecord& volume) {
   return std::pair(volume.assignment_sequence(), volume.layout().revision());
@@ -29,29 +26,35 @@ auto GetRecordVersion(const pb::VolumeRecord& volume) {
 }  // namespace
 
 void SimulatedController::CreateProcess() {
-  environment_.emplace(loop(), clock_offset_);
-  etcd_client_.emplace(etcd_, *environment_, [this] { return world_.DrawCallDelay() / kEtcdDelayDivisor; });
-  transport_.emplace(world_, *environment_);
-  environment_->RunInside([this] {
-    controller_.emplace(name(), world_.config().control, *etcd_client_, *transport_,
-                        world_.config().uses_grants ? std::make_unique<UnsignedGrantKeys>() : nullptr);
-  });
-  request_handler_.emplace(
-      *controller_, [](const Identity&, const std::string& reason) { spdlog::debug("refused: {}", reason); });
+  for (int index = 0; index < world_.config().controller_count; ++index)
+    processes_.emplace_back(world_, fmt::format("controller{}", index), etcd_);
+  SetClockOffset(clock_offset_);
   RunPeriodically(kLeaseCheckInterval, [this] { etcd_.AdvanceTime(kLeaseCheckInterval); });
 }
 
 void SimulatedController::DestroyProcess() {
-  environment_->Stop();
-  request_handler_.reset();
-  environment_->RunInside([this] { controller_.reset(); });
-  transport_.reset();
-  etcd_client_.reset();
-  environment_.reset();
+  SetControllerPaused(false);
+  processes_.clear();
+}
+
+ControllerProcess& SimulatedController::DrawProcess() {
+  return processes_[world_.scheduler().random().DrawIndex(processes_.size())];
+}
+
+void SimulatedController::SetClockOffset(Duration offset) {
+  clock_offset_ = offset;
+  if (IsRunning()) processes_.front().environment().SetClockOffset(offset);
+}
+
+void SimulatedController::SetControllerPaused(bool is_paused) {
+  if (!IsRunning() || processes_.front().loop().IsPaused() == is_paused) return;
+  spdlog::info("controller0 is_paused={}", is_paused);
+  world_.impairments().SetImpaired(name(), "paused", is_paused);
+  is_paused ? processes_.front().loop().Pause() : processes_.front().loop().Resume();
 }
 
 void SimulatedController::HandleEtcdChanges(const etcd::WatchResponse& changes) {
-  if (etcd_client_) etcd_client_->QueueChanges(changes);
+  for (ControllerProcess& process : processes_) process.etcd_client().QueueChanges(changes);
   ObserveVolumes();
 }
 
@@ -73,9 +76,10 @@ void SimulatedController::StartOperation(std::string description,
                                          std::function<absl::Status(const ControllerContext&)> operation) {
   if (!IsRunning()) return;
   spdlog::info("{}", description);
-  environment_->StartDetachedThread(
-      [this, description = std::move(description), operation = std::move(operation)] {
-        const absl::Status status = operation(controller_->context());
+  ControllerProcess& process = DrawProcess();
+  process.environment().StartDetachedThread(
+      [&process, description = std::move(description), operation = std::move(operation)] {
+        const absl::Status status = operation(process.context());
         spdlog::info("{}: {}", description, status.ToString());
       });
 }
@@ -100,7 +104,7 @@ void SimulatedController::UpdateVolume(VolumeId volume_id,
   pb::VolumeRecord volume = etcd().volumes.at(volume_id);
   if (!IsRunning() || !IsVerified(volume)) return;
   const auto assignment_version = GetAssignmentVersion(volume);
-  update(volume, environment_->GetUnixTime() / 1ms);
+  update(volume, processes_.front().environment().GetUnixTime() / 1ms);
   StoreVolume(volume);
   if (GetAssignmentVersion(volume) == assignment_version) return;
   StartOperation("deliver the assignments of " + volume.layout().name(),

@@ -1,12 +1,10 @@
 #pragma once
 
-#include "controller/operations/node_requests.h"
-#include "tests/simulation/control_plane/simulated_etcd_client.h"
-#include "tests/simulation/world/simulated_node_transport.h"
+#include "tests/simulation/world/controller_process.h"
 
 namespace sidewinder {
 
-// One machine with the shipped controller and a model of etcd, wired as in RunController.
+// One machine with the controllers and a model of etcd. Each call goes to a random controller.
 class SimulatedController final : public SimulatedNode {
  public:
   static constexpr Duration kHeartbeatInterval = 1s;
@@ -17,10 +15,10 @@ class SimulatedController final : public SimulatedNode {
   ~SimulatedController() override { Crash(); }
 
   const EtcdContent& etcd() const { return etcd_.content(); }
+  bool HasNoticedRestore() const { return etcd().cluster.restore_id() != snapshot_restore_id_; }
   // False from a restore of etcd until the controller has noticed it and verified `volume`.
   bool IsVerified(const pb::VolumeRecord& volume) const {
-    return etcd().cluster.restore_id() != snapshot_restore_id_ &&
-           volume.restore_id() >= etcd().cluster.restore_id();
+    return HasNoticedRestore() && volume.restore_id() >= etcd().cluster.restore_id();
   }
   bool AreVolumesVerified() const {
     return std::ranges::all_of(etcd().volumes,
@@ -32,10 +30,11 @@ class SimulatedController final : public SimulatedNode {
   void ReceiveCall(SimulatedNode& caller, Result (NodeRequestHandler::*method)(const Request&),
                    Request request, std::type_identity_t<Reply<Result>> callback) {
     auto handler = [this, method, request = std::move(request)](Reply<Result> reply) mutable {
-      environment_->StartDetachedThread(
-          [this, method, request = std::move(request), reply = std::move(reply)]() mutable {
-            Result result = std::invoke(method, *request_handler_, request);
-            if (!environment_->is_stopped()) reply(std::move(result));
+      ControllerProcess& process = DrawProcess();
+      process.environment().StartDetachedThread(
+          [&process, method, request = std::move(request), reply = std::move(reply)]() mutable {
+            Result result = std::invoke(method, process.request_handler(), request);
+            if (!process.environment().is_stopped()) reply(std::move(result));
           });
     };
     caller.CallNode<Result>(*this, std::move(handler), std::move(callback));
@@ -48,11 +47,14 @@ class SimulatedController final : public SimulatedNode {
   // Starts a call of proto/admin.proto. The result expires when the call has ended.
   template <typename Result, typename Request>
   std::weak_ptr<const void> StartAdminCall(Result (*function)(const ControllerContext&, const Request&),
-                                           const Request& request) {
+                                           const Request& request,
+                                           const std::function<void()>& handle_success = nullptr) {
     const auto shared_request = std::make_shared<const Request>(request);
     StartOperation(Request::descriptor()->name() + " " + request.ShortDebugString(),
                    [=](const ControllerContext& context) {
-                     return GetResultStatus(function(context, *shared_request));
+                     absl::Status status = GetResultStatus(function(context, *shared_request));
+                     if (status.ok() && handle_success) handle_success();
+                     return status;
                    });
     return shared_request;
   }
@@ -67,8 +69,9 @@ class SimulatedController final : public SimulatedNode {
   void SetServerDraining(const std::string& server, bool is_draining);
   void SetServerLost(const std::string& server);
 
-  // Stands for a change to a controller whose wall clock differs.
-  void SetClockOffset(Duration offset) { clock_offset_ = offset; }
+  // Both affect only the first controller.
+  void SetClockOffset(Duration offset);
+  void SetControllerPaused(bool is_paused);
 
   // Restarts from `snapshot` with a new Raft log, as `etcdutl snapshot restore` does.
   void RestoreEtcd(EtcdContent snapshot);
@@ -85,6 +88,7 @@ class SimulatedController final : public SimulatedNode {
     return result.status();
   }
 
+  ControllerProcess& DrawProcess();
   void UpdateServer(const std::string& server, absl::FunctionRef<void(pb::ServerRecord&)> update);
   void HandleEtcdChanges(const etcd::WatchResponse& changes);
   // Passes what has changed in etcd to the ground truth and the trace.
@@ -95,12 +99,7 @@ class SimulatedController final : public SimulatedNode {
   std::optional<uint64_t> snapshot_restore_id_;  // That of the last restored snapshot.
   std::map<VolumeId, pb::VolumeRecord> observed_volumes_;
 
-  // The process.
-  std::optional<SimulatedEnvironment> environment_;
-  std::optional<SimulatedEtcdClient> etcd_client_;
-  std::optional<SimulatedNodeTransport> transport_;
-  std::optional<Controller> controller_;
-  std::optional<NodeRequestHandler> request_handler_;
+  std::deque<ControllerProcess> processes_;
 };
 
 }  // namespace sidewinder

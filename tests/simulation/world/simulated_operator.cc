@@ -1,5 +1,6 @@
 #include "tests/simulation/world/simulated_operator.h"
 
+#include "base/coverage.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/node_operations.h"
 #include "tests/simulation/world/world.h"
@@ -46,6 +47,17 @@ void SimulatedOperator::DeclareServerLost(const std::string& server, bool allows
   request.set_allow_data_loss(allows_data_loss);
   const auto call = world_.controller().StartAdminCall(sidewinder::DeclareServerLost, request);
   if (allows_data_loss) risky_calls_.push_back(call);
+}
+
+void SimulatedOperator::UnblockRestore() {
+  if (world_.controller().HasNoticedRestore()) {
+    CountRareBranch("world.restore_needed_operator");
+    return DeclareServerLost("unregistered", /*allows_data_loss=*/true);
+  }
+  CountRareBranch("world.restore_declared");
+  world_.controller().StartOperation("declare the restore", [](const ControllerContext& context) {
+    return context.restore_detector.RecordRestore("declared");
+  });
 }
 
 bool SimulatedOperator::IsRunningRiskyCall() const {

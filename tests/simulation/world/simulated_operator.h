@@ -19,6 +19,9 @@ class SimulatedOperator {
   void DetachStandby(VolumeId volume_id);
   void DrainServer(const std::string& server, bool is_cancellation);
   void DeclareServerLost(const std::string& server, bool allows_data_loss);
+  // Declares a restore of etcd that the controllers have missed. Otherwise the restore waits for a replica
+  // that no server has, so this declares a server lost that etcd does not know.
+  void UnblockRestore();
 
   // True while a takeover, a forced detach or a declaration that allows data loss is in progress.
   bool IsRunningRiskyCall() const;

@@ -34,7 +34,11 @@ class World {
   std::deque<SimulatedServer>& servers() { return servers_; }
   std::deque<SimulatedHost>& hosts() { return hosts_; }
   std::deque<Guest>& guests() { return guests_; }
-  Guest& guest(VolumeId volume_id) { return guests_.at(volume_id - 1); }
+  // A volume that was created later has a guest that sends no request.
+  Guest& guest(VolumeId volume_id) {
+    return volume_id <= guests_.size() ? guests_.at(volume_id - 1)
+                                       : idle_guests_.try_emplace(volume_id, *this, volume_id).first->second;
+  }
 
   // Both require that the node exists.
   SimulatedServer& FindServer(const std::string& name);
@@ -111,6 +115,7 @@ class World {
   std::map<VolumeId, std::map<ReplicaId, pb::MembershipRecord>> stored_records_;
   std::vector<MirrorEvent> mirror_events_;
   std::deque<Guest> guests_;
+  std::map<VolumeId, Guest> idle_guests_;
   SimulatedController controller_{*this, "controller"};
   SimulatedOperator admin_{*this};
   std::deque<SimulatedServer> servers_;

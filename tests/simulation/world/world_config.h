@@ -14,6 +14,7 @@ struct WorldConfig {
   int disks_per_server = 1;
   bool uses_grants = false;  // As with TLS, but without signatures.
   int host_count = 2;
+  int controller_count = 1;
   int volume_count = 1;
   uint64_t volume_size = 256 * kMiB;
   uint64_t disk_bytes_per_second = 200 * kMiB;
