@@ -30,13 +30,20 @@ A survivor's lag postponed a stall by up to 5 s, because the suspect's thread mi
 server is silent, and iterations of 4 s have been measured. So a host shares among its volumes when each server last answered with a lag, and the cap of 1.7 s
 applies once the whole server is silent or confirms the stall. With both servers running 60 ms of every 550, the wait fell from 2.1 s to 1.7 s.
 
+## A lagging server with a tenth of the CPU time
+
+Its confirmation grew with its lag, and its bursts of receipts reset the evidence. Capping the first and ignoring the second was wrong by itself: with 15 to 45 busy volumes,
+a server with *half* the CPU time was then ejected in 6 of 45 simulated cases, against 2 at 32a7406. An iteration of 600 ms had left its rate over 400 ms at zero.
+With that period and the lifetime of a report extended by the lag, none was. The same cases showed a probe window that had grown on 4 KiB probes, and then
+queued 2.8 s of 64 KiB probes ahead of the guest's writes.
+
 ## The overload matrix
 
 | Change | Effect by itself |
 | --- | --- |
 | A read's queue cost follows the replica's reply interval | At half the IOPS, hedges fell from 11-12% to 0 under deep reads. At a tenth and twice the capacity, from 24% to 0. |
 | A write that is 500 ms older than the volume's next read goes first (not kept) | Three misses of the busy wait ended, but reads stopped for long enough to be hedged: four misses of goodput. |
-| Reads and writes take turns in the ratio of their backlogs, up to 8 | The three misses ended, with no new one in 48 mixed cases. |
+| Reads and writes take turns in the ratio of their backlogs, up to 8 | The three misses ended, with no new one in 48 mixed cases. With 30 volumes a turn took 1 s, and goodput fell from 0.91 to 0.83, so a turn also ends after 100 ms. |
 | Background requests keep 2 ms at an otherwise idle device (not kept) | A quiet volume's mean during a resync at 850 IOPS fell only from 49-59 ms to 33-42 ms. The window had taken 6-24 ms for a base latency of 1.2 ms, and kept that much queued. |
 
 The benchmark itself caused several of the late ejections on real processes. On a busy machine its CPU limit stopped a server late, so one at "a tenth" delivered

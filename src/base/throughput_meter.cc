@@ -5,8 +5,9 @@
 
 namespace sidewinder {
 
-double RateHistory::GetCurrentRate() const {
-  return std::reduce(sums_.begin(), sums_.begin() + kCurrentPeriod / kInterval) / ToSeconds(kCurrentPeriod);
+double RateHistory::GetCurrentRate(Duration period) const {
+  const int interval_count = std::min<int64_t>(period / kInterval, kIntervalCount);
+  return std::reduce(sums_.begin(), sums_.begin() + interval_count) / ToSeconds(interval_count * kInterval);
 }
 
 double RateHistory::GetPeakRate() const {

@@ -32,8 +32,8 @@ class RateHistory {
   static constexpr int kIntervalCount = 20;
   static constexpr Duration kCurrentPeriod = 4 * kInterval;
 
-  // Both are per second, over kCurrentPeriod and over the two adjacent intervals with the highest sum.
-  double GetCurrentRate() const;
+  // Both are per second, over `period` and over the two adjacent intervals with the highest sum.
+  double GetCurrentRate(Duration period = kCurrentPeriod) const;
   double GetPeakRate() const;
   void AddHistory(const RateHistory& other);
 
@@ -64,9 +64,11 @@ struct RecentThroughput {
 };
 
 struct ThroughputHistory {
-  Throughput GetCurrent() const { return {operations.GetCurrentRate(), bytes.GetCurrentRate()}; }
-  RecentThroughput GetRecent() const {
-    return {GetCurrent(), {operations.GetPeakRate(), bytes.GetPeakRate()}};
+  Throughput GetCurrent(Duration period = RateHistory::kCurrentPeriod) const {
+    return {operations.GetCurrentRate(period), bytes.GetCurrentRate(period)};
+  }
+  RecentThroughput GetRecent(Duration period = RateHistory::kCurrentPeriod) const {
+    return {GetCurrent(period), {operations.GetPeakRate(), bytes.GetPeakRate()}};
   }
   void AddHistory(const ThroughputHistory& other) {
     operations.AddHistory(other.operations);

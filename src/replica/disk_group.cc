@@ -54,7 +54,8 @@ RecentThroughput DiskGroup::GetRequestThroughput(MonotonicTime current_time) con
     requests.AddHistory(member.load.write_requests.GetHistory(current_time));
     requests.operations.AddHistory(member.load.write_back_operations.GetHistory(current_time));
   }
-  return requests.GetRecent();
+  // A lagging thread delivers in bursts, of which the period must cover several.
+  return requests.GetRecent(RateHistory::kCurrentPeriod + 2 * server_lag_.GetLag(current_time));
 }
 
 uint64_t DiskGroup::GetServerBandwidth() const {

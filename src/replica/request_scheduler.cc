@@ -12,8 +12,9 @@ constexpr uint64_t kOperationCost = 64 * kKiB;  // Added to the bytes of each op
 constexpr uint64_t kGuestPartsPerBackgroundPart = 8;
 // A disk whose requests mostly take longer has no time to spare for batching: two rounds must fit into 2 s.
 constexpr Duration kMaxBatchedLatency = 600ms;
-// A stream's reads and writes take turns in the ratio of their backlogs, up to this.
+// A stream's reads and writes take turns in the ratio of their backlogs, within these bounds.
 constexpr uint64_t kMaxTurnLength = 8;
+constexpr Duration kMaxTurnDuration = 100ms;
 // The device window also opens with time.
 constexpr Duration kWindowCheckInterval = 25ms;
 
@@ -109,7 +110,7 @@ std::optional<CreditClass> RequestScheduler::SelectGuestClass(const StreamState&
   const CreditClass other_class =
       stream.last_class == CreditClass::kRead ? CreditClass::kWrite : CreditClass::kRead;
   const bool keeps_turn =
-      stream.turn_length < kMaxTurnLength &&
+      stream.turn_length < kMaxTurnLength && loop_.GetTime() - stream.turn_start_time < kMaxTurnDuration &&
       stream.turn_length * stream.queue.GetLength(other_class) < stream.queue.GetLength(stream.last_class);
   if (keeps_turn && CanStart(stream, stream.last_class)) return stream.last_class;
   for (const CreditClass credit_class : {other_class, stream.last_class}) {
@@ -205,6 +206,7 @@ void RequestScheduler::StartRequest(StreamState& stream, CreditClass credit_clas
     started.background_cost = GetBackgroundCost(request.header);
   } else {
     stream.turn_length = credit_class == stream.last_class ? stream.turn_length + 1 : 1;
+    if (stream.turn_length == 1) stream.turn_start_time = started.start_time;
     stream.last_class = credit_class;
     loop_.RecordClientRequest(stream.last_request_time);
     loop_.RecordQueueDepth(++started_guest_request_count_);

@@ -57,6 +57,7 @@ class RequestScheduler {
     std::array<uint32_t, 3> started_counts{};  // By CreditClass.
     bool is_waiting = false;                   // It is in waiting_streams_.
     CreditClass last_class = CreditClass::kRead;
+    MonotonicTime turn_start_time;
     uint64_t turn_length = 0;  // Consecutive requests of `last_class`.
     MonotonicTime last_request_time;
   };

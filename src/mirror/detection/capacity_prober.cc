@@ -100,6 +100,9 @@ void CapacityProber::SendProbes(const Replica& suspect, Replica& peer) {
     return;
   const RecentThroughput& requests = suspect.health.load().sample().server_requests;
   const uint64_t probe_size = GetProbeSize(requests.peak);
+  // The window holds no more bytes than it has been shown to.
+  if (const uint64_t last_size = std::exchange(run_->probe_size, probe_size); last_size < probe_size)
+    run_->window = std::max(run_->window * last_size / probe_size, 1.0);
   const double min_rate = std::min(kMinSuspectThroughput.operations_per_second,
                                    kMinSuspectThroughput.bytes_per_second / probe_size);
   const double suspect_rate = std::max(

@@ -22,6 +22,7 @@ class CapacityProber {
     MonotonicTime start_time;
     MonotonicTime next_send_time;
     double window = 1;  // In probes. Doubles with each round trip that has no queue.
+    uint64_t probe_size = 0;
     uint64_t success_count = 0;
   };
 

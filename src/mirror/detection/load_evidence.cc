@@ -17,7 +17,7 @@ bool IsServerLoaded(const LoadSample& sample) {
 }  // namespace
 
 bool LoadSample::IsCurrent(MonotonicTime current_time) const {
-  return std::chrono::abs(current_time - time) <= kLoadSampleLifetime;
+  return std::chrono::abs(current_time - time) <= kLoadSampleLifetime + server_lag;
 }
 
 std::optional<Throughput> GetRequiredPeerCapacity(const LoadSample& sample) {
@@ -50,24 +50,22 @@ void LoadEvidence::RecordSample(const LoadSample& sample) {
   if (sample.max_device_capacity || IsServerLoaded(sample)) congestion_time_ = sample.time;
 }
 
-void LoadEvidence::RecordHostMeasurements(MonotonicTime wait_start, Duration server_lag,
-                                          MonotonicTime current_time) {
+void LoadEvidence::RecordHostMeasurements(MonotonicTime wait_start, MonotonicTime current_time) {
   sample_.volume_writes = writes_.GetHistory(current_time).GetCurrent();
   // Receipts are requested only for late writes.
   sample_.has_path_backlog = wait_start < current_time - kLoadReportAge - kLoadReportInterval &&
-                             (receipt_time_ < current_time - kHealthyPause || server_lag > 0s);
+                             (receipt_time_ < current_time - kHealthyPause || sample_.server_lag > 0s);
 }
 
-void LoadEvidence::RecordComparison(ReplicaMask faster_mask, Duration server_lag,
-                                    MonotonicTime current_time) {
+void LoadEvidence::RecordComparison(ReplicaMask faster_mask, MonotonicTime current_time) {
   const Duration confirmation =
-      std::min(kCapacityConfirmation + kSilentLagRoundCount * server_lag, kMaxCapacityConfirmation);
+      std::min(kCapacityConfirmation + kSilentLagRoundCount * sample_.server_lag, kMaxCapacityConfirmation);
   capacity_lack_.AddSample(faster_mask != 0, confirmation + kLoadSampleLifetime, current_time);
   capacity_lack_end_time_ = capacity_lack_.GetExpiryTime(confirmation);
   if (faster_mask != 0) faster_mask_ = faster_mask;
 
   const bool is_path_saturated = !kMinServerCapacity.Exceeds(sample_.server_requests.current) &&
-                                 sample_.time - GetQueueEndTime() <= kMaxReportGap;
+                                 sample_.time - GetQueueEndTime() <= kMaxReportGap + sample_.server_lag;
   const bool is_saturated =
       sample_.IsCurrent(current_time) && (sample_.max_device_capacity || is_path_saturated);
   overload_.AddSample(is_saturated && faster_mask == 0, 2 * kCapacityConfirmation, current_time);

@@ -17,6 +17,7 @@ struct LoadSample {
   bool IsCurrent(MonotonicTime current_time) const;
 
   MonotonicTime time;
+  Duration server_lag{};  // It delays the next report too.
   Duration write_service_time{};
   std::optional<Throughput> max_device_capacity;  // Only of a saturated device.
   Throughput min_device_capacity;
@@ -48,9 +49,9 @@ class LoadEvidence {
   void RecordQueueTime(Duration queue_time) { last_queue_time_ = queue_time; }
   void RecordSample(const LoadSample& sample);
   // These two follow each report of any replica. `wait_start` is when the oldest unanswered write was sent.
-  void RecordHostMeasurements(MonotonicTime wait_start, Duration server_lag, MonotonicTime current_time);
+  void RecordHostMeasurements(MonotonicTime wait_start, MonotonicTime current_time);
   // `faster_mask` has the peers for which LacksCapacity holds.
-  void RecordComparison(ReplicaMask faster_mask, Duration server_lag, MonotonicTime current_time);
+  void RecordComparison(ReplicaMask faster_mask, MonotonicTime current_time);
 
   const LoadSample& sample() const { return sample_; }
   // Returns until when the unanswered writes are known to have waited in a queue that moves.

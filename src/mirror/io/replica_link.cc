@@ -333,6 +333,7 @@ void ReplicaLink::HandleProgressReply(const Frame& reply) {
 
 void ReplicaLink::RecordLoadReport(const pb::LoadReport& report) {
   LoadSample sample{.time = context_.clock.GetTime(),
+                    .server_lag = replica_.health.GetServerLag(context_.clock.GetTime()),
                     .write_service_time = ConvertMicroseconds(report.write_service_microseconds()),
                     .min_device_capacity = DecodeThroughput(report.min_device_capacity()),
                     .server_writes = DecodeRecentThroughput(report.server_writes()),
@@ -341,15 +342,14 @@ void ReplicaLink::RecordLoadReport(const pb::LoadReport& report) {
     sample.max_device_capacity = DecodeThroughput(report.max_device_capacity());
   replica_.health.load().RecordSample(sample);
   for (Replica* replica : context_.replicas.Select())
-    replica->health.load().RecordHostMeasurements(replica->link.GetWriteWaitStart(),
-                                                  replica->health.GetServerLag(sample.time), sample.time);
+    replica->health.load().RecordHostMeasurements(replica->link.GetWriteWaitStart(), sample.time);
   for (Replica* suspect : context_.replicas.Select()) {
     LoadEvidence& load = suspect->health.load();
     const ReplicaMask faster_mask = context_.replicas.GetMask([&](const Replica& peer) {
       return &peer != suspect && peer.IsInSync() && peer.health.load().sample().IsCurrent(sample.time) &&
              LacksCapacity(load.sample(), peer.health.load().sample());
     });
-    load.RecordComparison(faster_mask, suspect->health.GetServerLag(sample.time), sample.time);
+    load.RecordComparison(faster_mask, sample.time);
   }
 }
 

@@ -30,6 +30,18 @@ TEST(OverloadTest, ServerWithHalfTheCpuStays) {
       {.bottleneck = Bottleneck::kServerCpu, .capacity_percent = 50, .depth = 400, .duration = 4s});
 }
 
+// One iteration of its thread takes 600 ms, so the quiet volume's p99 is not checked.
+TEST(OverloadTest, LaggingServerWithHalfTheCpuStays) {
+  ConfigureTrace(spdlog::level::err);
+  for (const size_t depth : {16, 40}) {
+    const OverloadResult result = RunOverloadCase({.bottleneck = Bottleneck::kServerCpu,
+                                                   .capacity_percent = 50,
+                                                   .depth = depth,
+                                                   .busy_volume_count = 45});
+    EXPECT_THAT(result.missed_targets, testing::IsSubsetOf({"quiet p99"})) << result.description;
+  }
+}
+
 TEST(OverloadTest, ServerWithHalfTheLinkSurvivesAFreezeOfItsPeer) {
   ExpectTargetsMet({.bottleneck = Bottleneck::kServerLink,
                     .capacity_percent = 50,
