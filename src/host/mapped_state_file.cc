@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -12,7 +14,9 @@
 
 #include "base/check.h"
 #include "base/status_macros.h"
+#include "base/time.h"
 #include "runtime/file_descriptor.h"
+#include "service/counter_file.h"
 
 namespace sidewinder {
 namespace {
@@ -100,6 +104,16 @@ absl::Status CheckHeader(const std::filesystem::path& path, int descriptor, std:
                                                    : MakeInvalidFileError(path, "is from another boot");
 }
 
+std::filesystem::path GetCounterPath(std::filesystem::path path) {
+  return path.replace_extension(".sequence");
+}
+
+uint64_t CountAllocatedBlocks(const std::filesystem::path& path) {
+  struct stat attributes {};
+  stat(path.c_str(), &attributes);
+  return attributes.st_blocks;
+}
+
 }  // namespace
 
 struct MappedStateFile::Layout {
@@ -113,6 +127,7 @@ absl::StatusOr<std::unique_ptr<MappedStateFile>> MappedStateFile::Create(const s
                                                                          const pb::Assignment& assignment) {
   const FileDescriptor descriptor(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!descriptor.IsOpen()) return MakeFileError(errno, "create", path);
+  EraseCounterFile(GetCounterPath(path));
   // Without the allocation, a store to the mapping would raise SIGBUS once the file system is full.
   const int error_number = posix_fallocate(descriptor.get(), 0, sizeof(Layout));
   auto file =
@@ -140,6 +155,7 @@ absl::StatusOr<std::unique_ptr<MappedStateFile>> MappedStateFile::Open(const std
     return MakeInvalidFileError(path, "has the wrong size");
   auto file = MapFile(path, descriptor.get());
   if (file.ok() && !(*file)->LoadContent()) return MakeInvalidFileError(path, "fails its checksum");
+  if (file.ok() && (*file)->IsCopy()) return MakeInvalidFileError(path, "is a copy");
   return file;
 }
 
@@ -176,8 +192,10 @@ void MappedStateFile::EraseEvents(const std::set<uint64_t>& event_ids) {
   StoreContent();
 }
 
-absl::Status MappedStateFile::RemoveFile() {
-  return unlink(path_.c_str()) == 0 ? absl::OkStatus() : MakeFileError(errno, "remove", path_);
+absl::Status MappedStateFile::RemoveFiles(const std::filesystem::path& path) {
+  if (unlink(path.c_str()) != 0) return MakeFileError(errno, "remove", path);
+  EraseCounterFile(GetCounterPath(path));
+  return absl::OkStatus();
 }
 
 std::optional<pb::MirrorState> MappedStateFile::LoadState() {
@@ -187,13 +205,13 @@ std::optional<pb::MirrorState> MappedStateFile::LoadState() {
 
 void MappedStateFile::StoreState(const pb::MirrorState& state) {
   *content_.mutable_mirror_state() = state;
-  StoreContent();
+  CommitContent();
 }
 
 void MappedStateFile::EraseState() {
   // The state goes first: a state without its marks could accept a rolled-back disk.
   content_.clear_mirror_state();
-  StoreContent();
+  CommitContent();
   EraseMarks();
 }
 
@@ -225,6 +243,32 @@ bool MappedStateFile::LoadContent() {
 void MappedStateFile::StoreContent() {
   const std::string bytes = content_.SerializeAsString();
   layout_.content.StoreBytes(bytes.data(), bytes.size());
+}
+
+// The counter follows the content, so a kill at any point leaves a valid file.
+void MappedStateFile::CommitContent() {
+  const auto store_counter = [this] {
+    const absl::Status status = StoreCounterFile(GetCounterPath(path_), content_.state_sequence());
+    if (!status.ok()) spdlog::error("a restart will need a controller: {}", status.ToString());
+  };
+  if (content_.state_sequence() == 0) {
+    store_counter();
+    // A copy lacks space beyond its end, and a truncation frees it.
+    const FileDescriptor descriptor(open(path_.c_str(), O_RDWR | O_CLOEXEC));
+    fallocate(descriptor.get(), FALLOC_FL_KEEP_SIZE, sizeof(Layout), 16 * kKiB);
+    content_.set_allocated_block_count(CountAllocatedBlocks(path_));
+  }
+  // The monotonic clock orders the files of successive attachments.
+  content_.set_state_sequence(std::max<uint64_t>(content_.state_sequence() + 1,
+                                                 MonotonicTime::clock::now().time_since_epoch() / 1ns));
+  StoreContent();
+  store_counter();
+}
+
+bool MappedStateFile::IsCopy() const {
+  const std::optional<uint64_t> min_sequence = LoadCounterFile(GetCounterPath(path_));
+  return (min_sequence ? content_.state_sequence() < *min_sequence : content_.state_sequence() != 0) ||
+         CountAllocatedBlocks(path_) < content_.allocated_block_count();
 }
 
 void MappedStateFile::EraseMarks() {

@@ -10,7 +10,8 @@
 namespace sidewinder {
 
 // One volume's assignment, mirror state and write marks in a shared file mapping; see docs/state-file.md.
-// Updates are plain memory stores. Destruction keeps the file. Not thread-safe.
+// Updates are plain memory stores, except that a new mirror state also replaces a counter file. Destruction
+// keeps the file. Not thread-safe.
 class MappedStateFile final : public AttachmentStateFile {
  public:
   static constexpr size_t kMaxAssignmentSize = 8 * kKiB;
@@ -20,10 +21,11 @@ class MappedStateFile final : public AttachmentStateFile {
   static absl::StatusOr<std::unique_ptr<MappedStateFile>> Create(const std::filesystem::path& path,
                                                                  std::string_view boot_id,
                                                                  const pb::Assignment& assignment);
-  // Returns DataLoss if the file is invalid (incomplete, corrupt or from another boot), and Unimplemented for
-  // an unknown format version. Does not modify the file.
+  // Returns DataLoss if the file is invalid (incomplete, corrupt, a copy or from another boot), and
+  // Unimplemented for an unknown format version. Does not modify the file.
   static absl::StatusOr<std::unique_ptr<MappedStateFile>> Open(const std::filesystem::path& path,
                                                                std::string_view boot_id);
+  static absl::Status RemoveFiles(const std::filesystem::path& path);
   ~MappedStateFile() override;
 
   const pb::StoredAttachment& content() const override { return content_; }
@@ -33,7 +35,7 @@ class MappedStateFile final : public AttachmentStateFile {
   void StoreSignedGrant(const std::string& signed_grant);
   void StoreEvent(const pb::Event& event);
   void EraseEvents(const std::set<uint64_t>& event_ids);
-  absl::Status RemoveFile();
+  absl::Status RemoveFile() { return RemoveFiles(path_); }
 
   std::optional<pb::MirrorState> LoadState() override;
   void StoreState(const pb::MirrorState& state) override;
@@ -50,6 +52,9 @@ class MappedStateFile final : public AttachmentStateFile {
                                                                   int descriptor);
   bool LoadContent();
   void StoreContent();
+  // Stores the content, and invalidates every earlier copy of the file.
+  void CommitContent();
+  bool IsCopy() const;
   void EraseMarks();
 
   const std::filesystem::path path_;

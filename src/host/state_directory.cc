@@ -41,7 +41,7 @@ absl::StatusOr<std::vector<std::unique_ptr<MappedStateFile>>> StateDirectory::Lo
 
   for (const auto& [path, reason] : invalid_files) {
     spdlog::warn("{}; deleting it", reason);
-    if (unlink(path.c_str()) != 0) return absl::ErrnoToStatus(errno, "cannot delete " + path.string());
+    SW_RETURN_IF_ERROR(MappedStateFile::RemoveFiles(path));
   }
   return files;
 }

@@ -192,7 +192,6 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     }
     if (!detach_callbacks_.empty()) AdvanceDetach();
     if (is_stopped_) return;
-    if (std::exchange(is_state_file_outdated_, false)) AttachWithoutStateFile();
     if (HasFence()) AdvanceReplicas();
     if (recovery_) AdvanceRecovery();
     if (context_.attach.is_serving()) {
@@ -244,14 +243,6 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     ReleaseQueuedRequests(absl::OkStatus());
   }
 
-  void AttachWithoutStateFile() {
-    CountRareBranch("mirror.state_file_outdated");
-    DisconnectReplicas();
-    context_.replicas = {};
-    context_.environment.state_file.EraseState();
-    recovery_.emplace(context_, detector_, membership_);
-  }
-
   void AdvanceResyncs() {
     for (Replica* replica : context_.replicas.Select()) {
       std::optional<Resync>& resync = resyncs_[replica->slot_index];
@@ -282,7 +273,6 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
       detach_record_ = membership_.GetCommittedRecord();
     } else if (recovery_ && recovery_->HasOwnRecord()) {
       // Stopping erases the marks, which may be the only evidence of a rollback.
-      if (!recovery_->AreMarksConfirmed()) return recovery_->RequestConfirmation();
       CountRareBranch("mirror.detach_during_restart");
       detach_record_ = membership_.GetCommittedRecord();
     }
@@ -331,10 +321,6 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   void HandleDivergence(ByteRange range) override { read_path_.InvalidateReads(range); }
 
   void HandleLaterOwner(uint64_t generation) override {
-    if (generation == context_.attach.fence().generation() && recovery_ && recovery_->CanAttachInstead()) {
-      is_state_file_outdated_ = true;
-      return context_.clock.WakeNow();
-    }
     HandleOwnershipLost(fmt::format("a later owner with generation={} has opened the volume", generation));
   }
 
@@ -370,7 +356,6 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   std::optional<MonotonicTime> oldest_queued_arrival_time_;
   // Null once the mirror serves or has stopped. Each early read shares it until that read ends.
   std::shared_ptr<EarlyReadValidator> early_read_validator_ = std::make_shared<EarlyReadValidator>();
-  bool is_state_file_outdated_ = false;
   bool is_stopped_ = false;
   std::optional<std::string> ownership_loss_;
   std::vector<StatusCallback> detach_callbacks_;

@@ -1,8 +1,5 @@
 #include "server/generation_directory.h"
 
-#include <unistd.h>
-
-#include "base/check.h"
 #include "service/counter_file.h"
 #include "spdlog/spdlog.h"
 
@@ -22,13 +19,9 @@ void GenerationDirectory::StoreGeneration(ReplicaId replica_id, uint64_t generat
   spdlog::error(
       "run_directory is not writable, so replica_id={:016x} will need a controller after a restart: {}",
       replica_id, status.ToString());
-  EraseGeneration(replica_id);
 }
 
-void GenerationDirectory::EraseGeneration(ReplicaId replica_id) {
-  const std::filesystem::path path = GetFilePath(replica_id);
-  SW_CHECK_THAT(unlink(path.c_str()) == 0 || !LoadCounterFile(path), "cannot delete " + path.string());
-}
+void GenerationDirectory::EraseGeneration(ReplicaId replica_id) { EraseCounterFile(GetFilePath(replica_id)); }
 
 std::filesystem::path GenerationDirectory::GetFilePath(ReplicaId replica_id) const {
   return directory_ / fmt::format("{:016x}.generation", replica_id);

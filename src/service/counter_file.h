@@ -8,11 +8,13 @@
 // A number in a file that cannot be rolled back. Each store creates a new inode, and the content names that
 // inode and the boot. So a copy is invalid, whether it replaces the file or overwrites it in place.
 //
-// Neither function syncs, so neither blocks on a memory-backed file system.
+// No function syncs, so none blocks on a memory-backed file system.
 namespace sidewinder {
 
-// Atomic against a kill of the process. After a failure, the file holds the previous value.
+// Atomic against a kill of the process. A failure erases the file.
 absl::Status StoreCounterFile(const std::filesystem::path& path, uint64_t value);
+// Aborts if a valid file remains, since its value would become outdated.
+void EraseCounterFile(const std::filesystem::path& path);
 // Returns nothing if the file is missing, corrupt, a copy or from another boot.
 std::optional<uint64_t> LoadCounterFile(const std::filesystem::path& path);
 

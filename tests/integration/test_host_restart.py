@@ -118,11 +118,12 @@ def test_old_state_file_never_serves_stale_replica(start_cluster, tmp_path, late
     write_sector(uri, b"o")
     cluster.run("cluster", "kill", "server0")
     write_sector(uri, b"n")
-    wait_until(lambda: "replica_ejected" in cluster.run("events").stdout, "the ejection is reported")
 
-    cluster.run("cluster", "kill", "host0", "server1")
+    cluster.run("cluster", "kill", "host0", "server1", "controller0")
     replace_run_directory(cluster, tmp_path)
     cluster.run("cluster", "start", "server0", "host0")
+    assert try_read_sector(uri, timeout_ms=5000) is None
+    cluster.run("cluster", "start", "controller0")
     wait_until_listening(uri)
     assert try_read_sector(uri) is None
     cluster.run("cluster", "start", "server1")

@@ -77,7 +77,8 @@ bool IsStrictSuperset(const pb::MembershipRecord& superset, const pb::Membership
                         [&](ReplicaId replica_id) { return IsInSync(superset, replica_id); });
 }
 
-// True if `etcd_record` shows that the state file is an old one.
+// True if `etcd_record` shows that the state file is an old copy. Only a file of an earlier release can be
+// one.
 bool RefutesWitness(const pb::MembershipRecord& etcd_record, const pb::MembershipRecord& witness_record) {
   // A record that was rebuilt after a restore has no version, but its set still contains the true one.
   if (!IsFromOwner(etcd_record))
@@ -112,8 +113,7 @@ void Recovery::Restart(const pb::MirrorState& state) {
   context_.AdoptLayout(state.layout());
   witness_record_ = state.record();
   for (Replica* replica : context_.replicas.Select())
-    replica->expected_mark.Initialize(context_.environment.state_file.LoadMark(replica->id()),
-                                      state.record());
+    replica->expected_mark.Initialize(context_.environment.state_file.LoadMark(replica->id()));
   AdoptMissingMarks(state.record());
   // Replicas may now have other slots, so the record keeps the marks and the slots are emptied.
   *witness_record_->mutable_marks() = context_.replicas.GetMarks(kAllReplicasMask);
@@ -169,7 +169,7 @@ void Recovery::CheckGeneration() {
 }
 
 void Recovery::Advance(std::optional<MonotonicTime> arrival_time) {
-  if (NeedsEtcdRecord()) FetchEtcdRecord();
+  if (!HasDecided()) FetchEtcdRecord();
   if (!HasDecided() && HasFence()) DecideInSyncSet();
   if (HasDecided() && !is_committed_ && PrepareInSyncSet(arrival_time)) CommitInSyncSet();
   if (!is_committed_) CheckGeneration();
@@ -189,7 +189,7 @@ pb::MembershipRecord Recovery::GetHighestRecord() const {
 
 void Recovery::AdoptMissingMarks(const pb::MembershipRecord& record) {
   for (Replica* replica : context_.replicas.Select())
-    replica->expected_mark.Initialize(FindMark(record.marks(), replica->id()).value_or(WriteMark{}), record);
+    replica->expected_mark.Initialize(FindMark(record.marks(), replica->id()).value_or(WriteMark{}));
 }
 
 void Recovery::CheckMarks(const pb::MembershipRecord& record) {
@@ -204,7 +204,7 @@ void Recovery::CheckMarks(const pb::MembershipRecord& record) {
 }
 
 void Recovery::HandleFetchedRecord(const pb::MembershipRecord& record) {
-  if (witness_record_ && NeedsEtcdRecord() && RefutesWitness(record, *witness_record_))
+  if (witness_record_ && !HasDecided() && RefutesWitness(record, *witness_record_))
     return context_.observer.HandleLaterOwner(context_.attach.fence().generation());
   etcd_record_ = record;
 }

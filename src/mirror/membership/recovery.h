@@ -29,23 +29,16 @@ class Recovery {
   // Without a witness, a write would raise the sequence that exposes an unverifiable replica to the next
   // attach.
   bool CanStartRequests() const { return HasDecided() && (witness_record_ || unverifiable_mask_ == 0); }
-  // True if this is a restart that has not yet proposed a record, so that it can be replaced by an attach.
-  bool CanAttachInstead() const { return is_restart_ && !HasDecided(); }
-  // False while the state file may be an old one, whose marks can predate the repair of a rolled-back disk.
-  bool AreMarksConfirmed() const { return etcd_record_.has_value(); }
-  // True if the state file has a committed record of this generation, and so the latest marks. Once they are
-  // confirmed, a detach can hand both to etcd without having served.
+  // True if the state file has a committed record of this generation, and so the latest marks. A detach can
+  // then hand both to etcd without having served.
   bool HasOwnRecord() const {
     return witness_record_ && witness_record_->generation() == context_.attach.fence().generation();
   }
-  // Keeps asking etcd to confirm the state file, even once the in-sync set is decided.
-  void RequestConfirmation() { is_confirmation_requested_ = true; }
   // Sets the wait reason, and which replicas are excluded.
   void AddToStatus(MirrorStatus& status) const;
 
  private:
   bool HasDecided() const { return kept_mask_ != 0; }
-  bool NeedsEtcdRecord() const { return !HasDecided() || (is_confirmation_requested_ && !is_committed_); }
   void Restart(const pb::MirrorState& state);
   void HandleGrant(const pb::Grant& grant);
   void FetchEtcdRecord();
@@ -95,7 +88,6 @@ class Recovery {
   uint64_t initial_write_sequence_ = 0;                 // Precedes this mirror's first write.
   EjectionEvidence evidence_;
   bool is_committed_ = false;
-  bool is_confirmation_requested_ = false;
   std::string wait_reason_ = "waiting for a controller to grant the volume";
 };
 

@@ -15,7 +15,7 @@ class StateFile {
  public:
   virtual ~StateFile() = default;
 
-  // Returns nothing if the file is missing, corrupt or from another boot.
+  // Returns nothing if the file is missing, corrupt, a copy or from another boot.
   virtual std::optional<pb::MirrorState> LoadState() = 0;
   virtual void StoreState(const pb::MirrorState& state) = 0;
   // Removes the state and the marks.

@@ -35,7 +35,7 @@ const std::vector<FaultGenerator::FaultKind>& FaultGenerator::ListFaultKinds() {
       {"fault.reset_connections", &FaultGenerator::ResetConnections},
       {"fault.congest_network", &FaultGenerator::CongestNetwork},
       {"fault.delay_calls", &FaultGenerator::DelayCalls},
-      {"fault.roll_back_state_files", &FaultGenerator::RollBackStateFiles},
+      {"fault.lose_state_files", &FaultGenerator::LoseStateFiles},
       {"fault.restore_etcd", &FaultGenerator::RestoreEtcd},
       {"fault.roll_back_etcd", &FaultGenerator::RollBackEtcd},
       {"fault.pause_controller", &FaultGenerator::PauseController},
@@ -100,7 +100,6 @@ void FaultGenerator::TakeSnapshot() {
   Snapshot& snapshot = snapshots_.emplace_back();
   if (is_enabled(&FaultGenerator::RestoreEtcd) || is_enabled(&FaultGenerator::RollBackEtcd))
     snapshot.etcd = world_.controller().etcd();
-  for (SimulatedHost& host : world_.hosts()) snapshot.state_files.emplace(host.name(), host.state_files());
   if (!is_enabled(&FaultGenerator::RollBackDisk) && !is_enabled(&FaultGenerator::LoseHostAndDisk)) return;
   for (SimulatedServer& server : world_.servers()) {
     snapshot.server_reports[server.name()] = server.GetReport();

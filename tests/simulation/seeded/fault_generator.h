@@ -36,7 +36,6 @@ class FaultGenerator {
   };
   struct Snapshot {
     std::map<std::string, SparseImage> disks;  // By MakeDiskSubject.
-    std::map<std::string, SimulatedHost::StateFiles> state_files;
     std::map<std::string, pb::ServerReport> server_reports;
     EtcdContent etcd;
   };
@@ -100,7 +99,7 @@ class FaultGenerator {
   bool ResetConnections();
   bool CongestNetwork();
   bool DelayCalls();
-  bool RollBackStateFiles();
+  bool LoseStateFiles();
   bool RestoreEtcd();
   bool RollBackEtcd();
   bool PauseController();

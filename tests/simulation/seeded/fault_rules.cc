@@ -64,13 +64,6 @@ bool DoesEtcdExposeCopy(World& world, const std::string& server, uint32_t disk_i
   });
 }
 
-bool CanRollBackStateFiles(World& world) {
-  // A removed device stays unreachable for a while after its fault has ended.
-  return !AreMarksNeeded(world) && world.controller().AreVolumesVerified() &&
-         std::ranges::none_of(world.servers(), &SimulatedServer::HasRemovedDevice) &&
-         world.impairments().GetRecoveryTime({kNetworkSubject}) != MonotonicTime::max();
-}
-
 bool CanRollBackEtcd(World& world) {
   const std::string& controller = world.controller().name();
   const auto is_reporting = [&](const SimulatedNode& node) {

@@ -16,11 +16,7 @@ bool AreMarksNeeded(World& world);
 bool DoesEtcdExposeCopy(World& world, const std::string& server, uint32_t disk_index,
                         const pb::ServerReport& copy_report);
 
-// Rule 2. An old state file is exposed only by a newer fence or record. So a host that restarts from one can
-// reach every server and etcd for this long.
-inline constexpr Duration kStateFileEvidencePeriod = 1500ms;
-bool CanRollBackStateFiles(World& world);
-// Likewise, only the nodes expose an old copy of etcd's data directory. So they can reach the controllers for
+// Rule 2. Only the nodes expose an old copy of etcd's data directory. So they can reach the controllers for
 // this long before and after it returns.
 inline constexpr Duration kEtcdEvidencePeriod = 2s;
 bool CanRollBackEtcd(World& world);

@@ -24,9 +24,7 @@ FaultGenerator::DiskLocation FaultGenerator::GetCorruptDisk() {
     world_.corruption().SetCorruptDisk(
         MakeDiskSubject(corrupt_disk_->server.name(), corrupt_disk_->disk_index));
     world_.corruption().check_evidence = [this] {
-      const bool has_old_state_file = resume_condition_ && !resume_condition_();
-      if (world_.corruption().HasSilentLoss() && AreMarksNeeded(world_) &&
-          (has_old_state_file || !CanExposeLostRecords(world_)))
+      if (world_.corruption().HasSilentLoss() && AreMarksNeeded(world_) && !CanExposeLostRecords(world_))
         world_.AbandonRun();
     };
   }

@@ -81,14 +81,13 @@ bool FaultGenerator::DelayCalls() {
   return true;
 }
 
-bool FaultGenerator::RollBackStateFiles() {
-  if (!CanRollBackStateFiles(world_)) return false;
+// Also stands for copying old files back, since a host deletes those.
+bool FaultGenerator::LoseStateFiles() {
+  if (AreMarksNeeded(world_)) return false;
   SimulatedHost& host = DrawHost();
-  EndFaults();
   host.Crash();
-  host.state_files() = DrawSnapshot().state_files.at(host.name());
+  host.state_files().clear();
   host.Start();
-  SuspendFaults(kStateFileEvidencePeriod);
   return true;
 }
 

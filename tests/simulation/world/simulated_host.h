@@ -14,6 +14,7 @@ class SimulatedHost final : public SimulatedNode {
   ~SimulatedHost() override { Crash(); }
 
   // Change them only while the host is down.
+  // Assigning an old copy simulates a file of an earlier release, which the host cannot recognize as a copy.
   StateFiles& state_files() { return state_files_; }
   LaggingServers& lagging_servers() { return lagging_servers_; }
   // Returns null if the volume is not attached.

@@ -295,10 +295,6 @@ void SimulatedServer::RemoveDevice(uint32_t disk_index) {
   ProbeDisks();
 }
 
-bool SimulatedServer::HasRemovedDevice() const {
-  return std::ranges::any_of(disks_, [](const OpenDisk& disk) { return disk.disk->IsRemoved(); });
-}
-
 void SimulatedServer::FillDisk(uint32_t disk_index) {
   if (!IsRunning() || disks_[disk_index].service->GetDiskId() == 0 ||
       !filled_disk_indexes_.insert(disk_index).second)

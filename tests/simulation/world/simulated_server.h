@@ -46,7 +46,6 @@ class SimulatedServer final : public SimulatedNode {
   // Lasts until defects(disk_index).Clear(). Requires IsRunning().
   void ApplyGrants(const pb::AccessGrantList& list);
   void RemoveDevice(uint32_t disk_index);
-  bool HasRemovedDevice() const;
 
   // Allocates all free space of a mounted disk until ClearDiskFaults or a crash.
   void FillDisk(uint32_t disk_index);

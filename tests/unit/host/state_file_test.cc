@@ -94,6 +94,32 @@ TEST_F(StateFileTest, FileFromAnotherBootOrTruncatedIsInvalid) {
   }
 }
 
+TEST_F(StateFileTest, CopyFromBeforeACommitIsInvalid) {
+  for (const bool is_attached_again : {false, true}) {
+    auto file = CreateFile();
+    for (const uint64_t generation : {1, 2}) file->StoreState(MakeState(generation));
+    const std::string old_content = ReadFile(path).value();
+    if (is_attached_again) {
+      ASSERT_TRUE(file->RemoveFile().ok());
+      file = CreateFile();
+    }
+    file->StoreState(MakeState(3));
+    std::fstream(path) << old_content;  // Without truncation.
+    EXPECT_TRUE(absl::IsDataLoss(MappedStateFile::Open(path, kBootId).status()));
+    ASSERT_TRUE(file->RemoveFile().ok());
+    EXPECT_TRUE(std::filesystem::is_empty(directory));
+  }
+}
+
+TEST_F(StateFileTest, CopyWithOlderMarksIsInvalid) {
+  const auto file = CreateFile();
+  file->StoreState(MakeState(1));
+  const std::string old_content = ReadFile(path).value();
+  file->StoreMark(0, 42, {1, 2});
+  std::ofstream(path) << old_content;
+  EXPECT_TRUE(absl::IsDataLoss(MappedStateFile::Open(path, kBootId).status()));
+}
+
 TEST_F(StateFileTest, CorruptionNeverYieldsAnotherValue) {
   auto file = CreateFile();
   for (const uint64_t generation : {1, 2, 3}) {

@@ -60,6 +60,27 @@ TEST_F(DamageTest, ReadCombinesAndRepairsReplicasWithDifferentDamage) {
   ExpectEqualReplicas();
 }
 
+// Seed 900032765. A rejoin that has started cannot be cancelled, and its source can never reconcile the block.
+TEST_F(DamageTest, InterruptedRejoinEndsAlthoughTheSourceCannotReadAFailedWrite) {
+  EjectServer1();
+  world_.controller().Crash();
+  server1_.ClearFaults();
+  world_.RunFor(20s);
+  server1_.SetFault(FreezeFault{});
+  const Request write = StartWrite();
+  world_.RunFor(world_.config().mirror.stall_timeout - 20ms);
+  server0_.defects(0).AddBadRange({GetDiskOffset(8192), kBlockSize}, OperationFilter::kReads);
+  server1_.defects(0).AddBadRange({GetDiskOffset(8192), kBlockSize}, OperationFilter::kReads);
+  server1_.ClearFaults();
+  for (SimulatedServer* server : {&server0_, &server1_}) server->SetFault(ReadOnlyFault{});
+  const Request failed_write = StartWrite({8192, kBlockSize});
+  world_.RunFor(5s);
+  std::cout << failed_write->status.value_or(absl::UnknownError("")) << GetStatus().ShortDebugString() << "\n";
+  for (SimulatedServer* server : {&server0_, &server1_}) { server->Crash(); server->Start();}
+  world_.controller().Start();
+  WaitUntilSettled();
+}
+
 TEST_F(DamageTest, ScrubRepairsWhatItCanAndNamesTheRest) {
   FlipBit(server0_, 0);
   FlipBit(server0_, 512);

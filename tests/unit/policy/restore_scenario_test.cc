@@ -148,7 +148,10 @@ TEST_F(RestoreScenarioTest, RebuiltSetExposesAnOldStateFile) {
   server1_.ClearFaults();
   host0_.state_files() = old_state_files;
   host0_.Start();
-  EXPECT_TRUE(KeepsWaiting(StartRead(), 5s));
+  const Request read = StartRead();
+  world_.RunFor(5s);
+  EXPECT_TRUE(absl::IsAborted(read->status.value()));
+  EXPECT_TRUE(KeepsWaiting(StartRead(), 5s));  // The controller has attached the volume again.
 }
 
 TEST_F(RestoreScenarioTest, RestartAsksEveryReplicaWhileEtcdHasARebuiltRecord) {
