@@ -29,7 +29,7 @@ PLANTED_BUGS = {
         "mirror/membership/membership.cc", "= proposal_->received_mask = 0;", "= 0;"
     ),
     "tentative_record_outlives_mount": Substitution(
-        "mirror/membership/recovery.cc", "!NamesCurrentMount(record.marks(), replica)", "false"
+        "mirror/membership/recovery.cc", "if (NamesCurrentMount(record.marks(), replica))", "if (true)"
     ),
     "rejoin_without_etcd": Substitution(
         "mirror/membership/membership.cc",

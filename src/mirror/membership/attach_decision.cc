@@ -10,6 +10,8 @@ RecordSummary FindHighestRecord(const AttachEvidence& evidence) {
   };
   observe_record(evidence.etcd_record);
   for (const auto& record : evidence.replica_records) observe_record(record);
+  // A set that was rebuilt after a restore has no version, but still shows that an ejection was committed.
+  if (evidence.etcd_record) highest.member_mask &= ~highest.suspect_mask | evidence.etcd_record->member_mask;
   return highest;
 }
 
@@ -37,7 +39,7 @@ AttachDecision DecideAttach(const AttachEvidence& evidence) {
   const ReplicaMask witness_mask = evidence.witness_record ? evidence.witness_record->member_mask : 0;
   decision.member_mask =
       (highest.member_mask | witness_mask) & evidence.layout_mask & ~decision.inconsistent_mask;
-  decision.suspect_mask = decision.member_mask & ~highest.member_mask;
+  decision.suspect_mask = decision.member_mask & (~highest.member_mask | highest.suspect_mask);
 
   ReplicaMask needed_mask = highest.member_mask;
   // A restore of etcd can remove a replica of the granted set from the layout.

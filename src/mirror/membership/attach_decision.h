@@ -20,6 +20,7 @@ inline constexpr ReplicaMask kUnknownReplicaMask = 1U << kMaxReplicaCount;
 struct RecordSummary {
   std::tuple<uint64_t, uint64_t, uint64_t> version;
   ReplicaMask member_mask = 0;
+  ReplicaMask suspect_mask = 0;  // The members that a lost final record may have ejected.
 };
 
 struct AttachEvidence {
@@ -37,7 +38,8 @@ struct AttachEvidence {
 struct AttachDecision {
   // The replicas that may be in sync. Those that the attach does not keep are ejected.
   ReplicaMask member_mask = 0;
-  // The members that the highest record omits: their ejection was prepared, and may have been committed.
+  // The members whose ejection was prepared, and may have been committed. Without a witness, they serve only if
+  // every other member was declared lost.
   ReplicaMask suspect_mask = 0;
   // The replicas that are not fenced, and may hold a later record or the only current copy.
   ReplicaMask unfenced_mask = 0;

@@ -38,20 +38,18 @@ uint64_t GetIntactSequence(const Replica& replica) {
 }
 
 // A tentative record counts as withdrawn, since the fence keeps its final record out. But a disk that was
-// mounted again may have lost the final record, so the ejection may have been committed. If every survivor
-// has lost its data, the attach waits for a declaration of loss anyway, and that accepts exactly this risk.
+// mounted again may have lost the final record, so the result then still lists the suspects as such.
 pb::MembershipRecord GetEffectiveRecord(const Replica& replica, const ReplicaSet& replicas) {
   pb::MembershipRecord record = replica.open_state.reply().record();
   if (record.suspect_replica_ids().empty()) return record;
-  const bool has_survivor = absl::c_any_of(record.in_sync_replica_ids(), [&](ReplicaId replica_id) {
-    return replicas.Find(replica_id) == nullptr || !replicas.Find(replica_id)->HasLostData();
-  });
-  if (has_survivor && !NamesCurrentMount(record.marks(), replica)) return record;
-  CountRareBranch("mirror.tentative_record_discarded");
   for (const ReplicaId replica_id : record.suspect_replica_ids()) {
     if (replicas.Find(replica_id) == nullptr) continue;  // A restore of etcd removed it from the layout.
     record.add_in_sync_replica_ids(replica_id);
     record.set_ejection_count(record.ejection_count() - 1);
+  }
+  if (NamesCurrentMount(record.marks(), replica)) {
+    CountRareBranch("mirror.tentative_record_discarded");
+    record.clear_suspect_replica_ids();
   }
   return record;
 }
@@ -230,6 +228,7 @@ RecordSummary Recovery::SummarizeRecord(const pb::MembershipRecord& record) cons
         !absl::c_linear_search(context_.layout().lost_replica_ids(), replica_id))
       summary.member_mask |= kUnknownReplicaMask;
   }
+  summary.suspect_mask = context_.replicas.GetMask([&](const Replica& replica) { return absl::c_linear_search(record.suspect_replica_ids(), replica.id()); });
   return summary;
 }
 
@@ -307,8 +306,13 @@ void Recovery::DecideInSyncSet() {
   const AttachDecision decision = DecideAttach(CollectEvidence());
   const ReplicaMask candidate_mask = decision.candidate_mask;
   const ReplicaMask open_mask = candidate_mask & context_.replicas.GetMask(&Replica::IsUsable);
-  unverifiable_mask_ = witness_record_ ? decision.suspect_mask : FindUnverifiableReplicas(candidate_mask);
-  if ((candidate_mask & ~unverifiable_mask_) == 0) unverifiable_mask_ = 0;
+  // If every candidate would be excluded, none is.
+  const auto exclude_replicas = [&](ReplicaMask mask) {
+    if ((candidate_mask & ~unverifiable_mask_ & ~mask) != 0) unverifiable_mask_ |= mask;
+  };
+  unverifiable_mask_ = 0;
+  exclude_replicas(decision.suspect_mask);
+  if (!witness_record_) exclude_replicas(FindUnverifiableReplicas(candidate_mask & ~unverifiable_mask_));
   if ((open_mask & ~unverifiable_mask_) == 0) {
     wait_reason_ = DescribeWait(decision, decision.unfenced_mask | (candidate_mask & ~open_mask));
     return;
@@ -329,7 +333,7 @@ void Recovery::DecideInSyncSet() {
   for (const Replica* replica : context_.replicas.Select(unverifiable_mask_)) {
     CountRareBranch("mirror.unverifiable_replica");
     evidence_[replica->slot_index] =
-        witness_record_ ? "its ejection was prepared before the host stopped"
+        (decision.suspect_mask & replica->mask()) != 0 ? "its ejection was prepared before the host stopped"
                         : "it restarted together with the previous host, and may lack the last writes";
   }
   if (first_fence_time_) context_.attach.SetLag(context_.clock.GetTime() - *first_fence_time_);

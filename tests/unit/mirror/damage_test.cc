@@ -66,19 +66,24 @@ TEST_F(DamageTest, InterruptedRejoinEndsAlthoughTheSourceCannotReadAFailedWrite)
   world_.controller().Crash();
   server1_.ClearFaults();
   world_.RunFor(20s);
+  server0_.defects(0).AddBadRange({GetDiskOffset(8192), kBlockSize}, OperationFilter::kReads);
+  for (SimulatedServer* server : {&server0_, &server1_}) server->SetFault(ReadOnlyFault{});
+  ASSERT_FALSE(KeepsWaiting(StartWrite({8192, kBlockSize}), 5s));
+  for (SimulatedServer* server : {&server0_, &server1_}) {
+    server->Crash();
+    server->Start();
+  }
+  world_.RunFor(5s);
+
   server1_.SetFault(FreezeFault{});
   const Request write = StartWrite();
   world_.RunFor(world_.config().mirror.stall_timeout - 20ms);
-  server0_.defects(0).AddBadRange({GetDiskOffset(8192), kBlockSize}, OperationFilter::kReads);
-  server1_.defects(0).AddBadRange({GetDiskOffset(8192), kBlockSize}, OperationFilter::kReads);
   server1_.ClearFaults();
-  for (SimulatedServer* server : {&server0_, &server1_}) server->SetFault(ReadOnlyFault{});
-  const Request failed_write = StartWrite({8192, kBlockSize});
-  world_.RunFor(5s);
-  std::cout << failed_write->status.value_or(absl::UnknownError("")) << GetStatus().ShortDebugString() << "\n";
-  for (SimulatedServer* server : {&server0_, &server1_}) { server->Crash(); server->Start();}
+  FinishRequest(write);
+  ASSERT_THAT(ListEjections(), testing::SizeIs(1));
   world_.controller().Start();
   WaitUntilSettled();
+  Read(kData);
 }
 
 TEST_F(DamageTest, ScrubRepairsWhatItCanAndNamesTheRest) {

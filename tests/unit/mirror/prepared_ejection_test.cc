@@ -58,9 +58,10 @@ class PreparedEjectionTest : public Scenario {
     ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().wait_reason().ends_with("membership record"); }));
     world_.ReplaceDisk(server0_, 0, {});
     server0_.Start();
-    DeclareReplicaLost(0);
+    world_.RunFor(5s);
+    world_.controller().DeclareServerLost(server0_, /*allows_data_loss=*/false);
     EXPECT_TRUE(KeepsWaiting(StartRead()));
-    EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr("server0 was declared lost"));
+    EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr("server0 no longer has the replica"));
   }
 
   void DeclareReplicaLost(int layout_index) {
@@ -295,16 +296,14 @@ TEST_F(PreparedEjectionTest, AttachThatSawACommittedEjectionWaitsAfterItsSurvivo
 }
 
 // The attach cannot tell this history from the previous test's.
-TEST_F(PreparedEjectionTest, AttachThatSawAPreparedEjectionWaitsUntilItIsRepeated) {
+TEST_F(PreparedEjectionTest, AttachThatSawAPreparedEjectionWaitsUntilTheLossIsAccepted) {
   PrepareEjection(server1_);
   host0_.LosePower();
   server0_.LosePower();
   server0_.Start();
   server1_.ClearFaults();
   ExpectWaitAfterLossOfOpenedSurvivor();
-  world_.controller().UpdateVolume(kVolumeId, BeginDetach);
-  ASSERT_TRUE(world_.WaitUntil([&] { return world_.GetVolumeRecord(kVolumeId).owner_host().empty(); }));
-  AttachToHost1(AttachKind::kGuest);
+  world_.controller().DeclareServerLost(server0_, /*allows_data_loss=*/true);
   Read();
 }
 

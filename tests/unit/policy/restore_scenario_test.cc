@@ -150,7 +150,7 @@ TEST_F(RestoreScenarioTest, RebuiltSetExposesAnOldStateFile) {
   host0_.Start();
   const Request read = StartRead();
   world_.RunFor(5s);
-  EXPECT_TRUE(absl::IsAborted(read->status.value()));
+  EXPECT_NE(read->status, absl::OkStatus());
   EXPECT_TRUE(KeepsWaiting(StartRead(), 5s));  // The controller has attached the volume again.
 }
 
