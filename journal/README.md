@@ -21,6 +21,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 
 - [Membership with moves and tentative records](membership.md)
 - [Declarations of loss and the inconsistent flag](declared-loss.md)
+- [Old state files, copies of etcd, and the states of recovery](recovery-states.md)
 - [Fences that outlive a rolled-back or frozen disk](fence-generations.md)
 - [Which witness commits an ejection](ejection-witness.md)
 - [Telling a stalled replica from a slow one](stall-detector.md)

@@ -21,7 +21,10 @@ concurrent move. Four files assigned `Replica::role`. Now only `Membership` can,
 the shortened second timeout that seed 82232588 exposed remains. A healthy replica and a second silent one look alike when the 2 s end (`SecondTimeoutTest`).
 
 In seed 83042541 an attach had read a tentative ejection whose survivors were then destroyed, and waited for ever. Such a record now counts as withdrawn. The attach still waits for
-a declaration, whose risk is exactly that the ejection was committed. If the attach had already chosen the survivor, it reports the other replica as stale, so that a salvage is accepted.
+a declaration, whose risk is exactly that the ejection was committed.
+
+That first fix applied only before the attach had chosen the survivor. Afterwards no declaration ended the wait, although a restart of the host did, by forgetting the record. Now the
+suspects of such a record always stay members that are kept only if every other one is declared lost, which a restart already did. That removed the test for destroyed survivors.
 
 ## The inconsistent flag
 

@@ -41,13 +41,13 @@ absl::StatusOr<Duration> HostHeartbeatSender::SendHeartbeat() {
   registration.set_socket_directory(context_.config.sockets.directory);
   registration.set_instance_id(GetInstanceId());
   heartbeat.set_revocation_version(GetRevocationList().GetVersion());
-  *heartbeat.mutable_etcd_position() = etcd_position_;
+  *heartbeat.mutable_etcd_position() = position_file_.position();
   *heartbeat.mutable_status() = registry_.GetStatus();
 
   const auto reply =
       context_.rpc.controllers.Call(&pb::NodeService::Stub::SendHostHeartbeat, heartbeat, kCallTimeout);
   if (!reply.ok()) return reply.status();
-  etcd_position_ = reply->etcd_position();
+  position_file_.StorePosition(reply->etcd_position());
   if (reply->has_revocations()) ApplyRevocations(reply->revocations());
   if (const auto& grants = reply->signed_grants(); !grants.empty()) {
     registry_.VisitAllVolumes([&](VolumeId volume_id, ExportedVolume& volume) {

@@ -5,6 +5,7 @@
 
 #include "host/attachment_registry.h"
 #include "proto/node.pb.h"
+#include "service/etcd_position_file.h"
 
 namespace sidewinder {
 
@@ -23,7 +24,7 @@ class HostHeartbeatSender {
 
   const HostContext& context_;
   AttachmentRegistry& registry_;
-  pb::EtcdPosition etcd_position_;
+  EtcdPositionFile position_file_{context_.config.run_directory, context_.config.node.name};
   std::atomic<bool> is_controller_reachable_ = false;
   std::jthread thread_;
 };

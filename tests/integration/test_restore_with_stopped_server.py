@@ -1,6 +1,9 @@
 """The runbook's restore of etcd while a server does not answer."""
 
+import shutil
+
 from control_helpers import list_check_codes, wait_for_control_plane, wait_until_settled
+from harness import connect_nbd
 from test_etcd_restore import restore_snapshot, take_snapshot
 
 
@@ -70,3 +73,26 @@ def test_destroyed_server_that_is_newer_than_the_snapshot_can_be_declared_lost(s
     cluster.run("server", "remove", "server2")
     result = cluster.run("server", "declare-lost", "server9", "--dry-run", check=False)
     assert "does not exist" in result.stderr
+
+
+def test_restarted_host_exposes_a_copy_of_the_etcd_directory(start_cluster, tmp_path):
+    cluster = start_cluster(servers=2)
+    etcd_directory = cluster.directory / "etcd0/data"
+    cluster.create_volume("vol0")
+    cluster.run("cluster", "stop", "server0", "controller0", "etcd0")
+    shutil.copytree(etcd_directory, tmp_path / "etcd")
+    cluster.run("cluster", "start", "etcd0", "controller0")
+    wait_for_control_plane(lambda: list_check_codes(cluster) >= {"SERVER_DOWN"}, "the controller answers")
+    with connect_nbd(cluster.attach_volume("vol0")) as client:
+        client.pwrite(b"n" * 512, 0)
+    cluster.run("volume", "detach", "vol0")
+
+    cluster.run("cluster", "stop", "host0", "server1", "controller0", "etcd0")
+    shutil.rmtree(etcd_directory)
+    shutil.copytree(tmp_path / "etcd", etcd_directory)
+    cluster.run("cluster", "start", "etcd0", "controller0", "server0", "host0")
+    wait_for_control_plane(lambda: "RESTORE_UNVERIFIED" in list_check_codes(cluster), "the copy is detected")
+    cluster.run("cluster", "start", "server1")
+    cluster.wait_until_healthy()
+    with connect_nbd(cluster.attach_volume("vol0")) as client:
+        assert client.pread(512, 0) == b"n" * 512

@@ -38,8 +38,8 @@ struct AttachEvidence {
 struct AttachDecision {
   // The replicas that may be in sync. Those that the attach does not keep are ejected.
   ReplicaMask member_mask = 0;
-  // The members whose ejection was prepared, and may have been committed. Without a witness, they serve only if
-  // every other member was declared lost.
+  // The members whose ejection was prepared, and may have been committed. Without a witness, they serve only
+  // if every other member was declared lost.
   ReplicaMask suspect_mask = 0;
   // The replicas that are not fenced, and may hold a later record or the only current copy.
   ReplicaMask unfenced_mask = 0;

@@ -105,7 +105,6 @@ Recovery::Recovery(MirrorContext& context, const StallDetector& detector, Member
 }
 
 void Recovery::Restart(const pb::MirrorState& state) {
-  is_restart_ = true;
   open_time_ = context_.clock.GetTime();
   context_.attach.SetFence(state.generation(), state.incarnation() + 1);
   context_.AdoptLayout(state.layout());
@@ -138,7 +137,7 @@ void Recovery::HandleGrant(const pb::Grant& grant) {
 void Recovery::FetchEtcdRecord() {
   if (etcd_record_ || !control_call_.IsDue()) return;
   ControlPlane& control_plane = context_.environment.control_plane;
-  if (is_restart_) {
+  if (IsRestart()) {
     control_plane.FetchRecord(
         context_.attach.fence().generation(),
         control_call_.StartAttempt([this](const auto& record) { HandleFetchedRecord(*record); }));
@@ -213,7 +212,7 @@ void Recovery::DetectOutdatedGrant() {
     return replica.open_state.reply().previous_fence().generation() > previous_generation_ ||
            FollowsUnknownRejoin(replica.open_state.reply().record(), *etcd_record_);
   };
-  if (is_restart_ || is_etcd_outdated_ || context_.replicas.GetMask(has_later_history) == 0) return;
+  if (IsRestart() || is_etcd_outdated_ || context_.replicas.GetMask(has_later_history) == 0) return;
   CountRareBranch("mirror.grant_outdated");
   is_etcd_outdated_ = true;
   witness_record_.reset();
@@ -228,7 +227,9 @@ RecordSummary Recovery::SummarizeRecord(const pb::MembershipRecord& record) cons
         !absl::c_linear_search(context_.layout().lost_replica_ids(), replica_id))
       summary.member_mask |= kUnknownReplicaMask;
   }
-  summary.suspect_mask = context_.replicas.GetMask([&](const Replica& replica) { return absl::c_linear_search(record.suspect_replica_ids(), replica.id()); });
+  summary.suspect_mask = context_.replicas.GetMask([&](const Replica& replica) {
+    return absl::c_linear_search(record.suspect_replica_ids(), replica.id());
+  });
   return summary;
 }
 
@@ -280,7 +281,7 @@ bool Recovery::CanDecide(const AttachDecision& decision, ReplicaMask open_mask) 
 
   // Until etcd confirms the state file, any replica may show that the file is an old one. A record that was
   // rebuilt after a restore confirms nothing.
-  const bool is_confirmed = etcd_record_ && (!is_restart_ || IsFromOwner(*etcd_record_));
+  const bool is_confirmed = etcd_record_ && (!IsRestart() || IsFromOwner(*etcd_record_));
   const ReplicaSet::List awaited_replicas =
       context_.replicas.Select((is_confirmed ? decision.member_mask : kAllReplicasMask) &
                                ~context_.replicas.GetMask(&Replica::IsUsable));
@@ -333,8 +334,9 @@ void Recovery::DecideInSyncSet() {
   for (const Replica* replica : context_.replicas.Select(unverifiable_mask_)) {
     CountRareBranch("mirror.unverifiable_replica");
     evidence_[replica->slot_index] =
-        (decision.suspect_mask & replica->mask()) != 0 ? "its ejection was prepared before the host stopped"
-                        : "it restarted together with the previous host, and may lack the last writes";
+        (decision.suspect_mask & replica->mask()) != 0
+            ? "its ejection was prepared before the host stopped"
+            : "it restarted together with the previous host, and may lack the last writes";
   }
   if (first_fence_time_) context_.attach.SetLag(context_.clock.GetTime() - *first_fence_time_);
   InitializeDataPath();

@@ -39,6 +39,7 @@ class Recovery {
 
  private:
   bool HasDecided() const { return kept_mask_ != 0; }
+  bool IsRestart() const { return context_.attach.fence().incarnation() > 1; }
   void Restart(const pb::MirrorState& state);
   void HandleGrant(const pb::Grant& grant);
   void FetchEtcdRecord();
@@ -73,7 +74,6 @@ class Recovery {
   const StallDetector& detector_;
   Membership& membership_;
   RetryingCall control_call_;
-  bool is_restart_ = false;
   uint64_t previous_generation_ = 0;
   bool is_etcd_outdated_ = false;
   MonotonicTime open_time_;

@@ -60,7 +60,8 @@ TEST_F(DamageTest, ReadCombinesAndRepairsReplicasWithDifferentDamage) {
   ExpectEqualReplicas();
 }
 
-// Seed 900032765. A rejoin that has started cannot be cancelled, and its source can never reconcile the block.
+// Seed 900032765. A rejoin that has started cannot be cancelled, and its source can never reconcile the
+// block.
 TEST_F(DamageTest, InterruptedRejoinEndsAlthoughTheSourceCannotReadAFailedWrite) {
   EjectServer1();
   world_.controller().Crash();

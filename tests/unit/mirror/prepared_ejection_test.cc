@@ -59,7 +59,7 @@ class PreparedEjectionTest : public Scenario {
     world_.ReplaceDisk(server0_, 0, {});
     server0_.Start();
     world_.RunFor(5s);
-    world_.controller().DeclareServerLost(server0_, /*allows_data_loss=*/false);
+    world_.admin().DeclareServerLost("server0", /*allows_data_loss=*/false);
     EXPECT_TRUE(KeepsWaiting(StartRead()));
     EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr("server0 no longer has the replica"));
   }
@@ -303,7 +303,7 @@ TEST_F(PreparedEjectionTest, AttachThatSawAPreparedEjectionWaitsUntilTheLossIsAc
   server0_.Start();
   server1_.ClearFaults();
   ExpectWaitAfterLossOfOpenedSurvivor();
-  world_.controller().DeclareServerLost(server0_, /*allows_data_loss=*/true);
+  world_.admin().DeclareServerLost("server0", /*allows_data_loss=*/true);
   Read();
 }
 

@@ -1,0 +1,69 @@
+# Old state files, copies of etcd, and the states of recovery
+
+## An old state file
+
+**Problem.** Only a higher record elsewhere exposed a state file that was copied back. If the host reached only the stale replica, it served that one. Seed 500030453 got past etcd too.
+
+| Option | Verdict |
+| --- | --- |
+| A restart waits for etcd or for every replica | Breaks the 2 s bound without the control plane. |
+| System V shared memory, or a descriptor that systemd keeps | Rejected unbuilt. Segments outlive a deleted cluster, and not every host runs under systemd. |
+| Compare the file's `ctime` with the time of its last store | Rejected unbuilt. It reads the wall clock, and a page fault on the mapping can change `ctime`. |
+| The file names its own inode | Misses `cp` onto the existing file. |
+| **A counter in a new inode at each commit, and space allocated beyond the file's end** | A few system calls per commit that need no disk, and none per write. |
+
+One case remains. A copy with the current record, written without truncation, destroys only the latest marks, and a disk that is rolled back to the same time then passes.
+A file of an earlier release has no counter, so `RefutesWitness` stays. The simulator's fault is now the loss of the files, without the rule that kept every server reachable.
+
+## A copy of etcd's data directories
+
+Nodes held their position in etcd's history in memory, so restarting every daemon hid the copy. They now keep it in `run_directory`. The rest has no rule that keeps the other promises:
+
+1. A volume on A and B is detached cleanly. Every machine loses power. All return except B.
+2. The same, but meanwhile etcd's directories were copied, a host attached the volume without A, wrote to B and lost power, and the directories were copied back.
+
+Every running node holds the same bytes in both runs. In the first, the volume must attach on A; in the second that is a stale read. A durable position would not help if the host is down too.
+The only safe rule distrusts the clean flag after each election in etcd, since the copy cannot name a later Raft term. A detached volume with one server down would then need
+`declare-lost --allow-data-loss` after any restart of etcd, which teaches operators to pass that flag. We did not build it. An attached volume is not at risk, since its attach needs every replica.
+
+## Three replicas
+
+No command and no repair adds a fourth replica, or starts a second move (`kFullLayoutReplicaCount`). A mirror still has four slots, for two reasons:
+
+- A record of 4ed11a3 can list four replicas as in sync, and a takeover must fence them all.
+- A verification after a restore merges two layouts. In 3,000 seeds with the recovery faults forced, 38 of 5,065 verifications had four replicas that might be in sync or rejoin.
+
+With the verification limited to three, 6,000 such seeds passed. But a snapshot from two moves ago, whose replicas are not deleted yet, could then never be verified. Dropping a replica to make
+room is unsafe, since an unreachable owner may still use it. The limit would remove no state from the host, so we did not keep it.
+
+## States at 4ed11a3 and now
+
+| State | 4ed11a3 | Now |
+| --- | --- | --- |
+| A lost replica has returned and is used again | yes | no |
+| An attach has decided, and then sees a later record (`decided_record_`) | yes | no |
+| An ejection waits for etcd because its survivor is lost | yes | no |
+| A rolled-back replica is being repaired in place (`is_full_comparison_started`) | yes | no |
+| A disk keeps a lost mark for later replicas (`lost_mark_`) | yes | no |
+| A rollback is known, but not flagged until etcd confirms the marks | yes | no |
+| A server's marks belong to an earlier restore (`ServerRecord.restore_epoch`) | yes | no |
+| A second move runs | yes | only if that release started it |
+| A restart turns into an attach (`is_state_file_outdated_`) | yes | no |
+| A detach waits for etcd to confirm the state file (`is_confirmation_requested_`) | yes | no |
+| A resync's target is flagged as inconsistent (`flagging_mask_`) | no | yes |
+| A rebuilt record keeps the highest one found (`highest_found_record`) | no | yes |
+| A declaration predates the last restore (`lost_restore_id`) | no | yes |
+| A size is not yet in a record or label (`proposed_size_bytes_`, `durable_label_`) | no | yes |
+| A source could not store a rejoin's record (`has_failed_rejoin_record`) | no | yes |
+| A replica is unconfirmed after a reboot | no | yes |
+| A replica is fenced, but not yet open | no | yes |
+
+Ten are gone and seven are new. The five roles, the three kinds of proposal, tentative records and an outdated grant are unchanged. Two more came and went in between: a mark that a later record
+could supersede (`source_version_`), and a tentative record whose meaning depended on whether its survivors were destroyed.
+
+## Seeds
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 900032765, with takeovers and freezes forced too | A withdrawn ejection had replaced a rejoin. The resync would repeat it only after a reconciliation that its damaged source could never finish. | A rejoin that has started resumes by itself. |
+| 911198768 | A detached volume was resized with one label. etcd was restored, and the host and that disk were lost before the attach committed. | None in the product, since all three holders of the size were destroyed. The check accepts that only after a restore and a declaration, and if no write to the range was acknowledged or read. |

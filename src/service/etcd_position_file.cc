@@ -1,0 +1,35 @@
+#include "service/etcd_position_file.h"
+
+#include <fcntl.h>
+
+#include "spdlog/spdlog.h"
+
+namespace sidewinder {
+namespace {
+
+struct StoredPosition {
+  int64_t revision = 0;
+  uint64_t term_id = 0;
+};
+
+}  // namespace
+
+EtcdPositionFile::EtcdPositionFile(const std::filesystem::path& run_directory, const std::string& node_name) {
+  std::error_code error;
+  std::filesystem::create_directories(run_directory, error);
+  const std::filesystem::path path = run_directory / (node_name + ".position");
+  file_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file_.IsOpen()) spdlog::error("run_directory is not writable: cannot open {}", path.string());
+  if (StoredPosition stored; pread(file_.get(), &stored, sizeof(stored), 0) == sizeof(stored)) {
+    position_.set_revision(stored.revision);
+    position_.set_term_id(stored.term_id);
+  }
+}
+
+void EtcdPositionFile::StorePosition(const pb::EtcdPosition& position) {
+  position_ = position;
+  const StoredPosition stored{position.revision(), position.term_id()};
+  std::ignore = pwrite(file_.get(), &stored, sizeof(stored), 0);
+}
+
+}  // namespace sidewinder
