@@ -56,12 +56,16 @@ void SimulatedHost::ServeAssignment(const pb::ApplyAssignmentRequest& request,
 }
 
 void SimulatedHost::ServeRemoval(const pb::RemoveAssignmentRequest& request, StatusCallback reply) {
-  const MonotonicTime cancellation_time = loop().GetTime() + kHostWaitTime;
+  const MonotonicTime deadline = loop().GetTime() + kHostWaitTime;
+  const int caller_start_count = world_.controller().start_count();
   PollUntil([=, this, reply = std::move(reply)]() mutable {
+    const bool is_cancelled =
+        loop().GetTime() >= deadline || world_.controller().start_count() != caller_start_count;
+    if (is_cancelled) return true;
     SimulatedAttachment* attachment = FindAttachment(request.volume_id());
     const absl::Status status =
         attachment != nullptr ? attachment->StartRemoval(request.sequence()) : absl::OkStatus();
-    if (attachment != nullptr && status.ok()) return loop().GetTime() >= cancellation_time;
+    if (attachment != nullptr && status.ok()) return false;
     reply(status);
     return true;
   });

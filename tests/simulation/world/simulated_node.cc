@@ -9,6 +9,7 @@ namespace sidewinder {
 void SimulatedNode::Start() {
   if (IsRunning()) return;
   spdlog::info("{} starts", name_);
+  ++start_count_;
   loop_.emplace(world_.scheduler());
   network_.emplace(world_.network(), *loop_, name_);
   world_.impairments().SetImpaired(name_, "down", false);

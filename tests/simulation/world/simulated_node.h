@@ -21,6 +21,7 @@ class SimulatedNode {
   const std::string& name() const { return name_; }
   std::string GetAddress() const { return name_ + ":1"; }
   bool IsRunning() const { return loop_.has_value(); }
+  int start_count() const { return start_count_; }
   // These two require IsRunning().
   SimulatedLoop& loop() { return *loop_; }
   NetworkNode& network() { return *network_; }
@@ -74,6 +75,7 @@ class SimulatedNode {
   const std::string name_;
   std::optional<SimulatedLoop> loop_;
   std::optional<NetworkNode> network_;
+  int start_count_ = 0;
   CallbackScope process_scope_;
 };
 
