@@ -28,7 +28,8 @@ class ComponentObserver {
 
 // The objects that the components of one mirror share. Each keeps its state private, and offers named
 // operations. Requests and replies are handled as they arrive; all other work is level-triggered: each
-// wake-up of `clock` calls Advance on every component.
+// wake-up of `clock` calls Advance on every component. Whoever changes a state that a step depends on
+// requests that wake-up.
 class MirrorContext {
  public:
   MirrorContext(const MirrorConfig& mirror_config, pb::VolumeLayout layout,

@@ -23,7 +23,7 @@ PLANTED_BUGS = {
     "no_state_file_commit": Substitution(
         "mirror/membership/membership.cc",
         "committed_record_->ejection_count(); StoreState();",
-        "committed_record_->ejection_count(); if (!context_.is_serving) StoreState();",
+        "committed_record_->ejection_count(); if (!context_.attach.is_serving()) StoreState();",
     ),
     "commit_before_final_record": Substitution(
         "mirror/membership/membership.cc", "= proposal_->received_mask = 0;", "= 0;"
@@ -47,7 +47,7 @@ PLANTED_BUGS = {
     "resync_target_not_flagged": Substitution(
         "mirror/membership/membership.cc", "*request.mutable_record() = *committed_record_;", ""
     ),
-    "lost_replica_opened": Substitution("mirror/mirror.cc", "if (!replica->is_lost) replica", "replica"),
+    "lost_replica_opened": Substitution("mirror/replica.cc", "if (!is_lost_) link", "link"),
     "grant_always_clean": Substitution(
         "policy/grants.cc", "session.set_was_clean(volume.clean());", "session.set_was_clean(true);"
     ),
@@ -59,15 +59,34 @@ PLANTED_BUGS = {
     "stored_mark_ignored": Substitution(
         "store/stored_mark.cc", "{DecodeMount(message.mount()), message.durable_sequence()}", "{}"
     ),
+    "transaction_without_comparison": Substitution(
+        "controller/storage/transaction.cc",
+        "if (status.ok()) AddChanges",
+        "request.clear_compare(); if (status.ok()) AddChanges",
+    ),
+    "unverified_volume_changes": Substitution(
+        "controller/storage/record_store.cc",
+        "return index.topology().IsVerified(volume);",
+        "return index.topology().IsVerified(volume) || true;",
+    ),
+    "grant_without_disk_marks": Substitution(
+        "controller/operations/node_requests.cc", "AddServerMarks(grant);", ""
+    ),
+    "loss_needs_no_consent": Substitution(
+        "controller/operations/node_operations.cc", "loss.IsSafe() &&", ""
+    ),
+    "restore_skips_unknown_volumes": Substitution(
+        "controller/leader/restore_recovery.cc", "*transaction.value.mutable_volume() = volume;", ""
+    ),
     "rollback_undetected": Substitution(
         "base/write_mark.cc", "return IsSubset(mark, last_mark);", "return IsSubset({}, last_mark);"
     ),
     "no_reconciliation": Substitution(
-        "mirror/membership/recovery.cc", "context_.unreconciled_blocks.Add(intent_blocks_);", "{}"
+        "mirror/membership/recovery.cc", "context_.divergence.AddIntentBlocks(intent_blocks_);", "{}"
     ),
     "early_result_before_commit": Substitution(
         "mirror/mirror.cc",
-        "if (context_.is_serving) return callback(std::move(result));",
+        "if (context_.attach.is_serving()) return callback(std::move(result));",
         "if (!is_stopped_) return callback(std::move(result));",
     ),
     "early_read_not_repeated": Substitution(
@@ -79,8 +98,8 @@ PLANTED_BUGS = {
     "read_outlives_failed_write": Substitution("mirror/io/read_path.cc", "read.is_invalidated ||", ""),
     "intent_cleared_too_early": Substitution(
         "mirror/io/intent_cleaner.cc",
-        "*request.mutable_marks() = context_.GetMarks(in_sync_mask);",
-        "*request.mutable_marks() = context_.GetMarks(in_sync_mask); request.set_sequence(UINT64_MAX);",
+        "request.set_sequence(write_path_.GetCompletedSequence());",
+        "request.set_sequence(UINT64_MAX);",
     ),
     "progress_ignores_source_writes": Substitution(
         "mirror/repair/progress_recorder.cc", "{&source_tracker, &target_tracker}", "{&target_tracker}"
@@ -100,13 +119,13 @@ PLANTED_BUGS = {
     ),
     "progress_ignores_failed_writes": Substitution(
         "mirror/repair/progress_recorder.cc",
-        "snapshot_->divergence_count != context_.divergence_count", "false"
+        "snapshot_->divergence_count != context_.divergence.change_count()", "false"
     ),
     "progress_ignores_dirty_blocks": Substitution(
-        "mirror/repair/progress_recorder.cc", "&target_.dirty_blocks,", ""
+        "mirror/repair/progress_recorder.cc", "&target_.difference.dirty_blocks(),", ""
     ),
     "progress_ignores_unverified_blocks": Substitution(
-        "mirror/repair/progress_recorder.cc", "&target_.unverified_blocks,", ""
+        "mirror/repair/progress_recorder.cc", "&target_.difference.unverified_blocks(),", ""
     ),
     "progress_of_different_trackers": Substitution(
         "mirror/repair/progress_recorder.cc", "source_tracker.id() == target_tracker.id()", "true"
@@ -115,12 +134,12 @@ PLANTED_BUGS = {
         "mirror/repair/progress_recorder.cc", "++started_count_ == 2", "++started_count_ == 1"
     ),
     "progress_hides_missed_writes": Substitution(
-        "mirror/repair/resync.cc",
+        "mirror/repair/replica_difference.cc",
         "blocks.Remove(resynced_blocks);",
-        "blocks.Remove(resynced_blocks); target_.unverified_blocks.Remove(resynced_blocks);",
+        "blocks.Remove(resynced_blocks); unverified_blocks_.Remove(resynced_blocks);",
     ),
     "blocked_write_not_dirty": Substitution(
-        "mirror/io/write_path.cc", "context_.RecordMissedWrite(replica, write->range);", "{}"
+        "mirror/io/write_path.cc", "context_.divergence.RecordMissedWrite(replica, write->range);", "{}"
     ),
     "resync_overwrites_newer_data": Substitution(
         "mirror/repair/block_copier.cc",
@@ -134,7 +153,7 @@ PLANTED_BUGS = {
         "mirror/membership/recovery.cc", "reply.has_intact_write_sequence()", "false"
     ),
     "copy_of_failed_write_trusted": Substitution(
-        "mirror/repair/block_copier.cc", "context_.unsettled_ranges.Add(copy->range);", ""
+        "mirror/repair/block_copier.cc", "context_.divergence.AddUnsettledRange(copy->range);", ""
     ),
     "replay_skips_first_record": Substitution(
         "store/journal_replay.cc",

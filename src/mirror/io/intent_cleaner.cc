@@ -36,7 +36,7 @@ void IntentCleaner::ClearIntent() {
     replica->link.Send({.type = FrameType::kClearIntent}, SerializeMessage(request),
                        [this](const FrameHeader&, const Frame& reply) {
                          if (!IsSuccessful(reply)) context_.writes.RecordIntent();
-                         if (--outstanding_count_ == 0) context_.clock.WakeNow();
+                         --outstanding_count_;
                        });
   }
 }

@@ -40,8 +40,11 @@ void ReadPath::Read(ByteRange range, MonotonicTime arrival_time, ResultCallback<
 void ReadPath::RewriteRange(ByteRange range, ReplicaMask excluded_mask, StatusCallback callback) {
   Start({.header = {.type = FrameType::kRead, .offset = range.offset, .length = range.length},
          .arrival_time = context_.clock.GetTime(),
-         .callback = [callback = std::move(callback)](
-                         const absl::StatusOr<BufferList>& data) mutable { callback(data.status()); },
+         .callback =
+             [this, callback = std::move(callback)](const absl::StatusOr<BufferList>& data) mutable {
+               callback(data.status());
+               context_.clock.WakeNow();
+             },
          .excluded_mask = excluded_mask});
 }
 

@@ -25,6 +25,7 @@ class ReadPath {
   void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback);
   // Reads `range` from a replica outside `excluded_mask`, and writes it to all if that mask is not empty or
   // the range is unreconciled. It must fit in one frame.
+  // Its end wakes the mirror.
   void RewriteRange(ByteRange range, ReplicaMask excluded_mask, StatusCallback callback);
 
   // Hedges overdue reads, and sends those that had no replica.

@@ -34,6 +34,13 @@ bool EndsStream(FrameStatus status) {
          status != FrameStatus::kDamaged;
 }
 
+// Other replies are too frequent to wake the mirror each.
+bool WakesOnReply(const FrameHeader& request) {
+  using enum FrameType;
+  return request.type == kStoreRecord || request.type == kClearIntent || request.type == kAcquireResync ||
+         (request.type == kGetAllocation && request.IsBackground());
+}
+
 }  // namespace
 
 ReplicaLink::ReplicaLink(MirrorContext& context, Replica& replica)
@@ -152,14 +159,17 @@ void ReplicaLink::StoreRecord(pb::StoreRecordRequest request, ReplyCallback call
       [this, is_durable, callback = std::move(callback)](const FrameHeader& header, Frame reply) mutable {
         if (is_durable) --outstanding_record_count_;
         callback(header, std::move(reply));
-        context_.clock.WakeNow();
       });
   context_.clock.WakeAfter(kOverdueAge);
 }
 
 void ReplicaLink::AwaitRecordReceipt(ReplyCallback callback) {
-  control_channel_->Send({.type = FrameType::kGetProgress, .sequence = kPingSequence}, {},
-                         std::move(callback));
+  control_channel_->Send(
+      {.type = FrameType::kGetProgress, .sequence = kPingSequence}, {},
+      [this, callback = std::move(callback)](const FrameHeader& request, Frame reply) mutable {
+        callback(request, std::move(reply));
+        context_.clock.WakeNow();
+      });
 }
 
 void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) {
@@ -179,7 +189,8 @@ void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCall
 
   if (request.type == FrameType::kProbeWrite && IsSuccessful(reply))
     replica_.health.load().RecordProbeReply(request.length, context_.clock.GetTime());
-  if (replica_.damage.RecordReply(request, reply)) context_.clock.WakeNow();
+  const bool has_damage_changed = replica_.damage.RecordReply(request, reply);
+  if (has_damage_changed || WakesOnReply(request)) context_.clock.WakeNow();
   if (EndsStream(reply.header.status)) {
     CountRareBranch("mirror.stream_refused");
     Disconnect(GetReplyStatus(reply));

@@ -26,7 +26,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   // Answers every request as disconnected before it returns. A later Advance opens a new stream.
   void Disconnect(absl::Status reason) override;
 
-  // These four require IsOpen().
+  // These four require IsOpen(). The reply to a record, a receipt, an intent clear, a resync admission or a
+  // background allocation query wakes the mirror, and so does the end of the stream.
   bool HasCredit(const FrameHeader& header) const { return stream_channel_->HasCredit(header); }
   void Send(const FrameHeader& header, Buffer payload, ReplyCallback callback);
   void StoreRecord(pb::StoreRecordRequest request, ReplyCallback callback);

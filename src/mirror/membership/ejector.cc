@@ -88,7 +88,10 @@ void Ejector::Advance() {
   const bool has_failing_replica =
       !accepted.empty() && accepted.front().decision.cause != EjectionDecision::Cause::kRetired;
   if (!has_failing_replica) failed_survivor_mask_ = 0;
-  if (!has_failing_replica && std::exchange(unresponsive_mask_, 0) != 0) return context_.clock.WakeNow();
+  if (!has_failing_replica && unresponsive_mask_ != 0) {
+    unresponsive_mask_ = 0;
+    return context_.clock.WakeNow();
+  }
   if (accepted.empty()) return membership_.WithdrawReduction();
 
   const bool is_final = context_.clock.CheckDeadline(GetFinalizeTime(accepted));

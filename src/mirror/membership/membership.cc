@@ -309,7 +309,6 @@ void Membership::SendRecord(Replica& replica) {
   replica.link.AwaitRecordReceipt([this, mask, proposal_number](const FrameHeader&, const Frame& reply) {
     if (!proposal_ || proposal_number != last_proposal_number_ || !IsSuccessful(reply)) return;
     proposal_->received_mask |= mask;
-    context_.clock.WakeNow();
   });
 }
 

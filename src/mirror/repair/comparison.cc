@@ -65,7 +65,6 @@ void Comparison::RequestAllocation(Replica& replica, uint64_t window_offset, Blo
 
 void Comparison::HandleAllocationReply(Replica& replica, ByteRange window, const Frame& reply,
                                        BlockSet allocated_blocks) {
-  context_.clock.WakeNow();
   const auto ranges = ParseRanges(reply.payload);
   if (!IsSuccessful(reply) || !ranges.ok()) {
     has_allocation_error_ = true;

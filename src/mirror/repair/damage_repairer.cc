@@ -58,7 +58,6 @@ void DamageRepairer::StartRepairs(const Replica& replica) {
       --outstanding_count_;
       if (!status.ok() && !absl::IsDataLoss(status))
         next_repair_time_ = context_.clock.GetTime() + kFailedRepairDelay;
-      context_.clock.WakeNow();
     });
   }
 }

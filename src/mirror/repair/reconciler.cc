@@ -63,10 +63,7 @@ void Reconciler::RepairNextRange() {
 }
 
 void Reconciler::WriteBack(ByteRange range) {
-  read_path_.RewriteRange(range, /*excluded_mask=*/0, [this](const absl::Status&) {
-    is_repairing_ = false;
-    context_.clock.WakeNow();
-  });
+  read_path_.RewriteRange(range, /*excluded_mask=*/0, [this](const absl::Status&) { is_repairing_ = false; });
 }
 
 }  // namespace sidewinder

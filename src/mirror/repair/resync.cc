@@ -93,7 +93,6 @@ void Resync::TransferBlocks() {
     target_.link.Send({.type = FrameType::kAcquireResync}, SerializeMessage(request),
                       admission_scope_.Bind([this](const FrameHeader&, const Frame& reply) {
                         admission_ = IsSuccessful(reply) ? Admission::kGranted : Admission::kNone;
-                        context_.clock.WakeNow();
                       }));
   }
 }

@@ -20,7 +20,6 @@ void WriteFailureMonitor::Advance() {
       pb::ProgressReply progress;
       if (!IsSuccessful(reply) || !ParseMessage(reply.payload, progress) || !progress.is_failing_writes())
         replica->ClearWriteFailure();
-      context_.clock.WakeNow();
     }));
   }
 }
