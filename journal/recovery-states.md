@@ -17,7 +17,8 @@ A file of an earlier release has no counter, so `RefutesWitness` stays. The simu
 
 ## A copy of etcd's data directories
 
-Nodes held their position in etcd's history in memory, so restarting every daemon hid the copy. They now keep it in `run_directory`. The rest has no rule that keeps the other promises:
+Nodes held their position in etcd's history in memory, so restarting every daemon hid the copy. Hosts now keep it in `run_directory`. Servers do not, since
+those of several local clusters can share the default directory, and would report each other's positions as a restore. The rest has no rule that keeps the other promises:
 
 1. A volume on A and B is detached cleanly. Every machine loses power. All return except B.
 2. The same, but meanwhile etcd's directories were copied, a host attached the volume without A, wrote to B and lost power, and the directories were copied back.

@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "host/attachment_registry.h"
+#include "host/etcd_position_file.h"
 #include "proto/node.pb.h"
-#include "service/etcd_position_file.h"
 
 namespace sidewinder {
 
@@ -24,7 +24,7 @@ class HostHeartbeatSender {
 
   const HostContext& context_;
   AttachmentRegistry& registry_;
-  EtcdPositionFile position_file_{context_.config.run_directory, context_.config.node.name};
+  EtcdPositionFile position_file_{context_.config.run_directory / "etcd.position"};
   std::atomic<bool> is_controller_reachable_ = false;
   std::jthread thread_;
 };

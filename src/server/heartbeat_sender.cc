@@ -5,7 +5,6 @@
 
 #include "proto/node.grpc.pb.h"
 #include "protocol/messages.h"
-#include "service/etcd_position_file.h"
 #include "service/failover_client.h"
 #include "service/heartbeat_loop.h"
 #include "service/instance_service.h"
@@ -35,8 +34,7 @@ class HeartbeatSender {
       : disks_(disks),
         access_(access),
         trigger_(trigger),
-        controllers_(transport, config.node.controllers, Role::kController),
-        position_file_(config.run_directory, config.node.name) {
+        controllers_(transport, config.node.controllers, Role::kController) {
     pb::ServerRegistration& registration = *heartbeat_.mutable_registration();
     registration.set_name(config.node.name);
     registration.set_version(GetProgramVersion());
@@ -67,14 +65,13 @@ class HeartbeatSender {
       checked_ = std::make_shared<CheckedMarks>();
     }
     *heartbeat_.mutable_report() = std::move(report);
-    *heartbeat_.mutable_etcd_position() = position_file_.position();
     heartbeat_.set_revocation_version(GetRevocationList().GetVersion());
     heartbeat_.set_unix_microseconds(absl::ToUnixMicros(absl::Now()));
 
     const auto reply =
         controllers_.Call(&pb::NodeService::Stub::SendServerHeartbeat, heartbeat_, kCallTimeout);
     if (!reply.ok()) return reply.status();
-    position_file_.StorePosition(reply->etcd_position());
+    *heartbeat_.mutable_etcd_position() = reply->etcd_position();
     for (const pb::DiskMark& stored : reply->stored_marks()) {
       if (!checked_marks.contains(stored.SerializeAsString())) StartMarkCheck(stored);
     }
@@ -129,7 +126,6 @@ class HeartbeatSender {
   AccessControl& access_;
   WakeupSignal& trigger_;
   FailoverClient controllers_;
-  EtcdPositionFile position_file_;
   pb::ServerHeartbeat heartbeat_;
   std::shared_ptr<CheckedMarks> checked_ = std::make_shared<CheckedMarks>();
 };

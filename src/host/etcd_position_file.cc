@@ -1,4 +1,4 @@
-#include "service/etcd_position_file.h"
+#include "host/etcd_position_file.h"
 
 #include <fcntl.h>
 
@@ -14,11 +14,8 @@ struct StoredPosition {
 
 }  // namespace
 
-EtcdPositionFile::EtcdPositionFile(const std::filesystem::path& run_directory, const std::string& node_name) {
-  std::error_code error;
-  std::filesystem::create_directories(run_directory, error);
-  const std::filesystem::path path = run_directory / (node_name + ".position");
-  file_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+EtcdPositionFile::EtcdPositionFile(const std::filesystem::path& path)
+    : file_(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {
   if (!file_.IsOpen()) spdlog::error("run_directory is not writable: cannot open {}", path.string());
   if (StoredPosition stored; pread(file_.get(), &stored, sizeof(stored), 0) == sizeof(stored)) {
     position_.set_revision(stored.revision);

@@ -7,11 +7,11 @@
 
 namespace sidewinder {
 
-// A node's last position in etcd's history. Keeping it through a restart of the daemon lets the node expose a
+// A host's last position in etcd's history. Keeping it through a restart of the daemon lets the host expose a
 // restore of etcd. If the file cannot be written, the position lasts only as long as the process.
 class EtcdPositionFile {
  public:
-  EtcdPositionFile(const std::filesystem::path& run_directory, const std::string& node_name);
+  explicit EtcdPositionFile(const std::filesystem::path& path);
 
   const pb::EtcdPosition& position() const { return position_; }
   void StorePosition(const pb::EtcdPosition& position);
