@@ -103,7 +103,10 @@ class UringEventLoop final : public EventLoop {
   }
   void RecordLatency(const void* source, Duration latency) override {
     runner_->batching_policy_.RecordLatency(source, latency);
+    runner_->mean_latency_ += (latency - runner_->mean_latency_) / 256;
   }
+  // A moving average of RecordLatency on this thread.
+  Duration GetMeanLatency() const { return mean_latency_; }
   // A hint for how to wait: a Unix socket has sent or received `byte_count` bytes.
   void RecordUnixSocketTransfer(size_t byte_count) {
     runner_->batching_policy_.RecordUnixSocketTransfer(byte_count);
@@ -168,6 +171,7 @@ class UringEventLoop final : public EventLoop {
   std::unique_ptr<io_uring> ring_;
   size_t operation_count_ = 0;
   std::vector<std::pair<Operation*, int>> completions_;
+  Duration mean_latency_{};
   IterationHandler iteration_handler_;
   Duration long_poll_time_{};  // Of this iteration.
   PollingPolicy polling_policy_;

@@ -36,7 +36,8 @@ void StartLeading(UringEventLoop& loop, ThreadPackingPolicy& policy, size_t thre
     sampler->AddBusyTime(busy_time);
     const Duration interval = loop_count == 0 ? 1ns : ThreadPackingPolicy::kSampleInterval;
     if (const std::optional<LoadSample> sample = sampler->TakeSample(interval, current_time))
-      loop.ReleaseFollowers(policy.RecordThreadLoad(thread_index, *sample, loop_count));
+      loop.ReleaseFollowers(
+          policy.RecordThreadLoad(thread_index, *sample, loop_count, loop.GetMeanLatency()));
     if (loop.GetFollowerCount() == 0) sampler.reset();
   });
 }

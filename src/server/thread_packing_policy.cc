@@ -12,13 +12,19 @@ constexpr Duration kLoadTimeConstant = 400ms;
 constexpr double kMinTotalLoadToShare = 0.2;
 constexpr double kMinTotalLoadToKeepSharing = 0.1;
 constexpr double kMaxLoopLoad = 0.4;
-// A thread takes the loops of a later thread, takes one loop, releases one loop, and releases all loops.
-constexpr double kMaxMergedLoad = 0.55;
-constexpr double kMaxPackedLoad = 0.62;
-constexpr double kMaxSustainedLoad = 0.72;
+// A thread releases one loop above its maximum load, and all when it is saturated. It takes loops up to
+// kLoadMargin below the maximum.
+constexpr double kLowestMaxLoad = 0.72;
+constexpr double kHighestMaxLoad = 0.88;
+constexpr double kLoadMargin = 0.1;
 constexpr double kSaturatedLoad = 0.97;
-// A loop's load on a shared thread, divided by that on its own.
+// A request waits for its thread for about this time multiplied by load / (1 - load).
+constexpr Duration kServiceTime = 25us;
+constexpr double kMaxWaitFraction = 0.2;  // Of the disks' latency.
+// A load that moves to a shared thread shrinks by these factors, from a loop's own thread and from a shared
+// one.
 constexpr double kSharedCostFactor = 0.7;
+constexpr double kMergedCostFactor = 0.9;
 
 double GetLoad(const ThreadPackingPolicy::LoadSample& sample) {
   return ToSeconds(sample.busy_time) / ToSeconds(sample.elapsed_time);
@@ -47,7 +53,7 @@ std::optional<size_t> ThreadPackingPolicy::AssignThread(const LoadSample& sample
   const double load = GetLoad(sample);
   const bool is_idle = !shares_when_idle_ && total_load_.value - load < kMinTotalLoadToShare;
   if (is_idle || load > kMaxLoopLoad) return std::nullopt;
-  const std::optional<size_t> thread_index = FindThread(kSharedCostFactor * load, kMaxPackedLoad);
+  const std::optional<size_t> thread_index = FindThread(kSharedCostFactor * load);
   if (thread_index) {
     Load& thread_load = thread_loads_[*thread_index];
     if (thread_load.value == 0) thread_load.update_time = sample.end_time;
@@ -56,26 +62,33 @@ std::optional<size_t> ThreadPackingPolicy::AssignThread(const LoadSample& sample
   return thread_index;
 }
 
-size_t ThreadPackingPolicy::RecordThreadLoad(size_t thread_index, const LoadSample& sample,
-                                             size_t loop_count) {
+size_t ThreadPackingPolicy::RecordThreadLoad(size_t thread_index, const LoadSample& sample, size_t loop_count,
+                                             Duration request_latency) {
   const std::lock_guard lock(mutex_);
   Load& load = thread_loads_[thread_index];
   total_load_.AddSample(sample);
   load.AddSample(sample);
+  request_latencies_[thread_index] = request_latency;
   const bool is_idle = !shares_when_idle_ && total_load_.value < kMinTotalLoadToKeepSharing;
   if (loop_count == 0 || GetLoad(sample) > kSaturatedLoad || is_idle ||
-      FindThread(load.value, kMaxMergedLoad).value_or(thread_index) < thread_index) {
+      FindThread(kMergedCostFactor * load.value).value_or(thread_index) < thread_index) {
     load.value = 0;
     return loop_count;
   }
-  if (load.value <= kMaxSustainedLoad) return 0;
+  if (load.value <= GetMaxLoad(thread_index)) return 0;
   load.value -= load.value / loop_count;
   return 1;
 }
 
-std::optional<size_t> ThreadPackingPolicy::FindThread(double load, double max_total_load) const {
+double ThreadPackingPolicy::GetMaxLoad(size_t thread_index) const {
+  const double max_wait_seconds = kMaxWaitFraction * ToSeconds(request_latencies_[thread_index]);
+  return std::clamp(max_wait_seconds / (max_wait_seconds + ToSeconds(kServiceTime)), kLowestMaxLoad,
+                    kHighestMaxLoad);
+}
+
+std::optional<size_t> ThreadPackingPolicy::FindThread(double load) const {
   for (size_t index = 0; index < thread_loads_.size(); ++index) {
-    if (thread_loads_[index].value + load <= max_total_load) return index;
+    if (thread_loads_[index].value + load <= GetMaxLoad(index) - kLoadMargin) return index;
   }
   return std::nullopt;
 }

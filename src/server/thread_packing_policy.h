@@ -22,14 +22,17 @@ class ThreadPackingPolicy {
   };
 
   ThreadPackingPolicy(size_t shared_thread_count, bool shares_when_idle)
-      : shares_when_idle_(shares_when_idle), thread_loads_(shared_thread_count) {}
+      : shares_when_idle_(shares_when_idle),
+        thread_loads_(shared_thread_count),
+        request_latencies_(shared_thread_count) {}
 
   // Records a sample of a loop on its own thread.
   void RecordLoopLoad(const LoadSample& sample);
   // Returns the index of the shared thread that such a loop must move to, and reserves the capacity.
   std::optional<size_t> AssignThread(const LoadSample& sample);
   // Records a sample of a shared thread. Returns how many of its loops must return to their own threads.
-  size_t RecordThreadLoad(size_t thread_index, const LoadSample& sample, size_t loop_count);
+  size_t RecordThreadLoad(size_t thread_index, const LoadSample& sample, size_t loop_count,
+                          Duration request_latency);
 
  private:
   // An exponential moving average, in cores.
@@ -40,12 +43,14 @@ class ThreadPackingPolicy {
     MonotonicTime update_time;
   };
 
-  std::optional<size_t> FindThread(double load, double max_total_load) const;
+  double GetMaxLoad(size_t thread_index) const;
+  std::optional<size_t> FindThread(double load) const;
 
   const bool shares_when_idle_;
   std::mutex mutex_;
   Load total_load_;
   std::vector<Load> thread_loads_;
+  std::vector<Duration> request_latencies_;
 };
 
 }  // namespace sidewinder

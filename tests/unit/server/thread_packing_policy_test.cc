@@ -45,20 +45,22 @@ TEST_F(ThreadPackingPolicyTest, SharesNeitherOnANearlyIdleServerNorABusyLoop) {
 TEST_F(ThreadPackingPolicyTest, ReleasesOneLoopUnderSustainedLoadAndAllAtSaturation) {
   ASSERT_EQ(AssignLoops(10, 0.05)[0], 10);
   AdvanceTime(ThreadPackingPolicy::kSampleInterval);
-  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.85), 10), 0);
+  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.85), 10, 0s), 0);
   AdvanceTime(2s);
-  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.85), 10), 1);
+  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.85), 10, 1ms), 0);
+  AdvanceTime(2s);
+  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.85), 10, 0s), 1);
   AdvanceTime(ThreadPackingPolicy::kSampleInterval);
-  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(1), 9), 9);
+  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(1), 9, 0s), 9);
 }
 
 TEST_F(ThreadPackingPolicyTest, EmptiesTheLastThreadAndThenTheFirstAsTheLoadFalls) {
   ASSERT_EQ(AssignLoops(4, 0.3), (std::vector<size_t>{2, 2, 0}));
   AdvanceTime(10s);
-  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.2), 2), 0);
-  EXPECT_EQ(policy.RecordThreadLoad(1, CreateSample(0.2), 2), 2);
+  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.2), 2, 0s), 0);
+  EXPECT_EQ(policy.RecordThreadLoad(1, CreateSample(0.2), 2, 0s), 2);
   AdvanceTime(10s);
-  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.05), 4), 4);
+  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.05), 4, 0s), 4);
 }
 
 }  // namespace
