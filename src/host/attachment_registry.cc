@@ -105,8 +105,13 @@ absl::StatusOr<HostDataThread*> AttachmentRegistry::SelectThread() {
   if (has_empty_thread || threads.size() == context_.config.max_data_thread_count) return *least_loaded;
 
   SW_ASSIGN_OR_RETURN(auto loop_thread, LoopThread::Start(fmt::format("data{}", threads.size())));
-  if (threads.empty()) loop_group_ = loop_thread->loop().CreateGroup();
-  loop_thread->Call([&] { loop_thread->loop().JoinGroup(loop_group_); });
+  if (threads.size() == 1) {
+    const size_t shared_thread_count = (context_.config.max_data_thread_count + 2) / 3;
+    SW_ASSIGN_OR_RETURN(shared_threads_,
+                        SharedThreadPool::Create(shared_thread_count, /*shares_when_idle=*/true));
+    threads.front()->JoinPool(*shared_threads_);
+  }
+  if (shared_threads_) shared_threads_->AddLoop(*loop_thread);
   const std::lock_guard lock(threads_mutex_);
   return threads_.emplace_back(std::make_unique<HostDataThread>(std::move(loop_thread), context_)).get();
 }

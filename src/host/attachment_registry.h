@@ -6,6 +6,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "host/data_thread.h"
+#include "runtime/shared_thread_pool.h"
 
 namespace sidewinder {
 
@@ -41,7 +42,7 @@ class AttachmentRegistry {
 
   const HostContext& context_;
   std::mutex creation_mutex_;  // Held from the search for a volume until its attachment exists.
-  LoopGroup loop_group_;       // Of all data threads. Guarded by `creation_mutex_`.
+  std::unique_ptr<SharedThreadPool> shared_threads_;  // Guarded by `creation_mutex_`.
   std::mutex threads_mutex_;
   std::vector<std::unique_ptr<HostDataThread>> threads_;  // Only grows.
 };

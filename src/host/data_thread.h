@@ -6,6 +6,7 @@
 
 #include "host/exported_volume.h"
 #include "runtime/loop_thread.h"
+#include "runtime/shared_thread_pool.h"
 
 namespace sidewinder {
 
@@ -22,7 +23,8 @@ class HostDataThread {
     return thread_->Call(std::move(function));
   }
 
-  // Thread-safe.
+  // Both are thread-safe.
+  void JoinPool(SharedThreadPool& pool) { pool.AddLoop(*thread_); }
   size_t GetVolumeCount() const { return volume_count_; }
 
   // Starts the assignment that `state_file` holds. Returns the result of Attachment::ApplyAssignment.

@@ -117,7 +117,6 @@ void UringEventLoop::Run() {
     if (const std::optional<double> thread_count = cpu_wait_meter_.SampleWaitingThreadCount(send_time))
       batching_policy_.RecordWaitingThreadCount(*thread_count);
     if (std::exchange(has_leaving_loop_, false)) ReleaseLeavingFollowers();
-    if (sharing_policy_) BalanceGroup(send_time);
     if (iteration_handler_ && !is_stopping_) {
       iteration_handler_(send_time - current_time_ + std::exchange(long_poll_time_, 0s), send_time);
     }
@@ -136,22 +135,6 @@ void UringEventLoop::FinishIteration() {
 void UringEventLoop::UpdateSchedule() {
   if (posted_tasks_.empty() && flush_tasks_.empty())
     runner_->schedule_[schedule_index_] = {this, timers_.GetNextDeadline(), timers_.GetWakeUpTime()};
-}
-
-void UringEventLoop::JoinGroup(const LoopGroup& group) {
-  SW_CHECK(!sharing_policy_);
-  leader_ = group.leader;
-  leader_inbox_ = group.leader_inbox;
-  sharing_policy_.emplace(group.busy_time, current_time_);
-}
-
-void UringEventLoop::BalanceGroup(MonotonicTime current_time) {
-  sharing_policy_->RecordIteration(current_time - current_time_, current_time);
-  if (sharing_policy_->ShouldSpread()) {
-    ReleaseFollowers(GetFollowerCount());
-  } else if (sharing_policy_->ShouldShare() && leader_inbox_ != inbox_ && !is_stopping_) {
-    sharing_policy_->Restart(FollowLeader(leader_, *leader_inbox_));
-  }
 }
 
 MonotonicTime UringEventLoop::FollowLeader(UringEventLoop* leader, TaskInbox& leader_inbox) {
@@ -226,7 +209,6 @@ void UringEventLoop::CancelTimer(TimerId timer_id) {
 
 void UringEventLoop::Submit(const io_uring_sqe& entry, Operation* operation) {
   if (runner_ != this) return runner_->Submit(entry, operation);
-  SW_CHECK(!sharing_policy_ || entry.opcode == IORING_OP_POLL_ADD || entry.opcode == IORING_OP_ASYNC_CANCEL);
   io_uring_sqe* queue_entry = nullptr;
   while ((queue_entry = io_uring_get_sqe(ring_.get())) == nullptr)
     CheckEnterResult(io_uring_submit(ring_.get()));

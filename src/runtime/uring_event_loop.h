@@ -13,7 +13,6 @@
 #include "runtime/cpu_wait_meter.h"
 #include "runtime/polling_policy.h"
 #include "runtime/task_inbox.h"
-#include "runtime/thread_sharing_policy.h"
 #include "runtime/timer_queue.h"
 
 struct io_uring;
@@ -22,15 +21,6 @@ struct io_uring_sqe;
 namespace sidewinder {
 
 class DescriptorWatcher;
-class UringEventLoop;
-
-// Event loops that all run on the thread of one of them, the leader, while their total load is low.
-struct LoopGroup {
-  UringEventLoop* leader = nullptr;  // Valid only in the tasks of `leader_inbox`.
-  std::shared_ptr<TaskInbox> leader_inbox;
-  std::shared_ptr<ThreadSharingPolicy::BusyTimeCounter> busy_time =
-      std::make_shared<ThreadSharingPolicy::BusyTimeCounter>();
-};
 
 // The event loop of the daemons. Each iteration submits and waits in one system call, then runs completions,
 // posted tasks, timers and output flushes. Destroy every object that uses the loop before the loop.
@@ -53,15 +43,10 @@ class UringEventLoop final : public EventLoop {
   void Run();
   void Stop() { is_stopping_ = runner_->has_leaving_loop_ = true; }
 
-  // Returns a group without members, whose leader is this loop. Thread-safe.
-  LoopGroup CreateGroup() { return {this, inbox_}; }
-  // From now on, the thread that runs this loop may change between iterations, so no task may block or keep
-  // thread-local state. Only DescriptorWatcher may call Submit. The leader must join too.
-  void JoinGroup(const LoopGroup& group);
-
   // `handler` runs on the loop's own thread after each iteration there. `busy_time` includes a long poll.
   using IterationHandler = absl::AnyInvocable<void(Duration busy_time, MonotonicTime current_time)>;
   void SetIterationHandler(IterationHandler handler) { iteration_handler_ = std::move(handler); }
+  // A follower's thread changes between iterations, so no task of it may keep thread-local state.
   // These three are for an IterationHandler. FollowLeader requires an unpinned loop, blocks while the
   // leader's thread runs it, and returns the time of its release. `leader` is used only in its inbox.
   MonotonicTime FollowLeader(UringEventLoop* leader, TaskInbox& leader_inbox);
@@ -140,7 +125,6 @@ class UringEventLoop final : public EventLoop {
 
   UringEventLoop(std::unique_ptr<io_uring> ring, FileDescriptor wakeup_event, Duration max_poll_duration);
 
-  void BalanceGroup(MonotonicTime current_time);
   void ReleaseLeavingFollowers();
   void ReleaseFollower(size_t schedule_index);
   // A loop moves between threads by DetachFromRunner on the old one, then AttachToRunner on the new one.
@@ -178,11 +162,8 @@ class UringEventLoop final : public EventLoop {
   BatchingPolicy batching_policy_;
   CpuWaitMeter cpu_wait_meter_;
   bool skips_batch_interval_ = false;
-  bool has_leaving_loop_ = false;     // A follower may be pinned or stopping.
-  bool has_queued_io_ = false;        // An entry other than a poll may be unsubmitted.
-  UringEventLoop* leader_ = nullptr;  // Null outside a group.
-  std::shared_ptr<TaskInbox> leader_inbox_;
-  std::optional<ThreadSharingPolicy> sharing_policy_;
+  bool has_leaving_loop_ = false;                // A follower may be pinned or stopping.
+  bool has_queued_io_ = false;                   // An entry other than a poll may be unsubmitted.
   std::vector<ScheduledLoop> schedule_{{this}};  // This loop, then its followers.
   std::vector<std::promise<void>>
       follower_releases_;  // The destruction of one wakes a follower's own thread.
@@ -190,7 +171,7 @@ class UringEventLoop final : public EventLoop {
   RecentPeak peak_send_delay_{2s};
 
   // These belong to the thread of `runner_`.
-  UringEventLoop* runner_ = this;  // Or the group's leader.
+  UringEventLoop* runner_ = this;  // Or its leader.
   size_t schedule_index_ = 0;
   bool is_stopping_ = false;
   TimerQueue timers_;

@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "replica/host_connection.h"
+#include "runtime/shared_thread_pool.h"
 #include "runtime/socket_connection.h"
 #include "server/disk_worker.h"
-#include "server/shared_thread_pool.h"
 
 namespace sidewinder {
 

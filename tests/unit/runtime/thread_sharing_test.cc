@@ -2,51 +2,29 @@
 #include <sys/eventfd.h>
 
 #include "runtime/descriptor_watcher.h"
-#include "runtime/loop_thread.h"
+#include "runtime/shared_thread_pool.h"
 #include "tests/unit/runtime/test_loop.h"
 
 namespace sidewinder {
 namespace {
 
-TEST(ThreadSharingPolicyTest, SpreadsByTheThreadsLoadAndSharesByTheGroupsLoad) {
-  const auto busy_time = std::make_shared<ThreadSharingPolicy::BusyTimeCounter>();
-  const MonotonicTime start_time(1h);
-  ThreadSharingPolicy busy(busy_time, start_time);
-  ThreadSharingPolicy idle(busy_time, start_time);
-  busy.RecordIteration(900ms, start_time + 1s);
-  idle.RecordIteration(1ms, start_time + 1s);
-  EXPECT_TRUE(busy.ShouldSpread());
-  EXPECT_FALSE(idle.ShouldSpread());
-  EXPECT_FALSE(idle.ShouldShare());
+struct SharedThreadPoolTest : testing::Test {
+  SharedThreadPoolTest() { pool->AddLoop(*follower); }
 
-  busy.RecordIteration(400ms, start_time + 2s);
-  idle.RecordIteration(1ms, start_time + 2s);
-  EXPECT_FALSE(busy.ShouldSpread());
-  EXPECT_TRUE(idle.ShouldShare());
-}
-
-struct LoopGroupTest : testing::Test {
-  LoopGroupTest() {
-    for (LoopThread* thread : {leader.get(), follower.get()})
-      thread->Call([&] { thread->loop().JoinGroup(group); });
-  }
-
-  // Each check keeps the follower's loop busy for `busy_time`.
-  bool WaitForFollowerThread(std::thread::id expected_id, Duration busy_time) {
+  // Each check of a busy loop blocks it for 100 ms. Such a loop must run on its own thread, and no other may.
+  bool WaitForThread(bool is_busy) {
     return TestLoop().RunUntil([&] {
-      follower->Call([&] { std::this_thread::sleep_for(busy_time); });
-      return follower->Call(std::this_thread::get_id) == expected_id;
+      follower->Call([&] { std::this_thread::sleep_for(is_busy ? 100ms : 0ms); });
+      return (follower->Call(std::this_thread::get_id) == follower_id) == is_busy;
     });
   }
 
-  std::unique_ptr<LoopThread> leader = LoopThread::Start("leader").value();
+  std::unique_ptr<SharedThreadPool> pool = SharedThreadPool::Create(1, /*shares_when_idle=*/true).value();
   std::unique_ptr<LoopThread> follower = LoopThread::Start("follower").value();
-  const std::thread::id leader_id = leader->Call(std::this_thread::get_id);
   const std::thread::id follower_id = follower->Call(std::this_thread::get_id);
-  const LoopGroup group = leader->loop().CreateGroup();
 };
 
-TEST_F(LoopGroupTest, WatchersAndTimersFollowTheirLoopBetweenThreads) {
+TEST_F(SharedThreadPoolTest, WatchersAndTimersFollowTheirLoopBetweenThreads) {
   const FileDescriptor event(eventfd(0, EFD_NONBLOCK));
   std::atomic<bool> has_timer_expired = false;
   UringEventLoop& loop = follower->loop();
@@ -61,7 +39,7 @@ TEST_F(LoopGroupTest, WatchersAndTimersFollowTheirLoopBetweenThreads) {
     watcher->SetEnabled(true);
   });
   for (const bool is_busy : {false, true, false}) {
-    EXPECT_TRUE(WaitForFollowerThread(is_busy ? follower_id : leader_id, is_busy ? 100ms : 0ms));
+    EXPECT_TRUE(WaitForThread(is_busy));
     has_timer_expired = false;
     eventfd_write(event.get(), 1);
     EXPECT_TRUE(TestLoop().RunUntil([&] { return has_timer_expired.load(); }));
@@ -72,13 +50,15 @@ TEST_F(LoopGroupTest, WatchersAndTimersFollowTheirLoopBetweenThreads) {
   });
 }
 
-TEST_F(LoopGroupTest, FollowerOutlivesItsLeader) {
-  ASSERT_TRUE(WaitForFollowerThread(leader_id, 0ms));
-  leader.reset();
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    std::this_thread::sleep_for(ThreadSharingPolicy::kShareInterval);
-    EXPECT_EQ(follower->Call(std::this_thread::get_id), follower_id);
-  }
+TEST_F(SharedThreadPoolTest, FollowerStopsOnItsOwnThread) {
+  ASSERT_TRUE(WaitForThread(/*is_busy=*/false));
+  std::thread::id destroying_id;
+  follower->Call([&] {
+    const std::shared_ptr<void> capture(nullptr, [&](void*) { destroying_id = std::this_thread::get_id(); });
+    follower->loop().StartTimer(MonotonicTime::max(), [capture] {});
+  });
+  follower.reset();
+  EXPECT_EQ(destroying_id, follower_id);
 }
 
 }  // namespace

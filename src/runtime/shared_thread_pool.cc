@@ -1,4 +1,4 @@
-#include "server/shared_thread_pool.h"
+#include "runtime/shared_thread_pool.h"
 
 #include "base/status_macros.h"
 #include "fmt/format.h"

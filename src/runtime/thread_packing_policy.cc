@@ -1,4 +1,4 @@
-#include "server/thread_packing_policy.h"
+#include "runtime/thread_packing_policy.h"
 
 #include <algorithm>
 #include <cmath>

@@ -4,12 +4,12 @@
 #include <vector>
 
 #include "runtime/loop_thread.h"
-#include "server/thread_packing_policy.h"
+#include "runtime/thread_packing_policy.h"
 
 namespace sidewinder {
 
-// Threads that each run the event loops of several disks, as ThreadPackingPolicy decides. They have no disk
-// of their own and never block.
+// Threads that each run the event loops of several others, as ThreadPackingPolicy decides. They have no disk
+// or volume of their own and never block.
 class SharedThreadPool {
  public:
   static absl::StatusOr<std::unique_ptr<SharedThreadPool>> Create(size_t thread_count, bool shares_when_idle);
