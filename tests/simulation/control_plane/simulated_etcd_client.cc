@@ -11,10 +11,15 @@ absl::Status SimulatedEtcdClient::Sleep(Duration duration) {
 
 template <typename Function>
 absl::StatusOr<std::invoke_result_t<Function>> SimulatedEtcdClient::CallServer(Function handle_request) {
-  SW_RETURN_IF_ERROR(Sleep(draw_delay_()));
-  auto result = handle_request();
-  SW_RETURN_IF_ERROR(Sleep(draw_delay_()));
-  return result;
+  constexpr int kAttemptCount = 2;
+  for (int attempt_index = 0; attempt_index < kAttemptCount; ++attempt_index) {
+    SW_RETURN_IF_ERROR(Sleep(link_.draw_delay()));
+    if (link_.draw_loss()) continue;
+    auto result = handle_request();
+    SW_RETURN_IF_ERROR(Sleep(link_.draw_delay()));
+    if (!link_.draw_loss()) return result;
+  }
+  return absl::UnavailableError("etcd is unavailable");
 }
 
 absl::StatusOr<int64_t> SimulatedEtcdClient::ReadRevision(Duration /*timeout*/) {
@@ -45,7 +50,7 @@ absl::StatusOr<bool> SimulatedEtcdClient::RenewLease(int64_t lease_id) {
 }
 
 void SimulatedEtcdClient::QueueChanges(const etcd::WatchResponse& changes) {
-  queued_changes_.push_back({changes, environment_.GetMonotonicTime() + draw_delay_()});
+  queued_changes_.push_back({changes, environment_.GetMonotonicTime() + link_.draw_delay()});
   if (wake_watcher_) std::exchange(wake_watcher_, nullptr)(absl::OkStatus());
 }
 

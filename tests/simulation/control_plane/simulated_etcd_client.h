@@ -7,12 +7,17 @@
 
 namespace sidewinder {
 
-// Delays each request, reply and watch event by `draw_delay()`. A call fails only once `environment` stops.
+// What happens to the messages between a controller and etcd.
+struct EtcdLink {
+  std::function<Duration()> draw_delay;  // Of a request, a reply or a watch event.
+  std::function<bool()> draw_loss;       // Of a request or a reply.
+};
+
+// After a loss, it tries once more, as the real client does on another member. So a request may run twice.
 class SimulatedEtcdClient final : public EtcdClient {
  public:
-  SimulatedEtcdClient(SimulatedEtcd& server, SimulatedEnvironment& environment,
-                      std::function<Duration()> draw_delay)
-      : server_(server), environment_(environment), draw_delay_(std::move(draw_delay)) {}
+  SimulatedEtcdClient(SimulatedEtcd& server, SimulatedEnvironment& environment, EtcdLink link)
+      : server_(server), environment_(environment), link_(std::move(link)) {}
 
   // Call it for each new revision of `server`.
   void QueueChanges(const etcd::WatchResponse& changes);
@@ -45,7 +50,7 @@ class SimulatedEtcdClient final : public EtcdClient {
 
   SimulatedEtcd& server_;
   SimulatedEnvironment& environment_;
-  const std::function<Duration()> draw_delay_;
+  const EtcdLink link_;
   std::deque<QueuedChanges> queued_changes_;
   StatusCallback wake_watcher_;
 };

@@ -61,6 +61,7 @@ class World {
   void SetBlocked(const SimulatedNode& source, const SimulatedNode& destination, bool is_blocked);
   // While set, control plane messages take up to several seconds, which reorders them.
   void SetCallsDelayed(bool are_calls_delayed);
+  bool are_calls_delayed() const { return are_calls_delayed_; }
   Duration DrawCallDelay();
 
   // Cuts the server's power and replaces a disk's contents. The replicas that it held count as damaged.
