@@ -213,6 +213,13 @@ absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host
   // A stopped mirror cannot change its record, so the detach ends without the clean flag. The next
   // verification then has no serving owner, and waits for every server.
   if (!RevokeIncompleteVerification(volume, record).ok()) return absl::OkStatus();
+  // A restore has removed an uncommitted rejoin from etcd. The next attach finds it on the replicas, and
+  // waits for its members.
+  if (const pb::MembershipRecord rejoin = volume.highest_found_record();
+      FollowsUnknownRejoin(rejoin, record)) {
+    AdoptLostSize(volume, record);
+    if (!ReplaceMembership(volume, rejoin).ok()) return absl::OkStatus();
+  }
   if (GetVersion(record) >= GetVersion(volume.membership())) {
     SW_RETURN_IF_ERROR(ReplaceMembership(volume, record));
   } else {

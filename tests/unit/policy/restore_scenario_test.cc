@@ -44,6 +44,28 @@ TEST_F(RestoreScenarioTest, TentativeEjectionIsNotCounted) {
   EXPECT_EQ(GetStoredEjectionCount(), 0);
 }
 
+TEST_F(RestoreScenarioTest, DetachReportKeepsARejoinThatOnlyTheReplicasHold) {
+  EjectServer1();
+  world_.RunFor(100ms);
+  server1_.ClearFaults();
+  const auto count_members = [&] {
+    return world_.GetVolumeRecord(kVolumeId).membership().in_sync_replica_ids_size();
+  };
+  ASSERT_TRUE(world_.scheduler().RunUntil([&] { return count_members() == 2; }));
+  server1_.SetFault(FreezeFault{});  // Only server0 stores the rejoin, so it is not committed.
+  world_.RunFor(50ms);
+  world_.SetBlocked(host0_, world_.controller(), true);
+  world_.controller().UpdateVolume(kVolumeId, BeginDetach);
+  world_.RunFor(1s);
+  server1_.ClearFaults();
+
+  world_.controller().RestoreEtcd(world_.controller().etcd());
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
+  world_.SetBlocked(host0_, world_.controller(), false);
+  ASSERT_TRUE(world_.scheduler().RunUntil([&] { return world_.GetVolumeRecord(kVolumeId).clean(); }));
+  EXPECT_EQ(count_members(), 2);
+}
+
 TEST_F(RestoreScenarioTest, OnlyADetachThatTheRestoreLostExcusesADisconnectedGuest) {
   world_.RunFor(1s);
   world_.controller().RestoreEtcd(snapshot_);
