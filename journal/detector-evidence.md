@@ -48,3 +48,6 @@ queued 2.8 s of 64 KiB probes ahead of the guest's writes.
 
 The benchmark itself caused several of the late ejections on real processes. On a busy machine its CPU limit stopped a server late, so one at "a tenth" delivered
 up to as much as its peer. It also counted from the start of an open loop, whose first writes do not wait, and required an ejection where no write waited even 1 s.
+
+A disk with a tenth of the IOPS was ejected after 4.4 and 4.8 s in two of three runs at depth 1,024. Its peer had shown seven times the operations, but not the bytes, and
+its own write-back queue suppressed the capacity probe. With a probe in that state, all 24 ejections of six runs came after a wait of 1.6 s.

@@ -68,7 +68,9 @@ void CapacityMeter::ProbeCapacity(const Throughput& required_capacity) {
   };
   const bool has_queue =
       disk_.window().IsCongested(loop_.GetTime()) || std::ranges::any_of(group_.members(), is_saturated);
-  if (has_queue && !GetBusyThroughput().Exceeds(required_capacity)) return;
+  // A queue of small operations, such as write-back, says nothing about the bandwidth.
+  if (has_queue && GetBusyThroughput().operations_per_second <= required_capacity.operations_per_second)
+    return;
   CountRareBranch("replica.capacity_probed");
   probe_.emplace(loop_, disk_, probe_area_, required_capacity);
 }

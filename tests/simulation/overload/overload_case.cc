@@ -46,9 +46,11 @@ class OverloadRun {
     }
     RunLoads(1s);
     const size_t initial_count = CountFinishedRequests();
+    const double initial_backlog = CountBacklog();
     const Duration measured_time = case_.duration / (case_.frozen_server_index ? 2 : 1) - 1s;
     RunLoads(measured_time);
     goodput_ = (CountFinishedRequests() - initial_count) / ToSeconds(measured_time) / GetCapacity();
+    offered_load_ = goodput_ + (CountBacklog() - initial_backlog) / ToSeconds(measured_time) / GetCapacity();
     if (case_.frozen_server_index) {
       world_.servers()[*case_.frozen_server_index].SetFault(FreezeFault{});
       RunLoads(case_.duration / 2);
@@ -148,6 +150,12 @@ class OverloadRun {
     return count - (resource_.request_size == kBlockSize ? 0 : loads_.front().GetFinishedCount());
   }
 
+  size_t CountBacklog() const {
+    size_t count = 0;
+    for (const QueuedLoad& load : loads_) count += load.GetBacklog();
+    return count;
+  }
+
   double GetHedgedFraction() {
     double read_count = 0;
     double hedged_count = 0;
@@ -178,7 +186,7 @@ class OverloadRun {
     check_target(world_.violation().empty(), world_.violation());
     check_target(std::ranges::none_of(loads_, &QueuedLoad::GetBacklog), "backlog drains");
     check_target(false_ejection_.empty(), "false ejection " + false_ejection_);
-    check_target(goodput_ >= 0.9 * (case_.load_factor > 0 ? std::min(case_.load_factor, 1.0) : 1), "goodput");
+    check_target(goodput_ >= 0.9 * (case_.load_factor > 0 ? std::min(offered_load_, 1.0) : 1), "goodput");
     check_target(busy_wait <= max_busy_wait, "busy wait");
     check_target(quiet_wait < 2s, "quiet wait");
     if (case_.capacity_percent <= 10) {
@@ -208,6 +216,7 @@ class OverloadRun {
   Duration first_ejection_time_{};
   std::string false_ejection_;  // The first.
   double goodput_ = 0;          // As a fraction of the capacity.
+  double offered_load_ = 0;     // Likewise. Random arrivals deviate from the load factor.
 };
 
 }  // namespace
