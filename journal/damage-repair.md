@@ -83,11 +83,25 @@ a run whose mount misses the loss of a record that had been durable for a heartb
 | Guest writes during the resync | Fail them: each makes the target dirty again | Hold them. They succeed after the rejoin. |
 | The rejoin record | A record that names only the target: a second protocol | The usual record, committed after the source has failed it for 1 s. The source is then ejected. |
 
-A new replica is still not created for such a volume, because no replica can store the label that names it for a restore of etcd. Nor can a
-restarted host open the failing disk.
-
 Refusals exposed an older bug in 1 of 30,000 seeds. A large discard failed on the source while it was outstanding on the target, a hash
 overtook it there, and the target rejoined with zeroes. A comparison could overtake an outdated copy in the same way, and now waits for copies.
+
+### A new replica, and a new host
+
+Both first needed a write to the failing disk: the label that names the replacement for a restore of etcd, and the fence and record of an attach.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| The fence | A stream kind that refuses writes: a second kind of open replica | An ordinary stream, as if the disk had failed just after the open. The generation kept outside the disk fences earlier owners. |
+| The attach's record | Serve without it: the model finds a stale read once the disk accepts a write before the record | Commit it for the resync alone, and hold the guest until any replica has stored one |
+| Other members | Eject them: the model finds an in-sync replica deleted, after an old state file and a server restart | Only if they are lost, rolled back or unverifiable |
+| The label | Make each restore of a degraded volume wait for every server. Built first; it undid "waits only for its own servers". | The server accepts the label if its disk names it as the sole member. Its listing then calls the label incomplete, also after a remount. |
+
+One window stays. The source's server restarts with a working disk, and a second old replica rejoins before the audit has relabelled either. A restore of etcd in that
+moment does not wait for the new replica's server. That matters only if a rejoin which just etcd had stored made it the survivor.
+
+Seed 911151451 showed that the 20 s for a failed source were no fix either: a frozen one fails only every 15 s, so the copy needs 45 s, and the target was replaced after 30.
+The watchdog now excuses a period in which a source's disk failed a copy.
 
 ## What only a running cluster showed
 

@@ -119,7 +119,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   void AdmitRequest(RequestQueue& queue, Callback callback, Start start) {
     if (is_stopped_ || !detach_callbacks_.empty()) return PostError(std::move(callback), MakeStoppedError());
     const MonotonicTime arrival_time = context_.clock.GetTime();
-    if (context_.attach.is_serving()) return start(arrival_time, std::move(callback));
+    if (context_.attach.is_serving_guests()) return start(arrival_time, std::move(callback));
     context_.clock.WakeNow();
     if (!oldest_queued_arrival_time_) oldest_queued_arrival_time_ = arrival_time;
     queue.push_back([arrival_time, callback = std::move(callback),
@@ -133,13 +133,13 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     AdmitRequest(
         undecided_requests_, std::move(callback),
         [this, range, data = std::move(data)](MonotonicTime arrival_time, StatusCallback done) mutable {
-          if (!context_.attach.is_serving()) done = DeferUntilServing(std::move(done));
+          if (!context_.attach.is_serving_guests()) done = DeferUntilServing(std::move(done));
           SubmitGuestWrite(write_path_, range, std::move(data), arrival_time, std::move(done));
         });
   }
 
   void StartRead(ByteRange range, MonotonicTime arrival_time, ResultCallback<BufferList> callback) {
-    if (context_.attach.is_serving())
+    if (context_.attach.is_serving_guests())
       return SubmitGuestRead(read_path_, range, arrival_time, std::move(callback));
     const ReplicaMask known_mask = context_.replicas.GetMask(&Replica::IsDifferenceKnown);
     early_read_validator_->RecordRead(range);
@@ -158,7 +158,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   template <typename Result>
   absl::AnyInvocable<void(Result)> DeferUntilServing(absl::AnyInvocable<void(Result)> callback) {
     return [this, callback = std::move(callback)](Result result) mutable {
-      if (context_.attach.is_serving()) return callback(std::move(result));
+      if (context_.attach.is_serving_guests()) return callback(std::move(result));
       CountRareBranch("mirror.early_result_deferred");
       uncommitted_requests_.push_back(
           [callback = std::move(callback), result = std::move(result)](const absl::Status& status) mutable {
@@ -195,6 +195,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     if (HasFence()) AdvanceReplicas();
     if (recovery_) AdvanceRecovery();
     if (context_.attach.is_serving()) {
+      if (!context_.attach.is_serving_guests() && membership_.HasStoredRecord()) StartServingGuests();
       ejector_.Advance();
       AdvanceResyncs();
     }
@@ -237,6 +238,10 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     recovery_.reset();
     std::exchange(early_read_validator_, nullptr)->RecordCommit(context_.replicas.GetInSyncMask());
     context_.clock.WakeNow();
+  }
+
+  void StartServingGuests() {
+    context_.attach.StartServingGuests(context_.clock.GetTime());
     context_.EmitEvent(MirrorEvent::Kind::kServing, nullptr,
                        fmt::format("generation={} incarnation={}", context_.attach.fence().generation(),
                                    context_.attach.fence().incarnation()));

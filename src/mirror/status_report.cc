@@ -44,6 +44,10 @@ MirrorStatus BuildStatusReport(const MirrorContext& context) {
   if (context.replicas.GetMask(&Replica::IsWorking) == 0) {
     status.state = VolumeState::kStalled;
     status.wait_reason = "waiting for an in-sync replica: " + absl::StrJoin(wait_reasons, "; ");
+  } else if (!context.attach.is_serving_guests()) {
+    status.state = VolumeState::kStalled;
+    status.wait_reason =
+        "the only in-sync replica is on a read-only disk; waiting until another one is in sync";
   } else if (context.replicas.IsFullyRedundant()) {
     status.state = VolumeState::kHealthy;
   } else {

@@ -50,7 +50,7 @@ std::optional<RepairStep> PlanStaleRemoval(const pb::VolumeRecord& volume, const
 
 // Whether a mirror could now resync a replica or finish a move.
 bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
-  if (!health.HasSource()) return false;
+  if (!health.HasReadableReplica()) return false;
   int kept_source_count = 0;
   for (const ReplicaAssessment& replica : health.replicas) {
     if (replica.location->retiring()) continue;
@@ -68,10 +68,11 @@ bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
 // An unclean attach has to fence every replica of the stored set that is not lost.
 bool CanAttach(const pb::VolumeRecord& volume, const VolumeHealth& health) {
   const auto blocks_attach = [&](const ReplicaAssessment& replica) {
-    return IsInSync(volume.membership(), replica.location->replica_id()) &&
-           replica.condition != ReplicaCondition::kAvailable && replica.condition != ReplicaCondition::kLost;
+    return IsInSync(volume.membership(), replica.location->replica_id()) && !replica.IsReachable() &&
+           !replica.is_read_only && replica.condition != ReplicaCondition::kLost;
   };
-  return health.HasSource() && (volume.clean() || std::ranges::none_of(health.replicas, blocks_attach));
+  return health.HasReadableReplica() &&
+         (volume.clean() || std::ranges::none_of(health.replicas, blocks_attach));
 }
 
 bool IsRepairActive(const pb::VolumeRecord& volume, const VolumeHealth& health, uint64_t unix_milliseconds) {
@@ -142,7 +143,7 @@ const char* RepairPlanner::FindReplacementReason(const ReplicaAssessment& replic
 
 std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord& volume,
                                                          const VolumeHealth& health, Topology& topology) {
-  if (!health.HasSource()) return std::nullopt;
+  if (!health.HasReadableReplica()) return std::nullopt;
   const auto plan_step = [&](ReplicaId old_replica_id, const char* reason) -> std::optional<RepairStep> {
     PlacementRequest request = MakeReplacementRequest(volume, old_replica_id);
     if (overdue_replica_ids_.contains(old_replica_id))
@@ -156,8 +157,12 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
         .kind = Kind::kReplace, .replica = *location, .old_replica_id = old_replica_id, .reason = reason};
   };
   if (ListKeptReplicas(volume).size() < 2) return plan_step(0, "the volume has one replica");
+  // The guest cannot write until another replica is in sync, so no delay applies.
+  const bool lacks_working_disk = std::ranges::none_of(health.replicas, &ReplicaAssessment::IsReachable);
   for (const ReplicaAssessment& replica : health.replicas) {
     const char* reason = FindReplacementReason(replica, topology);
+    if (lacks_working_disk && replica.is_read_only && !replica.location->retiring())
+      reason = "the disk is read-only";
     if (reason == nullptr) continue;
     if (auto step = plan_step(replica.location->replica_id(), reason)) return step;
   }

@@ -10,7 +10,8 @@ namespace sidewinder {
 LabelUpdate PlanLabels(const pb::VolumeRecord& volume, const Topology& topology) {
   LabelUpdate update{.layout = volume.layout()};
   for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
-    if (topology.GetReplicaCondition(volume, replica) == ReplicaCondition::kAvailable)
+    if (topology.GetReplicaCondition(volume, replica) == ReplicaCondition::kAvailable ||
+        topology.IsReplicaReadOnly(volume, replica))
       update.replicas.push_back(replica);
   }
   return update;

@@ -15,7 +15,7 @@ struct LabelUpdate {
 // Labels the available replicas of `volume`.
 LabelUpdate PlanLabels(const pb::VolumeRecord& volume, const Topology& topology);
 // The same, with a label that also names `replacement`. It may enter this revision of the layout once one
-// replica has stored that label.
+// replica has accepted that label.
 LabelUpdate PlanAnnouncement(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replacement,
                              const Topology& topology);
 

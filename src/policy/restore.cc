@@ -156,6 +156,7 @@ void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::S
     FoundVolume& found = volumes_[stored.volume_id()];
     FoundReplica& replica = found.replicas[stored.replica_id()];
     if (!replica.label.ParseFromString(stored.label())) replica.label.Clear();
+    if (stored.may_lack_label_update()) replica.label.clear_replica_ids();
     replica.record = stored.record();
     replica.fence_generation = stored.fence().generation();
     replica.is_rolled_back = stored.rolled_back();

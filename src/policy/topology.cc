@@ -7,6 +7,14 @@
 namespace sidewinder {
 namespace {
 
+bool IsFlaggedAsRolledBack(const pb::VolumeRecord& volume, const pb::DiskReport& disk, ReplicaId replica_id) {
+  return ContainsId(disk.rolled_back_replica_ids(), replica_id) ||
+         ContainsId(volume.rolled_back_replica_ids(), replica_id);
+}
+
+}  // namespace
+namespace {
+
 template <typename Map>
 typename Map::mapped_type GetOrDefault(const Map& map, const typename Map::key_type& key) {
   const auto entry = map.find(key);
@@ -72,9 +80,14 @@ ReplicaCondition Topology::GetReplicaCondition(const pb::VolumeRecord& volume,
   }
   if (is_up && disk->state() == pb::DiskReport::FAILED) return ReplicaCondition::kDiskFailed;
   if (!is_up || disk->state() != pb::DiskReport::UP) return ReplicaCondition::kUnreachable;
-  const bool is_rolled_back = ContainsId(disk->rolled_back_replica_ids(), replica.replica_id()) ||
-                              ContainsId(volume.rolled_back_replica_ids(), replica.replica_id());
-  return is_rolled_back ? ReplicaCondition::kRolledBack : ReplicaCondition::kAvailable;
+  return IsFlaggedAsRolledBack(volume, *disk, replica.replica_id()) ? ReplicaCondition::kRolledBack
+                                                                    : ReplicaCondition::kAvailable;
+}
+
+bool Topology::IsReplicaReadOnly(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica) const {
+  const pb::DiskReport& disk = GetDiskReport(replica);
+  return disk.is_read_only() && GetReplicaCondition(volume, replica) == ReplicaCondition::kDiskFailed &&
+         !IsFlaggedAsRolledBack(volume, disk, replica.replica_id());
 }
 
 absl::Status MakeNotFoundError(const std::string& kind, const std::string& name) {

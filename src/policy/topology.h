@@ -59,6 +59,8 @@ struct Topology {
 
   ReplicaCondition GetReplicaCondition(const pb::VolumeRecord& volume,
                                        const pb::ReplicaLocation& replica) const;
+  // True if the replica would be available, but for a disk that fails writes.
+  bool IsReplicaReadOnly(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica) const;
 
   // False from a restore of etcd until the record has been compared with the nodes; see restore.h.
   bool IsVerified(const pb::VolumeRecord& volume) const {

@@ -34,6 +34,8 @@ ReplicaAssessment AssessReplica(const pb::VolumeRecord& volume, const pb::Replic
     if (replica.report->is_rolled_back()) replica.condition = ReplicaCondition::kRolledBack;
     if (replica.report->is_missing()) replica.condition = ReplicaCondition::kMissing;
   }
+  replica.is_read_only = replica.condition == ReplicaCondition::kDiskFailed &&
+                         topology.IsReplicaReadOnly(volume, location) && !replica.report->is_rolled_back();
   const bool has_data = replica.condition != ReplicaCondition::kRolledBack &&
                         replica.condition != ReplicaCondition::kMissing &&
                         replica.condition != ReplicaCondition::kLost && !replica.report->is_missing();

@@ -10,6 +10,8 @@ struct ReplicaAssessment {
   bool IsInSync() const { return state == pb::admin::Replica::IN_SYNC; }
   // It can serve reads and be the source of a resync now.
   bool IsSource() const { return IsInSync() && condition == ReplicaCondition::kAvailable; }
+  // The same, but its disk may fail every write.
+  bool IsReadable() const { return IsSource() || (IsInSync() && is_read_only); }
   bool IsReachable() const { return condition == ReplicaCondition::kAvailable; }
   // Its server reports no fault, and yet its owner cannot resync it.
   bool IsStuck() const { return IsReachable() && !location->retiring() && report->is_resync_stuck(); }
@@ -17,6 +19,7 @@ struct ReplicaAssessment {
   const pb::ReplicaLocation* location = nullptr;
   const pb::AttachmentStatus::Replica* report = nullptr;  // Never null; empty if the owner has sent none.
   ReplicaCondition condition = ReplicaCondition::kAvailable;
+  bool is_read_only = false;
   bool is_disconnected = false;  // From its owner. Known only from a live status.
   pb::admin::Replica::State state = pb::admin::Replica::STALE;
 };
@@ -24,6 +27,7 @@ struct ReplicaAssessment {
 // Points into the arguments of AssessVolume.
 struct VolumeHealth {
   bool HasSource() const { return std::ranges::any_of(replicas, &ReplicaAssessment::IsSource); }
+  bool HasReadableReplica() const { return std::ranges::any_of(replicas, &ReplicaAssessment::IsReadable); }
 
   pb::admin::Volume::State state = pb::admin::Volume::STALLED;
   absl::InlinedVector<ReplicaAssessment, kMaxReplicaCount> replicas;

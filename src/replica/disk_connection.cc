@@ -114,7 +114,7 @@ void DiskConnection::HandleOpen(const Frame& request) {
 
   if (const auto& grant = guard_.grant()) replica->AdoptGrant(*grant);
   replica->OpenStream(
-      message.stream(), [this] { Close(); },
+      message.stream(), message.accepts_read_only(), [this] { Close(); },
       [this, header](absl::StatusOr<pb::OpenReply> reply) {
         if (reply.ok()) {
           reply->set_supports_watch_read_latency(true);

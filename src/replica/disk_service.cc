@@ -60,6 +60,8 @@ class DiskServiceImpl final : public DiskService {
       report.set_state(pb::DiskReport::FAILED);
       report.set_error(std::string(error.message()));
       report.set_is_out_of_space(absl::IsResourceExhausted(error));
+      report.set_is_read_only(IsMounted() &&
+                              disk_.GetActivity(ProbeKind::kRead).consecutive_error_count == 0);
     }
     return report;
   }
@@ -74,6 +76,7 @@ class DiskServiceImpl final : public DiskService {
       entry.set_replica_id(replica_id);
       entry.set_volume_id(metadata.volume_id());
       entry.set_label(replica->GetDurableLabel());
+      entry.set_may_lack_label_update(replica->MayLackLabelUpdate());
       *entry.mutable_fence() = metadata.fence();
       if (metadata.has_record()) *entry.mutable_record() = metadata.record();
       if (metadata.has_grant()) *entry.mutable_grant() = metadata.grant();

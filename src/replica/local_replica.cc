@@ -68,7 +68,7 @@ void LocalReplica::StoreGrant(const pb::AccessGrant& grant) {
   if (is_adopted && CheckUpdateCapacity().ok()) StoreMetadata([](const absl::Status&) {});
 }
 
-void LocalReplica::OpenStream(const pb::StreamId& stream, Task end_handler,
+void LocalReplica::OpenStream(const pb::StreamId& stream, bool accepts_read_only, Task end_handler,
                               ResultCallback<pb::OpenReply> callback) {
   SW_CHECK(min_generation_ && !IsFenced(stream));
   RaiseMinGeneration(stream.fence().generation());
@@ -78,19 +78,32 @@ void LocalReplica::OpenStream(const pb::StreamId& stream, Task end_handler,
   metadata_.set_stream_number(stream.stream_number());
 
   // Storing after the drain keeps repeated opens of a frozen disk from queueing one update each.
-  EndStreamAndDrain([this] {
-    StoreMetadata([this, stream_index = closed_stream_count_](const absl::Status& status) {
-      if (stream_index == closed_stream_count_) FinishOpen(status);
+  EndStreamAndDrain([this, accepts_read_only] {
+    StoreMetadata([this, accepts_read_only, stream_index = closed_stream_count_](const absl::Status& status) {
+      if (stream_index != closed_stream_count_) return;
+      !status.ok() && accepts_read_only ? OpenIfReadable(status) : FinishOpen(status);
     });
   });
   end_handler_ = std::move(end_handler);
   open_callback_ = std::move(callback);
 }
 
-void LocalReplica::FinishOpen(const absl::Status& status) {
+void LocalReplica::OpenIfReadable(const absl::Status& write_error) {
+  BeginOperation();
+  store_.Probe(ProbeKind::kRead,
+               [this, write_error, stream_index = closed_stream_count_](const absl::Status& status) {
+                 if (stream_index == closed_stream_count_)
+                   FinishOpen(status.ok() ? status : write_error, /*is_read_only=*/true);
+                 EndOperation();
+               });
+}
+
+void LocalReplica::FinishOpen(const absl::Status& status, bool is_read_only) {
   if (!status.ok()) return std::exchange(open_callback_, nullptr)(status);
   is_open_ = true;
-  std::exchange(open_callback_, nullptr)(MakeOpenReply());
+  pb::OpenReply reply = MakeOpenReply();
+  reply.set_is_read_only(is_read_only);
+  std::exchange(open_callback_, nullptr)(std::move(reply));
 }
 
 std::optional<pb::OpenReply> LocalReplica::GetPendingOpenReply(const pb::StreamId& stream) {
@@ -147,12 +160,28 @@ void LocalReplica::SetLabel(VolumeId volume_id, const std::string& label, Status
   metadata_.set_volume_id(volume_id);
   if (!durable_label_) durable_label_ = metadata_.label();
   metadata_.set_label(MergeReplicaLabels(metadata_.label(), label));
-  StoreMetadata(
-      [this, stored_label = metadata_.label(), callback = std::move(callback)](absl::Status status) mutable {
-        if (status.ok() && durable_label_) durable_label_ = MergeReplicaLabels(*durable_label_, stored_label);
-        if (status.ok() && stored_label == metadata_.label()) durable_label_.reset();
-        callback(std::move(status));
-      });
+  StoreMetadata([this, label, stored_label = metadata_.label(),
+                 callback = std::move(callback)](absl::Status status) mutable {
+    if (status.ok() && durable_label_) durable_label_ = MergeReplicaLabels(*durable_label_, stored_label);
+    if (status.ok() && stored_label == metadata_.label()) durable_label_.reset();
+    callback(status.ok() || CanAcceptUnstoredLabel(label) ? absl::OkStatus() : std::move(status));
+  });
+}
+
+bool LocalReplica::IsSoleMember() const {
+  return metadata_.record().in_sync_replica_ids_size() == 1 && IsInSync(metadata_.record(), id_);
+}
+
+bool LocalReplica::MayLackLabelUpdate() const {
+  const WriteMark record_mark = FindMark(metadata_.record().marks(), id_).value_or(WriteMark{});
+  return durable_label_ || (IsSoleMember() && record_mark.mount_id != store_.GetWriteMark().mount_id);
+}
+
+bool LocalReplica::CanAcceptUnstoredLabel(const std::string& update) const {
+  pb::ReplicaLabel label;
+  pb::ReplicaLabel durable_label;
+  return is_durable_sole_member_ && label.ParseFromString(update) &&
+         durable_label.ParseFromString(GetDurableLabel()) && label.size_bytes() == durable_label.size_bytes();
 }
 
 void LocalReplica::SetCopySource(ReplicaId source_id, StatusCallback callback) {
@@ -209,9 +238,13 @@ void LocalReplica::RecordLostMark(WriteMark lost_mark, StatusCallback callback) 
 void LocalReplica::StoreMetadata(StatusCallback callback) {
   BeginOperation();
   ++metadata_update_count_;
+  is_durable_sole_member_ &= IsSoleMember();
   store_.SetMetadata(id_, metadata_.SerializeAsString(),
-                     [this, callback = std::move(callback)](absl::Status status) mutable {
+                     [this, update_number = ++last_update_number_,
+                      callback = std::move(callback)](absl::Status status) mutable {
                        --metadata_update_count_;
+                       if (status.ok() && update_number == last_update_number_)
+                         is_durable_sole_member_ = IsSoleMember();
                        callback(std::move(status));
                        EndOperation();
                      });

@@ -38,6 +38,8 @@ class LocalReplica {
   const pb::ReplicaMetadata& metadata() const { return metadata_; }
   // A restore of etcd must not adopt a size that a restart would lose.
   const std::string& GetDurableLabel() const { return durable_label_ ? *durable_label_ : metadata_.label(); }
+  // True if a SetLabel may have succeeded without reaching the disk, in this mount or an earlier one.
+  bool MayLackLabelUpdate() const;
   WriteTrackers& write_trackers() { return write_trackers_; }
   bool IsOpen() const { return is_open_; }
   bool IsCurrentStream(const pb::StreamId& stream) const { return is_open_ && IsLatestStream(stream); }
@@ -62,7 +64,8 @@ class LocalReplica {
   // Requires !IsFenced(stream). Ends the previous stream, waits for its disk operations, and stores the
   // fence. `end_handler` runs when a later open, a flag or a deletion ends this stream, and must call
   // CloseStream.
-  void OpenStream(const pb::StreamId& stream, Task end_handler, ResultCallback<pb::OpenReply> callback);
+  void OpenStream(const pb::StreamId& stream, bool accepts_read_only, Task end_handler,
+                  ResultCallback<pb::OpenReply> callback);
   // Returns what the open of `stream` would answer now, if that open waits for the disk. Earlier generations
   // are already fenced, but their unacknowledged writes may still land.
   std::optional<pb::OpenReply> GetPendingOpenReply(const pb::StreamId& stream);
@@ -96,7 +99,12 @@ class LocalReplica {
   bool IsLatestStream(const pb::StreamId& stream) const;
   void RaiseMinGeneration(uint64_t generation);
   pb::OpenReply MakeOpenReply();
-  void FinishOpen(const absl::Status& status);
+  void OpenIfReadable(const absl::Status& write_error);
+  void FinishOpen(const absl::Status& status, bool is_read_only = false);
+  bool IsSoleMember() const;
+  // A read-only last copy needs a replacement. True if its size is stored, and MayLackLabelUpdate() holds
+  // after any crash.
+  bool CanAcceptUnstoredLabel(const std::string& update) const;
 
   Store& store_;
   GenerationStore& generations_;
@@ -107,11 +115,14 @@ class LocalReplica {
   bool is_checked_;
   const uint64_t mount_write_sequence_;
   bool is_open_ = false;
+  // True if the record on the disk, and each that may still reach it, names only this replica.
+  bool is_durable_sole_member_ = IsSoleMember();
   uint64_t closed_stream_count_ = 0;  // Identifies the current stream in callbacks.
   Task end_handler_;
   ResultCallback<pb::OpenReply> open_callback_;
   uint64_t operation_count_ = 0;  // Metadata updates included.
   uint64_t metadata_update_count_ = 0;
+  uint64_t last_update_number_ = 0;
   Task drain_task_;
   WriteTrackers write_trackers_;
 };

@@ -147,6 +147,25 @@ def test_returning_replica_takes_over_from_a_disk_that_fails_writes(cluster, cli
     assert client.pread(DATA_SIZE + BLOCK_SIZE, 0) == expected + b"a" * BLOCK_SIZE
 
 
+@pytest.mark.parametrize("restarts_host", [False, True])
+def test_last_copy_on_a_read_only_disk_gets_a_new_replica(cluster, client, restarts_host):
+    cluster.run("cluster", "kill", "server1")
+    client.pwrite(b"n" * BLOCK_SIZE, 0)
+    cluster.run("fault", "read-only", "server0")
+    assert not try_write(client, b"f" * BLOCK_SIZE, DATA_SIZE)
+    if restarts_host:
+        cluster.run("cluster", "kill", "host0")
+        cluster.run("cluster", "start", "host0")
+    wait_until(lambda: cluster.get_replica_states("vol0").get("server2") == "in_sync")
+    with connect_nbd(cluster.get_volume("vol0")["attachment"]["nbd_uri"]) as new_client:
+        new_client.pwrite(b"a" * BLOCK_SIZE, DATA_SIZE)
+        cluster.run("cluster", "start", "server1")
+        wait_until_moved_from(cluster, "server0")
+        cluster.run("cluster", "kill", "server2")
+        expected = b"n" * BLOCK_SIZE + DATA[BLOCK_SIZE:] + b"a" * BLOCK_SIZE
+        assert new_client.pread(len(expected), 0) == expected
+
+
 def test_replica_that_only_its_host_cannot_reach_is_replaced(cluster, client):
     cluster.run("cluster", "partition", "host0", "server0")
     client.pwrite(DATA, 0)

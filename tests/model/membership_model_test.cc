@@ -33,6 +33,9 @@ struct Bounds {
   // The server restart may be a reboot, and its disk may return as it was before the second owner's fence.
   // Requires tentative records.
   bool has_lost_fences = false;
+  // The first disk may fail to store a fence or a record, which stays in its server's memory. Requires
+  // tentative records.
+  bool has_read_only_disks = false;
 };
 
 enum class PlantedBug {
@@ -49,7 +52,8 @@ enum class PlantedBug {
   kLostReplicaIsOpened,
   kFenceIsOnlyOnDisk,
   kRebootSkipsConfirmation,
-  kPendingOpenOmitsPendingRecord
+  kPendingOpenOmitsPendingRecord,
+  kWriteBeforeStoredRecord
 };
 enum class Phase : uint8_t { kIdle, kOpening, kAttaching, kServing, kReducing, kRejoining };
 
@@ -70,7 +74,8 @@ struct Host {
   Mask streams, stored, readable, required, etcd_set;
   Mask stored_tentatively;
   Mask lost, pending_opens;
-  bool has_old_file;
+  bool has_old_file, lacks_stored_record;
+  bool needs_stored_record;  // The attach knows of a second member that it may not find unverifiable.
 };
 
 struct State {
@@ -79,7 +84,7 @@ struct State {
   std::array<uint8_t, 3> min_generations;
   Record etcd_record;
   uint8_t generation, clean, restart_count, change_count, server_restart_count;
-  Mask layout, deleted, stale, lost, half_resynced, unconfirmed, rolled_back;
+  Mask layout, deleted, stale, lost, half_resynced, unconfirmed, rolled_back, unstored_fences;
   bool has_second_owner_written;
 };
 
@@ -164,6 +169,7 @@ class Search {
       if (bug_ != PlantedBug::kServerRestartIgnored) next.durable_records[index].suspects = 0;
       next.records[index] = next.durable_records[index];
       for (Host& host : next.hosts) host.streams &= ~(1 << index);
+      if (Contains(next.unstored_fences, 1 << index)) next.fences[index] = {};
       AddState(next);
       if (!bounds_.has_lost_fences) continue;
       AddState(RebootServer(next, index));
@@ -206,7 +212,8 @@ class Search {
     if (current.phase == Phase::kIdle) return;
     for (int index = 0; index < 3; ++index) ExploreReplica(state, current, index);
     ExploreChanges(state, current);
-    AddStep(current.phase >= Phase::kServing && Contains(current.streams, current.required),
+    AddStep(current.phase >= Phase::kServing && Contains(current.streams, current.required) &&
+                (!current.lacks_stored_record || bug_ == PlantedBug::kWriteBeforeStoredRecord),
             [&](State& next, Host& host) {
               const bool is_loss_accepted = Contains(next.lost & ~host.lost, host.readable);
               if (!is_loss_accepted) next.stale |= kAllReplicas & ~host.required;
@@ -291,6 +298,7 @@ class Search {
         }
         if (bug_ != PlantedBug::kFenceIsOnlyOnDisk) next.min_generations[index] = host.generation;
         next.fences[index] = fence;
+        next.unstored_fences &= ~replica;
         next.hosts[1 - host_index_].streams &= ~replica;
         host.streams |= replica;
         next.durable_records[index] = record;
@@ -307,9 +315,49 @@ class Search {
               // After a tentative record, the commit waits only until the final one is in the server's
               // memory.
               if (!Contains(host.stored_tentatively, replica)) next.durable_records[index] = host.proposal;
+              next.unstored_fences &= ~replica;
               host.stored |= replica;
             });
     ExploreResync(state, current, index);
+    // The first two replicas are symmetric.
+    if (bounds_.has_read_only_disks && index == 0) ExploreReadOnlyDisk(current, can_open);
+  }
+
+  void ExploreReadOnlyDisk(const Host& current, bool can_open) {
+    constexpr Mask kReplica = 1;
+    AddStep(can_open && !Contains(current.streams, kReplica), [&](State& next, Host& host) {
+      if (bug_ != PlantedBug::kFenceIsOnlyOnDisk) next.min_generations[0] = host.generation;
+      next.fences[0] = {host.generation, host.incarnation};
+      next.unstored_fences = kReplica;
+      next.hosts[1 - host_index_].streams &= ~kReplica;
+      host.streams |= kReplica;
+      if (host.phase == Phase::kOpening)
+        host.proposal = std::max(host.proposal, RestoreSuspects(next.records[0]));
+    });
+    if (current.phase == Phase::kOpening || !Contains(current.proposal.in_sync & current.streams, kReplica))
+      return;
+    const bool is_rejoin = current.phase == Phase::kRejoining;
+    AddStep(!is_rejoin || current.stored != 0,
+            [](State& next, Host& host) { next.records[0] = host.proposal; });
+    const bool can_commit =
+        is_rejoin ? current.readable == kReplica
+                  : current.phase == Phase::kAttaching && current.stored == 0 && !current.needs_stored_record;
+    AddStep(can_commit && (current.stored | kReplica) == current.proposal.in_sync,
+            [&](State& next, Host& host) {
+              next.records[0] = host.proposal;
+              CommitProposal(host);
+            });
+  }
+
+  void CommitProposal(Host& host) const {
+    host.proposal.suspects = host.stored_tentatively = 0;
+    if (bounds_.has_tentative_records) host.old_file_record = host.file_record;
+    if (host.phase != Phase::kRejoining) host.report = host.proposal;
+    host.needs_stored_record = false;
+    host.lacks_stored_record = std::exchange(host.stored, 0) == 0;
+    host.readable = host.required = host.proposal.in_sync;
+    host.file_record = std::exchange(host.proposal, {});
+    host.phase = Phase::kServing;
   }
 
   void ExploreResync(const State& state, const Host& current, int index) {
@@ -368,6 +416,8 @@ class Search {
       const bool can_retry = current.phase == Phase::kAttaching && kept != current.proposal.in_sync;
       AddStep((is_opening || can_retry) && Contains(members & current.streams, kept),
               [&](State&, Host& host) {
+                host.needs_stored_record |= bounds_.has_read_only_disks && host.file_record.in_sync != 0 &&
+                                            (host.file_record.in_sync | host.proposal.in_sync) != kept;
                 Propose(host, Phase::kAttaching, kept);
                 host.etcd_set = host.pending_opens = 0;
                 host.has_old_file = false;
@@ -388,14 +438,7 @@ class Search {
     });
     const bool is_final = current.proposal.suspects == 0 || bug_ == PlantedBug::kCommitSkipsConfirmation;
     AddStep(is_final && current.stored != 0 && current.stored == current.proposal.in_sync,
-            [&](State&, Host& host) {
-              host.proposal.suspects = host.stored_tentatively = 0;
-              if (bounds_.has_tentative_records) host.old_file_record = host.file_record;
-              if (host.phase != Phase::kRejoining) host.report = host.proposal;
-              host.readable = host.required = std::exchange(host.stored, 0);
-              host.file_record = std::exchange(host.proposal, {});
-              host.phase = Phase::kServing;
-            });
+            [&](State&, Host& host) { CommitProposal(host); });
   }
 
   const PlantedBug bug_;
@@ -446,6 +489,22 @@ TEST(MembershipModelTest, FenceOutlivesAFrozenDiskARollbackAndAReboot) {
   for (const PlantedBug bug : {PlantedBug::kFenceIsOnlyOnDisk, PlantedBug::kRebootSkipsConfirmation,
                                PlantedBug::kPendingOpenOmitsPendingRecord})
     EXPECT_EQ(Search(bug, kLostFenceBounds).FindViolation(), "stale read");
+}
+
+TEST(MembershipModelTest, ReadOnlySourceIsSafe) {
+  Bounds bounds{.change_count = 1, .has_tentative_records = true, .has_read_only_disks = true};
+  EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
+  EXPECT_EQ(Search(PlantedBug::kFenceIsOnlyOnDisk, bounds).FindViolation(), "stale read");
+  bounds.attach_count = bounds.restart_count = 1;
+  bounds.change_count = 2;
+  EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
+}
+
+TEST(MembershipModelTest, DISABLED_GuestsOfAReadOnlySourceMustWaitForAStoredRecord) {
+  const Bounds bounds{
+      .restart_count = 1, .change_count = 1, .has_tentative_records = true, .has_read_only_disks = true};
+  EXPECT_EQ(Search(PlantedBug::kWriteBeforeStoredRecord, bounds).FindViolation(), "stale read");
+  EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
 }
 
 TEST(MembershipModelTest, DISABLED_LargerBoundsAreSafe) {

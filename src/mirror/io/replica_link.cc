@@ -23,6 +23,8 @@ constexpr Duration kStaleSilenceTimeout = 4s;
 constexpr Duration kStreamTimeout = 15s;
 // A stream that lasted this long resets the reconnect back-off.
 constexpr Duration kStableStreamAge = 1s;
+// A read-only replica would only delay an attach that can do without it.
+constexpr Duration kReadOnlyOpenDelay = 2s;
 
 Duration ConvertMicroseconds(uint64_t microseconds) {
   constexpr uint64_t kMaxMicroseconds = 600'000'000;
@@ -82,6 +84,9 @@ void ReplicaLink::Connect() {
   request.set_min_protocol_version(kProtocolVersion);
   request.set_max_protocol_version(kProtocolVersion);
   *request.mutable_stream() = stream_;
+  request.set_accepts_read_only(
+      context_.clock.GetTime() - transition_time_ >= kReadOnlyOpenDelay &&
+      (!context_.attach.is_serving() || context_.replicas.GetInSyncMask() == replica_.mask()));
   if (std::string grant = context_.environment.control_plane.GetSignedGrant(); !grant.empty()) {
     request.mutable_proof()->set_replica_id(replica_.id());
     request.mutable_proof()->set_signed_grant(std::move(grant));
@@ -135,6 +140,7 @@ void ReplicaLink::HandleOpenReply(const Frame& reply) {
   transition_time_ = context_.clock.GetTime();
   progress_mark_ = replica_.open_state.mount_history().back();
   replica_.health.RecordWriteProgress(transition_time_, write_wait_start_);
+  if (replica_.open_state.reply().is_read_only()) replica_.RecordWriteFailure();
   WatchReadLatency({});
   context_.observer.HandleStreamOpened(replica_);
   context_.clock.WakeNow();

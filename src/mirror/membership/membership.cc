@@ -9,7 +9,7 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kRecordRetryInterval = 50ms;
-constexpr Duration kRejoinFailureTimeout = 1s;
+constexpr Duration kRecordFailureTimeout = 1s;
 // Replies are timed from the start of a proposal. A tentative one can be old, so its members get more time.
 constexpr Duration kMaxFinalizedProposalAge = 200ms;
 
@@ -174,10 +174,12 @@ void Membership::ProposeRejoin(const Replica& replica) {
 }
 
 void Membership::CommitProposal() {
-  SW_CHECK_THAT((GetUnpreparedMask() == 0 || HaveSourcesFailedRejoin()) &&
+  SW_CHECK_THAT((GetUnpreparedMask() == 0 || HaveSourcesFailedRejoin() ||
+                 (!context_.attach.is_serving() && HaveFailedProposal(proposal_->mask))) &&
                     (!committed_record_ || GetVersion(proposal_->record) > GetVersion(*committed_record_)),
                 fmt::format("unprepared_mask={:b} record={{{}}}", GetUnpreparedMask(),
                             proposal_->record.ShortDebugString()));
+  has_stored_record_ |= GetUnpreparedMask() != proposal_->mask;
   committed_record_ = std::move(proposal_->record);
   proposal_.reset();
   ejection_count_ = committed_record_->ejection_count();
@@ -216,9 +218,7 @@ void Membership::ExcludeLeavingReplicas() {
 }
 
 bool Membership::HaveSourcesFailedRejoin() const {
-  const ReplicaMask source_mask = context_.replicas.GetInSyncMask();
-  return IsProposed(ProposalKind::kRejoin) && GetUnpreparedMask() == source_mask &&
-         (source_mask & ~proposal_->failed_mask) == 0;
+  return IsProposed(ProposalKind::kRejoin) && HaveFailedProposal(context_.replicas.GetInSyncMask());
 }
 
 void Membership::CommitRejoin() {
@@ -238,7 +238,23 @@ void Membership::CommitRejoin() {
   context_.clock.WakeNow();
 }
 
+// This is no proposal, since a rejoin that waits for etcd must not keep guests from a disk that has
+// recovered.
+void Membership::RetryAttachRecord() {
+  Replica& member = *context_.replicas.Select(context_.replicas.GetInSyncMask()).front();
+  if (!member.IsUsable() || member.is_failing_writes() || std::exchange(is_retrying_attach_record_, true))
+    return;
+  pb::StoreRecordRequest request;
+  *request.mutable_record() = *committed_record_;
+  member.link.StoreRecord(std::move(request), [this, &member](const FrameHeader&, const Frame& reply) {
+    is_retrying_attach_record_ = false;
+    has_stored_record_ |= IsSuccessful(reply);
+    if (!IsSuccessful(reply) && !IsDisconnected(reply)) member.RecordWriteFailure();
+  });
+}
+
 void Membership::Advance() {
+  if (context_.attach.is_serving() && !has_stored_record_) RetryAttachRecord();
   if (context_.attach.is_serving()) CheckInvariants();
   // A reduction that was withdrawn has only interrupted a rejoin, which etcd may already hold.
   if (!proposal_ && rejoining_mask_ != 0) ProposeRejoin(*context_.replicas.Select(rejoining_mask_).front());
@@ -294,7 +310,7 @@ void Membership::SendRecord(Replica& replica) {
           if (!IsDisconnected(reply)) {
             context_.replicas.Select(mask).front()->RecordWriteFailure();
             proposal_->first_failure_time = std::min(proposal_->first_failure_time, context_.clock.GetTime());
-            if (send_time >= proposal_->first_failure_time + kRejoinFailureTimeout)
+            if (send_time >= proposal_->first_failure_time + kRecordFailureTimeout)
               proposal_->failed_mask |= mask;
           }
           proposal_->sent_mask &= ~mask;

@@ -21,6 +21,7 @@ enum class RecordKind { kTentative, kFinal };
 //
 // So etcd's set always contains the true in-sync set. Other components decide when a change is due. If every
 // in-sync replica keeps failing a rejoin record, the rejoin is committed without them, and they are ejected.
+// An attach is committed without them too, so that a resync can start. Guests then wait for a stored record.
 //
 // A reduction may start with a tentative record, which names the replicas that it would eject. Its commit
 // then needs either record on each member's disk, and the final one in the memory of each member's server. So
@@ -57,7 +58,13 @@ class Membership {
   MonotonicTime GetProposalTime() const { return proposal_->start_time; }
   // Returns how long the fastest member took to store the proposal. Requires that one has.
   Duration GetStoreLatency() const { return proposal_->store_latency; }
-  // Requires a final record and GetUnpreparedMask() == 0.
+  // True if exactly the members in `mask` are unprepared, and they keep failing the record.
+  bool HaveFailedProposal(ReplicaMask mask) const {
+    return GetUnpreparedMask() == mask && (mask & ~proposal_->failed_mask) == 0;
+  }
+  // True once a replica has stored a committed record of this mirror.
+  bool HasStoredRecord() const { return has_stored_record_; }
+  // Requires a final record, and GetUnpreparedMask() == 0 unless the members have failed an attach's record.
   void CommitReduction(const EjectionEvidence& evidence);
   // Supersedes a proposed reduction, so that a later attach does not act on it.
   void WithdrawReduction();
@@ -118,6 +125,7 @@ class Membership {
   bool HoldsCommittedRecord(const Replica& replica) const;
   void Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_kind = RecordKind::kFinal);
   void FinalizeReduction();
+  void RetryAttachRecord();
   void StoreOnReplicas();
   void SendRecord(Replica& replica);
   void CommitProposal();
@@ -135,6 +143,8 @@ class Membership {
   uint64_t proposed_size_bytes_ = 0;
   ReplicaMask rejoining_mask_ = 0;
   ReplicaMask flagging_mask_ = 0;  // Stale replicas with an outstanding request of FlagInconsistent.
+  bool has_stored_record_ = false;
+  bool is_retrying_attach_record_ = false;
   bool is_awaiting_etcd_ = false;
   std::optional<pb::MembershipRecord> unreported_record_;
   bool needs_repeated_report_ = false;

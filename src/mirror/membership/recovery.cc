@@ -170,7 +170,7 @@ void Recovery::Advance(std::optional<MonotonicTime> arrival_time) {
   if (!HasDecided() && HasFence()) DecideInSyncSet();
   if (HasDecided() && !is_committed_ && PrepareInSyncSet(arrival_time)) CommitInSyncSet();
   if (!is_committed_) CheckGeneration();
-  if (is_committed_ && !membership_.IsAwaitingEtcd()) context_.attach.StartServing(context_.clock.GetTime());
+  if (is_committed_ && !membership_.IsAwaitingEtcd()) context_.attach.StartServing();
 }
 
 pb::MembershipRecord Recovery::GetHighestRecord() const {
@@ -427,12 +427,21 @@ void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
                          (prepared_mask != 0 ? wait.store_latency : Duration::zero()));
 }
 
+bool Recovery::IsSoleMemberReadOnly() const {
+  const ReplicaMask member_mask = context_.replicas.GetMask([](const Replica& replica) {
+    return replica.IsInSync() && !replica.is_lost() && !replica.IsRolledBack();
+  });
+  return std::has_single_bit(kept_mask_) &&
+         kept_mask_ == (member_mask & ~(witness_record_ ? 0 : unverifiable_mask_)) &&
+         membership_.HaveFailedProposal(kept_mask_);
+}
+
 bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
   wait_reason_ = "waiting for the replicas to store the membership record";
   if (membership_.HasReduction()) ReviseInSyncSet(arrival_time);
   LoadIntentBitmaps();
   membership_.PrepareReduction(kept_mask_);
-  if (membership_.GetUnpreparedMask() != 0) {
+  if (membership_.GetUnpreparedMask() != 0 && !IsSoleMemberReadOnly()) {
     for (const Replica* replica : context_.replicas.Select(membership_.GetUnpreparedMask())) {
       if (!replica->IsUsable()) wait_reason_ += "; " + replica->DescribeUnavailability();
     }

@@ -28,7 +28,10 @@ class Recovery {
   // commit, and a read's only if no replica whose data may remain has become readable since its start.
   // Without a witness, a write would raise the sequence that exposes an unverifiable replica to the next
   // attach.
-  bool CanStartRequests() const { return HasDecided() && (witness_record_ || unverifiable_mask_ == 0); }
+  bool CanStartRequests() const {
+    return (kept_mask_ & ~context_.replicas.GetMask(&Replica::is_failing_writes)) != 0 &&
+           (witness_record_ || unverifiable_mask_ == 0);
+  }
   // True if the state file has a committed record of this generation, and so the latest marks. A detach can
   // then hand both to etcd without having served.
   bool HasOwnRecord() const {
@@ -60,6 +63,8 @@ class Recovery {
   ReplicaMask FindUnverifiableReplicas(ReplicaMask candidate_mask) const;
   // Adds members that have been fenced since the decision, and drops those that do not store the record.
   void ReviseInSyncSet(std::optional<MonotonicTime> arrival_time);
+  // True if the only kept replica keeps failing the record, and no other member could replace it.
+  bool IsSoleMemberReadOnly() const;
   // Returns true once the record may be committed.
   bool PrepareInSyncSet(std::optional<MonotonicTime> arrival_time);
   // True if `replica` must answer its outstanding writes before a record may name it.

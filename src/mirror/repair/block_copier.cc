@@ -14,7 +14,6 @@ constexpr int kRefillCopyCount = kMaxOutstandingCopies * 3 / 4;
 constexpr uint64_t kRefillByteCount = kMaxOutstandingBytes * 3 / 4;
 constexpr Duration kFailedPassDelay = 250ms;
 // A source that has failed every read for this long no longer holds up what another source has delivered.
-// It is below the period of ResyncWatchdog, which would blame the target.
 constexpr Duration kFailedSourceTimeout = 20s;
 
 bool IsUnprotectedSource(const Replica& replica) {
@@ -80,6 +79,7 @@ bool BlockCopier::RecordSourceFailure(ReplicaId source_id, const absl::Status& e
   // A source whose server restarts may soon deliver.
   const Replica* source = context_.replicas.Find(source_id);
   if (!absl::IsInternal(error) && !absl::IsDeadlineExceeded(source->link.last_error())) return false;
+  target_.difference.RecordSourceFailure();
   const MonotonicTime current_time = context_.clock.GetTime();
   return current_time - failure_start_times_.emplace(source_id, current_time).first->second >
          kFailedSourceTimeout;

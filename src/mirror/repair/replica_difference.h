@@ -31,6 +31,7 @@ class ReplicaDifference {
   uint64_t trailing_write_count() const { return trailing_write_count_; }
   // Since the replica was last in sync.
   uint64_t copied_bytes() const { return copied_bytes_; }
+  uint64_t source_failure_count() const { return source_failure_count_; }  // Of copies, by a source's disk.
   // Counts the blocks that are still to be copied or compared.
   uint64_t GetRemainingByteCount() const;
 
@@ -69,6 +70,7 @@ class ReplicaDifference {
   // Ends the dispute of the blocks that a guest has overwritten.
   void PruneDisputedBlocks() { disputed_blocks_.Intersect(dirty_blocks_); }
   void AddCopiedBytes(uint64_t byte_count) { copied_bytes_ += byte_count; }
+  void RecordSourceFailure() { ++source_failure_count_; }
   void ResetCopiedBytes() { copied_bytes_ = 0; }
 
  private:
@@ -82,6 +84,7 @@ class ReplicaDifference {
   uint64_t last_missed_sequence_ = 0;
   uint64_t trailing_write_count_ = 0;
   uint64_t copied_bytes_ = 0;
+  uint64_t source_failure_count_ = 0;
 
   // Evidence from the attach. The first resync consumes it.
   std::optional<WriteMark> intent_base_mark_;

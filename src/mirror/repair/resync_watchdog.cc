@@ -21,8 +21,11 @@ void ResyncWatchdog::Advance() {
     if (!is_first_period && !context_.clock.CheckDeadline(period.end_time)) continue;
     const uint64_t remaining_bytes = replica->difference.GetRemainingByteCount();
     const bool has_progress = remaining_bytes + kMinProgressBytes < period.initial_remaining_bytes;
-    period = {context_.clock.GetTime() + kProgressPeriod, remaining_bytes,
-              !is_first_period && !has_progress && !IsExcused(*replica)};
+    // Another target would wait for the same source.
+    const uint64_t failure_count = replica->difference.source_failure_count();
+    const bool has_source_failed = failure_count != period.initial_source_failure_count;
+    period = {context_.clock.GetTime() + kProgressPeriod, remaining_bytes, failure_count,
+              !is_first_period && !has_progress && !has_source_failed && !IsExcused(*replica)};
     context_.clock.WakeAt(period.end_time);
   }
 }

@@ -22,6 +22,7 @@ class ResyncWatchdog {
   struct Period {
     MonotonicTime end_time;
     uint64_t initial_remaining_bytes = 0;
+    uint64_t initial_source_failure_count = 0;
     bool is_stuck = false;
   };
 

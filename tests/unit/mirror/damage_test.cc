@@ -10,7 +10,7 @@ class DamageTest : public Scenario {
  protected:
   static constexpr ByteRange kData{0, 256 * kKiB};
 
-  DamageTest() : Scenario({.server_count = 3}) {
+  explicit DamageTest(const WorldConfig& config = {.server_count = 3}) : Scenario(config) {
     Write(kData);
     world_.RunFor(15s);
   }
@@ -191,7 +191,13 @@ TEST_P(FrozenSourceTest, IdleVolumeLeavesAFrozenDisk) {
   ExpectEqualReplicas();
 }
 
-TEST_F(DamageTest, RebuildPassesASectorThatOnlyAFrozenSourceHas) {
+// A target that is blamed for its source's failure is replaced before the copy gives that source up.
+class ShortRebuildDelayTest : public DamageTest {
+ protected:
+  ShortRebuildDelayTest() : DamageTest({.server_count = 4, .control{.rebuild_delay = 1s}}) {}
+};
+
+TEST_F(ShortRebuildDelayTest, RebuildPassesASectorThatOnlyAFrozenSourceHas) {
   FlipBit(server0_, 0);
   server1_.SetFault(FreezeFault{OperationFilter::kReads});
   server1_.ProbeDisks();

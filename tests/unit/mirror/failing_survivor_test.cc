@@ -10,7 +10,7 @@ class FailingSurvivorTest : public Scenario {
   static constexpr ByteRange kData{0, 256 * kKiB};
   static constexpr ByteRange kFailedRange{8 * kKiB, kSectorSize};
 
-  FailingSurvivorTest() : Scenario({.server_count = 2}) {
+  explicit FailingSurvivorTest(int server_count = 2) : Scenario({.server_count = server_count}) {
     server1_.Crash();
     Write(kData);
     world_.RunFor(1s);
@@ -107,6 +107,89 @@ TEST_F(FailingSurvivorTest, HeldWriteContinuesWhenTheDiskRecovers) {
   FinishRequest(write);
   world_.SetBlocked(host0_, world_.controller(), false);
   ExpectEqualReplicas();
+}
+
+// server1 never returns, and server2 is empty.
+class ReadOnlySurvivorTest : public FailingSurvivorTest {
+ protected:
+  ReadOnlySurvivorTest() : FailingSurvivorTest(3) { FailWrite(kFailedRange); }
+
+  void ExpectServer2ToTakeOver() {
+    const Request read = StartRead(kData);
+    EXPECT_FALSE(KeepsWaiting(read, 20s));
+    FinishRequest(read);
+    WaitUntilServer0IsEjected();
+    Write();
+  }
+
+  void ExpectRedundancyWithoutServer0() {
+    ExpectServer2ToTakeOver();
+    server1_.Start();
+    ASSERT_TRUE(
+        world_.WaitUntil([&] { return !HasReplicaOn(world_.GetVolumeRecord(kVolumeId), "server0"); }));
+    ExpectEqualReplicas();
+  }
+};
+
+TEST_F(ReadOnlySurvivorTest, GetsANewReplica) { ExpectRedundancyWithoutServer0(); }
+
+TEST_F(ReadOnlySurvivorTest, IsOpenedAgainAfterAPartition) {
+  world_.SetBlocked(host0_, server0_, true);
+  StartRead();
+  world_.RunFor(10s);
+  world_.SetBlocked(host0_, server0_, false);
+  ExpectRedundancyWithoutServer0();
+}
+
+TEST_F(ReadOnlySurvivorTest, IsOpenedByARestartedHost) {
+  RestartHost();
+  const Request write = StartWrite({kMiB, kBlockSize});
+  ExpectRedundancyWithoutServer0();
+  EXPECT_EQ(write->status, absl::OkStatus());
+}
+
+TEST_F(ReadOnlySurvivorTest, IsOpenedByATakeover) {
+  host0_.LosePower();
+  AttachToHost1(AttachKind::kTakeover);
+  ExpectRedundancyWithoutServer0();
+}
+
+TEST_F(ReadOnlySurvivorTest, DetachedVolumeIsRebuilt) {
+  world_.controller().UpdateVolume(kVolumeId, BeginDetach);
+  WaitUntilServer0IsEjected();
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.GetVolumeRecord(kVolumeId).owner_host().empty(); }));
+  AttachToHost1(AttachKind::kGuest);
+  ExpectRedundancyWithoutServer0();
+}
+
+TEST_F(ReadOnlySurvivorTest, RestartedHostServesOnceTheDiskRecovers) {
+  world_.controller().Crash();
+  RestartHost();
+  server1_.Start();
+  const Request read = StartRead();
+  EXPECT_TRUE(KeepsWaiting(read, 20s));
+  EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr("read-only"));
+  server0_.ClearFaults();
+  EXPECT_FALSE(KeepsWaiting(read, 300ms));
+  FinishRequest(read);
+}
+
+// No label of server0 or server1 names the replica on server2.
+TEST_F(ReadOnlySurvivorTest, RestoreOfEtcdWaitsForTheNewReplica) {
+  const EtcdContent snapshot = world_.controller().etcd();
+  ExpectServer2ToTakeOver();
+  world_.controller().Crash();
+  host0_.LosePower();
+  for (SimulatedServer& server : world_.servers()) server.Crash();
+  server0_.Start();
+  server1_.Start();
+  world_.controller().RestoreEtcd(snapshot);
+  const auto is_verified = [&] { return world_.controller().AreVolumesVerified(); };
+  EXPECT_FALSE(world_.WaitUntil(is_verified, 30s));
+  world_.servers()[2].Start();
+  ASSERT_TRUE(world_.WaitUntil(is_verified));
+  AttachToHost1(AttachKind::kTakeover);
+  Read(kData);
 }
 
 class FailedDiscardTest : public Scenario {
