@@ -79,9 +79,8 @@ void Membership::StartResync(Replica& replica) {
 }
 
 void Membership::CancelResync(Replica& replica) {
-  const bool is_rejoin_started = (rejoining_mask_ & replica.mask()) != 0;
   if (replica.role() == ReplicaRole::kTarget ||
-      (replica.role() == ReplicaRole::kJoining && !is_rejoin_started))
+      (replica.role() == ReplicaRole::kJoining && !HasRejoinStarted(replica)))
     MakeStale(replica);
 }
 

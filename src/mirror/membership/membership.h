@@ -84,6 +84,7 @@ class Membership {
   // `replica` must be joining and have every acknowledged write. Has no effect during a reduction or another
   // rejoin. Once it has started, dropping the replica takes a reduction.
   void ProposeRejoin(const Replica& replica);
+  bool HasRejoinStarted(const Replica& replica) const { return (rejoining_mask_ & replica.mask()) != 0; }
 
   // Reports the committed record again once the mirror serves, since a restore of etcd replaces it with a
   // superset.

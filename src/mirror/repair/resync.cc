@@ -28,6 +28,9 @@ Resync::Resync(MirrorContext& context, WritePath& write_path, Membership& member
 }
 
 void Resync::Advance() {
+  // A rejoin that a withdrawn reduction has replaced resumes unconditionally, as it would have continued.
+  if (target_.role() == ReplicaRole::kJoining && membership_.HasRejoinStarted(target_))
+    return membership_.ProposeRejoin(target_);
   if (target_.role() == ReplicaRole::kTarget) {
     if (!target_.CanRejoin() || (context_.replicas.GetSurplusMask() & target_.mask()) != 0)
       return membership_.CancelResync(target_);
