@@ -103,6 +103,9 @@ moment does not wait for the new replica's server. That matters only if a rejoin
 Seed 911151451 showed that the 20 s for a failed source were no fix either: a frozen one fails only every 15 s, so the copy needs 45 s, and the target was replaced after 30.
 The watchdog now excuses a period in which a source's disk failed a copy.
 
+In seed 1051907 a withdrawn ejection had replaced a rejoin. Its repetition waited for a block that the sole source could not read, and a replica whose rejoin has started cannot
+become a target again. The rejoin now resumes without that wait.
+
 ## What only a running cluster showed
 
 The controller stored a summary of each disk report that lacked the bad blocks and the unprotected replicas. So `status`, `ok-to-stop`, the

@@ -89,6 +89,7 @@ void LocalReplica::OpenStream(const pb::StreamId& stream, bool accepts_read_only
 }
 
 void LocalReplica::OpenIfReadable(const absl::Status& write_error) {
+  CountRareBranch("replica.read_only_open");
   BeginOperation();
   store_.Probe(ProbeKind::kRead,
                [this, write_error, stream_index = closed_stream_count_](const absl::Status& status) {

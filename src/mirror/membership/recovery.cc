@@ -463,6 +463,7 @@ void Recovery::CommitInSyncSet() {
     if (evidence.empty()) evidence = "at attach: " + replica->DescribeUnavailability();
   }
   membership_.CommitReduction(evidence_);
+  if (!membership_.HasStoredRecord()) CountRareBranch("mirror.attach_without_stored_record");
   is_committed_ = true;
   wait_reason_ = "waiting for etcd to store the membership record";
 }
