@@ -86,7 +86,7 @@ PLANTED_BUGS = {
     ),
     "early_result_before_commit": Substitution(
         "mirror/mirror.cc",
-        "if (context_.attach.is_serving()) return callback(std::move(result));",
+        "if (context_.attach.is_serving_guests()) return callback(std::move(result));",
         "if (!is_stopped_) return callback(std::move(result));",
     ),
     "early_read_not_repeated": Substitution(
