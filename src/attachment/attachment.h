@@ -33,6 +33,7 @@ class Attachment {
   absl::Status ApplyAssignment(const pb::Assignment& update);
   // Closes the guest sockets and starts to detach. Refuses a `sequence` below the held one.
   absl::Status StartRemoval(uint64_t sequence);
+  bool IsBeingRemoved() const { return removal_start_time_.has_value(); }
 
   // These two run `callback` synchronously if they refuse the request.
   void Scrub(ResultCallback<ScrubResult> callback, ReplicaId kept_replica_id = 0);

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "attachment/removal_call.h"
 #include "protocol/messages.h"
 #include "service/rpc.h"
 
@@ -80,15 +81,16 @@ grpc::Status HostService::RemoveAssignment(grpc::ServerContext* context,
                                            const pb::RemoveAssignmentRequest* request,
                                            pb::RemoveAssignmentReply* /*reply*/) {
   if (grpc::Status status = RequireController(*context); !status.ok()) return status;
-  absl::Status status;
+  RemovalCall call(request->sequence());
+  std::optional<absl::Status> result;
   const bool has_ended = PollUntil(*context, [&] {
-    status = registry_.VisitVolume(request->volume_id(), [&](ExportedVolume& volume) {
-      return volume.attachment().StartRemoval(request->sequence());
+    const absl::Status status = registry_.VisitVolume(request->volume_id(), [&](ExportedVolume& volume) {
+      result = call.PollAttachment(volume.attachment());
+      return absl::OkStatus();
     });
-    return !status.ok();
+    return result || absl::IsNotFound(status);
   });
-  if (!has_ended) return grpc::Status::CANCELLED;
-  return absl::IsNotFound(status) ? grpc::Status::OK : ToGrpcStatus(status);
+  return has_ended ? ToGrpcStatus(result.value_or(absl::OkStatus())) : grpc::Status::CANCELLED;
 }
 
 grpc::Status HostService::GetHostStatus(grpc::ServerContext* context, const pb::GetHostStatusRequest* request,

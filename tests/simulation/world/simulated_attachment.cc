@@ -25,7 +25,7 @@ std::string SimulatedAttachment::GetLabel() const {
 }
 
 absl::Status SimulatedAttachment::StartRemoval(uint64_t sequence) {
-  removal_sequence_ = std::max(removal_sequence_, sequence);
+  RecordRemoval(sequence);
   return attachment_.StartRemoval(sequence);
 }
 

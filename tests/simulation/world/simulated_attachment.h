@@ -20,6 +20,7 @@ class SimulatedAttachment final : private AttachmentHandler {
   std::string GetLabel() const;
   int status_change_count() const { return status_change_count_; }
   absl::Status StartRemoval(uint64_t sequence);
+  void RecordRemoval(uint64_t sequence) { removal_sequence_ = std::max(removal_sequence_, sequence); }
 
   // True if, from `arrival_time` until now, this host has run and owned the volume, and one replica has been
   // in sync and healthy. A request must then succeed within 2 s.

@@ -1,5 +1,6 @@
 #include "tests/simulation/world/simulated_host.h"
 
+#include "attachment/removal_call.h"
 #include "controller/operations/assignment_delivery.h"
 #include "tests/simulation/world/unsigned_grants.h"
 #include "tests/simulation/world/world.h"
@@ -58,15 +59,18 @@ void SimulatedHost::ServeAssignment(const pb::ApplyAssignmentRequest& request,
 void SimulatedHost::ServeRemoval(const pb::RemoveAssignmentRequest& request, StatusCallback reply) {
   const MonotonicTime deadline = loop().GetTime() + kHostWaitTime;
   const int caller_start_count = world_.controller().start_count();
-  PollUntil([=, this, reply = std::move(reply)]() mutable {
+  PollUntil([=, this, call = RemovalCall(request.sequence()), reply = std::move(reply)]() mutable {
     const bool is_cancelled =
         loop().GetTime() >= deadline || world_.controller().start_count() != caller_start_count;
     if (is_cancelled) return true;
     SimulatedAttachment* attachment = FindAttachment(request.volume_id());
-    const absl::Status status =
-        attachment != nullptr ? attachment->StartRemoval(request.sequence()) : absl::OkStatus();
-    if (attachment != nullptr && status.ok()) return false;
-    reply(status);
+    const std::optional<absl::Status> result =
+        attachment != nullptr ? call.PollAttachment(attachment->product()) : absl::OkStatus();
+    if (!result) {
+      attachment->RecordRemoval(request.sequence());
+      return false;
+    }
+    reply(*result);
     return true;
   });
 }

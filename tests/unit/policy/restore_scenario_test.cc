@@ -155,6 +155,18 @@ TEST_F(RestoreScenarioTest, HostThatMissesTheVerificationGetsALayoutWithANewRevi
       world_.WaitUntil([&] { return IsFromOwner(world_.GetVolumeRecord(kVolumeId).membership()); }, 10s));
 }
 
+// Seeds 903004858 and 912038812, with the recovery faults forced.
+TEST_F(RestoreScenarioTest, RemovalFromALostHistorySparesTheNextAttachment) {
+  const pb::Assignment assignment = GetStatus().assignment();
+  pb::RemoveAssignmentRequest request;
+  request.set_volume_id(kVolumeId);
+  request.set_sequence(assignment.sequence() + 1);
+  host0_.ServeRemoval(request, [](const absl::Status&) {});
+  ASSERT_TRUE(world_.scheduler().RunUntil([&] { return host0_.FindAttachment(kVolumeId) == nullptr; }, 1s));
+  ASSERT_TRUE(host0_.ApplyAssignment(assignment).ok());
+  EXPECT_FALSE(world_.scheduler().RunUntil([&] { return host0_.FindAttachment(kVolumeId) == nullptr; }, 10s));
+}
+
 TEST_F(RestoreScenarioTest, RebuiltSetExposesAnOldStateFile) {
   const SimulatedHost::StateFiles old_state_files = host0_.state_files();
   server1_.SetFault(FreezeFault{});
