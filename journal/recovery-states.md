@@ -66,6 +66,7 @@ could supersede (`source_version_`), and a tentative record whose meaning depend
 
 | Seed | Cause | Change |
 | --- | --- | --- |
-| 900032765, with takeovers and freezes forced too | A withdrawn ejection had replaced a rejoin. The resync would repeat it only after a reconciliation that its damaged source could never finish. | A rejoin that has started resumes by itself. |
+| 900032765, with takeovers and freezes forced too | A withdrawn ejection had replaced a rejoin. The resync would repeat it only after a reconciliation that its damaged source could never finish. | A rejoin that has started resumes unconditionally. |
 | 911198768 | A detached volume was resized with one label. etcd was restored, and the host and that disk were lost before the attach committed. | None in the product, since all three holders of the size were destroyed. The check accepts that only after a restore and a declaration, and if no write to the range was acknowledged or read. |
 | 903004858, 912038812 | A removal from a lost history of etcd polled until the volume was gone. The controller attached it again between two polls, so the call detached it twenty times a second. | A call ends only the attachment that it finds first. |
+| 1272, with read-only disks forced | A volume that was never attached had one server declared lost after a restore, and its other replica was taken for a failed creation. | That needs a listing of every disk. |

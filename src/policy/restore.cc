@@ -34,6 +34,11 @@ uint64_t GetHighestGeneration(const pb::StoredReplica& stored) {
   return std::max({stored.fence().generation(), stored.grant().generation(), stored.min_generation()});
 }
 
+bool HasLostServer(const Topology& topology) {
+  return std::ranges::any_of(topology.servers,
+                             [&](const auto& entry) { return topology.IsLossCurrent(*entry.second); });
+}
+
 absl::Status MakeUnlistedReplicaError(const pb::VolumeRecord& volume, ReplicaId replica_id) {
   CountRareBranch("control.restore_waits_for_server");
   return absl::UnavailableError(fmt::format("no server has listed replica_id={:016x} of volume {}",
@@ -342,15 +347,13 @@ absl::Status FleetInventory::AddFoundReplicas(pb::VolumeRecord& volume, const Fo
   pb::VolumeLayout& layout = *volume.mutable_layout();
   auto& replicas = *layout.mutable_replicas();
 
-  const bool has_lost_server = std::ranges::any_of(
-      topology.servers, [&](const auto& entry) { return topology.IsLossCurrent(*entry.second); });
   for (const ReplicaId replica_id : found.highest_record.in_sync_replica_ids()) {
     if (FindReplica(volume, replica_id) != nullptr) continue;
     const auto replica = found.replicas.find(replica_id);
     if (replica != found.replicas.end() && replicas.size() < kMaxReplicaCount) {
       CountRareBranch("control.restore_adopts_replica");
       *replicas.Add() = replica->second.location;
-    } else if (has_lost_server && IsComplete(topology)) {
+    } else if (HasLostServer(topology) && IsComplete(topology)) {
       SetIdPresent(*layout.mutable_lost_replica_ids(), replica_id, true);
     } else {
       return MakeUnlistedReplicaError(volume, replica_id);
@@ -413,15 +416,18 @@ void FleetInventory::AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& fou
 
 std::vector<pb::VolumeRecord> FleetInventory::ListUnknownVolumes(const std::set<VolumeId>& known_volume_ids,
                                                                  const Topology& topology) const {
+  const bool has_abandoned_disk = IsComplete(topology) && (HasLostServer(topology) || has_unmounted_disk_);
   std::vector<pb::VolumeRecord> volumes;
   for (const auto& [volume_id, found] : volumes_) {
     if (known_volume_ids.contains(volume_id) || found.replicas.empty()) continue;
     const pb::ReplicaLabel& label = found.replicas.begin()->second.label;
-    // A label of this restore belongs to a creation in progress, and a single unopened replica to one that
-    // failed.
+    // A label of this restore belongs to a creation in progress. A single unopened replica belongs to one
+    // that failed, unless its peer may be on a disk that will not be listed.
+    const bool may_have_peer =
+        found.replicas.size() >= 2 || (has_abandoned_disk && label.replica_ids_size() == 2);
     if (label.restore_id() == topology.cluster.restore_id() ||
         !ValidateName("volume", label.volume_name()).ok() ||
-        (found.replicas.size() < 2 && found.highest_generation == 0)) {
+        (!may_have_peer && found.highest_generation == 0)) {
       continue;
     }
     pb::VolumeLayout layout;

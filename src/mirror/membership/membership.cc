@@ -255,8 +255,6 @@ void Membership::RetryAttachRecord() {
 void Membership::Advance() {
   if (context_.attach.is_serving() && !has_stored_record_) RetryAttachRecord();
   if (context_.attach.is_serving()) CheckInvariants();
-  // A reduction that was withdrawn has only interrupted a rejoin, which etcd may already hold.
-  if (!proposal_ && rejoining_mask_ != 0) ProposeRejoin(*context_.replicas.Select(rejoining_mask_).front());
   if (context_.attach.is_serving() && !unreported_record_ && rejoining_mask_ == 0 && needs_repeated_report_) {
     needs_repeated_report_ = false;
     unreported_record_ = GetCommittedRecord();
@@ -275,9 +273,7 @@ void Membership::Advance() {
   if (!proposal_) return;
   if (GetUnpreparedMask() != 0 && !HaveSourcesFailedRejoin()) return StoreOnReplicas();
   if (IsProposed(ProposalKind::kRejoin)) return CommitRejoin();
-  if (!IsProposed(ProposalKind::kRefresh)) return;
-  proposal_.reset();
-  context_.clock.WakeNow();
+  if (IsProposed(ProposalKind::kRefresh)) proposal_.reset();
 }
 
 void Membership::StoreOnReplicas() {

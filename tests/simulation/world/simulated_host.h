@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proto/node.pb.h"
 #include "tests/simulation/world/simulated_attachment.h"
 #include "tests/simulation/world/simulated_node.h"
 

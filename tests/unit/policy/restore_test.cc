@@ -198,5 +198,19 @@ TEST_F(RestoreTest, RecoversVolumeFromLabels) {
   EXPECT_EQ(volume_.layout().size_bytes(), 100 * kGiB);
 }
 
+TEST_F(RestoreTest, RecoversAnUnopenedVolumeFromOneReplicaOnlyIfItsPeerMayBeLost) {
+  ListServer(0, 1);
+  ListServer(2);
+  EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::IsEmpty());
+  Topology topology = topology_;
+  const auto server = std::make_shared<pb::ServerRecord>(*topology.FindServer("server1"));
+  server->set_lost(true);
+  server->set_lost_restore_id(topology.cluster.restore_id());
+  topology.servers["server1"] = server;
+  EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology), testing::SizeIs(1));
+  ListServer(1);
+  EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace sidewinder
