@@ -11,6 +11,11 @@
 #include "server/run_server.h"
 #include "service/daemon.h"
 
+// By default jemalloc gives each buffer of 4 to 12 KiB its own slab; see journal/server-cpu.md.
+extern "C" {
+const char* malloc_conf = "slab_sizes:4096-16384:24";
+}
+
 namespace sidewinder {
 namespace {
 
