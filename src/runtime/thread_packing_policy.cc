@@ -8,9 +8,10 @@ namespace {
 
 constexpr Duration kLoadTimeConstant = 400ms;
 
-// All in cores. Below these total loads, a shared thread would sleep between most events too.
-constexpr double kMinTotalLoadToShare = 0.2;
-constexpr double kMinTotalLoadToKeepSharing = 0.1;
+// All in cores. Below these total loads, a shared thread would sleep between most events too, and save less
+// than its kernel workers cost.
+constexpr double kMinTotalLoadToShare = 0.35;
+constexpr double kMinTotalLoadToKeepSharing = 0.25;
 constexpr double kMaxLoopLoad = 0.4;
 // A thread releases one loop above its maximum load, and all when it is saturated. It takes loops up to
 // kLoadMargin below the maximum.
