@@ -5,7 +5,7 @@ import argparse
 import tempfile
 import time
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Mapping, Optional, Sequence
 
@@ -33,6 +33,7 @@ ONE_VOLUME = Topology(1, 1, 256, 1, 2048)
 ONE_HOST = Topology(1, 15, 16, 4, 512)
 FULL_SERVER = Topology(27, 400, 2, 24, 128)
 QUARTER_SERVER = Topology(7, 100, 4, 6, 512)
+EIGHTH_SERVER = Topology(4, 50, 4, 3, 512)
 
 
 def create_closed_loop(queue_depth: int, write_fraction: int, request_size: str = "4K") -> dict[str, object]:
@@ -48,6 +49,7 @@ CASES: dict[str, tuple[Topology, Mapping[str, object]]] = {
     "many-8": (ONE_HOST, create_closed_loop(8, 1)),
     "server-peak": (FULL_SERVER, {"rate": 13_333, "threads": 4}),
     "server-burst": (QUARTER_SERVER, {"rate": 33_333, "threads": 4}),
+    "server-small-burst": (EIGHTH_SERVER, {"rate": 16_667, "threads": 2}),
     "read-1": (ONE_VOLUME, create_closed_loop(1, 0)),
     "read-128": (ONE_VOLUME, create_closed_loop(128, 0)),
     "write-1": (ONE_VOLUME, create_closed_loop(1, 1)),
@@ -66,6 +68,7 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
                         help="guest protocols; the floor has only nbd")
     parser.add_argument("--floor-threads", type=int, default=2, help="per floor server; 0 omits the floor")
     parser.add_argument("--disk-mib", type=int, help="size of each disk; None is 128 to 2048, by case")
+    parser.add_argument("--hosts", type=int, help="fewer hosts need fewer cores; None is 1 to 27, by case")
     parser.add_argument("--rounds", type=int, default=3, help="runs of each build and case")
     parser.add_argument("--seconds", type=float, default=4, help="length of a run, after its warm-up")
     parser.add_argument("--warm-up-seconds", type=float, default=1.5, help="unmeasured start of a run")
@@ -128,6 +131,7 @@ def measure_system(name: str, executable: Optional[Path], cases: Sequence[str], 
                    arguments: argparse.Namespace, table: ResultTable) -> None:
     """`cases` share a topology. Without `executable`, measures the floor, which does not order requests."""
     topology = CASES[cases[0]][0]
+    topology = replace(topology, host_count=arguments.hosts or topology.host_count)
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=files.directory)))
         target = (start_build(stack, executable, topology, files, arguments.set) if executable

@@ -74,8 +74,8 @@ An idle machine, NBD, one or two runs of 2 s. Cells are a server's CPU time per 
 
 | | 11,000 requests/s, tmpfs | The same on ext4 | Burst, tmpfs |
 | --- | --- | --- | --- |
-| A thread per disk (kept) | 101, 96; 565, 541 | 144, 142; 1,491, 1,491 | 74, 74; 463, 471 |
-| [Shared threads](../experiments/shared_disk_threads/README.md): 12 disks each, 2 in the burst | 81, 85; 582, 606 | not possible | 59, 58; 430, 426 |
+| A thread per disk | 101, 96; 565, 541 | 144, 142; 1,491, 1,491 | 74, 74; 463, 471 |
+| Shared threads: 12 disks each, 2 in the burst | 81, 85; 582, 606 | not possible | 59, 58; 430, 426 |
 | A thread per disk, all confined to 2 CPUs | 86; 533 | 116; 1,589 | 61; 565 |
 | The same with 3 CPUs | 84; 504 | 124; 1,425 | 69; 459 |
 | Huge pages for the heap | 100; 573 | | 73; 438 |
@@ -84,6 +84,8 @@ Sharing saves 16–21%, or 0.2 cores of a server at peak. We had expected the ho
 system or a driver can block a submission, and io_uring completes an operation only on the thread that submitted it. One frozen disk would hold up
 the operations that its neighbours have in flight, even if a watchdog moved their loops away. Linux AIO has no such tie, but would need a second I/O path
 for what it cannot do without blocking.
+
+[server-threads.md](server-threads.md#shared-threads) has the later design that removes this obstacle.
 
 Confinement keeps the disks independent and gains nearly as much. We left it to the operator's `CPUAffinity=`, since a server that picks its own
 CPUs cannot know which ones others use, and a burst would start on too few.
