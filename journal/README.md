@@ -74,6 +74,8 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 ## Testing and measuring
 
 - [Deterministic simulation](simulation.md)
+- [The shipped controller in the simulator](simulated-controller.md)
+- [One owner for each part of a mirror's state](mirror-state.md)
 - [Chaos run on real processes](chaos-run.md)
 - [The independent audit](audit.md)
 - [Load generator](load-generator.md)

@@ -5,3 +5,6 @@ add_subdirectory(world)
 add_subdirectory(seeded)
 add_subdirectory(overload)
 add_subdirectory(sweep)
+
+add_test(NAME planted_bugs_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted_bugs.py --dry-run)
+set_tests_properties(planted_bugs_apply PROPERTIES LABELS simulation)

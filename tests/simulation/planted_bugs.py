@@ -6,7 +6,7 @@ import os
 import subprocess
 import sys
 
-from variant_builder import Substitution, VariantBuilder, open_variant_builder
+from variant_builder import REPOSITORY_ROOT, Substitution, VariantBuilder, open_variant_builder
 
 PLANTED_BUGS = {
     "no_fence": Substitution(
@@ -204,7 +204,12 @@ def main() -> int:
     parser.add_argument("--bug", action="append", choices=PLANTED_BUGS, help="default: all")
     parser.add_argument("--seeds", type=int, default=10000, help="the most seeds to try per bug")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--dry-run", action="store_true", help="only check that every bug applies")
     arguments = parser.parse_args()
+    for bug in PLANTED_BUGS.values():
+        bug.apply_to((REPOSITORY_ROOT / "src" / bug.path).read_text())
+    if arguments.dry_run:
+        return 0
     missed_count = 0
     with open_variant_builder(arguments.jobs) as builder:
         for name in arguments.bug or PLANTED_BUGS:
