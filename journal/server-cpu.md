@@ -74,6 +74,26 @@ writes data once, and [store-layout.md](store-layout.md) has why that costs a se
 Not built: overlapping checkpoints, with each cached block tagged by its epoch. A disk's journal now holds two checkpoints' worth of
 writes, 100-170 MB. On paper that would halve, which matters only where fresh pages are expensive.
 
+## The request path
+
+With [shared threads](server-threads.md#shared-threads), user code still takes 45% of a server's time at the peak rate. No function has over 1.1%, and about a hundred have
+0.1-0.9%, which fits one to three cache misses each; the machine has no hardware counters. Paired runs as above, on tmpfs unless stated, new ÷ old CPU time:
+
+| Change, by itself | Thin traffic | One volume, writes at depth 128 | Kept |
+| --- | --- | --- | --- |
+| jemalloc slabs of 24 pages for 4-16 KiB | 0.98-0.99 | 0.93-1.00; 0.92-0.93 with 32 pages from 1 KiB | yes |
+| Such slabs, and thread caches up to 256 KiB | 0.96-0.99, for twice the memory | 0.92 | no |
+| Huge pages for the heap | 1.00-1.01 | 0.96-0.97, for twice the memory | no |
+| `-O3`, link-time optimization and x86-64-v2 | 0.97-0.99 | 0.96-0.98 | no |
+| Prefetching the disk's and the stream's objects on each request | 0.96-0.98 | | no |
+| Prefetching the cache's groups, a shorter path for aligned writes, and `popcnt` | 0.98-0.99 | 0.97-1.00 | no |
+| Write-back in waves of 32, on ext4 | 0.99-1.04 | 15 volumes at depth 8: 1.00-1.02 | no |
+| Write-back from a quarter of the cache | 0.98-0.99 | The same on ext4, with the waves: 0.94-0.95, for half as much memory again | no |
+| tmpfs write-back after the iteration's replies | Burst: 0.93-1.02, and hosts prefer it for reads | 0.97-1.07 | yes |
+| All tmpfs writes on a kernel worker (separate runs) | | 124k instead of 95-98k IOPS, for 1.25 times the CPU time per write | no |
+
+The later write-back probably gains only by merging in the benchmark's 16 MiB volumes. The kernel worker needs spare cores: on 4 instead of 8 it gave 61k IOPS.
+
 ## Limits of one hot replica
 
 The busiest volume has 10,700 IOPS, of which 7,000 are writes.

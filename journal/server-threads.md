@@ -7,8 +7,7 @@ a file, or a submission for which the file system reads its own metadata, can st
 
 ## Choice
 
-Each disk has its own thread and ring, and is opened on that thread. A pool of threads with several disks each was not
-built: it would batch better, but one blocked call would then stop the other disks of that thread. An idle disk's thread
+Each disk has its own thread and ring, and is opened on that thread. Under load its event loop moves to a [shared thread](#shared-threads). An idle disk's thread
 wakes only for reports and for a probe every 5 s.
 
 Nothing waits for a disk's thread without a deadline:
@@ -20,6 +19,42 @@ Nothing waits for a disk's thread without a deadline:
 
 `tests/integration/test_kernel_freeze.py` checks this with `fsfreeze`: a whole server, one disk of 24, a disk frozen
 before the server starts, and the log files.
+
+## Shared threads
+
+At the peak rate a disk gets 460 requests/s, so its thread slept once per request on tmpfs and twice on ext4. The sleep itself was a fifth of the
+samples, and each request then ran on cold caches. [An earlier attempt](cpu-per-request.md#threads-shared-among-a-servers-disks) dropped sharing because
+a submission can block.
+
+**Method.** One build runs as `server0` and another as `server1`, with 24 disks and 11,000 requests/s each, on 8 cores of a busy machine. Cells are
+µs per request in two consecutive intervals. Hosts send more reads to the faster server, and reads are cheaper, which understates the gains.
+
+| Design | tmpfs, against a thread per disk | ext4, against a thread per disk |
+| --- | --- | --- |
+| A thread per disk, all confined to one CPU | 64, 64 against 71, 72 | |
+| One thread that submits inline (not isolated) | 51, 54 against 68, 75 | 70, 62 against 104, 95 |
+| One thread, submission by kernel workers | the same: tmpfs bypasses the ring | 87, 89 against 121, 134 |
+| **That, with threads chosen by load** | 59, 61 against 81, 80 | see the changes below |
+
+Kernel workers cost 17-21 µs per request more than inline submission, and buy the isolation. Not built: inline submission with a watchdog that takes the other
+loops away. Their operations in flight complete only on the blocked thread, so it needs Linux AIO as a second I/O path.
+
+**What could still block a shared thread.**
+
+- `open`, `flock`, `stat` and `close`. A loop is pinned to its own thread until it has mounted, and from a failed operation until the next success.
+- io_uring serializes some work on regular files by a 6-bit hash of the inode, per thread. Among 24 files a collision is almost certain. ext4 and XFS
+  exempt direct writes since Linux 6.4, so other files never share, and `fallocate` runs on the disk's own thread. This is from the kernel's source; only 7.3 was tested.
+- An operation completes on the thread that submitted it. A shared thread forwards the completions of a loop that has left. A loop leaves its own thread only with nothing in flight.
+
+**The test was too weak twice.** `fsfreeze` no longer blocks a submission: it returns `EAGAIN` and a worker waits. A frozen device below ext4 did not
+either, until a journal commit came due after 5 s. With `commit=1`, `test_frozen_device_affects_no_other_disk_of_its_thread` catches the removal of `IOSQE_ASYNC`: the other disks' volumes eject too.
+
+| Later change, by itself | CPU time, new ÷ old | Kept |
+| --- | --- | --- |
+| A thread's load limit rises from 0.72 to 0.88 with its disks' latency | ext4: 0.87, 0.85, since one thread replaces two | yes |
+| Sharing from a total load of 0.2 cores, against no sharing | ext4 at 4,200 requests/s: 1.02, 1.04; at 5,500: 0.95, 1.01; at 10,000 writes/s on 4 disks: 0.86, 0.85 | from 0.35 |
+
+[server-cpu.md](server-cpu.md#the-request-path) has the changes to the request path.
 
 ## Start-up errors
 

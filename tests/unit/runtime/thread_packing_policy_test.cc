@@ -57,8 +57,8 @@ TEST_F(ThreadPackingPolicyTest, ReleasesOneLoopUnderSustainedLoadAndAllAtSaturat
 TEST_F(ThreadPackingPolicyTest, EmptiesTheLastThreadAndThenTheFirstAsTheLoadFalls) {
   ASSERT_EQ(AssignLoops(4, 0.3), (std::vector<size_t>{2, 2, 0}));
   AdvanceTime(10s);
-  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.2), 2, 0s), 0);
-  EXPECT_EQ(policy.RecordThreadLoad(1, CreateSample(0.2), 2, 0s), 2);
+  EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.3), 2, 0s), 0);
+  EXPECT_EQ(policy.RecordThreadLoad(1, CreateSample(0.3), 2, 0s), 2);
   AdvanceTime(10s);
   EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(0.05), 4, 0s), 4);
 }
