@@ -29,6 +29,7 @@ pb::DiskReport SummarizeDisk(const pb::DiskReport& disk, const pb::ServerReport&
     summary.set_allocated_bytes(disk.allocated_bytes());
     summary.set_bandwidth_bytes_per_second(disk.bandwidth_bytes_per_second());
     *summary.mutable_rolled_back_replica_ids() = disk.rolled_back_replica_ids();
+    *summary.mutable_unconfirmed_volume_ids() = disk.unconfirmed_volume_ids();
     *summary.mutable_unprotected_replica_ids() = disk.unprotected_replica_ids();
     summary.set_lacks_checksum_space(disk.lacks_checksum_space());
     summary.set_remapped_block_count(disk.remapped_block_count());

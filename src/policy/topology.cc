@@ -80,8 +80,10 @@ ReplicaCondition Topology::GetReplicaCondition(const pb::VolumeRecord& volume,
   }
   if (is_up && disk->state() == pb::DiskReport::FAILED) return ReplicaCondition::kDiskFailed;
   if (!is_up || disk->state() != pb::DiskReport::UP) return ReplicaCondition::kUnreachable;
-  return IsFlaggedAsRolledBack(volume, *disk, replica.replica_id()) ? ReplicaCondition::kRolledBack
-                                                                    : ReplicaCondition::kAvailable;
+  if (IsFlaggedAsRolledBack(volume, *disk, replica.replica_id())) return ReplicaCondition::kRolledBack;
+  return ContainsId(disk->unconfirmed_volume_ids(), volume.layout().volume_id())
+             ? ReplicaCondition::kUnreachable
+             : ReplicaCondition::kAvailable;
 }
 
 bool Topology::IsReplicaReadOnly(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica) const {

@@ -1,20 +1,27 @@
 #include "server/generation_directory.h"
 
+#include <unistd.h>
+
 #include "service/counter_file.h"
 #include "spdlog/spdlog.h"
 
 namespace sidewinder {
+
+absl::Status GenerationDirectory::CreateDirectory(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (!error && access(directory.c_str(), W_OK | X_OK) == 0) return absl::OkStatus();
+  const int error_number = error ? error.value() : errno;
+  return absl::ErrnoToStatus(error_number,
+                             fmt::format("run_directory {} is not writable", directory.string()));
+}
 
 std::optional<uint64_t> GenerationDirectory::LoadGeneration(ReplicaId replica_id) {
   return LoadCounterFile(GetFilePath(replica_id));
 }
 
 void GenerationDirectory::StoreGeneration(ReplicaId replica_id, uint64_t generation) {
-  std::error_code error;
-  std::filesystem::create_directories(directory_, error);
-  const absl::Status status = error
-                                  ? absl::ErrnoToStatus(error.value(), "cannot create " + directory_.string())
-                                  : StoreCounterFile(GetFilePath(replica_id), generation);
+  const absl::Status status = StoreCounterFile(GetFilePath(replica_id), generation);
   if (status.ok()) return;
   spdlog::error(
       "run_directory is not writable, so replica_id={:016x} will need a controller after a restart: {}",

@@ -10,6 +10,9 @@ namespace sidewinder {
 // erased, so the next daemon asks a controller for it.
 class GenerationDirectory final : public GenerationStore {
  public:
+  // Creates `directory` if it is missing. Fails unless it is writable.
+  static absl::Status CreateDirectory(const std::filesystem::path& directory);
+
   explicit GenerationDirectory(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   std::optional<uint64_t> LoadGeneration(ReplicaId replica_id) override;

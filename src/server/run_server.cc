@@ -44,6 +44,7 @@ absl::Status WaitForFirstMount(const DiskPool& disks, WakeupSignal& trigger) {
 absl::Status RunServer(const std::filesystem::path& config_path) {
   SW_ASSIGN_OR_RETURN(const ServerConfig config, ReadServerConfig(config_path));
   SW_RETURN_IF_ERROR(InitializeDaemon(config.node));
+  SW_RETURN_IF_ERROR(GenerationDirectory::CreateDirectory(config.run_directory));
   WakeupSignal trigger;
   AccessControl access(config.node);
   SW_ASSIGN_OR_RETURN(const auto disks, DiskPool::Create(config, [&trigger] { trigger.Notify(); }));

@@ -1,5 +1,6 @@
 """A takeover fences the old host for good, whatever happens to a server's disks."""
 
+import re
 import shutil
 import subprocess
 import time
@@ -53,3 +54,12 @@ def test_old_host_stays_fenced_after_a_server_is_rolled_back(start_cluster, tmp_
             cluster.run("cluster", "start", "controller0")
             while not old_client.aio_command_completed(cookie):
                 assert old_client.poll(60_000)
+
+
+def test_server_refuses_an_unwritable_run_directory(start_cluster):
+    cluster = start_cluster(servers=2)
+    cluster.run("cluster", "stop", "server0")
+    config_path = cluster.directory / "server0/server.toml"
+    config_path.write_text(re.sub("(?<=run_directory = ).*", "'ca.crt/run'", config_path.read_text()))
+    result = cluster.run("server", "--config", config_path, check=False)
+    assert result.returncode != 0 and "ca.crt/run is not writable" in result.stderr

@@ -161,6 +161,7 @@ absl::Status LocalCluster::SpawnProcesses(const std::vector<ClusterNode>& nodes)
     if (FindProcess(node)) continue;
     mkdir(paths_.GetDataDirectory(node).c_str(), 0700);
     std::filesystem::create_directory(paths_.GetRunDirectory(node));
+    SW_RETURN_IF_ERROR(UpgradeNodeConfig(paths_, node));
     SW_ASSIGN_OR_RETURN(const std::vector<std::string> arguments, GetNodeCommandLine(paths_, node));
     SW_RETURN_IF_ERROR(
         DaemonProcess::Start(arguments, paths_.GetNodeFile(node, ".pid"), paths_.GetNodeFile(node, ".log")));

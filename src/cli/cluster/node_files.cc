@@ -229,6 +229,13 @@ absl::StatusOr<size_t> AppendServerDisk(const ClusterPaths& paths, const Cluster
   return disks->size() - 1;
 }
 
+absl::Status UpgradeNodeConfig(const ClusterPaths& paths, const ClusterNode& node) {
+  if (node.role != Role::kServer) return absl::OkStatus();
+  const std::filesystem::path path = paths.GetNodeFile(node, ".toml");
+  SW_ASSIGN_OR_RETURN(toml::table config, ReadTomlFile(path));
+  return config.insert("run_directory", "run").second ? WriteTomlFile(path, config) : absl::OkStatus();
+}
+
 absl::StatusOr<std::vector<std::string>> GetNodeCommandLine(const ClusterPaths& paths,
                                                             const ClusterNode& node) {
   const std::filesystem::path config_path = paths.GetNodeFile(node, ".toml");

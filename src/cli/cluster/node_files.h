@@ -19,6 +19,9 @@ absl::Status ApplySettings(const ClusterPaths& paths, const ClusterManifest& man
 // Appends a disk to the configuration of `server`, and returns its index.
 absl::StatusOr<size_t> AppendServerDisk(const ClusterPaths& paths, const ClusterNode& server);
 
+// Adds the keys that an earlier release did not write, and whose defaults need root.
+absl::Status UpgradeNodeConfig(const ClusterPaths& paths, const ClusterNode& node);
+
 absl::StatusOr<std::vector<std::string>> GetNodeCommandLine(const ClusterPaths& paths,
                                                             const ClusterNode& node);
 

@@ -26,6 +26,7 @@ constexpr absl::StatusCode kUnknownServedVolumeCode = absl::StatusCode::kUnavail
 
 void AddGenerations(const ControllerContext& context, const pb::ServerReport& report,
                     pb::HeartbeatReply& reply) {
+  reply.set_supports_generations(true);
   const auto find_generations = [&](const FleetIndex& index) {
     return FindUnconfirmedGenerations(report, index.topology().cluster.restore_id(), [&](VolumeId volume_id) {
       return index.FindVolumeById(volume_id).get();

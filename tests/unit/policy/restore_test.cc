@@ -1,5 +1,6 @@
 #include "policy/restore.h"
 
+#include "policy/server_record.h"
 #include "protocol/messages.h"
 #include "tests/unit/policy/test_fleet.h"
 
@@ -210,6 +211,22 @@ TEST_F(RestoreTest, RecoversAnUnopenedVolumeFromOneReplicaOnlyIfItsPeerMayBeLost
   EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology), testing::SizeIs(1));
   ListServer(1);
   EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::IsEmpty());
+}
+
+TEST_F(RestoreTest, ReplicaOfARebootedServerIsUnreachableUntilItsVolumeIsVerified) {
+  const auto server = std::make_shared<pb::ServerRecord>(*topology_.FindServer("server0"));
+  topology_.servers["server0"] = server;
+  pb::ServerHeartbeat heartbeat;
+  *heartbeat.mutable_registration() = server->registration();
+  *heartbeat.mutable_report() = server->report();
+  heartbeat.mutable_report()->mutable_disks(0)->add_unconfirmed_volume_ids(volume_.layout().volume_id());
+  ApplyServerHeartbeat(*server, heartbeat);
+  EXPECT_EQ(topology_.GetReplicaCondition(volume_, volume_.layout().replicas(0)),
+            ReplicaCondition::kUnreachable);
+  const auto find_volume = [this](VolumeId) { return &volume_; };
+  EXPECT_TRUE(FindUnconfirmedGenerations(heartbeat.report(), kTestTime, find_volume).empty());
+  volume_.set_restore_id(kTestTime);
+  EXPECT_EQ(FindUnconfirmedGenerations(heartbeat.report(), kTestTime, find_volume).size(), 1);
 }
 
 }  // namespace
