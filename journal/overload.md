@@ -136,3 +136,5 @@ The first sustained probe began with 37 ms of the required rate. On an equally c
 
 A wrong guess: the store sizes its write-back by its outstanding writes, which fall when writes wait for write-back. Sizing it by the device's queue depth
 changed nothing on disks of 4 and 16 GB, and was removed.
+
+After a backlog, write-back kept a queue that hid the true base latency. Draining it every 250 ms took a quiet volume's mean from 18 to 12 ms in three cases under an IOPS limit.

@@ -114,6 +114,10 @@ bool DeviceWindow::IsOpen(OperationKind kind, MonotonicTime current_time) const 
 
 bool DeviceWindow::HasRoomForIdleWrite(MonotonicTime current_time) const {
   const Queue& queue = GetQueue(OperationKind::kVolatileWrite);
+  // A base latency that is too high sustains the very queue that hides it. Draining a fast device costs
+  // little.
+  if (queue.base_latency < kTargetQueueDelay && current_time > queue.empty_time + kQueueLifetime)
+    return queue.GetLength() == 0;
   const Duration target_latency = queue.GetTargetLatency();
   const double fraction = queue.GetCreditDecay(current_time) *
                           ToSeconds(target_latency - kTargetQueueDelay + kIdleQueueDelay) /
@@ -131,7 +135,7 @@ DeviceWindow::Operation DeviceWindow::StartOperation(OperationKind kind, uint64_
       .byte_count = static_cast<uint32_t>(byte_count),
       .start_time = current_time};
   if (outstanding_count_ == 0) busy_start_time_ = current_time;
-  if (queue.GetLength() == 0) queue.wait_start_time = current_time;
+  if (queue.GetLength() == 0) queue.wait_start_time = queue.empty_time = current_time;
   ++outstanding_count_;
   ++queue.started.operation_count;
   queue.started.byte_count += byte_count;

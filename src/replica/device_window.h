@@ -83,6 +83,7 @@ class DeviceWindow {
     Amount finished;
     MonotonicTime finished_start_time;  // Of the operation that set `finished`.
     MonotonicTime wait_start_time;      // Since when `finished` has been behind, without a change.
+    MonotonicTime empty_time;           // When an operation last found the queue empty.
     Duration base_latency{};
     // What has completed, decaying over the target latency. Valid at `credit_time`.
     double operation_credit = 0;

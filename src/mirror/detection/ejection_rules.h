@@ -42,7 +42,9 @@ struct BlockedWriteEvidence {
     MonotonicTime last_late_reply_time;
     Duration server_lag{};
     bool is_faster = false;  // The suspect's lack of capacity against it is confirmed.
-    bool has_queue = false;  // It has answered a write after over kHealthyLatency too, since `send_time`.
+    // It too has answered a write after over kHealthyLatency, and too long after `send_time` for that to be
+    // the end of an earlier stall.
+    bool has_queue = false;
   };
 
   MonotonicTime send_time;
