@@ -52,6 +52,10 @@ setup differs from the one above, so its -27% for cold writes does not compare w
   instead of 2 KiB ahead gave 7.1 (7.0-7.7) there and 4.6 (4.4-5.2) for the writes, which is within the noise.
 - **A write at depth 1** took 182 (164-195) µs against 170 (145-186). It is one durable write, so the store has no round to remove.
 
+A page that misses the cache now keeps the buffer of its read. Zeroing another and merging into it had taken 12% of a cold read's CPU time. Five alternating runs over 24 GiB, on tmpfs
+on a busy machine, gave 144 (96-169) against 129 (121-138) thousand IOPS, which is within the noise. User time per unit of the unchanged system time fell from 1.24 (1.17-1.39)
+to 1.01 (0.94-1.22). The second operation of a cold read and the page update of a cold write remain.
+
 ## Bad blocks
 
 Dropping an unwritable block would lose acknowledged data on a last replica, and keeping it in the checkpoint would cover only

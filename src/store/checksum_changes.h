@@ -20,6 +20,7 @@ class ChecksumChanges {
   // Overwrites the elements of `page` that have changed.
   void ApplyChanges(uint64_t page_index, PageChecksums& page) const;
 
+  bool HasPage(uint64_t page_index) const { return pages_.contains(page_index); }
   std::vector<uint64_t> ListPageIndexes() const;  // Sorted.
   size_t GetPageCount() const { return pages_.size(); }
   uint64_t GetMemorySize() const;

@@ -38,8 +38,9 @@ ChecksumTable::PageIterator ChecksumTable::PinPage(uint64_t page_index) {
   if (is_new) {
     page = pinned_pages_.emplace(pinned_pages_.end());
     page->index = page_index;
-    writing_changes_.ApplyChanges(page_index, *page->checksums);
-    changes_.ApplyChanges(page_index, *page->checksums);
+    for (const ChecksumChanges* changes : {&writing_changes_, &changes_}) {
+      if (changes->HasPage(page_index)) changes->ApplyChanges(page_index, page->GetChecksums());
+    }
   } else if (page->pin_count == 0) {
     pinned_pages_.splice(pinned_pages_.end(), unpinned_pages_, page);
   }
@@ -81,7 +82,7 @@ void ChecksumTable::UpdatePages(uint64_t offset, std::span<const SectorChecksum>
                   [&](uint64_t page_index, size_t first, size_t count) {
                     changes_.SetChecksums(page_index, first, checksums.first(count));
                     if (const auto page = pages_.find(page_index); page != pages_.end())
-                      std::copy_n(checksums.begin(), count, page->second->checksums->begin() + first);
+                      std::copy_n(checksums.begin(), count, page->second->GetChecksums().begin() + first);
                     checksums = checksums.subspan(count);
                   });
   EvictPages();
@@ -90,7 +91,8 @@ void ChecksumTable::UpdatePages(uint64_t offset, std::span<const SectorChecksum>
 void ChecksumTable::PinRange(ByteRange range, absl::FunctionRef<void(uint64_t)> load_page) {
   ForEachPagePart(range, [&](uint64_t page_index, size_t first, size_t count) {
     const Page& page = *PinPage(page_index);
-    if (!page.is_merged && HasUnknownChecksum(std::span(*page.checksums).subspan(first, count)))
+    if (!page.is_merged &&
+        (page.bytes.empty() || HasUnknownChecksum(std::span(page.GetChecksums()).subspan(first, count))))
       load_page(page_index);
   });
 }
@@ -99,8 +101,12 @@ void ChecksumTable::MergeStoredPage(uint64_t page_index, const Buffer& bytes) {
   Page& page = *pages_.at(page_index);
   if (page.is_merged) return;
   page.is_merged = true;
+  if (page.bytes.empty()) {
+    page.bytes = bytes;
+    return;
+  }
   const auto stored = LoadValue<PageChecksums>(bytes.span(), 0);
-  PageChecksums& checksums = *page.checksums;
+  PageChecksums& checksums = page.GetChecksums();
   for (size_t index = 0; index < stored.size(); ++index)
     checksums[index] = checksums[index] == kUnknownChecksum ? stored[index] : checksums[index];
 }
@@ -108,7 +114,8 @@ void ChecksumTable::MergeStoredPage(uint64_t page_index, const Buffer& bytes) {
 void ChecksumTable::ForEachMismatch(ByteRange range, std::span<uint8_t> data,
                                     absl::FunctionRef<void(std::span<uint8_t>)> visit) const {
   ForEachPagePart(range, [&](uint64_t page_index, size_t first, size_t count) {
-    ForEachMismatchedSector(data, std::span(*pages_.at(page_index)->checksums).subspan(first, count), visit);
+    ForEachMismatchedSector(data, std::span(pages_.at(page_index)->GetChecksums()).subspan(first, count),
+                            visit);
     data = data.subspan(count * kSectorSize);
   });
 }
@@ -161,7 +168,7 @@ void ChecksumTable::WriteChanges(ConcurrencyLimit get_max_concurrency, Task on_w
 
 void ChecksumTable::CopyKnownChecksums(uint64_t page_index, PageChecksums& checksums) const {
   if (const auto page = pages_.find(page_index); page != pages_.end() && page->second->is_merged) {
-    checksums = *page->second->checksums;
+    checksums = page->second->GetChecksums();
     return;
   }
   writing_changes_.ApplyChanges(page_index, checksums);

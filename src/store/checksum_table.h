@@ -30,7 +30,7 @@ class ChecksumTable {
   // Keeps the pages of `range` in memory until UnpinRange. Calls `load_page` with the index of each one whose
   // stored contents must first be passed to MergeStoredPage.
   void PinRange(ByteRange range, absl::FunctionRef<void(uint64_t)> load_page);
-  void MergeStoredPage(uint64_t page_index, const Buffer& bytes);
+  void MergeStoredPage(uint64_t page_index, const Buffer& bytes);  // May keep and change `bytes`.
   // Calls `visit` with each sector of `data`, the contents of the pinned `range`, that fails its checksum.
   void ForEachMismatch(ByteRange range, std::span<uint8_t> data,
                        absl::FunctionRef<void(std::span<uint8_t>)> visit) const;
@@ -53,8 +53,13 @@ class ChecksumTable {
     uint64_t index = 0;
     uint32_t pin_count = 0;
     bool is_merged = false;
-    // The separate allocation keeps the fields above in the CPU's cache.
-    const std::unique_ptr<PageChecksums> checksums = std::make_unique<PageChecksums>();
+    // Empty while no checksum is known, so that the page can adopt the buffer of its read.
+    mutable Buffer bytes;
+
+    PageChecksums& GetChecksums() const {
+      if (bytes.empty()) bytes = Buffer::AllocateZeroed(sizeof(PageChecksums));
+      return *reinterpret_cast<PageChecksums*>(bytes.data());
+    }
   };
   using PageIterator = std::list<Page>::iterator;
 
