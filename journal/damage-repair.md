@@ -101,7 +101,7 @@ One window stays. The source's server restarts with a working disk, and a second
 moment does not wait for the new replica's server. That matters only if a rejoin which just etcd had stored made it the survivor.
 
 Seed 911151451 showed that the 20 s for a failed source were no fix either: a frozen one fails only every 15 s, so the copy needs 45 s, and the target was replaced after 30.
-The watchdog now excuses a period in which a source's disk failed a copy.
+The watchdog now excuses a period in which a source failed a copy or could not be opened for one.
 
 In seed 1051907 a withdrawn ejection had replaced a rejoin. Its repetition waited for a block that the sole source could not read, and a replica whose rejoin has started cannot
 become a target again. The rejoin now resumes without that wait.

@@ -51,7 +51,10 @@ void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {
                            replicas.GetMask(IsUnprotectedSource) == 0;
   if (is_verified || unread_mask == 0) return WriteContent(copy);
   const ReplicaSet::List sources = replicas.Select(unread_mask & replicas.GetMask(&Replica::IsReadable));
-  if (sources.empty()) return AbandonCopy(copy->range);
+  if (sources.empty()) {
+    target_.difference.RecordSourceFailure();
+    return AbandonCopy(copy->range);
+  }
   Replica& source = *sources[source_failure_count_ % sources.size()];
   copy->source_ids.push_back(source.id());
   ReadAroundDamage(

@@ -31,7 +31,8 @@ class ReplicaDifference {
   uint64_t trailing_write_count() const { return trailing_write_count_; }
   // Since the replica was last in sync.
   uint64_t copied_bytes() const { return copied_bytes_; }
-  uint64_t source_failure_count() const { return source_failure_count_; }  // Of copies, by a source's disk.
+  // Counts the copies whose source was unavailable or had a failing disk.
+  uint64_t source_failure_count() const { return source_failure_count_; }
   // Counts the blocks that are still to be copied or compared.
   uint64_t GetRemainingByteCount() const;
 

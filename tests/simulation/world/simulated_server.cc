@@ -133,7 +133,7 @@ void SimulatedServer::SampleMarks() {
     const WriteMark mark = DecodeMark(disk.service->GetReport().mark());
     const MonotonicTime recovery_time =
         std::max(disk.last_delay_time, world_.impairments().GetRecoveryTime({name()}));
-    if (mark.mount_id != 0 && mark.mount_id == disk.sampled_mark.mount_id && !disk.disk->IsRemoved() &&
+    if (mark.sequence != 0 && mark.mount_id == disk.sampled_mark.mount_id && !disk.disk->IsRemoved() &&
         recovery_time < loop().GetTime() - SimulatedController::kHeartbeatInterval)
       histories_[disk_index].settled_mark = disk.sampled_mark;
     disk.sampled_mark = mark;

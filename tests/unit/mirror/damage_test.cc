@@ -191,13 +191,26 @@ TEST_P(FrozenSourceTest, IdleVolumeLeavesAFrozenDisk) {
   ExpectEqualReplicas();
 }
 
-// A target that is blamed for its source's failure is replaced before the copy gives that source up.
 class ShortRebuildDelayTest : public DamageTest {
  protected:
   ShortRebuildDelayTest() : DamageTest({.server_count = 4, .control{.rebuild_delay = 1s}}) {}
 };
 
-TEST_F(ShortRebuildDelayTest, RebuildPassesASectorThatOnlyAFrozenSourceHas) {
+// Each window of copies waits for the frozen source, so the rebuild outlasts the watchdog's period.
+TEST_F(ShortRebuildDelayTest, TargetIsNotBlamedForAFrozenSource) {
+  Write({kData.end(), 8 * kMiB});
+  world_.RunFor(15s);
+  for (uint64_t offset = 0; offset < 8 * kMiB; offset += kData.length) FlipBit(server0_, offset);
+  server1_.SetFault(FreezeFault{OperationFilter::kReads});
+  server1_.ProbeDisks();
+  ASSERT_TRUE(
+      world_.WaitUntil([&] { return world_.GetVolumeRecord(kVolumeId).layout().replicas_size() == 3; }));
+  const ReplicaId target_id = world_.GetVolumeRecord(kVolumeId).layout().replicas(2).replica_id();
+  WaitUntilReplaced(server1_);
+  EXPECT_NE(FindReplica(world_.GetVolumeRecord(kVolumeId), target_id), nullptr);
+}
+
+TEST_F(DamageTest, RebuildPassesASectorThatOnlyAFrozenSourceHas) {
   FlipBit(server0_, 0);
   server1_.SetFault(FreezeFault{OperationFilter::kReads});
   server1_.ProbeDisks();
