@@ -138,3 +138,8 @@ A wrong guess: the store sizes its write-back by its outstanding writes, which f
 changed nothing on disks of 4 and 16 GB, and was removed.
 
 After a backlog, write-back kept a queue that hid the true base latency. Draining it every 250 ms took a quiet volume's mean from 18 to 12 ms in three cases under an IOPS limit.
+
+## Left alone
+
+- With 30 busy volumes and mixed traffic, 40–57% of reads are hedged in three simulated cases. Holding hedges back for 900 ms behind a write backlog took one case to 17% and changed no wait.
+- At depth 16 under a limit of 1,000 IOPS, goodput is 23% of the "capacity" that depth 128 shows. The device is busy throughout, mostly with write-back. The 6,200 IOPS at depth 128 only fill the store's cache.
