@@ -45,7 +45,9 @@ PLANTED_BUGS = {
         "evidence.witness_record || decision.unfenced_mask == 0", "true"
     ),
     "resync_target_not_flagged": Substitution(
-        "mirror/membership/membership.cc", "*request.mutable_record() = *committed_record_;", ""
+        "mirror/membership/membership.cc",
+        "*request.mutable_record() = *committed_record_; replica.link",
+        "replica.link",
     ),
     "lost_replica_opened": Substitution("mirror/replica.cc", "if (!is_lost_) link", "link"),
     "grant_always_clean": Substitution(
