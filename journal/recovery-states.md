@@ -13,7 +13,8 @@
 | **A counter in a new inode at each commit, and space allocated beyond the file's end** | A few system calls per commit that need no disk, and none per write. |
 
 One case remains. A copy with the current record, written without truncation, destroys only the latest marks, and a disk that is rolled back to the same time then passes.
-A file of an earlier release has no counter, so `RefutesWitness` stays. The simulator's fault is now the loss of the files, without the rule that kept every server reachable.
+A file of an earlier release has no counter, so `RefutesWitness` stays, and an audit read stale data through such a copy. The first version erased
+the counter when its store failed, so a full `run_directory` invalidated a good state file. The old counter now stays. The simulator's fault is now the loss of the files, without the rule that kept every server reachable.
 
 ## A copy of etcd's data directories
 

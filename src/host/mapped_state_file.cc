@@ -245,14 +245,15 @@ void MappedStateFile::StoreContent() {
   layout_.content.StoreBytes(bytes.data(), bytes.size());
 }
 
-// The counter follows the content, so a kill at any point leaves a valid file.
+// The counter follows the content, so a kill or a failed store at any point leaves a valid file.
 void MappedStateFile::CommitContent() {
   const auto store_counter = [this] {
     const absl::Status status = StoreCounterFile(GetCounterPath(path_), content_.state_sequence());
-    if (!status.ok()) spdlog::error("a restart will need a controller: {}", status.ToString());
+    if (!status.ok()) spdlog::error("a copy of the state file may go unnoticed: {}", status.ToString());
+    return status.ok();
   };
   if (content_.state_sequence() == 0) {
-    store_counter();
+    if (!store_counter()) return StoreContent();
     // A copy lacks space beyond its end, and a truncation frees it.
     const FileDescriptor descriptor(open(path_.c_str(), O_RDWR | O_CLOEXEC));
     fallocate(descriptor.get(), FALLOC_FL_KEEP_SIZE, sizeof(Layout), 16 * kKiB);

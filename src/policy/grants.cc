@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/status_macros.h"
+#include "policy/delayed_call.h"
 #include "policy/layout_changes.h"
 #include "protocol/messages.h"
 
@@ -112,7 +113,7 @@ void AdoptLaterMarks(pb::MembershipRecord& record, const pb::MembershipRecord& s
 
 absl::Status StartSession(pb::VolumeRecord& volume, const pb::AcquireVolumeRequest& request) {
   if (volume.session().host() == request.caller().host() &&
-      request.unix_microseconds() < volume.session().request_unix_microseconds()) {
+      IsDelayedCall(request.unix_microseconds(), volume.session().request_unix_microseconds())) {
     CountRareBranch("control.delayed_acquire");
     return absl::UnavailableError(fmt::format("unix_microseconds={} precedes the last granted request at {}",
                                               request.unix_microseconds(),

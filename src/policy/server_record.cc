@@ -1,7 +1,7 @@
 #include "policy/server_record.h"
 
 #include "base/coverage.h"
-#include "base/time.h"
+#include "policy/delayed_call.h"
 #include "policy/volume_record.h"
 #include "protocol/messages.h"
 
@@ -9,15 +9,12 @@ namespace sidewinder {
 namespace {
 
 constexpr int kMaxEarlierMarkCount = 128;
-// Exceeds any delay of a call, and bounds how long a server whose clock was set back is ignored.
-constexpr Duration kMaxHeartbeatDelay = 30s;
 
 // Such a heartbeat can list disks that have been replaced since, and so make their successors look missing.
 bool IsFromEarlierProcess(const pb::ServerHeartbeat& heartbeat, const pb::ServerRegistration& stored) {
   const uint64_t start_time = stored.start_unix_microseconds();
   return heartbeat.registration().start_unix_microseconds() != start_time &&
-         heartbeat.unix_microseconds() < start_time &&
-         std::cmp_less(start_time - heartbeat.unix_microseconds(), kMaxHeartbeatDelay / 1us);
+         IsDelayedCall(heartbeat.unix_microseconds(), start_time);
 }
 
 pb::DiskReport SummarizeDisk(const pb::DiskReport& disk, const pb::ServerReport& report,

@@ -26,6 +26,7 @@ void GenerationDirectory::StoreGeneration(ReplicaId replica_id, uint64_t generat
   spdlog::error(
       "run_directory is not writable, so replica_id={:016x} will need a controller after a restart: {}",
       replica_id, status.ToString());
+  EraseGeneration(replica_id);
 }
 
 void GenerationDirectory::EraseGeneration(ReplicaId replica_id) { EraseCounterFile(GetFilePath(replica_id)); }

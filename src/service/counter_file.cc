@@ -26,7 +26,9 @@ absl::StatusOr<std::string> FormatCounter(const std::filesystem::path& path, uin
   return fmt::format("{} {:016x}\n", value, XXH3_64bits_withSeed(identity.data(), identity.size(), value));
 }
 
-absl::Status ReplaceCounterFile(const std::filesystem::path& path, uint64_t value) {
+}  // namespace
+
+absl::Status StoreCounterFile(const std::filesystem::path& path, uint64_t value) {
   const std::string new_path = path.string() + ".new";
   unlink(new_path.c_str());
   const FileDescriptor file(open(new_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
@@ -38,14 +40,6 @@ absl::Status ReplaceCounterFile(const std::filesystem::path& path, uint64_t valu
       rename(new_path.c_str(), path.c_str()) != 0)
     return absl::ErrnoToStatus(errno, "cannot write " + path.string());
   return absl::OkStatus();
-}
-
-}  // namespace
-
-absl::Status StoreCounterFile(const std::filesystem::path& path, uint64_t value) {
-  absl::Status status = ReplaceCounterFile(path, value);
-  if (!status.ok()) EraseCounterFile(path);
-  return status;
 }
 
 void EraseCounterFile(const std::filesystem::path& path) {

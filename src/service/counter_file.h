@@ -11,7 +11,7 @@
 // No function syncs, so none blocks on a memory-backed file system.
 namespace sidewinder {
 
-// Atomic against a kill of the process. A failure erases the file.
+// Atomic against a kill of the process. After a failure, the file holds the previous value.
 absl::Status StoreCounterFile(const std::filesystem::path& path, uint64_t value);
 // Aborts if a valid file remains, since its value would become outdated.
 void EraseCounterFile(const std::filesystem::path& path);

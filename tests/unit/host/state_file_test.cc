@@ -111,6 +111,16 @@ TEST_F(StateFileTest, CopyFromBeforeACommitIsInvalid) {
   }
 }
 
+TEST_F(StateFileTest, StaysValidIfTheCounterCannotBeStored) {
+  const auto file = CreateFile();
+  const std::filesystem::path obstacle = directory / "0000000000000007.sequence.new";
+  for (const uint64_t generation : {1, 2, 3}) {
+    generation % 2 == 1 ? std::filesystem::create_directory(obstacle) : std::filesystem::remove(obstacle);
+    file->StoreState(MakeState(generation));
+    EXPECT_EQ(MappedStateFile::Open(path, kBootId).value()->LoadState().value().generation(), generation);
+  }
+}
+
 TEST_F(StateFileTest, CopyWithOlderMarksIsInvalid) {
   const auto file = CreateFile();
   file->StoreState(MakeState(1));

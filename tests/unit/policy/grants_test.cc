@@ -28,6 +28,14 @@ TEST(GrantsTest, DelayedRequestDoesNotDisplaceNewerSession) {
   EXPECT_EQ(volume.generation(), grant.generation());
 }
 
+TEST(GrantsTest, HostWhoseClockWasSetBackGetsAGrant) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  AttachTestHost(volume, "host0");
+  const pb::AcquireVolumeRequest request = MakeAcquireRequest("host0", 11);
+  volume.mutable_session()->set_request_unix_microseconds(request.unix_microseconds() + 3'600'000'000);
+  EXPECT_TRUE(GrantVolume(volume, request, kTestTime).ok());
+}
+
 TEST(GrantsTest, UnknownMemberAfterARestoreRevokesTheVerification) {
   for (const auto store_report : {StoreMembership, StoreDetachReport}) {
     pb::VolumeRecord volume = MakeTestVolume();
