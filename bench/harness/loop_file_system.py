@@ -25,7 +25,7 @@ class LoopFileSystem:
     def __init__(self, parent: Optional["LoopFileSystem"] = None) -> None:
         parent_directory = parent._mount_point if parent else None
         self._directory = Path(tempfile.mkdtemp(prefix="sw-loop-", dir=parent_directory))
-        self._mount_point = self._directory / "mount"
+        self._mount_point: Path = self._directory / "mount"
         self._cleanup_process = subprocess.Popen(
             ["sh", "-c", CLEANUP_SCRIPT, self._directory], start_new_session=True,
             stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
