@@ -32,7 +32,7 @@ def run_local_command(options):
     """Record a run on a new local cluster, and check it."""
     record_local_run(options.executable, options.record_directory, options.scenarios, options.passes,
                      options.volumes, options.iops, options.seed, options.volume_size,
-                     options.server_bandwidth)
+                     options.server_bandwidth, options.upgrade_from)
     run_check_command(options)
 
 
@@ -86,6 +86,7 @@ def parse_options():
         command.add_argument("--scenarios", nargs="+", choices=names, default=names)
         command.add_argument("--passes", type=int, default=1, help="runs of each scenario")
     local.add_argument("--volumes", type=int, default=6)
+    local.add_argument("--upgrade-from", metavar="EXECUTABLE", help="first upgrade from this earlier release")
     local.add_argument("--volume-size", default=DEFAULT_VOLUME_SIZE)
     local.add_argument("--server-bandwidth", default=DEFAULT_SERVER_BANDWIDTH, help="lower: longer resyncs")
     clients.add_argument("--host", required=True)

@@ -41,12 +41,25 @@ class CommandLine:
     def list_volumes(self):
         return json.loads(self.retry_command("volume", "list", "--json"))
 
+    def _wait_for_volumes(self, predicate, description, timeout, name=None):
+        deadline = time.monotonic() + timeout
+        while pending := [volume for volume in self.list_volumes() if name in (None, volume["name"])
+                          and not (volume["refreshed"] and predicate(volume))]:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"volumes are not {description} after {timeout} s: {pending}")
+            time.sleep(0.3)
+
     def wait_until_healthy(self, timeout=240):
         """Waits until every host confirms that its volumes have exactly two replicas, both in sync."""
-        deadline = time.monotonic() + timeout
-        while unhealthy := [volume for volume in self.list_volumes()
-                            if volume["state"] != "healthy" or not volume["refreshed"]
-                            or len(volume["replicas"]) != 2]:
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"volumes are not healthy after {timeout} s: {unhealthy}")
-            time.sleep(0.3)
+        self._wait_for_volumes(lambda volume: volume["state"] == "healthy" and len(volume["replicas"]) == 2,
+                               "healthy", timeout)
+
+    def wait_until_ejected(self, server, timeout=120):
+        def is_ejected(volume):
+            return all(replica["server"] != server or replica["state"] != "in_sync"
+                       for replica in volume["replicas"])
+
+        self._wait_for_volumes(is_ejected, f"independent of {server}", timeout)
+
+    def wait_until_serving(self, name, timeout=10):
+        self._wait_for_volumes(lambda volume: volume["state"] != "stalled", "serving", timeout, name)

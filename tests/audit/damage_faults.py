@@ -4,7 +4,7 @@ import contextlib
 import functools
 
 from .client import CORRUPT_VALUE, SECTOR_SIZE, STAMP, ZERO_VALUE, decode_sector
-from .faults import LocalFaultDriver
+from .faults import CRASHES, LocalFaultDriver
 from .observer import record_scrubs
 
 BLOCK_SIZE = 4096
@@ -87,5 +87,23 @@ class DamageFaultDriver(LocalFaultDriver):
             with self._interrupt_nodes(self._servers[0]):
                 self._sleep_randomly(2, 3)
                 disk_fault.enter_context(self._inject_disk_fault(kind, self._servers[1]))
+            self._sleep_randomly()
+        self._cli.wait_until_healthy()
+
+    def run_read_only_last_copy_scenario(self):
+        """The last in-sync replicas' disks stay read-only until other replicas have taken over."""
+        self._cli.wait_until_healthy()
+        stale, survivor = (replica["server"] for replica in self._get_volume(self._volumes[0])["replicas"])
+        with contextlib.ExitStack() as disk_fault:
+            with self._interrupt_nodes(stale, kinds=CRASHES):
+                self._sleep_randomly(2, 3)
+                disk_fault.enter_context(self._inject_disk_fault("read_only", survivor))
+                self._sleep_randomly(1, 2)
+                self._restart_nodes(self._hosts[0], kinds=["kill"])
+                if self._random.random() < 0.5:
+                    disk_fault.enter_context(self._record_fault("empty_disk", stale))
+                    for path in self._data_directories[stale].iterdir():
+                        path.unlink()
+            self._cli.wait_until_ejected(survivor)
             self._sleep_randomly()
         self._cli.wait_until_healthy()

@@ -198,6 +198,7 @@ class LocalFaultDriver(FaultDriver):
         super().__init__(command_line, record_directory, seed)
         nodes = command_line.query_json("cluster", "nodes")
         self._data_directories = {node["name"]: Path(node["data_directory"]) for node in nodes}
+        self._run_directories = {node["name"]: Path(node["run_directory"]) for node in nodes}
         self._control_nodes = [node["name"] for node in nodes if node["role"] in ("controller", "etcd")]
 
     @contextlib.contextmanager

@@ -9,9 +9,10 @@ from pathlib import Path
 from .client import RecordingClient, run_client_processes
 from .command_line import CommandLine
 from .damage_faults import DamageFaultDriver
+from .fence_faults import FenceFaultDriver
 from .observer import observe_cluster, record_final_state
 from .overload_faults import OverloadFaultDriver
-from .recovery_faults import RecoveryFaultDriver
+from .upgrade_faults import UpgradeFaultDriver
 
 DEFAULT_SERVER_BANDWIDTH = "100M"  # Low enough for resyncs to reach their limit.
 DEFAULT_VOLUME_SIZE = "16M"
@@ -20,7 +21,7 @@ CLUSTER_OPTIONS = ["--servers", 3, "--hosts", 2, "--disk-size", "512M", "--enabl
                    "--enable-power-loss", "--set", "controller.overcommit_ratio=10"]
 
 
-class CompleteFaultDriver(DamageFaultDriver, OverloadFaultDriver, RecoveryFaultDriver):
+class CompleteFaultDriver(DamageFaultDriver, FenceFaultDriver, OverloadFaultDriver, UpgradeFaultDriver):
     """Has every scenario for a local cluster."""
 
 
@@ -36,13 +37,13 @@ def run_clients(volumes, socket_directories, record_directory, iops, clock_error
 
 
 @contextlib.contextmanager
-def start_local_cluster(executable, record_directory, server_bandwidth):
+def start_local_cluster(executable, initial_executable, record_directory, server_bandwidth):
     """Yields the command line and the directory of a new cluster. Saves its logs in `record_directory`."""
     with tempfile.TemporaryDirectory(prefix="sw-") as directory:
         command_line = CommandLine(executable, ["--cluster", directory])
         try:
-            command_line.run_command("cluster", "up", *CLUSTER_OPTIONS,
-                                     "--server-bandwidth", server_bandwidth, timeout=300)
+            CommandLine(initial_executable, ["--cluster", directory]).run_command(
+                "cluster", "up", *CLUSTER_OPTIONS, "--server-bandwidth", server_bandwidth, timeout=300)
             yield command_line, Path(directory)
         finally:
             command_line.run_command("cluster", "down")
@@ -51,9 +52,11 @@ def start_local_cluster(executable, record_directory, server_bandwidth):
 
 
 def record_local_run(executable, record_directory, scenarios, pass_count, volume_count, iops, seed,
-                     volume_size=DEFAULT_VOLUME_SIZE, server_bandwidth=DEFAULT_SERVER_BANDWIDTH):
+                     volume_size=DEFAULT_VOLUME_SIZE, server_bandwidth=DEFAULT_SERVER_BANDWIDTH,
+                     old_executable=None):
     record_directory.mkdir(parents=True)
-    with start_local_cluster(executable, record_directory, server_bandwidth) as (command_line, directory):
+    with start_local_cluster(executable, old_executable or executable, record_directory,
+                             server_bandwidth) as (command_line, directory):
         for index in range(volume_count):
             command_line.run_command("volume", "create", f"vol{index}", "--size", volume_size)
             command_line.run_command("volume", "attach", f"vol{index}", "--host", f"host{index % 2}")
@@ -62,5 +65,8 @@ def record_local_run(executable, record_directory, scenarios, pass_count, volume
         with (run_clients(volumes, socket_directories, record_directory, iops, 0, seed),
               observe_cluster(command_line, record_directory)):
             time.sleep(2)  # The record needs data and state samples from before the first fault.
-            CompleteFaultDriver(command_line, record_directory, seed).run_scenarios(scenarios, pass_count)
+            driver = CompleteFaultDriver(command_line, record_directory, seed)
+            if old_executable:
+                driver.upgrade_nodes()
+            driver.run_scenarios(scenarios, pass_count)
             record_final_state(command_line, record_directory)
