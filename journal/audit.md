@@ -177,3 +177,36 @@ The driver of seed 611 stopped after two scenarios, because one volume's scrub d
 
 These runs show that an interrupted resync ends with the right data, but not how much it repeats. `resync_remaining_bytes` cannot show that:
 it rose by a median of 1 to 14 MiB per run and kind of host restart, but it counts a block once in each set that holds it, and reached 35 MiB for a 32 MiB volume.
+
+## Fences outside the disks
+
+| Commit | Runs | Requests | Longest wait with a healthy replica | Violations |
+| --- | --- | --- | --- | --- |
+| 6dc4f92 | Every earlier scenario, on tmpfs, seeds 900–902 | 688,000 | 1.70 s | none |
+| 6dc4f92 | The new scenarios, and upgrades from 4ed11a3 and d46b429, on tmpfs, seeds 903, 904 and 907–909 | 434,000 | 1.71 s | none |
+| 6dc4f92 | Seven virtual machines with ext4 | 882,000 | over 243 s; otherwise 1.01 s | two volumes hung |
+| 6095997 | The sharpened new scenarios and an upgrade, on tmpfs, seeds 923 and 924 | 236,000 | 1.60 s | none |
+| 6095997 | The machines again, without the power losses, the partition and the limit on host links | 544,000 | 0.58 s | none |
+
+The machines ran an upgrade from 4ed11a3, an `etcdctl` snapshot restore, overload of CPUs, disks and links, clock steps of up to a day, damaged and
+dying disks, a partition, and power loss of each role and of all at once. etcd had one member.
+
+**A host whose clock was set back could not attach.** It had got two grants while its clock was a day ahead. After its next power loss, the controller
+took each request for a delayed one. Neither fault did harm alone, and they were five minutes apart. A fix limits that wait to 30 s; these runs precede it.
+
+Single requests around an upgrade, from a script that was not kept, found these:
+
+| Finding | Result |
+| --- | --- |
+| With a controller of 4ed11a3, `server ok-to-stop` relied on an upgraded server that served nothing. | A current controller counts an unconfirmed replica as unreachable. |
+| A server with an unwritable `run_directory` looked healthy, but needed a controller after each restart. | It refuses to start. |
+| After an ejection with a full `run_directory`, a restarted host deleted its state file as a copy, and waited for the dead server. | Fixed. |
+| A host accepted the previous release's copy of its `run_directory`, and read stale data. | Documented, not fixed. |
+| The restart that upgrades a server needs a controller. So does one rebooted server beside a frozen one. | Documented. Both narrow the bounded wait. |
+
+**Three new scenarios first passed on d46b429, which has their defects.** In `rolled_back_fence` and `copied_state_files`, a controller could still
+supply the missing evidence. Without it, they report 210 and 7,454 violations of linearizability there. `frozen_takeover` trusted the exit status of
+`volume attach`, which is 0 while the attach still waits. It now requires the volume to serve.
+
+`read_only_last_copy` first required two in-sync replicas during the fault, and timed out (seed 906). That was wrong: when all disks of a server fail, the
+rebuild waits for `rebuild_delay`. It now requires every read-only replica's ejection.
