@@ -23,6 +23,7 @@ endif()
 
 enable_testing()
 include(cmake/dependencies.cmake)
+include(cmake/profile.cmake)
 include(cmake/targets.cmake)
 
 add_subdirectory(proto)

@@ -16,6 +16,7 @@ Usage: ./sw COMMAND
   demo             Build, then freeze a server of a local cluster under load
   test [STAGE...]  Build, then run the stages (default: ${TEST_STAGES[*]})
   package          Build, then make a .deb in build/release
+  optimize         Make a faster .deb in build/optimized, from a profile of a local cluster under load
 END
 }
 
@@ -51,6 +52,24 @@ build_targets() {
 build_product() {
   install_packages build
   build_targets release sidewinder sidewinder-demo sidewinder-load
+}
+
+build_with_profile() {
+  install_packages build
+  install_packages test
+  configure_preset optimized -DSIDEWINDER_PROFILE=generate
+  build_targets optimized sidewinder sidewinder-demo sidewinder-load
+  find build/optimized -name '*.gcda' -delete
+  SIDEWINDER_BUILD_DIRECTORY=build/optimized bench/cpu_cost.py --cases host-5000 many-8 read-128 write-128 \
+    --data-directory /var/tmp --disk-mib 512 --floor-threads 0 --rounds 1 --seconds 1
+  configure_preset optimized -DSIDEWINDER_PROFILE=use
+  build_targets optimized sidewinder sidewinder-demo sidewinder-load
+}
+
+# Makes the .deb of the CMake preset $1.
+create_package() {
+  rm -f "build/$1"/sidewinder_*.deb
+  cpack --config "build/$1/CPackConfig.cmake" -B "build/$1"
 }
 
 # Runs CTest with the arguments $2... in the build of the preset $1.
@@ -161,8 +180,11 @@ case "$*" in
   test | test\ *) run_tests "${@:2}" ;;
   package)
     build_product
-    rm -f build/release/sidewinder_*.deb
-    cpack --config build/release/CPackConfig.cmake -B build/release
+    create_package release
+    ;;
+  optimize)
+    build_with_profile
+    create_package optimized
     ;;
   help | -h | --help) print_usage ;;
   *) fail_with_usage "unknown command \"$*\"" ;;

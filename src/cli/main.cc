@@ -16,6 +16,12 @@ extern "C" {
 const char* malloc_conf = "slab_sizes:4096-16384:24";
 }
 
+#ifdef SIDEWINDER_RECORDS_PROFILE
+extern "C" {
+#include <gcov.h>
+}
+#endif
+
 namespace sidewinder {
 namespace {
 
@@ -71,6 +77,9 @@ int main(int argc, char** argv) {
   const int exit_status = sidewinder::RunCommandLine(sidewinder::DefineRootCommand(), argc, argv);
   std::fflush(stdout);
   sidewinder::FlushLog();
+#ifdef SIDEWINDER_RECORDS_PROFILE
+  __gcov_dump();
+#endif
   // Static destructors would wait for gRPC's threads, and for a log thread whose file may be blocked.
   std::_Exit(exit_status);
 }
