@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <utility>
 
 #include "base/time.h"
 
@@ -13,8 +14,9 @@ inline constexpr Duration kDefaultMaxPollDuration = 500us;
 // Decides whether an event loop polls for completions before it sleeps. See journal/cpu-per-request.md.
 //
 // A short poll costs less CPU time than the wake-up that it saves. A long poll spends CPU time on latency, so
-// it is only for clients that send requests back to back at a low queue depth, and for one thread of the
-// process at a time. Either is used only while nearly all recent waits would have ended within it.
+// it is only for clients that send requests back to back at a low queue depth or to a nearly saturated
+// thread, and for one thread of the process at a time. Either is used only while nearly all recent waits
+// would have ended within it.
 class PollingPolicy {
  public:
   struct Poll {
@@ -29,7 +31,7 @@ class PollingPolicy {
   Poll StartPoll() const {
     static std::mutex budget_mutex;
     if (long_poll_.hit_fraction > kMinHitFraction && back_to_back_fraction_ > kMinBackToBackFraction &&
-        queue_depth_ <= kMaxShallowQueueDepth) {
+        (queue_depth_ <= kMaxShallowQueueDepth || wait_seconds_ < kMaxWaitPerBusyTime * busy_seconds_)) {
       if (std::unique_lock budget(budget_mutex, std::try_to_lock); budget)
         return {long_poll_.duration, std::move(budget)};
     }
@@ -38,10 +40,13 @@ class PollingPolicy {
 
   // Call it after every wait, polled or not. `has_completion` is false if the wait timed out.
   void RecordWait(Duration wait_duration, bool has_completion) {
+    AddSample(ToSeconds(wait_duration), wait_seconds_);
+    AddSample(ToSeconds(std::exchange(busy_time_, 0s)), busy_seconds_);
     for (PollLength* length : {&short_poll_, &long_poll_})
       AddSample(has_completion && wait_duration < length->duration ? 1 : 0, length->hit_fraction);
   }
 
+  void RecordIteration(Duration busy_time) { busy_time_ += busy_time; }
   void RecordQueueDepth(size_t request_count) { AddSample(request_count, queue_depth_); }
   void RecordRequestInterval(Duration interval) {
     AddSample(interval < kMaxBackToBackInterval ? 1 : 0, back_to_back_fraction_);
@@ -52,6 +57,8 @@ class PollingPolicy {
   static constexpr double kMinBackToBackFraction = 0.65;
   static constexpr double kSampleWeight = 1.0 / 32;
   static constexpr double kMaxShallowQueueDepth = 4;  // A deeper queue hides the latency of a wake-up.
+  // Unless the thread is nearly saturated, so that each wake-up costs throughput.
+  static constexpr double kMaxWaitPerBusyTime = 0.5;
   static constexpr Duration kMaxBackToBackInterval = 1ms;
   static constexpr Duration kWakeUpCpuTime = 50us;  // Of the sleeping and the waking thread.
 
@@ -65,6 +72,9 @@ class PollingPolicy {
 
   PollLength short_poll_;
   PollLength long_poll_;
+  Duration busy_time_{};  // Since the last wait.
+  double wait_seconds_ = 0;
+  double busy_seconds_ = 0;  // Between two waits.
   double queue_depth_ = 0;
   double back_to_back_fraction_ = 0;
 };

@@ -113,6 +113,7 @@ void UringEventLoop::Run() {
       if (schedule_[index].deadline <= current_time_) schedule_[index].loop->FinishIteration();
     }
     const MonotonicTime send_time = ReadClock();
+    polling_policy_.RecordIteration(send_time - current_time_);
     peak_send_delay_.AddSample(send_time - current_time_, send_time);
     if (const std::optional<double> thread_count = cpu_wait_meter_.SampleWaitingThreadCount(send_time))
       batching_policy_.RecordWaitingThreadCount(*thread_count);

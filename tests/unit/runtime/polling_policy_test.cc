@@ -67,5 +67,18 @@ TEST(PollingPolicyTest, ZeroDurationDisablesPolling) {
   EXPECT_EQ(CountPolledWaits(policy, {0s}), 0);
 }
 
+TEST(PollingPolicyTest, PollsForADeepQueueOnlyOnANearlySaturatedThread) {
+  PollingPolicy policy(500us);
+  for (const auto& [busy_time, expected_duration] : {std::pair(300us, 500us), std::pair(150us, 0us)}) {
+    for (int index = 0; index < 200; ++index) {
+      policy.RecordQueueDepth(128);
+      policy.RecordRequestInterval(0s);
+      policy.RecordIteration(busy_time);
+      policy.RecordWait(100us, /*has_completion=*/true);
+    }
+    EXPECT_EQ(policy.StartPoll().duration, expected_duration);
+  }
+}
+
 }  // namespace
 }  // namespace sidewinder
