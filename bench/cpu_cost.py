@@ -123,6 +123,7 @@ def measure_load(load: Load, target: Target, arguments: argparse.Namespace,
     latency = report.get_latency("all", "measured")
     replica_request_count = latency["count"] + report.get_latency("write", "measured")["count"]
     return {"k IOPS": latency["count"] / seconds / 1000, "median us": 1000 * latency["p50_ms"],
+            "k IOPS per core": latency["count"] / (host_seconds + server_seconds) / 1000,
             "host CPU us": 1e6 * host_seconds / latency["count"],
             "server CPU us": 1e6 * server_seconds / replica_request_count}
 

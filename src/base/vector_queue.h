@@ -32,7 +32,7 @@ class VectorQueue {
   void RemoveFront() {
     if (size() == 1) [[likely]]
       return Clear();
-    elements_[front_index_++] = {};
+    [[maybe_unused]] const Element removed = std::move(elements_[front_index_++]);
     if (front_index_ < size()) return;
     elements_.erase(elements_.begin(), begin());
     front_index_ = 0;
