@@ -2,8 +2,8 @@
 # default because it builds twice and runs a cluster. Use it, through `./sw optimize`, for a large fleet.
 set(SIDEWINDER_PROFILE "" CACHE STRING "Phase of profile-guided optimization: generate, use or empty")
 if(SIDEWINDER_PROFILE STREQUAL generate)
-  add_compile_options(-fprofile-generate -fprofile-update=atomic -DSIDEWINDER_RECORDS_PROFILE)
-  add_link_options(-fprofile-generate)
+  add_compile_options(-fprofile-generate -fprofile-update=atomic)
+  add_link_options(-fprofile-generate -Wl,--undefined=__gcov_dump)
 elseif(SIDEWINDER_PROFILE STREQUAL use)
   # With partial training, code that the cluster did not run, such as a resync, is still optimized for speed.
   add_compile_options(-fprofile-use -fprofile-correction -fprofile-partial-training -Wno-missing-profile -fno-plt)

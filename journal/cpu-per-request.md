@@ -44,7 +44,7 @@ A volume's objects hold references to their event loop, so loops move between th
 ring, and they are level-triggered: it cancels them in one ring and submits them to another, between iterations. Its time advances only in
 the new thread's next iteration, so no timer expires ahead of pending input.
 
-There are two states: one thread for all loops, or a thread each as before. The price is that a blocked thread, for example in a page fault
+At first there were two states: one thread for all loops, or a thread each. The price is that a blocked thread, for example in a page fault
 on swapped guest memory, holds up all of a lightly loaded host's volumes instead of an eighth.
 
 Wrong guess: to share only below a total load of 0.6 cores. Spread threads need about that much for 5,000 IOPS, and the 177 µs above is
@@ -110,3 +110,58 @@ Flow control costs nothing measurable at depth 128, and perhaps a tenth of the l
 
 With 48 disk files on one device at 11,000 requests/s per server, the median latency varies too much to attribute. In one more series,
 84cea24 had 8.0 and 3.1 ms, and the current code 2.7 ms.
+
+## The host at 500 IOPS
+
+At 32a7406 the host took 1.5 to 1.7 times the floor. In 8 s of `perf`, it had 6,200 samples in the kernel against the floor's 5,900, and 2,750 in user
+space against 820. So the gap was not the 8 system calls against 2. Sleeping and waking other processes alone take 45% of the floor.
+
+The machine drifted by 30% within a minute, which hides a gain of 3%. For this table all variants therefore ran at the same time on four cores, with disks on
+tmpfs, and each cell is the median ratio of 12 to 30 one-second samples. Two copies of one program differed by up to 3%.
+
+| Change, by itself | Host CPU time | Kept |
+| --- | --- | --- |
+| No wake-up for a request that was answered in time | 0.91 | yes |
+| Only loops with work are visited; timers in a heap | 0.99 | yes |
+| Outstanding requests and unsent bytes in arrays; callbacks without allocations; ranges indexed on demand | 0.98; 0.88 for reads at depth 128 | yes |
+| The server's `ThreadPackingPolicy` instead of one thread or eight | 0.99; 0.91 for 15 volumes at depth 1 | yes |
+| Profile-guided and link-time optimization | 0.89 before the rows above, 0.93 after them; servers 0.88 | as `./sw optimize` |
+| Link-time optimization alone | 0.97 before, 0.99 after | no |
+| [Multishot polls](../experiments/multishot_polls/README.md) | 0.975; 1.00 at 5,000 IOPS; 1.05 at depth 8 | no |
+| Huge pages for the heap | 0.96, with 109 MB resident instead of 40 | no |
+| Huge pages for the code; liburing and jemalloc linked statically | 1.00 to 1.02 | no |
+| Rarer trimming of jemalloc's thread caches | 0.99 | no |
+
+Each read used to leave a wake-up for its hedge 2 ms later, and each write one 50 ms later. Most found nothing to do, but ran every component's
+`Advance`. `RunningClock` now defers them by up to a second once all replicas are in sync and have answered. The host wakes 2.2 times per request
+instead of 2.4; the floor wakes 2.1 times.
+
+Wrong guess: that fewer system calls would help. We gave the floor the product's way of doing I/O, one step at a time:
+
+| The floor's socket I/O | CPU time |
+| --- | --- |
+| Receives and sends in the ring, one system call per wake-up | 1 |
+| `send` | 0.99 |
+| A poll, then `recv` into a shared buffer | 0.99 |
+| Both, as in the product | 0.96 |
+| Both, with a multishot poll | 0.93 |
+
+So the floor could be about 5% lower, and the product has nothing to gain there. Wrong guess too: TLB misses, which huge pages would have removed. What
+remains is spread over more than a hundred functions, none above 0.8%. We take it for cold caches and branch predictors, since a better code layout is what
+helps; this machine has no hardware counters to confirm that. Heartbeats and other background threads take 2%.
+
+## Batches at depth 128
+
+With one volume's reads at depth 128, the four cores were 34–56% idle. Each process took everything that had arrived, about 64 requests, and passed it
+on at once, so the queue moved from process to process as two batches. Median ratios of IOPS on tmpfs, 3 to 10 alternating runs:
+
+| Change, by itself | Reads, NBD | Reads, vhost-user | Writes, NBD | Kept |
+| --- | --- | --- | --- | --- |
+| 64 KiB per client and iteration, instead of 272 KiB or 1 MiB | 1.4 | 2.1 | 1.1 | yes |
+| 32 KiB instead of 64 | 0.92 | 0.90 | 1.08 | no |
+| 128 KiB instead of 64 | 0.90 | 0.92 | 1.05 | no |
+| A thread that is two-thirds busy may poll long at any depth | 1.16 | | 0.98 | yes |
+| Every thread may poll for 200 µs instead of 50 | 1.19 | 1.08 | 0.97, with 19% more host CPU time | no |
+
+Both kept changes cost CPU time where they gain nothing. Against 128 KiB, a write on tmpfs takes the host 30% more, and reads on ext4 took about 7% more
+and were perhaps 10–15% slower, within the disk's noise. The polling adds 4–8%. Writes gain little, since each server's one thread is 89% busy.

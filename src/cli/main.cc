@@ -16,11 +16,8 @@ extern "C" {
 const char* malloc_conf = "slab_sizes:4096-16384:24";
 }
 
-#ifdef SIDEWINDER_RECORDS_PROFILE
-extern "C" {
-#include <gcov.h>
-}
-#endif
+// Null unless the build records a profile; see cmake/profile.cmake.
+[[gnu::weak]] void WriteProfile() asm("__gcov_dump");
 
 namespace sidewinder {
 namespace {
@@ -77,9 +74,7 @@ int main(int argc, char** argv) {
   const int exit_status = sidewinder::RunCommandLine(sidewinder::DefineRootCommand(), argc, argv);
   std::fflush(stdout);
   sidewinder::FlushLog();
-#ifdef SIDEWINDER_RECORDS_PROFILE
-  __gcov_dump();
-#endif
+  if (WriteProfile != nullptr) WriteProfile();
   // Static destructors would wait for gRPC's threads, and for a log thread whose file may be blocked.
   std::_Exit(exit_status);
 }
