@@ -51,3 +51,5 @@ Fences are needed less often because a real takeover detaches a reachable owner 
 | A restore is not noticed (3 in 20,000) | The Raft index check needs the snapshot to have more revisions than the new log has entries. Starts that crash add entries without revisions, and these snapshots were seconds younger than the previous restore. No node showed a lost revision. | The volumes stayed healthy. The simulated operator declares the restore. |
 | A confirmed creation is lost (1 in 2,000) | etcd's data directory was copied back 0.5 s after the creation, before any heartbeat. Its replicas then look like those of a failed creation. | Not detectable. They remain as orphans. The generator leaves 2 s between the two. |
 | A volume is attached and removed in a loop | The host model kept polling a removal whose caller had crashed. | Fixed in the model. |
+| A confirmed creation is lost (3 in 720,000) | The fault crashed the controller 20 to 130 µs after the commit, before the reply. The call returned OK while its fiber unwound, and the model took that for a reply. | Fixed in the model: a crashed controller confirms nothing. |
+| A record cannot be deleted (1 in 720,000) | A recovered volume overwrote its predecessor's key, and the controller crashed before the second transaction had stored the renamed record. Only the model's decoded copy remained. Without a record, a tombstone deletes its replica unchecked. | Fixed: both keys change in one transaction (`PredecessorIsRenamedInTheTransactionThatStoresItsSuccessor`). |

@@ -42,41 +42,48 @@ absl::Status VerifyStoredVolume(const ControllerContext& context, const FleetInv
   return context.store.UpdateValue(MakeVolumeKey(name), verify).status();
 }
 
-// Stores `volume` under its name. Returns the volume that has lost that name to another, if any.
-absl::StatusOr<std::optional<pb::VolumeRecord>> ClaimName(const ControllerContext& context,
-                                                          const FleetInventory& inventory,
-                                                          const pb::VolumeRecord& volume) {
+pb::VolumeRecord AppendIdToName(pb::VolumeRecord volume) {
+  pb::VolumeLayout& layout = *volume.mutable_layout();
+  const std::string suffix = fmt::format("-{:016x}", layout.volume_id());
+  layout.set_name(layout.name().substr(0, kMaxNameLength - suffix.size()) + suffix);
+  return volume;
+}
+
+// Stores `volume` under its name, and renames a predecessor in the same transaction. Returns false if another
+// volume keeps the name.
+absl::StatusOr<bool> ClaimName(const ControllerContext& context, const FleetInventory& inventory,
+                               const pb::VolumeRecord& volume) {
   const pb::VolumeLayout& layout = volume.layout();
-  std::optional<pb::VolumeRecord> displaced;
   const auto store = [&](Transaction& transaction) {
     const pb::VolumeRecord& stored = transaction.value.volume();
     if (stored.layout().volume_id() == layout.volume_id()) return absl::OkStatus();
-    displaced.reset();
     if (transaction.value.has_volume()) {
+      pb::VolumeRecord renamed = AppendIdToName(stored);
+      const auto is_new_name_unused = [&](const FleetIndex& index) {
+        return index.FindVolumeByName(renamed.layout().name()) == nullptr;
+      };
       // A verified volume may have been attached since the inventory.
       const bool takes_name = stored.restore_id() < context.cache.GetRestoreId() &&
-                              inventory.IsSuccessor(layout.volume_id(), stored.layout().volume_id());
-      displaced = takes_name ? stored : volume;
+                              inventory.IsSuccessor(layout.volume_id(), stored.layout().volume_id()) &&
+                              context.cache.ReadIndex(is_new_name_unused);
       if (!takes_name) return absl::OkStatus();
+      transaction.renamed_volume = std::move(renamed);
     }
     *transaction.value.mutable_volume() = volume;
     transaction.events.push_back(MakeEvent({.kind = "volume_recovered", .volume = layout.name()}));
     return absl::OkStatus();
   };
-  SW_RETURN_IF_ERROR(context.store.UpdateValue(MakeVolumeKey(layout.name()), store).status());
-  return displaced;
+  SW_ASSIGN_OR_RETURN(const pb::StoredValue value,
+                      context.store.UpdateValue(MakeVolumeKey(layout.name()), store));
+  return value.volume().layout().volume_id() == layout.volume_id();
 }
 
 // Of two volumes with one name, the earlier gets its id appended.
 absl::Status StoreUnknownVolume(const ControllerContext& context, const FleetInventory& inventory,
                                 pb::VolumeRecord volume) {
   volume.set_created_unix_milliseconds(GetUnixMilliseconds());
-  SW_ASSIGN_OR_RETURN(std::optional<pb::VolumeRecord> displaced, ClaimName(context, inventory, volume));
-  if (!displaced) return absl::OkStatus();
-  pb::VolumeLayout& layout = *displaced->mutable_layout();
-  const std::string suffix = fmt::format("-{:016x}", layout.volume_id());
-  layout.set_name(layout.name().substr(0, kMaxNameLength - suffix.size()) + suffix);
-  return ClaimName(context, inventory, *displaced).status();
+  SW_ASSIGN_OR_RETURN(const bool is_stored, ClaimName(context, inventory, volume));
+  return is_stored ? absl::OkStatus() : ClaimName(context, inventory, AppendIdToName(volume)).status();
 }
 
 // The new records are not verified; the next recovery does that.

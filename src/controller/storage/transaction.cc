@@ -29,6 +29,13 @@ void AddChanges(const std::string& key, const std::string& old_bytes, const Tran
   *request.add_success() = std::move(operation);
   for (const auto& tombstone : transaction.tombstones) *request.add_success() = MakePutOperation(tombstone);
   for (const auto& event : transaction.events) *request.add_success() = MakePutOperation(event);
+  if (!transaction.renamed_volume) return;
+  // Follows the put of `key`, which removes the volume's id from a FleetIndex.
+  const std::string renamed_key = MakeVolumeKey(transaction.renamed_volume->layout().name());
+  pb::StoredValue renamed_value;
+  *renamed_value.mutable_volume() = *transaction.renamed_volume;
+  *request.add_compare() = MakeConditionalRequest(renamed_key, 0).compare(0);
+  *request.add_success() = MakePutOperation(renamed_key, std::move(renamed_value));
 }
 
 }  // namespace

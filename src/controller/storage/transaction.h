@@ -14,6 +14,8 @@ struct Transaction {
   // These are stored only if `value` changes, so a repeated request leaves no duplicates.
   std::vector<pb::Tombstone> tombstones;
   std::vector<pb::Event> events;
+  // The previous volume of `value`, under a new name. The transaction commits only if that name is unused.
+  std::optional<pb::VolumeRecord> renamed_volume;
   int64_t revision = 0;  // Set by the commit.
 };
 

@@ -73,15 +73,19 @@ void SimulatedController::ObserveVolumes() {
 }
 
 void SimulatedController::StartOperation(std::string description,
-                                         std::function<absl::Status(const ControllerContext&)> operation) {
+                                         std::function<absl::Status(const ControllerContext&)> operation,
+                                         std::function<void()> handle_success) {
   if (!IsRunning()) return;
   spdlog::info("{}", description);
   ControllerProcess& process = DrawProcess();
-  process.environment().StartDetachedThread(
-      [&process, description = std::move(description), operation = std::move(operation)] {
-        const absl::Status status = operation(process.context());
-        spdlog::info("{}: {}", description, status.ToString());
-      });
+  process.environment().StartDetachedThread([&process, description = std::move(description),
+                                             operation = std::move(operation),
+                                             handle_success = std::move(handle_success)] {
+    const absl::Status status = operation(process.context());
+    if (process.environment().is_stopped()) return spdlog::info("{}: no reply", description);
+    spdlog::info("{}: {}", description, status.ToString());
+    if (status.ok() && handle_success) handle_success();
+  });
 }
 
 void SimulatedController::MoveReplica(VolumeId volume_id, ReplicaId replica_id) {

@@ -40,9 +40,11 @@ class SimulatedController final : public SimulatedNode {
     caller.CallNode<Result>(*this, std::move(handler), std::move(callback));
   }
 
-  // Starts `operation`, which may block. Does nothing while the controller is down.
+  // Starts `operation`, which may block. Does nothing while the controller is down. A crashed controller
+  // sends no reply, so `handle_success` does not run for an operation that returns while its fiber unwinds.
   void StartOperation(std::string description,
-                      std::function<absl::Status(const ControllerContext&)> operation);
+                      std::function<absl::Status(const ControllerContext&)> operation,
+                      std::function<void()> handle_success = nullptr);
 
   // Starts a call of proto/admin.proto. The result expires when the call has ended.
   template <typename Result, typename Request>
@@ -50,12 +52,10 @@ class SimulatedController final : public SimulatedNode {
                                            const Request& request,
                                            const std::function<void()>& handle_success = nullptr) {
     const auto shared_request = std::make_shared<const Request>(request);
-    StartOperation(Request::descriptor()->name() + " " + request.ShortDebugString(),
-                   [=](const ControllerContext& context) {
-                     absl::Status status = GetResultStatus(function(context, *shared_request));
-                     if (status.ok() && handle_success) handle_success();
-                     return status;
-                   });
+    StartOperation(
+        Request::descriptor()->name() + " " + request.ShortDebugString(),
+        [=](const ControllerContext& context) { return GetResultStatus(function(context, *shared_request)); },
+        handle_success);
     return shared_request;
   }
   void MoveReplica(VolumeId volume_id, ReplicaId replica_id);

@@ -1,3 +1,4 @@
+#include "controller/operations/volume_creation.h"
 #include "policy/layout_changes.h"
 #include "protocol/messages.h"
 #include "tests/unit/mirror/scenario.h"
@@ -306,6 +307,27 @@ TEST_F(GrantRestoreTest, GrantThatNoHostUsedDoesNotOutrankLaterOnes) {
   RestoreEtcd();
   world_.AttachVolume(kVolumeId, host0_, AttachKind::kTakeover);
   WaitUntilSettled();
+}
+
+TEST_F(RestoreScenarioTest, PredecessorIsRenamedInTheTransactionThatStoresItsSuccessor) {
+  const auto& volumes = world_.controller().etcd().volumes;
+  pb::admin::CreateVolumeRequest request;
+  request.set_name("data");
+  request.set_size_bytes(kMiB);
+  world_.controller().StartAdminCall(CreateVolume, request);
+  ASSERT_TRUE(world_.WaitUntil([&] { return volumes.size() == 2; }));
+  const VolumeId successor_id = volumes.rbegin()->first;
+
+  pb::StoredValue predecessor;
+  *predecessor.mutable_volume() = volumes.at(successor_id);
+  predecessor.mutable_volume()->mutable_layout()->set_volume_id(0xab);
+  SimulatedEtcd old_etcd([](const auto&) {});
+  old_etcd.Restart(snapshot_);
+  old_etcd.ApplyOperation(MakePutOperation(MakeVolumeKey("data"), predecessor));
+  world_.controller().RestoreEtcd(old_etcd.content());
+
+  ASSERT_TRUE(world_.scheduler().RunUntil([&] { return volumes.contains(successor_id); }, 30s));
+  EXPECT_TRUE(world_.controller().etcd().entries.contains(MakeVolumeKey("data-00000000000000ab")));
 }
 
 class WitnessRestoreTest : public Scenario {
