@@ -64,7 +64,12 @@ bool IsStoredStatusOutdated(const pb::AttachmentStatus& stored, const pb::Attach
 
 bool IsCurrentStatus(const pb::VolumeRecord& volume, const std::string& host,
                      const pb::AttachmentStatus& status) {
-  return host == volume.owner_host() && status.generation() == volume.generation() && !volume.clean() &&
+  if (host != volume.owner_host()) return false;
+  // An owner that waits for its grant has no generation, and its guest waits too.
+  if (status.state() == pb::AttachmentStatus::OPENING &&
+      status.assignment().sequence() == volume.assignment_sequence())
+    return true;
+  return status.generation() == volume.generation() && !volume.clean() &&
          status.state() != pb::AttachmentStatus::STOPPED && status.state() != pb::AttachmentStatus::STANDBY;
 }
 
@@ -186,7 +191,8 @@ AttachmentAction CompareAttachment(const pb::VolumeRecord& volume, const std::st
       revision < volume.layout().revision()) {
     return AttachmentAction::kSendAssignment;
   }
-  if (IsCurrentStatus(volume, host, status) && IsStoredStatusOutdated(volume.status(), status)) {
+  if (IsCurrentStatus(volume, host, status) &&
+      (!volume.has_status() || IsStoredStatusOutdated(volume.status(), status))) {
     return AttachmentAction::kStoreStatus;
   }
   return IsOwnerOutdated(volume, host, status) ? AttachmentAction::kStoreStatus : AttachmentAction::kNone;

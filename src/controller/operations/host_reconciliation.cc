@@ -42,11 +42,25 @@ absl::Status ReconcileAttachment(const ControllerContext& context, const std::st
   }
 }
 
-absl::Status ResendAssignment(const ControllerContext& context, const SharedVolume& cached) {
+absl::Status ResendAssignment(const ControllerContext& context, const std::string& host,
+                              const SharedVolume& cached) {
   const int64_t create_revision = context.cache.GetCreateRevision(MakeVolumeKey(cached->layout().name()));
   if (!context.restore_detector.CheckStartupDelay(create_revision).ok()) return absl::OkStatus();
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(cached->layout().name()));
-  return DeliverAssignments(context, volume).status();
+  absl::Status delivery_status = DeliverAssignments(context, volume).status();
+  if (delivery_status.ok() || host != volume.owner_host()) return delivery_status;
+  // An owner without an attachment sends no status that would replace the stored one.
+  pb::AttachmentStatus status;
+  status.mutable_assignment()->set_sequence(cached->assignment_sequence());
+  status.set_state(pb::AttachmentStatus::OPENING);
+  status.set_wait_reason(fmt::format("host {} has not accepted the assignment: {}", host,
+                                     absl::StatusCodeToString(delivery_status.code())));
+  const auto store = [&](pb::VolumeRecord& record, Transaction&) {
+    StoreStatus(record, host, status);
+    return absl::OkStatus();
+  };
+  SW_RETURN_IF_ERROR(context.store.UpdateVolume(cached->layout(), store).status());
+  return delivery_status;
 }
 
 }  // namespace
@@ -79,7 +93,7 @@ void ReconcileHost(const ControllerContext& context, const std::string& host, co
   }
   for (const SharedVolume& volume : assigned_volumes) {
     if (volume->restore_id() >= restore_id && !reported_volumes.contains(volume->layout().volume_id())) {
-      submit(volume->layout().volume_id(), std::bind_front(ResendAssignment, context, volume));
+      submit(volume->layout().volume_id(), std::bind_front(ResendAssignment, context, host, volume));
     }
   }
 }
