@@ -53,6 +53,7 @@ void SimulatedServer::CreateProcess() {
   RunPeriodically(SimulatedController::kHeartbeatInterval, [this] {
     SampleMarks();
     RemountReturnedDisks();
+    CheckConfirmationDeadline();
     SendHeartbeat();
     DeleteFillerReplicas();
   });
@@ -76,14 +77,36 @@ void SimulatedServer::LoseDiskPower() {
 void SimulatedServer::DropVolatileState() {
   LoseDiskPower();
   generations_.LosePower();
-  for (const auto& [replica_id, volume_id] : volume_ids_)
+  for (const auto& [replica_id, volume_id] : volume_ids_) {
+    unconfirmed_replica_ids_.insert(replica_id);
     world_.impairments().SetImpaired(MakeReplicaSubject(replica_id), "rebooted", true);
+  }
 }
 
 void SimulatedServer::RecordConfirmedReplicas() {
   for (const auto& [replica_id, volume_id] : volume_ids_) {
-    if (generations_.LoadGeneration(replica_id))
+    if (generations_.LoadGeneration(replica_id) && unconfirmed_replica_ids_.erase(replica_id) != 0)
       world_.impairments().SetImpaired(MakeReplicaSubject(replica_id), "rebooted", false);
+  }
+}
+
+void SimulatedServer::CheckConfirmationDeadline() {
+  constexpr Duration kConfirmationTimeout = 5s;
+  if (unconfirmed_replica_ids_.empty() || !world_.config().checks_timing) return;
+  const SimulatedController& controller = world_.controller();
+  for (uint32_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
+    const MonotonicTime recovery_time =
+        world_.impairments().GetRecoveryTime({name(), MakeDiskSubject(name(), disk_index), controller.name(),
+                                              MakePathSubject(name(), controller.name())});
+    if (recovery_time >= world_.scheduler().GetTime() - kConfirmationTimeout) continue;
+    for (const pb::StoredReplica& replica : disks_[disk_index].service->ListReplicas()) {
+      if (!unconfirmed_replica_ids_.contains(replica.replica_id()) ||
+          !controller.etcd().volumes.contains(volume_ids_.at(replica.replica_id())))
+        continue;
+      world_.ReportViolation(fmt::format(
+          "late confirmation: {} lacks the generation of replica_id={:016x} after {} s with a controller",
+          name(), replica.replica_id(), kConfirmationTimeout / 1s));
+    }
   }
 }
 
@@ -392,6 +415,7 @@ void SimulatedServer::SendHeartbeat() {
     etcd_position_ = reply->etcd_position();
     for (const pb::DiskMark& stored_mark : reply->stored_marks()) CheckStoredMark(stored_mark);
     ApplyGrants(reply->grants());
+    CheckConfirmationDeadline();
     for (OpenDisk& disk : disks_) disk.service->ConfirmGenerations(reply->generations());
     RecordConfirmedReplicas();
   };

@@ -116,6 +116,9 @@ class SimulatedServer final : public SimulatedNode {
   void DeleteFillerReplicas();
   // After a power loss, the start of a server includes one heartbeat that names each replica's volume.
   void RecordConfirmedReplicas();
+  // Reports a violation if that takes over 5 s in which the server, the disk and the control plane are
+  // healthy.
+  void CheckConfirmationDeadline();
   void SendHeartbeat();
   void CheckStoredMark(const pb::DiskMark& stored_mark);
 
@@ -128,6 +131,7 @@ class SimulatedServer final : public SimulatedNode {
   bool was_ever_filled_ = false;
   std::map<uint32_t, std::vector<ReplicaId>> created_replica_ids_;  // By disk index.
   std::map<ReplicaId, VolumeId> volume_ids_;
+  std::set<ReplicaId> unconfirmed_replica_ids_;
   std::map<uint32_t, DiskHistory> histories_;  // By disk index.
   pb::EtcdPosition etcd_position_;
   SlidingWindow background_window_;

@@ -50,6 +50,15 @@ TEST_F(SharedThreadPoolTest, WatchersAndTimersFollowTheirLoopBetweenThreads) {
   });
 }
 
+TEST_F(SharedThreadPoolTest, IdleLoopsRunOnTheSameThread) {
+  const std::unique_ptr<LoopThread> second_follower = LoopThread::Start("follower2").value();
+  pool->AddLoop(*second_follower);
+  EXPECT_TRUE(TestLoop().RunUntil([&] {
+    const std::thread::id thread_id = follower->Call(std::this_thread::get_id);
+    return second_follower->Call(std::this_thread::get_id) == thread_id && thread_id != follower_id;
+  }));
+}
+
 TEST_F(SharedThreadPoolTest, FollowerStopsOnItsOwnThread) {
   ASSERT_TRUE(WaitForThread(/*is_busy=*/false));
   std::thread::id destroying_id;
