@@ -28,6 +28,21 @@ Every running node holds the same bytes in both runs. In the first, the volume m
 The only safe rule distrusts the clean flag after each election in etcd, since the copy cannot name a later Raft term. A detached volume with one server down would then need
 `declare-lost --allow-data-loss` after any restart of etcd, which teaches operators to pass that flag. We did not build it. An attached volume is not at risk, since its attach needs every replica.
 
+## The order of one host's sessions
+
+**Problem.** The delayed `AcquireVolume` of a crashed daemon must not displace its successor. The host's wall clock ordered the two, so an attach after a backward step waited for the whole step.
+
+| Option | Verdict |
+| --- | --- |
+| Ignore differences above 30 s | Built. An attach still waited up to 30 s. It remains for hosts of earlier releases. |
+| Boot id and monotonic clock | Rejected unbuilt. It does not order two boots. |
+| **Compare-and-swap on the generation** | No clock. One more call if the same host had the last session. |
+
+The mirror repeats the call, not the client, which outlives its mirror and could displace a later session. A server's heartbeats are still ordered by its wall clock, within 30 s.
+
+During that wait `status` counted the volumes as healthy, since etcd took a status only from the latest generation, and an owner without a grant has none. It now also takes
+OPENING for the current assignment, and the controller stores that state itself if the owner has no attachment and does not accept one.
+
 ## Three replicas
 
 No command and no repair adds a fourth replica, or starts a second move (`kFullLayoutReplicaCount`). A mirror still has four slots, for two reasons:

@@ -112,9 +112,8 @@ void AdoptLaterMarks(pb::MembershipRecord& record, const pb::MembershipRecord& s
 }
 
 absl::Status StartSession(pb::VolumeRecord& volume, const pb::AcquireVolumeRequest& request) {
-  if (volume.session().host() == request.caller().host() &&
+  if (!request.has_expected_generation() && volume.session().host() == request.caller().host() &&
       IsDelayedCall(request.unix_microseconds(), volume.session().request_unix_microseconds())) {
-    CountRareBranch("control.delayed_acquire");
     return absl::UnavailableError(fmt::format("unix_microseconds={} precedes the last granted request at {}",
                                               request.unix_microseconds(),
                                               volume.session().request_unix_microseconds()));
@@ -142,14 +141,19 @@ absl::StatusOr<pb::Grant> GrantVolume(pb::VolumeRecord& volume, const pb::Acquir
   if (host != volume.owner_host() || volume.transition() == pb::VolumeRecord::DETACH) {
     return absl::UnavailableError(fmt::format("volume {} is changing its owner", volume.layout().name()));
   }
+  pb::Grant grant;
   if (volume.session().host() == host && volume.session().session_id() == request.session_id()) {
     CountRareBranch("control.repeated_acquire");
     SW_RETURN_IF_ERROR(CheckNotDetached(volume));
+  } else if (volume.session().host() == host && request.has_expected_generation() &&
+             request.expected_generation() != volume.generation()) {
+    CountRareBranch("control.conflicting_acquire");
+    grant.set_conflicting_generation(volume.generation());
+    return grant;
   } else {
     SW_RETURN_IF_ERROR(StartSession(volume, request));
     volume.set_generation(AdvanceCounter(volume.generation(), unix_milliseconds));
   }
-  pb::Grant grant;
   grant.set_generation(volume.generation());
   grant.set_previous_generation(volume.session().previous_generation());
   grant.set_clean(volume.session().was_clean());

@@ -9,7 +9,8 @@
 // changes it, in the last generation granted.
 namespace sidewinder {
 
-// The attach transaction: raises the generation, and returns and clears the clean flag.
+// The attach transaction: raises the generation, and returns and clears the clean flag. Changes nothing
+// if it returns `conflicting_generation`.
 absl::StatusOr<pb::Grant> GrantVolume(pb::VolumeRecord& volume, const pb::AcquireVolumeRequest& request,
                                       uint64_t unix_milliseconds);
 

@@ -50,6 +50,7 @@ absl::StatusOr<pb::Grant> NodeRequestHandler::AcquireVolume(const pb::AcquireVol
     return absl::OkStatus();
   };
   SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume, UpdateCallerVolume(request.caller(), acquire));
+  if (grant.has_conflicting_generation()) return grant;
   AddServerMarks(grant);
   grant.set_signed_grant(context_.access.SignGrant(volume));
   return grant;

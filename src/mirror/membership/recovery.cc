@@ -123,6 +123,10 @@ void Recovery::Restart(const pb::MirrorState& state) {
 }
 
 void Recovery::HandleGrant(const pb::Grant& grant) {
+  if (grant.has_conflicting_generation()) {
+    previous_generation_ = grant.conflicting_generation();  // The next attempt is due at once.
+    return;
+  }
   open_time_ = context_.clock.GetTime();
   context_.attach.SetFence(grant.generation(), /*incarnation=*/1);
   context_.AdoptLayout(grant.layout());
@@ -143,7 +147,7 @@ void Recovery::FetchEtcdRecord() {
         control_call_.StartAttempt([this](const auto& record) { HandleFetchedRecord(*record); }));
   } else {
     control_plane.AcquireVolume(
-        context_.attach.fence().session_id(),
+        context_.attach.fence().session_id(), previous_generation_,
         control_call_.StartAttempt([this](const auto& grant) { HandleGrant(*grant); }));
   }
 }

@@ -35,8 +35,10 @@ class ControlPlane {
  public:
   virtual ~ControlPlane() = default;
 
-  // The attach transaction. A repeat with the same `session_id` returns the same grant.
-  virtual void AcquireVolume(uint64_t session_id, ResultCallback<pb::Grant> callback) = 0;
+  // The attach transaction. A repeat with the same `session_id` returns the same grant. A reply with
+  // `conflicting_generation` grants nothing, and names the `expected_generation` for the next attempt.
+  virtual void AcquireVolume(uint64_t session_id, uint64_t expected_generation,
+                             ResultCallback<pb::Grant> callback) = 0;
   // What servers require of this host: the latest Grant::signed_grant. Needs no controller.
   virtual std::string GetSignedGrant() const { return ""; }
   // A linearizable read for an owner that is opening. PermissionDenied also if `generation` has detached.

@@ -14,9 +14,11 @@ void SimulatedVolumeClient::CallController(Method method, Request request, Callb
   world_.controller().ReceiveCall(host_, method, std::move(request), std::move(callback));
 }
 
-void SimulatedVolumeClient::AcquireVolume(uint64_t session_id, ResultCallback<pb::Grant> callback) {
+void SimulatedVolumeClient::AcquireVolume(uint64_t session_id, uint64_t expected_generation,
+                                          ResultCallback<pb::Grant> callback) {
   pb::AcquireVolumeRequest request;
   request.set_session_id(session_id);
+  request.set_expected_generation(expected_generation);
   request.set_unix_microseconds(world_.scheduler().GetElapsedTime() / 1us);
   ResultCallback<pb::Grant> store_grant =
       scope_.Bind([this, callback = std::move(callback)](absl::StatusOr<pb::Grant> grant) mutable {

@@ -13,7 +13,8 @@ class SimulatedVolumeClient final : public ControlPlane, public MigrationClient 
   SimulatedVolumeClient(World& world, SimulatedHost& host, SimulatedStateFile& state_file)
       : world_(world), host_(host), state_file_(state_file) {}
 
-  void AcquireVolume(uint64_t session_id, ResultCallback<pb::Grant> callback) override;
+  void AcquireVolume(uint64_t session_id, uint64_t expected_generation,
+                     ResultCallback<pb::Grant> callback) override;
   std::string GetSignedGrant() const override { return state_file_.content().signed_grant(); }
   void FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) override;
   void ReportRecord(const pb::MembershipRecord& record, StatusCallback callback) override;

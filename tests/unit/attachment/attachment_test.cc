@@ -25,7 +25,7 @@ class MemoryStateFile final : public AttachmentStateFile {
 };
 
 struct MockClient : ControlPlane, MigrationClient {
-  MOCK_METHOD(void, AcquireVolume, (uint64_t, ResultCallback<pb::Grant>), (override));
+  MOCK_METHOD(void, AcquireVolume, (uint64_t, uint64_t, ResultCallback<pb::Grant>), (override));
   MOCK_METHOD(void, FetchRecord, (uint64_t, ResultCallback<pb::MembershipRecord>), (override));
   MOCK_METHOD(void, ReportRecord, (const pb::MembershipRecord&, StatusCallback), (override));
   MOCK_METHOD(void, ReportDetach, (const pb::MembershipRecord&, StatusCallback), (override));
@@ -119,7 +119,7 @@ TEST_F(AttachmentTest, RemovalClosesSocketsAtOnceAndWaitsBrieflyForOpen) {
 }
 
 TEST_F(AttachmentTest, DeniedAttachRemovesAttachment) {
-  EXPECT_CALL(client, AcquireVolume).WillOnce([&](uint64_t, ResultCallback<pb::Grant> callback) {
+  EXPECT_CALL(client, AcquireVolume).WillOnce([&](uint64_t, uint64_t, ResultCallback<pb::Grant> callback) {
     loop.Post([callback = std::move(callback)]() mutable { callback(absl::PermissionDeniedError("")); });
   });
   ASSERT_TRUE(ApplyAssignment(1, pb::ATTACHMENT_MODE_GUEST).ok());

@@ -1,3 +1,4 @@
+#include "policy/cluster_health.h"
 #include "policy/layout_changes.h"
 #include "policy/replica_loss.h"
 #include "tests/unit/policy/test_fleet.h"
@@ -19,6 +20,28 @@ TEST(GrantsTest, GrantReturnsAndClearsCleanFlagOncePerSession) {
   EXPECT_FALSE(second.clean());
   EXPECT_EQ(second.generation(), first.generation() + 1);
   EXPECT_EQ(second.previous_generation(), first.generation());
+}
+
+TEST(GrantsTest, ExpectedGenerationOrdersSessionsRegardlessOfTheWallClock) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  const uint64_t first_generation = AttachTestHost(volume, "host0").generation();
+  const auto acquire_volume = [&](uint64_t session_id, uint64_t expected_generation) {
+    pb::AcquireVolumeRequest request = MakeAcquireRequest("host0", session_id);
+    request.set_expected_generation(expected_generation);
+    return GrantVolume(volume, request, kTestTime).value();
+  };
+  // unix_microseconds equals session_id, which was 10 in the first session.
+  EXPECT_EQ(acquire_volume(9, 0).conflicting_generation(), first_generation);
+  EXPECT_EQ(acquire_volume(9, first_generation).generation(), first_generation + 1);
+
+  const std::string expected_record = volume.DebugString();
+  EXPECT_EQ(acquire_volume(9, first_generation).generation(), first_generation + 1);
+  for (const uint64_t expected_generation : {uint64_t{0}, first_generation}) {
+    const pb::Grant delayed_reply = acquire_volume(11, expected_generation);
+    EXPECT_EQ(delayed_reply.generation(), 0);
+    EXPECT_EQ(delayed_reply.conflicting_generation(), first_generation + 1);
+  }
+  EXPECT_EQ(volume.DebugString(), expected_record);
 }
 
 TEST(GrantsTest, DelayedRequestDoesNotDisplaceNewerSession) {
@@ -172,6 +195,24 @@ TEST(OwnershipTest, HeartbeatNeedsWorkOnlyIfItDiffers) {
   EXPECT_EQ(CompareAttachment(MakeTestVolume(), "host0", status), AttachmentAction::kDeclareRestore);
   ASSERT_TRUE(GrowVolume(volume, 200 * kGiB, kTestTime).ok());
   EXPECT_EQ(CompareAttachment(volume, "host0", status), AttachmentAction::kSendAssignment);
+}
+
+TEST(OwnershipTest, OwnerThatWaitsForItsGrantCountsAsStalled) {
+  for (const bool was_serving : {false, true}) {
+    pb::VolumeRecord volume = MakeTestVolume();
+    ASSERT_TRUE(AssignHost(volume, "host0", AttachKind::kGuest, kTestTime).ok());
+    if (was_serving) {
+      AttachTestHost(volume, "host0");
+      volume.mutable_status()->set_state(pb::AttachmentStatus::HEALTHY);
+    }
+    pb::AttachmentStatus status;
+    status.set_state(pb::AttachmentStatus::OPENING);
+    *status.mutable_assignment() = *MakeAssignment(volume, "host0");
+    EXPECT_EQ(CompareAttachment(volume, "host0", status), AttachmentAction::kStoreStatus);
+    StoreStatus(volume, "host0", status);
+    EXPECT_EQ(CompareAttachment(volume, "host0", status), AttachmentAction::kNone);
+    EXPECT_EQ(SummarizeFleet(MakeTestFleet(2, 1, {volume}), {}, {}).stalled_volume_count(), 1);
+  }
 }
 
 TEST(OwnershipTest, ResyncProgressIsStoredOncePerMebibyte) {

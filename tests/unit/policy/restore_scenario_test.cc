@@ -168,6 +168,37 @@ TEST_F(RestoreScenarioTest, RemovalFromALostHistorySparesTheNextAttachment) {
   EXPECT_FALSE(world_.scheduler().RunUntil([&] { return host0_.FindAttachment(kVolumeId) == nullptr; }, 10s));
 }
 
+TEST_F(RestoreScenarioTest, RebootedHostDoesNotWaitForItsWallClock) {
+  host0_.LosePower();
+  world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t) {
+    volume.mutable_session()->set_request_unix_microseconds((world_.scheduler().GetElapsedTime() + 25s) /
+                                                            1us);
+  });
+  host0_.Start();
+  world_.RunFor(3s);
+  EXPECT_EQ(GetStatus().state(), pb::AttachmentStatus::HEALTHY);
+  Read();
+}
+
+TEST_F(RestoreScenarioTest, OwnerThatAcceptsNoAssignmentIsStoredAsWaiting) {
+  world_.RunFor(3s);
+  const auto get_stored_state = [&] { return world_.GetVolumeRecord(kVolumeId).status().state(); };
+  ASSERT_EQ(get_stored_state(), pb::AttachmentStatus::HEALTHY);
+  host0_.LosePower();
+  pb::HostHeartbeat heartbeat;  // Without attachments.
+  heartbeat.mutable_registration()->set_name(host0_.name());
+  heartbeat.mutable_registration()->set_control_address(host0_.GetAddress());
+  world_.controller().ReceiveCall(server0_, &NodeRequestHandler::HandleHostHeartbeat, heartbeat,
+                                  [](const auto& reply) { EXPECT_TRUE(reply.ok()); });
+  world_.RunFor(10s);
+  EXPECT_THAT(world_.GetVolumeRecord(kVolumeId).status().wait_reason(),
+              testing::HasSubstr("has not accepted"));
+  EXPECT_EQ(get_stored_state(), pb::AttachmentStatus::OPENING);
+  host0_.Start();
+  world_.RunFor(3s);
+  EXPECT_EQ(get_stored_state(), pb::AttachmentStatus::HEALTHY);
+}
+
 TEST_F(RestoreScenarioTest, RebuiltSetExposesAnOldStateFile) {
   const SimulatedHost::StateFiles old_state_files = host0_.state_files();
   server1_.SetFault(FreezeFault{});
@@ -184,9 +215,13 @@ TEST_F(RestoreScenarioTest, RebuiltSetExposesAnOldStateFile) {
   host0_.state_files() = old_state_files;
   host0_.Start();
   const Request read = StartRead();
+  // The refuted file ends the attachment at once, and the controller attaches the volume again.
+  ASSERT_FALSE(KeepsWaiting(read, 100ms));
+  EXPECT_EQ(*read->status, absl::CancelledError("the guest was disconnected"));
   world_.RunFor(5s);
-  EXPECT_NE(read->status, absl::OkStatus());
-  EXPECT_TRUE(KeepsWaiting(StartRead(), 5s));  // The controller has attached the volume again.
+  EXPECT_GT(GetStatus().generation(), old_state_files.at(kVolumeId).content().mirror_state().generation());
+  EXPECT_TRUE(KeepsWaiting(StartRead(), 5s));
+  EXPECT_EQ(GetStatus().state(), pb::AttachmentStatus::OPENING);
 }
 
 TEST_F(RestoreScenarioTest, RestartAsksEveryReplicaWhileEtcdHasARebuiltRecord) {
