@@ -137,6 +137,10 @@ The first sustained probe began with 37 ms of the required rate. On an equally c
 A wrong guess: the store sizes its write-back by its outstanding writes, which fall when writes wait for write-back. Sizing it by the device's queue depth
 changed nothing on disks of 4 and 16 GB, and was removed.
 
+The start of a burst under a cap of 400 or 500 IOPS still ejected 17 and 19 replicas. Each period of the throttle looked like base latency, so the window doubled, and each further
+durable write lengthened the next silence, up to 1.9 s. Only stopping the growth for operations that had waited through two silences, with fewer progress probes, still ejected in two of six runs.
+Such an operation now counts as saturation. In four runs the longest silence was then 198 ms, with no ejection.
+
 After a backlog, write-back kept a queue that hid the true base latency. Draining it every 250 ms took a quiet volume's mean from 18 to 12 ms in three cases under an IOPS limit.
 
 ## Left alone

@@ -152,6 +152,13 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
       .is_in_order = operation.started_total.operation_count > queue.finished.operation_count,
       .busy_time = current_time - busy_start_time_};
   if (completion.busy_time >= kQueueLifetime && !IsSharedQueueMoving(current_time)) ForgetQueue(current_time);
+  if (std::min(completion.busy_time, latency - last_latency_) > kTargetQueueDelay)
+    silence_end_times_ = {current_time, silence_end_times_[0]};
+  last_latency_ = latency;
+  if (completion.is_in_order && operation.is_parallel && operation.start_time < silence_end_times_[1]) {
+    saturation_time_ = delay_time_ = current_time;
+    minimum_factor_ = 1;
+  }
   const bool is_draining = current_time < drain_end_time_;
   UpdateBaseLatency(operation, completion.busy_time, current_time);
   if (current_time != completion_times_[0]) completion_times_ = {current_time, completion_times_[0]};

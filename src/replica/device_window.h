@@ -114,6 +114,10 @@ class DeviceWindow {
   uint64_t outstanding_count_ = 0;                 // Overtaken operations included.
   MonotonicTime busy_start_time_;                  // The last completion, or when the idle device got work.
   std::array<MonotonicTime, 2> completion_times_;  // The last two that differ, newest first.
+  // Of the last two times without a completion that raised the latency, newest first. A step in latency holds
+  // an operation through one of them. A throttle holds it through several, which shows a queue.
+  std::array<MonotonicTime, 2> silence_end_times_;
+  Duration last_latency_{};
   uint64_t queued_run_length_ = 0;
   double minimum_factor_ = 1;
   MonotonicTime saturation_time_;

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kStallDuration = 1s;
 constexpr Duration kSlowProbeInterval = 250ms;
 constexpr Duration kMaxBatchInterval = 125ms;  // Linux and QEMU throttle in periods of 100 ms.
+constexpr uint64_t kMinDeepQueueLength = 16;   // More than the probes of a healthy pause.
 constexpr uint64_t kMaxOutstandingProbeCount = 1024;
 constexpr uint64_t kPersistentErrorCount = 8;
 constexpr Duration kPersistentErrorDuration = 2s;
@@ -107,7 +108,8 @@ std::optional<MonotonicTime> DiskProber::GetNextProbeTime(const ProbeState& stat
   if (disk_.window().IsQueueMoving(loop_.GetTime())) delay = std::max(delay, kSlowProbeInterval);
   // A throttled device completes its queue in batches, and probes in each gap would take much of its
   // capacity.
-  if (state.last_probe_time <= activity.wait_start_time && disk_.window().IsCongested(loop_.GetTime()))
+  if (activity.outstanding_count >= kMinDeepQueueLength ||
+      (state.last_probe_time <= activity.wait_start_time && disk_.window().IsCongested(loop_.GetTime())))
     delay = std::max(delay, kMaxBatchInterval);
   const Duration wait_duration = GetWaitDuration(activity, state.last_probe_time);
   if (wait_duration >= kStallDuration) delay = wait_duration / 2;

@@ -1,0 +1,30 @@
+#include "replica/device_window.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace sidewinder {
+namespace {
+
+// Starts two batches of durable writes `start_gap` apart. They complete after 100 and 300 ms.
+bool IsCongestedAfterTwoBatches(Duration start_gap) {
+  SharedQueueState shared_queue;
+  DeviceWindow window(shared_queue);
+  const MonotonicTime start_time(100s);
+  std::vector<DeviceWindow::Operation> operations(16);
+  for (int index = 0; index < 16; ++index)
+    operations[index] =
+        window.StartOperation(OperationKind::kDurableWrite, kBlockSize, start_time + index / 8 * start_gap);
+  for (int index = 0; index < 16; ++index)
+    window.FinishOperation(operations[index], start_time + (index < 8 ? 100ms : 300ms));
+  return window.IsCongested(start_time + 300ms);
+}
+
+TEST(DeviceWindowTest, BatchesWithRisingLatencyAreAQueue) {
+  EXPECT_TRUE(IsCongestedAfterTwoBatches(0ms));
+  EXPECT_FALSE(IsCongestedAfterTwoBatches(200ms));
+}
+
+}  // namespace
+}  // namespace sidewinder
