@@ -54,6 +54,11 @@ either, until a journal commit came due after 5 s. With `commit=1`, `test_frozen
 | A thread's load limit rises from 0.72 to 0.88 with its disks' latency | ext4: 0.87, 0.85, since one thread replaces two | yes |
 | Sharing from a total load of 0.2 cores, against no sharing | ext4 at 4,200 requests/s: 1.02, 1.04; at 5,500: 0.95, 1.01; at 10,000 writes/s on 4 disks: 0.86, 0.85 | from 0.35 |
 
+**Open: latency on ext4.** With 48 disk files on one device at 11,000 requests/s per server, the device completes 60,000 writes and flushes a second, near its limit.
+The median latency was 3.3 and 2.2 times that of 4ed11a3 in two series through NBD, against 1.08 before sharing. Other jobs used the same device, and runs with and without
+sharing disagree: 5.0 and 2.7 ms against 3.6, 2.0 and 2.8 ms; with one server on ext4 and 4 cores, 2.4 and 4.3 ms against 11.3 and 9.2 ms. A guess, not verified, is that
+workers submit operations one by one, so that fewer of them share a flush.
+
 [server-cpu.md](server-cpu.md#the-request-path) has the changes to the request path.
 
 ## Start-up errors
