@@ -56,7 +56,7 @@ either, until a journal commit came due after 5 s. With `commit=1`, `test_frozen
 
 **Open: latency on ext4.** With 48 disk files on one device at 11,000 requests/s per server, the device completes 60,000 writes and flushes a second, near its limit.
 The median latency was 3.3 and 2.2 times that of 4ed11a3 in two series through NBD, against 1.08 before sharing. Other jobs used the same device, and runs with and without
-sharing disagree: 5.0 and 2.7 ms against 3.6, 2.0 and 2.8 ms; with one server on ext4 and 4 cores, 2.4 and 4.3 ms against 11.3 and 9.2 ms. A guess, not verified, is that
+sharing disagree: 5.0 and 2.7 ms against 3.6, 2.0 and 2.8 ms; 7.3, 1.9 and 1.9 ms against 18.4, 3.5 and 1.6 ms; with one server on ext4 and 4 cores, 2.4 and 4.3 ms against 11.3 and 9.2 ms. A guess, not verified, is that
 workers submit operations one by one, so that fewer of them share a flush.
 
 [server-cpu.md](server-cpu.md#the-request-path) has the changes to the request path.
