@@ -432,3 +432,7 @@ a write that waited outside any queue. Once [servers reported their lag](overloa
 
 On 25 machines, the busiest connections had send buffers of 180 KB at round trips of 16–50 ms, which is 4–11 MB/s. A machine's busiest volume writes about 5 MB/s. The send window's
 target then rose from 20 to 50 ms. We did not measure that change alone.
+
+Before servers shared threads, 25 machines with the same cores carried 88,000 IOPS with waits under 0.6 s and no ejection. At 143,000 they had 5 ejections, and with three busy loops beside each server 13 and 1.
+113 machines at 6b55d95 then had 966. Between the runs with 47 and 966, a quiet volume's write lost its excuse unless the overload is confirmed, and servers began to share threads.
+The next step is to run 32a7406, and `thread_sharing = "never"`, alternately with the current code on the same machines.

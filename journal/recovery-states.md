@@ -86,3 +86,17 @@ could supersede (`source_version_`), and a tentative record whose meaning depend
 | 911198768 | A detached volume was resized with one label. etcd was restored, and the host and that disk were lost before the attach committed. | None in the product, since all three holders of the size were destroyed. The check accepts that only after a restore and a declaration, and if no write to the range was acknowledged or read. |
 | 903004858, 912038812 | A removal from a lost history of etcd polled until the volume was gone. The controller attached it again between two polls, so the call detached it twenty times a second. | A call ends only the attachment that it finds first. |
 | 1272, with read-only disks forced | A volume that was never attached had one server declared lost after a restore, and its other replica was taken for a failed creation. | That needs a listing of every disk. |
+| 940419107, forced | A verification after a restore rebuilt the record without the marks of the last detach. They were the only evidence against a rolled-back disk, which then served old data. | The rebuilt record keeps them. |
+
+That seed was one of 9 failures in 2,000,100 seeds from 940000000 at 6b55d95, half of them with the recovery faults forced. The other eight are not diagnosed:
+
+| Seeds | Check |
+| --- | --- |
+| 941454364; 940799936, forced | A replica that was declared lost has been deleted |
+| 941324999 | Damage to the journal is unnoticed, after misplaced writes |
+| 941631794 | False ejection after a read-only fault |
+| 941338743, forced | A replica of a deleted volume remains |
+| 941334143 and 941370293, forced | The in-sync set changes during the final scrub |
+| 941944908, forced | A write waits over 2 s |
+
+Seed 930619096 at ecccd4d is not fixed either. An ejection for a write error stayed prepared while its survivor's disk hung single operations, and a read waited over 2 s after the suspect had recovered.

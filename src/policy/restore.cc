@@ -64,6 +64,8 @@ void AdoptMembership(pb::VolumeRecord& volume, const pb::MembershipRecord& highe
     if (IsInSync(highest_record, replica.replica_id()) || !is_stale(replica.replica_id()))
       membership.add_in_sync_replica_ids(replica.replica_id());
   }
+  // After a detach, these may be the only evidence against an old copy of a disk.
+  *membership.mutable_marks() = volume.membership().marks();
   *volume.mutable_membership() = membership;
   *volume.mutable_highest_found_record() = highest_record;
   volume.set_clean(false);

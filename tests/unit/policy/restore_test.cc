@@ -64,6 +64,17 @@ TEST_F(RestoreTest, WaitsForAReplicaThatOnlyOneLabelNames) {
   EXPECT_TRUE(VerifyVolume().ok());
 }
 
+TEST_F(RestoreTest, KeepsTheMarksOfTheLastDetach) {
+  pb::ReplicaMark& entry = *volume_.mutable_membership()->add_marks();
+  entry.set_replica_id(2);
+  entry.mutable_mark()->set_sequence(182);
+  ListServer(0, 1);
+  ListServer(1, 2, MakeMembership(9, 1, {2}));
+  ASSERT_TRUE(VerifyVolume().ok());
+  ASSERT_EQ(volume_.membership().marks_size(), 1);
+  EXPECT_EQ(volume_.membership().marks(0).mark().sequence(), 182);
+}
+
 TEST_F(RestoreTest, FollowsMoveAfterSnapshot) {
   ListServer(0);
   ListServer(1, 2, MakeMembership(9, 3, {2, 3}));
