@@ -88,11 +88,11 @@ could supersede (`source_version_`), and a tentative record whose meaning depend
 | 1272, with read-only disks forced | A volume that was never attached had one server declared lost after a restore, and its other replica was taken for a failed creation. | That needs a listing of every disk. |
 | 940419107, forced | A verification after a restore rebuilt the record without the marks of the last detach. They were the only evidence against a rolled-back disk, which then served old data. | The rebuilt record keeps them. |
 
-That seed was one of 9 failures in 2,000,100 seeds from 940000000 at 6b55d95, half of them with the recovery faults forced. The other eight are not diagnosed:
+That seed was one of 9 failures in 2,000,100 seeds from 940000000 at 6b55d95, half of them with the recovery faults forced. The other eight are not fixed:
 
 | Seeds | Check |
 | --- | --- |
-| 941454364; 940799936, forced | A replica that was declared lost has been deleted |
+| 941454364; 940799936, forced | A replica that was declared lost has been deleted. In fact it is still stored: after a restore it left `lost_replica_ids`, and is in sync again. |
 | 941324999 | Damage to the journal is unnoticed, after misplaced writes |
 | 941631794 | False ejection after a read-only fault |
 | 941338743, forced | A replica of a deleted volume remains |
