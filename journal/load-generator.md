@@ -91,3 +91,8 @@ and 9.5, 8.8 and 9.7 in the hosts. It ejected nothing, and the longest wait was 
   samples were at two addresses inside libnbd, and the thread was running or runnable 92% of the time. Sixteen
   connections for the hottest volume took it from 0.7 to 0.4 cores.
 - **The burst reported the offered rate** (10,700 IOPS) while about 3,400 completed. It now reports completions.
+
+## Torn sectors from the reference server
+
+A test against qemu-nbd once reported a corrupt sector. The page cache copies a read and a write of one sector concurrently. Without any restart, 9 of 1.0 million
+requests read a torn sector. With qemu-nbd confined to one CPU, as the tests now run it, none of 1.4 million did.

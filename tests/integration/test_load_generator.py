@@ -1,6 +1,7 @@
 """The load generator accepts a correct server and reports each planted fault. NBD tests use qemu-nbd."""
 
 import json
+import os
 import signal
 import subprocess
 import time
@@ -26,7 +27,9 @@ class NbdServer:
         block_device = block_device or {"driver": "file", "filename": str(self.image)}
         pid_file = self.image.with_name("pid")  # Written once the socket listens.
         pid_file.unlink(missing_ok=True)
+        # The page cache tears a sector that is read on one CPU while it is written on another.
         self.process = subprocess.Popen([
+            "taskset", "--cpu-list", str(min(os.sched_getaffinity(0))),
             "qemu-nbd", "--persistent", "--discard=unmap", "--cache=unsafe", f"--socket={self.socket}",
             "--shared=4", f"--pid-file={pid_file}",
             "json:" + json.dumps({"driver": "raw", "file": block_device})])
