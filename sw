@@ -4,7 +4,8 @@ set -euo pipefail
 cd "$(dirname "$(readlink -f "$0")")"
 
 readonly PYTHON=/usr/bin/python3 # The interpreter that sees Debian's packages.
-readonly TEST_STAGES=(lint unit integration tidy asan tsan fuzz)
+readonly TEST_STAGES=(lint unit integration isolated tidy asan tsan fuzz)
+readonly RELEASED_COMMITS=(4ed11a3 da9f91e)
 readonly REPORT_DIRECTORY=$PWD/build/test-reports
 CORE_COUNT=$(nproc)
 readonly CORE_COUNT
@@ -98,14 +99,41 @@ run_unit_stage() {
   run_ctest release
 }
 
-run_integration_stage() {
+# Builds the program of the commit $1 below build/releases, for the tests of upgrades.
+build_released_program() {
+  local -r directory=build/releases/$1
+  [[ ! -x $directory/build/release/bin/sidewinder ]] || return 0
+  if ! git cat-file -e "$1^{commit}"; then
+    echo "warning: the git history lacks commit $1, so the tests of upgrades from it are skipped" >&2
+    return 0
+  fi
+  mkdir -p "$directory"
+  git archive "$1" | tar -x -C "$directory"
+  (cd "$directory" && build_targets release sidewinder >/dev/null)
+}
+
+# Runs the integration tests that match the marker expression $1 on $2 workers.
+run_pytest() {
+  local commit
+  local -r worker_count=$2
   build_targets release all
-  local -r worker_count=$((CORE_COUNT / 4 + 2)) # Each runs a whole cluster, and mostly waits.
+  for commit in "${RELEASED_COMMITS[@]}"; do
+    build_released_program "$commit"
+  done
   # A busy disk can stall for 500 ms, which correctly ejects a replica that a test expects to stay.
   if (($(df --block-size=1G --output=avail /dev/shm | tail -n 1) > 2 * worker_count)); then
     export TMPDIR=${TMPDIR:-/dev/shm}
   fi
-  "$PYTHON" -m pytest tests/integration --numprocesses "$worker_count" --durations 10 -ra --junitxml "$report_file"
+  "$PYTHON" -m pytest tests/integration -m "$1" --numprocesses "$worker_count" --durations 10 -ra \
+    --junitxml "$report_file"
+}
+
+run_integration_stage() {
+  run_pytest "not isolated" $((CORE_COUNT / 4 + 2)) # Each worker runs a whole cluster, and mostly waits.
+}
+
+run_isolated_stage() {
+  run_pytest isolated $(((CORE_COUNT + 4) / 5))
 }
 
 # Runs clang-tidy with the options $@ on the NUL-terminated paths of its standard input.

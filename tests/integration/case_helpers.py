@@ -1,0 +1,56 @@
+"""Shared by the tests in cases/, each of which reproduces one bug on real processes.
+
+A case states the bug's own assertion with check_promise, and its preconditions with `assert` or wait_until.
+While the bug is open, the case has the mark known_bug. A case that measures time or needs gigabytes has the
+mark `pytest.mark.isolated`.
+"""
+
+import time
+
+import pytest
+
+from harness import REPOSITORY_ROOT, wait_until
+
+KIB = 1 << 10
+MIB = 1 << 20
+GIB = 1 << 30
+
+
+class PromiseViolation(AssertionError):
+    """The product misbehaved, as opposed to the test's setup."""
+
+
+def check_promise(condition, message):
+    if not condition:
+        raise PromiseViolation(message)
+
+
+def known_bug(reason):
+    """Marks an open bug's test. Only PromiseViolation is expected; a pass is allowed, as a race can hide."""
+    return pytest.mark.xfail(reason=reason, raises=PromiseViolation, strict=False)
+
+
+def wait_for_promise(predicate, description, timeout=60):
+    """Like wait_until, but the timeout raises PromiseViolation."""
+    try:
+        return wait_until(predicate, description, timeout)
+    except TimeoutError as error:
+        raise PromiseViolation(str(error)) from None
+
+
+def wait_for_request(client, cookie, timeout):
+    """Returns whether the libnbd request `cookie` ends in `timeout` seconds. Raises nbd.Error if it fails."""
+    deadline = time.monotonic() + timeout
+    while not client.aio_command_completed(cookie):
+        if time.monotonic() >= deadline:
+            return False
+        client.poll(20)
+    return True
+
+
+def get_released_executable(commit):
+    """Returns the program of the release `commit`, which `./sw test` builds from the git history."""
+    path = REPOSITORY_ROOT / "build/releases" / commit / "build/release/bin/sidewinder"
+    if not path.exists():
+        pytest.skip(f"release {commit} is not built")
+    return path
