@@ -31,7 +31,7 @@ class FleetIndex {
   SharedVolume FindVolumeById(VolumeId volume_id) const;
   // The volumes of which `host` is the owner or the standby.
   std::vector<SharedVolume> ListHostVolumes(const std::string& host) const;
-  // The volumes with a replica on `server`, sorted by id.
+  // The volumes with a replica on `server`, in the layout or kept outside it, sorted by id.
   std::vector<SharedVolume> ListServerVolumes(const std::string& server) const;
   FleetSnapshot TakeSnapshot() const;
   // The controller that has been registered for longest, or "".
