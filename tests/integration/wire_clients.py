@@ -11,7 +11,7 @@ from dataclasses import dataclass
 OPEN, READ, WRITE, WRITE_ZEROES, HASH, GET_ALLOCATION = range(1, 7)
 CLEAR_INTENT, ACQUIRE_RESYNC, RELEASE_RESYNC, STORE_RECORD, GET_PROGRESS, WATCH_READ_LATENCY = range(7, 13)
 OK, FENCED, NOT_FOUND, ACCESS_DENIED = 0, 3, 4, 8
-FRAME_HEADER = struct.Struct("<4sBBxxIIQQ56x")
+FRAME_HEADER = struct.Struct("<4sBBxxIIQQQ48x")
 
 
 class Fixed64(int):
@@ -23,11 +23,13 @@ def encode_varint(value):
 
 
 def encode_message(fields):
-    """`fields` maps field numbers to integers, strings, bytes or nested dictionaries."""
+    """`fields` maps field numbers to numbers, strings, bytes or nested dictionaries."""
     result = b""
     for number, value in fields.items():
         if isinstance(value, Fixed64):
             result += encode_varint(number << 3 | 1) + struct.pack("<Q", value)
+        elif isinstance(value, float):
+            result += encode_varint(number << 3 | 1) + struct.pack("<d", value)
         elif isinstance(value, int):
             result += encode_varint(number << 3) + encode_varint(value)
         else:
@@ -59,7 +61,7 @@ def decode_message(data):
 
 @dataclass(frozen=True)
 class StoredAttachment:
-    """What an owner knows about its volume and the volume's first replica."""
+    """What an owner knows about its volume and one of the volume's replicas."""
 
     layout: bytes
     volume_id: Fixed64
@@ -70,7 +72,7 @@ class StoredAttachment:
     signed_grant: bytes
 
 
-def read_attachment(cluster, host):
+def read_attachment(cluster, host, replica_index=0):
     """Parses the only state file of `host`; see docs/state-file.md."""
     (path,) = (cluster.directory / host / "run").glob("*.state")
     content = path.read_bytes()
@@ -80,7 +82,7 @@ def read_attachment(cluster, host):
     stored = decode_message(content[offset + 16:offset + 16 + length])
     layout_bytes = decode_message(stored[1][0])[1][0]
     layout = decode_message(layout_bytes)
-    replica = decode_message(layout[5][0])
+    replica = decode_message(layout[5][replica_index])
     return StoredAttachment(layout_bytes, layout[1][0], replica[1][0], replica[3][0].decode(), replica[4][0],
                             decode_message(stored[2][0])[1][0], stored[15][0])
 
@@ -98,9 +100,10 @@ class DataConnection:
         self._reader = self._socket.makefile("rb")
         self._socket.sendall(b"SW_DATA1" + struct.pack("<Q", attachment.disk_id))
 
-    def send_request(self, frame_type, payload=b"", length=0):
+    def send_request(self, frame_type, payload=b"", length=0, offset=0, sequence=0):
         """Returns the reply's status and payload. Raises OSError if the server has closed the connection."""
-        self._socket.sendall(FRAME_HEADER.pack(b"SWDR", frame_type, 0, len(payload), 1, 0, length) + payload)
+        self._socket.sendall(
+            FRAME_HEADER.pack(b"SWDR", frame_type, 0, len(payload), 1, offset, length, sequence) + payload)
         header = self._reader.read(FRAME_HEADER.size)
         if not header:
             raise ConnectionResetError("the server has closed the connection")
