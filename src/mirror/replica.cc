@@ -61,6 +61,7 @@ std::string Replica::DescribeUnavailability() const {
 
 void ReplicaSet::ApplyLayout(MirrorContext& context) {
   const pb::VolumeLayout& layout = context.layout();
+  has_mismatch_ = layout.has_mismatch();
   for (Replica* replica : Select()) replica->is_removed_ = true;
   for (const pb::ReplicaLocation& location : layout.replicas()) {
     if (Replica* replica = Find(location.replica_id())) {
@@ -99,6 +100,7 @@ ReplicaMask ReplicaSet::GetRecordMask(const pb::MembershipRecord& record) const 
 }
 
 ReplicaMask ReplicaSet::GetSurplusMask() const {
+  if (has_mismatch_) return 0;
   const ReplicaMask retiring =
       GetMask([](const Replica& replica) { return replica.location().retiring() || replica.is_removed(); });
   if (std::popcount(GetInSyncMask() & ~retiring) >= 2) return retiring;

@@ -142,6 +142,7 @@ class ReplicaSet {
 
  private:
   std::array<std::unique_ptr<Replica>, kMaxReplicaCount> slots_;
+  bool has_mismatch_ = false;  // See VolumeLayout.has_mismatch.
 };
 
 }  // namespace sidewinder

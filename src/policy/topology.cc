@@ -92,6 +92,13 @@ bool Topology::IsReplicaReadOnly(const pb::VolumeRecord& volume, const pb::Repli
          !IsFlaggedAsRolledBack(volume, disk, replica.replica_id());
 }
 
+bool IsRestoreInProgress(const FleetSnapshot& fleet) {
+  const pb::ClusterRecord& cluster = fleet.topology.cluster;
+  return cluster.searched_restore_id() != cluster.restore_id() ||
+         !std::ranges::all_of(fleet.volumes,
+                              [&](const SharedVolume& volume) { return fleet.topology.IsVerified(*volume); });
+}
+
 absl::Status MakeNotFoundError(const std::string& kind, const std::string& name) {
   return absl::NotFoundError(fmt::format("{} {} does not exist", kind, name));
 }

@@ -85,6 +85,9 @@ struct FleetSnapshot {
   std::vector<SharedVolume> volumes;  // Sorted by name.
 };
 
+// True from a restore of etcd until the records name every volume and replica again.
+bool IsRestoreInProgress(const FleetSnapshot& fleet);
+
 // NotFound, as in "server server9 does not exist".
 absl::Status MakeNotFoundError(const std::string& kind, const std::string& name);
 

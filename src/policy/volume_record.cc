@@ -55,6 +55,15 @@ std::vector<const pb::ReplicaLocation*> ListKeptReplicas(const pb::VolumeRecord&
   return replicas;
 }
 
+std::vector<const pb::ReplicaLocation*> ListStoredReplicas(const pb::VolumeRecord& volume) {
+  std::vector<const pb::ReplicaLocation*> replicas;
+  for (const auto* list :
+       {&volume.layout().replicas(), &volume.removed_lost_replicas(), &volume.removed_stale_replicas()}) {
+    for (const auto& replica : *list) replicas.push_back(&replica);
+  }
+  return replicas;
+}
+
 bool HasRetiringReplica(const pb::VolumeRecord& volume) {
   return std::ranges::any_of(volume.layout().replicas(), &pb::ReplicaLocation::retiring);
 }

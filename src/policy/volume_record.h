@@ -34,6 +34,8 @@ const pb::ReplicaLocation* FindReplica(const pb::VolumeRecord& volume, ReplicaId
 
 // Replicas that are not retiring.
 std::vector<const pb::ReplicaLocation*> ListKeptReplicas(const pb::VolumeRecord& volume);
+// The replicas of the layout, and those that have left it and whose data is kept.
+std::vector<const pb::ReplicaLocation*> ListStoredReplicas(const pb::VolumeRecord& volume);
 bool HasRetiringReplica(const pb::VolumeRecord& volume);
 bool HasReplicaOn(const pb::VolumeRecord& volume, const std::string& server);
 

@@ -79,6 +79,7 @@ class DiskServiceImpl final : public DiskService {
       entry.set_may_lack_label_update(replica->MayLackLabelUpdate());
       *entry.mutable_fence() = metadata.fence();
       if (metadata.has_record()) *entry.mutable_record() = metadata.record();
+      *entry.mutable_last_in_sync_version() = metadata.last_in_sync_version();
       if (metadata.has_grant()) *entry.mutable_grant() = metadata.grant();
       entry.set_rolled_back(metadata.rolled_back());
       entry.set_is_copy_target(copier_->IsTarget(replica_id));
@@ -190,6 +191,7 @@ class DiskServiceImpl final : public DiskService {
     report.set_state(mounted_->prober.IsStalled() ? pb::DiskReport::STALLED : pb::DiskReport::UP);
     report.set_capacity_bytes(usage.capacity_bytes);
     report.set_allocated_bytes(usage.allocated_bytes);
+    report.set_extent_size_bytes(usage.extent_size_bytes);
     report.set_bandwidth_bytes_per_second(member_.bandwidth_bytes_per_second);
     *report.mutable_mark() = EncodeMark(mounted_->store->GetWriteMark());
     report.set_replica_count(mounted_->replica_table.replicas().size());

@@ -81,6 +81,7 @@ StoreUsage JournaledStore::GetUsage() const {
   const RemapTable& remap_table = state_->device.remap_table();
   StoreUsage usage{.capacity_bytes = state_->layout.GetDataSize() - reserved_size,
                    .allocated_bytes = allocated_count * extent_size - reserved_size,
+                   .extent_size_bytes = extent_size,
                    .has_checksums = state_->area.IsAllocated(),
                    .remapped_block_count = remap_table.GetRemappedCount(),
                    .spare_block_count = remap_table.GetFreeSpareCount()};

@@ -21,6 +21,7 @@ struct StoreIdentity {
 struct StoreUsage {
   uint64_t capacity_bytes = 0;
   uint64_t allocated_bytes = 0;
+  uint64_t extent_size_bytes = 0;
   // False while a disk from format 1 has no room for checksums. All its data is then unprotected.
   bool has_checksums = true;
   uint64_t unprotected_bytes = 0;

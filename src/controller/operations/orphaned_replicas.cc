@@ -34,13 +34,6 @@ pb::Event MakeOrphanEvent(const ControllerContext& context, const char* kind, co
                     .actor = context.actor});
 }
 
-bool IsRestoreInProgress(const FleetSnapshot& fleet) {
-  const pb::ClusterRecord& cluster = fleet.topology.cluster;
-  return cluster.searched_restore_id() != cluster.restore_id() ||
-         !std::ranges::all_of(fleet.volumes,
-                              [&](const SharedVolume& volume) { return fleet.topology.IsVerified(*volume); });
-}
-
 }  // namespace
 
 std::vector<pb::OrphanedReplica> FindOrphanedReplicas(const FleetCache& cache,
