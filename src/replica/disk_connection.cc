@@ -70,6 +70,11 @@ void DiskConnection::HandleStreamRequest(Frame request) {
       stream_->ReleaseResync();
       return SendStatus(header, absl::OkStatus());
     default:
+      if (header.IsWrite() && !stream_->replica().IsInsideVolume(header.range())) {
+        return SendError(
+            header, FrameStatus::kInvalidRequest,
+            fmt::format("offset={} length={} exceeds the volume's size", header.offset, header.length));
+      }
       return stream_->SubmitDiskRequest(std::move(request));
   }
 }

@@ -17,6 +17,10 @@ class GenerationStore {
 
   virtual std::optional<uint64_t> LoadGeneration(ReplicaId replica_id) = 0;
   virtual void StoreGeneration(ReplicaId replica_id, uint64_t generation) = 0;
+  // ReplicaMetadata.revoked_generation, or 0. It is lost only together with the generation.
+  virtual uint64_t LoadRevokedGeneration(ReplicaId replica_id) = 0;
+  virtual void StoreRevokedGeneration(ReplicaId replica_id, uint64_t generation) = 0;
+  // Erases both values.
   virtual void EraseGeneration(ReplicaId replica_id) = 0;
 };
 

@@ -16,7 +16,26 @@ bool IsSameFence(const pb::Fence& left, const pb::Fence& right) {
   return GetVersion(left) == GetVersion(right) && left.session_id() == right.session_id();
 }
 
+uint64_t GetLabelledSize(const std::string& encoded_label) {
+  pb::ReplicaLabel label;
+  return label.ParseFromString(encoded_label) ? label.size_bytes() : 0;
+}
+
 }  // namespace
+
+LocalReplica::LocalReplica(Store& store, GenerationStore& generations, ReplicaId id,
+                           pb::ReplicaMetadata metadata, bool is_new)
+    : store_(store),
+      generations_(generations),
+      id_(id),
+      min_generation_(generations.LoadGeneration(id)),
+      metadata_(std::move(metadata)),
+      label_size_bytes_(GetLabelledSize(metadata_.label())),
+      is_checked_(is_new),
+      mount_write_sequence_(is_new ? 0 : store.GetLastWriteSequence(id)) {
+  metadata_.set_revoked_generation(
+      std::max(metadata_.revoked_generation(), generations.LoadRevokedGeneration(id)));
+}
 
 bool LocalReplica::IsLatestStream(const pb::StreamId& stream) const {
   return IsSameFence(stream.fence(), metadata_.fence()) &&
@@ -46,20 +65,37 @@ const pb::Fence& LocalReplica::GetPreviousFence(const pb::Fence& fence) const {
 }
 
 bool LocalReplica::IsGrantSuperseded(const pb::AccessGrant& grant) const {
-  return GetGrantVersion(grant) < GetGrantVersion(metadata_.grant()) &&
-         HashHostName(grant.host()) != metadata_.grant().host_hash();
+  return grant.generation() <= metadata_.revoked_generation() ||
+         (GetGrantVersion(grant) < GetGrantVersion(metadata_.grant()) &&
+          HashHostName(grant.host()) != metadata_.grant().host_hash());
 }
 
 bool LocalReplica::AdoptGrant(const pb::AccessGrant& grant) {
-  if (GetGrantVersion(grant) <= GetGrantVersion(metadata_.grant())) return false;
-  const bool is_same_host = HashHostName(grant.host()) == metadata_.grant().host_hash();
+  const bool has_grown = grant.size_bytes() > metadata_.granted_size_bytes();
+  if (has_grown) metadata_.set_granted_size_bytes(grant.size_bytes());
+  if (GetGrantVersion(grant) <= GetGrantVersion(metadata_.grant())) return has_grown;
   pb::StoredGrant& stored = *metadata_.mutable_grant();
+  // A repair follows a guest only after a detach, which this server may have missed.
+  const bool is_same_owner =
+      HashHostName(grant.host()) == stored.host_hash() && (stored.is_repair() || !grant.is_repair());
+  const uint64_t revoked_generation = grant.host().empty() ? grant.generation()
+                                      : is_same_owner      ? 0
+                                                           : stored.generation();
+  if (revoked_generation > metadata_.revoked_generation()) {
+    metadata_.set_revoked_generation(revoked_generation);
+    generations_.StoreRevokedGeneration(id_, revoked_generation);
+  }
   stored.set_host_hash(HashHostName(grant.host()));
   stored.set_generation(grant.generation());
   stored.set_assignment_sequence(grant.assignment_sequence());
   stored.set_is_repair(grant.is_repair());
-  if (!is_same_host && end_handler_) std::exchange(end_handler_, nullptr)();
+  if (!is_same_owner && end_handler_) std::exchange(end_handler_, nullptr)();
   return true;
+}
+
+bool LocalReplica::IsInsideVolume(ByteRange range) const {
+  return metadata_.granted_size_bytes() == 0 ||
+         range.FitsIn(AlignUp(std::max(metadata_.granted_size_bytes(), label_size_bytes_), kBlockSize));
 }
 
 // A failed update needs no retry: memory has the grant, and a controller repeats it after each mount.
@@ -161,6 +197,7 @@ void LocalReplica::SetLabel(VolumeId volume_id, const std::string& label, Status
   metadata_.set_volume_id(volume_id);
   if (!durable_label_) durable_label_ = metadata_.label();
   metadata_.set_label(MergeReplicaLabels(metadata_.label(), label));
+  label_size_bytes_ = GetLabelledSize(metadata_.label());
   StoreMetadata([this, label, stored_label = metadata_.label(),
                  callback = std::move(callback)](absl::Status status) mutable {
     if (status.ok() && durable_label_) durable_label_ = MergeReplicaLabels(*durable_label_, stored_label);

@@ -25,14 +25,7 @@ class LocalReplica {
                 Store::kMaxMetadataSize);
 
   LocalReplica(Store& store, GenerationStore& generations, ReplicaId id, pb::ReplicaMetadata metadata,
-               bool is_new)
-      : store_(store),
-        generations_(generations),
-        id_(id),
-        min_generation_(generations.LoadGeneration(id)),
-        metadata_(std::move(metadata)),
-        is_checked_(is_new),
-        mount_write_sequence_(is_new ? 0 : store.GetLastWriteSequence(id)) {}
+               bool is_new);
 
   ReplicaId id() const { return id_; }
   const pb::ReplicaMetadata& metadata() const { return metadata_; }
@@ -53,13 +46,16 @@ class LocalReplica {
   // Returns the highest fence of a session other than that of `fence`.
   const pb::Fence& GetPreviousFence(const pb::Fence& fence) const;
 
-  // True if the replica has a later grant, to another host or to none.
+  // True if the replica has had a later grant that supersedes it; see pb::AccessGrant.
   bool IsGrantSuperseded(const pb::AccessGrant& grant) const;
-  // Keeps `grant` if it is the latest, and then ends the stream of any other host. Returns whether it was.
-  // The next metadata update stores it.
+  // Keeps `grant` if it is the latest, and then ends the stream of a superseded one. Returns whether the
+  // metadata has changed. The next metadata update stores it.
   bool AdoptGrant(const pb::AccessGrant& grant);
   // As AdoptGrant, and starts that update.
   void StoreGrant(const pb::AccessGrant& grant);
+  // False if `range` exceeds every size that a controller has stated. A label alone may lack a resize, so the
+  // result is true until a grant states a size.
+  bool IsInsideVolume(ByteRange range) const;
 
   // Requires !IsFenced(stream). Ends the previous stream, waits for its disk operations, and stores the
   // fence. `end_handler` runs when a later open, a flag or a deletion ends this stream, and must call
@@ -111,6 +107,7 @@ class LocalReplica {
   const ReplicaId id_;
   std::optional<uint64_t> min_generation_;
   pb::ReplicaMetadata metadata_;
+  uint64_t label_size_bytes_;                 // The volume size in the label of `metadata_`.
   std::optional<std::string> durable_label_;  // Set while the label in `metadata_` is not stored.
   bool is_checked_;
   const uint64_t mount_write_sequence_;

@@ -17,11 +17,23 @@ absl::Status GenerationDirectory::CreateDirectory(const std::filesystem::path& d
 }
 
 std::optional<uint64_t> GenerationDirectory::LoadGeneration(ReplicaId replica_id) {
-  return LoadCounterFile(GetFilePath(replica_id));
+  return LoadCounterFile(GetFilePath(replica_id, "generation"));
 }
 
 void GenerationDirectory::StoreGeneration(ReplicaId replica_id, uint64_t generation) {
-  const absl::Status status = StoreCounterFile(GetFilePath(replica_id), generation);
+  StoreCounter(replica_id, "generation", generation);
+}
+
+uint64_t GenerationDirectory::LoadRevokedGeneration(ReplicaId replica_id) {
+  return LoadCounterFile(GetFilePath(replica_id, "revoked")).value_or(0);
+}
+
+void GenerationDirectory::StoreRevokedGeneration(ReplicaId replica_id, uint64_t generation) {
+  StoreCounter(replica_id, "revoked", generation);
+}
+
+void GenerationDirectory::StoreCounter(ReplicaId replica_id, const char* extension, uint64_t value) {
+  const absl::Status status = StoreCounterFile(GetFilePath(replica_id, extension), value);
   if (status.ok()) return;
   spdlog::error(
       "run_directory is not writable, so replica_id={:016x} will need a controller after a restart: {}",
@@ -29,10 +41,13 @@ void GenerationDirectory::StoreGeneration(ReplicaId replica_id, uint64_t generat
   EraseGeneration(replica_id);
 }
 
-void GenerationDirectory::EraseGeneration(ReplicaId replica_id) { EraseCounterFile(GetFilePath(replica_id)); }
+void GenerationDirectory::EraseGeneration(ReplicaId replica_id) {
+  EraseCounterFile(GetFilePath(replica_id, "generation"));
+  EraseCounterFile(GetFilePath(replica_id, "revoked"));
+}
 
-std::filesystem::path GenerationDirectory::GetFilePath(ReplicaId replica_id) const {
-  return directory_ / fmt::format("{:016x}.generation", replica_id);
+std::filesystem::path GenerationDirectory::GetFilePath(ReplicaId replica_id, const char* extension) const {
+  return directory_ / fmt::format("{:016x}.{}", replica_id, extension);
 }
 
 }  // namespace sidewinder

@@ -6,7 +6,7 @@
 
 namespace sidewinder {
 
-// Keeps one counter file per replica in the server's `run_directory`. A value that cannot be stored is
+// Keeps the counter files of each replica in the server's `run_directory`. A value that cannot be stored is
 // erased, so the next daemon asks a controller for it.
 class GenerationDirectory final : public GenerationStore {
  public:
@@ -17,10 +17,13 @@ class GenerationDirectory final : public GenerationStore {
 
   std::optional<uint64_t> LoadGeneration(ReplicaId replica_id) override;
   void StoreGeneration(ReplicaId replica_id, uint64_t generation) override;
+  uint64_t LoadRevokedGeneration(ReplicaId replica_id) override;
+  void StoreRevokedGeneration(ReplicaId replica_id, uint64_t generation) override;
   void EraseGeneration(ReplicaId replica_id) override;
 
  private:
-  std::filesystem::path GetFilePath(ReplicaId replica_id) const;
+  void StoreCounter(ReplicaId replica_id, const char* extension, uint64_t value);
+  std::filesystem::path GetFilePath(ReplicaId replica_id, const char* extension) const;
 
   const std::filesystem::path directory_;
 };

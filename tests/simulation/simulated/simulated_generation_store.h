@@ -15,12 +15,23 @@ class SimulatedGenerationStore final : public GenerationStore {
   void StoreGeneration(ReplicaId replica_id, uint64_t generation) override {
     generations_[replica_id] = generation;
   }
-  void EraseGeneration(ReplicaId replica_id) override { generations_.erase(replica_id); }
+  uint64_t LoadRevokedGeneration(ReplicaId replica_id) override { return revoked_generations_[replica_id]; }
+  void StoreRevokedGeneration(ReplicaId replica_id, uint64_t generation) override {
+    revoked_generations_[replica_id] = generation;
+  }
+  void EraseGeneration(ReplicaId replica_id) override {
+    generations_.erase(replica_id);
+    revoked_generations_.erase(replica_id);
+  }
 
-  void LosePower() { generations_.clear(); }
+  void LosePower() {
+    generations_.clear();
+    revoked_generations_.clear();
+  }
 
  private:
   std::map<ReplicaId, uint64_t> generations_;
+  std::map<ReplicaId, uint64_t> revoked_generations_;
 };
 
 }  // namespace sidewinder
