@@ -64,13 +64,13 @@ std::optional<absl::Status> DiskPool::GetMountResult() const {
 
 void DiskPool::AcceptConnection(DiskId disk_id, EstablishedSocket socket, std::unique_ptr<HostPeer> peer) {
   if (const absl::StatusOr<uint32_t> disk_index = group_.FindDiskIndex(disk_id); disk_index.ok()) {
-    auto accept = [disk_id, socket = std::move(socket),
-                   peer = std::move(peer)](DiskWorker::Resources& resources) mutable {
-      resources.service->AcceptConnection(disk_id, CreateSocketConnection(resources.loop, std::move(socket)),
-                                          std::move(peer));
+    DiskWorker& worker = GetWorker(*disk_index);
+    auto accept = [disk_id, &loop = worker.loop(), socket = std::move(socket),
+                   peer = std::move(peer)](DiskService& service) mutable {
+      service.AcceptConnection(disk_id, CreateSocketConnection(loop, std::move(socket)), std::move(peer));
     };
     // A dropped task closes the socket, and the host reconnects.
-    return GetWorker(*disk_index).PostTask(std::move(accept)).IgnoreError();
+    return worker.PostServiceTask(std::move(accept)).IgnoreError();
   }
   missing_disk_thread_->Post([this, disk_id, socket = std::move(socket)]() mutable {
     missing_disk_connections_.AddConnection(std::make_unique<MissingDiskConnection>(
@@ -93,11 +93,7 @@ void DiskPool::ConfirmGenerations(const GenerationMap& generations) {
 
 absl::Status DiskPool::PostToServices(const std::function<void(DiskService&)>& task) {
   absl::Status status;
-  for (const auto& worker : workers_) {
-    status.Update(worker->PostTask([task](DiskWorker::Resources& resources) {
-      if (resources.service) task(*resources.service);
-    }));
-  }
+  for (const auto& worker : workers_) status.Update(worker->PostServiceTask(task));
   return status;
 }
 

@@ -65,6 +65,11 @@ absl::Status DiskWorker::PostTask(absl::AnyInvocable<void(Resources&)> task) {
   return absl::OkStatus();
 }
 
+absl::Status DiskWorker::PostServiceTask(absl::AnyInvocable<void(DiskService&)> task, Task closed_handler) {
+  return PostTask([this, task = std::move(task), closed_handler = std::move(closed_handler)](
+                      Resources&) mutable { service_ ? task(*service_) : closed_handler(); });
+}
+
 uint64_t DiskWorker::RequestSnapshot() {
   std::unique_lock lock(mutex_);
   const uint64_t snapshot_number = snapshot_count_ + 1;
@@ -119,8 +124,8 @@ void DiskWorker::MountDisk(DiskGroup& group) {
       ScheduleMountRetry(group);
     }
   };
-  resources_.service = StartDiskService(resources_.loop, *resources_.disk, group, generations_,
-                                        std::move(options), handle_result);
+  service_ = StartDiskService(resources_.loop, *resources_.disk, group, generations_, std::move(options),
+                              handle_result);
 }
 
 absl::Status DiskWorker::OpenDisk() {
@@ -142,7 +147,7 @@ absl::Status DiskWorker::OpenDisk() {
 }
 
 void DiskWorker::CloseDisk() {
-  resources_.service.reset();
+  service_.reset();
   resources_.fault_disk = nullptr;
   resources_.disk.reset();
 }
@@ -159,7 +164,7 @@ void DiskWorker::ScheduleMountRetry(DiskGroup& group) {
 void DiskWorker::ScheduleIdleProbe(DiskGroup& group) {
   timer_.Start(kIdleProbeInterval, [this, &group] {
     if (RemountIfRemoved(group)) return;
-    resources_.service->ProbeIfIdle();
+    service_->ProbeIfIdle();
     ScheduleIdleProbe(group);
   });
 }
@@ -175,7 +180,7 @@ void DiskWorker::PublishMountResult(const absl::Status& status) {
   if (GetMountResult() == status) return;
   if (status.ok()) {
     spdlog::info("disk {} ({}) is mounted with disk_id={:016x}", disk_index_, GetPath().string(),
-                 resources_.service->GetDiskId());
+                 service_->GetDiskId());
   } else {
     spdlog::error("disk {} ({}) is not used: {}", disk_index_, GetPath().string(), status.ToString());
   }
@@ -188,7 +193,7 @@ void DiskWorker::PublishMountResult(const absl::Status& status) {
 }
 
 void DiskWorker::HandleStateChange() {
-  const pb::DiskReport report = resources_.service->GetReport();
+  const pb::DiskReport report = service_->GetReport();
   spdlog::log(report.state() == pb::DiskReport::UP ? spdlog::level::info : spdlog::level::warn,
               "disk {} ({}) is {} {}", disk_index_, GetPath().string(),
               pb::DiskReport::State_Name(report.state()), report.error());
@@ -197,7 +202,7 @@ void DiskWorker::HandleStateChange() {
 
 void DiskWorker::UpdateSnapshot() {
   const std::lock_guard lock(mutex_);
-  if (resources_.service) snapshot_ = resources_.service->GetReport();
+  if (service_) snapshot_ = service_->GetReport();
   ++snapshot_count_;
   snapshot_request_time_.reset();
   snapshot_updated_.notify_all();

@@ -22,7 +22,6 @@ class DiskWorker {
     UringEventLoop& loop;
     std::unique_ptr<Disk> disk;                // Null if the disk could not be opened.
     FaultInjectingDisk* fault_disk = nullptr;  // `disk`, if fault injection is enabled.
-    std::unique_ptr<DiskService> service;      // Null if `disk` is.
     std::shared_ptr<DeviceDefects> defects = std::make_shared<DeviceDefects>();  // Of every `fault_disk`.
   };
 
@@ -38,6 +37,12 @@ class DiskWorker {
 
   // Fails with Unavailable, and drops `task`, if too many tasks are waiting for the thread.
   absl::Status PostTask(absl::AnyInvocable<void(Resources&)> task);
+  // As PostTask. If the disk is closed when the task is due, `closed_handler` runs instead.
+  absl::Status PostServiceTask(
+      absl::AnyInvocable<void(DiskService&)> task, Task closed_handler = [] {});
+
+  // For use in a task.
+  UringEventLoop& loop() const { return resources_.loop; }
 
   // Returns the number to pass to WaitForSnapshot.
   uint64_t RequestSnapshot();
@@ -77,6 +82,7 @@ class DiskWorker {
   Resources resources_;           // Used only on the thread.
   Timer timer_{resources_.loop};  // For the next mount or idle probe. Used only on the thread.
   // These too are used only on the thread.
+  std::unique_ptr<DiskService> service_;  // Null if `resources_.disk` is.
   UringEventLoop::ThreadPin mount_pin_;
   Duration mount_retry_delay_{};
   bool was_mounted_ = false;

@@ -134,10 +134,8 @@ class HeartbeatSender {
       checked->marks.insert(mark.SerializeAsString());
       trigger.Notify();
     };
-    const auto check_mark = [=](DiskWorker::Resources& resources) {
-      resources.service->CheckMark(mark, record_result);
-    };
-    disks_.GetWorker(report->index()).PostTask(check_mark).IgnoreError();
+    const auto check_mark = [=](DiskService& service) { service.CheckMark(mark, record_result); };
+    disks_.GetWorker(report->index()).PostServiceTask(check_mark).IgnoreError();
   }
 
   DiskPool& disks_;

@@ -77,10 +77,14 @@ class ServerRpcService final : public pb::ServerService::Service {
     SW_ASSIGN_OR_RETURN(const uint32_t disk_index, disks_.group().FindDiskIndex(disk_id));
     const auto promise = std::make_shared<std::promise<absl::Status>>();
     std::future<absl::Status> result = promise->get_future();
-    SW_RETURN_IF_ERROR(disks_.GetWorker(disk_index).PostTask([=](DiskWorker::Resources& resources) {
-      (*resources.service.*method)(request,
-                                   [promise](const absl::Status& status) { promise->set_value(status); });
-    }));
+    const auto refuse = [=] {
+      promise->set_value(absl::UnavailableError(fmt::format("disk_id={:016x} is not mounted", disk_id)));
+    };
+    const auto call = [=](DiskService& service) {
+      if (service.GetDiskId() != disk_id) return refuse();
+      (service.*method)(request, [promise](const absl::Status& status) { promise->set_value(status); });
+    };
+    SW_RETURN_IF_ERROR(disks_.GetWorker(disk_index).PostServiceTask(call, refuse));
     SW_RETURN_IF_ERROR(WaitUntilReady(context, result));
     return result.get();
   }
@@ -89,10 +93,11 @@ class ServerRpcService final : public pb::ServerService::Service {
     SW_RETURN_IF_ERROR(Authorize(context));
     for (uint32_t index = 0; index < config_.disk_paths.size(); ++index) {
       if (disks_.group().GetMember(index).disk_id == 0) continue;
-      std::packaged_task task(
-          [](DiskWorker::Resources& resources) { return resources.service->ListReplicas(); });
-      auto replicas = task.get_future();
-      SW_RETURN_IF_ERROR(disks_.GetWorker(index).PostTask(std::move(task)));
+      const auto promise = std::make_shared<std::promise<std::vector<pb::StoredReplica>>>();
+      auto replicas = promise->get_future();
+      SW_RETURN_IF_ERROR(disks_.GetWorker(index).PostServiceTask(
+          [promise](DiskService& service) { promise->set_value(service.ListReplicas()); },
+          [promise] { promise->set_value({}); }));
       SW_RETURN_IF_ERROR(WaitUntilReady(context, replicas));
       for (pb::StoredReplica& replica : replicas.get()) *reply.add_replicas() = std::move(replica);
     }
