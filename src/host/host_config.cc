@@ -39,6 +39,9 @@ MirrorConfig ReadMirrorConfig(ConfigReader& reader) {
   if (reader.GetChoice("mirror.ejection_witness", {"state_file", "etcd"}, "state_file") == "etcd") {
     config.ejection_witness = EjectionWitness::kEtcd;
   }
+  std::string invalid_field;
+  if (const absl::Status status = ValidateMirrorConfig(config, &invalid_field); !status.ok())
+    reader.RejectValue("mirror." + invalid_field, std::string(status.message()));
   return config;
 }
 
@@ -54,10 +57,6 @@ absl::StatusOr<HostConfig> ReadHostConfig(const std::filesystem::path& path) {
       reader.GetInteger("data_threads", 1, 256, std::clamp(std::thread::hardware_concurrency(), 1U, 8U));
   config.mirror = ReadMirrorConfig(reader);
   SW_RETURN_IF_ERROR(reader.Finish());
-  if (const absl::Status status = ValidateMirrorConfig(config.mirror); !status.ok()) {
-    return absl::InvalidArgumentError(
-        fmt::format("{}: [mirror] {}", path.string(), std::string(status.message())));
-  }
   return config;
 }
 

@@ -6,7 +6,7 @@
 
 namespace sidewinder {
 
-absl::Status ValidateMirrorConfig(const MirrorConfig& config) {
+absl::Status ValidateMirrorConfig(const MirrorConfig& config, std::string* invalid_field) {
   struct Bound {
     const char* name;
     Duration value;
@@ -25,6 +25,7 @@ absl::Status ValidateMirrorConfig(const MirrorConfig& config) {
   }};
   for (const Bound& bound : bounds) {
     if (bound.value >= bound.minimum && bound.value <= bound.maximum) continue;
+    if (invalid_field != nullptr) *invalid_field = bound.name;
     return absl::InvalidArgumentError(fmt::format("{}={}ms must be between {}ms and {}ms: {}", bound.name,
                                                   ToMilliseconds(bound.value), ToMilliseconds(bound.minimum),
                                                   ToMilliseconds(bound.maximum), bound.reason));

@@ -25,6 +25,6 @@ struct MirrorConfig {
 };
 
 // Refuses values that cannot meet the 2 s bound or that would eject a replica for a 300 ms pause.
-absl::Status ValidateMirrorConfig(const MirrorConfig& config);
+absl::Status ValidateMirrorConfig(const MirrorConfig& config, std::string* invalid_field = nullptr);
 
 }  // namespace sidewinder

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/throughput_meter.h"
 #include "proto/data.pb.h"
 
@@ -12,8 +14,13 @@ inline pb::Throughput EncodeThroughput(const Throughput& throughput) {
   return message;
 }
 
+// The result is finite and not negative, whatever the peer has sent.
 inline Throughput DecodeThroughput(const pb::Throughput& message) {
-  return {message.operations_per_second(), message.bytes_per_second()};
+  const auto bound_rate = [](double rate) {
+    constexpr double kMaxRate = 1e15;
+    return rate > 0 ? std::min(rate, kMaxRate) : 0;
+  };
+  return {bound_rate(message.operations_per_second()), bound_rate(message.bytes_per_second())};
 }
 
 inline pb::RecentThroughput EncodeRecentThroughput(const RecentThroughput& throughput) {

@@ -56,15 +56,17 @@ absl::StatusOr<std::unique_ptr<TlsContext>> TlsContext::Create(const TransportOp
 absl::Status TlsContext::ReloadIfChanged() {
   const std::string versions = GetFileVersion(paths_.ca_certificate) + GetFileVersion(paths_.certificate) +
                                GetFileVersion(paths_.private_key);
-  if (std::exchange(file_versions_, versions) == versions) return absl::OkStatus();
-  absl::StatusOr<std::shared_ptr<SSL_CTX>> context = LoadContext(paths_);
-  if (context.ok()) context_ = *context;
-  return context.status();
+  if (versions == file_versions_) return absl::OkStatus();
+  SW_ASSIGN_OR_RETURN(context_, LoadContext(paths_));
+  file_versions_ = versions;
+  return absl::OkStatus();
 }
 
 std::unique_ptr<TlsSession> TlsContext::CreateSession(int socket, bool is_client) {
-  if (const absl::Status status = ReloadIfChanged(); !status.ok())
+  const absl::Status status = ReloadIfChanged();
+  if (!status.ok() && status != reload_status_)
     spdlog::warn("keeping the previous TLS credentials: {}", std::string(status.message()));
+  reload_status_ = status;
   return std::make_unique<TlsSession>(*context_, socket, is_client);
 }
 

@@ -28,7 +28,8 @@ class TlsContext {
   absl::Status ReloadIfChanged();
 
   const TlsFilePaths paths_;
-  std::string file_versions_;
+  std::string file_versions_;  // Of the last successful load.
+  absl::Status reload_status_;
   std::shared_ptr<SSL_CTX> context_;
 };
 

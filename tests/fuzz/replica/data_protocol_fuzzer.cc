@@ -2,6 +2,8 @@
 // orders. Afterwards the disk must still serve a new replica, and must mount again.
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include <bit>
+
 #include "spdlog/spdlog.h"
 #include "tests/unit/replica/test_server.h"
 
@@ -13,6 +15,18 @@ ReplicaId ConsumeReplicaId(FuzzedDataProvider& input) { return input.ConsumeInte
 pb::StreamId ConsumeStreamId(FuzzedDataProvider& input) {
   const auto bits = input.ConsumeIntegral<uint8_t>();
   return MakeStreamId(ConsumeReplicaId(input), bits & 7, bits >> 3 & 1, bits >> 4);
+}
+
+Frame ConsumeLoadRequest(FuzzedDataProvider& input) {
+  const auto consume_rate = [&] {
+    return input.ConsumeBool() ? std::bit_cast<double>(input.ConsumeIntegral<uint64_t>())
+                               : std::numeric_limits<double>::infinity();
+  };
+  pb::ProgressRequest request;
+  request.set_requests_load(true);
+  request.mutable_required_capacity()->set_operations_per_second(consume_rate());
+  request.mutable_required_capacity()->set_bytes_per_second(consume_rate());
+  return {{.type = FrameType::kGetProgress}, SerializeMessage(request)};
 }
 
 Frame ConsumeFrame(FuzzedDataProvider& input) {
@@ -33,6 +47,8 @@ Frame ConsumeFrame(FuzzedDataProvider& input) {
       return MakeRecordRequest(ConsumeStreamId(input), number);
     case FrameType::kAcquireResync:
       return MakeAcquireRequest(range.offset);
+    case FrameType::kGetProgress:
+      return ConsumeLoadRequest(input);
     case FrameType::kWrite:
       return MakeWriteRequest(range, number, flags, number);
     default:
