@@ -80,8 +80,10 @@ TEST(EventLoopTest, SpacesIterationsWhileRequestsAreSlow) {
   MonotonicTime previous_time;
   int spaced_count = 0;
   DescriptorWatcher watcher(*loop, event.get(), Readiness::kReadable, [&] {
-    loop->RecordLatency(nullptr, 60ms);
     const Duration gap = loop->GetTime() - std::exchange(previous_time, loop->GetTime());
+    // The policy discounts the wait for the batch. A twelfth of the rest is 6 ms, and alignment takes up to 1
+    // ms.
+    loop->RecordLatency(nullptr, 72ms + gap);
     spaced_count = gap >= 5ms ? spaced_count + 1 : 0;
   });
   watcher.SetEnabled(true);
