@@ -221,7 +221,7 @@ DashboardConfig ReadDashboardConfig(ConfigReader& reader) {
 absl::StatusOr<std::unique_ptr<HttpServer>> StartDashboard(const DashboardConfig& config,
                                                            DashboardSource source) {
   if (config.address.empty()) return std::unique_ptr<HttpServer>();
-  auto server = std::make_unique<httplib::Server>();
+  auto server = CreateHttpRouter();
   server->set_default_headers(
       {{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
        {"X-Content-Type-Options", "nosniff"},

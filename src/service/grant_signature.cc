@@ -23,11 +23,32 @@ uint64_t HashCertificate(const std::string& pem) { return XXH3_64bits(pem.data()
 
 const uint8_t* GetBytes(const std::string& text) { return reinterpret_cast<const uint8_t*>(text.data()); }
 
+// SHA-256, unless the key prescribes a digest. EdDSA prescribes none, which is null.
+const EVP_MD* SelectDigest(EVP_PKEY& key) {
+  constexpr int kMandatoryDigest = 2;
+  std::array<char, 64> name{};
+  const bool is_mandatory =
+      EVP_PKEY_get_default_digest_name(&key, name.data(), name.size()) == kMandatoryDigest;
+  return is_mandatory ? EVP_get_digestbyname(name.data()) : EVP_sha256();
+}
+
+std::optional<std::string> ComputeSignature(EVP_PKEY& key, const std::string& grant) {
+  const std::string content = kSignaturePrefix + grant;
+  size_t size = EVP_PKEY_get_size(&key);
+  std::vector<uint8_t> signature(size);
+  const DigestContext context(EVP_MD_CTX_new());
+  if (EVP_DigestSignInit(context.get(), nullptr, SelectDigest(key), nullptr, &key) != 1 ||
+      EVP_DigestSign(context.get(), signature.data(), &size, GetBytes(content), content.size()) != 1)
+    return std::nullopt;
+  return std::string(signature.data(), signature.data() + size);
+}
+
 bool IsSignatureValid(const pb::SignedGrant& message, const X509& certificate) {
   const std::string content = kSignaturePrefix + message.grant();
   const DigestContext context(EVP_MD_CTX_new());
-  return EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr,
-                              X509_get0_pubkey(&certificate)) == 1 &&
+  EVP_PKEY* key = X509_get0_pubkey(&certificate);
+  return key != nullptr &&
+         EVP_DigestVerifyInit(context.get(), nullptr, SelectDigest(*key), nullptr, key) == 1 &&
          EVP_DigestVerify(context.get(), GetBytes(message.signature()), message.signature().size(),
                           GetBytes(content), content.size()) == 1;
 }
@@ -48,6 +69,8 @@ uint64_t GetGrantSignerId(const std::string& signed_grant) {
 
 absl::Status GrantSigner::LoadFiles() {
   SW_ASSIGN_OR_RETURN(KeyPair pair, ReadKeyPair(tls_));
+  if (!ComputeSignature(*pair.key, ""))
+    return absl::InvalidArgumentError(tls_.key_file.string() + " is not a key that can sign grants");
   const std::lock_guard lock(mutex_);
   certificate_pem_ = EncodeCertificate(pair.certificate);
   key_ = std::move(pair.key);
@@ -67,13 +90,9 @@ std::string GrantSigner::SignGrant(const pb::AccessGrant& grant) const {
   const std::shared_ptr<EVP_PKEY> key = key_;
   lock.unlock();
 
-  const std::string content = kSignaturePrefix + message.grant();
-  size_t size = EVP_PKEY_get_size(key.get());
-  std::vector<uint8_t> signature(size);
-  const DigestContext context(EVP_MD_CTX_new());
-  SW_CHECK(EVP_DigestSignInit(context.get(), nullptr, EVP_sha256(), nullptr, key.get()) == 1);
-  SW_CHECK(EVP_DigestSign(context.get(), signature.data(), &size, GetBytes(content), content.size()) == 1);
-  message.set_signature(signature.data(), size);
+  std::optional<std::string> signature = ComputeSignature(*key, message.grant());
+  SW_CHECK(signature.has_value());  // LoadFiles has tried the key.
+  message.set_signature(*std::move(signature));
   return message.SerializeAsString();
 }
 

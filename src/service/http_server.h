@@ -12,10 +12,13 @@ class Server;
 
 namespace sidewinder {
 
+// Returns a server without routes. It accepts requests without a body, of up to 64 KiB, that arrive in 2 s.
+std::unique_ptr<httplib::Server> CreateHttpRouter();
+
 // Runs an HTTP server on its own threads until it is destroyed.
 class HttpServer {
  public:
-  // `server` already has its routes.
+  // `server` comes from CreateHttpRouter, and already has its routes.
   static absl::StatusOr<std::unique_ptr<HttpServer>> Start(std::unique_ptr<httplib::Server> server,
                                                            const std::string& address, size_t thread_count);
   ~HttpServer();

@@ -71,7 +71,7 @@ absl::StatusOr<std::unique_ptr<HttpServer>> StartMetricsEndpoint(
     std::function<absl::Status()> check_health) {
   if (config.metrics_address.empty()) return std::unique_ptr<HttpServer>();
   const auto start_time = std::chrono::system_clock::now();
-  auto server = std::make_unique<httplib::Server>();
+  auto server = CreateHttpRouter();
   server->Get("/metrics", [=](const httplib::Request&, httplib::Response& response) {
     MetricsWriter writer;
     AddNodeMetrics(config, start_time, writer);

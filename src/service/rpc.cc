@@ -15,6 +15,7 @@
 #include "base/units.h"
 #include "runtime/tcp_socket.h"
 #include "service/address.h"
+#include "service/credential_snapshot.h"
 #include "service/tcp_listener.h"
 #include "service/x509.h"
 
@@ -26,7 +27,7 @@ unsigned gpr_cpu_current_cpu() { return static_cast<unsigned>(sched_getcpu()) % 
 namespace sidewinder {
 namespace {
 
-constexpr int kCertificateReloadSeconds = 2;
+constexpr int kCertificateReloadSeconds = 1;
 constexpr int kMaxMessageBytes = 256 * kMiB;
 constexpr int kKeepaliveMilliseconds = 10'000;
 
@@ -85,8 +86,11 @@ absl::Status FromGrpcStatus(const grpc::Status& status) {
   return {static_cast<absl::StatusCode>(status.error_code()), status.error_message()};
 }
 
-RpcServer::RpcServer(std::unique_ptr<grpc::Server> server, std::unique_ptr<TcpListener> listener)
-    : server_(std::move(server)), listener_(std::move(listener)) {}
+RpcServer::RpcServer(std::unique_ptr<grpc::Server> server, std::unique_ptr<TcpListener> listener,
+                     std::shared_ptr<CredentialSnapshot> credential_snapshot)
+    : credential_snapshot_(std::move(credential_snapshot)),
+      server_(std::move(server)),
+      listener_(std::move(listener)) {}
 
 RpcServer::~RpcServer() {
   listener_.reset();
@@ -101,8 +105,10 @@ RpcTransport::RpcTransport(const std::optional<TlsConfig>& tls) : is_secure_(tls
     server_credentials_ = grpc::InsecureServerCredentials();
     return;
   }
+  credential_snapshot_ = std::make_shared<CredentialSnapshot>(*tls);
+  const TlsConfig paths = credential_snapshot_->GetPaths();
   const auto provider = std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
-      tls->key_file, tls->certificate_file, tls->ca_file, kCertificateReloadSeconds);
+      paths.key_file, paths.certificate_file, paths.ca_file, kCertificateReloadSeconds);
   grpc::experimental::TlsChannelCredentialsOptions channel_options;
   WatchCertificates(provider, channel_options);
   channel_credentials_ = grpc::experimental::TlsCredentials(channel_options);
@@ -141,7 +147,8 @@ absl::StatusOr<std::unique_ptr<RpcServer>> RpcTransport::StartServer(
     acceptor->HandleNewConnection(&parameters);
   };
   return std::make_unique<RpcServer>(
-      std::move(server), std::make_unique<TcpListener>(*std::move(listening_socket), handle_connection));
+      std::move(server), std::make_unique<TcpListener>(*std::move(listening_socket), handle_connection),
+      credential_snapshot_);
 }
 
 std::shared_ptr<grpc::Channel> RpcTransport::CreateChannel(const std::string& address,
@@ -163,7 +170,12 @@ std::shared_ptr<grpc::Channel> RpcTransport::CreateChannel(const std::string& ad
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
   arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
-  return grpc::CreateCustomChannel("dns:///" + address, channel_credentials_, arguments);
+  // The channel may outlive this object, and reads the snapshot's files.
+  const auto owner =
+      std::make_shared<std::pair<std::shared_ptr<CredentialSnapshot>, std::shared_ptr<grpc::Channel>>>(
+          credential_snapshot_,
+          grpc::CreateCustomChannel("dns:///" + address, channel_credentials_, arguments));
+  return {owner, owner->second.get()};
 }
 
 std::optional<Identity> GetPeerIdentity(const grpc::ServerContextBase& context) {

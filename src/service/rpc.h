@@ -24,6 +24,7 @@ class Service;
 
 namespace sidewinder {
 
+class CredentialSnapshot;
 class TcpListener;
 
 // Both keep the code and the message.
@@ -33,16 +34,19 @@ absl::Status FromGrpcStatus(const grpc::Status& status);
 // A running gRPC server. The destructor cancels calls in progress and waits for their handlers to return.
 class RpcServer {
  public:
-  RpcServer(std::unique_ptr<grpc::Server> server, std::unique_ptr<TcpListener> listener);
+  RpcServer(std::unique_ptr<grpc::Server> server, std::unique_ptr<TcpListener> listener,
+            std::shared_ptr<CredentialSnapshot> credential_snapshot);
   ~RpcServer();
 
  private:
+  std::shared_ptr<CredentialSnapshot> credential_snapshot_;
   std::unique_ptr<grpc::Server> server_;
   std::unique_ptr<TcpListener> listener_;
 };
 
 // Creates gRPC servers and channels with mutual TLS, or in plaintext if `tls` is absent. New connections use
-// replaced certificate files within 2 s. Thread-safe and copyable; construct one per process.
+// replaced certificate files within 2 s, if they are valid. Thread-safe and copyable; construct one per
+// process.
 class RpcTransport {
  public:
   explicit RpcTransport(const std::optional<TlsConfig>& tls);
@@ -62,6 +66,7 @@ class RpcTransport {
 
  private:
   bool is_secure_;
+  std::shared_ptr<CredentialSnapshot> credential_snapshot_;
   std::shared_ptr<grpc::ChannelCredentials> channel_credentials_;
   std::shared_ptr<grpc::ServerCredentials> server_credentials_;
 };
