@@ -1,10 +1,14 @@
 #include "controller/fleet_view.h"
 
+#include <fmt/format.h>
+
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "policy/cluster_health.h"
+#include "policy/redundancy.h"
 #include "policy/server_record.h"
 #include "policy/traffic.h"
+#include "protocol/messages.h"
 #include "service/parallel.h"
 
 namespace sidewinder {
@@ -16,6 +20,9 @@ namespace admin = pb::admin;
 constexpr Duration kFanOutTimeout = 3s;
 constexpr Duration kMaxPresenceWait = 4s;
 constexpr Duration kPresencePollInterval = 20ms;
+// Four heartbeat intervals of 5,000 hosts.
+constexpr Duration kMaxHeartbeatExpiryWait = 20s;
+constexpr Duration kHeartbeatExpiryPollInterval = 200ms;
 
 bool MatchesFilter(const std::string& filter, const std::string& value) {
   return filter.empty() || filter == value;
@@ -117,6 +124,45 @@ void FleetView::ProbeServers(Topology& topology) const {
     const std::lock_guard lock(mutex);
     topology.server_presence_counts.erase(servers[index].first);
   });
+}
+
+Topology FleetView::ProbeVolumeServers(const pb::VolumeRecord& volume) const {
+  Topology topology;
+  const auto add_servers = [&](bool is_in_sync) {
+    cache_.ReadIndex([&](const FleetIndex& index) {
+      topology.cluster.set_restore_id(index.topology().cluster.restore_id());
+      for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume)) {
+        const auto server = index.topology().servers.find(replica->server());
+        if (IsInSync(volume.membership(), replica->replica_id()) == is_in_sync &&
+            server != index.topology().servers.end() && topology.servers.insert(*server).second &&
+            index.topology().IsServerUp(replica->server()))
+          topology.server_presence_counts[replica->server()] = 1;
+      }
+    });
+  };
+  add_servers(/*is_in_sync=*/true);
+  ProbeServers(topology);
+  add_servers(/*is_in_sync=*/false);
+  return topology;
+}
+
+absl::StatusOr<bool> FleetView::ConfirmNodeDown(const Identity& node) const {
+  const bool is_server = node.role == Role::kServer;
+  const auto has_presence = [&](const FleetIndex& index) {
+    return is_server ? index.topology().IsServerUp(node.name) : index.topology().IsHostUp(node.name);
+  };
+  const MonotonicTime deadline = GetMonotonicTime() + kMaxHeartbeatExpiryWait;
+  do {
+    if (is_server ? nodes_.GetServerReport(node.name).ok()
+                  : nodes_.GetHostStatus(node.name, {}, NodeClient::kQueryTimeout).ok())
+      return false;
+    if (!cache_.SynchronizeWithEtcd()) return absl::UnavailableError("etcd does not answer");
+    if (!cache_.ReadIndex(has_presence) && cache_.GetRemainingPresenceDelay() == 0s) return true;
+    SleepFor(kHeartbeatExpiryPollInterval);
+  } while (GetMonotonicTime() < deadline);
+  return absl::UnavailableError(
+      fmt::format("{} {} does not answer this controller, but still sends heartbeats", GetRoleName(node.role),
+                  node.name));
 }
 
 std::vector<LiveVolume> FleetView::QueryOwners(const std::vector<SharedVolume>& volumes,
@@ -226,13 +272,16 @@ absl::StatusOr<admin::ListVolumesReply> FleetView::ListVolumes(const admin::List
 absl::StatusOr<admin::ListServersReply> FleetView::ListServers(const admin::ListServersRequest& request,
                                                                Freshness freshness) const {
   SW_RETURN_IF_ERROR(PrepareCache(freshness).status());
-  const Topology topology = cache_.CopyTopology();
+  FleetSnapshot fleet = cache_.TakeSnapshot();
+  CountNeededReplicas(fleet);
+  const Topology& topology = fleet.topology;
   admin::ListServersReply reply;
   for (const auto& [name, server] : topology.servers) {
     if (MatchesFilter(request.name(), name)) *reply.add_servers() = DescribeServer(*server, topology);
   }
   if (!request.name().empty() && reply.servers().empty()) return MakeNotFoundError("server", request.name());
   if (freshness != Freshness::kLive) return reply;
+  const bool is_restore_in_progress = IsRestoreInProgress(fleet);
   RunInParallel(reply.servers_size(), NodeClient::kFanOut, [&](size_t index) {
     admin::Server& server = *reply.mutable_servers(index);
     const absl::StatusOr<pb::ServerReport> report = nodes_.GetServerReport(server.name());
@@ -241,6 +290,7 @@ absl::StatusOr<admin::ListServersReply> FleetView::ListServers(const admin::List
     } else {
       server.set_state(admin::Server::DOWN);
     }
+    server.set_may_have_unknown_replicas(is_restore_in_progress);
   });
   return reply;
 }

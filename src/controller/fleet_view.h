@@ -38,6 +38,11 @@ class FleetView {
   // Shows the servers that do not answer now as down. Heartbeats time out only after some seconds, which is
   // too late for a decision about a volume's last replica.
   void ProbeServers(Topology& topology) const;
+  // Returns a topology of only the servers of `volume`. Those with an in-sync replica are probed.
+  Topology ProbeVolumeServers(const pb::VolumeRecord& volume) const;
+  // Returns whether `node` is down: it does not answer, and no controller gets its heartbeats. Waits for them
+  // to time out.
+  absl::StatusOr<bool> ConfirmNodeDown(const Identity& node) const;
   // Calls each owner once.
   std::vector<LiveVolume> QueryOwners(const std::vector<SharedVolume>& volumes,
                                       const Topology& topology) const;

@@ -41,6 +41,7 @@ absl::StatusOr<Reply> NodeClient::CallNode(const Identity& node, NodeMethod meth
   if (address.empty()) return MakeNotFoundError(GetRoleName(node.role), node.name);
   Reply reply;
   const absl::Status status = transport_.SendCall({node, address, method, request, reply, timeout});
+  reply.DiscardUnknownFields();  // Parts of it may be stored; see policy/node_claims.h.
   if (status.ok()) return reply;
   return absl::Status(status.code(), fmt::format("{} {}{}: {}", GetRoleName(node.role), node.name,
                                                  IsOutcomeUnknown(status) ? " does not answer" : "",
@@ -177,9 +178,11 @@ absl::Status NodeClient::CopyReplica(ReplicaId source_replica_id, const pb::Repl
   return ChangeReplica(target.server(), NodeMethod::kCopyReplica, request, kBulkTimeout);
 }
 
-absl::Status NodeClient::DeleteReplica(const pb::ReplicaLocation& replica,
+absl::Status NodeClient::DeleteReplica(const pb::Tombstone& tombstone,
                                        const pb::MembershipRecord& membership) {
+  const pb::ReplicaLocation& replica = tombstone.replica();
   pb::ReplicaRequest request = MakeReplicaRequest(replica);
+  request.set_volume_id(tombstone.volume_id());
   *request.mutable_membership() = membership;
   return ChangeReplica(replica.server(), NodeMethod::kDeleteReplica, request);
 }

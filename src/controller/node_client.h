@@ -47,7 +47,7 @@ class NodeClient {
   absl::Status SetReplicaLabel(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica);
   // `source_replica_id` is on the disk of `target`.
   absl::Status CopyReplica(ReplicaId source_replica_id, const pb::ReplicaLocation& target);
-  absl::Status DeleteReplica(const pb::ReplicaLocation& replica, const pb::MembershipRecord& membership);
+  absl::Status DeleteReplica(const pb::Tombstone& tombstone, const pb::MembershipRecord& membership);
   absl::Status SetBackgroundLimit(const std::string& server, double background_fraction);
   absl::Status SetDiskFault(const std::string& server, const pb::DiskFaultRequest& fault);
 

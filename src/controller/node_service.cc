@@ -1,6 +1,7 @@
 #include "controller/grpc_services.h"
 #include "controller/node_admission.h"
 #include "controller/operations/node_requests.h"
+#include "policy/node_claims.h"
 #include "proto/node.grpc.pb.h"
 
 namespace sidewinder {
@@ -25,10 +26,12 @@ class NodeService final : public pb::NodeService::Service {
   }
 
   grpc::Status ReportEvents(grpc::ServerContext* call, const pb::ReportEventsRequest* request,
-                            pb::NodeReply*) override {
+                            pb::NodeReply* reply) override {
     const Role role = RequireRole(*call, {Role::kServer}).ok() ? Role::kServer : Role::kHost;
-    const absl::Status status = admission_.AuthorizeNode(*call, {request->node(), role});
-    return ToGrpcStatus(status.ok() ? handler_.StoreEvents(role, *request) : status);
+    const auto store_events = [role](NodeRequestHandler& handler, const pb::ReportEventsRequest& claim) {
+      return handler.StoreEvents(role, claim);
+    };
+    return ServeCall(admission_.AuthorizeNode(*call, {request->node(), role}), store_events, *request, reply);
   }
 
   grpc::Status AcquireVolume(grpc::ServerContext* call, const pb::AcquireVolumeRequest* request,
@@ -65,7 +68,10 @@ class NodeService final : public pb::NodeService::Service {
   template <typename Method, typename Request, typename Reply>
   grpc::Status ServeCall(const absl::Status& authorization, Method method, const Request& request,
                          Reply* reply) {
-    return authorization.ok() ? FinishCall((handler_.*method)(request), reply) : ToGrpcStatus(authorization);
+    if (!authorization.ok()) return ToGrpcStatus(authorization);
+    const absl::StatusOr<Request> claim = SanitizeClaim(request);
+    return claim.ok() ? FinishCall(std::invoke(method, handler_, *claim), reply)
+                      : ToGrpcStatus(claim.status());
   }
 
   template <typename Registration>

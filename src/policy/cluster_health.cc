@@ -149,9 +149,12 @@ Server DescribeReport(const pb::ServerRecord& server, const Topology& topology,
   for (const auto& disk_report : report.disks()) {
     pb::admin::Disk& disk = *description.add_disks();
     *disk.mutable_report() = disk_report;
-    disk.set_provisioned_bytes(topology.GetDiskProvisioning(disk_report.disk_id()).bytes);
-    disk.set_replica_count(topology.GetDiskProvisioning(disk_report.disk_id()).replica_count);
-    disk.set_draining(IsDiskDraining(server, disk_report.disk_id()));
+    const pb::DiskReport* last_mounted =
+        disk_report.disk_id() == 0 ? FindLastMountedDisk(disk_report, report, server.report()) : nullptr;
+    const DiskId disk_id = (last_mounted != nullptr ? *last_mounted : disk_report).disk_id();
+    disk.set_provisioned_bytes(topology.GetDiskProvisioning(disk_id).bytes);
+    disk.set_replica_count(topology.GetDiskProvisioning(disk_id).replica_count);
+    disk.set_draining(IsDiskDraining(server, disk_id));
     description.set_capacity_bytes(description.capacity_bytes() + disk_report.capacity_bytes());
     description.set_allocated_bytes(description.allocated_bytes() + disk_report.allocated_bytes());
   }

@@ -4,9 +4,19 @@
 
 #include "base/check.h"
 #include "base/status_macros.h"
+#include "policy/redundancy.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
+namespace {
+
+bool IsReplicaDeletable(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
+                        const pb::ReplicaLocation& replica) {
+  return topology.CanReclaimReplica(replica) && FindReplica(volume, replica.replica_id()) == nullptr &&
+         IsReplicaExpendable(volume, health, topology, replica.replica_id());
+}
+
+}  // namespace
 
 void RaiseLayoutRevision(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
   volume.mutable_layout()->set_revision(AdvanceCounter(volume.layout().revision(), unix_milliseconds));
@@ -49,46 +59,50 @@ absl::Status AddReplacement(pb::VolumeRecord& volume, ReplicaId old_replica_id,
   }
   *volume.mutable_layout()->add_replicas() = replacement;
   volume.add_incomplete_replica_ids(replacement.replica_id());
+  UpdateMismatchFlag(volume, unix_milliseconds);  // An earlier release may have stored the scrub.
   RaiseLayoutRevision(volume, unix_milliseconds);
   return absl::OkStatus();
 }
 
-bool IsReplicaRemovable(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica) {
-  if (!replica.retiring() || IsInSync(volume.membership(), replica.replica_id())) return false;
-  const auto is_in_sync = [&](const auto* kept) { return IsInSync(volume.membership(), kept->replica_id()); };
-  // After a mismatch, the replica may hold the only right version.
-  return ContainsId(volume.incomplete_replica_ids(), replica.replica_id()) ||
-         (volume.last_scrub().mismatch_bytes() == 0 &&
-          std::ranges::count_if(ListKeptReplicas(volume), is_in_sync) >= 2);
-}
-
-std::vector<pb::Tombstone> RemoveRetiredReplicas(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
-  std::vector<pb::Tombstone> tombstones;
-  for (const pb::VolumeLayout layout = volume.layout(); const auto& replica : layout.replicas()) {
-    if (!IsReplicaRemovable(volume, replica)) continue;
-    std::ranges::copy(RemoveStaleReplica(volume, replica.replica_id(), unix_milliseconds),
-                      std::back_inserter(tombstones));
-  }
-  return tombstones;
-}
-
-std::vector<pb::Tombstone> RemoveStaleReplica(pb::VolumeRecord& volume, ReplicaId replica_id,
-                                              uint64_t unix_milliseconds) {
+void RemoveStaleReplica(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds) {
   auto& replicas = *volume.mutable_layout()->mutable_replicas();
   const auto replica = std::ranges::find(replicas, replica_id, &pb::ReplicaLocation::replica_id);
   SW_CHECK(replica != replicas.end() && !IsInSync(volume.membership(), replica_id));
-  std::vector<pb::Tombstone> tombstones;
-  if (ContainsId(volume.layout().lost_replica_ids(), replica_id)) {
-    *volume.add_removed_lost_replicas() = *replica;
-  } else {
-    tombstones.push_back(MakeTombstone(volume.layout().volume_id(), *replica));
-  }
+  const bool is_lost = ContainsId(volume.layout().lost_replica_ids(), replica_id);
+  *(is_lost ? volume.add_removed_lost_replicas() : volume.add_removed_stale_replicas()) = *replica;
   replicas.erase(replica);
-  for (IdList* ids : {volume.mutable_incomplete_replica_ids(), volume.mutable_missing_replica_ids()}) {
-    SetIdPresent(*ids, replica_id, false);
-  }
+  SetIdPresent(*volume.mutable_missing_replica_ids(), replica_id, false);
   RaiseLayoutRevision(volume, unix_milliseconds);
+}
+
+bool HasDeletableReplica(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                         const Topology& topology) {
+  return std::ranges::any_of(volume.removed_stale_replicas(), [&](const pb::ReplicaLocation& replica) {
+    return IsReplicaDeletable(volume, health, topology, replica);
+  });
+}
+
+std::vector<pb::Tombstone> DeleteExpendableReplicas(pb::VolumeRecord& volume, const VolumeHealth& health,
+                                                    const Topology& topology) {
+  std::vector<pb::Tombstone> tombstones;
+  auto& replicas = *volume.mutable_removed_stale_replicas();
+  for (auto replica = replicas.begin(); replica != replicas.end();) {
+    if (!IsReplicaDeletable(volume, health, topology, *replica)) {
+      ++replica;
+      continue;
+    }
+    tombstones.push_back(MakeTombstone(volume.layout().volume_id(), *replica));
+    SetIdPresent(*volume.mutable_incomplete_replica_ids(), replica->replica_id(), false);
+    replica = replicas.erase(replica);
+  }
   return tombstones;
+}
+
+void UpdateMismatchFlag(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+  const bool has_mismatch = volume.last_scrub().mismatch_bytes() > 0;
+  if (has_mismatch == volume.layout().has_mismatch()) return;
+  volume.mutable_layout()->set_has_mismatch(has_mismatch);
+  RaiseLayoutRevision(volume, unix_milliseconds);
 }
 
 pb::Tombstone MakeTombstone(VolumeId volume_id, const pb::ReplicaLocation& replica) {

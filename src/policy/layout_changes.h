@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "policy/volume_record.h"
+#include "policy/volume_health.h"
 
 // Transitions that change a volume's layout. Each change raises its revision; send the owner the result.
 namespace sidewinder {
@@ -18,18 +18,21 @@ absl::Status GrowVolume(pb::VolumeRecord& volume, uint64_t size_bytes, uint64_t 
 absl::Status AddReplacement(pb::VolumeRecord& volume, ReplicaId old_replica_id,
                             const pb::ReplicaLocation& replacement, uint64_t unix_milliseconds);
 
-// True for a retiring replica outside the stored set, once the set has two replicas that are not retiring, or
-// at once if the replica never held a complete copy. A rejoin goes through etcd first, so it cannot race
-// this.
-bool IsReplicaRemovable(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica);
+// Takes a replica that is outside the stored set out of the layout. Its data is kept.
+void RemoveStaleReplica(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds);
 
-// Removes those replicas. Store the returned tombstones in the same transaction.
-std::vector<pb::Tombstone> RemoveRetiredReplicas(pb::VolumeRecord& volume, uint64_t unix_milliseconds);
+// True if DeleteExpendableReplicas would delete one.
+bool HasDeletableReplica(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                         const Topology& topology);
 
-// Requires a replica of the layout that is outside the stored set. A lost replica gets no tombstone: its
-// data is kept for a salvage.
-std::vector<pb::Tombstone> RemoveStaleReplica(pb::VolumeRecord& volume, ReplicaId replica_id,
-                                              uint64_t unix_milliseconds);
+// Deletes the expendable ones of VolumeRecord.removed_stale_replicas. Store the returned tombstones in the
+// same transaction. One whose disk is unavailable stays, since the volume may need it by the time that the
+// disk returns.
+std::vector<pb::Tombstone> DeleteExpendableReplicas(pb::VolumeRecord& volume, const VolumeHealth& health,
+                                                    const Topology& topology);
+
+// Sets VolumeLayout.has_mismatch from the last scrub.
+void UpdateMismatchFlag(pb::VolumeRecord& volume, uint64_t unix_milliseconds);
 
 pb::Tombstone MakeTombstone(VolumeId volume_id, const pb::ReplicaLocation& replica);
 

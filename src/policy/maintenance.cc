@@ -1,42 +1,27 @@
 #include "policy/maintenance.h"
 
-#include <fmt/format.h>
-
+#include "policy/layout_changes.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
 
-bool DependsOnServers(const VolumeHealth& health, const Topology& topology,
-                      const std::set<std::string>& servers) {
-  bool holds_in_sync_replica = false;
-  for (const ReplicaAssessment& replica : health.replicas) {
-    const bool is_stopped = servers.contains(replica.location->server());
-    const bool is_reliable = replica.IsSource() && !replica.is_disconnected &&
-                             !replica.report->has_repairable_damage() &&
-                             !IsDiskWornOut(topology.GetDiskReport(*replica.location));
-    if (!is_stopped && is_reliable) return false;
-    holds_in_sync_replica |= is_stopped && replica.IsInSync();
-  }
-  return holds_in_sync_replica;
-}
-
-absl::StatusOr<pb::ReplicaLocation> ChooseSalvageSource(const pb::VolumeRecord& volume,
-                                                        const VolumeHealth& health) {
-  const std::string& name = volume.layout().name();
-  if (health.HasSource()) {
-    return absl::FailedPreconditionError(
-        fmt::format("volume {} has an available replica that is not known to be stale; attach it, and "
-                    "declare the other server "
-                    "lost if the attach waits",
-                    name));
-  }
-  for (auto replica = health.replicas.rbegin(); replica != health.replicas.rend(); ++replica) {
-    if ((replica->IsReachable() || replica->condition == ReplicaCondition::kRolledBack) &&
-        !ContainsId(volume.incomplete_replica_ids(), replica->location->replica_id())) {
-      return *replica->location;
-    }
-  }
-  return absl::FailedPreconditionError(fmt::format("volume {} has no reachable replica to salvage", name));
+void StoreScrubResult(pb::VolumeRecord& volume, const pb::ScrubAttachmentReply& result, bool has_kept_replica,
+                      uint64_t unix_milliseconds) {
+  const auto was_skipped = [&](const pb::ReplicaLocation* replica) {
+    const ReplicaId replica_id = replica->replica_id();
+    return !IsInSync(volume.membership(), replica_id) &&
+           !ContainsId(volume.incomplete_replica_ids(), replica_id) &&
+           !ContainsId(volume.layout().lost_replica_ids(), replica_id);
+  };
+  pb::VolumeRecord::Scrub& scrub = *volume.mutable_last_scrub();
+  if (has_kept_replica || std::ranges::none_of(ListStoredReplicas(volume), was_skipped)) scrub.Clear();
+  scrub.set_unix_milliseconds(unix_milliseconds);
+  scrub.set_compared_bytes(result.compared_bytes());
+  scrub.set_repaired_bytes(result.repaired_bytes());
+  *scrub.mutable_mismatched() = MergeSummaries(scrub.mismatched(), result.mismatched());
+  scrub.set_mismatch_bytes(std::max(scrub.mismatch_bytes(), result.mismatch_bytes()));
+  *scrub.mutable_unreadable() = *volume.mutable_unreadable() = MergeSummaries({}, result.unreadable());
+  UpdateMismatchFlag(volume, unix_milliseconds);
 }
 
 std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<VolumeId>& running_volume_ids,

@@ -5,18 +5,13 @@
 #include "base/time.h"
 #include "policy/volume_health.h"
 
-// What stopping, losing or scrubbing servers means for their volumes.
+// The schedule and the results of scrubs.
 namespace sidewinder {
 
-// True if `servers` hold an in-sync replica of the volume and no other server has an available one that has
-// no known damage and is not on a worn-out disk.
-bool DependsOnServers(const VolumeHealth& health, const Topology& topology,
-                      const std::set<std::string>& servers);
-
-// Returns the reachable replica that most recently held a complete copy. FailedPrecondition if there is none,
-// or if an in-sync replica is available.
-absl::StatusOr<pb::ReplicaLocation> ChooseSalvageSource(const pb::VolumeRecord& volume,
-                                                        const VolumeHealth& health);
+// An earlier mismatch stays if the scrub has skipped a stale replica, which may hold the right data, unless
+// the operator has chosen a replica to keep.
+void StoreScrubResult(pb::VolumeRecord& volume, const pb::ScrubAttachmentReply& result, bool has_kept_replica,
+                      uint64_t unix_milliseconds);
 
 // Returns healthy volumes that have not been scrubbed for `scrub_interval` (0 means never) or whose data
 // awaits checksums, most overdue first, such that no server takes part in two scrubs. `running_volume_ids`

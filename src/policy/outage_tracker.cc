@@ -26,7 +26,7 @@ void OutageTracker::ObserveTopology(const Topology& topology, const ControlPolic
   const auto previous_outages = std::exchange(outage_start_times_, {});
   const auto previous_failures = std::exchange(failure_start_times_, {});
   due_disk_ids_.clear();
-  const auto continue_timer = [&](DiskId disk_id, const auto& previous_times, auto& start_times,
+  const auto continue_timer = [&](const DiskKey& disk_id, const auto& previous_times, auto& start_times,
                                   Duration delay) {
     const auto previous = previous_times.find(disk_id);
     start_times[disk_id] = previous == previous_times.end() ? current_time : previous->second;
@@ -39,9 +39,9 @@ void OutageTracker::ObserveTopology(const Topology& topology, const ControlPolic
     if (is_suspended && !is_working) continue;
     for (const auto& disk : server->report().disks()) {
       if (is_working && disk.state() == pb::DiskReport::UP) continue;
-      continue_timer(disk.disk_id(), previous_outages, outage_start_times_, policy.rebuild_delay);
+      continue_timer({name, disk.disk_id()}, previous_outages, outage_start_times_, policy.rebuild_delay);
       if (is_working && disk.state() == pb::DiskReport::FAILED) {
-        continue_timer(disk.disk_id(), previous_failures, failure_start_times_,
+        continue_timer({name, disk.disk_id()}, previous_failures, failure_start_times_,
                        policy.failed_disk_rebuild_delay);
       }
     }

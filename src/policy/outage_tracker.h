@@ -15,13 +15,17 @@ bool AreRebuildsSuspended(const Topology& topology, const ControlPolicy& policy)
 class OutageTracker {
  public:
   void ObserveTopology(const Topology& topology, const ControlPolicy& policy, MonotonicTime current_time);
-  bool IsRebuildDue(DiskId disk_id) const { return due_disk_ids_.contains(disk_id); }
+  bool IsRebuildDue(const pb::ReplicaLocation& replica) const {
+    return due_disk_ids_.contains({replica.server(), replica.disk_id()});
+  }
 
  private:
+  using DiskKey = std::pair<std::string, DiskId>;  // A server can report the id of another server's disk.
+
   // When each disk stopped working, and when it began to fail alone on a working server.
-  absl::flat_hash_map<DiskId, MonotonicTime> outage_start_times_;
-  absl::flat_hash_map<DiskId, MonotonicTime> failure_start_times_;
-  absl::flat_hash_set<DiskId> due_disk_ids_;
+  absl::flat_hash_map<DiskKey, MonotonicTime> outage_start_times_;
+  absl::flat_hash_map<DiskKey, MonotonicTime> failure_start_times_;
+  absl::flat_hash_set<DiskKey> due_disk_ids_;
 };
 
 }  // namespace sidewinder

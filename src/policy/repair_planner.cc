@@ -6,6 +6,7 @@
 #include "base/status_macros.h"
 #include "policy/layout_changes.h"
 #include "policy/ownership.h"
+#include "policy/redundancy.h"
 #include "policy/server_record.h"
 #include "protocol/messages.h"
 
@@ -14,9 +15,28 @@ namespace {
 
 using Kind = RepairStep::Kind;
 
-std::optional<RepairStep> PlanLayoutCleanup(const pb::VolumeRecord& volume, const Topology& topology) {
+// Returns a retiring replica that can leave the layout, or 0.
+ReplicaId FindRetiredReplica(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                             const Topology& topology) {
+  for (const ReplicaAssessment& replica : health.replicas) {
+    const ReplicaId replica_id = replica.location->replica_id();
+    const bool will_rejoin = volume.layout().has_mismatch() && replica.IsReachable();
+    if (replica.location->retiring() && !will_rejoin &&
+        IsReplicaSuperseded(volume, health, topology, replica_id))
+      return replica_id;
+  }
+  return 0;
+}
+
+std::optional<RepairStep> PlanLayoutCleanup(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                                            const Topology& topology) {
+  if (FindRetiredReplica(volume, health, topology) == 0 && !HasDeletableReplica(volume, health, topology))
+    return std::nullopt;
+  return RepairStep{.kind = Kind::kRemoveRetired};
+}
+
+std::optional<RepairStep> PlanLocationUpdate(const pb::VolumeRecord& volume, const Topology& topology) {
   for (const auto& replica : volume.layout().replicas()) {
-    if (IsReplicaRemovable(volume, replica)) return RepairStep{.kind = Kind::kRemoveRetired};
     const pb::ServerRecord* server = topology.FindServer(replica.server());
     const pb::DiskReport* disk = server ? FindDiskById(server->report(), replica.disk_id()) : nullptr;
     if (disk == nullptr) continue;
@@ -28,24 +48,6 @@ std::optional<RepairStep> PlanLayoutCleanup(const pb::VolumeRecord& volume, cons
     return step;
   }
   return std::nullopt;
-}
-
-// Moves whose targets keep failing can fill the layout. Gives up the stale replica least likely to be of use.
-std::optional<RepairStep> PlanStaleRemoval(const pb::VolumeRecord& volume, const VolumeHealth& health,
-                                           ReplicaId old_replica_id) {
-  const auto get_usefulness = [&](const ReplicaAssessment& replica) {
-    const ReplicaId replica_id = replica.location->replica_id();
-    return std::tuple(IsInSync(volume.membership(), replica_id), replica.IsReachable(),
-                      replica.condition == ReplicaCondition::kUnreachable, !replica.location->retiring());
-  };
-  const ReplicaAssessment least_useful = std::ranges::min(health.replicas, {}, get_usefulness);
-  const pb::ReplicaLocation& replica = *least_useful.location;
-  // The next step would create a usable replacement again.
-  const bool is_usable =
-      least_useful.IsReachable() && !replica.retiring() && replica.replica_id() != old_replica_id;
-  if (is_usable || IsInSync(volume.membership(), replica.replica_id())) return std::nullopt;
-  CountRareBranch("control.full_layout");
-  return RepairStep{.kind = Kind::kRemoveStale, .replica = replica};
 }
 
 // Whether a mirror could now resync a replica or finish a move.
@@ -95,7 +97,8 @@ std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, M
   for (const SharedVolume& volume : fleet.volumes) {
     if (!topology.IsVerified(*volume)) continue;
     const VolumeHealth health = AssessVolume(*volume, topology);
-    std::optional<RepairStep> step = PlanLayoutCleanup(*volume, topology);
+    std::optional<RepairStep> step = PlanLocationUpdate(*volume, topology);
+    if (!step) step = PlanLayoutCleanup(*volume, health, topology);
     if (!step) step = PlanReplacement(*volume, health, topology);
     if (!step) step = PlanAttachment(*volume, health, topology, unix_milliseconds);
     if (!step) continue;
@@ -123,27 +126,61 @@ void RepairPlanner::ObserveStuckReplicas(const FleetSnapshot& fleet, MonotonicTi
   }
 }
 
-const char* RepairPlanner::FindReplacementReason(const ReplicaAssessment& replica,
-                                                 const Topology& topology) const {
-  if (replica.location->retiring()) return nullptr;
+const char* RepairPlanner::FindRebuildReason(const ReplicaAssessment& replica) const {
   if (replica.condition == ReplicaCondition::kLost) return "the replica was declared lost";
   if (replica.condition == ReplicaCondition::kMissing) return "the replica is missing from its server";
   if (replica.condition == ReplicaCondition::kRolledBack) return "the replica lacks acknowledged writes";
-  if (outages_.IsRebuildDue(replica.location->disk_id())) {
+  if (outages_.IsRebuildDue(*replica.location)) {
     return replica.condition == ReplicaCondition::kDiskFailed ? "the disk has failed"
                                                               : "the disk was unavailable for rebuild_delay";
   }
   if (overdue_replica_ids_.contains(replica.location->replica_id()))
     return "the resync made no progress for rebuild_delay";
+  return nullptr;
+}
+
+const char* RepairPlanner::FindReplacementReason(const ReplicaAssessment& replica,
+                                                 const Topology& topology) const {
+  if (replica.location->retiring()) return nullptr;
+  if (const char* reason = FindRebuildReason(replica)) return reason;
   if (IsDiskWornOut(topology.GetDiskReport(*replica.location))) return "the disk has too many bad blocks";
   const pb::ServerRecord* server = topology.FindServer(replica.location->server());
   return server != nullptr && IsDiskDraining(*server, replica.location->disk_id()) ? "the disk is draining"
                                                                                    : nullptr;
 }
 
+// Makes room in a full layout, by removing the stale replica that is least likely to rejoin. Its resync would
+// be the fastest way to another copy, so a drain waits for it, and a rebuild does if it is reachable.
+std::optional<RepairStep> RepairPlanner::PlanStaleRemoval(const pb::VolumeRecord& volume,
+                                                          const VolumeHealth& health, bool is_rebuild) const {
+  const bool is_move_complete =
+      !volume.layout().has_mismatch() && health.CountServers([](const ReplicaAssessment& replica) {
+        return replica.IsInSync() && !replica.location->retiring();
+      }) >= 2;
+  const auto should_stay = [&](const ReplicaAssessment& replica) {
+    if (IsInSync(volume.membership(), replica.location->replica_id())) return true;
+    if (replica.location->retiring() && (is_move_complete || replica.report->is_resync_stuck())) return false;
+    return FindRebuildReason(replica) == nullptr && (replica.IsReachable() || !is_rebuild);
+  };
+  const auto get_usefulness = [&](const ReplicaAssessment& replica) {
+    return std::tuple(should_stay(replica), FindRebuildReason(replica) == nullptr, replica.IsReachable(),
+                      replica.condition == ReplicaCondition::kUnreachable, !replica.location->retiring());
+  };
+  const ReplicaAssessment least_useful = std::ranges::min(health.replicas, {}, get_usefulness);
+  if (should_stay(least_useful)) return std::nullopt;
+  CountRareBranch("control.full_layout");
+  return RepairStep{.kind = Kind::kRemoveStale, .replica = *least_useful.location};
+}
+
 std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord& volume,
                                                          const VolumeHealth& health, Topology& topology) {
   if (!health.HasReadableReplica()) return std::nullopt;
+  // The guest cannot write until another replica is in sync, so no delay applies.
+  const bool lacks_working_disk = std::ranges::none_of(health.replicas, &ReplicaAssessment::IsReachable);
+  const bool needs_rebuild =
+      lacks_working_disk || std::ranges::any_of(health.replicas, [&](const auto& replica) {
+        return !replica.location->retiring() && FindRebuildReason(replica) != nullptr;
+      });
   const auto plan_step = [&](ReplicaId old_replica_id, const char* reason) -> std::optional<RepairStep> {
     PlacementRequest request = MakeReplacementRequest(volume, old_replica_id);
     if (overdue_replica_ids_.contains(old_replica_id))
@@ -151,14 +188,12 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
     const auto location = Placer(topology, policy_.overcommit_ratio, random_).PlaceReplica(request);
     if (!location.ok()) return std::nullopt;
     if (health.replicas.size() >= kFullLayoutReplicaCount)
-      return PlanStaleRemoval(volume, health, old_replica_id);
+      return PlanStaleRemoval(volume, health, needs_rebuild);
     topology.CountReplica(*location, volume.layout().size_bytes(), 1);
     return RepairStep{
         .kind = Kind::kReplace, .replica = *location, .old_replica_id = old_replica_id, .reason = reason};
   };
   if (ListKeptReplicas(volume).size() < 2) return plan_step(0, "the volume has one replica");
-  // The guest cannot write until another replica is in sync, so no delay applies.
-  const bool lacks_working_disk = std::ranges::none_of(health.replicas, &ReplicaAssessment::IsReachable);
   for (const ReplicaAssessment& replica : health.replicas) {
     const char* reason = FindReplacementReason(replica, topology);
     if (lacks_working_disk && replica.is_read_only && !replica.location->retiring())
@@ -188,8 +223,7 @@ std::optional<RepairStep> RepairPlanner::PlanAttachment(const pb::VolumeRecord& 
   return RepairStep{.kind = Kind::kAttach, .host = *host};
 }
 
-absl::StatusOr<std::vector<pb::Tombstone>> ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step,
-                                                           uint64_t unix_milliseconds) {
+absl::Status ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step, uint64_t unix_milliseconds) {
   const auto get_position = [](const pb::VolumeRecord& record) {
     return std::tuple(record.layout().volume_id(), record.layout().revision(), record.assignment_sequence(),
                       record.hold_until_unix_milliseconds());
@@ -201,9 +235,10 @@ absl::StatusOr<std::vector<pb::Tombstone>> ApplyRepairStep(pb::VolumeRecord& vol
   }
   switch (step.kind) {
     case Kind::kRemoveRetired:
-      return RemoveRetiredReplicas(volume, unix_milliseconds);
+      break;
     case Kind::kRemoveStale:
-      return RemoveStaleReplica(volume, step.replica.replica_id(), unix_milliseconds);
+      RemoveStaleReplica(volume, step.replica.replica_id(), unix_milliseconds);
+      break;
     case Kind::kUpdateLocation:
       for (auto& replica : *volume.mutable_layout()->mutable_replicas()) {
         if (replica.replica_id() == step.replica.replica_id()) replica = step.replica;
@@ -224,7 +259,18 @@ absl::StatusOr<std::vector<pb::Tombstone>> ApplyRepairStep(pb::VolumeRecord& vol
       FinishTransition(volume, volume.assignment_sequence(), unix_milliseconds);
       break;
   }
-  return std::vector<pb::Tombstone>();
+  return absl::OkStatus();
+}
+
+std::vector<pb::Tombstone> RemoveRetiredReplicas(pb::VolumeRecord& volume, const Topology& topology,
+                                                 const pb::AttachmentStatus* live_status,
+                                                 uint64_t unix_milliseconds) {
+  while (true) {
+    const VolumeHealth health = AssessQueriedVolume(volume, topology, live_status);
+    const ReplicaId replica_id = FindRetiredReplica(volume, health, topology);
+    if (replica_id == 0) return DeleteExpendableReplicas(volume, health, topology);
+    RemoveStaleReplica(volume, replica_id, unix_milliseconds);
+  }
 }
 
 }  // namespace sidewinder

@@ -9,7 +9,7 @@ namespace sidewinder {
 // The next step for one volume.
 struct RepairStep {
   enum class Kind {
-    kRemoveRetired,   // A replacement is in sync.
+    kRemoveRetired,   // Superseded replicas leave the layout, and expendable ones are deleted.
     kRemoveStale,     // The layout is full, and `replica` makes room for a replacement.
     kUpdateLocation,  // `replica` has a new address or disk index.
     kReplace,         // Create `replica` on its server first.
@@ -37,7 +37,11 @@ class RepairPlanner {
 
  private:
   void ObserveStuckReplicas(const FleetSnapshot& fleet, MonotonicTime current_time);
+  // Both return null if there is no reason. The second also covers a replica that still works.
+  const char* FindRebuildReason(const ReplicaAssessment& replica) const;
   const char* FindReplacementReason(const ReplicaAssessment& replica, const Topology& topology) const;
+  std::optional<RepairStep> PlanStaleRemoval(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                                             bool is_rebuild) const;
   std::optional<RepairStep> PlanReplacement(const pb::VolumeRecord& volume, const VolumeHealth& health,
                                             Topology& topology);
   std::optional<RepairStep> PlanAttachment(const pb::VolumeRecord& volume, const VolumeHealth& health,
@@ -52,8 +56,13 @@ class RepairPlanner {
 
 // Applies `step` to the current record; afterwards send the owner its assignment. Fails with Aborted if the
 // layout or the assignment has changed since the planning, so two leaders can waste work but never conflict.
-// Store the returned tombstones in the same transaction.
-absl::StatusOr<std::vector<pb::Tombstone>> ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step,
-                                                           uint64_t unix_milliseconds);
+// For kRemoveRetired it checks only that; RemoveRetiredReplicas makes the change.
+absl::Status ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step, uint64_t unix_milliseconds);
+
+// Takes superseded replicas out of the layout, and deletes expendable ones. `live_status` is as for
+// AssessQueriedVolume. Store the returned tombstones in the same transaction.
+std::vector<pb::Tombstone> RemoveRetiredReplicas(pb::VolumeRecord& volume, const Topology& topology,
+                                                 const pb::AttachmentStatus* live_status,
+                                                 uint64_t unix_milliseconds);
 
 }  // namespace sidewinder

@@ -1,27 +1,33 @@
 #include "policy/replica_loss.h"
 
 #include "policy/layout_changes.h"
+#include "policy/redundancy.h"
 #include "policy/server_record.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
 
-bool IsServingOwner(const pb::VolumeRecord& volume, const pb::AttachmentStatus& status) {
-  using Status = pb::AttachmentStatus;
-  return status.generation() == volume.generation() && status.state() != Status::OPENING &&
-         status.state() != Status::STOPPED && status.state() != Status::STANDBY;
-}
-
 LossRisk AssessReplicaLoss(const pb::VolumeRecord& volume, const VolumeHealth& health,
-                           ReplicaId lost_replica_id, bool owner_is_serving) {
-  if (!IsInSync(volume.membership(), lost_replica_id) ||
-      ContainsId(volume.layout().lost_replica_ids(), lost_replica_id))
-    return LossRisk::kNone;
-  const auto is_survivor = [&](const ReplicaAssessment& replica) {
-    return replica.IsInSync() && replica.location->replica_id() != lost_replica_id;
+                           const Topology& topology, const IdList& replica_ids) {
+  const auto is_accepted = [&](ReplicaId replica_id) {
+    return ContainsId(volume.layout().lost_replica_ids(), replica_id);
   };
-  if (std::ranges::none_of(health.replicas, is_survivor)) return LossRisk::kLost;
-  return volume.clean() || owner_is_serving ? LossRisk::kNone : LossRisk::kUncertain;
+  if (std::ranges::all_of(replica_ids, is_accepted)) return LossRisk::kNone;
+  const bool loses_member = std::ranges::any_of(replica_ids, [&](ReplicaId replica_id) {
+    return IsInSync(volume.membership(), replica_id) && !is_accepted(replica_id);
+  });
+  bool has_survivor = false;
+  bool has_reliable_survivor = false;
+  for (const ReplicaAssessment& replica : health.replicas) {
+    if (ContainsId(replica_ids, replica.location->replica_id())) continue;
+    has_survivor |= replica.IsInSync();
+    has_reliable_survivor |= IsReplicaReliable(replica, topology);
+  }
+  if (!has_survivor) return LossRisk::kLost;
+  if (loses_member && !health.is_in_sync_set_known) return LossRisk::kUncertain;
+  // A sector that no in-sync replica can read may be intact on a stale one.
+  const bool may_differ = loses_member ? HasMismatch(volume) : health.has_damage;
+  return has_reliable_survivor && !may_differ ? LossRisk::kNone : LossRisk::kUnreliable;
 }
 
 bool AcceptReplicaLoss(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds) {

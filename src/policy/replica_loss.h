@@ -10,17 +10,15 @@
 namespace sidewinder {
 
 enum class LossRisk {
-  kNone,       // Another replica is known to be in sync, or the loss was accepted earlier.
-  kUncertain,  // The last owner cannot be asked, so it may have ejected the other replicas.
-  kLost,       // No other replica is in sync.
+  kNone,        // A reliable replica is known to be in sync, or the loss was accepted earlier.
+  kUncertain,   // The last owner cannot be asked, so it may have ejected the other replicas.
+  kUnreliable,  // Every other in-sync replica is unavailable or damaged, or differs from a lost one.
+  kLost,        // No other replica is in sync.
 };
 
-// True if the owner's `status` is that of a mirror which has committed a record in the last generation.
-bool IsServingOwner(const pb::VolumeRecord& volume, const pb::AttachmentStatus& status);
-
-// `health` must include the owner's live status if `owner_is_serving`.
+// The risk of losing all of `replica_ids`. `health` must come from AssessQueriedVolume.
 LossRisk AssessReplicaLoss(const pb::VolumeRecord& volume, const VolumeHealth& health,
-                           ReplicaId lost_replica_id, bool owner_is_serving);
+                           const Topology& topology, const IdList& replica_ids);
 
 // Accepts LossRisk::kUncertain: lets an attach proceed without fencing `replica_id`. Returns false, and
 // changes nothing, if the stored set has no other replica that is not lost: the volume is then intact if that

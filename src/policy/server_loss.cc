@@ -16,31 +16,39 @@ void UncertainReplica::AcceptLoss(pb::VolumeRecord& current, uint64_t unix_milli
 void ServerLoss::AddVolume(const SharedVolume& volume, const pb::AttachmentStatus* owner_status) {
   const std::string& name = volume->layout().name();
   const bool is_verified = topology_.IsVerified(*volume);
-  if (!HasReplicaOn(*volume, server_)) {
+  if (!HasStoredReplicaOn(*volume, server_)) {
     // An unverified volume may have a replica there that etcd does not know.
     if (!is_verified && !is_up_) report_.add_uncertain_volumes(name);
     return;
   }
-  const VolumeHealth health = AssessVolume(*volume, topology_, owner_status);
-  const bool owner_is_serving = owner_status != nullptr && IsServingOwner(*volume, *owner_status);
+  const VolumeHealth health = AssessQueriedVolume(*volume, topology_, owner_status);
+  IdList replica_ids;
+  std::vector<DiskId> failed_disk_ids;
   for (const ReplicaAssessment& replica : health.replicas) {
     const bool is_intact = replica.condition == ReplicaCondition::kAvailable ||
                            replica.condition == ReplicaCondition::kUnreachable;
     if (replica.location->server() != server_ || (is_up_ && is_intact)) continue;
-    report_.set_volume_count(report_.volume_count() + 1);
-    const ReplicaId replica_id = replica.location->replica_id();
-    const LossRisk risk = AssessReplicaLoss(*volume, health, replica_id, owner_is_serving);
-    if (risk == LossRisk::kLost) {
-      report_.add_lost_volumes(name);
-      continue;
-    }
-    if (risk == LossRisk::kUncertain || !is_verified) {
-      report_.add_uncertain_volumes(name);
-      uncertain_replicas_.push_back({volume, replica_id});
-    }
+    replica_ids.Add(replica.location->replica_id());
     if (replica.condition == ReplicaCondition::kDiskFailed)
-      failed_disk_ids_.push_back(replica.location->disk_id());
+      failed_disk_ids.push_back(replica.location->disk_id());
   }
+  for (const pb::ReplicaLocation& replica : volume->removed_stale_replicas()) {
+    if (replica.server() == server_ && !is_up_) replica_ids.Add(replica.replica_id());
+  }
+  if (replica_ids.empty()) return;
+  report_.set_volume_count(report_.volume_count() + 1);
+  const LossRisk risk = AssessReplicaLoss(*volume, health, topology_, replica_ids);
+  if (risk == LossRisk::kLost) return report_.add_lost_volumes(name);
+  if (risk == LossRisk::kUncertain || !is_verified) {
+    report_.add_uncertain_volumes(name);
+    for (const ReplicaId replica_id : replica_ids) {
+      if (!is_verified || IsInSync(volume->membership(), replica_id))
+        uncertain_replicas_.push_back({volume, replica_id});
+    }
+  } else if (risk == LossRisk::kUnreliable) {
+    report_.add_lost_volumes(name);
+  }
+  std::ranges::copy(failed_disk_ids, std::back_inserter(failed_disk_ids_));
 }
 
 absl::Status ServerLoss::CheckApplicable() const {

@@ -31,8 +31,8 @@ pb::DiskReport SummarizeDisk(const pb::DiskReport& disk, const pb::ServerReport&
     summary.set_lacks_checksum_space(disk.lacks_checksum_space());
     summary.set_remapped_block_count(disk.remapped_block_count());
     summary.set_spare_block_count(disk.spare_block_count());
-  } else if (const pb::DiskReport* previous = FindDiskByIndex(previous_report, disk.index())) {
-    if (FindDiskById(report, previous->disk_id()) == nullptr) summary = *previous;
+  } else if (const pb::DiskReport* previous = FindLastMountedDisk(disk, report, previous_report)) {
+    summary = *previous;
   }
   summary.set_index(disk.index());
   summary.set_path(disk.path());
@@ -131,6 +131,21 @@ const pb::DiskReport* FindDiskById(const pb::ServerReport& report, DiskId disk_i
 const pb::DiskReport* FindDiskByIndex(const pb::ServerReport& report, uint32_t disk_index) {
   const auto disk = std::ranges::find(report.disks(), disk_index, &pb::DiskReport::index);
   return disk == report.disks().end() ? nullptr : &*disk;
+}
+
+const pb::DiskReport* FindLastMountedDisk(const pb::DiskReport& disk, const pb::ServerReport& report,
+                                          const pb::ServerReport& stored_report) {
+  const pb::DiskReport* same_index_disk = nullptr;
+  for (const pb::DiskReport& stored : stored_report.disks()) {
+    if (FindDiskById(report, stored.disk_id()) != nullptr) continue;
+    if (stored.path() == disk.path() && (!disk.path().empty() || stored.index() == disk.index()))
+      return &stored;
+    const bool is_at_other_index = std::ranges::any_of(report.disks(), [&](const pb::DiskReport& other) {
+      return other.disk_id() == 0 && other.path() == stored.path();
+    });
+    if (stored.index() == disk.index() && !is_at_other_index) same_index_disk = &stored;
+  }
+  return same_index_disk;
 }
 
 bool IsDiskDraining(const pb::ServerRecord& server, DiskId disk_id) {

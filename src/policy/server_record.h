@@ -23,6 +23,11 @@ google::protobuf::Map<VolumeId, uint64_t> FindUnconfirmedGenerations(
 const pb::DiskReport* FindDiskById(const pb::ServerReport& report, DiskId disk_id);
 const pb::DiskReport* FindDiskByIndex(const pb::ServerReport& report, uint32_t disk_index);
 
+// Returns the entry of `stored_report` that `disk`, an unmounted disk of `report`, had when it was last
+// mounted, or null. The path identifies it, since removing another disk changes its index.
+const pb::DiskReport* FindLastMountedDisk(const pb::DiskReport& disk, const pb::ServerReport& report,
+                                          const pb::ServerReport& stored_report);
+
 bool IsDiskDraining(const pb::ServerRecord& server, DiskId disk_id);
 const std::string& GetFailureDomain(const pb::ServerRecord& server);
 

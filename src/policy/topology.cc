@@ -92,6 +92,13 @@ bool Topology::IsReplicaReadOnly(const pb::VolumeRecord& volume, const pb::Repli
          !IsFlaggedAsRolledBack(volume, disk, replica.replica_id());
 }
 
+bool Topology::CanReclaimReplica(const pb::ReplicaLocation& replica) const {
+  const pb::ServerRecord* server = FindServer(replica.server());
+  if (server == nullptr) return true;
+  const pb::DiskReport* disk = FindDiskById(server->report(), replica.disk_id());
+  return IsServerUp(replica.server()) && (disk == nullptr || disk->state() == pb::DiskReport::UP);
+}
+
 bool IsRestoreInProgress(const FleetSnapshot& fleet) {
   const pb::ClusterRecord& cluster = fleet.topology.cluster;
   return cluster.searched_restore_id() != cluster.restore_id() ||

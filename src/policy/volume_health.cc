@@ -62,6 +62,17 @@ bool IsCompletingRequests(const Attachment* status) {
   return status != nullptr && status->activity().p99_latency_microseconds() > 0;
 }
 
+// A stored status is of the last generation, since each grant clears it.
+bool IsInSyncSetKnown(const pb::VolumeRecord& volume, const Topology& topology,
+                      const Attachment* live_status) {
+  if (!topology.IsVerified(volume)) return false;
+  if (IsUnwrittenSinceDetach(volume)) return true;
+  const Attachment* status = SelectStatus(volume, live_status);
+  if (status == nullptr || status->state() == Attachment::OPENING) return false;
+  return live_status != nullptr ? status->generation() == volume.generation()
+                                : topology.IsHostUp(volume.owner_host());
+}
+
 Volume::State DeriveState(const VolumeHealth& health, const Attachment* status) {
   const auto& replicas = health.replicas;
   const auto in_sync_count = std::ranges::count_if(replicas, &ReplicaAssessment::IsInSync);
@@ -147,6 +158,15 @@ void DescribeHosts(const pb::VolumeRecord& volume, const Topology& topology, Vol
 
 }  // namespace
 
+int VolumeHealth::CountServers(absl::FunctionRef<bool(const ReplicaAssessment&)> matches) const {
+  absl::InlinedVector<std::string_view, kMaxReplicaCount> servers;
+  for (const ReplicaAssessment& replica : replicas) {
+    if (matches(replica) && std::ranges::count(servers, replica.location->server()) == 0)
+      servers.push_back(replica.location->server());
+  }
+  return static_cast<int>(servers.size());
+}
+
 VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topology,
                           const Attachment* live_status) {
   const Attachment* status = SelectStatus(volume, live_status);
@@ -156,8 +176,19 @@ VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topolo
     health.replicas.back().is_disconnected =
         status != nullptr && status == live_status && !health.replicas.back().report->is_connected();
   }
+  health.is_in_sync_set_known = IsInSyncSetKnown(volume, topology, live_status);
+  health.has_damage =
+      volume.unreadable().total_bytes() > 0 || volume.last_scrub().mismatch_bytes() > 0 ||
+      (status != nullptr && (status->unreadable().total_bytes() > 0 || status->has_disputed()));
   if (topology.IsVerified(volume) || live_status != nullptr) health.state = DeriveState(health, status);
   if (IsGuestHostDown(volume, topology, live_status)) health.state = Volume::STALLED;
+  return health;
+}
+
+VolumeHealth AssessQueriedVolume(const pb::VolumeRecord& volume, const Topology& topology,
+                                 const Attachment* live_status) {
+  VolumeHealth health = AssessVolume(volume, topology, live_status);
+  if (live_status == nullptr && !IsUnwrittenSinceDetach(volume)) health.is_in_sync_set_known = false;
   return health;
 }
 

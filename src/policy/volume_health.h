@@ -1,6 +1,7 @@
 #pragma once
 
 #include "absl/container/inlined_vector.h"
+#include "absl/functional/function_ref.h"
 #include "policy/topology.h"
 #include "proto/admin.pb.h"
 
@@ -28,8 +29,13 @@ struct ReplicaAssessment {
 struct VolumeHealth {
   bool HasSource() const { return std::ranges::any_of(replicas, &ReplicaAssessment::IsSource); }
   bool HasReadableReplica() const { return std::ranges::any_of(replicas, &ReplicaAssessment::IsReadable); }
+  // Returns the number of servers with a replica that `matches`.
+  int CountServers(absl::FunctionRef<bool(const ReplicaAssessment&)> matches) const;
 
   pb::admin::Volume::State state = pb::admin::Volume::STALLED;
+  // False if an owner may have ejected a replica that counts as in sync here.
+  bool is_in_sync_set_known = false;
+  bool has_damage = false;  // Some sector is unreadable on every in-sync replica, or differs between them.
   absl::InlinedVector<ReplicaAssessment, kMaxReplicaCount> replicas;
 };
 
@@ -37,6 +43,11 @@ struct VolumeHealth {
 // `live_status` is the owner's answer just now, or null to use its last stored report.
 VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topology,
                           const pb::AttachmentStatus* live_status = nullptr);
+
+// The same for a decision that can cost data. A null `live_status` means that the owner was asked and has not
+// answered, so its stored report proves nothing.
+VolumeHealth AssessQueriedVolume(const pb::VolumeRecord& volume, const Topology& topology,
+                                 const pb::AttachmentStatus* live_status);
 
 // Returns `volume` with the replicas that its owner has added or rejoined since it was read. `live_status`
 // must have been read after it. A whole move can lie in between, and would show as the loss of the old

@@ -40,6 +40,8 @@ pb::VolumeRecord MakeVolumeRecord(const pb::VolumeLayout& layout, uint64_t unix_
   return volume;
 }
 
+bool IsUnwrittenSinceDetach(const pb::VolumeRecord& volume) { return volume.clean(); }
+
 const pb::ReplicaLocation* FindReplica(const pb::VolumeRecord& volume, ReplicaId replica_id) {
   for (const auto& replica : volume.layout().replicas()) {
     if (replica.replica_id() == replica_id) return &replica;
@@ -70,6 +72,10 @@ bool HasRetiringReplica(const pb::VolumeRecord& volume) {
 
 bool HasReplicaOn(const pb::VolumeRecord& volume, const std::string& server) {
   return std::ranges::count(volume.layout().replicas(), server, &pb::ReplicaLocation::server) > 0;
+}
+
+bool HasStoredReplicaOn(const pb::VolumeRecord& volume, const std::string& server) {
+  return std::ranges::count(ListStoredReplicas(volume), server, &pb::ReplicaLocation::server) > 0;
 }
 
 bool ApplyReplicaAudit(pb::VolumeRecord& volume, ReplicaId replica_id, const pb::StoredReplica* stored) {

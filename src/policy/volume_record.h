@@ -29,15 +29,19 @@ absl::Status ValidateVolumeSize(uint64_t size_bytes);
 // Returns a detached, clean volume. Requires that the replicas of `layout` exist and have equal content.
 pb::VolumeRecord MakeVolumeRecord(const pb::VolumeLayout& layout, uint64_t unix_milliseconds);
 
+// True if no guest can have written since a clean detach, so every replica of the stored set has all data.
+bool IsUnwrittenSinceDetach(const pb::VolumeRecord& volume);
+
 // Returns null if the layout does not name `replica_id`.
 const pb::ReplicaLocation* FindReplica(const pb::VolumeRecord& volume, ReplicaId replica_id);
 
-// Replicas that are not retiring.
+// The replicas of the layout that are not retiring.
 std::vector<const pb::ReplicaLocation*> ListKeptReplicas(const pb::VolumeRecord& volume);
 // The replicas of the layout, and those that have left it and whose data is kept.
 std::vector<const pb::ReplicaLocation*> ListStoredReplicas(const pb::VolumeRecord& volume);
 bool HasRetiringReplica(const pb::VolumeRecord& volume);
 bool HasReplicaOn(const pb::VolumeRecord& volume, const std::string& server);
+bool HasStoredReplicaOn(const pb::VolumeRecord& volume, const std::string& server);
 
 // Records whether the replica is missing (`stored` is null), or lacks writes of a volume that is detached.
 // Returns whether the record has changed. `stored` must have been listed after `volume` got its membership.

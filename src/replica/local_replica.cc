@@ -193,8 +193,7 @@ absl::Status LocalReplica::CheckUpdateCapacity() const {
       "{} metadata updates of replica_id={:016x} are waiting for the disk", metadata_update_count_, id_));
 }
 
-void LocalReplica::SetLabel(VolumeId volume_id, const std::string& label, StatusCallback callback) {
-  metadata_.set_volume_id(volume_id);
+void LocalReplica::SetLabel(const std::string& label, StatusCallback callback) {
   if (!durable_label_) durable_label_ = metadata_.label();
   metadata_.set_label(MergeReplicaLabels(metadata_.label(), label));
   label_size_bytes_ = GetLabelledSize(metadata_.label());
@@ -231,6 +230,13 @@ void LocalReplica::StoreRecord(const pb::StoreRecordRequest& request, StatusCall
   is_checked_ = true;
   if (request.has_record() &&
       (!metadata_.has_record() || GetVersion(request.record()) > GetVersion(metadata_.record()))) {
+    if (const pb::MembershipRecord& previous = metadata_.record();
+        IsInSync(previous, id_) && !IsInSync(request.record(), id_)) {
+      pb::RecordVersion& version = *metadata_.mutable_last_in_sync_version();
+      version.set_generation(previous.generation());
+      version.set_incarnation(previous.incarnation());
+      version.set_proposal_number(previous.proposal_number());
+    }
     *metadata_.mutable_record() = request.record();
   }
   if (request.rolled_back()) metadata_.set_rolled_back(true);

@@ -76,7 +76,7 @@ class LocalReplica {
 
   // Fails with Unavailable while too many updates wait for the disk.
   absl::Status CheckUpdateCapacity() const;
-  void SetLabel(VolumeId volume_id, const std::string& label, StatusCallback callback);
+  void SetLabel(const std::string& label, StatusCallback callback);
   void SetCopySource(ReplicaId source_id, StatusCallback callback);
   void StoreRecord(const pb::StoreRecordRequest& request, StatusCallback callback);
   void ClearIntent(const pb::ClearIntentRequest& request, StatusCallback callback);

@@ -18,6 +18,13 @@ absl::Status ValidateRequest(const pb::ReplicaRequest& request) {
                                                 request.label().size(), LocalReplica::kMaxLabelSize));
 }
 
+// A layout can come from a host after a restore of etcd, and so can name the replica of another volume.
+absl::Status CheckVolumeId(const LocalReplica& replica, const pb::ReplicaRequest& request) {
+  if (replica.metadata().volume_id() == request.volume_id()) return absl::OkStatus();
+  return absl::NotFoundError(fmt::format("replica_id={:016x} does not belong to volume_id={:016x}",
+                                         request.replica_id(), request.volume_id()));
+}
+
 }  // namespace
 
 absl::Status ReplicaTable::LoadReplicas() {
@@ -54,12 +61,17 @@ void ReplicaTable::SetReplicaLabel(const pb::ReplicaRequest& request, StatusCall
   const absl::StatusOr<LocalReplica*> replica = FindReplica(request.replica_id());
   absl::Status status = ValidateRequest(request);
   status.Update(replica.ok() ? (*replica)->CheckUpdateCapacity() : replica.status());
+  if (status.ok()) status = CheckVolumeId(**replica, request);
   if (!status.ok()) return callback(std::move(status));
-  (*replica)->SetLabel(request.volume_id(), request.label(), std::move(callback));
+  (*replica)->SetLabel(request.label(), std::move(callback));
 }
 
 void ReplicaTable::DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback) {
   const ReplicaId replica_id = request.replica_id();
+  if (const auto replica = FindReplica(replica_id); replica.ok() && request.volume_id() != 0) {
+    if (absl::Status status = CheckVolumeId(**replica, request); !status.ok())
+      return callback(std::move(status));
+  }
   // A delayed request can outlive a restore of etcd that brings the replica back. The record of a deleted
   // volume is empty.
   if (const auto replica = FindReplica(replica_id); replica.ok() && request.membership().ByteSizeLong() > 0) {
@@ -98,7 +110,8 @@ void ReplicaTable::FinishCommand(ReplicaId replica_id, absl::Status status) {
 
 void ReplicaTable::StartCreate(const pb::ReplicaRequest& request) {
   const ReplicaId replica_id = request.replica_id();
-  if (replicas_.contains(replica_id)) return FinishCommand(replica_id, absl::OkStatus());
+  if (replicas_.contains(replica_id))
+    return FinishCommand(replica_id, CheckVolumeId(*replicas_.at(replica_id), request));
   pb::ReplicaMetadata metadata;
   metadata.set_volume_id(request.volume_id());
   metadata.set_label(request.label());

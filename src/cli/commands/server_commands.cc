@@ -14,6 +14,8 @@ namespace admin = pb::admin;
 using admin::Server;
 using enum ValueType;
 
+constexpr char kRestoreInProgressText[] = "etcd was restored, and may not know every replica yet";
+
 std::string FormatServerTable(const Arguments& arguments, const admin::ListServersReply& reply) {
   std::vector<TableRow> rows = {{"NAME", "STATE", "DOMAIN", "DISKS", "REPLICAS", "ALLOCATED", "PROVISIONED",
                                  "CAPACITY", "BANDWIDTH", "GUEST", "RESYNC", "VERSION"}};
@@ -106,13 +108,17 @@ absl::Status DeleteOrphans(const Arguments& arguments, AdminClient& client) {
 
 absl::StatusOr<Progress> GetDrainProgress(const Server& server, const admin::DrainServerRequest& request) {
   uint32_t replica_count = server.replica_count();
+  bool is_draining = server.draining();
   for (const admin::Disk& disk : server.disks()) {
-    if (request.has_disk() && disk.report().index() == request.disk()) replica_count = disk.replica_count();
+    if (!request.has_disk() || disk.report().index() != request.disk()) continue;
+    replica_count = disk.replica_count();
+    is_draining = disk.draining();
   }
-  if (replica_count > 0 && !server.draining() &&
-      std::ranges::none_of(server.disks(), &admin::Disk::draining)) {
-    return absl::AbortedError(fmt::format("the drain of {} was cancelled", server.name()));
+  if (!is_draining) {
+    return absl::AbortedError(fmt::format("the drain of {} was cancelled{}", server.name(),
+                                          request.has_disk() ? ", or its disks have changed" : ""));
   }
+  if (server.may_have_unknown_replicas()) return Progress{false, replica_count, kRestoreInProgressText};
   return Progress{replica_count == 0, replica_count, fmt::format("{} replicas remaining", replica_count)};
 }
 
@@ -143,6 +149,7 @@ absl::Status CheckOkToStop(const Arguments& arguments, AdminClient& client) {
     SW_RETURN_IF_ERROR(WaitForCompletion(arguments, [&]() -> absl::StatusOr<Progress> {
       SW_ASSIGN_OR_RETURN(reply, client.Call(&AdminStub::CheckOkToStop, request));
       const uint64_t volume_count = reply.blocking_volumes_size();
+      if (reply.is_restore_in_progress()) return Progress{false, volume_count, kRestoreInProgressText};
       return Progress{reply.ok(), volume_count, fmt::format("{} blocking volumes", volume_count)};
     }));
   }
@@ -150,6 +157,15 @@ absl::Status CheckOkToStop(const Arguments& arguments, AdminClient& client) {
   if (reply.ok()) return PrintMessage(arguments, reply, fmt::format("It is safe to stop {}.", servers));
   SW_RETURN_IF_ERROR(
       PrintMessage(arguments, reply, fmt::format("{}", fmt::join(reply.blocking_volumes(), "\n"))));
+  if (reply.is_restore_in_progress())
+    return absl::FailedPreconditionError(
+        fmt::format("{}; pass --wait to wait for that", kRestoreInProgressText));
+  if (reply.unconfirmed_volume_count() > 0) {
+    return absl::FailedPreconditionError(fmt::format(
+        "stopping {} might leave {} volumes without an in-sync replica; no host confirms the replicas "
+        "of {} of them, so start their hosts or attach them elsewhere",
+        servers, reply.blocking_volumes_size(), reply.unconfirmed_volume_count()));
+  }
   return absl::FailedPreconditionError(fmt::format(
       "stopping {} would leave {} volumes without an in-sync replica; pass --wait to wait for resync",
       servers, reply.blocking_volumes_size()));
@@ -163,8 +179,10 @@ absl::Status DeclareServerLost(const Arguments& arguments, AdminClient& client) 
   SW_ASSIGN_OR_RETURN(const auto reply, client.Call(&AdminStub::DeclareServerLost, request));
   std::string text = fmt::format("{} holds replicas of {} volumes.", request.server(), reply.volume_count());
   if (!reply.lost_volumes().empty()) {
-    text += fmt::format("\nThese have no other in-sync replica; see `sidewinder volume salvage`:\n  {}",
-                        fmt::join(reply.lost_volumes(), "\n  "));
+    text += fmt::format(
+        "\nThese have no other in-sync replica that is available and intact; see `sidewinder volume "
+        "salvage`:\n  {}",
+        fmt::join(reply.lost_volumes(), "\n  "));
   }
   if (!reply.uncertain_volumes().empty()) {
     text += fmt::format(

@@ -8,7 +8,6 @@
 #include "controller/operations/volume_operations.h"
 #include "policy/cluster_health.h"
 #include "policy/maintenance.h"
-#include "policy/server_record.h"
 
 namespace sidewinder {
 namespace {
@@ -103,12 +102,7 @@ void LeaderLoop::StartReclamation(const Topology& topology) {
   std::map<DiskId, std::vector<pb::Tombstone>> tombstones_by_disk;
   for (const auto& [key, tombstone] : context_.cache.ReadIndex(std::mem_fn(&FleetIndex::tombstones))) {
     const pb::ReplicaLocation& replica = tombstone->replica();
-    if (const pb::ServerRecord* server = topology.FindServer(replica.server())) {
-      const pb::DiskReport* disk = FindDiskById(server->report(), replica.disk_id());
-      if (!topology.IsServerUp(replica.server()) || (disk != nullptr && disk->state() != pb::DiskReport::UP))
-        continue;
-    }
-    tombstones_by_disk[replica.disk_id()].push_back(*tombstone);
+    if (topology.CanReclaimReplica(replica)) tombstones_by_disk[replica.disk_id()].push_back(*tombstone);
   }
   for (auto& [disk_id, tombstones] : tombstones_by_disk) {
     SubmitJob(jobs_, fmt::format("reclaim space on disk {:016x}", disk_id),

@@ -105,9 +105,9 @@ absl::Status ReclaimReplicas(const ControllerContext& context, const std::vector
     const TombstoneAction action = DecideTombstone(tombstone, volume.get(), context.cache.GetRestoreId());
     if (action == TombstoneAction::kWait) continue;
     if (action == TombstoneAction::kDeleteReplica) {
-      const absl::Status status = context.nodes.DeleteReplica(
-          tombstone.replica(), volume ? volume->membership() : pb::MembershipRecord());
-      // NotFound means that the server or the disk was removed.
+      const absl::Status status =
+          context.nodes.DeleteReplica(tombstone, volume ? volume->membership() : pb::MembershipRecord());
+      // NotFound means that the server or the disk was removed, or that the replica is of another volume.
       if (!absl::IsNotFound(status)) SW_RETURN_IF_ERROR(status);
     }
     SW_RETURN_IF_ERROR(context.store.ApplyOperations({MakeDeleteOperation(MakeTombstoneKey(tombstone))}));

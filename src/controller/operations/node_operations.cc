@@ -9,8 +9,8 @@
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
 #include "policy/cluster_health.h"
-#include "policy/maintenance.h"
 #include "policy/rebalance.h"
+#include "policy/redundancy.h"
 #include "policy/server_loss.h"
 #include "policy/server_record.h"
 #include "protocol/messages.h"
@@ -42,6 +42,40 @@ absl::Status CommitReplicaLoss(const ControllerContext& context, const Uncertain
 bool AreVolumesVerified(const FleetSnapshot& fleet) {
   return std::ranges::all_of(fleet.volumes,
                              [&](const SharedVolume& volume) { return fleet.topology.IsVerified(*volume); });
+}
+
+absl::Status CheckNodeUnused(FleetSnapshot fleet, const Identity& node) {
+  const std::string role = GetRoleName(node.role);
+  const pb::ServerRecord* server =
+      node.role == Role::kServer ? fleet.topology.FindServer(node.name) : nullptr;
+  if (server == nullptr && (node.role == Role::kServer || !fleet.topology.hosts.contains(node.name)))
+    return MakeNotFoundError(role, node.name);
+  CountNeededReplicas(fleet);
+  const int64_t volume_count = server != nullptr
+                                   ? fleet.topology.GetServerProvisioning(node.name).replica_count
+                                   : fleet.topology.GetHostVolumeCount(node.name);
+  if (volume_count > 0) {
+    return absl::FailedPreconditionError(fmt::format("{} {} holds {} volumes; {} first", role, node.name,
+                                                     volume_count,
+                                                     server != nullptr ? "drain it" : "detach them"));
+  }
+  if (server != nullptr && fleet.topology.IsLossCurrent(*server)) return absl::OkStatus();
+  if (IsRestoreInProgress(fleet)) {
+    return absl::FailedPreconditionError(
+        fmt::format("etcd was restored, and {} {} may hold unknown {}", role, node.name,
+                    server != nullptr ? "replicas; start it or declare it lost"
+                                      : "volumes; wait until the recovery has ended"));
+  }
+  for (const SharedVolume& volume : fleet.volumes) {
+    if (server != nullptr &&
+        std::ranges::count(volume->removed_lost_replicas(), node.name, &pb::ReplicaLocation::server) > 0) {
+      return absl::FailedPreconditionError(
+          fmt::format("server {} keeps a lost replica of volume {}; copy it with `volume salvage "
+                      "--from-lost-replica` if you need it, and declare the server lost",
+                      node.name, volume->layout().name()));
+    }
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -81,34 +115,38 @@ absl::StatusOr<admin::CheckOkToStopReply> CheckOkToStop(const ControllerContext&
   for (const std::string& server : servers) {
     if (fleet.topology.FindServer(server) == nullptr) return MakeNotFoundError("server", server);
   }
+  admin::CheckOkToStopReply reply;
+  reply.set_is_restore_in_progress(IsRestoreInProgress(fleet));
   std::erase_if(fleet.volumes, [&](const SharedVolume& volume) {
     return std::ranges::none_of(servers,
                                 [&](const std::string& server) { return HasReplicaOn(*volume, server); });
   });
   const FleetView view(context);
   view.ProbeServers(fleet.topology);
-  admin::CheckOkToStopReply reply;
   for (const auto& [volume, status] : view.QueryOwners(fleet.volumes, fleet.topology)) {
-    if (DependsOnServers(AssessVolume(*volume, fleet.topology, status.get()), fleet.topology, servers)) {
-      reply.add_blocking_volumes(volume->layout().name());
-    }
+    const VolumeHealth health = AssessQueriedVolume(*volume, fleet.topology, status.get());
+    if (!DependsOnServers(*volume, health, fleet.topology, servers)) continue;
+    reply.add_blocking_volumes(volume->layout().name());
+    reply.set_unconfirmed_volume_count(reply.unconfirmed_volume_count() + !health.is_in_sync_set_known);
   }
-  reply.set_ok(reply.blocking_volumes().empty());
+  reply.set_ok(reply.blocking_volumes().empty() && !reply.is_restore_in_progress());
   return reply;
 }
 
 absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
     const ControllerContext& context, const admin::DeclareServerLostRequest& request) {
+  const FleetView view(context);
+  SW_ASSIGN_OR_RETURN(const bool is_down, view.ConfirmNodeDown({request.server(), Role::kServer}));
   SW_ASSIGN_OR_RETURN(FleetSnapshot fleet, TakeCurrentSnapshot(context));
   // A restore of etcd can lose the registration of a server that unverified volumes wait for.
   if (fleet.topology.FindServer(request.server()) == nullptr && AreVolumesVerified(fleet))
     return MakeNotFoundError("server", request.server());
   SW_RETURN_IF_ERROR(ValidateName("server", request.server()));
-  const FleetView view(context);
   view.ProbeServers(fleet.topology);
+  if (!is_down) fleet.topology.server_presence_counts[request.server()] = 1;
   ServerLoss loss(fleet.topology, request.server());
   std::erase_if(fleet.volumes, [&](const SharedVolume& volume) {
-    if (HasReplicaOn(*volume, request.server())) return false;
+    if (HasStoredReplicaOn(*volume, request.server())) return false;
     loss.AddVolume(volume, nullptr);
     return true;
   });
@@ -144,26 +182,15 @@ absl::Status RemoveNode(const ControllerContext& context, const Identity& node) 
   const std::string role = GetRoleName(node.role);
   const bool is_server = node.role == Role::kServer;
   SW_RETURN_IF_ERROR(ValidateName(role, node.name));
-  SW_ASSIGN_OR_RETURN(const FleetSnapshot fleet, TakeCurrentSnapshot(context));
-  const int64_t volume_count = is_server ? fleet.topology.GetServerProvisioning(node.name).replica_count
-                                         : fleet.topology.GetHostVolumeCount(node.name);
-  if (volume_count > 0) {
-    return absl::FailedPreconditionError(fmt::format("{} {} holds {} volumes; {} first", role, node.name,
-                                                     volume_count, is_server ? "drain it" : "detach them"));
-  }
-  const pb::ServerRecord* server = is_server ? fleet.topology.FindServer(node.name) : nullptr;
-  if (server != nullptr && !fleet.topology.IsLossCurrent(*server) && !AreVolumesVerified(fleet)) {
-    return absl::FailedPreconditionError(
-        fmt::format("etcd was restored, and server {} may hold unknown replicas; start it or declare it lost",
-                    node.name));
-  }
-  if (is_server ? context.nodes.GetServerReport(node.name).ok()
-                : context.nodes.GetHostStatus(node.name, {}).ok()) {
+  SW_ASSIGN_OR_RETURN(FleetSnapshot fleet, TakeCurrentSnapshot(context));
+  SW_RETURN_IF_ERROR(CheckNodeUnused(fleet, node));
+  SW_ASSIGN_OR_RETURN(const bool is_down, FleetView(context).ConfirmNodeDown(node));
+  if (!is_down)
     return absl::FailedPreconditionError(fmt::format("{} {} is up; stop it first", role, node.name));
-  }
-  if (server != nullptr || (!is_server && fleet.topology.hosts.contains(node.name))) {
-    SW_RETURN_IF_ERROR(RevokeNode(context, node));
-  }
+  SW_ASSIGN_OR_RETURN(fleet, TakeCurrentSnapshot(context));
+  SW_RETURN_IF_ERROR(
+      CheckNodeUnused(fleet, node));  // It may have been given a volume while it counted as up.
+  SW_RETURN_IF_ERROR(RevokeNode(context, node));
   const auto erase_record = [&](Transaction& transaction) {
     if (transaction.value.record_case() == pb::StoredValue::RECORD_NOT_SET)
       return MakeNotFoundError(role, node.name);

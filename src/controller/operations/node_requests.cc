@@ -18,8 +18,8 @@ namespace {
 // heartbeat usually writes its disks' marks to etcd; a host's usually writes nothing.
 constexpr int kHostHeartbeatsPerSecond = 1000;
 constexpr int kServerHeartbeatsPerSecond = 100;
-constexpr int kMaxReportedEventCount = 100;
-constexpr size_t kMaxEventBytes = 4096;
+// The log drops its oldest events, so events from a later time would displace all real ones for good.
+constexpr Duration kMaxEventClockLead = 10min;
 // PermissionDenied would stop a running guest, although the volume may be missing only from a restored
 // snapshot.
 constexpr absl::StatusCode kUnknownServedVolumeCode = absl::StatusCode::kUnavailable;
@@ -151,16 +151,11 @@ absl::StatusOr<pb::HeartbeatReply> NodeRequestHandler::AcceptHeartbeat(const Ide
 }
 
 absl::Status NodeRequestHandler::StoreEvents(Role role, const pb::ReportEventsRequest& request) {
-  if (request.events_size() > kMaxReportedEventCount) {
-    return absl::InvalidArgumentError(
-        fmt::format("{} events exceed the limit of {}", request.events_size(), kMaxReportedEventCount));
-  }
+  const Duration unix_time = GetExecutionEnvironment().GetUnixTime();
   std::vector<etcd::RequestOp> operations;
   for (pb::Event event : request.events()) {
-    if (event.ByteSizeLong() > kMaxEventBytes) {
-      return absl::InvalidArgumentError(
-          fmt::format("an event of {} bytes exceeds the limit of {}", event.ByteSizeLong(), kMaxEventBytes));
-    }
+    if (std::cmp_greater(event.unix_microseconds(), (unix_time + kMaxEventClockLead) / 1us))
+      event.set_unix_microseconds(unix_time / 1us);
     event.set_actor(request.node());
     if (role == Role::kHost) ConfineHostEvent(event);
     operations.push_back(MakePutOperation(event));

@@ -19,9 +19,8 @@ pb::Tombstone MakeOrphanTombstone(const std::string& server, const pb::OrphanedR
 bool IsKnownReplica(const FleetIndex& index, const pb::OrphanedReplica& replica) {
   if (index.tombstones().contains(MakeTombstoneKey(MakeOrphanTombstone("", replica)))) return true;
   const SharedVolume volume = index.FindVolumeById(replica.volume_id());
-  return volume && (FindReplica(*volume, replica.replica_id()) != nullptr ||
-                    std::ranges::count(volume->removed_lost_replicas(), replica.replica_id(),
-                                       &pb::ReplicaLocation::replica_id) > 0);
+  return volume && std::ranges::count(ListStoredReplicas(*volume), replica.replica_id(),
+                                      &pb::ReplicaLocation::replica_id) > 0;
 }
 
 pb::Event MakeOrphanEvent(const ControllerContext& context, const char* kind, const std::string& server,
@@ -32,6 +31,23 @@ pb::Event MakeOrphanEvent(const ControllerContext& context, const char* kind, co
                     .detail = fmt::format("no volume names replica_id={:016x} on disk_id={:016x}",
                                           orphan.replica_id(), orphan.disk_id()),
                     .actor = context.actor});
+}
+
+// The stored list can be 30 minutes old.
+absl::Status CheckOrphansUnused(const ControllerContext& context, const std::string& server,
+                                const pb::admin::DeleteOrphansReply& orphans) {
+  if (orphans.replicas().empty()) return absl::OkStatus();
+  SW_ASSIGN_OR_RETURN(const ServerInventory inventory, context.nodes.ListReplicas(server));
+  for (const pb::StoredReplica& stored : inventory.replicas.replicas()) {
+    const auto orphan =
+        std::ranges::find(orphans.replicas(), stored.replica_id(), &pb::OrphanedReplica::replica_id);
+    if (orphan == orphans.replicas().end() || !(stored.open() || stored.is_copy_target())) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("replica_id={:016x} of the former volume {} is in use; if etcd has lost that volume, run "
+                    "`controller declare-restore`",
+                    stored.replica_id(), orphan->volume_name()));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -90,6 +106,7 @@ absl::StatusOr<pb::admin::DeleteOrphansReply> DeleteOrphanedReplicas(
     operations.push_back(
         MakePutOperation(MakeOrphanEvent(context, "orphan_deleted", request.server(), orphan)));
   }
+  SW_RETURN_IF_ERROR(CheckOrphansUnused(context, request.server(), reply));
   if (!reply.replicas().empty() && !request.allow_data_loss()) {
     return absl::FailedPreconditionError(fmt::format(
         "deleting the {} orphaned replicas of {} destroys their data; pass --allow-data-loss to confirm",

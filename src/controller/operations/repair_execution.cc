@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status_macros.h"
+#include "controller/fleet_view.h"
 #include "controller/operations/assignment_delivery.h"
 #include "policy/layout_changes.h"
 #include "service/parallel.h"
@@ -22,6 +23,13 @@ void AddStepEvents(const ControllerContext& context, const RepairStep& step, Tra
                                             .actor = context.actor}));
   } else if (step.kind == RepairStep::Kind::kAttach) {
     transaction.events.push_back(MakeEvent({.kind = "repair_attached", .volume = name, .host = step.host}));
+  }
+  const pb::VolumeRecord& volume = transaction.value.volume();
+  for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume)) {
+    if (FindReplica(*step.volume, replica->replica_id()) != nullptr &&
+        FindReplica(volume, replica->replica_id()) == nullptr)
+      transaction.events.push_back(
+          MakeEvent({.kind = "replica_kept", .volume = name, .server = replica->server()}));
   }
   for (const pb::Tombstone& tombstone : transaction.tombstones) {
     transaction.events.push_back(
@@ -67,10 +75,21 @@ absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& cont
       return status;
     }
   }
+  const bool removes_replicas = step.kind == RepairStep::Kind::kRemoveRetired;
+  Topology topology;
+  LiveVolume live;
+  if (removes_replicas) {
+    const FleetView view(context);
+    topology = view.ProbeVolumeServers(*step.volume);
+    live = std::move(view.QueryOwners({step.volume}, topology).front());
+  }
   auto volume = context.store.UpdateVolume(layout, [&](pb::VolumeRecord& current, Transaction& transaction) {
     // An attempt whose reply was lost may have committed.
     if (adds_replica && FindReplica(current, step.replica.replica_id()) != nullptr) return absl::OkStatus();
-    SW_ASSIGN_OR_RETURN(transaction.tombstones, ApplyRepairStep(current, step, GetUnixMilliseconds()));
+    SW_RETURN_IF_ERROR(ApplyRepairStep(current, step, GetUnixMilliseconds()));
+    if (removes_replicas)
+      transaction.tombstones =
+          RemoveRetiredReplicas(current, topology, live.status.get(), GetUnixMilliseconds());
     RememberRequest(current, request_id);
     AddStepEvents(context, step, transaction);
     return absl::OkStatus();

@@ -7,9 +7,11 @@
 #include "controller/fleet_view.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
-#include "policy/maintenance.h"
 #include "policy/replica_loss.h"
+#include "policy/salvage.h"
 #include "policy/serial_assignment.h"
+#include "policy/server_record.h"
+#include "protocol/messages.h"
 
 namespace sidewinder {
 namespace {
@@ -73,34 +75,66 @@ absl::StatusOr<pb::VolumeLayout> CreateReplicas(const ControllerContext& context
   }
 }
 
-absl::StatusOr<pb::ReplicaLocation> FindSalvageSource(const ControllerContext& context,
-                                                      const admin::SalvageVolumeRequest& request) {
+// Returns what the servers that are up hold of `volume` on working disks.
+absl::StatusOr<std::map<ReplicaId, pb::StoredReplica>> ListVolumeReplicas(const ControllerContext& context,
+                                                                          const pb::VolumeRecord& volume,
+                                                                          const Topology& topology) {
+  std::map<ReplicaId, pb::StoredReplica> listing;
+  for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume)) {
+    if (!topology.IsServerUp(replica->server())) continue;
+    SW_ASSIGN_OR_RETURN(const ServerInventory inventory, context.nodes.ListReplicas(replica->server()));
+    const pb::DiskReport* disk = FindDiskById(inventory.report, replica->disk_id());
+    if (disk == nullptr || disk->state() != pb::DiskReport::UP) continue;
+    for (const pb::StoredReplica& stored : inventory.replicas.replicas()) {
+      if (stored.replica_id() == replica->replica_id() && stored.volume_id() == volume.layout().volume_id())
+        listing[stored.replica_id()] = stored;
+    }
+  }
+  return listing;
+}
+
+absl::StatusOr<SalvageSource> FindSalvageSource(const ControllerContext& context,
+                                                const admin::SalvageVolumeRequest& request) {
   SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
   const FleetView view(context);
   Topology topology = context.cache.CopyTopology();
   view.ProbeServers(topology);
   if (request.from_lost_replica()) {
-    if (const pb::ReplicaLocation* replica = FindReturnedReplica(volume, topology)) return *replica;
+    if (const pb::ReplicaLocation* replica = FindReturnedReplica(volume, topology))
+      return SalvageSource{.location = *replica};
     return absl::FailedPreconditionError(
         fmt::format("volume {} has no replica that was declared lost and whose disk is up", request.name()));
   }
   const auto live_volumes = view.QueryOwners({std::make_shared<pb::VolumeRecord>(volume)}, topology);
-  return ChooseSalvageSource(volume, AssessVolume(volume, topology, live_volumes.front().status.get()));
+  SW_ASSIGN_OR_RETURN(const auto listing, ListVolumeReplicas(context, volume, topology));
+  return ChooseSalvageSource(volume, AssessVolume(volume, topology, live_volumes.front().status.get()),
+                             listing);
+}
+
+// If another replica has returned, it may be a better source, or a resync may have changed this one.
+absl::Status CheckSalvageSourceUnchanged(const ControllerContext& context,
+                                         const admin::SalvageVolumeRequest& request,
+                                         const SalvageSource& source) {
+  SW_ASSIGN_OR_RETURN(const SalvageSource current, FindSalvageSource(context, request));
+  if (current.location.replica_id() == source.location.replica_id() &&
+      GetVersion(current.record) == GetVersion(source.record))
+    return absl::OkStatus();
+  return absl::AbortedError(
+      fmt::format("the replicas of volume {} changed during the copy; repeat the command", request.name()));
 }
 
 // The new volume starts with one replica, on the disk of the source. The leader adds the second.
 absl::StatusOr<pb::VolumeRecord> CopyStaleReplica(const ControllerContext& context,
                                                   const admin::SalvageVolumeRequest& request,
-                                                  const pb::ReplicaLocation& source) {
+                                                  const SalvageSource& source) {
   SW_ASSIGN_OR_RETURN(const pb::VolumeRecord original, context.store.ReadVolume(request.name()));
   pb::VolumeLayout layout = MakeEmptyLayout(request.new_name(), original.layout().size_bytes());
-  pb::ReplicaLocation& target = *layout.add_replicas() = source;
+  pb::ReplicaLocation& target = *layout.add_replicas() = source.location;
   target.set_replica_id(GenerateId(GetThreadRandom()));
   target.clear_retiring();
   absl::Status status = context.nodes.CreateReplica(layout, target);
-  if (status.ok()) status = context.nodes.CopyReplica(source.replica_id(), target);
-  // If an in-sync replica has returned, a resync may have changed the source during the copy.
-  if (status.ok()) status = FindSalvageSource(context, request).status();
+  if (status.ok()) status = context.nodes.CopyReplica(source.location.replica_id(), target);
+  if (status.ok()) status = CheckSalvageSourceUnchanged(context, request, source);
   if (!status.ok()) {
     DiscardReplicas(context, layout);
     return status;
@@ -108,7 +142,7 @@ absl::StatusOr<pb::VolumeRecord> CopyStaleReplica(const ControllerContext& conte
   return CommitVolume(context, layout, request.request_id(),
                       {.kind = "volume_salvaged",
                        .volume = request.name(),
-                       .server = source.server(),
+                       .server = source.location.server(),
                        .detail = "into " + request.new_name(),
                        .actor = context.actor});
 }
@@ -170,7 +204,12 @@ absl::StatusOr<admin::SalvageVolumeReply> SalvageVolume(const ControllerContext&
       request.new_name(), request.name()));
   SW_ASSIGN_OR_RETURN(auto volume, FindCreatedVolume(context, request.new_name(), request.request_id()));
   if (!volume) {
-    SW_ASSIGN_OR_RETURN(const pb::ReplicaLocation source, FindSalvageSource(context, request));
+    SW_ASSIGN_OR_RETURN(const SalvageSource source, FindSalvageSource(context, request));
+    *reply.mutable_warning() += fmt::format("; the source is the replica on {}", source.location.server());
+    if (!source.unlisted_servers.empty()) {
+      *reply.mutable_warning() += fmt::format("; a later copy may be on {}, so keep {} while that can return",
+                                              fmt::join(source.unlisted_servers, " or "), request.name());
+    }
     if (!request.allow_data_loss())
       return absl::FailedPreconditionError(reply.warning() + "; use --allow-data-loss to proceed");
     SW_ASSIGN_OR_RETURN(volume, CopyStaleReplica(context, request, source));

@@ -8,6 +8,7 @@
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/repair_execution.h"
 #include "policy/layout_changes.h"
+#include "policy/maintenance.h"
 #include "policy/ownership.h"
 #include "protocol/messages.h"
 
@@ -75,10 +76,8 @@ absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteV
       return absl::FailedPreconditionError(
           fmt::format("volume {} is attached to {}; detach it first", request.name(), volume.owner_host()));
     }
-    for (const auto* replicas : {&volume.layout().replicas(), &volume.removed_lost_replicas()}) {
-      for (const auto& replica : *replicas)
-        transaction.tombstones.push_back(MakeTombstone(volume.layout().volume_id(), replica));
-    }
+    for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume))
+      transaction.tombstones.push_back(MakeTombstone(volume.layout().volume_id(), *replica));
     transaction.events.push_back(
         MakeEvent({.kind = "volume_deleted", .volume = request.name(), .actor = context.actor}));
     transaction.value.clear_record();
@@ -166,13 +165,7 @@ absl::StatusOr<admin::ScrubReport> ScrubVolume(const ControllerContext& context,
   const auto store_result = [&](pb::VolumeRecord& current, Transaction& transaction) {
     current.clear_hold_until_unix_milliseconds();
     if (!result.ok()) return absl::OkStatus();
-    current.mutable_last_scrub()->set_unix_milliseconds(GetUnixMilliseconds());
-    current.mutable_last_scrub()->set_compared_bytes(result->compared_bytes());
-    current.mutable_last_scrub()->set_mismatch_bytes(result->mismatch_bytes());
-    current.mutable_last_scrub()->set_repaired_bytes(result->repaired_bytes());
-    *current.mutable_last_scrub()->mutable_mismatched() = result->mismatched();
-    *current.mutable_last_scrub()->mutable_unreadable() = result->unreadable();
-    *current.mutable_unreadable() = result->unreadable();
+    StoreScrubResult(current, *result, kept_replica_id != 0, GetUnixMilliseconds());
     const std::string detail = fmt::format(
         "compared_bytes={} repaired_bytes={} unreadable_bytes={} mismatch_bytes={}", result->compared_bytes(),
         result->repaired_bytes(), result->unreadable().total_bytes(), result->mismatch_bytes());
@@ -180,7 +173,10 @@ absl::StatusOr<admin::ScrubReport> ScrubVolume(const ControllerContext& context,
         {.kind = "volume_scrubbed", .volume = request.name(), .detail = detail, .actor = context.actor}));
     return absl::OkStatus();
   };
+  const bool had_mismatch = volume.layout().has_mismatch();
   SW_ASSIGN_OR_RETURN(volume, context.store.UpdateVolume(volume.layout(), store_result));
+  // The host's next heartbeat causes a retry.
+  if (had_mismatch != volume.layout().has_mismatch()) DeliverAssignments(context, volume).IgnoreError();
   SW_RETURN_IF_ERROR(result.status());
   return DescribeUpdatedVolume(context, volume).last_scrub();
 }

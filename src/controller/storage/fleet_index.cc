@@ -68,10 +68,8 @@ void FleetIndex::IndexVolume(const SharedVolume& volume, int sign) {
   topology_.CountVolume(*volume, sign);
   UpdateMap(volumes_by_name_, volume->layout().name(), volume, sign);
   UpdateMap(volumes_by_id_, volume->layout().volume_id(), volume, sign);
-  for (const auto* replicas : {&volume->layout().replicas(), &volume->removed_lost_replicas()}) {
-    for (const pb::ReplicaLocation& replica : *replicas)
-      UpdateMap(volumes_by_server_[replica.server()], volume->layout().volume_id(), volume, sign);
-  }
+  for (const pb::ReplicaLocation* replica : ListStoredReplicas(*volume))
+    UpdateMap(volumes_by_server_[replica->server()], volume->layout().volume_id(), volume, sign);
   for (const std::string& host : {volume->owner_host(), volume->standby_host()}) {
     if (!host.empty()) UpdateMap(volumes_by_host_[host], volume->layout().volume_id(), volume, sign);
   }

@@ -19,11 +19,30 @@ class RepairPlannerTest : public testing::Test {
     const std::vector<RepairStep> steps = planner_.PlanRepairs(fleet_, MonotonicTime(elapsed), kTestTime);
     if (steps.empty()) return std::nullopt;
     last_step_ = steps.front();
-    const std::vector<pb::Tombstone> tombstones = ApplyRepairStep(volume_, last_step_, kTestTime).value();
-    for (const auto& tombstone : tombstones) deleted_replica_ids_.push_back(tombstone.replica().replica_id());
+    EXPECT_TRUE(ApplyRepairStep(volume_, last_step_, kTestTime).ok());
+    if (last_step_.kind != Kind::kRemoveRetired) return last_step_.kind;
+    pb::AttachmentStatus status = volume_.status();
+    status.set_generation(volume_.generation());
+    for (auto& replica : *status.mutable_replicas()) replica.set_is_connected(true);
+    for (const auto& tombstone :
+         RemoveRetiredReplicas(volume_, fleet_.topology, does_owner_answer_ ? &status : nullptr, kTestTime))
+      deleted_replica_ids_.push_back(tombstone.replica().replica_id());
     return last_step_.kind;
   }
 
+  // Stores the record and the status of an owner that has committed `replica_ids`.
+  void CommitMembers(const std::vector<ReplicaId>& replica_ids) {
+    ASSERT_TRUE(ReportMembers(volume_, replica_ids).ok());
+    *volume_.mutable_status() = MakeServingStatus(volume_);
+  }
+
+  // Starts to move replica 1 to replica 3 on server2.
+  void StartMove() {
+    AttachTestHost(volume_, "host0");
+    ASSERT_TRUE(AddReplacement(volume_, 1, MakeTestLocation(3, 2), kTestTime).ok());
+  }
+
+  bool does_owner_answer_ = true;
   pb::VolumeRecord volume_ = MakeTestVolume();
   FleetSnapshot fleet_ = MakeTestFleet(6, 2, {volume_, MakeTestVolume(1, 4, 5)});
   RepairPlanner planner_{ControlPolicy(), /*seed=*/1};
@@ -38,11 +57,16 @@ TEST_F(RepairPlannerTest, KeepsStaleReplicaUntilReplacementIsInSync) {
   EXPECT_EQ(RunStep(0s), std::nullopt);
   EXPECT_EQ(RunStep(299s), std::nullopt);
   ASSERT_EQ(RunStep(300s), Kind::kReplace);
-  EXPECT_TRUE(absl::IsAborted(ApplyRepairStep(volume_, last_step_, kTestTime).status())) << "a second leader";
+  EXPECT_TRUE(absl::IsAborted(ApplyRepairStep(volume_, last_step_, kTestTime))) << "a second leader";
   EXPECT_EQ(RunStep(301s), std::nullopt);
 
   ASSERT_TRUE(ReportMembers(volume_, {2, last_step_.replica.replica_id()}).ok());
+  EXPECT_EQ(RunStep(301s), std::nullopt) << "etcd stores a rejoin before the owner commits it";
+  CommitMembers({2, last_step_.replica.replica_id()});
   EXPECT_EQ(RunStep(302s), Kind::kRemoveRetired);
+  EXPECT_EQ(FindReplica(volume_, 1), nullptr);
+  fleet_.topology.server_presence_counts["server0"] = 1;
+  EXPECT_EQ(RunStep(303s), Kind::kRemoveRetired);
   EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(1));
 }
 
@@ -152,11 +176,81 @@ TEST_F(RepairPlannerTest, AttachesDetachedVolumeUntilRolledBackReplicaIsReplaced
 TEST_F(RepairPlannerTest, FullLayoutGivesUpMissingReplicaFirst) {
   AttachTestHost(volume_, "host0");
   ASSERT_TRUE(AddReplacement(volume_, 1, MakeTestLocation(3, 2), kTestTime).ok());
-  ASSERT_TRUE(ReportMembers(volume_, {2}).ok());
+  CommitMembers({2});
   volume_.add_missing_replica_ids(3);
   EXPECT_EQ(RunStep(0s), Kind::kRemoveStale);
+  EXPECT_EQ(RunStep(1s), Kind::kRemoveRetired);
   EXPECT_EQ(RunStep(1s), Kind::kReplace);
   EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(3));
+}
+
+TEST_F(RepairPlannerTest, FullLayoutLetsAnEjectedReplicaOfADrainingServerRejoin) {
+  StartMove();
+  EditServer(fleet_, 1).set_draining(true);
+  CommitMembers({1});
+  EXPECT_EQ(RunStep(0s), std::nullopt);
+  EditDisk(fleet_, 1).set_state(pb::DiskReport::STALLED);
+  EXPECT_EQ(RunStep(1s), std::nullopt);
+}
+
+TEST_F(RepairPlannerTest, FullLayoutKeepsTheDataOfAStaleReplicaUntilTwoOthersAreInSync) {
+  StartMove();
+  CommitMembers({1});
+  fleet_.topology.server_presence_counts.erase("server1");
+  EXPECT_EQ(RunStep(0s), std::nullopt);
+  EXPECT_EQ(RunStep(5min), Kind::kRemoveStale);
+  ASSERT_EQ(RunStep(5min), Kind::kReplace);
+  const ReplicaId replacement_id = last_step_.replica.replica_id();
+  fleet_.topology.server_presence_counts["server1"] = 1;
+  EXPECT_EQ(RunStep(6min), std::nullopt);
+  EXPECT_THAT(deleted_replica_ids_, testing::IsEmpty());
+  CommitMembers({3, replacement_id});
+  EXPECT_EQ(RunStep(7min), Kind::kRemoveRetired);
+  EXPECT_THAT(deleted_replica_ids_, testing::UnorderedElementsAre(1, 2));
+}
+
+TEST_F(RepairPlannerTest, DeletionWaitsForTheOwnerAndForTwoReliableReplicas) {
+  StartMove();
+  CommitMembers({2, 3});
+  EditDisk(fleet_, 2).set_state(pb::DiskReport::FAILED);
+  RunStep(0s);
+  EditDisk(fleet_, 2).set_state(pb::DiskReport::UP);
+  volume_.mutable_status()->mutable_replicas(1)->set_has_repairable_damage(true);
+  RunStep(1s);
+  CommitMembers({2, 3});
+  does_owner_answer_ = false;
+  RunStep(2s);
+  does_owner_answer_ = true;
+  volume_.mutable_unreadable()->set_total_bytes(512);
+  RunStep(3s);
+  EXPECT_FALSE(HasRetiringReplica(volume_));
+  EXPECT_THAT(deleted_replica_ids_, testing::IsEmpty());
+  volume_.clear_unreadable();
+  RunStep(4s);
+  EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(1));
+}
+
+TEST_F(RepairPlannerTest, ReplacedReplicaIsKeptIfItsServerReturnsToADegradedVolume) {
+  StartMove();
+  fleet_.topology.server_presence_counts.erase("server0");
+  CommitMembers({2, 3});
+  EXPECT_EQ(RunStep(0s), Kind::kRemoveRetired);
+  fleet_.topology.server_presence_counts = {{"server0", 1}, {"server1", 1}};
+  EXPECT_EQ(RunStep(1s), std::nullopt);
+  EXPECT_THAT(deleted_replica_ids_, testing::IsEmpty());
+}
+
+TEST_F(RepairPlannerTest, ScrubWithoutTheDisputedReplicaDoesNotClearAMismatch) {
+  StartMove();
+  pb::ScrubAttachmentReply mismatch;
+  mismatch.set_mismatch_bytes(4096);
+  StoreScrubResult(volume_, mismatch, /*has_kept_replica=*/false, kTestTime);
+  EXPECT_TRUE(volume_.layout().has_mismatch());
+  CommitMembers({2, 3});
+  StoreScrubResult(volume_, {}, /*has_kept_replica=*/false, kTestTime);
+  EXPECT_EQ(RunStep(0s), std::nullopt);
+  StoreScrubResult(volume_, {}, /*has_kept_replica=*/true, kTestTime);
+  EXPECT_EQ(RunStep(1s), Kind::kRemoveRetired);
 }
 
 TEST_F(RepairPlannerTest, FollowsNewServerAddress) {

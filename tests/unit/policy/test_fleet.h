@@ -62,6 +62,22 @@ inline absl::Status ReportMembers(pb::VolumeRecord& volume, const std::vector<Re
       MakeMembership(volume.generation(), volume.membership().proposal_number() + 1, replica_ids));
 }
 
+// The status of an owner that has committed the stored set.
+inline pb::AttachmentStatus MakeServingStatus(const pb::VolumeRecord& volume) {
+  using Status = pb::AttachmentStatus;
+  const IdList& member_ids = volume.membership().in_sync_replica_ids();
+  Status status;
+  status.set_generation(volume.generation());
+  status.set_state(member_ids.size() >= 2 ? Status::HEALTHY : Status::DEGRADED);
+  for (const pb::ReplicaLocation& location : volume.layout().replicas()) {
+    Status::Replica& replica = *status.add_replicas();
+    replica.set_replica_id(location.replica_id());
+    replica.set_is_connected(true);
+    if (ContainsId(member_ids, location.replica_id())) replica.set_state(Status::Replica::IN_SYNC);
+  }
+  return status;
+}
+
 // Servers with disks of 1 TiB, and host0, all up.
 inline FleetSnapshot MakeTestFleet(int server_count, int disk_count = 1,
                                    const std::vector<pb::VolumeRecord>& volumes = {}) {

@@ -82,6 +82,19 @@ TEST(ReplicaTableTest, DelayedDeletionKeepsAReplicaThatHasRejoined) {
   EXPECT_TRUE(server.service().ListReplicas().empty());
 }
 
+TEST(ReplicaTableTest, RequestsForAnotherVolumeChangeNothing) {
+  TestServer server;
+  pb::ReplicaRequest request = MakeReplicaRequest(1);
+  request.set_volume_id(7);
+  ASSERT_TRUE(server.CallService(&DiskService::CreateReplica, request).ok());
+  request.set_volume_id(8);
+  for (const auto method :
+       {&DiskService::CreateReplica, &DiskService::SetReplicaLabel, &DiskService::DeleteReplica})
+    EXPECT_TRUE(absl::IsNotFound(server.CallService(method, request)));
+  ASSERT_EQ(server.service().ListReplicas().size(), 1);
+  EXPECT_EQ(server.service().ListReplicas().front().volume_id(), 7);
+}
+
 TEST(ReplicaTableTest, CreateSucceedsWhenRetriedAfterADiskError) {
   TestServer server;
   server.fault_disk().SetFault(FailFault{}, 1s);
