@@ -204,7 +204,7 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
                                         replica.report->resync_remaining_bytes());
     }
     findings.AddIf(health.state == Volume::STALLED, kVolumeStalled, name);
-    findings.AddIf(std::ranges::count_if(health.replicas, &ReplicaAssessment::IsInSync) == 1, kVolumeDegraded,
+    findings.AddIf(health.CountServers(std::mem_fn(&ReplicaAssessment::IsInSync)) == 1, kVolumeDegraded,
                    name);
     findings.AddIf(volume->unreadable().total_bytes() > 0, kDataUnreadable, name);
     findings.AddIf(std::ranges::any_of(health.replicas, &ReplicaAssessment::IsStuck), kResyncStuck, name);
