@@ -34,7 +34,8 @@ std::string AccessAuthority::SignGrant(const pb::VolumeRecord& volume) const {
 void AccessAuthority::AddRevocations(uint64_t known_version, pb::HeartbeatReply& reply) const {
   cache_.ReadIndex([&](const FleetIndex& index) {
     const pb::Revocations& revocations = index.topology().cluster.revocations();
-    if (revocations.version() != known_version) *reply.mutable_revocations() = revocations;
+    // After a restore of etcd, the node's list may be the later one.
+    if (revocations.version() > known_version) *reply.mutable_revocations() = revocations;
   });
 }
 
@@ -69,14 +70,35 @@ void AccessAuthority::AddUpdates(const pb::ServerHeartbeat& heartbeat, pb::Heart
   if (reply.grants_hash() != heartbeat.grants_hash()) *reply.mutable_grants() = std::move(list);
 }
 
-bool AccessAuthority::IsAttachmentProven(const std::string& host,
-                                         const pb::AttachmentStatus& attachment) const {
-  const VolumeId volume_id = attachment.assignment().layout().volume_id();
-  const SharedVolume volume = cache_.FindVolumeById(volume_id);
-  if (!keys_ || (volume && IsAssignedHost(*volume, host))) return true;
-  const std::optional<pb::AccessGrant> grant = keys_->VerifyGrant(attachment.signed_grant(), host);
-  return grant && grant->volume_id() == volume_id && attachment.generation() <= grant->generation() &&
-         (!volume || GetGrantVersion(*grant) >= GetGrantVersion(MakeAccessGrant(*volume)));
+std::vector<pb::AccessGrant> AccessAuthority::VerifyGrants(const std::string& host,
+                                                           const pb::HostStatus& status) const {
+  std::vector<pb::AccessGrant> grants;
+  if (!keys_) return grants;
+  for (const pb::AttachmentStatus& attachment : status.attachments()) {
+    if (auto grant = keys_->VerifyGrant(attachment.signed_grant(), host)) grants.push_back(*std::move(grant));
+  }
+  return grants;
+}
+
+void AccessAuthority::SignPosition(pb::EtcdPosition& position) const {
+  if (!keys_) return;
+  const std::lock_guard lock(position_mutex_);
+  if (position.term_id() != last_signed_position_.term_id() ||
+      position.revision() != last_signed_position_.revision()) {
+    pb::AccessGrant content;
+    content.set_generation(position.term_id());
+    content.set_assignment_sequence(position.revision());
+    last_signed_position_ = position;
+    last_signed_position_.set_signature(keys_->SignGrant(content));
+  }
+  position.set_signature(last_signed_position_.signature());
+}
+
+bool AccessAuthority::IsPositionAuthentic(const pb::EtcdPosition& position) const {
+  if (!keys_) return true;
+  const std::optional<pb::AccessGrant> content = keys_->VerifyGrant(position.signature(), /*host=*/"");
+  return content && content->volume_id() == 0 && content->generation() == position.term_id() &&
+         std::cmp_equal(content->assignment_sequence(), position.revision());
 }
 
 }  // namespace sidewinder

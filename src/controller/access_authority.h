@@ -26,8 +26,13 @@ class AccessAuthority {
   void AddUpdates(const pb::HostHeartbeat& heartbeat, pb::HeartbeatReply& reply) const;
   void AddUpdates(const pb::ServerHeartbeat& heartbeat, pb::HeartbeatReply& reply) const;
 
-  // True if etcd assigns the volume to `host`, or if `attachment` has a grant that etcd has not superseded.
-  bool IsAttachmentProven(const std::string& host, const pb::AttachmentStatus& attachment) const;
+  bool UsesGrants() const { return keys_ != nullptr; }
+  // Returns the grants in `status` that a controller has signed for `host`.
+  std::vector<pb::AccessGrant> VerifyGrants(const std::string& host, const pb::HostStatus& status) const;
+
+  // A host could invent a position that looks like a restore of etcd. In plaintext, every one is authentic.
+  void SignPosition(pb::EtcdPosition& position) const;
+  bool IsPositionAuthentic(const pb::EtcdPosition& position) const;
 
  private:
   Duration Refresh();
@@ -35,6 +40,8 @@ class AccessAuthority {
 
   const FleetCache& cache_;
   const std::unique_ptr<GrantKeys> keys_;
+  mutable std::mutex position_mutex_;
+  mutable pb::EtcdPosition last_signed_position_;
   PeriodicThread thread_;
 };
 

@@ -4,6 +4,7 @@
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/node_operations.h"
 #include "controller/operations/orphaned_replicas.h"
+#include "controller/operations/restore_operations.h"
 #include "controller/operations/volume_creation.h"
 #include "controller/operations/volume_operations.h"
 #include "proto/admin.grpc.pb.h"
@@ -71,8 +72,9 @@ class AdminService final : public admin::AdminService::Service {
   SW_ADMIN_METHOD(GetStatus, Empty, ClusterStatus, FleetView(context).GetStatus(Freshness::kLive))
   SW_ADMIN_METHOD(ListEvents, ListEventsRequest, ListEventsReply,
                   FleetView(context).ListEvents(request, Freshness::kLive))
-  SW_ADMIN_METHOD(DeclareRestore, Empty, Empty,
-                  context.restore_detector.RecordRestore("declared by " + context.actor))
+  SW_ADMIN_METHOD(DeclareRestore, Empty, Empty, sidewinder::DeclareRestore(context))
+  SW_ADMIN_METHOD(ConfirmServers, Empty, Empty, sidewinder::ConfirmServers(context))
+  SW_ADMIN_METHOD(ConfirmEtcd, Empty, Empty, sidewinder::ConfirmEtcd(context))
 
  private:
   template <typename Request, typename Reply, typename Operation>

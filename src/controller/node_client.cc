@@ -4,6 +4,9 @@
 
 #include "base/status_macros.h"
 #include "controller/access_authority.h"
+#include "controller/storage/stored_format.h"
+#include "policy/etcd_history.h"
+#include "policy/replica_labels.h"
 #include "proto/access.pb.h"
 #include "proto/host.pb.h"
 #include "proto/server.pb.h"
@@ -150,10 +153,15 @@ absl::StatusOr<ServerInventory> NodeClient::ListReplicas(const std::string& serv
 
 pb::ReplicaRequest NodeClient::MakeLabelledRequest(const pb::VolumeLayout& layout,
                                                    const pb::ReplicaLocation& replica) const {
-  const uint64_t restore_id = cache_.GetRestoreId();
+  const pb::ReplicaLabel label = cache_.ReadIndex([&](const FleetIndex& index) {
+    const SharedVolume volume = index.FindVolumeById(layout.volume_id());
+    if (!volume) return MakeReplicaLabel(layout, {});
+    const int64_t revision = index.GetEntry(MakeVolumeKey(volume->layout().name())).mod_revision();
+    return MakeReplicaLabel(layout, *volume, MakeEtcdPosition(index.topology().cluster, revision));
+  });
   pb::ReplicaRequest request = MakeReplicaRequest(replica);
   request.set_volume_id(layout.volume_id());
-  request.set_label(MakeReplicaLabel(layout, restore_id));
+  request.set_label(label.SerializeAsString());
   return request;
 }
 
@@ -183,6 +191,7 @@ absl::Status NodeClient::DeleteReplica(const pb::Tombstone& tombstone,
   const pb::ReplicaLocation& replica = tombstone.replica();
   pb::ReplicaRequest request = MakeReplicaRequest(replica);
   request.set_volume_id(tombstone.volume_id());
+  request.set_is_volume_deleted(tombstone.is_volume_deleted());
   *request.mutable_membership() = membership;
   return ChangeReplica(replica.server(), NodeMethod::kDeleteReplica, request);
 }

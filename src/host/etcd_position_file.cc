@@ -7,6 +7,9 @@
 namespace sidewinder {
 namespace {
 
+constexpr size_t kMaxPositionSignatureSize = 16384;
+
+// The signature follows, up to the end of the file.
 struct StoredPosition {
   int64_t revision = 0;
   uint64_t term_id = 0;
@@ -20,13 +23,20 @@ EtcdPositionFile::EtcdPositionFile(const std::filesystem::path& path)
   if (StoredPosition stored; pread(file_.get(), &stored, sizeof(stored), 0) == sizeof(stored)) {
     position_.set_revision(stored.revision);
     position_.set_term_id(stored.term_id);
+    std::string& signature = *position_.mutable_signature();
+    signature.resize(kMaxPositionSignatureSize);
+    signature.resize(
+        std::max<ssize_t>(pread(file_.get(), signature.data(), signature.size(), sizeof(stored)), 0));
   }
 }
 
 void EtcdPositionFile::StorePosition(const pb::EtcdPosition& position) {
   position_ = position;
   const StoredPosition stored{position.revision(), position.term_id()};
-  std::ignore = pwrite(file_.get(), &stored, sizeof(stored), 0);
+  const std::string bytes =
+      std::string(reinterpret_cast<const char*>(&stored), sizeof(stored)) + position.signature();
+  std::ignore = pwrite(file_.get(), bytes.data(), bytes.size(), 0);
+  std::ignore = ftruncate(file_.get(), std::ssize(bytes));
 }
 
 }  // namespace sidewinder

@@ -3,6 +3,7 @@
 #include "host/attachment_registry.h"
 #include "proto/host.grpc.pb.h"
 #include "service/event_limiter.h"
+#include "service/recent_values.h"
 
 namespace sidewinder {
 
@@ -27,6 +28,8 @@ class HostService final : public pb::HostService::Service {
 
   AttachmentRegistry& registry_;
   EventLimiter event_limiter_;
+  // After a restore of etcd, these tell a detach from a reboot.
+  RecentValues<pb::RemoveAssignmentRequest, 1024> removals_;
 };
 
 }  // namespace sidewinder

@@ -4,7 +4,9 @@
 
 #include <array>
 
+#include "policy/etcd_restart.h"
 #include "policy/outage_tracker.h"
+#include "policy/restore_progress.h"
 #include "policy/server_record.h"
 
 namespace sidewinder {
@@ -31,6 +33,8 @@ enum Check {
   kBackingStoreFull,
   kRebuildsSuspended,
   kRestoreUnverified,
+  kRestoreSearchPending,
+  kEtcdRestartUnconfirmed,
   kEtcdUnavailable,
   kVolumeDegraded,
   kServerDown,
@@ -73,7 +77,13 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "rebuilds are suspended because many servers are unavailable",
      "restore the servers, or declare them lost"},
     {"RESTORE_UNVERIFIED", HealthCheck::CRITICAL, "volumes not yet verified since etcd was restored",
-     "start every server or declare it lost, and remove the disks that do not mount"},
+     "run `volume show` to see what each waits for"},
+    {"RESTORE_SEARCH_PENDING", HealthCheck::CRITICAL,
+     "servers not yet searched for volumes since etcd was restored, so none can be created",
+     "start every server, or declare it lost"},
+    {"ETCD_RESTART_UNCONFIRMED", HealthCheck::WARNING,
+     "detached volumes that cannot attach, because a server has not answered since etcd restarted",
+     "start the server, or run `controller confirm-etcd` if etcd's data was not replaced by a copy"},
     {"ETCD_UNAVAILABLE", HealthCheck::WARNING, "etcd does not answer, so attaches, rejoins and repairs wait",
      "restore a majority of the etcd members"},
     {"VOLUME_DEGRADED", HealthCheck::WARNING, "volumes with one in-sync replica",
@@ -211,6 +221,7 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
     findings.AddIf(volume->status().has_disputed() || volume->last_scrub().mismatch_bytes() > 0,
                    kScrubMismatch, name);
     findings.AddIf(!fleet.topology.IsVerified(*volume), kRestoreUnverified, name);
+    findings.AddIf(!CheckCleanFlagCurrent(*volume, fleet.topology).ok(), kEtcdRestartUnconfirmed, name);
   }
   status.set_healthy_volume_count(state_counts[Volume::HEALTHY]);
   status.set_degraded_volume_count(state_counts[Volume::DEGRADED]);
@@ -246,6 +257,10 @@ ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& po
     findings.AddIf(!topology.IsHostUp(name) && topology.GetHostVolumeCount(name) > 0, kHostDown, name);
   }
   CountVolumes(fleet, status, findings);
+  const std::vector<std::string> unsearched_servers = ListUnsearchedServers(topology);
+  status.set_is_search_pending(IsSearchPending(topology));
+  for (const std::string& name : unsearched_servers) findings.AddIf(true, kRestoreSearchPending, name);
+  findings.AddIf(status.is_search_pending() && unsearched_servers.empty(), kRestoreSearchPending);
   findings.AddIf(AreRebuildsSuspended(topology, policy), kRebuildsSuspended);
   const double provisioning_limit = policy.overcommit_ratio * status.capacity_bytes();
   findings.AddIf(status.provisioned_bytes() > kOvercommitWarningFraction * provisioning_limit,

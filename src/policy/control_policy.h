@@ -12,12 +12,9 @@ struct ControlPolicy {
   double max_unavailable_server_fraction = 0.02;
   Duration scrub_interval = 30 * 24h;
 
-  // These two have no key. The simulator shortens them, so that more of its faults follow a restart or a
-  // restore. How long a new controller waits for the nodes' etcd positions before it acts on existing
-  // records.
+  // How long a new controller waits for the nodes' etcd positions before it acts on existing records. It has
+  // no key. The simulator shortens it, so that more of its faults follow a restart or a restore.
   Duration startup_delay = 2s;
-  // Nodes that joined after a restored snapshot register again within this time.
-  Duration registration_delay = 5s;
 };
 
 }  // namespace sidewinder

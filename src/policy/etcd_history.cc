@@ -40,10 +40,8 @@ pb::EtcdPosition MakeEtcdPosition(const pb::ClusterRecord& cluster, int64_t revi
   return position;
 }
 
-bool ShowsUnrecordedRestore(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster,
-                            int64_t revision) {
+bool IsPositionLost(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster, int64_t revision) {
   const auto& terms = cluster.terms();
-  if (cluster.restore_id() != 0 && cluster.restore_id() >= GetCurrentTermId(cluster)) return false;
   const auto next_term = std::ranges::upper_bound(terms, position.term_id(), {}, &Term::id);
   const bool is_term_known = next_term == terms.begin()
                                  ? position.term_id() == 0 || terms.size() >= kMaxTermCount
@@ -53,6 +51,12 @@ bool ShowsUnrecordedRestore(const pb::EtcdPosition& position, const pb::ClusterR
       position.term_id() != 0 && next_term != terms.end() && next_term->start_revision() != 0;
   return !is_term_known ||
          position.revision() > (has_term_ended ? next_term->start_revision() - 1 : revision);
+}
+
+bool ShowsUnrecordedRestore(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster,
+                            int64_t revision) {
+  const bool is_recorded = cluster.restore_id() != 0 && cluster.restore_id() >= GetCurrentTermId(cluster);
+  return !is_recorded && IsPositionLost(position, cluster, revision);
 }
 
 }  // namespace sidewinder

@@ -15,8 +15,10 @@ void SetTermStart(pb::ClusterRecord& cluster, uint64_t term_id, int64_t revision
 
 // `cluster` must be at least as recent as `revision`.
 pb::EtcdPosition MakeEtcdPosition(const pb::ClusterRecord& cluster, int64_t revision);
-// True if `position` shows a restore that is not recorded. Conclusive only if `cluster` and `revision` were
-// read after `position` arrived.
+// True if etcd's history up to `revision` does not include `position`. Conclusive only if `cluster` and
+// `revision` were read after `position` arrived.
+bool IsPositionLost(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster, int64_t revision);
+// The same, unless a restore was recorded since the last start of a controller.
 bool ShowsUnrecordedRestore(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster,
                             int64_t revision);
 

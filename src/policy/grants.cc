@@ -169,6 +169,7 @@ pb::AccessGrant MakeAccessGrant(const pb::VolumeRecord& volume) {
   grant.set_generation(volume.generation());
   grant.set_assignment_sequence(volume.assignment_sequence());
   grant.set_is_repair(volume.is_repair());
+  grant.set_standby_host(volume.standby_host());
   grant.set_size_bytes(volume.layout().size_bytes());
   return grant;
 }

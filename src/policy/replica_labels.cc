@@ -4,8 +4,57 @@
 
 #include "policy/layout_changes.h"
 #include "protocol/messages.h"
+#include "protocol/replica_label.h"
 
 namespace sidewinder {
+namespace {
+
+// The part of a label that describes the replicas and the limits.
+std::string SerializeLabelContent(pb::ReplicaLabel label) {
+  label.clear_size_bytes();
+  label.clear_layout_revision();
+  label.clear_etcd_term_id();
+  label.clear_etcd_revision();
+  return label.SerializeAsString();
+}
+
+}  // namespace
+
+pb::ReplicaLabel MakeReplicaLabel(const pb::VolumeLayout& layout, const pb::VolumeRecord& volume,
+                                  const pb::EtcdPosition& position) {
+  pb::ReplicaLabel label;
+  label.set_etcd_term_id(position.term_id());
+  label.set_etcd_revision(position.revision());
+  label.set_volume_name(layout.name());
+  label.set_size_bytes(layout.size_bytes());
+  label.set_layout_revision(layout.revision());
+  label.set_iops_limit(layout.iops_limit());
+  label.set_bytes_per_second_limit(layout.bytes_per_second_limit());
+  for (const pb::ReplicaLocation& replica : layout.replicas()) {
+    const ReplicaId replica_id = replica.replica_id();
+    const uint32_t bit = 1U << label.replica_ids_size();
+    const bool is_replacement = volume.has_layout() && FindReplica(volume, replica_id) == nullptr;
+    if (replica.retiring()) label.set_retiring_mask(label.retiring_mask() | bit);
+    if (is_replacement || ContainsId(volume.incomplete_replica_ids(), replica_id))
+      label.set_incomplete_mask(label.incomplete_mask() | bit);
+    label.add_replica_ids(replica_id);
+    label.add_server_hashes(HashServerName(replica.server()));
+    label.add_disk_hashes(HashDiskId(replica.disk_id()));
+  }
+  for (const ReplicaId replica_id : layout.lost_replica_ids()) {
+    const auto index = std::ranges::find(label.replica_ids(), replica_id) - label.replica_ids().begin();
+    label.set_lost_mask(label.lost_mask() |
+                        (index < label.replica_ids_size() ? 1U << index : kRemovedLostReplicaBit));
+  }
+  return label;
+}
+
+pb::EtcdPosition GetLabelPosition(const pb::ReplicaLabel& label) {
+  pb::EtcdPosition position;
+  position.set_term_id(label.etcd_term_id());
+  position.set_revision(label.etcd_revision());
+  return position;
+}
 
 LabelUpdate PlanLabels(const pb::VolumeRecord& volume, const Topology& topology) {
   LabelUpdate update{.layout = volume.layout()};
@@ -27,17 +76,12 @@ LabelUpdate PlanAnnouncement(const pb::VolumeRecord& volume, const pb::ReplicaLo
 absl::Status CommitResize(pb::VolumeRecord& volume, uint64_t size_bytes, const IdList& labelled_ids,
                           uint64_t unix_milliseconds) {
   std::vector<std::string> unlabelled_servers;
-  bool has_labelled_member = false;
   for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
-    if (!IsInSync(volume.membership(), replica.replica_id())) continue;
-    if (ContainsId(labelled_ids, replica.replica_id())) {
-      has_labelled_member = true;
-    } else {
+    if (IsInSync(volume.membership(), replica.replica_id()) &&
+        !ContainsId(labelled_ids, replica.replica_id()))
       unlabelled_servers.push_back(replica.server());
-    }
   }
-  if (size_bytes <= volume.layout().size_bytes() || unlabelled_servers.empty() ||
-      (volume.clean() && has_labelled_member)) {
+  if (size_bytes <= volume.layout().size_bytes() || unlabelled_servers.empty()) {
     return GrowVolume(volume, size_bytes, unix_milliseconds);
   }
   return absl::FailedPreconditionError(fmt::format(
@@ -45,13 +89,18 @@ absl::Status CommitResize(pb::VolumeRecord& volume, uint64_t size_bytes, const I
       fmt::join(unlabelled_servers, " and "), volume.layout().name()));
 }
 
-bool IsLabelOutdated(const pb::StoredReplica& stored, const pb::VolumeLayout& layout) {
+bool IsLabelOutdated(const pb::StoredReplica& stored, const pb::VolumeRecord& volume) {
   pb::ReplicaLabel label;
   if (!label.ParseFromString(stored.label())) return false;
-  return label.size_bytes() < layout.size_bytes() ||
-         (label.layout_revision() < layout.revision() &&
-          !std::ranges::equal(label.replica_ids(), layout.replicas(), {}, {},
-                              &pb::ReplicaLocation::replica_id));
+  return label.size_bytes() < volume.layout().size_bytes() ||
+         label.etcd_term_id() < std::max<uint64_t>(volume.restore_id(), 1) ||
+         (label.layout_revision() <= volume.layout().revision() &&
+          SerializeLabelContent(label) != SerializeLabelContent(MakeReplicaLabel(volume.layout(), volume)));
+}
+
+bool HasLabelChanged(const pb::VolumeRecord& previous, const pb::VolumeRecord& volume) {
+  return SerializeLabelContent(MakeReplicaLabel(previous.layout(), previous)) !=
+         SerializeLabelContent(MakeReplicaLabel(volume.layout(), volume));
 }
 
 }  // namespace sidewinder

@@ -6,6 +6,14 @@
 // replicas exist. Both are therefore written to labels before they are committed in etcd.
 namespace sidewinder {
 
+// The bit of ReplicaLabel.lost_mask for lost replicas outside the layout.
+inline constexpr uint32_t kRemovedLostReplicaBit = 1U << kMaxReplicaCount;
+
+// `volume` is the record that etcd has at `position`. Both are empty during the creation.
+pb::ReplicaLabel MakeReplicaLabel(const pb::VolumeLayout& layout, const pb::VolumeRecord& volume,
+                                  const pb::EtcdPosition& position = {});
+pb::EtcdPosition GetLabelPosition(const pb::ReplicaLabel& label);
+
 // The label of `layout`, to be written to `replicas`.
 struct LabelUpdate {
   pb::VolumeLayout layout;
@@ -20,10 +28,11 @@ LabelUpdate PlanAnnouncement(const pb::VolumeRecord& volume, const pb::ReplicaLo
                              const Topology& topology);
 
 // Grows `volume` if the replicas `labelled_ids`, which have stored `size_bytes`, include every in-sync one.
-// For a clean volume one suffices, since the next attach stores the size in its membership record.
 absl::Status CommitResize(pb::VolumeRecord& volume, uint64_t size_bytes, const IdList& labelled_ids,
                           uint64_t unix_milliseconds);
 
-bool IsLabelOutdated(const pb::StoredReplica& stored, const pb::VolumeLayout& layout);
+bool IsLabelOutdated(const pb::StoredReplica& stored, const pb::VolumeRecord& volume);
+// True if the labels of two versions of a record differ in more than their revision.
+bool HasLabelChanged(const pb::VolumeRecord& previous, const pb::VolumeRecord& volume);
 
 }  // namespace sidewinder

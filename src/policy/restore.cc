@@ -3,47 +3,17 @@
 #include <fmt/format.h>
 
 #include "base/coverage.h"
-#include "base/status_macros.h"
 #include "base/units.h"
 #include "policy/layout_changes.h"
+#include "policy/restore_progress.h"
+#include "policy/restored_layout.h"
+#include "policy/restored_owner.h"
 #include "policy/server_record.h"
 #include "protocol/messages.h"
+#include "protocol/replica_label.h"
 
 namespace sidewinder {
 namespace {
-
-// Leaves two replicas that are not retiring, on different servers. Prefers members of `record`, then newer
-// ones.
-void RetireSurplusReplicas(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
-  std::set<std::string> kept_servers;
-  auto& replicas = *volume.mutable_layout()->mutable_replicas();
-  for (const bool is_member : {true, false}) {
-    for (auto replica = replicas.rbegin(); replica != replicas.rend(); ++replica) {
-      if (replica->retiring() || IsInSync(record, replica->replica_id()) != is_member) continue;
-      replica->set_retiring(kept_servers.size() >= 2 || !kept_servers.insert(replica->server()).second);
-    }
-  }
-}
-
-const pb::MembershipRecord& GetHighestEtcdRecord(const pb::VolumeRecord& volume) {
-  return IsFromOwner(volume.membership()) ? volume.membership() : volume.highest_found_record();
-}
-
-// A grant refuses every earlier generation of another host, even if its own host never opened the replica.
-uint64_t GetHighestGeneration(const pb::StoredReplica& stored) {
-  return std::max({stored.fence().generation(), stored.grant().generation(), stored.min_generation()});
-}
-
-bool HasLostServer(const Topology& topology) {
-  return std::ranges::any_of(topology.servers,
-                             [&](const auto& entry) { return topology.IsLossCurrent(*entry.second); });
-}
-
-absl::Status MakeUnlistedReplicaError(const pb::VolumeRecord& volume, ReplicaId replica_id) {
-  CountRareBranch("control.restore_waits_for_server");
-  return absl::UnavailableError(fmt::format("no server has listed replica_id={:016x} of volume {}",
-                                            replica_id, volume.layout().name()));
-}
 
 // The highest record may be a prepared ejection that was never committed. So a replica that it omits is left
 // out only on the word of `serving_owner`, which may be null.
@@ -69,7 +39,6 @@ void AdoptMembership(pb::VolumeRecord& volume, const pb::MembershipRecord& highe
   *volume.mutable_membership() = membership;
   *volume.mutable_highest_found_record() = highest_record;
   volume.set_clean(false);
-  volume.clear_incomplete_replica_ids();
 }
 
 // A host that did not answer may hold a later revision than any that was found, and would ignore another
@@ -81,22 +50,60 @@ void SkipLostRevisions(pb::VolumeRecord& volume, uint64_t restore_id, uint64_t u
   volume.mutable_layout()->set_revision(volume.layout().revision() + kMinGap + restore_id % kMinGap);
 }
 
-// A host that has lost power has forgotten its attachments, so only a grant tells that from a detach. Makes
-// the holder of `grant` the owner, unless `volume` has a later assignment. Returns false if `grant` is of
-// another generation or of an unknown host.
-bool AdoptGrant(pb::VolumeRecord& volume, const pb::StoredGrant& grant, const Topology& topology) {
-  const auto holder = std::ranges::find(topology.hosts, grant.host_hash(),
-                                        [](const auto& entry) { return HashHostName(entry.first); });
-  const std::string host = holder == topology.hosts.end() ? "" : holder->first;
-  if (grant.generation() != volume.generation() || grant.host_hash() != HashHostName(host)) return false;
-  if (grant.assignment_sequence() <= volume.assignment_sequence()) return true;
-  CountRareBranch("control.restore_adopts_grant");
-  volume.set_assignment_sequence(grant.assignment_sequence());
-  volume.set_owner_host(host);
-  volume.set_is_repair(grant.is_repair());
-  volume.clear_standby_host();
-  volume.clear_transition();
-  return true;
+// Each replica is announced in the label of an earlier one before it enters the layout. So if all of these
+// are found, with labels that lack no update, no other server can hold a later copy.
+std::map<ReplicaId, NamedReplica> ListRequiredReplicas(const pb::VolumeRecord& volume,
+                                                       const FoundVolume& found) {
+  std::map<ReplicaId, NamedReplica> required = found.labelled_replicas;
+  for (const ReplicaId replica_id : found.highest_record.in_sync_replica_ids())
+    required.try_emplace(replica_id);
+  for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
+    if (found.latest_label.layout_revision() > volume.layout().revision() &&
+        !required.contains(replica.replica_id()))
+      continue;
+    NamedReplica& named = required[replica.replica_id()];
+    named.server_hash = HashServerName(replica.server());
+    named.disk_hash = HashDiskId(replica.disk_id());
+  }
+  std::erase_if(required, [](const auto& entry) { return entry.second.is_lost; });
+  return required;
+}
+
+bool IsServerAbandoned(const pb::VolumeRecord::Recovery& recovery, uint32_t server_hash) {
+  const auto& hashes = recovery.lost_server_hashes();
+  return server_hash == 0 ? !hashes.empty() : std::ranges::count(hashes, server_hash) > 0;
+}
+
+// Applies the declarations of loss that listed the volume. A replica of the layout stays as it is if no other
+// one can serve, since the volume is then intact if it returns.
+void AcceptDeclaredLosses(const pb::VolumeRecord& volume, const FoundVolume& found,
+                          pb::VolumeRecord& rebuilt) {
+  IdList& lost_ids = *rebuilt.mutable_layout()->mutable_lost_replica_ids();
+  const bool has_survivor = std::ranges::any_of(found.replicas, [&](const auto& entry) {
+    return found.MayBeMember(entry.first) && IsInSync(rebuilt.membership(), entry.first) &&
+           !entry.second.is_rolled_back && !ContainsId(lost_ids, entry.first) &&
+           !ContainsId(rebuilt.incomplete_replica_ids(), entry.first);
+  });
+  for (const auto& [replica_id, replica] : ListRequiredReplicas(volume, found)) {
+    if (!found.replicas.contains(replica_id) && IsServerAbandoned(volume.recovery(), replica.server_hash) &&
+        (FindReplica(rebuilt, replica_id) != nullptr ? has_survivor
+                                                     : IsInSync(found.highest_record, replica_id)))
+      SetIdPresent(lost_ids, replica_id, true);
+  }
+}
+
+// Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection.
+bool DoesOwnerProveReplicas(const pb::AttachmentStatus* owner, const FoundVolume& found,
+                            const pb::VolumeRecord& rebuilt) {
+  // Each in-sync replica shows a resize that it has not heard of, and each confirmed one a takeover.
+  const auto is_listed_member = [&](const pb::AttachmentStatus::Replica& replica) {
+    return replica.state() == pb::AttachmentStatus::Replica::IN_SYNC &&
+           found.replicas.contains(replica.replica_id()) &&
+           !found.replicas.at(replica.replica_id()).is_unconfirmed;
+  };
+  const auto is_in_layout = [&](ReplicaId replica_id) { return FindReplica(rebuilt, replica_id) != nullptr; };
+  return owner != nullptr && std::ranges::any_of(owner->replicas(), is_listed_member) &&
+         std::ranges::all_of(found.highest_record.in_sync_replica_ids(), is_in_layout);
 }
 
 }  // namespace
@@ -115,7 +122,7 @@ bool IsReplicaAheadOfEtcd(const pb::VolumeRecord& volume, const pb::StoredReplic
 TombstoneAction DecideTombstone(const pb::Tombstone& tombstone, const pb::VolumeRecord* volume,
                                 uint64_t restore_id) {
   if (volume == nullptr) return TombstoneAction::kDeleteReplica;
-  if (volume->restore_id() < restore_id || (!IsFromOwner(volume->membership()) && !volume->clean()))
+  if (!IsVolumeVerified(*volume, restore_id) || (!IsFromOwner(volume->membership()) && !volume->clean()))
     return TombstoneAction::kWait;
   const ReplicaId replica_id = tombstone.replica().replica_id();
   return FindReplica(*volume, replica_id) != nullptr ||
@@ -124,120 +131,111 @@ TombstoneAction DecideTombstone(const pb::Tombstone& tombstone, const pb::Volume
              : TombstoneAction::kDeleteReplica;
 }
 
-const pb::AttachmentStatus* FleetInventory::FoundVolume::FindServingAttachment(
-    const std::string& host) const {
-  using Status = pb::AttachmentStatus;
-  const auto entry = attachments.find(host);
-  const Status::State state = entry == attachments.end() ? Status::STOPPED : entry->second.state();
-  const bool is_serving = state == Status::HEALTHY || state == Status::DEGRADED || state == Status::RESYNCING;
-  return is_serving && entry->second.generation() == highest_generation ? &entry->second : nullptr;
-}
-
-bool FleetInventory::FoundVolume::HasAllReplicas() const {
-  const auto is_found = [&](ReplicaId replica_id) { return replicas.contains(replica_id); };
-  return !replicas.empty() && std::ranges::all_of(replicas, [&](const auto& entry) {
-    const IdList& named_ids = entry.second.label.replica_ids();
-    return !entry.second.is_rolled_back && !named_ids.empty() && std::ranges::all_of(named_ids, is_found);
-  });
-}
-
-std::string FleetInventory::FoundVolume::FindUnknownServer(const Topology& topology) const {
-  for (const auto& [replica_id, replica] : replicas) {
-    const std::string& server = replica.label.newest_server();
-    if (!server.empty() && topology.FindServer(server) == nullptr) return server;
-  }
-  return "";
-}
-
 void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::ServerReport& report,
                                const pb::ListReplicasReply& replicas) {
   const auto is_listed = [](const auto& disk) {
     return disk.disk_id() != 0 || disk.state() == pb::DiskReport::FAILED;
   };
-  if (std::ranges::all_of(report.disks(), is_listed)) listed_servers_.insert(server.name());
-  has_unmounted_disk_ |= std::ranges::count(report.disks(), 0, &pb::DiskReport::disk_id) > 0;
-  for (const pb::DiskReport& disk : report.disks()) listed_disk_ids_.insert(disk.disk_id());
+  if (std::ranges::all_of(report.disks(), is_listed)) listed_servers_[HashServerName(server.name())] = report;
+  for (const pb::DiskReport& disk : report.disks()) listed_disk_hashes_.insert(HashDiskId(disk.disk_id()));
+  deleted_volume_ids_.insert(replicas.deleted_volume_ids().begin(), replicas.deleted_volume_ids().end());
   for (const auto& stored : replicas.replicas()) {
     const pb::DiskReport* disk = FindDiskById(report, stored.disk_id());
     if (disk == nullptr) continue;
-    FoundVolume& found = volumes_[stored.volume_id()];
-    FoundReplica& replica = found.replicas[stored.replica_id()];
-    if (!replica.label.ParseFromString(stored.label())) replica.label.Clear();
-    if (stored.may_lack_label_update()) replica.label.clear_replica_ids();
-    replica.record = stored.record();
-    replica.fence_generation = stored.fence().generation();
-    replica.is_rolled_back = stored.rolled_back();
-    replica.is_unconfirmed = stored.is_unconfirmed();
-    replica.is_disk_up = disk->state() == pb::DiskReport::UP;
-    replica.location.set_replica_id(stored.replica_id());
-    replica.location.set_server(server.name());
-    replica.location.set_data_address(server.data_address());
-    replica.location.set_disk_id(stored.disk_id());
-    replica.location.set_disk_index(disk->index());
-    if (GetVersion(stored.record()) > GetVersion(found.highest_record))
-      found.highest_record = stored.record();
-    found.highest_generation = std::max(found.highest_generation, GetHighestGeneration(stored));
-    if (GetGrantVersion(stored.grant()) > GetGrantVersion(found.latest_grant))
-      found.latest_grant = stored.grant();
+    volumes_[stored.volume_id()].AddReplica(server, *disk, stored);
+    volume_ids_by_replica_[stored.replica_id()] = stored.volume_id();
   }
 }
 
-void FleetInventory::AddHost(const std::string& host, const pb::HostStatus& status) {
+void FleetInventory::AddHost(const std::string& host, const pb::HostStatus& status,
+                             const std::vector<pb::AccessGrant>& grants) {
   listed_hosts_.insert(host);
   for (const auto& attachment : status.attachments()) {
-    FoundVolume& found = volumes_[attachment.assignment().layout().volume_id()];
-    found.attachments[host] = attachment;
-    found.highest_generation = std::max(found.highest_generation, attachment.generation());
+    pb::AttachmentStatus& claim = volumes_[attachment.assignment().layout().volume_id()].attachments[host] =
+        attachment;
+    claim.DiscardUnknownFields();
+    claim.clear_signed_grant();
   }
+  for (const auto& [volume_id, sequence] : status.removal_sequences())
+    volumes_[volume_id].removal_sequences[host] = sequence;
+  for (const pb::AccessGrant& grant : grants) volumes_[grant.volume_id()].AddGrant(grant);
 }
 
-bool FleetInventory::IsComplete(const Topology& topology) const {
-  return std::ranges::all_of(topology.servers, [&](const auto& entry) {
-    return topology.IsLossCurrent(*entry.second) || listed_servers_.contains(entry.first);
-  });
+bool FleetInventory::IsClaimValid(const pb::VolumeRecord& volume, const pb::AttachmentStatus& claim) const {
+  // The counters follow the clock in milliseconds, and must never overflow.
+  constexpr uint64_t kMaxCounter = uint64_t{1} << 47;
+  const pb::Assignment& assignment = claim.assignment();
+  const pb::VolumeLayout& layout = assignment.layout();
+  std::set<ReplicaId> replica_ids;
+  const auto is_valid = [&](const pb::ReplicaLocation& replica) {
+    const auto entry = volume_ids_by_replica_.find(replica.replica_id());
+    return (entry == volume_ids_by_replica_.end() || entry->second == layout.volume_id()) &&
+           replica_ids.insert(replica.replica_id()).second && ValidateName("server", replica.server()).ok();
+  };
+  return claim.generation() <= std::max(kMaxCounter, volume.generation()) &&
+         assignment.sequence() <= std::max(kMaxCounter, volume.assignment_sequence()) &&
+         layout.revision() <= std::max(kMaxCounter, volume.layout().revision()) &&
+         (assignment.peer_host().empty() || ValidateName("host", assignment.peer_host()).ok()) &&
+         ValidateVolumeSize(layout.size_bytes()).ok() && layout.ByteSizeLong() <= 4 * kKiB &&
+         !layout.replicas().empty() && layout.replicas_size() <= kMaxReplicaCount &&
+         std::ranges::all_of(layout.replicas(), is_valid);
 }
 
-FleetInventory::FoundVolume FleetInventory::CollectEvidence(const pb::VolumeRecord& volume) const {
+FoundVolume FleetInventory::CollectEvidence(const pb::VolumeRecord& volume) const {
   const auto entry = volumes_.find(volume.layout().volume_id());
   FoundVolume found = entry == volumes_.end() ? FoundVolume() : entry->second;
   if (GetVersion(GetHighestEtcdRecord(volume)) > GetVersion(found.highest_record))
     found.highest_record = GetHighestEtcdRecord(volume);
+  std::erase_if(found.attachments, [&](const auto& claim) { return !IsClaimValid(volume, claim.second); });
+  if (uses_grants_) RemoveUnprovenAttachments(volume, found);
+  for (const auto& [host, attachment] : found.attachments)
+    found.highest_generation = std::max(found.highest_generation, attachment.generation());
   return found;
 }
 
 absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topology& topology,
                                           uint64_t unix_milliseconds) const {
+  Recovery& recovery = EditRecovery(volume, topology.cluster.restore_id());
+  recovery.clear_wait_reason();
+  recovery.clear_awaited_server_hashes();
   const FoundVolume found = CollectEvidence(volume);
+  const auto is_found = [&](const auto& entry) { return found.replicas.contains(entry.first); };
   pb::VolumeRecord rebuilt = volume;
-  SW_RETURN_IF_ERROR(AdoptLayout(rebuilt, found, topology));
-  AdoptHosts(rebuilt, found, topology);
-  SkipLostRevisions(rebuilt, topology.cluster.restore_id(), unix_milliseconds);
-  // Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection.
+  AdoptLayout(rebuilt, found,
+              std::ranges::all_of(ListRequiredReplicas(volume, found), is_found) || IsComplete(topology));
+  const bool is_owner_known = AdoptHosts(rebuilt, found, topology, listed_hosts_);
   const pb::AttachmentStatus* owner = found.FindServingAttachment(rebuilt.owner_host());
-  // Each in-sync replica shows a resize that it has not heard of, and each confirmed one a takeover.
-  const auto is_listed_member = [&](const pb::AttachmentStatus::Replica& replica) {
-    return replica.state() == pb::AttachmentStatus::Replica::IN_SYNC &&
-           found.replicas.contains(replica.replica_id()) &&
-           !found.replicas.at(replica.replica_id()).is_unconfirmed;
-  };
-  if (owner == nullptr || std::ranges::none_of(owner->replicas(), is_listed_member))
-    SW_RETURN_IF_ERROR(CheckReplicasListed(volume, found, topology));
-  if (const LabelUpdate update = PlanLabelUpdate(volume, topology); !update.replicas.empty()) {
-    CountRareBranch("control.restore_waits_for_label");
-    return absl::UnavailableError(fmt::format("server {} has not stored size_bytes={} of volume {}",
-                                              update.replicas.front().server(), update.layout.size_bytes(),
-                                              volume.layout().name()));
+  const bool is_proven_by_owner = DoesOwnerProveReplicas(owner, found, rebuilt);
+  if (!is_proven_by_owner) CheckReplicasListed(volume, found, topology, rebuilt, recovery);
+  if (recovery.wait_reason().empty() && rebuilt.layout().replicas().empty())
+    recovery.set_wait_reason("no server that has answered has a replica");
+  recovery.set_awaits_owner(recovery.wait_reason().empty() && !is_owner_known);
+  if (recovery.awaits_owner()) {
+    CountRareBranch("control.restore_waits_for_host");
+    recovery.set_wait_reason(
+        "its host has not answered; start that host, or use `volume attach --takeover` or `volume detach "
+        "--force`");
   }
+  if (const LabelUpdate update = PlanLabelUpdate(volume);
+      recovery.wait_reason().empty() && !update.replicas.empty()) {
+    CountRareBranch("control.restore_waits_for_label");
+    recovery.set_wait_reason(fmt::format("server {} has not stored size_bytes={}",
+                                         update.replicas.front().server(), update.layout.size_bytes()));
+  }
+  if (!recovery.wait_reason().empty()) return absl::UnavailableError(recovery.wait_reason());
+  SkipLostRevisions(rebuilt, topology.cluster.restore_id(), unix_milliseconds);
   AdoptMembership(rebuilt, found.highest_record, owner);
+  if (!is_proven_by_owner) AcceptDeclaredLosses(volume, found, rebuilt);
   rebuilt.set_restore_id(topology.cluster.restore_id());
+  rebuilt.clear_recovery();
   volume = std::move(rebuilt);
   return absl::OkStatus();
 }
 
-LabelUpdate FleetInventory::PlanLabelUpdate(const pb::VolumeRecord& volume, const Topology& topology) const {
+LabelUpdate FleetInventory::PlanLabelUpdate(const pb::VolumeRecord& volume) const {
   const FoundVolume found = CollectEvidence(volume);
   pb::VolumeRecord rebuilt = volume;
-  if (!AdoptLayout(rebuilt, found, topology).ok()) return {};
+  AdoptLayout(rebuilt, found, /*is_listing_complete=*/false);
   uint64_t exposed_size_bytes = volume.layout().size_bytes();
   for (const auto& [host, attachment] : found.attachments)
     exposed_size_bytes = std::max(exposed_size_bytes, attachment.assignment().layout().size_bytes());
@@ -251,196 +249,73 @@ LabelUpdate FleetInventory::PlanLabelUpdate(const pb::VolumeRecord& volume, cons
   return update;
 }
 
-absl::Status FleetInventory::CheckReplicasListed(const pb::VolumeRecord& volume, const FoundVolume& found,
-                                                 const Topology& topology) const {
-  if (found.HasAllReplicas()) return absl::OkStatus();
-  if (const std::string server = found.FindUnknownServer(topology); !server.empty()) {
-    return absl::UnavailableError(
-        fmt::format("volume {} may have a replica on server {}, which has not registered",
-                    volume.layout().name(), server));
-  }
-  if (IsComplete(topology) && !has_unmounted_disk_) return absl::OkStatus();
-  return absl::UnavailableError(
-      fmt::format("volume {} may have a replica on a disk that has not answered", volume.layout().name()));
-}
-
-bool FleetInventory::WasDeleted(const pb::VolumeRecord& volume, const Topology& topology) const {
-  const auto is_listed = [&](const auto& replica) { return listed_disk_ids_.contains(replica.disk_id()); };
-  return !volumes_.contains(volume.layout().volume_id()) && IsComplete(topology) &&
-         std::ranges::all_of(volume.layout().replicas(), is_listed);
-}
-
-bool FleetInventory::IsSuccessor(VolumeId unknown_volume_id, VolumeId stored_volume_id) const {
-  const auto other = volumes_.find(stored_volume_id);
-  const auto get_use = [](const FoundVolume& found) {
-    return std::pair(!found.attachments.empty(), found.replicas.size());
-  };
-  return other == volumes_.end() || (volumes_.contains(unknown_volume_id) &&
-                                     get_use(volumes_.at(unknown_volume_id)) >= get_use(other->second));
-}
-
-// A replica that no server has was deleted at the end of a move if the highest record omits it and it has a
-// successor. Otherwise it may have vanished with a newer record.
-bool FleetInventory::WasReplaced(const pb::VolumeRecord& volume, const FoundVolume& found,
-                                 ReplicaId replica_id) {
-  const auto is_successor = [&](const auto& entry) {
-    const pb::MembershipRecord& record = entry.second.record;
-    // A disk that was rolled back can hold a predecessor instead.
-    return FindReplica(volume, entry.first) == nullptr && IsInSync(record, entry.first) &&
-           !IsInSync(record, replica_id) && GetVersion(record) > GetVersion(GetHighestEtcdRecord(volume));
-  };
-  const auto is_new = [&](ReplicaId member_id) { return FindReplica(volume, member_id) == nullptr; };
-  const IdList& member_ids = found.highest_record.in_sync_replica_ids();
-  return !ContainsId(member_ids, replica_id) &&
-         (member_ids.size() >= 2 || std::ranges::any_of(member_ids, is_new) ||
-          std::ranges::any_of(found.replicas, is_successor));
-}
-
-absl::Status FleetInventory::AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found,
-                                         const Topology& topology) const {
-  pb::VolumeLayout& layout = *volume.mutable_layout();
-  const std::string name = layout.name();
-  // No host opens a lost replica, so a later owner shows that the declaration belongs to another history of
-  // etcd.
-  for (const auto& [replica_id, replica] : found.replicas) {
-    if (replica.record.generation() > volume.generation() && IsInSync(replica.record, replica_id))
-      SetIdPresent(*layout.mutable_lost_replica_ids(), replica_id, false);
-  }
-  for (const auto& [host, attachment] : found.attachments) {
-    if (attachment.assignment().layout().revision() > layout.revision())
-      layout = attachment.assignment().layout();
-  }
-  layout.set_name(name);
-  for (const auto& [replica_id, replica] : found.replicas) {
-    layout.set_size_bytes(
-        std::max({layout.size_bytes(), replica.label.size_bytes(), replica.record.size_bytes()}));
-    layout.set_revision(std::max(layout.revision(), replica.label.layout_revision()));
-  }
-  const bool is_listing_complete = found.HasAllReplicas() || IsComplete(topology);
-  if (is_listing_complete) RemoveReplacedReplicas(volume, found);
-  SW_RETURN_IF_ERROR(AddFoundReplicas(volume, found, topology));
-  if (is_listing_complete) ExcludeDeletedMembers(volume, found);
-  RetireSurplusReplicas(volume, found.highest_record);
-  return absl::OkStatus();
-}
-
-void FleetInventory::RemoveReplacedReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
-  auto& replicas = *volume.mutable_layout()->mutable_replicas();
-  for (auto replica = replicas.begin(); replica != replicas.end();) {
-    const ReplicaId replica_id = replica->replica_id();
-    const bool was_replaced = !found.replicas.contains(replica_id) && WasReplaced(volume, found, replica_id);
-    replica = was_replaced ? replicas.erase(replica) : replica + 1;
+void FleetInventory::AwaitServer(uint32_t server_hash, const Topology& topology, Recovery& recovery) const {
+  // The list is stored with each waiting volume. It grows again as the first servers answer.
+  constexpr int kMaxAwaitedServerCount = 16;
+  CountRareBranch("control.restore_waits_for_server");
+  if (recovery.awaited_server_hashes_size() == kMaxAwaitedServerCount) return;
+  recovery.add_awaited_server_hashes(server_hash);
+  if (!recovery.wait_reason().empty()) return;
+  const auto server = std::ranges::find(topology.servers, server_hash,
+                                        [](const auto& entry) { return HashServerName(entry.first); });
+  if (server == topology.servers.end()) {
+    recovery.set_wait_reason(
+        "no registered server has one of its replicas; start that server, or declare it lost");
+  } else if (listed_servers_.contains(server_hash)) {
+    recovery.set_wait_reason(fmt::format(
+        "server {0} lacks a replica or a disk; mount that disk, or give it up with `server declare-lost {0}`",
+        server->first));
+  } else {
+    recovery.set_wait_reason(
+        fmt::format("server {0} has not answered; start it, or run `server declare-lost {0}`{1}",
+                    server->first, server->second->lost() ? " again" : ""));
   }
 }
 
-// The rebuilt record has no version, so an attach that misses the highest record takes an older one as the
-// latest. It must not wait for a member of that one which has since been deleted.
-void FleetInventory::ExcludeDeletedMembers(pb::VolumeRecord& volume, const FoundVolume& found) {
-  for (const auto& [replica_id, replica] : found.replicas) {
-    for (const ReplicaId member_id : replica.record.in_sync_replica_ids()) {
-      if (FindReplica(volume, member_id) == nullptr && !found.replicas.contains(member_id))
-        SetIdPresent(*volume.mutable_layout()->mutable_lost_replica_ids(), member_id, true);
-    }
+void FleetInventory::CheckServersListed(const Topology& topology, Recovery& recovery) const {
+  for (const auto& [name, server] : topology.servers) {
+    const pb::ServerReport* report = FindListedServer(name);
+    if ((report == nullptr || std::ranges::count(report->disks(), 0, &pb::DiskReport::disk_id) > 0) &&
+        !IsServerAbandoned(recovery, HashServerName(name)))
+      AwaitServer(HashServerName(name), topology, recovery);
   }
 }
 
-absl::Status FleetInventory::AddFoundReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
-                                              const Topology& topology) const {
-  pb::VolumeLayout& layout = *volume.mutable_layout();
-  auto& replicas = *layout.mutable_replicas();
-
-  for (const ReplicaId replica_id : found.highest_record.in_sync_replica_ids()) {
-    if (FindReplica(volume, replica_id) != nullptr) continue;
-    const auto replica = found.replicas.find(replica_id);
-    if (replica != found.replicas.end() && replicas.size() < kMaxReplicaCount) {
-      CountRareBranch("control.restore_adopts_replica");
-      *replicas.Add() = replica->second.location;
-    } else if (HasLostServer(topology) && IsComplete(topology)) {
-      SetIdPresent(*layout.mutable_lost_replica_ids(), replica_id, true);
-    } else {
-      return MakeUnlistedReplicaError(volume, replica_id);
-    }
-  }
-  // The highest record may be a prepared ejection, so any replica that has been a member may be in sync.
-  // Any owner since that record may also complete a rejoin that etcd stored before the restore.
-  // Those of the latest owner go first, since the layout can fill up.
-  for (const uint64_t min_generation : {found.highest_generation, found.highest_record.generation()}) {
-    for (const auto& [replica_id, replica] : found.replicas) {
-      const bool may_rejoin = replica.fence_generation != 0 && replica.fence_generation >= min_generation;
-      if ((IsFromOwner(replica.record) || may_rejoin) && FindReplica(volume, replica_id) == nullptr &&
-          replicas.size() < kMaxReplicaCount) {
-        *replicas.Add() = replica.location;
-      }
-    }
-  }
-  return absl::OkStatus();
-}
-
-void FleetInventory::AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found,
-                                const Topology& topology) const {
-  if (found.highest_generation > volume.generation()) {
-    volume.set_generation(found.highest_generation);
-    volume.clear_session();
-  }
-  for (const auto& [host, attachment] : found.attachments) {
-    const pb::Assignment& assignment = attachment.assignment();
-    const bool is_standby = assignment.mode() == pb::ATTACHMENT_MODE_STANDBY;
-    if (attachment.generation() == volume.generation() && attachment.generation() != 0) {
-      volume.mutable_session()->set_host(host);
-    }
-    if (assignment.sequence() <= volume.assignment_sequence()) continue;
-    CountRareBranch("control.restore_adopts_owner");
-    volume.set_assignment_sequence(assignment.sequence());
-    volume.set_owner_host(is_standby ? assignment.peer_host() : host);
-    volume.set_standby_host(is_standby ? host : assignment.peer_host());
-    volume.set_is_repair(assignment.mode() == pb::ATTACHMENT_MODE_REPAIR);
-    volume.clear_transition();
-  }
-  const bool has_current_grant = AdoptGrant(volume, found.latest_grant, topology);
-  // An owner that has detached or was displaced must not attach again, since that would fence its successor.
-  const auto owner = found.attachments.find(volume.owner_host());
-  const bool has_left =
-      !has_current_grant &&
-      (owner == found.attachments.end()
-           ? listed_hosts_.contains(volume.owner_host()) || !volume.has_session()
-           : owner->second.generation() != 0 && owner->second.generation() < volume.generation());
-  if (has_left) {
-    volume.clear_owner_host();
-    volume.clear_standby_host();
-    volume.clear_is_repair();
-    volume.clear_transition();
-  } else if (!volume.owner_host().empty()) {
-    // Ends a handover that was in progress.
-    volume.set_assignment_sequence(volume.assignment_sequence() + 1);
-  }
-  volume.clear_status();
-}
-
-std::vector<pb::VolumeRecord> FleetInventory::ListUnknownVolumes(const std::set<VolumeId>& known_volume_ids,
-                                                                 const Topology& topology) const {
-  const bool has_abandoned_disk = IsComplete(topology) && (HasLostServer(topology) || has_unmounted_disk_);
-  std::vector<pb::VolumeRecord> volumes;
-  for (const auto& [volume_id, found] : volumes_) {
-    if (known_volume_ids.contains(volume_id) || found.replicas.empty()) continue;
-    const pb::ReplicaLabel& label = found.replicas.begin()->second.label;
-    // A label of this restore belongs to a creation in progress. A single unopened replica belongs to one
-    // that failed, unless its peer may be on a disk that will not be listed.
-    const bool may_have_peer =
-        found.replicas.size() >= 2 || (has_abandoned_disk && label.replica_ids_size() == 2);
-    if (label.restore_id() == topology.cluster.restore_id() ||
-        !ValidateName("volume", label.volume_name()).ok() ||
-        (!may_have_peer && found.highest_generation == 0)) {
+void FleetInventory::CheckReplicasListed(const pb::VolumeRecord& volume, const FoundVolume& found,
+                                         const Topology& topology, const pb::VolumeRecord& rebuilt,
+                                         Recovery& recovery) const {
+  // The labels do not rule out further replicas. Unless the attach needs a declaration of loss anyway, that
+  // also takes the proof that no server is unknown.
+  bool needs_every_server = found.labelled_replicas.empty();
+  bool needs_server_list = needs_every_server && !found.replicas.empty();
+  for (auto [replica_id, replica] : ListRequiredReplicas(volume, found)) {
+    if (const auto entry = found.replicas.find(replica_id); entry != found.replicas.end()) {
+      needs_server_list |= entry->second.may_lack_label_update || entry->second.label.replica_ids().empty();
+      needs_every_server |= needs_server_list || entry->second.is_rolled_back;
       continue;
     }
-    pb::VolumeLayout layout;
-    layout.set_volume_id(volume_id);
-    layout.set_name(label.volume_name());
-    for (const auto& [replica_id, replica] : found.replicas) {
-      if (layout.replicas_size() < 2) *layout.add_replicas() = replica.location;
-    }
-    volumes.push_back(MakeVolumeRecord(layout, /*unix_milliseconds=*/0));
+    needs_every_server = true;
+    // The operator may not know the name of a server that has been removed.
+    const auto hash_name = [](const auto& server) { return HashServerName(server.first); };
+    if (topology.cluster.confirmed_restore_id() == topology.cluster.restore_id() &&
+        std::ranges::count(topology.servers, replica.server_hash, hash_name) == 0)
+      replica.server_hash = 0;
+    if (IsServerAbandoned(recovery, replica.server_hash)) continue;
+    const bool is_server_listed = replica.server_hash == 0 || listed_servers_.contains(replica.server_hash);
+    const bool is_in_layout = FindReplica(rebuilt, replica_id) != nullptr;
+    const bool was_removed = !IsInSync(found.highest_record, replica_id) &&
+                             (replica.disk_hash == 0 || listed_disk_hashes_.contains(replica.disk_hash));
+    if (!is_server_listed || (!is_in_layout && !was_removed))
+      AwaitServer(replica.server_hash, topology, recovery);
+    needs_server_list |= !is_in_layout;
   }
-  return volumes;
+  if (recovery.wait_reason().empty() && needs_every_server) CheckServersListed(topology, recovery);
+  if (recovery.wait_reason().empty() && needs_server_list && !AreAllServersKnown(topology)) {
+    CountRareBranch("control.restore_waits_for_confirmation");
+    recovery.set_wait_reason(
+        "a server that has not registered may hold a later copy; start every server, then run `controller "
+        "confirm-servers`");
+  }
 }
 
 }  // namespace sidewinder

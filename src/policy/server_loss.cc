@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "policy/replica_loss.h"
+#include "policy/restore_progress.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -15,12 +16,14 @@ void UncertainReplica::AcceptLoss(pb::VolumeRecord& current, uint64_t unix_milli
 
 void ServerLoss::AddVolume(const SharedVolume& volume, const pb::AttachmentStatus* owner_status) {
   const std::string& name = volume->layout().name();
-  const bool is_verified = topology_.IsVerified(*volume);
-  if (!HasStoredReplicaOn(*volume, server_)) {
-    // An unverified volume may have a replica there that etcd does not know.
-    if (!is_verified && !is_up_) report_.add_uncertain_volumes(name);
-    return;
+  if (!topology_.IsVerified(*volume)) {
+    if (!MayAwaitServer(*volume, topology_, server_) && (is_up_ || !HasStoredReplicaOn(*volume, server_)))
+      return;
+    report_.set_volume_count(report_.volume_count() + 1);
+    report_.add_uncertain_volumes(name);
+    return unverified_volumes_.push_back(volume);
   }
+  if (!HasStoredReplicaOn(*volume, server_)) return;
   const VolumeHealth health = AssessQueriedVolume(*volume, topology_, owner_status);
   IdList replica_ids;
   std::vector<DiskId> failed_disk_ids;
@@ -39,11 +42,10 @@ void ServerLoss::AddVolume(const SharedVolume& volume, const pb::AttachmentStatu
   report_.set_volume_count(report_.volume_count() + 1);
   const LossRisk risk = AssessReplicaLoss(*volume, health, topology_, replica_ids);
   if (risk == LossRisk::kLost) return report_.add_lost_volumes(name);
-  if (risk == LossRisk::kUncertain || !is_verified) {
+  if (risk == LossRisk::kUncertain) {
     report_.add_uncertain_volumes(name);
     for (const ReplicaId replica_id : replica_ids) {
-      if (!is_verified || IsInSync(volume->membership(), replica_id))
-        uncertain_replicas_.push_back({volume, replica_id});
+      if (IsInSync(volume->membership(), replica_id)) uncertain_replicas_.push_back({volume, replica_id});
     }
   } else if (risk == LossRisk::kUnreliable) {
     report_.add_lost_volumes(name);

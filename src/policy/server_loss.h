@@ -30,6 +30,8 @@ class ServerLoss {
 
   void ApplyToServer(pb::ServerRecord& server) const;
   const std::vector<UncertainReplica>& uncertain_replicas() const { return uncertain_replicas_; }
+  // Those of the report whose verification after a restore of etcd may end without the server.
+  const std::vector<SharedVolume>& unverified_volumes() const { return unverified_volumes_; }
 
  private:
   const Topology& topology_;
@@ -37,6 +39,7 @@ class ServerLoss {
   const bool is_up_;
   pb::admin::DeclareServerLostReply report_;
   std::vector<UncertainReplica> uncertain_replicas_;
+  std::vector<SharedVolume> unverified_volumes_;
   std::vector<DiskId> failed_disk_ids_;
 };
 

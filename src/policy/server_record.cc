@@ -116,7 +116,7 @@ google::protobuf::Map<VolumeId, uint64_t> FindUnconfirmedGenerations(
   for (const pb::DiskReport& disk : report.disks()) {
     for (const VolumeId volume_id : disk.unconfirmed_volume_ids()) {
       const pb::VolumeRecord* volume = find_volume(volume_id);
-      if (volume != nullptr && volume->restore_id() >= restore_id)
+      if (volume != nullptr && IsVolumeVerified(*volume, restore_id))
         generations[volume_id] = volume->generation();
     }
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "policy/restore_progress.h"
 #include "policy/server_record.h"
 
 namespace sidewinder {
@@ -100,8 +101,7 @@ bool Topology::CanReclaimReplica(const pb::ReplicaLocation& replica) const {
 }
 
 bool IsRestoreInProgress(const FleetSnapshot& fleet) {
-  const pb::ClusterRecord& cluster = fleet.topology.cluster;
-  return cluster.searched_restore_id() != cluster.restore_id() ||
+  return IsSearchPending(fleet.topology) ||
          !std::ranges::all_of(fleet.volumes,
                               [&](const SharedVolume& volume) { return fleet.topology.IsVerified(*volume); });
 }

@@ -65,9 +65,8 @@ struct Topology {
   // True if a deletion would not have to wait: the replica's disk is up, or is no longer registered.
   bool CanReclaimReplica(const pb::ReplicaLocation& replica) const;
 
-  // False from a restore of etcd until the record has been compared with the nodes; see restore.h.
   bool IsVerified(const pb::VolumeRecord& volume) const {
-    return volume.restore_id() >= cluster.restore_id();
+    return IsVolumeVerified(volume, cluster.restore_id());
   }
 
   pb::ClusterRecord cluster;

@@ -92,11 +92,14 @@ Volume::State DeriveState(const VolumeHealth& health, const Attachment* status) 
 
 std::string DescribeWait(const pb::VolumeRecord& volume, const Topology& topology,
                          const Attachment* live_status) {
+  if (!topology.IsVerified(volume)) {
+    const std::string& reason = volume.recovery().wait_reason();
+    return "etcd was restored, and " + (reason.empty() ? "the volume is being verified" : reason);
+  }
   if (IsGuestHostDown(volume, topology, live_status))
     return fmt::format("its host {} is down", volume.owner_host());
   const Attachment* status = SelectStatus(volume, live_status);
   if (status != nullptr && !status->wait_reason().empty()) return status->wait_reason();
-  if (!topology.IsVerified(volume)) return "etcd was restored, and not every server and disk has answered";
   if (status != nullptr && status->state() == Attachment::OPENING) return "the host is opening the replicas";
   std::vector<std::string> servers;
   for (const auto& replica : volume.layout().replicas()) {

@@ -95,19 +95,6 @@ bool ApplyReplicaAudit(pb::VolumeRecord& volume, ReplicaId replica_id, const pb:
   return has_changed;
 }
 
-std::string MakeReplicaLabel(const pb::VolumeLayout& layout, uint64_t restore_id) {
-  pb::ReplicaLabel label;
-  label.set_volume_name(layout.name());
-  label.set_size_bytes(layout.size_bytes());
-  label.set_restore_id(restore_id);
-  label.set_layout_revision(layout.revision());
-  for (const pb::ReplicaLocation& replica : layout.replicas()) {
-    label.add_replica_ids(replica.replica_id());
-    label.set_newest_server(replica.server());
-  }
-  return label.SerializeAsString();
-}
-
 bool WasRequestApplied(const pb::VolumeRecord& volume, uint64_t request_id) {
   return ContainsId(volume.recent_request_ids(), request_id);
 }

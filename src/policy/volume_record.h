@@ -47,8 +47,10 @@ bool HasStoredReplicaOn(const pb::VolumeRecord& volume, const std::string& serve
 // Returns whether the record has changed. `stored` must have been listed after `volume` got its membership.
 bool ApplyReplicaAudit(pb::VolumeRecord& volume, ReplicaId replica_id, const pb::StoredReplica* stored);
 
-// The value of ReplicaRequest.label.
-std::string MakeReplicaLabel(const pb::VolumeLayout& layout, uint64_t restore_id);
+// False from a restore of etcd until the record has been compared with the nodes; see restore.h.
+inline bool IsVolumeVerified(const pb::VolumeRecord& volume, uint64_t restore_id) {
+  return volume.restore_id() >= restore_id && !volume.has_recovery();
+}
 
 // The record remembers its last few admin requests. A `request_id` of 0 is never remembered.
 bool WasRequestApplied(const pb::VolumeRecord& volume, uint64_t request_id);

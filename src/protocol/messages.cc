@@ -113,6 +113,16 @@ pb::VolumeLayout MergeLayouts(const pb::VolumeLayout& held, pb::VolumeLayout upd
 
 uint64_t HashHostName(std::string_view host) { return XXH64(host.data(), host.size(), 0); }
 
+pb::StoredGrant MakeStoredGrant(const pb::AccessGrant& grant) {
+  pb::StoredGrant stored;
+  stored.set_host_hash(HashHostName(grant.host()));
+  stored.set_generation(grant.generation());
+  stored.set_assignment_sequence(grant.assignment_sequence());
+  stored.set_is_repair(grant.is_repair());
+  if (!grant.standby_host().empty()) stored.set_standby_hash(HashHostName(grant.standby_host()));
+  return stored;
+}
+
 bool IsInSyncOnLaterMount(const pb::MembershipRecord& record, ReplicaId replica_id, WriteMark mark,
                           const std::vector<WriteMark>& mount_history) {
   const WriteMark owner_mark = FindMark(record.marks(), replica_id).value_or(WriteMark{});

@@ -9,6 +9,7 @@
 #include "base/buffer.h"
 #include "base/types.h"
 #include "base/write_mark.h"
+#include "proto/access.pb.h"
 #include "proto/data.pb.h"
 #include "protocol/frame.h"
 
@@ -54,6 +55,7 @@ pb::VolumeLayout MergeLayouts(const pb::VolumeLayout& held, pb::VolumeLayout upd
 
 // The value of StoredGrant.host_hash.
 uint64_t HashHostName(std::string_view host);
+pb::StoredGrant MakeStoredGrant(const pb::AccessGrant& grant);
 
 // False for the record of a new volume or replica, and for one that was rebuilt after a restore of etcd.
 inline bool IsFromOwner(const pb::MembershipRecord& record) { return record.generation() != 0; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "proto/volume.pb.h"
+#include "protocol/messages.h"
 
 namespace sidewinder {
 namespace {
@@ -16,6 +17,8 @@ bool IncludesReplicas(const pb::ReplicaLabel& label, const pb::ReplicaLabel& oth
 
 }  // namespace
 
+uint32_t HashServerName(std::string_view server) { return HashDiskId(HashHostName(server)); }
+
 std::string MergeReplicaLabels(const std::string& stored, const std::string& update) {
   pb::ReplicaLabel previous;
   pb::ReplicaLabel label;
@@ -23,7 +26,9 @@ std::string MergeReplicaLabels(const std::string& stored, const std::string& upd
   if (!label.ParseFromString(update)) return stored;
   const uint64_t size_bytes = std::max(label.size_bytes(), previous.size_bytes());
   if (label.layout_revision() <= previous.layout_revision()) {
-    if (IncludesReplicas(label, previous)) {
+    const bool is_outdated =
+        label.layout_revision() < previous.layout_revision() && IncludesReplicas(previous, label);
+    if (IncludesReplicas(label, previous) && !is_outdated) {
       label.set_layout_revision(previous.layout_revision());
     } else {
       if (!IncludesReplicas(previous, label)) previous.clear_replica_ids();

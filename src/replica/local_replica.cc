@@ -85,10 +85,7 @@ bool LocalReplica::AdoptGrant(const pb::AccessGrant& grant) {
     metadata_.set_revoked_generation(revoked_generation);
     generations_.StoreRevokedGeneration(id_, revoked_generation);
   }
-  stored.set_host_hash(HashHostName(grant.host()));
-  stored.set_generation(grant.generation());
-  stored.set_assignment_sequence(grant.assignment_sequence());
-  stored.set_is_repair(grant.is_repair());
+  stored = MakeStoredGrant(grant);
   if (!is_same_owner && end_handler_) std::exchange(end_handler_, nullptr)();
   return true;
 }

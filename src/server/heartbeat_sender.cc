@@ -79,6 +79,7 @@ class HeartbeatSender {
         controllers_.Call(&pb::NodeService::Stub::SendServerHeartbeat, heartbeat_, kCallTimeout);
     if (!reply.ok()) return reply.status();
     *heartbeat_.mutable_etcd_position() = reply->etcd_position();
+    *heartbeat_.mutable_servers() = reply->servers();
     for (const pb::DiskMark& stored : reply->stored_marks()) {
       if (!checked_marks.contains(stored.SerializeAsString())) StartMarkCheck(stored);
     }

@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "proto/server.grpc.pb.h"
 #include "server/fault_request.h"
+#include "service/recent_values.h"
 #include "service/rpc.h"
 #include "spdlog/spdlog.h"
 
@@ -34,7 +35,9 @@ class ServerRpcService final : public pb::ServerService::Service {
 
   grpc::Status DeleteReplica(grpc::ServerContext* context, const pb::ReplicaRequest* request,
                              pb::ReplicaReply*) override {
-    return ToGrpcStatus(CallDisk(*context, request->disk_id(), &DiskService::DeleteReplica, *request));
+    const absl::Status status = CallDisk(*context, request->disk_id(), &DiskService::DeleteReplica, *request);
+    if (status.ok() && request->is_volume_deleted()) deleted_volume_ids_.AddValue(request->volume_id());
+    return ToGrpcStatus(status);
   }
 
   grpc::Status SetReplicaLabel(grpc::ServerContext* context, const pb::ReplicaRequest* request,
@@ -91,6 +94,7 @@ class ServerRpcService final : public pb::ServerService::Service {
 
   absl::Status CollectReplicas(const grpc::ServerContext& context, pb::ListReplicasReply& reply) {
     SW_RETURN_IF_ERROR(Authorize(context));
+    for (const VolumeId volume_id : deleted_volume_ids_.CopyValues()) reply.add_deleted_volume_ids(volume_id);
     for (uint32_t index = 0; index < config_.disk_paths.size(); ++index) {
       if (disks_.group().GetMember(index).disk_id == 0) continue;
       const auto promise = std::make_shared<std::promise<std::vector<pb::StoredReplica>>>();
@@ -151,6 +155,8 @@ class ServerRpcService final : public pb::ServerService::Service {
 
   const ServerConfig& config_;
   DiskPool& disks_;
+  // After a restore of etcd, these keep the replicas on other servers from being recovered.
+  RecentValues<VolumeId, 4096> deleted_volume_ids_;
 };
 
 }  // namespace

@@ -257,7 +257,11 @@ def test_restore_does_not_adopt_attachment_without_grant(cluster):
     assignment = {1: read_attachment(cluster, "host0").layout, 2: 2**50, 3: 2, 4: "host0"}
     assert call_method(cluster, "controller0", "host1", "HostService/ApplyAssignment",
                        {1: assignment})[0] == 0
-    wait_for_events(cluster, "etcd_restored")
+    wait_until(lambda: len(list(cluster.directory.glob("host1/run/*.state"))) == 1, "host1 is detached")
+    assert not list_events(cluster, "etcd_restored")
+    cluster.run("controller", "declare-restore")
+    call_method(cluster, "controller0", "host1", "HostService/ApplyAssignment", {1: assignment})
+    cluster.run("status", "--wait")
     wait_until(lambda: len(list(cluster.directory.glob("host1/run/*.state"))) == 1, "host1 is detached")
     check_volume_undisturbed(cluster)
 

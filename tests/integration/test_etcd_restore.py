@@ -154,6 +154,9 @@ def test_size_that_only_one_replica_stored_is_recovered(start_cluster):
     cluster.create_volume("vol0", "1G")
     take_snapshot(cluster)
     cluster.run("cluster", "kill", "server1")
+    with connect_nbd(cluster.attach_volume("vol0")) as client:
+        client.pwrite(b"n" * BLOCK_SIZE, 0)
+    cluster.run("volume", "detach", "vol0")
     cluster.run("volume", "resize", "vol0", "--size", "2G")
     expected_volumes = describe_volumes(cluster)
     cluster.run("cluster", "kill", "etcd0")
@@ -189,6 +192,7 @@ def test_restored_clean_flag_does_not_promote_stale_replica(start_cluster):
     assert cluster.get_volume("vol0")["state"] == "stalled"
 
     cluster.run("cluster", "start", "server0")
+    cluster.run("controller", "confirm-servers")
     wait_for_control_plane(lambda: "RESTORE_UNVERIFIED" not in list_check_codes(cluster), "vol0 is verified")
     uri = cluster.attach_volume("vol0", takeover=True)
     cluster.wait_until_healthy()

@@ -48,12 +48,10 @@ def test_server_that_a_verification_needs_cannot_be_removed(start_cluster):
     assert "declare it lost" in cluster.run("server", "remove", "server2", check=False).stderr
 
 
-def test_loss_of_a_server_with_unverified_volumes_asks_for_a_second_declaration(start_cluster):
+def test_loss_of_a_server_with_unverified_volumes_needs_one_declaration(start_cluster):
     cluster = start_restored_cluster(start_cluster, "server1")
-    arguments = ("server", "declare-lost", "server1", "--allow-data-loss")
-    assert "repeat this command" in cluster.run(*arguments, check=False).stderr
+    cluster.run("server", "declare-lost", "server1", "--allow-data-loss")
     wait_until_verified(cluster)
-    cluster.run(*arguments)
     wait_until_settled(cluster)
 
 
@@ -93,6 +91,7 @@ def test_restarted_host_exposes_a_copy_of_the_etcd_directory(start_cluster, tmp_
     cluster.run("cluster", "start", "etcd0", "controller0", "server0", "host0")
     wait_for_control_plane(lambda: "RESTORE_UNVERIFIED" in list_check_codes(cluster), "the copy is detected")
     cluster.run("cluster", "start", "server1")
+    cluster.run("controller", "confirm-servers")
     cluster.wait_until_healthy()
     with connect_nbd(cluster.attach_volume("vol0")) as client:
         assert client.pread(512, 0) == b"n" * 512

@@ -23,10 +23,12 @@ def encode_varint(value):
 
 
 def encode_message(fields):
-    """`fields` maps field numbers to numbers, strings, bytes or nested dictionaries."""
+    """`fields` maps field numbers to numbers, strings, bytes, nested dictionaries or lists of these."""
     result = b""
     for number, value in fields.items():
-        if isinstance(value, Fixed64):
+        if isinstance(value, list):
+            result += b"".join(encode_message({number: element}) for element in value)
+        elif isinstance(value, Fixed64):
             result += encode_varint(number << 3 | 1) + struct.pack("<Q", value)
         elif isinstance(value, float):
             result += encode_varint(number << 3 | 1) + struct.pack("<d", value)

@@ -81,6 +81,8 @@ std::string FormatClusterStatus(const Arguments& arguments, const admin::Cluster
 
 absl::StatusOr<Progress> GetResyncProgress(AdminClient& client) {
   SW_ASSIGN_OR_RETURN(const auto status, client.Call(&AdminStub::GetStatus, {}));
+  if (status.is_search_pending())
+    return Progress{false, 0, "etcd was restored, and not every server is searched"};
   const uint32_t unhealthy_count = status.volume_count() - status.healthy_volume_count();
   return Progress{status.refreshed() && unhealthy_count == 0 && status.moving_volume_count() == 0,
                   status.resync_remaining_bytes(),
@@ -173,6 +175,16 @@ absl::Status DeclareRestore(const Arguments& arguments, AdminClient& client) {
   return PrintConfirmation(arguments, "Recorded that etcd was restored from a snapshot.");
 }
 
+absl::Status ConfirmServers(const Arguments& arguments, AdminClient& client) {
+  SW_RETURN_IF_ERROR(client.Call(&AdminStub::ConfirmServers, {}).status());
+  return PrintConfirmation(arguments, "Recorded that `server list` shows every server.");
+}
+
+absl::Status ConfirmEtcd(const Arguments& arguments, AdminClient& client) {
+  SW_RETURN_IF_ERROR(client.Call(&AdminStub::ConfirmEtcd, {}).status());
+  return PrintConfirmation(arguments, "Recorded that etcd's data was not replaced by a copy.");
+}
+
 }  // namespace
 
 Command DefineStatusCommand() {
@@ -216,7 +228,11 @@ std::vector<Command> DefineHostSubcommands() {
 
 std::vector<Command> DefineControllerSubcommands() {
   return {
-      {"declare-restore", "State that etcd was restored from a snapshot", BindAdminClient(DeclareRestore)}};
+      {"declare-restore", "State that etcd was restored from a snapshot", BindAdminClient(DeclareRestore)},
+      {"confirm-servers", "After a restore of etcd, state that no server is missing from the list",
+       BindAdminClient(ConfirmServers)},
+      {"confirm-etcd", "After a restart of etcd, state that its data was not replaced by a copy",
+       BindAdminClient(ConfirmEtcd)}};
 }
 
 }  // namespace sidewinder

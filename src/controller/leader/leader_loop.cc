@@ -5,8 +5,10 @@
 #include "controller/leader/restore_recovery.h"
 #include "controller/leader/server_audit.h"
 #include "controller/operations/repair_execution.h"
+#include "controller/operations/restore_operations.h"
 #include "controller/operations/volume_operations.h"
 #include "policy/cluster_health.h"
+#include "policy/etcd_restart.h"
 #include "policy/maintenance.h"
 
 namespace sidewinder {
@@ -24,6 +26,22 @@ constexpr size_t kAuditThreadCount = 1;
 constexpr size_t kMaxScrubCount = 256;
 
 std::string MakeScrubKey(VolumeId volume_id) { return fmt::format("scrub volume {:016x}", volume_id); }
+
+// Deletes the oldest events. Those of a host with over half of the log go first, so it cannot displace all
+// others.
+std::vector<etcd::RequestOp> PlanEventDeletions(const FleetIndex& index) {
+  const auto& events = index.events();
+  if (events.size() <= kMaxStoredEventCount) return {};
+  absl::flat_hash_map<std::string, size_t> counts_by_actor;
+  std::vector<etcd::RequestOp> operations;
+  for (auto entry = events.rbegin(); entry != events.rend(); ++entry) {
+    const std::string& actor = entry->second->actor();
+    if (++counts_by_actor[actor] > kMaxStoredEventCount / 2 && index.topology().hosts.contains(actor))
+      operations.push_back(MakeDeleteOperation(entry->first));
+  }
+  if (!operations.empty()) return operations;
+  return {MakeDeleteOperation(events.begin()->first, std::prev(events.end(), kMaxStoredEventCount)->first)};
+}
 
 }  // namespace
 
@@ -56,16 +74,19 @@ Duration LeaderLoop::RunOnce() {
   // An audit can show a restore of etcd, so it runs before anything acts on the records.
   StartAudits(fleet.topology);
   if (is_starting) return kMinPassInterval;
-  const uint64_t restore_id = fleet.topology.cluster.restore_id();
-  if (std::exchange(term_->restore_id, restore_id) != restore_id)
-    term_->recovery_start_time = start_time + context_.policy.registration_delay;
-  if (start_time >= term_->recovery_start_time && NeedsRestoreRecovery(fleet))
+  if (IsRestartResolved(fleet)) {
+    SubmitJob(jobs_, "confirm etcd's restart",
+              std::bind_front(EndUnconfirmedRestart, context_,
+                              fleet.topology.cluster.unconfirmed_restart().term_id()));
+  }
+  if (IsRestoreInProgress(fleet))
     SubmitJob(jobs_, "recover from the restore", std::bind_front(RecoverFromRestore, context_));
   for (const RepairStep& step : term_->planner.PlanRepairs(fleet, start_time, GetUnixMilliseconds())) {
     SubmitJob(jobs_, "repair volume " + step.volume->layout().name(),
               [this, step] { return ExecuteRepairStep(context_, step).status(); });
   }
   StartReclamation(fleet.topology);
+  StartLabelUpdates(fleet);
   StartScrubs(fleet);
   if (is_presence_known) RecordHealthChanges(fleet);
   TrimEvents();
@@ -80,7 +101,9 @@ void LeaderLoop::SubmitJob(WorkQueue& queue, const std::string& key, WorkQueue::
 
 void LeaderLoop::StartAudits(const Topology& topology) {
   for (const auto& [name, server] : topology.servers) {
-    std::vector<uint64_t> trigger = {topology.cluster.searched_restore_id()};
+    std::vector<uint64_t> trigger = {
+        topology.cluster.searched_restore_id(),
+        std::max(topology.cluster.unconfirmed_restart().term_id(), server->audited_term_id())};
     for (const auto& disk_mark : server->marks()) trigger.push_back(disk_mark.mark().mount_id());
     Audit& audit = term_->audits[name];
     OrphanSightings& sightings = orphan_sightings_[name];
@@ -107,6 +130,21 @@ void LeaderLoop::StartReclamation(const Topology& topology) {
   for (auto& [disk_id, tombstones] : tombstones_by_disk) {
     SubmitJob(jobs_, fmt::format("reclaim space on disk {:016x}", disk_id),
               std::bind_front(ReclaimReplicas, context_, std::move(tombstones)));
+  }
+}
+
+// A host's report completes a replica, and must not wait for the labels.
+void LeaderLoop::StartLabelUpdates(const FleetSnapshot& fleet) {
+  const std::set<VolumeId> previous_ids = std::exchange(term_->incomplete_volume_ids, {});
+  for (const SharedVolume& volume : fleet.volumes) {
+    if (!volume->incomplete_replica_ids().empty()) {
+      term_->incomplete_volume_ids.insert(volume->layout().volume_id());
+    } else if (previous_ids.contains(volume->layout().volume_id()) && fleet.topology.IsVerified(*volume)) {
+      SubmitJob(jobs_, "label volume " + volume->layout().name(), [this, volume] {
+        LabelReplicas(context_, *volume);
+        return absl::OkStatus();
+      });
+    }
   }
 }
 
@@ -142,16 +180,10 @@ void LeaderLoop::RecordHealthChanges(const FleetSnapshot& fleet) {
 }
 
 void LeaderLoop::TrimEvents() {
-  const auto operation =
-      context_.cache.ReadIndex([](const FleetIndex& index) -> std::optional<etcd::RequestOp> {
-        const auto& events = index.events();
-        if (events.size() <= kMaxStoredEventCount) return std::nullopt;
-        return MakeDeleteOperation(events.begin()->first,
-                                   std::prev(events.end(), kMaxStoredEventCount)->first);
-      });
-  if (operation)
+  const std::vector<etcd::RequestOp> operations = context_.cache.ReadIndex(PlanEventDeletions);
+  if (!operations.empty())
     SubmitJob(jobs_, "trim events",
-              [this, operation] { return context_.store.ApplyOperations({*operation}); });
+              [this, operations] { return context_.store.ApplyOperations(operations); });
 }
 
 }  // namespace sidewinder

@@ -29,8 +29,7 @@ class LeaderLoop {
   // What the loop remembers while it leads.
   struct Term {
     RepairPlanner planner;
-    uint64_t restore_id = 0;
-    MonotonicTime recovery_start_time;  // For `restore_id`.
+    std::set<VolumeId> incomplete_volume_ids;
     std::map<std::string, Audit> audits;
     std::set<VolumeId> scrubbed_volume_ids;
     std::set<std::string> failing_check_codes;
@@ -40,6 +39,7 @@ class LeaderLoop {
   void SubmitJob(WorkQueue& queue, const std::string& key, WorkQueue::Job job);
   void StartAudits(const Topology& topology);
   void StartReclamation(const Topology& topology);
+  void StartLabelUpdates(const FleetSnapshot& fleet);
   void StartScrubs(const FleetSnapshot& fleet);
   void RecordHealthChanges(const FleetSnapshot& fleet);
   void TrimEvents();

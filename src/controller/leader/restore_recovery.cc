@@ -4,15 +4,21 @@
 
 #include "base/status_macros.h"
 #include "base/units.h"
-#include "controller/operations/access_operations.h"
+#include "controller/operations/restore_operations.h"
+#include "policy/etcd_history.h"
+#include "policy/layout_changes.h"
 #include "policy/restore.h"
+#include "policy/restore_progress.h"
+#include "policy/restored_layout.h"
+#include "protocol/messages.h"
+#include "protocol/replica_label.h"
 #include "service/parallel.h"
 
 namespace sidewinder {
 namespace {
 
 FleetInventory CollectInventory(const ControllerContext& context, const Topology& topology) {
-  FleetInventory inventory;
+  FleetInventory inventory(context.access.UsesGrants());
   std::mutex mutex;
   const std::vector servers(topology.servers.begin(), topology.servers.end());
   RunInParallel(servers.size(), NodeClient::kFanOut, [&](size_t index) {
@@ -21,25 +27,76 @@ FleetInventory CollectInventory(const ControllerContext& context, const Topology
     if (listing.ok())
       inventory.AddServer(servers[index].second->registration(), listing->report, listing->replicas);
   });
-  for (const auto& [host, status] : CollectProvenAttachments(context, topology))
-    inventory.AddHost(host, status);
+  const std::vector hosts(topology.hosts.begin(), topology.hosts.end());
+  RunInParallel(hosts.size(), NodeClient::kFanOut, [&](size_t index) {
+    const std::string& host = hosts[index].first;
+    const absl::StatusOr<pb::HostStatus> status = context.nodes.GetHostStatusWithGrants(host);
+    if (!status.ok()) return;
+    const std::vector<pb::AccessGrant> grants = context.access.VerifyGrants(host, *status);
+    const std::lock_guard lock(mutex);
+    inventory.AddHost(host, *status, grants);
+  });
   return inventory;
 }
 
+// With revision 0 and only its own replica, a label changes nothing but the size of the stored one.
+absl::Status WriteLabelSizes(const ControllerContext& context, LabelUpdate update) {
+  absl::Status status;
+  update.layout.clear_revision();
+  for (const pb::ReplicaLocation& replica : update.replicas) {
+    update.layout.clear_replicas();
+    *update.layout.add_replicas() = replica;
+    status.Update(context.nodes.SetReplicaLabel(update.layout, replica));
+  }
+  return status;
+}
+
 absl::Status VerifyStoredVolume(const ControllerContext& context, const FleetInventory& inventory,
-                                const Topology& topology, const std::string& name) {
+                                const Topology& topology, const SharedVolume& cached) {
+  const std::string& name = cached->layout().name();
+  absl::Status status = WriteLabelSizes(context, inventory.PlanLabelUpdate(*cached));
   const auto verify = [&](Transaction& transaction) {
-    if (!transaction.value.has_volume() || topology.IsVerified(transaction.value.volume()))
+    // The inventory is older than a volume that was verified meanwhile, even if it is unverified again.
+    const pb::VolumeRecord& stored = transaction.value.volume();
+    if (stored.layout().volume_id() != cached->layout().volume_id() || topology.IsVerified(stored) ||
+        stored.layout().revision() != cached->layout().revision() ||
+        stored.recovery().restore_id() > topology.cluster.restore_id())
       return absl::OkStatus();
-    if (inventory.WasDeleted(transaction.value.volume(), topology)) {
+    if (inventory.WasDeleted(stored, topology)) {
       transaction.value.clear_record();
       transaction.events.push_back(
           MakeEvent({.kind = "volume_deleted", .volume = name, .detail = "after the snapshot of etcd"}));
-      return absl::OkStatus();
+    } else {
+      // The record states the reason of a failure.
+      inventory.VerifyVolume(*transaction.value.mutable_volume(), topology, GetUnixMilliseconds())
+          .IgnoreError();
     }
-    return inventory.VerifyVolume(*transaction.value.mutable_volume(), topology, GetUnixMilliseconds());
+    return absl::OkStatus();
   };
-  return context.store.UpdateValue(MakeVolumeKey(name), verify).status();
+  status.Update(context.store.UpdateValue(MakeVolumeKey(name), verify).status());
+  return status;
+}
+
+absl::Status KeepLateReplicas(const ControllerContext& context, const FleetInventory& inventory,
+                              const Topology& topology, const SharedVolume& cached) {
+  std::vector<pb::ReplicaLocation> replicas = inventory.ListLateReplicas(*cached, topology);
+  std::erase_if(replicas, [&](const pb::ReplicaLocation& replica) {
+    const std::string key = MakeTombstoneKey(MakeTombstone(cached->layout().volume_id(), replica));
+    return context.cache.ReadIndex([&](const FleetIndex& index) { return index.tombstones().contains(key); });
+  });
+  if (replicas.empty()) return absl::OkStatus();
+  const auto is_lost = [&](const pb::ReplicaLocation& replica) {
+    return ContainsId(cached->layout().lost_replica_ids(), replica.replica_id());
+  };
+  // Until an owner has reported, another verification can still adopt them.
+  if (!IsFromOwner(cached->membership()) && !std::ranges::all_of(replicas, is_lost))
+    return RevokeVerification(context, cached->layout());
+  const auto keep = [&](pb::VolumeRecord& volume, Transaction&) {
+    for (const pb::ReplicaLocation& replica : replicas) KeepLostReplica(volume, replica);
+    RaiseLayoutRevision(volume, GetUnixMilliseconds());
+    return absl::OkStatus();
+  };
+  return context.store.UpdateVolume(cached->layout(), keep).status();
 }
 
 pb::VolumeRecord AppendIdToName(pb::VolumeRecord volume) {
@@ -49,10 +106,20 @@ pb::VolumeRecord AppendIdToName(pb::VolumeRecord volume) {
   return volume;
 }
 
+bool IsUsedSinceRestore(const ControllerContext& context, const pb::VolumeRecord& volume,
+                        const Topology& topology) {
+  if (volume.restore_id() < topology.cluster.restore_id()) return false;
+  const auto& terms = topology.cluster.terms();
+  const auto term = std::ranges::find(terms, topology.cluster.restore_id(), &pb::ClusterRecord::Term::id);
+  return (!volume.owner_host().empty() && !volume.is_repair()) || term == terms.end() ||
+         (!volume.is_recovered() &&
+          context.cache.GetCreateRevision(MakeVolumeKey(volume.layout().name())) > term->start_revision());
+}
+
 // Stores `volume` under its name, and renames a predecessor in the same transaction. Returns false if another
 // volume keeps the name.
 absl::StatusOr<bool> ClaimName(const ControllerContext& context, const FleetInventory& inventory,
-                               const pb::VolumeRecord& volume) {
+                               const Topology& topology, const pb::VolumeRecord& volume) {
   const pb::VolumeLayout& layout = volume.layout();
   const auto store = [&](Transaction& transaction) {
     const pb::VolumeRecord& stored = transaction.value.volume();
@@ -62,10 +129,10 @@ absl::StatusOr<bool> ClaimName(const ControllerContext& context, const FleetInve
       const auto is_new_name_unused = [&](const FleetIndex& index) {
         return index.FindVolumeByName(renamed.layout().name()) == nullptr;
       };
-      // A verified volume may have been attached since the inventory.
-      const bool takes_name = stored.restore_id() < context.cache.GetRestoreId() &&
-                              inventory.IsSuccessor(layout.volume_id(), stored.layout().volume_id()) &&
-                              context.cache.ReadIndex(is_new_name_unused);
+      const bool takes_name =
+          !IsUsedSinceRestore(context, stored, topology) &&
+          (inventory.WasDeleted(stored, topology) || inventory.IsSuccessor(volume, stored, topology)) &&
+          context.cache.ReadIndex(is_new_name_unused);
       if (!takes_name) return absl::OkStatus();
       transaction.renamed_volume = std::move(renamed);
     }
@@ -78,60 +145,110 @@ absl::StatusOr<bool> ClaimName(const ControllerContext& context, const FleetInve
   return value.volume().layout().volume_id() == layout.volume_id();
 }
 
-// Of two volumes with one name, the earlier gets its id appended.
+// Of two volumes with one name, one gets its id appended.
 absl::Status StoreUnknownVolume(const ControllerContext& context, const FleetInventory& inventory,
-                                pb::VolumeRecord volume) {
-  volume.set_created_unix_milliseconds(GetUnixMilliseconds());
-  SW_ASSIGN_OR_RETURN(const bool is_stored, ClaimName(context, inventory, volume));
-  return is_stored ? absl::OkStatus() : ClaimName(context, inventory, AppendIdToName(volume)).status();
+                                const Topology& topology, const pb::VolumeRecord& volume) {
+  SW_ASSIGN_OR_RETURN(const bool is_stored, ClaimName(context, inventory, topology, volume));
+  return is_stored ? absl::OkStatus()
+                   : ClaimName(context, inventory, topology, AppendIdToName(volume)).status();
 }
 
-// The new records are not verified; the next recovery does that.
-absl::Status RecoverUnknownVolumes(const ControllerContext& context, const FleetInventory& inventory,
-                                   const Topology& topology, const std::set<VolumeId>& known_volume_ids) {
-  SW_RETURN_IF_ERROR(RunForEach(inventory.ListUnknownVolumes(known_volume_ids, topology), NodeClient::kFanOut,
-                                std::bind_front(StoreUnknownVolume, context, std::cref(inventory))));
-  if (!inventory.IsComplete(topology)) return absl::OkStatus();
-  const auto store_search = [&](Transaction& transaction) {
-    transaction.value.mutable_cluster()->set_searched_restore_id(topology.cluster.restore_id());
+// True if the history that etcd still has includes the volume `name` at `position`, and its deletion. Before
+// a restore is noticed, a few writes can reuse lost revisions, so a recent position alone does not prove
+// that.
+bool IsDeletionInHistory(const FleetIndex& index, const std::string& name, pb::EtcdPosition position) {
+  constexpr int64_t kMaxReusedRevisionCount = 1000;
+  const pb::ClusterRecord& cluster = index.topology().cluster;
+  if (position.term_id() == 0 || IsPositionLost(position, cluster, INT64_MAX)) return false;
+  const bool has_event = std::ranges::any_of(index.events(), [&](const auto& entry) {
+    const pb::Event& event = *entry.second;
+    return event.kind() == "volume_deleted" && event.volume() == name && event.actor() != kAutomaticActor &&
+           std::cmp_greater(event.sequence(), position.revision());
+  });
+  position.set_revision(position.revision() + kMaxReusedRevisionCount);
+  return has_event || !IsPositionLost(position, cluster, INT64_MAX);
+}
+
+absl::Status RecordSearchedServer(const ControllerContext& context, const FleetInventory& inventory,
+                                  uint64_t restore_id, const std::string& name) {
+  const auto store = [&](pb::ServerRecord& server, Transaction&) {
+    server.mutable_search();  // A lost server is searched when it returns.
+    if (const pb::ServerReport* report = inventory.FindListedServer(name))
+      RecordSearch(server, *report, restore_id);
     return absl::OkStatus();
   };
-  return context.store.UpdateValue(MakeClusterKey(), store_search).status();
+  return context.store.UpdateServer(name, store).status();
 }
 
-bool NeedsSearch(const pb::ClusterRecord& cluster) {
-  return cluster.searched_restore_id() != cluster.restore_id();
+// Such a server may hold other volumes too.
+bool IsUnregisteredServerAwaited(const FleetSnapshot& fleet) {
+  std::set<uint32_t> server_hashes = {0};
+  for (const auto& [name, server] : fleet.topology.servers) server_hashes.insert(HashServerName(name));
+  return std::ranges::any_of(fleet.volumes, [&](const SharedVolume& volume) {
+    return std::ranges::any_of(volume->recovery().awaited_server_hashes(),
+                               [&](uint32_t hash) { return !server_hashes.contains(hash); });
+  });
+}
+
+absl::Status RecordSearchProgress(const ControllerContext& context, const FleetInventory& inventory,
+                                  const Topology& topology) {
+  const uint64_t restore_id = topology.cluster.restore_id();
+  const auto store_end = [&](bool has_ended) {
+    const auto store = [&](Transaction& transaction) {
+      pb::ClusterRecord& cluster = *transaction.value.mutable_cluster();
+      if (cluster.restore_id() == restore_id) cluster.set_searched_restore_id(has_ended ? restore_id : 0);
+      return absl::OkStatus();
+    };
+    return context.store.UpdateValue(MakeClusterKey(), store).status();
+  };
+  const bool awaits_server = IsUnregisteredServerAwaited(context.cache.TakeSnapshot());
+  if (awaits_server) SW_RETURN_IF_ERROR(store_end(false));
+  std::vector<std::string> servers;
+  for (const auto& [name, server] : topology.servers) servers.push_back(name);
+  SW_RETURN_IF_ERROR(
+      RunForEach(servers, NodeClient::kFanOut,
+                 std::bind_front(RecordSearchedServer, context, std::cref(inventory), restore_id)));
+  const bool has_ended =
+      !awaits_server && !servers.empty() && ListUnsearchedServers(context.cache.CopyTopology()).empty();
+  return has_ended ? store_end(true) : absl::OkStatus();
 }
 
 }  // namespace
 
-bool NeedsRestoreRecovery(const FleetSnapshot& fleet) {
-  const auto is_verified = [&](const SharedVolume& volume) { return fleet.topology.IsVerified(*volume); };
-  return NeedsSearch(fleet.topology.cluster) || !std::ranges::all_of(fleet.volumes, is_verified);
-}
-
 absl::Status RecoverFromRestore(const ControllerContext& context) {
   // Taken before the inventory, so that a volume which is deleted meanwhile still counts as known.
   std::set<VolumeId> known_volume_ids;
-  FleetSnapshot fleet = context.cache.ReadIndex([&](const FleetIndex& index) {
+  const FleetSnapshot fleet = context.cache.ReadIndex([&](const FleetIndex& index) {
     for (const auto& [key, tombstone] : index.tombstones()) known_volume_ids.insert(tombstone->volume_id());
     return index.TakeSnapshot();
   });
-  for (const SharedVolume& volume : fleet.volumes) known_volume_ids.insert(volume->layout().volume_id());
   const Topology& topology = fleet.topology;
-  const FleetInventory inventory = CollectInventory(context, topology);
-
-  std::erase_if(fleet.volumes, [&](const SharedVolume& volume) { return topology.IsVerified(*volume); });
-  absl::Status status;
-  if (NeedsSearch(topology.cluster)) {
-    status.Update(RecoverUnknownVolumes(context, inventory, topology, known_volume_ids));
+  std::vector<SharedVolume> verified_volumes;
+  std::vector<SharedVolume> unverified_volumes;
+  for (const SharedVolume& volume : fleet.volumes) {
+    known_volume_ids.insert(volume->layout().volume_id());
+    (topology.IsVerified(*volume) ? verified_volumes : unverified_volumes).push_back(volume);
   }
-  status.Update(RunForEach(fleet.volumes, NodeClient::kFanOut, [&](const SharedVolume& volume) {
-    const LabelUpdate update = inventory.PlanLabelUpdate(*volume, topology);
-    for (const auto& replica : update.replicas)
-      SW_RETURN_IF_ERROR(context.nodes.SetReplicaLabel(update.layout, replica));
-    return VerifyStoredVolume(context, inventory, topology, volume->layout().name());
-  }));
+  const FleetInventory inventory = CollectInventory(context, topology);
+  const auto run_for_each = [&](const auto& items, const auto& function) {
+    return RunForEach(items, NodeClient::kFanOut,
+                      [&](const auto& item) { return function(context, inventory, topology, item); });
+  };
+  if (!IsSearchPending(topology)) return run_for_each(unverified_volumes, VerifyStoredVolume);
+
+  std::vector<pb::VolumeRecord> unknown_volumes = inventory.ListUnknownVolumes(known_volume_ids, topology);
+  std::erase_if(unknown_volumes, [&](const pb::VolumeRecord& volume) {
+    return context.cache.ReadIndex([&](const FleetIndex& index) {
+      return IsDeletionInHistory(index, volume.layout().name(),
+                                 inventory.GetLastPosition(volume.layout().volume_id()));
+    });
+  });
+  absl::Status search_status = run_for_each(unknown_volumes, StoreUnknownVolume);
+  search_status.Update(run_for_each(verified_volumes, KeepLateReplicas));
+  for (const pb::VolumeRecord& volume : unknown_volumes)
+    unverified_volumes.push_back(std::make_shared<pb::VolumeRecord>(volume));
+  absl::Status status = run_for_each(unverified_volumes, VerifyStoredVolume);
+  status.Update(search_status.ok() ? RecordSearchProgress(context, inventory, topology) : search_status);
   return status;
 }
 

@@ -4,8 +4,6 @@
 
 namespace sidewinder {
 
-bool NeedsRestoreRecovery(const FleetSnapshot& fleet);
-
 // Asks every node what it holds, verifies the volumes whose servers answer, and recreates the records of
 // volumes that the snapshot lacks. See policy/restore.h.
 absl::Status RecoverFromRestore(const ControllerContext& context);

@@ -4,6 +4,7 @@
 
 #include "base/status_macros.h"
 #include "controller/operations/orphaned_replicas.h"
+#include "controller/operations/restore_operations.h"
 #include "policy/restore.h"
 #include "policy/server_record.h"
 
@@ -23,7 +24,8 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
   const auto is_available = [&](const FleetIndex& index) {
     return index.topology().GetReplicaCondition(cached, replica) == ReplicaCondition::kAvailable;
   };
-  if (!is_missing && IsLabelOutdated(*stored, cached.layout()) && context.cache.ReadIndex(is_available)) {
+  if (!is_missing && !is_ahead_of(cached) && IsLabelOutdated(*stored, cached) &&
+      context.cache.ReadIndex(is_available)) {
     SW_RETURN_IF_ERROR(context.nodes.SetReplicaLabel(cached.layout(), replica));
   }
   if (pb::VolumeRecord copy = cached;
@@ -45,9 +47,32 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
   SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume,
                       context.store.UpdateVolume(cached.layout(), apply_audit));
   if (!is_ahead_of(volume)) return absl::OkStatus();
+  // A server accepts only a signed generation, but a host can store any record in it.
+  if (context.access.UsesGrants() && GetHighestGeneration(*stored) <= volume.generation())
+    return RevokeVerification(context, volume.layout());
   return context.restore_detector.RecordRestore(
       fmt::format("server {} holds later history of volume {}", replica.server(), volume.layout().name()),
       volume.restore_id());
+}
+
+// The label may be all that shows a creation which etcd has lost.
+absl::Status CheckOrphanPosition(const ControllerContext& context, const std::string& server,
+                                 const pb::ListReplicasReply& listing, const pb::OrphanedReplica& orphan) {
+  pb::ReplicaLabel label;
+  label.ParseFromString(
+      std::ranges::find(listing.replicas(), orphan.replica_id(), &pb::StoredReplica::replica_id)->label());
+  return context.restore_detector.CheckPosition(context.cache, server, GetLabelPosition(label));
+}
+
+absl::Status RecordAuditAfterRestart(const ControllerContext& context, const std::string& server,
+                                     const pb::ServerReport& report, uint64_t term_id) {
+  if (std::ranges::count(report.disks(), pb::DiskReport::MOUNTING, &pb::DiskReport::state) > 0)
+    return absl::UnavailableError(fmt::format("server {} is still mounting a disk", server));
+  const auto store = [&](pb::ServerRecord& record, Transaction&) {
+    record.set_audited_term_id(term_id);
+    return absl::OkStatus();
+  };
+  return context.store.UpdateServer(server, store).status();
 }
 
 // An audit can overlap a replica's creation or deletion, so a replica is reported only once it stays unknown.
@@ -61,6 +86,8 @@ absl::Status ReportOrphans(const ControllerContext& context, const std::string& 
   }
   std::vector<pb::OrphanedReplica> confirmed_orphans;
   for (const pb::OrphanedReplica& orphan : FindOrphanedReplicas(context.cache, listing)) {
+    if (!previous_times.contains(orphan.replica_id()))
+      SW_RETURN_IF_ERROR(CheckOrphanPosition(context, server, listing, orphan));
     // A salvage names its replica only after the copy, which can take hours.
     const auto stored =
         std::ranges::find(listing.replicas(), orphan.replica_id(), &pb::StoredReplica::replica_id);
@@ -96,6 +123,9 @@ absl::Status AuditServer(const ControllerContext& context, const std::string& se
     }
   }
   status.Update(ReportOrphans(context, server, fleet.topology, inventory.replicas, sightings));
+  if (const uint64_t term_id = fleet.topology.cluster.unconfirmed_restart().term_id();
+      status.ok() && term_id != 0)
+    return RecordAuditAfterRestart(context, server, inventory.report, term_id);
   return status;
 }
 

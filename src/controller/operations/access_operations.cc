@@ -1,12 +1,10 @@
 #include "controller/operations/access_operations.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include "base/revocation_list.h"
 #include "base/status_macros.h"
 #include "base/units.h"
-#include "service/parallel.h"
 
 namespace sidewinder {
 namespace {
@@ -64,47 +62,6 @@ absl::Status AllowNode(const ControllerContext& context, const Identity& node) {
 
 absl::Status RevokeNode(const ControllerContext& context, const Identity& node) {
   return SetSubjectRevoked(context, MakeNodeSubject(GetRoleName(node.role), node.name), true, {});
-}
-
-std::map<std::string, pb::HostStatus> CollectProvenAttachments(const ControllerContext& context,
-                                                               const Topology& topology) {
-  const std::vector hosts(topology.hosts.begin(), topology.hosts.end());
-  std::vector<absl::StatusOr<pb::HostStatus>> claims(hosts.size());
-  std::mutex mutex;
-  std::set<std::pair<VolumeId, std::string>> proven_hosts;
-  RunInParallel(hosts.size(), NodeClient::kFanOut, [&](size_t index) {
-    const std::string& host = hosts[index].first;
-    claims[index] = context.nodes.GetHostStatusWithGrants(host);
-    if (!claims[index].ok()) return;
-    for (const pb::AttachmentStatus& attachment : claims[index]->attachments()) {
-      if (!context.access.IsAttachmentProven(host, attachment)) continue;
-      const pb::Assignment& assignment = attachment.assignment();
-      const std::lock_guard lock(mutex);
-      proven_hosts.emplace(assignment.layout().volume_id(), host);
-      proven_hosts.emplace(assignment.layout().volume_id(), assignment.peer_host());
-    }
-  });
-
-  std::map<std::string, pb::HostStatus> statuses;
-  RunInParallel(hosts.size(), NodeClient::kFanOut, [&](size_t index) {
-    if (!claims[index].ok()) return;
-    const std::string& host = hosts[index].first;
-    pb::HostStatus status;
-    absl::Status removal_status;  // The first failure ends the removals, so that a host cannot stall them.
-    for (const pb::AttachmentStatus& attachment : claims[index]->attachments()) {
-      const VolumeId volume_id = attachment.assignment().layout().volume_id();
-      if (proven_hosts.contains({volume_id, host})) {
-        *status.add_attachments() = attachment;
-      } else if (removal_status.ok()) {
-        spdlog::warn("host {} has no grant for volume_id={:016x}; detaching it", host, volume_id);
-        removal_status = context.nodes.RemoveAssignment(host, volume_id, attachment.assignment().sequence(),
-                                                        NodeClient::kCommandTimeout);
-      }
-    }
-    const std::lock_guard lock(mutex);
-    statuses[host] = std::move(status);
-  });
-  return statuses;
 }
 
 }  // namespace sidewinder

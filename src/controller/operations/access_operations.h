@@ -17,10 +17,4 @@ absl::Status AllowNode(const ControllerContext& context, const Identity& node);
 // Refuses every certificate of `node` until AllowNode.
 absl::Status RevokeNode(const ControllerContext& context, const Identity& node);
 
-// Returns the statuses of the hosts that answer, by name, for the verification after a restore of etcd. Any
-// host can feign a restore, so an attachment counts only if it is proven, or is the migration peer of one
-// that is. The others are omitted, and removed from their hosts.
-std::map<std::string, pb::HostStatus> CollectProvenAttachments(const ControllerContext& context,
-                                                               const Topology& topology);
-
 }  // namespace sidewinder

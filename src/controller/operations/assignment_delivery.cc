@@ -35,11 +35,7 @@ absl::Status CommitTransition(const ControllerContext& context, pb::VolumeRecord
   };
   SW_ASSIGN_OR_RETURN(volume, context.store.UpdateVolume(volume.layout(), finish));
   // After a handover a guest waits, and the new owner's open revokes the earlier grant.
-  if (!volume.owner_host().empty()) return absl::OkStatus();
-  const auto& replicas = volume.layout().replicas();
-  RunInParallel(replicas.size(), kMaxReplicaCount, [&](size_t index) {
-    context.nodes.SendGrant(replicas[static_cast<int>(index)].server(), volume);
-  });
+  if (volume.owner_host().empty()) SendGrants(context, volume);
   return absl::OkStatus();
 }
 
@@ -59,6 +55,13 @@ absl::StatusOr<pb::AttachmentStatus> DeliverAssignments(const ControllerContext&
     SW_RETURN_IF_ERROR(context.nodes.ApplyAssignment(volume.standby_host(), *assignment, 0s).status());
   }
   return owner_status;
+}
+
+void SendGrants(const ControllerContext& context, const pb::VolumeRecord& volume) {
+  const auto& replicas = volume.layout().replicas();
+  RunInParallel(replicas.size(), kMaxReplicaCount, [&](size_t index) {
+    context.nodes.SendGrant(replicas[static_cast<int>(index)].server(), volume);
+  });
 }
 
 absl::Status ForceDetach(const ControllerContext& context, pb::VolumeRecord& volume) {

@@ -24,4 +24,7 @@ absl::Status ForceDetach(const ControllerContext& context, pb::VolumeRecord& vol
 pb::admin::Volume DescribeUpdatedVolume(const ControllerContext& context, const pb::VolumeRecord& volume,
                                         const pb::AttachmentStatus* live_status = nullptr);
 
+// Tells the servers of `volume` its hosts, sooner than their next heartbeats would.
+void SendGrants(const ControllerContext& context, const pb::VolumeRecord& volume);
+
 }  // namespace sidewinder

@@ -5,6 +5,8 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "controller/operations/assignment_delivery.h"
+#include "controller/operations/restore_operations.h"
+#include "policy/etcd_restart.h"
 #include "policy/ownership.h"
 #include "policy/serial_assignment.h"
 
@@ -95,8 +97,11 @@ absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
                                            const admin::AttachVolumeRequest& request) {
   if (request.takeover() && request.standby())
     return absl::InvalidArgumentError("takeover and standby exclude each other");
+  if (request.takeover()) SW_RETURN_IF_ERROR(AbandonAwaitedOwner(context, request.name()));
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
   SW_RETURN_IF_ERROR(RequireHostAnswers(context, request.host(), "start it, or choose another host"));
+  SW_RETURN_IF_ERROR(context.cache.ReadIndex(
+      [&](const FleetIndex& index) { return CheckCleanFlagCurrent(volume, index.topology()); }));
   const auto displaces_owner = [&](const pb::VolumeRecord& current) {
     return (request.takeover() || (current.is_repair() && !request.standby())) &&
            current.owner_host() != request.host() && current.standby_host().empty() &&
@@ -105,6 +110,7 @@ absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
   if (displaces_owner(volume)) SW_RETURN_IF_ERROR(DetachOwnerIf(context, request.name(), displaces_owner));
 
   SW_ASSIGN_OR_RETURN(volume, RecordAttachment(context, request));
+  if (request.standby()) SendGrants(context, volume);
   const absl::StatusOr<pb::AttachmentStatus> status = DeliverAttachment(context, volume);
   if (status.ok()) return DescribeUpdatedVolume(context, volume, &*status);
   if (!IsOutcomeUnknown(status.status())) {  // The host has refused.
@@ -118,6 +124,7 @@ absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
 
 absl::StatusOr<admin::Volume> DetachVolume(const ControllerContext& context,
                                            const admin::DetachVolumeRequest& request) {
+  if (request.force()) SW_RETURN_IF_ERROR(AbandonAwaitedOwner(context, request.name()));
   SW_ASSIGN_OR_RETURN(const pb::VolumeRecord original, context.store.ReadVolume(request.name()));
   const auto is_host_known = [&](const FleetIndex& index) {
     return index.topology().hosts.contains(request.host());
@@ -133,6 +140,7 @@ absl::StatusOr<admin::Volume> DetachVolume(const ControllerContext& context,
       pb::VolumeRecord volume,
       context.store.UpdateVolume(original.layout(), std::bind_front(RecordDetach, context, request)));
   if (!original.standby_host().empty() && volume.standby_host().empty()) {
+    SendGrants(context, volume);
     // A standby holds no state, so if this call is lost, its next heartbeat is soon enough.
     context.nodes
         .RemoveAssignment(original.standby_host(), volume.layout().volume_id(), volume.assignment_sequence(),

@@ -4,7 +4,10 @@
 
 #include "base/status_macros.h"
 #include "controller/operations/assignment_delivery.h"
+#include "controller/operations/restore_operations.h"
 #include "policy/ownership.h"
+#include "policy/restore_progress.h"
+#include "protocol/messages.h"
 
 namespace sidewinder {
 namespace {
@@ -15,6 +18,30 @@ bool NeedsReconciliation(const pb::VolumeRecord& volume, const std::string& host
   // A stored status of OPENING means that the attach waits, which raises VOLUME_STALLED.
   if (action == AttachmentAction::kStoreStatus) return !status.has_just_started();
   return action != AttachmentAction::kNone;
+}
+
+// `status` is ahead of `volume`. Only a controller's signature makes that a restore for the whole cluster.
+absl::Status HandleLaterAttachment(const ControllerContext& context, const std::string& host,
+                                   const pb::VolumeRecord& volume, const pb::AttachmentStatus& status) {
+  const pb::VolumeLayout& layout = volume.layout();
+  bool is_proven = !context.access.UsesGrants();
+  if (!is_proven) {
+    SW_ASSIGN_OR_RETURN(const pb::HostStatus claims, context.nodes.GetHostStatusWithGrants(host));
+    SW_ASSIGN_OR_RETURN(const pb::VolumeRecord current, context.store.ReadVolume(layout.name()));
+    is_proven =
+        std::ranges::any_of(context.access.VerifyGrants(host, claims), [&](const pb::AccessGrant& grant) {
+          return grant.volume_id() == current.layout().volume_id() &&
+                 GetGrantVersion(grant) > GetGrantVersion(MakeAccessGrant(current));
+        });
+  }
+  if (is_proven) {
+    return context.restore_detector.RecordRestore(
+        fmt::format("host {} holds a newer state of volume {}", host, layout.name()), volume.restore_id());
+  }
+  if (IsAssignedHost(volume, host)) return RevokeVerification(context, layout);
+  SW_RETURN_IF_ERROR(context.restore_detector.CheckStartupDelay(/*create_revision=*/0));
+  return context.nodes.RemoveAssignment(host, layout.volume_id(), status.assignment().sequence(),
+                                        kHostWaitTime);
 }
 
 // The cache may lag the host, so this compares again with the current record.
@@ -34,9 +61,7 @@ absl::Status ReconcileAttachment(const ControllerContext& context, const std::st
       return context.nodes.RemoveAssignment(host, volume.layout().volume_id(), volume.assignment_sequence(),
                                             kHostWaitTime);
     case AttachmentAction::kDeclareRestore:
-      return context.restore_detector.RecordRestore(
-          fmt::format("host {} holds a newer state of volume {}", host, volume.layout().name()),
-          volume.restore_id());
+      return HandleLaterAttachment(context, host, volume, status);
     default:
       return absl::OkStatus();
   }
@@ -84,15 +109,17 @@ void ReconcileHost(const ControllerContext& context, const std::string& host, co
     const VolumeId volume_id = attachment.assignment().layout().volume_id();
     const SharedVolume& volume = reported_volumes[volume_id];
     if (volume == nullptr) {
-      if (!IsAttachmentDefunct(attachment)) continue;
+      if (!IsAttachmentDefunct(attachment) ||
+          context.cache.ReadIndex([](const FleetIndex& index) { return IsSearchPending(index.topology()); }))
+        continue;
       submit(volume_id, std::bind_front(&NodeClient::RemoveAssignment, &context.nodes, host, volume_id,
                                         attachment.assignment().sequence(), kHostWaitTime));
-    } else if (volume->restore_id() >= restore_id && NeedsReconciliation(*volume, host, attachment)) {
+    } else if (IsVolumeVerified(*volume, restore_id) && NeedsReconciliation(*volume, host, attachment)) {
       submit(volume_id, std::bind_front(ReconcileAttachment, context, host, volume, attachment));
     }
   }
   for (const SharedVolume& volume : assigned_volumes) {
-    if (volume->restore_id() >= restore_id && !reported_volumes.contains(volume->layout().volume_id())) {
+    if (IsVolumeVerified(*volume, restore_id) && !reported_volumes.contains(volume->layout().volume_id())) {
       submit(volume->layout().volume_id(), std::bind_front(ResendAssignment, context, host, volume));
     }
   }

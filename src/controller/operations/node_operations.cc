@@ -11,6 +11,7 @@
 #include "policy/cluster_health.h"
 #include "policy/rebalance.h"
 #include "policy/redundancy.h"
+#include "policy/restore_progress.h"
 #include "policy/server_loss.h"
 #include "policy/server_record.h"
 #include "protocol/messages.h"
@@ -36,12 +37,22 @@ absl::Status CommitReplicaLoss(const ControllerContext& context, const Uncertain
   };
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(lost.volume->layout(), store_loss));
   DeliverAssignments(context, volume).IgnoreError();  // The owner may be down too.
+  LabelReplicas(context, volume);
   return absl::OkStatus();
 }
 
-bool AreVolumesVerified(const FleetSnapshot& fleet) {
-  return std::ranges::all_of(fleet.volumes,
-                             [&](const SharedVolume& volume) { return fleet.topology.IsVerified(*volume); });
+absl::Status CommitAbandonment(const ControllerContext& context, const std::string& server,
+                               uint64_t restore_id, const SharedVolume& listed) {
+  const auto abandon = [&](Transaction& transaction) {
+    const pb::VolumeRecord& volume = transaction.value.volume();
+    if (volume.layout().volume_id() != listed->layout().volume_id()) return absl::OkStatus();
+    if (IsVolumeVerified(volume, restore_id) || context.cache.GetRestoreId() != restore_id)
+      return absl::UnavailableError(
+          fmt::format("the verification of volume {} has changed", volume.layout().name()));
+    AbandonServer(*transaction.value.mutable_volume(), server, restore_id);
+    return absl::OkStatus();
+  };
+  return context.store.UpdateValue(MakeVolumeKey(listed->layout().name()), abandon).status();
 }
 
 absl::Status CheckNodeUnused(FleetSnapshot fleet, const Identity& node) {
@@ -139,7 +150,7 @@ absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
   SW_ASSIGN_OR_RETURN(const bool is_down, view.ConfirmNodeDown({request.server(), Role::kServer}));
   SW_ASSIGN_OR_RETURN(FleetSnapshot fleet, TakeCurrentSnapshot(context));
   // A restore of etcd can lose the registration of a server that unverified volumes wait for.
-  if (fleet.topology.FindServer(request.server()) == nullptr && AreVolumesVerified(fleet))
+  if (fleet.topology.FindServer(request.server()) == nullptr && !IsRestoreInProgress(fleet))
     return MakeNotFoundError("server", request.server());
   SW_RETURN_IF_ERROR(ValidateName("server", request.server()));
   view.ProbeServers(fleet.topology);
@@ -167,8 +178,11 @@ absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
                                        .server = request.server(),
                                        .detail = detail,
                                        .actor = context.actor}));
-  const absl::Status status =
+  absl::Status status =
       RunForEach(loss.uncertain_replicas(), NodeClient::kFanOut, std::bind_front(CommitReplicaLoss, context));
+  status.Update(RunForEach(
+      loss.unverified_volumes(), NodeClient::kFanOut,
+      std::bind_front(CommitAbandonment, context, request.server(), fleet.topology.cluster.restore_id())));
   if (!status.ok()) {
     return absl::Status(status.code(), fmt::format("only some replicas of server {} were declared lost; "
                                                    "repeat this command: {}",

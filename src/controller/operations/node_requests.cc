@@ -6,7 +6,10 @@
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/host_reconciliation.h"
+#include "controller/operations/restore_operations.h"
+#include "policy/etcd_restart.h"
 #include "policy/grants.h"
+#include "policy/restore_progress.h"
 #include "policy/server_record.h"
 #include "policy/traffic.h"
 #include "service/address.h"
@@ -46,6 +49,10 @@ absl::StatusOr<pb::Grant> NodeRequestHandler::AcquireVolume(const pb::AcquireVol
   const auto acquire = [&](pb::VolumeRecord& volume, Transaction&) {
     SW_RETURN_IF_ERROR(context_.restore_detector.CheckStartupDelay(
         context_.cache.GetCreateRevision(MakeVolumeKey(volume.layout().name()))));
+    if (volume.clean() && IsAssignedHost(volume, request.caller().host())) {
+      SW_RETURN_IF_ERROR(context_.cache.ReadIndex(
+          [&](const FleetIndex& index) { return CheckCleanFlagCurrent(volume, index.topology()); }));
+    }
     SW_ASSIGN_OR_RETURN(grant, GrantVolume(volume, request, GetUnixMilliseconds()));
     return absl::OkStatus();
   };
@@ -122,7 +129,12 @@ absl::StatusOr<pb::HeartbeatReply> NodeRequestHandler::HandleServerHeartbeat(
   SW_RETURN_IF_ERROR(ParseHostPort(registration.data_address()).status());
   SW_ASSIGN_OR_RETURN(auto reply,
                       AcceptHeartbeat({registration.name(), Role::kServer}, heartbeat.etcd_position(), {}));
+  SW_ASSIGN_OR_RETURN(*reply.mutable_servers(), ExchangeServerList(context_, heartbeat));
   const auto store = [&](Transaction& transaction) {
+    context_.cache.ReadIndex([&](const FleetIndex& index) {
+      ApplyHeartbeatToSearch(*transaction.value.mutable_server(), heartbeat.report(), reply.servers(),
+                             index.topology().cluster);
+    });
     ApplyServerHeartbeat(*transaction.value.mutable_server(), heartbeat);
     return absl::OkStatus();
   };
@@ -145,8 +157,7 @@ absl::StatusOr<pb::HeartbeatReply> NodeRequestHandler::AcceptHeartbeat(const Ide
   controller_.session().RecordHeartbeat(node, interval, SumTrafficCounters(status));
   pb::HeartbeatReply reply;
   reply.set_interval_milliseconds(interval / 1ms);
-  SW_ASSIGN_OR_RETURN(*reply.mutable_etcd_position(),
-                      context_.restore_detector.ExchangePosition(context_.cache, node.name, position));
+  SW_ASSIGN_OR_RETURN(*reply.mutable_etcd_position(), ExchangePosition(context_, node, position));
   return reply;
 }
 
@@ -170,7 +181,10 @@ void NodeRequestHandler::ConfineHostEvent(pb::Event& event) const {
   if (event.volume().empty() || event.kind() == "volume_fenced") return;
   const SharedVolume volume = context_.cache.ReadIndex(
       [&](const FleetIndex& index) { return index.FindVolumeByName(event.volume()); });
-  if (!volume || IsAssignedHost(*volume, event.actor()) || volume->session().host() == event.actor()) return;
+  // An unverified record may name an earlier owner.
+  if (!volume || volume->restore_id() < context_.cache.GetRestoreId() ||
+      IsAssignedHost(*volume, event.actor()) || volume->session().host() == event.actor())
+    return;
   event.set_detail(
       fmt::format("about volume {}, which the host does not own: {}", event.volume(), event.detail()));
   event.clear_volume();
@@ -179,6 +193,13 @@ void NodeRequestHandler::ConfineHostEvent(pb::Event& event) const {
 absl::StatusOr<pb::VolumeRecord> NodeRequestHandler::UpdateCallerVolume(
     const pb::VolumeCaller& caller, const RecordStore::VolumeMutation& mutate,
     absl::StatusCode unknown_volume_code) {
+  // Read first, since a search stores its volumes before it ends.
+  if (!context_.restore_detector.CheckStartupDelay(/*create_revision=*/0).ok() ||
+      context_.cache.ReadIndex([&](const FleetIndex& index) {
+        return !index.FindVolumeById(caller.volume_id()) && IsSearchPending(index.topology());
+      }))
+    unknown_volume_code = kUnknownServedVolumeCode;
+  const uint64_t restore_id = context_.cache.GetRestoreId();
   // A volume that was recovered after a restore may have another name than the caller knows.
   const SharedVolume cached = context_.cache.FindVolumeById(caller.volume_id());
   pb::VolumeLayout layout;
@@ -192,6 +213,7 @@ absl::StatusOr<pb::VolumeRecord> NodeRequestHandler::UpdateCallerVolume(
       });
   const bool is_unknown = absl::IsNotFound(volume.status());
   if (volume.ok() || (!is_unknown && !is_foreign)) return volume;
+  if (context_.cache.GetRestoreId() != restore_id) unknown_volume_code = kUnknownServedVolumeCode;
   // The original message would reveal the volume's name and generation.
   const std::string reason =
       fmt::format("host {} does not own volume_id={:016x}", caller.host(), caller.volume_id());

@@ -96,7 +96,7 @@ absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& cont
   });
   if (volume.ok()) {
     DeliverAssignments(context, *volume).IgnoreError();  // The host's next heartbeat causes a retry.
-    if (volume->layout().replicas_size() < layout.replicas_size()) LabelReplicas(context, *volume);
+    if (HasLabelChanged(*step.volume, *volume)) LabelReplicas(context, *volume);
   } else if (adds_replica && !IsOutcomeUnknown(volume.status())) {
     DiscardReplica(context, layout.volume_id(), step.replica);
   }

@@ -8,6 +8,7 @@
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
 #include "policy/replica_loss.h"
+#include "policy/restore_progress.h"
 #include "policy/salvage.h"
 #include "policy/serial_assignment.h"
 #include "policy/server_record.h"
@@ -24,14 +25,28 @@ absl::Status MakeExistsError(const std::string& name) {
   return absl::AlreadyExistsError(fmt::format("volume {} already exists", name));
 }
 
+// After a restore of etcd, only such a label tells the volume from the remains of a failed creation.
+absl::Status LabelCommittedVolume(const ControllerContext& context, const pb::VolumeRecord& volume) {
+  if (volume.generation() != 0 ||
+      (context.cache.FindVolumeById(volume.layout().volume_id()) && !LabelReplicas(context, volume).empty()))
+    return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("volume {} exists, but none of its servers has stored that", volume.layout().name()));
+}
+
 // Returns the volume that an earlier attempt of the request created, or nothing if `name` is free.
 absl::StatusOr<std::optional<pb::VolumeRecord>> FindCreatedVolume(const ControllerContext& context,
                                                                   const std::string& name,
                                                                   uint64_t request_id) {
   const absl::StatusOr<pb::VolumeRecord> volume = context.store.ReadVolume(name);
-  if (absl::IsNotFound(volume.status())) return std::nullopt;
+  if (absl::IsNotFound(volume.status())) {
+    SW_RETURN_IF_ERROR(
+        context.cache.ReadIndex([](const FleetIndex& index) { return CheckSearchEnded(index.topology()); }));
+    return std::nullopt;
+  }
   SW_RETURN_IF_ERROR(volume.status());
   if (!WasRequestApplied(*volume, request_id)) return MakeExistsError(name);
+  SW_RETURN_IF_ERROR(LabelCommittedVolume(context, *volume));
   return std::optional(*volume);
 }
 
@@ -171,6 +186,7 @@ absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
     DiscardReplicas(context, layout);
   }
   SW_RETURN_IF_ERROR(stored.status());
+  SW_RETURN_IF_ERROR(LabelCommittedVolume(context, stored->volume()));
   return stored->volume();
 }
 

@@ -46,8 +46,14 @@ absl::StatusOr<pb::VolumeRecord> StartMove(const ControllerContext& context, con
 
 absl::StatusOr<admin::Volume> ChangeLayout(const ControllerContext& context, const std::string& name,
                                            const RecordStore::VolumeMutation& mutate) {
-  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(name, mutate));
+  pb::VolumeRecord previous;
+  const auto change = [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    previous = volume;
+    return mutate(volume, transaction);
+  };
+  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(name, change));
   DeliverAssignments(context, volume).IgnoreError();  // The host's next heartbeat causes a retry.
+  if (HasLabelChanged(previous, volume)) LabelReplicas(context, volume);
   return DescribeUpdatedVolume(context, volume);
 }
 
@@ -78,6 +84,7 @@ absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteV
     }
     for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume))
       transaction.tombstones.push_back(MakeTombstone(volume.layout().volume_id(), *replica));
+    for (pb::Tombstone& tombstone : transaction.tombstones) tombstone.set_is_volume_deleted(true);
     transaction.events.push_back(
         MakeEvent({.kind = "volume_deleted", .volume = request.name(), .actor = context.actor}));
     transaction.value.clear_record();

@@ -39,7 +39,7 @@ class EtcdClient {
   // Returns whether a member has exceeded its quota. etcd then serves reads and deletes, but no put.
   virtual absl::StatusOr<bool> HasSpaceAlarm(Duration timeout) = 0;
   // Returns the committed Raft index of a member that has applied `min_revision`.
-  virtual absl::StatusOr<int64_t> ReadRaftIndex(int64_t min_revision) = 0;
+  virtual absl::StatusOr<etcd::StatusResponse> ReadRaftStatus(int64_t min_revision) = 0;
 
   virtual absl::StatusOr<int64_t> GrantLease(std::chrono::seconds time_to_live) = 0;
   // Returns false if the lease has expired.

@@ -142,13 +142,13 @@ absl::StatusOr<bool> GrpcEtcdClient::HasSpaceAlarm(Duration timeout) {
                              [](const std::string& error) { return absl::StrContains(error, "NOSPACE"); });
 }
 
-absl::StatusOr<int64_t> GrpcEtcdClient::ReadRaftIndex(int64_t min_revision) {
+absl::StatusOr<etcd::StatusResponse> GrpcEtcdClient::ReadRaftStatus(int64_t min_revision) {
   const auto response =
       members_->Call(&etcd::Maintenance::Stub::Status, etcd::StatusRequest(), kDefaultTimeout);
   if (!response.ok()) return ConvertError(response.status());
   if (response->header().revision() < min_revision)
     return absl::UnavailableError("the etcd member lags behind");
-  return response->raft_index();
+  return *response;
 }
 
 absl::StatusOr<int64_t> GrpcEtcdClient::GrantLease(std::chrono::seconds time_to_live) {

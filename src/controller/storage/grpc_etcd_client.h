@@ -32,7 +32,7 @@ class GrpcEtcdClient final : public EtcdClient {
   void InterruptWatch() override;
   absl::Status CompactHistory(int64_t revision) override;
   absl::StatusOr<bool> HasSpaceAlarm(Duration timeout) override;
-  absl::StatusOr<int64_t> ReadRaftIndex(int64_t min_revision) override;
+  absl::StatusOr<etcd::StatusResponse> ReadRaftStatus(int64_t min_revision) override;
   absl::StatusOr<int64_t> GrantLease(std::chrono::seconds time_to_live) override;
   absl::StatusOr<bool> RenewLease(int64_t lease_id) override;
   uint64_t GetRegressionCount() const override { return regression_count_; }

@@ -6,8 +6,30 @@
 #include "controller/environment.h"
 #include "controller/events.h"
 #include "policy/etcd_history.h"
+#include "policy/etcd_restart.h"
 
 namespace sidewinder {
+
+pb::EtcdPosition GetCachedPosition(const FleetCache& cache) {
+  const int64_t revision = cache.GetRevision();
+  pb::EtcdPosition position = cache.ReadIndex(
+      [&](const FleetIndex& index) { return MakeEtcdPosition(index.topology().cluster, revision); });
+  position.set_unix_milliseconds(GetUnixMilliseconds());
+  return position;
+}
+
+absl::StatusOr<bool> IsPositionLost(const FleetCache& cache, const pb::EtcdPosition& position) {
+  const auto is_lost = [&] {
+    const int64_t revision = cache.GetRevision();
+    return cache.ReadIndex([&](const FleetIndex& index) {
+      return IsPositionLost(position, index.topology().cluster, revision);
+    });
+  };
+  if (!is_lost()) return false;
+  // The position may come from a controller whose cache is ahead of this one.
+  if (!cache.SynchronizeWithEtcd()) return absl::UnavailableError("the controller's cache is behind etcd");
+  return is_lost();
+}
 
 absl::StatusOr<int64_t> RestoreDetector::CommitTerm(const std::function<uint64_t(Transaction&)>& begin_term) {
   uint64_t term_id = 0;
@@ -24,13 +46,19 @@ absl::StatusOr<int64_t> RestoreDetector::CommitTerm(const std::function<uint64_t
   return result.revision;
 }
 
-absl::Status RestoreDetector::CheckRaftLog(const pb::ClusterRecord& cluster, int64_t revision) {
-  SW_ASSIGN_OR_RETURN(const int64_t raft_index, client_.ReadRaftIndex(revision));
-  if (cluster.has_min_raft_index_lead() && raft_index - revision < cluster.min_raft_index_lead())
-    SW_RETURN_IF_ERROR(RecordRestore("etcd has started a new Raft log", cluster.restore_id()));
+absl::Status RestoreDetector::CheckRaftLog(const pb::ClusterRecord& cluster, uint64_t term_id,
+                                           int64_t revision) {
+  SW_ASSIGN_OR_RETURN(const etcd::StatusResponse raft, client_.ReadRaftStatus(revision));
+  const auto raft_index = static_cast<int64_t>(raft.raft_index());
+  const bool is_restored =
+      cluster.has_min_raft_index_lead() && raft_index - revision < cluster.min_raft_index_lead();
+  if (is_restored) SW_RETURN_IF_ERROR(RecordRestore("etcd has started a new Raft log", cluster.restore_id()));
   SW_ASSIGN_OR_RETURN(const int64_t later_revision, client_.ReadRevision(EtcdClient::kDefaultTimeout));
   const auto store_lead = [&](Transaction& transaction) {
-    transaction.value.mutable_cluster()->set_min_raft_index_lead(raft_index - later_revision);
+    pb::ClusterRecord& record = *transaction.value.mutable_cluster();
+    record.set_min_raft_index_lead(raft_index - later_revision);
+    RecordRaftTerm(record, term_id, raft.raft_term());
+    if (is_restored) record.clear_unconfirmed_restart();
     return absl::OkStatus();
   };
   return CommitMutation(client_, MakeClusterKey(), {}, store_lead).status();
@@ -39,12 +67,14 @@ absl::Status RestoreDetector::CheckRaftLog(const pb::ClusterRecord& cluster, int
 absl::Status RestoreDetector::StartTerm() {
   if (const std::lock_guard lock(mutex_); start_) return absl::OkStatus();
   pb::ClusterRecord cluster;
+  uint64_t term_id = 0;
   const auto begin_term = [&](Transaction& transaction) {
     cluster = transaction.value.cluster();
-    return BeginTerm(*transaction.value.mutable_cluster(), /*is_restore=*/false, GetThreadRandom()());
+    return term_id =
+               BeginTerm(*transaction.value.mutable_cluster(), /*is_restore=*/false, GetThreadRandom()());
   };
   SW_ASSIGN_OR_RETURN(const int64_t revision, CommitTerm(begin_term));
-  SW_RETURN_IF_ERROR(CheckRaftLog(cluster, revision));
+  SW_RETURN_IF_ERROR(CheckRaftLog(cluster, term_id, revision));
   const std::lock_guard lock(mutex_);
   start_ = {revision, GetMonotonicTime()};
   return absl::OkStatus();
@@ -55,6 +85,7 @@ absl::Status RestoreDetector::RecordRestore(const std::string& reason, uint64_t 
   const auto begin_term = [&](Transaction& transaction) -> uint64_t {
     is_new = transaction.value.cluster().restore_id() <= max_restore_id;
     if (!is_new) return 0;
+    transaction.value.mutable_cluster()->clear_unconfirmed_restart();  // No clean flag is trusted any more.
     transaction.events.push_back(MakeEvent({.kind = "etcd_restored", .detail = reason}));
     return BeginTerm(*transaction.value.mutable_cluster(), /*is_restore=*/true, GetThreadRandom()());
   };
@@ -63,30 +94,49 @@ absl::Status RestoreDetector::RecordRestore(const std::string& reason, uint64_t 
   return absl::OkStatus();
 }
 
-absl::StatusOr<pb::EtcdPosition> RestoreDetector::ExchangePosition(const FleetCache& cache,
-                                                                   const std::string& node,
-                                                                   const pb::EtcdPosition& position) {
-  pb::EtcdPosition next_position;
+absl::Status RestoreDetector::CheckPosition(const FleetCache& cache, const std::string& node,
+                                            const pb::EtcdPosition& position) {
   uint64_t restore_id = 0;
   const auto shows_restore = [&] {
     const int64_t revision = cache.GetRevision();
     return cache.ReadIndex([&](const FleetIndex& index) {
       const pb::ClusterRecord& cluster = index.topology().cluster;
-      next_position = MakeEtcdPosition(cluster, revision);
       restore_id = cluster.restore_id();
       return ShowsUnrecordedRestore(position, cluster, revision);
     });
   };
-  // The position may come from a controller whose cache is ahead of this one.
-  for (bool is_cache_current = false; shows_restore(); is_cache_current = true) {
-    if (is_cache_current) {
-      SW_RETURN_IF_ERROR(RecordRestore(
-          fmt::format("{} has seen revision {}, which etcd has lost", node, position.revision()),
-          restore_id));
-    }
-    if (!cache.SynchronizeWithEtcd()) return absl::UnavailableError("the controller's cache is behind etcd");
+  SW_ASSIGN_OR_RETURN(const bool is_lost, IsPositionLost(cache, position));
+  if (!is_lost || !shows_restore()) return absl::OkStatus();
+  SW_RETURN_IF_ERROR(RecordRestore(
+      fmt::format("{} has seen revision {}, which etcd has lost", node, position.revision()), restore_id));
+  return cache.SynchronizeWithEtcd() ? absl::OkStatus()
+                                     : absl::UnavailableError("the controller's cache is behind etcd");
+}
+
+void RestoreDetector::CountRestartWitness(const FleetCache& cache, const std::string& node,
+                                          const pb::EtcdPosition& position) {
+  constexpr size_t kMaxStoreCount = 32;  // Thousands of nodes must not write the same key.
+  size_t node_count = 0;
+  const uint64_t term_id = cache.ReadIndex([&](const FleetIndex& index) {
+    const Topology& topology = index.topology();
+    node_count = topology.servers.size() + topology.hosts.size();
+    return IsRestartWitness(position, topology.cluster) ? topology.cluster.unconfirmed_restart().term_id()
+                                                        : 0;
+  });
+  if (term_id == 0) return;
+  std::unique_lock lock(mutex_);
+  if (std::exchange(witnessed_term_id_, term_id) != term_id) {
+    witnesses_.clear();
+    unstored_witness_count_ = 0;
   }
-  return next_position;
+  if (!witnesses_.insert(node).second || ++unstored_witness_count_ < node_count / kMaxStoreCount) return;
+  const size_t witness_count = std::exchange(unstored_witness_count_, 0);
+  lock.unlock();
+  const auto add_witnesses = [&](Transaction& transaction) {
+    AddRestartWitnesses(*transaction.value.mutable_cluster(), term_id, witness_count, node_count);
+    return absl::OkStatus();
+  };
+  CommitMutation(client_, MakeClusterKey(), {}, add_witnesses).IgnoreError();  // Too low a count is safe.
 }
 
 absl::Status RestoreDetector::CheckStartupDelay(int64_t create_revision) {

@@ -1,11 +1,16 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "controller/storage/fleet_cache.h"
 #include "controller/storage/transaction.h"
 
 namespace sidewinder {
+
+pb::EtcdPosition GetCachedPosition(const FleetCache& cache);
+// True if etcd's history does not include `position`. Reads etcd only if the cache lacks it.
+absl::StatusOr<bool> IsPositionLost(const FleetCache& cache, const pb::EtcdPosition& position);
 
 // Notices that etcd has lost history, and records that by raising ClusterRecord.restore_id. See
 // policy/etcd_history.h. Thread-safe.
@@ -20,18 +25,22 @@ class RestoreDetector {
   // Has no effect if the restore id exceeds `max_restore_id`, the one in which the evidence was found.
   absl::Status RecordRestore(const std::string& reason, uint64_t max_restore_id = UINT64_MAX);
 
-  // Records a restore if `node` holds a position that etcd's history does not include. Returns the node's
-  // next position.
-  absl::StatusOr<pb::EtcdPosition> ExchangePosition(const FleetCache& cache, const std::string& node,
-                                                    const pb::EtcdPosition& position);
+  // Records a restore if `node` holds a position that etcd's history does not include.
+  absl::Status CheckPosition(const FleetCache& cache, const std::string& node,
+                             const pb::EtcdPosition& position);
+
+  // `position` must not be lost. See policy/etcd_restart.h.
+  void CountRestartWitness(const FleetCache& cache, const std::string& node,
+                           const pb::EtcdPosition& position);
 
   // A controller that starts on a restored etcd learns of it only from the nodes' positions. So until they
   // have had time to report, this refuses to act on a key that was created before the controller started.
   absl::Status CheckStartupDelay(int64_t create_revision);
 
  private:
-  // Records a restore that the Raft index shows. `cluster` must have been read at or before `revision`.
-  absl::Status CheckRaftLog(const pb::ClusterRecord& cluster, int64_t revision);
+  // Records a restart that the Raft term shows, and a restore that the Raft index shows. `cluster` must have
+  // been read at or before `revision`, which began `term_id`.
+  absl::Status CheckRaftLog(const pb::ClusterRecord& cluster, uint64_t term_id, int64_t revision);
   struct Start {
     int64_t revision = 0;
     MonotonicTime time;
@@ -44,6 +53,9 @@ class RestoreDetector {
   const Duration startup_delay_;
   std::mutex mutex_;
   std::optional<Start> start_;
+  uint64_t witnessed_term_id_ = 0;  // The restart of the next two members.
+  std::set<std::string> witnesses_;
+  size_t unstored_witness_count_ = 0;
 };
 
 }  // namespace sidewinder

@@ -18,6 +18,7 @@ struct EtcdContent {
 
   int64_t revision = 1;
   int64_t raft_index = kInitialRaftIndex;
+  uint64_t raft_term = 2;
   std::map<std::string, Entry> entries;
   std::map<int64_t, Duration> lease_lifetimes;  // By lease id.
 

@@ -37,8 +37,13 @@ absl::StatusOr<int64_t> SimulatedEtcdClient::ScanKeys(const EntryVisitor& visit_
   });
 }
 
-absl::StatusOr<int64_t> SimulatedEtcdClient::ReadRaftIndex(int64_t /*min_revision*/) {
-  return CallServer([&] { return server_.content().raft_index; });
+absl::StatusOr<etcd::StatusResponse> SimulatedEtcdClient::ReadRaftStatus(int64_t /*min_revision*/) {
+  return CallServer([&] {
+    etcd::StatusResponse status;
+    status.set_raft_index(server_.content().raft_index);
+    status.set_raft_term(server_.content().raft_term);
+    return status;
+  });
 }
 
 absl::StatusOr<int64_t> SimulatedEtcdClient::GrantLease(std::chrono::seconds time_to_live) {

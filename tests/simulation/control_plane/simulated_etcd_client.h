@@ -32,7 +32,7 @@ class SimulatedEtcdClient final : public EtcdClient {
   void InterruptWatch() override {}
   absl::Status CompactHistory(int64_t /*revision*/) override { return absl::OkStatus(); }
   absl::StatusOr<bool> HasSpaceAlarm(Duration /*timeout*/) override { return false; }
-  absl::StatusOr<int64_t> ReadRaftIndex(int64_t min_revision) override;
+  absl::StatusOr<etcd::StatusResponse> ReadRaftStatus(int64_t min_revision) override;
   absl::StatusOr<int64_t> GrantLease(std::chrono::seconds time_to_live) override;
   absl::StatusOr<bool> RenewLease(int64_t lease_id) override;
   uint64_t GetRegressionCount() const override { return 0; }  // A restore also restarts the controller.

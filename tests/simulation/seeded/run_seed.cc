@@ -48,10 +48,7 @@ WorldConfig DrawWorldConfig(uint64_t seed) {
   if (random.DrawBool(0.8)) config.mirror.resync_checkpoint_interval = random.DrawLogDuration(200us, 50ms);
   config.uses_grants = random.DrawBool();
   config.controller_count = random.DrawElement({1, 2});
-  if (random.DrawBool(0.2)) {
-    config.control.startup_delay = ControlPolicy{}.startup_delay;
-    config.control.registration_delay = ControlPolicy{}.registration_delay;
-  }
+  if (random.DrawBool(0.2)) config.control.startup_delay = ControlPolicy{}.startup_delay;
   spdlog::info("seed={} volume_size={} disk_bytes_per_second={} stall_timeout={}ms is_etcd_witness={}", seed,
                config.volume_size, config.disk_bytes_per_second, config.mirror.stall_timeout / 1ms,
                config.mirror.ejection_witness == EjectionWitness::kEtcd);

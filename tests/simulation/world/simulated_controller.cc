@@ -20,7 +20,7 @@ auto GetAssignmentVersion(const pb::VolumeRecord& volume) {
 
 auto GetRecordVersion(const pb::VolumeRecord& volume) {
   return std::tuple(GetAssignmentVersion(volume), volume.restore_id(), volume.generation(), volume.clean(),
-                    GetVersion(volume.membership()));
+                    GetVersion(volume.membership()), volume.has_recovery(), volume.recovery().wait_reason());
 }
 
 }  // namespace
@@ -151,6 +151,7 @@ void SimulatedController::RestoreEtcd(EtcdContent snapshot) {
 void SimulatedController::RollBackEtcd(EtcdContent copy) {
   Crash();
   spdlog::info("etcd is restored");
+  ++copy.raft_term;
   etcd_.Restart(std::move(copy));
   observed_volumes_.clear();
   ObserveVolumes();

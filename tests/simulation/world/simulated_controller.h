@@ -18,7 +18,7 @@ class SimulatedController final : public SimulatedNode {
   bool HasNoticedRestore() const { return etcd().cluster.restore_id() != snapshot_restore_id_; }
   // False from a restore of etcd until the controller has noticed it and verified `volume`.
   bool IsVerified(const pb::VolumeRecord& volume) const {
-    return HasNoticedRestore() && volume.restore_id() >= etcd().cluster.restore_id();
+    return HasNoticedRestore() && IsVolumeVerified(volume, etcd().cluster.restore_id());
   }
   bool AreVolumesVerified() const {
     return std::ranges::all_of(etcd().volumes,

@@ -3,6 +3,8 @@
 #include "base/coverage.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/node_operations.h"
+#include "controller/operations/restore_operations.h"
+#include "protocol/replica_label.h"
 #include "tests/simulation/world/world.h"
 
 namespace sidewinder {
@@ -50,14 +52,30 @@ void SimulatedOperator::DeclareServerLost(const std::string& server, bool allows
 }
 
 void SimulatedOperator::UnblockRestore() {
-  if (world_.controller().HasNoticedRestore()) {
-    CountRareBranch("world.restore_needed_operator");
-    return DeclareServerLost("unregistered", /*allows_data_loss=*/true);
+  SimulatedController& controller = world_.controller();
+  const pb::ClusterRecord& cluster = controller.etcd().cluster;
+  if (!controller.HasNoticedRestore()) {
+    CountRareBranch("world.restore_declared");
+    return controller.StartOperation("declare the restore", DeclareRestore);
   }
-  CountRareBranch("world.restore_declared");
-  world_.controller().StartOperation("declare the restore", [](const ControllerContext& context) {
-    return context.restore_detector.RecordRestore("declared");
-  });
+  CountRareBranch("world.restore_needed_operator");
+  if (cluster.confirmed_restore_id() != cluster.restore_id())
+    return controller.StartOperation("confirm the servers", ConfirmServers);
+  for (const auto& [volume_id, volume] : controller.etcd().volumes) {
+    const auto& hashes = volume.recovery().awaited_server_hashes();
+    for (const SimulatedServer& server : world_.servers()) {
+      if (std::ranges::count(hashes, HashServerName(server.name())) + std::ranges::count(hashes, 0) > 0)
+        return DeclareServerLost(server.name(), /*allows_data_loss=*/true);
+    }
+  }
+}
+
+bool SimulatedOperator::FinishRestore() {
+  for (int step_count = 0; step_count < 5; ++step_count) {
+    if (world_.WaitUntil([this] { return world_.controller().AreVolumesVerified(); }, 5s)) return true;
+    UnblockRestore();
+  }
+  return false;
 }
 
 bool SimulatedOperator::IsRunningRiskyCall() const {

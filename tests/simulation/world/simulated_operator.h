@@ -19,9 +19,10 @@ class SimulatedOperator {
   void DetachStandby(VolumeId volume_id);
   void DrainServer(const std::string& server, bool is_cancellation);
   void DeclareServerLost(const std::string& server, bool allows_data_loss);
-  // Declares a restore of etcd that the controllers have missed. Otherwise the restore waits for a replica
-  // that no server has, so this declares a server lost that etcd does not know.
+  // Takes the runbook's next step for the volumes that are not verified. Requires that every node runs.
   void UnblockRestore();
+  // Repeats that until they are. Returns false after a timeout.
+  bool FinishRestore();
 
   // True while a takeover, a forced detach or a declaration that allows data loss is in progress.
   bool IsRunningRiskyCall() const;

@@ -35,6 +35,7 @@ SimulatedServer::SimulatedServer(World& world, std::string name) : SimulatedNode
 
 void SimulatedServer::CreateProcess() {
   etcd_position_.Clear();
+  server_list_.Clear();
   start_time_ = world_.scheduler().GetElapsedTime();
   group_.emplace(world_.config().replica, media_.size(), [this](bool is_slow) {
     for (OpenDisk& disk : disks_) disk.service->HandleNeighborLatencyChange(is_slow);
@@ -410,9 +411,11 @@ void SimulatedServer::SendHeartbeat() {
     for (const std::string& mark : disk.checked_marks) heartbeat.add_checked_marks()->ParseFromString(mark);
   }
   *heartbeat.mutable_etcd_position() = etcd_position_;
+  *heartbeat.mutable_servers() = server_list_;
   const auto handle_reply = [this](const absl::StatusOr<pb::HeartbeatReply>& reply) {
     if (!reply.ok()) return;
     etcd_position_ = reply->etcd_position();
+    server_list_ = reply->servers();
     for (const pb::DiskMark& stored_mark : reply->stored_marks()) CheckStoredMark(stored_mark);
     ApplyGrants(reply->grants());
     CheckConfirmationDeadline();

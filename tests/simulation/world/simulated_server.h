@@ -134,6 +134,7 @@ class SimulatedServer final : public SimulatedNode {
   std::set<ReplicaId> unconfirmed_replica_ids_;
   std::map<uint32_t, DiskHistory> histories_;  // By disk index.
   pb::EtcdPosition etcd_position_;
+  pb::ServerList server_list_;
   SlidingWindow background_window_;
   uint64_t retried_byte_count_ =
       0;                   // Of failed background writes. The 20% limit does not delay their retries.

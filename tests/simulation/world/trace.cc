@@ -44,11 +44,11 @@ std::string DescribeVolumeRecord(const pb::VolumeRecord& volume) {
                     replica.disk_index(), replica.retiring() ? "(retiring)" : "",
                     ContainsId(volume.layout().lost_replica_ids(), replica.replica_id()) ? "(lost)" : ""));
   }
-  return fmt::format("{} owner={}{} standby={} transition={} generation={} clean={} {} layout={}",
+  return fmt::format("{} owner={}{} standby={} transition={} generation={} clean={} {} layout={} {}",
                      volume.layout().name(), volume.owner_host(), volume.is_repair() ? "(repair)" : "",
                      volume.standby_host(), pb::VolumeRecord::Transition_Name(volume.transition()),
                      volume.generation(), volume.clean(), DescribeMembership(volume.membership()),
-                     fmt::join(replicas, ","));
+                     fmt::join(replicas, ","), volume.recovery().wait_reason());
 }
 
 }  // namespace sidewinder

@@ -24,7 +24,7 @@ struct WorldConfig {
   MirrorConfig mirror;
   ReplicaConfig replica;
   // The controller acts as one that has been running for a while.
-  ControlPolicy control{.overcommit_ratio = 1e9, .startup_delay = 0s, .registration_delay = 0s};
+  ControlPolicy control{.overcommit_ratio = 1e9, .startup_delay = 0s};
   // False only to measure waits and false ejections instead of reporting them as violations.
   bool checks_timing = true;
 };

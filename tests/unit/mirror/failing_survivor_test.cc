@@ -187,7 +187,7 @@ TEST_F(ReadOnlySurvivorTest, RestoreOfEtcdWaitsForTheNewReplica) {
   const auto is_verified = [&] { return world_.controller().AreVolumesVerified(); };
   EXPECT_FALSE(world_.WaitUntil(is_verified, 30s));
   world_.servers()[2].Start();
-  ASSERT_TRUE(world_.WaitUntil(is_verified));
+  ASSERT_TRUE(world_.admin().FinishRestore());
   AttachToHost1(AttachKind::kTakeover);
   Read(kData);
 }

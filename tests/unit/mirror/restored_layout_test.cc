@@ -50,7 +50,7 @@ class RestoredLayoutTest : public Scenario {
 
   // The world reports stale data as a violation.
   void ReadOnHost1() {
-    ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
+    ASSERT_TRUE(world_.admin().FinishRestore());
     AttachToHost1(AttachKind::kTakeover);
     Read();
   }

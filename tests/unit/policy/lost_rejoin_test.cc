@@ -24,7 +24,8 @@ class LostRejoinTest : public Scenario {
     SetControllerBlocked(true);
     world_.controller().RestoreEtcd(snapshot);
     ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().etcd().cluster.restore_id() != 0; }));
-    world_.controller().SetServerLost("server2");  // Otherwise the verification waits for it.
+    world_.RunFor(15s);
+    world_.admin().DeclareServerLost("server2", /*allows_data_loss=*/true);  // The verification waits for it.
     ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
     ASSERT_EQ(FindReplica(GetVolume(), new_replica_id_), nullptr);
 
@@ -59,6 +60,10 @@ TEST_F(LostRejoinTest, DetachEndsWithASetThatNamesTheNewReplica) {
   world_.controller().UpdateVolume(kVolumeId, BeginDetach);
   // The mirror stops before it can report its record.
   EXPECT_TRUE(host0_.FindAttachment(kVolumeId)->StartRemoval(GetVolume().assignment_sequence()).ok());
+  world_.RunFor(5s);
+  // The report precedes the search of server2, which would find the replica too.
+  world_.SetBlocked(host0_, world_.controller(), false);
+  world_.SetBlocked(world_.controller(), host0_, false);
   world_.RunFor(5s);
   SetControllerBlocked(false);
   ASSERT_TRUE(world_.WaitUntil([&] { return GetVolume().owner_host().empty(); }));

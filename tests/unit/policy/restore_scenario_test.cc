@@ -20,7 +20,7 @@ class RestoreScenarioTest : public Scenario {
 
   void RestoreEtcd() {
     world_.controller().RestoreEtcd(snapshot_);
-    ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
+    ASSERT_TRUE(world_.admin().FinishRestore());
   }
 
   uint64_t GetStoredEjectionCount() {

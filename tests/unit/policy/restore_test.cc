@@ -1,5 +1,8 @@
 #include "policy/restore.h"
 
+#include "policy/etcd_history.h"
+#include "policy/etcd_restart.h"
+#include "policy/restore_progress.h"
 #include "policy/server_record.h"
 #include "protocol/messages.h"
 #include "tests/unit/policy/test_fleet.h"
@@ -11,7 +14,11 @@ using testing::ElementsAre;
 
 class RestoreTest : public testing::Test {
  protected:
-  RestoreTest() { topology_.cluster.set_restore_id(kTestTime); }
+  RestoreTest() {
+    topology_.cluster.set_restore_id(kTestTime);
+    topology_.cluster.set_confirmed_restore_id(kTestTime);
+    position_.set_term_id(7);
+  }
 
   // `replica_id` 0 lists an empty server.
   void ListServer(int server_index, ReplicaId replica_id = 0, const pb::MembershipRecord& record = {},
@@ -22,7 +29,8 @@ class RestoreTest : public testing::Test {
       stored.set_disk_id(MakeTestLocation(replica_id, server_index).disk_id());
       stored.set_replica_id(replica_id);
       stored.set_volume_id(volume_.layout().volume_id());
-      stored.set_label(MakeReplicaLabel(volume_.layout(), 0));
+      stored.set_label(MakeReplicaLabel(volume_.layout(), volume_, position_).SerializeAsString());
+      *stored.mutable_grant() = grant_;
       stored.mutable_fence()->set_generation(std::max(record.generation(), fence_generation));
       *stored.mutable_record() = record;
     }
@@ -30,11 +38,32 @@ class RestoreTest : public testing::Test {
     inventory_.AddServer(server.registration(), server.report(), listing);
   }
 
+  // Leaves `volume_` detached, and returns the attachment of host0, whose grant both servers hold.
+  pb::AttachmentStatus ListGrantedVolume() {
+    pb::VolumeRecord attached = volume_;
+    pb::AttachmentStatus attachment;
+    attachment.set_generation(AttachTestHost(attached, "host0").generation());
+    *attachment.mutable_assignment() = *MakeAssignment(attached, "host0");
+    grant_ = MakeStoredGrant(MakeAccessGrant(attached));
+    inventory_ = FleetInventory(/*uses_grants=*/true);
+    ListServer(0, 1);
+    ListServer(1, 2);
+    return attachment;
+  }
+
+  void ListHost(const std::string& host, const pb::AttachmentStatus& attachment) {
+    pb::HostStatus status;
+    *status.add_attachments() = attachment;
+    inventory_.AddHost(host, status);
+  }
+
   absl::Status VerifyVolume() { return inventory_.VerifyVolume(volume_, topology_, kTestTime); }
 
   Topology topology_ = MakeTestFleet(3).topology;
   pb::VolumeRecord volume_ = MakeTestVolume();
   FleetInventory inventory_;
+  pb::EtcdPosition position_;
+  pb::StoredGrant grant_;
 };
 
 TEST_F(RestoreTest, WaitsOnlyForItsOwnServersAndDistrustsCleanFlag) {
@@ -134,6 +163,10 @@ TEST_F(RestoreTest, DeclarationInTheSnapshotDoesNotEndTheWaitForAServer) {
   ListServer(1, 2, MakeMembership(9, 1, {1, 2}));
   EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
   server->set_lost_restore_id(topology_.cluster.restore_id());
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume())) << "that declaration did not list the volume";
+  EXPECT_FALSE(MayAwaitServer(volume_, topology_, "server1"));
+  ASSERT_TRUE(MayAwaitServer(volume_, topology_, "server2"));
+  AbandonServer(volume_, "server2", kTestTime);
   EXPECT_TRUE(VerifyVolume().ok());
 }
 
@@ -187,7 +220,7 @@ TEST_F(RestoreTest, SizeFromOneLabelWaitsOnlyForWorkingDisks) {
   ListServer(1, 2);
   ListServer(2);
   EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
-  const LabelUpdate update = inventory_.PlanLabelUpdate(volume_, topology_);
+  const LabelUpdate update = inventory_.PlanLabelUpdate(volume_);
   EXPECT_EQ(update.layout.size_bytes(), 200 * kGiB);
   EXPECT_THAT(update.replicas, ElementsAre(testing::Property(&pb::ReplicaLocation::replica_id, 2)));
 
@@ -210,18 +243,90 @@ TEST_F(RestoreTest, RecoversVolumeFromLabels) {
   EXPECT_EQ(volume_.layout().size_bytes(), 100 * kGiB);
 }
 
-TEST_F(RestoreTest, RecoversAnUnopenedVolumeFromOneReplicaOnlyIfItsPeerMayBeLost) {
+TEST_F(RestoreTest, RecoversAnUnopenedVolumeOnlyIfItsCreationWasCommitted) {
+  const pb::EtcdPosition commit_position = std::exchange(position_, {});
+  ListServer(0, 1);
+  ListServer(1, 2);
+  EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::IsEmpty());
+  inventory_ = FleetInventory();
+  position_ = commit_position;
   ListServer(0, 1);
   ListServer(2);
-  EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::IsEmpty());
-  Topology topology = topology_;
-  const auto server = std::make_shared<pb::ServerRecord>(*topology.FindServer("server1"));
-  server->set_lost(true);
-  server->set_lost_restore_id(topology.cluster.restore_id());
-  topology.servers["server1"] = server;
-  EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology), testing::SizeIs(1));
+  EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::SizeIs(1));
   ListServer(1);
-  EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::IsEmpty());
+  EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::IsEmpty()) << "its peer was deleted";
+}
+
+TEST_F(RestoreTest, OwnerCannotClaimAGenerationWithoutAGrant) {
+  for (const uint64_t generation : {2 * kTestTime, UINT64_MAX}) {
+    volume_ = MakeTestVolume();
+    pb::AttachmentStatus attachment = ListGrantedVolume();
+    ASSERT_TRUE(AssignHost(volume_, "host0", AttachKind::kGuest, kTestTime).ok());
+    attachment.set_generation(generation);
+    ListHost("host0", attachment);
+    ASSERT_TRUE(VerifyVolume().ok());
+    EXPECT_EQ(volume_.generation(), grant_.generation());
+  }
+}
+
+TEST_F(RestoreTest, OwnerInTheSnapshotCannotDisplaceTheHolderOfALaterGrant) {
+  pb::AttachmentStatus attachment = ListGrantedVolume();
+  ASSERT_TRUE(AssignHost(volume_, "former", AttachKind::kGuest, /*unix_milliseconds=*/1).ok());
+  attachment.clear_generation();
+  attachment.mutable_assignment()->set_sequence(2 * kTestTime);
+  ListHost("former", attachment);
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_EQ(volume_.owner_host(), "host0");
+}
+
+TEST_F(RestoreTest, OwnerCannotClaimTheReplicaOfAnotherVolume) {
+  pb::AttachmentStatus attachment = ListGrantedVolume();
+  volume_ = MakeTestVolume(1, 2, 0);
+  ListServer(2, 11);
+  volume_ = MakeTestVolume();
+  pb::VolumeLayout& layout = *attachment.mutable_assignment()->mutable_layout();
+  *layout.add_replicas() = MakeTestLocation(11, 2);
+  ListHost("host0", attachment);
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_EQ(FindReplica(volume_, 11), nullptr);
+}
+
+TEST_F(RestoreTest, ServerListNeedsAMajorityOfWitnesses) {
+  FleetSnapshot fleet = MakeTestFleet(4);
+  fleet.topology.cluster.set_restore_id(kTestTime);
+  for (const int server_index : {0, 1, 2}) {
+    EXPECT_FALSE(AreAllServersKnown(fleet.topology));
+    EditServer(fleet, server_index).set_witness_restore_id(kTestTime);
+  }
+  EXPECT_TRUE(AreAllServersKnown(fleet.topology));
+}
+
+TEST_F(RestoreTest, NodesThatStartedAfterAnUnconfirmedRestartDoNotConfirmTheNext) {
+  pb::ClusterRecord cluster;
+  const auto restart_etcd = [&] {
+    pb::EtcdPosition position = MakeEtcdPosition(cluster, /*revision=*/1);
+    RecordRaftTerm(cluster, BeginTerm(cluster, /*is_restore=*/false, 0), cluster.raft_term() + 1);
+    return position;
+  };
+  restart_etcd();
+  EXPECT_FALSE(cluster.has_unconfirmed_restart()) << "a new cluster has no history";
+  EXPECT_TRUE(IsRestartWitness(restart_etcd(), cluster));
+  EXPECT_FALSE(IsRestartWitness(restart_etcd(), cluster));
+}
+
+// The servers of earlier releases have the same limit.
+TEST_F(RestoreTest, LargestLabelFits) {
+  pb::VolumeLayout layout = volume_.layout();
+  layout.set_name(std::string(63, 'n'));
+  layout.set_size_bytes(kMaxVolumeSize);
+  layout.set_revision(UINT64_MAX >> 8);
+  layout.set_iops_limit(UINT64_MAX);
+  layout.set_bytes_per_second_limit(UINT64_MAX);
+  layout.add_lost_replica_ids(9);
+  for (const int index : {2, 3})
+    (*layout.add_replicas() = MakeTestLocation(index + 1, index)).set_retiring(true);
+  position_.set_revision(INT64_MAX);
+  EXPECT_LE(MakeReplicaLabel(layout, volume_, position_).ByteSizeLong(), 200);
 }
 
 TEST_F(RestoreTest, ReplicaOfARebootedServerIsUnreachableUntilItsVolumeIsVerified) {

@@ -38,7 +38,7 @@ TEST_F(RollbackScenarioTest, RestoreOfEtcdKeepsTheEvidence) {
   server1_.ClearFaults();
   world_.controller().RestoreEtcd(world_.controller().etcd());
   SwapDisk(old_copy_);
-  ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().AreVolumesVerified(); }));
+  ASSERT_TRUE(world_.admin().FinishRestore());
   ExpectTakeoverToWait();
 }
 

@@ -1,0 +1,122 @@
+#include "controller/operations/restore_operations.h"
+
+#include "base/revocation_list.h"
+#include "base/status_macros.h"
+#include "base/units.h"
+#include "policy/restore_progress.h"
+
+namespace sidewinder {
+namespace {
+
+absl::Status RegisterListedServer(const ControllerContext& context, const std::string& name) {
+  const bool is_known = context.cache.ReadIndex(
+      [&](const FleetIndex& index) { return index.topology().FindServer(name) != nullptr; });
+  if (is_known || !ValidateName("server", name).ok()) return absl::OkStatus();
+  const auto store = [&](Transaction& transaction) {
+    if (transaction.value.has_server()) return absl::OkStatus();
+    transaction.value.mutable_server()->mutable_registration()->set_name(name);
+    transaction.value.mutable_server()->mutable_search();
+    return absl::OkStatus();
+  };
+  return context.store.UpdateValue(MakeServerKey(name), store).status();
+}
+
+}  // namespace
+
+absl::Status DeclareRestore(const ControllerContext& context) {
+  SW_RETURN_IF_ERROR(context.cache.CheckReady());
+  SW_RETURN_IF_ERROR(context.restore_detector.RecordRestore("declared by " + context.actor));
+  context.cache.SynchronizeWithEtcd();
+  return absl::OkStatus();
+}
+
+absl::Status ConfirmServers(const ControllerContext& context) {
+  const auto confirm = [&](Transaction& transaction) {
+    pb::ClusterRecord& cluster = *transaction.value.mutable_cluster();
+    if (cluster.restore_id() == 0)
+      return absl::FailedPreconditionError(
+          "no restore of etcd is recorded; run `controller declare-restore` first");
+    cluster.set_confirmed_restore_id(cluster.restore_id());
+    transaction.events.push_back(MakeEvent({.kind = "servers_confirmed", .actor = context.actor}));
+    return absl::OkStatus();
+  };
+  return context.store.UpdateValue(MakeClusterKey(), confirm).status();
+}
+
+absl::Status ConfirmEtcd(const ControllerContext& context) {
+  SW_RETURN_IF_ERROR(EndUnconfirmedRestart(context, UINT64_MAX));
+  context.store.RecordEvent(MakeEvent({.kind = "etcd_confirmed", .actor = context.actor}));
+  return absl::OkStatus();
+}
+
+absl::Status EndUnconfirmedRestart(const ControllerContext& context, uint64_t max_term_id) {
+  const auto clear = [&](Transaction& transaction) {
+    pb::ClusterRecord& cluster = *transaction.value.mutable_cluster();
+    if (cluster.unconfirmed_restart().term_id() <= max_term_id) cluster.clear_unconfirmed_restart();
+    return absl::OkStatus();
+  };
+  return context.store.UpdateValue(MakeClusterKey(), clear).status();
+}
+
+absl::Status AbandonAwaitedOwner(const ControllerContext& context, const std::string& name) {
+  constexpr Duration kVerificationTimeout = 6s;
+  const auto get_recovery = [&] {
+    const SharedVolume volume =
+        context.cache.ReadIndex([&](const FleetIndex& index) { return index.FindVolumeByName(name); });
+    return volume ? volume->recovery() : pb::VolumeRecord::Recovery();
+  };
+  if (!get_recovery().awaits_owner()) return absl::OkStatus();
+  const auto abandon = [&](Transaction& transaction) {
+    if (transaction.value.volume().recovery().awaits_owner())
+      transaction.value.mutable_volume()->mutable_recovery()->set_is_owner_abandoned(true);
+    return absl::OkStatus();
+  };
+  SW_RETURN_IF_ERROR(context.store.UpdateValue(MakeVolumeKey(name), abandon).status());
+  const MonotonicTime deadline = GetMonotonicTime() + kVerificationTimeout;
+  while (get_recovery().is_owner_abandoned() && GetMonotonicTime() < deadline) SleepFor(100ms);
+  return absl::OkStatus();
+}
+
+absl::Status RevokeVerification(const ControllerContext& context, const pb::VolumeLayout& layout) {
+  const auto revoke = [&](Transaction& transaction) {
+    const uint64_t restore_id = context.cache.GetRestoreId();
+    const pb::VolumeRecord& volume = transaction.value.volume();
+    // A takeover must get through even if the host repeats its claim.
+    if (volume.layout().volume_id() == layout.volume_id() && IsVolumeVerified(volume, restore_id))
+      EditRecovery(*transaction.value.mutable_volume(), restore_id).set_awaits_owner(true);
+    return absl::OkStatus();
+  };
+  return context.store.UpdateValue(MakeVolumeKey(layout.name()), revoke).status();
+}
+
+absl::StatusOr<pb::EtcdPosition> ExchangePosition(const ControllerContext& context, const Identity& node,
+                                                  const pb::EtcdPosition& position) {
+  RestoreDetector& detector = context.restore_detector;
+  SW_ASSIGN_OR_RETURN(const bool is_lost, IsPositionLost(context.cache, position));
+  if (!is_lost) {
+    detector.CountRestartWitness(context.cache, MakeNodeSubject(GetRoleName(node.role), node.name), position);
+  } else if (node.role == Role::kServer || context.access.IsPositionAuthentic(position)) {
+    SW_RETURN_IF_ERROR(detector.CheckPosition(context.cache, node.name, position));
+  } else {
+    for (const SharedVolume& volume :
+         context.cache.ReadIndex([&](const FleetIndex& index) { return index.ListHostVolumes(node.name); }))
+      SW_RETURN_IF_ERROR(RevokeVerification(context, volume->layout()));
+  }
+  pb::EtcdPosition next_position = GetCachedPosition(context.cache);
+  if (node.role == Role::kHost) context.access.SignPosition(next_position);
+  return next_position;
+}
+
+absl::StatusOr<pb::ServerList> ExchangeServerList(const ControllerContext& context,
+                                                  const pb::ServerHeartbeat& heartbeat) {
+  SW_ASSIGN_OR_RETURN(const bool is_lost, IsPositionLost(context.cache, heartbeat.etcd_position()));
+  if (is_lost) {
+    for (const std::string& name : heartbeat.servers().names())
+      SW_RETURN_IF_ERROR(RegisterListedServer(context, name));
+  }
+  return context.cache.ReadIndex([&](const FleetIndex& index) {
+    return MakeServerList(index.topology(), heartbeat.servers(), is_lost);
+  });
+}
+
+}  // namespace sidewinder

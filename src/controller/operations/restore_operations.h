@@ -1,0 +1,30 @@
+#pragma once
+
+#include "controller/context.h"
+
+// What operators and nodes contribute to the recovery from a restore of etcd. See policy/restore.h.
+namespace sidewinder {
+
+// The calls of proto/admin.proto.
+absl::Status DeclareRestore(const ControllerContext& context);
+absl::Status ConfirmServers(const ControllerContext& context);
+absl::Status ConfirmEtcd(const ControllerContext& context);
+
+// Has no effect on a restart after the term `max_term_id`; see policy/etcd_restart.h.
+absl::Status EndUnconfirmedRestart(const ControllerContext& context, uint64_t max_term_id);
+
+// If the verification of the volume `name` waits for its owner, lets it end with the volume detached, and
+// waits briefly for that.
+absl::Status AbandonAwaitedOwner(const ControllerContext& context, const std::string& name);
+
+// Has one volume verified again, after a sign of a restore that its host could have invented.
+absl::Status RevokeVerification(const ControllerContext& context, const pb::VolumeLayout& layout);
+
+// Checks the `position` of a heartbeat for a restore, and returns the node's next one.
+absl::StatusOr<pb::EtcdPosition> ExchangePosition(const ControllerContext& context, const Identity& node,
+                                                  const pb::EtcdPosition& position);
+// Registers the servers of a list from a lost history as down, and returns the server's next list.
+absl::StatusOr<pb::ServerList> ExchangeServerList(const ControllerContext& context,
+                                                  const pb::ServerHeartbeat& heartbeat);
+
+}  // namespace sidewinder

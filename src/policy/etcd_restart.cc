@@ -1,0 +1,56 @@
+#include "policy/etcd_restart.h"
+
+#include <fmt/format.h>
+
+#include "protocol/messages.h"
+
+namespace sidewinder {
+
+void RecordRaftTerm(pb::ClusterRecord& cluster, uint64_t term_id, uint64_t raft_term) {
+  if (cluster.raft_term() != raft_term && cluster.terms_size() > 1) {
+    pb::ClusterRecord::UnconfirmedRestart restart;
+    restart.set_term_id(std::max(term_id, cluster.unconfirmed_restart().term_id()));
+    restart.set_is_repeated(cluster.has_unconfirmed_restart());
+    *cluster.mutable_unconfirmed_restart() = restart;
+  }
+  cluster.set_raft_term(raft_term);
+}
+
+bool IsRestartWitness(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster) {
+  const pb::ClusterRecord::UnconfirmedRestart& restart = cluster.unconfirmed_restart();
+  return position.revision() != 0 && position.term_id() < restart.term_id() && !restart.is_repeated();
+}
+
+void AddRestartWitnesses(pb::ClusterRecord& cluster, uint64_t term_id, size_t witness_count,
+                         size_t node_count) {
+  if (cluster.unconfirmed_restart().term_id() != term_id) return;
+  witness_count += cluster.unconfirmed_restart().witness_count();
+  cluster.mutable_unconfirmed_restart()->set_witness_count(witness_count);
+  // One witness is not enough, since it may have been cut off during the lost history.
+  if (2 * witness_count > node_count) cluster.clear_unconfirmed_restart();
+}
+
+absl::Status CheckCleanFlagCurrent(const pb::VolumeRecord& volume, const Topology& topology) {
+  if (!topology.cluster.has_unconfirmed_restart() || !volume.clean()) return absl::OkStatus();
+  for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
+    const pb::ServerRecord* server = topology.FindServer(replica.server());
+    if (!IsInSync(volume.membership(), replica.replica_id()) || server == nullptr ||
+        (server->audited_term_id() == topology.cluster.unconfirmed_restart().term_id() &&
+         topology.GetDiskReport(replica).state() != pb::DiskReport::FAILED))
+      continue;
+    return absl::UnavailableError(fmt::format(
+        "the replica of volume {} on {} has not answered since etcd and most nodes restarted; start that "
+        "server, or run `sidewinder controller confirm-etcd` if etcd's data was not replaced by a copy",
+        volume.layout().name(), replica.server()));
+  }
+  return absl::OkStatus();
+}
+
+bool IsRestartResolved(const FleetSnapshot& fleet) {
+  return fleet.topology.cluster.has_unconfirmed_restart() &&
+         std::ranges::all_of(fleet.volumes, [&](const SharedVolume& volume) {
+           return CheckCleanFlagCurrent(*volume, fleet.topology).ok();
+         });
+}
+
+}  // namespace sidewinder

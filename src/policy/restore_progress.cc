@@ -1,0 +1,110 @@
+#include "policy/restore_progress.h"
+
+#include <fmt/format.h>
+
+#include "protocol/replica_label.h"
+
+namespace sidewinder {
+namespace {
+
+bool IsServerSearched(const pb::ServerRecord& server, const pb::ClusterRecord& cluster) {
+  if (!server.has_search()) return cluster.searched_restore_id() == cluster.restore_id();
+  // A stored report keeps the id of a disk that is not mounted.
+  const auto is_searched = [&](const pb::DiskReport& disk) {
+    const bool is_mounted =
+        disk.state() == pb::DiskReport::UP || disk.state() == pb::DiskReport::STALLED || disk.is_read_only();
+    return !is_mounted || disk.disk_id() == 0 || ContainsId(server.search().disk_ids(), disk.disk_id());
+  };
+  return server.search().restore_id() == cluster.restore_id() &&
+         std::ranges::all_of(server.report().disks(), is_searched);
+}
+
+}  // namespace
+
+std::vector<std::string> ListUnsearchedServers(const Topology& topology) {
+  std::vector<std::string> names;
+  if (topology.cluster.restore_id() == 0) return names;
+  for (const auto& [name, server] : topology.servers) {
+    if (!IsServerSearched(*server, topology.cluster) &&
+        (topology.IsServerUp(name) || !topology.IsLossCurrent(*server)))
+      names.push_back(name);
+  }
+  return names;
+}
+
+bool IsSearchPending(const Topology& topology) {
+  return topology.cluster.searched_restore_id() != topology.cluster.restore_id() ||
+         !ListUnsearchedServers(topology).empty();
+}
+
+absl::Status CheckSearchEnded(const Topology& topology) {
+  if (!IsSearchPending(topology)) return absl::OkStatus();
+  return absl::UnavailableError(
+      "etcd was restored, and may lack volumes until every server has answered or is declared lost; see "
+      "`sidewinder status`");
+}
+
+void RecordSearch(pb::ServerRecord& server, const pb::ServerReport& report, uint64_t restore_id) {
+  pb::ServerRecord::Search& search = *server.mutable_search();
+  if (search.restore_id() > restore_id) return;
+  if (search.restore_id() < restore_id) search.clear_disk_ids();
+  search.set_restore_id(restore_id);
+  for (const pb::DiskReport& disk : report.disks())
+    SetIdPresent(*search.mutable_disk_ids(), disk.disk_id(), disk.disk_id() != 0);
+}
+
+void ApplyHeartbeatToSearch(pb::ServerRecord& server, const pb::ServerReport& report,
+                            const pb::ServerList& list, const pb::ClusterRecord& cluster) {
+  if (cluster.restore_id() == 0) return;
+  if (list.has_outlived_restore()) server.set_witness_restore_id(cluster.restore_id());
+  // A new record has no disks yet, and an earlier release stored only that the whole search had ended.
+  if (!server.has_search() && cluster.searched_restore_id() == cluster.restore_id())
+    RecordSearch(server, server.report(), cluster.restore_id());
+  for (const pb::DiskReport& disk : report.disks()) {
+    if (server.has_search() && disk.state() == pb::DiskReport::UP && disk.replica_count() == 0)
+      SetIdPresent(*server.mutable_search()->mutable_disk_ids(), disk.disk_id(), true);
+  }
+}
+
+pb::ServerList MakeServerList(const Topology& topology, const pb::ServerList& held_list,
+                              bool is_position_lost) {
+  pb::ServerList list;
+  for (const auto& [name, server] : topology.servers) list.add_names(name);
+  list.set_is_complete(topology.cluster.searched_restore_id() == topology.cluster.restore_id());
+  list.set_has_outlived_restore(held_list.has_outlived_restore() ||
+                                (held_list.is_complete() && is_position_lost));
+  return list;
+}
+
+bool AreAllServersKnown(const Topology& topology) {
+  const uint64_t restore_id = topology.cluster.restore_id();
+  // One list is not enough, since its server may have been cut off when another one was added.
+  const size_t witness_count = std::ranges::count_if(
+      topology.servers, [&](const auto& entry) { return entry.second->witness_restore_id() == restore_id; });
+  return topology.cluster.confirmed_restore_id() == restore_id || 2 * witness_count > topology.servers.size();
+}
+
+pb::VolumeRecord::Recovery& EditRecovery(pb::VolumeRecord& volume, uint64_t restore_id) {
+  if (volume.recovery().restore_id() != restore_id) volume.clear_recovery();
+  volume.mutable_recovery()->set_restore_id(restore_id);
+  return *volume.mutable_recovery();
+}
+
+bool MayAwaitServer(const pb::VolumeRecord& volume, const Topology& topology, const std::string& server) {
+  if (topology.IsVerified(volume)) return false;
+  const pb::VolumeRecord::Recovery& recovery = volume.recovery();
+  const auto awaits = [&](uint32_t hash) {
+    return std::ranges::count(recovery.awaited_server_hashes(), hash) > 0;
+  };
+  const bool is_assessed =
+      recovery.restore_id() == topology.cluster.restore_id() && !recovery.wait_reason().empty();
+  return is_assessed ? awaits(HashServerName(server)) || awaits(0) : !topology.IsServerUp(server);
+}
+
+void AbandonServer(pb::VolumeRecord& volume, const std::string& server, uint64_t restore_id) {
+  pb::VolumeRecord::Recovery& recovery = EditRecovery(volume, restore_id);
+  if (std::ranges::count(recovery.lost_server_hashes(), HashServerName(server)) == 0)
+    recovery.add_lost_server_hashes(HashServerName(server));
+}
+
+}  // namespace sidewinder

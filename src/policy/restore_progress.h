@@ -1,0 +1,37 @@
+#pragma once
+
+#include "policy/topology.h"
+
+// How far the recovery from a restore of etcd has come, as the records state it. See restore.h.
+namespace sidewinder {
+
+// The servers that may hold volumes which etcd lacks: those with a disk that has not been searched since the
+// restore, unless they are down and were declared lost since.
+std::vector<std::string> ListUnsearchedServers(const Topology& topology);
+bool IsSearchPending(const Topology& topology);
+// Returns Unavailable while a search is pending.
+absl::Status CheckSearchEnded(const Topology& topology);
+
+// Records that the mounted disks of `report` were searched.
+void RecordSearch(pb::ServerRecord& server, const pb::ServerReport& report, uint64_t restore_id);
+// Call before ApplyServerHeartbeat, with the `list` of the reply. An empty disk needs no search.
+void ApplyHeartbeatToSearch(pb::ServerRecord& server, const pb::ServerReport& report,
+                            const pb::ServerList& list, const pb::ClusterRecord& cluster);
+
+// Returns the list for a server whose heartbeat echoed `held_list`.
+pb::ServerList MakeServerList(const Topology& topology, const pb::ServerList& held_list,
+                              bool is_position_lost);
+// True if no server is unknown to etcd: an operator has confirmed that, or most servers have run through the
+// restore and reported the earlier list.
+bool AreAllServersKnown(const Topology& topology);
+
+// Returns `volume.recovery`, which it resets if that belongs to an earlier restore. This makes a verified
+// volume unverified.
+pb::VolumeRecord::Recovery& EditRecovery(pb::VolumeRecord& volume, uint64_t restore_id);
+// True if `volume` is unverified, and its verification may depend on a replica or a disk of `server` that
+// does not answer. A declaration of loss must then list it.
+bool MayAwaitServer(const pb::VolumeRecord& volume, const Topology& topology, const std::string& server);
+// Lets the verification of `volume`, which a declaration has listed, end without `server`.
+void AbandonServer(pb::VolumeRecord& volume, const std::string& server, uint64_t restore_id);
+
+}  // namespace sidewinder

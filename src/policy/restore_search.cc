@@ -1,0 +1,127 @@
+// The part of FleetInventory that decides which volumes exist, and under which names.
+
+#include "base/units.h"
+#include "policy/etcd_history.h"
+#include "policy/restore.h"
+#include "policy/restored_layout.h"
+#include "protocol/messages.h"
+#include "protocol/replica_label.h"
+
+namespace sidewinder {
+namespace {
+
+// A restore begins a term, so no revision of the current one is lost.
+bool IsLabelFromLostHistory(const pb::ReplicaLabel& label, const Topology& topology) {
+  return IsPositionLost(GetLabelPosition(label), topology.cluster, INT64_MAX);
+}
+
+// A creation is confirmed to its caller only after a label has its position.
+bool WasCreationCommitted(const FoundVolume& found, const Topology& topology) {
+  const pb::ReplicaLabel& label = found.latest_label;
+  // An earlier release left no trace of the commit, so only its creations in progress are excluded.
+  if (label.disk_hashes().empty()) return label.restore_id() != topology.cluster.restore_id();
+  return label.etcd_term_id() != 0 || found.highest_generation != 0;
+}
+
+}  // namespace
+
+const pb::ServerReport* FleetInventory::FindListedServer(const std::string& server) const {
+  const auto entry = listed_servers_.find(HashServerName(server));
+  return entry == listed_servers_.end() ? nullptr : &entry->second;
+}
+
+bool FleetInventory::IsComplete(const Topology& topology) const {
+  return !topology.servers.empty() && std::ranges::all_of(topology.servers, [&](const auto& entry) {
+    return topology.IsLossCurrent(*entry.second) || FindListedServer(entry.first) != nullptr;
+  });
+}
+
+// An in-sync replica is deleted only with its volume, and only a detached volume is deleted.
+bool FleetInventory::IsRemainderOfDeletion(const FoundVolume& found, const Topology& topology) const {
+  const auto is_deleted_member = [&](const auto& entry) {
+    const NamedReplica& replica = entry.second;
+    return !found.replicas.contains(entry.first) && listed_disk_hashes_.contains(replica.disk_hash) &&
+           found.MayBeMember(entry.first) && !replica.is_retiring && !replica.is_incomplete &&
+           !replica.is_lost;
+  };
+  const auto is_listed = [&](const auto& entry) { return FindListedServer(entry.first) != nullptr; };
+  const bool has_holder =
+      found.latest_grant.generation() != 0 && found.latest_grant.host_hash() != HashHostName("");
+  return !has_holder && found.attachments.empty() &&
+         std::ranges::any_of(found.labelled_replicas, is_deleted_member) &&
+         std::ranges::all_of(topology.servers, is_listed);
+}
+
+bool FleetInventory::WasDeleted(const pb::VolumeRecord& volume, const Topology& topology) const {
+  const FoundVolume found = CollectEvidence(volume);
+  const auto& replicas = volume.layout().replicas();
+  if (deleted_volume_ids_.contains(volume.layout().volume_id())) return true;
+  if (!found.replicas.empty()) return replicas.empty() && IsRemainderOfDeletion(found, topology);
+  const auto was_freed = [&](const pb::ReplicaLocation& replica) {
+    return listed_disk_hashes_.contains(HashDiskId(replica.disk_id())) &&
+           !ContainsId(volume.missing_replica_ids(), replica.replica_id());
+  };
+  const auto may_exist = [&](const pb::ReplicaLocation& replica) {
+    const pb::ServerReport* report = FindListedServer(replica.server());
+    return !listed_disk_hashes_.contains(HashDiskId(replica.disk_id())) &&
+           (report == nullptr || std::ranges::count(report->disks(), 0, &pb::DiskReport::disk_id) > 0) &&
+           std::ranges::count(volume.recovery().lost_server_hashes(), HashServerName(replica.server())) == 0;
+  };
+  return found.attachments.empty() && IsComplete(topology) && std::ranges::none_of(replicas, may_exist) &&
+         (replicas.empty() || std::ranges::any_of(replicas, was_freed));
+}
+
+std::vector<pb::VolumeRecord> FleetInventory::ListUnknownVolumes(const std::set<VolumeId>& known_volume_ids,
+                                                                 const Topology& topology) const {
+  std::vector<pb::VolumeRecord> volumes;
+  for (const auto& [volume_id, found] : volumes_) {
+    const pb::ReplicaLabel& label = found.latest_label;
+    if (known_volume_ids.contains(volume_id) || deleted_volume_ids_.contains(volume_id) ||
+        !ValidateName("volume", label.volume_name()).ok() || !WasCreationCommitted(found, topology) ||
+        IsRemainderOfDeletion(found, topology))
+      continue;
+    pb::VolumeLayout layout;
+    layout.set_volume_id(volume_id);
+    layout.set_name(label.volume_name());
+    pb::VolumeRecord& volume = volumes.emplace_back(MakeVolumeRecord(layout, /*unix_milliseconds=*/0));
+    // A revision follows the clock, so this is a time at which the volume existed.
+    volume.set_created_unix_milliseconds(label.layout_revision());
+    volume.set_is_recovered(true);
+  }
+  return volumes;
+}
+
+pb::EtcdPosition FleetInventory::GetLastPosition(VolumeId volume_id) const {
+  return GetLabelPosition(volumes_.at(volume_id).latest_label);
+}
+
+bool FleetInventory::IsSuccessor(const pb::VolumeRecord& unknown, const pb::VolumeRecord& stored,
+                                 const Topology& topology) const {
+  const pb::ReplicaLabel& label = volumes_.at(unknown.layout().volume_id()).latest_label;
+  const FoundVolume other = CollectEvidence(stored);
+  if (!IsLabelFromLostHistory(label, topology)) return false;
+  if (label.etcd_term_id() == other.latest_label.etcd_term_id())
+    return label.etcd_revision() > other.latest_label.etcd_revision();
+  // Only the clock orders two histories of etcd. `stored` may have been created after an earlier restore.
+  const auto is_repair = [](const auto& entry) {
+    return entry.second.assignment().mode() == pb::ATTACHMENT_MODE_REPAIR;
+  };
+  return unknown.created_unix_milliseconds() > stored.created_unix_milliseconds() &&
+         std::ranges::all_of(other.attachments, is_repair);
+}
+
+std::vector<pb::ReplicaLocation> FleetInventory::ListLateReplicas(const pb::VolumeRecord& volume,
+                                                                  const Topology& topology) const {
+  std::vector<pb::ReplicaLocation> locations;
+  const auto entry = volumes_.find(volume.layout().volume_id());
+  if (entry == volumes_.end()) return locations;
+  for (const auto& [replica_id, replica] : entry->second.replicas) {
+    if (!IsReplicaStored(volume, replica_id) &&
+        (ContainsId(volume.layout().lost_replica_ids(), replica_id) ||
+         (IsInSync(replica.record, replica_id) && IsLabelFromLostHistory(replica.label, topology))))
+      locations.push_back(replica.location);
+  }
+  return locations;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,208 @@
+#include "policy/restored_layout.h"
+
+#include <set>
+
+#include "base/coverage.h"
+#include "policy/replica_labels.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+// Leaves two replicas that are not retiring, on different servers. Prefers those that the latest label names,
+// then members of the highest record, then newer ones.
+void RetireSurplusReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
+                           const std::set<ReplicaId>& current_ids) {
+  std::vector<pb::ReplicaLocation*> candidates;
+  for (pb::ReplicaLocation& replica : *volume.mutable_layout()->mutable_replicas()) {
+    if (!replica.retiring()) candidates.insert(candidates.begin(), &replica);
+  }
+  std::ranges::stable_sort(candidates, std::greater(), [&](const pb::ReplicaLocation* replica) {
+    return std::pair(current_ids.contains(replica->replica_id()),
+                     IsInSync(found.highest_record, replica->replica_id()));
+  });
+  std::set<std::string> kept_servers;
+  for (pb::ReplicaLocation* replica : candidates)
+    replica->set_retiring(kept_servers.size() >= 2 || !kept_servers.insert(replica->server()).second);
+}
+
+// For labels that lag the layout: a replica that no server has was deleted at the end of a move if it has a
+// successor. Otherwise it may have vanished with a newer record.
+bool HasSuccessor(const pb::VolumeRecord& volume, const FoundVolume& found, ReplicaId replica_id) {
+  const auto is_successor = [&](const auto& entry) {
+    const pb::MembershipRecord& record = entry.second.record;
+    // A disk that was rolled back can hold a predecessor instead.
+    return FindReplica(volume, entry.first) == nullptr && IsInSync(record, entry.first) &&
+           !IsInSync(record, replica_id) && GetVersion(record) > GetVersion(GetHighestEtcdRecord(volume));
+  };
+  const auto is_new = [&](ReplicaId member_id) { return FindReplica(volume, member_id) == nullptr; };
+  const IdList& member_ids = found.highest_record.in_sync_replica_ids();
+  return member_ids.size() >= 2 || std::ranges::any_of(member_ids, is_new) ||
+         std::ranges::any_of(found.replicas, is_successor);
+}
+
+void RemoveReplacedReplicas(pb::VolumeRecord& volume, const FoundVolume& found, bool is_label_later) {
+  auto& replicas = *volume.mutable_layout()->mutable_replicas();
+  for (auto replica = replicas.begin(); replica != replicas.end();) {
+    const ReplicaId replica_id = replica->replica_id();
+    const bool is_labelled = found.labelled_replicas.contains(replica_id);
+    const bool was_replaced = !found.replicas.contains(replica_id) &&
+                              !IsInSync(found.highest_record, replica_id) &&
+                              ((is_label_later && !is_labelled) || HasSuccessor(volume, found, replica_id));
+    replica = was_replaced ? replicas.erase(replica) : replica + 1;
+  }
+}
+
+// The rebuilt record has no version, so an attach that misses the highest record takes an older one as the
+// latest. It must not wait for a member of that one which has since been deleted.
+void ExcludeDeletedMembers(pb::VolumeRecord& volume, const FoundVolume& found) {
+  for (const auto& [replica_id, replica] : found.replicas) {
+    for (const ReplicaId member_id : replica.record.in_sync_replica_ids()) {
+      if (FindReplica(volume, member_id) == nullptr && !found.replicas.contains(member_id))
+        SetIdPresent(*volume.mutable_layout()->mutable_lost_replica_ids(), member_id, true);
+    }
+  }
+}
+
+void AdoptLostReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
+  IdList& lost_ids = *volume.mutable_layout()->mutable_lost_replica_ids();
+  for (const auto& [replica_id, replica] : found.labelled_replicas) {
+    if (replica.is_lost) SetIdPresent(lost_ids, replica_id, true);
+  }
+  if ((found.latest_label.lost_mask() & kRemovedLostReplicaBit) == 0) return;
+  // The label does not say which of the replicas that it omits are lost, so each one is kept.
+  for (const auto& [replica_id, replica] : found.replicas) {
+    if (!found.labelled_replicas.contains(replica_id) && !found.MayBeMember(replica_id) &&
+        replica.fence_generation < found.highest_record.generation())
+      SetIdPresent(lost_ids, replica_id, true);
+  }
+}
+
+void AddFoundReplicas(pb::VolumeRecord& volume, const FoundVolume& found, bool is_label_later) {
+  auto& replicas = *volume.mutable_layout()->mutable_replicas();
+  const auto add_replicas_if = [&](const auto& is_needed) {
+    for (const auto& [replica_id, replica] : found.replicas) {
+      if (FindReplica(volume, replica_id) != nullptr || replicas.size() >= kMaxReplicaCount ||
+          !is_needed(replica_id, replica))
+        continue;
+      CountRareBranch("control.restore_adopts_replica");
+      *replicas.Add() = replica.location;
+    }
+  };
+  // The most important go first, since the layout can fill up.
+  add_replicas_if(
+      [&](ReplicaId replica_id, const auto&) { return IsInSync(found.highest_record, replica_id); });
+  add_replicas_if([&](ReplicaId replica_id, const auto&) {
+    return is_label_later && found.labelled_replicas.contains(replica_id);
+  });
+  // The highest record may be a prepared ejection, so any replica that has been a member may be in sync.
+  // Any owner since that record may also complete a rejoin that etcd stored before the restore.
+  for (const uint64_t min_generation : {found.highest_generation, found.highest_record.generation()}) {
+    add_replicas_if([&](ReplicaId replica_id, const FoundReplica& replica) {
+      const bool may_rejoin = replica.fence_generation != 0 && replica.fence_generation >= min_generation;
+      return (IsFromOwner(replica.record) || may_rejoin || found.labelled_replicas.empty()) &&
+             !ContainsId(volume.layout().lost_replica_ids(), replica_id);
+    });
+  }
+}
+
+// A replica is in the layout or kept outside it, but never both.
+void AdoptKeptReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
+  for (auto* replicas : {volume.mutable_removed_lost_replicas(), volume.mutable_removed_stale_replicas()}) {
+    for (auto replica = replicas->begin(); replica != replicas->end();)
+      replica =
+          FindReplica(volume, replica->replica_id()) != nullptr ? replicas->erase(replica) : replica + 1;
+  }
+  for (const auto& [replica_id, replica] : found.replicas) {
+    if (ContainsId(volume.layout().lost_replica_ids(), replica_id)) KeepLostReplica(volume, replica.location);
+  }
+}
+
+void AdoptIncompleteReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
+  for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
+    const ReplicaId replica_id = replica.replica_id();
+    const auto named = found.labelled_replicas.find(replica_id);
+    const bool is_flagged = named != found.labelled_replicas.end() && named->second.disk_hash != 0
+                                ? named->second.is_incomplete
+                                : ContainsId(volume.incomplete_replica_ids(), replica_id);
+    const auto names_replica = [&](const auto& entry) { return IsInSync(entry.second.record, replica_id); };
+    SetIdPresent(*volume.mutable_incomplete_replica_ids(), replica_id,
+                 is_flagged && !IsInSync(found.highest_record, replica_id) &&
+                     std::ranges::none_of(found.replicas, names_replica));
+  }
+}
+
+// Locations come from the servers, since a host could name any.
+void AdoptHostLayouts(pb::VolumeLayout& layout, const FoundVolume& found) {
+  const std::string name = layout.name();
+  const uint64_t size_bytes = layout.size_bytes();
+  for (const auto& [host, attachment] : found.attachments) {
+    if (attachment.assignment().layout().revision() > layout.revision())
+      layout = attachment.assignment().layout();
+  }
+  layout.set_name(name);
+  layout.set_size_bytes(std::max(layout.size_bytes(), size_bytes));
+  for (pb::ReplicaLocation& replica : *layout.mutable_replicas()) {
+    const auto entry = found.replicas.find(replica.replica_id());
+    if (entry == found.replicas.end()) continue;
+    const bool is_retiring = replica.retiring();
+    replica = entry->second.location;
+    replica.set_retiring(is_retiring);
+  }
+}
+
+}  // namespace
+
+void AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found, bool is_listing_complete) {
+  pb::VolumeLayout& layout = *volume.mutable_layout();
+  // No host opens a lost replica, so a later owner shows that the declaration belongs to another history of
+  // etcd.
+  for (const auto& [replica_id, replica] : found.replicas) {
+    if (replica.record.generation() > volume.generation() && IsInSync(replica.record, replica_id))
+      SetIdPresent(*layout.mutable_lost_replica_ids(), replica_id, false);
+  }
+  AdoptHostLayouts(layout, found);
+  const pb::ReplicaLabel& label = found.latest_label;
+  const bool is_label_later = (layout.replicas().empty() || label.layout_revision() > layout.revision()) &&
+                              !label.replica_ids().empty();
+  const bool has_later_flags = is_label_later && !label.disk_hashes().empty();
+  std::set<ReplicaId> current_ids;
+  for (const auto& [replica_id, replica] : found.replicas) {
+    layout.set_size_bytes(std::max(layout.size_bytes(), replica.label.size_bytes()));
+    if (ValidateVolumeSize(replica.record.size_bytes()).ok())
+      layout.set_size_bytes(std::max(layout.size_bytes(), replica.record.size_bytes()));
+    if (has_later_flags && found.labelled_replicas.contains(replica_id)) current_ids.insert(replica_id);
+  }
+  layout.set_revision(std::max(layout.revision(), label.layout_revision()));
+  if (has_later_flags) {
+    layout.set_iops_limit(label.iops_limit());
+    layout.set_bytes_per_second_limit(label.bytes_per_second_limit());
+    AdoptLostReplicas(volume, found);
+  }
+  if (is_listing_complete) RemoveReplacedReplicas(volume, found, is_label_later);
+  AddFoundReplicas(volume, found, is_label_later);
+  if (is_listing_complete) ExcludeDeletedMembers(volume, found);
+  const bool has_move_targets = std::ranges::all_of(found.labelled_replicas, [&](const auto& entry) {
+    return !entry.second.is_incomplete || FindReplica(volume, entry.first) != nullptr;
+  });
+  for (pb::ReplicaLocation& replica : *layout.mutable_replicas()) {
+    const auto named = found.labelled_replicas.find(replica.replica_id());
+    if (has_later_flags && has_move_targets && named != found.labelled_replicas.end())
+      replica.set_retiring(named->second.is_retiring);
+  }
+  RetireSurplusReplicas(volume, found, current_ids);
+  AdoptKeptReplicas(volume, found);
+  AdoptIncompleteReplicas(volume, found);
+}
+
+bool IsReplicaStored(const pb::VolumeRecord& volume, ReplicaId replica_id) {
+  return std::ranges::count(ListStoredReplicas(volume), replica_id, &pb::ReplicaLocation::replica_id) > 0;
+}
+
+void KeepLostReplica(pb::VolumeRecord& volume, const pb::ReplicaLocation& replica) {
+  if (IsReplicaStored(volume, replica.replica_id())) return;
+  SetIdPresent(*volume.mutable_layout()->mutable_lost_replica_ids(), replica.replica_id(), true);
+  *volume.add_removed_lost_replicas() = replica;
+}
+
+}  // namespace sidewinder

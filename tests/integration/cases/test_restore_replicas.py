@@ -1,0 +1,283 @@
+"""After a restore of etcd, a volume serves only its latest replica, and keeps the others."""
+
+import re
+import shutil
+import time
+
+import nbd
+import pytest
+
+from case_helpers import MIB, check_promise, wait_for_promise, wait_for_request
+from control_helpers import (copy_data_directory, list_check_codes, list_replica_servers,
+                             wait_for_control_plane, wait_until_settled)
+from harness import connect_nbd, wait_until
+from restore_helpers import (NEW_DATA, OLD_DATA, add_node, check_content, check_verification_waits,
+                             create_written_volume, restore_etcd, retry_command, save_snapshot,
+                             stop_control_plane, wait_for_check, wait_for_recovery, wait_for_volume,
+                             wait_until_empty, write_volume)
+
+
+def wait_until_copying(cluster, server):
+    def is_copying():
+        return any(replica["server"] == server and replica["resync_copied_bytes"] > 0
+                   for replica in cluster.get_volume("vol0")["replicas"])
+
+    wait_for_control_plane(is_copying, f"a copy to {server} runs")
+
+
+def start_long_resync(cluster, uri, server):
+    cluster.run("cluster", "stop", server)
+    for index in range(12):
+        write_volume(uri, b"n" * 4 * MIB, index * 4 * MIB)
+    cluster.run("cluster", "start", server)
+    wait_until_copying(cluster, server)
+
+
+def salvage_lost_replica(cluster):
+    arguments = ("volume", "salvage", "vol0", "--new-name", "old", "--from-lost-replica", "--allow-data-loss")
+    wait_for_promise(lambda: cluster.run(*arguments, check=False).returncode == 0, "the salvage succeeds", 30)
+
+
+@pytest.mark.parametrize("case", ["empty_etcd", "added_server", "every_server_restarts"])
+def test_ejected_empty_replica_waits_for_the_survivor(start_cluster, case):
+    cluster = start_cluster(servers=3, enable_partitions=True)
+    save_snapshot(cluster)
+    survivor = add_node(cluster, "server") if case == "added_server" else "server0"
+    cluster.run("cluster", "partition", "host0", "server1")
+    create_written_volume(cluster, NEW_DATA, (survivor, "server1"))
+    time.sleep(2)  # A heartbeat gives server1 the grant.
+    stop_control_plane(cluster)
+    cluster.run("cluster", "power-loss", "host0")
+    cluster.run("cluster", "stop", survivor)
+    cluster.run("cluster", "heal")
+    cluster.run("cluster", "start", "host0")
+    if case == "every_server_restarts":
+        cluster.run("cluster", "stop", "server1", "server2")
+        cluster.run("cluster", "start", "server1", "server2")
+    restore_etcd(cluster, uses_snapshot=case == "added_server")
+    check_verification_waits(cluster, "no registered server" if case == "every_server_restarts" else survivor)
+    cluster.run("cluster", "start", survivor)
+    if case == "every_server_restarts":
+        check_verification_waits(cluster, "confirm-servers")
+        cluster.run("controller", "confirm-servers")
+    check_content(cluster, NEW_DATA)
+
+
+@pytest.mark.parametrize("case", ["empty_etcd", "added_server", "detached"])
+def test_replaced_read_only_last_copy_waits_for_its_successor(start_cluster, case):
+    def is_write_acknowledged():
+        try:
+            return wait_for_request(client, client.aio_pwrite(buffer, 0), 60)
+        except nbd.Error:
+            return False
+
+    cluster = start_cluster(servers=2)
+    uri = create_written_volume(cluster, OLD_DATA)
+    save_snapshot(cluster)
+    add_node(cluster, "server")
+    cluster.run("cluster", "kill", "server1")
+    write_volume(uri, OLD_DATA)
+    cluster.run("fault", "read-only", "server0")
+    buffer = nbd.Buffer.from_bytearray(bytearray(NEW_DATA))
+    with connect_nbd(uri) as client:
+        wait_until(is_write_acknowledged, "the replacement stores a write", 120, 0.5)
+    if case == "detached":
+        cluster.run("volume", "detach", "vol0")
+    stop_control_plane(cluster)
+    cluster.run("cluster", "power-loss", "host0")
+    cluster.run("cluster", "kill", "server0", "server2")
+    cluster.run("cluster", "start", "host0", "server0", "server1")
+    restore_etcd(cluster, uses_snapshot=case == "added_server")
+    check_verification_waits(cluster, "confirm-servers")
+    cluster.run("cluster", "start", "server2")
+    wait_for_control_plane(lambda: len(cluster.list_servers()) == 3, "server2 has registered")
+    cluster.run("controller", "confirm-servers")
+    check_content(cluster, NEW_DATA)
+
+
+def test_declaration_of_loss_covers_only_the_volumes_that_it_listed(start_cluster):
+    cluster = start_cluster(servers=3)
+    save_snapshot(cluster)
+    uri = create_written_volume(cluster, OLD_DATA)
+    cluster.run("cluster", "kill", "server1")
+    write_volume(uri, NEW_DATA)
+    wait_for_check(cluster, "SERVER_DOWN")
+    cluster.run("volume", "detach", "vol0")
+    cluster.run("cluster", "kill", "server0")
+    restore_etcd(cluster)
+    retry_command(cluster, "server", "declare-lost", "server0")
+    cluster.run("cluster", "start", "server1")
+    check_verification_waits(cluster, "declare-lost server0")
+
+    assert "vol0" in cluster.run("server", "declare-lost", "server0", "--allow-data-loss").stdout
+    check_content(cluster, OLD_DATA)
+    cluster.run("cluster", "start", "server0")
+    salvage_lost_replica(cluster)
+    check_content(cluster, NEW_DATA, "old")
+
+
+@pytest.mark.parametrize("uses_snapshot", [False, True])
+def test_single_dead_disk_can_be_given_up(start_cluster, uses_snapshot):
+    cluster = start_cluster(servers=3, disks_per_server=2)
+    save_snapshot(cluster)
+    create_written_volume(cluster, NEW_DATA)
+    cluster.run("volume", "detach", "vol0")
+    (disk_index,) = (replica["disk"] for replica in cluster.get_volume("vol0")["replicas"]
+                     if replica["server"] == "server1")
+    stop_control_plane(cluster)
+    cluster.run("cluster", "stop", "server1")
+    config_path = cluster.directory / "server1/server.toml"
+    config_path.write_text(re.sub(r"(?m)^disks =.*", f"disks = ['data/disk{1 - disk_index}.img']",
+                                  config_path.read_text()))
+    cluster.run("cluster", "start", "server1")
+    restore_etcd(cluster, uses_snapshot)
+    check_verification_waits(cluster, "server1 lacks a replica or a disk")
+    assert cluster.run("server", "declare-lost", "server1", check=False).returncode != 0
+    cluster.run("server", "declare-lost", "server1", "--allow-data-loss")
+    check_content(cluster, NEW_DATA)
+    wait_until_settled(cluster)
+
+
+def test_moved_volume_does_not_wait_for_its_deleted_replica(start_cluster):
+    cluster = start_cluster(servers=3, server_bandwidth="25M")
+    uri = create_written_volume(cluster, OLD_DATA)
+    save_snapshot(cluster)
+    cluster.run("volume", "move", "vol0", "--from", "server0", "--to", "server2", "--wait")
+    wait_until_empty(cluster, "server0")
+    start_long_resync(cluster, uri, "server2")
+    cluster.run("cluster", "power-loss", "host0")
+    stop_control_plane(cluster)
+    cluster.run("cluster", "start", "host0")
+    restore_etcd(cluster)
+    wait_for_recovery(cluster)
+    check_content(cluster, NEW_DATA, offset=47 * MIB)
+
+
+def test_salvage_does_not_copy_an_incomplete_replacement(start_cluster):
+    cluster = start_cluster(servers=3, server_bandwidth="25M")
+    uri = create_written_volume(cluster, OLD_DATA)
+    write_volume(uri, OLD_DATA, 60 * MIB)
+    save_snapshot(cluster)
+    start_long_resync(cluster, uri, "server1")
+    cluster.run("volume", "move", "vol0", "--from", "server0", "--to", "server2")
+    wait_until_copying(cluster, "server2")
+    cluster.run("cluster", "kill", "server0")
+    restore_etcd(cluster)
+    retry_command(cluster, "server", "declare-lost", "server0", "--allow-data-loss")
+    retry_command(cluster, "volume", "detach", "vol0", "--force")
+    retry_command(cluster, "volume", "salvage", "vol0", "--new-name", "salvaged", "--allow-data-loss")
+    check_content(cluster, OLD_DATA, "salvaged", 60 * MIB)
+
+
+@pytest.mark.parametrize("server_count", [2, 3])
+def test_lost_replica_is_kept_through_a_restore(start_cluster, server_count):
+    cluster = start_cluster(servers=server_count, hosts=2)
+    uri = create_written_volume(cluster, OLD_DATA)
+    save_snapshot(cluster)
+    cluster.run("cluster", "stop", "controller0")
+    cluster.run("cluster", "kill", "server1")
+    write_volume(uri, NEW_DATA)
+    cluster.run("cluster", "kill", "host0", "server0")
+    cluster.run("cluster", "start", "controller0", "server1")
+    wait_for_check(cluster, "SERVER_DOWN")
+    retry_command(cluster, "server", "declare-lost", "server0", "--allow-data-loss")
+    cluster.attach_volume("vol0", "host1", takeover=True)
+    check_content(cluster, OLD_DATA)
+    if server_count == 3:
+        wait_until_settled(cluster)
+    cluster.run("volume", "detach", "vol0")
+    cluster.run("cluster", "start", "server0")
+    restore_etcd(cluster)
+    wait_for_recovery(cluster)
+    check_content(cluster, OLD_DATA, host="host1")
+    time.sleep(3)  # Long enough to resync or delete the lost replica.
+    salvage_lost_replica(cluster)
+    check_content(cluster, NEW_DATA, "old", host="host1")
+
+
+def test_confirmed_resize_survives_a_restore_and_the_loss_of_one_server(start_cluster):
+    cluster = start_cluster(servers=3)
+    create_written_volume(cluster, OLD_DATA)
+    cluster.run("volume", "detach", "vol0")
+    save_snapshot(cluster)
+    cluster.run("volume", "resize", "vol0", "--size", "96M")
+    cluster.run("cluster", "stop", "server1")
+    is_confirmed = cluster.run("volume", "resize", "vol0", "--size", "128M", check=False).returncode == 0
+    cluster.run("cluster", "kill", "server0")
+    restore_etcd(cluster)
+    cluster.run("cluster", "start", "server1")
+    retry_command(cluster, "server", "declare-lost", "server0", "--allow-data-loss")
+    wait_for_recovery(cluster)
+    size_mib = cluster.get_volume("vol0")["size_bytes"] // MIB
+    check_promise(size_mib == (128 if is_confirmed else 96), f"vol0 has shrunk to {size_mib} MiB")
+
+
+def test_unfinished_move_continues_after_a_reboot_of_the_host(start_cluster):
+    cluster = start_cluster(servers=3, server_bandwidth="12M")
+    create_written_volume(cluster, b"o" * 12 * MIB)
+    save_snapshot(cluster)
+    cluster.run("volume", "move", "vol0", "--from", "server0", "--to", "server2")
+    wait_until_copying(cluster, "server2")
+    cluster.run("cluster", "power-loss", "host0")
+    restore_etcd(cluster)
+    cluster.run("cluster", "start", "host0")
+    wait_for_recovery(cluster)
+    wait_until_settled(cluster)
+    servers = list_replica_servers(cluster.get_volume("vol0"))
+    check_promise(servers == ["server1", "server2"], f"the move has ended on {servers}")
+
+
+def copy_etcd(cluster):
+    stop_control_plane(cluster)
+    copy_data_directory(cluster.directory / "etcd0/data", cluster.directory / "copy")
+
+
+def cut_power_and_copy_etcd_back(cluster, *nodes):
+    cluster.run("cluster", "power-loss", "controller0", "etcd0", *nodes)
+    shutil.rmtree(cluster.directory / "etcd0/data")
+    (cluster.directory / "copy").rename(cluster.directory / "etcd0/data")
+
+
+def test_undeclared_copy_of_etcd_does_not_attach_a_stale_replica(start_cluster):
+    cluster = start_cluster(servers=2, enable_power_loss=True)
+    create_written_volume(cluster, OLD_DATA)
+    cluster.run("volume", "detach", "vol0")
+    copy_etcd(cluster)
+    cluster.run("cluster", "power-loss", "server1")
+    cluster.run("cluster", "start", "etcd0", "controller0")
+    check_content(cluster, OLD_DATA)
+    write_volume(cluster.get_volume("vol0")["nbd_uri"], NEW_DATA)
+    cluster.run("volume", "detach", "vol0")
+    cut_power_and_copy_etcd_back(cluster, "host0", "server0")
+    cluster.run("cluster", "start", "etcd0", "controller0", "server1", "host0")
+    wait_for_check(cluster, "SERVER_DOWN")
+    result = cluster.run("volume", "attach", "vol0", "--host", "host0", check=False)
+    check_promise("confirm-etcd" in result.stderr, f"the attach does not wait for server0: {result}")
+    cluster.run("cluster", "start", "server0")
+    wait_for_check(cluster, "RESTORE_UNVERIFIED")
+    check_verification_waits(cluster, "confirm-servers")
+    cluster.run("controller", "confirm-servers")
+    check_content(cluster, NEW_DATA)
+
+
+def test_detached_volume_attaches_on_one_server_after_a_confirmed_restart(start_cluster):
+    cluster = start_cluster(servers=3, enable_power_loss=True)
+    for name, server in (("vol0", "server0"), ("unrelated", "server2")):
+        create_written_volume(cluster, NEW_DATA, (server, "server1"), name)
+        cluster.run("volume", "detach", name)
+    cluster.run("cluster", "power-loss", *cluster.list_nodes())
+    cluster.run("cluster", "start", *(cluster.list_nodes().keys() - {"server0"}))
+    check_content(cluster, NEW_DATA, "unrelated")
+    assert "ETCD_RESTART_UNCONFIRMED" in list_check_codes(cluster)
+    cluster.run("controller", "confirm-etcd")
+    check_content(cluster, NEW_DATA)
+
+
+def test_volume_that_an_undeclared_copy_of_etcd_lacks_is_recovered(start_cluster):
+    cluster = start_cluster(servers=2, enable_power_loss=True)
+    copy_etcd(cluster)
+    cluster.run("cluster", "up")
+    cluster.create_volume("vol0", "64M")
+    cut_power_and_copy_etcd_back(cluster, "host0", "server0", "server1")
+    cluster.run("cluster", "up")
+    wait_for_volume(cluster, lambda volume: volume["state"] == "healthy", "vol0 is recovered")
