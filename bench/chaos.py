@@ -89,7 +89,8 @@ class ChaosRun:
     def _take_over_volume(self, volume: str, words: list[str], timeout: float) -> None:
         self._pending_takeovers[volume] = words
         self._load.expect_takeover(volume)
-        self._load.redirect_volume(volume, self._cluster.run_json(*words, timeout=timeout)["nbd_uri"])
+        uri = self._cluster.attach_volume(volume, words[4], takeover=True, timeout=timeout)
+        self._load.redirect_volume(volume, uri)
         del self._pending_takeovers[volume]
 
     def _end_faults(self) -> None:

@@ -102,10 +102,14 @@ class Cluster:
         options = format_options({"size": size, "servers": ",".join(servers) or None})
         self.run("volume", "create", name, *options)
 
-    def attach_volume(self, name: str, host: str = "host0", takeover: bool = False) -> str:
-        """Returns the NBD URI."""
+    def attach_volume(self, name: str, host: str = "host0", takeover: bool = False,
+                      timeout: float = 120) -> str:
+        """Returns the NBD URI, also for a takeover that has to wait, and so returns status 1."""
         options = format_options({"host": host, "takeover": takeover})
-        return str(self.run_json("volume", "attach", name, *options)["nbd_uri"])
+        result = self.run("volume", "attach", name, *options, "--json", check=not takeover, timeout=timeout)
+        if not result.stdout:
+            raise CommandError(f"the takeover of volume {name} failed: {result.stderr}")
+        return str(json.loads(result.stdout)["nbd_uri"])
 
     def create_attached_volumes(
             self, count: int, size: Optional[str] = None,

@@ -18,6 +18,16 @@ constexpr Duration kOpenBeforeRemovalTimeout = 1500ms;
 // An attach that waits for no unavailable node takes less than this.
 constexpr Duration kMaxOrdinaryOpenDuration = 2s;
 
+pb::ScrubAttachmentReply MakeScrubReply(const ScrubResult& result) {
+  pb::ScrubAttachmentReply reply;
+  reply.set_compared_bytes(result.compared_bytes);
+  reply.set_repaired_bytes(result.repaired_bytes);
+  *reply.mutable_mismatched() = SummarizeRanges(result.mismatched_ranges);
+  *reply.mutable_unreadable() = SummarizeRanges(result.unreadable_ranges);
+  reply.set_mismatch_bytes(result.mismatch_bytes);
+  return reply;
+}
+
 }  // namespace
 
 Attachment::Attachment(const MirrorConfig& config, AttachmentEnvironment environment)
@@ -198,6 +208,18 @@ void Attachment::Scrub(ResultCallback<ScrubResult> callback, ReplicaId kept_repl
   mirror_->Scrub(kept_replica_id, std::move(callback));
 }
 
+void Attachment::ServeScrub(const pb::ScrubAttachmentRequest& request,
+                            ResultCallback<pb::ScrubAttachmentReply> callback) {
+  auto store_result = [this, request,
+                       callback = std::move(callback)](const absl::StatusOr<ScrubResult>& result) mutable {
+    if (!result.ok()) return callback(result.status());
+    last_scrub_ = MakeScrubReply(*result);
+    *last_scrub_->mutable_request() = request;
+    callback(*last_scrub_);
+  };
+  Scrub(std::move(store_result), request.kept_replica_id());
+}
+
 void Attachment::ServeForwardedRead(ByteRange range, ResultCallback<BufferList> callback) {
   if (absl::Status status = CheckOwnership(); !status.ok()) return callback(status);
   if (range.length == 0 || range.length > BlockDevice::kMaxTransferSize || !range.IsAligned(kSectorSize) ||
@@ -217,6 +239,7 @@ pb::AttachmentStatus Attachment::GetStatus() const {
   *status.mutable_assignment() = assignment();
   status.set_state(pb::AttachmentStatus::STANDBY);
   if (mirror_) EncodeMirrorStatus(mirror_->GetStatus(), status);
+  if (last_scrub_) *status.mutable_last_scrub() = *last_scrub_;
   const MonotonicTime current_time = environment_.loop.GetTime();
   status.set_has_just_started(status.state() == pb::AttachmentStatus::OPENING &&
                               current_time - mirror_start_time_ < kMaxOrdinaryOpenDuration);
@@ -240,16 +263,6 @@ bool HasReachedMode(const pb::AttachmentStatus& status) {
   if (status.assignment().mode() == pb::ATTACHMENT_MODE_STANDBY)
     return state == pb::AttachmentStatus::STANDBY;
   return state != pb::AttachmentStatus::OPENING && state != pb::AttachmentStatus::STOPPED;
-}
-
-pb::ScrubAttachmentReply MakeScrubReply(const ScrubResult& result) {
-  pb::ScrubAttachmentReply reply;
-  reply.set_compared_bytes(result.compared_bytes);
-  reply.set_repaired_bytes(result.repaired_bytes);
-  *reply.mutable_mismatched() = SummarizeRanges(result.mismatched_ranges);
-  *reply.mutable_unreadable() = SummarizeRanges(result.unreadable_ranges);
-  reply.set_mismatch_bytes(result.mismatch_bytes);
-  return reply;
 }
 
 }  // namespace sidewinder

@@ -14,8 +14,6 @@ namespace sidewinder {
 // True once an owner has finished opening the volume, or a standby has released it.
 bool HasReachedMode(const pb::AttachmentStatus& status);
 
-pb::ScrubAttachmentReply MakeScrubReply(const ScrubResult& result);
-
 // One volume on one host: starts and releases the mirror as the assignment requires. Performs no I/O itself.
 // A guest request passes through RateLimiter, MigrationRouter, RequestTracker and Mirror.
 // Destroying an attachment is equivalent to a crash of the daemon.
@@ -37,6 +35,9 @@ class Attachment {
 
   // These two run `callback` synchronously if they refuse the request.
   void Scrub(ResultCallback<ScrubResult> callback, ReplicaId kept_replica_id = 0);
+  // The same for a controller. The status reports the result too.
+  void ServeScrub(const pb::ScrubAttachmentRequest& request,
+                  ResultCallback<pb::ScrubAttachmentReply> callback);
   // Reads for the migration peer. `range` is untrusted. An I/O error is DataLoss.
   void ServeForwardedRead(ByteRange range, ResultCallback<BufferList> callback);
 
@@ -82,6 +83,7 @@ class Attachment {
   std::optional<RequestTracker> tracker_;
   MigrationRouter router_;
   RateLimiter rate_limiter_;
+  std::optional<pb::ScrubAttachmentReply> last_scrub_;
   absl::Status socket_status_;
 
   std::optional<MonotonicTime> removal_start_time_;

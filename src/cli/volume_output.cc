@@ -40,6 +40,7 @@ std::vector<std::string> ListReplicaFlags(const Replica& replica) {
   if (replica.missing()) flags.emplace_back("missing");
   if (replica.rolled_back()) flags.emplace_back("rolled_back");
   if (replica.lost()) flags.emplace_back("lost");
+  if (replica.unconfirmed()) flags.emplace_back("unconfirmed");
   if (replica.unavailable()) flags.emplace_back("unavailable");
   return flags;
 }

@@ -122,12 +122,8 @@ absl::Status NodeClient::RemoveAssignment(const std::string& host, VolumeId volu
       .status();
 }
 
-absl::StatusOr<pb::ScrubAttachmentReply> NodeClient::ScrubAttachment(const std::string& host,
-                                                                     VolumeId volume_id,
-                                                                     ReplicaId kept_replica_id) {
-  pb::ScrubAttachmentRequest request;
-  request.set_kept_replica_id(kept_replica_id);
-  request.set_volume_id(volume_id);
+absl::StatusOr<pb::ScrubAttachmentReply> NodeClient::ScrubAttachment(
+    const std::string& host, const pb::ScrubAttachmentRequest& request) {
   return CallNode<pb::ScrubAttachmentReply>({host, Role::kHost}, NodeMethod::kScrubAttachment, request,
                                             kBulkTimeout);
 }

@@ -35,8 +35,8 @@ class NodeClient {
                                                        Duration wait_time);
   absl::Status RemoveAssignment(const std::string& host, VolumeId volume_id, uint64_t sequence,
                                 Duration timeout);
-  absl::StatusOr<pb::ScrubAttachmentReply> ScrubAttachment(const std::string& host, VolumeId volume_id,
-                                                           ReplicaId kept_replica_id);
+  absl::StatusOr<pb::ScrubAttachmentReply> ScrubAttachment(const std::string& host,
+                                                           const pb::ScrubAttachmentRequest& request);
 
   absl::StatusOr<pb::ServerReport> GetServerReport(const std::string& server);
   absl::StatusOr<ServerInventory> ListReplicas(const std::string& server);

@@ -29,6 +29,19 @@ absl::StatusOr<std::vector<Reservation>> ReplicaReserver::ReserveReplicas(
   return reservations;
 }
 
+absl::StatusOr<Reservation> ReplicaReserver::ReserveLocation(const pb::VolumeLayout& layout,
+                                                             const pb::ReplicaLocation& replica) {
+  const std::lock_guard lock(mutex_);
+  const std::vector<Reservation> pending = ListReservations();
+  for (const Reservation& reservation : pending) {
+    if (reservation->location.replica_id() == replica.replica_id()) return reservation;
+  }
+  SW_RETURN_IF_ERROR(cache_.ReadIndex([&](const FleetIndex& index) {
+    return MakePlacer(index, pending).CheckSpace(replica, layout.size_bytes());
+  }));
+  return AddReservation({{replica, layout.size_bytes()}, layout.volume_id(), layout.size_bytes()});
+}
+
 absl::StatusOr<std::vector<Reservation>> ReplicaReserver::ReserveGrowth(const pb::VolumeRecord& volume,
                                                                         uint64_t added_bytes) {
   const std::lock_guard lock(mutex_);
@@ -38,9 +51,8 @@ absl::StatusOr<std::vector<Reservation>> ReplicaReserver::ReserveGrowth(const pb
   SW_RETURN_IF_ERROR(cache_.ReadIndex(check_growth));
   std::vector<Reservation> reservations;
   const pb::VolumeLayout& layout = volume.layout();
-  for (const pb::ReplicaLocation* replica : ListKeptReplicas(volume)) {
-    reservations.push_back(
-        AddReservation({{*replica, added_bytes}, layout.volume_id(), layout.size_bytes()}));
+  for (const pb::ReplicaLocation& replica : layout.replicas()) {
+    reservations.push_back(AddReservation({{replica, added_bytes}, layout.volume_id(), layout.size_bytes()}));
   }
   return reservations;
 }

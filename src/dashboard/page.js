@@ -13,7 +13,7 @@ const LATENCY_FIELDS = {
   max: "max_latency_microseconds",
   waiting: "oldest_wait_microseconds",
 };
-const REPLICA_FLAGS = ["unavailable", "retiring", "missing", "rolled_back", "lost"];
+const REPLICA_FLAGS = ["unavailable", "unconfirmed", "retiring", "missing", "rolled_back", "lost"];
 const filterForm = document.getElementById("filters");
 const trafficHistory = [];
 let shownStatus = null;

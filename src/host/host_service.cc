@@ -115,12 +115,11 @@ grpc::Status HostService::ScrubAttachment(grpc::ServerContext* context,
                                           const pb::ScrubAttachmentRequest* request,
                                           pb::ScrubAttachmentReply* reply) {
   if (grpc::Status status = RequireController(*context); !status.ok()) return status;
-  const auto result = RunOperation<ScrubResult>(
-      *context, registry_, request->volume_id(), [&](Attachment& attachment, auto callback) {
-        attachment.Scrub(std::move(callback), request->kept_replica_id());
-      });
+  const auto result = RunOperation<pb::ScrubAttachmentReply>(
+      *context, registry_, request->volume_id(),
+      [&](Attachment& attachment, auto callback) { attachment.ServeScrub(*request, std::move(callback)); });
   if (!result.ok()) return ToGrpcStatus(result.status());
-  *reply = MakeScrubReply(*result);
+  *reply = *result;
   return grpc::Status::OK;
 }
 

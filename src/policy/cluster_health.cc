@@ -208,14 +208,16 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
     const bool is_attached = !volume->owner_host().empty() && !volume->is_repair();
     status.set_attached_volume_count(status.attached_volume_count() + is_attached);
     status.set_moving_volume_count(status.moving_volume_count() + HasRetiringReplica(*volume));
+    status.set_damaged_volume_count(status.damaged_volume_count() + (health.is_settled && health.has_damage));
     for (const ReplicaAssessment& replica : health.replicas) {
       if (replica.location->retiring()) continue;
       status.set_resync_remaining_bytes(status.resync_remaining_bytes() +
                                         replica.report->resync_remaining_bytes());
     }
     findings.AddIf(health.state == Volume::STALLED, kVolumeStalled, name);
-    findings.AddIf(health.CountServers(std::mem_fn(&ReplicaAssessment::IsInSync)) == 1, kVolumeDegraded,
-                   name);
+    findings.AddIf((health.available_copy_count == 1 && health.state != Volume::STALLED) ||
+                       health.CountServers(std::mem_fn(&ReplicaAssessment::IsInSync)) == 1,
+                   kVolumeDegraded, name);
     findings.AddIf(volume->unreadable().total_bytes() > 0, kDataUnreadable, name);
     findings.AddIf(std::ranges::any_of(health.replicas, &ReplicaAssessment::IsStuck), kResyncStuck, name);
     findings.AddIf(volume->status().has_disputed() || volume->last_scrub().mismatch_bytes() > 0,

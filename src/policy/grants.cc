@@ -123,7 +123,9 @@ absl::Status StartSession(pb::VolumeRecord& volume, const pb::AcquireVolumeReque
   session.set_session_id(request.session_id());
   session.set_request_unix_microseconds(request.unix_microseconds());
   session.set_previous_generation(volume.generation());
-  session.set_was_clean(volume.clean());
+  session.set_was_clean(IsUnwrittenSinceDetach(volume));
+  session.set_unwritten_assignment_sequence(
+      session.was_clean() && volume.is_repair() ? volume.assignment_sequence() : 0);
   volume.set_clean(false);
   volume.clear_status();
   return absl::OkStatus();

@@ -5,7 +5,7 @@
 
 namespace sidewinder {
 
-void StoreScrubResult(pb::VolumeRecord& volume, const pb::ScrubAttachmentReply& result, bool has_kept_replica,
+void StoreScrubResult(pb::VolumeRecord& volume, const pb::ScrubAttachmentReply& result,
                       uint64_t unix_milliseconds) {
   const auto was_skipped = [&](const pb::ReplicaLocation* replica) {
     const ReplicaId replica_id = replica->replica_id();
@@ -14,7 +14,10 @@ void StoreScrubResult(pb::VolumeRecord& volume, const pb::ScrubAttachmentReply& 
            !ContainsId(volume.layout().lost_replica_ids(), replica_id);
   };
   pb::VolumeRecord::Scrub& scrub = *volume.mutable_last_scrub();
-  if (has_kept_replica || std::ranges::none_of(ListStoredReplicas(volume), was_skipped)) scrub.Clear();
+  if (result.request().kept_replica_id() != 0 ||
+      std::ranges::none_of(ListStoredReplicas(volume), was_skipped))
+    scrub.Clear();
+  scrub.set_sequence(result.request().sequence());
   scrub.set_unix_milliseconds(unix_milliseconds);
   scrub.set_compared_bytes(result.compared_bytes());
   scrub.set_repaired_bytes(result.repaired_bytes());
@@ -63,7 +66,7 @@ std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<
     const auto is_idle_source = [&](const ReplicaAssessment& replica) {
       return replica.IsSource() && !busy_servers.contains(replica.location->server());
     };
-    if (health.state == pb::admin::Volume::HEALTHY && std::ranges::all_of(health.replicas, is_idle_source) &&
+    if (health.is_settled && std::ranges::all_of(health.replicas, is_idle_source) &&
         (volume->owner_host().empty() || fleet.topology.IsHostUp(volume->owner_host()))) {
       reserve_servers(volume);
       planned_volumes.push_back(volume);

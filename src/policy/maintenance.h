@@ -10,7 +10,7 @@ namespace sidewinder {
 
 // An earlier mismatch stays if the scrub has skipped a stale replica, which may hold the right data, unless
 // the operator has chosen a replica to keep.
-void StoreScrubResult(pb::VolumeRecord& volume, const pb::ScrubAttachmentReply& result, bool has_kept_replica,
+void StoreScrubResult(pb::VolumeRecord& volume, const pb::ScrubAttachmentReply& result,
                       uint64_t unix_milliseconds);
 
 // Returns healthy volumes that have not been scrubbed for `scrub_interval` (0 means never) or whose data

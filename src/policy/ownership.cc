@@ -84,7 +84,15 @@ bool IsOwnerOutdated(const pb::VolumeRecord& volume, const std::string& host,
 }  // namespace
 
 void RaiseAssignmentSequence(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
-  volume.set_assignment_sequence(AdvanceCounter(volume.assignment_sequence(), unix_milliseconds));
+  const uint64_t sequence = AdvanceCounter(volume.assignment_sequence(), unix_milliseconds);
+  const bool has_guest = !volume.owner_host().empty() && !volume.is_repair();
+  // The mirror of the last grant would serve a guest without another grant.
+  const std::string& grantee = volume.session().host();
+  const bool may_write = has_guest && (grantee == volume.owner_host() || grantee == volume.standby_host());
+  if (IsVolumeUnused(volume) && !has_guest) volume.set_unused_assignment_sequence(sequence);
+  if (IsUnwrittenSinceDetach(volume) && !volume.clean() && !may_write)
+    volume.mutable_session()->set_unwritten_assignment_sequence(sequence);
+  volume.set_assignment_sequence(sequence);
 }
 
 absl::Status AssignHost(pb::VolumeRecord& volume, const std::string& host, AttachKind kind,

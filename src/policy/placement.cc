@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "base/status_macros.h"
 #include "base/units.h"
 #include "policy/server_record.h"
 
@@ -77,10 +78,10 @@ absl::StatusOr<pb::ReplicaLocation> Placer::PlaceOnRequiredServer(const Placemen
                                                   DescribeDiskRequirement(request.size_bytes)));
 }
 
-std::optional<std::string> Placer::ChooseRepairHost() {
+std::optional<std::string> Placer::ChooseRepairHost(const std::set<std::string>& excluded_hosts) {
   const pb::HostRegistration* chosen =
       ChooseCheapestOfSample(topology_.hosts, random_, [&](const auto& host) -> std::optional<double> {
-        if (!topology_.IsHostUp(host.name())) return std::nullopt;
+        if (!topology_.IsHostUp(host.name()) || excluded_hosts.contains(host.name())) return std::nullopt;
         return topology_.GetHostVolumeCount(host.name());
       });
   return chosen == nullptr ? std::nullopt : std::optional(chosen->name());
@@ -108,27 +109,38 @@ bool Placer::HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& d
   return disk.state() == pb::DiskReport::UP && !IsDiskWornOut(disk) &&
          !IsDiskDraining(server, disk.disk_id()) &&
          disk.allocated_bytes() < kMaxPlacementAllocatedFraction * disk.capacity_bytes() &&
-         IsWithinOvercommitLimit(disk, size_bytes);
+         IsWithinOvercommitLimit(server, disk, size_bytes);
 }
 
-int64_t Placer::GetProvisionedBytes(const pb::DiskReport& disk) const {
-  return topology_.GetDiskProvisioning(disk.disk_id()).bytes +
-         pending_.GetDiskProvisioning(disk.disk_id()).bytes;
+uint64_t Placer::GetProvisionedBytes(const pb::ServerRecord& server, const pb::DiskReport& disk) const {
+  uint64_t provisioned_bytes = topology_.GetDiskProvisioning(disk.disk_id()).GetExtentBytes(disk) +
+                               pending_.GetDiskProvisioning(disk.disk_id()).GetExtentBytes(disk);
+  for (const pb::OrphanedReplica& orphan : server.orphaned_replicas()) {
+    if (orphan.disk_id() == disk.disk_id()) provisioned_bytes += RoundUpToExtents(orphan.size_bytes(), disk);
+  }
+  return provisioned_bytes;
 }
 
-bool Placer::IsWithinOvercommitLimit(const pb::DiskReport& disk, uint64_t added_bytes) const {
-  return GetProvisionedBytes(disk) + added_bytes <= overcommit_ratio_ * disk.capacity_bytes();
+bool Placer::IsWithinOvercommitLimit(const pb::ServerRecord& server, const pb::DiskReport& disk,
+                                     uint64_t added_bytes) const {
+  return GetProvisionedBytes(server, disk) + RoundUpToExtents(added_bytes, disk) <=
+         overcommit_ratio_ * disk.capacity_bytes();
+}
+
+absl::Status Placer::CheckSpace(const pb::ReplicaLocation& replica, uint64_t added_bytes) const {
+  const pb::ServerRecord* server = topology_.FindServer(replica.server());
+  const pb::DiskReport* disk = server ? FindDiskById(server->report(), replica.disk_id()) : nullptr;
+  if (added_bytes == 0 || disk == nullptr || IsWithinOvercommitLimit(*server, *disk, added_bytes))
+    return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("disk {} of server {} cannot take another {} within overcommit_ratio={}; first move a "
+                  "replica off it, and wait for the move",
+                  disk->index(), replica.server(), FormatSize(added_bytes), overcommit_ratio_));
 }
 
 absl::Status Placer::CheckGrowth(const pb::VolumeRecord& volume, uint64_t added_bytes) const {
-  for (const pb::ReplicaLocation* replica : ListKeptReplicas(volume)) {
-    const pb::ServerRecord* server = topology_.FindServer(replica->server());
-    const pb::DiskReport* disk = server ? FindDiskById(server->report(), replica->disk_id()) : nullptr;
-    if (added_bytes == 0 || disk == nullptr || IsWithinOvercommitLimit(*disk, added_bytes)) continue;
-    return absl::ResourceExhaustedError(fmt::format(
-        "disk {} of server {} cannot take another {} within overcommit_ratio={}; move the replica first",
-        disk->index(), replica->server(), FormatSize(added_bytes), overcommit_ratio_));
-  }
+  for (const pb::ReplicaLocation& replica : volume.layout().replicas())
+    SW_RETURN_IF_ERROR(CheckSpace(replica, added_bytes));
   return absl::OkStatus();
 }
 
@@ -165,8 +177,8 @@ const pb::DiskReport* Placer::ChooseDisk(const pb::ServerRecord& server, uint64_
   double best_utilization = std::numeric_limits<double>::infinity();
   for (const auto& disk : server.report().disks()) {
     if (!HasCapacity(server, disk, size_bytes)) continue;
-    const double utilization =
-        GetUtilization(GetProvisionedBytes(disk) + size_bytes, disk.allocated_bytes(), disk.capacity_bytes());
+    const double utilization = GetUtilization(GetProvisionedBytes(server, disk) + size_bytes,
+                                              disk.allocated_bytes(), disk.capacity_bytes());
     if (utilization < best_utilization) {
       best_utilization = utilization;
       best_disk = &disk;

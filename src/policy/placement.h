@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <random>
+#include <set>
 
 #include "policy/topology.h"
 
@@ -42,11 +43,13 @@ class Placer {
   // Returns a location with a new replica id, or an error that names the unmet constraint.
   absl::StatusOr<pb::ReplicaLocation> PlaceReplica(const PlacementRequest& request);
 
-  // ResourceExhausted if growing each replica by `added_bytes` would pass the overcommit limit of its disk.
+  // ResourceExhausted if another `added_bytes` would pass the overcommit limit of the disk of `replica`.
+  absl::Status CheckSpace(const pb::ReplicaLocation& replica, uint64_t added_bytes) const;
+  // The same for each replica of the layout. A retiring one gets every write too.
   absl::Status CheckGrowth(const pb::VolumeRecord& volume, uint64_t added_bytes) const;
 
-  // Returns nothing if no host is up.
-  std::optional<std::string> ChooseRepairHost();
+  // Returns nothing if no host outside `excluded_hosts` is up.
+  std::optional<std::string> ChooseRepairHost(const std::set<std::string>& excluded_hosts = {});
 
   // Returns the constraint of `request` that `server` violates, or null.
   const char* FindServerConflict(const pb::ServerRecord& server, const PlacementRequest& request) const;
@@ -54,8 +57,10 @@ class Placer {
   pb::ReplicaLocation MakeLocation(const pb::ServerRecord& server, const pb::DiskReport& disk);
 
  private:
-  int64_t GetProvisionedBytes(const pb::DiskReport& disk) const;
-  bool IsWithinOvercommitLimit(const pb::DiskReport& disk, uint64_t added_bytes) const;
+  // The space that every replica on `disk` may take, including pending and orphaned ones.
+  uint64_t GetProvisionedBytes(const pb::ServerRecord& server, const pb::DiskReport& disk) const;
+  bool IsWithinOvercommitLimit(const pb::ServerRecord& server, const pb::DiskReport& disk,
+                               uint64_t added_bytes) const;
   double GetUtilization(double provisioned_bytes, double allocated_bytes, double capacity_bytes) const;
   double GetServerUtilization(const pb::ServerRecord& server) const;
   const pb::DiskReport* ChooseDisk(const pb::ServerRecord& server, uint64_t size_bytes) const;

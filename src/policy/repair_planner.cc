@@ -15,6 +15,8 @@ namespace {
 
 using Kind = RepairStep::Kind;
 
+constexpr Duration kRepairHostTimeout = 10s;
+
 // Returns a retiring replica that can leave the layout, or 0.
 ReplicaId FindRetiredReplica(const pb::VolumeRecord& volume, const VolumeHealth& health,
                              const Topology& topology) {
@@ -55,7 +57,7 @@ bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
   if (!health.HasReadableReplica()) return false;
   int kept_source_count = 0;
   for (const ReplicaAssessment& replica : health.replicas) {
-    if (replica.location->retiring()) continue;
+    if (replica.location->retiring() && !volume.layout().has_mismatch()) continue;
     if (!replica.IsInSync() && replica.IsReachable()) return true;
     // Only a mirror can eject it, which a full layout needs before it can be replaced.
     if (!replica.IsReachable() && health.replicas.size() >= kFullLayoutReplicaCount &&
@@ -64,7 +66,7 @@ bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
     }
     kept_source_count += replica.IsSource();
   }
-  return HasRetiringReplica(volume) && kept_source_count >= 2;
+  return HasRetiringReplica(volume) && kept_source_count >= 2 && !volume.layout().has_mismatch();
 }
 
 // An unclean attach has to fence every replica of the stored set that is not lost.
@@ -74,7 +76,7 @@ bool CanAttach(const pb::VolumeRecord& volume, const VolumeHealth& health) {
            !replica.is_read_only && replica.condition != ReplicaCondition::kLost;
   };
   return health.HasReadableReplica() &&
-         (volume.clean() || std::ranges::none_of(health.replicas, blocks_attach));
+         (IsUnwrittenSinceDetach(volume) || std::ranges::none_of(health.replicas, blocks_attach));
 }
 
 bool IsRepairActive(const pb::VolumeRecord& volume, const VolumeHealth& health, uint64_t unix_milliseconds) {
@@ -92,6 +94,7 @@ std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, M
                                                    uint64_t unix_milliseconds) {
   outages_.ObserveTopology(fleet.topology, policy_, current_time);
   ObserveStuckReplicas(fleet, current_time);
+  previous_histories_ = std::exchange(histories_, {});
   Topology topology = fleet.topology;  // Also counts the load of the steps planned so far.
   std::vector<RepairStep> steps;
   for (const SharedVolume& volume : fleet.volumes) {
@@ -100,7 +103,7 @@ std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, M
     std::optional<RepairStep> step = PlanLocationUpdate(*volume, topology);
     if (!step) step = PlanLayoutCleanup(*volume, health, topology);
     if (!step) step = PlanReplacement(*volume, health, topology);
-    if (!step) step = PlanAttachment(*volume, health, topology, unix_milliseconds);
+    if (!step) step = PlanAttachment(*volume, health, topology, current_time, unix_milliseconds);
     if (!step) continue;
     step->volume = volume;
     steps.push_back(*std::move(step));
@@ -204,20 +207,50 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
   return std::nullopt;
 }
 
+// Returns true if the repair should move, because its host cannot use servers that report no fault. A stuck
+// resync moves only once, so that the timer of a faulty replica can expire.
+bool RepairPlanner::RecordHostFailure(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                                      const Topology& topology, MonotonicTime current_time,
+                                      RepairHistory& history) {
+  const pb::AttachmentStatus::State state = volume.status().state();
+  const bool is_blocked =
+      (state == pb::AttachmentStatus::OPENING || state == pb::AttachmentStatus::STALLED) &&
+      health.HasSource();
+  const bool is_stuck =
+      !history.has_moved_stuck_resync && std::ranges::any_of(health.replicas, &ReplicaAssessment::IsStuck);
+  if (!(is_blocked || is_stuck) || !CanAttach(volume, health) || topology.host_presence_counts.size() < 2) {
+    history.blocked_start_time.reset();
+    return false;
+  }
+  if (!history.blocked_start_time) history.blocked_start_time = current_time;
+  if (!is_stuck && current_time - *history.blocked_start_time < kRepairHostTimeout) return false;
+  history.has_moved_stuck_resync |= is_stuck;
+  history.failed_hosts.insert(volume.owner_host());
+  return true;
+}
+
 std::optional<RepairStep> RepairPlanner::PlanAttachment(const pb::VolumeRecord& volume,
                                                         const VolumeHealth& health, Topology& topology,
+                                                        MonotonicTime current_time,
                                                         uint64_t unix_milliseconds) {
+  // Attaching an unclean volume reconciles it, after which one replica suffices for its next attach.
+  const bool needs_mirror = volume.owner_host().empty() && CanAttach(volume, health) &&
+                            (!IsUnwrittenSinceDetach(volume) || HasMirrorWork(volume, health));
+  if (!volume.is_repair() && !needs_mirror) return std::nullopt;
+  const VolumeId volume_id = volume.layout().volume_id();
+  RepairHistory& history = histories_[volume_id] = std::move(previous_histories_[volume_id]);
   if (volume.is_repair()) {
-    if (!topology.IsHostUp(volume.owner_host())) return RepairStep{.kind = Kind::kForceDetach};
+    if (!topology.IsHostUp(volume.owner_host()) ||
+        RecordHostFailure(volume, health, topology, current_time, history))
+      return RepairStep{.kind = Kind::kForceDetach};
     const bool is_detaching = volume.transition() == pb::VolumeRecord::DETACH;
     if (!is_detaching && IsRepairActive(volume, health, unix_milliseconds)) return std::nullopt;
     return RepairStep{.kind = Kind::kDetach};
   }
-  // Attaching an unclean volume reconciles it, after which one replica suffices for its next attach.
-  const bool needs_mirror = !volume.clean() || HasMirrorWork(volume, health);
-  if (!volume.owner_host().empty() || !needs_mirror || !CanAttach(volume, health)) return std::nullopt;
-  const std::optional<std::string> host =
-      Placer(topology, policy_.overcommit_ratio, random_).ChooseRepairHost();
+  history.blocked_start_time.reset();
+  Placer placer(topology, policy_.overcommit_ratio, random_);
+  std::optional<std::string> host = placer.ChooseRepairHost(history.failed_hosts);
+  if (!host) host = placer.ChooseRepairHost(history.failed_hosts = {});
   if (!host) return std::nullopt;
   ++topology.host_volume_counts[*host];
   return RepairStep{.kind = Kind::kAttach, .host = *host};

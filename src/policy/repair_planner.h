@@ -15,7 +15,7 @@ struct RepairStep {
     kReplace,         // Create `replica` on its server first.
     kAttach,          // Attach the detached volume to `host` for repair.
     kDetach,          // The repair has ended or cannot continue.
-    kForceDetach,     // The repair host is down.
+    kForceDetach,     // The repair host is down, or makes no progress.
   };
 
   Kind kind{};
@@ -36,6 +36,13 @@ class RepairPlanner {
                                       uint64_t unix_milliseconds);
 
  private:
+  // Kept while a volume needs or has a repair attachment.
+  struct RepairHistory {
+    std::optional<MonotonicTime> blocked_start_time;
+    std::set<std::string> failed_hosts;
+    bool has_moved_stuck_resync = false;
+  };
+
   void ObserveStuckReplicas(const FleetSnapshot& fleet, MonotonicTime current_time);
   // Both return null if there is no reason. The second also covers a replica that still works.
   const char* FindRebuildReason(const ReplicaAssessment& replica) const;
@@ -45,13 +52,19 @@ class RepairPlanner {
   std::optional<RepairStep> PlanReplacement(const pb::VolumeRecord& volume, const VolumeHealth& health,
                                             Topology& topology);
   std::optional<RepairStep> PlanAttachment(const pb::VolumeRecord& volume, const VolumeHealth& health,
-                                           Topology& topology, uint64_t unix_milliseconds);
+                                           Topology& topology, MonotonicTime current_time,
+                                           uint64_t unix_milliseconds);
+  static bool RecordHostFailure(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                                const Topology& topology, MonotonicTime current_time, RepairHistory& history);
 
   const ControlPolicy policy_;
   std::mt19937_64 random_;
   OutageTracker outages_;
   absl::flat_hash_map<ReplicaId, MonotonicTime> stuck_start_times_;
   absl::flat_hash_set<ReplicaId> overdue_replica_ids_;  // Stuck for rebuild_delay.
+  // Of this pass and of the previous one.
+  absl::flat_hash_map<VolumeId, RepairHistory> histories_;
+  absl::flat_hash_map<VolumeId, RepairHistory> previous_histories_;
 };
 
 // Applies `step` to the current record; afterwards send the owner its assignment. Fails with Aborted if the

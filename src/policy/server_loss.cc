@@ -63,6 +63,7 @@ void ServerLoss::ApplyToServer(pb::ServerRecord& server) const {
   server.mutable_registration()->set_name(server_);
   if (!is_up_) {
     server.set_lost(true);
+    server.clear_lost_disk_ids();
     server.set_lost_restore_id(topology_.cluster.restore_id());
   }
   // A drain replaces the replicas of a failed disk without waiting for failed_disk_rebuild_delay.

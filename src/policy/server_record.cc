@@ -24,6 +24,7 @@ pb::DiskReport SummarizeDisk(const pb::DiskReport& disk, const pb::ServerReport&
     summary.set_disk_id(disk.disk_id());
     summary.set_capacity_bytes(disk.capacity_bytes());
     summary.set_allocated_bytes(disk.allocated_bytes());
+    summary.set_extent_size_bytes(disk.extent_size_bytes());
     summary.set_bandwidth_bytes_per_second(disk.bandwidth_bytes_per_second());
     *summary.mutable_rolled_back_replica_ids() = disk.rolled_back_replica_ids();
     *summary.mutable_unconfirmed_volume_ids() = disk.unconfirmed_volume_ids();
@@ -92,6 +93,15 @@ void TrimMarks(pb::ServerRecord& server) {
   }
 }
 
+// A declaration of loss is about the server's disks, so it does not apply to a replacement with its name.
+void ClearLossOfReplacedServer(pb::ServerRecord& server) {
+  const auto is_new = [&](const pb::DiskReport& disk) {
+    return disk.disk_id() != 0 && !ContainsId(server.lost_disk_ids(), disk.disk_id());
+  };
+  if (server.lost_disk_ids().empty() || !std::ranges::all_of(server.report().disks(), is_new)) return;
+  server.clear_lost();
+}
+
 }  // namespace
 
 void ApplyServerHeartbeat(pb::ServerRecord& server, const pb::ServerHeartbeat& heartbeat) {
@@ -105,7 +115,12 @@ void ApplyServerHeartbeat(pb::ServerRecord& server, const pb::ServerHeartbeat& h
     *summary.add_disks() = SummarizeDisk(disk, heartbeat.report(), server.report());
     if (disk.disk_id() != 0 && disk.mark().mount_id() != 0) AdvanceMarks(server, disk, heartbeat);
   }
+  if (!server.lost()) server.clear_lost_disk_ids();
+  if (server.lost() && server.lost_disk_ids().empty()) {
+    for (const pb::DiskReport& disk : server.report().disks()) server.add_lost_disk_ids(disk.disk_id());
+  }
   *server.mutable_report() = std::move(summary);
+  ClearLossOfReplacedServer(server);
   TrimMarks(server);
 }
 

@@ -8,6 +8,8 @@
 namespace sidewinder {
 namespace {
 
+constexpr uint64_t kMaxReportedExtentSize = kGiB;
+
 bool IsFlaggedAsRolledBack(const pb::VolumeRecord& volume, const pb::DiskReport& disk, ReplicaId replica_id) {
   return ContainsId(disk.rolled_back_replica_ids(), replica_id) ||
          ContainsId(volume.rolled_back_replica_ids(), replica_id);
@@ -23,6 +25,18 @@ typename Map::mapped_type GetOrDefault(const Map& map, const typename Map::key_t
 }
 
 }  // namespace
+
+uint64_t RoundUpToExtents(uint64_t size_bytes, const pb::DiskReport& disk) {
+  const uint64_t extent_size = std::clamp<uint64_t>(disk.extent_size_bytes(), 1, kMaxReportedExtentSize);
+  return (size_bytes + extent_size - 1) / extent_size * extent_size;
+}
+
+uint64_t Provisioning::GetExtentBytes(const pb::DiskReport& disk) const {
+  uint64_t extent_bytes = bytes;
+  for (const uint64_t size_bytes : unaligned_sizes)
+    extent_bytes += RoundUpToExtents(size_bytes, disk) - size_bytes;
+  return extent_bytes;
+}
 
 const pb::ServerRecord* Topology::FindServer(const std::string& name) const {
   const auto entry = servers.find(name);
@@ -53,18 +67,30 @@ int Topology::GetHostVolumeCount(const std::string& name) const {
 }
 
 void Topology::CountVolume(const pb::VolumeRecord& volume, int sign) {
-  for (const auto& replica : volume.layout().replicas())
-    CountReplica(replica, volume.layout().size_bytes(), sign);
+  for (const auto& replica : volume.layout().replicas()) CountReplica(replica, /*size_bytes=*/0, sign);
+  for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume))
+    CountReplicaBytes(*replica, volume.layout().size_bytes(), sign);
   for (const std::string& host : {volume.owner_host(), volume.standby_host()}) {
     if (!host.empty()) host_volume_counts[host] += sign;
   }
 }
 
 void Topology::CountReplica(const pb::ReplicaLocation& replica, uint64_t size_bytes, int sign) {
-  for (Provisioning* total :
-       {&disk_provisioning[replica.disk_id()], &server_provisioning[replica.server()]}) {
-    total->replica_count += sign;
+  disk_provisioning[replica.disk_id()].replica_count += sign;
+  server_provisioning[replica.server()].replica_count += sign;
+  CountReplicaBytes(replica, size_bytes, sign);
+}
+
+void Topology::CountReplicaBytes(const pb::ReplicaLocation& replica, uint64_t size_bytes, int sign) {
+  Provisioning& disk = disk_provisioning[replica.disk_id()];
+  for (Provisioning* total : {&disk, &server_provisioning[replica.server()]})
     total->bytes += sign * static_cast<int64_t>(size_bytes);
+  if (size_bytes % kMaxReportedExtentSize == 0) return;
+  if (sign > 0) {
+    disk.unaligned_sizes.push_back(size_bytes);
+  } else if (const auto size = std::ranges::find(disk.unaligned_sizes, size_bytes);
+             size != disk.unaligned_sizes.end()) {
+    disk.unaligned_sizes.erase(size);
   }
 }
 

@@ -13,11 +13,18 @@ namespace sidewinder {
 // Records are immutable once shared, which makes a snapshot of the fleet cheap.
 using SharedVolume = std::shared_ptr<const pb::VolumeRecord>;
 
-// What the layouts of all volumes put on one disk or server.
+// What all volumes put on one disk or server.
 struct Provisioning {
-  int64_t replica_count = 0;
-  int64_t bytes = 0;
+  // Returns `bytes` with each replica rounded up to whole extents of `disk`.
+  uint64_t GetExtentBytes(const pb::DiskReport& disk) const;
+
+  int64_t replica_count = 0;              // In layouts.
+  int64_t bytes = 0;                      // Of the replicas that are kept outside a layout too.
+  std::vector<uint64_t> unaligned_sizes;  // For a disk: the sizes that may be no multiple of its extent size.
 };
+
+// Returns the space that a full replica of `size_bytes` takes on `disk`.
+uint64_t RoundUpToExtents(uint64_t size_bytes, const pb::DiskReport& disk);
 
 // Whether a replica can be used, judged without the host. Says nothing about being in sync.
 enum class ReplicaCondition {
@@ -56,6 +63,7 @@ struct Topology {
   // `sign` is 1 to add the load and -1 to remove it.
   void CountVolume(const pb::VolumeRecord& volume, int sign);
   void CountReplica(const pb::ReplicaLocation& replica, uint64_t size_bytes, int sign);
+  void CountReplicaBytes(const pb::ReplicaLocation& replica, uint64_t size_bytes, int sign);
 
   ReplicaCondition GetReplicaCondition(const pb::VolumeRecord& volume,
                                        const pb::ReplicaLocation& replica) const;

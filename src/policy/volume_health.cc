@@ -86,8 +86,9 @@ Volume::State DeriveState(const VolumeHealth& health, const Attachment* status) 
     return replica.IsInSync() || replica.location->retiring();
   };
   const bool owner_agrees = status == nullptr || status->state() == Attachment::HEALTHY;
-  return owner_agrees && in_sync_count >= 2 && std::ranges::all_of(replicas, is_settled) ? Volume::HEALTHY
-                                                                                         : Volume::DEGRADED;
+  return owner_agrees && health.available_copy_count >= 2 && std::ranges::all_of(replicas, is_settled)
+             ? Volume::HEALTHY
+             : Volume::DEGRADED;
 }
 
 std::string DescribeWait(const pb::VolumeRecord& volume, const Topology& topology,
@@ -179,12 +180,17 @@ VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topolo
     health.replicas.back().is_disconnected =
         status != nullptr && status == live_status && !health.replicas.back().report->is_connected();
   }
+  const bool is_controller_cut_off = !health.HasSource() && IsCompletingRequests(status);
+  health.available_copy_count = health.CountServers(
+      std::mem_fn(is_controller_cut_off ? &ReplicaAssessment::IsInSync : &ReplicaAssessment::IsSource));
   health.is_in_sync_set_known = IsInSyncSetKnown(volume, topology, live_status);
   health.has_damage =
       volume.unreadable().total_bytes() > 0 || volume.last_scrub().mismatch_bytes() > 0 ||
       (status != nullptr && (status->unreadable().total_bytes() > 0 || status->has_disputed()));
   if (topology.IsVerified(volume) || live_status != nullptr) health.state = DeriveState(health, status);
   if (IsGuestHostDown(volume, topology, live_status)) health.state = Volume::STALLED;
+  health.is_settled = health.state == Volume::HEALTHY;
+  if (health.is_settled && health.has_damage) health.state = Volume::DEGRADED;
   return health;
 }
 
@@ -231,8 +237,14 @@ Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
   if (health.state == Volume::STALLED)
     description.set_wait_reason(DescribeWait(volume, topology, live_status));
   DescribeHosts(volume, topology, description);
-  for (const ReplicaAssessment& replica : health.replicas)
-    DescribeReplica(replica, *description.add_replicas());
+  for (const ReplicaAssessment& replica : health.replicas) {
+    Replica& entry = *description.add_replicas();
+    DescribeReplica(replica, entry);
+    entry.set_unconfirmed(replica.IsInSync() && health.state == Volume::STALLED &&
+                          !health.is_in_sync_set_known);
+  }
+  description.set_is_unused(IsVolumeUnused(volume));
+  description.set_is_only_damaged(health.is_settled && health.has_damage);
   if (status != nullptr) {
     description.set_ejection_count(std::max(description.ejection_count(), status->ejection_count()));
     description.set_unreconciled_bytes(status->unreconciled_bytes());

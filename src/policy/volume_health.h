@@ -35,6 +35,8 @@ struct VolumeHealth {
   pb::admin::Volume::State state = pb::admin::Volume::STALLED;
   // False if an owner may have ejected a replica that counts as in sync here.
   bool is_in_sync_set_known = false;
+  int available_copy_count = 0;  // Servers with an in-sync replica that works.
+  bool is_settled = false;       // Healthy but for `has_damage`, which no resync repairs.
   bool has_damage = false;  // Some sector is unreadable on every in-sync replica, or differs between them.
   absl::InlinedVector<ReplicaAssessment, kMaxReplicaCount> replicas;
 };

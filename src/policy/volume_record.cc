@@ -40,7 +40,18 @@ pb::VolumeRecord MakeVolumeRecord(const pb::VolumeLayout& layout, uint64_t unix_
   return volume;
 }
 
-bool IsUnwrittenSinceDetach(const pb::VolumeRecord& volume) { return volume.clean(); }
+// A sequence, unlike a flag, is also invalidated by a controller of an earlier release.
+bool IsUnwrittenSinceDetach(const pb::VolumeRecord& volume) {
+  const uint64_t sequence = volume.session().unwritten_assignment_sequence();
+  const bool is_rebuilt_after_restore = volume.has_highest_found_record();
+  return volume.clean() ||
+         (sequence != 0 && sequence == volume.assignment_sequence() && !is_rebuilt_after_restore);
+}
+
+bool IsVolumeUnused(const pb::VolumeRecord& volume) {
+  return IsUnwrittenSinceDetach(volume) &&
+         volume.unused_assignment_sequence() == volume.assignment_sequence();
+}
 
 const pb::ReplicaLocation* FindReplica(const pb::VolumeRecord& volume, ReplicaId replica_id) {
   for (const auto& replica : volume.layout().replicas()) {

@@ -31,6 +31,8 @@ pb::VolumeRecord MakeVolumeRecord(const pb::VolumeLayout& layout, uint64_t unix_
 
 // True if no guest can have written since a clean detach, so every replica of the stored set has all data.
 bool IsUnwrittenSinceDetach(const pb::VolumeRecord& volume);
+// True if the volume has never been attached for a guest.
+bool IsVolumeUnused(const pb::VolumeRecord& volume);
 
 // Returns null if the layout does not name `replica_id`.
 const pb::ReplicaLocation* FindReplica(const pb::VolumeRecord& volume, ReplicaId replica_id);

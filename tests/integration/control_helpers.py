@@ -32,9 +32,10 @@ def wait_for_control_plane(condition, description):
 
 
 def wait_until_settled(cluster, is_replica_allowed=lambda replica: True):
-    """Waits until every volume is healthy on exactly two allowed replicas and has no repair attachment."""
+    """Waits until every volume is in sync on exactly two allowed replicas and has no repair attachment."""
     def is_settled(volume):
-        return (volume["state"] == "healthy" and len(volume["replicas"]) == 2 and not volume["repair_host"]
+        return ((volume["state"] == "healthy" or volume.get("is_only_damaged"))
+                and len(volume["replicas"]) == 2 and not volume["repair_host"]
                 and all(map(is_replica_allowed, volume["replicas"])))
 
     try:

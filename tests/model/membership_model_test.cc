@@ -36,6 +36,9 @@ struct Bounds {
   // The first disk may fail to store a fence or a record, which stays in its server's memory. Requires
   // tentative records.
   bool has_read_only_disks = false;
+  // The first owner is a repair attachment. It has no guest, so the second grant is clean while it still
+  // runs.
+  bool has_repair_owner = false;
 };
 
 enum class PlantedBug {
@@ -44,6 +47,7 @@ enum class PlantedBug {
   kEtcdAcceptsRemovedReplica,
   kRemovalIgnoresRecord,
   kUncleanGrantIsWitness,
+  kRepairOwnerServesGuest,
   kAttachFencesTwo,
   kRestartTrustsStateFile,
   kCommitSkipsConfirmation,
@@ -100,6 +104,7 @@ class Search {
     for (; !queue_.empty(); queue_.pop_front()) {
       const State& state = queue_.front();
       for (const Host& host : state.hosts) {
+        if (!HasGuest(host)) continue;
         // The declaration lists a host that has not learned of it as a risk.
         const Mask sources = host.readable & host.streams & ~(state.lost & ~host.lost);
         if ((sources & state.half_resynced) != 0) return "half-resynced replica served";
@@ -116,6 +121,10 @@ class Search {
   }
 
  private:
+  bool HasGuest(const Host& host) const {
+    return !bounds_.has_repair_owner || host.generation != 1 || bug_ == PlantedBug::kRepairOwnerServesGuest;
+  }
+
   void AddState(const State& state) {
     const std::string_view bytes(reinterpret_cast<const char*>(&state), sizeof(state));
     if (visited_.insert(std::hash<std::string_view>()(bytes)).second) queue_.push_back(state);
@@ -212,7 +221,8 @@ class Search {
     if (current.phase == Phase::kIdle) return;
     for (int index = 0; index < 3; ++index) ExploreReplica(state, current, index);
     ExploreChanges(state, current);
-    AddStep(current.phase >= Phase::kServing && Contains(current.streams, current.required) &&
+    AddStep(HasGuest(current) && current.phase >= Phase::kServing &&
+                Contains(current.streams, current.required) &&
                 (!current.lacks_stored_record || bug_ == PlantedBug::kWriteBeforeStoredRecord),
             [&](State& next, Host& host) {
               const bool is_loss_accepted = Contains(next.lost & ~host.lost, host.readable);
@@ -236,7 +246,8 @@ class Search {
                       .proposal = next.etcd_record,
                       .etcd_set = next.etcd_record.in_sync,
                       .lost = next.lost};
-              if (std::exchange(next.clean, 0) != 0 || bug_ == PlantedBug::kUncleanGrantIsWitness)
+              if (std::exchange(next.clean, 0) != 0 || bounds_.has_repair_owner ||
+                  bug_ == PlantedBug::kUncleanGrantIsWitness)
                 host.file_record = next.etcd_record;
             });
     for (const bool has_old_file : {false, true}) {
@@ -489,6 +500,14 @@ TEST(MembershipModelTest, FenceOutlivesAFrozenDiskARollbackAndAReboot) {
   for (const PlantedBug bug : {PlantedBug::kFenceIsOnlyOnDisk, PlantedBug::kRebootSkipsConfirmation,
                                PlantedBug::kPendingOpenOmitsPendingRecord})
     EXPECT_EQ(Search(bug, kLostFenceBounds).FindViolation(), "stale read");
+}
+
+TEST(MembershipModelTest, RepairAttachmentLeavesAVolumeClean) {
+  const Bounds bounds{.change_count = 2, .has_repair_owner = true};
+  EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
+  EXPECT_EQ(Search(PlantedBug::kRepairOwnerServesGuest, bounds).FindViolation(), "stale read");
+  const Bounds resync_bounds{.change_count = 1, .has_declaration = true, .has_repair_owner = true};
+  EXPECT_EQ(Search(PlantedBug::kNone, resync_bounds).FindViolation(), "");
 }
 
 TEST(MembershipModelTest, ReadOnlySourceIsSafe) {

@@ -83,7 +83,8 @@ absl::StatusOr<Progress> GetResyncProgress(AdminClient& client) {
   SW_ASSIGN_OR_RETURN(const auto status, client.Call(&AdminStub::GetStatus, {}));
   if (status.is_search_pending())
     return Progress{false, 0, "etcd was restored, and not every server is searched"};
-  const uint32_t unhealthy_count = status.volume_count() - status.healthy_volume_count();
+  const uint32_t unhealthy_count =
+      status.volume_count() - status.healthy_volume_count() - status.damaged_volume_count();
   return Progress{status.refreshed() && unhealthy_count == 0 && status.moving_volume_count() == 0,
                   status.resync_remaining_bytes(),
                   fmt::format("{} volumes not healthy, {} moving, {} remaining", unhealthy_count,

@@ -54,7 +54,7 @@ absl::Status CheckResumable(const admin::Volume& volume, uint64_t size_bytes, co
   }
   if (volume.has_attachment() && volume.attachment().host() != host)
     return absl::AlreadyExistsError("it exists and is attached to " + volume.attachment().host());
-  if (!volume.has_attachment() && volume.generation() != 0)
+  if (!volume.has_attachment() && volume.generation() != 0 && !volume.is_unused())
     return absl::AlreadyExistsError("it exists and was attached before, so it may hold data");
   return absl::OkStatus();
 }

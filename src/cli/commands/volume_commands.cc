@@ -53,14 +53,14 @@ absl::Status AttachVolume(const Arguments& arguments, AdminClient& client) {
   request.set_takeover(arguments.IsGiven("--takeover"));
   request.set_standby(arguments.IsGiven("--standby"));
   SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::AttachVolume, request));
-  if (request.takeover() && volume.state() == Volume::STALLED) {
-    fmt::print(stderr,
-               "warning: the old host is not fenced yet, and its guest may still write to volume {0}. The "
-               "takeover is complete when `sidewinder volume show {0}` no longer says stalled.\n",
-               volume.name());
-  }
-  return PrintAttachment(arguments, volume, request.standby() ? volume.standby() : volume.attachment(),
-                         hypervisor);
+  SW_RETURN_IF_ERROR(PrintAttachment(arguments, volume,
+                                     request.standby() ? volume.standby() : volume.attachment(), hypervisor));
+  if (!request.takeover() || volume.state() != Volume::STALLED) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the old host is not fenced yet, and its guest may still write to volume {0}. The takeover "
+                  "continues, and is "
+                  "complete when `sidewinder volume show {0}` no longer says stalled",
+                  volume.name()));
 }
 
 absl::Status PrintGuestConfig(const Arguments& arguments, AdminClient& client) {
@@ -114,13 +114,16 @@ absl::Status WaitForHealthyVolume(const Arguments& arguments, AdminClient& clien
     SW_ASSIGN_OR_RETURN(volume, FetchVolume(arguments, client));
     const uint64_t remaining_bytes = SumResyncRemainingBytes(volume);
     return Progress{
-        .is_complete = volume.refreshed() && volume.state() == Volume::HEALTHY &&
+        .is_complete = volume.refreshed() &&
+                       (volume.state() == Volume::HEALTHY || volume.is_only_damaged()) &&
                        std::ranges::none_of(volume.replicas(), &admin::Replica::retiring),
         .remaining_amount = remaining_bytes,
         .description = fmt::format("{}: {} remaining", FormatReplicas(volume), FormatSize(remaining_bytes))};
   }));
   return PrintVolume(arguments, volume,
-                     fmt::format("Volume {} is healthy on {}.", volume.name(), FormatReplicas(volume)));
+                     fmt::format("Volume {} is {} on {}.", volume.name(),
+                                 volume.is_only_damaged() ? "in sync, with damaged sectors," : "healthy",
+                                 FormatReplicas(volume)));
 }
 
 absl::Status MoveVolume(const Arguments& arguments, AdminClient& client) {

@@ -28,8 +28,13 @@ absl::Status StopOwner(const ControllerContext& context, const pb::VolumeRecord&
       fmt::format("host {} has not yet released volume {}", owner, volume.layout().name()));
 }
 
-absl::Status CommitTransition(const ControllerContext& context, pb::VolumeRecord& volume) {
+absl::Status CommitTransition(const ControllerContext& context, pb::VolumeRecord& volume,
+                              bool has_owner_stopped = true) {
   const auto finish = [&](pb::VolumeRecord& current, Transaction&) {
+    // A mirror that never served reports no detach.
+    if (has_owner_stopped && current.is_repair() && IsUnwrittenSinceDetach(current) &&
+        current.assignment_sequence() == volume.assignment_sequence())
+      current.set_clean(true);
     FinishTransition(current, volume.assignment_sequence(), GetUnixMilliseconds());
     return absl::OkStatus();
   };
@@ -66,8 +71,7 @@ void SendGrants(const ControllerContext& context, const pb::VolumeRecord& volume
 
 absl::Status ForceDetach(const ControllerContext& context, pb::VolumeRecord& volume) {
   if (volume.transition() != pb::VolumeRecord::DETACH) return absl::OkStatus();
-  RemoveOwnerAssignment(context, volume, kForcedStopTimeout).IgnoreError();
-  return CommitTransition(context, volume);
+  return CommitTransition(context, volume, RemoveOwnerAssignment(context, volume, kForcedStopTimeout).ok());
 }
 
 pb::admin::Volume DescribeUpdatedVolume(const ControllerContext& context, const pb::VolumeRecord& volume,

@@ -7,6 +7,7 @@
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/host_reconciliation.h"
 #include "controller/operations/restore_operations.h"
+#include "controller/operations/volume_operations.h"
 #include "policy/etcd_restart.h"
 #include "policy/grants.h"
 #include "policy/restore_progress.h"
@@ -118,6 +119,7 @@ absl::StatusOr<pb::HeartbeatReply> NodeRequestHandler::HandleHostHeartbeat(
     SW_RETURN_IF_ERROR(context_.store.UpdateValue(MakeHostKey(registration.name()), store).status());
   }
   context_.access.AddUpdates(heartbeat, reply);
+  CollectScrubResults(context_, registration.name(), heartbeat.status(), controller_.reconciliation_queue());
   ReconcileHost(context_, registration.name(), heartbeat.status(), controller_.reconciliation_queue());
   return reply;
 }

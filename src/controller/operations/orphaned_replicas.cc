@@ -61,8 +61,10 @@ std::vector<pb::OrphanedReplica> FindOrphanedReplicas(const FleetCache& cache,
     replica.set_disk_id(stored.disk_id());
     replica.set_volume_id(stored.volume_id());
     if (cache.ReadIndex([&](const FleetIndex& index) { return IsKnownReplica(index, replica); })) continue;
-    if (pb::ReplicaLabel label; label.ParseFromString(stored.label()))
+    if (pb::ReplicaLabel label; label.ParseFromString(stored.label())) {
       replica.set_volume_name(label.volume_name());
+      replica.set_size_bytes(std::min(label.size_bytes(), kMaxVolumeSize));
+    }
     orphans.push_back(std::move(replica));
   }
   return orphans;

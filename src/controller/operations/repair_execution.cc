@@ -69,7 +69,9 @@ absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& cont
                                                    uint64_t request_id) {
   const pb::VolumeLayout& layout = step.volume->layout();
   const bool adds_replica = step.kind == RepairStep::Kind::kReplace;
+  Reservation reservation;
   if (adds_replica) {
+    SW_ASSIGN_OR_RETURN(reservation, context.reserver.ReserveLocation(layout, step.replica));
     if (const absl::Status status = CreateReplacement(context, step); !status.ok()) {
       DiscardReplica(context, layout.volume_id(), step.replica);
       return status;

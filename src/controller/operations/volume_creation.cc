@@ -147,6 +147,7 @@ absl::StatusOr<pb::VolumeRecord> CopyStaleReplica(const ControllerContext& conte
   pb::ReplicaLocation& target = *layout.add_replicas() = source.location;
   target.set_replica_id(GenerateId(GetThreadRandom()));
   target.clear_retiring();
+  SW_ASSIGN_OR_RETURN(const Reservation reservation, context.reserver.ReserveLocation(layout, target));
   absl::Status status = context.nodes.CreateReplica(layout, target);
   if (status.ok()) status = context.nodes.CopyReplica(source.location.replica_id(), target);
   if (status.ok()) status = CheckSalvageSourceUnchanged(context, request, source);
@@ -177,6 +178,7 @@ absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
     pb::VolumeRecord& volume = *transaction.value.mutable_volume() =
         MakeVolumeRecord(layout, GetUnixMilliseconds());
     volume.set_restore_id(context.cache.GetRestoreId());
+    if (layout.replicas_size() == 1) volume.set_unused_assignment_sequence(1);  // A salvaged volume has data.
     RememberRequest(volume, request_id);
     transaction.events.push_back(MakeEvent(event));
     return absl::OkStatus();

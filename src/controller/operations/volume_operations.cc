@@ -72,6 +72,31 @@ absl::Status HoldForScrub(const ControllerContext& context, pb::VolumeRecord& vo
   return AssignHost(volume, *host, AttachKind::kRepair, GetUnixMilliseconds());
 }
 
+bool IsLaterScrub(const pb::ScrubAttachmentReply& result, const pb::VolumeRecord& volume) {
+  return result.request().sequence() > volume.last_scrub().sequence();
+}
+
+absl::StatusOr<pb::VolumeRecord> CommitScrubResult(const ControllerContext& context,
+                                                   const pb::VolumeLayout& layout,
+                                                   const pb::ScrubAttachmentReply& result) {
+  const auto store_result = [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    if (!IsLaterScrub(result, volume)) return absl::OkStatus();
+    volume.clear_hold_until_unix_milliseconds();
+    StoreScrubResult(volume, result, GetUnixMilliseconds());
+    const std::string detail = fmt::format(
+        "compared_bytes={} repaired_bytes={} unreadable_bytes={} mismatch_bytes={}", result.compared_bytes(),
+        result.repaired_bytes(), result.unreadable().total_bytes(), result.mismatch_bytes());
+    transaction.events.push_back(MakeEvent(
+        {.kind = "volume_scrubbed", .volume = layout.name(), .detail = detail, .actor = context.actor}));
+    return absl::OkStatus();
+  };
+  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(layout, store_result));
+  // The host's next heartbeat causes a retry.
+  if (layout.has_mismatch() != volume.layout().has_mismatch())
+    DeliverAssignments(context, volume).IgnoreError();
+  return volume;
+}
+
 }  // namespace
 
 absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteVolumeRequest& request) {
@@ -167,25 +192,37 @@ absl::StatusOr<admin::ScrubReport> ScrubVolume(const ControllerContext& context,
                         context.store.UpdateVolume(request.name(), std::bind_front(HoldForScrub, context)));
     SW_RETURN_IF_ERROR(DeliverAssignments(context, volume, kHostWaitTime).status());
   }
-  const auto result =
-      context.nodes.ScrubAttachment(volume.owner_host(), volume.layout().volume_id(), kept_replica_id);
-  const auto store_result = [&](pb::VolumeRecord& current, Transaction& transaction) {
-    current.clear_hold_until_unix_milliseconds();
-    if (!result.ok()) return absl::OkStatus();
-    StoreScrubResult(current, *result, kept_replica_id != 0, GetUnixMilliseconds());
-    const std::string detail = fmt::format(
-        "compared_bytes={} repaired_bytes={} unreadable_bytes={} mismatch_bytes={}", result->compared_bytes(),
-        result->repaired_bytes(), result->unreadable().total_bytes(), result->mismatch_bytes());
-    transaction.events.push_back(MakeEvent(
-        {.kind = "volume_scrubbed", .volume = request.name(), .detail = detail, .actor = context.actor}));
-    return absl::OkStatus();
-  };
-  const bool had_mismatch = volume.layout().has_mismatch();
-  SW_ASSIGN_OR_RETURN(volume, context.store.UpdateVolume(volume.layout(), store_result));
-  // The host's next heartbeat causes a retry.
-  if (had_mismatch != volume.layout().has_mismatch()) DeliverAssignments(context, volume).IgnoreError();
-  SW_RETURN_IF_ERROR(result.status());
+  pb::ScrubAttachmentRequest scrub;
+  scrub.set_volume_id(volume.layout().volume_id());
+  scrub.set_kept_replica_id(kept_replica_id);
+  scrub.set_sequence(AdvanceCounter(volume.last_scrub().sequence(), GetUnixMilliseconds()));
+  absl::StatusOr<pb::ScrubAttachmentReply> result = context.nodes.ScrubAttachment(volume.owner_host(), scrub);
+  if (!result.ok()) {
+    const auto release_hold = [](pb::VolumeRecord& current, Transaction&) {
+      current.clear_hold_until_unix_milliseconds();
+      return absl::OkStatus();
+    };
+    SW_RETURN_IF_ERROR(context.store.UpdateVolume(volume.layout(), release_hold).status());
+    return result.status();
+  }
+  *result->mutable_request() = scrub;  // A host of an earlier release omits it.
+  SW_ASSIGN_OR_RETURN(volume, CommitScrubResult(context, volume.layout(), *result));
   return DescribeUpdatedVolume(context, volume).last_scrub();
+}
+
+void CollectScrubResults(const ControllerContext& context, const std::string& host,
+                         const pb::HostStatus& status, WorkQueue& queue) {
+  for (const pb::AttachmentStatus& attachment : status.attachments()) {
+    // A sequence from a later time would hide the results of all further scrubs.
+    if (!attachment.has_last_scrub() || attachment.last_scrub().request().sequence() > GetUnixMilliseconds())
+      continue;
+    const SharedVolume volume = context.cache.FindVolumeById(attachment.assignment().layout().volume_id());
+    if (!volume || volume->owner_host() != host || !IsLaterScrub(attachment.last_scrub(), *volume)) continue;
+    queue.SubmitLatest("store the scrub of volume " + volume->layout().name(),
+                       [context, volume, result = attachment.last_scrub()] {
+                         return CommitScrubResult(context, volume->layout(), result).status();
+                       });
+  }
 }
 
 }  // namespace sidewinder

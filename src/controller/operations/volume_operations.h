@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/context.h"
+#include "controller/work_queue.h"
 #include "proto/admin.pb.h"
 
 // The calls of proto/admin.proto that change or check an existing volume's storage.
@@ -15,5 +16,9 @@ absl::StatusOr<pb::admin::Volume> SetVolumeLimits(const ControllerContext& conte
                                                   const pb::admin::SetVolumeLimitsRequest& request);
 absl::StatusOr<pb::admin::ScrubReport> ScrubVolume(const ControllerContext& context,
                                                    const pb::admin::ScrubVolumeRequest& request);
+
+// Submits a job for each scrub result in a host's heartbeat that etcd lacks. Does not block.
+void CollectScrubResults(const ControllerContext& context, const std::string& host,
+                         const pb::HostStatus& status, WorkQueue& queue);
 
 }  // namespace sidewinder

@@ -79,11 +79,7 @@ void SimulatedHost::ServeScrub(const pb::ScrubAttachmentRequest& request,
                                ResultCallback<pb::ScrubAttachmentReply> reply) {
   SimulatedAttachment* attachment = FindAttachment(request.volume_id());
   if (attachment == nullptr) return reply(absl::NotFoundError("the volume is not attached"));
-  attachment->product().Scrub(
-      [reply = std::move(reply)](const absl::StatusOr<ScrubResult>& result) mutable {
-        result.ok() ? reply(MakeScrubReply(*result)) : reply(result.status());
-      },
-      request.kept_replica_id());
+  attachment->product().ServeScrub(request, std::move(reply));
 }
 
 void SimulatedHost::EraseAttachment(VolumeId volume_id) {

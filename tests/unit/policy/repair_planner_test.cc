@@ -244,13 +244,26 @@ TEST_F(RepairPlannerTest, ScrubWithoutTheDisputedReplicaDoesNotClearAMismatch) {
   StartMove();
   pb::ScrubAttachmentReply mismatch;
   mismatch.set_mismatch_bytes(4096);
-  StoreScrubResult(volume_, mismatch, /*has_kept_replica=*/false, kTestTime);
+  StoreScrubResult(volume_, mismatch, kTestTime);
   EXPECT_TRUE(volume_.layout().has_mismatch());
   CommitMembers({2, 3});
-  StoreScrubResult(volume_, {}, /*has_kept_replica=*/false, kTestTime);
+  StoreScrubResult(volume_, {}, kTestTime);
   EXPECT_EQ(RunStep(0s), std::nullopt);
-  StoreScrubResult(volume_, {}, /*has_kept_replica=*/true, kTestTime);
+  pb::ScrubAttachmentReply resolution;
+  resolution.mutable_request()->set_kept_replica_id(2);
+  StoreScrubResult(volume_, resolution, kTestTime);
   EXPECT_EQ(RunStep(1s), Kind::kRemoveRetired);
+}
+
+TEST(RepairAttachmentTest, NextGrantIsCleanUnlessTheRepairHostGotAGuest) {
+  for (const bool has_guest : {false, true}) {
+    pb::VolumeRecord volume = MakeTestVolume();
+    AttachTestHost(volume, "host0", AttachKind::kRepair);
+    ASSERT_TRUE(!has_guest || AssignHost(volume, "host0", AttachKind::kGuest, kTestTime).ok());
+    EXPECT_EQ(IsVolumeUnused(volume), !has_guest);
+    EXPECT_EQ(AttachTestHost(volume, "host1").clean(), !has_guest);
+    EXPECT_FALSE(AttachTestHost(volume, "host2").clean());
+  }
 }
 
 TEST_F(RepairPlannerTest, FollowsNewServerAddress) {
