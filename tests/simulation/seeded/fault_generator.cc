@@ -121,12 +121,6 @@ void FaultGenerator::EndFaults() {
   }
 }
 
-void FaultGenerator::SuspendFaults(Duration duration) {
-  resume_condition_ = [this, resume_time = loop_.GetTime() + duration] {
-    return loop_.GetTime() >= resume_time;
-  };
-}
-
 void FaultGenerator::Stop() {
   spdlog::info("faults stop");
   loop_.Crash();

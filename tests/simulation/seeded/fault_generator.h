@@ -45,7 +45,6 @@ class FaultGenerator {
   void InjectFault();
   void TakeSnapshot();
   void EndFaults();
-  void SuspendFaults(Duration duration);
   void ScheduleEnd(Task end) { ScheduleEnd(DrawFaultDuration(), std::move(end)); }
   void ScheduleEnd(Duration delay, Task end);
 

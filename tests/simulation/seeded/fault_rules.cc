@@ -65,15 +65,7 @@ bool DoesEtcdExposeCopy(World& world, const std::string& server, uint32_t disk_i
 }
 
 bool CanRollBackEtcd(World& world) {
-  const std::string& controller = world.controller().name();
-  const auto is_reporting = [&](const SimulatedNode& node) {
-    return world.impairments().GetRecoveryTime(
-               {controller, node.name(), MakePathSubject(controller, node.name())}) <=
-           world.scheduler().GetTime() - kEtcdEvidencePeriod;
-  };
-  return world.config().control.startup_delay > 0s && !AreMarksNeeded(world) &&
-         std::ranges::all_of(world.servers(), is_reporting) &&
-         std::ranges::all_of(world.hosts(), is_reporting);
+  return world.config().control.startup_delay > 0s && !AreMarksNeeded(world);
 }
 
 bool CanDeclareLost(World& world, const std::string& server) {

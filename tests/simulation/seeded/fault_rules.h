@@ -16,9 +16,7 @@ bool AreMarksNeeded(World& world);
 bool DoesEtcdExposeCopy(World& world, const std::string& server, uint32_t disk_index,
                         const pb::ServerReport& copy_report);
 
-// Rule 2. Only the nodes expose an old copy of etcd's data directory. So they can reach the controllers for
-// this long before and after it returns.
-inline constexpr Duration kEtcdEvidencePeriod = 2s;
+// Only the nodes expose an old copy of etcd's data directory, so the controllers need their startup delay.
 bool CanRollBackEtcd(World& world);
 
 // Rule 3. With the state file as the witness, declaring a server lost asserts that the other replicas are in

@@ -93,16 +93,22 @@ bool FaultGenerator::LoseStateFiles() {
 
 bool FaultGenerator::RestoreEtcd() {
   if (AreMarksNeeded(world_)) return false;
-  world_.controller().RestoreEtcd(DrawSnapshot().etcd);
+  const std::vector<EtcdContent>& early_snapshots = world_.controller().early_snapshots();
+  if (random_.DrawBool(0.7)) {
+    world_.controller().RestoreEtcd(DrawSnapshot().etcd);
+    return true;
+  }
+  // A node that the snapshot may lack registers late.
+  if (random_.DrawBool()) CrashServer();
+  if (random_.DrawBool()) PartitionController();
+  world_.controller().RestoreEtcd(
+      early_snapshots[random_.DrawBool() ? 0 : random_.DrawIndex(early_snapshots.size())]);
   return true;
 }
 
 bool FaultGenerator::RollBackEtcd() {
   if (!CanRollBackEtcd(world_)) return false;
-  // Until a heartbeat has followed it, a lost creation looks like one that failed.
-  if (loop_.GetTime() < scratch_volume_.creation_time() + kEtcdEvidencePeriod) return false;
   world_.controller().RollBackEtcd(DrawSnapshot().etcd);
-  SuspendFaults(kEtcdEvidencePeriod);
   return true;
 }
 

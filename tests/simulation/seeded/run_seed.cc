@@ -18,7 +18,7 @@ namespace {
 
 // Exceeds the longest rejoin back-off plus a resync at the lowest bandwidth.
 constexpr Duration kHealTimeout = 120s;
-// Exceeds the controller's startup and registration delays.
+// Exceeds the controller's startup delay and its first search.
 constexpr Duration kRestoreTimeout = 10s;
 // How long a volume without an intact copy is observed for wrong answers.
 constexpr Duration kLostVolumeObservationPeriod = 5s;
@@ -100,6 +100,7 @@ void AdministerVolume(World& world, VolumeId volume_id) {
 void AdministerServers(World& world, bool is_restore_overdue) {
   const auto& records = world.controller().etcd().servers;
   for (const SimulatedServer& server : world.servers()) {
+    if (!records.contains(server.name())) continue;
     const pb::ServerRecord& record = records.at(server.name());
     if (record.draining() || record.lost() || !record.draining_disk_ids().empty())
       world.admin().DrainServer(server.name(), /*is_cancellation=*/true);

@@ -35,10 +35,8 @@ bool ScratchVolume::ToggleExistence() {
   pb::admin::CreateVolumeRequest request;
   request.set_name(kScratchName);
   request.set_size_bytes(kMiB);
-  last_call_ = world_.controller().StartAdminCall(CreateVolume, request, scope_.Bind([this] {
-    created_layout_ = FindRecord()->layout();
-    creation_time_ = world_.scheduler().GetTime();
-  }));
+  last_call_ = world_.controller().StartAdminCall(
+      CreateVolume, request, scope_.Bind([this] { created_layout_ = FindRecord()->layout(); }));
   return true;
 }
 
@@ -56,7 +54,9 @@ void ScratchVolume::CheckCreatedVolume() {
   CountRareBranch("world.created_volume_checked");
   if (!world_.WaitUntil(
           [this] { return world_.controller().etcd().volumes.contains(created_layout_->volume_id()); }))
-    world_.ReportViolation("volume lost: etcd lacks a volume whose creation was confirmed");
+    return world_.ReportViolation("volume lost: etcd lacks a volume whose creation was confirmed");
+  if (world_.controller().etcd().volumes.at(created_layout_->volume_id()).layout().name() != kScratchName)
+    world_.ReportViolation("volume lost: an earlier or failed creation has the name of a confirmed one");
 }
 
 bool ScratchVolume::DeleteUnusedVolumes() {

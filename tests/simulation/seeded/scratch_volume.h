@@ -11,9 +11,8 @@ class ScratchVolume {
 
   // Creates the volume, or deletes it if etcd has it. Returns false while the previous call is in progress.
   bool ToggleExistence();
-  MonotonicTime creation_time() const { return creation_time_; }
-  // Requires that the faults have ended. Checks that a confirmed creation has survived, deletes the volume,
-  // and checks that the replicas are reclaimed.
+  // Requires that the faults have ended. Checks that a confirmed creation has survived with its name, deletes
+  // the volume, and checks that the replicas are reclaimed.
   void CheckAndDelete();
 
  private:
@@ -28,7 +27,6 @@ class ScratchVolume {
   bool was_used_ = false;
   std::weak_ptr<const void> last_call_;
   std::optional<pb::VolumeLayout> created_layout_;  // From a confirmed creation until a deletion starts.
-  MonotonicTime creation_time_;
   CallbackScope scope_;
 };
 

@@ -73,15 +73,6 @@ absl::Status CheckStoredReplica(World& world, VolumeId volume_id, const pb::Repl
   return absl::OkStatus();
 }
 
-// A detached volume can be resized with one label. If a restore of etcd and the loss of that replica destroy
-// the size, no write to the added `range` may have been acknowledged or read.
-bool MayLoseGrowth(World& world, VolumeId volume_id, ByteRange range) {
-  const pb::VolumeRecord& volume = world.GetVolumeRecord(volume_id);
-  LinearizabilityChecker& checker = world.guest(volume_id).checker();
-  return volume.restore_id() != 0 && !volume.layout().lost_replica_ids().empty() &&
-         checker.FinishRead(checker.StartRead(range), std::vector<uint8_t>(range.length)).ok();
-}
-
 }  // namespace
 
 void StartCheckedScrub(World& world, VolumeId volume_id, StatusCallback callback) {
@@ -101,11 +92,9 @@ void ReadBackVolume(World& world, VolumeId volume_id) {
   Guest& guest = world.guest(volume_id);
   SimulatedAttachment& owner = *world.FindOwner(volume_id);
   for (const ByteRange& range : SplitIntoReads(guest.checker().ListWrittenRanges())) {
-    const uint64_t end = std::clamp(owner.device().GetSize(), range.offset, range.end());
-    if (end < range.end() && !MayLoseGrowth(world, volume_id, {end, range.end() - end}))
+    if (!range.FitsIn(owner.device().GetSize()))
       return world.ReportViolation(fmt::format("not healed: vol{} has shrunk", volume_id));
-    if (end > range.offset)
-      guest.SubmitRequest(owner, GuestRequest::Kind::kRead, {range.offset, end - range.offset});
+    guest.SubmitRequest(owner, GuestRequest::Kind::kRead, range);
   }
   // An earlier scrub may still be running.
   const auto scrub_status = std::make_shared<absl::Status>(absl::FailedPreconditionError("not started"));

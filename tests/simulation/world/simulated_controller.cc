@@ -55,7 +55,22 @@ void SimulatedController::SetControllerPaused(bool is_paused) {
 
 void SimulatedController::HandleEtcdChanges(const etcd::WatchResponse& changes) {
   for (ControllerProcess& process : processes_) process.etcd_client().QueueChanges(changes);
+  has_created_volumes_ |= std::ssize(etcd().volumes) >= world_.config().volume_count;
+  if (!has_created_volumes_) early_snapshots_.push_back(etcd());
   ObserveVolumes();
+}
+
+const pb::VolumeRecord& SimulatedController::GetVolumeRecord(VolumeId volume_id) const {
+  const auto entry = etcd().volumes.find(volume_id);
+  const bool is_lost = entry == etcd().volumes.end() || entry->second.layout().replicas().empty();
+  return is_lost ? lost_volumes_.at(volume_id) : entry->second;
+}
+
+bool SimulatedController::AreVolumesVerified() const {
+  const auto is_verified = [this](const auto& entry) { return IsVerified(GetVolumeRecord(entry.first)); };
+  return std::ranges::all_of(etcd().volumes,
+                             [this](const auto& entry) { return IsVerified(entry.second); }) &&
+         std::ranges::all_of(lost_volumes_, is_verified);
 }
 
 void SimulatedController::ObserveVolumes() {
@@ -89,7 +104,7 @@ void SimulatedController::StartOperation(std::string description,
 }
 
 void SimulatedController::MoveReplica(VolumeId volume_id, ReplicaId replica_id) {
-  const pb::VolumeRecord& volume = etcd().volumes.at(volume_id);
+  const pb::VolumeRecord& volume = GetVolumeRecord(volume_id);
   pb::admin::MoveVolumeRequest request;
   request.set_name(volume.layout().name());
   request.set_from_server(FindReplica(volume, replica_id)->server());
@@ -98,14 +113,14 @@ void SimulatedController::MoveReplica(VolumeId volume_id, ReplicaId replica_id) 
 
 void SimulatedController::ResizeVolume(VolumeId volume_id, uint64_t size_bytes) {
   pb::admin::ResizeVolumeRequest request;
-  request.set_name(etcd().volumes.at(volume_id).layout().name());
+  request.set_name(GetVolumeRecord(volume_id).layout().name());
   request.set_size_bytes(size_bytes);
   StartAdminCall(sidewinder::ResizeVolume, request);
 }
 
 void SimulatedController::UpdateVolume(VolumeId volume_id,
                                        absl::FunctionRef<void(pb::VolumeRecord&, uint64_t)> update) {
-  pb::VolumeRecord volume = etcd().volumes.at(volume_id);
+  pb::VolumeRecord volume = GetVolumeRecord(volume_id);
   if (!IsRunning() || !IsVerified(volume)) return;
   const auto assignment_version = GetAssignmentVersion(volume);
   update(volume, processes_.front().environment().GetUnixTime() / 1ms);
@@ -135,13 +150,6 @@ void SimulatedController::SetServerDraining(const std::string& server, bool is_d
   UpdateServer(server, [&](pb::ServerRecord& record) { record.set_draining(is_draining); });
 }
 
-void SimulatedController::SetServerLost(const std::string& server) {
-  UpdateServer(server, [&](pb::ServerRecord& record) {
-    record.set_lost(true);
-    record.set_lost_restore_id(etcd().cluster.restore_id());
-  });
-}
-
 void SimulatedController::RestoreEtcd(EtcdContent snapshot) {
   snapshot.raft_index = EtcdContent::kInitialRaftIndex;
   snapshot_restore_id_ = snapshot.cluster.restore_id();
@@ -151,6 +159,11 @@ void SimulatedController::RestoreEtcd(EtcdContent snapshot) {
 void SimulatedController::RollBackEtcd(EtcdContent copy) {
   Crash();
   spdlog::info("etcd is restored");
+  for (const Guest& guest : world_.guests()) {
+    pb::VolumeRecord volume = GetVolumeRecord(guest.volume_id());
+    volume.mutable_recovery();
+    lost_volumes_[guest.volume_id()] = std::move(volume);
+  }
   ++copy.raft_term;
   etcd_.Restart(std::move(copy));
   observed_volumes_.clear();

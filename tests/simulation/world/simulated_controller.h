@@ -15,15 +15,23 @@ class SimulatedController final : public SimulatedNode {
   ~SimulatedController() override { Crash(); }
 
   const EtcdContent& etcd() const { return etcd_.content(); }
+  // What etcd held at each revision until it had every guest's volume. These lack volumes, nodes, or
+  // everything.
+  const std::vector<EtcdContent>& early_snapshots() const { return early_snapshots_; }
+  // While a restored etcd lacks the volume or its layout, returns its last record, as unverified.
+  const pb::VolumeRecord& GetVolumeRecord(VolumeId volume_id) const;
+
   bool HasNoticedRestore() const { return etcd().cluster.restore_id() != snapshot_restore_id_; }
+  // Lets the checks treat the records as current although the controllers have noticed no restore.
+  void AssumeNothingLost() {
+    snapshot_restore_id_.reset();
+    ObserveVolumes();
+  }
   // False from a restore of etcd until the controller has noticed it and verified `volume`.
   bool IsVerified(const pb::VolumeRecord& volume) const {
     return HasNoticedRestore() && IsVolumeVerified(volume, etcd().cluster.restore_id());
   }
-  bool AreVolumesVerified() const {
-    return std::ranges::all_of(etcd().volumes,
-                               [this](const auto& entry) { return IsVerified(entry.second); });
-  }
+  bool AreVolumesVerified() const;
 
   // A call of proto/node.proto.
   template <typename Result, typename Request>
@@ -67,7 +75,6 @@ class SimulatedController final : public SimulatedNode {
   void UpdateVolume(VolumeId volume_id, absl::FunctionRef<void(pb::VolumeRecord&, uint64_t)> update);
   void StoreVolume(const pb::VolumeRecord& volume);
   void SetServerDraining(const std::string& server, bool is_draining);
-  void SetServerLost(const std::string& server);
 
   // Both affect only the first controller.
   void SetClockOffset(Duration offset);
@@ -98,6 +105,9 @@ class SimulatedController final : public SimulatedNode {
   Duration clock_offset_{};
   std::optional<uint64_t> snapshot_restore_id_;  // That of the last restored snapshot.
   std::map<VolumeId, pb::VolumeRecord> observed_volumes_;
+  std::map<VolumeId, pb::VolumeRecord> lost_volumes_;  // As they were before a restore.
+  std::vector<EtcdContent> early_snapshots_{EtcdContent()};
+  bool has_created_volumes_ = false;
 
   std::deque<ControllerProcess> processes_;
 };

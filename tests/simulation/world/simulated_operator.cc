@@ -55,8 +55,8 @@ void SimulatedOperator::UnblockRestore() {
   SimulatedController& controller = world_.controller();
   const pb::ClusterRecord& cluster = controller.etcd().cluster;
   if (!controller.HasNoticedRestore()) {
-    CountRareBranch("world.restore_declared");
-    return controller.StartOperation("declare the restore", DeclareRestore);
+    CountRareBranch("world.restore_unnoticed");
+    return controller.AssumeNothingLost();
   }
   CountRareBranch("world.restore_needed_operator");
   if (cluster.confirmed_restore_id() != cluster.restore_id())

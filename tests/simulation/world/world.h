@@ -44,7 +44,7 @@ class World {
   SimulatedServer& FindServer(const std::string& name);
   SimulatedHost& FindHost(const std::string& name);
   const pb::VolumeRecord& GetVolumeRecord(VolumeId volume_id) {
-    return controller_.etcd().volumes.at(volume_id);
+    return controller_.GetVolumeRecord(volume_id);
   }
   // Returns the attachment on the host that etcd names, or null.
   SimulatedAttachment* FindOwner(VolumeId volume_id);
