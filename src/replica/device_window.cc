@@ -22,12 +22,16 @@ constexpr uint64_t kMinParallelCount = 4;
 constexpr double kMaxMinimumFactor = 256;
 // Drains are aligned to multiples of this, because disks behind one controller share a queue.
 constexpr Duration kDrainInterval = 2s;
+constexpr Duration kMinDrainInterval = 500ms;  // While the latency stays above its target.
+constexpr int kOvertakenSampleCount = 16;
 // A queue is gone once it has completed nothing for this time.
 constexpr Duration kQueueLifetime = 250ms;
 
 }  // namespace
 
-Duration DeviceWindow::Queue::GetTargetLatency() const { return base_latency * 5 / 4 + kTargetQueueDelay; }
+Duration DeviceWindow::Queue::GetTargetLatency() const {
+  return (base_latency + mean_overtaken_time) * 5 / 4 + kTargetQueueDelay;
+}
 
 Duration DeviceWindow::Queue::GetMaxUnqueuedLatency() const {
   return GetTargetLatency() - kTargetQueueDelay + kMinQueueDelay;
@@ -36,6 +40,28 @@ Duration DeviceWindow::Queue::GetMaxUnqueuedLatency() const {
 double DeviceWindow::Queue::GetCreditDecay(MonotonicTime current_time) const {
   if (current_time == credit_time) return 1;
   return std::exp(-ToSeconds(current_time - credit_time) / ToSeconds(GetTargetLatency()));
+}
+
+// A fast operation that overtakes others does not show that they could have been as fast.
+Duration DeviceWindow::Queue::GetHeadLatency(const Operation& operation, MonotonicTime current_time) const {
+  const bool has_overtaken = operation.started_total.operation_count > finished.operation_count + 1;
+  return current_time - (has_overtaken ? std::max(finished_start_time, empty_time) : operation.start_time);
+}
+
+void DeviceWindow::Queue::RecordOrder(const Operation& operation, MonotonicTime current_time) {
+  const uint64_t index = operation.started_total.operation_count;
+  while (!overtakings.empty() && overtakings.front().second < current_time - kMaxBaseLatency)
+    overtakings.pop_front();
+  Duration overtaken_time{};
+  if (index <= finished.operation_count) {
+    const auto entry = std::ranges::lower_bound(overtakings, std::pair(index, MonotonicTime{}));
+    if (entry != overtakings.end()) overtaken_time = current_time - entry->second;
+  } else if (index > finished.operation_count + 1) {
+    if (overtakings.empty() || overtakings.back().second < current_time - 1ms)
+      overtakings.emplace_back(index, current_time);
+    overtakings.back().first = index;
+  }
+  mean_overtaken_time += (overtaken_time - mean_overtaken_time) / kOvertakenSampleCount;
 }
 
 DeviceWindow::Amount DeviceWindow::GetWorkAhead(const Queue& queue) const {
@@ -69,6 +95,10 @@ bool DeviceWindow::IsSharedQueueMoving(MonotonicTime current_time) const {
 void DeviceWindow::ForgetQueue(MonotonicTime current_time) {
   if (!IsCongested(current_time)) return;
   resume_time_ = busy_start_time_ = current_time;
+  EndCongestion();
+}
+
+void DeviceWindow::EndCongestion() {
   saturation_time_ = {};
   drain_end_time_ = {};
   queued_run_length_ = 0;
@@ -133,10 +163,12 @@ DeviceWindow::Operation DeviceWindow::StartOperation(OperationKind kind, uint64_
       .is_alone = queue.GetLength() == 0 && GetWorkAhead(queue).operation_count < queues_.size(),
       .is_parallel = queue.GetLength() >= kMinParallelCount,
       .byte_count = static_cast<uint32_t>(byte_count),
+      .outstanding = {outstanding_count_, outstanding_byte_count_ + byte_count},
       .start_time = current_time};
   if (outstanding_count_ == 0) busy_start_time_ = current_time;
   if (queue.GetLength() == 0) queue.wait_start_time = queue.empty_time = current_time;
   ++outstanding_count_;
+  outstanding_byte_count_ += byte_count;
   ++queue.started.operation_count;
   queue.started.byte_count += byte_count;
   operation.started_total = queue.started;
@@ -161,6 +193,7 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
   }
   const bool is_draining = current_time < drain_end_time_;
   UpdateBaseLatency(operation, completion.busy_time, current_time);
+  queue.RecordOrder(operation, current_time);
   if (current_time != completion_times_[0]) completion_times_ = {current_time, completion_times_[0]};
   completion.was_queued = completion.is_in_order && WasQueued(operation, current_time);
   // A device with random latencies also delays operations, but reorders them widely.
@@ -178,6 +211,7 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
   completion.shows_saturation = completion.was_queued || (latency > queue.GetMaxUnqueuedLatency() &&
                                                           current_time < saturation_time_ + kQueueLifetime);
   --outstanding_count_;
+  outstanding_byte_count_ -= operation.byte_count;
   busy_start_time_ = current_time;
   if (completion.is_in_order) {
     queue.finished = operation.started_total;
@@ -207,10 +241,12 @@ void DeviceWindow::UpdateCongestion(const Operation& operation, bool was_queued,
   if (latency > GetQueue(operation.kind).GetMaxUnqueuedLatency()) delay_time_ = current_time;
   if (current_time >= delay_time_ + kDrainInterval / 2) saturation_time_ = {};
   if (was_queued && latency > GetQueue(operation.kind).GetTargetLatency()) saturation_time_ = current_time;
+  if (latency <= GetQueue(operation.kind).GetTargetLatency() * 5 / 4) on_target_time_ = current_time;
+  if (was_queued && current_time < saturation_time_ + kDrainInterval)
+    StartDrainIfDue(operation, current_time);
   if (!HasStandingQueue()) return;
   shared_queue_.start_time = operation.start_time;
   shared_queue_.completion_time = current_time;
-  if (current_time < saturation_time_ + kDrainInterval) StartDrainIfDue(operation, current_time);
 }
 
 void DeviceWindow::AddCredit(const Operation& operation, MonotonicTime current_time) {
@@ -230,14 +266,31 @@ void DeviceWindow::AddCredit(const Operation& operation, MonotonicTime current_t
   queue.credit_time = current_time;
 }
 
+// A queue's latency falls with its length. A lone operation is a single sample, so it gets a wider margin.
+bool DeviceWindow::RefutesQueue(const Operation& operation, MonotonicTime current_time) const {
+  if (current_time >= drain_end_time_ || operation.start_time < drain_start_time_) return false;
+  const Duration latency = current_time - operation.start_time;
+  const bool had_less_work =
+      operation.is_alone ||
+      (2 * operation.outstanding.operation_count < drained_outstanding_.operation_count &&
+       2 * operation.outstanding.byte_count <= drained_outstanding_.byte_count);
+  const bool is_final_sample = operation.is_alone && operation.start_time >= drain_sample_time_;
+  return had_less_work && latency > GetQueue(operation.kind).GetTargetLatency() &&
+         latency >= drained_latency_ * (is_final_sample ? 5 : 7) / 8;
+}
+
 // A device with a queue completes work continuously, so a time without any completion is base latency.
 void DeviceWindow::UpdateBaseLatency(const Operation& operation, Duration busy_time,
                                      MonotonicTime current_time) {
-  Duration& base_latency = GetQueue(operation.kind).base_latency;
+  Queue& queue = GetQueue(operation.kind);
+  Duration base_latency = queue.base_latency;
   const Duration latency = current_time - operation.start_time;
-  if (operation.is_alone && (current_time < drain_end_time_ || !IsCongested(current_time))) {
+  if (RefutesQueue(operation, current_time)) {
+    base_latency = latency;
+    EndCongestion();
+  } else if (operation.is_alone && (current_time < drain_end_time_ || !IsCongested(current_time))) {
     // What looked like a queue was a rise of the base latency, so the window may grow quickly again.
-    if (latency > 4 * GetQueue(operation.kind).GetTargetLatency()) saturation_time_ = {};
+    if (latency > 4 * queue.GetTargetLatency()) saturation_time_ = {};
     // A drain that has lowered the latency has met a queue, of which other disks may have left a part.
     if (current_time >= drain_end_time_ || latency >= drained_latency_ * 7 / 8) base_latency = latency;
     if (operation.kind == drained_kind_ &&
@@ -248,21 +301,36 @@ void DeviceWindow::UpdateBaseLatency(const Operation& operation, Duration busy_t
     base_latency = std::max(busy_time, base_latency + (latency_step > kTargetQueueDelay ? latency_step : 0s));
     // The completions of other kinds hide that time from a kind that is rare.
     for (const Queue& other : queues_) {
-      if (other.GetLength() > 0) base_latency = std::max(base_latency, other.base_latency);
+      if (&other != &queue && other.GetLength() > 0)
+        base_latency = std::max(base_latency, other.base_latency);
     }
   }
-  base_latency = std::min({base_latency, latency, kMaxBaseLatency});
+  base_latency = std::min({base_latency, queue.GetHeadLatency(operation, current_time), kMaxBaseLatency});
+  // A step outdates the measurements of the other kinds. Their next completions lower them again.
+  if (base_latency > queue.base_latency + kTargetQueueDelay) {
+    for (Queue& other : queues_) other.base_latency = std::max(other.base_latency, base_latency);
+  }
+  queue.base_latency = base_latency;
 }
 
 void DeviceWindow::StartDrainIfDue(const Operation& operation, MonotonicTime current_time) {
-  if (busy_start_time_.time_since_epoch() / kDrainInterval ==
-      current_time.time_since_epoch() / kDrainInterval)
-    return;
+  if (current_time < drain_end_time_) return;
+  // The window had already shrunk when this operation started, without effect.
+  if (operation.start_time > on_target_time_ + kTargetQueueDelay &&
+      current_time > shared_queue_.drain_time.load() + kMinDrainInterval)
+    shared_queue_.drain_time = current_time;
+  const bool is_requested =
+      shared_queue_.drain_time.load() > std::max(drain_start_time_, operation.start_time);
+  const bool is_periodic = HasStandingQueue() && busy_start_time_.time_since_epoch() / kDrainInterval !=
+                                                     current_time.time_since_epoch() / kDrainInterval;
+  if (!is_requested && !is_periodic) return;
   CountRareBranch("replica.device_queue_drained");
   const Duration latency = std::min(current_time - operation.start_time, kMaxBaseLatency / 3);
+  drain_start_time_ = current_time;
   drain_sample_time_ = current_time + latency * 3 / 4;
   drain_end_time_ = current_time + 3 * latency;
   drained_kind_ = operation.kind;
+  drained_outstanding_ = operation.outstanding;
   drained_latency_ = current_time - operation.start_time;
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <deque>
 
 #include "base/time.h"
 #include "base/types.h"
@@ -17,6 +18,7 @@ enum class OperationKind : uint8_t { kRead, kDurableWrite, kVolatileWrite };
 struct SharedQueueState {
   std::atomic<MonotonicTime> start_time;
   std::atomic<MonotonicTime> completion_time;
+  std::atomic<MonotonicTime> drain_time;  // When a disk last asked all of them to drain.
 };
 
 // Bounds the queue at a device, so that the backlog forms where it can be scheduled. The window is a small
@@ -34,6 +36,7 @@ class DeviceWindow {
     bool is_alone = false;     // No queue was ahead of it, so its latency is the base latency.
     bool is_parallel = false;  // Several operations of its kind were ahead of it.
     uint32_t byte_count = 0;
+    Amount outstanding;    // What the device held at the start.
     Amount started_total;  // Of its kind, itself included.
     MonotonicTime start_time;
   };
@@ -78,13 +81,21 @@ class DeviceWindow {
     Duration GetTargetLatency() const;
     Duration GetMaxUnqueuedLatency() const;
     double GetCreditDecay(MonotonicTime current_time) const;
+    // Both precede the update of `finished`. The first returns the age of the oldest operation that
+    // `operation` overtakes, or its own latency.
+    Duration GetHeadLatency(const Operation& operation, MonotonicTime current_time) const;
+    void RecordOrder(const Operation& operation, MonotonicTime current_time);
 
     Amount started;
     Amount finished;
     MonotonicTime finished_start_time;  // Of the operation that set `finished`.
     MonotonicTime wait_start_time;      // Since when `finished` has been behind, without a change.
     MonotonicTime empty_time;           // When an operation last found the queue empty.
+    // The latency without a queue is the sum of these two. The second is how long operations last after a
+    // later one has finished, which no queue explains.
     Duration base_latency{};
+    Duration mean_overtaken_time{};
+    std::deque<std::pair<uint64_t, MonotonicTime>> overtakings;  // When `finished` jumped to each count.
     // What has completed, decaying over the target latency. Valid at `credit_time`.
     double operation_credit = 0;
     double byte_credit = 0;
@@ -100,6 +111,9 @@ class DeviceWindow {
   }
   bool IsSharedQueueMoving(MonotonicTime current_time) const;
   void ForgetQueue(MonotonicTime current_time);
+  void EndCongestion();
+  // True if the current drain has not lowered the latency.
+  bool RefutesQueue(const Operation& operation, MonotonicTime current_time) const;
   double GetMinimumFactor(MonotonicTime current_time) const;
   bool WasQueued(const Operation& operation, MonotonicTime current_time) const;
   void UpdateCongestion(const Operation& operation, bool was_queued, MonotonicTime current_time);
@@ -111,7 +125,8 @@ class DeviceWindow {
   std::array<Queue, 3> queues_;  // By OperationKind.
   uint64_t batch_byte_count_ = 0;
   MonotonicTime batch_time_;
-  uint64_t outstanding_count_ = 0;                 // Overtaken operations included.
+  uint64_t outstanding_count_ = 0;  // Overtaken operations included.
+  uint64_t outstanding_byte_count_ = 0;
   MonotonicTime busy_start_time_;                  // The last completion, or when the idle device got work.
   std::array<MonotonicTime, 2> completion_times_;  // The last two that differ, newest first.
   // Of the last two times without a completion that raised the latency, newest first. A step in latency holds
@@ -123,11 +138,16 @@ class DeviceWindow {
   MonotonicTime saturation_time_;
   MonotonicTime resume_time_;  // The end of the last long silence of a congested device.
   MonotonicTime delay_time_;   // Of the last completion that took clearly longer than the base latency.
-  // A standing queue hides the base latency, so it is drained periodically.
+  // A standing queue hides the base latency, so it is drained periodically, and when a smaller window has no
+  // effect.
+  MonotonicTime on_target_time_;  // Of the last completion near the target latency.
+  MonotonicTime drain_start_time_;
   MonotonicTime drain_end_time_;
   MonotonicTime drain_sample_time_;  // Other disks that share the queue have drained by then.
   OperationKind drained_kind_{};
-  Duration drained_latency_{};  // When the drain began.
+  // Of the operation whose completion began the drain.
+  Duration drained_latency_{};
+  Amount drained_outstanding_;
 };
 
 }  // namespace sidewinder

@@ -6,7 +6,7 @@
 #include <atomic>
 #include <thread>
 
-#include "tests/simulation/overload/overload_case.h"
+#include "tests/simulation/overload/burst_case.h"
 #include "tests/simulation/world/trace.h"
 
 namespace sidewinder {
@@ -49,7 +49,8 @@ std::vector<OverloadCase> ListCases(const Matrix& matrix) {
   return cases;
 }
 
-int RunCases(const std::vector<OverloadCase>& cases, int thread_count) {
+template <typename Case>
+int RunCases(const std::vector<Case>& cases, OverloadResult (*run_case)(const Case&), int thread_count) {
   ConfigureTrace(spdlog::level::off);
   std::vector<OverloadResult> results(cases.size());
   std::atomic<size_t> next_index = 0;
@@ -57,7 +58,7 @@ int RunCases(const std::vector<OverloadCase>& cases, int thread_count) {
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       for (size_t index = next_index++; index < cases.size(); index = next_index++)
-        results[index] = RunOverloadCase(cases[index]);
+        results[index] = run_case(cases[index]);
     });
   }
   threads.clear();
@@ -77,6 +78,7 @@ int RunCases(const std::vector<OverloadCase>& cases, int thread_count) {
 int main(int argc, char** argv) {
   sidewinder::Matrix matrix;
   int thread_count = 1;
+  bool is_burst = false;
   CLI::App app("Checks the overload targets in virtual time.");
   app.option_defaults()->delimiter(',');
   app.add_option("--bottlenecks", matrix.bottlenecks)->check(CLI::IsMember(matrix.bottlenecks));
@@ -94,8 +96,12 @@ int main(int argc, char** argv) {
   app.add_option_function<unsigned>("--burst-allowance-ms", [&](unsigned count) {
     matrix.base.burst_allowance = std::chrono::milliseconds(count);
   });
+  app.add_flag("--burst", is_burst, "Run the grid of slow disks without a throughput limit instead");
   app.add_option("--seed", matrix.base.seed);
   app.add_option("--threads", thread_count)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
-  return sidewinder::RunCases(sidewinder::ListCases(matrix), thread_count);
+  if (is_burst)
+    return sidewinder::RunCases(sidewinder::ListBurstCases(matrix.base.seed), sidewinder::RunBurstCase,
+                                thread_count);
+  return sidewinder::RunCases(sidewinder::ListCases(matrix), sidewinder::RunOverloadCase, thread_count);
 }

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "disk/disk_fault.h"
+#include "tests/simulation/overload/overload_case.h"
+
+namespace sidewinder {
+
+// One disk's share of a burst: 16 volumes in an open loop, on disks that become slow but have no throughput
+// limit.
+struct BurstCase {
+  SlowFault latency;
+  int slow_server_count = 2;
+  double requests_per_second = 5400;
+  Duration pause_period{};  // For this long after the start, both servers pause for 70 ms of every 200.
+  Duration duration = 12s;
+  uint64_t seed = 1;
+  bool follows_saturation = false;  // For 300 ms before the start, the disks serve a tenth of the requests.
+};
+
+// Medians from 5 to 300 ms with four shapes of the tail, at two rates, with and without pauses or an earlier
+// saturation, on one or both servers.
+std::vector<BurstCase> ListBurstCases(uint64_t seed);
+
+// Runs the case in virtual time. The targets are no ejection, and no wait of 2 s.
+OverloadResult RunBurstCase(const BurstCase& burst_case);
+
+}  // namespace sidewinder

@@ -1,0 +1,36 @@
+#include <gmock/gmock.h>
+
+#include "tests/simulation/overload/burst_case.h"
+#include "tests/simulation/world/trace.h"
+
+namespace sidewinder {
+namespace {
+
+// `sidewinder-simulate-overload --burst` runs the whole grid.
+void ExpectBurstIsServed(const BurstCase& burst_case) {
+  ConfigureTrace(spdlog::level::err);
+  const OverloadResult result = RunBurstCase(burst_case);
+  EXPECT_THAT(result.missed_targets, testing::IsEmpty()) << result.description;
+}
+
+TEST(BurstTest, RandomLatencyIsNotTakenForAQueue) {
+  ExpectBurstIsServed({.latency = {130ms, 300ms, 300ms}, .slow_server_count = 1, .duration = 6s});
+}
+
+TEST(BurstTest, RareFastOperationsDoNotSetTheBaseLatency) {
+  ExpectBurstIsServed({.latency = {250ms, 2s, 300ms}, .requests_per_second = 540});
+}
+
+TEST(BurstTest, CongestionEndsIfASmallerWindowDoesNotLowerTheLatency) {
+  ExpectBurstIsServed({.latency = {180ms, 180ms}, .requests_per_second = 540, .follows_saturation = true});
+}
+
+// An open bug. tests/integration/cases/test_slow_disks.py runs it as an expected failure.
+TEST(BurstTest, DISABLED_LongLatencyDirectlyAfterAnOverload) {
+  for (uint64_t seed = 1; seed <= 4; ++seed)
+    ExpectBurstIsServed(
+        {.latency = {250ms, 2s, 300ms}, .duration = 4s, .seed = seed, .follows_saturation = true});
+}
+
+}  // namespace
+}  // namespace sidewinder
