@@ -51,7 +51,8 @@ PLANTED_BUGS = {
     ),
     "lost_replica_opened": Substitution("mirror/replica.cc", "if (!is_lost_) link", "link"),
     "grant_always_clean": Substitution(
-        "policy/grants.cc", "session.set_was_clean(volume.clean());", "session.set_was_clean(true);"
+        "policy/grants.cc", "session.set_was_clean(IsUnwrittenSinceDetach(volume));",
+        "session.set_was_clean(true);"
     ),
     "detach_drops_marks": Substitution(
         "policy/grants.cc",
