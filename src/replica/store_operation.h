@@ -19,7 +19,9 @@ void StartStoreOperation(Store& store, LocalReplica& replica, Frame request, Cal
   const TrafficClass traffic_class = header.IsBackground() ? TrafficClass::kBackground : TrafficClass::kGuest;
   if (header.IncludesFailedWrites())
     return store.ReadWithFailedWrites(replica.id(), header.range(), std::move(finish));
-  if (!header.IsWrite() && !header.IsProtection())
+  if (header.type == FrameType::kHash && !header.IsProtection())
+    return store.ReadAndScrub(replica.id(), header.range(), traffic_class, std::move(finish));
+  if (header.type == FrameType::kRead)
     return store.Read(replica.id(), header.range(), traffic_class, std::move(finish));
 
   StatusCallback finish_write = [finish = std::move(finish)](const absl::Status& status) {

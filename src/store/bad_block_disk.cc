@@ -166,7 +166,7 @@ void BadBlockDisk::DiagnoseFailure(const TransferPointer& transfer) {
 void BadBlockDisk::PoisonBlocks(Transfer& transfer) {
   CountRareBranch("store.unreadable_block");
   for (const Transfer::Block& block : transfer.blocks) {
-    poison_.FillSectors(transfer.GetData(block).span());
+    poison_.FillUnreadableSectors(transfer.GetData(block).span());
     if (unreadable_offsets_.size() < kMaxUnreadableCount) unreadable_offsets_.insert(block.device_offset);
   }
   transfer.callback(absl::OkStatus());

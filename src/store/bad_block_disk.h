@@ -7,9 +7,9 @@
 namespace sidewinder {
 
 // Hides the bad blocks of a device that otherwise works, so that no retry loop above it meets an error that
-// lasts for ever. An unreadable block reads as poison. An unwritable block moves to a spare block, and so
-// does an unreadable one at its next write. Errors remain when the whole device fails or no spare block is
-// left.
+// lasts for ever. An unreadable block reads as poison; see Poison::IsUnreadable. An unwritable block moves to
+// a spare block, and so does an unreadable one at its next write. Errors remain when the whole device fails
+// or no spare block is left.
 //
 // A block is bad if it keeps failing while probes of the same kind keep succeeding. Ranges are aligned to
 // kBlockSize.

@@ -17,10 +17,20 @@ void ReadBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets, size_t
 void WriteBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets, size_t max_concurrency,
                  absl::AnyInvocable<Buffer(size_t)> get_block, Task on_finished);
 
-// Reads each block, passes it to `update_block`, and writes it, volatile. A block for which `needs_read`
-// returns false may be passed uninitialized, at once.
+// The steps of UpdateBlocks for one block, in order.
+struct BlockUpdater {
+  // If false, `update_block` may get zeroes, at once.
+  absl::AnyInvocable<bool(size_t)> needs_read;
+  // Returns false to leave the stored block unchanged.
+  absl::AnyInvocable<bool(size_t, std::span<uint8_t>)> update_block;
+  // Runs the task after a flush that starts after the call.
+  absl::AnyInvocable<void(Task)> await_flush;
+  // Runs only if the block then reads back as it was written.
+  absl::AnyInvocable<void(size_t)> confirm_block;
+};
+
+// `get_max_concurrency` limits the operations up to the write, and so the rate of the later ones.
 void UpdateBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets,
-                  ConcurrencyLimit get_max_concurrency, absl::AnyInvocable<bool(size_t)> needs_read,
-                  absl::AnyInvocable<void(size_t, std::span<uint8_t>)> update_block, Task on_finished);
+                  ConcurrencyLimit get_max_concurrency, BlockUpdater updater, Task on_finished);
 
 }  // namespace sidewinder

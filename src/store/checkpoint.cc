@@ -12,6 +12,8 @@ constexpr size_t kMaxIntentRangeCount = 32768;
 // Upper bounds of encoded sizes.
 constexpr uint64_t kReplicaSizeWithoutIntent = Store::kMaxMetadataSize + 80;
 constexpr uint64_t kRunSize = 8;
+constexpr uint64_t kRetainedBlockSize = kBlockSize + 160;
+constexpr uint64_t kMaxLogGeneration = uint64_t{1} << 48;  // Block numbers must not overflow.
 // The flushes and commits of a checkpoint, and their share of its progress.
 constexpr int kMaxRoundCount = 5;
 constexpr double kRoundShare = 0.2;
@@ -78,7 +80,8 @@ absl::Status DecodeReservedArea(const pb::Checkpoint& checkpoint, StoreState& st
     for (ExtentIndex extent = run.offset; extent < run.end(); ++extent) extents.push_back(extent);
   });
   if (!fits_on_disk || extents.size() != state.area.GetRequiredExtentCount() ||
-      log_block_count > state.area.log_block_count()) {
+      log_block_count > state.area.log_block_count() ||
+      checkpoint.checksum_log_generation() > kMaxLogGeneration) {
     return absl::DataLossError(
         fmt::format("the checkpoint's reserved area is invalid: extent_count={} log_block_count={}",
                     extents.size(), log_block_count));
@@ -86,6 +89,25 @@ absl::Status DecodeReservedArea(const pb::Checkpoint& checkpoint, StoreState& st
   state.area.SetExtents(std::move(extents));
   state.device.remap_table().AddSpareBlocks(state.area);
   return absl::OkStatus();
+}
+
+void EncodeLogPosition(const StoreState& state, pb::Checkpoint& checkpoint) {
+  const auto [first_block, end_block] = state.checksums.GetLogPosition();
+  const uint64_t capacity = std::max<uint64_t>(state.area.log_block_count(), 1);
+  checkpoint.set_checksum_log_generation(first_block / capacity);
+  checkpoint.set_checksum_log_first_index(first_block % capacity);
+  checkpoint.set_checksum_log_block_count(end_block - first_block);
+}
+
+// They may be newer than the checkpoint. Those writes are in the journal, so replay repeats them.
+void EncodeRetainedSectors(const WriteBackCache& cache, pb::Checkpoint& checkpoint) {
+  for (const uint64_t offset : cache.retained_offsets()) {
+    cache.ForEachCachedRange({offset, kBlockSize}, [&](ByteRange range, const uint8_t* data) {
+      pb::Checkpoint::Sectors& sectors = *checkpoint.add_retained_sectors();
+      sectors.set_offset(range.offset);
+      sectors.set_data(data, range.length);
+    });
+  }
 }
 
 pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& options) {
@@ -97,11 +119,12 @@ pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& optio
   checkpoint.set_table_page_count(state.extents.table().GetPageCount());
   checkpoint.set_last_replica_number(state.last_replica_number);
   *checkpoint.mutable_reserved_extent_runs() = EncodeReservedArea(state.area);
-  const uint64_t area_size = checkpoint.reserved_extent_runs_size() / 2 * kRunSize;
+  const uint64_t other_size = checkpoint.reserved_extent_runs_size() / 2 * kRunSize +
+                              state.layout.GetMaxRetainedBlockCount() * kRetainedBlockSize;
   for (const auto& [replica_number, replica] : state.replicas) {
     // The replicas share the slot equally. Widening the intent ranges is safe, so a checkpoint always fits.
     const uint64_t size_limit =
-        (kCheckpointBytesPerReplica * state.layout.max_replica_count - area_size) / state.replicas.size();
+        (kCheckpointBytesPerReplica * state.layout.max_replica_count - other_size) / state.replicas.size();
     pb::Checkpoint::Replica& message = *checkpoint.add_replicas();
     message.set_replica_number(replica_number);
     EncodeReplica(replica, (size_limit - kReplicaSizeWithoutIntent) / kRunSize, message);
@@ -116,14 +139,11 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
         checkpoint(BuildCheckpoint(state, options)),
         table_pages(state.extents.table().TakeDirtyPages(state.last_checkpoint.checkpoint_number() + 1)),
         on_durable(std::move(on_durable)) {
-    const ChecksumLogPosition log_position = state.checksums.StartCheckpoint();
-    checkpoint.set_checksum_log_generation(log_position.generation);
-    checkpoint.set_checksum_log_block_count(log_position.block_count);
     checkpoint.set_table_version_sum(state.extents.table().GetVersionSum());
   }
 
   size_t CountUnwrittenBlocks() const {
-    return state.cache.GetUndrainedBlockCount() + 2 * state.checksums.GetUnwrittenPageCount() +
+    return state.cache.GetUndrainedBlockCount() + 2 * state.checksums.GetAwaitedPageCount() +
            2 * table_pages.size() - std::min(table_write_count, 2 * table_pages.size());
   }
 
@@ -133,8 +153,7 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
   }
 
   void WriteChecksums() {
-    state.checksums.WriteChanges([this] { return state.cache.GetMaxConcurrency(); },
-                                 [self = shared_from_this()] { self->FlushData(); });
+    state.checksums.WriteLog([self = shared_from_this()] { self->FlushData(); });
   }
 
   void FlushData() {
@@ -147,12 +166,12 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
   // refer to them before the table changes.
   void CommitChecksums() {
     finished_round_count = 1;
-    state.checksums.FinishCheckpoint();
+    EncodeLogPosition(state, checkpoint);
+    EncodeRetainedSectors(state.cache, checkpoint);
     if (table_pages.empty()) return CommitBothSlots();
     pb::Checkpoint& previous = state.last_checkpoint;
     *previous.mutable_reserved_extent_runs() = checkpoint.reserved_extent_runs();
-    previous.set_checksum_log_generation(checkpoint.checksum_log_generation());
-    previous.set_checksum_log_block_count(checkpoint.checksum_log_block_count());
+    EncodeLogPosition(state, previous);
     CommitCheckpoint(state, [self = shared_from_this()] { self->WriteTablePages(); });
   }
 
@@ -199,9 +218,9 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
 CheckpointProgress WriteCheckpoint(StoreState& state, CheckpointOptions options, Task on_durable) {
   const auto writer = std::make_shared<CheckpointWriter>(state, options, std::move(on_durable));
   state.cache.StartDrain(options.write_back_concurrency);
-  writer->initial_block_count = writer->CountUnwrittenBlocks();
   state.cache.StartWriteBack();
-  writer->WriteChecksums();
+  state.checksums.SealLog([writer] { writer->WriteChecksums(); });
+  writer->initial_block_count = writer->CountUnwrittenBlocks();
   return [writer] { return writer->GetProgress(); };
 }
 
@@ -236,6 +255,30 @@ absl::Status LoadCheckpoint(StoreState& state) {
     }
   }
   return DecodeReservedArea(checkpoint, state);
+}
+
+ChecksumLogPosition DecodeLogPosition(const StoreState& state) {
+  const pb::Checkpoint& checkpoint = state.last_checkpoint;
+  const uint64_t first_block = checkpoint.checksum_log_generation() * state.area.log_block_count() +
+                               checkpoint.checksum_log_first_index();
+  return {first_block, first_block + checkpoint.checksum_log_block_count()};
+}
+
+absl::Status LoadRetainedSectors(StoreState& state) {
+  for (const pb::Checkpoint::Sectors& sectors : state.last_checkpoint.retained_sectors()) {
+    const ByteRange range{sectors.offset(), sectors.data().size()};
+    if (range.length == 0 || !range.IsAligned(kSectorSize) ||
+        !range.FitsIn(state.layout.GetExtentOffset(state.layout.extent_count)) ||
+        range.offset % kBlockSize + range.length > kBlockSize) {
+      return absl::DataLossError(fmt::format(
+          "the checkpoint's retained sectors are invalid: offset={} length={}", range.offset, range.length));
+    }
+    if (state.extents.FindOwner(range.offset) == 0) continue;
+    const Buffer block = Buffer::AllocateZeroed(kBlockSize);
+    std::ranges::copy(sectors.data(), block.data() + range.offset % kBlockSize);
+    state.cache.InsertData(range, block);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace sidewinder

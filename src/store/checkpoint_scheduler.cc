@@ -4,6 +4,7 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kCheckpointDelay = 5s;
+constexpr Duration kUnreadableRetryInterval = 5s;
 constexpr uint64_t kMinEpochSize = 16 * kMiB;
 // Scattered first writes change many table pages. A longer epoch keeps their share of the writes small.
 constexpr uint64_t kJournalBytesPerTableByte = 16;
@@ -18,10 +19,15 @@ CheckpointScheduler::CheckpointScheduler(EventLoop& loop, StoreState& state, Jou
       sequences_(sequences),
       relocations_(relocations),
       on_finished_(std::move(on_finished)),
-      timer_(loop) {}
+      timer_(loop),
+      retry_timer_(loop) {
+  state_.checksums.SetChangeHandler([this] { HandleChange(); });
+  ScheduleRetry();
+}
 
 void CheckpointScheduler::HandleChange() {
   has_changed_ = true;
+  state_.checksums.StartPassIfDue();
   if (phase_ != Phase::kIdle) return WriteIfRecordsCompleted();
   if (IsEpochFull()) return StartCheckpoint();
   if (!timer_.IsPending()) timer_.Start(kCheckpointDelay, [this] { StartCheckpoint(); });
@@ -29,18 +35,17 @@ void CheckpointScheduler::HandleChange() {
 
 bool CheckpointScheduler::HasSpaceForData() const {
   const double progress = get_progress_ ? get_progress_() : 0;
-  return journal_.GetFreeDataSize() > pacer_.GetWithheldSize(progress) && !state_.checksums.IsFull(progress);
+  return journal_.GetFreeDataSize() > pacer_.GetWithheldSize(progress) && !state_.checksums.IsFull();
 }
 
 void CheckpointScheduler::ReclaimSpace() {
   if (phase_ != Phase::kIdle) return;
-  if (journal_.GetEpochSize() > 0 || state_.checksums.NeedsPageWrites() ||
-      state_.extents.allocator().NeedsCheckpoint() || relocations_.GetReplacementCount() > 0)
+  if (journal_.GetEpochSize() > 0 || state_.extents.allocator().NeedsCheckpoint() ||
+      relocations_.GetReplacementCount() > 0)
     StartCheckpoint();
 }
 
 bool CheckpointScheduler::IsEpochFull() const {
-  if (state_.checksums.NeedsPageWrites()) return true;
   const uint64_t size_limit =
       std::max(kMinEpochSize, kJournalBytesPerTableByte * state_.extents.table().GetDirtySize());
   // Replaced extents wait for a checkpoint as segments do, but cost no write-back.
@@ -78,7 +83,17 @@ void CheckpointScheduler::FinishCheckpoint() {
   phase_ = Phase::kIdle;
   has_changed_ |= AllocateReservedArea(state_);
   if (has_changed_) HandleChange();
+  ScheduleRetry();
   on_finished_();
+}
+
+void CheckpointScheduler::ScheduleRetry() {
+  if (retry_timer_.IsPending() || ListSuspectRanges(state_).empty()) return;
+  retry_timer_.Start(kUnreadableRetryInterval, [this] {
+    state_.cache.RetryUnreadableBlocks();
+    state_.checksums.RetryRetainedPages();
+    ScheduleRetry();
+  });
 }
 
 }  // namespace sidewinder

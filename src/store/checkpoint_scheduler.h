@@ -28,6 +28,8 @@ class CheckpointScheduler {
   void StartCheckpoint();
   void WriteIfRecordsCompleted();
   void FinishCheckpoint();
+  // Repeats the write-back of retained blocks and checksum pages for as long as there are any.
+  void ScheduleRetry();
 
   StoreState& state_;
   Journal& journal_;
@@ -35,6 +37,7 @@ class CheckpointScheduler {
   RelocationPlanner& relocations_;
   Task on_finished_;
   Timer timer_;
+  Timer retry_timer_;
   Phase phase_ = Phase::kIdle;
   CheckpointOptions options_;
   CheckpointProgress get_progress_;  // Null unless the phase is kWriting.

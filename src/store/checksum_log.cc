@@ -29,28 +29,27 @@ std::vector<uint64_t> ListBlockOffsets(const ReservedArea& area, uint64_t first_
   std::vector<uint64_t> offsets;
   for (const uint64_t copy : {0, 1}) {
     for (uint64_t block = first_block; block < end_block; ++block)
-      offsets.push_back(area.GetLogBlockOffset(copy, block));
+      offsets.push_back(area.GetLogBlockOffset(copy, block % area.log_block_count()));
   }
   return offsets;
 }
 
 }  // namespace
 
-uint64_t ChecksumLog::GetSeed(uint64_t block) const {
-  return ~checksum_seed_ + position_.generation * area_.log_block_count() + block;
-}
+uint64_t ChecksumLog::GetSeed(uint64_t block) const { return ~checksum_seed_ + block; }
 
 void ChecksumLog::LoadRuns(ChecksumLogPosition position, RunConsumer consume_run,
                            absl::AnyInvocable<void(bool)> callback) {
   position_ = position;
-  sealed_blocks_.resize(position.block_count);
+  first_needed_block_ = truncation_block_ = position.first_block;
+  sealed_blocks_.resize(position.end_block - position.first_block);
   auto keep_valid_copy = [this](size_t index, const Buffer& bytes) {
     const uint64_t block = index % sealed_blocks_.size();
-    if (HasValidChecksum(bytes.span(), GetSeed(block))) {
+    if (HasValidChecksum(bytes.span(), GetSeed(position_.first_block + block))) {
       sealed_blocks_[block] = bytes;
     } else {
       CountRareBranch("store.checksum_log_copy_damaged");
-      needs_reset_ = true;
+      is_damaged_ = true;
     }
   };
   auto decode_blocks = [this, consume_run = std::move(consume_run),
@@ -59,16 +58,15 @@ void ChecksumLog::LoadRuns(ChecksumLogPosition position, RunConsumer consume_run
     for (const Buffer& block : std::exchange(sealed_blocks_, {})) DecodeRuns(block, consume_run);
     callback(is_complete);
   };
-  ReadBlocks(disk_, ListBlockOffsets(area_, 0, position.block_count), kLogReadConcurrency, keep_valid_copy,
-             std::move(decode_blocks));
+  ReadBlocks(disk_, ListBlockOffsets(area_, position.first_block, position.end_block), kLogReadConcurrency,
+             keep_valid_copy, std::move(decode_blocks));
 }
 
 void ChecksumLog::AppendRun(uint64_t first_sector, std::span<const SectorChecksum> checksums) {
-  while (!checksums.empty() && !needs_reset_) {
+  while (!checksums.empty()) {
     if (free_size_ <= sizeof(RunHeader)) {
       open_blocks_.push_back(Buffer::AllocateZeroed(kBlockSize));
       free_size_ = kBlockSize - kChecksumSize;
-      needs_reset_ = position_.block_count + open_blocks_.size() > area_.log_block_count();
     }
     const auto run = checksums.first(
         std::min(checksums.size(), (free_size_ - sizeof(RunHeader)) / sizeof(SectorChecksum)));
@@ -81,22 +79,40 @@ void ChecksumLog::AppendRun(uint64_t first_sector, std::span<const SectorChecksu
   }
 }
 
-void ChecksumLog::ResetLog() {
-  position_ = {position_.generation + 1, 0};
-  open_blocks_.clear();
+void ChecksumLog::StartTruncation() {
+  truncation_block_ = GetEndBlock();
   free_size_ = 0;
-  needs_reset_ = false;
+}
+
+void ChecksumLog::FinishTruncation() {
+  first_needed_block_ = std::min(truncation_block_, position_.end_block);
+  open_blocks_.erase(open_blocks_.begin(), open_blocks_.begin() + (truncation_block_ - first_needed_block_));
+  truncation_block_ = first_needed_block_;
+  is_damaged_ = false;
+}
+
+double ChecksumLog::GetRecentFillRatio() const {
+  return static_cast<double>(GetEndBlock() - truncation_block_) /
+         std::max<uint64_t>(area_.log_block_count(), 1);
+}
+
+// A quarter stays free for the runs that are appended again after the next truncation.
+bool ChecksumLog::CanSeal() const {
+  const uint64_t capacity = area_.log_block_count();
+  return !is_damaged_ && GetEndBlock() - position_.first_block <= capacity &&
+         GetEndBlock() - first_needed_block_ <= capacity * 3 / 4;
 }
 
 void ChecksumLog::SealBlocks() {
-  SW_CHECK(!needs_reset_);
+  SW_CHECK(CanSeal());
+  position_.first_block = first_needed_block_;
   sealed_blocks_ = std::exchange(open_blocks_, {});
   free_size_ = 0;
-  for (const Buffer& block : sealed_blocks_) StoreChecksum(block.span(), GetSeed(position_.block_count++));
+  for (const Buffer& block : sealed_blocks_) StoreChecksum(block.span(), GetSeed(position_.end_block++));
 }
 
 void ChecksumLog::WriteSealedBlocks(size_t max_concurrency, Task on_written) {
-  const uint64_t end_block = position_.block_count;
+  const uint64_t end_block = position_.end_block;
   auto get_block = [this](size_t index) { return sealed_blocks_[index % sealed_blocks_.size()]; };
   WriteBlocks(disk_, ListBlockOffsets(area_, end_block - sealed_blocks_.size(), end_block), max_concurrency,
               get_block, std::move(on_written));

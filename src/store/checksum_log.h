@@ -6,13 +6,14 @@
 
 namespace sidewinder {
 
+// Block numbers never wrap. A block is stored at its number modulo the log's capacity.
 struct ChecksumLogPosition {
-  uint64_t generation = 0;  // Increases whenever the log is emptied.
-  uint64_t block_count = 0;
+  uint64_t first_block = 0;
+  uint64_t end_block = 0;
 };
 
-// The changes of the checksum table that its stored pages lack. Each checkpoint appends to it, which spares a
-// page write per guest write. It is stored twice.
+// The changes of the checksum table that its stored pages may lack. Each checkpoint appends to it, which
+// spares a page write per guest write. It is a ring, and is stored twice.
 class ChecksumLog {
  public:
   // Takes the index of a sector, and the checksums from there on.
@@ -26,11 +27,17 @@ class ChecksumLog {
                 absl::AnyInvocable<void(bool)> callback);
 
   void AppendRun(uint64_t first_sector, std::span<const SectorChecksum> checksums);
-  // True if the log is full or damaged. It then ignores new runs, so the pages must be written.
-  bool NeedsReset() const { return needs_reset_; }
-  void ResetLog();
 
-  // Adds the runs appended so far to position(). Requires !NeedsReset().
+  // FinishTruncation drops the runs that were appended before StartTruncation.
+  void StartTruncation();
+  void FinishTruncation();
+  // The blocks since the last StartTruncation, as a fraction of the capacity.
+  double GetRecentFillRatio() const;
+
+  // False until a truncation if the log is damaged, or if the new runs do not fit.
+  bool CanSeal() const;
+  // Makes position() cover the runs. Requires CanSeal(), and that no checkpoint slot has a position before
+  // the present one.
   void SealBlocks();
   // Volatile writes of the blocks of the last SealBlocks. May be repeated.
   void WriteSealedBlocks(size_t max_concurrency, Task on_written);
@@ -38,15 +45,18 @@ class ChecksumLog {
 
  private:
   uint64_t GetSeed(uint64_t block) const;
+  uint64_t GetEndBlock() const { return position_.end_block + open_blocks_.size(); }
 
   RetryingDisk& disk_;
   const ReservedArea& area_;
   const uint64_t checksum_seed_;
   ChecksumLogPosition position_;
   std::vector<Buffer> sealed_blocks_;  // They end at `position_`.
-  std::vector<Buffer> open_blocks_;
-  size_t free_size_ = 0;  // In the last open block.
-  bool needs_reset_ = false;
+  std::vector<Buffer> open_blocks_;    // They follow `position_`.
+  size_t free_size_ = 0;               // In the last open block.
+  uint64_t first_needed_block_ = 0;
+  uint64_t truncation_block_ = 0;  // Becomes `first_needed_block_`.
+  bool is_damaged_ = false;
 };
 
 }  // namespace sidewinder

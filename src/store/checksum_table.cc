@@ -1,6 +1,7 @@
 #include "store/checksum_table.h"
 
 #include "base/coverage.h"
+#include "fmt/core.h"
 #include "store/ranges.h"
 
 namespace sidewinder {
@@ -8,8 +9,11 @@ namespace {
 
 constexpr uint64_t kCacheSizePerTebibyte = 24 * kMiB;  // Of allocated extents.
 constexpr uint64_t kMinCacheSize = 32 * kMiB;          // Less on a disk under 4 GiB.
-// Bounds the duration of the checkpoint that writes them.
+// Each of these starts a pass.
 constexpr size_t kMaxChangedPageCount = 32768;
+constexpr double kMaxLogFillRatio = 0.25;
+// A checkpoint can wait for a pass of this size. A larger pass keeps the log from overflowing.
+constexpr size_t kMaxAwaitedPageCount = 2048;
 
 bool HasUnknownChecksum(std::span<const SectorChecksum> checksums) {
   return std::ranges::find(checksums, kUnknownChecksum) != checksums.end();
@@ -18,7 +22,7 @@ bool HasUnknownChecksum(std::span<const SectorChecksum> checksums) {
 }  // namespace
 
 uint64_t ChecksumTable::GetCapacity() const {
-  const uint64_t allocated_size = allocator_.GetAllocatedCount() * layout_.extent_size;
+  const uint64_t allocated_size = extents_.allocator().GetAllocatedCount() * layout_.extent_size;
   const uint64_t min_size = std::min(kMinCacheSize, layout_.GetJournalSize() / 16);
   return std::max(min_size, allocated_size / (kTiB / kCacheSizePerTebibyte));
 }
@@ -88,18 +92,21 @@ void ChecksumTable::UpdatePages(uint64_t offset, std::span<const SectorChecksum>
   EvictPages();
 }
 
-void ChecksumTable::PinRange(ByteRange range, absl::FunctionRef<void(uint64_t)> load_page) {
+void ChecksumTable::PinRange(ByteRange range, bool reloads_pages,
+                             absl::FunctionRef<void(uint64_t)> load_page) {
   ForEachPagePart(range, [&](uint64_t page_index, size_t first, size_t count) {
     const Page& page = *PinPage(page_index);
-    if (!page.is_merged &&
-        (page.bytes.empty() || HasUnknownChecksum(std::span(page.GetChecksums()).subspan(first, count))))
+    if (reloads_pages ||
+        (!page.is_merged &&
+         (page.bytes.empty() || HasUnknownChecksum(std::span(page.GetChecksums()).subspan(first, count)))))
       load_page(page_index);
   });
 }
 
 void ChecksumTable::MergeStoredPage(uint64_t page_index, const Buffer& bytes) {
   Page& page = *pages_.at(page_index);
-  if (page.is_merged) return;
+  if (page.is_merged) return RepairStoredPage(page, bytes);
+  if (poison_.IsUnreadable(bytes.span())) return;
   page.is_merged = true;
   if (page.bytes.empty()) {
     page.bytes = bytes;
@@ -109,6 +116,18 @@ void ChecksumTable::MergeStoredPage(uint64_t page_index, const Buffer& bytes) {
   PageChecksums& checksums = page.GetChecksums();
   for (size_t index = 0; index < stored.size(); ++index)
     checksums[index] = checksums[index] == kUnknownChecksum ? stored[index] : checksums[index];
+}
+
+// `bytes` may predate a pass, which only logs some checksums again.
+void ChecksumTable::RepairStoredPage(const Page& page, const Buffer& bytes) {
+  auto checksums = LoadValue<PageChecksums>(bytes.span(), 0);
+  ApplyAllChanges(page.index, checksums);
+  const PageChecksums& cached = page.GetChecksums();
+  for (size_t index = 0; index < cached.size(); ++index)
+    checksums[index] = checksums[index] == cached[index] ? kUnknownChecksum : cached[index];
+  if (checksums == PageChecksums{}) return;
+  SetKnownChecksums(page.index, checksums);
+  on_changed_();
 }
 
 void ChecksumTable::ForEachMismatch(ByteRange range, std::span<uint8_t> data,
@@ -124,57 +143,135 @@ void ChecksumTable::UnpinRange(ByteRange range) {
   ForEachPagePart(range, [&](uint64_t page_index, size_t, size_t) { UnpinPage(pages_.at(page_index)); });
 }
 
-bool ChecksumTable::NeedsPageWrites() const {
-  return log_.NeedsReset() || changes_.GetPageCount() >= kMaxChangedPageCount ||
-         changes_.GetMemorySize() >= GetCapacity() / 4;
+uint64_t ChecksumTable::GetSectorOffset(uint64_t page_index, size_t index) const {
+  return layout_.GetExtentOffset(0) + page_index * kDataSizePerChecksumPage + index * kSectorSize;
 }
 
-bool ChecksumTable::IsFull(double checkpoint_progress) const {
-  return changes_.GetMemorySize() >= GetCapacity() * (3 + checkpoint_progress) / 8;
-}
-
-ChecksumLogPosition ChecksumTable::StartCheckpoint() {
-  SW_CHECK(writing_changes_.GetPageCount() == 0);
-  if (NeedsPageWrites()) {
-    CountRareBranch("store.checksum_pages_written");
-    std::swap(writing_changes_, changes_);
-    unwritten_page_count_ = writing_changes_.GetPageCount();
-    log_.ResetLog();
-  }
-  log_.SealBlocks();
-  return log_.position();
-}
-
-// A page may include changes made after StartCheckpoint. Those are in the journal, so replay repeats them.
-void ChecksumTable::WriteChanges(ConcurrencyLimit get_max_concurrency, Task on_written) {
-  if (writing_changes_.GetPageCount() == 0)
-    return log_.WriteSealedBlocks(get_max_concurrency(), std::move(on_written));
-  const auto page_indexes = std::make_shared<std::vector<uint64_t>>(writing_changes_.ListPageIndexes());
-  unwritten_page_count_ = page_indexes->size();
-  std::vector<uint64_t> offsets;
-  for (const uint64_t page_index : *page_indexes) offsets.push_back(area_.GetChecksumPageOffset(page_index));
-  auto needs_read = [this, page_indexes](size_t index) {
-    PageChecksums checksums{};
-    CopyKnownChecksums((*page_indexes)[index], checksums);
-    return HasUnknownChecksum(checksums);
-  };
-  auto update_page = [this, page_indexes](size_t index, std::span<uint8_t> bytes) {
-    CopyKnownChecksums((*page_indexes)[index], *reinterpret_cast<PageChecksums*>(bytes.data()));
-    --unwritten_page_count_;
-  };
-  UpdateBlocks(disk_, offsets, std::move(get_max_concurrency), needs_read, update_page,
-               std::move(on_written));
-}
-
-void ChecksumTable::CopyKnownChecksums(uint64_t page_index, PageChecksums& checksums) const {
-  if (const auto page = pages_.find(page_index); page != pages_.end() && page->second->is_merged) {
-    checksums = page->second->GetChecksums();
-    return;
-  }
+void ChecksumTable::ApplyAllChanges(uint64_t page_index, PageChecksums& checksums) const {
   writing_changes_.ApplyChanges(page_index, checksums);
   changes_.ApplyChanges(page_index, checksums);
 }
 
-void ChecksumTable::FinishCheckpoint() { writing_changes_ = {}; }
+void ChecksumTable::CopyKnownChecksums(uint64_t page_index, PageChecksums& checksums) const {
+  const auto page = pages_.find(page_index);
+  if (page == pages_.end() || !page->second->is_merged) return ApplyAllChanges(page_index, checksums);
+  checksums = page->second->GetChecksums();
+}
+
+void ChecksumTable::SetKnownChecksums(uint64_t page_index, const PageChecksums& checksums) {
+  for (size_t first = 0; first < checksums.size();) {
+    const std::span<const SectorChecksum> rest = std::span(checksums).subspan(first);
+    const size_t count = std::ranges::find(rest, kUnknownChecksum) - rest.begin();
+    if (count > 0) SetChecksums(GetSectorOffset(page_index, first), rest.first(count));
+    first += count + 1;
+  }
+}
+
+bool ChecksumTable::IsFull() const {
+  const size_t page_count = writing_changes_.GetPageCount();
+  const double progress =
+      page_count == 0 ? 1 : 1 - (unwritten_page_count_ + unconfirmed_pages_.size()) / (2.0 * page_count);
+  return changes_.GetMemorySize() >= GetCapacity() * (3 + progress) / 8 ||
+         (page_count > kMaxAwaitedPageCount &&
+          log_.GetRecentFillRatio() >= kMaxLogFillRatio * (1 + progress / 3));
+}
+
+void ChecksumTable::StartPassIfDue() {
+  if (log_.GetRecentFillRatio() >= kMaxLogFillRatio || changes_.GetPageCount() >= kMaxChangedPageCount ||
+      changes_.GetMemorySize() >= GetCapacity() / 4)
+    StartPass();
+}
+
+std::vector<ByteRange> ChecksumTable::ListRetainedRanges() const {
+  std::vector<ByteRange> ranges;
+  for (const uint64_t page_index : retained_pages_)
+    AppendRange(ranges, {GetSectorOffset(page_index, 0), kDataSizePerChecksumPage});
+  return ranges;
+}
+
+void ChecksumTable::RetryRetainedPages() {
+  if (!retained_pages_.empty()) StartPass();
+}
+
+// A page may include changes that no checkpoint has logged. Those are in the journal, so replay repeats them.
+void ChecksumTable::StartPass() {
+  if (IsPassRunning()) return;
+  CountRareBranch("store.checksum_pages_written");
+  std::swap(writing_changes_, changes_);
+  log_.StartTruncation();
+  const auto page_indexes = std::make_shared<std::vector<uint64_t>>(writing_changes_.ListPageIndexes());
+  unwritten_page_count_ = page_indexes->size();
+  unconfirmed_pages_.insert(page_indexes->begin(), page_indexes->end());
+  std::vector<uint64_t> offsets;
+  for (const uint64_t page_index : *page_indexes) offsets.push_back(area_.GetChecksumPageOffset(page_index));
+  BlockUpdater updater;
+  updater.needs_read = [this, page_indexes](size_t index) {
+    PageChecksums checksums{};
+    CopyKnownChecksums((*page_indexes)[index], checksums);
+    return HasUnknownChecksum(checksums);
+  };
+  updater.update_block = [this, page_indexes](size_t index, std::span<uint8_t> bytes) {
+    --unwritten_page_count_;
+    return UpdateStoredPage((*page_indexes)[index], bytes);
+  };
+  updater.await_flush = [this](Task task) { cache_.AwaitFlush(std::move(task)); };
+  updater.confirm_block = [this, page_indexes](size_t index) {
+    unconfirmed_pages_.erase((*page_indexes)[index]);
+  };
+  UpdateBlocks(
+      disk_, offsets, [this] { return cache_.GetMaxConcurrency(); }, std::move(updater),
+      [this] { FinishPass(); });
+}
+
+// An unreadable page is overwritten only once no valid data depends on it.
+bool ChecksumTable::UpdateStoredPage(uint64_t page_index, std::span<uint8_t> bytes) const {
+  const bool is_unreadable = poison_.IsUnreadable(bytes);
+  auto& checksums = *reinterpret_cast<PageChecksums*>(bytes.data());
+  if (is_unreadable) checksums = {};
+  CopyKnownChecksums(page_index, checksums);
+  for (size_t index = 0; is_unreadable && index < checksums.size(); ++index) {
+    if (checksums[index] == kUnknownChecksum && extents_.FindOwner(GetSectorOffset(page_index, index)) != 0)
+      return false;
+  }
+  return true;
+}
+
+void ChecksumTable::FinishPass() {
+  log_.FinishTruncation();
+  const double earlier_fill_ratio = log_.GetRecentFillRatio();
+  retained_pages_ = std::exchange(unconfirmed_pages_, {});
+  for (const uint64_t page_index : retained_pages_) {
+    PageChecksums checksums{};
+    ApplyAllChanges(page_index, checksums);
+    SetKnownChecksums(page_index, checksums);
+  }
+  writing_changes_ = {};
+  auto resume = [this] {
+    is_pass_delayed_ = false;
+    SealLogIfAwaited();
+    on_changed_();
+  };
+  // Whether the retained changes alone call for another pass.
+  is_pass_delayed_ = log_.GetRecentFillRatio() - earlier_fill_ratio >= kMaxLogFillRatio ||
+                     retained_pages_.size() >= kMaxChangedPageCount / 2 ||
+                     (earlier_fill_ratio == 0 && !log_.CanSeal());
+  if (!is_pass_delayed_) return resume();
+  disk_.ReportError(
+      absl::InternalError(fmt::format("page_count={} checksum pages are unreadable or lose their writes",
+                                      retained_pages_.size())),
+      resume);
+}
+
+void ChecksumTable::SealLog(Task on_sealed) {
+  on_sealed_ = std::move(on_sealed);
+  SealLogIfAwaited();
+}
+
+void ChecksumTable::SealLogIfAwaited() {
+  if (!on_sealed_) return;
+  if (!log_.CanSeal()) return StartPass();
+  log_.SealBlocks();
+  std::exchange(on_sealed_, nullptr)();
+}
 
 }  // namespace sidewinder

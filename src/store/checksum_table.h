@@ -2,24 +2,37 @@
 
 #include <list>
 
+#include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "store/block_io.h"
 #include "store/checksum_changes.h"
 #include "store/checksum_log.h"
-#include "store/extent_allocator.h"
+#include "store/extent_map.h"
+#include "store/poison.h"
+#include "store/write_back_cache.h"
 
 namespace sidewinder {
 
 // The checksum of each sector of the extents. They are stored apart from the data, so a lost or misdirected
 // write of either gives a mismatch, as does damage to either. Only a cache of the table's pages is in memory.
-// A change reads nothing: it stays in memory and in the log until a checkpoint writes all changed pages.
+// A change reads nothing: it stays in memory and in the log until a pass has written its page and read it
+// back. Passes run beside checkpoints. A page that is unreadable or loses its write retains its changes.
 //
 // Ranges are disk ranges in the extents. Passing one requires that `area` is allocated.
 class ChecksumTable {
  public:
-  ChecksumTable(RetryingDisk& disk, const StoreLayout& layout, const ReservedArea& area,
-                const ExtentAllocator& allocator, uint64_t checksum_seed)
-      : disk_(disk), layout_(layout), area_(area), allocator_(allocator), log_(disk, area, checksum_seed) {}
+  ChecksumTable(RetryingDisk& disk, WriteBackCache& cache, const StoreLayout& layout,
+                const ReservedArea& area, const ExtentMap& extents, uint64_t checksum_seed)
+      : disk_(disk),
+        cache_(cache),
+        layout_(layout),
+        area_(area),
+        extents_(extents),
+        poison_(checksum_seed),
+        log_(disk, area, checksum_seed) {}
+
+  // `handler` runs when the table has changed its log by itself, which calls for a checkpoint.
+  void SetChangeHandler(Task handler) { on_changed_ = std::move(handler); }
 
   // For mounting. Reports whether the log is complete.
   void LoadLog(ChecksumLogPosition position, absl::AnyInvocable<void(bool)> callback);
@@ -28,25 +41,30 @@ class ChecksumTable {
   void SetChecksums(uint64_t offset, std::span<const SectorChecksum> checksums);
 
   // Keeps the pages of `range` in memory until UnpinRange. Calls `load_page` with the index of each one whose
-  // stored contents must first be passed to MergeStoredPage.
-  void PinRange(ByteRange range, absl::FunctionRef<void(uint64_t)> load_page);
-  void MergeStoredPage(uint64_t page_index, const Buffer& bytes);  // May keep and change `bytes`.
+  // stored contents must first be passed to MergeStoredPage, or of all if `reloads_pages` is set.
+  void PinRange(ByteRange range, bool reloads_pages, absl::FunctionRef<void(uint64_t)> load_page);
+  // May keep and change `bytes`. If the page is cached already, logs the checksums that `bytes` lacks.
+  void MergeStoredPage(uint64_t page_index, const Buffer& bytes);
   // Calls `visit` with each sector of `data`, the contents of the pinned `range`, that fails its checksum.
   void ForEachMismatch(ByteRange range, std::span<uint8_t> data,
                        absl::FunctionRef<void(std::span<uint8_t>)> visit) const;
   void UnpinRange(ByteRange range);
 
-  // True if the next checkpoint would write the pages, which lets their changes leave memory.
-  bool NeedsPageWrites() const;
-  // True if changes must wait for that. The limit rises with `checkpoint_progress`, from 0 to 1.
-  bool IsFull(double checkpoint_progress) const;
+  void StartPassIfDue();
+  // True if changes must wait for the running pass. The limit rises as it progresses.
+  bool IsFull() const;
+  // The data that the retained pages cover.
+  std::vector<ByteRange> ListRetainedRanges() const;
+  void RetryRetainedPages();
 
-  // The steps of a checkpoint. The returned position is valid once the volatile writes of WriteChanges, which
-  // may be repeated, have been flushed.
-  ChecksumLogPosition StartCheckpoint();
-  void WriteChanges(ConcurrencyLimit get_max_concurrency, Task on_written);
-  size_t GetUnwrittenPageCount() const { return unwritten_page_count_; }
-  void FinishCheckpoint();
+  // The steps of a checkpoint. `on_sealed` runs inside the call, unless the log needs a pass first. The
+  // position is valid once the volatile writes of WriteLog, which may be repeated, have been flushed.
+  void SealLog(Task on_sealed);
+  size_t GetAwaitedPageCount() const { return on_sealed_ ? unwritten_page_count_ : 0; }
+  void WriteLog(Task on_written) {
+    log_.WriteSealedBlocks(cache_.GetMaxConcurrency(), std::move(on_written));
+  }
+  ChecksumLogPosition GetLogPosition() const { return log_.position(); }
 
  private:
   struct Page {
@@ -73,20 +91,39 @@ class ChecksumTable {
   void EvictPages();
   // Overwrites the elements of `checksums` that are known without reading the page.
   void CopyKnownChecksums(uint64_t page_index, PageChecksums& checksums) const;
+  void ApplyAllChanges(uint64_t page_index, PageChecksums& checksums) const;
+  // Passes the elements other than kUnknownChecksum to SetChecksums.
+  void SetKnownChecksums(uint64_t page_index, const PageChecksums& checksums);
+  void RepairStoredPage(const Page& page, const Buffer& bytes);
+  uint64_t GetSectorOffset(uint64_t page_index, size_t index) const;
+
+  // The steps of a pass.
+  bool IsPassRunning() const { return writing_changes_.GetPageCount() > 0 || is_pass_delayed_; }
+  void StartPass();
+  bool UpdateStoredPage(uint64_t page_index, std::span<uint8_t> bytes) const;
+  void FinishPass();
+  void SealLogIfAwaited();
 
   RetryingDisk& disk_;
+  WriteBackCache& cache_;
   const StoreLayout layout_;
   const ReservedArea& area_;
-  const ExtentAllocator& allocator_;
+  const ExtentMap& extents_;
+  const Poison poison_;
   ChecksumLog log_;
+  Task on_changed_ = [] {};
+  Task on_sealed_;
 
   absl::flat_hash_map<uint64_t, PageIterator> pages_;
   std::list<Page> pinned_pages_;
   std::list<Page> unpinned_pages_;  // The least recently used is first.
   // Cached pages include both.
   ChecksumChanges changes_;
-  ChecksumChanges writing_changes_;  // The older ones, which a checkpoint is writing to their pages.
+  ChecksumChanges writing_changes_;  // The older ones, which a pass is writing to their pages.
   size_t unwritten_page_count_ = 0;
+  absl::btree_set<uint64_t> unconfirmed_pages_;  // Of the running pass.
+  absl::btree_set<uint64_t> retained_pages_;     // Those that the last pass left unconfirmed.
+  bool is_pass_delayed_ = false;
 };
 
 }  // namespace sidewinder

@@ -127,6 +127,15 @@ std::vector<ByteRange> ExtentMap::GetValidRanges(ReplicaNumber replica_number, B
   return ranges;
 }
 
+ReplicaNumber ExtentMap::FindOwner(uint64_t disk_offset) const {
+  const uint64_t offset = disk_offset - layout_.GetExtentOffset(0);
+  const uint64_t extent = offset / layout_.extent_size;
+  if (extent / kTableEntriesPerPage >= table_.GetPageCount()) return 0;
+  const ExtentEntry& entry = table_.GetEntry(extent);
+  return (entry.valid_units & GetRangeMask({offset, 1}, layout_.GetUnitSize())) != 0 ? entry.replica_number
+                                                                                     : 0;
+}
+
 void ExtentMap::SetValidUnits(ExtentIndex extent, uint64_t valid_units) {
   ExtentEntry entry = table_.GetEntry(extent);
   if (std::exchange(entry.valid_units, valid_units) == valid_units) return;

@@ -47,6 +47,8 @@ class ExtentMap {
   std::vector<ByteRange> GetValidRanges(ReplicaNumber replica_number, ByteRange range,
                                         bool skips_protected = false) const;
   uint64_t GetValidUnits(ExtentIndex extent) const { return table_.GetEntry(extent).valid_units; }
+  // Returns the replica that has valid data at `disk_offset`, or 0.
+  ReplicaNumber FindOwner(uint64_t disk_offset) const;
   void SetValidUnits(ExtentIndex extent, uint64_t valid_units);
 
   bool IsProtected(ExtentIndex extent) const { return table_.GetEntry(extent).is_protected; }

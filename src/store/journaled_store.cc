@@ -12,6 +12,7 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kReleaseInterval = 2ms;
+constexpr Duration kWaitingPeakLifetime = 1s;
 // Metadata is ordered as one byte after the data.
 constexpr ByteRange kMetadataRange{kMaxVolumeSize, 1};
 constexpr ByteRange kWholeReplicaRange{0, kMetadataRange.end()};
@@ -67,8 +68,8 @@ JournaledStore::JournaledStore(EventLoop& loop, std::unique_ptr<StoreState> stat
   }
   state_->disk.RetryOnError(
       [this](const absl::Status& status) { status.ok() ? AdmitWaitingRequests() : HandleDiskError(status); });
-  state_->cache.SetClient({[this] { return pipeline_.mutations().size() + waiting_data_.size(); },
-                           [this] { return journal_.GetFillRatio(); }});
+  state_->cache.SetClient(
+      {[this] { return CountOutstandingWrites(); }, [this] { return journal_.GetFillRatio(); }});
   trimmer_.StartTrimming();
   ScheduleExtentRelease();
 }
@@ -141,6 +142,17 @@ bool JournaledStore::HasLostWrites(ReplicaId replica_id) const {
   return GetHandle(replica_id).replica->has_lost_writes;
 }
 
+std::vector<ReplicaId> JournaledStore::ListDamagedReplicas() const {
+  absl::btree_set<ReplicaId> replica_ids;
+  for (const ByteRange range : ListSuspectRanges(*state_)) {
+    ForEachPart(range, state_->layout.GetUnitSize(), [&](ByteRange unit) {
+      const auto replica = state_->replicas.find(state_->extents.FindOwner(unit.offset));
+      if (replica != state_->replicas.end()) replica_ids.insert(replica->second.replica_id);
+    });
+  }
+  return {replica_ids.begin(), replica_ids.end()};
+}
+
 uint64_t JournaledStore::GetUnprotectedBytes(ReplicaId replica_id) const {
   return state_->extents.GetUnprotectedSize(GetHandle(replica_id).replica_number);
 }
@@ -191,15 +203,25 @@ void JournaledStore::ClearIntent(ReplicaId replica_id, uint64_t sequence, Status
 
 void JournaledStore::Read(ReplicaId replica_id, ByteRange range, TrafficClass traffic_class,
                           ResultCallback<Buffer> callback) {
-  CheckRange(range, kMaxTransferSize);
-  const ReplicaHandle* handle = FindUsableHandle(replica_id);
-  if (handle == nullptr) return PostResult(std::move(callback), MakeNotFoundError(replica_id));
-  if (OverlapsFailedMutation(*handle, range)) {
+  StartRead({replica_id, range, traffic_class, std::move(callback), ReadMode::kNormal});
+}
+
+void JournaledStore::ReadAndScrub(ReplicaId replica_id, ByteRange range, TrafficClass traffic_class,
+                                  ResultCallback<Buffer> callback) {
+  StartRead({replica_id, range, traffic_class, std::move(callback), ReadMode::kReloadChecksums});
+}
+
+void JournaledStore::StartRead(BlockedRead read) {
+  CheckRange(read.range, kMaxTransferSize);
+  const ReplicaHandle* handle = FindUsableHandle(read.replica_id);
+  if (handle == nullptr) return PostResult(std::move(read.callback), MakeNotFoundError(read.replica_id));
+  if (OverlapsFailedMutation(*handle, read.range)) {
     CountRareBranch("store.read_waits_for_retry");
-    return blocked_reads_.push_back(
-        {replica_id, range, traffic_class, std::move(callback), state_->disk.GetAttemptCount()});
+    read.earlier_attempt_count = state_->disk.GetAttemptCount();
+    return blocked_reads_.push_back(std::move(read));
   }
-  reader_.ReadRange(handle->replica_number, range, traffic_class, ReportDamage(range, std::move(callback)));
+  reader_.ReadRange(handle->replica_number, read.range, read.traffic_class,
+                    ReportDamage(read.range, std::move(read.callback)), read.mode);
 }
 
 void JournaledStore::ReadWithFailedWrites(ReplicaId replica_id, ByteRange range,
@@ -208,7 +230,7 @@ void JournaledStore::ReadWithFailedWrites(ReplicaId replica_id, ByteRange range,
   const ReplicaHandle* handle = FindUsableHandle(replica_id);
   if (handle == nullptr) return PostResult(std::move(callback), MakeNotFoundError(replica_id));
   reader_.ReadRange(handle->replica_number, range, TrafficClass::kBackground,
-                    ReportDamage(range, std::move(callback)), /*includes_unapplied_writes=*/true);
+                    ReportDamage(range, std::move(callback)), ReadMode::kIncludeUnappliedWrites);
 }
 
 ResultCallback<Buffer> JournaledStore::ReportDamage(ByteRange range, ResultCallback<Buffer> callback) {
@@ -279,7 +301,19 @@ void JournaledStore::SubmitRequest(Request request) {
   if (queue.empty() && EnsureSpace(request)) return AdmitRequest(request);
   CountRareBranch("store.request_waits_for_space");
   request.earlier_attempt_count = state_->disk.GetAttemptCount();
+  waiting_peak_count_ =
+      std::max(HasWriteWaitedRecently() ? waiting_peak_count_ : 0, pipeline_.mutations().size());
   queue.push_back(std::move(request));
+}
+
+bool JournaledStore::HasWriteWaitedRecently() const {
+  return HasWaitingWrite() || loop_.GetTime() - last_wait_time_ < kWaitingPeakLifetime;
+}
+
+// Once a write waits for space, the caller holds back the others. They still depend on write-back.
+size_t JournaledStore::CountOutstandingWrites() const {
+  return std::max(pipeline_.mutations().size() + waiting_data_.size(),
+                  HasWriteWaitedRecently() ? waiting_peak_count_ : 0);
 }
 
 bool JournaledStore::EnsureSpace(const Request& request) {
@@ -304,7 +338,10 @@ bool JournaledStore::LacksExtents(const Request& request) {
 
 void JournaledStore::AdmitWaitingRequests() {
   for (std::list<Request>* queue : {&waiting_metadata_, &waiting_data_}) {
-    for (; !queue->empty() && EnsureSpace(queue->front()); queue->pop_front()) AdmitRequest(queue->front());
+    for (; !queue->empty() && EnsureSpace(queue->front()); queue->pop_front()) {
+      last_wait_time_ = loop_.GetTime();
+      AdmitRequest(queue->front());
+    }
   }
 }
 
@@ -389,7 +426,7 @@ void JournaledStore::HandleApplied(const Mutation& mutation) {
     if (handle != nullptr && OverlapsFailedMutation(*handle, read.range)) {
       blocked_reads_.push_back(std::move(read));
     } else {
-      Read(read.replica_id, read.range, read.traffic_class, std::move(read.callback));
+      StartRead(std::move(read));
     }
   }
 }

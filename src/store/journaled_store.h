@@ -30,6 +30,7 @@ class JournaledStore final : public Store {
   std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const override;
   std::optional<uint64_t> GetIntactWriteSequence(ReplicaId replica_id) const override;
   bool HasLostWrites(ReplicaId replica_id) const override;
+  std::vector<ReplicaId> ListDamagedReplicas() const override;
   uint64_t GetUnprotectedBytes(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetUnprotectedRanges(ReplicaId replica_id, ByteRange range) const override;
   void ProtectRange(ReplicaId replica_id, ByteRange range, StatusCallback callback) override;
@@ -38,6 +39,8 @@ class JournaledStore final : public Store {
 
   void Read(ReplicaId replica_id, ByteRange range, TrafficClass traffic_class,
             ResultCallback<Buffer> callback) override;
+  void ReadAndScrub(ReplicaId replica_id, ByteRange range, TrafficClass traffic_class,
+                    ResultCallback<Buffer> callback) override;
   void ReadWithFailedWrites(ReplicaId replica_id, ByteRange range, ResultCallback<Buffer> callback) override;
   void Write(ReplicaId replica_id, uint64_t offset, Buffer data, StoreWriteOptions options,
              StatusCallback callback) override;
@@ -69,6 +72,7 @@ class JournaledStore final : public Store {
     ByteRange range;
     TrafficClass traffic_class{};
     ResultCallback<Buffer> callback;
+    ReadMode mode{};
     uint64_t earlier_attempt_count = 0;
   };
 
@@ -78,6 +82,10 @@ class JournaledStore final : public Store {
   template <typename Callback>
   void PostResult(Callback callback, absl::Status status);
 
+  void StartRead(BlockedRead read);
+  // See WriteBackCache::Client.
+  size_t CountOutstandingWrites() const;
+  bool HasWriteWaitedRecently() const;
   ResultCallback<Buffer> ReportDamage(ByteRange range, ResultCallback<Buffer> callback);
   void SubmitMetadata(RecordType type, ReplicaId replica_id, const std::string& metadata,
                       StatusCallback callback);
@@ -112,6 +120,8 @@ class JournaledStore final : public Store {
   std::list<Request> waiting_metadata_;
   std::list<Request> waiting_data_;
   std::list<BlockedRead> blocked_reads_;
+  MonotonicTime last_wait_time_;   // When a request last left one of the queues.
+  size_t waiting_peak_count_ = 0;  // The most mutations in flight while writes have kept waiting.
   CallbackScope scope_;
 };
 

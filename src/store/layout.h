@@ -46,6 +46,8 @@ struct StoreLayout {
   uint64_t GetCheckpointSlotSize() const {
     return 32 * kKiB + kCheckpointBytesPerReplica * max_replica_count;
   }
+  // See WriteBackCache. They take about a quarter of a checkpoint slot.
+  uint64_t GetMaxRetainedBlockCount() const { return max_replica_count / 4; }
   uint64_t GetTablePageCount() const {
     return AlignUp(extent_count, kTableEntriesPerPage) / kTableEntriesPerPage;
   }

@@ -101,7 +101,7 @@ class Mount {
     ReadBlocks(state_->disk, state_->area.ListTablePageOffsets(pages), kBlockReadConcurrency, load_page,
                [this] {
                  const absl::Status status = IndexTable();
-                 status.ok() ? ReadChecksumLog() : callback_(status);
+                 status.ok() ? ReadRetainedBlocks() : callback_(status);
                });
   }
 
@@ -117,16 +117,25 @@ class Mount {
         return absl::DataLossError(fmt::format("the reserved extent={} belongs to a replica", extent));
       extents.allocator().ClaimExtent(extent);
     }
-    return absl::OkStatus();
+    return LoadRetainedSectors(*state_);
+  }
+
+  // Tells the device which of them are still unreadable, so that it verifies a write that replay completes.
+  void ReadRetainedBlocks() {
+    absl::btree_set<uint64_t> offsets;
+    for (const auto& sectors : checkpoint_.retained_sectors())
+      offsets.insert(AlignDown(sectors.offset(), kBlockSize));
+    ReadBlocks(
+        state_->disk, {offsets.begin(), offsets.end()}, kBlockReadConcurrency, [](size_t, const Buffer&) {},
+        [this] { ReadChecksumLog(); });
   }
 
   void ReadChecksumLog() {
     if (state_->mounts.empty()) return UpgradeSuperblock();  // A new store has neither log nor journal.
-    state_->checksums.LoadLog({checkpoint_.checksum_log_generation(), checkpoint_.checksum_log_block_count()},
-                              [this](bool is_complete) {
-                                has_lost_writes_ = !is_complete;
-                                ReadMarkers();
-                              });
+    state_->checksums.LoadLog(DecodeLogPosition(*state_), [this](bool is_complete) {
+      has_lost_writes_ = !is_complete;
+      ReadMarkers();
+    });
   }
 
   // A segment's first batch stands in for a damaged marker.

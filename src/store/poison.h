@@ -17,6 +17,17 @@ class Poison {
   }
   bool IsPoisoned(std::span<const uint8_t> sector) const { return LoadValue<uint64_t>(sector, 0) == word_; }
 
+  // The variant of poison that stands for a read error. The disk may still hold the data, so this variant is
+  // never stored.
+  void FillUnreadableSectors(std::span<uint8_t> sectors) const {
+    FillSectors(sectors);
+    for (size_t offset = 0; offset < sectors.size(); offset += kSectorSize)
+      StoreValue(sectors, offset + sizeof(word_), ~word_);
+  }
+  bool IsUnreadable(std::span<const uint8_t> sector) const {
+    return IsPoisoned(sector) && LoadValue<uint64_t>(sector, sizeof(word_)) == ~word_;
+  }
+
  private:
   uint64_t word_;
 };

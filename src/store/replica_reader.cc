@@ -41,12 +41,12 @@ void ReplicaReader::Read::OverrideSectors(const Mutation& mutation) {
 }
 
 void ReplicaReader::ReadRange(ReplicaNumber replica_number, ByteRange range, TrafficClass traffic_class,
-                              ResultCallback<Buffer> callback, bool includes_unapplied_writes) {
+                              ResultCallback<Buffer> callback, ReadMode mode) {
   const auto position =
       reads_.emplace(std::piecewise_construct, std::tuple(replica_number, range.offset), std::tuple());
   Read& read = position->second;
   read.range = range;
-  read.includes_unapplied_writes = includes_unapplied_writes;
+  read.mode = mode;
   read.callback = std::move(callback);
   state_.extents.ForEachExtent(replica_number, range,
                                [&](ByteRange part, ExtentIndex extent) { PlanPart(read, part, extent); });
@@ -106,7 +106,8 @@ void ReplicaReader::StartPart(ReadMap::iterator position, Part& part, TrafficCla
                        HandleCompletion(position, blocks.status());
                      });
   if (!part.is_protected) return;
-  state_.checksums.PinRange(GetDiskRange(part), [&](uint64_t page_index) {
+  const bool reloads_pages = position->second.mode == ReadMode::kReloadChecksums;
+  state_.checksums.PinRange(GetDiskRange(part), reloads_pages, [&](uint64_t page_index) {
     CountRareBranch("store.checksum_page_loaded");
     ++position->second.pending_count;
     state_.device.Read({state_.area.GetChecksumPageOffset(page_index), kBlockSize},
@@ -123,7 +124,7 @@ void ReplicaReader::HandleCompletion(ReadMap::iterator position, const absl::Sta
   if (--position->second.pending_count > 0) return;
   const auto node = reads_.extract(position);
   Read& read = node.mapped();
-  if (read.includes_unapplied_writes) {
+  if (read.mode == ReadMode::kIncludeUnappliedWrites) {
     for (const Mutation& mutation : mutations_) {
       if (mutation.handle->replica_number == node.key().first) read.OverrideSectors(mutation);
     }

@@ -6,6 +6,8 @@
 
 namespace sidewinder {
 
+enum class ReadMode : uint8_t { kNormal, kIncludeUnappliedWrites, kReloadChecksums };
+
 // Reads a replica in one disk round: the valid units and any missing checksums from the disk, the cached
 // sectors on top of them, and zeroes elsewhere. The result is the replica's contents when the callback runs,
 // with poison in each damaged sector.
@@ -16,7 +18,7 @@ class ReplicaReader {
       : loop_(loop), state_(state), mutations_(mutations) {}
 
   void ReadRange(ReplicaNumber replica_number, ByteRange range, TrafficClass traffic_class,
-                 ResultCallback<Buffer> callback, bool includes_unapplied_writes = false);
+                 ResultCallback<Buffer> callback, ReadMode mode = ReadMode::kNormal);
   // The disk may give a read in flight any version of the mutation's sectors, so the read takes them from
   // here.
   void HandleApplied(const Mutation& mutation);
@@ -47,7 +49,7 @@ class ReplicaReader {
     std::bitset<kMaxTransferSize / kSectorSize> overridden_sectors;
     absl::Status status;
     int pending_count = 0;
-    bool includes_unapplied_writes = false;
+    ReadMode mode{};
   };
   using ReadMap = std::multimap<std::pair<ReplicaNumber, uint64_t>, Read>;  // By replica and offset.
 

@@ -1,6 +1,7 @@
 #include "store/retrying_disk.h"
 
 #include "base/coverage.h"
+#include "store/layout.h"
 
 namespace sidewinder {
 namespace {
@@ -39,6 +40,17 @@ void RetryingDisk::Flush(FlushCallback callback) {
         if (status.ok()) return callback(result);
         result = FlushResult::kCacheLost;
       });
+}
+
+// The read makes the attempt asynchronous, and ties its lifetime to the disk.
+void RetryingDisk::ReportError(absl::Status error, Task retry) {
+  Run(
+      [error = std::move(error)](Disk& disk, StatusCallback done) mutable {
+        disk.Read({kProbeOffset, kBlockSize}, TrafficClass::kMetadata,
+                  [status = std::exchange(error, absl::OkStatus()),
+                   done = std::move(done)](const absl::StatusOr<Buffer>&) mutable { done(status); });
+      },
+      RunOnSuccess(std::move(retry)));
 }
 
 void RetryingDisk::StartAttempt(std::unique_ptr<Request> request) {

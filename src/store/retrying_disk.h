@@ -65,6 +65,8 @@ class RetryingDisk {
     Run(std::move(operation), std::move(callback), /*is_write=*/true);
   }
   void Flush(FlushCallback callback);
+  // Handles `error` as that of an attempt, and runs `retry` in place of the next attempt.
+  void ReportError(absl::Status error, Task retry);
 
  private:
   struct Request {

@@ -90,6 +90,9 @@ class Store {
   // Stays true, across mounts too, until the next SetMetadata. Requires that the replica exists.
   virtual bool HasLostWrites(ReplicaId replica_id) const = 0;
 
+  // The replicas in which the store itself has found damage that has neither ended nor been overwritten.
+  virtual std::vector<ReplicaId> ListDamagedReplicas() const = 0;
+
   // Data from format 1 has no checksums, so reads cannot verify it. Both require that the replica exists.
   virtual uint64_t GetUnprotectedBytes(ReplicaId replica_id) const = 0;
   virtual std::vector<ByteRange> GetUnprotectedRanges(ReplicaId replica_id, ByteRange range) const = 0;
@@ -107,6 +110,9 @@ class Store {
   // Reads and writes are at most 1 MiB; WriteZeroes has no limit and frees whole extents.
   virtual void Read(ReplicaId replica_id, ByteRange range, TrafficClass traffic_class,
                     ResultCallback<Buffer> callback) = 0;
+  // As Read, but also reads the stored copy of cached checksums, and repairs it by the next checkpoint.
+  virtual void ReadAndScrub(ReplicaId replica_id, ByteRange range, TrafficClass traffic_class,
+                            ResultCallback<Buffer> callback) = 0;
   // A background read that does not wait for failed writes, but includes them. A crash may undo them.
   virtual void ReadWithFailedWrites(ReplicaId replica_id, ByteRange range,
                                     ResultCallback<Buffer> callback) = 0;

@@ -75,10 +75,11 @@ StoreState::StoreState(EventLoop& loop, Disk& raw_disk, Superblock decoded_super
     : superblock(std::move(decoded_superblock)),
       device(raw_disk, superblock.checksum_seed),
       disk(loop, device),
-      cache(disk, std::min(kMaxCacheSize, layout.GetJournalSize() / 2)),
+      cache(disk, device.poison(), std::min(kMaxCacheSize, layout.GetJournalSize() / 2),
+            layout.GetMaxRetainedBlockCount()),
       area(layout),
       extents(layout, area, superblock.checksum_seed),
-      checksums(disk, layout, area, extents.allocator(), superblock.checksum_seed) {}
+      checksums(disk, cache, layout, area, extents, superblock.checksum_seed) {}
 
 bool AllocateReservedArea(StoreState& state) {
   ExtentAllocator& allocator = state.extents.allocator();
@@ -92,14 +93,23 @@ bool AllocateReservedArea(StoreState& state) {
   return true;
 }
 
+std::vector<ByteRange> ListSuspectRanges(const StoreState& state) {
+  std::vector<ByteRange> ranges = state.checksums.ListRetainedRanges();
+  std::ranges::copy(state.cache.ListUnreadableBlocks(), std::back_inserter(ranges));
+  return ranges;
+}
+
 void ProtectData(StoreState& state, ReplicaNumber replica_number, ByteRange range, const Buffer& data) {
   const uint64_t unit_size = state.layout.GetUnitSize();
   state.extents.ForEachExtent(
       replica_number, AlignInward(range, unit_size), [&](ByteRange part, ExtentIndex extent) {
         if (state.extents.IsProtected(extent)) return;
-        state.checksums.SetChecksums(
-            state.layout.GetDiskOffset(extent, part.offset),
-            ComputeSectorChecksums(data.span().subspan(part.offset - range.offset, part.length)));
+        const std::span<const uint8_t> bytes = data.span().subspan(part.offset - range.offset, part.length);
+        for (size_t offset = 0; offset < bytes.size(); offset += kSectorSize) {
+          if (state.device.poison().IsUnreadable(bytes.subspan(offset))) return;
+        }
+        state.checksums.SetChecksums(state.layout.GetDiskOffset(extent, part.offset),
+                                     ComputeSectorChecksums(bytes));
         state.extents.AddChecksummedUnits(extent, GetRangeMask(part, unit_size));
       });
 }

@@ -48,7 +48,11 @@ struct StoreState {
 // checkpoint. Requires that no checkpoint is being written.
 bool AllocateReservedArea(StoreState& state);
 
+// The disk ranges in which write-back has found data or checksums to be unreadable, or a write to be lost.
+std::vector<ByteRange> ListSuspectRanges(const StoreState& state);
+
 // Stores the checksums of `data`, the present contents of `range`, in the unprotected extents of `range`.
+// Skips an extent with an unreadable block.
 void ProtectData(StoreState& state, ReplicaNumber replica_number, ByteRange range, const Buffer& data);
 
 // Releases a bounded number of extents of `deleted_replicas`. Releasing a whole replica at once could block

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "fmt/core.h"
 
 namespace sidewinder {
 namespace {
@@ -35,8 +36,12 @@ void EraseBlocks(CachedRuns& runs, uint64_t group_offset, uint64_t mask) {
 
 }  // namespace
 
-WriteBackCache::WriteBackCache(RetryingDisk& disk, uint64_t capacity_bytes)
-    : disk_(disk), capacity_block_count_(capacity_bytes / kBlockSize) {}
+WriteBackCache::WriteBackCache(RetryingDisk& disk, Poison poison, uint64_t capacity_bytes,
+                               size_t max_retained_count)
+    : disk_(disk),
+      poison_(poison),
+      capacity_block_count_(capacity_bytes / kBlockSize),
+      max_retained_count_(max_retained_count) {}
 
 template <typename Update>
 void WriteBackCache::UpdateGroup(uint64_t offset, Update update) {
@@ -44,7 +49,8 @@ void WriteBackCache::UpdateGroup(uint64_t offset, Update update) {
   Group& group = position->second;
   AddToCounts(group, -1);
   update(group);
-  group.undrained_dirty_mask &= group.dirty_mask;
+  group.unreadable_mask &= group.GetIncompleteMask();
+  group.undrained_dirty_mask &= group.dirty_mask & ~group.unreadable_mask;
   group.undrained_busy_mask &= group.busy_mask;
   group.flushing_mask &= group.GetWrittenMask();
   AddToCounts(group, 1);
@@ -84,6 +90,7 @@ void WriteBackCache::InsertZeroes(ByteRange range) {
 }
 
 void WriteBackCache::DiscardRange(ByteRange range) {
+  ForgetRetainedBlocks(range);
   ForEachPart(range, kBlockGroupSize, [&](ByteRange part) {
     if (!groups_.contains(GetGroupOffset(part.offset))) return;
     UpdateGroup(part.offset, [&](Group& group) {
@@ -192,9 +199,10 @@ void WriteBackCache::WriteBlocks(Group& group, ByteRange range) {
 
 void WriteBackCache::ReadMissingSectors(uint64_t offset) {
   disk_.Read({offset, kBlockSize}, [this, offset](const Buffer& disk_block) {
+    if (poison_.IsUnreadable(disk_block.span())) return RetainBlock(offset);
     UpdateGroup(offset, [&](Group& group) {
       // A later write or discard may have covered the whole block.
-      if ((group.dirty_mask & group.runs.partial_mask() & GetBlockMask({offset, kBlockSize})) == 0) return;
+      if ((group.GetIncompleteMask() & GetBlockMask({offset, kBlockSize})) == 0) return;
       const uint8_t sector_mask = group.runs.GetBlock(offset).sector_mask;
       for (size_t index = 0; index < kBlockSize / kSectorSize; ++index)
         group.unverified_sectors[GetSectorIndex(offset) + index] = (sector_mask >> index & 1) == 0;
@@ -202,6 +210,46 @@ void WriteBackCache::ReadMissingSectors(uint64_t offset) {
     });
     FinishOperation({offset, kBlockSize});
   });
+}
+
+void WriteBackCache::RetainBlock(uint64_t offset) {
+  const ByteRange block{offset, kBlockSize};
+  if (retained_offsets_.size() >= max_retained_count_ && !retained_offsets_.contains(offset)) {
+    return disk_.ReportError(
+        absl::InternalError(fmt::format("over max_retained_count={} partly written blocks are unreadable",
+                                        max_retained_count_)),
+        [this, block] { FinishOperation(block); });
+  }
+  UpdateGroup(offset, [&](Group& group) {
+    if ((group.GetIncompleteMask() & GetBlockMask(block)) == 0) return;
+    CountRareBranch("store.block_retained");
+    group.unreadable_mask |= GetBlockMask(block);
+    retained_offsets_.insert(offset);
+  });
+  FinishOperation(block);
+}
+
+void WriteBackCache::ForgetRetainedBlocks(ByteRange range) {
+  retained_offsets_.erase(retained_offsets_.lower_bound(range.offset),
+                          retained_offsets_.lower_bound(range.end()));
+}
+
+std::vector<ByteRange> WriteBackCache::ListUnreadableBlocks() const {
+  std::vector<ByteRange> blocks;
+  for (const uint64_t offset : retained_offsets_) {
+    const ByteRange block{offset, kBlockSize};
+    if ((groups_.at(GetGroupOffset(offset)).GetIncompleteMask() & GetBlockMask(block)) != 0)
+      blocks.push_back(block);
+  }
+  return blocks;
+}
+
+void WriteBackCache::RetryUnreadableBlocks() {
+  if (retained_offsets_.empty()) return;
+  for (const uint64_t offset : retained_offsets_)
+    UpdateGroup(offset, [](Group& group) { group.unreadable_mask = 0; });
+  is_writing_back_ = true;
+  StartWriteBack();
 }
 
 void WriteBackCache::FinishOperation(ByteRange range) {
@@ -217,10 +265,11 @@ void WriteBackCache::FinishOperation(ByteRange range) {
 
 void WriteBackCache::StartDrain(size_t min_concurrency) {
   for (auto& [group_offset, group] : groups_) {
-    group.undrained_dirty_mask = group.dirty_mask;
+    AddToCounts(group, -1);
+    group.undrained_dirty_mask = group.dirty_mask & ~group.unreadable_mask;
     group.undrained_busy_mask = group.busy_mask;
+    AddToCounts(group, 1);
   }
-  undrained_block_count_ = unwritten_block_count_;
   min_concurrency_ = min_concurrency;
 }
 
@@ -230,15 +279,21 @@ void WriteBackCache::FlushDisk(FlushCallback callback) {
   StartWriteBack();
 }
 
+void WriteBackCache::AwaitFlush(Task task) {
+  flush_waiters_.push_back(std::move(task));
+  StartFlushIfDue();
+}
+
 void WriteBackCache::StartFlushIfDue() {
   if (is_flushing_) return;
   FlushCallback callback;
   if (on_flushed_ && undrained_block_count_ == 0) {
     callback = std::exchange(on_flushed_, nullptr);
     min_concurrency_ = 0;
-  } else if (written_block_count_ < capacity_block_count_ / kFlushDivisor ||
-             unreported_result_ ==
-                 FlushResult::kCacheLost) {  // More failures could prolong a drain for ever.
+  } else if (unreported_result_ == FlushResult::kCacheLost) {
+    if (flush_waiters_.empty() || undrained_block_count_ > 0)
+      return;  // More failures could prolong a drain for ever.
+  } else if (flush_waiters_.empty() && written_block_count_ < capacity_block_count_ / kFlushDivisor) {
     return;
   }
   is_flushing_ = true;
@@ -247,9 +302,11 @@ void WriteBackCache::StartFlushIfDue() {
     if (group != groups_.end()) group->second.flushing_mask = group->second.GetWrittenMask();
   }
   disk_.Flush([this, group_offsets = std::exchange(written_group_offsets_, {}),
+               waiters = std::exchange(flush_waiters_, {}),
                callback = std::move(callback)](FlushResult result) mutable {
     is_flushing_ = false;
     result == FlushResult::kDurable ? EraseFlushedBlocks(group_offsets) : RewriteBlocks();
+    for (Task& waiter : waiters) waiter();
     if (callback) callback(std::exchange(unreported_result_, FlushResult::kDurable));
     StartWriteBack();
   });
@@ -257,7 +314,12 @@ void WriteBackCache::StartFlushIfDue() {
 
 void WriteBackCache::EraseFlushedBlocks(const std::vector<uint64_t>& group_offsets) {
   for (const uint64_t offset : group_offsets) {
-    UpdateGroup(offset, [&](Group& group) { EraseBlocks(group.runs, offset, group.flushing_mask); });
+    UpdateGroup(offset, [&](Group& group) {
+      ForEachBitRun(group.flushing_mask, kBlockSize, [&](ByteRange run) {
+        ForgetRetainedBlocks({offset + run.offset, run.length});
+      });
+      EraseBlocks(group.runs, offset, group.flushing_mask);
+    });
   }
 }
 

@@ -4,9 +4,11 @@
 #include <deque>
 #include <vector>
 
+#include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "store/cached_runs.h"
+#include "store/poison.h"
 #include "store/retrying_disk.h"
 
 namespace sidewinder {
@@ -15,6 +17,9 @@ namespace sidewinder {
 // A block has at most one disk operation in flight, so the disk cannot reorder its versions. The capacity
 // bounds the unwritten blocks. The cache flushes the disk by itself to drop the written ones, since a
 // checkpoint takes seconds on a slow disk.
+//
+// A partly written block whose other sectors are unreadable is not written back. It is retained: checkpoints
+// store its sectors instead of waiting for it.
 //
 // Ranges are disk ranges. Write-back concurrency grows with the backlog: it leaves a fast or busy disk to
 // guest requests, and still keeps up with them on a disk with high latency.
@@ -26,7 +31,7 @@ class WriteBackCache {
     absl::AnyInvocable<double() const> get_journal_fill_ratio = [] { return 0.0; };
   };
 
-  WriteBackCache(RetryingDisk& disk, uint64_t capacity_bytes);
+  WriteBackCache(RetryingDisk& disk, Poison poison, uint64_t capacity_bytes, size_t max_retained_count);
 
   void SetClient(Client client) { client_ = std::move(client); }
   bool IsFull() const { return unwritten_block_count_ >= capacity_block_count_; }
@@ -59,18 +64,28 @@ class WriteBackCache {
   // Flushes the disk after the drain. Reports kCacheLost if any flush has failed since the last report. The
   // cache then drains again, and the caller must repeat its own volatile writes and this call. One at a time.
   void FlushDisk(FlushCallback callback);
+  // Runs `task` after a flush that starts after the call, and may have lost the disk's cache. Drains nothing.
+  void AwaitFlush(Task task);
+
+  // A block stays retained until it leaves the cache.
+  const absl::btree_set<uint64_t>& retained_offsets() const { return retained_offsets_; }
+  // The retained blocks that still lack sectors.
+  std::vector<ByteRange> ListUnreadableBlocks() const;
+  void RetryUnreadableBlocks();
 
  private:
   // Each mask has one bit per block.
   struct Group {
     uint64_t GetUnwrittenMask() const { return dirty_mask | busy_mask; }
     uint64_t GetWrittenMask() const { return runs.cached_mask() & ~GetUnwrittenMask(); }
-    uint64_t GetReadyMask() const { return dirty_mask & ~busy_mask & ~locked_mask; }
+    uint64_t GetReadyMask() const { return dirty_mask & ~busy_mask & ~locked_mask & ~unreadable_mask; }
+    uint64_t GetIncompleteMask() const { return dirty_mask & runs.partial_mask(); }
     uint64_t GetUndrainedMask() const { return undrained_dirty_mask | undrained_busy_mask; }
 
     uint64_t dirty_mask = 0;  // The data is newer than what was last sent to the disk.
     uint64_t busy_mask = 0;   // A disk operation is in flight.
     uint64_t locked_mask = 0;
+    uint64_t unreadable_mask = 0;  // Retained, and waiting for RetryUnreadableBlocks.
     // The parts of `dirty_mask` and `busy_mask` that the drain waits for.
     uint64_t undrained_dirty_mask = 0;
     uint64_t undrained_busy_mask = 0;
@@ -99,20 +114,25 @@ class WriteBackCache {
   void StartNextOperation();
   void WriteBlocks(Group& group, ByteRange range);
   void ReadMissingSectors(uint64_t offset);
+  void RetainBlock(uint64_t offset);
   void FinishOperation(ByteRange range);
+  void ForgetRetainedBlocks(ByteRange range);
 
   void StartFlushIfDue();
   void EraseFlushedBlocks(const std::vector<uint64_t>& group_offsets);
   void RewriteBlocks();
 
   RetryingDisk& disk_;
+  const Poison poison_;
   const size_t capacity_block_count_;
+  const size_t max_retained_count_;
   Client client_;
 
   absl::flat_hash_map<uint64_t, Group> groups_;  // By offset.
   size_t unwritten_block_count_ = 0;
   size_t written_block_count_ = 0;
   size_t undrained_block_count_ = 0;
+  absl::btree_set<uint64_t> retained_offsets_;
 
   std::deque<QueueEntry> queue_;  // Has an entry for each group with a ready block.
   size_t in_flight_count_ = 0;
@@ -122,6 +142,7 @@ class WriteBackCache {
   std::vector<uint64_t> written_group_offsets_;  // Of the blocks written since the last flush started.
   bool is_flushing_ = false;  // Flushes never overlap, since a success must not precede news of a failure.
   FlushCallback on_flushed_;  // Of a FlushDisk whose flush has not started.
+  std::vector<Task> flush_waiters_;  // Likewise of AwaitFlush.
   FlushResult unreported_result_ = FlushResult::kDurable;
 };
 

@@ -48,6 +48,12 @@ class DamageTest : public testing::Test, public StoreHarness {
       medium.WriteBytes(offsets[index], blocks[index].span());
   }
 
+  // Makes the store move all logged checksums to their pages.
+  void WriteChecksumPages() {
+    FillRange({0, 64 * kMiB}, 9, kSecondReplica);
+    scheduler.RunFor(20s);
+  }
+
   const StoreLayout layout_ = ChooseLayout(disk->GetSize());
   const ReservedArea area_ = GetReservedArea();
   const uint64_t data_offset_ = layout_.GetExtentOffset(0);
@@ -298,6 +304,84 @@ TEST_F(DamageTest, UnreadableBlockKeepsSectorWritesAndHealsWhenOverwritten) {
   for (const uint64_t offset : {512, 2560}) EXPECT_TRUE(IsFilledWith(kFirstReplica, {offset, 512}, 2));
   FillRange({0, kBlockSize}, 1);
   remount_with_fault();
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kMiB}, 1));
+}
+
+TEST_F(DamageTest, UnreadableBlockUnderSectorWritesKeepsItsOtherSectors) {
+  FillRange({0, kBlockSize}, 1);
+  Remount();
+  for (const uint64_t sector : {1, 5}) FillRange({sector * kSectorSize, kSectorSize}, 2);
+  for (int mount_count = 0; mount_count < 2; ++mount_count) {
+    Crash(/*loses_power=*/true);
+    FailRange(Kind::kRead, {data_offset_, 1});
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    EXPECT_FALSE(Read(kFirstReplica, {0, kBlockSize}).ok());
+    WriteChecksumPages();
+    EXPECT_THAT(store->ListDamagedReplicas(), ElementsAre(kFirstReplica));
+  }
+  disk->options().should_fail = nullptr;
+  scheduler.RunFor(6s);
+  EXPECT_THAT(store->ListDamagedReplicas(), IsEmpty());
+  Remount();
+  for (uint64_t sector = 0; sector < kBlockSize / kSectorSize; ++sector)
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {sector * kSectorSize, kSectorSize}, sector % 4 == 1 ? 2 : 1));
+}
+
+TEST_F(DamageTest, MoreUnreadableBlocksThanACheckpointRetainsLoseNothing) {
+  FillRange({0, kMiB}, 1);
+  Remount();
+  FailRange(Kind::kRead, {data_offset_, kMiB});
+  for (uint64_t offset = 0; offset < kMiB; offset += kBlockSize) FillRange({offset, kSectorSize}, 2);
+  scheduler.RunFor(10s);
+  EXPECT_THAT(store->ListDamagedReplicas(), ElementsAre(kFirstReplica));
+  Remount();
+  for (uint64_t offset = 0; offset < kMiB; offset += kBlockSize) {
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {offset, kSectorSize}, 2));
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {offset + kSectorSize, kBlockSize - kSectorSize}, 1));
+  }
+}
+
+TEST_F(DamageTest, UnreadableChecksumPageIsNeitherCachedNorOverwritten) {
+  FillRange({0, kMiB}, 1);
+  WriteChecksumPages();
+  Remount();
+  FailRange(Kind::kRead, {area_.GetChecksumPageOffset(0), 1});
+  EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}), ElementsAre(ByteRange{0, kDataSizePerChecksumPage}));
+  FillRange({0, kBlockSize}, 2);
+  for (int count = 0; count < 3; ++count) WriteChecksumPages();  // The log wraps.
+  EXPECT_THAT(store->ListDamagedReplicas(), ElementsAre(kFirstReplica));
+  disk->options().should_fail = nullptr;
+  for (int mount_count = 0; mount_count < 2; ++mount_count) {
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kBlockSize}, 2));
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {kBlockSize, kMiB - kBlockSize}, 1));
+    Remount();
+  }
+}
+
+TEST_F(DamageTest, UnreadableChecksumPageHealsWhenItsDataIsOverwritten) {
+  FillRange({0, 2 * kBlockSize}, 1);
+  WriteChecksumPages();
+  FailRange(Kind::kRead, {area_.GetChecksumPageOffset(0), 1});
+  FillRange({0, kBlockSize}, 2);
+  WriteChecksumPages();
+  EXPECT_THAT(store->ListDamagedReplicas(), testing::Contains(kFirstReplica));
+  FillRange({kBlockSize, kBlockSize}, 2);
+  scheduler.RunFor(20s);
+  EXPECT_THAT(store->ListDamagedReplicas(), IsEmpty());
+  Remount();
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, 2 * kBlockSize}, 2));
+}
+
+TEST_F(DamageTest, ScrubRepairsTheStoredCopyOfCachedChecksums) {
+  FillRange({0, kMiB}, 1);
+  WriteChecksumPages();
+  ASSERT_TRUE(IsFilledWith(kFirstReplica, {0, kMiB}, 1));
+  FlipBits(area_.GetChecksumPageOffset(0));
+  ASSERT_TRUE(AwaitResult<absl::StatusOr<Buffer>>([&](auto done) {
+                store->ReadAndScrub(kFirstReplica, {0, kMiB}, TrafficClass::kBackground, done);
+              }).ok());
+  scheduler.RunFor(6s);
+  Remount();
   EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kMiB}, 1));
 }
 

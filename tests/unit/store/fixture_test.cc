@@ -135,7 +135,7 @@ TEST_F(StoreImageTest, MigrationAndProtectionSurviveACrashAtEveryStep) {
     EXPECT_FALSE(store->HasLostWrites(kSurvivingReplica));
   }
   EXPECT_EQ(store->GetUsage().unprotected_bytes, 0);
-  EXPECT_EQ(medium.ReadBytes({16, 1}).data()[0], 2);  // The superblock's format version.
+  EXPECT_EQ(medium.ReadBytes({16, 1}).data()[0], 3);  // The superblock's format version.
 }
 
 TEST_F(StoreImageTest, FullDiskServesUnprotectedUntilSpaceIsFreed) {

@@ -49,8 +49,8 @@ TEST_F(MountTest, RefusesTheStoreOfAnotherServer) {
 
 TEST_F(MountTest, RefusesAnUnknownVersion) {
   CreateStore();
-  FlipBits(offsetof(MessageHeader, format_version), 1);
-  ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "format_version=3");
+  FlipBits(offsetof(MessageHeader, format_version), 7);
+  ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "format_version=4");
 }
 
 TEST_F(MountTest, RefusesAnUnknownFeature) {
