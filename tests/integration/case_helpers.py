@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from harness import REPOSITORY_ROOT, wait_until
+from harness import REPOSITORY_ROOT, SIDEWINDER_EXECUTABLE, wait_until
 
 KIB = 1 << 10
 MIB = 1 << 20
@@ -54,3 +54,19 @@ def get_released_executable(commit):
     if not path.exists():
         pytest.skip(f"release {commit} is not built")
     return path
+
+
+def upgrade_cluster(cluster):
+    """Restarts each daemon of a released program with the current one, by the steps of CHANGELOG.md."""
+    cluster.executable = SIDEWINDER_EXECUTABLE
+    for role in ("controller", "host", "server"):
+        for name in cluster.get_node_names(role):
+            if role == "server":
+                path = cluster.directory / name / "server.toml"
+                if "run_directory" not in (config := path.read_text()):
+                    path.write_text(f"run_directory = '{path.parent / 'run'}'\n{config}")
+                cluster.run("server", "ok-to-stop", name, "--wait")
+            cluster.run("cluster", "stop", name)
+            cluster.run("cluster", "start", name)
+            time.sleep(4 if role == "controller" else 2)
+    cluster.run("status", "--wait")
