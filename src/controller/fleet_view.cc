@@ -95,6 +95,17 @@ void FlagConnectedEndpoints(NodeClient& nodes, const pb::AttachmentStatus* owner
       status.ok() && std::ranges::any_of(status->attachments(), &pb::AttachmentStatus::has_client));
 }
 
+// Returns `server` with the state of each disk that is no longer up in `live_report`.
+std::shared_ptr<const pb::ServerRecord> AddDiskFaults(pb::ServerRecord server,
+                                                      const pb::ServerReport& live_report) {
+  for (pb::DiskReport& disk : *server.mutable_report()->mutable_disks()) {
+    const pb::DiskReport* live_disk = FindDiskById(live_report, disk.disk_id());
+    if (disk.state() == pb::DiskReport::UP)
+      disk.set_state(live_disk != nullptr ? live_disk->state() : pb::DiskReport::MOUNTING);
+  }
+  return std::make_shared<pb::ServerRecord>(std::move(server));
+}
+
 }  // namespace
 
 absl::StatusOr<bool> FleetView::PrepareCache(Freshness freshness) const {
@@ -116,24 +127,37 @@ absl::Status FleetView::WaitForPresence() const {
   }
 }
 
-void FleetView::ProbeServers(Topology& topology) const {
+void FleetView::ProbeServers(Topology& topology, const std::vector<SharedVolume>& volumes) const {
   const std::vector servers(topology.servers.begin(), topology.servers.end());
+  std::map<std::string, pb::GetServerReportRequest> requests;
+  for (const auto& [name, server] : servers) requests.try_emplace(name);
+  for (const SharedVolume& volume : volumes) {
+    for (const pb::ReplicaLocation& replica : volume->layout().replicas()) {
+      if (IsInSync(volume->membership(), replica.replica_id()))
+        SetIdPresent(*requests[replica.server()].mutable_probed_disk_ids(), replica.disk_id(), true);
+    }
+  }
   std::mutex mutex;
   RunInParallel(servers.size(), NodeClient::kFanOut, [&](size_t index) {
-    if (nodes_.GetServerReport(servers[index].first).ok()) return;
+    const auto& [name, server] = servers[index];
+    const absl::StatusOr<pb::ServerReport> report = nodes_.GetServerReport(name, requests.at(name));
     const std::lock_guard lock(mutex);
-    topology.server_presence_counts.erase(servers[index].first);
+    if (report.ok()) {
+      topology.servers[name] = AddDiskFaults(*server, *report);
+    } else {
+      topology.server_presence_counts.erase(name);
+    }
   });
 }
 
-Topology FleetView::ProbeVolumeServers(const pb::VolumeRecord& volume) const {
+Topology FleetView::ProbeVolumeServers(const SharedVolume& volume) const {
   Topology topology;
   const auto add_servers = [&](bool is_in_sync) {
     cache_.ReadIndex([&](const FleetIndex& index) {
       topology.cluster.set_restore_id(index.topology().cluster.restore_id());
-      for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume)) {
+      for (const pb::ReplicaLocation* replica : ListStoredReplicas(*volume)) {
         const auto server = index.topology().servers.find(replica->server());
-        if (IsInSync(volume.membership(), replica->replica_id()) == is_in_sync &&
+        if (IsInSync(volume->membership(), replica->replica_id()) == is_in_sync &&
             server != index.topology().servers.end() && topology.servers.insert(*server).second &&
             index.topology().IsServerUp(replica->server()))
           topology.server_presence_counts[replica->server()] = 1;
@@ -141,7 +165,7 @@ Topology FleetView::ProbeVolumeServers(const pb::VolumeRecord& volume) const {
     });
   };
   add_servers(/*is_in_sync=*/true);
-  ProbeServers(topology);
+  ProbeServers(topology, {volume});
   add_servers(/*is_in_sync=*/false);
   return topology;
 }
@@ -281,6 +305,11 @@ absl::StatusOr<admin::ListServersReply> FleetView::ListServers(const admin::List
   }
   if (!request.name().empty() && reply.servers().empty()) return MakeNotFoundError("server", request.name());
   if (freshness != Freshness::kLive) return reply;
+  std::map<std::string, std::vector<std::string>> kept_lost_volumes;
+  for (const SharedVolume& volume : fleet.volumes) {
+    for (const auto& replica : volume->removed_lost_replicas())
+      kept_lost_volumes[replica.server()].push_back(volume->layout().name());
+  }
   const bool is_restore_in_progress = IsRestoreInProgress(fleet);
   RunInParallel(reply.servers_size(), NodeClient::kFanOut, [&](size_t index) {
     admin::Server& server = *reply.mutable_servers(index);
@@ -291,6 +320,8 @@ absl::StatusOr<admin::ListServersReply> FleetView::ListServers(const admin::List
       server.set_state(admin::Server::DOWN);
     }
     server.set_may_have_unknown_replicas(is_restore_in_progress);
+    if (const auto names = kept_lost_volumes.find(server.name()); names != kept_lost_volumes.end())
+      server.mutable_kept_lost_volumes()->Assign(names->second.begin(), names->second.end());
   });
   return reply;
 }

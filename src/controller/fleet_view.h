@@ -36,10 +36,11 @@ class FleetView {
                                                         Freshness freshness) const;
 
   // Shows the servers that do not answer now as down. Heartbeats time out only after some seconds, which is
-  // too late for a decision about a volume's last replica.
-  void ProbeServers(Topology& topology) const;
+  // too late for a decision about a volume's last replica. Likewise shows the disk of an in-sync replica of
+  // `volumes` as stalled unless it completes a probe now.
+  void ProbeServers(Topology& topology, const std::vector<SharedVolume>& volumes = {}) const;
   // Returns a topology of only the servers of `volume`. Those with an in-sync replica are probed.
-  Topology ProbeVolumeServers(const pb::VolumeRecord& volume) const;
+  Topology ProbeVolumeServers(const SharedVolume& volume) const;
   // Returns whether `node` is down: it does not answer, and no controller gets its heartbeats. Waits for them
   // to time out.
   absl::StatusOr<bool> ConfirmNodeDown(const Identity& node) const;

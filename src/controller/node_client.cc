@@ -128,9 +128,10 @@ absl::StatusOr<pb::ScrubAttachmentReply> NodeClient::ScrubAttachment(
                                             kBulkTimeout);
 }
 
-absl::StatusOr<pb::ServerReport> NodeClient::GetServerReport(const std::string& server) {
-  return CallNode<pb::ServerReport>({server, Role::kServer}, NodeMethod::kGetServerReport,
-                                    pb::GetServerReportRequest(), kQueryTimeout);
+absl::StatusOr<pb::ServerReport> NodeClient::GetServerReport(const std::string& server,
+                                                             const pb::GetServerReportRequest& request) {
+  return CallNode<pb::ServerReport>({server, Role::kServer}, NodeMethod::kGetServerReport, request,
+                                    kQueryTimeout * (request.probed_disk_ids().empty() ? 1 : 2));
 }
 
 absl::StatusOr<ServerInventory> NodeClient::ListReplicas(const std::string& server) {

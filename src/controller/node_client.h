@@ -38,7 +38,8 @@ class NodeClient {
   absl::StatusOr<pb::ScrubAttachmentReply> ScrubAttachment(const std::string& host,
                                                            const pb::ScrubAttachmentRequest& request);
 
-  absl::StatusOr<pb::ServerReport> GetServerReport(const std::string& server);
+  absl::StatusOr<pb::ServerReport> GetServerReport(const std::string& server,
+                                                   const pb::GetServerReportRequest& request = {});
   absl::StatusOr<ServerInventory> ListReplicas(const std::string& server);
   // Tells `server` the owner of `volume`. If that fails, its next heartbeat does.
   void SendGrant(const std::string& server, const pb::VolumeRecord& volume);

@@ -24,22 +24,24 @@ absl::StatusOr<std::vector<Reservation>> ReplicaReserver::ReserveReplicas(
       return MakePlacer(index, pending).PlaceReplica(request);
     };
     SW_ASSIGN_OR_RETURN(const pb::ReplicaLocation location, cache_.ReadIndex(place_replica));
-    reservations.push_back(AddReservation({{location, request.size_bytes}, volume_id, request.size_bytes}));
+    reservations.push_back(
+        AddReservation({{location, request.size_bytes, request.source}, volume_id, request.size_bytes}));
   }
   return reservations;
 }
 
 absl::StatusOr<Reservation> ReplicaReserver::ReserveLocation(const pb::VolumeLayout& layout,
-                                                             const pb::ReplicaLocation& replica) {
+                                                             const pb::ReplicaLocation& replica,
+                                                             const pb::ReplicaLocation& source) {
   const std::lock_guard lock(mutex_);
   const std::vector<Reservation> pending = ListReservations();
   for (const Reservation& reservation : pending) {
     if (reservation->location.replica_id() == replica.replica_id()) return reservation;
   }
   SW_RETURN_IF_ERROR(cache_.ReadIndex([&](const FleetIndex& index) {
-    return MakePlacer(index, pending).CheckSpace(replica, layout.size_bytes());
+    return MakePlacer(index, pending).CheckNewReplica({replica, layout.size_bytes(), source});
   }));
-  return AddReservation({{replica, layout.size_bytes()}, layout.volume_id(), layout.size_bytes()});
+  return AddReservation({{replica, layout.size_bytes(), source}, layout.volume_id(), layout.size_bytes()});
 }
 
 absl::StatusOr<std::vector<Reservation>> ReplicaReserver::ReserveGrowth(const pb::VolumeRecord& volume,

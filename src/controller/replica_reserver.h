@@ -23,9 +23,10 @@ class ReplicaReserver {
   // Reserves one replica per request, each in another failure domain, or none.
   absl::StatusOr<std::vector<Reservation>> ReserveReplicas(VolumeId volume_id,
                                                            const std::vector<PlacementRequest>& requests);
-  // Reserves the space of `replica`, a new replica of `layout` whose disk is already chosen.
+  // Reserves the space of `replica`, a copy of `source` for `layout` whose disk is already chosen.
   absl::StatusOr<Reservation> ReserveLocation(const pb::VolumeLayout& layout,
-                                              const pb::ReplicaLocation& replica);
+                                              const pb::ReplicaLocation& replica,
+                                              const pb::ReplicaLocation& source);
   // Reserves `added_bytes` on the disk of each replica of `volume`, which already has its new size.
   absl::StatusOr<std::vector<Reservation>> ReserveGrowth(const pb::VolumeRecord& volume,
                                                          uint64_t added_bytes);

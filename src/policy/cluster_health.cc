@@ -6,6 +6,7 @@
 
 #include "policy/etcd_restart.h"
 #include "policy/outage_tracker.h"
+#include "policy/placement.h"
 #include "policy/restore_progress.h"
 #include "policy/server_record.h"
 
@@ -18,7 +19,6 @@ using pb::admin::Server;
 using pb::admin::Volume;
 
 constexpr double kNearlyFullFraction = 0.75;
-constexpr double kFullFraction = 0.95;
 constexpr double kOvercommitWarningFraction = 0.8;
 constexpr size_t kMaxExampleCount = 3;
 constexpr uint64_t kMaxGuestWaitMicroseconds = 2'000'000;
@@ -195,7 +195,7 @@ void CountServer(const Server& server, ClusterStatus& status, Findings& findings
     findings.AddIf(has_failed, report.is_out_of_space() ? kBackingStoreFull : kDiskFailed, name);
     findings.AddIf(report.allocated_bytes() > kNearlyFullFraction * report.capacity_bytes(), kDiskNearlyFull,
                    name);
-    findings.AddIf(report.allocated_bytes() > kFullFraction * report.capacity_bytes(), kDiskFull, name);
+    findings.AddIf(report.allocated_bytes() > kFullDiskFraction * report.capacity_bytes(), kDiskFull, name);
   }
 }
 
@@ -254,6 +254,7 @@ ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& po
   status.set_volume_count(fleet.volumes.size());
   for (const auto& [name, server] : topology.servers)
     CountServer(DescribeServer(*server, topology), status, findings);
+  for (const std::string& name : topology.ListUnregisteredServers()) findings.AddIf(true, kServerDown, name);
   for (const auto& [name, host] : topology.hosts) {
     status.set_up_host_count(status.up_host_count() + topology.IsHostUp(name));
     findings.AddIf(!topology.IsHostUp(name) && topology.GetHostVolumeCount(name) > 0, kHostDown, name);

@@ -28,7 +28,8 @@ void StoreScrubResult(pb::VolumeRecord& volume, const pb::ScrubAttachmentReply& 
 }
 
 std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<VolumeId>& running_volume_ids,
-                                     Duration scrub_interval, uint64_t unix_milliseconds) {
+                                     Duration scrub_interval, uint64_t unix_milliseconds,
+                                     const absl::flat_hash_map<VolumeId, uint64_t>& attempt_times) {
   const auto get_scrub_time = [](const SharedVolume& volume) {
     return std::max(volume->created_unix_milliseconds(), volume->last_scrub().unix_milliseconds());
   };
@@ -51,14 +52,17 @@ std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<
   };
   std::vector<SharedVolume> due_volumes;
   for (const SharedVolume& volume : fleet.volumes) {
-    if (volume->status().scrub_remaining_bytes() > 0 ||
+    if ((volume->status().scrub_remaining_bytes() > 0 && fleet.topology.IsHostUp(volume->owner_host())) ||
         running_volume_ids.contains(volume->layout().volume_id())) {
       reserve_servers(volume);
     } else if (is_due(volume)) {
       due_volumes.push_back(volume);
     }
   }
-  std::ranges::stable_sort(due_volumes, {}, get_scrub_time);
+  std::ranges::stable_sort(due_volumes, {}, [&](const SharedVolume& volume) {
+    const auto attempt = attempt_times.find(volume->layout().volume_id());
+    return std::max(get_scrub_time(volume), attempt == attempt_times.end() ? 0 : attempt->second);
+  });
 
   std::vector<SharedVolume> planned_volumes;
   for (const SharedVolume& volume : due_volumes) {

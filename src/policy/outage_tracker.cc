@@ -13,7 +13,7 @@ bool IsServerWorking(const Topology& topology, const pb::ServerRecord& server) {
 }  // namespace
 
 bool AreRebuildsSuspended(const Topology& topology, const ControlPolicy& policy) {
-  int unavailable_count = 0;
+  size_t unavailable_count = topology.ListUnregisteredServers().size();
   for (const auto& [name, server] : topology.servers) {
     unavailable_count += !server->lost() && topology.GetServerProvisioning(name).replica_count > 0 &&
                          !IsServerWorking(topology, *server);
@@ -34,6 +34,10 @@ void OutageTracker::ObserveTopology(const Topology& topology, const ControlPolic
   };
   // A suspension restarts the outage timers, so the last servers to return get the full delay.
   const bool is_suspended = AreRebuildsSuspended(topology, policy);
+  for (const std::string& name : topology.ListUnregisteredServers()) {
+    if (!is_suspended)
+      continue_timer({name, kAllDisks}, previous_outages, outage_start_times_, policy.rebuild_delay);
+  }
   for (const auto& [name, server] : topology.servers) {
     const bool is_working = IsServerWorking(topology, *server);
     if (is_suspended && !is_working) continue;

@@ -16,11 +16,13 @@ class OutageTracker {
  public:
   void ObserveTopology(const Topology& topology, const ControlPolicy& policy, MonotonicTime current_time);
   bool IsRebuildDue(const pb::ReplicaLocation& replica) const {
-    return due_disk_ids_.contains({replica.server(), replica.disk_id()});
+    return due_disk_ids_.contains({replica.server(), replica.disk_id()}) ||
+           due_disk_ids_.contains({replica.server(), kAllDisks});
   }
 
  private:
   using DiskKey = std::pair<std::string, DiskId>;  // A server can report the id of another server's disk.
+  static constexpr DiskId kAllDisks = ~DiskId{0};
 
   // When each disk stopped working, and when it began to fail alone on a working server.
   absl::flat_hash_map<DiskKey, MonotonicTime> outage_start_times_;

@@ -7,6 +7,7 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "policy/server_record.h"
+#include "protocol/messages.h"
 
 namespace sidewinder {
 namespace {
@@ -41,7 +42,12 @@ const Node* ChooseCheapestOfSample(const absl::btree_map<std::string, std::share
 uint64_t GenerateId(std::mt19937_64& random) { return std::max<uint64_t>(random(), 1); }
 
 PlacementRequest MakeReplacementRequest(const pb::VolumeRecord& volume, ReplicaId old_replica_id) {
-  PlacementRequest request{.size_bytes = volume.layout().size_bytes()};
+  PlacementRequest request{.size_bytes = volume.layout().size_bytes(),
+                           .source = GetCopySource(volume, old_replica_id)};
+  for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
+    if (replica.retiring() && IsInSync(volume.membership(), replica.replica_id()))
+      request.excluded_disk_ids.push_back(replica.disk_id());
+  }
   for (const pb::ReplicaLocation* replica : ListKeptReplicas(volume)) {
     if (replica->replica_id() != old_replica_id) request.peer_servers.push_back(replica->server());
   }
@@ -55,15 +61,13 @@ absl::StatusOr<pb::ReplicaLocation> Placer::PlaceReplica(const PlacementRequest&
   if (!request.required_server.empty()) return PlaceOnRequiredServer(request);
   const pb::ServerRecord* chosen =
       ChooseCheapestOfSample(topology_.servers, random_, [&](const auto& server) -> std::optional<double> {
-        if (FindServerConflict(server, request) || !ChooseDisk(server, request.size_bytes))
-          return std::nullopt;
+        if (FindServerConflict(server, request) || !ChooseDisk(server, request)) return std::nullopt;
         return GetServerUtilization(server);
       });
-  if (chosen != nullptr) return MakeLocation(*chosen, *ChooseDisk(*chosen, request.size_bytes));
+  if (chosen != nullptr) return MakeLocation(*chosen, *ChooseDisk(*chosen, request));
   return absl::ResourceExhaustedError(fmt::format(
       "no available server{} has {}; start or add servers, delete volumes, or raise overcommit_ratio",
-      request.peer_servers.empty() ? "" : " in a second failure domain",
-      DescribeDiskRequirement(request.size_bytes)));
+      request.peer_servers.empty() ? "" : " in a second failure domain", DescribeDiskRequirement(request)));
 }
 
 absl::StatusOr<pb::ReplicaLocation> Placer::PlaceOnRequiredServer(const PlacementRequest& request) {
@@ -72,10 +76,9 @@ absl::StatusOr<pb::ReplicaLocation> Placer::PlaceOnRequiredServer(const Placemen
   if (const char* conflict = FindServerConflict(*server, request)) {
     return absl::FailedPreconditionError(fmt::format("server {} {}", request.required_server, conflict));
   }
-  if (const pb::DiskReport* disk = ChooseDisk(*server, request.size_bytes))
-    return MakeLocation(*server, *disk);
-  return absl::ResourceExhaustedError(fmt::format("server {} lacks {}", request.required_server,
-                                                  DescribeDiskRequirement(request.size_bytes)));
+  if (const pb::DiskReport* disk = ChooseDisk(*server, request)) return MakeLocation(*server, *disk);
+  return absl::ResourceExhaustedError(
+      fmt::format("server {} lacks {}", request.required_server, DescribeDiskRequirement(request)));
 }
 
 std::optional<std::string> Placer::ChooseRepairHost(const std::set<std::string>& excluded_hosts) {
@@ -105,11 +108,34 @@ const char* Placer::FindServerConflict(const pb::ServerRecord& server,
 }
 
 bool Placer::HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& disk,
-                         uint64_t size_bytes) const {
+                         const PlacementRequest& request) const {
   return disk.state() == pb::DiskReport::UP && !IsDiskWornOut(disk) &&
          !IsDiskDraining(server, disk.disk_id()) &&
+         std::ranges::count(request.excluded_disk_ids, disk.disk_id()) == 0 &&
          disk.allocated_bytes() < kMaxPlacementAllocatedFraction * disk.capacity_bytes() &&
-         IsWithinOvercommitLimit(server, disk, size_bytes);
+         IsWithinOvercommitLimit(server, disk, request.size_bytes) && HasRoomForData(server, disk, request);
+}
+
+// A copy must leave room for the writes of the disk's other replicas, unless these cannot fill it.
+bool Placer::HasRoomForData(const pb::ServerRecord& server, const pb::DiskReport& disk,
+                            const PlacementRequest& request) const {
+  const uint64_t provisioned_bytes = GetProvisionedBytes(server, disk);
+  if (provisioned_bytes + request.size_bytes <= disk.capacity_bytes()) return true;
+  const uint64_t data_bytes = topology_.GetAllocatedBytes(request.source);
+  if (data_bytes == 0 || provisioned_bytes == 0) return data_bytes < disk.capacity_bytes() + kMiB;
+  uint64_t allocated_bytes = disk.allocated_bytes() + data_bytes;
+  pb::ReplicaLocation target;
+  target.set_server(server.registration().name());
+  target.set_disk_id(disk.disk_id());
+  for (const Topology* topology : {&topology_, &pending_}) {
+    for (const Provisioning provisioning = topology->GetDiskProvisioning(disk.disk_id());
+         const IncomingCopy& copy : provisioning.incoming_copies) {
+      target.set_replica_id(copy.replica_id);
+      const uint64_t source_bytes = topology_.GetAllocatedBytes(copy.source);
+      allocated_bytes += source_bytes - std::min(source_bytes, topology_.GetAllocatedBytes(target));
+    }
+  }
+  return allocated_bytes <= kFullDiskFraction * disk.capacity_bytes();
 }
 
 uint64_t Placer::GetProvisionedBytes(const pb::ServerRecord& server, const pb::DiskReport& disk) const {
@@ -136,6 +162,18 @@ absl::Status Placer::CheckSpace(const pb::ReplicaLocation& replica, uint64_t add
       fmt::format("disk {} of server {} cannot take another {} within overcommit_ratio={}; first move a "
                   "replica off it, and wait for the move",
                   disk->index(), replica.server(), FormatSize(added_bytes), overcommit_ratio_));
+}
+
+absl::Status Placer::CheckNewReplica(const PendingReplica& replica) const {
+  SW_RETURN_IF_ERROR(CheckSpace(replica.location, replica.size_bytes));
+  const pb::ServerRecord* server = topology_.FindServer(replica.location.server());
+  const pb::DiskReport& disk = topology_.GetDiskReport(replica.location);
+  if (server == nullptr ||
+      HasRoomForData(*server, disk, {.size_bytes = replica.size_bytes, .source = replica.source}))
+    return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "disk {} of server {} has no room for another {} of data; first move a replica off it", disk.index(),
+      replica.location.server(), FormatSize(topology_.GetAllocatedBytes(replica.source))));
 }
 
 absl::Status Placer::CheckGrowth(const pb::VolumeRecord& volume, uint64_t added_bytes) const {
@@ -172,12 +210,13 @@ double Placer::GetServerUtilization(const pb::ServerRecord& server) const {
       allocated_bytes, capacity_bytes);
 }
 
-const pb::DiskReport* Placer::ChooseDisk(const pb::ServerRecord& server, uint64_t size_bytes) const {
+const pb::DiskReport* Placer::ChooseDisk(const pb::ServerRecord& server,
+                                         const PlacementRequest& request) const {
   const pb::DiskReport* best_disk = nullptr;
   double best_utilization = std::numeric_limits<double>::infinity();
   for (const auto& disk : server.report().disks()) {
-    if (!HasCapacity(server, disk, size_bytes)) continue;
-    const double utilization = GetUtilization(GetProvisionedBytes(server, disk) + size_bytes,
+    if (!HasCapacity(server, disk, request)) continue;
+    const double utilization = GetUtilization(GetProvisionedBytes(server, disk) + request.size_bytes,
                                               disk.allocated_bytes(), disk.capacity_bytes());
     if (utilization < best_utilization) {
       best_utilization = utilization;
@@ -187,9 +226,12 @@ const pb::DiskReport* Placer::ChooseDisk(const pb::ServerRecord& server, uint64_
   return best_disk;
 }
 
-std::string Placer::DescribeDiskRequirement(uint64_t size_bytes) const {
-  return fmt::format("a working disk that is under {:.0f}% full and can take {} within overcommit_ratio={}",
-                     kMaxPlacementAllocatedFraction * 100, FormatSize(size_bytes), overcommit_ratio_);
+std::string Placer::DescribeDiskRequirement(const PlacementRequest& request) const {
+  const uint64_t data_bytes = topology_.GetAllocatedBytes(request.source);
+  return fmt::format("a working disk that is under {:.0f}% full and can take {}{} within overcommit_ratio={}",
+                     kMaxPlacementAllocatedFraction * 100, FormatSize(request.size_bytes),
+                     data_bytes == 0 ? "" : fmt::format(", with {} of data,", FormatSize(data_bytes)),
+                     overcommit_ratio_);
 }
 
 }  // namespace sidewinder

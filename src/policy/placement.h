@@ -10,18 +10,22 @@ namespace sidewinder {
 
 // A disk that has more than this fraction allocated takes no new replica.
 inline constexpr double kMaxPlacementAllocatedFraction = 0.85;
+inline constexpr double kFullDiskFraction = 0.95;
 
 struct PlacementRequest {
   uint64_t size_bytes = 0;
   std::vector<std::string> peer_servers;  // The replica goes into another failure domain than these.
   std::vector<std::string> excluded_servers;
   std::string required_server;  // Empty means any.
+  std::vector<DiskId> excluded_disk_ids;
+  pb::ReplicaLocation source;  // Of the replica's data. Empty for a new volume.
 };
 
 // A replica that has been placed and is not yet in a layout.
 struct PendingReplica {
   pb::ReplicaLocation location;
   uint64_t size_bytes = 0;
+  pb::ReplicaLocation source;  // As in PlacementRequest.
 };
 
 // The constraints on a replacement for `old_replica_id`. It may share a server with the replica that it
@@ -38,6 +42,7 @@ class Placer {
 
   void CountPendingReplica(const PendingReplica& replica) {
     pending_.CountReplica(replica.location, replica.size_bytes, 1);
+    pending_.CountIncomingCopy(replica.location, replica.source, 1);
   }
 
   // Returns a location with a new replica id, or an error that names the unmet constraint.
@@ -45,6 +50,8 @@ class Placer {
 
   // ResourceExhausted if another `added_bytes` would pass the overcommit limit of the disk of `replica`.
   absl::Status CheckSpace(const pb::ReplicaLocation& replica, uint64_t added_bytes) const;
+  // The same for a new replica, or if its data would fill the disk.
+  absl::Status CheckNewReplica(const PendingReplica& replica) const;
   // The same for each replica of the layout. A retiring one gets every write too.
   absl::Status CheckGrowth(const pb::VolumeRecord& volume, uint64_t added_bytes) const;
 
@@ -53,7 +60,8 @@ class Placer {
 
   // Returns the constraint of `request` that `server` violates, or null.
   const char* FindServerConflict(const pb::ServerRecord& server, const PlacementRequest& request) const;
-  bool HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& disk, uint64_t size_bytes) const;
+  bool HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& disk,
+                   const PlacementRequest& request) const;
   pb::ReplicaLocation MakeLocation(const pb::ServerRecord& server, const pb::DiskReport& disk);
 
  private:
@@ -61,11 +69,13 @@ class Placer {
   uint64_t GetProvisionedBytes(const pb::ServerRecord& server, const pb::DiskReport& disk) const;
   bool IsWithinOvercommitLimit(const pb::ServerRecord& server, const pb::DiskReport& disk,
                                uint64_t added_bytes) const;
+  bool HasRoomForData(const pb::ServerRecord& server, const pb::DiskReport& disk,
+                      const PlacementRequest& request) const;
   double GetUtilization(double provisioned_bytes, double allocated_bytes, double capacity_bytes) const;
   double GetServerUtilization(const pb::ServerRecord& server) const;
-  const pb::DiskReport* ChooseDisk(const pb::ServerRecord& server, uint64_t size_bytes) const;
+  const pb::DiskReport* ChooseDisk(const pb::ServerRecord& server, const PlacementRequest& request) const;
   absl::StatusOr<pb::ReplicaLocation> PlaceOnRequiredServer(const PlacementRequest& request);
-  std::string DescribeDiskRequirement(uint64_t size_bytes) const;
+  std::string DescribeDiskRequirement(const PlacementRequest& request) const;
 
   const Topology& topology_;
   Topology pending_;  // Only its provisioning is used.

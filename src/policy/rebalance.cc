@@ -21,7 +21,9 @@ class Rebalancer {
             IsDiskDraining(*server, disk.disk_id())) {
           continue;
         }
-        disks_.push_back({server.get(), &disk, topology_.GetDiskProvisioning(disk.disk_id()).bytes});
+        disks_.push_back(
+            {server.get(), &disk,
+             topology_.GetDiskProvisioning(disk.disk_id()).bytes - retiring_bytes_[disk.disk_id()]});
         provisioned_bytes += disks_.back().provisioned_bytes;
         capacity_bytes += disk.capacity_bytes();
       }
@@ -61,7 +63,7 @@ class Rebalancer {
     const bool is_movable =
         !HasRetiringReplica(*volume) && AssessVolume(*volume, topology_).state == pb::admin::Volume::HEALTHY;
     for (const auto& replica : volume->layout().replicas()) {
-      if (replica.retiring()) topology_.CountReplica(replica, volume->layout().size_bytes(), -1);
+      if (replica.retiring()) retiring_bytes_[replica.disk_id()] += volume->layout().size_bytes();
       if (is_movable) movable_replicas_[replica.disk_id()].push_back({volume, &replica});
     }
   }
@@ -73,7 +75,7 @@ class Rebalancer {
     const PlacementRequest request = MakeReplacementRequest(*replica.volume, replica.location->replica_id());
     const auto target = std::ranges::find_if(disks_, [&](const Disk& disk) {
       return disk.GetShare(layout.size_bytes()) < source.GetShare() &&
-             placer_.HasCapacity(*disk.server, *disk.report, layout.size_bytes()) &&
+             placer_.HasCapacity(*disk.server, *disk.report, request) &&
              placer_.FindServerConflict(*disk.server, request) == nullptr;
     });
     if (target == disks_.end()) return std::nullopt;
@@ -84,6 +86,7 @@ class Rebalancer {
                     .reason = "rebalance"};
     moved_volume_ids_.insert(layout.volume_id());
     topology_.CountReplica(step.replica, layout.size_bytes(), 1);
+    topology_.CountIncomingCopy(step.replica, request.source, 1);
     source.provisioned_bytes -= layout.size_bytes();
     target->provisioned_bytes += layout.size_bytes();
     return step;
@@ -94,6 +97,7 @@ class Rebalancer {
   std::vector<Disk> disks_;
   double max_share_ = 0;
   absl::flat_hash_map<DiskId, std::vector<MovableReplica>> movable_replicas_;
+  absl::flat_hash_map<DiskId, int64_t> retiring_bytes_;
   absl::flat_hash_set<VolumeId> moved_volume_ids_;
 };
 

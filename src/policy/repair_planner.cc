@@ -52,6 +52,21 @@ std::optional<RepairStep> PlanLocationUpdate(const pb::VolumeRecord& volume, con
   return std::nullopt;
 }
 
+// Gives up a move whose unfinished replacement `replica_id` has to be replaced, if the old replica still
+// works.
+std::optional<RepairStep> PlanMoveCancellation(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                                               ReplicaId replica_id) {
+  if (!ContainsId(volume.incomplete_replica_ids(), replica_id)) return std::nullopt;
+  for (const ReplicaAssessment& replica : health.replicas) {
+    if (replica.location->retiring() && replica.IsSource() &&
+        std::ranges::count(MakeReplacementRequest(volume, replica_id).peer_servers,
+                           replica.location->server()) == 0)
+      return RepairStep{
+          .kind = Kind::kCancelMove, .replica = *replica.location, .old_replica_id = replica_id};
+  }
+  return std::nullopt;
+}
+
 // Whether a mirror could now resync a replica or finish a move.
 bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
   if (!health.HasReadableReplica()) return false;
@@ -189,10 +204,11 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
     if (overdue_replica_ids_.contains(old_replica_id))
       request.excluded_servers.push_back(FindReplica(volume, old_replica_id)->server());
     const auto location = Placer(topology, policy_.overcommit_ratio, random_).PlaceReplica(request);
-    if (!location.ok()) return std::nullopt;
+    if (!location.ok()) return PlanMoveCancellation(volume, health, old_replica_id);
     if (health.replicas.size() >= kFullLayoutReplicaCount)
       return PlanStaleRemoval(volume, health, needs_rebuild);
     topology.CountReplica(*location, volume.layout().size_bytes(), 1);
+    topology.CountIncomingCopy(*location, request.source, 1);
     return RepairStep{
         .kind = Kind::kReplace, .replica = *location, .old_replica_id = old_replica_id, .reason = reason};
   };
@@ -280,6 +296,14 @@ absl::Status ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step, u
       break;
     case Kind::kReplace:
       SW_RETURN_IF_ERROR(AddReplacement(volume, step.old_replica_id, step.replica, unix_milliseconds));
+      break;
+    case Kind::kCancelMove:
+      if (!ContainsId(volume.incomplete_replica_ids(), step.old_replica_id)) break;
+      for (auto& replica : *volume.mutable_layout()->mutable_replicas()) {
+        if (replica.replica_id() == step.replica.replica_id()) replica.clear_retiring();
+        if (replica.replica_id() == step.old_replica_id) replica.set_retiring(true);
+      }
+      RaiseLayoutRevision(volume, unix_milliseconds);
       break;
     case Kind::kAttach:
       SW_RETURN_IF_ERROR(AssignHost(volume, step.host, AttachKind::kRepair, unix_milliseconds));

@@ -13,6 +13,7 @@ struct RepairStep {
     kRemoveStale,     // The layout is full, and `replica` makes room for a replacement.
     kUpdateLocation,  // `replica` has a new address or disk index.
     kReplace,         // Create `replica` on its server first.
+    kCancelMove,      // `replica` stays, and its unfinished replacement retires.
     kAttach,          // Attach the detached volume to `host` for repair.
     kDetach,          // The repair has ended or cannot continue.
     kForceDetach,     // The repair host is down, or makes no progress.
@@ -21,7 +22,7 @@ struct RepairStep {
   Kind kind{};
   SharedVolume volume;  // The record that the step was planned for.
   pb::ReplicaLocation replica;
-  ReplicaId old_replica_id = 0;  // For kReplace.
+  ReplicaId old_replica_id = 0;  // The replica that retires.
   std::string reason;            // For kReplace.
   std::string host;
 };

@@ -54,6 +54,15 @@ const pb::DiskReport& Topology::GetDiskReport(const pb::ReplicaLocation& replica
   return disk != nullptr ? *disk : pb::DiskReport::default_instance();
 }
 
+std::vector<std::string> Topology::ListUnregisteredServers() const {
+  std::vector<std::string> names;
+  for (const auto& [name, provisioning] : server_provisioning) {
+    if (provisioning.replica_count > 0 && FindServer(name) == nullptr) names.push_back(name);
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
 Provisioning Topology::GetDiskProvisioning(DiskId disk_id) const {
   return GetOrDefault(disk_provisioning, disk_id);
 }
@@ -66,8 +75,29 @@ int Topology::GetHostVolumeCount(const std::string& name) const {
   return GetOrDefault(host_volume_counts, name);
 }
 
+uint64_t Topology::GetAllocatedBytes(const pb::ReplicaLocation& replica) const {
+  const pb::DiskReport& disk = GetDiskReport(replica);
+  for (int index = 0; index < std::min(disk.nonempty_replica_ids_size(), disk.replica_allocated_mib_size());
+       ++index) {
+    if (disk.nonempty_replica_ids(index) == static_cast<uint32_t>(replica.replica_id()))
+      return disk.replica_allocated_mib(index) * kMiB;
+  }
+  return 0;
+}
+
+void Topology::CountIncomingCopy(const pb::ReplicaLocation& replica, const pb::ReplicaLocation& source,
+                                 int sign) {
+  std::vector<IncomingCopy>& copies = disk_provisioning[replica.disk_id()].incoming_copies;
+  std::erase_if(copies, [&](const IncomingCopy& copy) { return copy.replica_id == replica.replica_id(); });
+  if (sign > 0) copies.push_back({replica.replica_id(), source});
+}
+
 void Topology::CountVolume(const pb::VolumeRecord& volume, int sign) {
-  for (const auto& replica : volume.layout().replicas()) CountReplica(replica, /*size_bytes=*/0, sign);
+  for (const auto& replica : volume.layout().replicas()) {
+    CountReplica(replica, /*size_bytes=*/0, sign);
+    if (ContainsId(volume.incomplete_replica_ids(), replica.replica_id()))
+      CountIncomingCopy(replica, GetCopySource(volume), sign);
+  }
   for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume))
     CountReplicaBytes(*replica, volume.layout().size_bytes(), sign);
   for (const std::string& host : {volume.owner_host(), volume.standby_host()}) {

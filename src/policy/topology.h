@@ -13,13 +13,20 @@ namespace sidewinder {
 // Records are immutable once shared, which makes a snapshot of the fleet cheap.
 using SharedVolume = std::shared_ptr<const pb::VolumeRecord>;
 
+// A replica that a copy of `source` is going to fill.
+struct IncomingCopy {
+  ReplicaId replica_id = 0;
+  pb::ReplicaLocation source;
+};
+
 // What all volumes put on one disk or server.
 struct Provisioning {
   // Returns `bytes` with each replica rounded up to whole extents of `disk`.
   uint64_t GetExtentBytes(const pb::DiskReport& disk) const;
 
-  int64_t replica_count = 0;              // In layouts.
-  int64_t bytes = 0;                      // Of the replicas that are kept outside a layout too.
+  std::vector<IncomingCopy> incoming_copies;  // For a disk.
+  int64_t replica_count = 0;                  // In layouts.
+  int64_t bytes = 0;                          // Of the replicas that are kept outside a layout too.
   std::vector<uint64_t> unaligned_sizes;  // For a disk: the sizes that may be no multiple of its extent size.
 };
 
@@ -56,13 +63,20 @@ struct Topology {
   bool IsServerUp(const std::string& name) const { return server_presence_counts.contains(name); }
   bool IsHostUp(const std::string& name) const { return host_presence_counts.contains(name); }
 
+  // The servers that layouts name, but whose registration a restore of etcd has lost. Sorted.
+  std::vector<std::string> ListUnregisteredServers() const;
+
   Provisioning GetDiskProvisioning(DiskId disk_id) const;
   Provisioning GetServerProvisioning(const std::string& name) const;
   int GetHostVolumeCount(const std::string& name) const;
 
+  // The space that `replica` takes now. 0 if its server does not report it.
+  uint64_t GetAllocatedBytes(const pb::ReplicaLocation& replica) const;
+
   // `sign` is 1 to add the load and -1 to remove it.
   void CountVolume(const pb::VolumeRecord& volume, int sign);
   void CountReplica(const pb::ReplicaLocation& replica, uint64_t size_bytes, int sign);
+  void CountIncomingCopy(const pb::ReplicaLocation& replica, const pb::ReplicaLocation& source, int sign);
   void CountReplicaBytes(const pb::ReplicaLocation& replica, uint64_t size_bytes, int sign);
 
   ReplicaCondition GetReplicaCondition(const pb::VolumeRecord& volume,

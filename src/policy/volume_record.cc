@@ -60,6 +60,16 @@ const pb::ReplicaLocation* FindReplica(const pb::VolumeRecord& volume, ReplicaId
   return nullptr;
 }
 
+const pb::ReplicaLocation& GetCopySource(const pb::VolumeRecord& volume, ReplicaId old_replica_id) {
+  const pb::ReplicaLocation* source = &pb::ReplicaLocation::default_instance();
+  for (const auto& replica : volume.layout().replicas()) {
+    if (!IsInSync(volume.membership(), replica.replica_id())) continue;
+    source = &replica;
+    if (!replica.retiring() && replica.replica_id() != old_replica_id) break;
+  }
+  return *source;
+}
+
 std::vector<const pb::ReplicaLocation*> ListKeptReplicas(const pb::VolumeRecord& volume) {
   std::vector<const pb::ReplicaLocation*> replicas;
   for (const auto& replica : volume.layout().replicas()) {

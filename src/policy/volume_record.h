@@ -37,6 +37,9 @@ bool IsVolumeUnused(const pb::VolumeRecord& volume);
 // Returns null if the layout does not name `replica_id`.
 const pb::ReplicaLocation* FindReplica(const pb::VolumeRecord& volume, ReplicaId replica_id);
 
+// Returns a replica of the stored set, if possible neither a retiring one nor `old_replica_id`.
+const pb::ReplicaLocation& GetCopySource(const pb::VolumeRecord& volume, ReplicaId old_replica_id = 0);
+
 // The replicas of the layout that are not retiring.
 std::vector<const pb::ReplicaLocation*> ListKeptReplicas(const pb::VolumeRecord& volume);
 // The replicas of the layout, and those that have left it and whose data is kept.

@@ -151,6 +151,10 @@ void DiskProber::SendReadProbe(StatusCallback callback) {
   SendProbe(states_[static_cast<size_t>(ProbeKind::kRead)], std::move(callback));
 }
 
+void DiskProber::SendWriteProbe(StatusCallback callback) {
+  SendProbe(states_[static_cast<size_t>(ProbeKind::kDurableWrite)], std::move(callback));
+}
+
 void DiskProber::SendProbe(ProbeState& state, StatusCallback callback) {
   state.last_probe_time = loop_.GetTime();
   if (state.outstanding_count >= kMaxOutstandingProbeCount)

@@ -28,6 +28,7 @@ class DiskProber {
   pb::ProgressReply PollProgress(const pb::ProgressRequest& request);
   // Sends one probe now, in addition to those that are due.
   void SendReadProbe(StatusCallback callback);
+  void SendWriteProbe(StatusCallback callback);
 
   // These two are for operators and the controller. Hosts use PollProgress.
   bool IsStalled() const;

@@ -98,6 +98,11 @@ class DiskServiceImpl final : public DiskService {
     if (IsMounted()) mounted_->prober.ProbeIfIdle();
   }
 
+  void SendProbes(StatusCallback read_callback, StatusCallback write_callback) override {
+    mounted_->prober.SendReadProbe(std::move(read_callback));
+    mounted_->prober.SendWriteProbe(std::move(write_callback));
+  }
+
   void HandleNeighborLatencyChange(bool is_slow) override {
     if (IsMounted()) mounted_->latency_monitor.HandleNeighborChange(is_slow);
   }
@@ -198,6 +203,11 @@ class DiskServiceImpl final : public DiskService {
     report.set_replica_count(mounted_->replica_table.replicas().size());
     auto& intact_ids = *report.mutable_intact_replicas()->mutable_ids();
     for (const auto& [replica_id, replica] : mounted_->replica_table.replicas()) {
+      if (const uint64_t allocated_bytes = mounted_->store->GetAllocatedBytes(replica_id);
+          allocated_bytes > 0) {
+        report.add_nonempty_replica_ids(static_cast<uint32_t>(replica_id));
+        report.add_replica_allocated_mib(AlignUp(allocated_bytes, kMiB) / kMiB);
+      }
       if (!replica->min_generation()) report.add_unconfirmed_volume_ids(replica->metadata().volume_id());
       if (replica->IsOpen()) report.set_open_replica_count(report.open_replica_count() + 1);
       (replica->metadata().rolled_back() ? *report.mutable_rolled_back_replica_ids() : intact_ids)

@@ -41,6 +41,8 @@ class DiskService {
   virtual std::vector<pb::StoredReplica> ListReplicas() const = 0;
   // Makes later reports show whether an idle disk has stalled or failed. Has no effect before the mount.
   virtual void ProbeIfIdle() = 0;
+  // Starts one read and one durable write. Requires a mounted disk.
+  virtual void SendProbes(StatusCallback read_callback, StatusCallback write_callback) = 0;
   // See DiskGroup::LatencyChangeHandler. Has no effect before the mount.
   virtual void HandleNeighborLatencyChange(bool is_slow) = 0;
 

@@ -1,6 +1,7 @@
 #include "server/server_rpc_service.h"
 
 #include <future>
+#include <set>
 
 #include "base/status_macros.h"
 #include "proto/server.grpc.pb.h"
@@ -11,6 +12,8 @@
 
 namespace sidewinder {
 namespace {
+
+constexpr Duration kRequestedProbeTimeout = 1s;
 
 absl::Status Authorize(const grpc::ServerContext& context) {
   return RequireRole(context, {Role::kController});
@@ -55,10 +58,10 @@ class ServerRpcService final : public pb::ServerService::Service {
     return ToGrpcStatus(CollectReplicas(*context, *reply));
   }
 
-  grpc::Status GetServerReport(grpc::ServerContext* context, const pb::GetServerReportRequest*,
+  grpc::Status GetServerReport(grpc::ServerContext* context, const pb::GetServerReportRequest* request,
                                pb::ServerReport* reply) override {
     const absl::Status status = Authorize(*context);
-    if (status.ok()) *reply = disks_.GetReport();
+    if (status.ok()) *reply = ProbeDisks(*request);
     return ToGrpcStatus(status);
   }
 
@@ -90,6 +93,36 @@ class ServerRpcService final : public pb::ServerService::Service {
     SW_RETURN_IF_ERROR(disks_.GetWorker(disk_index).PostServiceTask(call, refuse));
     SW_RETURN_IF_ERROR(WaitUntilReady(context, result));
     return result.get();
+  }
+
+  pb::ServerReport ProbeDisks(const pb::GetServerReportRequest& request) {
+    const auto deadline = std::chrono::steady_clock::now() + kRequestedProbeTimeout;
+    // The promises are held here too, since a disk that closes drops its callbacks.
+    std::vector<std::pair<DiskId, std::shared_ptr<std::promise<bool>>>> probes;
+    for (const DiskId disk_id : request.probed_disk_ids()) {
+      const auto add_probe = [&] {
+        return [promise = probes.emplace_back(disk_id, std::make_shared<std::promise<bool>>()).second](
+                   const absl::Status& status) { promise->set_value(status.ok()); };
+      };
+      const auto send_probes = [disk_id, read_callback = add_probe(),
+                                write_callback = add_probe()](DiskService& service) {
+        if (service.GetDiskId() == disk_id) service.SendProbes(read_callback, write_callback);
+      };
+      if (const absl::StatusOr<uint32_t> index = disks_.group().FindDiskIndex(disk_id); index.ok())
+        disks_.GetWorker(*index).PostServiceTask(send_probes, [] {}).IgnoreError();
+    }
+    std::set<DiskId> failed_disk_ids;
+    for (const auto& [disk_id, promise] : probes) {
+      std::future<bool> result = promise->get_future();
+      if (result.wait_until(deadline) != std::future_status::ready || !result.get())
+        failed_disk_ids.insert(disk_id);
+    }
+    pb::ServerReport report = disks_.GetReport();
+    for (pb::DiskReport& disk : *report.mutable_disks()) {
+      if (disk.state() == pb::DiskReport::UP && failed_disk_ids.contains(disk.disk_id()))
+        disk.set_state(pb::DiskReport::STALLED);
+    }
+    return report;
   }
 
   absl::Status CollectReplicas(const grpc::ServerContext& context, pb::ListReplicasReply& reply) {

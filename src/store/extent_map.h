@@ -39,6 +39,10 @@ class ExtentMap {
   void ForEachExtent(ReplicaNumber replica_number, ByteRange range,
                      absl::FunctionRef<void(ByteRange, ExtentIndex)> visit) const;
 
+  uint64_t GetExtentCount(ReplicaNumber replica_number) const {
+    const auto replica = extents_.find(replica_number);
+    return replica == extents_.end() ? 0 : replica->second.size();
+  }
   // The end of a range from 0 that holds the replica's first `extent_count` extents; kMaxVolumeSize if that
   // is all.
   uint64_t GetOffsetAfterExtents(ReplicaNumber replica_number, size_t extent_count) const;

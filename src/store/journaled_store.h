@@ -25,6 +25,9 @@ class JournaledStore final : public Store {
   void DeleteReplica(ReplicaId replica_id, StatusCallback callback) override;
 
   const std::string& GetMetadata(ReplicaId replica_id) const override;
+  uint64_t GetAllocatedBytes(ReplicaId replica_id) const override {
+    return state_->extents.GetExtentCount(GetHandle(replica_id).replica_number) * state_->layout.extent_size;
+  }
   uint64_t GetLastWriteSequence(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetIntentRanges(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const override;

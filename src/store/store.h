@@ -75,6 +75,7 @@ class Store {
   // These four require that the replica exists. They reflect at least every successful mutation, and the last
   // three also every write that may still take effect after a failure.
   virtual const std::string& GetMetadata(ReplicaId replica_id) const = 0;
+  virtual uint64_t GetAllocatedBytes(ReplicaId replica_id) const = 0;     // In whole extents.
   virtual uint64_t GetLastWriteSequence(ReplicaId replica_id) const = 0;  // The maximum stored.
   // Sorted, disjoint ranges that contain every write since the last ClearIntent, torn writes included.
   // They may extend past the end of the volume.

@@ -138,6 +138,12 @@ absl::Status DrainServer(const Arguments& arguments, AdminClient& client) {
     server = reply.servers(0);
     return GetDrainProgress(server, request);
   }));
+  if (!server.kept_lost_volumes().empty()) {
+    fmt::print(
+        stderr,
+        "warning: {} keeps a lost replica of {}, which only `volume salvage --from-lost-replica` copies\n",
+        server.name(), fmt::join(server.kept_lost_volumes(), ", "));
+  }
   return PrintMessage(arguments, server, fmt::format("Drained {}.", target));
 }
 

@@ -108,7 +108,8 @@ absl::Status DeleteVolume(const Arguments& arguments, AdminClient& client) {
   return PrintConfirmation(arguments, fmt::format("Deleted volume {}.", volume.name()));
 }
 
-absl::Status WaitForHealthyVolume(const Arguments& arguments, AdminClient& client) {
+absl::Status WaitForMove(const Arguments& arguments, AdminClient& client,
+                         const admin::MoveVolumeRequest& move) {
   Volume volume;
   SW_RETURN_IF_ERROR(WaitForCompletion(arguments, [&]() -> absl::StatusOr<Progress> {
     SW_ASSIGN_OR_RETURN(volume, FetchVolume(arguments, client));
@@ -120,10 +121,22 @@ absl::Status WaitForHealthyVolume(const Arguments& arguments, AdminClient& clien
         .remaining_amount = remaining_bytes,
         .description = fmt::format("{}: {} remaining", FormatReplicas(volume), FormatSize(remaining_bytes))};
   }));
+  const auto has_replica_on = [&](const std::string& server) {
+    return std::ranges::count(volume.replicas(), server, &admin::Replica::server) > 0;
+  };
+  if (has_replica_on(move.from_server()) ||
+      (!move.to_server().empty() && !has_replica_on(move.to_server()))) {
+    return absl::AbortedError(fmt::format("the move's target became unusable, and volume {} is on {}",
+                                          volume.name(), FormatReplicas(volume)));
+  }
   return PrintVolume(arguments, volume,
                      fmt::format("Volume {} is {} on {}.", volume.name(),
                                  volume.is_only_damaged() ? "in sync, with damaged sectors," : "healthy",
                                  FormatReplicas(volume)));
+}
+
+absl::Status WaitForHealthyVolume(const Arguments& arguments, AdminClient& client) {
+  return WaitForMove(arguments, client, {});
 }
 
 absl::Status MoveVolume(const Arguments& arguments, AdminClient& client) {
@@ -131,7 +144,7 @@ absl::Status MoveVolume(const Arguments& arguments, AdminClient& client) {
   request.set_from_server(arguments.GetText("--from"));
   request.set_to_server(arguments.GetText("--to"));
   SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::MoveVolume, request));
-  if (arguments.IsGiven("--wait")) return WaitForHealthyVolume(arguments, client);
+  if (arguments.IsGiven("--wait")) return WaitForMove(arguments, client, request);
   return PrintVolume(arguments, volume,
                      fmt::format("Moving volume {0}: {1}. Follow it with `sidewinder volume wait {0}`.",
                                  volume.name(), FormatReplicas(volume)));

@@ -21,6 +21,7 @@ constexpr int kIdleTimePerPassTime = 9;  // A large fleet costs the loop a tenth
 constexpr Duration kMaxObservationGap = 10s;
 constexpr Duration kJobRetryInterval = 1s;
 constexpr Duration kAuditInterval = 30min;
+constexpr Duration kScrubAttemptLifetime = 24h;
 constexpr size_t kJobThreadCount = 32;
 constexpr size_t kAuditThreadCount = 1;
 constexpr size_t kMaxScrubCount = 256;
@@ -151,8 +152,14 @@ void LeaderLoop::StartLabelUpdates(const FleetSnapshot& fleet) {
 void LeaderLoop::StartScrubs(const FleetSnapshot& fleet) {
   std::set<VolumeId>& running_ids = term_->scrubbed_volume_ids;
   std::erase_if(running_ids, [&](VolumeId volume_id) { return !scrubs_.HasJob(MakeScrubKey(volume_id)); });
+  const uint64_t current_time = GetUnixMilliseconds();
+  auto& attempt_times = term_->scrub_attempt_times;
+  absl::erase_if(attempt_times, [&](const auto& entry) {
+    return entry.second + kScrubAttemptLifetime / 1ms < current_time;
+  });
   for (const SharedVolume& volume :
-       PlanScrubs(fleet, running_ids, context_.policy.scrub_interval, GetUnixMilliseconds())) {
+       PlanScrubs(fleet, running_ids, context_.policy.scrub_interval, current_time, attempt_times)) {
+    attempt_times[volume->layout().volume_id()] = current_time;
     pb::admin::ScrubVolumeRequest request;
     request.set_name(volume->layout().name());
     running_ids.insert(volume->layout().volume_id());

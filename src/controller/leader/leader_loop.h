@@ -32,6 +32,7 @@ class LeaderLoop {
     std::set<VolumeId> incomplete_volume_ids;
     std::map<std::string, Audit> audits;
     std::set<VolumeId> scrubbed_volume_ids;
+    absl::flat_hash_map<VolumeId, uint64_t> scrub_attempt_times;  // In Unix milliseconds.
     std::set<std::string> failing_check_codes;
   };
 

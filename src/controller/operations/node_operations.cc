@@ -70,7 +70,8 @@ absl::Status CheckNodeUnused(FleetSnapshot fleet, const Identity& node) {
                                                      volume_count,
                                                      server != nullptr ? "drain it" : "detach them"));
   }
-  if (server != nullptr && fleet.topology.IsLossCurrent(*server)) return absl::OkStatus();
+  const bool has_returned = server != nullptr && !server->lost_disk_ids().empty();
+  if (server != nullptr && fleet.topology.IsLossCurrent(*server) && !has_returned) return absl::OkStatus();
   if (IsRestoreInProgress(fleet)) {
     return absl::FailedPreconditionError(
         fmt::format("etcd was restored, and {} {} may hold unknown {}", role, node.name,
@@ -133,7 +134,7 @@ absl::StatusOr<admin::CheckOkToStopReply> CheckOkToStop(const ControllerContext&
                                 [&](const std::string& server) { return HasReplicaOn(*volume, server); });
   });
   const FleetView view(context);
-  view.ProbeServers(fleet.topology);
+  view.ProbeServers(fleet.topology, fleet.volumes);
   for (const auto& [volume, status] : view.QueryOwners(fleet.volumes, fleet.topology)) {
     const VolumeHealth health = AssessQueriedVolume(*volume, fleet.topology, status.get());
     if (!DependsOnServers(*volume, health, fleet.topology, servers)) continue;
@@ -149,11 +150,15 @@ absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
   const FleetView view(context);
   SW_ASSIGN_OR_RETURN(const bool is_down, view.ConfirmNodeDown({request.server(), Role::kServer}));
   SW_ASSIGN_OR_RETURN(FleetSnapshot fleet, TakeCurrentSnapshot(context));
-  // A restore of etcd can lose the registration of a server that unverified volumes wait for.
-  if (fleet.topology.FindServer(request.server()) == nullptr && !IsRestoreInProgress(fleet))
+  // A restore of etcd can lose the registration of a server that holds replicas.
+  if (fleet.topology.FindServer(request.server()) == nullptr &&
+      fleet.topology.GetServerProvisioning(request.server()).replica_count == 0 &&
+      !IsRestoreInProgress(fleet))
     return MakeNotFoundError("server", request.server());
   SW_RETURN_IF_ERROR(ValidateName("server", request.server()));
-  view.ProbeServers(fleet.topology);
+  view.ProbeServers(fleet.topology, context.cache.ReadIndex([&](const FleetIndex& index) {
+    return index.ListServerVolumes(request.server());
+  }));
   if (!is_down) fleet.topology.server_presence_counts[request.server()] = 1;
   ServerLoss loss(fleet.topology, request.server());
   std::erase_if(fleet.volumes, [&](const SharedVolume& volume) {

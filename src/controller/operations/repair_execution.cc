@@ -21,6 +21,12 @@ void AddStepEvents(const ControllerContext& context, const RepairStep& step, Tra
                                             .detail = fmt::format("to {} disk {}: {}", step.replica.server(),
                                                                   step.replica.disk_index(), step.reason),
                                             .actor = context.actor}));
+  } else if (step.kind == RepairStep::Kind::kCancelMove) {
+    transaction.events.push_back(
+        MakeEvent({.kind = "replica_move_cancelled",
+                   .volume = name,
+                   .server = step.replica.server(),
+                   .detail = "its target is unusable, and no other disk can take the replica"}));
   } else if (step.kind == RepairStep::Kind::kAttach) {
     transaction.events.push_back(MakeEvent({.kind = "repair_attached", .volume = name, .host = step.host}));
   }
@@ -71,7 +77,9 @@ absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& cont
   const bool adds_replica = step.kind == RepairStep::Kind::kReplace;
   Reservation reservation;
   if (adds_replica) {
-    SW_ASSIGN_OR_RETURN(reservation, context.reserver.ReserveLocation(layout, step.replica));
+    SW_ASSIGN_OR_RETURN(reservation,
+                        context.reserver.ReserveLocation(layout, step.replica,
+                                                         GetCopySource(*step.volume, step.old_replica_id)));
     if (const absl::Status status = CreateReplacement(context, step); !status.ok()) {
       DiscardReplica(context, layout.volume_id(), step.replica);
       return status;
@@ -82,7 +90,7 @@ absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& cont
   LiveVolume live;
   if (removes_replicas) {
     const FleetView view(context);
-    topology = view.ProbeVolumeServers(*step.volume);
+    topology = view.ProbeVolumeServers(step.volume);
     live = std::move(view.QueryOwners({step.volume}, topology).front());
   }
   auto volume = context.store.UpdateVolume(layout, [&](pb::VolumeRecord& current, Transaction& transaction) {

@@ -147,7 +147,8 @@ absl::StatusOr<pb::VolumeRecord> CopyStaleReplica(const ControllerContext& conte
   pb::ReplicaLocation& target = *layout.add_replicas() = source.location;
   target.set_replica_id(GenerateId(GetThreadRandom()));
   target.clear_retiring();
-  SW_ASSIGN_OR_RETURN(const Reservation reservation, context.reserver.ReserveLocation(layout, target));
+  SW_ASSIGN_OR_RETURN(const Reservation reservation,
+                      context.reserver.ReserveLocation(layout, target, source.location));
   absl::Status status = context.nodes.CreateReplica(layout, target);
   if (status.ok()) status = context.nodes.CopyReplica(source.location.replica_id(), target);
   if (status.ok()) status = CheckSalvageSourceUnchanged(context, request, source);

@@ -190,7 +190,10 @@ absl::StatusOr<admin::ScrubReport> ScrubVolume(const ControllerContext& context,
   while (volume.owner_host().empty()) {  // The delivery may finish a detach that was in progress.
     SW_ASSIGN_OR_RETURN(volume,
                         context.store.UpdateVolume(request.name(), std::bind_front(HoldForScrub, context)));
-    SW_RETURN_IF_ERROR(DeliverAssignments(context, volume, kHostWaitTime).status());
+    const absl::Status status = DeliverAssignments(context, volume, kHostWaitTime).status();
+    // A standby takes no part in a scrub, and the call below shows whether the owner answers.
+    if (volume.standby_host().empty() || volume.transition() != pb::VolumeRecord::NONE)
+      SW_RETURN_IF_ERROR(status);
   }
   pb::ScrubAttachmentRequest scrub;
   scrub.set_volume_id(volume.layout().volume_id());

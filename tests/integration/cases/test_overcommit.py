@@ -1,5 +1,7 @@
 """With overcommit_ratio = 1, no disk fills."""
 
+import time
+
 import nbd
 
 from case_helpers import KIB, MIB, check_promise
@@ -84,3 +86,15 @@ def test_sizes_count_as_whole_extents(start_cluster):
         cluster.run("volume", "create", f"vol{index}", "--size", size, check=index < 4)
     for name in cluster.list_volumes():
         fill_volume(cluster.attach_volume(name))
+
+
+def test_creation_counts_a_drain_that_is_creating_its_replica(start_cluster):
+    cluster = start_cluster(servers=4, **OPTIONS)
+    cluster.create_volume("vol0", "150M", ["server0", "server1"])
+    for server in ("server2", "server3"):
+        cluster.run("fault", "slow", server, "--median", "700ms", "--p99", "700ms")
+    cluster.run("server", "drain", "server0")
+    cluster.run("volume", "create", "vol1", "--size", "150M", "--servers", "server2,server3", check=False)
+    time.sleep(3)
+    for name, server in cluster.list_servers().items():
+        check_promise(server["provisioned_bytes"] <= server["capacity_bytes"], f"{name} is overcommitted")

@@ -196,3 +196,13 @@ def test_disk_that_mounts_late_at_another_index_keeps_its_replicas(start_cluster
     time.sleep(4)
     wait_until_settled(cluster)
     check_promise(not list_events(cluster, "replica_move_started"), "intact replicas were replaced")
+
+
+@pytest.mark.parametrize("fault", ["freeze", "fail", "read-only"])
+def test_ok_to_stop_notices_a_new_fault_of_an_idle_peer(start_cluster, fault):
+    cluster = start_cluster(servers=2, disks_per_server=1, disk_size="256M")
+    cluster.create_attached_volumes(1, "64M")
+    cluster.run("server", "ok-to-stop", "server0", "--wait")
+    cluster.run("fault", fault, "server1")
+    result = cluster.run("server", "ok-to-stop", "server0", check=False)
+    check_promise(result.returncode == 1, result.stdout)

@@ -60,5 +60,16 @@ TEST(RebalanceTest, EvensOutAndThenPlansNothing) {
   EXPECT_THAT(PlanRebalance(MakeTestFleet(4, 1, volumes), 2, 100, random), testing::IsEmpty());
 }
 
+TEST(RebalanceTest, RetiringReplicaStillTakesItsSpace) {
+  std::vector volumes = {MakeTestVolume(0, 0, 1), MakeTestVolume(1, 2, 3), MakeTestVolume(2, 2, 3)};
+  volumes[0].mutable_layout()->set_size_bytes(kTiB);
+  volumes[0].mutable_layout()->mutable_replicas(0)->set_retiring(true);
+  FleetSnapshot fleet = MakeTestFleet(4, 1, volumes);
+  fleet.topology.server_presence_counts.erase("server1");
+  std::mt19937_64 random;
+  EXPECT_THAT(PlanRebalance(fleet, /*overcommit_ratio=*/1, 10, random), testing::IsEmpty());
+  EXPECT_THAT(PlanRebalance(fleet, /*overcommit_ratio=*/2, 10, random), testing::SizeIs(1));
+}
+
 }  // namespace
 }  // namespace sidewinder
