@@ -2,7 +2,6 @@
 
 #include <cstring>
 
-#include "absl/algorithm/container.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -22,7 +21,8 @@ BlockSet ExtractBlocksOutside(BlockSet& blocks, const BlockSet& kept_blocks) {
 }  // namespace
 
 Comparison::Comparison(MirrorContext& context, WritePath& write_path, ReplicaMask replica_mask,
-                       BlockSet blocks, OutcomeCallback handle_outcome)
+                       BlockSet blocks, UnallocatedCallback handle_unallocated,
+                       OutcomeCallback handle_outcome)
     : context_(context),
       write_path_(write_path),
       replica_mask_(replica_mask),
@@ -30,6 +30,7 @@ Comparison::Comparison(MirrorContext& context, WritePath& write_path, ReplicaMas
       last_stream_number_(context.last_stream_number()),
       hash_seed_(context.environment.loop.GenerateRandom()),
       remaining_blocks_(std::move(blocks)),
+      handle_unallocated_(std::move(handle_unallocated)),
       handle_outcome_(std::move(handle_outcome)),
       allocated_everywhere_(remaining_blocks_.Clone()),
       missing_allocation_count_(std::popcount(replica_mask)) {
@@ -77,10 +78,7 @@ void Comparison::HandleAllocationReply(Replica& replica, ByteRange window, const
   allocated_anywhere_.Add(allocated_blocks);
   allocated_everywhere_.Intersect(allocated_blocks);
   if (--missing_allocation_count_ > 0 || IsInterrupted()) return;
-  for (const ByteRange& run :
-       ExtractBlocksOutside(remaining_blocks_, allocated_anywhere_).GetRuns({0, kMaxVolumeSize})) {
-    handle_outcome_(run, Outcome::kUnallocated);
-  }
+  handle_unallocated_(ExtractBlocksOutside(remaining_blocks_, allocated_anywhere_));
 }
 
 BlockSet Comparison::ExtractPartlyAllocatedBlocks() {
@@ -123,7 +121,8 @@ void Comparison::RequestData(const std::shared_ptr<HashRequest>& request) {
 void Comparison::HandleResult(const std::shared_ptr<HashRequest>& request, PartialData result) {
   request->results.push_back(std::move(result));
   if (std::ssize(request->results) < std::popcount(replica_mask_) || IsInterrupted()) return;
-  if (request->has_damage && !request->compares_data) return RequestData(request);
+  if (!request->compares_data && (request->has_damage || HasPartlyRacedBlock(*request)))
+    return RequestData(request);
   --outstanding_count_;
   context_.counters.compared_bytes += request->range.length;
   ReportOutcomes(*request);
@@ -137,19 +136,36 @@ Comparison::Outcome Comparison::GetOutcome(const HashRequest& request, ByteRange
   const PartialData& first = request.results.front();
   bool is_equal = true;
   for (const PartialData& result : request.results) {
-    if (result.damaged_ranges.GetRuns(block) != first.damaged_ranges.GetRuns(block))
+    if (result.data.empty() || result.damaged_ranges.GetRuns(block) != first.damaged_ranges.GetRuns(block))
       return Outcome::kUnreadable;
     is_equal &= std::memcmp(result.data.data() + position, first.data.data() + position, size) == 0;
   }
   if (is_equal) return Outcome::kEqual;
-  return request.capture->has_failed_write() || request.capture->HasWriteIn(block) ? Outcome::kRaced
-                                                                                   : Outcome::kDifferent;
+  if (request.capture->has_failed_write()) return Outcome::kUnreadable;
+  if (!request.compares_data)
+    return request.capture->HasWriteIn(block) ? Outcome::kRaced : Outcome::kDifferent;
+  for (uint64_t offset = 0; offset < kBlockSize; offset += kSectorSize) {
+    if (request.capture->HasWriteIn({block.offset + offset, kSectorSize})) continue;
+    for (const PartialData& result : request.results) {
+      if (std::memcmp(result.data.data() + position + offset, first.data.data() + position + offset,
+                      kSectorSize) != 0)
+        return Outcome::kDifferent;
+    }
+  }
+  return Outcome::kRaced;
+}
+
+bool Comparison::HasPartlyRacedBlock(const HashRequest& request) {
+  if (!request.capture->HasWriteIn(request.range)) return false;
+  for (uint64_t offset = request.range.offset; offset < request.range.end(); offset += kSectorSize) {
+    if (!request.capture->HasWriteIn({offset, kSectorSize}) &&
+        GetOutcome(request, {AlignDown(offset, kBlockSize), kBlockSize}) == Outcome::kRaced)
+      return true;
+  }
+  return false;
 }
 
 void Comparison::ReportOutcomes(const HashRequest& request) {
-  if (absl::c_any_of(request.results, [](const PartialData& result) { return result.data.empty(); })) {
-    return handle_outcome_(request.range, Outcome::kUnreadable);
-  }
   const auto get_outcome = [&](uint64_t offset) { return GetOutcome(request, {offset, kBlockSize}); };
   for (ByteRange run{request.range.offset, 0}; run.end() < request.range.end();) {
     run = {run.end(), kBlockSize};

@@ -13,18 +13,18 @@ namespace sidewinder {
 class Comparison {
  public:
   enum class Outcome {
-    kUnallocated,  // On every replica, and therefore equal.
-    kEqual,        // Any damage is in the same sectors on every replica.
+    kEqual,  // Any damage is in the same sectors on every replica.
     kDifferent,
-    kRaced,       // The hashes differ, but a concurrent write may explain that.
-    kUnreadable,  // A replica failed to read the blocks, or has damage that another lacks.
+    kRaced,       // The blocks differ only in sectors that a concurrent write replaces.
+    kUnreadable,  // A replica failed to read or write the blocks, or has damage that another lacks.
   };
-  static bool IsEqual(Outcome outcome) { return outcome <= Outcome::kEqual; }
+  // Takes the blocks that no replica has allocated, which are equal. They can form millions of runs.
+  using UnallocatedCallback = absl::AnyInvocable<void(const BlockSet& blocks)>;
   using OutcomeCallback = absl::AnyInvocable<void(ByteRange range, Outcome outcome)>;
 
   // Requires an open stream to each replica of `replica_mask`. Starts by fetching their allocation.
   Comparison(MirrorContext& context, WritePath& write_path, ReplicaMask replica_mask, BlockSet blocks,
-             OutcomeCallback handle_outcome);
+             UnallocatedCallback handle_unallocated, OutcomeCallback handle_outcome);
 
   bool HasAllocation() const { return missing_allocation_count_ == 0; }
   // Excludes from the pass, and returns, the blocks that some replica has not allocated. Requires
@@ -46,7 +46,7 @@ class Comparison {
     ByteRange range;
     std::shared_ptr<WriteCapture> capture;
     bool has_damage = false;
-    bool compares_data = false;        // Servers do not hash a damaged range.
+    bool compares_data = false;        // Hashes show neither damage nor which sectors differ.
     std::vector<PartialData> results;  // Hashes or data. Empty where the read failed.
   };
 
@@ -59,6 +59,7 @@ class Comparison {
   void HandleResult(const std::shared_ptr<HashRequest>& request, PartialData result);
   void RequestData(const std::shared_ptr<HashRequest>& request);
   static Outcome GetOutcome(const HashRequest& request, ByteRange block);
+  static bool HasPartlyRacedBlock(const HashRequest& request);
   void ReportOutcomes(const HashRequest& request);
 
   MirrorContext& context_;
@@ -68,6 +69,7 @@ class Comparison {
   const uint64_t last_stream_number_;
   const uint64_t hash_seed_;  // Random, so that a guest cannot prepare colliding blocks.
   BlockSet remaining_blocks_;
+  UnallocatedCallback handle_unallocated_;
   OutcomeCallback handle_outcome_;
   BlockSet allocated_anywhere_;
   BlockSet allocated_everywhere_;

@@ -28,13 +28,14 @@ void Reconciler::Advance() {
     return;
   if (!context_.clock.CheckDeadline(next_pass_time_)) return;
   next_pass_time_ = context_.clock.GetTime() + kMinPassInterval;
-  comparison_.emplace(context_, write_path_, required_mask, context_.divergence.unreconciled_blocks().Clone(),
-                      [this](ByteRange range, Comparison::Outcome outcome) {
-                        if (Comparison::IsEqual(outcome))
-                          return context_.divergence.RecordReconciledRange(range);
-                        different_blocks_.Add(range);
-                        context_.clock.WakeNow();
-                      });
+  comparison_.emplace(
+      context_, write_path_, required_mask, context_.divergence.unreconciled_blocks().Clone(),
+      [this](const BlockSet& blocks) { context_.divergence.RecordReconciledBlocks(blocks); },
+      [this](ByteRange range, Comparison::Outcome outcome) {
+        if (outcome == Comparison::Outcome::kEqual) return context_.divergence.RecordReconciledRange(range);
+        different_blocks_.Add(range);
+        context_.clock.WakeNow();
+      });
 }
 
 void Reconciler::RepairNextRange() {

@@ -64,6 +64,7 @@ class ReplicaDifference {
   // The current content of `range` has been sent to the replica. If that write fails, add the range again.
   void RecordSentRange(ByteRange range) { dirty_blocks_.Remove(range); }
   void RecordComparison(ByteRange range, bool is_equal);
+  void RecordEqualBlocks(const BlockSet& blocks) { unverified_blocks_.Remove(blocks); }
   // Makes the unverified `blocks` dirty.
   void SkipComparison(const BlockSet& blocks);
   // Replaces the disputed blocks within `range`.

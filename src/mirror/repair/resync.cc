@@ -67,13 +67,14 @@ bool Resync::PrepareComparison() {
     const ReplicaMask source_mask = std::bit_floor(context_.replicas.GetMask(&Replica::IsReadable));
     if (source_mask == 0 || !CheckWritesCompleted(target_.difference.last_missed_sequence())) return false;
     is_comparison_prepared_ = false;
-    comparison_.emplace(context_, write_path_, source_mask | target_.mask(),
-                        target_.difference.unverified_blocks().Clone(),
-                        [this](ByteRange range, Comparison::Outcome outcome) {
-                          const bool is_equal = Comparison::IsEqual(outcome);
-                          target_.difference.RecordComparison(range, is_equal);
-                          if (!is_equal) copier_.StartCopies();
-                        });
+    comparison_.emplace(
+        context_, write_path_, source_mask | target_.mask(), target_.difference.unverified_blocks().Clone(),
+        [this](const BlockSet& blocks) { target_.difference.RecordEqualBlocks(blocks); },
+        [this](ByteRange range, Comparison::Outcome outcome) {
+          const bool is_equal = outcome == Comparison::Outcome::kEqual;
+          target_.difference.RecordComparison(range, is_equal);
+          if (!is_equal) copier_.StartCopies();
+        });
   }
   if (!comparison_->HasAllocation()) return false;
   if (!std::exchange(is_comparison_prepared_, true)) {

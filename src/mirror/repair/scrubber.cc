@@ -71,6 +71,7 @@ void Scrubber::AdvanceComparison() {
       context_.replicas.GetMask(&Replica::IsReadable) == run_->replica_mask) {
     comparison.emplace(
         context_, write_path_, run_->replica_mask, run_->remaining_blocks.Clone(),
+        [this](const BlockSet& blocks) { run_->remaining_blocks.Remove(blocks); },
         [this](ByteRange range, Comparison::Outcome outcome) { HandleOutcome(range, outcome); });
   }
   if (comparison && comparison->HasAllocation()) comparison->StartHashing();
@@ -79,7 +80,6 @@ void Scrubber::AdvanceComparison() {
 void Scrubber::HandleOutcome(ByteRange range, Comparison::Outcome outcome) {
   using enum Comparison::Outcome;
   run_->remaining_blocks.Remove(range);
-  if (outcome == kUnallocated) return;
   const bool needs_rewrite = outcome == kDifferent && run_->kept_mask != 0;
   if (needs_rewrite) run_->rewritten_blocks.Add(range);
   if (needs_rewrite || outcome == kUnreadable) return run_->retried_blocks.Add(range);

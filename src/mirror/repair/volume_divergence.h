@@ -20,6 +20,7 @@ class VolumeDivergence {
   void AddIntentBlocks(const BlockSet& blocks) { unreconciled_blocks_.Add(blocks); }
   // The required replicas are equal in `range`, or a write to all of them has been submitted.
   void RecordReconciledRange(ByteRange range) { unreconciled_blocks_.Remove(range); }
+  void RecordReconciledBlocks(const BlockSet& blocks) { unreconciled_blocks_.Remove(blocks); }
   // The replicas may hold different bytes in `range`, none of them acknowledged.
   void RecordFailedWrite(ByteRange range);
   // `replica` may lack a write to `range`, which does not wait for it.
