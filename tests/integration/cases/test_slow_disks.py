@@ -15,11 +15,11 @@ SERVERS = ("server0", "server1")
 
 
 def check_burst_is_served(cluster, load):
-    report = load.stop()
+    max_latency_ms = load.get_status()["total"]["all"]["max_ms"]  # A backlog would delay stop() for minutes.
+    check_promise(max_latency_ms <= MAX_GUEST_WAIT_MS, f"max_latency_ms={max_latency_ms:.0f}")
+    load.stop().check()
     ejections = [event["detail"] for event in cluster.list_ejections()]
-    check_promise(not ejections and report.max_latency_ms <= MAX_GUEST_WAIT_MS,
-                  f"max_latency_ms={report.max_latency_ms:.0f} ejections={ejections}")
-    report.check()
+    check_promise(not ejections, f"ejections={ejections}")
 
 
 def test_random_latency_with_a_high_median(start_cluster, start_load):
