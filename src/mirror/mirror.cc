@@ -146,7 +146,8 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     ResultCallback<BufferList> validate_result =
         [=, this, validator = early_read_validator_,
          callback = std::move(callback)](absl::StatusOr<BufferList> data) mutable {
-          if (!context_.attach.is_serving() || validator->IsResultValid(range, known_mask))
+          // Before the mirror serves guests, only a cancellation gets here.
+          if (!context_.attach.is_serving_guests() || validator->IsResultValid(range, known_mask))
             return callback(std::move(data));
           CountRareBranch("mirror.early_read_repeated");
           StartRead(range, arrival_time, std::move(callback));

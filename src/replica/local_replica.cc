@@ -149,7 +149,8 @@ pb::OpenReply LocalReplica::MakeOpenReply() {
   reply.set_protocol_version(kProtocolVersion);
   *reply.mutable_previous_fence() = metadata_.previous_fence();
   if (metadata_.has_record()) *reply.mutable_record() = metadata_.record();
-  *reply.mutable_intent_ranges() = EncodeRanges(store_.GetIntentRanges(id_));
+  *reply.mutable_intent_ranges() =
+      EncodeRanges(is_block_intent_complete_ ? block_intent_.GetRanges() : store_.GetIntentRanges(id_));
   *reply.mutable_intent_base_marks() = metadata_.intent_base_marks();
   for (const WriteMark mark : store_.GetMountHistory()) *reply.add_mount_history() = EncodeMark(mark);
   reply.set_supports_checksums(true);
@@ -242,6 +243,18 @@ void LocalReplica::StoreRecord(const pb::StoreRecordRequest& request, StatusCall
   StoreMetadata(std::move(callback));
 }
 
+void LocalReplica::RecordWrite(ByteRange range, uint64_t sequence) {
+  write_trackers_.RecordWrite(range);
+  block_intent_.AddRange(range, sequence);
+}
+
+void LocalReplica::ClearBlockIntent(uint64_t sequence) {
+  // Only a failed write that the store still retries can be outstanding with such a sequence.
+  if (store_.IsFailingWrites()) return;
+  block_intent_.ClearRegions(sequence, [](ByteRange) { return false; });
+  is_block_intent_complete_ = true;
+}
+
 void LocalReplica::ClearIntent(const pb::ClearIntentRequest& request, StatusCallback callback) {
   write_trackers_.Clear();  // Every resync has ended.
   *metadata_.mutable_intent_base_marks() = request.marks();
@@ -250,10 +263,12 @@ void LocalReplica::ClearIntent(const pb::ClearIntentRequest& request, StatusCall
     if (stream_index != closed_stream_count_) status.Update(absl::AbortedError("the stream has ended"));
     if (!status.ok()) return callback(status);
     BeginOperation();
-    store_.ClearIntent(id_, sequence, [this, callback = std::move(callback)](absl::Status status) mutable {
-      EndOperation();
-      callback(std::move(status));
-    });
+    store_.ClearIntent(id_, sequence,
+                       [this, sequence, callback = std::move(callback)](absl::Status status) mutable {
+                         if (status.ok()) ClearBlockIntent(sequence);
+                         EndOperation();
+                         callback(std::move(status));
+                       });
   });
 }
 

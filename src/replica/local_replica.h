@@ -34,6 +34,8 @@ class LocalReplica {
   // True if a SetLabel may have succeeded without reaching the disk, in this mount or an earlier one.
   bool MayLackLabelUpdate() const;
   WriteTrackers& write_trackers() { return write_trackers_; }
+  // Must precede each write of a stream.
+  void RecordWrite(ByteRange range, uint64_t sequence);
   bool IsOpen() const { return is_open_; }
   bool IsCurrentStream(const pb::StreamId& stream) const { return is_open_ && IsLatestStream(stream); }
   // No host with a lower generation may open the replica. Absent while it is *unconfirmed*: the disk may have
@@ -91,6 +93,7 @@ class LocalReplica {
   // flag.
   bool IsChecked(WriteMark lost_mark) const;
   bool IsWrittenSinceMount() const { return store_.GetLastWriteSequence(id_) > mount_write_sequence_; }
+  void ClearBlockIntent(uint64_t sequence);
   void StoreMetadata(StatusCallback callback);
   bool IsLatestStream(const pb::StreamId& stream) const;
   void RaiseMinGeneration(uint64_t generation);
@@ -122,6 +125,11 @@ class LocalReplica {
   uint64_t last_update_number_ = 0;
   Task drain_task_;
   WriteTrackers write_trackers_;
+  // The write intent of this mount, in finer units than the store's. It proves that a stale peer's block is
+  // current where this replica's is damaged. It is complete once a clear has removed the earlier mounts'
+  // intent.
+  IntentMap block_intent_{kBlockSize, IntentMap::kDefaultMaxRegionCount};
+  bool is_block_intent_complete_ = false;
 };
 
 }  // namespace sidewinder

@@ -28,7 +28,7 @@ void StartStoreOperation(Store& store, LocalReplica& replica, Frame request, Cal
     status.ok() ? finish(Buffer()) : finish(status);
   };
   if (header.IsProtection()) return store.ProtectRange(replica.id(), header.range(), std::move(finish_write));
-  replica.write_trackers().RecordWrite(header.range());
+  replica.RecordWrite(header.range(), header.sequence);
   const StoreWriteOptions options{header.sequence, traffic_class};
   if (header.IsUnreadableWrite()) {
     store.WriteUnreadable(replica.id(), header.range(), options, std::move(finish_write));

@@ -148,6 +148,13 @@ PLANTED_BUGS = {
         "mirror/repair/block_copier.cc",
         "capture->GetLatestContent(std::move(copy->content.data))", "copy->content.data"
     ),
+    "copy_spreads_damage": Substitution(
+        "mirror/repair/replica_difference.cc",
+        "return SectorState::kCurrent;", "return SectorState::kSuperseded;"
+    ),
+    "unknown_sector_kept": Substitution(
+        "mirror/repair/replica_difference.cc", ": SectorState::kUnknown;", ": SectorState::kCurrent;"
+    ),
     "copy_widens_damage": Substitution(
         "mirror/repair/block_copier.cc",
         "unreadable_ranges.Add(sector);", "unreadable_ranges.Add({sector.offset & ~4095UL, 4096});"

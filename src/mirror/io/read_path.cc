@@ -192,7 +192,8 @@ void ReadPath::AcceptData(const Attempt& attempt, PendingRead& read, Buffer data
   if (!attempt.needs_write_back) return;
   CountRareBranch(read.failed_mask != 0 ? "mirror.read_repaired" : "mirror.read_reconciled");
   if (read.failed_mask != 0) ++context_.counters.repaired_read_count;
-  write_path_.Submit(range, ElideZeroes(read.data), read.arrival_time, [](const absl::Status&) {});
+  write_path_.Submit(
+      range, ElideZeroes(read.data), read.arrival_time, [](const absl::Status&) {}, WriteOrigin::kWriteBack);
   // Later reads must capture even a repair. It may replace the version of a replica that an attach has not
   // yet kept, and the blocks stop being unreconciled if that replica becomes the only one.
   context_.writes.RaiseBarrier();

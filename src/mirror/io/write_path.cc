@@ -12,7 +12,8 @@ FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequen
           .sequence = sequence};
 }
 
-void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback) {
+void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback,
+                       WriteOrigin origin) {
   if (!context_.writes.has_intent())
     context_.clock.WakeAfter(ReplicaLink::kOverdueAge);  // For IntentCleaner.
   const uint64_t sequence = context_.writes.AllocateSequence();
@@ -34,6 +35,7 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
       SendWrite(*replica, header, data);
     } else {
       context_.divergence.RecordMissedWrite(*replica, range);
+      if (origin == WriteOrigin::kGuest) replica->difference.AddSupersededRange(range);
       continue;
     }
     recipient_mask |= replica->mask();
@@ -142,6 +144,7 @@ void WritePath::CompleteIfAnswered(PendingWrite& write) {
   CountRareBranch("mirror.write_failed_everywhere");
   // A replica that was not a recipient may have got the data through a resync copy.
   const bool is_refused = write.unrefused_mask == 0 && context_.replicas.Select(~write.failed_mask).empty();
+  for (Replica* replica : context_.replicas.Select()) replica->difference.RemoveSupersededRange(write.range);
   if (!is_refused) context_.divergence.RecordFailedWrite(write.range);
   for (const auto& capture : captures_) {
     if (!capture.expired()) capture.lock()->RecordFailedWrite(write.range);

@@ -12,6 +12,9 @@
 
 namespace sidewinder {
 
+// A write-back stores again what a read has returned.
+enum class WriteOrigin { kGuest, kWriteBack };
+
 // A write that has not been acknowledged.
 struct PendingWrite {
   uint64_t sequence = 0;
@@ -40,7 +43,8 @@ class WritePath {
   explicit WritePath(MirrorContext& context) : context_(context) {}
 
   // `range` must fit in one frame. Empty `data` means zeroes.
-  void Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback);
+  void Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback,
+              WriteOrigin origin = WriteOrigin::kGuest);
   // As Submit, but first holds the write, in order, while WritePacer says so.
   void SubmitPaced(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback);
   // Submits every write that SubmitPaced holds.

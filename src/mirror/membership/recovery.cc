@@ -424,7 +424,10 @@ void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
     return replica.IsInSync() && replica.IsUsable() && !replica.link.IsStalled() && !NeedsLaterMark(replica);
   };
   const ReplicaMask candidate_mask = kept_mask_ | (can_add_members ? replicas.GetMask(can_keep) : 0);
-  const ReplicaMask revised_mask = candidate_mask & ~unverifiable_mask_ & ~unresponsive_mask_;
+  ReplicaMask revised_mask = candidate_mask & ~unverifiable_mask_ & ~unresponsive_mask_;
+  // A rolled-back replica never stores the record, and a read-only peer starts no timeout against it.
+  if (const ReplicaMask intact_mask = revised_mask & ~replicas.GetMask(&Replica::IsRolledBack))
+    revised_mask = intact_mask;
   if (kept_mask_ == revised_mask) return;
   kept_mask_ = revised_mask;
   context_.attach.AddLag(context_.clock.GetTime() - proposal_time -

@@ -5,6 +5,8 @@
 namespace sidewinder {
 namespace {
 
+using SectorState = ReplicaDifference::SectorState;
+
 // Within the background credits, so that a copy is never queued on the host, where a guest write could
 // overtake it.
 constexpr int kMaxOutstandingCopies = 64;
@@ -24,6 +26,8 @@ bool IsUnprotectedSource(const Replica& replica) {
 }  // namespace
 
 void BlockCopier::StartCopies() {
+  for (const auto& [copy, start_time] : std::exchange(deferred_target_reads_, {}))
+    ReadTarget(copy, start_time);
   if (outstanding_count_ > kRefillCopyCount || outstanding_bytes_ > kRefillByteCount) return;
   target_.difference.PruneDisputedBlocks();
   if (context_.replicas.GetMask(&Replica::IsReadable) == 0 || target_.role() != ReplicaRole::kTarget ||
@@ -108,23 +112,57 @@ void BlockCopier::MergeContent(Copy& copy, PartialData content) const {
   }
 }
 
-void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
-  const ByteRange range = copy->range;
-  const std::shared_ptr<WriteCapture> capture = std::move(copy->capture);
-  if (capture->has_failed_write() || !target_.link.IsOpen()) return AbandonCopy(range);
-  const Buffer data = capture->GetLatestContent(std::move(copy->content.data));
-  RangeSet unreadable_ranges;
-  for (const ByteRange run : copy->content.damaged_ranges.GetRuns()) {
+std::vector<ByteRange> BlockCopier::FindDamagedSectors(const Copy& copy, SectorState state) const {
+  std::vector<ByteRange> sectors;
+  for (const ByteRange run : copy.content.damaged_ranges.GetRuns()) {
     for (ByteRange sector{run.offset, kSectorSize}; sector.offset < run.end(); sector.offset += kSectorSize) {
-      if (!capture->HasWriteIn(sector)) unreadable_ranges.Add(sector);
+      if (!copy.capture->HasWriteIn(sector) && target_.difference.GetSectorState(sector.offset) == state)
+        sectors.push_back(sector);
     }
   }
+  return sectors;
+}
+
+void BlockCopier::ReadTarget(const std::shared_ptr<Copy>& copy, MonotonicTime start_time) {
+  if (!target_.link.IsOpen()) return AbandonCopy(copy->range);
+  // A read can overtake a write, and the capture lacks the writes that have completed without the target.
+  if (target_.link.CountRequests(CreditClass::kWrite) > 0 &&
+      target_.link.GetOldestRequestAge(CreditClass::kWrite) >= context_.clock.GetTime() - start_time) {
+    deferred_target_reads_.emplace_back(copy, start_time);
+    return context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
+  }
+  ReadAroundDamage(target_, copy->range, FailedWrites::kReject,
+                   scope_.Bind([this, copy](absl::StatusOr<PartialData> content) {
+                     if (!content.ok()) return AbandonCopy(copy->range);
+                     copy->target_content = *std::move(content);
+                     WriteContent(copy);
+                   }));
+}
+
+void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
+  const ByteRange range = copy->range;
+  if (copy->capture->has_failed_write() || !target_.link.IsOpen()) return AbandonCopy(range);
+  const std::vector<ByteRange> unknown_sectors = FindDamagedSectors(*copy, SectorState::kUnknown);
+  if (!unknown_sectors.empty() && !copy->target_content) return ReadTarget(copy, context_.clock.GetTime());
+  RangeSet unreadable_ranges(FindDamagedSectors(*copy, SectorState::kSuperseded));
+  for (const ByteRange sector : unknown_sectors) {
+    if (ElideZeroes(copy->target_content->data.Slice(sector.offset - range.offset, kSectorSize)).empty()) {
+      unreadable_ranges.Add(sector);
+    } else {
+      CountRareBranch("mirror.unverifiable_sector_kept");
+    }
+  }
+  RangeSet sent_ranges(FindDamagedSectors(*copy, SectorState::kCurrent));  // These need no write.
+  if (!sent_ranges.IsEmpty()) CountRareBranch("mirror.intact_sector_kept");
+  const std::shared_ptr<WriteCapture> capture = std::move(copy->capture);
+  const Buffer data = capture->GetLatestContent(std::move(copy->content.data));
   RangeSet readable_ranges({&range, 1});
   readable_ranges.Remove(unreadable_ranges);
+  readable_ranges.Remove(sent_ranges);
+  readable_ranges.Remove(RangeSet(unknown_sectors));
   readable_ranges.Remove(RangeSet(copy->different_blocks.GetRuns(range)));
   target_.difference.SetDisputedBlocks(range, copy->different_blocks);
 
-  RangeSet sent_ranges;
   for (const ByteRange run : readable_ranges.GetRuns()) {
     if (SendWrite(copy, run, ElideZeroes(data.Slice(run.offset - range.offset, run.length)), kBackgroundFlag))
       sent_ranges.Add(run);
@@ -139,6 +177,7 @@ void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
   if (sent_runs.empty()) return AbandonCopy(range);
   for (const ByteRange run : sent_runs) target_.difference.RecordSentRange(run);
   if (sent_runs.front() != range) next_pass_time_ = context_.clock.GetTime() + kFailedPassDelay;
+  if (copy->outstanding_write_count == 0) FinishCopy(range);
 }
 
 void BlockCopier::AbandonCopy(ByteRange range) {

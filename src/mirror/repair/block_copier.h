@@ -9,9 +9,13 @@ namespace sidewinder {
 // when its latest content is sent on the target's ordered stream, and becomes dirty again if that write
 // fails.
 //
-// Each sector comes from any source that can read it. One that is damaged on every in-sync replica becomes
-// unreadable on the target. Data without checksums is read from all sources, and copied only where they
-// agree.
+// Each sector comes from any source that can read it. Data without checksums is read from all sources, and
+// copied only where they agree. A sector that no source can read is treated by its SectorState on the target:
+//
+//   kCurrent:     It stays, and repairs the sources after the rejoin.
+//   kSuperseded:  It becomes unreadable.
+//   kUnknown:     The same if the target has no data there. Otherwise it may be the only intact copy, or
+//                 outdated, so it stays untouched and dirty, which prevents the rejoin.
 class BlockCopier {
  public:
   BlockCopier(MirrorContext& context, WritePath& write_path, Replica& target)
@@ -27,6 +31,7 @@ class BlockCopier {
     std::shared_ptr<WriteCapture> capture;
     std::vector<ReplicaId> source_ids;  // Those that `content` includes.
     PartialData content;
+    std::optional<PartialData> target_content;  // Read only if a damaged sector is kUnknown.
     BlockSet different_blocks;
     int outstanding_write_count = 0;
   };
@@ -35,6 +40,10 @@ class BlockCopier {
   // Returns true if the source has failed for so long that a copy may go on without it.
   bool RecordSourceFailure(ReplicaId source_id, const absl::Status& error);
   void MergeContent(Copy& copy, PartialData content) const;
+  // Returns the sectors in `state` that no source has delivered and no captured write has replaced.
+  std::vector<ByteRange> FindDamagedSectors(const Copy& copy, ReplicaDifference::SectorState state) const;
+  // Reads the target once it has answered the writes that were sent up to `start_time`.
+  void ReadTarget(const std::shared_ptr<Copy>& copy, MonotonicTime start_time);
   void WriteContent(const std::shared_ptr<Copy>& copy);
   // Returns false if the target has no credit.
   bool SendWrite(const std::shared_ptr<Copy>& copy, ByteRange range, const Buffer& data, uint8_t flags);
@@ -50,6 +59,7 @@ class BlockCopier {
   uint64_t source_failure_count_ = 0;  // Also selects the source.
   MonotonicTime next_pass_time_;
   std::map<ReplicaId, MonotonicTime> failure_start_times_;  // Of the sources whose last read failed.
+  std::vector<std::pair<std::shared_ptr<Copy>, MonotonicTime>> deferred_target_reads_;
   CallbackScope scope_;
 };
 

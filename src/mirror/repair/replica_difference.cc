@@ -12,6 +12,12 @@ uint64_t ReplicaDifference::GetRemainingByteCount() const {
   return dirty_blocks_.GetUnionByteCount(compared_blocks);
 }
 
+ReplicaDifference::SectorState ReplicaDifference::GetSectorState(uint64_t offset) const {
+  if (!dirty_sectors_.Contains(offset) && !unverified_blocks_.Overlaps({offset, kSectorSize}))
+    return SectorState::kCurrent;
+  return superseded_sectors_.Contains(offset) ? SectorState::kSuperseded : SectorState::kUnknown;
+}
+
 void ReplicaDifference::SetIntentRanges(std::span<const ByteRange> ranges) {
   if (!is_known_) intent_blocks_ = BlockSet(ranges);
 }
@@ -62,6 +68,17 @@ void ReplicaDifference::RemoveTrailingWrite() {
   --trailing_write_count_;
 }
 
+void ReplicaDifference::AddDirtyRange(ByteRange range) {
+  dirty_blocks_.Add(range);
+  dirty_sectors_.Add(range);
+}
+
+void ReplicaDifference::RecordSentRange(ByteRange range) {
+  dirty_blocks_.Remove(range);
+  dirty_sectors_.Remove(range);
+  superseded_sectors_.Remove(range);
+}
+
 void ReplicaDifference::AddUnverifiedRange(ByteRange range, uint64_t last_write_sequence) {
   unverified_blocks_.Add(range);
   last_missed_sequence_ = last_write_sequence;
@@ -70,11 +87,12 @@ void ReplicaDifference::AddUnverifiedRange(ByteRange range, uint64_t last_write_
 void ReplicaDifference::RecordComparison(ByteRange range, bool is_equal) {
   SW_CHECK(is_known_);
   unverified_blocks_.Remove(range);
-  if (!is_equal) dirty_blocks_.Add(range);
+  is_equal ? superseded_sectors_.Remove(range) : AddDirtyRange(range);
 }
 
 void ReplicaDifference::SkipComparison(const BlockSet& blocks) {
   dirty_blocks_.Add(blocks);
+  dirty_sectors_.Add(blocks);
   unverified_blocks_.Remove(blocks);
 }
 

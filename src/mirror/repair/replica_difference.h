@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "mirror/membership/open_state.h"
-#include "mirror/repair/block_set.h"
+#include "mirror/repair/sector_set.h"
 
 namespace sidewinder {
 
@@ -14,6 +14,12 @@ namespace sidewinder {
 // in-sync replicas once its outstanding writes succeed.
 class ReplicaDifference {
  public:
+  enum class SectorState {
+    kCurrent,     // The replica has missed no write to the sector.
+    kSuperseded,  // It was never sent the guest's latest write.
+    kUnknown,     // It may hold the latest data.
+  };
+
   // Writes up to `creation_sequence` predate this object, so it does not account for them.
   explicit ReplicaDifference(uint64_t creation_sequence) : creation_sequence_(creation_sequence) {}
 
@@ -35,6 +41,8 @@ class ReplicaDifference {
   uint64_t source_failure_count() const { return source_failure_count_; }
   // Counts the blocks that are still to be copied or compared.
   uint64_t GetRemainingByteCount() const;
+  // Requires is_known(), and that no write to the sector at `offset` is pending.
+  SectorState GetSectorState(uint64_t offset) const;
 
   // The attach.
 
@@ -58,11 +66,14 @@ class ReplicaDifference {
   void StartResync(const OpenState& target, ByteRange volume_range, uint64_t last_write_sequence);
   void AddTrailingWrite() { ++trailing_write_count_; }
   void RemoveTrailingWrite();
-  void AddDirtyRange(ByteRange range) { dirty_blocks_.Add(range); }
+  void AddDirtyRange(ByteRange range);
+  // A guest's write to `range` is not sent to the replica. If that write fails, remove the range.
+  void AddSupersededRange(ByteRange range) { superseded_sectors_.Add(range); }
+  void RemoveSupersededRange(ByteRange range) { superseded_sectors_.Remove(range); }
   void AddUnverifiedRange(ByteRange range, uint64_t last_write_sequence);
   void AddUnverifiedBlocks(const BlockSet& blocks) { unverified_blocks_.Add(blocks); }
   // The current content of `range` has been sent to the replica. If that write fails, add the range again.
-  void RecordSentRange(ByteRange range) { dirty_blocks_.Remove(range); }
+  void RecordSentRange(ByteRange range);
   void RecordComparison(ByteRange range, bool is_equal);
   void RecordEqualBlocks(const BlockSet& blocks) { unverified_blocks_.Remove(blocks); }
   // Makes the unverified `blocks` dirty.
@@ -81,6 +92,8 @@ class ReplicaDifference {
   const uint64_t creation_sequence_;
   bool is_known_ = false;
   BlockSet dirty_blocks_;
+  SectorSet dirty_sectors_;  // The sectors of `dirty_blocks_` that may differ.
+  SectorSet superseded_sectors_;
   BlockSet unverified_blocks_;
   BlockSet disputed_blocks_;
   uint64_t last_missed_sequence_ = 0;

@@ -96,6 +96,20 @@ void AdministerVolume(World& world, VolumeId volume_id) {
   }
 }
 
+// The runbook's remedy for DATA_UNREADABLE. A target whose version of such a sector may be current waits for
+// it.
+void OverwriteUnreadableSectors(World& world, VolumeId volume_id) {
+  SimulatedAttachment* owner = world.FindOwner(volume_id);
+  if (owner == nullptr || world.guest(volume_id).attachments() != std::vector{owner}) return;
+  const pb::AttachmentStatus status = owner->product().GetStatus();
+  if (status.state() != pb::AttachmentStatus::RESYNCING) return;
+  for (const auto& range : status.unreadable().ranges()) {
+    CountRareBranch("world.unreadable_range_overwritten");
+    world.guest(volume_id).SubmitRequest(*owner, GuestRequest::Kind::kWrite,
+                                         {range.offset(), range.length()});
+  }
+}
+
 // Ends drains and declarations.
 void AdministerServers(World& world, bool is_restore_overdue) {
   const auto& records = world.controller().etcd().servers;
@@ -118,6 +132,7 @@ bool HasLostReplica(const pb::VolumeRecord& volume) {
 void WaitUntilHealed(World& world) {
   const MonotonicTime observation_end = world.scheduler().GetTime() + kLostVolumeObservationPeriod;
   const MonotonicTime restore_deadline = world.scheduler().GetTime() + kRestoreTimeout;
+  const MonotonicTime overwrite_time = world.scheduler().GetTime() + kHealTimeout / 2;
   VolumeId unsettled_volume_id = 0;
   const auto are_volumes_healed = [&] {
     world.RunFor(200ms);
@@ -126,6 +141,7 @@ void WaitUntilHealed(World& world) {
     for (const Guest& guest : world.guests()) {
       const VolumeId volume_id = guest.volume_id();
       AdministerVolume(world, volume_id);
+      if (world.scheduler().GetTime() >= overwrite_time) OverwriteUnreadableSectors(world, volume_id);
       if ((!world.IsSettled(volume_id) || HasLostReplica(world.GetVolumeRecord(volume_id))) &&
           (HasIntactCopy(world, volume_id) || world.scheduler().GetTime() < observation_end))
         unsettled_volume_id = volume_id;

@@ -34,6 +34,9 @@ std::shared_ptr<const GuestRequest> Guest::SubmitRequest(SimulatedAttachment& at
                                : kind == Kind::kWriteZeroes ? checker_.StartWriteZeroes(range)
                                                             : checker_.StartRead(range);
   auto request = std::make_shared<GuestRequest>(GuestRequest{kind, range, &attachment, loop_.GetTime()});
+  if (request->IsWrite()) {
+    world_.intact_copies().RecordWriteStart(volume_id_, range, request_id);
+  }
   requests_.emplace_hint(requests_.end(), request_id, request);
   if (spdlog::should_log(spdlog::level::debug)) spdlog::debug("{} starts", DescribeRequest(request_id));
   attachment.host().loop().ScheduleIo(0s, [this, request_id] { DeliverRequest(request_id); });
@@ -83,6 +86,8 @@ void Guest::FinishRequest(RequestId request_id, const absl::Status& status, cons
   if (request.IsWrite()) {
     request.attachment->RecordAcknowledgedWrite(request.arrival_time);
     world_.corruption().RecordAcknowledgedWrite(volume_id_, request.range, request.arrival_time);
+    if (request.kind == Kind::kWrite)
+      world_.intact_copies().RecordAcknowledgedData(volume_id_, request.range, request_id);
   }
   if (request.kind == Kind::kRead || !data.empty()) {
     const absl::Status result = checker_.FinishRead(request_id, data.span());

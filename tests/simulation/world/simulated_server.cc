@@ -243,9 +243,10 @@ void SimulatedServer::RecordDataReply(uint32_t disk_index, ReplicaId replica_id,
       (header.flags & kRefusalFlag) == 0)
     retried_byte_count_ += header.length + 2 * kBlockSize;  // With its journal header and padding.
   const auto volume_id = volume_ids_.find(replica_id);
-  if (volume_id != volume_ids_.end() &&
-      world_.corruption().IsCorruptDisk(MakeDiskSubject(name(), disk_index)))
-    world_.corruption().RecordReply(volume_id->second, reply);
+  if (volume_id == volume_ids_.end()) return;
+  const bool is_disk_corrupt = world_.corruption().IsCorruptDisk(MakeDiskSubject(name(), disk_index));
+  world_.intact_copies().RecordReply(volume_id->second, replica_id, header, is_disk_corrupt);
+  if (is_disk_corrupt) world_.corruption().RecordReply(volume_id->second, reply);
 }
 
 void SimulatedServer::CheckBackgroundLimit(const SimulatedDiskOperation& operation) {

@@ -186,6 +186,7 @@ void World::RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record)
   if (GetVersion(record) <= GetVersion(committed_records_[volume_id])) return;
   spdlog::info("vol{} commits {}", volume_id, DescribeMembership(record));
   corruption_.UpdateLostSectors(volume_id);
+  intact_copies_.RecordCommit(volume_id, record);
   committed_records_[volume_id] = record;
 }
 

@@ -6,6 +6,7 @@
 #include "tests/simulation/world/corruption_tracker.h"
 #include "tests/simulation/world/guest.h"
 #include "tests/simulation/world/impairments.h"
+#include "tests/simulation/world/intact_copy_tracker.h"
 #include "tests/simulation/world/simulated_controller.h"
 #include "tests/simulation/world/simulated_host.h"
 #include "tests/simulation/world/simulated_operator.h"
@@ -29,6 +30,7 @@ class World {
   SimulatedNetwork& network() { return network_; }
   Impairments& impairments() { return impairments_; }
   CorruptionTracker& corruption() { return corruption_; }
+  IntactCopyTracker& intact_copies() { return intact_copies_; }
   SimulatedController& controller() { return controller_; }
   SimulatedOperator& admin() { return admin_; }
   std::deque<SimulatedServer>& servers() { return servers_; }
@@ -111,6 +113,7 @@ class World {
   bool are_calls_delayed_ = false;
   std::map<ReplicaId, MonotonicTime> damage_times_;
   CorruptionTracker corruption_{*this};
+  IntactCopyTracker intact_copies_{*this};
   std::set<ReplicaId> repaired_replica_ids_;
   std::map<VolumeId, pb::MembershipRecord> committed_records_;
   std::map<VolumeId, std::map<ReplicaId, pb::MembershipRecord>> stored_records_;

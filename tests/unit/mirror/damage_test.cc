@@ -122,6 +122,65 @@ TEST_F(DamageTest, RebuildPassesAnUnreadableBlockAndKeepsItUnreadable) {
   ExpectEqualReplicas();
 }
 
+TEST_F(DamageTest, ResyncKeepsASectorBesideAMissedWrite) {
+  FlipBit(server0_, kSectorSize);
+  server1_.SetFault(FreezeFault{});
+  Write({0, kSectorSize});
+  Write({2 * kSectorSize, kBlockSize});
+  server1_.ClearFaults();
+  WaitUntilSettled();
+  world_.RunFor(1s);
+  ExpectEqualReplicas();
+}
+
+TEST_F(DamageTest, ResyncAfterAHostRestartKeepsASectorNearAMissedWrite) {
+  FlipBit(server0_, 32 * kKiB);
+  EjectServer1();
+  RestartHost();
+  world_.RunFor(3s);
+  server1_.ClearFaults();
+  WaitUntilSettled();
+  EXPECT_THAT(Scrub().unreadable_ranges, testing::IsEmpty());
+  ExpectEqualReplicas();
+}
+
+// The source's restart leaves only its coarse intent bitmap.
+TEST_F(DamageTest, SectorThatMayBeCurrentIsNeitherServedNorOverwritten) {
+  const ByteRange sector{32 * kKiB, kSectorSize};
+  const auto read_target = [&] {
+    const Buffer data = server1_.medium(0).ReadBytes({GetDiskOffset(sector.offset), sector.length});
+    return std::vector(data.span().begin(), data.span().end());
+  };
+  const auto expected = read_target();
+  world_.corruption().SetCorruptDisk(MakeDiskSubject(server0_.name(), 0));
+  FlipBit(server0_, sector.offset);
+  EjectServer1();
+  server0_.Crash();
+  server0_.Start();
+  RestartHost();
+  world_.RunFor(3s);
+  server1_.ClearFaults();
+  world_.RunFor(20s);
+
+  EXPECT_EQ(read_target(), expected);
+  const Request read = StartRead(sector);
+  ASSERT_FALSE(KeepsWaiting(read));
+  EXPECT_FALSE(read->status->ok());
+  Write(sector);
+  ExpectEqualReplicas();
+}
+
+TEST_F(DamageTest, SupersededSectorBecomesUnreadableOnTheTarget) {
+  const ByteRange sector{32 * kKiB, kSectorSize};
+  EjectServer1();
+  Write(sector);
+  world_.RunFor(15s);
+  FlipBit(server0_, sector.offset);
+  server1_.ClearFaults();
+  WaitUntilSettled();
+  EXPECT_THAT(Scrub().unreadable_ranges, testing::ElementsAre(sector));
+}
+
 TEST_F(DamageTest, OracleExcusesOnlyTheLostSectorUntilItIsOverwritten) {
   CorruptionTracker& corruption = world_.corruption();
   const auto is_excused = [&](ByteRange range) {

@@ -432,5 +432,33 @@ TEST_F(RecoveryTest, DivergedReplicasAreReconciledInTheBackground) {
   EXPECT_THAT(ListEjections(), testing::IsEmpty());
 }
 
+class ReadOnlyAttachTest : public Scenario {};
+
+// The read's result is invalid, since it precedes the open of server0. The mirror has committed, but holds
+// guests.
+TEST_F(ReadOnlyAttachTest, CancelsAnEarlyReadThatWouldBeRepeated) {
+  Write();
+  const SparseImage snapshot = server1_.medium(0).TakeSnapshot();
+  Write();
+  world_.RunFor(15s);
+  server0_.SetFault(ReadOnlyFault{});
+  server1_.SetExtraLatency(0, [](const SimulatedDiskOperation& operation) {
+    return operation.kind == SimulatedDiskOperation::Kind::kWrite ? 200ms : 0ms;
+  });
+  RestartHost();
+  const Request read = StartRead();
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().wait_reason().ends_with("membership record"); }));
+  world_.RunFor(20ms);
+  world_.ReplaceDisk(server1_, 0, snapshot);
+  server1_.Start();
+  ASSERT_TRUE(
+      world_.WaitUntil([&] { return GetStatus().wait_reason().ends_with("another one is in sync"); }));
+  ASSERT_FALSE(read->status);
+
+  world_.controller().UpdateVolume(kVolumeId, BeginDetach);
+  EXPECT_TRUE(world_.WaitUntil([&] { return world_.GetVolumeRecord(kVolumeId).owner_host().empty(); }));
+  EXPECT_FALSE(read->status.value_or(absl::OkStatus()).ok());
+}
+
 }  // namespace
 }  // namespace sidewinder

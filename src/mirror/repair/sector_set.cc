@@ -1,0 +1,44 @@
+#include "mirror/repair/sector_set.h"
+
+namespace sidewinder {
+namespace {
+
+// Calls `visit` with each sector of `range` whose block extends beyond `range`.
+template <typename Visitor>
+void ForEachEdgeSector(ByteRange range, Visitor visit) {
+  for (uint64_t offset = range.offset;; offset += kSectorSize) {
+    if (offset % kBlockSize == 0) offset = std::max(offset, AlignDown(range.end(), kBlockSize));
+    if (offset >= range.end()) return;
+    visit(ByteRange{offset, kSectorSize});
+  }
+}
+
+}  // namespace
+
+void SectorSet::Add(ByteRange range) {
+  const uint64_t start = AlignUp(range.offset, kBlockSize);
+  const uint64_t end = AlignDown(range.end(), kBlockSize);
+  if (start < end) whole_blocks_.Add({start, end - start});
+  ForEachEdgeSector(range,
+                    [this](ByteRange sector) { partial_blocks_[GetSectorIndex(sector.offset)].Add(sector); });
+}
+
+void SectorSet::Remove(ByteRange range) {
+  whole_blocks_.Remove(range);
+  for (BlockSet& blocks : partial_blocks_) blocks.Remove(range);
+  ForEachEdgeSector(range, [this](ByteRange sector) {
+    const ByteRange block{AlignDown(sector.offset, kBlockSize), kBlockSize};
+    if (whole_blocks_.Overlaps(block)) {
+      whole_blocks_.Remove(block);
+      for (BlockSet& blocks : partial_blocks_) blocks.Add(block);
+    }
+    partial_blocks_[GetSectorIndex(sector.offset)].Remove(block);
+  });
+}
+
+bool SectorSet::Contains(uint64_t offset) const {
+  const ByteRange sector{offset, kSectorSize};
+  return whole_blocks_.Overlaps(sector) || partial_blocks_[GetSectorIndex(offset)].Overlaps(sector);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <array>
+
+#include "mirror/repair/block_set.h"
+
+namespace sidewinder {
+
+// An exact set of sectors. Ranges of whole blocks cost what they do in a BlockSet.
+class SectorSet {
+ public:
+  void Add(ByteRange range);
+  void Add(const BlockSet& blocks) { whole_blocks_.Add(blocks); }
+  void Remove(ByteRange range);
+
+  bool Contains(uint64_t offset) const;
+
+ private:
+  static size_t GetSectorIndex(uint64_t offset) { return offset % kBlockSize / kSectorSize; }
+
+  BlockSet whole_blocks_;
+  // Entry i holds the blocks whose sector i is in the set.
+  std::array<BlockSet, kBlockSize / kSectorSize> partial_blocks_;
+};
+
+}  // namespace sidewinder
