@@ -27,7 +27,8 @@ namespace admin = pb::admin;
 
 class AdminService final : public admin::AdminService::Service {
  public:
-  explicit AdminService(const ControllerContext& context) : context_(context) {}
+  explicit AdminService(Controller& controller)
+      : context_(controller.context()), session_(controller.session()) {}
 
   SW_ADMIN_METHOD(CreateVolume, CreateVolumeRequest, Volume, sidewinder::CreateVolume(context, request))
   SW_ADMIN_METHOD(AttachVolume, AttachVolumeRequest, Volume, sidewinder::AttachVolume(context, request))
@@ -82,6 +83,7 @@ class AdminService final : public admin::AdminService::Service {
                           Operation run) {
     absl::Status status = context_.access.RefreshRevocationList();
     status.Update(RequireRole(call, {Role::kAdmin}));
+    status.Update(session_.CheckNodeAccess());  // It would report running nodes as down.
     if (!status.ok()) return ToGrpcStatus(status);
     ControllerContext context = context_;
     context.actor = GetPeerIdentity(call).value_or(Identity{"anonymous"}).name;
@@ -89,14 +91,15 @@ class AdminService final : public admin::AdminService::Service {
   }
 
   const ControllerContext& context_;
+  const ControllerSession& session_;
 };
 
 #undef SW_ADMIN_METHOD
 
 }  // namespace
 
-std::unique_ptr<grpc::Service> CreateAdminService(const ControllerContext& context) {
-  return std::make_unique<AdminService>(context);
+std::unique_ptr<grpc::Service> CreateAdminService(Controller& controller) {
+  return std::make_unique<AdminService>(controller);
 }
 
 }  // namespace sidewinder

@@ -7,13 +7,13 @@ namespace sidewinder {
 Controller::Controller(const std::string& name, const ControlPolicy& policy, EtcdClient& etcd_client,
                        NodeTransport& transport, std::unique_ptr<GrantKeys> grant_keys)
     : restore_detector_(etcd_client, policy.startup_delay),
-      cache_(etcd_client, std::bind_front(&Controller::PrepareLoad, this)),
+      cache_(name, etcd_client, std::bind_front(&Controller::PrepareLoad, this)),
       store_(etcd_client, cache_),
       nodes_(transport, cache_),
       reserver_(cache_, policy.overcommit_ratio),
       access_(std::move(grant_keys), cache_),
       context_{policy, cache_, store_, restore_detector_, nodes_, reserver_, access_},
-      session_(name, etcd_client, store_),
+      session_(name, etcd_client, cache_, store_),
       leader_loop_(name, context_) {}
 
 absl::Status Controller::PrepareLoad(bool has_revision_regressed) {

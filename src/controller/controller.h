@@ -14,10 +14,11 @@ class Controller {
              NodeTransport& transport, std::unique_ptr<GrantKeys> grant_keys);
 
   const ControllerContext& context() const { return context_; }
+  FleetCache& cache() { return cache_; }
   ControllerSession& session() { return session_; }
   WorkQueue& reconciliation_queue() { return reconciliation_queue_; }
 
-  bool IsLeader() const { return leader_loop_.IsLeader(); }
+  bool IsLeader() const { return session_.IsLeader(); }
   // Counts the background jobs that wait or run.
   size_t GetJobCount() const { return reconciliation_queue_.GetJobCount() + leader_loop_.GetJobCount(); }
 

@@ -4,6 +4,7 @@
 
 #include "base/status_macros.h"
 #include "controller/environment.h"
+#include "controller/events.h"
 #include "policy/traffic.h"
 #include "version/version.h"
 
@@ -14,17 +15,31 @@ constexpr std::chrono::seconds kLeaseTimeToLive = 10s;
 constexpr Duration kRenewalInterval = 1s;
 constexpr Duration kPublishInterval = 250ms;
 constexpr Duration kMinSampleInterval = 500ms;
+constexpr Duration kMinPauseDuration = 1500ms;
+
+absl::Status MakeDuplicateControllerError(const std::string& name) {
+  return absl::UnavailableError(fmt::format(
+      "another daemon is running as controller {}; stop it, or give this one its own name and certificate",
+      name));
+}
 
 }  // namespace
 
-ControllerSession::ControllerSession(std::string name, EtcdClient& client, RecordStore& store)
-    : name_(std::move(name)), client_(client), store_(store), thread_([this] { return RunOnce(); }) {}
+ControllerSession::ControllerSession(std::string name, EtcdClient& client, const FleetCache& cache,
+                                     RecordStore& store)
+    : name_(std::move(name)),
+      instance_id_(GetThreadRandom()()),
+      client_(client),
+      cache_(cache),
+      store_(store),
+      thread_([this] { return RunOnce(); }) {}
 
-void ControllerSession::RecordHeartbeat(const Identity& identity, Duration heartbeat_interval,
-                                        const pb::TrafficRates& traffic_counters) {
+absl::Status ControllerSession::RecordHeartbeat(const Identity& identity, Duration heartbeat_interval,
+                                                const pb::TrafficRates& traffic_counters) {
+  if (is_duplicate_) return MakeDuplicateControllerError(name_);
   const std::string key = MakePresenceKey(identity, name_);
-  const MonotonicTime current_time = GetMonotonicTime();
   const std::lock_guard lock(mutex_);
+  const MonotonicTime current_time = DiscountPause();
   const auto [entry, is_new] = nodes_.try_emplace(key);
   Node& node = entry->second;
   node.expiry_time = current_time + 4 * heartbeat_interval;
@@ -34,27 +49,71 @@ void ControllerSession::RecordHeartbeat(const Identity& identity, Duration heart
     node.traffic_rates =
         ComputeTrafficRates(node.traffic_counters, traffic_counters, current_time - node.sample_time);
   } else {
-    return;
+    return absl::OkStatus();
   }
   node.sample_time = current_time;
   node.traffic_counters = traffic_counters;
+  return absl::OkStatus();
+}
+
+MonotonicTime ControllerSession::DiscountPause() {
+  const MonotonicTime current_time = GetMonotonicTime();
+  const Duration pause = current_time - std::exchange(last_running_time_, current_time);
+  // After a longer pause, the keys have expired with the lease.
+  if (pause > kMinPauseDuration && pause < kLeaseTimeToLive) {
+    for (auto& [key, node] : nodes_) node.expiry_time += pause;
+  }
+  return current_time;
+}
+
+std::optional<uint64_t> ControllerSession::GetStoredInstanceId() const {
+  return cache_.ReadIndex([&](const FleetIndex& index) -> std::optional<uint64_t> {
+    const auto entry = index.controllers().find(name_);
+    if (entry == index.controllers().end()) return std::nullopt;
+    return entry->second.record.instance_id();
+  });
+}
+
+bool ControllerSession::IsLeader() const {
+  return cache_.ReadIndex(std::mem_fn(&FleetIndex::GetLeader)) == name_ &&
+         GetStoredInstanceId() == instance_id_;
+}
+
+absl::Status ControllerSession::CheckNodeAccess() const {
+  const auto has_substitute = [&](const FleetIndex& index) {
+    return std::ranges::any_of(index.controllers(), [&](const auto& entry) {
+      return entry.first != name_ && !entry.second.record.are_nodes_unreachable();
+    });
+  };
+  if (!are_nodes_unreachable_ || !cache_.ReadIndex(has_substitute)) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("controller {} cannot call the nodes; use another controller", name_));
 }
 
 void ControllerSession::ResignLeadership() {
   has_resigned_ = true;
-  store_.ApplyOperations({MakeDeleteOperation(MakeControllerKey(name_))}).IgnoreError();
+  if (GetStoredInstanceId() == instance_id_)
+    store_.ApplyOperations({MakeDeleteOperation(MakeControllerKey(name_))}).IgnoreError();
 }
 
 Duration ControllerSession::RunOnce() {
-  absl::Status status;
-  if (GetMonotonicTime() >= next_renewal_time_) {
-    status = RenewLease();
-    if (status.ok()) status = PublishController();
+  const bool is_renewal_due = GetMonotonicTime() >= next_renewal_time_;
+  absl::Status status = is_renewal_due ? RenewLease() : absl::OkStatus();
+  if (status.ok() && IsLeader() && !CheckNodeAccess().ok()) {
+    spdlog::warn("passing the leadership to a controller that can call the nodes");
+    status = store_.ApplyOperations({MakeDeleteOperation(MakeControllerKey(name_))});
+  }
+  if (status.ok()) status = ClaimName();
+  if (status.ok() && is_renewal_due) {
+    status = PublishController();
     if (status.ok()) next_renewal_time_ = GetMonotonicTime() + kRenewalInterval;
   }
-  if (status.ok()) status = PublishNewNodes();
-  // An etcd that is over its quota refuses the writes above, but still accepts deletes.
-  status.Update(WithdrawExpiredNodes());
+  if (!is_duplicate_) {
+    const std::vector<std::string> stored_keys = cache_.ListOwnPresenceKeys();
+    if (status.ok()) status = PublishNewNodes(stored_keys);
+    // An etcd that is over its quota refuses the writes above, but still accepts deletes.
+    status.Update(WithdrawExpiredNodes(stored_keys));
+  }
   if (!status.ok() && status != last_status_) spdlog::warn("{}", std::string(status.message()));
   last_status_ = status;
   return kPublishInterval;
@@ -69,13 +128,41 @@ absl::Status ControllerSession::RenewLease() {
   }
   SW_ASSIGN_OR_RETURN(lease_id_, client_.GrantLease(kLeaseTimeToLive));
   lease_regression_count_ = regression_count;
+  displaced_instance_id_.reset();  // A restore of etcd can bring a stopped predecessor's key back.
   published_keys_.clear();
   published_record_.clear();
   return absl::OkStatus();
 }
 
+// A restarted controller overwrites its predecessor's key at once. A predecessor that still runs overwrites
+// it in turn, which proves this process to be the duplicate.
+absl::Status ControllerSession::ClaimName() {
+  if (GetStoredInstanceId() == instance_id_) {
+    is_duplicate_ = false;
+    return absl::OkStatus();
+  }
+  SW_RETURN_IF_ERROR(cache_.CheckReady());
+  if (displaced_instance_id_ && !cache_.SynchronizeWithEtcd())
+    return absl::UnavailableError("etcd does not answer");
+  const std::optional<uint64_t> stored_id = GetStoredInstanceId();
+  if (stored_id == instance_id_) return absl::OkStatus();
+  if (stored_id && stored_id == displaced_instance_id_) {
+    absl::Status refusal = MakeDuplicateControllerError(name_);
+    published_keys_.clear();
+    if (!is_duplicate_.exchange(true))
+      store_.RecordEvent(MakeEvent({.kind = "duplicate_refused", .detail = std::string(refusal.message())}));
+    return refusal;
+  }
+  published_record_.clear();
+  SW_RETURN_IF_ERROR(PublishController());
+  displaced_instance_id_ = stored_id;
+  return absl::OkStatus();
+}
+
 absl::Status ControllerSession::PublishController() {
   pb::StoredValue value;
+  value.mutable_controller()->set_instance_id(instance_id_);
+  value.mutable_controller()->set_are_nodes_unreachable(are_nodes_unreachable_);
   value.mutable_controller()->set_version(GetProgramVersion());
   pb::TrafficRates& traffic = *value.mutable_controller()->mutable_traffic();
   {
@@ -89,12 +176,13 @@ absl::Status ControllerSession::PublishController() {
   return absl::OkStatus();
 }
 
-absl::Status ControllerSession::PublishNewNodes() {
+absl::Status ControllerSession::PublishNewNodes(const std::vector<std::string>& stored_keys) {
   std::vector<etcd::RequestOp> operations;
   {
     const std::lock_guard lock(mutex_);
     for (const auto& [key, node] : nodes_) {
-      if (!published_keys_[key]) operations.push_back(MakePutOperation(key, {}, lease_id_));
+      if (!published_keys_[key] || !std::ranges::binary_search(stored_keys, key))
+        operations.push_back(MakePutOperation(key, {}, lease_id_));
     }
   }
   SW_RETURN_IF_ERROR(store_.ApplyOperations(operations));
@@ -102,11 +190,12 @@ absl::Status ControllerSession::PublishNewNodes() {
   return absl::OkStatus();
 }
 
-absl::Status ControllerSession::WithdrawExpiredNodes() {
+absl::Status ControllerSession::WithdrawExpiredNodes(const std::vector<std::string>& stored_keys) {
+  for (const std::string& key : stored_keys) published_keys_.try_emplace(key, false);
   std::vector<etcd::RequestOp> operations;
   {
-    const MonotonicTime current_time = GetMonotonicTime();
     const std::lock_guard lock(mutex_);
+    const MonotonicTime current_time = DiscountPause();
     std::erase_if(nodes_, [&](const auto& entry) { return entry.second.expiry_time <= current_time; });
     for (auto& [key, is_confirmed] : published_keys_) {
       if (nodes_.contains(key)) continue;

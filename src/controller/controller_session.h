@@ -8,15 +8,22 @@ namespace sidewinder {
 
 // Publishes, under one etcd lease, that this controller runs and which nodes send it heartbeats. It writes
 // when a node appears or times out, not for each heartbeat. The lease outlasts a restart or a failover of the
-// nodes, so losing a controller marks no node as down. Thread-safe.
+// nodes, so losing a controller marks no node as down. A write that timed out can commit at any later time,
+// so each pass compares the keys in the cache with the intended ones. Thread-safe.
 class ControllerSession {
  public:
-  ControllerSession(std::string name, EtcdClient& client, RecordStore& store);
+  ControllerSession(std::string name, EtcdClient& client, const FleetCache& cache, RecordStore& store);
 
   // The node counts as up until it has missed three heartbeats. `traffic_counters` is empty for a server.
-  void RecordHeartbeat(const Identity& identity, Duration heartbeat_interval,
-                       const pb::TrafficRates& traffic_counters);
+  // Unavailable while another process holds this controller's name.
+  absl::Status RecordHeartbeat(const Identity& identity, Duration heartbeat_interval,
+                               const pb::TrafficRates& traffic_counters);
 
+  bool IsLeader() const;
+  // A leader that cannot call the nodes passes the leadership on, if another controller can.
+  void SetNodesUnreachable(bool are_nodes_unreachable) { are_nodes_unreachable_ = are_nodes_unreachable; }
+  // Unavailable if this controller cannot call the nodes, and another can.
+  absl::Status CheckNodeAccess() const;
   // Passes the leadership on before a stop, without waiting for the lease to expire.
   void ResignLeadership();
 
@@ -30,15 +37,25 @@ class ControllerSession {
 
   Duration RunOnce();
   absl::Status RenewLease();
-  absl::Status PublishNewNodes();
-  absl::Status WithdrawExpiredNodes();
+  absl::Status PublishNewNodes(const std::vector<std::string>& stored_keys);
+  absl::Status WithdrawExpiredNodes(const std::vector<std::string>& stored_keys);
+  // Publishes the controller's key unless it has this process's id, or a running predecessor's.
+  absl::Status ClaimName();
   absl::Status PublishController();
+  std::optional<uint64_t> GetStoredInstanceId() const;
+  // Returns the current time. Time in which this process did not run expires no node. Requires mutex_.
+  MonotonicTime DiscountPause();
 
   const std::string name_;
+  const uint64_t instance_id_;
   EtcdClient& client_;
+  const FleetCache& cache_;
   RecordStore& store_;
   std::atomic<bool> has_resigned_ = false;
+  std::atomic<bool> is_duplicate_ = false;
+  std::atomic<bool> are_nodes_unreachable_ = false;
   std::mutex mutex_;
+  MonotonicTime last_running_time_;
   std::map<std::string, Node> nodes_;  // By presence key.
 
   // These belong to the thread.
@@ -47,6 +64,7 @@ class ControllerSession {
   MonotonicTime next_renewal_time_;
   std::map<std::string, bool> published_keys_;  // False while the outcome of the last write is unknown.
   std::string published_record_;
+  std::optional<uint64_t> displaced_instance_id_;  // Whose key this process has overwritten last.
   absl::Status last_status_;
   PeriodicThread thread_;
 };

@@ -228,7 +228,7 @@ absl::StatusOr<admin::ClusterStatus> FleetView::GetStatus(Freshness freshness) c
   const absl::Status etcd_status =
       freshness == Freshness::kLive ? cache_.CheckEtcdWritable() : absl::OkStatus();
   SW_RETURN_IF_ERROR(cache_.CheckReady());
-  if (etcd_status.ok()) SW_RETURN_IF_ERROR(WaitForPresence());
+  SW_RETURN_IF_ERROR(WaitForPresence());
   const auto controllers = cache_.ReadIndex(std::mem_fn(&FleetIndex::controllers));
   pb::TrafficRates traffic;
   for (const auto& [name, controller] : controllers) AddTraffic(traffic, controller.record.traffic());

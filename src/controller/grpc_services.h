@@ -8,7 +8,7 @@
 namespace sidewinder {
 
 // The services of proto/admin.proto and proto/node.proto. The arguments must outlive them.
-std::unique_ptr<grpc::Service> CreateAdminService(const ControllerContext& context);
+std::unique_ptr<grpc::Service> CreateAdminService(Controller& controller);
 std::unique_ptr<grpc::Service> CreateNodeService(Controller& controller);
 
 template <typename Reply>

@@ -25,6 +25,12 @@ class NodeService final : public pb::NodeService::Service {
                      &NodeRequestHandler::HandleServerHeartbeat, *request, reply);
   }
 
+  grpc::Status ProbeController(grpc::ServerContext* call, const pb::ProbeControllerRequest*,
+                               pb::NodeReply*) override {
+    const absl::Status authorization = RequireRole(*call, {Role::kHost});
+    return ToGrpcStatus(authorization.ok() ? handler_.ProbeController() : authorization);
+  }
+
   grpc::Status ReportEvents(grpc::ServerContext* call, const pb::ReportEventsRequest* request,
                             pb::NodeReply* reply) override {
     const Role role = RequireRole(*call, {Role::kServer}).ok() ? Role::kServer : Role::kHost;

@@ -4,6 +4,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/status_macros.h"
+#include "controller/connectivity_monitor.h"
 #include "controller/controller_config.h"
 #include "controller/controller_metrics.h"
 #include "controller/grpc_node_transport.h"
@@ -43,6 +44,7 @@ absl::Status RunController(const std::filesystem::path& config_path) {
   const FleetCache& cache = context.cache;
   const FleetView view(context);
   PeriodicThread host_connector([&]() -> Duration { return context.nodes.ConnectToNextHost() ? 1ms : 5s; });
+  ConnectivityMonitor connectivity_monitor(controller);
 
   const auto collect_metrics = [&](MetricsWriter& writer) {
     writer.AddGauge("sidewinder_controller_leader", "1 if this controller runs the repairs.",
@@ -60,7 +62,7 @@ absl::Status RunController(const std::filesystem::path& config_path) {
     SW_RETURN_IF_ERROR(cache.CheckEtcdWritable());
     return cache.CheckReady();
   };
-  const auto admin_service = CreateAdminService(context);
+  const auto admin_service = CreateAdminService(controller);
   const auto node_service = CreateNodeService(controller);
   std::unique_ptr<HttpServer> metrics_endpoint;
   std::unique_ptr<HttpServer> dashboard;

@@ -54,6 +54,12 @@ absl::StatusOr<Duration> HostHeartbeatSender::SendHeartbeat() {
       if (grants.contains(volume_id)) volume.client().AdoptSignedGrant(grants.at(volume_id));
     });
   }
+  if (reply->is_controller_isolated()) {
+    context_.rpc.controllers.PreferNextServer();
+    // Only once, since every controller is isolated while etcd is down.
+    if (!was_controller_isolated_) context_.reports.heartbeat_trigger().Notify();
+  }
+  was_controller_isolated_ = reply->is_controller_isolated();
   SW_RETURN_IF_ERROR(SendEvents());
   return std::chrono::milliseconds(reply->interval_milliseconds());
 }

@@ -26,6 +26,7 @@ class HostHeartbeatSender {
   AttachmentRegistry& registry_;
   EtcdPositionFile position_file_{context_.config.run_directory / "etcd.position"};
   std::atomic<bool> is_controller_reachable_ = false;
+  bool was_controller_isolated_ = false;  // In the last reply.
   std::jthread thread_;
 };
 

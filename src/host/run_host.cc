@@ -8,6 +8,7 @@
 #include "host/host_metrics.h"
 #include "host/host_service.h"
 #include "host/private_directory.h"
+#include "proto/node.grpc.pb.h"
 #include "service/daemon.h"
 #include "service/failover_client.h"
 #include "service/instance_service.h"
@@ -25,7 +26,7 @@ absl::Status ServeVolumes(const HostContext& context) {
   SW_RETURN_IF_ERROR(registry.RestoreAttachments());
 
   HostService service(registry);
-  const auto instance_service = CreateInstanceService();
+  const auto instance_service = CreateInstanceService({node.name, Role::kHost});
   SW_ASSIGN_OR_RETURN(
       const auto rpc_server,
       context.rpc.transport.StartServer(node.rpc.listen_address, {&service, instance_service.get()}));
@@ -66,6 +67,10 @@ absl::Status RunHost(const std::filesystem::path& config_path) {
 
   const RpcTransport transport(config.node.tls);
   FailoverClient controllers(transport, config.node.controllers, Role::kController);
+  controllers.StartProbing([](const auto& channel, grpc::ClientContext& context) {
+    pb::NodeReply reply;
+    return pb::NodeService::Stub(channel).ProbeController(&context, {}, &reply);
+  });
   RpcResources rpc{.host_name = config.node.name, .transport = transport, .controllers = controllers};
   ReportQueue reports;
   LaggingServers lagging_servers;

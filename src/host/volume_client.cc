@@ -52,7 +52,7 @@ void VolumeClient::CallController(Method method, Request request, Callback callb
   resources_.controller_calls.StartCall(
       loop_,
       [&controllers = resources_.controllers, method, request = std::move(request)] {
-        return controllers.Call(method, request, kControllerTimeout);
+        return controllers.Call(method, request, kControllerTimeout, FailoverClient::kUrgentRestartCount);
       },
       std::move(callback));
 }

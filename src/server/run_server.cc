@@ -52,7 +52,7 @@ absl::Status RunServer(const std::filesystem::path& config_path) {
   const RpcTransport transport(config.node.tls);
   const auto rpc_service = CreateServerRpcService(config, *disks);
   const auto grant_service = CreateGrantService(*disks);
-  const auto instance_service = CreateInstanceService();
+  const auto instance_service = CreateInstanceService({config.node.name, Role::kServer});
   SW_ASSIGN_OR_RETURN(const auto data_listener, ListenForHosts(config, *disks, access));
   SW_ASSIGN_OR_RETURN(const auto rpc_server, transport.StartServer(config.node.rpc.listen_address,
                                                                    {rpc_service.get(), grant_service.get(),

@@ -7,6 +7,8 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "service/parallel.h"
+#include "service/wakeup_signal.h"
 
 namespace sidewinder {
 namespace {
@@ -15,6 +17,11 @@ namespace {
 constexpr Duration kConnectStagger = 150ms;
 // Bounds the wait of a call with a long timeout. The connection attempts continue afterwards.
 constexpr Duration kMaxConnectWait = 10s;
+// A handover can meet a stalled server on two hosts in turn, and must still end within 2 s.
+constexpr Duration kProbeDelay = 150ms;
+constexpr Duration kProbeTimeout = 250ms;
+constexpr Duration kMinProbePause = 25ms;
+constexpr Duration kMaxProbePause = 2s;
 
 grpc_connectivity_state WaitForConnectResult(grpc::Channel& channel) {
   const auto deadline = std::chrono::system_clock::now() + kConnectStagger;
@@ -39,11 +46,88 @@ FailoverClient::FailoverClient(const RpcTransport& transport, const std::vector<
   preferred_index_ = std::random_device()() % channels_.size();
 }
 
-absl::Status FailoverClient::RunAttempts(Duration timeout, const Attempt& attempt) {
+void FailoverClient::StartProbing(Attempt probe, std::function<void(size_t)> handle_restart) {
+  if (channels_.size() == 1) return;
+  probe_thread_ = std::jthread([this, probe = std::move(probe), handle_restart = std::move(handle_restart)](
+                                   const std::stop_token& stop_token) {
+    while (const std::optional<size_t> index = WaitForLateAttempt(stop_token)) {
+      if (!ProbeServer(*index, probe)) RestartOnResponsiveServer(stop_token, probe, handle_restart);
+      WakeupSignal().WaitFor(stop_token, kProbeDelay);
+    }
+  });
+}
+
+const FailoverClient::ActiveAttempt* FailoverClient::FindOldestRestartableAttempt() const {
+  const auto attempt = std::ranges::find_if(active_attempts_, &ActiveAttempt::is_restartable);
+  return attempt == active_attempts_.end() ? nullptr : *attempt;
+}
+
+std::optional<size_t> FailoverClient::WaitForLateAttempt(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    attempt_started_.wait(lock, stop_token, [this] { return FindOldestRestartableAttempt() != nullptr; });
+    if (stop_token.stop_requested()) return std::nullopt;
+    const ActiveAttempt& oldest = *FindOldestRestartableAttempt();
+    const MonotonicTime probe_time = oldest.start_time + kProbeDelay;
+    if (std::chrono::steady_clock::now() >= probe_time) return oldest.index;
+    attempt_started_.wait_until(lock, stop_token, probe_time, [] { return false; });
+  }
+}
+
+bool FailoverClient::ProbeServer(size_t index, const Attempt& probe) {
+  ActiveAttempt active{.index = index};
+  // An earlier release answers Unimplemented.
+  return !IsOutcomeUnknown(RunAttempt(active, kProbeTimeout, probe));
+}
+
+void FailoverClient::RestartOnResponsiveServer(const std::stop_token& stop_token, const Attempt& probe,
+                                               const std::function<void(size_t)>& handle_restart) {
+  std::atomic<bool> has_restarted = false;
+  const auto is_needed = [&] {
+    const std::lock_guard lock(mutex_);
+    return !has_restarted && !stop_token.stop_requested() && FindOldestRestartableAttempt() != nullptr;
+  };
+  RunInParallel(channels_.size(), channels_.size(), [&](size_t index) {
+    for (Duration pause = kMinProbePause; is_needed(); pause = std::min(pause * 5 / 4, kMaxProbePause)) {
+      const MonotonicTime probe_time = std::chrono::steady_clock::now();
+      if (!ProbeServer(index, probe)) {
+        WakeupSignal().WaitFor(stop_token, pause);
+      } else if (!has_restarted.exchange(true)) {
+        // Includes those on `index`: an etcd member never answers what it has forwarded to a lost leader.
+        RestartAttemptsIf(index, [&](const ActiveAttempt& active) { return active.start_time < probe_time; });
+        handle_restart(index);
+      }
+    }
+  });
+}
+
+void FailoverClient::RestartAttemptsIf(size_t index,
+                                       absl::FunctionRef<bool(const ActiveAttempt&)> predicate) {
+  const std::lock_guard lock(mutex_);
+  preferred_index_ = index;
+  for (ActiveAttempt* active : active_attempts_) {
+    if (!active->is_restartable || !predicate(*active)) continue;
+    active->must_restart = true;
+    active->context->TryCancel();
+  }
+}
+
+void FailoverClient::MoveCallsToServer(size_t index) {
+  RestartAttemptsIf(index, [&](const ActiveAttempt& active) { return active.index != index; });
+}
+
+void FailoverClient::PreferNextServer() { preferred_index_ = (preferred_index_ + 1) % channels_.size(); }
+
+std::vector<size_t> FailoverClient::ListCandidates() const {
   std::vector<size_t> candidates;
   for (size_t offset = 0, first = preferred_index_; offset < channels_.size(); ++offset) {
     candidates.push_back((first + offset) % channels_.size());
   }
+  return candidates;
+}
+
+absl::Status FailoverClient::RunAttempts(Duration timeout, const Attempt& attempt, int max_restart_count) {
+  std::vector<size_t> candidates = ListCandidates();
   absl::Status status;
   while (!candidates.empty()) {
     const std::optional<size_t> index = FindConnectedServer(candidates, std::min(timeout, kMaxConnectWait));
@@ -51,14 +135,21 @@ absl::Status FailoverClient::RunAttempts(Duration timeout, const Attempt& attemp
     if (!index && !status.ok()) break;
     if (!index) {
       // gRPC reveals why a connection failed only through a call.
-      status = RunAttempt(candidates.front(), kConnectStagger, attempt);
+      ActiveAttempt active{.index = candidates.front()};
+      status = RunAttempt(active, kConnectStagger, attempt);
       if (!IsOutcomeUnknown(status)) return status;
       return absl::UnavailableError(
           fmt::format("no {} is reachable at {} ({})", GetRoleName(peer_role_), fmt::join(addresses_, ", "),
                       absl::IsDeadlineExceeded(status) ? "the connection attempt is unanswered"
                                                        : std::string(status.message())));
     }
-    status = RunAttempt(*index, timeout, attempt);
+    ActiveAttempt active{.index = *index, .is_restartable = max_restart_count > 0};
+    status = RunAttempt(active, timeout, attempt);
+    if (active.must_restart && IsOutcomeUnknown(status)) {
+      --max_restart_count;
+      candidates = ListCandidates();
+      continue;
+    }
     preferred_index_ = IsOutcomeUnknown(status) ? (*index + 1) % channels_.size() : *index;
     if (!IsOutcomeUnknown(status)) break;
     std::erase(candidates, *index);
@@ -69,7 +160,7 @@ absl::Status FailoverClient::RunAttempts(Duration timeout, const Attempt& attemp
 void FailoverClient::CancelCalls() {
   const std::lock_guard lock(mutex_);
   cancelled_ = true;
-  for (grpc::ClientContext* context : active_contexts_) context->TryCancel();
+  for (const ActiveAttempt* active : active_attempts_) active->context->TryCancel();
 }
 
 std::optional<size_t> FailoverClient::FindConnectedServer(const std::vector<size_t>& candidates,
@@ -90,21 +181,23 @@ std::optional<size_t> FailoverClient::FindConnectedServer(const std::vector<size
   return std::nullopt;
 }
 
-absl::Status FailoverClient::RunAttempt(size_t index, Duration timeout, const Attempt& attempt) {
+absl::Status FailoverClient::RunAttempt(ActiveAttempt& active, Duration timeout, const Attempt& attempt) {
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + timeout);
-  {
-    const std::lock_guard lock(mutex_);
-    if (cancelled_) context.TryCancel();
-    active_contexts_.insert(&context);
-  }
-  const grpc::Status status = attempt(channels_[index], context);
-  const std::lock_guard lock(mutex_);
-  active_contexts_.erase(&context);
+  std::unique_lock lock(mutex_);
+  if (cancelled_) context.TryCancel();
+  if (active.is_restartable && FindOldestRestartableAttempt() == nullptr) attempt_started_.notify_one();
+  active.context = &context;
+  const auto entry = active_attempts_.insert(active_attempts_.end(), &active);
+  lock.unlock();
+  const grpc::Status status = attempt(channels_[active.index], context);
+  lock.lock();
+  active_attempts_.erase(entry);
+  active.context = nullptr;
   if (status.error_code() == grpc::DEADLINE_EXCEEDED &&
       std::chrono::system_clock::now() >= context.deadline()) {
     return absl::DeadlineExceededError(fmt::format("the {} at {} did not answer within {}",
-                                                   GetRoleName(peer_role_), addresses_[index],
+                                                   GetRoleName(peer_role_), addresses_[active.index],
                                                    FormatDuration(timeout)));
   }
   return status.ok() ? CheckResponder(context, peer_name_) : FromGrpcStatus(status);

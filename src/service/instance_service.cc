@@ -2,18 +2,28 @@
 
 #include <random>
 
+#include "base/revocation_list.h"
 #include "proto/access.grpc.pb.h"
 
 namespace sidewinder {
 namespace {
 
 class InstanceService final : public pb::InstanceService::Service {
+ public:
+  explicit InstanceService(const Identity& node) {
+    instance_.set_instance_id(GetInstanceId());
+    instance_.set_subject(MakeNodeSubject(GetRoleName(node.role), node.name));
+  }
+
   grpc::Status GetInstance(grpc::ServerContext* context, const pb::GetInstanceRequest*,
                            pb::Instance* reply) override {
     const absl::Status status = RequireRole(*context, {Role::kController});
-    if (status.ok()) reply->set_instance_id(GetInstanceId());
+    if (status.ok()) *reply = instance_;
     return ToGrpcStatus(status);
   }
+
+ private:
+  pb::Instance instance_;
 };
 
 }  // namespace
@@ -26,6 +36,8 @@ uint64_t GetInstanceId() {
   return instance_id;
 }
 
-std::shared_ptr<grpc::Service> CreateInstanceService() { return std::make_shared<InstanceService>(); }
+std::shared_ptr<grpc::Service> CreateInstanceService(const Identity& node) {
+  return std::make_shared<InstanceService>(node);
+}
 
 }  // namespace sidewinder

@@ -8,6 +8,6 @@ namespace sidewinder {
 uint64_t GetInstanceId();
 
 // The InstanceService of proto/access.proto.
-std::shared_ptr<grpc::Service> CreateInstanceService();
+std::shared_ptr<grpc::Service> CreateInstanceService(const Identity& node);
 
 }  // namespace sidewinder

@@ -137,8 +137,8 @@ toml::table MakeEtcdConfig(const ClusterManifest& manifest, const ClusterNode& n
                      {"initial-cluster", fmt::format("{}", fmt::join(members, ","))},
                      {"initial-cluster-token", manifest.ip_address},
                      {"pre-vote", true},
-                     {"heartbeat-interval", 100},
-                     {"election-timeout", 1000},
+                     {"heartbeat-interval", 50},
+                     {"election-timeout", 500},
                      {"auto-compaction-retention", "5m"},
                      {"enable-grpc-gateway", false},
                      {"logger", "zap"}};

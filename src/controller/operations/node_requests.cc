@@ -8,6 +8,7 @@
 #include "controller/operations/host_reconciliation.h"
 #include "controller/operations/restore_operations.h"
 #include "controller/operations/volume_operations.h"
+#include "policy/delayed_call.h"
 #include "policy/etcd_restart.h"
 #include "policy/grants.h"
 #include "policy/restore_progress.h"
@@ -24,6 +25,10 @@ constexpr int kHostHeartbeatsPerSecond = 1000;
 constexpr int kServerHeartbeatsPerSecond = 100;
 // The log drops its oldest events, so events from a later time would displace all real ones for good.
 constexpr Duration kMaxEventClockLead = 10min;
+// For how long etcd may be silent before a waiting call, and before all hosts, move to another controller.
+// The latter outlasts an election in etcd.
+constexpr Duration kProbeEtcdTimeout = 500ms;
+constexpr Duration kHeartbeatEtcdTimeout = 2s;
 // PermissionDenied would stop a running guest, although the volume may be missing only from a restored
 // snapshot.
 constexpr absl::StatusCode kUnknownServedVolumeCode = absl::StatusCode::kUnavailable;
@@ -41,6 +46,23 @@ void AddGenerations(const ControllerContext& context, const pb::ServerReport& re
       context.restore_detector.CheckStartupDelay(/*create_revision=*/0).ok() &&
       context.cache.SynchronizeWithEtcd())
     *reply.mutable_generations() = context.cache.ReadIndex(find_generations);
+}
+
+// Heartbeats are ordered by the server's clock, which may have been set back during a restart. Returns the id
+// of the registered process if `heartbeat` seems to precede it, but its sender is the one that runs now.
+std::optional<uint64_t> FindSupersededInstance(const ControllerContext& context,
+                                               const pb::ServerHeartbeat& heartbeat) {
+  const pb::ServerRegistration& sender = heartbeat.registration();
+  const auto stored_id = context.cache.ReadIndex([&](const FleetIndex& index) -> std::optional<uint64_t> {
+    const pb::ServerRecord* server = index.topology().FindServer(sender.name());
+    if (server == nullptr || server->registration().instance_id() == sender.instance_id() ||
+        !IsDelayedCall(heartbeat.unix_microseconds(), server->registration().start_unix_microseconds()))
+      return std::nullopt;
+    return server->registration().instance_id();
+  });
+  if (!stored_id) return std::nullopt;
+  const absl::StatusOr<pb::Instance> running = context.nodes.GetInstance({sender.name(), Role::kServer});
+  return running.ok() && running->instance_id() == sender.instance_id() ? stored_id : std::nullopt;
 }
 
 }  // namespace
@@ -121,7 +143,16 @@ absl::StatusOr<pb::HeartbeatReply> NodeRequestHandler::HandleHostHeartbeat(
   context_.access.AddUpdates(heartbeat, reply);
   CollectScrubResults(context_, registration.name(), heartbeat.status(), controller_.reconciliation_queue());
   ReconcileHost(context_, registration.name(), heartbeat.status(), controller_.reconciliation_queue());
+  reply.set_is_controller_isolated(!CheckNotIsolated(kHeartbeatEtcdTimeout).ok());
   return reply;
+}
+
+absl::Status NodeRequestHandler::ProbeController() const { return CheckNotIsolated(kProbeEtcdTimeout); }
+
+absl::Status NodeRequestHandler::CheckNotIsolated(Duration etcd_timeout) const {
+  if (context_.cache.GetUnsynchronizedDuration() > etcd_timeout)
+    return absl::UnavailableError("etcd does not answer");
+  return controller_.session().CheckNodeAccess();
 }
 
 absl::StatusOr<pb::HeartbeatReply> NodeRequestHandler::HandleServerHeartbeat(
@@ -132,7 +163,10 @@ absl::StatusOr<pb::HeartbeatReply> NodeRequestHandler::HandleServerHeartbeat(
   SW_ASSIGN_OR_RETURN(auto reply,
                       AcceptHeartbeat({registration.name(), Role::kServer}, heartbeat.etcd_position(), {}));
   SW_ASSIGN_OR_RETURN(*reply.mutable_servers(), ExchangeServerList(context_, heartbeat));
+  const std::optional<uint64_t> superseded_id = FindSupersededInstance(context_, heartbeat);
   const auto store = [&](Transaction& transaction) {
+    if (transaction.value.server().registration().instance_id() == superseded_id)
+      *transaction.value.mutable_server()->mutable_registration() = registration;
     context_.cache.ReadIndex([&](const FleetIndex& index) {
       ApplyHeartbeatToSearch(*transaction.value.mutable_server(), heartbeat.report(), reply.servers(),
                              index.topology().cluster);
@@ -156,7 +190,7 @@ absl::StatusOr<pb::HeartbeatReply> NodeRequestHandler::AcceptHeartbeat(const Ide
                                     : 1000ms * index.topology().servers.size() / kServerHeartbeatsPerSecond;
   }));
   SW_RETURN_IF_ERROR(context_.cache.CheckReady());
-  controller_.session().RecordHeartbeat(node, interval, SumTrafficCounters(status));
+  SW_RETURN_IF_ERROR(controller_.session().RecordHeartbeat(node, interval, SumTrafficCounters(status)));
   pb::HeartbeatReply reply;
   reply.set_interval_milliseconds(interval / 1ms);
   SW_ASSIGN_OR_RETURN(*reply.mutable_etcd_position(), ExchangePosition(context_, node, position));

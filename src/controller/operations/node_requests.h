@@ -16,6 +16,7 @@ class NodeRequestHandler {
 
   absl::StatusOr<pb::HeartbeatReply> HandleHostHeartbeat(const pb::HostHeartbeat& heartbeat);
   absl::StatusOr<pb::HeartbeatReply> HandleServerHeartbeat(const pb::ServerHeartbeat& heartbeat);
+  absl::Status ProbeController() const;
   absl::Status StoreEvents(Role role, const pb::ReportEventsRequest& request);
 
   absl::StatusOr<pb::Grant> AcquireVolume(const pb::AcquireVolumeRequest& request);
@@ -27,6 +28,7 @@ class NodeRequestHandler {
  private:
   absl::StatusOr<pb::HeartbeatReply> AcceptHeartbeat(const Identity& node, const pb::EtcdPosition& position,
                                                      const pb::HostStatus& status);
+  absl::Status CheckNotIsolated(Duration etcd_timeout) const;
   void ConfineHostEvent(pb::Event& event) const;
   // Fails with `unknown_volume_code` if etcd lacks the volume.
   absl::StatusOr<pb::VolumeRecord> UpdateCallerVolume(

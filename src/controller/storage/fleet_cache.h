@@ -4,6 +4,7 @@
 #include "controller/storage/etcd_client.h"
 #include "controller/storage/fleet_index.h"
 #include "controller/storage/history_compactor.h"
+#include "service/identity.h"
 
 namespace sidewinder {
 
@@ -12,7 +13,7 @@ namespace sidewinder {
 class FleetCache {
  public:
   // `prepare_load` must succeed before each load. Its argument is whether etcd's revision has gone backwards.
-  FleetCache(EtcdClient& client, std::function<absl::Status(bool)> prepare_load);
+  FleetCache(std::string controller_name, EtcdClient& client, std::function<absl::Status(bool)> prepare_load);
 
   // Fails until the first load, from a restore until the reload, and while a value has an unknown format.
   absl::Status CheckReady() const;
@@ -41,12 +42,19 @@ class FleetCache {
   bool WaitForRevision(int64_t revision) const;
   // Waits briefly until the cache has every write that finished before the call. Returns false if it has not.
   bool SynchronizeWithEtcd() const;
+  // Returns for how long SynchronizeWithEtcd has been called without success.
+  Duration GetUnsynchronizedDuration() const;
   // Synchronizes too. Returns Unavailable if that fails, and ResourceExhausted if etcd is over its quota.
   absl::Status CheckEtcdWritable() const;
 
-  // After a time without any controller, a node that is up has no presence key until its next heartbeat.
-  // Returns for how much longer a missing key proves nothing, or zero if no key is missing.
+  // After a time without any controller, a node that is up has no presence key until its next heartbeat, and
+  // one that is down may still have a key from this controller's previous process. Returns for how much
+  // longer either proves nothing, or zero if there is no such node.
   Duration GetRemainingPresenceDelay() const;
+  // Returns this controller's keys, sorted. Omits those of its previous process during the presence delay.
+  std::vector<std::string> ListOwnPresenceKeys() const;
+  // Makes exactly `nodes` count as up without a presence key, in this cache only.
+  void SetLocalPresence(const std::vector<Identity>& nodes);
 
  private:
   void FollowEtcd();
@@ -54,16 +62,21 @@ class FleetCache {
   bool IsLoaded() const;      // Requires progress_mutex_.
   void StartPresenceDelay();  // Requires mutex_.
 
+  const std::string controller_name_;
   EtcdClient& client_;
   const std::function<absl::Status(bool)> prepare_load_;
   bool needs_load_ = true;  // Belongs to the thread.
   mutable std::mutex mutex_;
   FleetIndex index_;
   MonotonicTime presence_deadline_;
+  int64_t inherited_revision_ = 0;  // Presence keys up to this revision are of the previous process.
   mutable std::mutex progress_mutex_;
   mutable ConditionVariable progress_changed_;
   int64_t revision_ = 0;
   uint64_t loaded_regression_count_ = 0;
+  mutable std::optional<MonotonicTime> unsynchronized_time_;
+  mutable MonotonicTime next_interrupt_time_;
+  std::atomic<bool> is_load_over_quota_ = false;  // `prepare_load_` writes, which a full etcd refuses.
   HistoryCompactor compactor_{client_};
   PeriodicThread thread_;
 };

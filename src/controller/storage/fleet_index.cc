@@ -60,7 +60,7 @@ void FleetIndex::IndexEntry(const std::string& key, const Entry& entry, int sign
       return UpdateMap(controllers_, key.substr(key.rfind('/') + 1),
                        {entry.create_revision, value->controller()}, sign);
     case pb::StoredValue::RECORD_NOT_SET:
-      return IndexPresence(key, sign);
+      return IndexPresence(key, entry.mod_revision, sign);
   }
 }
 
@@ -75,12 +75,19 @@ void FleetIndex::IndexVolume(const SharedVolume& volume, int sign) {
   }
 }
 
-void FleetIndex::IndexPresence(const std::string& key, int sign) {
+void FleetIndex::IndexPresence(const std::string& key, int64_t mod_revision, int sign) {
   const std::optional<Identity> node = ParsePresenceKey(key);
   if (!node) return;
   auto& counts =
       node->role == Role::kServer ? topology_.server_presence_counts : topology_.host_presence_counts;
   if ((counts[node->name] += sign) == 0) counts.erase(node->name);
+  UpdateMap(presence_keys_by_controller_[key.substr(key.rfind('/') + 1)], key, mod_revision, sign);
+}
+
+const FleetIndex::RevisionsByKey& FleetIndex::GetPresenceKeys(const std::string& controller) const {
+  static const RevisionsByKey kNoKeys;
+  const auto entry = presence_keys_by_controller_.find(controller);
+  return entry == presence_keys_by_controller_.end() ? kNoKeys : entry->second;
 }
 
 absl::Status FleetIndex::CheckFormat() const {

@@ -16,6 +16,7 @@ class FleetIndex {
   };
   template <typename Record>
   using RecordsByKey = absl::btree_map<std::string, std::shared_ptr<const Record>>;
+  using RevisionsByKey = absl::btree_map<std::string, int64_t>;
 
   // Both ignore the keys of other applications.
   void PutEntry(const etcdserverpb::KeyValue& entry);
@@ -33,6 +34,8 @@ class FleetIndex {
   std::vector<SharedVolume> ListHostVolumes(const std::string& host) const;
   // The volumes with a replica on `server`, in the layout or kept outside it, sorted by id.
   std::vector<SharedVolume> ListServerVolumes(const std::string& server) const;
+  // Returns the `mod_revision` of each presence key of `controller`.
+  const RevisionsByKey& GetPresenceKeys(const std::string& controller) const;
   FleetSnapshot TakeSnapshot() const;
   // The controller that has been registered for longest, or "".
   std::string GetLeader() const;
@@ -56,7 +59,7 @@ class FleetIndex {
   // `sign` is 1 to add the entry to the indexes and -1 to remove it.
   void IndexEntry(const std::string& key, const Entry& entry, int sign);
   void IndexVolume(const SharedVolume& volume, int sign);
-  void IndexPresence(const std::string& key, int sign);
+  void IndexPresence(const std::string& key, int64_t mod_revision, int sign);
 
   absl::flat_hash_map<std::string, Entry> entries_;
   std::map<std::string, absl::Status> decode_errors_;
@@ -68,6 +71,7 @@ class FleetIndex {
   RecordsByKey<pb::Tombstone> tombstones_;
   RecordsByKey<pb::Event> events_;
   std::map<std::string, Controller> controllers_;
+  std::map<std::string, RevisionsByKey> presence_keys_by_controller_;
 };
 
 }  // namespace sidewinder

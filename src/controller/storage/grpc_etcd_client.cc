@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <climits>
+
 #include "absl/strings/match.h"
 #include "base/status_macros.h"
 #include "proto/etcd.grpc.pb.h"
@@ -17,12 +19,25 @@ constexpr Duration kMaxBatchDelay = 10ms;
 // As a key it precedes all others; as the end of a range it means no end.
 std::string MakeZeroKey() { return std::string(1, '\0'); }
 
+etcd::RangeRequest MakeRevisionRequest() {
+  etcd::RangeRequest request;
+  request.set_key(MakeZeroKey());
+  return request;
+}
+
 }  // namespace
 
 GrpcEtcdClient::GrpcEtcdClient(const RpcTransport& transport, const std::vector<std::string>& endpoints)
-    : members_(std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd)),
-      watch_members_(std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd)),
-      batcher_(std::bind_front(&GrpcEtcdClient::RunTransaction, this), kMaxBatchDelay) {}
+    : watch_members_(std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd)),
+      members_(std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd)),
+      batcher_(std::bind_front(&GrpcEtcdClient::RunTransaction, this), kMaxBatchDelay) {
+  // A linearizable read also fails on a member that runs but has no leader.
+  const auto probe = [](const auto& channel, grpc::ClientContext& context) {
+    etcd::RangeResponse response;
+    return etcd::KV::Stub(channel).Range(&context, MakeRevisionRequest(), &response);
+  };
+  members_->StartProbing(probe, std::bind_front(&FailoverClient::MoveCallsToServer, watch_members_.get()));
+}
 
 GrpcEtcdClient::~GrpcEtcdClient() = default;
 
@@ -31,7 +46,7 @@ template <typename Method, typename Request>
 auto GrpcEtcdClient::CallLinearizable(Method method, const Request& request, Duration timeout) {
   const uint64_t regression_count = regression_count_;
   const int64_t known_revision = highest_revision_;
-  auto response = members_->Call(method, request, timeout);
+  auto response = members_->Call(method, request, timeout, FailoverClient::kUrgentRestartCount);
   if (!response.ok()) {
     response = ConvertError(response.status());
   } else if (const int64_t revision = response->header().revision(); revision >= known_revision) {
@@ -59,9 +74,8 @@ absl::Status GrpcEtcdClient::ConvertError(const absl::Status& status) {
 }
 
 absl::StatusOr<int64_t> GrpcEtcdClient::ReadRevision(Duration timeout) {
-  etcd::RangeRequest request;
-  request.set_key(MakeZeroKey());
-  SW_ASSIGN_OR_RETURN(const auto response, CallLinearizable(&etcd::KV::Stub::Range, request, timeout));
+  SW_ASSIGN_OR_RETURN(const auto response,
+                      CallLinearizable(&etcd::KV::Stub::Range, MakeRevisionRequest(), timeout));
   return response.header().revision();
 }
 
@@ -89,7 +103,7 @@ absl::Status GrpcEtcdClient::WatchKeys(int64_t revision, const ChangeHandler& ap
     const std::lock_guard lock(mutex_);
     watch_context_ = context;
   };
-  return watch_members_->RunAttempts(kWatchLifetime, [&](const auto& channel, grpc::ClientContext& context) {
+  const auto watch = [&](const auto& channel, grpc::ClientContext& context) {
     // A watch on a restored etcd would silently wait for `revision`.
     if (!ReadRevision(kDefaultTimeout).ok() || regression_count_ != regression_count) {
       return grpc::Status(grpc::StatusCode::ABORTED, "cannot confirm etcd's revision");
@@ -119,7 +133,8 @@ absl::Status GrpcEtcdClient::WatchKeys(int64_t revision, const ChangeHandler& ap
     const grpc::Status status = stream->Finish();
     return response.canceled() ? grpc::Status(grpc::StatusCode::OUT_OF_RANGE, "etcd cancelled the watch")
                                : status;
-  });
+  };
+  return watch_members_->RunAttempts(kWatchLifetime, watch, /*max_restart_count=*/INT_MAX);
 }
 
 void GrpcEtcdClient::InterruptWatch() {

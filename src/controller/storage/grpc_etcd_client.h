@@ -47,8 +47,8 @@ class GrpcEtcdClient final : public EtcdClient {
   void RecordRevision(int64_t revision, uint64_t regression_count);
   absl::Status ConvertError(const absl::Status& status);
 
-  const std::unique_ptr<FailoverClient> members_;
   const std::unique_ptr<FailoverClient> watch_members_;
+  const std::unique_ptr<FailoverClient> members_;  // Its probe thread uses `watch_members_`.
   TransactionBatcher batcher_;
   std::atomic<uint64_t> error_count_ = 0;
   std::mutex mutex_;  // Guards changes to the members below.
