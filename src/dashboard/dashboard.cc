@@ -118,7 +118,8 @@ absl::StatusOr<std::string> BuildSnapshot(const DashboardSource& source, const s
     snapshot["servers"].push_back(SummarizeServer(server));
   if (!volume_name.empty()) {
     const absl::StatusOr<admin::Volume> volume = source.get_volume(volume_name);
-    if (!volume.ok() && !absl::IsNotFound(volume.status())) return volume.status();
+    if (!volume.ok() && !absl::IsNotFound(volume.status()) && !absl::IsInvalidArgument(volume.status()))
+      return volume.status();
     if (volume.ok()) snapshot["volume"] = ConvertMessageToJson(*volume);
   }
   admin::ListEventsRequest event_filter;

@@ -20,6 +20,7 @@ let shownStatus = null;
 let snapshotTime = null;
 let shownList = null;  // The query, the time and the content of the volume list.
 const updateErrors = {snapshot: "", volumes: ""};
+let filterError = "";
 let isPointerDown = false;
 let typingTimer;
 
@@ -138,8 +139,8 @@ function renderFreshness() {
       message = "etcd does not work, so this page may be out of date.";
     }
   }
-  setContent("error", message);
-  document.getElementById("error").hidden = !message;
+  setContent("error", message || filterError);
+  document.getElementById("error").hidden = !message && !filterError;
   document.body.classList.toggle("out-of-date", message !== "");
 }
 
@@ -320,12 +321,26 @@ function renderSnapshot(snapshot) {
   renderServers(snapshot.servers);
 }
 
+// An invalid filter says nothing about the cluster, so the rest of the page stays current.
+function renderFilterError(query, message) {
+  if (query !== String(getFilters())) return;
+  filterError = `The filter is invalid: ${message}`;
+  updateErrors.volumes = "";
+  shownList = {query, time: Date.now(), content: {}};
+  setContent("volumes-title", "Volumes", createResetLink(true));
+  setContent("volumes", createNote("The filter is invalid."));
+  setContent("pages");
+  renderListFreshness();
+  renderFreshness();
+}
+
 // Calls `render` with the response and its time, unless the view has changed meanwhile.
 async function fetchAndRender(path, render) {
   const query = String(getFilters());
   try {
     const url = `${location.origin}${location.pathname}${path}?${query}`;
     const response = await fetch(url, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+    if (response.status === 400 && path === "volumes") return renderFilterError(query, await response.text());
     if (!response.ok) throw new Error(await response.text() || response.statusText);
     const content = await response.json();
     // A redraw between the press and the release of a button could move the link away from the pointer.
@@ -344,13 +359,21 @@ const refreshSnapshot = () => fetchAndRender("snapshot", (snapshot, time) => {
   snapshotTime = time;
 });
 
+function showLastPage({match_count: matchCount, page_size: pageSize}) {
+  const filters = getFilters();
+  filters.set("offset", Math.floor((matchCount - 1) / pageSize) * pageSize);
+  location.replace(`#${filters}`);
+}
+
 async function refreshList() {
   if (getFilters().get("volume")) {
-    updateErrors.volumes = "";
+    updateErrors.volumes = filterError = "";
     return;
   }
   renderListFreshness();
   await fetchAndRender("volumes", (content, time) => {
+    filterError = "";
+    if (content.volumes.length === 0 && content.match_count > 0) return showLastPage(content);
     renderVolumes(content);
     renderPages(content);
     shownList = {query: String(getFilters()), time, content};
@@ -382,7 +405,14 @@ function handleFilterInput({target}) {
   // A search is meant to find healthy volumes too.
   if (target !== state && !state.value) state.value = "all";
   disk.disabled = !server.value;
-  const filters = [...new FormData(filterForm)].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
+  const fields = new FormData(filterForm);
+  // The page names a disk SERVER/DISK.
+  const diskName = server.value.match(/^(.+)\/(\d*)\s*$/);
+  if (diskName) {
+    fields.set("server", diskName[1]);
+    fields.set("disk", diskName[2]);
+  }
+  const filters = [...fields].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
   history.replaceState(null, "", `#${new URLSearchParams(filters)}`);
   clearTimeout(typingTimer);
   typingTimer = setTimeout(refreshList, TYPING_DELAY_MS);

@@ -1,9 +1,11 @@
 """The dashboard, in headless Chromium."""
 
+import json
 import os
 import shutil
 import tempfile
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -107,6 +109,58 @@ def test_dashboard_pages_searches_and_opens_a_volume(browser, cluster):
     wait_for_text(browser, "volume", "0 IOPS")
     kinds = [cell.text for cell in browser.find_elements("css selector", "#events [data-label=Kind]")]
     assert kinds == ["volume_attached", "volume_created"]
+
+
+def test_server_filter_takes_a_disk_and_invalid_text_keeps_the_health(browser, cluster):
+    cluster.create_volume("vol0", "1M", ["server0", "server1"])
+    disk = next(replica["disk"] for replica in cluster.get_volume("vol0")["replicas"]
+                if replica["server"] == "server0")
+    open_dashboard(browser, cluster)
+    field = browser.find_element("name", "server")
+    field.send_keys(f"server0/{1 - disk}")
+    wait_for_text(browser, "volumes-title", "on server0: all (0)")
+    field.send_keys(webdriver.Keys.BACKSPACE, str(disk))
+    wait_for_text(browser, "volumes-title", "on server0: all (1)")
+    field.send_keys("!")
+    wait_for_text(browser, "error", "The filter is invalid")
+    assert browser.title == "Sidewinder: ok"
+    assert "out-of-date" not in browser.execute_script("return document.body.className")
+    assert "vol0" not in browser.find_element("id", "volumes").text
+    field.send_keys(webdriver.Keys.BACKSPACE)
+    wait_for_text(browser, "volumes", "vol0")
+    assert not browser.find_element("id", "error").is_displayed()
+
+
+def test_idle_volumes_of_a_dead_server_are_listed_until_the_page_empties(browser, cluster):
+    with ThreadPoolExecutor(max_workers=8) as executor:
+        list(executor.map(lambda index: cluster.create_volume(f"vol{index}", "1M", ["server0", "server1"]),
+                          range(101)))
+    cluster.attach_volume("vol0")
+    open_dashboard(browser, cluster)
+    cluster.run("cluster", "kill", "server0")
+    wait_for_text(browser, "pages", "1–100 of 101")
+    wait_for_text(browser, "checks", "VOLUME_DEGRADED")
+    browser.find_element("link text", "Next").click()
+    wait_for_text(browser, "pages", "101–101 of 101")
+    cluster.run("volume", "delete", "vol1", "--yes")
+    wait_for_text(browser, "pages", "1–100 of 100")
+
+
+def test_restarted_controller_never_shows_a_silent_server_as_up(cluster):
+    def fetch_snapshot():
+        try:
+            return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url))
+        except OSError:
+            return None
+
+    url = cluster.run_json("cluster", "up")["dashboard_url"].rstrip("/") + "/snapshot"
+    cluster.run("cluster", "kill", "controller0")
+    cluster.run("cluster", "pause", "server0", "server1")
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.run, "cluster", "start", "controller0")
+        snapshot = wait_until(fetch_snapshot, "the dashboard answers")
+        start.result()
+    assert [server["state"] for server in snapshot["servers"]][:2] == ["down", "down"]
 
 
 def test_dashboard_notes_hosts_that_do_not_answer(browser, cluster):
