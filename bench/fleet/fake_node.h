@@ -78,6 +78,9 @@ class FakeServer final : public FakeNode, private pb::ServerService::Service {
                             pb::ListReplicasReply* reply) override;
   grpc::Status DeleteReplica(grpc::ServerContext*, const pb::ReplicaRequest* request,
                              pb::ReplicaReply*) override;
+  grpc::Status SetReplicaLabel(grpc::ServerContext*, const pb::ReplicaRequest*, pb::ReplicaReply*) override {
+    return grpc::Status::OK;
+  }
   grpc::Status GetServerReport(grpc::ServerContext*, const pb::GetServerReportRequest*,
                                pb::ServerReport* reply) override;
   absl::StatusOr<pb::HeartbeatReply> SendReports() override;
