@@ -16,9 +16,10 @@ uint64_t GetCurrentTermId(const pb::ClusterRecord& cluster) {
 
 }  // namespace
 
-uint64_t BeginTerm(pb::ClusterRecord& cluster, bool is_restore, uint64_t random) {
+uint64_t BeginTerm(pb::ClusterRecord& cluster, bool is_restore, uint64_t random, uint64_t unix_milliseconds) {
   const uint64_t previous_id = std::max(GetCurrentTermId(cluster), cluster.restore_id());
-  const uint64_t term_id = (previous_id | kRandomMask) + 1 + (random & kRandomMask);
+  const uint64_t term_id =
+      std::max((previous_id | kRandomMask) + 1, (unix_milliseconds / 1000) << 32) + (random & kRandomMask);
   auto& terms = *cluster.mutable_terms();
   if (terms.size() >= kMaxTermCount) terms.erase(terms.begin());
   terms.Add()->set_id(term_id);
@@ -37,6 +38,15 @@ pb::EtcdPosition MakeEtcdPosition(const pb::ClusterRecord& cluster, int64_t revi
   pb::EtcdPosition position;
   position.set_revision(revision);
   position.set_term_id(GetCurrentTermId(cluster));
+  return position;
+}
+
+pb::EtcdPosition FindPastPosition(const pb::ClusterRecord& cluster, int64_t revision) {
+  pb::EtcdPosition position;
+  position.set_revision(revision);
+  for (const Term& term : cluster.terms()) {
+    if (term.start_revision() != 0 && term.start_revision() <= revision) position.set_term_id(term.id());
+  }
   return position;
 }
 

@@ -8,13 +8,17 @@
 namespace sidewinder {
 
 // Returns the id of the new term. A restore also makes it the restore id, which therefore increases, and
-// differs between two restores of one snapshot.
-uint64_t BeginTerm(pb::ClusterRecord& cluster, bool is_restore, uint64_t random);
+// differs between two restores of one snapshot. Ids follow the clock, which orders the terms of two
+// histories.
+uint64_t BeginTerm(pb::ClusterRecord& cluster, bool is_restore, uint64_t random,
+                   uint64_t unix_milliseconds = 0);
 // `revision` is that of the transaction that began `term_id`. Also covers earlier terms that lack theirs.
 void SetTermStart(pb::ClusterRecord& cluster, uint64_t term_id, int64_t revision);
 
 // `cluster` must be at least as recent as `revision`.
 pb::EtcdPosition MakeEtcdPosition(const pb::ClusterRecord& cluster, int64_t revision);
+// The position of any `revision` that etcd has. Its term is 0 if that is no longer stored.
+pb::EtcdPosition FindPastPosition(const pb::ClusterRecord& cluster, int64_t revision);
 // True if etcd's history up to `revision` does not include `position`. Conclusive only if `cluster` and
 // `revision` were read after `position` arrived.
 bool IsPositionLost(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster, int64_t revision);

@@ -7,7 +7,7 @@
 namespace sidewinder {
 
 void RecordRaftTerm(pb::ClusterRecord& cluster, uint64_t term_id, uint64_t raft_term) {
-  if (cluster.raft_term() != raft_term && cluster.terms_size() > 1) {
+  if (cluster.raft_term() != raft_term && cluster.raft_term() != 0) {
     pb::ClusterRecord::UnconfirmedRestart restart;
     restart.set_term_id(std::max(term_id, cluster.unconfirmed_restart().term_id()));
     restart.set_is_repeated(cluster.has_unconfirmed_restart());

@@ -8,7 +8,7 @@
 // or an operator confirms the data.
 namespace sidewinder {
 
-// Call after `term_id` has begun. Each restart of etcd raises `raft_term`.
+// Call after `term_id` has begun. Each restart of etcd raises `raft_term`. A record without one is trusted.
 void RecordRaftTerm(pb::ClusterRecord& cluster, uint64_t term_id, uint64_t raft_term);
 
 // True if a node that presents `position`, which etcd has, kept it through the unconfirmed restart.

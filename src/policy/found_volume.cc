@@ -63,6 +63,7 @@ void FoundVolume::AddReplica(const pb::ServerRegistration& server, const pb::Dis
   replica.is_rolled_back = stored.rolled_back();
   replica.is_unconfirmed = stored.is_unconfirmed();
   replica.is_disk_up = disk.state() == pb::DiskReport::UP;
+  replica.has_disk_failed = disk.state() == pb::DiskReport::FAILED;
   replica.location.set_replica_id(stored.replica_id());
   replica.location.set_server(server.name());
   replica.location.set_data_address(server.data_address());

@@ -15,6 +15,7 @@ struct FoundReplica {
   uint64_t fence_generation = 0;
   bool may_lack_label_update = false;
   bool is_disk_up = false;
+  bool has_disk_failed = false;
   bool is_open = false;
   bool is_rolled_back = false;
   bool is_unconfirmed = false;

@@ -92,6 +92,21 @@ void AcceptDeclaredLosses(const pb::VolumeRecord& volume, const FoundVolume& fou
   }
 }
 
+// A grant that no host has used yet leaves no trace, so an unchanged volume usually loses its clean flag too.
+// But no attach could fence a failed disk, and that grant is of no use there.
+bool KeepsCleanFlag(const pb::VolumeRecord& volume, const FoundVolume& found,
+                    const pb::VolumeRecord& rebuilt) {
+  const IdList& member_ids = volume.membership().in_sync_replica_ids();
+  const auto is_intact = [&](ReplicaId replica_id) {
+    return found.replicas.contains(replica_id) && !found.replicas.at(replica_id).is_rolled_back &&
+           !ContainsId(rebuilt.layout().lost_replica_ids(), replica_id);
+  };
+  const auto works = [&](ReplicaId replica_id) { return !found.replicas.at(replica_id).has_disk_failed; };
+  return volume.clean() && rebuilt.generation() == volume.generation() &&
+         GetVersion(found.highest_record) <= GetVersion(volume.membership()) && member_ids.size() > 1 &&
+         std::ranges::all_of(member_ids, is_intact) && std::ranges::count_if(member_ids, works) == 1;
+}
+
 // Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection.
 bool DoesOwnerProveReplicas(const pb::AttachmentStatus* owner, const FoundVolume& found,
                             const pb::VolumeRecord& rebuilt) {
@@ -143,6 +158,9 @@ void FleetInventory::AddServer(const pb::ServerRegistration& server, const pb::S
     const pb::DiskReport* disk = FindDiskById(report, stored.disk_id());
     if (disk == nullptr) continue;
     volumes_[stored.volume_id()].AddReplica(server, *disk, stored);
+    if (const auto [history, is_new] = mount_histories_.try_emplace(HashDiskId(stored.disk_id())); is_new) {
+      for (const pb::WriteMark& mark : stored.mount_history()) history->second.push_back(DecodeMark(mark));
+    }
     volume_ids_by_replica_[stored.replica_id()] = stored.volume_id();
   }
 }
@@ -224,7 +242,7 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   }
   if (!recovery.wait_reason().empty()) return absl::UnavailableError(recovery.wait_reason());
   SkipLostRevisions(rebuilt, topology.cluster.restore_id(), unix_milliseconds);
-  AdoptMembership(rebuilt, found.highest_record, owner);
+  if (!KeepsCleanFlag(volume, found, rebuilt)) AdoptMembership(rebuilt, found.highest_record, owner);
   if (!is_proven_by_owner) AcceptDeclaredLosses(volume, found, rebuilt);
   rebuilt.set_restore_id(topology.cluster.restore_id());
   rebuilt.clear_recovery();

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/write_mark.h"
 #include "policy/found_volume.h"
 #include "policy/replica_labels.h"
 
@@ -62,10 +63,9 @@ class FleetInventory {
   // was committed, unless the servers show that it was deleted.
   std::vector<pb::VolumeRecord> ListUnknownVolumes(const std::set<VolumeId>& known_volume_ids,
                                                    const Topology& topology) const;
-  // The last position at which etcd had a volume of ListUnknownVolumes. Empty if no label states it.
-  pb::EtcdPosition GetLastPosition(VolumeId volume_id) const;
-  // True if `unknown`, which has the name of `stored`, is proven to be the later volume.
-  bool IsSuccessor(const pb::VolumeRecord& unknown, const pb::VolumeRecord& stored,
+  // True if `unknown`, which has the name of `stored`, is proven to be the later volume. The record `stored`
+  // was created at `create_revision`.
+  bool IsSuccessor(const pb::VolumeRecord& unknown, const pb::VolumeRecord& stored, int64_t create_revision,
                    const Topology& topology) const;
   // Returns the replicas that the verification of `volume` did not see, and that may hold writes which its
   // other replicas lack.
@@ -92,6 +92,7 @@ class FleetInventory {
   std::set<VolumeId> deleted_volume_ids_;
   std::map<uint32_t, pb::ServerReport> listed_servers_;  // By HashServerName.
   std::set<uint32_t> listed_disk_hashes_;
+  std::map<uint32_t, std::vector<WriteMark>> mount_histories_;  // By HashDiskId.
   std::set<std::string> listed_hosts_;
 };
 

@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "policy/etcd_history.h"
 #include "policy/restore.h"
+#include "policy/restore_progress.h"
 #include "policy/restored_layout.h"
 #include "protocol/messages.h"
 #include "protocol/replica_label.h"
@@ -36,13 +37,16 @@ bool FleetInventory::IsComplete(const Topology& topology) const {
   });
 }
 
-// An in-sync replica is deleted only with its volume, and only a detached volume is deleted.
+// A disk that covers a replica's mark has deleted it, and not lost it. Without a successor on any server, an
+// in-sync replica is deleted only with its volume.
 bool FleetInventory::IsRemainderOfDeletion(const FoundVolume& found, const Topology& topology) const {
   const auto is_deleted_member = [&](const auto& entry) {
-    const NamedReplica& replica = entry.second;
-    return !found.replicas.contains(entry.first) && listed_disk_hashes_.contains(replica.disk_hash) &&
-           found.MayBeMember(entry.first) && !replica.is_retiring && !replica.is_incomplete &&
-           !replica.is_lost;
+    const auto& [replica_id, replica] = entry;
+    const std::optional<WriteMark> mark = FindMark(found.highest_record.marks(), replica_id);
+    const auto history = mount_histories_.find(replica.disk_hash);
+    return !found.replicas.contains(replica_id) && IsInSync(found.highest_record, replica_id) &&
+           !replica.is_retiring && !replica.is_lost && mark && history != mount_histories_.end() &&
+           IsMarkCovered(*mark, history->second);
   };
   const auto is_listed = [&](const auto& entry) { return FindListedServer(entry.first) != nullptr; };
   const bool has_holder =
@@ -56,7 +60,9 @@ bool FleetInventory::WasDeleted(const pb::VolumeRecord& volume, const Topology& 
   const FoundVolume found = CollectEvidence(volume);
   const auto& replicas = volume.layout().replicas();
   if (deleted_volume_ids_.contains(volume.layout().volume_id())) return true;
-  if (!found.replicas.empty()) return replicas.empty() && IsRemainderOfDeletion(found, topology);
+  if (!found.replicas.empty())
+    return volume.missing_replica_ids().empty() && (replicas.empty() || AreAllServersKnown(topology)) &&
+           IsRemainderOfDeletion(found, topology);
   const auto was_freed = [&](const pb::ReplicaLocation& replica) {
     return listed_disk_hashes_.contains(HashDiskId(replica.disk_id())) &&
            !ContainsId(volume.missing_replica_ids(), replica.replica_id());
@@ -84,30 +90,31 @@ std::vector<pb::VolumeRecord> FleetInventory::ListUnknownVolumes(const std::set<
     layout.set_volume_id(volume_id);
     layout.set_name(label.volume_name());
     pb::VolumeRecord& volume = volumes.emplace_back(MakeVolumeRecord(layout, /*unix_milliseconds=*/0));
-    // A revision follows the clock, so this is a time at which the volume existed.
-    volume.set_created_unix_milliseconds(label.layout_revision());
-    volume.set_is_recovered(true);
+    *volume.mutable_recovered_position() = GetLabelPosition(label);
   }
   return volumes;
 }
 
-pb::EtcdPosition FleetInventory::GetLastPosition(VolumeId volume_id) const {
-  return GetLabelPosition(volumes_.at(volume_id).latest_label);
-}
-
+// The lifetimes of two volumes with one name do not overlap, so any two positions order them.
 bool FleetInventory::IsSuccessor(const pb::VolumeRecord& unknown, const pb::VolumeRecord& stored,
-                                 const Topology& topology) const {
-  const pb::ReplicaLabel& label = volumes_.at(unknown.layout().volume_id()).latest_label;
-  const FoundVolume other = CollectEvidence(stored);
-  if (!IsLabelFromLostHistory(label, topology)) return false;
-  if (label.etcd_term_id() == other.latest_label.etcd_term_id())
-    return label.etcd_revision() > other.latest_label.etcd_revision();
-  // Only the clock orders two histories of etcd. `stored` may have been created after an earlier restore.
+                                 int64_t create_revision, const Topology& topology) const {
+  const auto get_order = [](const pb::EtcdPosition& position) {
+    return std::pair(position.term_id(), position.revision());
+  };
   const auto is_repair = [](const auto& entry) {
     return entry.second.assignment().mode() == pb::ATTACHMENT_MODE_REPAIR;
   };
-  return unknown.created_unix_milliseconds() > stored.created_unix_milliseconds() &&
-         std::ranges::all_of(other.attachments, is_repair);
+  const auto has_guest = [&](const pb::VolumeRecord& volume) {
+    return !std::ranges::all_of(CollectEvidence(volume).attachments, is_repair);
+  };
+  const pb::EtcdPosition& position = unknown.recovered_position();
+  // The labels of earlier releases have no position, but no deleted volume has a guest.
+  if (position.term_id() == 0) return has_guest(unknown) && !has_guest(stored);
+  return IsPositionLost(position, topology.cluster, INT64_MAX) &&
+         (has_guest(unknown) || !has_guest(stored)) &&
+         get_order(position) > get_order(stored.has_recovered_position()
+                                             ? stored.recovered_position()
+                                             : FindPastPosition(topology.cluster, create_revision));
 }
 
 std::vector<pb::ReplicaLocation> FleetInventory::ListLateReplicas(const pb::VolumeRecord& volume,

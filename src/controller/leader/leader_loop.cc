@@ -75,6 +75,8 @@ Duration LeaderLoop::RunOnce() {
   // An audit can show a restore of etcd, so it runs before anything acts on the records.
   StartAudits(fleet.topology);
   if (is_starting) return kMinPassInterval;
+  SubmitJob(jobs_, "store etcd's Raft term",
+            [this] { return context_.restore_detector.RefreshRaftTerm(context_.cache); });
   if (IsRestartResolved(fleet)) {
     SubmitJob(jobs_, "confirm etcd's restart",
               std::bind_front(EndUnconfirmedRestart, context_,
@@ -134,13 +136,15 @@ void LeaderLoop::StartReclamation(const Topology& topology) {
   }
 }
 
-// A host's report completes a replica, and must not wait for the labels.
+// For changes that do not wait for the labels, such as a host's report that completes a replica.
 void LeaderLoop::StartLabelUpdates(const FleetSnapshot& fleet) {
-  const std::set<VolumeId> previous_ids = std::exchange(term_->incomplete_volume_ids, {});
+  auto previous_volumes = std::exchange(term_->previous_volumes, {});
+  term_->previous_volumes.reserve(fleet.volumes.size());
   for (const SharedVolume& volume : fleet.volumes) {
-    if (!volume->incomplete_replica_ids().empty()) {
-      term_->incomplete_volume_ids.insert(volume->layout().volume_id());
-    } else if (previous_ids.contains(volume->layout().volume_id()) && fleet.topology.IsVerified(*volume)) {
+    term_->previous_volumes[volume->layout().volume_id()] = volume;
+    const SharedVolume& previous = previous_volumes[volume->layout().volume_id()];
+    if (previous && previous != volume && fleet.topology.IsVerified(*volume) &&
+        HasLabelChanged(*previous, *volume)) {
       SubmitJob(jobs_, "label volume " + volume->layout().name(), [this, volume] {
         LabelReplicas(context_, *volume);
         return absl::OkStatus();

@@ -29,7 +29,7 @@ class LeaderLoop {
   // What the loop remembers while it leads.
   struct Term {
     RepairPlanner planner;
-    std::set<VolumeId> incomplete_volume_ids;
+    absl::flat_hash_map<VolumeId, SharedVolume> previous_volumes;  // Of the last pass.
     std::map<std::string, Audit> audits;
     std::set<VolumeId> scrubbed_volume_ids;
     absl::flat_hash_map<VolumeId, uint64_t> scrub_attempt_times;  // In Unix milliseconds.

@@ -106,14 +106,13 @@ pb::VolumeRecord AppendIdToName(pb::VolumeRecord volume) {
   return volume;
 }
 
-bool IsUsedSinceRestore(const ControllerContext& context, const pb::VolumeRecord& volume,
-                        const Topology& topology) {
+bool IsUsedSinceRestore(const pb::VolumeRecord& volume, int64_t create_revision, const Topology& topology) {
   if (volume.restore_id() < topology.cluster.restore_id()) return false;
   const auto& terms = topology.cluster.terms();
   const auto term = std::ranges::find(terms, topology.cluster.restore_id(), &pb::ClusterRecord::Term::id);
   return (!volume.owner_host().empty() && !volume.is_repair()) || term == terms.end() ||
-         (!volume.is_recovered() &&
-          context.cache.GetCreateRevision(MakeVolumeKey(volume.layout().name())) > term->start_revision());
+         create_revision == 0 ||
+         (!volume.has_recovered_position() && create_revision > term->start_revision());
 }
 
 // Stores `volume` under its name, and renames a predecessor in the same transaction. Returns false if another
@@ -129,14 +128,16 @@ absl::StatusOr<bool> ClaimName(const ControllerContext& context, const FleetInve
       const auto is_new_name_unused = [&](const FleetIndex& index) {
         return index.FindVolumeByName(renamed.layout().name()) == nullptr;
       };
-      const bool takes_name =
-          !IsUsedSinceRestore(context, stored, topology) &&
-          (inventory.WasDeleted(stored, topology) || inventory.IsSuccessor(volume, stored, topology)) &&
-          context.cache.ReadIndex(is_new_name_unused);
+      const int64_t create_revision = context.cache.GetCreateRevision(MakeVolumeKey(layout.name()));
+      const bool takes_name = !IsUsedSinceRestore(stored, create_revision, topology) &&
+                              (inventory.WasDeleted(stored, topology) ||
+                               inventory.IsSuccessor(volume, stored, create_revision, topology)) &&
+                              context.cache.ReadIndex(is_new_name_unused);
       if (!takes_name) return absl::OkStatus();
       transaction.renamed_volume = std::move(renamed);
     }
     *transaction.value.mutable_volume() = volume;
+    transaction.value.mutable_volume()->set_created_unix_milliseconds(GetUnixMilliseconds());
     transaction.events.push_back(MakeEvent({.kind = "volume_recovered", .volume = layout.name()}));
     return absl::OkStatus();
   };
@@ -239,8 +240,7 @@ absl::Status RecoverFromRestore(const ControllerContext& context) {
   std::vector<pb::VolumeRecord> unknown_volumes = inventory.ListUnknownVolumes(known_volume_ids, topology);
   std::erase_if(unknown_volumes, [&](const pb::VolumeRecord& volume) {
     return context.cache.ReadIndex([&](const FleetIndex& index) {
-      return IsDeletionInHistory(index, volume.layout().name(),
-                                 inventory.GetLastPosition(volume.layout().volume_id()));
+      return IsDeletionInHistory(index, volume.layout().name(), volume.recovered_position());
     });
   });
   absl::Status search_status = run_for_each(unknown_volumes, StoreUnknownVolume);

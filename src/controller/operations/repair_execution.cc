@@ -43,17 +43,6 @@ void AddStepEvents(const ControllerContext& context, const RepairStep& step, Tra
   }
 }
 
-IdList WriteLabels(const ControllerContext& context, const LabelUpdate& update) {
-  IdList labelled_ids;
-  std::mutex mutex;
-  RunInParallel(update.replicas.size(), NodeClient::kFanOut, [&](size_t index) {
-    if (!context.nodes.SetReplicaLabel(update.layout, update.replicas[index]).ok()) return;
-    const std::lock_guard lock(mutex);
-    labelled_ids.Add(update.replicas[index].replica_id());
-  });
-  return labelled_ids;
-}
-
 absl::Status CreateReplacement(const ControllerContext& context, const RepairStep& step) {
   const LabelUpdate update = context.cache.ReadIndex([&](const FleetIndex& index) {
     return PlanAnnouncement(*step.volume, step.replica, index.topology());
@@ -64,6 +53,17 @@ absl::Status CreateReplacement(const ControllerContext& context, const RepairSte
 }
 
 }  // namespace
+
+IdList WriteLabels(const ControllerContext& context, const LabelUpdate& update) {
+  IdList labelled_ids;
+  std::mutex mutex;
+  RunInParallel(update.replicas.size(), NodeClient::kFanOut, [&](size_t index) {
+    if (!context.nodes.SetReplicaLabel(update.layout, update.replicas[index]).ok()) return;
+    const std::lock_guard lock(mutex);
+    labelled_ids.Add(update.replicas[index].replica_id());
+  });
+  return labelled_ids;
+}
 
 IdList LabelReplicas(const ControllerContext& context, const pb::VolumeRecord& volume) {
   return WriteLabels(context, context.cache.ReadIndex([&](const FleetIndex& index) {

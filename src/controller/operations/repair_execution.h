@@ -18,4 +18,7 @@ void DiscardReplica(const ControllerContext& context, VolumeId volume_id, const 
 // Writes the label of `volume` to its available replicas, and returns those that have stored it.
 IdList LabelReplicas(const ControllerContext& context, const pb::VolumeRecord& volume);
 
+// Returns the replicas that have stored the label.
+IdList WriteLabels(const ControllerContext& context, const LabelUpdate& update);
+
 }  // namespace sidewinder

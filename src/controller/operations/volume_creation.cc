@@ -27,8 +27,10 @@ absl::Status MakeExistsError(const std::string& name) {
 
 // After a restore of etcd, only such a label tells the volume from the remains of a failed creation.
 absl::Status LabelCommittedVolume(const ControllerContext& context, const pb::VolumeRecord& volume) {
+  const auto& replicas = volume.layout().replicas();
   if (volume.generation() != 0 ||
-      (context.cache.FindVolumeById(volume.layout().volume_id()) && !LabelReplicas(context, volume).empty()))
+      (context.cache.FindVolumeById(volume.layout().volume_id()) &&
+       !WriteLabels(context, {volume.layout(), {replicas.begin(), replicas.end()}}).empty()))
     return absl::OkStatus();
   return absl::UnavailableError(
       fmt::format("volume {} exists, but none of its servers has stored that", volume.layout().name()));

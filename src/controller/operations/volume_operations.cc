@@ -138,13 +138,22 @@ absl::StatusOr<admin::Volume> MoveVolume(const ControllerContext& context,
 absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
                                            const admin::ResizeVolumeRequest& request) {
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord grown, context.store.ReadVolume(request.name()));
+  pb::VolumeRecord original = grown;
   const uint64_t old_size_bytes = grown.layout().size_bytes();
   const uint64_t revision = grown.layout().revision();
   SW_RETURN_IF_ERROR(GrowVolume(grown, request.size_bytes(), GetUnixMilliseconds()));
   grown.mutable_layout()->set_revision(revision);  // A label names only a revision that etcd has committed.
   SW_ASSIGN_OR_RETURN(const std::vector<Reservation> reservations,
                       context.reserver.ReserveGrowth(grown, request.size_bytes() - old_size_bytes));
-  const IdList labelled_ids = LabelReplicas(context, grown);
+  // A label's size never falls, and a restore of etcd adopts it. So a trial with the old size comes first.
+  LabelUpdate trial = context.cache.ReadIndex(
+      [&](const FleetIndex& index) { return PlanLabels(original, index.topology()); });
+  const IdList tried_ids = WriteLabels(context, trial);
+  SW_ASSIGN_OR_RETURN(original, context.store.ReadVolume(request.name()));
+  SW_RETURN_IF_ERROR(CommitResize(original, request.size_bytes(), tried_ids, /*unix_milliseconds=*/0));
+  std::erase_if(trial.replicas,
+                [&](const auto& replica) { return !ContainsId(tried_ids, replica.replica_id()); });
+  const IdList labelled_ids = WriteLabels(context, {grown.layout(), trial.replicas});
   return ChangeLayout(context, request.name(), [&](pb::VolumeRecord& volume, Transaction& transaction) {
     const std::string detail = fmt::format("from {} to {}", FormatSize(volume.layout().size_bytes()),
                                            FormatSize(request.size_bytes()));

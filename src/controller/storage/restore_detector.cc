@@ -70,8 +70,8 @@ absl::Status RestoreDetector::StartTerm() {
   uint64_t term_id = 0;
   const auto begin_term = [&](Transaction& transaction) {
     cluster = transaction.value.cluster();
-    return term_id =
-               BeginTerm(*transaction.value.mutable_cluster(), /*is_restore=*/false, GetThreadRandom()());
+    return term_id = BeginTerm(*transaction.value.mutable_cluster(), /*is_restore=*/false,
+                               GetThreadRandom()(), GetUnixMilliseconds());
   };
   SW_ASSIGN_OR_RETURN(const int64_t revision, CommitTerm(begin_term));
   SW_RETURN_IF_ERROR(CheckRaftLog(cluster, term_id, revision));
@@ -87,7 +87,8 @@ absl::Status RestoreDetector::RecordRestore(const std::string& reason, uint64_t 
     if (!is_new) return 0;
     transaction.value.mutable_cluster()->clear_unconfirmed_restart();  // No clean flag is trusted any more.
     transaction.events.push_back(MakeEvent({.kind = "etcd_restored", .detail = reason}));
-    return BeginTerm(*transaction.value.mutable_cluster(), /*is_restore=*/true, GetThreadRandom()());
+    return BeginTerm(*transaction.value.mutable_cluster(), /*is_restore=*/true, GetThreadRandom()(),
+                     GetUnixMilliseconds());
   };
   SW_RETURN_IF_ERROR(CommitTerm(begin_term).status());
   if (is_new) spdlog::warn("etcd was restored from a snapshot: {}", reason);
@@ -111,6 +112,18 @@ absl::Status RestoreDetector::CheckPosition(const FleetCache& cache, const std::
       fmt::format("{} has seen revision {}, which etcd has lost", node, position.revision()), restore_id));
   return cache.SynchronizeWithEtcd() ? absl::OkStatus()
                                      : absl::UnavailableError("the controller's cache is behind etcd");
+}
+
+absl::Status RestoreDetector::RefreshRaftTerm(const FleetCache& cache) {
+  SW_ASSIGN_OR_RETURN(const etcd::StatusResponse raft, client_.ReadRaftStatus(/*min_revision=*/0));
+  if (raft.raft_term() <=
+      cache.ReadIndex([](const FleetIndex& index) { return index.topology().cluster.raft_term(); }))
+    return absl::OkStatus();
+  const auto store_term = [&](Transaction& transaction) {
+    transaction.value.mutable_cluster()->set_raft_term(raft.raft_term());
+    return cache.CheckReady();
+  };
+  return CommitMutation(client_, MakeClusterKey(), {}, store_term).status();
 }
 
 void RestoreDetector::CountRestartWitness(const FleetCache& cache, const std::string& node,

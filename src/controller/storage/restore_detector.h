@@ -29,6 +29,9 @@ class RestoreDetector {
   absl::Status CheckPosition(const FleetCache& cache, const std::string& node,
                              const pb::EtcdPosition& position);
 
+  // Stores etcd's Raft term, so that an election which this controller has outlived is no restart to the
+  // next.
+  absl::Status RefreshRaftTerm(const FleetCache& cache);
   // `position` must not be lost. See policy/etcd_restart.h.
   void CountRestartWitness(const FleetCache& cache, const std::string& node,
                            const pb::EtcdPosition& position);

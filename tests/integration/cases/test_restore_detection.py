@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from case_helpers import check_promise, get_released_executable
+from case_helpers import GIB, check_promise, get_released_executable, known_bug
 from control_helpers import list_events, run_etcdctl
 from harness import SIDEWINDER_EXECUTABLE, wait_until
 from restore_helpers import (OLD_DATA, check_content, create_written_volume, read_cluster_record,
@@ -31,6 +31,19 @@ def test_rolling_upgrade_of_the_controllers_is_not_a_restore(start_cluster):
     cluster.run("cluster", "kill", "controller0")
     time.sleep(3)
     check_promise(not list_events(cluster, "etcd_restored"), "the old controller has recorded a restore")
+
+
+def test_restart_of_etcd_under_a_running_controller_needs_no_confirmation(start_cluster):
+    cluster = start_cluster(servers=2, enable_power_loss=True)
+    create_written_volume(cluster, OLD_DATA)
+    cluster.run("volume", "detach", "vol0")
+    raft_term = read_cluster_record(cluster)[22]
+    cluster.run("cluster", "stop", "etcd0")
+    cluster.run("cluster", "start", "etcd0")
+    wait_until(lambda: read_cluster_record(cluster)[22] != raft_term, "the new Raft term is stored")
+    cluster.run("cluster", "power-loss", "controller0", "host0", "server0", "server1")
+    cluster.run("cluster", "start", "controller0", "host0", "server1")
+    check_content(cluster, OLD_DATA)
 
 
 def test_declaration_writes_nothing_beside_an_unknown_format_version(start_cluster):
@@ -66,6 +79,19 @@ def test_owner_that_claims_a_later_assignment_can_be_taken_over(start_cluster, s
     wait_for_recovery(cluster)
     check_content(cluster, OLD_DATA)
     check_promise(cluster.get_volume("vol0")["host"] == "host1", "the former owner has vol0 again")
+
+
+@known_bug("after a restore, etcd adopts any size that an owner reports, lest a resize be lost")
+def test_owner_cannot_grow_its_volume_after_a_restore(start_cluster):
+    cluster = start_cluster(servers=2)
+    create_written_volume(cluster, OLD_DATA)
+    cluster.run("controller", "declare-restore")
+    wait_for_recovery(cluster)
+    attachment = read_attachment(cluster, "host0")
+    record = {1: attachment.generation, 2: 100, 4: attachment.replica_id, 12: GIB}
+    call_method(cluster, "host0", "controller0", "NodeService/ReportRecord",
+                {1: {1: "host0", 2: "vol0", 3: attachment.volume_id}, 2: record})
+    check_promise(cluster.get_volume("vol0")["size_bytes"] < GIB, "the host has resized vol0")
 
 
 def test_one_host_cannot_displace_the_event_log(start_cluster):

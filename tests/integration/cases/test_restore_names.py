@@ -173,7 +173,8 @@ def test_deleted_volume_stays_deleted_after_its_disk_is_replaced(start_cluster):
 
 @pytest.mark.parametrize("case", ["in_snapshot", "after_snapshot", "after_snapshot_with_restart"])
 def test_volume_that_was_deleted_while_a_server_was_down_stays_deleted(start_cluster, case):
-    cluster = start_cluster(servers=3)
+    cluster = start_cluster(servers=3, disks_per_server=1)
+    cluster.create_volume("neighbor", "64M", ("server0", "server2"))
     save_snapshot(cluster)
     create_written_volume(cluster, OLD_DATA)
     if case == "in_snapshot":
@@ -189,4 +190,4 @@ def test_volume_that_was_deleted_while_a_server_was_down_stays_deleted(start_clu
     cluster.run("cluster", "start", "server1")
     restore_etcd(cluster)
     wait_for_control_plane(lambda: has_search_ended(cluster), "the search ends")
-    wait_for_promise(lambda: not cluster.list_volumes(), "the deleted volume is gone", 25)
+    wait_for_promise(lambda: "vol0" not in cluster.list_volumes(), "the deleted volume is gone", 25)

@@ -212,6 +212,29 @@ def test_confirmed_resize_survives_a_restore_and_the_loss_of_one_server(start_cl
     check_promise(size_mib == (128 if is_confirmed else 96), f"vol0 has shrunk to {size_mib} MiB")
 
 
+def test_refused_resize_is_not_applied(start_cluster):
+    cluster = start_cluster(servers=2)
+    cluster.create_volume("vol0", "64M")
+    cluster.attach_volume("vol0")
+    cluster.run("cluster", "stop", "server1")
+    assert cluster.run("volume", "resize", "vol0", "--size", "800M", check=False).returncode != 0
+    cluster.run("cluster", "start", "server1")
+    cluster.run("controller", "declare-restore")
+    wait_for_recovery(cluster)
+    check_promise(cluster.get_volume("vol0")["size_bytes"] == 64 * MIB, "vol0 has grown")
+
+
+def test_unchanged_volume_with_a_failed_disk_attaches(start_cluster):
+    cluster = start_cluster(servers=2)
+    create_written_volume(cluster, OLD_DATA)
+    cluster.run("volume", "detach", "vol0")
+    cluster.run("fault", "fail", "server1")
+    wait_for_check(cluster, "DISK_FAILED")
+    cluster.run("controller", "declare-restore")
+    wait_for_recovery(cluster)
+    check_content(cluster, OLD_DATA)
+
+
 def test_unfinished_move_continues_after_a_reboot_of_the_host(start_cluster):
     cluster = start_cluster(servers=3, server_bandwidth="12M")
     create_written_volume(cluster, b"o" * 12 * MIB)

@@ -82,11 +82,12 @@ TEST_F(RestoreScenarioTest, OnlyADetachThatTheRestoreLostExcusesADisconnectedGue
 
 TEST_F(RestoreScenarioTest, SizeOfAnUnfinishedResizeSurvivesTheOnlyDiskThatStoredIt) {
   const uint64_t size_bytes = world_.config().volume_size + kMiB;
-  world_.SetBlocked(world_.controller(), server1_, true);
-  world_.controller().ResizeVolume(kVolumeId, size_bytes);
+  pb::VolumeLayout layout = world_.GetVolumeRecord(kVolumeId).layout();
+  layout.set_size_bytes(size_bytes);
+  world_.controller().StartOperation("label server0", [layout](const ControllerContext& context) {
+    return context.nodes.SetReplicaLabel(layout, layout.replicas(0));
+  });
   world_.RunFor(100ms);
-  world_.controller().Crash();
-  world_.SetBlocked(world_.controller(), server1_, false);
   RestoreEtcd();
   ASSERT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
 

@@ -254,7 +254,7 @@ TEST_F(RestoreTest, RecoversAnUnopenedVolumeOnlyIfItsCreationWasCommitted) {
   ListServer(2);
   EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::SizeIs(1));
   ListServer(1);
-  EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::IsEmpty()) << "its peer was deleted";
+  EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::SizeIs(1)) << "that disk may be old";
 }
 
 TEST_F(RestoreTest, OwnerCannotClaimAGenerationWithoutAGrant) {
