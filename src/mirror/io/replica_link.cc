@@ -235,6 +235,11 @@ MonotonicTime ReplicaLink::GetForegroundWaitStart() const {
   return std::min(GetWriteWaitStart(), stream_channel_->GetOldestSendTime(CreditClass::kRead));
 }
 
+MonotonicTime ReplicaLink::GetWaitStart() const {
+  return std::min({GetForegroundWaitStart(), stream_channel_->GetOldestSendTime(CreditClass::kBackground),
+                   stream_channel_->GetOldestSendTime(CreditClass::kControl)});
+}
+
 MonotonicTime ReplicaLink::GetOverdueTime() const {
   const auto get_time = [](MonotonicTime wait_start, MonotonicTime progress_time) {
     return wait_start == MonotonicTime::max()
@@ -249,9 +254,7 @@ MonotonicTime ReplicaLink::GetOverdueTime() const {
 
 void ReplicaLink::PollProgress() {
   const MonotonicTime foreground_start = GetForegroundWaitStart();
-  const MonotonicTime wait_start =
-      std::min({foreground_start, stream_channel_->GetOldestSendTime(CreditClass::kBackground),
-                stream_channel_->GetOldestSendTime(CreditClass::kControl)});
+  const MonotonicTime wait_start = GetWaitStart();
   MonotonicTime poll_time = wait_start == MonotonicTime::max()
                                 ? wait_start
                                 : std::max(wait_start, poll_send_time_) + kLivenessPollInterval;
@@ -262,6 +265,10 @@ void ReplicaLink::PollProgress() {
   }
   const bool requests_load = NeedsLoadReport();
   if (requests_load) poll_time = std::min(poll_time, poll_send_time_ + kLoadReportInterval);
+  // The stream's progress says nothing about the connection that carries the record.
+  if (outstanding_record_count_ > 0)
+    poll_time = std::min(poll_time, std::max(record_send_time_, poll_send_time_) + kProgressLifetime);
+  if (GetStreamProofTime() > poll_send_time_) poll_time = std::min(poll_time, GetStreamProofTime());
   if (!is_polling_ && context_.clock.CheckDeadline(poll_time)) SendPoll(requests_load);
 }
 
@@ -307,13 +314,19 @@ void ReplicaLink::RecordSilentPause() {
 // The reply to a ping shows that late writes have reached the server.
 void ReplicaLink::PingStream() {
   const MonotonicTime silence_start = GetStreamSilenceStart();
-  if (silence_start == MonotonicTime::max()) return;
-  const bool needs_receipt = outstanding_ping_count_ == 0 && HasLateWrite();
-  if (!context_.clock.CheckDeadline(needs_receipt ? ping_send_time_ + kLoadReportInterval
-                                                  : std::max(silence_start, ping_send_time_) + kPingInterval))
-    return;
+  MonotonicTime ping_time =
+      GetControlProofTime() > ping_send_time_ ? GetControlProofTime() : MonotonicTime::max();
+  if (outstanding_ping_count_ == 0 && HasLateWrite()) {
+    ping_time = ping_send_time_ + kLoadReportInterval;
+  } else if (const MonotonicTime wait_start = GetWaitStart(); wait_start != MonotonicTime::max()) {
+    ping_time = std::min(ping_time,
+                         std::max({wait_start, last_stream_activity_time_, ping_send_time_}) + kPingInterval);
+    if (silence_start != MonotonicTime::max() && ping_send_time_ <= silence_start)
+      ping_time = std::min(ping_time, silence_start + kLoadReportAge);
+  }
+  if (!context_.clock.CheckDeadline(ping_time)) return;
   ping_send_time_ = context_.clock.GetTime();
-  ++outstanding_ping_count_;
+  if (outstanding_ping_count_++ == 0) ping_wait_start_ = ping_send_time_;
   pb::ProgressRequest request;
   request.set_skips_read_probe(true);
   request.set_skips_write_probe(true);
@@ -321,9 +334,29 @@ void ReplicaLink::PingStream() {
                         SerializeMessage(request),
                         [this, send_time = ping_send_time_](const FrameHeader&, const Frame& reply) {
                           --outstanding_ping_count_;
+                          if (IsDisconnected(reply)) return;
+                          answered_ping_send_time_ = send_time;
+                          ping_wait_start_ = context_.clock.GetTime();
+                          silence_detector_.RecordRoundTrip(ping_wait_start_ - send_time, ping_wait_start_);
+                          context_.clock.WakeAt(GetControlProofTime());
                           if (IsSuccessful(reply)) replica_.health.load().RecordReceipt(send_time);
                         });
   context_.clock.WakeAfter(kPingInterval);
+  context_.clock.WakeAt(GetStreamProofTime());
+}
+
+MonotonicTime ReplicaLink::GetStreamProofTime() const {
+  return outstanding_ping_count_ > 0 ? GetProofTime(std::max(ping_wait_start_, last_stream_activity_time_))
+                                     : MonotonicTime::max();
+}
+
+MonotonicTime ReplicaLink::GetControlProofTime() const {
+  return is_polling_ ? GetProofTime(poll_send_time_) : MonotonicTime::max();
+}
+
+MonotonicTime ReplicaLink::GetProofTime(MonotonicTime silence_start) const {
+  return silence_detector_.GetProofTime(silence_start) +
+         kLagRoundCount * replica_.health.GetServerLag(silence_start);
 }
 
 MonotonicTime ReplicaLink::GetStreamSilenceStart() const {
@@ -333,9 +366,11 @@ MonotonicTime ReplicaLink::GetStreamSilenceStart() const {
 void ReplicaLink::HandleProgressReply(const Frame& reply) {
   is_polling_ = false;
   context_.clock.WakeAt(poll_send_time_ + context_.config.poll_interval);
+  const MonotonicTime current_time = context_.clock.GetTime();
+  answered_poll_send_time_ = poll_send_time_;
+  silence_detector_.RecordRoundTrip(current_time - poll_send_time_, current_time);
   pb::ProgressReply progress;
   if (!IsSuccessful(reply) || !ParseMessage(reply.payload, progress)) return;
-  const MonotonicTime current_time = context_.clock.GetTime();
   replica_.health.RecordReadProgress(current_time - ConvertMicroseconds(progress.read_idle_microseconds()));
   replica_.health.RecordWriteProgress(current_time - ConvertMicroseconds(progress.write_idle_microseconds()),
                                       write_wait_start_);
@@ -386,6 +421,10 @@ void ReplicaLink::HandleReadLatencyReply(const Frame& reply) {
 }
 
 absl::Status ReplicaLink::CheckTimeouts() {
+  if (answered_poll_send_time_ >= GetStreamProofTime() || answered_ping_send_time_ >= GetControlProofTime()) {
+    silence_detector_.RecordReplacement(context_.clock.GetTime());
+    return absl::DeadlineExceededError("the server answers on only one of its two connections");
+  }
   // On a congested network, reconnecting early would only add handshakes.
   const Duration peak_latency = replica_.health.peak_reply_latency().GetPeak(poll_send_time_);
   const Duration silence_timeout =

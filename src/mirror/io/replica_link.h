@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "mirror/detection/replica_health.h"
+#include "mirror/detection/silent_connection_detector.h"
 #include "mirror/io/request_channel.h"
 #include "proto/data.pb.h"
 
@@ -80,6 +81,10 @@ class ReplicaLink final : private RequestChannel::Owner {
   void PingStream();
   // Returns since when the stream connection owes a reply and has sent none, or MonotonicTime::max().
   MonotonicTime GetStreamSilenceStart() const;
+  // Return SilentConnectionDetector::GetProofTime against each connection, or MonotonicTime::max().
+  MonotonicTime GetStreamProofTime() const;
+  MonotonicTime GetControlProofTime() const;
+  MonotonicTime GetProofTime(MonotonicTime silence_start) const;
   void HandleProgressReply(const Frame& reply);
   void WatchReadLatency(const pb::ReadLatency& known_latency);
   void HandleReadLatencyReply(const Frame& reply);
@@ -90,6 +95,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   MonotonicTime GetWriteWaitStart() const;
   // The same for a durable write or a guest read.
   MonotonicTime GetForegroundWaitStart() const;
+  // The same for any request of the stream, or a durable record.
+  MonotonicTime GetWaitStart() const;
 
   MirrorContext& context_;
   Replica& replica_;
@@ -112,6 +119,10 @@ class ReplicaLink final : private RequestChannel::Owner {
   MonotonicTime record_send_time_;
   MonotonicTime poll_send_time_;
   MonotonicTime ping_send_time_;
+  MonotonicTime ping_wait_start_;  // The last reply to a ping, or the send of the only outstanding one.
+  MonotonicTime answered_poll_send_time_;
+  MonotonicTime answered_ping_send_time_;
+  SilentConnectionDetector silence_detector_;
   std::optional<MonotonicTime> first_poll_reply_time_;
   MonotonicTime last_stream_activity_time_;
   MonotonicTime write_wait_start_;  // GetWriteWaitStart() as of the last Advance.

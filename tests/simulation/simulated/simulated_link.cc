@@ -59,7 +59,7 @@ Duration SimulatedLink::DrawLatency() const {
 }
 
 bool SimulatedLink::CanReach(int side) const {
-  return network_.IsReachable(sides_[1 - side].node, sides_[side].node);
+  return !drops_segments_ && network_.IsReachable(sides_[1 - side].node, sides_[side].node);
 }
 
 void SimulatedLink::StartHandshake(DiskId disk_id) {

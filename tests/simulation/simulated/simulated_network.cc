@@ -29,6 +29,14 @@ void SimulatedNetwork::ResetConnections(const std::string& first_node, const std
   }
 }
 
+void SimulatedNetwork::SilenceConnection(const std::string& first_node, const std::string& second_node,
+                                         size_t index) {
+  auto links = ListLinks();
+  std::erase_if(links,
+                [&](const auto& link) { return !link->IsOpen() || !link->Joins(first_node, second_node); });
+  links.at(index)->DropAllSegments();
+}
+
 MonotonicTime SimulatedNetwork::QueueSegment(const std::string& source, const std::string& destination,
                                              size_t byte_count, MonotonicTime time) {
   const auto pass_queue = [&](const std::string& node, MonotonicTime NodeLimit::*end_time) {

@@ -59,6 +59,8 @@ class SimulatedNetwork {
   // and closes both of its ends.
   void ResetConnections(const std::string& first_node, const std::string& second_node,
                         double probability = 1);
+  // One open connection between the two nodes delivers nothing from now on. `index` counts from the oldest.
+  void SilenceConnection(const std::string& first_node, const std::string& second_node, size_t index);
 
  private:
   friend class NetworkNode;
