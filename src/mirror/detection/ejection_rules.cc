@@ -21,19 +21,22 @@ MonotonicTime GetQueuedDeadline(const BlockedWriteEvidence& evidence,
                     : std::min({postponed_deadline, evidence.send_time + 2 * queue_time,
                                 survivor.has_queue ? MonotonicTime::max() : evidence.overload_end_time});
   // Such a volume keeps its 2 s if it has a replica on a server with CPU time to spare.
-  const bool is_lag_excused = is_backlogged || (survivor.server_lag > 0s && evidence.is_server_lagging);
+  const bool is_lag_excused =
+      is_backlogged || survivor.server_lag > (evidence.is_server_lagging ? 0s : kMaxHealthyLag);
   const Duration lag = is_lag_excused ? std::max(evidence.server_lag, survivor.server_lag) : 0s;
   return std::max(deadline, evidence.request_deadline) + kLagRoundCount * lag;
 }
 
 // The suspect of a rarely used volume may have had no occasion to report the lag that the survivors have.
 MonotonicTime GetStallCommitTime(const BlockedWriteEvidence& evidence) {
-  Duration timeout = kMaxLaggingSilenceTimeout;
+  Duration lag = kMaxLaggingSilenceTimeout;
   for (const BlockedWriteEvidence::Survivor& survivor : evidence.survivors)
-    timeout = std::min(timeout, (kSilentLagRoundCount + 1) * survivor.server_lag);
-  return std::max(
-      std::min(std::max(evidence.stall_time, evidence.send_time + timeout), evidence.latest_stall_time),
-      evidence.grace_end_time);
+    lag = std::min(lag, survivor.server_lag);
+  const MonotonicTime stall_time =
+      std::min(std::max(evidence.stall_time, evidence.send_time + (kSilentLagRoundCount + 1) * lag),
+               evidence.latest_stall_time);
+  return std::max(stall_time + kLagRoundCount * std::max<Duration>(lag - kMaxHealthyLag, 0s),
+                  evidence.grace_end_time);
 }
 
 }  // namespace

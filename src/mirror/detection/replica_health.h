@@ -23,6 +23,10 @@ class ReplicaHealth {
   void SetSilentPause(Duration pause) { silent_pause_ = pause; }
   // Takes the lag of every reply.
   void RecordServerLag(Duration lag, MonotonicTime current_time);
+  // Takes the lag of a reply to another volume, unless this one has had a later reply.
+  void AdoptServerLag(Duration lag, MonotonicTime reply_time) {
+    if (reply_time > last_reply_time_) RecordServerLag(lag, reply_time);
+  }
   void RecordReadProgress(MonotonicTime progress_time);
   // Returns the part of `latency` that the write spent in queues.
   Duration RecordWriteLatency(Duration latency, MonotonicTime current_time);

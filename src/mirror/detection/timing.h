@@ -45,8 +45,10 @@ inline constexpr Duration kToleratedServerLag = 40ms;
 inline constexpr int kLagRoundCount = 8;
 inline constexpr int kSilentLagRoundCount = 3;
 inline constexpr Duration kMaxLaggingSilenceTimeout = 5s;
-// No lag postpones a stall beyond this, unless the server keeps answering other volumes and has yet to
-// confirm it.
+// With more lag, the two rounds of a write exceed kHealthyLatency.
+inline constexpr Duration kMaxHealthyLag = kHealthyLatency / 2;
+// Beside a healthy survivor, no lag postpones a stall beyond this, unless the server keeps answering other
+// volumes and has yet to confirm it.
 inline constexpr Duration kMaxStallDetectionTime = kDefaultRequestDeadline;
 static_assert(kMaxSilenceTimeout <= kMaxStallDetectionTime && kMaxStallTimeout <= kMaxStallDetectionTime);
 // A replica whose server lags more than this has no capacity to spare.

@@ -57,6 +57,7 @@ void ReplicaLink::Advance() {
     if (!context_.clock.CheckDeadline(next_connect_time_)) return;
     Connect();
   }
+  replica_.health.AdoptServerLag(lagging_reply_->lag, GetLaggingReplyTime());
   PollProgress();
   PingStream();
   RecordSilentPause();
@@ -69,7 +70,7 @@ void ReplicaLink::Advance() {
 void ReplicaLink::Connect() {
   const pb::ReplicaLocation& location = replica_.location();
   const DiskEndpoint endpoint{location.data_address(), location.server(), location.disk_id()};
-  lagging_reply_time_ = &context_.environment.lagging_servers.GetReplyTime(location.server());
+  lagging_reply_ = &context_.environment.lagging_servers.GetLastReply(location.server());
   RequestChannel::Owner& owner = *this;
   for (auto* channel : {&stream_channel_, &control_channel_}) {
     *channel = std::make_unique<RequestChannel>(context_.environment.network.Connect(endpoint),
@@ -180,7 +181,10 @@ void ReplicaLink::AwaitRecordReceipt(ReplyCallback callback) {
 
 void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) {
   replica_.health.RecordServerLag(reply.header.server_lag * kServerLagUnit, context_.clock.GetTime());
-  if (reply.header.server_lag != 0) *lagging_reply_time_ = context_.environment.loop.GetTime();
+  if (reply.header.server_lag != 0) {
+    lagging_reply_->lag = reply.header.server_lag * kServerLagUnit;
+    lagging_reply_->time = context_.environment.loop.GetTime();
+  }
   if (is_polling_) {
     pause_before_silence_ = context_.clock.GetTotalPause();
     replica_.health.SetSilentPause(0s);
@@ -463,8 +467,8 @@ bool ReplicaLink::IsStalled() const {
 }
 
 MonotonicTime ReplicaLink::GetLaggingReplyTime() const {
-  return lagging_reply_time_ != nullptr ? lagging_reply_time_->load() - context_.clock.GetTotalPause()
-                                        : MonotonicTime{};
+  return lagging_reply_ != nullptr ? lagging_reply_->time.load() - context_.clock.GetTotalPause()
+                                   : MonotonicTime{};
 }
 
 bool ReplicaLink::HasWriteBacklog() const {

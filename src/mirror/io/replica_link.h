@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "mirror/detection/lagging_servers.h"
 #include "mirror/detection/replica_health.h"
 #include "mirror/detection/silent_connection_detector.h"
 #include "mirror/io/request_channel.h"
@@ -102,7 +103,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   Replica& replica_;
   std::unique_ptr<RequestChannel> stream_channel_;
   std::unique_ptr<RequestChannel> control_channel_;
-  std::atomic<MonotonicTime>* lagging_reply_time_ = nullptr;  // Set by Connect.
+  LaggingServers::LaggingReply* lagging_reply_ = nullptr;  // Set by Connect.
   pb::StreamId stream_;
   WriteMark progress_mark_;  // Of the last reply that counted as write progress.
   absl::Status last_error_;

@@ -30,7 +30,8 @@ def namespace_prefix(exit_stack):
 @pytest.mark.parametrize("connection", ["control", "stream"])
 def test_frozen_peer_is_ejected(start_cluster, start_load, namespace_prefix, tmp_path, connection):
     executable = tmp_path / "sidewinder"
-    executable.write_text(f'#!/bin/sh\nexec {shlex.join([*namespace_prefix, str(SIDEWINDER_EXECUTABLE)])} "$@"\n')
+    command = shlex.join([*namespace_prefix, str(SIDEWINDER_EXECUTABLE)])
+    executable.write_text(f'#!/bin/sh\nexec {command} "$@"\n')
     executable.chmod(0o755)
     cluster = start_cluster(executable=executable, servers=2, disks_per_server=1, hosts=1)
     load = start_load(cluster.create_attached_volumes(1, "1G"), rate=50, working_set="4M")

@@ -82,6 +82,13 @@ TEST(EjectionRulesTest, LaggingSurvivorPostponesAStall) {
   ExpectDecision(evidence, EjectionDecision::Cause::kNoProgress, 1700ms);
 }
 
+TEST(EjectionRulesTest, SurvivorThatLagsBySecondsIsNoBetterThanASilenceOfSeconds) {
+  BlockedWriteEvidence evidence = CreateLateWriteEvidence();
+  evidence.stall_time = evidence.latest_stall_time = kBlockedWriteTime + 1700ms;
+  evidence.survivors[0].server_lag = 2s;
+  ExpectDecision(evidence, EjectionDecision::Cause::kNoProgress, 13'700ms);
+}
+
 TEST(LatestStallTimeTest, OnlyRepliesToOtherVolumesPostponeAnUnconfirmedStall) {
   ReplicaHealth health(500ms);
   EXPECT_EQ(health.GetLatestStallTime(kBlockedWriteTime, {}), kBlockedWriteTime + 1700ms);
