@@ -36,7 +36,7 @@ bool MatchesRecordFilters(const admin::ListVolumesRequest& request, const pb::Vo
   const std::string& name = volume.layout().name();
   return name.starts_with(request.name_prefix()) &&
          name.find(request.name_substring()) != std::string::npos &&
-         (MatchesFilter(request.host(), volume.owner_host()) || request.host() == volume.standby_host()) &&
+         MatchesFilter(request.host(), volume.owner_host()) &&
          (request.server().empty() || std::ranges::any_of(volume.layout().replicas(), matches_location));
 }
 

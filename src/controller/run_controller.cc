@@ -18,6 +18,8 @@ namespace {
 // Each call in progress takes a thread. This covers one call from each host of a frozen server, several
 // times.
 constexpr int kMaxCallCount = 2048;
+// gRPC counts up to 1 MiB of unused buffers for each node's connection.
+constexpr size_t kMaxRpcBufferBytes = 4 * kGiB;
 
 DashboardSource MakeDashboardSource(const FleetView& view) {
   return {.get_status = [&] { return view.GetStatus(Freshness::kLive); },
@@ -75,7 +77,7 @@ absl::Status RunController(const std::filesystem::path& config_path) {
   SW_ASSIGN_OR_RETURN(dashboard, StartDashboard(config.dashboard, MakeDashboardSource(view)));
   SW_ASSIGN_OR_RETURN(
       server, transport.StartServer(config.node.rpc.listen_address, {admin_service.get(), node_service.get()},
-                                    kMaxCallCount));
+                                    kMaxCallCount, kMaxRpcBufferBytes));
   SW_ASSIGN_OR_RETURN(metrics_endpoint, StartMetricsEndpoint(config.node, collect_metrics, check_health));
   spdlog::info("listening on {}", config.node.rpc.listen_address);
   WaitForTerminationSignal();

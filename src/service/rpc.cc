@@ -29,6 +29,7 @@ namespace {
 
 constexpr int kCertificateReloadSeconds = 1;
 constexpr int kMaxMessageBytes = 256 * kMiB;
+constexpr int kMaxRequestMessageBytes = 16 * kMiB;
 constexpr int kKeepaliveMilliseconds = 10'000;
 
 void WatchCertificates(const std::shared_ptr<grpc::experimental::CertificateProviderInterface>& provider,
@@ -120,8 +121,8 @@ RpcTransport::RpcTransport(const std::optional<TlsConfig>& tls) : is_secure_(tls
 }
 
 absl::StatusOr<std::unique_ptr<RpcServer>> RpcTransport::StartServer(
-    const std::string& listen_address, const std::vector<grpc::Service*>& services,
-    int max_thread_count) const {
+    const std::string& listen_address, const std::vector<grpc::Service*>& services, int max_thread_count,
+    size_t max_buffer_bytes) const {
   absl::StatusOr<FileDescriptor> listening_socket = ListenOnTcpAddress(listen_address);
   if (!listening_socket.ok()) return MakeListenError(listen_address);
   grpc::ServerBuilder builder;
@@ -134,10 +135,10 @@ absl::StatusOr<std::unique_ptr<RpcServer>> RpcTransport::StartServer(
   builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS,
                              kKeepaliveMilliseconds / 2);
-  builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  builder.SetMaxReceiveMessageSize(kMaxRequestMessageBytes);
   // Idle threads up to this count are reused. With gRPC's default of 2, most concurrent calls start a thread.
   builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, std::max(8, max_thread_count / 16));
-  builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(max_thread_count));
+  builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(max_thread_count).Resize(max_buffer_bytes));
   for (grpc::Service* service : services) builder.RegisterService(service);
   std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
   if (!server) return MakeListenError(listen_address);

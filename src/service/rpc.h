@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/types.h"
 #include "service/identity.h"
 #include "service/node_config.h"
 
@@ -52,10 +53,12 @@ class RpcTransport {
   explicit RpcTransport(const std::optional<TlsConfig>& tls);
 
   // `services` must outlive the result. Each synchronous call in progress takes one thread; calls beyond
-  // `max_thread_count` fail with ResourceExhausted.
+  // `max_thread_count` fail with ResourceExhausted. gRPC 1.51 buffers a whole request before it checks the
+  // size, and cancels calls once all buffers exceed `max_buffer_bytes`.
   absl::StatusOr<std::unique_ptr<RpcServer>> StartServer(const std::string& listen_address,
                                                          const std::vector<grpc::Service*>& services,
-                                                         int max_thread_count = 512) const;
+                                                         int max_thread_count = 512,
+                                                         size_t max_buffer_bytes = 256 * kMiB) const;
 
   // Connects on first use and reconnects within 1 s. The peer's certificate must carry `peer_name`: a node
   // name, or GetRoleDnsName(role) for any node of a role.

@@ -124,3 +124,17 @@ def test_server_registers_after_its_clock_was_set_back(cluster):
     cluster.run("cluster", "start", "server0")
     wait_for_promise(lambda: start_time_field not in read_etcd_value(cluster, key),
                      "the new process is registered", 15)
+
+
+def test_volume_list_of_a_lost_host_omits_guests_that_run_elsewhere(start_cluster):
+    cluster = start_cluster(hosts=2)
+    cluster.create_attached_volumes(2, "64M")
+    cluster.run("volume", "attach", "vol1", "--host", "host0", "--standby")
+    cluster.run("cluster", "kill", "host0")
+    names = [volume["name"] for volume in cluster.run_json("volume", "list", "--host", "host0")]
+    check_promise(names == ["vol0"], f"the runbook takes over {names}")
+    cluster.attach_volume("vol0", "host1", takeover=True)
+    assert cluster.list_volumes()["vol1"]["standby"]["host"] == "host0"
+    cluster.run("volume", "detach", "vol1", "--host", "host0", "--force")
+    cluster.run("host", "remove", "host0")
+    assert cluster.get_volume("vol1")["attachment"]["host"] == "host1"
