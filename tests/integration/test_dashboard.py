@@ -146,6 +146,23 @@ def test_idle_volumes_of_a_dead_server_are_listed_until_the_page_empties(browser
     wait_for_text(browser, "pages", "1–100 of 100")
 
 
+def test_volume_with_an_unreadable_sector_is_listed_as_not_healthy(browser, start_cluster):
+    cluster = start_cluster(servers=2, disks_per_server=1, disk_size="64M")
+    marker = b"a sector that is damaged twice..".ljust(512, b"m")
+    with connect_nbd(cluster.create_attached_volumes(1, "32M")["vol0"]) as client:
+        client.pwrite(marker, 0)
+        for index in range(512):  # Several times the journal's size.
+            client.pwrite(b"f" * 65536, (1 + index % 256) * 65536)
+    open_dashboard(browser, cluster)
+    for server in ("server0", "server1"):
+        offset = (cluster.directory / server / "data/disk0.img").read_bytes().rindex(marker)
+        cluster.run("fault", "flip", server, "--offset", offset)
+    cluster.run("volume", "scrub", "vol0", check=False)
+    wait_for_text(browser, "volumes-title", "not healthy (1)")
+    browser.execute_script("location.hash = 'volume=vol0'")
+    wait_for_text(browser, "volume", "degraded")
+
+
 def test_restarted_controller_never_shows_a_silent_server_as_up(cluster):
     def fetch_snapshot():
         try:

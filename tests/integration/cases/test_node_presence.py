@@ -38,6 +38,11 @@ def test_late_put_of_a_presence_key_is_undone(cluster):
     wait_for_promise(lambda: "SERVER_DOWN" in list_check_codes(cluster), "the dead server is down", 45)
 
 
+def test_controller_restores_its_key_after_a_duplicate_has_removed_it(cluster):
+    assert run_etcdctl(cluster, "del", "/sidewinder/controllers/controller0").strip() == b"1"
+    wait_for_promise(lambda: cluster.run_json("status")["leader"], "the cluster has a leader", 20)
+
+
 def test_paused_controller_does_not_time_its_nodes_out(cluster):
     key = "/sidewinder/presence/server/server0/controller0"
     cluster.run("cluster", "pause", "controller0", "server0")
