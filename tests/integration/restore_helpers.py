@@ -86,12 +86,12 @@ def check_verification_waits(cluster, expected_reason):
     check_promise(volume["state"] == "stalled", f"vol0 does not wait: {volume}")
 
 
-def wait_until_empty(cluster, server):
-    def is_empty():
+def wait_for_replica_count(cluster, server, expected_count=0):
+    def count_replicas():
         disks = cluster.run_json("server", "show", server)["disks"]
-        return not any(disk["report"]["replica_count"] for disk in disks)
+        return sum(disk["report"]["replica_count"] for disk in disks)
 
-    wait_for_control_plane(is_empty, f"{server} has no replica")
+    wait_for_control_plane(lambda: count_replicas() == expected_count, f"{server} has freed its replica")
 
 
 def check_write(client, data, offset=0):

@@ -10,7 +10,7 @@ from case_helpers import MIB, check_promise, wait_for_promise
 from control_helpers import list_check_codes, run_etcdctl, wait_for_control_plane
 from restore_helpers import (NEW_DATA, OLD_DATA, check_content, create_written_volume, has_search_ended,
                              restore_etcd, retry_command, save_snapshot, stop_control_plane,
-                             wait_for_recovery, wait_until_empty, write_volume)
+                             wait_for_recovery, wait_for_replica_count, write_volume)
 from test_etcd_space import compact_history
 
 
@@ -162,7 +162,7 @@ def test_deleted_volume_stays_deleted_after_its_disk_is_replaced(start_cluster):
     cluster.run("volume", "detach", "vol0")
     cluster.run("volume", "delete", "vol0", "--yes")
     for server in ("server0", "server1"):
-        wait_until_empty(cluster, server)
+        wait_for_replica_count(cluster, server)
     cluster.run("cluster", "stop", "server0", "server1")
     (cluster.directory / "server1/data/disk0.img").unlink()
     cluster.run("cluster", "start", "server0", "server1")
@@ -182,7 +182,7 @@ def test_volume_that_was_deleted_while_a_server_was_down_stays_deleted(start_clu
     cluster.run("volume", "detach", "vol0")
     cluster.run("cluster", "stop", "server1")
     cluster.run("volume", "delete", "vol0", "--yes")
-    wait_until_empty(cluster, "server0")
+    wait_for_replica_count(cluster, "server0", 1)
     stop_control_plane(cluster)
     if case == "after_snapshot_with_restart":
         cluster.run("cluster", "stop", "server0")

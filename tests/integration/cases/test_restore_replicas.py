@@ -14,7 +14,7 @@ from harness import connect_nbd, wait_until
 from restore_helpers import (NEW_DATA, OLD_DATA, add_node, check_content, check_verification_waits,
                              create_written_volume, restore_etcd, retry_command, save_snapshot,
                              stop_control_plane, wait_for_check, wait_for_recovery, wait_for_volume,
-                             wait_until_empty, write_volume)
+                             wait_for_replica_count, write_volume)
 
 
 def wait_until_copying(cluster, server):
@@ -143,7 +143,7 @@ def test_moved_volume_does_not_wait_for_its_deleted_replica(start_cluster):
     uri = create_written_volume(cluster, OLD_DATA)
     save_snapshot(cluster)
     cluster.run("volume", "move", "vol0", "--from", "server0", "--to", "server2", "--wait")
-    wait_until_empty(cluster, "server0")
+    wait_for_replica_count(cluster, "server0")
     start_long_resync(cluster, uri, "server2")
     cluster.run("cluster", "power-loss", "host0")
     stop_control_plane(cluster)
