@@ -14,7 +14,7 @@ Controller::Controller(const std::string& name, const ControlPolicy& policy, Etc
       access_(std::move(grant_keys), cache_),
       context_{policy, cache_, store_, restore_detector_, nodes_, reserver_, access_},
       session_(name, etcd_client, cache_, store_),
-      leader_loop_(name, context_) {}
+      leader_loop_(std::bind_front(&ControllerSession::IsLeader, &session_), context_) {}
 
 absl::Status Controller::PrepareLoad(bool has_revision_regressed) {
   SW_RETURN_IF_ERROR(restore_detector_.StartTerm());

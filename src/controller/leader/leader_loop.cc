@@ -46,21 +46,17 @@ std::vector<etcd::RequestOp> PlanEventDeletions(const FleetIndex& index) {
 
 }  // namespace
 
-LeaderLoop::LeaderLoop(std::string name, const ControllerContext& context)
-    : name_(std::move(name)),
+LeaderLoop::LeaderLoop(std::function<bool()> is_leader, const ControllerContext& context)
+    : is_leader_(std::move(is_leader)),
       context_(context),
       jobs_(kJobThreadCount),
       audits_(kAuditThreadCount),
       scrubs_(kMaxScrubCount),
       thread_([this] { return RunOnce(); }) {}
 
-bool LeaderLoop::IsLeader() const {
-  return context_.cache.ReadIndex(std::mem_fn(&FleetIndex::GetLeader)) == name_;
-}
-
 Duration LeaderLoop::RunOnce() {
   const bool is_starting = !context_.restore_detector.CheckStartupDelay(0).ok();
-  if (!context_.cache.CheckEtcdWritable().ok() || !context_.cache.CheckReady().ok() || !IsLeader()) {
+  if (!context_.cache.CheckEtcdWritable().ok() || !context_.cache.CheckReady().ok() || !is_leader_()) {
     return kMinPassInterval;
   }
   const MonotonicTime start_time = GetMonotonicTime();

@@ -15,9 +15,8 @@ namespace sidewinder {
 // precondition, so a controller that has lost its lease without noticing does no harm.
 class LeaderLoop {
  public:
-  LeaderLoop(std::string name, const ControllerContext& context);
+  LeaderLoop(std::function<bool()> is_leader, const ControllerContext& context);
 
-  bool IsLeader() const;
   size_t GetJobCount() const { return jobs_.GetJobCount(); }
 
  private:
@@ -45,7 +44,7 @@ class LeaderLoop {
   void RecordHealthChanges(const FleetSnapshot& fleet);
   void TrimEvents();
 
-  const std::string name_;
+  const std::function<bool()> is_leader_;
   const ControllerContext& context_;
   std::optional<Term> term_;
   MonotonicTime last_pass_time_;
