@@ -78,7 +78,7 @@ std::unique_ptr<Store> OpenStore(const LayoutContext& context) {
     ThrowIfError(AwaitResult(loop, [&](auto done) { FormatStore(loop, disk, {1, kServer, kGiB}, done); }));
   }
   std::unique_ptr<Store> store = GetValueOrThrow(AwaitResult<absl::StatusOr<std::unique_ptr<Store>>>(
-      loop, [&](auto done) { MountStore(loop, disk, kServer, done); }));
+      loop, [&](auto done) { MountStore(loop, disk, {kServer}, done); }));
   for (size_t index = 0; context.formats_disk && index < context.volume_count; ++index) {
     ThrowIfError(AwaitResult(loop, [&](auto done) { store->CreateReplica(index + 1, "", done); }));
   }

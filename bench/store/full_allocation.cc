@@ -47,7 +47,7 @@ void AllocateReplicasFully(const std::filesystem::path& disk_path,
       GetValueOrThrow(DecodeSuperblock(ReadRange(*loop, *disk, {0, kHeaderAreaSize}), disk->GetSize()));
   // A mount moves the journal's records into a checkpoint.
   const auto store = GetValueOrThrow(AwaitResult<absl::StatusOr<std::unique_ptr<Store>>>(
-      *loop, [&](auto done) { MountStore(*loop, *disk, superblock.identity.server, done); }));
+      *loop, [&](auto done) { MountStore(*loop, *disk, {superblock.identity.server}, done); }));
   if (store->GetUsage().allocated_bytes != 0) throw std::runtime_error("the replicas must hold no data");
 
   StoreState state(*loop, *disk, superblock);

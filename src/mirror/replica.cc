@@ -31,7 +31,7 @@ bool Replica::AcceptOpenReply(pb::OpenReply reply) {
   if (!intent_ranges.ok() || reply.mount_history().empty()) return false;
   difference.SetIntentRanges(*intent_ranges);
   open_state.RecordOpen(std::move(reply));
-  expected_mark.HandleOpen(open_state.mount_history());
+  expected_mark.HandleOpen(open_state.mount_history(), open_state.reply().may_lack_last_writes());
   return true;
 }
 

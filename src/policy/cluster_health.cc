@@ -41,6 +41,7 @@ enum Check {
   kServerStalled,
   kDiskFailed,
   kDiskBadBlocks,
+  kDiskDamaged,
   kDiskUnprotected,
   kResyncStuck,
   kHostDown,
@@ -93,6 +94,8 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "check the disks and their controller"},
     {"DISK_FAILED", HealthCheck::WARNING, "failed disks", "replace the disk"},
     {"DISK_BAD_BLOCKS", HealthCheck::WARNING, "disks with remapped bad blocks", "drain and replace the disk"},
+    {"DISK_DAMAGED", HealthCheck::WARNING, "disks with unreadable blocks or lost writes",
+     "wait for the automatic scrub; drain the disk if this recurs"},
     {"DISK_UNPROTECTED", HealthCheck::WARNING, "disks with no room for checksums", "move or delete volumes"},
     {"RESYNC_STUCK", HealthCheck::WARNING, "volumes whose resync makes no progress",
      "the replica is replaced after rebuild_delay if another server has room"},
@@ -191,6 +194,7 @@ void CountServer(const Server& server, ClusterStatus& status, Findings& findings
     status.set_up_disk_count(status.up_disk_count() + (!is_down && report.state() == pb::DiskReport::UP));
     status.set_failed_disk_count(status.failed_disk_count() + has_failed);
     findings.AddIf(report.remapped_block_count() > 0, kDiskBadBlocks, name);
+    findings.AddIf(!report.damaged_replica_ids().empty(), kDiskDamaged, name);
     findings.AddIf(report.lacks_checksum_space(), kDiskUnprotected, name);
     findings.AddIf(has_failed, report.is_out_of_space() ? kBackingStoreFull : kDiskFailed, name);
     findings.AddIf(report.allocated_bytes() > kNearlyFullFraction * report.capacity_bytes(), kDiskNearlyFull,

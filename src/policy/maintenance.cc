@@ -34,9 +34,11 @@ std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<
     return std::max(volume->created_unix_milliseconds(), volume->last_scrub().unix_milliseconds());
   };
   const auto is_due = [&](const SharedVolume& volume) {
-    const auto awaits_checksums = [&](const pb::ReplicaLocation& replica) {
+    const auto needs_scrub = [&](const pb::ReplicaLocation& replica) {
       const pb::DiskReport& disk = fleet.topology.GetDiskReport(replica);
-      return !disk.lacks_checksum_space() && ContainsId(disk.unprotected_replica_ids(), replica.replica_id());
+      return ContainsId(disk.damaged_replica_ids(), replica.replica_id()) ||
+             (!disk.lacks_checksum_space() &&
+              ContainsId(disk.unprotected_replica_ids(), replica.replica_id()));
     };
     const auto is_older_than = [&](Duration age) {
       return get_scrub_time(volume) + ToMilliseconds(age) <= unix_milliseconds;
@@ -44,7 +46,7 @@ std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<
     constexpr Duration kProtectionRetryInterval = 1min;
     return (scrub_interval > 0s && is_older_than(scrub_interval)) ||
            (volume->last_scrub().mismatch_bytes() == 0 && is_older_than(kProtectionRetryInterval) &&
-            std::ranges::any_of(volume->layout().replicas(), awaits_checksums));
+            std::ranges::any_of(volume->layout().replicas(), needs_scrub));
   };
   std::set<std::string> busy_servers;
   const auto reserve_servers = [&](const SharedVolume& volume) {

@@ -206,13 +206,19 @@ void DiskConnection::HandleWatchReadLatency(const Frame& request) {
   if (!latency_subscription_)
     latency_subscription_.emplace(disk_.latency_monitor, [this] { AnswerWatchIfChanged(); });
   latency_watch_ = {request.header, known_latency.microseconds()};
+  if (known_latency.replica_id() != 0 &&
+      guard_.CheckReplicaAccess(known_latency.replica_id(), 0) == AccessGuard::Access::kAllowed)
+    latency_watch_->replica_id = known_latency.replica_id();
   AnswerWatchIfChanged();
 }
 
 void DiskConnection::AnswerWatchIfChanged() {
   pb::ReadLatency latency;
   latency.set_microseconds(disk_.latency_monitor.GetLatency() / 1us);
-  if (!latency_watch_ || latency_watch_->known_microseconds == latency.microseconds()) return;
+  if (!latency_watch_) return;
+  if (const auto entry = disk_.suspect_ranges.extract(latency_watch_->replica_id))
+    *latency.mutable_suspect_ranges() = EncodeRanges(entry.mapped().GetRuns());
+  if (latency_watch_->known_microseconds == latency.microseconds() && !latency.has_suspect_ranges()) return;
   SendReply(std::exchange(latency_watch_, std::nullopt)->request, FrameStatus::kOk, {},
             SerializeMessage(latency));
 }

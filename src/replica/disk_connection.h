@@ -21,6 +21,7 @@ class DiskConnection final : public HostConnection {
   struct LatencyWatch {
     FrameHeader request;
     uint64_t known_microseconds;
+    ReplicaId replica_id = 0;
   };
 
   // Answers with the result of a store operation. Success carries the disk's write mark.

@@ -89,7 +89,7 @@ absl::Status DiskProber::GetPersistentError() const {
       return activity.last_error;
     }
   }
-  return absl::OkStatus();
+  return disk_.GetSpaceError();
 }
 
 std::optional<MonotonicTime> DiskProber::GetNextProbeTime(const ProbeState& state) const {

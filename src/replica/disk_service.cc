@@ -17,7 +17,8 @@ void ReportIntegrity(const Store& store, pb::DiskReport& report) {
   report.set_lacks_checksum_space(!usage.has_checksums);
   report.set_remapped_block_count(usage.remapped_block_count);
   report.set_spare_block_count(usage.spare_block_count);
-  for (const ReplicaId replica_id : store.ListDamagedReplicas()) report.add_damaged_replica_ids(replica_id);
+  for (const auto& [replica_id, ranges] : store.GetSuspectRanges())
+    report.add_damaged_replica_ids(replica_id);
   if (usage.unprotected_bytes == 0) return;
   for (const ReplicaId replica_id : store.ListReplicas()) {
     if (store.GetUnprotectedBytes(replica_id) > 0) report.add_unprotected_replica_ids(replica_id);
@@ -34,7 +35,7 @@ class DiskServiceImpl final : public DiskService {
         options_(std::move(options)),
         member_(group.GetMember(options_.disk_index)),
         disk_(loop, disk, group.shared_queue()),
-        mounter_(loop, disk_, options_.server, options_.bandwidth_bytes_per_second,
+        mounter_(loop, disk_, options_.server, options_.bandwidth_bytes_per_second, options_.check_blank_disk,
                  [this, callback =
                             std::move(mount_callback)](absl::StatusOr<std::unique_ptr<Store>> store) mutable {
                    mount_error_ = store.ok() ? StartServing(*std::move(store)) : store.status();

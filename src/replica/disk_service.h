@@ -26,6 +26,8 @@ struct DiskServiceOptions {
   uint64_t bandwidth_bytes_per_second = 0;
   // Optional. Runs when the mounted disk stalls, fails or recovers.
   std::function<void()> state_change_handler;
+  // Runs before a disk is formatted. An error prevents that.
+  std::function<absl::Status()> check_blank_disk = absl::OkStatus;
 };
 
 // Serves the data protocol for the replicas of one disk. Belongs to the disk's event loop. Destroying it

@@ -159,6 +159,7 @@ pb::OpenReply LocalReplica::MakeOpenReply() {
   if (const auto sequence = store_.GetIntactWriteSequence(id_)) reply.set_intact_write_sequence(*sequence);
   reply.set_is_written_since_mount(IsWrittenSinceMount());
   reply.set_rolled_back(metadata_.rolled_back());
+  reply.set_may_lack_last_writes(metadata_.may_lack_last_writes() && !IsWrittenSinceMount());
   *reply.mutable_write_trackers() = write_trackers_.GetReports();
   return reply;
 }
@@ -226,6 +227,7 @@ void LocalReplica::SetCopySource(ReplicaId source_id, StatusCallback callback) {
 
 void LocalReplica::StoreRecord(const pb::StoreRecordRequest& request, StatusCallback callback) {
   is_checked_ = true;
+  metadata_.clear_may_lack_last_writes();
   if (request.has_record() &&
       (!metadata_.has_record() || GetVersion(request.record()) > GetVersion(metadata_.record()))) {
     if (const pb::MembershipRecord& previous = metadata_.record();
@@ -294,6 +296,7 @@ void LocalReplica::RecordLostMark(WriteMark lost_mark, StatusCallback callback) 
 void LocalReplica::StoreMetadata(StatusCallback callback) {
   BeginOperation();
   ++metadata_update_count_;
+  if (IsWrittenSinceMount()) metadata_.clear_may_lack_last_writes();
   is_durable_sole_member_ &= IsSoleMember();
   store_.SetMetadata(id_, metadata_.SerializeAsString(),
                      [this, update_number = ++last_update_number_,

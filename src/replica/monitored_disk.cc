@@ -45,6 +45,11 @@ void MonitoredDisk::Flush(StatusCallback callback) {
                              std::move(callback)));
 }
 
+absl::Status MonitoredDisk::GetSpaceError() const {
+  constexpr Duration kErrorLifetime = 1s;  // The store retries a failed write far more often.
+  return loop_.GetTime() - space_error_time_ < kErrorLifetime ? space_error_ : absl::OkStatus();
+}
+
 StatusCallback MonitoredDisk::TrackOperation(const Operation& operation, StatusCallback callback) {
   return [this, operation, callback = std::move(callback)](absl::Status status) mutable {
     RecordCompletion(operation, status);
@@ -79,6 +84,10 @@ void MonitoredDisk::RecordCompletion(const Operation& operation, const absl::Sta
       FindActivity(OperationKind::kDurableWrite)->last_success_time = current_time;
   } else {
     ++error_count_;
+    if (absl::IsResourceExhausted(status)) {
+      space_error_ = status;
+      space_error_time_ = current_time;
+    }
   }
   if (DeviceActivity* activity = FindActivity(operation.kind)) {
     --activity->outstanding_count;

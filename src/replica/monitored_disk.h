@@ -58,6 +58,9 @@ class MonitoredDisk final : public Disk {
     return byte_counts_[static_cast<size_t>(traffic_class)];
   }
   uint64_t GetErrorCount() const { return error_count_; }
+  // Not OK while writes keep failing because the file system or thin pool is full. Probes and other writes to
+  // allocated blocks still succeed then.
+  absl::Status GetSpaceError() const;
 
   uint64_t GetSize() const override { return disk_.GetSize(); }
   uint32_t GetSectorSize() const override { return disk_.GetSectorSize(); }
@@ -94,6 +97,8 @@ class MonitoredDisk final : public Disk {
   std::array<DeviceActivity, 2> activities_;  // By ProbeKind.
   std::array<uint64_t, 3> byte_counts_{};     // By TrafficClass.
   uint64_t error_count_ = 0;
+  absl::Status space_error_;
+  MonotonicTime space_error_time_;
 };
 
 }  // namespace sidewinder

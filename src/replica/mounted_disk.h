@@ -23,7 +23,12 @@ struct MountedDisk {
         scheduler(
             loop, disk, [this] { return store->HasWaitingWrite(); }, group, bandwidth),
         capacity(loop, disk, group, disk_index, store->GetProbeArea()),
-        admission(loop, group.config()) {}
+        admission(loop, group.config()) {
+    store->SetDamageHandler([this] {
+      suspect_ranges = store->GetSuspectRanges();
+      latency_monitor.NotifySubscribers();
+    });
+  }
 
   EventLoop& loop;
   const std::unique_ptr<Store> store;
@@ -33,6 +38,7 @@ struct MountedDisk {
   RequestScheduler scheduler;
   CapacityMeter capacity;
   ResyncAdmission admission;
+  std::map<ReplicaId, RangeSet> suspect_ranges;  // Those that have not been sent to a host yet.
 
   // Of successful requests.
   uint64_t guest_request_count = 0;

@@ -36,6 +36,11 @@ class ReadLatencyMonitor {
   // Returns the typical latency of a slow disk, and zero for one that is fast, stalled or not measured.
   Duration GetLatency() const { return latency_; }
 
+  // Runs the handlers of all subscriptions.
+  void NotifySubscribers() {
+    for (Task& handler : change_handlers_) handler();
+  }
+
   // Must be called for each successful read and durable write of the device.
   void RecordOperationLatency(Duration latency);
   // Another disk of the server has become slow, or has ceased to be.

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include "proto/replica.pb.h"
+#include "protocol/replica_label.h"
 #include "replica/replica_config.h"
+#include "spdlog/spdlog.h"
 
 namespace sidewinder {
 namespace {
@@ -12,21 +15,48 @@ namespace {
 constexpr int kRoundCount = 3;
 constexpr uint64_t kWriteSize = kMiB;
 
+// How long a read error in the journal may last before the mount gives up what it hides.
+constexpr Duration kUnreadableJournalTimeout = 30s;
+constexpr Duration kUnreadableJournalRetryInterval = 1s;
+
+uint64_t DecodeReplicaSize(const std::string& encoded_metadata) {
+  pb::ReplicaMetadata metadata;
+  pb::ReplicaLabel label;
+  if (!metadata.ParseFromString(encoded_metadata) || !label.ParseFromString(metadata.label())) return 0;
+  return std::max(label.size_bytes(), metadata.granted_size_bytes());
+}
+
 }  // namespace
 
 StoreMounter::StoreMounter(EventLoop& loop, Disk& disk, std::string server, uint64_t bandwidth,
-                           ResultCallback<std::unique_ptr<Store>> callback)
+                           BlankDiskCheck check_blank_disk, ResultCallback<std::unique_ptr<Store>> callback)
     : loop_(loop),
       disk_(disk),
-      server_(std::move(server)),
+      options_{.server = std::move(server),
+               .accepts_unreadable_journal = false,
+               .decode_replica_size = DecodeReplicaSize},
       bandwidth_(bandwidth),
+      check_blank_disk_(std::move(check_blank_disk)),
       callback_(std::move(callback)) {
-  MountStore(loop_, disk_, server_, [this](absl::StatusOr<std::unique_ptr<Store>> store) {
-    absl::IsNotFound(store.status()) ? HandleBlankDisk() : callback_(std::move(store));
+  StartMount();
+}
+
+void StoreMounter::StartMount() {
+  MountStore(loop_, disk_, options_, [this](absl::StatusOr<std::unique_ptr<Store>> store) {
+    if (absl::IsNotFound(store.status())) return HandleBlankDisk();
+    if (!absl::IsAborted(store.status())) return callback_(std::move(store));
+    if (!read_error_time_) {
+      spdlog::warn("a mount is repeated for up to {} s: {}", ToSeconds(kUnreadableJournalTimeout),
+                   store.status().ToString());
+      read_error_time_ = loop_.GetTime();
+    }
+    options_.accepts_unreadable_journal = loop_.GetTime() - *read_error_time_ >= kUnreadableJournalTimeout;
+    retry_timer_.Start(kUnreadableJournalRetryInterval, [this] { StartMount(); });
   });
 }
 
 void StoreMounter::HandleBlankDisk() {
+  if (absl::Status status = check_blank_disk_(); !status.ok()) return callback_(std::move(status));
   // FormatStore gives the error for a disk that is too small.
   bandwidth_ != 0 || disk_.GetSize() < kRoundSize ? FormatAndMount() : WriteMeasurementRound();
 }
@@ -57,8 +87,8 @@ void StoreMounter::FinishMeasurementRound() {
 
 void StoreMounter::FormatAndMount() {
   const DiskId disk_id = std::max<DiskId>(loop_.GenerateRandom(), 1);
-  FormatStore(loop_, disk_, {disk_id, server_, bandwidth_}, [this](const absl::Status& status) {
-    status.ok() ? MountStore(loop_, disk_, server_, std::move(callback_)) : callback_(status);
+  FormatStore(loop_, disk_, {disk_id, options_.server, bandwidth_}, [this](const absl::Status& status) {
+    status.ok() ? MountStore(loop_, disk_, options_, std::move(callback_)) : callback_(status);
   });
 }
 

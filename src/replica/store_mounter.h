@@ -7,6 +7,9 @@
 
 namespace sidewinder {
 
+// Runs before a disk is formatted. An error prevents that.
+using BlankDiskCheck = std::function<absl::Status()>;
+
 // Mounts a disk. A blank one is first formatted under a new disk id.
 class StoreMounter {
  public:
@@ -14,9 +17,10 @@ class StoreMounter {
 
   // If `bandwidth` is 0, the format stores a measured value. `callback` gets the errors of MountStore.
   StoreMounter(EventLoop& loop, Disk& disk, std::string server, uint64_t bandwidth,
-               ResultCallback<std::unique_ptr<Store>> callback);
+               BlankDiskCheck check_blank_disk, ResultCallback<std::unique_ptr<Store>> callback);
 
  private:
+  void StartMount();
   void HandleBlankDisk();
   void WriteMeasurementRound();
   void FinishMeasurementRound();
@@ -24,10 +28,13 @@ class StoreMounter {
 
   EventLoop& loop_;
   Disk& disk_;
-  const std::string server_;
+  MountOptions options_;
   uint64_t bandwidth_;
+  const BlankDiskCheck check_blank_disk_;
   ResultCallback<std::unique_ptr<Store>> callback_;
 
+  Timer retry_timer_{loop_};
+  std::optional<MonotonicTime> read_error_time_;
   int finished_round_count_ = 0;
   MonotonicTime round_start_time_;
   uint64_t outstanding_write_count_ = 0;

@@ -3,6 +3,7 @@
 #include "base/status_macros.h"
 #include "disk/file_disk.h"
 #include "disk/volatile_cache_disk.h"
+#include "server/foreign_data.h"
 #include "spdlog/spdlog.h"
 
 namespace sidewinder {
@@ -113,6 +114,7 @@ void DiskWorker::MountDisk(DiskGroup& group) {
                                HandleStateChange();
                                RemountIfRemoved(group);
                              }};
+  options.check_blank_disk = [this] { return CheckForeignData(GetPath(), resources_.disk->GetSize()); };
   const auto handle_result = [this, &group](const absl::Status& status) {
     PublishMountResult(status);
     if (status.ok()) {

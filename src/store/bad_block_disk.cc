@@ -49,15 +49,19 @@ struct BadBlockDisk::Transfer {
 };
 
 void BadBlockDisk::Probe(ProbeKind kind, StatusCallback callback) {
-  auto finish = [this, kind, callback = std::move(callback)](absl::Status status) mutable {
+  const bool is_alternate = uses_alternate_probe_block_[static_cast<size_t>(kind)];
+  auto finish = [this, kind, is_alternate, callback = std::move(callback)](absl::Status status) mutable {
+    if (!status.ok()) uses_alternate_probe_block_[static_cast<size_t>(kind)] = !is_alternate;
     GetSkipCount(kind) = status.ok() ? 0 : kSkippedDiagnosisCount;
     callback(std::move(status));
   };
   if (kind == ProbeKind::kDurableWrite) {
-    return device_.Write(kProbeOffset, {Buffer::AllocateZeroed(kBlockSize)}, Durability::kDurable,
-                         TrafficClass::kMetadata, std::move(finish));
+    return device_.Write(is_alternate ? kProbeOffset + kProbeAreaSize - kBlockSize : kProbeOffset,
+                         {Buffer::AllocateZeroed(kBlockSize)}, Durability::kDurable, TrafficClass::kMetadata,
+                         std::move(finish));
   }
-  device_.Read({kProbeOffset, kBlockSize}, TrafficClass::kMetadata,
+  // Both blocks have been written, so a read of a sparse file reaches the device.
+  device_.Read({is_alternate ? kSuperblockCopyOffset : kProbeOffset, kBlockSize}, TrafficClass::kMetadata,
                [finish = std::move(finish)](absl::StatusOr<Buffer> data) mutable { finish(data.status()); });
 }
 

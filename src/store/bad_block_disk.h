@@ -24,6 +24,7 @@ class BadBlockDisk final : public Disk {
   bool IsUnreadable(uint64_t offset) const {
     return unreadable_offsets_.contains(remap_table_.GetDeviceOffset(AlignDown(offset, kBlockSize)));
   }
+  bool HasUnreadableBlock() const { return !unreadable_offsets_.empty(); }
   // See Store::Probe.
   void Probe(ProbeKind kind, StatusCallback callback);
 
@@ -55,6 +56,8 @@ class BadBlockDisk final : public Disk {
   RemapTable remap_table_;
   // By ProbeKind: how many more failures are reported without a diagnosis, because a probe has just failed.
   std::array<int, 2> skip_counts_{};
+  // By ProbeKind. A probe that fails may have met a bad block, so the next one takes the other block.
+  std::array<bool, 2> uses_alternate_probe_block_{};
   // Both are by device offset. Concurrent writes of one bad block share its replacement.
   absl::btree_set<uint64_t> unreadable_offsets_;
   absl::btree_map<uint64_t, uint64_t> replacement_offsets_;

@@ -49,6 +49,7 @@ void EncodeReplica(const StoredReplica& replica, size_t max_range_count, pb::Che
   message.set_metadata(replica.metadata);
   message.set_last_write_sequence(replica.last_write_sequence);
   message.set_has_lost_writes(replica.has_lost_writes);
+  message.set_may_lack_last_writes(replica.may_lack_last_writes);
   if (replica.intact_write_sequence) message.set_intact_write_sequence(*replica.intact_write_sequence);
   *message.mutable_intent_runs() =
       EncodeRuns(replica.intent.GetRanges(std::min(max_range_count, kMaxIntentRangeCount)), kIntentUnitSize);
@@ -59,6 +60,7 @@ bool DecodeReplica(const pb::Checkpoint::Replica& message, StoredReplica& replic
   replica.metadata = message.metadata();
   replica.last_write_sequence = message.last_write_sequence();
   replica.has_lost_writes = message.has_lost_writes();
+  replica.may_lack_last_writes = message.may_lack_last_writes();
   if (message.has_intact_write_sequence()) replica.intact_write_sequence = message.intact_write_sequence();
   return DecodeRuns(message.intent_runs(), kIntentUnitSize, kMaxVolumeSize,
                     [&](ByteRange range) { replica.intent.AddRange(range, 0); }) &&
@@ -118,6 +120,10 @@ pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& optio
   checkpoint.set_applied_sequence(options.applied_sequence);
   checkpoint.set_table_page_count(state.extents.table().GetPageCount());
   checkpoint.set_last_replica_number(state.last_replica_number);
+  checkpoint.set_remapped_block_count(state.device.remap_table().GetStoredCount());
+  const ExtentRun untrimmed = state.extents.allocator().GetUntrimmedBounds();
+  checkpoint.set_untrimmed_first_extent(untrimmed.first_extent);
+  checkpoint.set_untrimmed_extent_count(untrimmed.extent_count);
   *checkpoint.mutable_reserved_extent_runs() = EncodeReservedArea(state.area);
   const uint64_t other_size = checkpoint.reserved_extent_runs_size() / 2 * kRunSize +
                               state.layout.GetMaxRetainedBlockCount() * kRetainedBlockSize;

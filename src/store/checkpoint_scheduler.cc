@@ -21,7 +21,10 @@ CheckpointScheduler::CheckpointScheduler(EventLoop& loop, StoreState& state, Jou
       on_finished_(std::move(on_finished)),
       timer_(loop),
       retry_timer_(loop) {
-  state_.checksums.SetChangeHandler([this] { HandleChange(); });
+  state_.checksums.SetChangeHandler([this] {
+    HandleChange();
+    ScheduleRetry();
+  });
   ScheduleRetry();
 }
 
@@ -89,6 +92,7 @@ void CheckpointScheduler::FinishCheckpoint() {
 
 void CheckpointScheduler::ScheduleRetry() {
   if (retry_timer_.IsPending() || ListSuspectRanges(state_).empty()) return;
+  on_damage_();
   retry_timer_.Start(kUnreadableRetryInterval, [this] {
     state_.cache.RetryUnreadableBlocks();
     state_.checksums.RetryRetainedPages();

@@ -14,12 +14,16 @@ class CheckpointScheduler {
   CheckpointScheduler(EventLoop& loop, StoreState& state, Journal& journal, const SequenceTracker& sequences,
                       RelocationPlanner& relocations, Task on_finished);
 
+  // See Store::SetDamageHandler.
+  void SetDamageHandler(Task handler) { on_damage_ = std::move(handler); }
   // Call after each change of the state.
   void HandleChange();
   // False while the space that checkpoints free is short. It returns in small steps as they progress.
   bool HasSpaceForData() const;
   // Starts a checkpoint now, if none is running and it would free journal space or extents.
   void ReclaimSpace();
+  // Repeats the write-back of retained blocks and checksum pages for as long as there are any.
+  void ScheduleRetry();
 
  private:
   enum class Phase : uint8_t { kIdle, kWaitingForRecords, kWriting };
@@ -28,14 +32,13 @@ class CheckpointScheduler {
   void StartCheckpoint();
   void WriteIfRecordsCompleted();
   void FinishCheckpoint();
-  // Repeats the write-back of retained blocks and checksum pages for as long as there are any.
-  void ScheduleRetry();
 
   StoreState& state_;
   Journal& journal_;
   const SequenceTracker& sequences_;
   RelocationPlanner& relocations_;
   Task on_finished_;
+  Task on_damage_ = [] {};
   Timer timer_;
   Timer retry_timer_;
   Phase phase_ = Phase::kIdle;

@@ -182,15 +182,8 @@ void ChecksumTable::StartPassIfDue() {
     StartPass();
 }
 
-std::vector<ByteRange> ChecksumTable::ListRetainedRanges() const {
-  std::vector<ByteRange> ranges;
-  for (const uint64_t page_index : retained_pages_)
-    AppendRange(ranges, {GetSectorOffset(page_index, 0), kDataSizePerChecksumPage});
-  return ranges;
-}
-
 void ChecksumTable::RetryRetainedPages() {
-  if (!retained_pages_.empty()) StartPass();
+  if (!suspect_ranges_.empty()) StartPass();
 }
 
 // A page may include changes that no checkpoint has logged. Those are in the journal, so replay repeats them.
@@ -201,7 +194,7 @@ void ChecksumTable::StartPass() {
   log_.StartTruncation();
   const auto page_indexes = std::make_shared<std::vector<uint64_t>>(writing_changes_.ListPageIndexes());
   unwritten_page_count_ = page_indexes->size();
-  unconfirmed_pages_.insert(page_indexes->begin(), page_indexes->end());
+  for (const uint64_t page_index : *page_indexes) unconfirmed_pages_[page_index] = false;
   std::vector<uint64_t> offsets;
   for (const uint64_t page_index : *page_indexes) offsets.push_back(area_.GetChecksumPageOffset(page_index));
   BlockUpdater updater;
@@ -212,7 +205,9 @@ void ChecksumTable::StartPass() {
   };
   updater.update_block = [this, page_indexes](size_t index, std::span<uint8_t> bytes) {
     --unwritten_page_count_;
-    return UpdateStoredPage((*page_indexes)[index], bytes);
+    const bool is_updated = UpdateStoredPage((*page_indexes)[index], bytes);
+    unconfirmed_pages_[(*page_indexes)[index]] = !is_updated;
+    return is_updated;
   };
   updater.await_flush = [this](Task task) { cache_.AwaitFlush(std::move(task)); };
   updater.confirm_block = [this, page_indexes](size_t index) {
@@ -239,11 +234,16 @@ bool ChecksumTable::UpdateStoredPage(uint64_t page_index, std::span<uint8_t> byt
 void ChecksumTable::FinishPass() {
   log_.FinishTruncation();
   const double earlier_fill_ratio = log_.GetRecentFillRatio();
-  retained_pages_ = std::exchange(unconfirmed_pages_, {});
-  for (const uint64_t page_index : retained_pages_) {
+  const auto retained_pages = std::exchange(unconfirmed_pages_, {});
+  suspect_ranges_.clear();
+  for (const auto& [page_index, is_unreadable] : retained_pages) {
     PageChecksums checksums{};
     ApplyAllChanges(page_index, checksums);
     SetKnownChecksums(page_index, checksums);
+    for (size_t index = 0; index < checksums.size(); ++index) {
+      if ((checksums[index] == kUnknownChecksum) == is_unreadable)
+        AppendRange(suspect_ranges_, {GetSectorOffset(page_index, index), kSectorSize});
+    }
   }
   writing_changes_ = {};
   auto resume = [this] {
@@ -253,12 +253,12 @@ void ChecksumTable::FinishPass() {
   };
   // Whether the retained changes alone call for another pass.
   is_pass_delayed_ = log_.GetRecentFillRatio() - earlier_fill_ratio >= kMaxLogFillRatio ||
-                     retained_pages_.size() >= kMaxChangedPageCount / 2 ||
+                     retained_pages.size() >= kMaxChangedPageCount / 2 ||
                      (earlier_fill_ratio == 0 && !log_.CanSeal());
   if (!is_pass_delayed_) return resume();
   disk_.ReportError(
       absl::InternalError(fmt::format("page_count={} checksum pages are unreadable or lose their writes",
-                                      retained_pages_.size())),
+                                      retained_pages.size())),
       resume);
 }
 

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "absl/container/btree_set.h"
+#include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
 #include "store/block_io.h"
 #include "store/checksum_changes.h"
@@ -53,8 +53,8 @@ class ChecksumTable {
   void StartPassIfDue();
   // True if changes must wait for the running pass. The limit rises as it progresses.
   bool IsFull() const;
-  // The data that the retained pages cover.
-  std::vector<ByteRange> ListRetainedRanges() const;
+  // The sectors whose checksums the last pass could not read, or could not store.
+  const std::vector<ByteRange>& suspect_ranges() const { return suspect_ranges_; }
   void RetryRetainedPages();
 
   // The steps of a checkpoint. `on_sealed` runs inside the call, unless the log needs a pass first. The
@@ -121,8 +121,8 @@ class ChecksumTable {
   ChecksumChanges changes_;
   ChecksumChanges writing_changes_;  // The older ones, which a pass is writing to their pages.
   size_t unwritten_page_count_ = 0;
-  absl::btree_set<uint64_t> unconfirmed_pages_;  // Of the running pass.
-  absl::btree_set<uint64_t> retained_pages_;     // Those that the last pass left unconfirmed.
+  absl::btree_map<uint64_t, bool> unconfirmed_pages_;  // Of the running pass. True for an unreadable one.
+  std::vector<ByteRange> suspect_ranges_;
   bool is_pass_delayed_ = false;
 };
 

@@ -69,6 +69,7 @@ ExtentRun ExtentAllocator::StartTrim(uint32_t max_extent_count, uint32_t kept_co
     ++run.extent_count;
     untrimmed_.remove(run.first_extent);
     free_.remove(run.first_extent);
+    trimming_.add(run.first_extent);
   }
   free_count_ -= run.extent_count;
   return run;
@@ -77,6 +78,19 @@ ExtentRun ExtentAllocator::StartTrim(uint32_t max_extent_count, uint32_t kept_co
 void ExtentAllocator::FinishTrim(ExtentRun run) {
   free_.addRange(run.first_extent, uint64_t{run.first_extent} + run.extent_count);
   free_count_ += run.extent_count;
+  trimming_ = Roaring();
+}
+
+ExtentRun ExtentAllocator::GetUntrimmedBounds() const {
+  const Roaring extents = untrimmed_ | trimming_ | released_ | checkpointing_;
+  if (extents.isEmpty()) return {};
+  return {extents.minimum(), extents.maximum() - extents.minimum() + 1};
+}
+
+void ExtentAllocator::SetUntrimmedBounds(ExtentRun bounds) {
+  if (bounds.extent_count == 0 || uint64_t{bounds.first_extent} + bounds.extent_count > extent_count_) return;
+  untrimmed_.addRange(bounds.first_extent, bounds.first_extent + bounds.extent_count);
+  untrimmed_ &= free_;
 }
 
 }  // namespace sidewinder

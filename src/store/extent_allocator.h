@@ -44,6 +44,10 @@ class ExtentAllocator {
   // unless there are more than `kept_count` such extents.
   ExtentRun StartTrim(uint32_t max_extent_count, uint32_t kept_count = 0);
   void FinishTrim(ExtentRun run);
+  // Contains every free or released extent that has not been trimmed.
+  ExtentRun GetUntrimmedBounds() const;
+  // For mounting. The free extents in `bounds` will be trimmed.
+  void SetUntrimmedBounds(ExtentRun bounds);
 
  private:
   ExtentIndex GetLowestFreeExtent() const { return free_.isEmpty() ? first_unused_ : free_.minimum(); }
@@ -54,6 +58,7 @@ class ExtentAllocator {
   ExtentIndex first_unused_ = 0;  // This extent and all later ones are free, and are not in `free_`.
   Roaring free_;
   Roaring untrimmed_;  // A subset of `free_`.
+  Roaring trimming_;
   Roaring released_;
   Roaring checkpointing_;
 };

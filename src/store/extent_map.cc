@@ -20,12 +20,13 @@ absl::Status ExtentMap::IndexTable(std::span<const ReplicaNumber> replica_number
                       uint32_t{entry.logical_index}, uint32_t{entry.reserved_flags}));
     }
     CountUnprotectedUnits(entry, 1);
+    allocator_.ClaimExtent(extent);
     const auto replica = mappings.find(entry.replica_number);
     if (replica == mappings.end() || entry.valid_units == 0) {
       SetEntry(extent, {});
+      allocator_.ReleaseExtent(extent);
     } else {
       replica->second.push_back(uint64_t{entry.logical_index} << 32 | extent);
-      allocator_.ClaimExtent(extent);
     }
   }
   for (const ReplicaNumber replica_number : replica_numbers) {
@@ -134,6 +135,12 @@ ReplicaNumber ExtentMap::FindOwner(uint64_t disk_offset) const {
   const ExtentEntry& entry = table_.GetEntry(extent);
   return (entry.valid_units & GetRangeMask({offset, 1}, layout_.GetUnitSize())) != 0 ? entry.replica_number
                                                                                      : 0;
+}
+
+uint64_t ExtentMap::GetReplicaOffset(uint64_t disk_offset) const {
+  const uint64_t offset = disk_offset - layout_.GetExtentOffset(0);
+  return table_.GetEntry(offset / layout_.extent_size).logical_index * layout_.extent_size +
+         offset % layout_.extent_size;
 }
 
 void ExtentMap::SetValidUnits(ExtentIndex extent, uint64_t valid_units) {

@@ -53,6 +53,7 @@ class ExtentMap {
   uint64_t GetValidUnits(ExtentIndex extent) const { return table_.GetEntry(extent).valid_units; }
   // Returns the replica that has valid data at `disk_offset`, or 0.
   ReplicaNumber FindOwner(uint64_t disk_offset) const;
+  uint64_t GetReplicaOffset(uint64_t disk_offset) const;  // Requires an owner.
   void SetValidUnits(ExtentIndex extent, uint64_t valid_units);
 
   bool IsProtected(ExtentIndex extent) const { return table_.GetEntry(extent).is_protected; }

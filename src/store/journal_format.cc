@@ -127,7 +127,7 @@ absl::StatusOr<uint64_t> DecodeBatch(const StoreLayout& layout, const SegmentIma
                                                  : DecodeFormat1Payloads(bytes, seed, entries);
   if (!batch_size) {
     contents.has_unreadable_header |=
-        segment.unreadable_ranges.Overlaps({offset, GetBatchSize(entries).GetPayloadOffset()});
+        segment.unreadable_ranges.Overlaps({offset, GetBatchSize(entries).GetTotalSize()});
     return 0;
   }
   std::ranges::move(entries, std::back_inserter(contents.entries));
@@ -191,8 +191,7 @@ absl::Status DecodeSegment(const StoreLayout& layout, const SegmentImage& segmen
                            JournalContents& contents) {
   bool expects_batch = true;
   for (uint64_t offset = 0; offset < segment.bytes.size();) {
-    contents.has_unreadable_header |=
-        expects_batch && segment.unreadable_ranges.Overlaps({offset, kBlockSize});
+    contents.may_lack_batch |= expects_batch && segment.unreadable_ranges.Overlaps({offset, kBlockSize});
     const absl::StatusOr<uint64_t> size = DecodeBatch(layout, segment, offset, poison, contents);
     if (!size.ok()) return size.status();
     expects_batch = *size > 0;

@@ -129,7 +129,8 @@ class BatchSize {
 struct JournalContents {
   std::vector<JournalEntry> entries;
   uint64_t durable_sequence = 0;       // The maximum over the batches and the stored mark.
-  bool has_unreadable_header = false;  // Of a batch, or where the next batch would start.
+  bool has_unreadable_header = false;  // Of a batch whose first block is intact.
+  bool may_lack_batch = false;         // A block in which a batch would start is unreadable.
 };
 
 // A segment as a mount has read it.

@@ -142,15 +142,20 @@ bool JournaledStore::HasLostWrites(ReplicaId replica_id) const {
   return GetHandle(replica_id).replica->has_lost_writes;
 }
 
-std::vector<ReplicaId> JournaledStore::ListDamagedReplicas() const {
-  absl::btree_set<ReplicaId> replica_ids;
+bool JournaledStore::MayLackLastWrites(ReplicaId replica_id) const {
+  return GetHandle(replica_id).replica->may_lack_last_writes;
+}
+
+std::map<ReplicaId, RangeSet> JournaledStore::GetSuspectRanges() const {
+  std::map<ReplicaId, RangeSet> ranges;
   for (const ByteRange range : ListSuspectRanges(*state_)) {
-    ForEachPart(range, state_->layout.GetUnitSize(), [&](ByteRange unit) {
-      const auto replica = state_->replicas.find(state_->extents.FindOwner(unit.offset));
-      if (replica != state_->replicas.end()) replica_ids.insert(replica->second.replica_id);
+    ForEachPart(AlignOutward(range, kBlockSize), state_->layout.GetUnitSize(), [&](ByteRange part) {
+      const auto replica = state_->replicas.find(state_->extents.FindOwner(part.offset));
+      if (replica == state_->replicas.end()) return;
+      ranges[replica->second.replica_id].Add({state_->extents.GetReplicaOffset(part.offset), part.length});
     });
   }
-  return {replica_ids.begin(), replica_ids.end()};
+  return ranges;
 }
 
 uint64_t JournaledStore::GetUnprotectedBytes(ReplicaId replica_id) const {
@@ -298,7 +303,7 @@ void JournaledStore::SubmitMetadata(RecordType type, ReplicaId replica_id, const
 
 void JournaledStore::SubmitRequest(Request request) {
   std::list<Request>& queue = request.IsData() ? waiting_data_ : waiting_metadata_;
-  if (queue.empty() && EnsureSpace(request)) return AdmitRequest(request);
+  if (queue.empty() && EnsureSpace(request)) return DispatchRequest(request);
   CountRareBranch("store.request_waits_for_space");
   request.earlier_attempt_count = state_->disk.GetAttemptCount();
   waiting_peak_count_ =
@@ -319,10 +324,7 @@ size_t JournaledStore::CountOutstandingWrites() const {
 bool JournaledStore::EnsureSpace(const Request& request) {
   // Admitting it would make its range unreadable for as long as the disk fails.
   if (request.IsData() && IsFailingWrites()) return false;
-  const bool expects_free_extents =
-      state_->extents.allocator().IsReclaiming() || relocations_.GetReplacementCount() > 0;
-  const bool has_space = request.IsData() ? checkpoints_.HasSpaceForData() && !state_->cache.IsFull() &&
-                                                !(expects_free_extents && LacksExtents(request))
+  const bool has_space = request.IsData() ? checkpoints_.HasSpaceForData() && !state_->cache.IsFull()
                                           : journal_.HasSpaceForMetadata();
   if (!has_space) checkpoints_.ReclaimSpace();
   return has_space;
@@ -336,11 +338,33 @@ bool JournaledStore::LacksExtents(const Request& request) {
          CountMissingExtents(*state_, handle->replica_number, request.range) > free_count;
 }
 
+bool JournaledStore::AwaitsExtents(const Request& request) {
+  const bool expects_free_extents =
+      state_->extents.allocator().IsReclaiming() || relocations_.GetReplacementCount() > 0;
+  if (!expects_free_extents || !LacksExtents(request)) return false;
+  checkpoints_.ReclaimSpace();
+  return true;
+}
+
+void JournaledStore::DispatchRequest(Request& request) {
+  const auto is_predecessor = [&](const Request& earlier) {
+    return request.IsData() && earlier.replica_id == request.replica_id &&
+           earlier.range.Overlaps(request.range);
+  };
+  if (!AwaitsExtents(request) && std::ranges::none_of(waiting_for_extents_, is_predecessor))
+    return AdmitRequest(request);
+  request.earlier_attempt_count = state_->disk.GetAttemptCount();
+  waiting_for_extents_.push_back(std::move(request));
+}
+
 void JournaledStore::AdmitWaitingRequests() {
+  for (std::list<Request>& queue = waiting_for_extents_;
+       !queue.empty() && !AwaitsExtents(queue.front()) && EnsureSpace(queue.front()); queue.pop_front())
+    AdmitRequest(queue.front());
   for (std::list<Request>* queue : {&waiting_metadata_, &waiting_data_}) {
     for (; !queue->empty() && EnsureSpace(queue->front()); queue->pop_front()) {
       last_wait_time_ = loop_.GetTime();
-      AdmitRequest(queue->front());
+      DispatchRequest(queue->front());
     }
   }
 }
@@ -442,6 +466,7 @@ void JournaledStore::ScheduleExtentRelease() {
 
 // What waits could otherwise wait for as long as the disk keeps failing.
 void JournaledStore::HandleDiskError(const absl::Status& error) {
+  checkpoints_.ScheduleRetry();
   const absl::Status status = SetRefusal(error, true);
   while (!blocked_reads_.empty() &&
          state_->disk.IsErrorNewerThan(blocked_reads_.front().earlier_attempt_count)) {
@@ -449,7 +474,7 @@ void JournaledStore::HandleDiskError(const absl::Status& error) {
     blocked_reads_.pop_front();
     callback(status);
   }
-  for (std::list<Request>* queue : {&waiting_metadata_, &waiting_data_}) {
+  for (std::list<Request>* queue : {&waiting_metadata_, &waiting_for_extents_, &waiting_data_}) {
     while (!queue->empty() && state_->disk.IsErrorNewerThan(queue->front().earlier_attempt_count)) {
       StatusCallback callback = std::move(queue->front().callback);
       queue->pop_front();

@@ -33,7 +33,9 @@ class JournaledStore final : public Store {
   std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const override;
   std::optional<uint64_t> GetIntactWriteSequence(ReplicaId replica_id) const override;
   bool HasLostWrites(ReplicaId replica_id) const override;
-  std::vector<ReplicaId> ListDamagedReplicas() const override;
+  bool MayLackLastWrites(ReplicaId replica_id) const override;
+  std::map<ReplicaId, RangeSet> GetSuspectRanges() const override;
+  void SetDamageHandler(Task handler) override { checkpoints_.SetDamageHandler(std::move(handler)); }
   uint64_t GetUnprotectedBytes(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetUnprotectedRanges(ReplicaId replica_id, ByteRange range) const override;
   void ProtectRange(ReplicaId replica_id, ByteRange range, StatusCallback callback) override;
@@ -96,6 +98,10 @@ class JournaledStore final : public Store {
   // Returns false, and starts to reclaim space, if `request` has to wait.
   bool EnsureSpace(const Request& request);
   bool LacksExtents(const Request& request);
+  // Returns true, and starts to reclaim them, if `request` needs extents that are about to become free.
+  bool AwaitsExtents(const Request& request);
+  // Requires EnsureSpace. Admits `request`, or moves it to `waiting_for_extents_`.
+  void DispatchRequest(Request& request);
   void AdmitWaitingRequests();
   void AdmitRequest(Request& request);
   absl::Status PlanData(const Request& request, Mutation& mutation);
@@ -115,13 +121,15 @@ class JournaledStore final : public Store {
   ReplicaReader reader_;
   ExtentTrimmer trimmer_;
   CheckpointScheduler checkpoints_;
-  MarkWriter mark_writer_{loop_, state_->device, state_->superblock.checksum_seed, [this] {
+  MarkWriter mark_writer_{loop_, state_->device, state_->disk, state_->superblock.checksum_seed, [this] {
                             return StoredMark{GetWriteMark(), sequences_.GetCompletedSequence()};
                           }};
   Timer release_timer_{loop_};
-  // The caller's own limits bound these three.
+  // The caller's own limits bound these four.
   std::list<Request> waiting_metadata_;
   std::list<Request> waiting_data_;
+  std::list<Request>
+      waiting_for_extents_;  // With the later requests that overlap them. Others overtake them.
   std::list<BlockedRead> blocked_reads_;
   MonotonicTime last_wait_time_;   // When a request last left one of the queues.
   size_t waiting_peak_count_ = 0;  // The most mutations in flight while writes have kept waiting.

@@ -4,7 +4,7 @@
 
 #include "base/status_macros.h"
 #include "fmt/core.h"
-#include "store/checksum.h"
+#include "store/poison.h"
 
 namespace sidewinder {
 namespace {
@@ -13,12 +13,26 @@ bool IsAllZero(const Buffer& bytes) {
   return bytes.data()[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
 }
 
+bool HasIntactSuperblock(const Buffer& bytes) {
+  pb::Superblock message;
+  return DecodeMessage(bytes, 0, message);
+}
+
+// Another format may have replaced the superblock and spared the copy, so most bytes must still be equal.
+bool IsDamagedVersionOf(const Buffer& sector, const Buffer& copy) {
+  if (HasIntactSuperblock(sector) || !HasIntactSuperblock(copy)) return false;
+  const size_t size = sizeof(MessageHeader) + LoadValue<MessageHeader>(copy.span(), 0).message_size;
+  size_t equal_count = 0;
+  for (size_t index = 0; index < size; ++index) equal_count += sector.data()[index] == copy.data()[index];
+  return equal_count > size / 2 || Poison(/*checksum_seed=*/0).IsUnreadable(sector.span());
+}
+
 absl::Status CheckFormatVersion(const Buffer& header_area) {
   const auto header = LoadValue<MessageHeader>(header_area.span(), 0);
   if (header.magic != kStoreMagic) {
     if (IsAllZero(header_area)) return absl::NotFoundError("the disk is blank");
     return absl::FailedPreconditionError(
-        "the disk holds foreign data; to discard that data, write zeroes to the disk's first 1 MiB");
+        "the disk holds foreign data; to discard that data, write zeroes to the whole disk");
   }
   if (header.format_version == 0 || header.format_version > kStoreFormatVersion) {
     return absl::FailedPreconditionError(
@@ -68,9 +82,12 @@ absl::StatusOr<Buffer> EncodeSuperblock(const Superblock& superblock) {
 }
 
 absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t disk_size) {
-  SW_RETURN_IF_ERROR(CheckFormatVersion(header_area));
+  const Buffer sector = header_area.Slice(0, kSectorSize);
+  const Buffer copy = header_area.Slice(kSuperblockCopyOffset, kSectorSize);
+  const Buffer& bytes = IsDamagedVersionOf(sector, copy) ? copy : header_area;
+  SW_RETURN_IF_ERROR(CheckFormatVersion(bytes));
   pb::Superblock message;
-  if (!DecodeMessage(header_area, 0, message)) return absl::DataLossError("the superblock is corrupt");
+  if (!DecodeMessage(bytes, 0, message)) return absl::DataLossError("the superblock is corrupt");
   if ((message.incompatible_features() & ~kStoreFeatures) != 0) {
     return absl::FailedPreconditionError(
         fmt::format("the disk has incompatible_features={:#x}, which this release does not support",
@@ -83,8 +100,9 @@ absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t 
   return Superblock{{message.disk_id(), message.server(), message.bandwidth_bytes_per_second()},
                     message.checksum_seed(),
                     layout,
-                    LoadValue<MessageHeader>(header_area.span(), 0).format_version == kStoreFormatVersion &&
-                        message.incompatible_features() == kStoreFeatures};
+                    LoadValue<MessageHeader>(bytes.span(), 0).format_version == kStoreFormatVersion &&
+                        message.incompatible_features() == kStoreFeatures,
+                    std::ranges::equal(sector.span(), copy.span())};
 }
 
 pb::Checkpoint::Mount EncodeMount(WriteMark mark) {

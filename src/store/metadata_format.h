@@ -27,7 +27,8 @@ struct Superblock {
   StoreIdentity identity;
   uint64_t checksum_seed = 0;
   StoreLayout layout;
-  bool is_current = true;  // As decoded. Encoding always gives the current version and features.
+  bool is_current = true;      // As decoded. Encoding always gives the current version and features.
+  bool has_equal_copy = true;  // As decoded.
 };
 
 // The result is padded to whole blocks.
@@ -36,7 +37,8 @@ bool DecodeMessage(const Buffer& bytes, uint64_t seed, google::protobuf::Message
 
 // Fails if the superblock exceeds one sector, which is what makes its write atomic.
 absl::StatusOr<Buffer> EncodeSuperblock(const Superblock& superblock);
-// `header_area` is the start of the disk. Fails as MountStore does.
+// `header_area` is the start of the disk. Takes the copy if the superblock is damaged. Fails as MountStore
+// does.
 absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t disk_size);
 
 pb::Checkpoint::Mount EncodeMount(WriteMark mark);

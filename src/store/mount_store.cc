@@ -49,22 +49,34 @@ bool IsDirectWriteIntact(const JournalEntry& entry, const Buffer& data, StoreSta
 class Mount {
  public:
   Mount(EventLoop& loop, Disk& disk, Superblock superblock, const Buffer& header_area,
-        ResultCallback<std::unique_ptr<Store>> callback)
+        const MountOptions& options, ResultCallback<std::unique_ptr<Store>> callback)
       : loop_(loop),
         state_(std::make_unique<StoreState>(loop, disk, std::move(superblock))),
         layout_(state_->layout),
-        stored_mark_(DecodeStoredMark(header_area, state_->superblock.checksum_seed)),
+        accepts_unreadable_journal_(options.accepts_unreadable_journal),
+        has_unreadable_remap_table_(
+            Poison(/*checksum_seed=*/0)
+                .HasUnreadableSector(header_area.span().subspan(kRemapTableOffset, 2 * kRemapSlotSize))),
         callback_(std::move(callback)) {
+    state_->decode_replica_size = options.decode_replica_size;
     state_->device.remap_table().LoadTable(header_area);
   }
 
   // A killed process may have left writes in the disk's cache. What the mount reads must not change later.
   void FlushDisk(std::weak_ptr<void> self) {
     state_->disk.AbortOnError(std::move(self), [this](absl::Status status) { callback_(std::move(status)); });
-    state_->disk.Flush([this](FlushResult) { ReadCheckpoints(); });
+    state_->disk.Flush([this](FlushResult) { ReadStoredMark(); });
   }
 
  private:
+  // Its block may have been remapped.
+  void ReadStoredMark() {
+    state_->disk.Read({kStoredMarkOffset, kBlockSize}, [this](const Buffer& block) {
+      stored_mark_ = DecodeStoredMark(block, state_->superblock.checksum_seed);
+      ReadCheckpoints();
+    });
+  }
+
   void ReadCheckpoints() {
     const uint64_t first_offset = layout_.GetCheckpointOffset(0);
     const uint64_t second_offset = layout_.GetCheckpointOffset(1);
@@ -89,8 +101,9 @@ class Mount {
 
   void ReadTable() {
     if (checkpoint_.checkpoint_number() == 0)
-      return callback_(absl::DataLossError("both checkpoints are corrupt"));
-    if (absl::Status status = LoadCheckpoint(*state_); !status.ok()) return callback_(status);
+      return Fail(absl::DataLossError("both checkpoints are corrupt"));
+    if (absl::Status status = LoadCheckpoint(*state_); !status.ok()) return Fail(status);
+    has_lost_writes_ = state_->device.remap_table().GetRemappedCount() < checkpoint_.remapped_block_count();
     ExtentTable& table = state_->extents.table();
     table.StartLoading(checkpoint_.table_page_count());
     std::vector<uint32_t> pages(table.GetPageCount());
@@ -101,7 +114,7 @@ class Mount {
     ReadBlocks(state_->disk, state_->area.ListTablePageOffsets(pages), kBlockReadConcurrency, load_page,
                [this] {
                  const absl::Status status = IndexTable();
-                 status.ok() ? ReadRetainedBlocks() : callback_(status);
+                 status.ok() ? ReadRetainedBlocks() : Fail(status);
                });
   }
 
@@ -133,7 +146,7 @@ class Mount {
   void ReadChecksumLog() {
     if (state_->mounts.empty()) return UpgradeSuperblock();  // A new store has neither log nor journal.
     state_->checksums.LoadLog(DecodeLogPosition(*state_), [this](bool is_complete) {
-      has_lost_writes_ = !is_complete;
+      has_lost_writes_ |= !is_complete;
       ReadMarkers();
     });
   }
@@ -159,6 +172,8 @@ class Mount {
     std::vector<uint64_t> epochs;
     for (uint32_t segment = 0; segment < layout_.segment_count; ++segment) {
       const std::optional<uint64_t> epoch = segment_epochs_[segment];
+      contents_.may_lack_batch |= state_->device.IsUnreadable(layout_.GetMarkerOffset(segment)) &&
+                                  state_->device.IsUnreadable(layout_.GetSegmentOffset(segment));
       if (!epoch || *epoch < checkpoint_.journal_epoch()) continue;
       ranges.push_back({layout_.GetSegmentOffset(segment), layout_.segment_size});
       epochs.push_back(*epoch);
@@ -185,6 +200,7 @@ class Mount {
     }
     auto keep_payload = [this, writes](size_t index, const Buffer& data) {
       writes[index]->payload = data;
+      has_unreadable_payload_ |= state_->device.poison().HasUnreadableSector(data.span());
       ForEachMismatchedSector(data.span(), writes[index]->checksums, [&](std::span<uint8_t> sector) {
         state_->device.poison().FillSectors(sector);
       });
@@ -196,11 +212,15 @@ class Mount {
   void VerifyDirectWrites() {
     if (stored_mark_.mark.mount_id == state_->mounts.back().mount_id)
       contents_.durable_sequence = std::max(contents_.durable_sequence, stored_mark_.durable_sequence);
+    may_lack_batch_ = contents_.may_lack_batch;
+    has_unreadable_payload_ |=
+        std::ranges::count(contents_.entries, PayloadDamage::kUnreadable, &JournalEntry::damage) > 0;
     replay_.emplace(std::move(contents_), checkpoint_);
     const std::vector<JournalEntry> writes = replay_->ListUnconfirmedWrites();
     std::vector<ByteRange> ranges;
     for (const JournalEntry& write : writes) ranges.push_back(write.record.GetDirectRange(layout_));
     auto verify_data = [this, writes](size_t index, const Buffer& data) {
+      has_unreadable_payload_ |= state_->device.poison().HasUnreadableSector(data.span());
       if (IsDirectWriteIntact(writes[index], data, *state_)) {
         CountRareBranch("store.replay_verified_direct_write");
         replay_->ConfirmWrite(writes[index].record.sequence);
@@ -215,7 +235,7 @@ class Mount {
 
   void ReplayJournal() {
     const absl::StatusOr<WriteMark> last_mark = replay_->ApplyRecords(*state_);
-    if (!last_mark.ok()) return callback_(last_mark.status());
+    if (!last_mark.ok()) return Fail(last_mark.status());
     state_->mounts.back() = *last_mark;
     has_lost_writes_ |= replay_->HasLostRecords();
     // The mark of an earlier mount was checked by its successor.
@@ -226,12 +246,18 @@ class Mount {
 
   // From here on an older release refuses the disk. Every other structure shows its own format.
   void UpgradeSuperblock() {
-    if (absl::Status status = ValidateReplicas(*state_); !status.ok()) return callback_(status);
-    if (state_->superblock.is_current) return StoreVerifiedWrites();
+    if (absl::Status status = ValidateReplicas(*state_); !status.ok()) return Fail(status);
+    if (!accepts_unreadable_journal_ && HasReadError() &&
+        (has_lost_writes_ || may_lack_batch_ || has_unreadable_payload_))
+      return callback_(absl::AbortedError("unreadable blocks may hide acknowledged writes"));
+    if (state_->superblock.is_current && state_->superblock.has_equal_copy) return StoreVerifiedWrites();
     const absl::StatusOr<Buffer> bytes = EncodeSuperblock(state_->superblock);
     if (!bytes.ok()) return callback_(bytes.status());
-    state_->disk.Write(0, {*bytes}, Durability::kDurable, TrafficClass::kMetadata,
-                       RunOnSuccess([this] { StoreVerifiedWrites(); }));
+    auto write_copy = [this, block = *bytes](size_t index, Task done) {
+      state_->disk.Write(index * kSuperblockCopyOffset, {block}, Durability::kDurable,
+                         TrafficClass::kMetadata, RunOnSuccess(std::move(done)));
+    };
+    RunConcurrently(2, 2, write_copy, [this] { StoreVerifiedWrites(); });
   }
 
   // Write-back may change the data of a verified write, which a mount after a crash would then reject.
@@ -249,7 +275,10 @@ class Mount {
       mounts.erase(mounts.begin(), mounts.end() - kMaxMountHistorySize);
     state_->journal_seed = loop_.GenerateRandom();
     if (has_lost_writes_) FlagLostWrites();
+    for (auto& [replica_number, replica] : state_->replicas) replica.may_lack_last_writes |= may_lack_batch_;
     AllocateReservedArea(*state_);
+    state_->extents.allocator().SetUntrimmedBounds(
+        {checkpoint_.untrimmed_first_extent(), checkpoint_.untrimmed_extent_count()});
     state_->extents.allocator().StartCheckpoint();
     WriteCheckpoint(*state_, {.write_back_concurrency = kWriteBackConcurrency}, [this] {
       state_->extents.allocator().FinishCheckpoint();
@@ -262,6 +291,15 @@ class Mount {
     spdlog::error("disk {:016x} has a damaged journal: its {} replicas may lack acknowledged writes",
                   state_->superblock.identity.disk_id, state_->replicas.size());
     for (auto& [replica_number, replica] : state_->replicas) replica.has_lost_writes = true;
+  }
+
+  bool HasReadError() const { return has_unreadable_remap_table_ || state_->device.HasUnreadableBlock(); }
+
+  // A read error may end, so it proves no corruption.
+  void Fail(const absl::Status& error) {
+    callback_(HasReadError() ? absl::InternalError(fmt::format("blocks are unreadable, and without them {}",
+                                                               std::string(error.message())))
+                             : error);
   }
 
   // Passes each range's index and bytes to `consume`, then runs `next_step` unless there was an error.
@@ -277,7 +315,7 @@ class Mount {
     };
     RunConcurrently(range_count, kReadConcurrency, std::move(read_range),
                     [this, next_step = std::move(next_step)]() mutable {
-                      if (!status_.ok()) return callback_(status_);
+                      if (!status_.ok()) return Fail(status_);
                       next_step();
                     });
   }
@@ -285,7 +323,8 @@ class Mount {
   EventLoop& loop_;
   std::unique_ptr<StoreState> state_;
   const StoreLayout layout_;
-  const StoredMark stored_mark_;
+  const bool accepts_unreadable_journal_;
+  const bool has_unreadable_remap_table_;
   ResultCallback<std::unique_ptr<Store>> callback_;
 
   absl::AnyInvocable<absl::Status(size_t, const Buffer&)> consume_;
@@ -293,35 +332,51 @@ class Mount {
   std::vector<ByteRange> slot_ranges_;
   pb::Checkpoint& checkpoint_ = state_->last_checkpoint;
   std::vector<std::optional<uint64_t>> segment_epochs_;
+  StoredMark stored_mark_;
   bool has_lost_writes_ = false;
+  bool may_lack_batch_ = false;
+  bool has_unreadable_payload_ = false;
   JournalContents contents_;
   std::optional<JournalReplay> replay_;
 };
 
+// The first read fails as a whole if the probe block is bad. The next probe takes another block.
+void ReadHeaderArea(BadBlockDisk& device, ResultCallback<Buffer> callback) {
+  auto repeat_on_error = [&device, callback = std::move(callback)](absl::StatusOr<Buffer> bytes) mutable {
+    if (bytes.ok()) return callback(std::move(bytes));
+    device.Probe(ProbeKind::kRead,
+                 [&device, callback = std::move(callback)](const absl::Status& status) mutable {
+                   if (!status.ok()) return callback(status);
+                   device.Read({0, kHeaderAreaSize}, TrafficClass::kMetadata, std::move(callback));
+                 });
+  };
+  device.Read({0, kHeaderAreaSize}, TrafficClass::kMetadata, std::move(repeat_on_error));
+}
+
 }  // namespace
 
-void MountStore(EventLoop& loop, Disk& disk, std::string server,
+void MountStore(EventLoop& loop, Disk& disk, MountOptions options,
                 ResultCallback<std::unique_ptr<Store>> callback) {
   const auto device = std::make_shared<BadBlockDisk>(disk, /*checksum_seed=*/0);
-  auto start_mount = [&loop, &disk, device, server = std::move(server),
+  auto start_mount = [&loop, &disk, device, options = std::move(options),
                       callback = std::move(callback)](absl::StatusOr<Buffer> header_area) mutable {
     if (!header_area.ok()) return callback(header_area.status());
-    if (device->poison().IsPoisoned(header_area->span()))
-      return callback(absl::InternalError("the superblock is unreadable"));
     absl::StatusOr<Superblock> superblock = DecodeSuperblock(*header_area, disk.GetSize());
+    if (!superblock.ok() && device->HasUnreadableBlock())
+      return callback(absl::InternalError("the header is partly unreadable, and has no usable superblock"));
     if (!superblock.ok()) return callback(superblock.status());
-    if (superblock->identity.server != server) {
+    if (superblock->identity.server != options.server) {
       return callback(absl::FailedPreconditionError(fmt::format(
-          "the disk belongs to server={}, not to server={}", superblock->identity.server, server)));
+          "the disk belongs to server={}, not to server={}", superblock->identity.server, options.server)));
     }
-    const auto mount =
-        std::make_shared<Mount>(loop, disk, *std::move(superblock), *header_area, std::move(callback));
+    const auto mount = std::make_shared<Mount>(loop, disk, *std::move(superblock), *header_area, options,
+                                               std::move(callback));
     mount->FlushDisk(mount);
   };
   if (absl::Status status = ValidateDiskSize(disk.GetSize()); !status.ok()) {
     return loop.Post([start_mount = std::move(start_mount), status]() mutable { start_mount(status); });
   }
-  device->Read({0, kHeaderAreaSize}, TrafficClass::kMetadata, std::move(start_mount));
+  ReadHeaderArea(*device, std::move(start_mount));
 }
 
 }  // namespace sidewinder

@@ -27,6 +27,12 @@ class Poison {
   bool IsUnreadable(std::span<const uint8_t> sector) const {
     return IsPoisoned(sector) && LoadValue<uint64_t>(sector, sizeof(word_)) == ~word_;
   }
+  bool HasUnreadableSector(std::span<const uint8_t> sectors) const {
+    for (size_t offset = 0; offset < sectors.size(); offset += kSectorSize) {
+      if (IsUnreadable(sectors.subspan(offset))) return true;
+    }
+    return false;
+  }
 
  private:
   uint64_t word_;

@@ -13,13 +13,14 @@ uint64_t GetSlotOffset(uint64_t version) { return kRemapTableOffset + version % 
 
 void RemapTable::LoadTable(const Buffer& header_area) {
   pb::RemapTable latest;
+  std::optional<uint64_t> min_count;
   for (const uint64_t offset : {GetSlotOffset(0), GetSlotOffset(1)}) {
     pb::RemapTable table;
-    if (DecodeMessage(header_area.Slice(offset, kRemapSlotSize), checksum_seed_ + offset, table) &&
-        table.version() > latest.version()) {
-      latest = std::move(table);
-    }
+    if (!DecodeMessage(header_area.Slice(offset, kRemapSlotSize), checksum_seed_ + offset, table)) continue;
+    min_count = std::min<uint64_t>(min_count.value_or(UINT64_MAX), table.block_pairs_size() / 2);
+    if (table.version() > latest.version()) latest = std::move(table);
   }
+  stored_count_ = min_count.value_or(0);
   stored_version_ = latest.version();
   required_version_ = stored_version_ == 0 ? 0 : stored_version_ + 1;  // The other slot may be torn.
   used_spare_count_ = latest.used_spare_count();
@@ -79,6 +80,7 @@ void RemapTable::WriteNextCopy(std::shared_ptr<Waiters> waiters) {
               [this, waiters = std::move(waiters)](const absl::Status& status) {
                 if (status.ok()) ++stored_version_;
                 if (status.ok() && stored_version_ < required_version_) return WriteNextCopy(waiters);
+                if (status.ok()) stored_count_ = spare_offsets_.size();
                 waiters_.reset();
                 for (StatusCallback& callback : *waiters) callback(status);
               });

@@ -17,6 +17,9 @@ class RemapTable {
   void AddSpareBlocks(const ReservedArea& area) { area_ = &area; }
 
   uint64_t GetRemappedCount() const { return spare_offsets_.size(); }
+  uint64_t GetStoredCount() const {
+    return stored_count_;
+  }  // Of the entries that both slots are known to hold.
   uint64_t GetFreeSpareCount() const;
   bool HasRemappedBlock(ByteRange range) const;
   // Where the block at `offset` is stored.
@@ -40,6 +43,7 @@ class RemapTable {
   absl::btree_map<uint64_t, uint64_t> spare_offsets_;  // By the offset of the bad block.
   uint64_t used_spare_count_ = 0;
   uint64_t stored_version_ = 0;
+  uint64_t stored_count_ = 0;
   uint64_t required_version_ = 0;   // From this version on, both slots hold every entry.
   std::weak_ptr<Waiters> waiters_;  // The write in flight owns them.
 };

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/event_loop.h"
+#include "base/range_set.h"
 #include "base/write_mark.h"
 #include "disk/disk.h"
 
@@ -90,9 +93,15 @@ class Store {
   // True if a mount found damage to the journal and could not tell whose acknowledged mutations it destroyed.
   // Stays true, across mounts too, until the next SetMetadata. Requires that the replica exists.
   virtual bool HasLostWrites(ReplicaId replica_id) const = 0;
+  // Likewise if a mount could not read a block that was either unused or the start of the newest records.
+  // Only the mark of the replica's last acknowledged write can tell which.
+  virtual bool MayLackLastWrites(ReplicaId replica_id) const = 0;
 
-  // The replicas in which the store itself has found damage that has neither ended nor been overwritten.
-  virtual std::vector<ReplicaId> ListDamagedReplicas() const = 0;
+  // The blocks in which the store itself has found damage that has neither ended nor been overwritten. A read
+  // tells which of their sectors are affected.
+  virtual std::map<ReplicaId, RangeSet> GetSuspectRanges() const = 0;
+  // `handler` runs every few seconds while there are any.
+  virtual void SetDamageHandler(Task handler) = 0;
 
   // Data from format 1 has no checksums, so reads cannot verify it. Both require that the replica exists.
   virtual uint64_t GetUnprotectedBytes(ReplicaId replica_id) const = 0;
@@ -138,11 +147,21 @@ class Store {
   virtual ByteRange GetProbeArea() const = 0;
 };
 
+// Returns the size of the volume whose replica has this metadata, or 0.
+using ReplicaSizeDecoder = std::function<uint64_t(const std::string&)>;
+
+struct MountOptions {
+  std::string server;
+  // A mount discards the journal. Without this, it fails with Aborted if a read error may hide a part of it.
+  bool accepts_unreadable_journal = true;
+  ReplicaSizeDecoder decode_replica_size = [](const std::string&) { return 0; };
+};
+
 // Fails with NotFound if the disk is blank, FailedPrecondition if it holds foreign data, an unknown format
-// version or the store of a server other than `server`, and DataLoss if it is corrupt; the disk is then
-// untouched. `loop` and `disk` must outlive the store, which is destroyed only together with the disk, and
-// not inside one of its callbacks. A failed mount leaves no disk operation in flight.
-void MountStore(EventLoop& loop, Disk& disk, std::string server,
+// version or the store of a server other than `options.server`, and DataLoss if it is readable but corrupt;
+// the disk is then untouched. `loop` and `disk` must outlive the store, which is destroyed only together with
+// the disk, and not inside one of its callbacks. A failed mount leaves no disk operation in flight.
+void MountStore(EventLoop& loop, Disk& disk, MountOptions options,
                 ResultCallback<std::unique_ptr<Store>> callback);
 
 // Requires that MountStore reported a blank disk. After a crash the disk is blank or formatted.

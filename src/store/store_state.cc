@@ -69,6 +69,17 @@ void ZeroRange(StoreState& state, ReplicaNumber replica_number, ByteRange range)
   });
 }
 
+// True if the replicas can be filled without the reserved area, but not with it.
+bool WouldAreaOvercommitDisk(const StoreState& state) {
+  const StoreLayout& layout = state.layout;
+  uint64_t extent_count = 0;
+  for (const auto& [replica_number, replica] : state.replicas)
+    extent_count +=
+        AlignUp(state.decode_replica_size(replica.metadata), layout.extent_size) / layout.extent_size;
+  return extent_count <= layout.extent_count &&
+         extent_count + state.area.GetRequiredExtentCount() > layout.extent_count;
+}
+
 }  // namespace
 
 StoreState::StoreState(EventLoop& loop, Disk& raw_disk, Superblock decoded_superblock)
@@ -84,7 +95,8 @@ StoreState::StoreState(EventLoop& loop, Disk& raw_disk, Superblock decoded_super
 bool AllocateReservedArea(StoreState& state) {
   ExtentAllocator& allocator = state.extents.allocator();
   // Taking the last free extents would make guest writes fail.
-  if (state.area.IsAllocated() || allocator.GetFreeCount() / 2 < state.area.GetRequiredExtentCount())
+  if (state.area.IsAllocated() || allocator.GetFreeCount() / 2 < state.area.GetRequiredExtentCount() ||
+      WouldAreaOvercommitDisk(state))
     return false;
   std::vector<ExtentIndex> extents(state.area.GetRequiredExtentCount());
   std::generate(extents.rbegin(), extents.rend(), [&] { return allocator.AllocateHighestExtent(); });
@@ -94,7 +106,7 @@ bool AllocateReservedArea(StoreState& state) {
 }
 
 std::vector<ByteRange> ListSuspectRanges(const StoreState& state) {
-  std::vector<ByteRange> ranges = state.checksums.ListRetainedRanges();
+  std::vector<ByteRange> ranges = state.checksums.suspect_ranges();
   std::ranges::copy(state.cache.ListUnreadableBlocks(), std::back_inserter(ranges));
   return ranges;
 }
@@ -105,9 +117,7 @@ void ProtectData(StoreState& state, ReplicaNumber replica_number, ByteRange rang
       replica_number, AlignInward(range, unit_size), [&](ByteRange part, ExtentIndex extent) {
         if (state.extents.IsProtected(extent)) return;
         const std::span<const uint8_t> bytes = data.span().subspan(part.offset - range.offset, part.length);
-        for (size_t offset = 0; offset < bytes.size(); offset += kSectorSize) {
-          if (state.device.poison().IsUnreadable(bytes.subspan(offset))) return;
-        }
+        if (state.device.poison().HasUnreadableSector(bytes)) return;
         state.checksums.SetChecksums(state.layout.GetDiskOffset(extent, part.offset),
                                      ComputeSectorChecksums(bytes));
         state.extents.AddChecksummedUnits(extent, GetRangeMask(part, unit_size));
@@ -144,6 +154,7 @@ void ApplyEntry(StoreState& state, const JournalEntry& entry) {
     case RecordType::kSetMetadata:
       replica->second.metadata.assign(entry.payload.data(), entry.payload.data() + record.range.length);
       replica->second.has_lost_writes = false;
+      replica->second.may_lack_last_writes = false;
       return;
     case RecordType::kDeleteReplica:
       state.replicas.erase(replica);

@@ -19,6 +19,7 @@ struct StoredReplica {
   uint64_t last_write_sequence = 0;
   IntentMap intent;
   bool has_lost_writes = false;
+  bool may_lack_last_writes = false;
   std::optional<uint64_t> intact_write_sequence;
 };
 
@@ -41,6 +42,7 @@ struct StoreState {
 
   pb::Checkpoint last_checkpoint;
   uint64_t journal_seed = 0;
+  ReplicaSizeDecoder decode_replica_size;
   std::vector<WriteMark> mounts;  // Ends with the current mount, whose sequence is 0.
 };
 

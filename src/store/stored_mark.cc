@@ -11,11 +11,9 @@ constexpr Duration kMaxDelay = 500ms;
 
 }  // namespace
 
-StoredMark DecodeStoredMark(const Buffer& header_area, uint64_t checksum_seed) {
+StoredMark DecodeStoredMark(const Buffer& block, uint64_t checksum_seed) {
   pb::StoredMark message;
-  if (!DecodeMessage(header_area.Slice(kStoredMarkOffset, kBlockSize), checksum_seed + kStoredMarkOffset,
-                     message))
-    return {};
+  if (!DecodeMessage(block, checksum_seed + kStoredMarkOffset, message)) return {};
   return {DecodeMount(message.mount()), message.durable_sequence()};
 }
 
@@ -30,17 +28,31 @@ void MarkWriter::WaitUntilIdle(Duration remaining_delay) {
   });
 }
 
-// A failure leaves an earlier mark, which is still true.
 void MarkWriter::WriteCurrentMark() {
   const StoredMark stored_mark = get_mark_();
   pb::StoredMark message;
   *message.mutable_mount() = EncodeMount(stored_mark.mark);
   message.set_durable_sequence(stored_mark.durable_sequence);
   disk_.Write(kStoredMarkOffset, {EncodeMessage(message, checksum_seed_ + kStoredMarkOffset)},
-              Durability::kDurable, TrafficClass::kMetadata, [this, stored_mark](const absl::Status&) {
-                is_write_pending_ = false;
-                if (get_mark_() != stored_mark) ScheduleWrite();
+              Durability::kDurable, TrafficClass::kMetadata, [this, stored_mark](const absl::Status& status) {
+                status.ok() ? VerifyMark(stored_mark) : ScheduleRetry();
               });
+}
+
+void MarkWriter::VerifyMark(const StoredMark& expected) {
+  if (get_mark_() != expected) return WaitUntilIdle(kMaxDelay);
+  is_write_pending_ = false;  // A read that hangs must not delay later marks.
+  disk_.Read({kStoredMarkOffset, kBlockSize}, TrafficClass::kMetadata,
+             [this, expected](const absl::StatusOr<Buffer>& block) {
+               if (block.ok() && DecodeStoredMark(*block, checksum_seed_) == expected) return;
+               if (!std::exchange(is_write_pending_, true)) ScheduleRetry();
+             });
+}
+
+// A dead disk gets no operations beyond those of `retrying_disk_`.
+void MarkWriter::ScheduleRetry() {
+  timer_.Start(kMaxDelay,
+               [this] { retrying_disk_.IsFailingWrites() ? ScheduleRetry() : WriteCurrentMark(); });
 }
 
 }  // namespace sidewinder

@@ -2,7 +2,7 @@
 
 #include "base/event_loop.h"
 #include "base/write_mark.h"
-#include "disk/disk.h"
+#include "store/retrying_disk.h"
 
 namespace sidewinder {
 
@@ -15,14 +15,20 @@ struct StoredMark {
   bool operator==(const StoredMark&) const = default;
 };
 
-// Returns an empty mark if the disk has no intact one.
-StoredMark DecodeStoredMark(const Buffer& header_area, uint64_t checksum_seed);
+// Returns an empty mark if `block` has no intact one.
+StoredMark DecodeStoredMark(const Buffer& block, uint64_t checksum_seed);
 
-// Stores the mark once the store is idle, and periodically while it is busy. No request waits for that.
+// Stores the mark once the store is idle, and periodically while it is busy, and repeats that until it reads
+// back. No request waits for that.
 class MarkWriter {
  public:
-  MarkWriter(EventLoop& loop, Disk& disk, uint64_t checksum_seed, absl::AnyInvocable<StoredMark()> get_mark)
-      : disk_(disk), checksum_seed_(checksum_seed), get_mark_(std::move(get_mark)), timer_(loop) {}
+  MarkWriter(EventLoop& loop, Disk& disk, const RetryingDisk& retrying_disk, uint64_t checksum_seed,
+             absl::AnyInvocable<StoredMark()> get_mark)
+      : disk_(disk),
+        retrying_disk_(retrying_disk),
+        checksum_seed_(checksum_seed),
+        get_mark_(std::move(get_mark)),
+        timer_(loop) {}
 
   // Call it when the mark has changed.
   void ScheduleWrite();
@@ -30,8 +36,11 @@ class MarkWriter {
  private:
   void WaitUntilIdle(Duration remaining_delay);
   void WriteCurrentMark();
+  void VerifyMark(const StoredMark& expected);
+  void ScheduleRetry();
 
   Disk& disk_;
+  const RetryingDisk& retrying_disk_;
   const uint64_t checksum_seed_;
   absl::AnyInvocable<StoredMark()> get_mark_;
   bool is_write_pending_ = false;  // Scheduled or in flight.

@@ -15,6 +15,7 @@ constexpr Duration kLivenessPollInterval = 1s;
 // A server that lost power after receiving a request resets the connection only when it gets more bytes.
 constexpr Duration kPingInterval = 1s;
 constexpr uint64_t kPingSequence = 1;
+constexpr int kMaxSuspectReadCount = 64;
 // TCP's retransmission back-off outlasts a partition, so a silent connection is replaced. A replica that no
 // guest waits for gets longer, which spares an overloaded server the handshakes.
 constexpr Duration kRequiredSilenceTimeout = 1500ms;
@@ -142,7 +143,7 @@ void ReplicaLink::HandleOpenReply(const Frame& reply) {
   progress_mark_ = replica_.open_state.mount_history().back();
   replica_.health.RecordWriteProgress(transition_time_, write_wait_start_);
   if (replica_.open_state.reply().is_read_only()) replica_.RecordWriteFailure();
-  WatchReadLatency({});
+  WatchReadLatency(0);
   context_.observer.HandleStreamOpened(replica_);
   context_.clock.WakeNow();
 }
@@ -409,7 +410,10 @@ void ReplicaLink::RecordLoadReport(const pb::LoadReport& report) {
   }
 }
 
-void ReplicaLink::WatchReadLatency(const pb::ReadLatency& known_latency) {
+void ReplicaLink::WatchReadLatency(uint64_t known_microseconds) {
+  pb::ReadLatency known_latency;
+  known_latency.set_microseconds(known_microseconds);
+  known_latency.set_replica_id(replica_.id());
   control_channel_->Send({.type = FrameType::kWatchReadLatency}, SerializeMessage(known_latency),
                          [](const FrameHeader&, const Frame&) {});
 }
@@ -420,8 +424,25 @@ void ReplicaLink::HandleReadLatencyReply(const Frame& reply) {
   if (!ParseMessage(reply.payload, latency))
     return Disconnect(absl::InvalidArgumentError("malformed read latency reply"));
   replica_.health.RecordDiskLatency(ConvertMicroseconds(latency.microseconds()));
-  WatchReadLatency(latency);
+  WatchReadLatency(latency.microseconds());
+  ReadSuspectRanges(DecodeRanges(latency.suspect_ranges()).value_or(std::vector<ByteRange>()));
   context_.clock.WakeNow();  // Hedges may be due earlier.
+}
+
+// The replies fill the damage map. The server repeats the ranges that remain damaged.
+void ReplicaLink::ReadSuspectRanges(const std::vector<ByteRange>& ranges) {
+  if (suspect_read_count_ > 0) return;
+  for (const ByteRange range : ranges) {
+    for (uint64_t offset = range.offset; offset < range.end(); offset += kMaxDataLength) {
+      if (suspect_read_count_ == kMaxSuspectReadCount) return;
+      ++suspect_read_count_;
+      Send({.type = FrameType::kHash,
+            .flags = kBackgroundFlag,
+            .offset = offset,
+            .length = std::min<uint64_t>(range.end() - offset, kMaxDataLength)},
+           {}, [this](const FrameHeader&, const Frame&) { --suspect_read_count_; });
+    }
+  }
 }
 
 absl::Status ReplicaLink::CheckTimeouts() {

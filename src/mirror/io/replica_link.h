@@ -87,7 +87,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   MonotonicTime GetControlProofTime() const;
   MonotonicTime GetProofTime(MonotonicTime silence_start) const;
   void HandleProgressReply(const Frame& reply);
-  void WatchReadLatency(const pb::ReadLatency& known_latency);
+  void WatchReadLatency(uint64_t known_microseconds);
+  void ReadSuspectRanges(const std::vector<ByteRange>& ranges);
   void HandleReadLatencyReply(const Frame& reply);
   void HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) override;
   void RecordProgress(const FrameHeader& request, const WriteMark& mark);
@@ -110,6 +111,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   bool is_open_ = false;
   bool is_open_pending_ = false;  // The server has sent ProgressReply.pending_open for this stream.
   bool has_open_result_ = false;
+  int suspect_read_count_ = 0;
   bool is_polling_ = false;
   int outstanding_ping_count_ = 0;
   Duration pause_before_silence_{};  // RunningClock::GetTotalPause() at the last poll or reply.

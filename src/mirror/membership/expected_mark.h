@@ -19,9 +19,12 @@ class ExpectedMark {
     if (mark_.mount_id == 0) mark_ = mark;
   }
 
+  // The mark comes from the state file of the last owner, so it covers every acknowledged write.
+  void SetLatest() { is_latest_ = true; }
+
   // Judges the disk anew, since the current one may have returned.
-  void HandleOpen(const std::vector<WriteMark>& mount_history) {
-    is_uncovered_ = !IsMarkCovered(mark_, mount_history);
+  void HandleOpen(const std::vector<WriteMark>& mount_history, bool may_lack_last_writes = false) {
+    is_uncovered_ = !IsMarkCovered(mark_, mount_history) || (may_lack_last_writes && !is_latest_);
   }
 
   // Adopts another holder's `mark` if `mount_history` lacks it, so that later opens and records carry it.
@@ -35,12 +38,14 @@ class ExpectedMark {
   bool Advance(WriteMark mark) {
     if (is_uncovered_ || !mark.IsLaterThan(mark_)) return false;
     mark_ = mark;
+    is_latest_ = true;
     return true;
   }
 
  private:
   WriteMark mark_;
   bool is_uncovered_ = false;
+  bool is_latest_ = false;
 };
 
 }  // namespace sidewinder

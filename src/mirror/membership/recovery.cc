@@ -109,8 +109,10 @@ void Recovery::Restart(const pb::MirrorState& state) {
   context_.attach.SetFence(state.generation(), state.incarnation() + 1);
   context_.AdoptLayout(state.layout());
   witness_record_ = state.record();
-  for (Replica* replica : context_.replicas.Select())
+  for (Replica* replica : context_.replicas.Select()) {
     replica->expected_mark.Initialize(context_.environment.state_file.LoadMark(replica->id()));
+    replica->expected_mark.SetLatest();
+  }
   AdoptMissingMarks(state.record());
   // Replicas may now have other slots, so the record keeps the marks and the slots are emptied.
   *witness_record_->mutable_marks() = context_.replicas.GetMarks(kAllReplicasMask);

@@ -46,7 +46,7 @@ CrashedStore CreateCrashedStore() {
   StoreHarness harness(kMedium);
   FillStore(harness);
   auto read_block = [&](uint64_t offset) { return harness.medium.ReadBytes({offset, kBlockSize}); };
-  const Superblock superblock = *DecodeSuperblock(read_block(0), kMedium.size);
+  const Superblock superblock = *DecodeSuperblock(harness.medium.ReadBytes({0, kProbeOffset}), kMedium.size);
   const StoreLayout& layout = superblock.layout;
   const uint64_t journal_seed =
       DecodeCheckpoint(superblock, 0, read_block(layout.GetCheckpointOffset(0)))->journal_seed();

@@ -48,7 +48,7 @@ absl::Status CheckStoredReplica(World& world, VolumeId volume_id, const pb::Repl
   SimulatedDisk disk(loop, world.FindServer(replica.server()).medium(replica.disk_index()));
   SW_ASSIGN_OR_RETURN(const auto store,
                       WaitForResult<std::unique_ptr<Store>>(world.scheduler(), [&](auto callback) {
-                        MountStore(loop, disk, replica.server(), callback);
+                        MountStore(loop, disk, {replica.server()}, callback);
                       }));
   if (std::ranges::count(store->ListReplicas(), replica.replica_id()) == 0)
     return absl::NotFoundError("the replica is missing");

@@ -213,7 +213,8 @@ void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status&
   const bool is_blank =
       std::ranges::count(media_[disk_index].ReadBytes({0, kSectorSize}).span(), 0) == kSectorSize;
   if (is_blank ? !defects_[disk_index]->IsWritable({0, world_.config().medium.size})
-               : absl::IsDataLoss(status) && world_.corruption().HasMetadataDamage(subject)) {
+               : (absl::IsDataLoss(status) || status.message().find("unreadable") != std::string::npos) &&
+                     world_.corruption().HasMetadataDamage(subject)) {
     // An operator replaces a disk that cannot be formatted, or that has lost every copy of some metadata.
     CountRareBranch("world.unmountable_disk");
     world_.scheduler().Schedule(0s, [this, disk_index] {

@@ -37,6 +37,7 @@ TEST_F(DiskProberTest, PolledIdleDiskShowsProgress) {
 }
 
 TEST_F(DiskProberTest, PollOfAHostThatWaitsForNoReadProbesOnlyWrites) {
+  server_.scheduler.RunFor(1s);  // The store reads back its mark.
   server_.scheduler.RunFor(60s);
   pb::ProgressRequest request;
   request.set_skips_read_probe(true);

@@ -27,8 +27,10 @@ MediumOptions DrawMedium(uint64_t seed) {
 
 class CrashScenario {
  public:
-  explicit CrashScenario(uint64_t seed)
-      : harness_(DrawMedium(seed), seed), random_(harness_.scheduler.random()) {}
+  CrashScenario(uint64_t seed, bool has_read_errors)
+      : harness_(DrawMedium(seed), seed),
+        random_(harness_.scheduler.random()),
+        has_read_errors_(has_read_errors) {}
 
   void Run() {
     ExpectOk(harness_.Format());
@@ -66,6 +68,7 @@ class CrashScenario {
   void DrawFaults() {
     const double delay_probability = random_.DrawElement({0.0, 0.02, 0.3});
     error_probability_ = random_.DrawElement({0.0, 0.0, 0.0, 0.01, 0.3});
+    if (has_read_errors_) DrawUnreadableBlocks();
     harness_.disk->options() = {
         .get_extra_latency =
             [=, this](const auto&) {
@@ -73,7 +76,8 @@ class CrashScenario {
             },
         .should_fail =
             [this](const auto& operation) {
-              return IsUnwritable(operation) || random_.DrawBool(error_probability_);
+              return IsUnwritable(operation) || IsUnreadable(operation) ||
+                     random_.DrawBool(error_probability_);
             }};
   }
 
@@ -93,6 +97,28 @@ class CrashScenario {
                                                               {kHeaderSpareOffset, 64 * kKiB}});
       unwritable_offsets_.insert(range.offset + random_.DrawIndex(range.length / kBlockSize) * kBlockSize);
     }
+  }
+
+  // Requests may fail meanwhile, but all data must be back when the errors end.
+  void DrawUnreadableBlocks() {
+    error_probability_ = std::max(error_probability_, 1e-9);
+    unreadable_ranges_ = {};
+    const StoreLayout layout = ChooseLayout(harness_.disk->GetSize());
+    const ReservedArea area = harness_.GetReservedArea();
+    for (uint64_t count = random_.DrawElement({1, 8, 40}); count > 0; --count) {
+      const ByteRange range =
+          random_.DrawElement<ByteRange>({{layout.GetExtentOffset(random_.DrawIndex(8)), 32 * kKiB},
+                                          {layout.GetExtentOffset(random_.DrawIndex(24)), 32 * kKiB},
+                                          {layout.GetSegmentOffset(0), kMiB},
+                                          {area.GetChecksumPageOffset(0), 32 * kKiB}});
+      unreadable_ranges_.Add({range.offset + random_.DrawIndex(range.length), 1});
+    }
+  }
+
+  bool IsUnreadable(const SimulatedDiskOperation& operation) {
+    if (operation.kind == SimulatedDiskOperation::Kind::kWrite) unreadable_ranges_.Remove(operation.range);
+    return operation.kind == SimulatedDiskOperation::Kind::kRead &&
+           unreadable_ranges_.Overlaps(operation.range);
   }
 
   bool IsUnwritable(const SimulatedDiskOperation& operation) const {
@@ -237,11 +263,13 @@ class CrashScenario {
     harness_.Crash(random_.DrawBool(0.7));
     while (random_.DrawBool(0.4)) {
       DrawFaults();
-      MountStore(*harness_.loop, *harness_.disk, StoreHarness::kServer, [this](auto store) {
-        if (store.ok()) harness_.store = std::move(*store);
-        if (error_probability_ == 0) ExpectOk(store.status());
-      });
-      for (uint64_t count = random_.DrawInteger(5, 80); count > 0; --count) harness_.scheduler.RunNextEvent();
+      MountStore(*harness_.loop, *harness_.disk,
+                 {.server = StoreHarness::kServer, .accepts_unreadable_journal = false}, [this](auto store) {
+                   if (store.ok()) harness_.store = std::move(*store);
+                   if (error_probability_ == 0) ExpectOk(store.status());
+                 });
+      for (uint64_t count = random_.DrawInteger(5, has_read_errors_ ? 2000 : 80); count > 0; --count)
+        harness_.scheduler.RunNextEvent();
       harness_.Crash(random_.DrawBool());
     }
     outstanding_count_ = 0;
@@ -286,6 +314,8 @@ class CrashScenario {
 
   StoreHarness harness_;
   SeededRandom& random_;
+  const bool has_read_errors_;
+  RangeSet unreadable_ranges_;
   std::map<ReplicaId, Replica> replicas_;
   std::array<ReplicaId, kReplicaCount> active_ids_{};
   std::vector<WriteMark> marks_;
@@ -300,18 +330,22 @@ uint64_t GetEnvironmentValue(const char* name, uint64_t default_value) {
   return value == nullptr ? default_value : std::stoull(value);
 }
 
-TEST(StoreCrashTest, KeepsItsContractUnderRandomFaults) {
+void RunCrashScenarios(bool has_read_errors) {
   static std::map<std::string, int> branch_counts;
   rare_branch_hook = [](const char* name) { ++branch_counts[name]; };
   const uint64_t first_seed = GetEnvironmentValue("SIDEWINDER_STORE_FIRST_SEED", 1);
   const uint64_t seed_count = GetEnvironmentValue("SIDEWINDER_STORE_SEED_COUNT", 100);
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
-    CrashScenario(seed).Run();
+    CrashScenario(seed, has_read_errors).Run();
   }
   rare_branch_hook = nullptr;
   for (const auto& [name, count] : branch_counts) std::cout << name << ": " << count << "\n";
 }
+
+TEST(StoreCrashTest, KeepsItsContractUnderRandomFaults) { RunCrashScenarios(/*has_read_errors=*/false); }
+
+TEST(StoreCrashTest, TransientReadErrorsDestroyNothing) { RunCrashScenarios(/*has_read_errors=*/true); }
 
 }  // namespace
 }  // namespace sidewinder

@@ -10,6 +10,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Key;
 using Kind = SimulatedDiskOperation::Kind;
 
 class DamageTest : public testing::Test, public StoreHarness {
@@ -209,14 +210,86 @@ TEST_F(DamageTest, StoredMarkExposesDamageToTheLastPayload) {
 
 TEST_F(DamageTest, UnreadableLastBatchIsNoTornWrite) {
   FillRange({0, kBlockSize}, 1);
+  const WriteMark mark = store->GetWriteMark();
   const SparseImage image = medium.TakeSnapshot();
   for (const bool is_header : {false, true}) {
     RestoreSnapshot(image);
     FailRange(Kind::kRead, {journal_offset_ + (is_header ? 0 : kBlockSize), 1});
     ASSERT_EQ(Mount(), absl::OkStatus());
-    EXPECT_EQ(store->HasLostWrites(kFirstReplica), is_header);
+    EXPECT_EQ(store->MayLackLastWrites(kFirstReplica), is_header);
+    EXPECT_EQ(IsMarkCovered(mark, store->GetMountHistory()), !is_header);
     EXPECT_EQ(FindDamage(kFirstReplica, {0, kMiB}).empty(), is_header);
   }
+}
+
+TEST_F(DamageTest, UnreadableBlockAfterTheLastBatchLosesNothing) {
+  FillRange({0, kBlockSize}, 1);
+  const WriteMark mark = store->GetWriteMark();
+  Crash(/*loses_power=*/true);
+  FailRange(Kind::kRead, {journal_offset_ + 2 * kBlockSize, 1});
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  EXPECT_FALSE(store->HasLostWrites(kFirstReplica));
+  EXPECT_TRUE(IsMarkCovered(mark, store->GetMountHistory()));
+  Remount();
+  EXPECT_TRUE(store->MayLackLastWrites(kFirstReplica));
+}
+
+TEST_F(DamageTest, MountKeepsAnUnreadableJournalUnlessItMayDiscardIt) {
+  mount_options.accepts_unreadable_journal = false;
+  FillRange({0, kBlockSize}, 1);
+  for (const uint64_t offset : {journal_offset_, journal_offset_ + kBlockSize}) {
+    Crash(/*loses_power=*/true);
+    FailRange(Kind::kRead, {offset, 1});
+    EXPECT_TRUE(absl::IsAborted(Mount()));
+  }
+  Remount();
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kBlockSize}, 1));
+}
+
+TEST_F(DamageTest, StoredMarkOutlastsAFailedLostOrRemappedWrite) {
+  enum class Fault { kFailed, kLost, kRemapped };
+  for (const Fault fault : {Fault::kFailed, Fault::kLost, Fault::kRemapped}) {
+    ASSERT_TRUE(SetMetadata(kFirstReplica, "checked").ok());
+    Remount();
+    FillRange({0, kBlockSize}, 1);
+    if (fault == Fault::kLost) {
+      disk->options().observe_operation = [this](const auto&) { FlipBits(kStoredMarkOffset); };
+    } else {
+      FailRange(Kind::kWrite, {kStoredMarkOffset, fault == Fault::kFailed ? kMiB : 1});
+    }
+    scheduler.RunFor(200ms);
+    if (fault == Fault::kLost) FlipBits(kStoredMarkOffset + 1);
+    disk->options() = {};
+    scheduler.RunFor(1s);
+    medium.WriteBytes(journal_offset_, Buffer::AllocateZeroed(layout_.segment_size).span());
+    Remount();
+    EXPECT_TRUE(store->HasLostWrites(kFirstReplica)) << "fault=" << static_cast<int>(fault);
+  }
+}
+
+TEST_F(DamageTest, DetectsTheLossOfTheRemapTable) {
+  FailRange(Kind::kWrite, {data_offset_, 1});
+  FillRange({0, kMiB}, 1);
+  scheduler.RunFor(20s);
+  for (const uint64_t slot : {0, 1}) FlipBits(kRemapTableOffset + slot * kRemapSlotSize);
+  Remount();
+  EXPECT_TRUE(store->HasLostWrites(kFirstReplica));
+}
+
+TEST_F(DamageTest, LostWritesOfASectorAndItsChecksumPageAreDamage) {
+  FillRange({0, kMiB}, 1);
+  WriteChecksumPages();
+  const uint64_t page_offset = area_.GetChecksumPageOffset(0);
+  disk->options().observe_operation = [&, page = medium.ReadBytes({page_offset, kBlockSize})](const auto&) {
+    medium.WriteBytes(page_offset, page.span());
+  };
+  LoseWrites({data_offset_, page_offset}, [&] {
+    FillRange({0, kBlockSize}, 2);
+    WriteChecksumPages();
+  });
+  EXPECT_THAT(store->GetSuspectRanges(), ElementsAre(Key(kFirstReplica)));
+  Remount();
+  EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}), ElementsAre(ByteRange{0, kBlockSize}));
 }
 
 TEST_F(DamageTest, UnconfirmedDirectWriteSurvivesAnUnreadableBlock) {
@@ -317,11 +390,11 @@ TEST_F(DamageTest, UnreadableBlockUnderSectorWritesKeepsItsOtherSectors) {
     ASSERT_EQ(Mount(), absl::OkStatus());
     EXPECT_FALSE(Read(kFirstReplica, {0, kBlockSize}).ok());
     WriteChecksumPages();
-    EXPECT_THAT(store->ListDamagedReplicas(), ElementsAre(kFirstReplica));
+    EXPECT_THAT(store->GetSuspectRanges(), ElementsAre(Key(kFirstReplica)));
   }
   disk->options().should_fail = nullptr;
   scheduler.RunFor(6s);
-  EXPECT_THAT(store->ListDamagedReplicas(), IsEmpty());
+  EXPECT_THAT(store->GetSuspectRanges(), IsEmpty());
   Remount();
   for (uint64_t sector = 0; sector < kBlockSize / kSectorSize; ++sector)
     EXPECT_TRUE(IsFilledWith(kFirstReplica, {sector * kSectorSize, kSectorSize}, sector % 4 == 1 ? 2 : 1));
@@ -333,7 +406,7 @@ TEST_F(DamageTest, MoreUnreadableBlocksThanACheckpointRetainsLoseNothing) {
   FailRange(Kind::kRead, {data_offset_, kMiB});
   for (uint64_t offset = 0; offset < kMiB; offset += kBlockSize) FillRange({offset, kSectorSize}, 2);
   scheduler.RunFor(10s);
-  EXPECT_THAT(store->ListDamagedReplicas(), ElementsAre(kFirstReplica));
+  EXPECT_THAT(store->GetSuspectRanges(), ElementsAre(Key(kFirstReplica)));
   Remount();
   for (uint64_t offset = 0; offset < kMiB; offset += kBlockSize) {
     EXPECT_TRUE(IsFilledWith(kFirstReplica, {offset, kSectorSize}, 2));
@@ -349,7 +422,7 @@ TEST_F(DamageTest, UnreadableChecksumPageIsNeitherCachedNorOverwritten) {
   EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}), ElementsAre(ByteRange{0, kDataSizePerChecksumPage}));
   FillRange({0, kBlockSize}, 2);
   for (int count = 0; count < 3; ++count) WriteChecksumPages();  // The log wraps.
-  EXPECT_THAT(store->ListDamagedReplicas(), ElementsAre(kFirstReplica));
+  EXPECT_THAT(store->GetSuspectRanges(), ElementsAre(Key(kFirstReplica)));
   disk->options().should_fail = nullptr;
   for (int mount_count = 0; mount_count < 2; ++mount_count) {
     EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kBlockSize}, 2));
@@ -364,10 +437,10 @@ TEST_F(DamageTest, UnreadableChecksumPageHealsWhenItsDataIsOverwritten) {
   FailRange(Kind::kRead, {area_.GetChecksumPageOffset(0), 1});
   FillRange({0, kBlockSize}, 2);
   WriteChecksumPages();
-  EXPECT_THAT(store->ListDamagedReplicas(), testing::Contains(kFirstReplica));
+  EXPECT_THAT(store->GetSuspectRanges(), testing::Contains(Key(kFirstReplica)));
   FillRange({kBlockSize, kBlockSize}, 2);
   scheduler.RunFor(20s);
-  EXPECT_THAT(store->ListDamagedReplicas(), IsEmpty());
+  EXPECT_THAT(store->GetSuspectRanges(), IsEmpty());
   Remount();
   EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, 2 * kBlockSize}, 2));
 }

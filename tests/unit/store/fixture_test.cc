@@ -111,6 +111,17 @@ TEST_F(StoreImageTest, ReplaysRelocationsAndStagedWrites) {
   EXPECT_EQ(store->GetUsage().allocated_bytes, kMiB);
 }
 
+TEST_F(StoreImageTest, MigrationTakesNoSpaceThatAReplicaNeeds) {
+  LoadImage("v1");
+  const uint64_t capacity = ChooseLayout(disk->GetSize()).GetDataSize();
+  mount_options.decode_replica_size = [=](const std::string&) { return capacity / 2; };
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  EXPECT_EQ(store->GetUsage().capacity_bytes, capacity);
+  ASSERT_TRUE(DeleteReplica(kSurvivingReplica).ok());
+  scheduler.RunFor(20s);
+  EXPECT_TRUE(store->GetUsage().has_checksums);
+}
+
 TEST_F(StoreImageTest, MigrationAndProtectionSurviveACrashAtEveryStep) {
   LoadImage("v1");
   const SparseImage image = medium.TakeSnapshot();
@@ -126,7 +137,7 @@ TEST_F(StoreImageTest, MigrationAndProtectionSurviveACrashAtEveryStep) {
     SCOPED_TRACE(testing::Message() << "attempt=" << attempt);
     RestoreSnapshot(image);
     scheduler.RunFor(60s);  // Discards the events of the previous process.
-    MountStore(*loop, *disk, kServer, protect_data);
+    MountStore(*loop, *disk, {kServer}, protect_data);
     for (int count = 0; count < attempt / 4; ++count) is_finished = !scheduler.RunNextEvent();
     Crash(/*loses_power=*/attempt % 4 != 0);
     ASSERT_EQ(Mount(), absl::OkStatus());

@@ -49,7 +49,8 @@ TEST_F(MountTest, RefusesTheStoreOfAnotherServer) {
 
 TEST_F(MountTest, RefusesAnUnknownVersion) {
   CreateStore();
-  FlipBits(offsetof(MessageHeader, format_version), 7);
+  for (const uint64_t offset : {uint64_t{0}, kSuperblockCopyOffset})
+    FlipBits(offset + offsetof(MessageHeader, format_version), 7);
   ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "format_version=4");
 }
 
@@ -69,8 +70,71 @@ TEST_F(MountTest, RefusesAnUnknownFeature) {
 
 TEST_F(MountTest, DetectsACorruptSuperblock) {
   CreateStore();
-  FlipBits(sizeof(MessageHeader) + 2);
+  for (const uint64_t offset : {uint64_t{0}, kSuperblockCopyOffset})
+    FlipBits(offset + sizeof(MessageHeader) + 2);
   ExpectRefusedUntouched(StatusCode::kDataLoss, "superblock");
+}
+
+TEST_F(MountTest, RepairsEitherSuperblockFromTheOther) {
+  CreateStore();
+  WriteBlock(0, 1);
+  for (uint64_t position = 0; position < 2 * sizeof(MessageHeader); ++position) {
+    for (const uint64_t offset : {uint64_t{0}, kSuperblockCopyOffset}) {
+      FlipBits(offset + position);
+      ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+    }
+  }
+  EXPECT_TRUE(IsFilledWith(kReplicaId, {0, kBlockSize}, 1));
+}
+
+TEST_F(MountTest, RefusesAForeignHeaderBesideTheSuperblockCopy) {
+  CreateStore();
+  medium.WriteBytes(0, CreateFilledBuffer(kBlockSize, 0x55).span());
+  ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "foreign data");
+}
+
+TEST_F(MountTest, NoSingleUnreadableHeaderBlockPreventsAMount) {
+  CreateStore();
+  for (uint64_t offset = 0; offset < kHeaderAreaSize; offset += kBlockSize) {
+    Crash(false);
+    disk->options().should_fail = [=](const auto& operation) {
+      return operation.kind == Kind::kRead && operation.range.Overlaps({offset, 1});
+    };
+    const SparseImage image = medium.TakeSnapshot();
+    ASSERT_EQ(Mount(), absl::OkStatus()) << "offset=" << offset;
+    EXPECT_FALSE(store->HasLostWrites(kReplicaId));
+    RestoreSnapshot(image);
+  }
+}
+
+TEST_F(MountTest, UnreadableCheckpointsAreNotCorrupt) {
+  CreateStore();
+  Crash(false);
+  disk->options().should_fail = [this](const auto& operation) {
+    return operation.range.offset == layout_.GetCheckpointOffset(0) ||
+           operation.range.offset == layout_.GetCheckpointOffset(1);
+  };
+  EXPECT_EQ(Mount().code(), StatusCode::kInternal);
+  EXPECT_EQ(LosePowerAndMount(), absl::OkStatus());
+}
+
+TEST_F(MountTest, ResumesTrimming) {
+  CreateStore();
+  for (const Duration delay : {0ms, 5200ms}) {  // Before the checkpoint, and while trimming.
+    for (uint64_t offset = 0; offset < 64 * kMiB; offset += kMiB)
+      ASSERT_TRUE(Write(kReplicaId, offset, CreateFilledBuffer(kMiB, 1)).ok());
+    scheduler.RunFor(20s);
+    disk->options().get_extra_latency = [](const auto& operation) {
+      return operation.kind == Kind::kWriteZeroes ? 1s : 0s;
+    };
+    ASSERT_TRUE(DeleteReplica(kReplicaId).ok());
+    scheduler.RunFor(delay);
+    ASSERT_TRUE(LosePowerAndMount().ok() && LosePowerAndMount().ok());
+    scheduler.RunFor(20s);
+    EXPECT_EQ(std::ranges::count(medium.ReadBytes({layout_.GetExtentOffset(0), 64 * kMiB}).span(), 0),
+              64 * kMiB);
+    ASSERT_TRUE(CreateReplica(kReplicaId).ok());
+  }
 }
 
 TEST_F(MountTest, DetectsCorruptCheckpoints) {
@@ -89,8 +153,8 @@ TEST_F(MountTest, DetectsACorruptExtentTable) {
 
 TEST_F(MountTest, DetectsATruncatedDisk) {
   CreateStore();
-  EXPECT_TRUE(
-      absl::IsDataLoss(DecodeSuperblock(medium.ReadBytes({0, kBlockSize}), disk->GetSize() / 2).status()));
+  EXPECT_TRUE(absl::IsDataLoss(
+      DecodeSuperblock(medium.ReadBytes({0, kHeaderAreaSize}), disk->GetSize() / 2).status()));
 }
 
 TEST_F(MountTest, InterruptedFormatLeavesABlankOrFormattedDisk) {

@@ -49,8 +49,9 @@ class StoreHarness {
   }
 
   absl::Status Mount(const std::string& server = kServer) {
+    mount_options.server = server;
     auto result = AwaitResult<absl::StatusOr<std::unique_ptr<Store>>>(
-        [&](auto done) { MountStore(*loop, *disk, server, done); });
+        [&](auto done) { MountStore(*loop, *disk, mount_options, done); });
     if (result.ok()) store = std::move(*result);
     return result.status();
   }
@@ -99,7 +100,7 @@ class StoreHarness {
     medium.WriteBytes(offset, byte.span());
   }
 
-  // Of a store that was formatted as format 2.
+  // Of a store that was formatted as format 2 or later.
   ReservedArea GetReservedArea() const {
     const StoreLayout layout = ChooseLayout(disk->GetSize());
     ReservedArea area(layout);
@@ -109,6 +110,7 @@ class StoreHarness {
     return area;
   }
 
+  MountOptions mount_options;
   Scheduler scheduler;
   SimulatedMedium medium;
   std::unique_ptr<SimulatedLoop> loop;

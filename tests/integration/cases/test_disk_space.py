@@ -1,0 +1,109 @@
+"""Free space is returned, and a lack of it is reported and affects only the writes that need space."""
+
+import os
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import nbd
+import pytest
+
+from case_helpers import KIB, MIB, check_promise, get_released_executable, upgrade_cluster, wait_for_promise
+from harness import MAX_GUEST_WAIT_MS, connect_nbd, wait_until
+
+
+def get_disk_path(cluster):
+    return Path(cluster.list_servers()["server0"]["disks"][0]["report"]["path"])
+
+
+def fill_range(client, offset, length, request_size=256 * KIB):
+    """Returns the end of the writes that succeeded."""
+    for position in range(offset, offset + length, request_size):
+        try:
+            client.pwrite(b"d" * request_size, position)
+        except nbd.Error:
+            return position
+    return offset + length
+
+
+def test_trimming_continues_after_a_restart(start_cluster):
+    cluster = start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="1G")
+    with connect_nbd(cluster.create_attached_volumes(1, "256M")["vol0"]) as client:
+        fill_range(client, 0, 256 * MIB, MIB)
+    cluster.run("volume", "detach", "vol0")
+    cluster.run("fault", "slow", "server0", "--median", "20ms", "--p99", "20ms")
+    path = get_disk_path(cluster)
+    initial_size = path.stat().st_blocks * 512
+    cluster.run("volume", "delete", "vol0", "--yes")
+    wait_until(lambda: path.stat().st_blocks * 512 < initial_size - 4 * MIB, "trimming has started")
+    cluster.run("cluster", "stop", "server0")
+    cluster.run("cluster", "start", "server0")
+    wait_for_promise(lambda: path.stat().st_blocks * 512 < 64 * MIB, "the space is returned", 45)
+
+
+def test_upgrade_takes_no_provisioned_space(start_cluster):
+    cluster = start_cluster(executable=get_released_executable("4ed11a3"), servers=2, hosts=1,
+                            disks_per_server=1, disk_size="128M", set="controller.overcommit_ratio=1")
+    size = cluster.run_json("server", "show", "server0")["capacity_bytes"]
+    cluster.create_volume("vol0", size)
+    uri = cluster.attach_volume("vol0")
+    upgrade_cluster(cluster)
+    with connect_nbd(uri) as client:
+        check_promise(fill_range(client, 0, size) == size, "a write failed")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs needs root")
+def test_full_file_system_is_reported_when_only_write_back_fails(start_cluster, exit_stack, tmp_path):
+    cluster = start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="16G")
+    path = get_disk_path(cluster)
+    cluster.run("cluster", "stop", "server0")
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=96M", "tmpfs", tmp_path]).returncode != 0:
+        pytest.skip("mounting a tmpfs is not permitted")
+    exit_stack.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)
+    subprocess.run(["mv", path, tmp_path], check=True)
+    path.symlink_to(tmp_path / path.name)
+    cluster.run("cluster", "start", "server0")
+    client = exit_stack.enter_context(connect_nbd(cluster.create_attached_volumes(1, "1G")["vol0"]))
+    deadline = time.monotonic() + 12  # Allocates the blocks of the journal.
+    while time.monotonic() < deadline:
+        fill_range(client, 0, MIB, 32 * KIB)
+    time.sleep(6)
+    with pytest.raises(OSError):
+        (tmp_path / "other_data").write_bytes(bytes(96 * MIB))
+    fill_range(client, 64 * MIB, MIB, 16 * KIB)
+
+    def is_reported():
+        client.pwrite(b"d" * 4 * KIB, 0)
+        return "BACKING_STORE_FULL" in [check["code"] for check in cluster.run_json("status")["checks"]]
+
+    wait_for_promise(is_reported, "the full file system is reported", 45)
+    for _ in range(10):
+        time.sleep(1)
+        check_promise(is_reported(), "the report ended although the file system is full")
+    (tmp_path / "other_data").unlink()
+    wait_for_promise(lambda: not is_reported(), "the report ends")
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.isolated
+def test_write_that_waits_for_a_discarded_extent_delays_no_overwrite(start_cluster, start_load, exit_stack):
+    cluster = start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="512M")
+    uris = cluster.create_attached_volumes(1, "32M")
+    with connect_nbd(uris["vol0"]) as client:
+        fill_range(client, 0, 32 * MIB)
+    cluster.create_volume("filler", "1G")
+    filler = exit_stack.enter_context(connect_nbd(cluster.attach_volume("filler")))
+    end_offset = fill_range(filler, 0, 1024 * MIB)
+    time.sleep(6)
+    for server in ("server0", "server1"):
+        cluster.run("fault", "slow", server, "--median", "200ms", "--p99", "200ms")
+    load = start_load(uris, closed_loop=True, queue_depth=1, write_fraction=1, zero_fraction=0,
+                      request_size="4K")
+    for index in range(5):
+        filler.trim(256 * KIB, index * 256 * KIB)
+        with suppress(nbd.Error):
+            filler.pwrite(b"d" * 4 * KIB, end_offset + index * 256 * KIB)
+        time.sleep(3.2 + index * 0.6)
+    max_latency_ms = load.stop().max_latency_ms
+    check_promise(max_latency_ms <= MAX_GUEST_WAIT_MS, f"max_latency_ms={max_latency_ms}")

@@ -1,0 +1,281 @@
+"""Read errors, lost writes and flipped bits on one disk destroy no data and cause no wrong read."""
+
+import os
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import nbd
+import pytest
+
+from case_helpers import (KIB, MIB, check_promise, get_released_executable, known_bug, upgrade_cluster,
+                          wait_for_promise, wait_for_request)
+from harness import connect_nbd, wait_until
+
+SECTOR_SIZE = 512
+BLOCK_SIZE = 4 * KIB
+EXTENT_AREA_OFFSET = 36 * MIB  # On a disk of 256 MiB; see docs/disk-format.md.
+CHECKPOINT_DELAY = 7  # A checkpoint starts 5 s after a write.
+
+
+class MirroredVolume:
+    """The attached volume vol0 on the only disks of server0 and server1. Faults apply to server0."""
+
+    def __init__(self, start_cluster, exit_stack, **options):
+        self.cluster = start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="256M", **options)
+        self.cluster.create_volume("vol0", "192M")
+        self.uri = self.cluster.attach_volume("vol0")
+        self.client = exit_stack.enter_context(connect_nbd(self.uri))
+
+    def get_disk_report(self):
+        return self.cluster.run_json("server", "show", "server0")["disks"][0]["report"]
+
+    def get_checksum_table_offset(self):
+        return EXTENT_AREA_OFFSET + self.get_disk_report()["capacity_bytes"]
+
+    def find_disk_offset(self, data, start_offset=0):
+        with open(self.get_disk_report()["path"], "rb") as disk_file:
+            return disk_file.read(EXTENT_AREA_OFFSET + 4 * MIB).index(data, start_offset)
+
+    def inject_fault(self, kind, *options):
+        self.cluster.run("fault", kind, "server0", *options)
+
+    def fail_reads(self, offset, length=BLOCK_SIZE):
+        self.inject_fault("bad-range", "--offset", offset, "--length", length, "--ops", "reads")
+
+    def write_data(self, data, offset=0, request_size=MIB):
+        for position in range(0, len(data), request_size):
+            self.client.pwrite(data[position:position + request_size], offset + position)
+
+    def write_checksum_pages(self):
+        """Writes enough data to move the logged checksums into the checksum table."""
+        self.write_data(b"\2" * 140 * MIB, 8 * MIB)
+        time.sleep(CHECKPOINT_DELAY)
+
+    def restart_server(self):
+        self.cluster.run("cluster", "stop", "server0")
+        self.cluster.run("cluster", "start", "server0")
+
+    def eject_peer(self):
+        self.cluster.run("cluster", "kill", "server1")
+        self.write_data(b"\3" * BLOCK_SIZE, 190 * MIB)
+
+    def route_reads_to_server0(self):
+        self.cluster.run("fault", "slow", "server1", "--median", "10ms", "--p99", "20ms")
+
+    def list_health_codes(self):
+        return [check["code"] for check in self.cluster.run_json("status")["checks"]]
+
+    def check_data(self, expected, timeout=60):
+        buffer = nbd.Buffer(len(expected))
+        try:
+            is_answered = wait_for_request(self.client, self.client.aio_pread(buffer, 0), timeout)
+        except nbd.Error as error:
+            check_promise(False, f"the read failed: {error}")
+        check_promise(is_answered, f"the read did not end in timeout={timeout} s")
+        check_promise(buffer.to_bytearray() == expected, "the read returned other data")
+
+
+@pytest.fixture
+def volume(start_cluster, exit_stack):
+    return MirroredVolume(start_cluster, exit_stack)
+
+
+def test_transient_read_error_of_a_checksum_page_on_the_last_copy(volume):
+    data = os.urandom(MIB)
+    volume.write_data(data)
+    volume.eject_peer()
+    volume.write_data(data, request_size=32 * KIB)
+    volume.write_checksum_pages()
+    page_offset = volume.get_checksum_table_offset()
+    volume.restart_server()
+    volume.client.pread(BLOCK_SIZE, 180 * MIB)  # A hole, so no checksum page is loaded.
+    volume.fail_reads(page_offset)
+    with pytest.raises(nbd.Error):
+        volume.client.pread(BLOCK_SIZE, 0)
+    volume.inject_fault("clear")
+    volume.check_data(data)
+    volume.write_data(data[:BLOCK_SIZE])
+    volume.write_checksum_pages()
+    volume.restart_server()
+    volume.check_data(data)
+
+
+def test_checksum_pages_that_are_unreadable_during_their_update(volume):
+    data = b"\1" * 4 * MIB
+    volume.write_data(data)
+    volume.write_checksum_pages()
+    volume.fail_reads(volume.get_checksum_table_offset(), 32 * KIB)
+    for offset in range(0, len(data), 512 * KIB):
+        volume.write_data(data[:BLOCK_SIZE], offset)
+    volume.write_checksum_pages()
+    wait_until(lambda: volume.get_disk_report()["device_errors_total"] > 0)
+    volume.inject_fault("clear")
+    volume.cluster.run("server", "ok-to-stop", "server1", "--wait")
+    volume.eject_peer()
+    volume.check_data(data)
+
+
+def write_sector_of_unreadable_block(volume, is_degraded):
+    """Returns the expected contents of the volume."""
+    data = os.urandom(256 * KIB)
+    volume.write_data(data)
+    time.sleep(CHECKPOINT_DELAY)
+    if is_degraded:
+        volume.eject_peer()
+    volume.fail_reads(volume.find_disk_offset(data[:BLOCK_SIZE], EXTENT_AREA_OFFSET))
+    data = os.urandom(SECTOR_SIZE) + data[SECTOR_SIZE:]
+    volume.write_data(data[:SECTOR_SIZE])
+    time.sleep(CHECKPOINT_DELAY)
+    wait_until(lambda: volume.get_disk_report()["device_errors_total"] > 0)
+    return data
+
+
+def test_unreadable_block_under_a_sector_write_is_repaired_without_a_guest_read(volume):
+    data = write_sector_of_unreadable_block(volume, is_degraded=False)
+    wait_for_promise(lambda: "damage_repaired" in volume.cluster.run("events").stdout, "a repair", 30)
+    volume.cluster.run("server", "ok-to-stop", "server1", "--wait")
+    volume.eject_peer()
+    volume.check_data(data)
+
+
+def test_sector_write_during_a_read_error_keeps_the_adjacent_sectors_of_the_last_copy(volume):
+    data = write_sector_of_unreadable_block(volume, is_degraded=True)
+    wait_for_promise(lambda: "DISK_DAMAGED" in volume.list_health_codes(), "the damage is reported", 30)
+    volume.inject_fault("clear")
+    volume.check_data(data)
+    wait_for_promise(lambda: "DISK_DAMAGED" not in volume.list_health_codes(), "the report ends")
+    volume.restart_server()
+    volume.check_data(data)
+
+
+def test_lost_writes_of_a_sector_and_its_checksum(volume):
+    volume.write_data(os.urandom(512 * KIB))
+    volume.write_checksum_pages()
+    capacity = volume.get_disk_report()["capacity_bytes"]
+    volume.inject_fault("lose-writes", "--offset", EXTENT_AREA_OFFSET, "--length", capacity + capacity // 128)
+    data = os.urandom(BLOCK_SIZE)
+    volume.write_data(data)
+    volume.write_checksum_pages()
+    volume.restart_server()
+    time.sleep(3)
+    wait_until(lambda: set(volume.cluster.get_replica_states("vol0").values()) == {"in_sync"}, timeout=120)
+    volume.route_reads_to_server0()
+    for _ in range(200):
+        volume.check_data(data)
+
+
+def test_scrub_repairs_a_damaged_checksum_that_is_cached(volume):
+    data = os.urandom(512 * KIB)
+    volume.write_data(data)
+    volume.write_checksum_pages()
+    volume.client.trim(140 * MIB, 8 * MIB)  # The scrub must not evict the page.
+    volume.cluster.wait_until_healthy()
+    volume.cluster.run("volume", "scrub", "vol0")
+    volume.inject_fault("flip", "--offset", volume.get_checksum_table_offset())
+    volume.cluster.run("volume", "scrub", "vol0")
+    time.sleep(CHECKPOINT_DELAY)
+    volume.restart_server()
+    volume.cluster.run("server", "ok-to-stop", "server1", "--wait")
+    volume.eject_peer()
+    volume.check_data(data)
+
+
+@known_bug("data of disk format 1 is not verified before its first scrub")
+def test_flipped_bit_in_format_1_data_is_not_returned(start_cluster, exit_stack):
+    volume = MirroredVolume(start_cluster, exit_stack, executable=get_released_executable("4ed11a3"))
+    data = os.urandom(BLOCK_SIZE)
+    volume.write_data(data)
+    time.sleep(CHECKPOINT_DELAY)
+    with open(volume.get_disk_report()["path"], "r+b") as disk_file:
+        os.pwrite(disk_file.fileno(), bytes([data[0] ^ 1]), volume.find_disk_offset(data, EXTENT_AREA_OFFSET))
+    upgrade_cluster(volume.cluster)
+    volume.route_reads_to_server0()
+    with connect_nbd(volume.uri) as client:
+        for _ in range(200):
+            with suppress(nbd.Error):  # Nothing tells which replica is right.
+                check_promise(client.pread(len(data), 0) == data, "a read returned corrupt data")
+
+
+def write_last_copy(volume):
+    """Returns data that only the journal of server0 holds, as its last batch."""
+    volume.eject_peer()
+    time.sleep(CHECKPOINT_DELAY)
+    data = os.urandom(BLOCK_SIZE)
+    volume.write_data(data)
+    return data
+
+
+def test_flipped_bit_in_the_superblock(volume):
+    data = write_last_copy(volume)
+    volume.inject_fault("flip", "--offset", 30)
+    volume.cluster.run("cluster", "kill", "server0")
+    volume.cluster.run("cluster", "start", "server0", check=False)
+    volume.check_data(data, timeout=30)
+
+
+def test_unreadable_probe_block(volume):
+    data = write_last_copy(volume)
+    volume.fail_reads(64 * KIB)
+    volume.inject_fault("remove", "--duration", "3s")
+    time.sleep(3)
+    wait_for_promise(lambda: volume.get_disk_report()["state"] == "up", "the disk is mounted", 30)
+    volume.check_data(data)
+
+
+def remount_with_unreadable_journal_block(volume, data, distance):
+    """The block lies `distance` bytes after `data`. Returns a predicate for the end of the mount."""
+    mount_id = volume.get_disk_report()["mark"]["mount_id"]
+    volume.fail_reads(volume.find_disk_offset(data) + distance)
+    volume.inject_fault("remove", "--duration", "7s")  # A restart would end the read error.
+    return lambda: (volume.get_disk_report()["mark"] or {}).get("mount_id") not in (None, mount_id)
+
+
+def test_unreadable_unused_block_after_the_last_batch(volume):
+    data = write_last_copy(volume)
+    wait_until(remount_with_unreadable_journal_block(volume, data, BLOCK_SIZE), timeout=90)
+    volume.check_data(data, timeout=20)
+
+
+def test_unreadable_last_batch_is_not_served_to_a_host_without_marks(volume):
+    data = write_last_copy(volume)
+    is_mounted = remount_with_unreadable_journal_block(volume, data, -BLOCK_SIZE)
+    volume.cluster.run("cluster", "kill", "host0")
+    for path in (volume.cluster.directory / "host0").rglob("*.state"):
+        path.unlink()
+    wait_until(is_mounted, timeout=90)
+    volume.cluster.run("cluster", "start", "host0")
+    wait_for_promise(lambda: volume.get_disk_report()["rolled_back_replica_ids"], "the replica is flagged")
+
+
+@pytest.mark.parametrize("distance", [-BLOCK_SIZE, 0], ids=["header", "payload"])
+def test_journal_block_that_is_briefly_unreadable_during_a_mount(volume, distance):
+    data = write_last_copy(volume)
+    is_mounted = remount_with_unreadable_journal_block(volume, data, distance)
+    time.sleep(15)
+    volume.inject_fault("clear")
+    wait_until(is_mounted)
+    volume.check_data(data, timeout=20)
+
+
+def test_checkpoints_that_are_briefly_unreadable_during_a_mount(volume):
+    volume.write_data(b"\1" * MIB)
+    volume.fail_reads(MIB, 2 * MIB)
+    volume.inject_fault("remove", "--duration", "1s")
+    wait_until(lambda: "checkpoints" in volume.get_disk_report()["error"])
+    volume.inject_fault("clear")
+    wait_for_promise(lambda: volume.get_disk_report()["state"] == "up", "the disk is mounted", 30)
+
+
+@pytest.mark.parametrize("offset", [MIB, 100 * MIB + 5000, 256 * MIB - BLOCK_SIZE])
+def test_disk_with_foreign_data_after_its_first_mebibyte_is_not_formatted(start_cluster, offset):
+    cluster = start_cluster(servers=2, hosts=1, disks_per_server=2, disk_size="256M")
+    path = Path(cluster.list_servers()["server0"]["disks"][1]["report"]["path"])
+    cluster.run("cluster", "stop", "server0")
+    with open(path, "wb") as disk_file:
+        disk_file.truncate(256 * MIB)
+        os.pwrite(disk_file.fileno(), b"foreign data", offset)
+    modification_time = path.stat().st_mtime_ns
+    cluster.run("cluster", "start", "server0")
+    wait_for_promise(lambda: "foreign data" in cluster.run("server", "show", "server0").stdout, "refusal", 20)
+    check_promise(path.stat().st_mtime_ns == modification_time, "the disk was written")
