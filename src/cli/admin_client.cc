@@ -1,5 +1,6 @@
 #include "cli/admin_client.h"
 
+#include <fmt/format.h>
 #include <grpc/support/log.h>
 
 #include <random>
@@ -18,6 +19,18 @@ absl::StatusOr<AdminClient> AdminClient::Open(const std::filesystem::path& confi
   if (tls) SW_RETURN_IF_ERROR(VerifyCredentials(*tls, std::nullopt));
   gpr_set_log_function([](gpr_log_func_args*) {});  // A failed call carries the same information.
   return AdminClient(std::make_unique<FailoverClient>(RpcTransport(tls), controllers, Role::kController));
+}
+
+absl::Status AdminClient::ConfirmRefusal(const std::string& volume, uint64_t request_id,
+                                         absl::Status refusal) {
+  pb::admin::CancelRequestRequest request;
+  request.set_volume(volume);
+  request.set_request_id(request_id);
+  const absl::Status status = Call(&AdminStub::CancelRequest, request).status();
+  if (!absl::IsAlreadyExists(status) && !IsOutcomeUnknown(status)) return refusal;
+  return absl::UnavailableError(
+      fmt::format("an earlier attempt of this command may have taken effect; the last one failed: {}",
+                  std::string(refusal.message())));
 }
 
 std::function<absl::Status(const Arguments&)> BindAdminClient(

@@ -4,6 +4,7 @@
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/node_operations.h"
 #include "controller/operations/orphaned_replicas.h"
+#include "controller/operations/request_history.h"
 #include "controller/operations/restore_operations.h"
 #include "controller/operations/volume_creation.h"
 #include "controller/operations/volume_operations.h"
@@ -42,6 +43,7 @@ class AdminService final : public admin::AdminService::Service {
                   sidewinder::SetVolumeLimits(context, request))
   SW_ADMIN_METHOD(SalvageVolume, SalvageVolumeRequest, SalvageVolumeReply,
                   sidewinder::SalvageVolume(context, request))
+  SW_ADMIN_METHOD(CancelRequest, CancelRequestRequest, Empty, sidewinder::CancelRequest(context, request))
   SW_ADMIN_METHOD(GetVolume, VolumeRequest, Volume,
                   FleetView(context).GetVolume(request.name(), Freshness::kLive))
   SW_ADMIN_METHOD(ListVolumes, ListVolumesRequest, ListVolumesReply,
@@ -58,8 +60,14 @@ class AdminService final : public admin::AdminService::Service {
   SW_ADMIN_METHOD(RemoveServer, RemoveNodeRequest, Empty,
                   RemoveNode(context, {request.name(), Role::kServer}))
   SW_ADMIN_METHOD(RemoveHost, RemoveNodeRequest, Empty, RemoveNode(context, {request.name(), Role::kHost}))
-  SW_ADMIN_METHOD(AllowServer, AllowNodeRequest, Empty, AllowNode(context, {request.name(), Role::kServer}))
-  SW_ADMIN_METHOD(AllowHost, AllowNodeRequest, Empty, AllowNode(context, {request.name(), Role::kHost}))
+  SW_ADMIN_METHOD(AllowServer, AllowNodeRequest, Empty,
+                  RunClusterRequestOnce(context, request.request_id(), [&] {
+                    return AllowNode(context, {request.name(), Role::kServer});
+                  }))
+  SW_ADMIN_METHOD(AllowHost, AllowNodeRequest, Empty,
+                  RunClusterRequestOnce(context, request.request_id(), [&] {
+                    return AllowNode(context, {request.name(), Role::kHost});
+                  }))
   SW_ADMIN_METHOD(RevokeCertificate, RevokeCertificateRequest, Empty,
                   sidewinder::RevokeCertificate(context, request))
   SW_ADMIN_METHOD(ListRevocations, Empty, ListRevocationsReply, sidewinder::ListRevocations(context))
@@ -67,7 +75,8 @@ class AdminService final : public admin::AdminService::Service {
                   DeleteOrphanedReplicas(context, request))
   SW_ADMIN_METHOD(Rebalance, RebalanceRequest, RebalanceReply, RebalanceDisks(context, request))
   SW_ADMIN_METHOD(SetBackgroundLimit, SetBackgroundLimitRequest, Empty,
-                  sidewinder::SetBackgroundLimit(context, request))
+                  RunClusterRequestOnce(context, request.request_id(),
+                                        [&] { return sidewinder::SetBackgroundLimit(context, request); }))
   SW_ADMIN_METHOD(SetFault, SetFaultRequest, Empty, sidewinder::SetFault(context, request))
 
   SW_ADMIN_METHOD(GetStatus, Empty, ClusterStatus, FleetView(context).GetStatus(Freshness::kLive))

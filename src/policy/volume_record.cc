@@ -5,11 +5,6 @@
 #include "protocol/messages.h"
 
 namespace sidewinder {
-namespace {
-
-constexpr int kMaxRecentRequestCount = 8;
-
-}  // namespace
 
 void SetIdPresent(IdList& ids, uint64_t id, bool is_present) {
   const auto position = std::find(ids.begin(), ids.end(), id);
@@ -114,16 +109,6 @@ bool ApplyReplicaAudit(pb::VolumeRecord& volume, ReplicaId replica_id, const pb:
   SetIdPresent(*volume.mutable_missing_replica_ids(), replica_id, is_missing);
   SetIdPresent(*volume.mutable_rolled_back_replica_ids(), replica_id, is_rolled_back);
   return has_changed;
-}
-
-bool WasRequestApplied(const pb::VolumeRecord& volume, uint64_t request_id) {
-  return ContainsId(volume.recent_request_ids(), request_id);
-}
-
-void RememberRequest(pb::VolumeRecord& volume, uint64_t request_id) {
-  IdList& request_ids = *volume.mutable_recent_request_ids();
-  SetIdPresent(request_ids, request_id, request_id != 0);
-  if (request_ids.size() > kMaxRecentRequestCount) request_ids.erase(request_ids.begin());
 }
 
 }  // namespace sidewinder

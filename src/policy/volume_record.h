@@ -57,8 +57,17 @@ inline bool IsVolumeVerified(const pb::VolumeRecord& volume, uint64_t restore_id
   return volume.restore_id() >= restore_id && !volume.has_recovery();
 }
 
-// The record remembers its last few admin requests. A `request_id` of 0 is never remembered.
-bool WasRequestApplied(const pb::VolumeRecord& volume, uint64_t request_id);
-void RememberRequest(pb::VolumeRecord& volume, uint64_t request_id);
+// A record remembers its last admin requests, so that a repeated or delayed attempt undoes no later request.
+// A `request_id` of 0 is never remembered.
+bool WasRequestApplied(const auto& record, uint64_t request_id) {
+  return ContainsId(record.recent_request_ids(), request_id);
+}
+
+void RememberRequest(auto& record, uint64_t request_id) {
+  constexpr int kMaxRecentRequestCount = 32;
+  IdList& request_ids = *record.mutable_recent_request_ids();
+  SetIdPresent(request_ids, request_id, request_id != 0);
+  if (request_ids.size() > kMaxRecentRequestCount) request_ids.erase(request_ids.begin());
+}
 
 }  // namespace sidewinder

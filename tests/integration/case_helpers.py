@@ -10,6 +10,7 @@ import time
 import pytest
 
 from harness import REPOSITORY_ROOT, SIDEWINDER_EXECUTABLE, wait_until
+from harness.metrics import scrape_metrics
 
 KIB = 1 << 10
 MIB = 1 << 20
@@ -70,3 +71,24 @@ def upgrade_cluster(cluster):
             cluster.run("cluster", "start", name)
             time.sleep(4 if role == "controller" else 2)
     cluster.run("status", "--wait")
+
+
+def find_active_etcd_follower(cluster):
+    """Returns the etcd member that gets the only controller's transactions, once that is a Raft follower."""
+    members = {name: node for name, node in cluster.list_nodes().items() if node["role"] == "etcd"}
+
+    def count_transactions(name):
+        return sum(value for series, value in scrape_metrics(members[name]["metrics_address"]).items()
+                   if series.startswith("grpc_server_started_total") and '"Txn"' in series)
+
+    for _ in range(20):
+        initial_counts = {name: count_transactions(name) for name in members}
+        cluster.run("volume", "detach", "nonexistent", check=False)  # Runs one transaction.
+        member = max(members, key=lambda name: count_transactions(name) - initial_counts[name])
+        if not scrape_metrics(members[member]["metrics_address"])["etcd_server_is_leader"]:
+            return member
+        cluster.run("cluster", "pause", member)  # The controller fails over.
+        time.sleep(2.5)
+        cluster.run("cluster", "resume", member)
+        time.sleep(1.5)
+    raise TimeoutError("the controller keeps using the Raft leader")

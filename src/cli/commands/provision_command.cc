@@ -22,7 +22,6 @@ absl::StatusOr<admin::CreateVolumeRequest> ParseCreateRequest(const std::string&
   if (separator == std::string::npos) return absl::InvalidArgumentError("expected NAME=SIZE, as in vol0=50G");
   admin::CreateVolumeRequest request;
   request.set_name(text.substr(0, separator));
-  request.set_request_id(GenerateRequestId());
   SW_RETURN_IF_ERROR(ValidateName("volume", request.name()));
   if (!names.insert(request.name()).second)
     return absl::InvalidArgumentError(fmt::format("volume {} is given twice", request.name()));
@@ -80,7 +79,6 @@ absl::Status ProvisionVolumes(const Arguments& arguments, AdminClient& client) {
     admin::AttachVolumeRequest attach;
     attach.set_name(create.name());
     attach.set_host(arguments.GetText("--host"));
-    attach.set_request_id(GenerateRequestId());
     absl::StatusOr<admin::Volume> volume = CreateOrResumeVolume(arguments, client, create);
     const bool needs_attach = volume.ok() && volume->attachment().host() != attach.host();
     if (needs_attach) volume = client.Call(&AdminStub::AttachVolume, attach);

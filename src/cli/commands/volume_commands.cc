@@ -28,7 +28,6 @@ template <typename Request>
 Request MakeRequest(const Arguments& arguments) {
   Request request;
   request.set_name(arguments.GetText("NAME"));
-  if constexpr (requires { request.request_id(); }) request.set_request_id(GenerateRequestId());
   return request;
 }
 

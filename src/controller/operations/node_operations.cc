@@ -114,8 +114,9 @@ absl::StatusOr<admin::Server> DrainServer(const ControllerContext& context,
                                             .actor = context.actor}));
     return absl::OkStatus();
   };
-  SW_ASSIGN_OR_RETURN(const pb::ServerRecord server,
-                      context.store.UpdateServer(request.server(), set_draining));
+  SW_ASSIGN_OR_RETURN(
+      const pb::ServerRecord server,
+      context.store.UpdateServer(request.server(), ApplyOnce(request.request_id(), set_draining)));
   return DescribeServer(server, context.cache.CopyTopology());
 }
 
@@ -173,7 +174,12 @@ absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
   if (!request.allow_data_loss() && !(loss.IsSafe() && request.apply_if_safe())) return reply;
 
   const auto store_loss = [&](Transaction& transaction) {
-    loss.ApplyToServer(*transaction.value.mutable_server());
+    pb::ServerRecord& server = *transaction.value.mutable_server();
+    if (WasRequestApplied(server, request.request_id()) &&
+        *server.recent_request_ids().rbegin() != request.request_id())
+      return absl::AbortedError(fmt::format("a later request changed server {}", request.server()));
+    RememberRequest(server, request.request_id());
+    loss.ApplyToServer(server);
     return absl::OkStatus();
   };
   SW_RETURN_IF_ERROR(context.store.UpdateValue(MakeServerKey(request.server()), store_loss).status());

@@ -7,6 +7,7 @@
 #include "controller/fleet_view.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
+#include "controller/operations/request_history.h"
 #include "policy/replica_loss.h"
 #include "policy/restore_progress.h"
 #include "policy/salvage.h"
@@ -171,6 +172,7 @@ absl::StatusOr<pb::VolumeRecord> CopyStaleReplica(const ControllerContext& conte
 absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
                                               const pb::VolumeLayout& layout, uint64_t request_id,
                                               const EventFields& event) {
+  bool is_repeated = false;  // Then the cache may lack a deletion.
   const auto stored = context.store.UpdateValue(MakeVolumeKey(layout.name()), [&](Transaction& transaction) {
     if (transaction.value.has_volume()) {
       const pb::VolumeRecord& existing = transaction.value.volume();
@@ -182,6 +184,8 @@ absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
         MakeVolumeRecord(layout, GetUnixMilliseconds());
     volume.set_restore_id(context.cache.GetRestoreId());
     if (layout.replicas_size() == 1) volume.set_unused_assignment_sequence(1);  // A salvaged volume has data.
+    if (std::exchange(is_repeated, true)) context.cache.SynchronizeWithEtcd();
+    SW_RETURN_IF_ERROR(FollowDeletions(context, request_id, transaction));
     RememberRequest(volume, request_id);
     transaction.events.push_back(MakeEvent(event));
     return absl::OkStatus();

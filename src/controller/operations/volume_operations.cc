@@ -7,6 +7,7 @@
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/repair_execution.h"
+#include "controller/operations/request_history.h"
 #include "policy/layout_changes.h"
 #include "policy/maintenance.h"
 #include "policy/ownership.h"
@@ -45,11 +46,11 @@ absl::StatusOr<pb::VolumeRecord> StartMove(const ControllerContext& context, con
 }
 
 absl::StatusOr<admin::Volume> ChangeLayout(const ControllerContext& context, const std::string& name,
-                                           const RecordStore::VolumeMutation& mutate) {
+                                           uint64_t request_id, const RecordStore::VolumeMutation& mutate) {
   pb::VolumeRecord previous;
   const auto change = [&](pb::VolumeRecord& volume, Transaction& transaction) {
     previous = volume;
-    return mutate(volume, transaction);
+    return ApplyOnce(request_id, mutate)(volume, transaction);
   };
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(name, change));
   DeliverAssignments(context, volume).IgnoreError();  // The host's next heartbeat causes a retry.
@@ -100,9 +101,12 @@ absl::StatusOr<pb::VolumeRecord> CommitScrubResult(const ControllerContext& cont
 }  // namespace
 
 absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteVolumeRequest& request) {
+  const auto is_selected = [&](const pb::VolumeRecord& volume) {
+    return (request.volume_id() == 0 || request.volume_id() == volume.layout().volume_id()) &&
+           !WasRequestApplied(volume, request.request_id());
+  };
   const auto erase_record = [&](pb::VolumeRecord& volume, Transaction& transaction) {
-    if (request.volume_id() != 0 && request.volume_id() != volume.layout().volume_id())
-      return absl::OkStatus();
+    if (!is_selected(volume)) return absl::OkStatus();
     if (!volume.owner_host().empty() && !volume.is_repair()) {
       return absl::FailedPreconditionError(
           fmt::format("volume {} is attached to {}; detach it first", request.name(), volume.owner_host()));
@@ -115,8 +119,15 @@ absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteV
     transaction.value.clear_record();
     return absl::OkStatus();
   };
-  absl::Status status = EndRepairAttachment(context, request.name());
-  if (status.ok()) status = context.store.UpdateVolume(request.name(), erase_record).status();
+  const auto delete_volume = [&]() -> absl::Status {
+    SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
+    if (!is_selected(volume)) return absl::OkStatus();
+    RememberRequest(volume, request.request_id());
+    SW_RETURN_IF_ERROR(EndRepairAttachment(context, request.name()));
+    SW_RETURN_IF_ERROR(LogDeletion(context, volume));
+    return context.store.UpdateVolume(volume.layout(), erase_record).status();
+  };
+  const absl::Status status = delete_volume();
   return absl::IsNotFound(status) && request.volume_id() != 0 ? absl::OkStatus() : status;
 }
 
@@ -138,6 +149,7 @@ absl::StatusOr<admin::Volume> MoveVolume(const ControllerContext& context,
 absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
                                            const admin::ResizeVolumeRequest& request) {
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord grown, context.store.ReadVolume(request.name()));
+  if (WasRequestApplied(grown, request.request_id())) return DescribeUpdatedVolume(context, grown);
   pb::VolumeRecord original = grown;
   const uint64_t old_size_bytes = grown.layout().size_bytes();
   const uint64_t revision = grown.layout().revision();
@@ -154,32 +166,36 @@ absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
   std::erase_if(trial.replicas,
                 [&](const auto& replica) { return !ContainsId(tried_ids, replica.replica_id()); });
   const IdList labelled_ids = WriteLabels(context, {grown.layout(), trial.replicas});
-  return ChangeLayout(context, request.name(), [&](pb::VolumeRecord& volume, Transaction& transaction) {
-    const std::string detail = fmt::format("from {} to {}", FormatSize(volume.layout().size_bytes()),
-                                           FormatSize(request.size_bytes()));
-    transaction.events.push_back(MakeEvent(
-        {.kind = "volume_resized", .volume = request.name(), .detail = detail, .actor = context.actor}));
-    return CommitResize(volume, request.size_bytes(), labelled_ids, GetUnixMilliseconds());
-  });
+  return ChangeLayout(
+      context, request.name(), request.request_id(), [&](pb::VolumeRecord& volume, Transaction& transaction) {
+        const std::string detail = fmt::format("from {} to {}", FormatSize(volume.layout().size_bytes()),
+                                               FormatSize(request.size_bytes()));
+        transaction.events.push_back(MakeEvent(
+            {.kind = "volume_resized", .volume = request.name(), .detail = detail, .actor = context.actor}));
+        return CommitResize(volume, request.size_bytes(), labelled_ids, GetUnixMilliseconds());
+      });
 }
 
 absl::StatusOr<admin::Volume> SetVolumeLimits(const ControllerContext& context,
                                               const admin::SetVolumeLimitsRequest& request) {
-  return ChangeLayout(context, request.name(), [&](pb::VolumeRecord& volume, Transaction& transaction) {
-    pb::VolumeLayout& layout = *volume.mutable_layout();
-    const std::pair old_limits(layout.iops_limit(), layout.bytes_per_second_limit());
-    if (request.has_iops_limit()) layout.set_iops_limit(request.iops_limit());
-    if (request.has_bytes_per_second_limit())
-      layout.set_bytes_per_second_limit(request.bytes_per_second_limit());
-    if (old_limits == std::pair(layout.iops_limit(), layout.bytes_per_second_limit()))
-      return absl::OkStatus();
-    RaiseLayoutRevision(volume, GetUnixMilliseconds());
-    const std::string detail = fmt::format("iops_limit={} bytes_per_second_limit={}", layout.iops_limit(),
-                                           layout.bytes_per_second_limit());
-    transaction.events.push_back(MakeEvent(
-        {.kind = "volume_limits_set", .volume = request.name(), .detail = detail, .actor = context.actor}));
-    return absl::OkStatus();
-  });
+  return ChangeLayout(
+      context, request.name(), request.request_id(), [&](pb::VolumeRecord& volume, Transaction& transaction) {
+        pb::VolumeLayout& layout = *volume.mutable_layout();
+        const std::pair old_limits(layout.iops_limit(), layout.bytes_per_second_limit());
+        if (request.has_iops_limit()) layout.set_iops_limit(request.iops_limit());
+        if (request.has_bytes_per_second_limit())
+          layout.set_bytes_per_second_limit(request.bytes_per_second_limit());
+        if (old_limits == std::pair(layout.iops_limit(), layout.bytes_per_second_limit()))
+          return absl::OkStatus();
+        RaiseLayoutRevision(volume, GetUnixMilliseconds());
+        const std::string detail = fmt::format("iops_limit={} bytes_per_second_limit={}", layout.iops_limit(),
+                                               layout.bytes_per_second_limit());
+        transaction.events.push_back(MakeEvent({.kind = "volume_limits_set",
+                                                .volume = request.name(),
+                                                .detail = detail,
+                                                .actor = context.actor}));
+        return absl::OkStatus();
+      });
 }
 
 absl::StatusOr<admin::ScrubReport> ScrubVolume(const ControllerContext& context,

@@ -59,6 +59,8 @@ void FleetIndex::IndexEntry(const std::string& key, const Entry& entry, int sign
     case pb::StoredValue::kController:
       return UpdateMap(controllers_, key.substr(key.rfind('/') + 1),
                        {entry.create_revision, value->controller()}, sign);
+    case pb::StoredValue::kDeletions:
+      return;
     case pb::StoredValue::RECORD_NOT_SET:
       return IndexPresence(key, entry.mod_revision, sign);
   }

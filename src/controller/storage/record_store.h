@@ -33,4 +33,16 @@ class RecordStore {
   const FleetCache& cache_;
 };
 
+// Returns a mutation of a record that applies `mutate`, unless the record remembers `request_id`.
+auto ApplyOnce(uint64_t request_id, auto mutate) {
+  return [=](auto& record, Transaction& transaction) -> absl::Status {
+    if (WasRequestApplied(record, request_id)) return absl::OkStatus();
+    const std::string previous_bytes = record.SerializeAsString();
+    absl::Status status = mutate(record, transaction);
+    if (record.SerializeAsString() == previous_bytes) transaction.events.clear();
+    RememberRequest(record, request_id);
+    return status;
+  };
+}
+
 }  // namespace sidewinder

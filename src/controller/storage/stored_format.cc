@@ -1,6 +1,7 @@
 #include "controller/storage/stored_format.h"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include "absl/strings/str_split.h"
 
@@ -18,6 +19,11 @@ std::string MakeVolumeKey(const std::string& name) { return MakeKey("volumes", n
 std::string MakeServerKey(const std::string& name) { return MakeKey("servers", name); }
 std::string MakeHostKey(const std::string& name) { return MakeKey("hosts", name); }
 std::string MakeControllerKey(const std::string& name) { return MakeKey("controllers", name); }
+
+std::string MakeDeletionLogKey(const std::string& volume_name) {
+  return MakeKey("deletions",
+                 fmt::format("{:02x}", XXH3_64bits(volume_name.data(), volume_name.size()) % 256));
+}
 
 std::string MakeTombstoneKey(const pb::Tombstone& tombstone) {
   return MakeKey("tombstones", fmt::format("{:016x}", tombstone.replica().replica_id()));

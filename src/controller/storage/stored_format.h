@@ -15,6 +15,7 @@ inline constexpr char kKeyPrefix[] = "/sidewinder/";
 
 std::string MakeClusterKey();
 std::string MakeVolumeKey(const std::string& name);
+std::string MakeDeletionLogKey(const std::string& volume_name);
 std::string MakeServerKey(const std::string& name);
 std::string MakeHostKey(const std::string& name);
 std::string MakeControllerKey(const std::string& name);

@@ -29,6 +29,8 @@ void AddChanges(const std::string& key, const std::string& old_bytes, const Tran
   *request.add_success() = std::move(operation);
   for (const auto& tombstone : transaction.tombstones) *request.add_success() = MakePutOperation(tombstone);
   for (const auto& event : transaction.events) *request.add_success() = MakePutOperation(event);
+  if (const auto& entry = transaction.required_entry)
+    *request.add_compare() = MakeConditionalRequest(entry->key(), entry->mod_revision()).compare(0);
   if (!transaction.renamed_volume) return;
   // Follows the put of `key`, which removes the volume's id from a FleetIndex.
   const std::string renamed_key = MakeVolumeKey(transaction.renamed_volume->layout().name());

@@ -16,6 +16,8 @@ struct Transaction {
   std::vector<pb::Event> events;
   // The previous volume of `value`, under a new name. The transaction commits only if that name is unused.
   std::optional<pb::VolumeRecord> renamed_volume;
+  // The transaction commits only if this other key still has its `mod_revision`.
+  std::optional<etcd::KeyValue> required_entry;
   int64_t revision = 0;  // Set by the commit.
 };
 
