@@ -34,9 +34,18 @@ std::string AccessAuthority::SignGrant(const pb::VolumeRecord& volume) const {
 void AccessAuthority::AddRevocations(uint64_t known_version, pb::HeartbeatReply& reply) const {
   cache_.ReadIndex([&](const FleetIndex& index) {
     const pb::Revocations& revocations = index.topology().cluster.revocations();
-    // After a restore of etcd, the node's list may be the later one.
+    reply.set_lacks_revocations(revocations.version() < known_version);
     if (revocations.version() > known_version) *reply.mutable_revocations() = revocations;
   });
+  if (!keys_ || !reply.has_revocations()) return;
+  pb::AccessGrant content;
+  *content.mutable_revocations() = reply.revocations();
+  reply.mutable_revocations()->set_signature(keys_->SignGrant(content));
+}
+
+pb::Revocations AccessAuthority::VerifyRevocations(const pb::Revocations& claim) const {
+  if (!keys_) return claim;
+  return keys_->VerifyGrant(claim.signature(), /*host=*/"").value_or(pb::AccessGrant()).revocations();
 }
 
 void AccessAuthority::AddUpdates(const pb::HostHeartbeat& heartbeat, pb::HeartbeatReply& reply) const {

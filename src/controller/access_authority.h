@@ -33,6 +33,8 @@ class AccessAuthority {
   // A host could invent a position that looks like a restore of etcd. In plaintext, every one is authentic.
   void SignPosition(pb::EtcdPosition& position) const;
   bool IsPositionAuthentic(const pb::EtcdPosition& position) const;
+  // Returns the list that a controller has signed in `claim`, or an empty one.
+  pb::Revocations VerifyRevocations(const pb::Revocations& claim) const;
 
  private:
   Duration Refresh();

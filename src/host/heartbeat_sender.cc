@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/revocation_list.h"
 #include "base/status_macros.h"
 #include "proto/node.grpc.pb.h"
 #include "service/failover_client.h"
@@ -19,9 +18,11 @@ constexpr size_t kMaxEventsPerCall = 100;
 
 }  // namespace
 
-HostHeartbeatSender::HostHeartbeatSender(const HostContext& context, AttachmentRegistry& registry)
+HostHeartbeatSender::HostHeartbeatSender(const HostContext& context, AttachmentRegistry& registry,
+                                         RevocationFile& revocations)
     : context_(context),
       registry_(registry),
+      revocations_(revocations),
       thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}
 
 void HostHeartbeatSender::RunLoop(const std::stop_token& stop_token) {
@@ -40,7 +41,7 @@ absl::StatusOr<Duration> HostHeartbeatSender::SendHeartbeat() {
   registration.set_control_address(context_.config.node.rpc.advertise_address);
   registration.set_socket_directory(context_.config.sockets.directory);
   registration.set_instance_id(GetInstanceId());
-  heartbeat.set_revocation_version(GetRevocationList().GetVersion());
+  revocations_.AddToHeartbeat(heartbeat);
   *heartbeat.mutable_etcd_position() = position_file_.position();
   *heartbeat.mutable_status() = registry_.GetStatus();
 
@@ -48,7 +49,7 @@ absl::StatusOr<Duration> HostHeartbeatSender::SendHeartbeat() {
       context_.rpc.controllers.Call(&pb::NodeService::Stub::SendHostHeartbeat, heartbeat, kCallTimeout);
   if (!reply.ok()) return reply.status();
   position_file_.StorePosition(reply->etcd_position());
-  if (reply->has_revocations()) ApplyRevocations(reply->revocations());
+  revocations_.ApplyReply(*reply);
   if (const auto& grants = reply->signed_grants(); !grants.empty()) {
     registry_.VisitAllVolumes([&](VolumeId volume_id, ExportedVolume& volume) {
       if (grants.contains(volume_id)) volume.client().AdoptSignedGrant(grants.at(volume_id));

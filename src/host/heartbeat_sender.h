@@ -6,13 +6,14 @@
 #include "host/attachment_registry.h"
 #include "host/etcd_position_file.h"
 #include "proto/node.pb.h"
+#include "service/revocation_file.h"
 
 namespace sidewinder {
 
 // Sends the host's one heartbeat, and its events, from its own thread.
 class HostHeartbeatSender {
  public:
-  HostHeartbeatSender(const HostContext& context, AttachmentRegistry& registry);
+  HostHeartbeatSender(const HostContext& context, AttachmentRegistry& registry, RevocationFile& revocations);
 
   bool IsControllerReachable() const { return is_controller_reachable_; }
 
@@ -24,6 +25,7 @@ class HostHeartbeatSender {
 
   const HostContext& context_;
   AttachmentRegistry& registry_;
+  RevocationFile& revocations_;
   EtcdPositionFile position_file_{context_.config.run_directory / "etcd.position"};
   std::atomic<bool> is_controller_reachable_ = false;
   bool was_controller_isolated_ = false;  // In the last reply.

@@ -21,6 +21,7 @@ constexpr auto kSocketDirectoryPermissions = static_cast<std::filesystem::perms>
 
 absl::Status ServeVolumes(const HostContext& context) {
   const NodeConfig& node = context.config.node;
+  RevocationFile revocations(context.config.run_directory, node);
   // Guests come first, and need nothing that starts later.
   AttachmentRegistry registry(context);
   SW_RETURN_IF_ERROR(registry.RestoreAttachments());
@@ -31,7 +32,7 @@ absl::Status ServeVolumes(const HostContext& context) {
       const auto rpc_server,
       context.rpc.transport.StartServer(node.rpc.listen_address, {&service, instance_service.get()}));
 
-  HostHeartbeatSender heartbeat_sender(context, registry);
+  HostHeartbeatSender heartbeat_sender(context, registry, revocations);
   const absl::Cleanup cancel_calls = [&] { context.rpc.controllers.CancelCalls(); };
 
   const auto collect_metrics = [&](MetricsWriter& writer) {

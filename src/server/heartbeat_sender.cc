@@ -1,7 +1,6 @@
 #include "server/heartbeat_sender.h"
 
 #include <set>
-#include "base/revocation_list.h"
 
 #include "proto/node.grpc.pb.h"
 #include "protocol/messages.h"
@@ -31,9 +30,10 @@ bool HaveSameMounts(const pb::ServerReport& left, const pb::ServerReport& right)
 class HeartbeatSender {
  public:
   HeartbeatSender(const ServerConfig& config, const RpcTransport& transport, DiskPool& disks,
-                  AccessControl& access, WakeupSignal& trigger)
+                  AccessControl& access, RevocationFile& revocations, WakeupSignal& trigger)
       : disks_(disks),
         access_(access),
+        revocations_(revocations),
         trigger_(trigger),
         controllers_(transport, config.node.controllers, Role::kController) {
     pb::ServerRegistration& registration = *heartbeat_.mutable_registration();
@@ -72,7 +72,7 @@ class HeartbeatSender {
         disk.set_state(pb::DiskReport::STALLED);
     }
     *heartbeat_.mutable_report() = std::move(report);
-    heartbeat_.set_revocation_version(GetRevocationList().GetVersion());
+    revocations_.AddToHeartbeat(heartbeat_);
     heartbeat_.set_unix_microseconds(absl::ToUnixMicros(absl::Now()));
 
     const auto reply =
@@ -83,7 +83,7 @@ class HeartbeatSender {
     for (const pb::DiskMark& stored : reply->stored_marks()) {
       if (!checked_marks.contains(stored.SerializeAsString())) StartMarkCheck(stored);
     }
-    if (reply->has_revocations()) ApplyRevocations(reply->revocations());
+    revocations_.ApplyReply(*reply);
     if (reply->has_grants()) {
       const absl::Status status = disks_.ApplyGrants(reply->grants());
       heartbeat_.set_grants_hash(status.ok() ? reply->grants_hash() : 0);
@@ -141,6 +141,7 @@ class HeartbeatSender {
 
   DiskPool& disks_;
   AccessControl& access_;
+  RevocationFile& revocations_;
   WakeupSignal& trigger_;
   FailoverClient controllers_;
   pb::ServerHeartbeat heartbeat_;
@@ -151,9 +152,10 @@ class HeartbeatSender {
 }  // namespace
 
 std::jthread StartServerHeartbeats(const ServerConfig& config, const RpcTransport& transport, DiskPool& disks,
-                                   AccessControl& access, WakeupSignal& trigger) {
+                                   AccessControl& access, RevocationFile& revocations,
+                                   WakeupSignal& trigger) {
   return std::jthread([&](const std::stop_token& stop_token) {
-    HeartbeatSender(config, transport, disks, access, trigger).Run(stop_token);
+    HeartbeatSender(config, transport, disks, access, revocations, trigger).Run(stop_token);
   });
 }
 

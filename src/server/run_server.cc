@@ -45,6 +45,7 @@ absl::Status RunServer(const std::filesystem::path& config_path) {
   SW_ASSIGN_OR_RETURN(const ServerConfig config, ReadServerConfig(config_path));
   SW_RETURN_IF_ERROR(InitializeDaemon(config.node));
   SW_RETURN_IF_ERROR(GenerationDirectory::CreateDirectory(config.run_directory));
+  RevocationFile revocations(config.run_directory, config.node);
   WakeupSignal trigger;
   AccessControl access(config.node);
   SW_ASSIGN_OR_RETURN(const auto disks, DiskPool::Create(config, [&trigger] { trigger.Notify(); }));
@@ -67,7 +68,8 @@ absl::Status RunServer(const std::filesystem::path& config_path) {
   // In this order, a start that fails formats no disk and replaces no registration.
   disks->StartMounts();
   SW_RETURN_IF_ERROR(WaitForFirstMount(*disks, trigger));
-  const std::jthread heartbeat_thread = StartServerHeartbeats(config, transport, *disks, access, trigger);
+  const std::jthread heartbeat_thread =
+      StartServerHeartbeats(config, transport, *disks, access, revocations, trigger);
   spdlog::info("serving hosts on {}", config.data.listen_address);
   WaitForTerminationSignal();
   return absl::OkStatus();

@@ -64,4 +64,20 @@ absl::Status RevokeNode(const ControllerContext& context, const Identity& node) 
   return SetSubjectRevoked(context, MakeNodeSubject(GetRoleName(node.role), node.name), true, {});
 }
 
+absl::Status AdoptRevocations(const ControllerContext& context, const pb::Revocations& claim) {
+  if (claim.version() == 0) return absl::OkStatus();
+  const pb::Revocations revocations = context.access.VerifyRevocations(claim);
+  const auto is_later = [&](const pb::ClusterRecord& cluster) {
+    return revocations.version() > cluster.revocations().version();
+  };
+  if (!context.cache.ReadIndex([&](const FleetIndex& index) { return is_later(index.topology().cluster); }))
+    return absl::OkStatus();
+  const auto adopt = [&](Transaction& transaction) {
+    if (is_later(transaction.value.cluster()))
+      *transaction.value.mutable_cluster()->mutable_revocations() = revocations;
+    return absl::OkStatus();
+  };
+  return context.store.UpdateValue(MakeClusterKey(), adopt).status();
+}
+
 }  // namespace sidewinder

@@ -17,4 +17,7 @@ absl::Status AllowNode(const ControllerContext& context, const Identity& node);
 // Refuses every certificate of `node` until AllowNode.
 absl::Status RevokeNode(const ControllerContext& context, const Identity& node);
 
+// Stores the list that a node has returned, if it is authentic and later than etcd's.
+absl::Status AdoptRevocations(const ControllerContext& context, const pb::Revocations& claim);
+
 }  // namespace sidewinder

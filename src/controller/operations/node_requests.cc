@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
+#include "controller/operations/access_operations.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/host_reconciliation.h"
@@ -140,6 +141,7 @@ absl::StatusOr<pb::HeartbeatReply> NodeRequestHandler::HandleHostHeartbeat(
     };
     SW_RETURN_IF_ERROR(context_.store.UpdateValue(MakeHostKey(registration.name()), store).status());
   }
+  SW_RETURN_IF_ERROR(AdoptRevocations(context_, heartbeat.revocations()));
   context_.access.AddUpdates(heartbeat, reply);
   CollectScrubResults(context_, registration.name(), heartbeat.status(), controller_.reconciliation_queue());
   ReconcileHost(context_, registration.name(), heartbeat.status(), controller_.reconciliation_queue());
@@ -176,6 +178,7 @@ absl::StatusOr<pb::HeartbeatReply> NodeRequestHandler::HandleServerHeartbeat(
   };
   SW_ASSIGN_OR_RETURN(const auto value,
                       context_.store.UpdateValue(MakeServerKey(registration.name()), store));
+  SW_RETURN_IF_ERROR(AdoptRevocations(context_, heartbeat.revocations()));
   context_.access.AddUpdates(heartbeat, reply);
   *reply.mutable_stored_marks() = value.server().marks();
   AddGenerations(context_, heartbeat.report(), reply);

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+
+#include "proto/node.pb.h"
+#include "service/node_config.h"
+
+namespace sidewinder {
+
+// The revocations of a host or server. Keeps them through a restart of the daemon, and returns them to an
+// etcd that was restored.
+class RevocationFile {
+ public:
+  // Applies the stored list, so construct it before the node accepts connections.
+  RevocationFile(const std::filesystem::path& run_directory, const NodeConfig& node);
+
+  template <typename Heartbeat>
+  void AddToHeartbeat(Heartbeat& heartbeat) const {
+    heartbeat.set_revocation_version(revocations_.version());
+    heartbeat.clear_revocations();
+    if (is_requested_) *heartbeat.mutable_revocations() = revocations_;
+  }
+  void ApplyReply(const pb::HeartbeatReply& reply);
+
+ private:
+  const std::filesystem::path path_;
+  pb::Revocations revocations_;
+  bool is_requested_ = false;
+};
+
+}  // namespace sidewinder

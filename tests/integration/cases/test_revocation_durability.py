@@ -1,0 +1,47 @@
+"""A revocation outlives a restart of a node and a restore of etcd."""
+
+from case_helpers import check_promise, wait_for_promise
+from harness import wait_until
+from restore_helpers import OLD_DATA, create_written_volume, restore_etcd, save_snapshot, stop_control_plane
+from wire_clients import OK, DataConnection, call_method, read_attachment
+
+UNAUTHENTICATED = 16
+
+
+def is_host_accepted(cluster, host, attachment):
+    try:
+        return DataConnection(cluster.directory / host, attachment).present_grant()[0] == OK
+    except OSError:
+        return False
+
+
+def revoke_host0(cluster):
+    """Returns the attachment of its volume, once server0 refuses it."""
+    create_written_volume(cluster, OLD_DATA)
+    attachment = read_attachment(cluster, "host0")
+    cluster.run("certificate", "revoke", cluster.directory / "host0/host.crt")
+    wait_until(lambda: not is_host_accepted(cluster, "host0", attachment), "server0 refuses host0")
+    return attachment
+
+
+def test_restarted_server_refuses_a_revoked_host_without_a_controller(start_cluster):
+    cluster = start_cluster(servers=2, hosts=2)
+    create_written_volume(cluster, OLD_DATA, name="vol1", host="host1")
+    attachment = revoke_host0(cluster)
+    stop_control_plane(cluster)
+    cluster.run("cluster", "kill", "server0")
+    cluster.run("cluster", "start", "server0")
+    wait_until(lambda: is_host_accepted(cluster, "host1", read_attachment(cluster, "host1")), "server0 runs")
+    check_promise(not is_host_accepted(cluster, "host0", attachment), "server0 accepts the revoked host")
+
+
+def test_restored_etcd_gets_the_revocations_back(start_cluster):
+    def is_refused():
+        code, _ = call_method(cluster, "host0", "controller0", "NodeService/FetchRecord", {})
+        return code == UNAUTHENTICATED
+
+    cluster = start_cluster(servers=2)
+    save_snapshot(cluster)
+    revoke_host0(cluster)
+    restore_etcd(cluster)
+    wait_for_promise(is_refused, "the controller refuses the revoked host", 20)
