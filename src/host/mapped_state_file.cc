@@ -200,7 +200,9 @@ absl::Status MappedStateFile::RemoveFiles(const std::filesystem::path& path) {
 
 std::optional<pb::MirrorState> MappedStateFile::LoadState() {
   if (!content_.has_mirror_state()) return std::nullopt;
-  return content_.mirror_state();
+  pb::MirrorState state = content_.mirror_state();
+  if (content_.state_sequence() == 0) state.set_may_be_copy(true);
+  return state;
 }
 
 void MappedStateFile::StoreState(const pb::MirrorState& state) {

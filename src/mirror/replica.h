@@ -51,6 +51,8 @@ class Replica {
   bool IsWorking() const { return IsReadable() && !link.IsStalled(); }
   // True from a failed write or record on the open stream until its disk works again.
   bool is_failing_writes() const { return is_failing_writes_; }
+  // When its disk last failed a write for a reason other than space.
+  std::optional<MonotonicTime> last_io_error_time() const { return last_io_error_time_; }
   // True if it is in sync, but could not store the committed record.
   bool has_failed_rejoin_record() const { return has_failed_rejoin_record_; }
   // Returns the server's name and why the replica does not answer.
@@ -64,6 +66,7 @@ class Replica {
   // Notes a mark from a reply. Only a later one replaces the expected mark, also in the state file.
   void RecordMark(WriteMark mark);
   void RecordWriteFailure() { is_failing_writes_ = true; }
+  void RecordIoError(MonotonicTime current_time) { last_io_error_time_ = current_time; }
   void ClearWriteFailure() { is_failing_writes_ = false; }
 
   const int slot_index;
@@ -83,6 +86,7 @@ class Replica {
 
   MirrorContext& context_;
   bool is_failing_writes_ = false;
+  std::optional<MonotonicTime> last_io_error_time_;
   bool is_rollback_reported_ = false;
   bool is_flag_update_outstanding_ = false;
 

@@ -58,10 +58,24 @@ void Stream::SubmitDiskRequest(Frame request) {
   disk_.scheduler.SubmitRequest(key_, std::move(request));
 }
 
+bool Stream::TrackWriteBack(const FrameHeader& request) {
+  constexpr size_t kMaxAnnouncedRangeCount = 32;
+  if (const ByteRange range = request.GetWriteBackRange(); range.length > 0) {
+    if (write_back_ranges_.size() == kMaxAnnouncedRangeCount)
+      write_back_ranges_.erase(write_back_ranges_.begin());
+    write_back_ranges_.push_back(range);
+    return false;
+  }
+  const auto match = std::ranges::find_if(write_back_ranges_, [&](ByteRange range) {
+    return range.offset <= request.offset && request.range().end() <= range.end();
+  });
+  if (match == write_back_ranges_.end()) return false;
+  if (request.IsWrite() && request.range().end() == match->end()) write_back_ranges_.erase(match);
+  return true;
+}
+
 void Stream::StartDiskRequest(Frame request, const RequestScheduler::StartedRequest& started) {
-  const bool is_write_back = request.header.range() == write_back_range_;
-  if (is_write_back && request.header.IsWrite()) write_back_range_ = {};
-  if (const ByteRange range = request.header.GetWriteBackRange(); range.length > 0) write_back_range_ = range;
+  const bool is_write_back = TrackWriteBack(request.header);
   auto finish = [&disk = disk_, self = self_, header = request.header, started,
                  is_write_back](absl::StatusOr<Buffer> data) {
     if (data.ok()) CountRequest(disk, header, is_write_back);

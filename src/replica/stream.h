@@ -27,6 +27,8 @@ class Stream {
   void ReleaseResync();
 
  private:
+  // Returns true if `request` is part of a write-back that an earlier request has announced.
+  bool TrackWriteBack(const FrameHeader& request);
   void StartDiskRequest(Frame request, const RequestScheduler::StartedRequest& started);
   void AnswerDiskRequest(const FrameHeader& request, absl::StatusOr<Buffer> data);
   void AnswerAcquireRequests();
@@ -39,7 +41,8 @@ class Stream {
   // Null after destruction. Shared with the callbacks of started requests.
   const std::shared_ptr<Stream*> self_ = std::make_shared<Stream*>(this);
 
-  ByteRange write_back_range_;  // Announced and not yet written. Its requests count as background bytes.
+  std::vector<ByteRange>
+      write_back_ranges_;  // Announced and not yet written. Its requests count as background bytes.
   bool is_resync_admitted_ = false;
   std::vector<FrameHeader> acquire_requests_;
   uint64_t unanswered_background_count_ = 0;

@@ -398,14 +398,13 @@ class Search {
 
   // Returns the replicas of which an opening host may keep any subset.
   Mask FindCandidates(const State& state, const Host& current) const {
-    // No rule can recognize an old state file without the replica that holds the later record.
-    if (current.has_old_file && !Contains(current.streams, state.layout)) return 0;
     if (bug_ == PlantedBug::kRestartTrustsStateFile && Contains(current.streams, state.layout) &&
         state.etcd_record == current.file_record)
       return current.file_record.in_sync;
-    AttachEvidence evidence{.layout_mask = kAllReplicas,
+    AttachEvidence evidence{.layout_mask = current.has_old_file ? state.layout : kAllReplicas,
                             .fenced_mask = static_cast<ReplicaMask>(current.streams | current.pending_opens),
-                            .lost_mask = current.lost};
+                            .lost_mask = current.lost,
+                            .may_witness_be_copy = current.has_old_file};
     if (bug_ == PlantedBug::kAttachFencesTwo && std::popcount(current.streams) == 2)
       evidence.fenced_mask = kAllReplicas;
     if (current.etcd_set != 0) evidence.etcd_record = {.member_mask = current.etcd_set};

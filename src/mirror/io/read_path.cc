@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/coverage.h"
+#include "base/damage.h"
 #include "base/refusal.h"
 #include "protocol/messages.h"
 
@@ -14,17 +15,31 @@ constexpr Duration kMinHedgeRetryInterval = 5ms;
 // An urgent read has no time for the hedge delay of a slow disk, and needs no hedge budget.
 constexpr Duration kUrgentHedgeDelay = 25ms;
 constexpr Duration kBlockedReadDelay = 25ms;
+// An error can be transient, while the other replicas never answer.
+constexpr Duration kFailedReadRetryInterval = 250ms;
 
-// Returns true if a sector of `data`, which was read from `range`, equals what `write` puts there.
-bool HasSectorOfWrite(ByteRange range, const Buffer& data, const PendingWrite& write) {
+// Returns true if `data`, which was read from `range`, may contain `write`. A server makes a write's data
+// visible at once, so one other sector disproves that, unless a later one of the overlapping `writes`
+// explains it.
+bool MayContainWrite(ByteRange range, const Buffer& data, const PendingWrite& write,
+                     std::span<PendingWrite* const> writes) {
   static constexpr std::array<uint8_t, kSectorSize> kZeroSector{};
+  const bool is_atomic = !write.data.empty() && write.failed_mask == 0;
+  bool has_equal_sector = false;
   const ByteRange overlap = range.Intersect(write.range);
   for (uint64_t offset = overlap.offset; offset < overlap.end(); offset += kSectorSize) {
     const uint8_t* written =
         write.data.empty() ? kZeroSector.data() : write.data.data() + (offset - write.range.offset);
-    if (std::memcmp(written, data.data() + (offset - range.offset), kSectorSize) == 0) return true;
+    const auto replaces_sector = [&](const PendingWrite* other) {
+      return other->sequence > write.sequence && other->range.Overlaps({offset, kSectorSize});
+    };
+    if (std::memcmp(written, data.data() + (offset - range.offset), kSectorSize) == 0) {
+      has_equal_sector = true;
+    } else if (is_atomic && std::ranges::none_of(writes, replaces_sector)) {
+      return false;
+    }
   }
-  return false;
+  return has_equal_sector;
 }
 
 }  // namespace
@@ -38,14 +53,28 @@ void ReadPath::Read(ByteRange range, MonotonicTime arrival_time, ResultCallback<
 }
 
 void ReadPath::RewriteRange(ByteRange range, ReplicaMask excluded_mask, StatusCallback callback) {
-  Start({.header = {.type = FrameType::kRead, .offset = range.offset, .length = range.length},
-         .arrival_time = context_.clock.GetTime(),
-         .callback =
-             [this, callback = std::move(callback)](const absl::StatusOr<BufferList>& data) mutable {
-               callback(data.status());
-               context_.clock.WakeNow();
-             },
-         .excluded_mask = excluded_mask});
+  AnnouncedRewrite& rewrite = announced_rewrites_.emplace_back();
+  rewrite.read = {.header = {.type = FrameType::kRead, .offset = range.offset, .length = range.length},
+                  .callback =
+                      [this, callback = std::move(callback)](const absl::StatusOr<BufferList>& data) mutable {
+                        callback(data.status());
+                        context_.clock.WakeNow();
+                      },
+                  .excluded_mask = excluded_mask};
+  const FrameHeader announcement{.type = FrameType::kRead,
+                                 .flags = kBackgroundFlag,
+                                 .offset = range.offset,
+                                 .length = kSectorSize,
+                                 .sequence = range.length};
+  for (Replica* replica : context_.replicas.Select(context_.replicas.GetRequiredMask())) {
+    if (!replica->IsUsable()) continue;
+    ++rewrite.unanswered_count;
+    replica->link.Send(announcement, {}, [this, &rewrite](const FrameHeader&, const Frame&) {
+      --rewrite.unanswered_count;
+      context_.clock.WakeNow();
+    });
+  }
+  if (rewrite.unanswered_count == 0) context_.clock.WakeNow();
 }
 
 void ReadPath::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) {
@@ -64,8 +93,9 @@ void ReadPath::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<By
 }
 
 void ReadPath::Start(PendingRead read) {
-  read.failed_mask = read.excluded_mask;
-  if (read.excluded_mask != 0) read.error = absl::AbortedError("the source of the repair is not in sync");
+  read.failed_mask |= read.excluded_mask;
+  if (read.excluded_mask != 0 && read.error.ok())
+    read.error = absl::AbortedError("the source of the repair is not in sync");
   const uint64_t read_id = next_read_id_++;
   reads_.Append(read_id, std::make_unique<PendingRead>(std::move(read)));
   if (unsent_read_ids_.empty() && Dispatch(read_id)) return;
@@ -76,11 +106,12 @@ void ReadPath::Start(PendingRead read) {
 bool ReadPath::Dispatch(uint64_t read_id) {
   PendingRead& read = *reads_.Find(read_id);
   if (read.is_retry && !context_.clock.CheckDeadline(read.start_time)) return false;
-  if (Replica* replica = router_.SelectReplica(read.header, read.failed_mask)) {
+  if (Replica* replica = router_.SelectReplica(read.header, GetAvoidedMask(read))) {
     SendAttempt(read_id, read, *replica);
     return true;
   }
   if ((context_.replicas.GetInSyncMask() & ~read.failed_mask) != 0) return false;
+  if (SplitRead(read_id)) return true;
   CountRareBranch("mirror.read_failed_everywhere");
   read.is_blocked&& read.awaits_failed_writes ? Restart(read_id, kBlockedReadDelay)
                                               : Complete(read_id, read.error);
@@ -104,15 +135,33 @@ bool ReadPath::IsUnreconciled(const PendingRead& read) const {
          context_.divergence.unreconciled_blocks().Overlaps(read.header.range());
 }
 
+std::vector<ByteRange> ReadPath::FindWriteBackRanges(const PendingRead& read) const {
+  std::vector<ByteRange> ranges;
+  if (IsUnreconciled(read)) ranges = context_.divergence.unreconciled_blocks().GetRuns(read.header.range());
+  if (read.excluded_mask != 0) ranges.push_back(read.header.range());
+  for (const auto& [mask, failed_ranges] : read.failed_ranges)
+    std::ranges::copy(failed_ranges.GetRuns(), std::back_inserter(ranges));
+  return ranges;
+}
+
+ReplicaMask ReadPath::GetAvoidedMask(const PendingRead& read) {
+  const bool may_retry = read.failed_mask != read.excluded_mask &&
+                         (context_.replicas.GetInSyncMask() & ~read.failed_mask) != 0 &&
+                         context_.clock.CheckDeadline(read.retry_time);
+  return may_retry ? read.excluded_mask : read.failed_mask;
+}
+
 void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica) {
   read.outstanding_mask |= replica.mask();
   read.send_time = context_.clock.GetTime();
   Attempt attempt{read_id, &replica, read.send_time};
   if (read.header.type == FrameType::kRead) {
-    attempt.needs_write_back = IsUnreconciled(read) || read.failed_mask != 0;
-    read.is_urgent |= attempt.needs_write_back || context_.attach.HasDelayed(read.arrival_time);
+    attempt.is_unreconciled = IsUnreconciled(read);
+    attempt.write_back_ranges = FindWriteBackRanges(read);
+    const bool needs_write_back = !attempt.write_back_ranges.empty();
+    read.is_urgent |= needs_write_back || context_.attach.HasDelayed(read.arrival_time);
     // Blocks leave the unreconciled set when a write to them is submitted, but differ until it completes.
-    if (attempt.needs_write_back || write_path_.GetCompletedSequence() < context_.writes.barrier_sequence())
+    if (needs_write_back || write_path_.GetCompletedSequence() < context_.writes.barrier_sequence())
       attempt.capture = write_path_.StartCapture(read.header.range(), replica.mask());
   }
   context_.clock.WakeUnlessAnswered(read.send_time +
@@ -126,6 +175,12 @@ void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica
 }
 
 void ReadPath::Advance() {
+  while (!announced_rewrites_.empty() && announced_rewrites_.front().unanswered_count == 0) {
+    PendingRead read = std::move(announced_rewrites_.front().read);
+    announced_rewrites_.pop_front();
+    read.arrival_time = context_.clock.GetTime();
+    Start(std::move(read));
+  }
   DispatchUnsentReads();
   const Duration hedge_delay = router_.GetHedgeDelay();
   const MonotonicTime current_time = context_.clock.GetTime();
@@ -140,7 +195,8 @@ void ReadPath::Advance() {
           std::max(hedge_time, current_time + (read.is_urgent ? kMinHedgeRetryInterval : pass_interval)));
       continue;
     }
-    Replica* replica = router_.SelectReplica(read.header, read.outstanding_mask | read.failed_mask);
+    Replica* replica =
+        router_.SelectReplica(read.header, read.outstanding_mask | GetAvoidedMask(read), /*is_hedge=*/true);
     if (replica == nullptr) continue;
     if (read.is_urgent || router_.AcquireHedge(read.send_time, read.outstanding_mask, *replica)) {
       ++context_.counters.hedged_read_count;
@@ -168,12 +224,11 @@ void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
     if (read.header.type == FrameType::kRead) return HoldReply(attempt, read, std::move(reply.payload));
     return Complete(attempt.read_id, BufferList{std::move(reply.payload)});
   }
-  const std::vector<ByteRange> damaged_ranges = ParseDamagedRanges(read.header.range(), reply);
-  if (!damaged_ranges.empty() && damaged_ranges.front() != read.header.range()) {
-    const ByteRange middle = damaged_ranges[damaged_ranges.size() / 2];
-    return SplitRead(attempt.read_id, middle.offset > read.header.offset ? middle.offset : middle.end());
-  }
   if (!IsSuccessful(reply) && !IsDisconnected(reply)) {
+    RangeSet& failed_ranges = read.failed_ranges[replica.mask()];
+    failed_ranges = RangeSet(ParseDamagedRanges(read.header.range(), reply));
+    if (failed_ranges.IsEmpty()) failed_ranges.Add(read.header.range());
+    read.retry_time = context_.clock.GetTime() + kFailedReadRetryInterval;
     read.failed_mask |= replica.mask();
     read.error = GetReplyStatus(reply);
     read.is_blocked |= IsRefusal(read.error);
@@ -185,15 +240,27 @@ void ReadPath::AcceptData(const Attempt& attempt, PendingRead& read, Buffer data
   const ByteRange range = read.header.range();
   const WriteCapture* capture = attempt.capture.get();
   if (read.is_invalidated || (capture && capture->has_failed_write()) ||
-      (!attempt.needs_write_back && IsUnreconciled(read)))
+      (!attempt.is_unreconciled && IsUnreconciled(read)))
     return;
   read.data = capture ? capture->GetLatestContent(std::move(data)) : std::move(data);
   read.source_mask = capture && capture->HasWriteIn(range) ? 0 : attempt.replica->mask();
-  if (!attempt.needs_write_back) return;
+  if (attempt.write_back_ranges.empty()) return;
   CountRareBranch(read.failed_mask != 0 ? "mirror.read_repaired" : "mirror.read_reconciled");
   if (read.failed_mask != 0) ++context_.counters.repaired_read_count;
-  write_path_.Submit(
-      range, ElideZeroes(read.data), read.arrival_time, [](const absl::Status&) {}, WriteOrigin::kWriteBack);
+  const bool is_repair = !attempt.is_unreconciled && context_.attach.is_serving_guests() &&
+                         !capture->HasWriteIn(range) && write_path_.FindOverlappingWrites(range).empty();
+  RangeSet write_back_ranges(attempt.write_back_ranges);
+  for (const ByteRange run : FindWriteBackRanges(read)) write_back_ranges.Add(run);
+  // Stores allocate at least kMaxDataLength at once. A hole is thus written as zeroes, which need no space.
+  for (uint64_t offset = AlignDown(range.offset, kMaxDataLength); offset < range.end();
+       offset += kMaxDataLength) {
+    for (const ByteRange run : write_back_ranges.GetRuns({offset, kMaxDataLength})) {
+      write_path_.Submit(
+          run, ElideZeroes(read.data.Slice(run.offset - range.offset, run.length)),
+          is_repair ? context_.clock.GetTime() : read.arrival_time, [](const absl::Status&) {},
+          is_repair ? WriteOrigin::kRepair : WriteOrigin::kWriteBack);
+    }
+  }
   // Later reads must capture even a repair. It may replace the version of a replica that an attach has not
   // yet kept, and the blocks stop being unreconciled if that replica becomes the only one.
   context_.writes.RaiseBarrier();
@@ -203,8 +270,11 @@ void ReadPath::HoldReply(const Attempt& attempt, PendingRead& read, Buffer data)
   AcceptData(attempt, read, std::move(data));
   auto writes = write_path_.FindOverlappingWrites(read.header.range());
   if (!read.data.empty()) {
+    const auto overlapping_writes = writes;
     const auto is_absent = [&](const PendingWrite* write) {
-      return !HasSectorOfWrite(read.header.range(), read.data, *write);
+      // Every replica that can read a repair's range already returns its data.
+      return (write->origin == WriteOrigin::kRepair && read.awaits_failed_writes) ||
+             !MayContainWrite(read.header.range(), read.data, *write, overlapping_writes);
     };
     writes.erase(std::remove_if(writes.begin(), writes.end(), is_absent), writes.end());
   }
@@ -237,37 +307,53 @@ void ReadPath::ReleaseReply(uint64_t read_id, PendingRead& read) {
   read.awaits_failed_writes ? Restart(read_id, kBlockedReadDelay) : Complete(read_id, read.error);
 }
 
-void ReadPath::SplitRead(uint64_t read_id, uint64_t offset) {
+bool ReadPath::SplitRead(uint64_t read_id) {
+  const PendingRead& whole = *reads_.Find(read_id);
+  std::set<uint64_t> end_offsets{whole.header.range().end()};
+  for (const auto& [mask, ranges] : whole.failed_ranges) {
+    for (const ByteRange run : ranges.GetRuns()) end_offsets.insert({run.offset, run.end()});
+  }
+  end_offsets.erase(whole.header.offset);
+  if (end_offsets.size() <= 1) return false;
   CountRareBranch("mirror.read_split");
   struct Parts {
     std::unique_ptr<PendingRead> whole;
-    std::array<BufferList, 2> data;
+    Buffer data;
+    size_t remaining_count;
     absl::Status status;
-    int remaining_count = 2;
   };
-  const auto parts = std::make_shared<Parts>(Parts{reads_.Extract(read_id)});
-  const PendingRead& whole = *parts->whole;
-  const std::array bounds = {whole.header.offset, offset, whole.header.range().end()};
-  for (const size_t index : {0, 1}) {
-    FrameHeader header = whole.header;
-    header.offset = bounds[index];
-    header.length = bounds[index + 1] - bounds[index];
-    const auto finish_part = [parts, index](absl::StatusOr<BufferList> data) {
+  const auto parts = std::make_shared<Parts>(
+      Parts{reads_.Extract(read_id), Buffer::Allocate(whole.header.length), end_offsets.size()});
+  FrameHeader header = whole.header;
+  for (const uint64_t end_offset : end_offsets) {
+    header.length = end_offset - header.offset;
+    const auto finish_part = [parts, position = header.offset -
+                                                whole.header.offset](const absl::StatusOr<BufferList>& data) {
       parts->status.Update(data.status());
-      if (data.ok()) parts->data[index] = *std::move(data);
+      if (data.ok()) std::ranges::copy(data->front().span(), parts->data.data() + position);
       --parts->remaining_count;
       if (parts->remaining_count > 0) return;
       if (!parts->status.ok()) return parts->whole->callback(parts->status);
-      std::ranges::move(parts->data[1], std::back_inserter(parts->data[0]));
-      parts->whole->callback(BufferList{JoinBuffers(parts->data[0])});
+      parts->whole->callback(BufferList{std::move(parts->data)});
     };
-    Start({.header = header,
-           .arrival_time = whole.arrival_time,
-           .callback = finish_part,
-           .excluded_mask = whole.excluded_mask,
-           .awaits_failed_writes = whole.awaits_failed_writes,
-           .is_urgent = true});
+    PendingRead part{.header = header,
+                     .arrival_time = whole.arrival_time,
+                     .callback = finish_part,
+                     .excluded_mask = whole.excluded_mask,
+                     .retry_time = whole.retry_time,
+                     .awaits_failed_writes = whole.awaits_failed_writes,
+                     .is_urgent = true};
+    for (const auto& [mask, ranges] : whole.failed_ranges) {
+      // An error of the whole read may not apply to this part.
+      if (!ranges.Overlaps(header.range()) || ranges.GetRuns().front() == whole.header.range()) continue;
+      part.failed_mask |= mask;
+      part.failed_ranges[mask].Add(header.range());
+      part.error = MakeDamageError(ranges.GetRuns(header.range()));
+    }
+    Start(std::move(part));
+    header.offset = end_offset;
   }
+  return true;
 }
 
 void ReadPath::Restart(uint64_t read_id, Duration delay) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -12,9 +14,9 @@ namespace sidewinder {
 // Serves reads and allocation queries from the in-sync replicas.
 //
 // Reads are linearizable per sector because a reply is held until every overlapping write whose data it
-// contains is acknowledged. A read of unreconciled blocks, or one that failed on a replica, also writes its
-// data back to all replicas before it returns. A guest read whose result depends on a failed write waits
-// until a replica has stored that write.
+// contains is acknowledged. A read writes its unreconciled blocks back to all replicas before it returns.
+// It also rewrites what a replica could not read, but a guest does not wait for that. A guest read whose
+// result depends on a failed write waits until a replica has stored that write.
 class ReadPath {
  public:
   ReadPath(MirrorContext& context, WritePath& write_path)
@@ -24,8 +26,8 @@ class ReadPath {
   void Read(ByteRange range, MonotonicTime arrival_time, ResultCallback<BufferList> callback);
   void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback);
   // Reads `range` from a replica outside `excluded_mask`, and writes it to all if that mask is not empty or
-  // the range is unreconciled. It must fit in one frame.
-  // Its end wakes the mirror.
+  // the range is unreconciled. Its length is at most kMaxWriteBackLength. Guest requests can depend on
+  // that write, so it waits for each server's background limit before it starts. Its end wakes the mirror.
   void RewriteRange(ByteRange range, ReplicaMask excluded_mask, StatusCallback callback);
 
   // Hedges overdue reads, and sends those that had no replica.
@@ -46,6 +48,9 @@ class ReadPath {
     ReplicaMask failed_mask = 0;
     ReplicaMask excluded_mask = 0;  // The initial `failed_mask`.
     absl::Status error;
+    MonotonicTime retry_time;  // From then on, the replicas that failed are tried again.
+    // What each replica of `failed_mask` could not read.
+    std::map<ReplicaMask, RangeSet> failed_ranges;
     bool awaits_failed_writes = false;  // Instead of sharing their error.
     bool is_blocked = false;            // A replica has refused it for such a write.
     MonotonicTime start_time;
@@ -61,7 +66,8 @@ class ReadPath {
     uint64_t read_id;
     Replica* replica;
     MonotonicTime send_time;
-    bool needs_write_back = false;
+    bool is_unreconciled = false;
+    std::vector<ByteRange> write_back_ranges;
     std::shared_ptr<WriteCapture> capture;  // Set if the replicas may differ in the range.
   };
 
@@ -82,8 +88,12 @@ class ReadPath {
   void HandleAwaitedWrite(uint64_t read_id, const absl::Status& status);
   void ReleaseReply(uint64_t read_id, PendingRead& read);
   bool IsUnreconciled(const PendingRead& read) const;
-  // Replaces a read by two that meet at `offset`, so that each sector can come from another replica.
-  void SplitRead(uint64_t read_id, uint64_t offset);
+  std::vector<ByteRange> FindWriteBackRanges(const PendingRead& read) const;
+  // Returns the replicas that must not get the read now, and requests a wake-up for its retry.
+  ReplicaMask GetAvoidedMask(const PendingRead& read);
+  // Replaces a read by its parts between the edges of all damage, so that each can come from another replica.
+  // Returns false if there is only one part.
+  bool SplitRead(uint64_t read_id);
   void Restart(uint64_t read_id, Duration delay = {});
   void Complete(uint64_t read_id, absl::StatusOr<BufferList> result);
 
@@ -93,6 +103,11 @@ class ReadPath {
   SequenceMap<PendingRead> reads_;
   std::set<uint64_t> unsent_read_ids_;
   uint64_t next_read_id_ = 0;
+  struct AnnouncedRewrite {
+    PendingRead read;
+    int unanswered_count = 0;
+  };
+  std::list<AnnouncedRewrite> announced_rewrites_;
 };
 
 }  // namespace sidewinder

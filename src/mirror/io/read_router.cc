@@ -37,12 +37,12 @@ Duration GetQueueDelay(const Replica& replica) {
 
 }  // namespace
 
-Replica* ReadRouter::SelectReplica(const FrameHeader& request, ReplicaMask excluded_mask) {
+Replica* ReadRouter::SelectReplica(const FrameHeader& request, ReplicaMask excluded_mask, bool is_hedge) {
   const bool is_exploring = ++selection_count_ % kExplorationInterval == 0;
   Replica* best_replica = nullptr;
   Duration best_cost = Duration::max();
   for (Replica* replica : context_.replicas.Select(~excluded_mask)) {
-    if (!replica->IsReadable() || !replica->link.HasCredit(request)) continue;
+    if (!replica->IsReadable() || (!is_hedge && !replica->link.HasCredit(request))) continue;
     const Duration disk_latency = replica->health.disk_latency();
     const Duration typical_latency = std::max(disk_latency, replica->health.GetMedianReadLatency());
     const Duration oldest_age = replica->link.GetOldestRequestAge(CreditClass::kRead);

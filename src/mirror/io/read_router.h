@@ -10,7 +10,8 @@ class ReadRouter {
   explicit ReadRouter(MirrorContext& context) : context_(context) {}
 
   // Returns the readable replica outside `excluded_mask` that has credit and should answer first, or null.
-  Replica* SelectReplica(const FrameHeader& request, ReplicaMask excluded_mask);
+  // A hedge needs no credit: it waits in the replica's channel, ahead of every newer read.
+  Replica* SelectReplica(const FrameHeader& request, ReplicaMask excluded_mask, bool is_hedge = false);
 
   // Earns hedge budget.
   void CountRead();

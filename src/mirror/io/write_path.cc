@@ -36,6 +36,7 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
     } else {
       context_.divergence.RecordMissedWrite(*replica, range);
       if (origin == WriteOrigin::kGuest) replica->difference.AddSupersededRange(range);
+      if (data.empty()) replica->difference.AddDiscardedRange(range);
       continue;
     }
     recipient_mask |= replica->mask();
@@ -47,6 +48,7 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
                                        .sequence = sequence,
                                        .range = range,
                                        .data = std::move(data),
+                                       .origin = origin,
                                        .submit_time = context_.clock.GetTime(),
                                        .arrival_time = arrival_time,
                                        .unanswered_mask = recipient_mask,
@@ -57,8 +59,9 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
 
 void WritePath::SubmitPaced(ByteRange range, Buffer data, MonotonicTime arrival_time,
                             StatusCallback callback) {
-  if (held_writes_.empty() && !pacer_.MustHold(MakeWriteHeader(range, data, 0), arrival_time))
+  if (held_writes_.empty() && !pacer_.MustHold(MakeWriteHeader(range, data, 0), arrival_time, held_bytes_))
     return Submit(range, std::move(data), arrival_time, std::move(callback));
+  held_bytes_ += data.size();
   held_writes_.push_back({range, std::move(data), arrival_time, std::move(callback)});
 }
 
@@ -69,7 +72,7 @@ void WritePath::ReleaseHeldWrites() {
 void WritePath::ReleaseDueWrites() {
   while (!held_writes_.empty()) {
     const HeldWrite& write = held_writes_.front();
-    if (pacer_.MustHold(MakeWriteHeader(write.range, write.data, 0), write.arrival_time)) return;
+    if (pacer_.MustHold(MakeWriteHeader(write.range, write.data, 0), write.arrival_time, held_bytes_)) return;
     ReleaseOldestHeldWrite();
   }
 }
@@ -77,6 +80,7 @@ void WritePath::ReleaseDueWrites() {
 void WritePath::ReleaseOldestHeldWrite() {
   HeldWrite write = std::move(held_writes_.front());
   held_writes_.pop_front();
+  held_bytes_ -= write.data.size();
   Submit(write.range, std::move(write.data), write.arrival_time, std::move(write.callback));
 }
 
@@ -92,6 +96,32 @@ void WritePath::ResendWrites(Replica& replica) {
     write->unrefused_mask = kAllReplicasMask;
     CountRareBranch("mirror.write_resent");
     SendWrite(replica, MakeWriteHeader(write->range, write->data, sequence), write->data);
+  }
+}
+
+void WritePath::RetryFailedWrites() {
+  if (!std::exchange(may_have_failed_writes_, false)) return;
+  const ReplicaSet& replicas = context_.replicas;
+  const ReplicaMask recovered_mask =
+      replicas.GetMask(&Replica::IsReadable) & ~replicas.GetMask(&Replica::is_failing_writes);
+  for (auto& [sequence, write] : pending_writes_) {
+    if (write->failed_mask == 0 || absl::IsResourceExhausted(write->error)) continue;
+    may_have_failed_writes_ = true;
+    // Once a replica has stored the write, an ejection completes it.
+    const ReplicaMask peer_mask = replicas.GetInSyncMask() & ~write->failed_mask;
+    if ((peer_mask & write->unanswered_mask) == 0 || (peer_mask & ~write->unanswered_mask) != 0) continue;
+    ReplicaMask retry_mask = write->failed_mask & recovered_mask;
+    // It must not land on top of a later write. None has completed, since a peer answers them in order.
+    for (const PendingWrite* other : FindOverlappingWrites(write->range)) {
+      if (other->sequence > sequence) retry_mask &= other->failed_mask;
+    }
+    for (Replica* replica : replicas.Select(retry_mask)) {
+      CountRareBranch("mirror.failed_write_retried");
+      write->failed_mask &= ~replica->mask();
+      write->unanswered_mask |= replica->mask();
+      write->unrefused_mask = kAllReplicasMask;
+      SendWrite(*replica, MakeWriteHeader(write->range, write->data, sequence), write->data);
+    }
   }
 }
 
@@ -117,6 +147,10 @@ void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const 
     replica.RecordWriteFailure();
     write.failed_mask |= replica.mask();
     write.error = GetReplyStatus(reply);
+    if (reply.header.status == FrameStatus::kIoError) {
+      may_have_failed_writes_ = true;
+      replica.RecordIoError(context_.clock.GetTime());
+    }
     if (IsRefusal(write.error)) write.unrefused_mask &= ~replica.mask();
   } else if (replica.IsRequired()) {
     const MonotonicTime current_time = context_.clock.GetTime();
@@ -145,7 +179,10 @@ void WritePath::CompleteIfAnswered(PendingWrite& write) {
   // A replica that was not a recipient may have got the data through a resync copy.
   const bool is_refused = write.unrefused_mask == 0 && context_.replicas.Select(~write.failed_mask).empty();
   for (Replica* replica : context_.replicas.Select()) replica->difference.RemoveSupersededRange(write.range);
-  if (!is_refused) context_.divergence.RecordFailedWrite(write.range);
+  if (!is_refused) {
+    context_.divergence.RecordFailedWrite(write.range);
+    pacer_.RecordDivergence();
+  }
   for (const auto& capture : captures_) {
     if (!capture.expired()) capture.lock()->RecordFailedWrite(write.range);
   }
@@ -171,6 +208,7 @@ void WritePath::ExcludeReplica(Replica& replica, bool was_required) {
   for (auto& [sequence, write] : pending_writes_) {
     if (((write->unanswered_mask | write->failed_mask) & replica.mask()) != 0)
       context_.divergence.RecordMissedWrite(replica, write->range);
+    if (write->data.empty()) replica.difference.AddDiscardedRange(write->range);
     write->unanswered_mask &= ~replica.mask();
     write->failed_mask &= ~replica.mask();
   }
@@ -182,6 +220,7 @@ void WritePath::ExcludeReplica(Replica& replica, bool was_required) {
 
 void WritePath::Advance() {
   ReleaseDueWrites();
+  RetryFailedWrites();
   if (!std::exchange(needs_completion_pass_, false)) return;
   // A completion invalidates the iterators.
   for (auto entry = pending_writes_.begin(); entry != pending_writes_.end();) {

@@ -12,14 +12,18 @@
 
 namespace sidewinder {
 
-// A write-back stores again what a read has returned.
-enum class WriteOrigin { kGuest, kWriteBack };
+enum class WriteOrigin {
+  kGuest,
+  kWriteBack,  // Data that a read has returned, and on which the replicas may differ.
+  kRepair,     // Acknowledged data that a replica could not read.
+};
 
 // A write that has not been acknowledged.
 struct PendingWrite {
   uint64_t sequence = 0;
   ByteRange range;
   Buffer data;  // Empty for zeroes.
+  WriteOrigin origin = WriteOrigin::kGuest;
   MonotonicTime submit_time;
   Duration queue_time{};  // The longest of the replicas that have answered.
   // Arrival of the oldest guest request that waits for this write. Nothing ever moves it forward.
@@ -65,6 +69,7 @@ class WritePath {
   // In submission order. The pointers are valid until a write completes.
   absl::InlinedVector<PendingWrite*, 4> FindOverlappingWrites(ByteRange range);
   const SequenceMap<PendingWrite>& pending_writes() const { return pending_writes_; }
+  const WritePacer& pacer() const { return pacer_; }
   // Every write up to the returned sequence has completed.
   uint64_t GetCompletedSequence() const;
 
@@ -78,6 +83,8 @@ class WritePath {
 
   void ReleaseOldestHeldWrite();
   void ReleaseDueWrites();
+  // Sends the writes that wait for another replica to a replica that failed them, and whose disk works again.
+  void RetryFailedWrites();
   void SendWrite(Replica& replica, const FrameHeader& header, const Buffer& data);
   void HandleReply(Replica& replica, const FrameHeader& request, const Frame& reply);
   void CompleteIfAnswered(PendingWrite& write);
@@ -86,12 +93,14 @@ class WritePath {
   MirrorContext& context_;
   WritePacer pacer_{context_};
   std::list<HeldWrite> held_writes_;
+  uint64_t held_bytes_ = 0;
   SequenceMap<PendingWrite> pending_writes_;
   // The pending writes up to `indexed_sequence_`. A query adds the later ones, so most writes never enter it.
   RangeIndex pending_ranges_;
   uint64_t indexed_sequence_ = 0;
   std::vector<std::weak_ptr<WriteCapture>> captures_;
   bool needs_completion_pass_ = false;
+  bool may_have_failed_writes_ = false;
 };
 
 }  // namespace sidewinder

@@ -48,8 +48,12 @@ AttachDecision DecideAttach(const AttachEvidence& evidence) {
     needed_mask |= evidence.etcd_record->member_mask & evidence.layout_mask;
   }
   if (evidence.is_etcd_outdated) needed_mask |= evidence.layout_mask;
+  if (evidence.may_witness_be_copy)
+    needed_mask |=
+        evidence.layout_mask & (evidence.etcd_record ? evidence.etcd_record->member_mask : kAllReplicasMask);
   decision.unfenced_mask = needed_mask & ~evidence.fenced_mask & ~evidence.lost_mask;
 
+  if (evidence.may_witness_be_copy && decision.unfenced_mask != 0) return decision;
   if (evidence.witness_record || decision.unfenced_mask == 0)
     decision.candidate_mask = decision.member_mask & evidence.fenced_mask & ~evidence.lost_mask;
   return decision;

@@ -33,6 +33,7 @@ struct AttachEvidence {
   ReplicaMask fenced_mask = 0;    // They refuse earlier owners, and hold every write that they acknowledged.
   ReplicaMask lost_mask = 0;      // An operator has accepted the loss of the writes that only they hold.
   bool is_etcd_outdated = false;  // A replica has history that etcd lacks, so etcd's set proves nothing.
+  bool may_witness_be_copy = false;  // Rules out (b) below. Without etcd, (a) then needs the whole layout.
 };
 
 struct AttachDecision {

@@ -5,11 +5,27 @@
 
 namespace sidewinder {
 
+void Ejector::PostponeForFailingSurvivors(EjectionDecision& decision) const {
+  // Reads that wait for the write can be served even by a survivor that fails writes.
+  if (decision.blocked_write == nullptr || decision.cause == EjectionDecision::Cause::kWriteError ||
+      !decision.blocked_write->waiters.empty())
+    return;
+  MonotonicTime error_time = MonotonicTime::max();
+  for (const Replica* survivor : context_.replicas.Select(decision.survivor_mask)) {
+    if (!survivor->last_io_error_time()) return;
+    error_time = std::min(error_time, *survivor->last_io_error_time());
+  }
+  const MonotonicTime commit_time = error_time + context_.config.request_deadline;
+  decision.prepare_time = std::max(decision.prepare_time, commit_time - kDeadlinePrepareLead);
+  decision.commit_time = std::max(decision.commit_time, commit_time);
+}
+
 Ejector::SuspectList Ejector::FindSuspects() {
   SuspectList failing;
   SuspectList retiring;
   const auto evaluate_replica = [&](const Replica* replica, bool may_retire) {
-    const auto decision = detector_.EvaluateReplica(*replica, may_retire);
+    auto decision = detector_.EvaluateReplica(*replica, may_retire);
+    if (decision) PostponeForFailingSurvivors(*decision);
     if (!decision || !context_.clock.CheckDeadline(decision->prepare_time)) return;
     (decision->cause == EjectionDecision::Cause::kRetired ? retiring : failing)
         .push_back({replica, *decision});

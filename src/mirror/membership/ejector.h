@@ -22,6 +22,9 @@ class Ejector {
   };
   using SuspectList = absl::InlinedVector<Suspect, kMaxReplicaCount>;
 
+  // A stalled replica may resume, whereas a sole survivor that keeps failing writes makes them fail for the
+  // guest.
+  void PostponeForFailingSurvivors(EjectionDecision& decision) const;
   // Returns the replicas whose prepare_time has come, most urgent first.
   SuspectList FindSuspects();
   // `suspect` is the only survivor of a more urgent decision.

@@ -103,6 +103,7 @@ void Membership::StoreState() {
   state.set_generation(context_.attach.fence().generation());
   state.set_incarnation(context_.attach.fence().incarnation());
   if (committed_record_) *state.mutable_record() = *committed_record_;
+  state.set_may_be_copy(may_be_copy_);
   *state.mutable_layout() = context_.layout();
   context_.environment.state_file.StoreState(state);
 }
@@ -180,6 +181,7 @@ void Membership::CommitProposal() {
                             proposal_->record.ShortDebugString()));
   has_stored_record_ |= GetUnpreparedMask() != proposal_->mask;
   committed_record_ = std::move(proposal_->record);
+  may_be_copy_ = false;
   proposal_.reset();
   ejection_count_ = committed_record_->ejection_count();
   StoreState();
@@ -217,7 +219,12 @@ void Membership::ExcludeLeavingReplicas() {
 }
 
 bool Membership::HaveSourcesFailedRejoin() const {
-  return IsProposed(ProposalKind::kRejoin) && HaveFailedProposal(context_.replicas.GetInSyncMask());
+  if (!IsProposed(ProposalKind::kRejoin)) return false;
+  const ReplicaMask source_mask = context_.replicas.GetInSyncMask();
+  const ReplicaMask unavailable_mask = context_.replicas.GetMask(
+      [](const Replica& replica) { return replica.HasLostData() || replica.link.IsStalled(); });
+  return GetUnpreparedMask() == source_mask &&
+         (source_mask & ~proposal_->failed_mask & ~unavailable_mask) == 0;
 }
 
 void Membership::CommitRejoin() {
@@ -304,6 +311,8 @@ void Membership::SendRecord(Replica& replica) {
         } else {
           if (!IsDisconnected(reply)) {
             context_.replicas.Select(mask).front()->RecordWriteFailure();
+            if (reply.header.status == FrameStatus::kIoError)
+              context_.replicas.Select(mask).front()->RecordIoError(context_.clock.GetTime());
             proposal_->first_failure_time = std::min(proposal_->first_failure_time, context_.clock.GetTime());
             if (send_time >= proposal_->first_failure_time + kRecordFailureTimeout)
               proposal_->failed_mask |= mask;

@@ -20,8 +20,9 @@ enum class RecordKind { kTentative, kFinal };
 //   rejoin:                        etcd, then all replicas, then the state file (the commit)
 //
 // So etcd's set always contains the true in-sync set. Other components decide when a change is due. If every
-// in-sync replica keeps failing a rejoin record, the rejoin is committed without them, and they are ejected.
-// An attach is committed without them too, so that a resync can start. Guests then wait for a stored record.
+// in-sync replica is stalled or keeps failing a rejoin record, the rejoin is committed without them, and they
+// are ejected. An attach is committed without them too, so that a resync can start. Guests then wait for a
+// stored record.
 //
 // A reduction may start with a tentative record, which names the replicas that it would eject. Its commit
 // then needs either record on each member's disk, and the final one in the memory of each member's server. So
@@ -41,8 +42,11 @@ class Membership {
   // Writes the fence, the layout and the committed record to the state file.
   void StoreState();
   // Sets the record that the state file holds until the first commit. It must be the last committed one, or
-  // absent.
-  void SetWitnessRecord(std::optional<pb::MembershipRecord> record) { committed_record_ = std::move(record); }
+  // absent, unless `may_be_copy`.
+  void SetWitnessRecord(std::optional<pb::MembershipRecord> record, bool may_be_copy = false) {
+    committed_record_ = std::move(record);
+    may_be_copy_ = may_be_copy;
+  }
   void SetEjectionCount(uint64_t ejection_count) { ejection_count_ = ejection_count; }
 
   // Starts storing `mask`, a non-empty subset of the in-sync replicas, on its members. Commits nothing, and
@@ -144,6 +148,7 @@ class Membership {
   uint64_t proposed_size_bytes_ = 0;
   ReplicaMask rejoining_mask_ = 0;
   ReplicaMask flagging_mask_ = 0;  // Stale replicas with an outstanding request of FlagInconsistent.
+  bool may_be_copy_ = false;       // See MirrorState.may_be_copy.
   bool has_stored_record_ = false;
   bool is_retrying_attach_record_ = false;
   bool is_awaiting_etcd_ = false;

@@ -117,7 +117,8 @@ void Recovery::Restart(const pb::MirrorState& state) {
   // Replicas may now have other slots, so the record keeps the marks and the slots are emptied.
   *witness_record_->mutable_marks() = context_.replicas.GetMarks(kAllReplicasMask);
   membership_.SetEjectionCount(state.record().ejection_count());
-  membership_.SetWitnessRecord(witness_record_);
+  may_witness_be_copy_ = state.may_be_copy();
+  membership_.SetWitnessRecord(witness_record_, may_witness_be_copy_);
   membership_.StoreState();
   // The next restart could otherwise load an outdated mark from a replica's previous slot.
   for (int slot_index = 0; slot_index < kMaxReplicaCount; ++slot_index)
@@ -243,7 +244,8 @@ AttachEvidence Recovery::CollectEvidence() const {
   const ReplicaSet& replicas = context_.replicas;
   AttachEvidence evidence{.fenced_mask = replicas.GetMask(&Replica::IsFenced),
                           .lost_mask = replicas.GetMask(&Replica::is_lost),
-                          .is_etcd_outdated = is_etcd_outdated_};
+                          .is_etcd_outdated = is_etcd_outdated_,
+                          .may_witness_be_copy = may_witness_be_copy_};
   if (etcd_record_) evidence.etcd_record = SummarizeRecord(*etcd_record_);
   if (witness_record_) evidence.witness_record = SummarizeRecord(*witness_record_);
   for (const Replica* replica : replicas.Select()) {

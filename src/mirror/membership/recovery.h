@@ -35,7 +35,8 @@ class Recovery {
   // True if the state file has a committed record of this generation, and so the latest marks. A detach can
   // then hand both to etcd without having served.
   bool HasOwnRecord() const {
-    return witness_record_ && witness_record_->generation() == context_.attach.fence().generation();
+    return witness_record_ && !may_witness_be_copy_ &&
+           witness_record_->generation() == context_.attach.fence().generation();
   }
   // Sets the wait reason, and which replicas are excluded.
   void AddToStatus(MirrorStatus& status) const;
@@ -81,6 +82,7 @@ class Recovery {
   RetryingCall control_call_;
   uint64_t previous_generation_ = 0;
   bool is_etcd_outdated_ = false;
+  bool may_witness_be_copy_ = false;
   MonotonicTime open_time_;
   MonotonicTime generation_check_time_;
   std::optional<pb::MembershipRecord> etcd_record_;

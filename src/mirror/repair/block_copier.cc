@@ -34,16 +34,29 @@ void BlockCopier::StartCopies() {
       !target_.link.IsOpen())
     return;
   while (outstanding_count_ < kMaxOutstandingCopies && outstanding_bytes_ < kMaxOutstandingBytes) {
-    std::optional<ByteRange> range = target_.difference.dirty_blocks().FindRun(next_offset_, kMaxDataLength);
-    if (!range && IsIdle() && context_.clock.CheckDeadline(next_pass_time_))
-      range = target_.difference.dirty_blocks().FindRun(0, kMaxDataLength);
+    const std::optional<ByteRange> range = SelectNextRange();
     if (!range) return;
-    next_offset_ = range->end();
     ++outstanding_count_;
     outstanding_bytes_ += range->length;
     ReadNextSource(std::make_shared<Copy>(
         Copy{*range, write_path_.StartCapture(*range, context_.replicas.GetRequiredMask())}));
   }
+}
+
+// Blocks stay dirty while their copy runs, so the order changes only while no copy does.
+std::optional<ByteRange> BlockCopier::SelectNextRange() {
+  // The other blocks may need the space that the discards free.
+  if (IsIdle()) is_copying_discards_ = true;
+  if (is_copying_discards_) {
+    const std::optional<ByteRange> range = target_.difference.TakeDiscardedRun(kMaxDataLength);
+    if (range || !IsIdle()) return range;
+    is_copying_discards_ = false;
+  }
+  std::optional<ByteRange> range = target_.difference.dirty_blocks().FindRun(next_offset_, kMaxDataLength);
+  if (!range && IsIdle() && context_.clock.CheckDeadline(next_pass_time_))
+    range = target_.difference.dirty_blocks().FindRun(0, kMaxDataLength);
+  if (range) next_offset_ = range->end();
+  return range;
 }
 
 void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {

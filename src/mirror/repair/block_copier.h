@@ -36,6 +36,7 @@ class BlockCopier {
     int outstanding_write_count = 0;
   };
 
+  std::optional<ByteRange> SelectNextRange();
   void ReadNextSource(const std::shared_ptr<Copy>& copy);
   // Returns true if the source has failed for so long that a copy may go on without it.
   bool RecordSourceFailure(ReplicaId source_id, const absl::Status& error);
@@ -54,6 +55,7 @@ class BlockCopier {
   WritePath& write_path_;
   Replica& target_;
   uint64_t next_offset_ = 0;
+  bool is_copying_discards_ = false;
   int outstanding_count_ = 0;
   uint64_t outstanding_bytes_ = 0;
   uint64_t source_failure_count_ = 0;  // Also selects the source.

@@ -77,6 +77,7 @@ void Comparison::HandleAllocationReply(Replica& replica, ByteRange window, const
   }
   allocated_anywhere_.Add(allocated_blocks);
   allocated_everywhere_.Intersect(allocated_blocks);
+  allocations_[replica.slot_index] = std::move(allocated_blocks);
   if (--missing_allocation_count_ > 0 || IsInterrupted()) return;
   handle_unallocated_(ExtractBlocksOutside(remaining_blocks_, allocated_anywhere_));
 }

@@ -30,6 +30,10 @@ class Comparison {
   // Excludes from the pass, and returns, the blocks that some replica has not allocated. Requires
   // HasAllocation().
   BlockSet ExtractPartlyAllocatedBlocks();
+  // Requires HasAllocation().
+  const BlockSet& GetAllocatedBlocks(const Replica& replica) const {
+    return allocations_[replica.slot_index];
+  }
 
   // Requires HasAllocation(). Idempotent.
   void StartHashing();
@@ -71,6 +75,7 @@ class Comparison {
   BlockSet remaining_blocks_;
   UnallocatedCallback handle_unallocated_;
   OutcomeCallback handle_outcome_;
+  std::array<BlockSet, kMaxReplicaCount> allocations_;  // By slot.
   BlockSet allocated_anywhere_;
   BlockSet allocated_everywhere_;
   int missing_allocation_count_;

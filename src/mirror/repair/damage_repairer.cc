@@ -5,8 +5,7 @@
 namespace sidewinder {
 namespace {
 
-// A repair is journaled, so servers do not meter it. One batch per interval bounds it to 5 MiB/s.
-constexpr int kMaxBatchRepairCount = 16;
+constexpr size_t kMaxBatchRepairCount = 16;
 constexpr Duration kBatchInterval = 50ms;
 constexpr Duration kFailedRepairDelay = 1s;
 constexpr Duration kMinEventInterval = 10s;
@@ -47,12 +46,13 @@ void DamageRepairer::StartRepairs(const Replica& replica) {
   const std::vector<ByteRange> runs = FindRepairableRanges(replica).GetRuns();
   if (runs.empty() || !context_.clock.CheckDeadline(next_repair_time_)) return;
   next_repair_time_ = context_.clock.GetTime() + kBatchInterval;
-  uint64_t remaining_bytes = kMaxDataLength;
+  std::vector<ByteRange> batch;
   for (const ByteRange run : runs) {
-    if (remaining_bytes == 0 || outstanding_count_ == kMaxBatchRepairCount) return;
-    const ByteRange range{
-        run.offset, std::min({run.length, remaining_bytes, kMaxDataLength - run.offset % kMaxDataLength})};
-    remaining_bytes -= range.length;
+    for (uint64_t offset = AlignDown(run.offset, kMaxWriteBackLength);
+         offset < run.end() && batch.size() < kMaxBatchRepairCount; offset += kMaxWriteBackLength)
+      batch.push_back(run.Intersect({offset, kMaxWriteBackLength}));
+  }
+  for (const ByteRange range : batch) {
     ++outstanding_count_;
     read_path_.RewriteRange(range, replica.mask(), [this](const absl::Status& status) {
       --outstanding_count_;

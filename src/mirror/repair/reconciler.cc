@@ -15,11 +15,6 @@ void Reconciler::Advance() {
                       comparison_->replica_mask() != required_mask)) {
     comparison_.reset();
   }
-  if (announced_range_ && unanswered_announcement_count_ == 0) {
-    const ByteRange range = *announced_range_;
-    announced_range_.reset();
-    WriteBack(range);
-  }
   if (context_.divergence.unreconciled_blocks().IsEmpty()) return;
   // Hashes use the whole limit, which leaves no room for the store's batches of writes in place.
   if (!comparison_) RepairNextRange();
@@ -46,25 +41,8 @@ void Reconciler::RepairNextRange() {
   CountRareBranch("mirror.difference_reconciled");
   different_blocks_.Remove(*range);
   is_repairing_ = true;
-  announced_range_ = range;
-  const FrameHeader announcement{.type = FrameType::kRead,
-                                 .flags = kBackgroundFlag,
-                                 .offset = range->offset,
-                                 .length = kSectorSize,
-                                 .sequence = range->length};
-  for (Replica* replica : context_.replicas.Select(context_.replicas.GetRequiredMask())) {
-    if (!replica->IsUsable()) continue;
-    ++unanswered_announcement_count_;
-    replica->link.Send(announcement, {}, scope_.Bind([this](const FrameHeader&, const Frame&) {
-      --unanswered_announcement_count_;
-      context_.clock.WakeNow();
-    }));
-  }
-  if (unanswered_announcement_count_ == 0) context_.clock.WakeNow();
-}
-
-void Reconciler::WriteBack(ByteRange range) {
-  read_path_.RewriteRange(range, /*excluded_mask=*/0, [this](const absl::Status&) { is_repairing_ = false; });
+  read_path_.RewriteRange(*range, /*excluded_mask=*/0,
+                          [this](const absl::Status&) { is_repairing_ = false; });
 }
 
 }  // namespace sidewinder

@@ -8,8 +8,7 @@
 namespace sidewinder {
 
 // Empties MirrorContext::unreconciled_blocks in the background. Blocks with equal hashes are dropped from the
-// set; the others are read through the read path, which writes them back to every replica. Guest
-// requests can depend on such a write-back, so it waits for each server's background limit before it starts.
+// set; the others are read through the read path, which writes them back to every replica.
 class Reconciler {
  public:
   Reconciler(MirrorContext& context, WritePath& write_path, ReadPath& read_path)
@@ -19,7 +18,6 @@ class Reconciler {
 
  private:
   void RepairNextRange();
-  void WriteBack(ByteRange range);
 
   MirrorContext& context_;
   WritePath& write_path_;
@@ -27,8 +25,6 @@ class Reconciler {
   std::optional<Comparison> comparison_;
   BlockSet different_blocks_;
   bool is_repairing_ = false;
-  size_t unanswered_announcement_count_ = 0;
-  std::optional<ByteRange> announced_range_;
   MonotonicTime next_pass_time_;
   CallbackScope scope_;
 };

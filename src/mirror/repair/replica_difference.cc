@@ -73,6 +73,19 @@ void ReplicaDifference::AddDirtyRange(ByteRange range) {
   dirty_sectors_.Add(range);
 }
 
+std::optional<ByteRange> ReplicaDifference::TakeDiscardedRun(uint64_t max_length) {
+  while (const std::optional<ByteRange> run = discarded_blocks_.FindRun(0, max_length)) {
+    const std::optional<ByteRange> dirty_run = dirty_blocks_.FindRun(run->offset, max_length);
+    if (dirty_run && dirty_run->Overlaps(*run)) {
+      const ByteRange range = dirty_run->Intersect(*run);
+      discarded_blocks_.Remove(ByteRange{0, range.end()});
+      return range;
+    }
+    discarded_blocks_.Remove(ByteRange{0, dirty_run ? dirty_run->offset : kMaxVolumeSize});
+  }
+  return std::nullopt;
+}
+
 void ReplicaDifference::RecordSentRange(ByteRange range) {
   dirty_blocks_.Remove(range);
   dirty_sectors_.Remove(range);

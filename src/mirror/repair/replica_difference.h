@@ -39,6 +39,8 @@ class ReplicaDifference {
   uint64_t copied_bytes() const { return copied_bytes_; }
   // Counts the copies whose source was unavailable or had a failing disk.
   uint64_t source_failure_count() const { return source_failure_count_; }
+  // True once the resync has been stuck for so long that no replacement is to be expected.
+  bool is_resync_overdue() const { return is_resync_overdue_; }
   // Counts the blocks that are still to be copied or compared.
   uint64_t GetRemainingByteCount() const;
   // Requires is_known(), and that no write to the sector at `offset` is pending.
@@ -70,6 +72,10 @@ class ReplicaDifference {
   // A guest's write to `range` is not sent to the replica. If that write fails, remove the range.
   void AddSupersededRange(ByteRange range) { superseded_sectors_.Add(range); }
   void RemoveSupersededRange(ByteRange range) { superseded_sectors_.Remove(range); }
+  void AddDiscardedRange(ByteRange range) { discarded_blocks_.Add(range); }
+  void AddDiscardedBlocks(const BlockSet& blocks) { discarded_blocks_.Add(blocks); }
+  // Returns each run of dirty, discarded blocks once. Copying them frees space on the replica.
+  std::optional<ByteRange> TakeDiscardedRun(uint64_t max_length);
   void AddUnverifiedRange(ByteRange range, uint64_t last_write_sequence);
   void AddUnverifiedBlocks(const BlockSet& blocks) { unverified_blocks_.Add(blocks); }
   // The current content of `range` has been sent to the replica. If that write fails, add the range again.
@@ -84,6 +90,7 @@ class ReplicaDifference {
   void PruneDisputedBlocks() { disputed_blocks_.Intersect(dirty_blocks_); }
   void AddCopiedBytes(uint64_t byte_count) { copied_bytes_ += byte_count; }
   void RecordSourceFailure() { ++source_failure_count_; }
+  void SetResyncOverdue(bool is_overdue) { is_resync_overdue_ = is_overdue; }
   void ResetCopiedBytes() { copied_bytes_ = 0; }
 
  private:
@@ -91,11 +98,13 @@ class ReplicaDifference {
 
   const uint64_t creation_sequence_;
   bool is_known_ = false;
+  bool is_resync_overdue_ = false;
   BlockSet dirty_blocks_;
   SectorSet dirty_sectors_;  // The sectors of `dirty_blocks_` that may differ.
   SectorSet superseded_sectors_;
   BlockSet unverified_blocks_;
   BlockSet disputed_blocks_;
+  BlockSet discarded_blocks_;
   uint64_t last_missed_sequence_ = 0;
   uint64_t trailing_write_count_ = 0;
   uint64_t copied_bytes_ = 0;

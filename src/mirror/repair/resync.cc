@@ -79,7 +79,10 @@ bool Resync::PrepareComparison() {
   if (!comparison_->HasAllocation()) return false;
   if (!std::exchange(is_comparison_prepared_, true)) {
     // Copying these at once reads them once, where hashing first would read them twice.
-    target_.difference.SkipComparison(comparison_->ExtractPartlyAllocatedBlocks());
+    BlockSet blocks = comparison_->ExtractPartlyAllocatedBlocks();
+    target_.difference.SkipComparison(blocks);
+    blocks.Intersect(comparison_->GetAllocatedBlocks(target_));
+    target_.difference.AddDiscardedBlocks(blocks);
     context_.clock.WakeNow();
   }
   return true;
@@ -107,7 +110,9 @@ void Resync::StartJoining() {
     target_.link.Send({.type = FrameType::kReleaseResync}, {}, [](const FrameHeader&, const Frame&) {});
   }
   if (!context_.clock.CheckDeadline(target_.ejections.GetEarliestRejoinTime())) return;
-  if (target_.link.IsStalled() || target_.link.GetWriteServiceTime() > kHealthyLatency) {
+  // Once the target is required, new writes wait behind the acknowledged ones that it has yet to store.
+  if (write_path_.pacer().IsBehind(target_) || target_.link.IsStalled() ||
+      target_.link.GetWriteServiceTime() > kHealthyLatency) {
     return context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
   }
   Membership::StartJoining(target_);

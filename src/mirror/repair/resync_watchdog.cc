@@ -7,6 +7,8 @@ constexpr Duration kProgressPeriod = 30s;
 // Exceeds the copies in flight, which become dirty again if they fail.
 constexpr uint64_t kMinProgressBytes = 4 * kMiB;
 constexpr Duration kMinAdmissionWait = 5s;
+// Longer than the default rebuild_delay.
+constexpr int kOverduePeriodCount = 12;
 
 }  // namespace
 
@@ -15,7 +17,7 @@ void ResyncWatchdog::Advance() {
     const Replica* replica = context_.replicas.Find(entry.first);
     return replica == nullptr || replica->IsInSync();
   });
-  for (const Replica* replica : context_.replicas.Select(~context_.replicas.GetInSyncMask())) {
+  for (Replica* replica : context_.replicas.Select(~context_.replicas.GetInSyncMask())) {
     const auto [entry, is_first_period] = periods_.try_emplace(replica->id());
     Period& period = entry->second;
     if (!is_first_period && !context_.clock.CheckDeadline(period.end_time)) continue;
@@ -24,8 +26,11 @@ void ResyncWatchdog::Advance() {
     // Another target would wait for the same source.
     const uint64_t failure_count = replica->difference.source_failure_count();
     const bool has_source_failed = failure_count != period.initial_source_failure_count;
+    const bool is_stuck = !is_first_period && !has_progress && !has_source_failed && !IsExcused(*replica);
     period = {context_.clock.GetTime() + kProgressPeriod, remaining_bytes, failure_count,
-              !is_first_period && !has_progress && !has_source_failed && !IsExcused(*replica)};
+              is_stuck ? period.stuck_count + 1 : 0};
+    if (is_first_period || period.stuck_count >= kOverduePeriodCount)
+      replica->difference.SetResyncOverdue(!is_first_period);
     context_.clock.WakeAt(period.end_time);
   }
 }

@@ -15,7 +15,7 @@ class ResyncWatchdog {
   void Advance();
   // True if the replica made no progress in the last period.
   bool IsStuck(ReplicaId replica_id) const {
-    return periods_.contains(replica_id) && periods_.at(replica_id).is_stuck;
+    return periods_.contains(replica_id) && periods_.at(replica_id).stuck_count > 0;
   }
 
  private:
@@ -23,7 +23,7 @@ class ResyncWatchdog {
     MonotonicTime end_time;
     uint64_t initial_remaining_bytes = 0;
     uint64_t initial_source_failure_count = 0;
-    bool is_stuck = false;
+    int stuck_count = 0;  // Of the consecutive periods before this one.
   };
 
   bool IsExcused(const Replica& replica) const;

@@ -88,7 +88,7 @@ void Scrubber::HandleOutcome(ByteRange range, Comparison::Outcome outcome) {
 }
 
 void Scrubber::RewriteNextRange() {
-  const ByteRange range = *run_->rewritten_blocks.FindRun(0, kMaxDataLength);
+  const ByteRange range = *run_->rewritten_blocks.FindRun(0, kMaxWriteBackLength);
   run_->rewritten_blocks.Remove(range);
   ++run_->outstanding_count;
   read_path_.RewriteRange(range, ~run_->kept_mask,

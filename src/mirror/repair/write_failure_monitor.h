@@ -13,7 +13,12 @@ class WriteFailureMonitor {
   void Advance();
 
  private:
+  // Keeps Replica::last_io_error_time current while it postpones the ejection of a peer.
+  void ProbeSurvivors();
+
   MirrorContext& context_;
+  ReplicaMask probed_mask_ = 0;
+  MonotonicTime next_probe_time_;
   ReplicaMask polled_mask_ = 0;
   MonotonicTime next_poll_time_;
   CallbackScope scope_;

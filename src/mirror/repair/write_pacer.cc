@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "mirror/detection/timing.h"
+
 namespace sidewinder {
 namespace {
 
@@ -13,6 +15,12 @@ constexpr Duration kMaxTargetSilence = kAllowedLag / 2;
 // Pacing is promised up to a ratio of 2. A paced source looks twice as fast as it is, because it does its
 // write-back while idle. The rest is a margin for noise.
 constexpr double kMaxCapacityRatio = 6;
+// The source may still need kHealthyLatency after the hold.
+constexpr Duration kMaxHoldTime = kMaxPlannedWait - kHealthyLatency;
+// A guest with this much queued would outrun a target even if each write took kMaxHoldTime.
+constexpr uint64_t kDeepQueueBytes = 24 * kMiB;
+// A resync with at most this much to copy can end within kMaxHoldTime.
+constexpr uint64_t kFinalCopyBytes = 4 * kMiB;
 
 double GetDecayFactor(Duration elapsed) { return std::exp(-ToSeconds(elapsed) / ToSeconds(kAllowedLag)); }
 
@@ -36,21 +44,57 @@ void WritePacer::RecordSourceReply(MonotonicTime submit_time, MonotonicTime busy
   last_source_reply_time_ = current_time;
 }
 
-bool WritePacer::MustHold(const FrameHeader& header, MonotonicTime hold_time) {
+void WritePacer::RecordDivergence() { quiet_end_time_ = context_.clock.GetTime() + kMaxHoldTime; }
+
+double WritePacer::GetReplyCount(const Replica& target) const {
+  const TargetReplies& replies = target_replies_[target.slot_index];
+  return replies.count * GetDecayFactor(context_.clock.GetTime() - replies.last_time);
+}
+
+// Above the lag at which MustHold keeps a target, so that a paced one can join.
+bool WritePacer::IsBehind(const Replica& target) const {
+  return target.difference.trailing_write_count() > kMinAllowedWriteCount + 2 * GetReplyCount(target) ||
+         HasLateTrailingWrite(target);
+}
+
+bool WritePacer::HasLateTrailingWrite(const Replica& target) const {
+  return target.difference.trailing_write_count() > 0 &&
+         target.link.GetOldestRequestAge(CreditClass::kWrite) > kHealthyLatency && source_queue_time_ == 0s;
+}
+
+Duration WritePacer::GetMaxHoldTime(uint64_t held_bytes) const {
+  // The volume has a queue on the source, for which the slowest paced target needs this long.
+  if (source_queue_time_ > 0s) return std::chrono::round<Duration>(kMaxCapacityRatio * source_queue_time_);
+  return held_bytes < kDeepQueueBytes ? kMaxHoldTime
+                                      : std::max(kMaxHoldTime, kMaxPlannedWait - peak_source_latency_);
+}
+
+bool WritePacer::MustHold(const FrameHeader& header, MonotonicTime hold_time, uint64_t held_bytes) {
+  // Holding writes moves their queue from the source to the host.
+  if (held_bytes == 0) source_queue_time_ = 0s;
+  if (peak_source_latency_ > kHealthyLatency)
+    source_queue_time_ = std::max(source_queue_time_, peak_source_latency_);
   // The write would fail and make its blocks dirty, so no resync could end. It succeeds after the rejoin.
   const auto is_resyncing = [](const Replica& replica) {
     return IsTarget(replica) || replica.role() == ReplicaRole::kJoining;
   };
   if (context_.replicas.AreSourcesFailingWrites() && context_.replicas.GetMask(is_resyncing) != 0)
     return true;
+  // A guest that keeps getting ENOSPC would interrupt every comparison, and always leave a block to copy.
+  const auto needs_quiet_period = [&](const Replica& replica) {
+    return is_resyncing(replica) && replica.difference.dirty_blocks().GetByteCount() <= kFinalCopyBytes;
+  };
+  if (context_.clock.GetTime() < quiet_end_time_ && context_.replicas.GetMask(needs_quiet_period) != 0 &&
+      !context_.clock.CheckDeadline(std::min(quiet_end_time_, hold_time + kMaxHoldTime)))
+    return true;
   for (const Replica* target : context_.replicas.Select(context_.replicas.GetMask(IsTarget))) {
     const TargetReplies& replies = target_replies_[target->slot_index];
-    const double reply_count = replies.count * GetDecayFactor(context_.clock.GetTime() - replies.last_time);
+    const double reply_count = GetReplyCount(*target);
     const bool is_behind = target->difference.trailing_write_count() > kMinAllowedWriteCount + reply_count ||
-                           !target->link.HasCredit(header);
-    if (!is_behind || kMaxCapacityRatio * reply_count < source_reply_count_) continue;
-    // With half of the source's capacity, the target needs twice as long for the volume's own queue.
-    const MonotonicTime hold_end_time = hold_time + kAllowedLag + 2 * peak_source_latency_;
+                           HasLateTrailingWrite(*target) || !target->link.HasCredit(header);
+    const bool is_far_slower = kMaxCapacityRatio * reply_count < source_reply_count_;
+    if (!is_behind || (is_far_slower && !target->difference.is_resync_overdue())) continue;
+    const MonotonicTime hold_end_time = hold_time + GetMaxHoldTime(held_bytes);
     if (!context_.clock.CheckDeadline(std::min(hold_end_time, replies.last_time + kMaxTargetSilence)))
       return true;
   }

@@ -6,7 +6,8 @@ namespace sidewinder {
 
 // Decides when new guest writes wait for a resync target that falls behind. Without that, the writes that
 // overflow its credits become dirty faster than the resync copies them. Guests never wait for a target that
-// is silent or far slower than the source. See journal/resync-pacing.md.
+// is silent, nor for one that is far slower than the source while the controller may still replace it. See
+// journal/resync-pacing.md.
 class WritePacer {
  public:
   explicit WritePacer(MirrorContext& context) : context_(context) {}
@@ -15,8 +16,13 @@ class WritePacer {
   // The required replicas have stored a write of `submit_time`. They have had work since `busy_start_time`.
   void RecordSourceReply(MonotonicTime submit_time, MonotonicTime busy_start_time);
 
+  // A write has failed, and left blocks that a resync must compare or copy.
+  void RecordDivergence();
   // Returns true, and requests a wake-up, if a write that has waited since `hold_time` must wait longer.
-  bool MustHold(const FrameHeader& header, MonotonicTime hold_time);
+  // `held_bytes` is the size of all held writes.
+  bool MustHold(const FrameHeader& header, MonotonicTime hold_time, uint64_t held_bytes);
+  // True if a new write would wait too long behind the acknowledged writes that `target` has yet to store.
+  bool IsBehind(const Replica& target) const;
 
  private:
   struct TargetReplies {
@@ -24,12 +30,19 @@ class WritePacer {
     MonotonicTime last_time;
   };
 
+  // Returns about as many writes as `target` has stored in the last 500 ms.
+  double GetReplyCount(const Replica& target) const;
+  bool HasLateTrailingWrite(const Replica& target) const;
+  Duration GetMaxHoldTime(uint64_t held_bytes) const;
+
   MirrorContext& context_;
   std::array<TargetReplies, kMaxReplicaCount> target_replies_;  // By slot.
   // Both decay only while the source has work, so they show its capacity even while guests are paced.
   double source_reply_count_ = 0;
   Duration peak_source_latency_{};
+  Duration source_queue_time_{};  // Zero unless only a queue explains the latency.
   MonotonicTime last_source_reply_time_;
+  MonotonicTime quiet_end_time_;
 };
 
 }  // namespace sidewinder

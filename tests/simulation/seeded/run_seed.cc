@@ -104,9 +104,11 @@ void OverwriteUnreadableSectors(World& world, VolumeId volume_id) {
   const pb::AttachmentStatus status = owner->product().GetStatus();
   if (status.state() != pb::AttachmentStatus::RESYNCING) return;
   for (const auto& range : status.unreadable().ranges()) {
+    const ByteRange volume_range{0, owner->device().GetSize()};
+    if (range.offset() >= volume_range.end()) continue;
     CountRareBranch("world.unreadable_range_overwritten");
     world.guest(volume_id).SubmitRequest(*owner, GuestRequest::Kind::kWrite,
-                                         {range.offset(), range.length()});
+                                         volume_range.Intersect({range.offset(), range.length()}));
   }
 }
 

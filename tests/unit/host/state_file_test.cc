@@ -73,6 +73,7 @@ TEST_F(StateFileTest, OpensFilesOfEarlierBuilds) {
     std::ofstream(path) << content;
     const auto file = MappedStateFile::Open(path, content.substr(kBootIdOffset, kBootId.size())).value();
     const pb::MirrorState state = file->LoadState().value();
+    EXPECT_TRUE(state.may_be_copy());
     EXPECT_EQ(state.layout().name(), "vol0");
     EXPECT_EQ(state.layout().size_bytes(), 50 * kGiB);
     const pb::ReplicaLocation& survivor = state.layout().replicas(1);

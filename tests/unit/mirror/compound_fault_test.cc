@@ -84,9 +84,9 @@ TEST_F(CompoundFaultTest, ReadOfAFailedWriteIsNotRevertedByARestart) {
   for (SimulatedServer& server : world_.servers()) server.SetFault(FailFault{OperationFilter::kWrites});
   const Request failed_write = StartWrite();
   world_.RunFor(10ms);
-  server0_.ClearFaults();  // Its store retries the write, which then becomes visible.
+  world_.SetBlocked(server0_, host0_, true);  // Otherwise the host would retry the write.
+  server0_.ClearFaults();                     // Its store retries the write, which then becomes visible.
   world_.RunFor(100ms);
-  world_.SetBlocked(server0_, host0_, true);
   world_.SetBlocked(host0_, server1_, true);
   const Request read = StartRead();
   world_.RunFor(50ms);

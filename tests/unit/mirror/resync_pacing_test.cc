@@ -73,6 +73,25 @@ TEST_F(ResyncPacingTest, GuestIsNotPacedToATargetWithATenthOfTheCapacity) {
   EXPECT_GT(guest_.statistics().write_count * kWriteSize / 4, 0.4 * kBandwidth);
 }
 
+class SlowTargetTest : public Scenario {
+ protected:
+  SlowTargetTest() : Scenario({.checks_timing = false}) {}
+};
+
+TEST_F(SlowTargetTest, GuestIsPacedToATargetThatNoServerCanReplace) {
+  EjectServer1();
+  Write({8 * kMiB, 8 * kMiB});
+  server1_.ClearFaults();
+  server1_.SetFault(LimitFault{.bytes_per_second = 2 * kMiB});
+  const auto write_and_check = [&] {
+    if (guest_.GetOutstandingCount() < 4)
+      StartWrite({world_.scheduler().random().DrawIndex(512) * 16 * kKiB, 16 * kKiB});
+    return GetStatus().state() == pb::AttachmentStatus::HEALTHY;
+  };
+  EXPECT_TRUE(world_.WaitUntil(write_and_check, 20min));
+  EXPECT_LT(guest_.statistics().max_latency, Guest::kPromisedLatency);
+}
+
 TEST_F(ResyncPacingTest, GuestDoesNotWaitForATargetThatFreezes) {
   StartResync(24 * kMiB, 100);
   for (SimulatedServer* server : {&server0_, &server1_}) server->ClearFaults();

@@ -1,0 +1,56 @@
+// A request must reach the replica that works, and wait for nothing else.
+
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+class RequestProgressTest : public Scenario {
+ protected:
+  RequestProgressTest() {
+    Write({0, kMiB});
+    world_.RunFor(15s);
+  }
+
+  void ExpectSuccessAfterTransientError(GuestRequest::Kind kind) {
+    server1_.SetFault(FreezeFault{});
+    server0_.SetFault(FailFault{});
+    const Request request = StartRequest(kind, kBlock);
+    world_.RunFor(300ms);
+    server0_.ClearFaults();
+    ASSERT_FALSE(KeepsWaiting(request, 2s));
+    FinishRequest(request);
+    server1_.ClearFaults();
+    ExpectEqualReplicas();
+  }
+};
+
+TEST_F(RequestProgressTest, ReadIsRetriedBesideAFrozenPeer) {
+  ExpectSuccessAfterTransientError(GuestRequest::Kind::kRead);
+}
+
+TEST_F(RequestProgressTest, WriteIsRetriedBesideAFrozenPeer) {
+  ExpectSuccessAfterTransientError(GuestRequest::Kind::kWrite);
+}
+
+TEST_F(RequestProgressTest, ReadDoesNotWaitForTheEjectionOfADeadDisk) {
+  server1_.SetFault(SlowFault{850ms, 850ms, 850ms});
+  server0_.SetFault(FailFault{});
+  EXPECT_LT(Read(), 1s);
+}
+
+TEST_F(RequestProgressTest, RejoinIsCommittedWithoutADeadSource) {
+  EjectServer1();
+  world_.controller().Crash();
+  server1_.ClearFaults();
+  world_.RunFor(10s);
+  server0_.Crash();
+  world_.controller().Start();
+  EXPECT_LT(Write(), 10s);
+  Read({0, kMiB});
+  server0_.Start();
+  ExpectEqualReplicas();
+}
+
+}  // namespace
+}  // namespace sidewinder
