@@ -15,6 +15,8 @@ namespace {
 constexpr int kMaxOperationsInFlight = 256;
 constexpr uint64_t kMaxZeroBufferSize = kMiB;
 constexpr Duration kResubmitDelay = 1ms;
+// A device can return under the same inode while its old descriptor fails for good.
+constexpr Duration kDeadDescriptorTimeout = 5s;
 constexpr int kPunchHoleMode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
 
 enum class Opcode : uint8_t { kRead, kWrite, kDurableWrite, kPunchHole, kFlush };
@@ -28,6 +30,8 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
 
   const DiskFile& file() const { return file_; }
   bool IsRemoved() const {
+    if (first_read_error_time_ && loop_.GetTime() - *first_read_error_time_ >= kDeadDescriptorTimeout)
+      return true;
     return last_error_ == ENODEV || last_error_ == ENXIO || (last_error_ != 0 && !IsStillAtPath(file_));
   }
 
@@ -172,6 +176,11 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
     if (result == -EAGAIN || result == -EINTR) return ResubmitLater(std::move(operation));
     last_error_ = result < 0 ? -result : (is_short ? EIO : 0);
     UpdateThreadPin();
+    if (last_error_ == 0) {
+      first_read_error_time_.reset();
+    } else if (operation->opcode == Opcode::kRead && !first_read_error_time_) {
+      first_read_error_time_ = loop_.GetTime();
+    }
     if (last_error_ == 0) return operation->callback(absl::OkStatus());
     operation->callback(MakeDiskError(
         last_error_,
@@ -196,7 +205,8 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
   std::deque<std::unique_ptr<FileOperation>> waiting_operations_;
   std::vector<std::unique_ptr<FileOperation>> interrupted_operations_;
   Timer resubmit_timer_{loop_};
-  int last_error_ = 0;  // The errno of the last operation.
+  int last_error_ = 0;                                  // The errno of the last operation.
+  std::optional<MonotonicTime> first_read_error_time_;  // Since the last successful operation.
   bool is_closed_ = false;
 };
 

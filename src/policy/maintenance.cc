@@ -36,7 +36,8 @@ std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<
   const auto is_due = [&](const SharedVolume& volume) {
     const auto needs_scrub = [&](const pb::ReplicaLocation& replica) {
       const pb::DiskReport& disk = fleet.topology.GetDiskReport(replica);
-      return ContainsId(disk.damaged_replica_ids(), replica.replica_id()) ||
+      return (volume->unreadable().total_bytes() == 0 &&
+              ContainsId(disk.damaged_replica_ids(), replica.replica_id())) ||
              (!disk.lacks_checksum_space() &&
               ContainsId(disk.unprotected_replica_ids(), replica.replica_id()));
     };

@@ -6,7 +6,7 @@ namespace sidewinder {
 
 bool IsReplicaReliable(const ReplicaAssessment& replica, const Topology& topology) {
   return replica.IsSource() && !replica.is_disconnected && !replica.report->has_repairable_damage() &&
-         !IsDiskWornOut(topology.GetDiskReport(*replica.location));
+         !replica.awaits_repair && !IsDiskWornOut(topology.GetDiskReport(*replica.location));
 }
 
 bool HasMismatch(const pb::VolumeRecord& volume) {

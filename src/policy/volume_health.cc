@@ -191,6 +191,11 @@ VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topolo
   if (IsGuestHostDown(volume, topology, live_status)) health.state = Volume::STALLED;
   health.is_settled = health.state == Volume::HEALTHY;
   if (health.is_settled && health.has_damage) health.state = Volume::DEGRADED;
+  for (ReplicaAssessment& replica : health.replicas) {
+    replica.awaits_repair =
+        !health.has_damage && ContainsId(topology.GetDiskReport(*replica.location).damaged_replica_ids(),
+                                         replica.location->replica_id());
+  }
   return health;
 }
 

@@ -21,6 +21,8 @@ struct ReplicaAssessment {
   const pb::AttachmentStatus::Replica* report = nullptr;  // Never null; empty if the owner has sent none.
   ReplicaCondition condition = ReplicaCondition::kAvailable;
   bool is_read_only = false;
+  bool awaits_repair =
+      false;  // Its server reports damage, and none of the volume's is known to be beyond repair.
   bool is_disconnected = false;  // From its owner. Known only from a live status.
   pb::admin::Replica::State state = pb::admin::Replica::STALE;
 };

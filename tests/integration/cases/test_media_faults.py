@@ -139,6 +139,24 @@ def test_unreadable_block_under_a_sector_write_is_repaired_without_a_guest_read(
     volume.check_data(data)
 
 
+def test_damage_of_a_detached_volume_blocks_ok_to_stop_until_a_scrub_repairs_it(volume):
+    data = os.urandom(256 * KIB)
+    volume.write_data(data)
+    time.sleep(CHECKPOINT_DELAY)
+    volume.fail_reads(volume.find_disk_offset(data[:BLOCK_SIZE], EXTENT_AREA_OFFSET))
+    volume.write_data(data[:SECTOR_SIZE])
+    volume.client.shutdown()
+    volume.cluster.run("volume", "detach", "vol0")
+
+    def is_repaired():
+        return "damage_repaired" in volume.cluster.run("events").stdout
+
+    wait_for_promise(lambda: "DISK_DAMAGED" in volume.list_health_codes() or is_repaired(), "a report", 30)
+    wait_until(lambda: volume.cluster.run("server", "ok-to-stop", "server1", check=False).returncode == 0,
+               timeout=180, interval=1)
+    wait_for_promise(is_repaired, "the event of the repair", 10)
+
+
 def test_sector_write_during_a_read_error_keeps_the_adjacent_sectors_of_the_last_copy(volume):
     data = write_sector_of_unreadable_block(volume, is_degraded=True)
     wait_for_promise(lambda: "DISK_DAMAGED" in volume.list_health_codes(), "the damage is reported", 30)

@@ -61,8 +61,13 @@ bool FaultGenerator::AddUnreadableBlock() {
   const DiskLocation disk = GetCorruptDisk();
   const std::optional<ByteRange> block =
       DrawWrittenBlock(disk, has_scattered_damage_ ? DrawArea() : corrupt_area_);
-  if (block) disk.server.defects(disk.disk_index).AddBadRange(*block, OperationFilter::kReads);
-  return block.has_value();
+  if (!block) return false;
+  const bool is_transient = random_.DrawBool();
+  const ByteRange range{block->offset,
+                        is_transient ? random_.DrawElement({kBlockSize, 64 * kKiB}) : kBlockSize};
+  disk.server.defects(disk.disk_index).AddBadRange(range, OperationFilter::kReads);
+  if (is_transient) ScheduleEnd([disk, range] { disk.server.defects(disk.disk_index).RecordWrite(range); });
+  return true;
 }
 
 bool FaultGenerator::AddUnwritableBlock() {
@@ -75,10 +80,15 @@ bool FaultGenerator::AddUnwritableBlock() {
 bool FaultGenerator::MisplaceWrites() {
   const DiskLocation disk = GetCorruptDisk();
   const double probability = random_.DrawElement({0.03, 0.3, 1.0});
+  ByteRange area = corrupt_area_;
+  if (has_scattered_damage_) {
+    world_.corruption().RecordMetadataDamage();
+    area = random_.DrawBool() ? DrawArea() : ByteRange{0, world_.config().medium.size};
+  }
   if (random_.DrawIndex(2) == 0) {
-    disk.server.SetDiskFault(disk.disk_index, LostWriteFault{probability, corrupt_area_});
+    disk.server.SetDiskFault(disk.disk_index, LostWriteFault{probability, area});
   } else {
-    disk.server.SetDiskFault(disk.disk_index, MisdirectedWriteFault{probability, corrupt_area_});
+    disk.server.SetDiskFault(disk.disk_index, MisdirectedWriteFault{probability, area});
   }
   ScheduleEnd([disk] { disk.server.ClearDiskFaults(disk.disk_index); });
   return true;

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "protocol/messages.h"
+#include "store/layout.h"
 #include "tests/simulation/world/reply_observer.h"
 #include "tests/simulation/world/unsigned_grants.h"
 #include "tests/simulation/world/world.h"
@@ -277,7 +278,12 @@ void SimulatedServer::SetDiskFault(uint32_t disk_index, const DiskFault& fault, 
   spdlog::info("{} fault={} keeps_disk_healthy={}", subject, kFaultNames[fault.index()], keeps_disk_healthy);
   if (!keeps_disk_healthy) world_.impairments().SetImpaired(subject, "fault", true);
   disk.last_fault_time = MonotonicTime::max();
-  if (!std::holds_alternative<LostWriteFault>(fault) && !std::holds_alternative<MisdirectedWriteFault>(fault))
+  // A disk that also loses its stored mark is an old copy of itself, which only the marks of others expose.
+  const auto spares_mark = [](const auto* loss) {
+    return loss != nullptr && loss->range.offset >= kHeaderAreaSize;
+  };
+  if (!spares_mark(std::get_if<LostWriteFault>(&fault)) &&
+      !spares_mark(std::get_if<MisdirectedWriteFault>(&fault)))
     disk.last_delay_time = MonotonicTime::max();
   disk.disk->SetFault(fault);
 }

@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
+#include <thread>
+
 #include "runtime/loop_thread.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/unit/disk/blocking_disk.h"
@@ -163,6 +165,17 @@ TEST_P(FileDiskErrorTest, IsRemovedAfterEnodevOrAnErrorWhileItsPathIsGone) {
   ASSERT_TRUE(CreateSparseFile(path_, kDiskSize).ok());
   EXPECT_FALSE(is_removed_after({}));
   EXPECT_TRUE(is_removed_after({EIO}));
+}
+
+TEST_P(FileDiskErrorTest, IsRemovedOnceNoOperationHasSucceededForSeconds) {
+  injected_read_errors = {EIO};
+  ASSERT_FALSE(disk_.Read({0, kBlockSize}).ok());
+  std::this_thread::sleep_for(5100ms);
+  injected_read_errors = {EIO};
+  ASSERT_FALSE(disk_.Read({0, kBlockSize}).ok());
+  EXPECT_TRUE(file_disk_->IsRemoved());
+  ASSERT_TRUE(disk_.Read({0, kBlockSize}).ok());
+  EXPECT_FALSE(file_disk_->IsRemoved());
 }
 
 TEST_P(FileDiskTest, ZeroingFreesSpace) {

@@ -4,7 +4,8 @@
 // the journal. The second also has a remapped block, a sector stored as unreadable, and checksums in the
 // table's pages, the log and the journal. store-v1-full.img.gz has no free extent.
 // The journal of store-v2-relocation.img.gz has a relocation, a finished sequence of staged writes, and an
-// unfinished one.
+// unfinished one. The checkpoint of store-v3.img.gz has a retained sector, and a checksum log that starts
+// inside its ring.
 
 #include <gmock/gmock.h>
 
@@ -100,6 +101,14 @@ TEST_F(StoreImageTest, Format2KeepsItsChecksumsAndBadBlocks) {
   EXPECT_EQ(store->GetUsage().unprotected_bytes, 0);
   EXPECT_EQ(store->GetUsage().remapped_block_count, 1);
   EXPECT_THAT(FindDamage(kSurvivingReplica, {0, kMiB}), ElementsAre(ByteRange{200 * kKiB, kSectorSize}));
+}
+
+TEST_F(StoreImageTest, Format3KeepsItsRetainedSector) {
+  LoadImage("v3");
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  EXPECT_FALSE(store->HasLostWrites(kHealthyReplica));
+  EXPECT_TRUE(IsFilledWith(kHealthyReplica, {0, kSectorSize}, 2));
+  EXPECT_TRUE(IsFilledWith(kHealthyReplica, {kSectorSize, 256 * kKiB - kSectorSize}, 1));
 }
 
 TEST_F(StoreImageTest, ReplaysRelocationsAndStagedWrites) {
