@@ -31,7 +31,7 @@ void AddRestartWitnesses(pb::ClusterRecord& cluster, uint64_t term_id, size_t wi
 }
 
 absl::Status CheckCleanFlagCurrent(const pb::VolumeRecord& volume, const Topology& topology) {
-  if (!topology.cluster.has_unconfirmed_restart() || !volume.clean()) return absl::OkStatus();
+  if (!topology.cluster.has_unconfirmed_restart() || !IsUnwrittenSinceDetach(volume)) return absl::OkStatus();
   for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
     const pb::ServerRecord* server = topology.FindServer(replica.server());
     if (!IsInSync(volume.membership(), replica.replica_id()) || server == nullptr ||

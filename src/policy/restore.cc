@@ -107,7 +107,9 @@ bool KeepsCleanFlag(const pb::VolumeRecord& volume, const FoundVolume& found,
          std::ranges::all_of(member_ids, is_intact) && std::ranges::count_if(member_ids, works) == 1;
 }
 
-// Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection.
+// Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection. But its
+// successor need not fence its replicas if it had no guest, or after a declaration of loss, which only that
+// successor can show.
 bool DoesOwnerProveReplicas(const pb::AttachmentStatus* owner, const FoundVolume& found,
                             const pb::VolumeRecord& rebuilt) {
   // Each in-sync replica shows a resize that it has not heard of, and each confirmed one a takeover.
@@ -117,11 +119,19 @@ bool DoesOwnerProveReplicas(const pb::AttachmentStatus* owner, const FoundVolume
            !found.replicas.at(replica.replica_id()).is_unconfirmed;
   };
   const auto is_in_layout = [&](ReplicaId replica_id) { return FindReplica(rebuilt, replica_id) != nullptr; };
-  return owner != nullptr && std::ranges::any_of(owner->replicas(), is_listed_member) &&
+  const auto is_later = [&](const auto& entry) { return entry.second > owner->assignment().sequence(); };
+  return owner != nullptr && owner->assignment().mode() != pb::ATTACHMENT_MODE_REPAIR &&
+         std::ranges::none_of(found.removal_sequences, is_later) &&
+         std::ranges::any_of(owner->replicas(), is_listed_member) &&
          std::ranges::all_of(found.highest_record.in_sync_replica_ids(), is_in_layout);
 }
 
 }  // namespace
+
+bool HasLaterGrant(const pb::VolumeRecord& volume, const pb::StoredReplica& stored) {
+  return GetHighestGeneration(stored) > volume.generation() ||
+         GetGrantVersion(stored.grant()) > GetGrantVersion(volume);
+}
 
 bool IsReplicaAheadOfEtcd(const pb::VolumeRecord& volume, const pb::StoredReplica& stored) {
   const pb::MembershipRecord& record = stored.record();
@@ -130,7 +140,7 @@ bool IsReplicaAheadOfEtcd(const pb::VolumeRecord& volume, const pb::StoredReplic
                                   GetVersion(record) > GetVersion(volume.membership()) &&
                                   !(std::ranges::all_of(record.in_sync_replica_ids(), is_known) &&
                                     std::ranges::all_of(record.suspect_replica_ids(), is_known));
-  return GetHighestGeneration(stored) > volume.generation() || has_unknown_member ||
+  return HasLaterGrant(volume, stored) || has_unknown_member ||
          FollowsUnknownRejoin(record, volume.membership());
 }
 

@@ -13,6 +13,8 @@
 // volume waits and names the reason. See docs/api.md.
 namespace sidewinder {
 
+// True if `stored` has a generation or a grant, which only a controller can issue, that `volume` lacks.
+bool HasLaterGrant(const pb::VolumeRecord& volume, const pb::StoredReplica& stored);
 // True if `stored` has history that `volume` lacks. Conclusive only if `volume` was read after the listing.
 bool IsReplicaAheadOfEtcd(const pb::VolumeRecord& volume, const pb::StoredReplica& stored);
 
@@ -25,6 +27,11 @@ enum class TombstoneAction {
 // `volume` is null if it was deleted.
 TombstoneAction DecideTombstone(const pb::Tombstone& tombstone, const pb::VolumeRecord* volume,
                                 uint64_t restore_id);
+
+struct LateReplica {
+  pb::ReplicaLocation location;
+  bool is_lost = false;  // It may hold writes that the volume's other replicas lack.
+};
 
 // What the nodes hold. Collect it after the restore was recorded, when no set can grow any more.
 class FleetInventory {
@@ -67,10 +74,8 @@ class FleetInventory {
   // was created at `create_revision`.
   bool IsSuccessor(const pb::VolumeRecord& unknown, const pb::VolumeRecord& stored, int64_t create_revision,
                    const Topology& topology) const;
-  // Returns the replicas that the verification of `volume` did not see, and that may hold writes which its
-  // other replicas lack.
-  std::vector<pb::ReplicaLocation> ListLateReplicas(const pb::VolumeRecord& volume,
-                                                    const Topology& topology) const;
+  // Returns the former members that the verification of `volume` did not see.
+  std::vector<LateReplica> ListLateReplicas(const pb::VolumeRecord& volume, const Topology& topology) const;
 
  private:
   using Recovery = pb::VolumeRecord::Recovery;

@@ -101,11 +101,9 @@ bool FleetInventory::IsSuccessor(const pb::VolumeRecord& unknown, const pb::Volu
   const auto get_order = [](const pb::EtcdPosition& position) {
     return std::pair(position.term_id(), position.revision());
   };
-  const auto is_repair = [](const auto& entry) {
-    return entry.second.assignment().mode() == pb::ATTACHMENT_MODE_REPAIR;
-  };
+  const auto has_client = [](const auto& entry) { return entry.second.has_client(); };
   const auto has_guest = [&](const pb::VolumeRecord& volume) {
-    return !std::ranges::all_of(CollectEvidence(volume).attachments, is_repair);
+    return std::ranges::any_of(CollectEvidence(volume).attachments, has_client);
   };
   const pb::EtcdPosition& position = unknown.recovered_position();
   // The labels of earlier releases have no position, but no deleted volume has a guest.
@@ -117,18 +115,25 @@ bool FleetInventory::IsSuccessor(const pb::VolumeRecord& unknown, const pb::Volu
                                              : FindPastPosition(topology.cluster, create_revision));
 }
 
-std::vector<pb::ReplicaLocation> FleetInventory::ListLateReplicas(const pb::VolumeRecord& volume,
-                                                                  const Topology& topology) const {
-  std::vector<pb::ReplicaLocation> locations;
+std::vector<LateReplica> FleetInventory::ListLateReplicas(const pb::VolumeRecord& volume,
+                                                          const Topology& topology) const {
+  std::vector<LateReplica> late_replicas;
   const auto entry = volumes_.find(volume.layout().volume_id());
-  if (entry == volumes_.end()) return locations;
+  if (entry == volumes_.end()) return late_replicas;
+  const IdList& lost_ids = volume.layout().lost_replica_ids();
+  const auto is_in_use = [&](ReplicaId member_id) {
+    return FindReplica(volume, member_id) != nullptr && !ContainsId(lost_ids, member_id);
+  };
   for (const auto& [replica_id, replica] : entry->second.replicas) {
-    if (!IsReplicaStored(volume, replica_id) &&
-        (ContainsId(volume.layout().lost_replica_ids(), replica_id) ||
-         (IsInSync(replica.record, replica_id) && IsLabelFromLostHistory(replica.label, topology))))
-      locations.push_back(replica.location);
+    if (IsReplicaStored(volume, replica_id)) continue;
+    if (ContainsId(lost_ids, replica_id)) {
+      late_replicas.push_back({replica.location, /*is_lost=*/true});
+    } else if (IsInSync(replica.record, replica_id) && IsLabelFromLostHistory(replica.label, topology)) {
+      late_replicas.push_back(
+          {replica.location, std::ranges::none_of(replica.record.in_sync_replica_ids(), is_in_use)});
+    }
   }
-  return locations;
+  return late_replicas;
 }
 
 }  // namespace sidewinder

@@ -118,6 +118,8 @@ void ApplyServerHeartbeat(pb::ServerRecord& server, const pb::ServerHeartbeat& h
     *summary.add_disks() = SummarizeDisk(disk, heartbeat.report(), server.report());
     if (disk.disk_id() != 0 && disk.mark().mount_id() != 0) AdvanceMarks(server, disk, heartbeat);
   }
+  // A restored etcd may not know the disks of a lost server, and then cannot tell it from a replacement.
+  if (server.report().disks().empty()) server.clear_lost();
   if (!server.lost()) server.clear_lost_disk_ids();
   if (server.lost() && server.lost_disk_ids().empty()) {
     for (const pb::DiskReport& disk : server.report().disks()) server.add_lost_disk_ids(disk.disk_id());

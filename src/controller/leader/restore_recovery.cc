@@ -79,20 +79,24 @@ absl::Status VerifyStoredVolume(const ControllerContext& context, const FleetInv
 
 absl::Status KeepLateReplicas(const ControllerContext& context, const FleetInventory& inventory,
                               const Topology& topology, const SharedVolume& cached) {
-  std::vector<pb::ReplicaLocation> replicas = inventory.ListLateReplicas(*cached, topology);
-  std::erase_if(replicas, [&](const pb::ReplicaLocation& replica) {
-    const std::string key = MakeTombstoneKey(MakeTombstone(cached->layout().volume_id(), replica));
+  std::vector<LateReplica> replicas = inventory.ListLateReplicas(*cached, topology);
+  std::erase_if(replicas, [&](const LateReplica& replica) {
+    const std::string key = MakeTombstoneKey(MakeTombstone(cached->layout().volume_id(), replica.location));
     return context.cache.ReadIndex([&](const FleetIndex& index) { return index.tombstones().contains(key); });
   });
   if (replicas.empty()) return absl::OkStatus();
-  const auto is_lost = [&](const pb::ReplicaLocation& replica) {
-    return ContainsId(cached->layout().lost_replica_ids(), replica.replica_id());
+  const auto is_lost = [&](const LateReplica& replica) {
+    return ContainsId(cached->layout().lost_replica_ids(), replica.location.replica_id());
   };
   // Until an owner has reported, another verification can still adopt them.
   if (!IsFromOwner(cached->membership()) && !std::ranges::all_of(replicas, is_lost))
     return RevokeVerification(context, cached->layout());
   const auto keep = [&](pb::VolumeRecord& volume, Transaction&) {
-    for (const pb::ReplicaLocation& replica : replicas) KeepLostReplica(volume, replica);
+    for (const LateReplica& replica : replicas) {
+      if (replica.is_lost) KeepLostReplica(volume, replica.location);
+      if (!IsReplicaStored(volume, replica.location.replica_id()))
+        *volume.add_removed_stale_replicas() = replica.location;
+    }
     RaiseLayoutRevision(volume, GetUnixMilliseconds());
     return absl::OkStatus();
   };
@@ -106,12 +110,12 @@ pb::VolumeRecord AppendIdToName(pb::VolumeRecord volume) {
   return volume;
 }
 
-bool IsUsedSinceRestore(const pb::VolumeRecord& volume, int64_t create_revision, const Topology& topology) {
+bool WasCreatedSinceRestore(const pb::VolumeRecord& volume, int64_t create_revision,
+                            const Topology& topology) {
   if (volume.restore_id() < topology.cluster.restore_id()) return false;
   const auto& terms = topology.cluster.terms();
   const auto term = std::ranges::find(terms, topology.cluster.restore_id(), &pb::ClusterRecord::Term::id);
-  return (!volume.owner_host().empty() && !volume.is_repair()) || term == terms.end() ||
-         create_revision == 0 ||
+  return term == terms.end() || create_revision == 0 ||
          (!volume.has_recovered_position() && create_revision > term->start_revision());
 }
 
@@ -129,7 +133,7 @@ absl::StatusOr<bool> ClaimName(const ControllerContext& context, const FleetInve
         return index.FindVolumeByName(renamed.layout().name()) == nullptr;
       };
       const int64_t create_revision = context.cache.GetCreateRevision(MakeVolumeKey(layout.name()));
-      const bool takes_name = !IsUsedSinceRestore(stored, create_revision, topology) &&
+      const bool takes_name = !WasCreatedSinceRestore(stored, create_revision, topology) &&
                               (inventory.WasDeleted(stored, topology) ||
                                inventory.IsSuccessor(volume, stored, create_revision, topology)) &&
                               context.cache.ReadIndex(is_new_name_unused);
@@ -154,20 +158,15 @@ absl::Status StoreUnknownVolume(const ControllerContext& context, const FleetInv
                    : ClaimName(context, inventory, topology, AppendIdToName(volume)).status();
 }
 
-// True if the history that etcd still has includes the volume `name` at `position`, and its deletion. Before
-// a restore is noticed, a few writes can reuse lost revisions, so a recent position alone does not prove
-// that.
-bool IsDeletionInHistory(const FleetIndex& index, const std::string& name, pb::EtcdPosition position) {
+// True if etcd has the event of the deletion of `volume`, or once had the volume. Before a restore is
+// noticed, a few writes can reuse lost revisions, so a recent position does not prove that.
+bool IsDeletionInHistory(const FleetIndex& index, const std::set<std::string>& deletion_details,
+                         const pb::VolumeRecord& volume) {
   constexpr int64_t kMaxReusedRevisionCount = 1000;
-  const pb::ClusterRecord& cluster = index.topology().cluster;
-  if (position.term_id() == 0 || IsPositionLost(position, cluster, INT64_MAX)) return false;
-  const bool has_event = std::ranges::any_of(index.events(), [&](const auto& entry) {
-    const pb::Event& event = *entry.second;
-    return event.kind() == "volume_deleted" && event.volume() == name && event.actor() != kAutomaticActor &&
-           std::cmp_greater(event.sequence(), position.revision());
-  });
+  pb::EtcdPosition position = volume.recovered_position();
   position.set_revision(position.revision() + kMaxReusedRevisionCount);
-  return has_event || !IsPositionLost(position, cluster, INT64_MAX);
+  return deletion_details.contains(DescribeDeletedVolume(volume)) ||
+         (position.term_id() != 0 && !IsPositionLost(position, index.topology().cluster, INT64_MAX));
 }
 
 absl::Status RecordSearchedServer(const ControllerContext& context, const FleetInventory& inventory,
@@ -238,10 +237,14 @@ absl::Status RecoverFromRestore(const ControllerContext& context) {
   if (!IsSearchPending(topology)) return run_for_each(unverified_volumes, VerifyStoredVolume);
 
   std::vector<pb::VolumeRecord> unknown_volumes = inventory.ListUnknownVolumes(known_volume_ids, topology);
-  std::erase_if(unknown_volumes, [&](const pb::VolumeRecord& volume) {
-    return context.cache.ReadIndex([&](const FleetIndex& index) {
-      return IsDeletionInHistory(index, volume.layout().name(), volume.recovered_position());
-    });
+  context.cache.ReadIndex([&](const FleetIndex& index) {
+    std::set<std::string> deletion_details;
+    for (const auto& [key, event] : index.events()) {
+      if (event->kind() == "volume_deleted" && event->host().empty())
+        deletion_details.insert(event->detail());
+    }
+    std::erase_if(unknown_volumes,
+                  std::bind_front(IsDeletionInHistory, std::cref(index), std::cref(deletion_details)));
   });
   absl::Status search_status = run_for_each(unknown_volumes, StoreUnknownVolume);
   search_status.Update(run_for_each(verified_volumes, KeepLateReplicas));

@@ -48,7 +48,7 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
                       context.store.UpdateVolume(cached.layout(), apply_audit));
   if (!is_ahead_of(volume)) return absl::OkStatus();
   // A server accepts only a signed generation, but a host can store any record in it.
-  if (context.access.UsesGrants() && GetHighestGeneration(*stored) <= volume.generation())
+  if (context.access.UsesGrants() && !HasLaterGrant(volume, *stored))
     return RevokeVerification(context, volume.layout());
   return context.restore_detector.RecordRestore(
       fmt::format("server {} holds later history of volume {}", replica.server(), volume.layout().name()),
@@ -61,6 +61,7 @@ absl::Status CheckOrphanPosition(const ControllerContext& context, const std::st
   pb::ReplicaLabel label;
   label.ParseFromString(
       std::ranges::find(listing.replicas(), orphan.replica_id(), &pb::StoredReplica::replica_id)->label());
+  if (label.etcd_term_id() < context.cache.GetRestoreId()) return absl::OkStatus();  // The search covers it.
   return context.restore_detector.CheckPosition(context.cache, server, GetLabelPosition(label));
 }
 

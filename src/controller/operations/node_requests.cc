@@ -73,7 +73,7 @@ absl::StatusOr<pb::Grant> NodeRequestHandler::AcquireVolume(const pb::AcquireVol
   const auto acquire = [&](pb::VolumeRecord& volume, Transaction&) {
     SW_RETURN_IF_ERROR(context_.restore_detector.CheckStartupDelay(
         context_.cache.GetCreateRevision(MakeVolumeKey(volume.layout().name()))));
-    if (volume.clean() && IsAssignedHost(volume, request.caller().host())) {
+    if (IsAssignedHost(volume, request.caller().host())) {
       SW_RETURN_IF_ERROR(context_.cache.ReadIndex(
           [&](const FleetIndex& index) { return CheckCleanFlagCurrent(volume, index.topology()); }));
     }

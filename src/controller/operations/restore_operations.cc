@@ -1,5 +1,7 @@
 #include "controller/operations/restore_operations.h"
 
+#include <fmt/format.h>
+
 #include "base/revocation_list.h"
 #include "base/status_macros.h"
 #include "base/units.h"
@@ -75,6 +77,10 @@ absl::Status AbandonAwaitedOwner(const ControllerContext& context, const std::st
   const MonotonicTime deadline = GetMonotonicTime() + kVerificationTimeout;
   while (get_recovery().is_owner_abandoned() && GetMonotonicTime() < deadline) SleepFor(100ms);
   return absl::OkStatus();
+}
+
+std::string DescribeDeletedVolume(const pb::VolumeRecord& volume) {
+  return fmt::format("volume_id={:016x}", volume.layout().volume_id());
 }
 
 absl::Status RevokeVerification(const ControllerContext& context, const pb::VolumeLayout& layout) {

@@ -17,6 +17,9 @@ absl::Status EndUnconfirmedRestart(const ControllerContext& context, uint64_t ma
 // waits briefly for that.
 absl::Status AbandonAwaitedOwner(const ControllerContext& context, const std::string& name);
 
+// The detail of an operator's volume_deleted event, which keeps a later search from recovering the volume.
+std::string DescribeDeletedVolume(const pb::VolumeRecord& volume);
+
 // Has one volume verified again, after a sign of a restore that its host could have invented.
 absl::Status RevokeVerification(const ControllerContext& context, const pb::VolumeLayout& layout);
 

@@ -8,6 +8,7 @@
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/request_history.h"
+#include "controller/operations/restore_operations.h"
 #include "policy/layout_changes.h"
 #include "policy/maintenance.h"
 #include "policy/ownership.h"
@@ -114,8 +115,10 @@ absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteV
     for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume))
       transaction.tombstones.push_back(MakeTombstone(volume.layout().volume_id(), *replica));
     for (pb::Tombstone& tombstone : transaction.tombstones) tombstone.set_is_volume_deleted(true);
-    transaction.events.push_back(
-        MakeEvent({.kind = "volume_deleted", .volume = request.name(), .actor = context.actor}));
+    transaction.events.push_back(MakeEvent({.kind = "volume_deleted",
+                                            .volume = request.name(),
+                                            .detail = DescribeDeletedVolume(volume),
+                                            .actor = context.actor}));
     transaction.value.clear_record();
     return absl::OkStatus();
   };

@@ -81,12 +81,20 @@ def test_orphans_of_a_deleted_volume_do_not_take_the_name(start_cluster):
     check_promise(list(cluster.list_volumes()) == ["vol0"], "the deleted volume has returned")
 
 
-def test_successor_takes_the_name_of_a_deleted_volume_that_still_has_its_replicas(start_cluster):
+@pytest.mark.parametrize("was_attached", [False, True])
+def test_successor_takes_the_name_of_a_deleted_volume_that_still_has_its_replicas(start_cluster,
+                                                                                  was_attached):
     cluster = start_cluster(servers=4)
     create_written_volume(cluster, OLD_DATA, ("server2", "server3"))
-    cluster.run("volume", "detach", "vol0")
+    if not was_attached:
+        cluster.run("volume", "detach", "vol0")
     save_snapshot(cluster)
     cluster.run("cluster", "stop", "server2", "server3")
+    cluster.run("volume", "detach", "vol0", "--force")
+    cluster.run("cluster", "power-loss", "host0")
+    cluster.run("cluster", "start", "host0")
+    retry_command(cluster, "volume", "create", "probe", "--size", "64M", "--servers", "server0,server1")
+    retry_command(cluster, "volume", "attach", "probe", "--host", "host0")
     cluster.run("volume", "delete", "vol0", "--yes")
     create_written_volume(cluster, NEW_DATA)
     cluster.run("volume", "detach", "vol0")

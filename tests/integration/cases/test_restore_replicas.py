@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 import time
 
 import nbd
@@ -250,6 +251,70 @@ def test_unfinished_move_continues_after_a_reboot_of_the_host(start_cluster):
     check_promise(servers == ["server1", "server2"], f"the move has ended on {servers}")
 
 
+def start_repair_attachment(cluster):
+    """Leaves vol0, which must be slow to scrub, attached for a scrub."""
+    with pytest.raises(subprocess.TimeoutExpired):
+        cluster.run("volume", "scrub", "vol0", timeout=2)
+    wait_for_control_plane(lambda: cluster.get_volume("vol0")["scrub_remaining_bytes"], "the scrub runs")
+
+
+@pytest.mark.parametrize("has_guest", [False, True])
+def test_superseded_owner_does_not_prove_its_stale_replica(start_cluster, has_guest):
+    cluster = start_cluster(servers=2, server_bandwidth="10M")
+    create_written_volume(cluster, b"o" * 24 * MIB)
+    save_snapshot(cluster)
+    if not has_guest:
+        cluster.run("volume", "detach", "vol0")
+        start_repair_attachment(cluster)
+    cluster.run("cluster", "kill", "host0", "server0")
+    cluster.run("cluster", "add-node", "host")
+    wait_for_check(cluster, "SERVER_DOWN")
+    if has_guest:
+        retry_command(cluster, "server", "declare-lost", "server0", "--allow-data-loss")
+    retry_command(cluster, "volume", "attach", "vol0", "--host", "host1", "--takeover")
+    write_volume(cluster.get_volume("vol0")["nbd_uri"], NEW_DATA)
+    cluster.run("volume", "detach", "vol0")
+    cluster.run("cluster", "kill", "server1")
+    restore_etcd(cluster)
+    cluster.run("cluster", "start", "server0", "host0")
+    time.sleep(10)
+    check_promise("RESTORE_UNVERIFIED" in list_check_codes(cluster), "vol0 is verified on its stale replica")
+    cluster.run("cluster", "start", "server1")
+    cluster.run("controller", "confirm-servers")
+    wait_for_recovery(cluster)
+    check_content(cluster, NEW_DATA, host="host1")
+
+
+@pytest.mark.parametrize("case", ["superseded", "deleted", "replaced"])
+def test_server_that_returns_after_the_recovery_leaves_nothing_behind(start_cluster, case):
+    cluster = start_cluster(servers=3, disks_per_server=1, set=["controller.rebuild_delay=2s"])
+    uri = create_written_volume(cluster, OLD_DATA)
+    cluster.run("cluster", "kill", "server0")
+    write_volume(uri, NEW_DATA)
+    wait_until_settled(cluster, lambda replica: replica["server"] != "server0")
+    restore_etcd(cluster, uses_snapshot=False)
+    wait_for_control_plane(lambda: len(cluster.list_servers()) == 3, "server0 is known")
+    retry_command(cluster, "server", "declare-lost", "server0")
+    wait_for_recovery(cluster)
+    if case == "deleted":
+        cluster.run("volume", "detach", "vol0")
+        cluster.run("volume", "delete", "vol0", "--yes")
+        for server in ("server1", "server2"):
+            wait_for_replica_count(cluster, server)
+        cluster.run("cluster", "stop", "server1", "server2")
+    elif case == "replaced":
+        (cluster.directory / "server0/data/disk0.img").unlink()
+    cluster.run("cluster", "up")
+    if case == "deleted":
+        wait_for_control_plane(lambda: cluster.list_volumes()
+                               or "REPLICAS_ORPHANED" in list_check_codes(cluster), "server0 is searched")
+        check_promise(not cluster.list_volumes(), "the deleted volume has returned")
+    elif case == "replaced":
+        wait_for_promise(lambda: not cluster.list_servers()["server0"]["lost"], "server0 is usable", 20)
+    else:
+        wait_for_replica_count(cluster, "server0")
+
+
 def copy_etcd(cluster):
     stop_control_plane(cluster)
     copy_data_directory(cluster.directory / "etcd0/data", cluster.directory / "copy")
@@ -261,10 +326,13 @@ def cut_power_and_copy_etcd_back(cluster, *nodes):
     (cluster.directory / "copy").rename(cluster.directory / "etcd0/data")
 
 
-def test_undeclared_copy_of_etcd_does_not_attach_a_stale_replica(start_cluster):
-    cluster = start_cluster(servers=2, enable_power_loss=True)
-    create_written_volume(cluster, OLD_DATA)
+@pytest.mark.parametrize("is_scrubbing", [False, True])
+def test_undeclared_copy_of_etcd_does_not_attach_a_stale_replica(start_cluster, is_scrubbing):
+    cluster = start_cluster(servers=2, enable_power_loss=True, server_bandwidth="10M")
+    create_written_volume(cluster, b"o" * 24 * MIB)
     cluster.run("volume", "detach", "vol0")
+    if is_scrubbing:
+        start_repair_attachment(cluster)
     copy_etcd(cluster)
     cluster.run("cluster", "power-loss", "server1")
     cluster.run("cluster", "start", "etcd0", "controller0")

@@ -166,8 +166,9 @@ std::set<ReplicaId> ListSalvageableReplicas(World& world) {
   for (SimulatedServer& server : world.servers()) {
     for (const auto listing = server.ListReplicas(); const auto& stored : listing.replicas()) {
       for (const Guest& guest : world.guests()) {
-        if (ContainsId(world.GetVolumeRecord(guest.volume_id()).layout().lost_replica_ids(),
-                       stored.replica_id()))
+        const auto& volumes = world.controller().etcd().volumes;
+        if (volumes.contains(guest.volume_id()) &&
+            ContainsId(volumes.at(guest.volume_id()).layout().lost_replica_ids(), stored.replica_id()))
           replica_ids.insert(stored.replica_id());
       }
     }
