@@ -110,6 +110,32 @@ TEST_F(RpcTest, FailsOverBetweenPlaintextServers) {
   EXPECT_TRUE(absl::IsCancelled(call()));
 }
 
+TEST_F(RpcTest, RestartsALateCallOnlyIfItsServerFailsAProbe) {
+  const std::string second_address = AllocateLoopbackAddress();
+  const auto first_server = StartServer(std::nullopt, address_);
+  const auto second_server = StartServer(std::nullopt, second_address);
+  std::atomic<grpc::Channel*> first_channel = nullptr;
+  std::atomic<int> probe_count = 0;
+  constexpr int kAnsweredProbeCount = 3;
+  FailoverClient client(RpcTransport(std::nullopt), {address_, second_address}, Role::kServer);
+  client.StartProbing([&](const auto& channel, grpc::ClientContext&) {
+    return channel.get() == first_channel && ++probe_count > kAnsweredProbeCount ? grpc::Status::CANCELLED
+                                                                                 : grpc::Status::OK;
+  });
+  const auto silent_channel = RpcTransport(std::nullopt).CreateChannel(AllocateLoopbackAddress(), "server0");
+  int attempt_count = 0;
+  const auto attempt = [&](const auto& channel, grpc::ClientContext& context) {
+    if (++attempt_count == 1) first_channel = channel.get();
+    context.set_wait_for_ready(true);
+    pb::ServerReport report;
+    return Stub(channel.get() == first_channel ? silent_channel : channel)
+        .GetServerReport(&context, {}, &report);
+  };
+  EXPECT_EQ(client.RunAttempts(1h, attempt, /*max_restart_count=*/1), absl::OkStatus());
+  EXPECT_EQ(attempt_count, 2);
+  EXPECT_GT(probe_count, kAnsweredProbeCount);
+}
+
 TEST_F(RpcTest, ReconnectsAfterTheWallClockStepsBack) {
   wall_clock_offset_seconds = 60;
   const absl::Cleanup reset_offset = [] { wall_clock_offset_seconds = 0; };
