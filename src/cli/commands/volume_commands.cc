@@ -253,7 +253,7 @@ Command DefineListCommand() {
           BindAdminClient(ListVolumes),
           {
               MakeOption("--prefix", kText, "Only names with this prefix"),
-              MakeOption("--host", kText, "Only volumes on this host"),
+              MakeOption("--host", kText, "Only volumes that this host owns"),
               MakeOption("--server", kText, "Only volumes with a replica on this server"),
               MakeOption("--disk", kInteger, "Only volumes with a replica on this disk of --server"),
               MakeOption("--state", kText, "Only volumes in this state; may be repeated")
