@@ -25,9 +25,9 @@ class NodeService final : public pb::NodeService::Service {
                      &NodeRequestHandler::HandleServerHeartbeat, *request, reply);
   }
 
-  grpc::Status ProbeController(grpc::ServerContext* call, const pb::ProbeControllerRequest*,
+  grpc::Status ProbeController(grpc::ServerContext* call, const pb::ProbeControllerRequest* request,
                                pb::NodeReply*) override {
-    const absl::Status authorization = RequireRole(*call, {Role::kHost});
+    const absl::Status authorization = RequireNode(*call, Role::kHost, request->host());
     return ToGrpcStatus(authorization.ok() ? handler_.ProbeController() : authorization);
   }
 

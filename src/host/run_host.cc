@@ -68,9 +68,11 @@ absl::Status RunHost(const std::filesystem::path& config_path) {
 
   const RpcTransport transport(config.node.tls);
   FailoverClient controllers(transport, config.node.controllers, Role::kController);
-  controllers.StartProbing([](const auto& channel, grpc::ClientContext& context) {
+  pb::ProbeControllerRequest probe;
+  probe.set_host(config.node.name);
+  controllers.StartProbing([probe](const auto& channel, grpc::ClientContext& context) {
     pb::NodeReply reply;
-    return pb::NodeService::Stub(channel).ProbeController(&context, {}, &reply);
+    return pb::NodeService::Stub(channel).ProbeController(&context, probe, &reply);
   });
   RpcResources rpc{.host_name = config.node.name, .transport = transport, .controllers = controllers};
   ReportQueue reports;
