@@ -13,8 +13,12 @@ constexpr Duration kMaxRetryJitter = 6ms;
 static_assert(kMaxRetryJitter < WindowBudget::kPacingCredit, "a retry must not lose budget");
 constexpr Duration kStartDelay = 1s;  // The previous process may have used the current second's budget.
 
-// Reserved with each operation for the headers and padding that the store may add, and refunded if unused.
+// Reserved with each operation for the headers that the store may add, and refunded if unused.
 constexpr uint64_t kMaxOverheadBytes = 2 * kBlockSize;
+// The first operations after a pause may each pad a unit of the largest disks.
+constexpr uint64_t kInitialDeferredBytes = 128 * kKiB;
+constexpr Duration kDeferredPeakLifetime = 2s;
+constexpr uint64_t kPeakDecayDivisor = 8;
 
 }  // namespace
 
@@ -38,19 +42,24 @@ bool BackgroundLimiter::TryAcquire(uint64_t byte_count) {
       reserved_bytes_ > kMaxOutstandingShare * std::min(GetDiskLimit(), GetServerLimit())) {
     return false;
   }
-  if (const Duration delay = TryReserveBudgets(byte_count + kMaxOverheadBytes); delay > 0s) {
+  if (loop_.GetTime() >= peak_expiry_time_) peak_deferred_bytes_ = kInitialDeferredBytes;
+  const uint64_t reserved_bytes = byte_count + kMaxOverheadBytes + peak_deferred_bytes_;
+  if (const Duration delay = TryReserveBudgets(reserved_bytes); delay > 0s) {
     retry_timer_.Start(delay + Duration(loop_.GenerateRandom() % kMaxRetryJitter.count()),
                        [this] { retry_handler_(); });
     return false;
   }
   outstanding_bytes_ += byte_count;
   prepaid_bytes_ += byte_count;
-  reserved_bytes_ += byte_count + kMaxOverheadBytes;
+  reserved_bytes_ += reserved_bytes;
+  ++outstanding_count_;
   return true;
 }
 
 void BackgroundLimiter::Release(uint64_t byte_count) {
-  const uint64_t reserved_bytes = byte_count + kMaxOverheadBytes;
+  const uint64_t reserved_bytes = byte_count + (reserved_bytes_ - outstanding_bytes_) / outstanding_count_--;
+  peak_deferred_bytes_ -= peak_deferred_bytes_ / kPeakDecayDivisor;
+  peak_expiry_time_ = loop_.GetTime() + kDeferredPeakLifetime;
   ReleaseBudgets(reserved_bytes, byte_count + std::exchange(overhead_bytes_, 0));
   outstanding_bytes_ -= byte_count;
   prepaid_bytes_ = std::min(prepaid_bytes_, outstanding_bytes_);
@@ -60,9 +69,19 @@ void BackgroundLimiter::Release(uint64_t byte_count) {
 void BackgroundLimiter::RecordDeviceBytes(uint64_t byte_count) {
   const uint64_t paid_bytes = std::min(byte_count, prepaid_bytes_);
   prepaid_bytes_ -= paid_bytes;
-  overhead_bytes_ += byte_count - paid_bytes;
+  AddOverhead(byte_count - paid_bytes);
+}
+
+void BackgroundLimiter::AddOverhead(uint64_t byte_count) {
+  overhead_bytes_ += byte_count;
   // The store retries a failed write after its request has ended, so no later Release may charge it.
   if (outstanding_bytes_ == 0 && overhead_bytes_ > 0) ReleaseBudgets(0, std::exchange(overhead_bytes_, 0));
+}
+
+void BackgroundLimiter::RecordDeferredBytes(uint64_t byte_count) {
+  const uint64_t cost = byte_count + byte_count / 8;  // It reaches the device later, and less evenly.
+  peak_deferred_bytes_ = std::max(peak_deferred_bytes_, cost);
+  AddOverhead(cost);
 }
 
 Duration BackgroundLimiter::TryReserveBudgets(uint64_t reserved_bytes) {

@@ -27,11 +27,14 @@ class BackgroundLimiter {
 
   // Takes the background bytes that reach the device, and charges those that no operation has paid for.
   void RecordDeviceBytes(uint64_t byte_count);
+  // Takes the device work that a started operation has left to the store. The next Release charges it.
+  void RecordDeferredBytes(uint64_t byte_count);
   void SetDiskBandwidth(uint64_t disk_bandwidth) { disk_bandwidth_ = disk_bandwidth; }
 
  private:
   uint64_t GetDiskLimit() const { return group_.GetBackgroundLimit(disk_bandwidth_); }
   uint64_t GetServerLimit() const { return group_.GetBackgroundLimit(group_.GetServerBandwidth()); }
+  void AddOverhead(uint64_t byte_count);
   // As WindowBudget::TryReserve, for both budgets or neither.
   Duration TryReserveBudgets(uint64_t reserved_bytes);
   void ReleaseBudgets(uint64_t reserved_bytes, uint64_t actual_bytes);
@@ -43,9 +46,12 @@ class BackgroundLimiter {
   WindowBudget disk_budget_;
   const MonotonicTime earliest_start_time_;
   uint64_t outstanding_bytes_ = 0;  // Of the started operations.
-  uint64_t reserved_bytes_ = 0;     // What those hold of the budgets.
-  uint64_t prepaid_bytes_ = 0;      // Outstanding, but not yet seen at the device.
-  uint64_t overhead_bytes_ = 0;     // Seen at the device beyond that. The next Release charges them.
+  uint64_t outstanding_count_ = 0;
+  uint64_t reserved_bytes_ = 0;       // What those hold of the budgets.
+  uint64_t prepaid_bytes_ = 0;        // Outstanding, but not yet seen at the device.
+  uint64_t overhead_bytes_ = 0;       // Seen at the device beyond that. The next Release charges them.
+  uint64_t peak_deferred_bytes_ = 0;  // Per operation, of the recent ones. The next ones reserve as much.
+  MonotonicTime peak_expiry_time_;
   Timer retry_timer_;
 };
 

@@ -51,6 +51,8 @@ class ChecksumTable {
   void UnpinRange(ByteRange range);
 
   void StartPassIfDue();
+  // The next pass reads, writes and verifies each changed page.
+  uint64_t GetNextPassSize() const { return 3 * changes_.GetPageCount() * kBlockSize; }
   // True if changes must wait for the running pass. The limit rises as it progresses.
   bool IsFull() const;
   // The sectors whose checksums the last pass could not read, or could not store.

@@ -53,6 +53,9 @@ class JournaledStore final : public Store {
                    StatusCallback callback) override;
   void WriteUnreadable(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
                        StatusCallback callback) override;
+  void SetDeferredWorkHandler(std::function<void(uint64_t)> handler) override {
+    pipeline_.SetDeferredWorkHandler(std::move(handler));
+  }
   bool HasWaitingWrite() const override { return !waiting_data_.empty(); }
   bool IsFailingWrites() const override { return state_->disk.IsFailingWrites(); }
   ByteRange GetProbeArea() const override { return {kProbeOffset, kProbeAreaSize}; }

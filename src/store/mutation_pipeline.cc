@@ -15,6 +15,12 @@ bool IsLargeDiscard(const Mutation& mutation) {
          mutation.range.length > kMaxImmediateDiscardSize;
 }
 
+// The device work that the applied mutations have left to write-back, checksum passes and checkpoints.
+uint64_t GetDeferredSize(StoreState& state) {
+  return state.cache.GetUnwrittenSize() + state.checksums.GetNextPassSize() +
+         state.extents.table().GetDirtySize();
+}
+
 }  // namespace
 
 MutationPipeline::MutationPipeline(EventLoop& loop, StoreState& state, Journal& journal,
@@ -40,10 +46,7 @@ void MutationPipeline::SubmitMutation(Mutation new_mutation) {
     if (entry.record.HasExtent()) state_.extents.PinExtent(entry.record.extent);
     if (entry.record.type == RecordType::kStagedWrite) state_.extents.PinExtent(entry.record.operand);
     if (entry.record.IsDirect()) LockDirectData(entry.record);
-    const bool is_overhead =
-        mutation.traffic_class == TrafficClass::kBackground && entry.record.type != RecordType::kWrite;
-    journal_.AppendEntry(entry, is_overhead ? TrafficClass::kMetadata : mutation.traffic_class,
-                         AddPendingWrite(mutation));
+    journal_.AppendEntry(entry, mutation.traffic_class, AddPendingWrite(mutation));
   }
   if (!mutation.writes_records_first) StartDirectWrites(mutation);
 }
@@ -123,7 +126,9 @@ void MutationPipeline::ApplyDeferredDiscards() {
   ApplyReadyMutations();
 }
 
-void MutationPipeline::ApplyMutation(Mutation& mutation) {
+void MutationPipeline::ApplyEntries(const Mutation& mutation) {
+  const uint64_t old_unwritten_size = state_.cache.GetUnwrittenSize();
+  const uint64_t old_deferred_size = GetDeferredSize(state_);
   for (const JournalEntry& entry : mutation.entries) {
     if (entry.record.type == RecordType::kRelocation) ConfirmRecord(entry.record);
     ApplyEntry(state_, entry);
@@ -131,6 +136,15 @@ void MutationPipeline::ApplyMutation(Mutation& mutation) {
     if (entry.record.HasExtent()) state_.extents.UnpinExtent(entry.record.extent);
     sequences_.RecordCompletion(entry.record.sequence);
   }
+  if (mutation.traffic_class != TrafficClass::kBackground) return;
+  // A batch of several seconds' write-back would exceed the limit of one.
+  if (state_.cache.GetUnwrittenSize() > old_unwritten_size) state_.cache.ExpediteWriteBack();
+  if (const uint64_t size = GetDeferredSize(state_); size > old_deferred_size)
+    on_deferred_work_(size - old_deferred_size);
+}
+
+void MutationPipeline::ApplyMutation(Mutation& mutation) {
+  ApplyEntries(mutation);
   mutation.handle->order.RemoveWrite(mutation.range, &mutation);
   for (Mutation* successor : mutation.successors) {
     if (--successor->predecessor_count == 0 && successor->pending_write_count == 0) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "store/journal.h"
 #include "store/mutation.h"
@@ -18,6 +19,11 @@ class MutationPipeline {
   // Assigns the records their sequences, and pins their extents until they are applied.
   void SubmitMutation(Mutation mutation);
 
+  // See Store::SetDeferredWorkHandler.
+  void SetDeferredWorkHandler(std::function<void(uint64_t)> handler) {
+    on_deferred_work_ = std::move(handler);
+  }
+
   bool AcceptsDirectWrites() const { return unconfirmed_count_ < journal_.GetMaxUnconfirmedCount(); }
   const std::list<Mutation>& mutations() const { return mutations_; }
   const DurableRecordSet& durable_records() const { return durable_records_; }
@@ -31,6 +37,7 @@ class MutationPipeline {
   void HandleDurable(Mutation& mutation);
   void ApplyReadyMutations();
   void ApplyDeferredDiscards();
+  void ApplyEntries(const Mutation& mutation);
   void ApplyMutation(Mutation& mutation);
   void FailMutation(Mutation& mutation, const absl::Status& status);
 
@@ -38,6 +45,7 @@ class MutationPipeline {
   Journal& journal_;
   SequenceTracker& sequences_;
   absl::AnyInvocable<void(const Mutation&)> on_applied_;
+  std::function<void(uint64_t)> on_deferred_work_ = [](uint64_t) {};
   std::list<Mutation> mutations_;
   // Both hold durable mutations that have no predecessor.
   std::vector<Mutation*> ready_mutations_;

@@ -134,6 +134,10 @@ class Store {
   virtual void WriteUnreadable(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
                                StatusCallback callback) = 0;
 
+  // `handler` gets the bytes that a kBackground write will later cause as kMetadata, such as its write-back
+  // and the padding of its units. It runs before the write's callback, and must not call the store.
+  virtual void SetDeferredWorkHandler(std::function<void(uint64_t byte_count)> handler) = 0;
+
   // True while a write waits for write-back or a checkpoint to free space. Later writes would queue behind
   // it. Becomes false only in the completion of a disk operation.
   virtual bool HasWaitingWrite() const = 0;

@@ -58,6 +58,9 @@ class WriteBackCache {
   size_t GetMaxConcurrency() const;
   // Starts the writes and the flush that the backlog calls for.
   void StartWriteBack();
+  // Makes the next StartWriteBack start whatever the backlog.
+  void ExpediteWriteBack() { is_writing_back_ = true; }
+  uint64_t GetUnwrittenSize() const { return unwritten_block_count_ * kBlockSize; }
   // Makes the next FlushDisk wait until everything inserted so far has been written or discarded.
   void StartDrain(size_t min_concurrency);
   size_t GetUndrainedBlockCount() const { return undrained_block_count_; }

@@ -29,7 +29,8 @@ class BackgroundLoad {
     }
   }
 
-  // Checks each one-second window, and returns the mean rate as a fraction of kLimit.
+  // Checks each one-second window, and returns the payload's mean rate as a fraction of kLimit. The store's
+  // records and checksums take the rest.
   double RunFor(Duration duration, uint64_t window_limit = kLimit) {
     const uint64_t initial_bytes = request_bytes_;
     for (Duration elapsed{}; elapsed < duration && !testing::Test::HasFailure(); elapsed += 1ms) {
@@ -61,26 +62,26 @@ class BackgroundLoad {
 
 TEST(BackgroundLimiterTest, DisksShareTheServerLimit) {
   BackgroundLoad load(6, kGiB, kBandwidth, {4 * kKiB, 32 * kKiB, kMaxDataLength});
-  EXPECT_GT(load.RunFor(4s), 0.9);
+  EXPECT_GT(load.RunFor(4s), 0.83);
 }
 
 TEST(BackgroundLimiterTest, SmallOperationsPayAMinimumAtTheDisk) {
-  EXPECT_NEAR(BackgroundLoad(1, kBandwidth, kGiB, {4 * kKiB}).RunFor(3s), 0.475, 0.02);
-  EXPECT_GT(BackgroundLoad(1, kBandwidth, kGiB, {4 * kKiB, 8 * kKiB, 16 * kKiB, 32 * kKiB}).RunFor(3s), 0.85);
+  EXPECT_NEAR(BackgroundLoad(1, kBandwidth, kGiB, {4 * kKiB}).RunFor(3s), 0.37, 0.02);
+  EXPECT_GT(BackgroundLoad(1, kBandwidth, kGiB, {4 * kKiB, 8 * kKiB, 16 * kKiB, 32 * kKiB}).RunFor(3s), 0.6);
 }
 
 TEST(BackgroundLimiterTest, FrozenDiskNeitherBlocksOthersNorExceedsTheLimitWhenItResumes) {
   BackgroundLoad load(2, kGiB, kBandwidth, {64 * kKiB});
   load.server.fault_disk(0).SetFault(FreezeFault{}, 3s);
-  EXPECT_GT(load.RunFor(3s), 0.8);
-  EXPECT_GT(load.RunFor(3s), 0.9);
+  EXPECT_GT(load.RunFor(3s), 0.7);
+  EXPECT_GT(load.RunFor(3s), 0.75);
 }
 
 TEST(BackgroundLimiterTest, HoldsWithLongTailLatency) {
   BackgroundLoad load(6, kGiB, kBandwidth, {64 * kKiB});
   for (uint32_t index = 0; index < 6; ++index)
     load.server.fault_disk(index).SetFault(SlowFault{20ms, 300ms, 900ms});
-  EXPECT_GT(load.RunFor(6s), 0.75);
+  EXPECT_GT(load.RunFor(6s), 0.7);
 }
 
 TEST(BackgroundLimiterTest, CoversTheStoresOverheadAtTheDiskLayer) {
@@ -88,6 +89,35 @@ TEST(BackgroundLimiterTest, CoversTheStoresOverheadAtTheDiskLayer) {
   BackgroundLoad load(24, kGiB, kMinBandwidth, {kSectorSize, kBlockSize});
   for (uint32_t index = 0; index < 24; ++index) load.server.fault_disk(index).SetFault(FreezeFault{}, 2s);
   EXPECT_GT(load.RunFor(6s, kMinBandwidth / 5), 0);
+}
+
+// The first write to a unit of 64 or 128 KiB zeroes the rest of it.
+TEST(BackgroundLimiterTest, CoversAllDeviceWorkOfScatteredFirstWrites) {
+  for (const auto& [disk_size, latency] :
+       {std::pair(1024 * kGiB, 0ms), {16'384 * kGiB, 0ms}, {30'000 * kGiB, 50ms}}) {
+    TestServer server({.disk_bandwidth = kBandwidth, .disk_size = disk_size});
+    const auto client = server.OpenNewReplica(1);
+    if (latency > 0s) server.fault_disk().SetFault(SlowFault{latency, latency});
+    const auto count_device_bytes = [&] {
+      return server.fault_disk().GetByteCount(TrafficClass::kBackground) +
+             server.fault_disk().GetByteCount(TrafficClass::kMetadata);
+    };
+    server.scheduler.RunFor(10s);
+    uint64_t offset = 0;
+    client->StartClosedLoop(64, [&] {
+      return MakeWriteRequest({offset += 128 * kKiB, kBlockSize}, 1, kBackgroundFlag);
+    });
+    SlidingWindow window;
+    uint64_t max_window_bytes = 0;
+    for (Duration time{}; time < 8s; time += 1ms) {
+      const uint64_t old_count = count_device_bytes();
+      server.scheduler.RunFor(1ms);
+      max_window_bytes = std::max(
+          max_window_bytes, window.AddBytes(server.scheduler.GetTime(), count_device_bytes() - old_count));
+    }
+    EXPECT_LE(max_window_bytes, kLimit) << disk_size;
+    EXPECT_GT(max_window_bytes, kLimit / 3) << disk_size;
+  }
 }
 
 TEST(BackgroundLimiterTest, RestartDoesNotRenewTheBudget) {
@@ -101,7 +131,7 @@ TEST(BackgroundLimiterTest, RestartDoesNotRenewTheBudget) {
 TEST(BackgroundLimiterTest, OperatorRaisesTheLimit) {
   BackgroundLoad load(1, kBandwidth, 0, {64 * kKiB});
   load.server.group().SetBackgroundFraction(0.6);
-  EXPECT_GT(load.RunFor(2s, 3 * kLimit), 2.7);
+  EXPECT_GT(load.RunFor(2s, 3 * kLimit), 2.45);
 }
 
 // With no configured bandwidth, formatting measures the device before the fault limits it.
@@ -110,7 +140,7 @@ TEST(BackgroundLimiterTest, SaturationByResyncRevealsTheBandwidth) {
   ASSERT_GT(load.server.group().GetServerBandwidth(), 10 * kBandwidth);
   load.server.fault_disk().SetFault(LimitFault{.bytes_per_second = kBandwidth});
   load.RunFor(3s, 2 * kBandwidth);  // The next window starts 2 s after the saturation.
-  EXPECT_GT(load.RunFor(10s), 0.85);
+  EXPECT_GT(load.RunFor(10s), 0.82);
 }
 
 TEST(BackgroundLimiterTest, LargeOperationsAreNotStarvedByAnotherDisksSmallOnes) {

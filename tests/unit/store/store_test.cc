@@ -270,7 +270,7 @@ TEST_F(StoreTest, BackgroundDataIsWrittenOnce) {
   for (const char* pass : {"first write", "overwrite"}) {
     operations_.clear();
     WriteSequentially(kMiB, 16 * kKiB, {.traffic_class = TrafficClass::kBackground});
-    EXPECT_EQ(CountWrittenBytes(TrafficClass::kBackground), kMiB) << pass;
+    EXPECT_EQ(CountWrittenBytes(TrafficClass::kBackground), kMiB + 64 * kBlockSize) << pass;
     ASSERT_TRUE(ClearIntent(kReplica, 0).ok());
     scheduler.RunFor(20s);
     EXPECT_LT(CountWrittenBytes(), kMiB + 80 * kBlockSize)
