@@ -90,7 +90,7 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
   BlockedWriteEvidence evidence{
       .send_time = send_time,
       .request_deadline = std::max(arrival_time + context_.config.request_deadline,
-                                   send_time + GetMinReplyTimeout(arrival_time)),
+                                   send_time + GetMinReplyTimeout(arrival_time, send_time)),
       .stall_time = replica.health.GetStallTime(send_time),
       .earliest_stall_time = replica.health.GetEarliestStallTime(write.submit_time),
       .latest_stall_time = replica.health.GetLatestStallTime(send_time, lagging_reply_time),
@@ -110,9 +110,10 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
   return evidence;
 }
 
-Duration StallDetector::GetMinReplyTimeout(MonotonicTime arrival_time) const {
+Duration StallDetector::GetMinReplyTimeout(MonotonicTime arrival_time, MonotonicTime send_time) const {
   if (!context_.attach.HasDelayed(arrival_time)) return kHealthyLatency;
-  return std::max(kHealthyLatency - context_.attach.lag(), kMinSecondTimeout);
+  const Duration timeout = std::max(kHealthyLatency - context_.attach.lag(), kMinSecondTimeout);
+  return send_time + timeout < arrival_time + kMaxGuestWait ? timeout : kHealthyLatency;
 }
 
 MonotonicTime StallDetector::GetGraceEnd(ReplicaMask survivor_mask) const {
@@ -138,8 +139,9 @@ MonotonicTime StallDetector::GetRecordDeadline(const Replica& replica, const Rec
   const Duration reserve = wait.store_latency + (std::popcount(wait.prepared_mask) - 1) * kMinSecondTimeout;
   const Duration max_wait =
       std::min(context_.config.request_deadline, kMaxPlannedWait - std::max(reserve, kMinRecordReserve));
-  const Duration min_timeout =
-      context_.attach.is_serving() ? kMinSecondTimeout : GetMinReplyTimeout(*wait.arrival_time);
+  const Duration min_timeout = context_.attach.is_serving()
+                                   ? kMinSecondTimeout
+                                   : GetMinReplyTimeout(*wait.arrival_time, wait.proposal_time);
   return std::min(reply_deadline, std::max({*wait.arrival_time + max_wait, wait.proposal_time + min_timeout,
                                             GetGraceEnd(wait.prepared_mask)}));
 }

@@ -47,8 +47,9 @@ class StallDetector {
   BlockedWriteEvidence CollectEvidence(const Replica& replica, const PendingWrite& write,
                                        MonotonicTime arrival_time, ReplicaMask survivor_mask) const;
   // Returns how long a replica gets to answer even if the request that arrived at `arrival_time` is past its
-  // deadline: kHealthyLatency, less what the attach has already spent on waiting for replicas.
-  Duration GetMinReplyTimeout(MonotonicTime arrival_time) const;
+  // deadline: kHealthyLatency, less what the attach has already spent on waiting for replicas if that can
+  // save the request's 2 s.
+  Duration GetMinReplyTimeout(MonotonicTime arrival_time, MonotonicTime send_time) const;
   // After every replica was stalled, the others get kHealthyLatency from when the first one resumed.
   MonotonicTime GetGraceEnd(ReplicaMask survivor_mask) const;
 
