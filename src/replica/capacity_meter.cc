@@ -12,6 +12,11 @@ namespace {
 constexpr Duration kCapacityProbeInterval = 2s;
 constexpr Duration kMaxLagOfDeviceMeasurement = 100ms;
 
+Throughput GetMaxRates(const Throughput& first, const Throughput& second) {
+  return {std::max(first.operations_per_second, second.operations_per_second),
+          std::max(first.bytes_per_second, second.bytes_per_second)};
+}
+
 }  // namespace
 
 CapacityMeter::CapacityMeter(EventLoop& loop, MonitoredDisk& disk, DiskGroup& group, uint32_t disk_index,
@@ -49,12 +54,23 @@ Throughput CapacityMeter::GetBusyThroughput() const {
 Throughput CapacityMeter::GetMinCapacity() const {
   const Throughput delivered = load_.device_operations.GetHistory(loop_.GetTime()).GetCurrent();
   if (!probe_ || loop_.GetTime() >= probe_->start_time() + kCapacityProbeInterval) return delivered;
-  const Throughput shown = probe_->GetShownRate();
-  return {std::max(delivered.operations_per_second, shown.operations_per_second),
-          std::max(delivered.bytes_per_second, shown.bytes_per_second)};
+  return GetMaxRates(delivered, probe_->GetShownRate());
 }
 
-void CapacityMeter::ProbeCapacity(const Throughput& required_capacity) {
+void CapacityMeter::ProbeCapacity(const Throughput& required_capacity, const Throughput& required_share) {
+  if (!required_share.Exceeds({}) || !required_capacity.Exceeds(required_share))
+    return StartProbeIfDue(required_capacity);
+  const MonotonicTime current_time = loop_.GetTime();
+  if (current_time >= share_probing_end_time_ && probe_ && probe_->has_failed() &&
+      current_time < probe_->start_time() + kCapacityProbeInterval) {
+    share_probing_end_time_ = current_time + 2 * kCapacityProbeInterval;
+    probe_.reset();
+    server_devices_ = {};
+  }
+  StartProbeIfDue(current_time < share_probing_end_time_ ? required_share : required_capacity);
+}
+
+void CapacityMeter::StartProbeIfDue(const Throughput& required_capacity) {
   if (!required_capacity.Exceeds({})) return;
   if (probe_) {
     const bool was_probed = probe_->required_rate().Scale(CapacityProbe::kMargin).Exceeds(required_capacity);
@@ -87,21 +103,29 @@ void CapacityMeter::WriteProbe(uint64_t byte_count, StatusCallback callback) {
               });
 }
 
-void CapacityMeter::FillReport(pb::LoadReport& report) const {
+void CapacityMeter::FillReport(pb::LoadReport& report) {
   const MonotonicTime current_time = loop_.GetTime();
   ThroughputHistory writes;
+  ThroughputHistory devices;
   // Saturated disks may share one limit, such as their controller's. Each alone could then deliver their sum.
   ThroughputHistory saturated_devices;
   for (const DiskGroup::Member& member : group_.members()) {
     writes.AddHistory(member.load.write_requests.GetHistory(current_time));
     writes.operations.AddHistory(member.load.write_back_operations.GetHistory(current_time));
-    if (member.load.IsSaturated(current_time))
-      saturated_devices.AddHistory(member.load.device_operations.GetHistory(current_time));
+    const ThroughputHistory device = member.load.device_operations.GetHistory(current_time);
+    devices.AddHistory(device);
+    if (member.load.IsSaturated(current_time)) saturated_devices.AddHistory(device);
   }
   // A thread that sees completions late delivers less than its device can.
   if (load_.IsSaturated(current_time) &&
-      group_.server_lag().GetLag(current_time) <= kMaxLagOfDeviceMeasurement)
+      group_.server_lag().GetLag(current_time) <= kMaxLagOfDeviceMeasurement) {
     *report.mutable_max_device_capacity() = EncodeThroughput(saturated_devices.GetCurrent());
+    *report.mutable_device_share() =
+        EncodeThroughput(load_.device_operations.GetHistory(current_time).GetCurrent());
+  }
+  if (current_time >= share_probing_end_time_) server_devices_ = {};
+  server_devices_ = GetMaxRates(server_devices_, devices.GetCurrent());
+  *report.mutable_server_devices() = EncodeThroughput(server_devices_);
   *report.mutable_min_device_capacity() = EncodeThroughput(GetMinCapacity());
   *report.mutable_server_writes() = EncodeRecentThroughput(writes.GetRecent());
   *report.mutable_server_requests() = EncodeRecentThroughput(group_.GetRequestThroughput(current_time));

@@ -19,17 +19,19 @@ class CapacityMeter {
   }
 
   // A lightly loaded device shows little of its capacity. This starts a CapacityProbe, at a bounded rate.
-  void ProbeCapacity(const Throughput& required_capacity);
+  // After a failure to show `required_capacity`, it tries the lower `required_share`, unless that is zero.
+  void ProbeCapacity(const Throughput& required_capacity, const Throughput& required_share);
   // Serves FrameType::kProbeWrite. May run `callback` inside the call.
   void WriteProbe(uint64_t byte_count, StatusCallback callback);
   // Sets the capacities and throughputs.
-  void FillReport(pb::LoadReport& report) const;
+  void FillReport(pb::LoadReport& report);
 
  private:
   void RecordCompletion(const DeviceWindow::Operation& operation, const DeviceWindow::Completion& completion);
   // Per second of busy time. A burst allowance inflates it.
   Throughput GetBusyThroughput() const;
   Throughput GetMinCapacity() const;
+  void StartProbeIfDue(const Throughput& required_capacity);
 
   EventLoop& loop_;
   MonitoredDisk& disk_;
@@ -38,6 +40,10 @@ class CapacityMeter {
   const ByteRange probe_area_;
   RateMeter busy_nanoseconds_;
   std::optional<CapacityProbe> probe_;
+  MonotonicTime share_probing_end_time_;
+  // The most that all devices have sustained together. Kept until then, since their probes overlap only in
+  // part.
+  Throughput server_devices_;
 };
 
 }  // namespace sidewinder

@@ -62,6 +62,10 @@ void CapacityProbe::SendDueWrites() {
   if (has_failed_) return;
   const double due_count = kMargin * required_writes_per_second_ * ToSeconds(elapsed_time);
   for (; sent_count_ < max_outstanding_count_ + std::min<double>(success_count_, due_count); ++sent_count_) {
+    // The rate is the host's choice, so only the window bounds the queue that guests may meet.
+    if (sent_count_ - success_count_ >= kMinOutstandingWriteCount &&
+        !disk_.window().IsOpen(OperationKind::kDurableWrite, loop_.GetTime()))
+      break;
     disk_.Write(offset_, {zeroes_}, Durability::kDurable, TrafficClass::kMetadata,
                 scope_.Bind([this](const absl::Status& status) { RecordResult(status); }));
   }

@@ -51,10 +51,10 @@ void DiskConnection::HandleRequest(Frame request) {
 void DiskConnection::HandleStreamRequest(Frame request) {
   const FrameHeader& header = request.header;
   switch (header.type) {
-    case FrameType::kGetAllocation: {
-      const auto ranges = disk_.store->GetAllocatedRanges(stream_->replica().id(), header.range());
-      return SendResult(header, SerializeMessage(EncodeRanges(ranges)));
-    }
+    case FrameType::kGetAllocation:
+      if (header.IsBackground()) return static_cast<void>(AnswerAllocationQuery(header));
+      allocation_queries_.push_back(header);
+      return AnswerDueAllocationQueries();
     case FrameType::kProbeWrite:
       return disk_.capacity.WriteProbe(header.length, scope_.Bind([this, header](const absl::Status& status) {
         SendReply(header, status.ok() ? FrameStatus::kOk : FrameStatus::kIoError);
@@ -76,6 +76,25 @@ void DiskConnection::HandleStreamRequest(Frame request) {
             fmt::format("offset={} length={} exceeds the volume's size", header.offset, header.length));
       }
       return stream_->SubmitDiskRequest(std::move(request));
+  }
+}
+
+size_t DiskConnection::AnswerAllocationQuery(const FrameHeader& request) {
+  const auto ranges = disk_.store->GetAllocatedRanges(stream_->replica().id(), request.range());
+  SendResult(request, SerializeMessage(EncodeRanges(ranges)));
+  size_t step_count = ranges.size();
+  for (const ByteRange& range : ranges) step_count += range.length / kMaxDataLength;
+  return step_count;
+}
+
+// A query needs no disk, but can occupy the disk's thread for milliseconds. Pauses leave most of it to
+// others.
+void DiskConnection::AnswerDueAllocationQueries() {
+  constexpr Duration kPausePerStep = 400ns;
+  for (; !allocation_queries_.empty() && !allocation_timer_.IsPending(); allocation_queries_.pop_front()) {
+    allocation_pause_ += kPausePerStep * AnswerAllocationQuery(allocation_queries_.front());
+    if (allocation_pause_ >= 1ms)
+      allocation_timer_.Start(std::exchange(allocation_pause_, {}), [this] { AnswerDueAllocationQueries(); });
   }
 }
 
@@ -187,7 +206,8 @@ void DiskConnection::HandleGetProgress(const Frame& request) {
       *reply.mutable_pending_open() = *std::move(pending);
   }
   if (message.requests_load()) {
-    disk_.capacity.ProbeCapacity(DecodeThroughput(message.required_capacity()));
+    disk_.capacity.ProbeCapacity(DecodeThroughput(message.required_capacity()),
+                                 DecodeThroughput(message.required_share()));
     disk_.capacity.FillReport(*reply.mutable_load());
     reply.mutable_load()->set_write_service_microseconds(disk_.scheduler.GetMaxWriteServiceTime() / 1us);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <memory>
 #include <optional>
 
@@ -31,6 +32,9 @@ class DiskConnection final : public HostConnection {
   void HandleRequest(Frame request) override;
   Duration GetLag() const override { return disk_.prober.GetLag(); }
   void HandleStreamRequest(Frame request);
+  // Returns about how many ranges and extents it has visited.
+  size_t AnswerAllocationQuery(const FrameHeader& request);
+  void AnswerDueAllocationQueries();
   void HandleOpen(const Frame& request);
   void HandleStoreRecord(const Frame& request);
   void HandleClearIntent(const Frame& request);
@@ -52,6 +56,9 @@ class DiskConnection final : public HostConnection {
   std::unique_ptr<Stream> stream_;
   std::optional<LatencyWatch> latency_watch_;
   std::optional<ReadLatencyMonitor::Subscription> latency_subscription_;  // From the first watch on.
+  std::list<FrameHeader> allocation_queries_;                             // Of guests.
+  Duration allocation_pause_{};
+  Timer allocation_timer_{disk_.loop};
   CallbackScope scope_;
 };
 

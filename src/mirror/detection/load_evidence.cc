@@ -26,8 +26,13 @@ std::optional<Throughput> GetRequiredPeerCapacity(const LoadSample& sample) {
 }
 
 bool LacksCapacity(const LoadSample& suspect, const LoadSample& peer) {
-  if (const auto required = GetRequiredPeerCapacity(suspect); required && suspect.IsCurrent(peer.time))
-    return peer.min_device_capacity.Exceeds(*required);
+  if (const auto required = GetRequiredPeerCapacity(suspect); required && suspect.IsCurrent(peer.time)) {
+    // Whether the suspect's saturated devices share a limit is unknown, so the peer must be faster in both
+    // cases.
+    return peer.min_device_capacity.Exceeds(*required) ||
+           (suspect.device_share.Exceeds({}) && peer.server_devices.Exceeds(*required) &&
+            peer.min_device_capacity.Exceeds(suspect.device_share.Scale(kCapacityFactor)));
+  }
   // A link or a CPU can be fast for an instant, so only what the peer is sustaining counts. The servers'
   // rates exclude that neighbours take the capacity, and the volume's own exclude that the host is the limit.
   // A lossy link delays the reports too, so the last one stands.

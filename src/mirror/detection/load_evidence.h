@@ -21,6 +21,8 @@ struct LoadSample {
   Duration write_service_time{};
   std::optional<Throughput> max_device_capacity;  // Only of a saturated device.
   Throughput min_device_capacity;
+  Throughput device_share;
+  Throughput server_devices;
   RecentThroughput server_writes;
   RecentThroughput server_requests;
   Throughput volume_writes;       // Probe writes included.

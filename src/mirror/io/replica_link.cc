@@ -298,8 +298,10 @@ void ReplicaLink::SendPoll(bool requests_load) {
     *request.mutable_opening_stream() = stream_;
   for (const Replica* peer : context_.replicas.Select(~replica_.mask())) {
     const std::optional<Throughput> required = GetRequiredPeerCapacity(peer->health.load().sample());
-    if (required && peer->link.HasLateWrite())
-      *request.mutable_required_capacity() = EncodeThroughput(*required);
+    if (!required || !peer->link.HasLateWrite()) continue;
+    *request.mutable_required_capacity() = EncodeThroughput(*required);
+    *request.mutable_required_share() =
+        EncodeThroughput(peer->health.load().sample().device_share.Scale(kCapacityFactor));
   }
   request.set_skips_read_probe(stream_channel_->GetOldestSendTime(CreditClass::kRead) ==
                                    MonotonicTime::max() &&
@@ -393,6 +395,8 @@ void ReplicaLink::RecordLoadReport(const pb::LoadReport& report) {
                     .server_lag = replica_.health.GetServerLag(context_.clock.GetTime()),
                     .write_service_time = ConvertMicroseconds(report.write_service_microseconds()),
                     .min_device_capacity = DecodeThroughput(report.min_device_capacity()),
+                    .device_share = DecodeThroughput(report.device_share()),
+                    .server_devices = DecodeThroughput(report.server_devices()),
                     .server_writes = DecodeRecentThroughput(report.server_writes()),
                     .server_requests = DecodeRecentThroughput(report.server_requests())};
   if (report.has_max_device_capacity())

@@ -45,6 +45,18 @@ TEST_F(StreamTest, ProbeWriteChangesNoData) {
   EXPECT_EQ(server_.ConnectClient()->GetRequestStatus(probe), FrameStatus::kInvalidRequest);
 }
 
+TEST_F(StreamTest, HugeRequiredCapacityCausesNoLongQueue) {
+  server_.fault_disk().SetFault(LimitFault{.bytes_per_second = 20 * kMiB});
+  pb::ProgressRequest message;
+  message.set_requests_load(true);
+  message.mutable_required_capacity()->set_operations_per_second(1);
+  message.mutable_required_capacity()->set_bytes_per_second(1e14);
+  client_->RunRequest(MakeMessageRequest(FrameType::kGetProgress, message));
+  const MonotonicTime start_time = server_.scheduler.GetTime();
+  client_->RunRequest(MakeWriteRequest(kFirstBlock, 7));
+  EXPECT_LT((server_.scheduler.GetTime() - start_time) / 1ms, 300);
+}
+
 TEST_F(StreamTest, FenceSurvivesPowerLoss) {
   EXPECT_EQ(server_.ConnectClient()->OpenStream(MakeStreamId(1, 5, 50, 3)).previous_fence().generation(), 1u);
   server_.RestartProcess();
