@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "base/damage.h"
 #include "base/refusal.h"
+#include "fmt/format.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -14,6 +15,9 @@ constexpr int kMaxPassesPerHedgeDelay = 8;
 constexpr Duration kMinHedgeRetryInterval = 5ms;
 // An urgent read has no time for the hedge delay of a slow disk, and needs no hedge budget.
 constexpr Duration kUrgentHedgeDelay = 25ms;
+// Exceeds the latency of a burst. A replica that takes longer must not delay a read that another has
+// answered.
+constexpr Duration kReadComparisonTimeout = 400ms;
 constexpr Duration kBlockedReadDelay = 25ms;
 // An error can be transient, while the other replicas never answer.
 constexpr Duration kFailedReadRetryInterval = 250ms;
@@ -107,7 +111,7 @@ bool ReadPath::Dispatch(uint64_t read_id) {
   PendingRead& read = *reads_.Find(read_id);
   if (read.is_retry && !context_.clock.CheckDeadline(read.start_time)) return false;
   if (Replica* replica = router_.SelectReplica(read.header, GetAvoidedMask(read))) {
-    SendAttempt(read_id, read, *replica);
+    if (!StartComparison(read_id, read, *replica)) SendAttempt(read_id, read, *replica);
     return true;
   }
   if ((context_.replicas.GetInSyncMask() & ~read.failed_mask) != 0) return false;
@@ -151,10 +155,39 @@ ReplicaMask ReadPath::GetAvoidedMask(const PendingRead& read) {
   return may_retry ? read.excluded_mask : read.failed_mask;
 }
 
+bool ReadPath::StartComparison(uint64_t read_id, PendingRead& read, Replica& first_replica) {
+  const auto lacks_checksums = [](const Replica& replica) {
+    return replica.open_state.MayLackChecksums() && replica.IsReadable();
+  };
+  if (!read.awaits_failed_writes || read.comparison || context_.replicas.GetMask(lacks_checksums) == 0 ||
+      IsUnreconciled(read))
+    return false;
+  const ByteRange range = read.header.range();
+  read.comparison =
+      std::make_shared<ReadComparison>(range, write_path_.StartCapture(range, kAllReplicasMask));
+  for (Replica* replica = &first_replica; replica != nullptr;
+       replica = router_.SelectReplica(read.header, read.outstanding_mask | read.failed_mask))
+    SendAttempt(read_id, read, *replica);
+  return true;
+}
+
+void ReadPath::FinishComparison(uint64_t read_id) {
+  auto entry = compared_reads_.extract(read_id);
+  if (!entry) return;
+  ComparedRead& read = entry.mapped();
+  const ByteRange range = read.comparison->range();
+  if (!read.comparison->HasMismatch() || context_.divergence.unreconciled_blocks().Overlaps(range))
+    return read.callback(std::move(read.data));
+  read.callback(absl::DataLossError(fmt::format(
+      "the replicas differ at offset={} length={}, in data without checksums", range.offset, range.length)));
+}
+
 void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica) {
   read.outstanding_mask |= replica.mask();
   read.send_time = context_.clock.GetTime();
   Attempt attempt{read_id, &replica, read.send_time};
+  attempt.comparison = read.comparison;
+  if (attempt.comparison) attempt.comparison->ExpectReply();
   if (read.header.type == FrameType::kRead) {
     attempt.is_unreconciled = IsUnreconciled(read);
     attempt.write_back_ranges = FindWriteBackRanges(read);
@@ -168,13 +201,20 @@ void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica
                                     (read.is_urgent ? kUrgentHedgeDelay : router_.GetHedgeDelay()));
   replica.link.Send(read.header, {}, [this, attempt = std::move(attempt)](const FrameHeader&, Frame reply) {
     const bool is_disconnected = IsDisconnected(reply);
+    if (attempt.comparison)
+      attempt.comparison->AddReply(IsSuccessful(reply) && attempt.replica->IsInSync() ? reply.payload
+                                                                                      : Buffer());
     HandleReply(attempt, std::move(reply));
+    if (!is_disconnected && attempt.comparison && attempt.comparison->IsComplete())
+      FinishComparison(attempt.read_id);
     // A disconnection can occur inside another component, so its retries wait for Advance.
     if (!is_disconnected && !unsent_read_ids_.empty()) DispatchUnsentReads();
   });
 }
 
 void ReadPath::Advance() {
+  while (!compared_reads_.empty() && context_.clock.CheckDeadline(compared_reads_.begin()->second.deadline))
+    FinishComparison(compared_reads_.begin()->first);
   while (!announced_rewrites_.empty() && announced_rewrites_.front().unanswered_count == 0) {
     PendingRead read = std::move(announced_rewrites_.front().read);
     announced_rewrites_.pop_front();
@@ -369,7 +409,11 @@ void ReadPath::Restart(uint64_t read_id, Duration delay) {
 }
 
 void ReadPath::Complete(uint64_t read_id, absl::StatusOr<BufferList> result) {
-  reads_.Extract(read_id)->callback(std::move(result));
+  const std::unique_ptr<PendingRead> read = reads_.Extract(read_id);
+  if (!result.ok() || !read->comparison) return read->callback(std::move(result));
+  const MonotonicTime deadline = read->arrival_time + kReadComparisonTimeout;
+  compared_reads_[read_id] = {read->comparison, deadline, *std::move(result), std::move(read->callback)};
+  if (read->comparison->IsComplete() || context_.clock.CheckDeadline(deadline)) FinishComparison(read_id);
 }
 
 void ReadPath::InvalidateReads(ByteRange range) {
@@ -380,6 +424,7 @@ void ReadPath::InvalidateReads(ByteRange range) {
 void ReadPath::FailReads(const absl::Status& error) {
   unsent_read_ids_.clear();
   while (!reads_.empty()) Complete(reads_.front().first, error);
+  while (!compared_reads_.empty()) FinishComparison(compared_reads_.begin()->first);
 }
 
 }  // namespace sidewinder

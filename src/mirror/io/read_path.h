@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/sequence_map.h"
+#include "mirror/io/read_comparison.h"
 #include "mirror/io/read_router.h"
 #include "mirror/io/write_path.h"
 
@@ -36,7 +37,7 @@ class ReadPath {
   // takes the blocks out of the unreconciled set.
   void InvalidateReads(ByteRange range);
   void FailReads(const absl::Status& error);
-  bool IsIdle() const { return reads_.empty(); }
+  bool IsIdle() const { return reads_.empty() && compared_reads_.empty(); }
 
  private:
   struct PendingRead {
@@ -57,6 +58,7 @@ class ReadPath {
     bool is_retry = false;
     bool is_invalidated = false;
     bool is_urgent = false;  // An attach or a write-back takes part of its 2 s.
+    std::shared_ptr<ReadComparison> comparison;
     // Set while the reply is held.
     size_t awaited_write_count = 0;
     Buffer data;                  // Empty if the read has to be repeated.
@@ -69,6 +71,14 @@ class ReadPath {
     bool is_unreconciled = false;
     std::vector<ByteRange> write_back_ranges;
     std::shared_ptr<WriteCapture> capture;  // Set if the replicas may differ in the range.
+    std::shared_ptr<ReadComparison> comparison;
+  };
+  // A read that has its result, and waits for the other replies of its comparison.
+  struct ComparedRead {
+    std::shared_ptr<ReadComparison> comparison;
+    MonotonicTime deadline;
+    BufferList data;
+    ResultCallback<BufferList> callback;
   };
 
   void Start(PendingRead read);
@@ -80,6 +90,9 @@ class ReadPath {
     const PendingRead& read = *reads_.Find(read_id);
     return read.failed_mask == 0 && read.start_time <= context_.clock.GetTime();
   }
+  // Sends a guest read to every in-sync replica if one of them may lack checksums. Returns false otherwise.
+  bool StartComparison(uint64_t read_id, PendingRead& read, Replica& first_replica);
+  void FinishComparison(uint64_t read_id);
   void SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica);
   void HandleReply(const Attempt& attempt, Frame reply);
   // Sets read.data if `data` is usable, and writes it back if the attempt requires that.
@@ -101,6 +114,7 @@ class ReadPath {
   WritePath& write_path_;
   ReadRouter router_;
   SequenceMap<PendingRead> reads_;
+  std::map<uint64_t, ComparedRead> compared_reads_;  // By read id.
   std::set<uint64_t> unsent_read_ids_;
   uint64_t next_read_id_ = 0;
   struct AnnouncedRewrite {

@@ -18,11 +18,15 @@ class OpenState {
   const pb::OpenReply& reply() const { return reply_; }
   const std::vector<WriteMark>& mount_history() const { return mount_history_; }
   bool is_missing() const { return is_missing_; }
+  bool MayLackChecksums() const {
+    return !reply_.supports_checksums() || (reply_.has_unprotected_data() && !is_protected_);
+  }
 
   // Requires that `reply` has a mount history.
   void RecordOpen(pb::OpenReply reply);
   void SetMissing(bool is_missing) { is_missing_ = is_missing; }
   void RecordStoredRecord(const pb::MembershipRecord& record) { *reply_.mutable_record() = record; }
+  void RecordProtection() { is_protected_ = true; }  // A scrub has added the missing checksums.
   void RecordStoredRolledBackFlag() { reply_.set_rolled_back(true); }
 
  private:
@@ -30,6 +34,7 @@ class OpenState {
   pb::OpenReply reply_;
   std::vector<WriteMark> mount_history_;
   bool is_missing_ = false;
+  bool is_protected_ = false;
 };
 
 }  // namespace sidewinder

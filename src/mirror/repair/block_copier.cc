@@ -19,8 +19,7 @@ constexpr Duration kFailedPassDelay = 250ms;
 constexpr Duration kFailedSourceTimeout = 20s;
 
 bool IsUnprotectedSource(const Replica& replica) {
-  return replica.IsInSync() && (!replica.open_state.reply().supports_checksums() ||
-                                replica.open_state.reply().has_unprotected_data());
+  return replica.IsInSync() && replica.open_state.MayLackChecksums();
 }
 
 }  // namespace

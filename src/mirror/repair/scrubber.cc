@@ -56,6 +56,10 @@ void Scrubber::Advance() {
   if (!run_->rewritten_blocks.IsEmpty()) return RewriteNextRange();
   if (!run_->retried_blocks.IsEmpty()) return StartNextPass();
   if (!run_->equal_blocks.IsEmpty()) return ProtectNextRanges();
+  for (Replica* replica : context_.replicas.Select(run_->replica_mask & ~run_->unprotected_mask)) {
+    if (run_->mismatched_blocks.IsEmpty() && replica->damage.damaged_ranges().IsEmpty())
+      replica->open_state.RecordProtection();
+  }
   Finish(ScrubResult{.compared_bytes = run_->compared_bytes,
                      .mismatch_bytes = run_->mismatched_blocks.GetByteCount(),
                      .repaired_bytes = context_.counters.repaired_bytes - run_->initial_repaired_bytes,
@@ -110,12 +114,13 @@ void Scrubber::StartNextPass() {
   context_.clock.WakeNow();
 }
 
-// Errors are ignored: the server keeps reporting unprotected data, and the controller repeats the scrub.
+// After an error the server keeps reporting unprotected data, and the controller repeats the scrub.
 void Scrubber::ProtectNextRanges() {
   const ReplicaMask mask = context_.replicas.GetMask([](const Replica& replica) {
     return replica.IsReadable() && replica.open_state.reply().supports_checksums() &&
            replica.open_state.reply().has_unprotected_data();
   });
+  run_->unprotected_mask |= ~mask;
   if (mask == 0) run_->equal_blocks.Clear();
   while (!run_->equal_blocks.IsEmpty() && run_->outstanding_count < kMaxProtectionRequestCount) {
     const uint64_t first_offset = run_->equal_blocks.FindRun(0, kBlockSize)->offset;
@@ -125,12 +130,15 @@ void Scrubber::ProtectNextRanges() {
     for (Replica* replica : context_.replicas.Select(mask)) {
       for (uint64_t offset = range.offset; offset < range.end(); offset += kMaxDataLength) {
         ++run_->outstanding_count;
-        replica->link.Send({.type = FrameType::kHash,
-                            .flags = kBackgroundFlag | kChecksumFlag,
-                            .offset = offset,
-                            .length = kMaxDataLength},
-                           {},
-                           run_->scope.Bind([this](const FrameHeader&, const Frame&) { FinishRequest(); }));
+        replica->link.Send(
+            {.type = FrameType::kHash,
+             .flags = kBackgroundFlag | kChecksumFlag,
+             .offset = offset,
+             .length = kMaxDataLength},
+            {}, run_->scope.Bind([this, mask = replica->mask()](const FrameHeader&, const Frame& reply) {
+              if (!IsSuccessful(reply)) run_->unprotected_mask |= mask;
+              FinishRequest();
+            }));
       }
     }
   }

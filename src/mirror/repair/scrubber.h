@@ -39,7 +39,8 @@ class Scrubber {
     BlockSet retried_blocks;    // For the next pass.
     BlockSet rewritten_blocks;  // To be copied from the kept replica.
     BlockSet mismatched_blocks;
-    BlockSet equal_blocks;  // To be protected.
+    BlockSet equal_blocks;             // To be protected.
+    ReplicaMask unprotected_mask = 0;  // These replicas have missed or failed a protection request.
     std::optional<Comparison> comparison;
     CallbackScope scope;
   };

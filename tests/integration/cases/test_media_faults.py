@@ -8,7 +8,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from case_helpers import (KIB, MIB, check_promise, get_released_executable, known_bug, upgrade_cluster,
+from case_helpers import (KIB, MIB, check_promise, get_released_executable, upgrade_cluster,
                           wait_for_promise, wait_for_request)
 from harness import connect_nbd, wait_until
 
@@ -199,7 +199,6 @@ def test_scrub_repairs_a_damaged_checksum_that_is_cached(volume):
     volume.check_data(data)
 
 
-@known_bug("data of disk format 1 is not verified before its first scrub")
 def test_flipped_bit_in_format_1_data_is_not_returned(start_cluster, exit_stack):
     volume = MirroredVolume(start_cluster, exit_stack, executable=get_released_executable("4ed11a3"))
     data = os.urandom(BLOCK_SIZE)
