@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <xxhash.h>
 
 #include <algorithm>
 #include <array>
@@ -16,6 +15,7 @@
 #include "base/status_macros.h"
 #include "base/time.h"
 #include "runtime/file_descriptor.h"
+#include "service/atomic_slot.h"
 #include "service/counter_file.h"
 
 namespace sidewinder {
@@ -34,44 +34,6 @@ FileHeader MakeHeader(std::string_view boot_id) {
   boot_id.copy(header.boot_id.data(), header.boot_id.size());
   return header;
 }
-
-// A checksummed value that is replaced atomically: a store fills the unused copy and then selects it. A load
-// never falls back to the other copy, which would return an outdated value.
-template <size_t kCapacity>
-class AtomicSlot {
- public:
-  void StoreBytes(const void* bytes, size_t size) {
-    SW_CHECK(size <= kCapacity);
-    const uint64_t store_count = store_count_.load(std::memory_order_relaxed) + 1;
-    Copy& copy = copies_[store_count % 2];
-    copy.checksum = XXH3_64bits_withSeed(bytes, size, store_count);
-    copy.size = size;
-    std::memcpy(copy.bytes.data(), bytes, size);
-    store_count_.store(store_count, std::memory_order_release);
-    std::atomic_signal_fence(std::memory_order_seq_cst);  // Keeps later stores after this one.
-  }
-
-  // Returns nothing if the slot is corrupt or was never stored.
-  std::optional<std::span<const uint8_t>> LoadBytes() const {
-    const uint64_t store_count = store_count_.load(std::memory_order_acquire);
-    const Copy& copy = copies_[store_count % 2];
-    if (copy.size > kCapacity ||
-        XXH3_64bits_withSeed(copy.bytes.data(), copy.size, store_count) != copy.checksum) {
-      return std::nullopt;
-    }
-    return std::span(copy.bytes.data(), copy.size);
-  }
-
- private:
-  struct Copy {
-    uint64_t checksum;
-    uint64_t size;
-    std::array<uint8_t, kCapacity> bytes;
-  };
-
-  std::atomic<uint64_t> store_count_;
-  std::array<Copy, 2> copies_;
-};
 
 struct StoredMark {
   ReplicaId replica_id = 0;

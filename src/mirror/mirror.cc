@@ -348,7 +348,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   StallDetector detector_{context_, write_path_};
   Ejector ejector_{context_, detector_, membership_};
   Reconciler reconciler_{context_, write_path_, read_path_};
-  DamageRepairer repairer_{context_, read_path_};
+  DamageRepairer repairer_{context_, write_path_, read_path_};
   ResyncWatchdog watchdog_{context_};
   CapacityProber capacity_prober_{context_};
   WriteFailureMonitor write_failure_monitor_{context_};

@@ -2,7 +2,9 @@
 
 #include <optional>
 
+#include "absl/functional/any_invocable.h"
 #include "base/types.h"
+#include "base/write_mark.h"
 
 namespace sidewinder {
 
@@ -20,7 +22,13 @@ class GenerationStore {
   // ReplicaMetadata.revoked_generation, or 0. It is lost only together with the generation.
   virtual uint64_t LoadRevokedGeneration(ReplicaId replica_id) = 0;
   virtual void StoreRevokedGeneration(ReplicaId replica_id, uint64_t generation) = 0;
-  // Erases both values.
+  // The mark of the replica's last acknowledged write, or WriteMark{}. A later mount of its disk must cover
+  // it.
+  virtual WriteMark LoadMark(ReplicaId replica_id) = 0;
+  // The result replaces that mark by a few memory stores.
+  using MarkWriter = absl::AnyInvocable<void(const WriteMark&)>;
+  virtual MarkWriter OpenMarkWriter(ReplicaId replica_id) = 0;
+  // Erases all three values.
   virtual void EraseGeneration(ReplicaId replica_id) = 0;
 };
 

@@ -35,6 +35,10 @@ LocalReplica::LocalReplica(Store& store, GenerationStore& generations, ReplicaId
       mount_write_sequence_(is_new ? 0 : store.GetLastWriteSequence(id)) {
   metadata_.set_revoked_generation(
       std::max(metadata_.revoked_generation(), generations.LoadRevokedGeneration(id)));
+  if (!is_new && !IsMarkCovered(generations.LoadMark(id), store.GetMountHistory())) {
+    CountRareBranch("replica.flagged_by_own_mark");
+    metadata_.set_rolled_back(true);
+  }
 }
 
 bool LocalReplica::IsLatestStream(const pb::StreamId& stream) const {
@@ -248,6 +252,11 @@ void LocalReplica::StoreRecord(const pb::StoreRecordRequest& request, StatusCall
 void LocalReplica::RecordWrite(ByteRange range, uint64_t sequence) {
   write_trackers_.RecordWrite(range);
   block_intent_.AddRange(range, sequence);
+}
+
+void LocalReplica::RecordWriteSuccess() {
+  if (!store_mark_) store_mark_ = generations_.OpenMarkWriter(id_);
+  store_mark_(store_.GetWriteMark());
 }
 
 void LocalReplica::ClearBlockIntent(uint64_t sequence) {

@@ -36,6 +36,8 @@ class LocalReplica {
   WriteTrackers& write_trackers() { return write_trackers_; }
   // Must precede each write of a stream.
   void RecordWrite(ByteRange range, uint64_t sequence);
+  // Must precede its acknowledgement.
+  void RecordWriteSuccess();
   bool IsOpen() const { return is_open_; }
   bool IsCurrentStream(const pb::StreamId& stream) const { return is_open_ && IsLatestStream(stream); }
   // No host with a lower generation may open the replica. Absent while it is *unconfirmed*: the disk may have
@@ -107,6 +109,7 @@ class LocalReplica {
 
   Store& store_;
   GenerationStore& generations_;
+  GenerationStore::MarkWriter store_mark_;  // Opened by the first write.
   const ReplicaId id_;
   std::optional<uint64_t> min_generation_;
   pb::ReplicaMetadata metadata_;

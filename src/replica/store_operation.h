@@ -24,7 +24,9 @@ void StartStoreOperation(Store& store, LocalReplica& replica, Frame request, Cal
   if (header.type == FrameType::kRead)
     return store.Read(replica.id(), header.range(), traffic_class, std::move(finish));
 
-  StatusCallback finish_write = [finish = std::move(finish)](const absl::Status& status) {
+  StatusCallback finish_write = [&replica, is_write = header.IsWrite(),
+                                 finish = std::move(finish)](const absl::Status& status) {
+    if (status.ok() && is_write) replica.RecordWriteSuccess();
     status.ok() ? finish(Buffer()) : finish(status);
   };
   if (header.IsProtection()) return store.ProtectRange(replica.id(), header.range(), std::move(finish_write));

@@ -6,8 +6,8 @@
 
 namespace sidewinder {
 
-// Keeps the counter files of each replica in the server's `run_directory`. A value that cannot be stored is
-// erased, so the next daemon asks a controller for it.
+// Keeps the counter files and the mark of each replica in the server's `run_directory`. A value that cannot
+// be stored is erased, so the next daemon asks a controller for it.
 class GenerationDirectory final : public GenerationStore {
  public:
   // Creates `directory` if it is missing. Fails unless it is writable.
@@ -19,6 +19,8 @@ class GenerationDirectory final : public GenerationStore {
   void StoreGeneration(ReplicaId replica_id, uint64_t generation) override;
   uint64_t LoadRevokedGeneration(ReplicaId replica_id) override;
   void StoreRevokedGeneration(ReplicaId replica_id, uint64_t generation) override;
+  WriteMark LoadMark(ReplicaId replica_id) override;
+  MarkWriter OpenMarkWriter(ReplicaId replica_id) override;
   void EraseGeneration(ReplicaId replica_id) override;
 
  private:

@@ -21,6 +21,7 @@ RangeSet FindUnreadableRanges(const ReplicaSet& replicas) {
 }
 
 void DamageRepairer::Advance() {
+  RepairPadding();
   CountRepairs();
   EmitEvents();
   for (const Replica* replica : context_.replicas.Select()) {
@@ -60,6 +61,20 @@ void DamageRepairer::StartRepairs(const Replica& replica) {
         next_repair_time_ = context_.clock.GetTime() + kFailedRepairDelay;
     });
   }
+}
+
+void DamageRepairer::RepairPadding() {
+  const uint64_t size = context_.layout().size_bytes();
+  const ByteRange padding{size, context_.GetVolumeRange().end() - size};
+  if (padding.length == 0 || outstanding_count_ > 0) return;
+  const std::vector<ByteRange> runs = FindUnreadableRanges(context_.replicas).GetRuns(padding);
+  if (runs.empty() || !context_.clock.CheckDeadline(next_repair_time_)) return;
+  next_repair_time_ = context_.clock.GetTime() + kFailedRepairDelay;
+  ++outstanding_count_;
+  write_path_.Submit(runs.front(), {}, context_.clock.GetTime(), [this](const absl::Status&) {
+    --outstanding_count_;
+    context_.clock.WakeNow();
+  });
 }
 
 void DamageRepairer::CountRepairs() {

@@ -11,7 +11,8 @@ RangeSet FindUnreadableRanges(const ReplicaSet& replicas);
 // repairs and unreadable sectors as events.
 class DamageRepairer {
  public:
-  DamageRepairer(MirrorContext& context, ReadPath& read_path) : context_(context), read_path_(read_path) {}
+  DamageRepairer(MirrorContext& context, WritePath& write_path, ReadPath& read_path)
+      : context_(context), write_path_(write_path), read_path_(read_path) {}
 
   void Advance();
   // True if no repair runs, and all known damage of the in-sync replicas is beyond repair.
@@ -20,10 +21,13 @@ class DamageRepairer {
  private:
   RangeSet FindRepairableRanges(const Replica& replica) const;
   void StartRepairs(const Replica& replica);
+  // The part of the last block beyond the volume holds zeroes, and no guest could overwrite damage there.
+  void RepairPadding();
   void CountRepairs();
   void EmitEvents();
 
   MirrorContext& context_;
+  WritePath& write_path_;
   ReadPath& read_path_;
   int outstanding_count_ = 0;
   MonotonicTime next_repair_time_;

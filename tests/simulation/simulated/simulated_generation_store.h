@@ -19,17 +19,25 @@ class SimulatedGenerationStore final : public GenerationStore {
   void StoreRevokedGeneration(ReplicaId replica_id, uint64_t generation) override {
     revoked_generations_[replica_id] = generation;
   }
+  WriteMark LoadMark(ReplicaId replica_id) override { return marks_[replica_id]; }
+  MarkWriter OpenMarkWriter(ReplicaId replica_id) override {
+    return [this, replica_id](const WriteMark& mark) { marks_[replica_id] = mark; };
+  }
   void EraseGeneration(ReplicaId replica_id) override {
+    marks_.erase(replica_id);
     generations_.erase(replica_id);
     revoked_generations_.erase(replica_id);
   }
 
+  void LoseMarks() { marks_.clear(); }
   void LosePower() {
+    LoseMarks();
     generations_.clear();
     revoked_generations_.clear();
   }
 
  private:
+  std::map<ReplicaId, WriteMark> marks_;
   std::map<ReplicaId, uint64_t> generations_;
   std::map<ReplicaId, uint64_t> revoked_generations_;
 };

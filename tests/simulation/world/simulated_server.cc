@@ -340,6 +340,7 @@ void SimulatedServer::FillDisk(uint32_t disk_index) {
 }
 
 void SimulatedServer::ReplaceDisk(uint32_t disk_index, SparseImage contents) {
+  generations_.LoseMarks();  // As after a reboot, so that other nodes have to expose an old copy.
   media_[disk_index].RestoreSnapshot(std::move(contents));
   defects_[disk_index]->Clear();
   histories_.erase(disk_index);

@@ -250,6 +250,20 @@ TEST_P(FrozenSourceTest, IdleVolumeLeavesAFrozenDisk) {
   ExpectEqualReplicas();
 }
 
+class UnalignedSizeTest : public DamageTest {
+ protected:
+  UnalignedSizeTest() : DamageTest({.volume_size = kData.end() + kSectorSize}) {}
+};
+
+TEST_F(UnalignedSizeTest, DamageBeyondTheVolumeIsRepairedWithoutAPeer) {
+  Write({kData.end(), kSectorSize});
+  world_.RunFor(15s);
+  for (SimulatedServer* server : {&server0_, &server1_}) FlipBit(*server, kData.end() + 2 * kSectorSize);
+  Scrub();
+  world_.RunFor(1s);
+  EXPECT_THAT(Scrub().unreadable_ranges, testing::IsEmpty());
+}
+
 class ShortRebuildDelayTest : public DamageTest {
  protected:
   ShortRebuildDelayTest() : DamageTest({.server_count = 4, .control{.rebuild_delay = 1s}}) {}
