@@ -8,4 +8,6 @@
 
 **Fix.** That disk is excluded. Without another one, the move is cancelled, and the command fails if the result is not the requested one.
 
+**First attempt.** It cancelled only a move whose replacement had never been complete. Two simulator seeds then found layouts that never healed.
+
 **Test.** `test_move_whose_only_target_dies_is_cancelled_and_fails` in tests/integration/cases/test_repair_progress.py, which fails at da9f91e.

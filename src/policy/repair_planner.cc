@@ -52,11 +52,11 @@ std::optional<RepairStep> PlanLocationUpdate(const pb::VolumeRecord& volume, con
   return std::nullopt;
 }
 
-// Gives up a move whose unfinished replacement `replica_id` has to be replaced, if the old replica still
+// Gives up a move whose stale replacement `replica_id` has to be replaced, if the old replica still
 // works.
 std::optional<RepairStep> PlanMoveCancellation(const pb::VolumeRecord& volume, const VolumeHealth& health,
                                                ReplicaId replica_id) {
-  if (!ContainsId(volume.incomplete_replica_ids(), replica_id)) return std::nullopt;
+  if (IsInSync(volume.membership(), replica_id)) return std::nullopt;
   for (const ReplicaAssessment& replica : health.replicas) {
     if (replica.location->retiring() && replica.IsSource() &&
         std::ranges::count(MakeReplacementRequest(volume, replica_id).peer_servers,
@@ -298,7 +298,7 @@ absl::Status ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step, u
       SW_RETURN_IF_ERROR(AddReplacement(volume, step.old_replica_id, step.replica, unix_milliseconds));
       break;
     case Kind::kCancelMove:
-      if (!ContainsId(volume.incomplete_replica_ids(), step.old_replica_id)) break;
+      if (IsInSync(volume.membership(), step.old_replica_id)) break;
       for (auto& replica : *volume.mutable_layout()->mutable_replicas()) {
         if (replica.replica_id() == step.replica.replica_id()) replica.clear_retiring();
         if (replica.replica_id() == step.old_replica_id) replica.set_retiring(true);

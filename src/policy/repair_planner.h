@@ -13,7 +13,7 @@ struct RepairStep {
     kRemoveStale,     // The layout is full, and `replica` makes room for a replacement.
     kUpdateLocation,  // `replica` has a new address or disk index.
     kReplace,         // Create `replica` on its server first.
-    kCancelMove,      // `replica` stays, and its unfinished replacement retires.
+    kCancelMove,      // `replica` stays, and its stale replacement retires.
     kAttach,          // Attach the detached volume to `host` for repair.
     kDetach,          // The repair has ended or cannot continue.
     kForceDetach,     // The repair host is down, or makes no progress.

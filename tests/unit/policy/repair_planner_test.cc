@@ -266,6 +266,18 @@ TEST(RepairAttachmentTest, NextGrantIsCleanUnlessTheRepairHostGotAGuest) {
   }
 }
 
+TEST_F(RepairPlannerTest, MoveIsCancelledIfItsFinishedReplacementIsUnusableAndNoDiskIsLeft) {
+  fleet_ = MakeTestFleet(3, 1, {volume_});
+  StartMove();
+  CommitMembers({1, 2, 3});
+  CommitMembers({1, 2});
+  EditDisk(fleet_, 2).add_rolled_back_replica_ids(3);
+  EditServer(fleet_, 2).set_draining(true);
+  EXPECT_EQ(RunStep(0s), Kind::kCancelMove);
+  EXPECT_EQ(RunStep(1s), Kind::kRemoveRetired);
+  EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(3));
+}
+
 TEST_F(RepairPlannerTest, FollowsNewServerAddress) {
   EditServer(fleet_, 1).mutable_registration()->set_data_address("192.0.2.9:7421");
   EXPECT_EQ(RunStep(0s), Kind::kUpdateLocation);
