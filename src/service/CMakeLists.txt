@@ -4,7 +4,7 @@ sidewinder_add_library(service
   DEPENDS sidewinder_runtime sidewinder_version
           PkgConfig::grpc PkgConfig::toml PkgConfig::httplib prometheus-cpp-core OpenSSL::Crypto
           absl::synchronization protobuf::libprotobuf nlohmann_json::nlohmann_json
-          grpc_access proto_event PkgConfig::xxhash
+          grpc_access proto_event proto_node PkgConfig::xxhash
   TEST_DEPENDS grpc_server)
 # Only shared libraries refer to monotonic_waits.cc.
 target_link_options(sidewinder_service INTERFACE LINKER:--undefined=gpr_cv_wait)
