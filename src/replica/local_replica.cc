@@ -162,6 +162,7 @@ pb::OpenReply LocalReplica::MakeOpenReply() {
   reply.set_last_write_sequence(store_.GetLastWriteSequence(id_));
   if (const auto sequence = store_.GetIntactWriteSequence(id_)) reply.set_intact_write_sequence(*sequence);
   reply.set_is_written_since_mount(IsWrittenSinceMount());
+  reply.set_was_in_sync(metadata_.has_last_in_sync_version() || IsInSync(metadata_.record(), id_));
   reply.set_rolled_back(metadata_.rolled_back());
   reply.set_may_lack_last_writes(metadata_.may_lack_last_writes() && !IsWrittenSinceMount());
   *reply.mutable_write_trackers() = write_trackers_.GetReports();

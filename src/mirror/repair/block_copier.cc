@@ -15,7 +15,8 @@ constexpr uint64_t kMaxOutstandingBytes = kMiB;
 constexpr int kRefillCopyCount = kMaxOutstandingCopies * 3 / 4;
 constexpr uint64_t kRefillByteCount = kMaxOutstandingBytes * 3 / 4;
 constexpr Duration kFailedPassDelay = 250ms;
-// A source that has failed every read for this long no longer holds up what another source has delivered.
+// A source that has been unavailable or failed every read for this long no longer holds up what another
+// source has delivered.
 constexpr Duration kFailedSourceTimeout = 20s;
 
 bool IsUnprotectedSource(const Replica& replica) {
@@ -69,6 +70,12 @@ void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {
   const ReplicaSet::List sources = replicas.Select(unread_mask & replicas.GetMask(&Replica::IsReadable));
   if (sources.empty()) {
     target_.difference.RecordSourceFailure();
+    const ReplicaMask awaited_mask = replicas.GetMask([this](const Replica& replica) {
+      return context_.clock.GetTime() - replica.link.transition_time() <= kFailedSourceTimeout;
+    });
+    if ((unread_mask & awaited_mask) == 0 && !copy->content.data.empty() &&
+        replicas.GetMask(IsUnprotectedSource) == 0)
+      return WriteContent(copy);
     return AbandonCopy(copy->range);
   }
   Replica& source = *sources[source_failure_count_ % sources.size()];
@@ -155,10 +162,14 @@ void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
   const ByteRange range = copy->range;
   if (copy->capture->has_failed_write() || !target_.link.IsOpen()) return AbandonCopy(range);
   const std::vector<ByteRange> unknown_sectors = FindDamagedSectors(*copy, SectorState::kUnknown);
-  if (!unknown_sectors.empty() && !copy->target_content) return ReadTarget(copy, context_.clock.GetTime());
+  const pb::OpenReply& open_reply = target_.open_state.reply();
+  const bool is_new_replica = !open_reply.was_in_sync() && open_reply.intent_base_marks().empty();
+  if (is_new_replica && !unknown_sectors.empty() && !copy->target_content)
+    return ReadTarget(copy, context_.clock.GetTime());
   RangeSet unreadable_ranges(FindDamagedSectors(*copy, SectorState::kSuperseded));
   for (const ByteRange sector : unknown_sectors) {
-    if (ElideZeroes(copy->target_content->data.Slice(sector.offset - range.offset, kSectorSize)).empty()) {
+    if (is_new_replica &&
+        ElideZeroes(copy->target_content->data.Slice(sector.offset - range.offset, kSectorSize)).empty()) {
       unreadable_ranges.Add(sector);
     } else {
       CountRareBranch("mirror.unverifiable_sector_kept");

@@ -170,6 +170,22 @@ TEST_F(DamageTest, SectorThatMayBeCurrentIsNeitherServedNorOverwritten) {
   ExpectEqualReplicas();
 }
 
+TEST_F(DamageTest, WrittenZeroesOnTheTargetCountAsData) {
+  const ByteRange sector{kSectorSize, kSectorSize};
+  FinishRequest(StartRequest(GuestRequest::Kind::kWriteZeroes, sector));
+  world_.RunFor(15s);
+  FlipBit(server0_, sector.offset);
+  server1_.SetFault(FreezeFault{});
+  Write({0, kSectorSize});
+  RestartHost();
+  world_.RunFor(3s);
+  server1_.ClearFaults();
+  world_.RunFor(20s);
+
+  const Buffer data = server1_.medium(0).ReadBytes({GetDiskOffset(sector.offset), sector.length});
+  EXPECT_EQ(std::ranges::count(data.span(), 0), kSectorSize);
+}
+
 TEST_F(DamageTest, SupersededSectorBecomesUnreadableOnTheTarget) {
   const ByteRange sector{32 * kKiB, kSectorSize};
   EjectServer1();
