@@ -21,6 +21,19 @@ uint64_t GetLabelledSize(const std::string& encoded_label) {
   return label.ParseFromString(encoded_label) ? label.size_bytes() : 0;
 }
 
+pb::ReplayedWrites EncodeReplayedWrites(const ReplayedWrites& replayed) {
+  pb::ReplayedWrites message;
+  message.set_base_sequence(replayed.base_sequence);
+  for (const ReplayedWrites::Write& write : replayed.writes) {
+    pb::ReplayedWrites::Write& entry = *message.add_writes();
+    entry.set_offset(write.range.offset);
+    entry.set_length(write.range.length);
+    entry.set_sequence(write.sequence);
+    entry.set_is_zero(write.is_zero);
+  }
+  return message;
+}
+
 }  // namespace
 
 LocalReplica::LocalReplica(Store& store, GenerationStore& generations, ReplicaId id,
@@ -161,6 +174,8 @@ pb::OpenReply LocalReplica::MakeOpenReply() {
   reply.set_has_unprotected_data(store_.GetUnprotectedBytes(id_) > 0);
   reply.set_last_write_sequence(store_.GetLastWriteSequence(id_));
   if (const auto sequence = store_.GetIntactWriteSequence(id_)) reply.set_intact_write_sequence(*sequence);
+  if (const std::optional<ReplayedWrites>& replayed = store_.GetReplayedWrites(id_))
+    *reply.mutable_replayed_writes() = EncodeReplayedWrites(*replayed);
   reply.set_is_written_since_mount(IsWrittenSinceMount());
   reply.set_was_in_sync(metadata_.has_last_in_sync_version() || IsInSync(metadata_.record(), id_));
   reply.set_rolled_back(metadata_.rolled_back());

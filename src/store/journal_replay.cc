@@ -7,6 +7,17 @@
 namespace sidewinder {
 namespace {
 
+// Bounds an open reply, to twice the writes that a host can have outstanding.
+ReplayedWrites SelectLatestWrites(const ReplayedWrites& replayed) {
+  constexpr size_t kMaxWriteCount = 8192;
+  const size_t dropped_count = replayed.writes.size() - std::min(replayed.writes.size(), kMaxWriteCount);
+  ReplayedWrites latest{replayed.base_sequence,
+                        {replayed.writes.begin() + dropped_count, replayed.writes.end()}};
+  for (size_t index = 0; index < dropped_count; ++index)
+    latest.base_sequence = std::max(latest.base_sequence, replayed.writes[index].sequence);
+  return latest;
+}
+
 // The valid sectors that a torn write has reached get their new checksums. The others keep their old ones.
 void ApplyTornWrite(StoreState& state, const JournalEntry& entry, const Buffer& data) {
   const JournalRecord& record = entry.record;
@@ -78,6 +89,9 @@ std::vector<JournalEntry> JournalReplay::ListUnconfirmedWrites() const {
 
 absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
   const std::map<ReplicaNumber, uint64_t> intact_sequences = FindIntactSequences(state);
+  std::map<ReplicaNumber, ReplayedWrites> replayed_writes;
+  for (const auto& [replica_number, replica] : state.replicas)
+    replayed_writes[replica_number].base_sequence = replica.last_write_sequence;
   DurableRecordSet durable_records(applied_sequence_);
   for (const JournalEntry& stored_entry : entries_) {
     const JournalEntry entry = ResolveExtent(state, stored_entry);
@@ -97,10 +111,15 @@ absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
     }
     ApplyEntry(state, entry);
     durable_records.AddRecord(record.sequence);
+    if (record.ChangesData()) {
+      replayed_writes[record.replica_number].writes.push_back(
+          {record.range, record.host_sequence, record.type == RecordType::kWriteZeroes});
+    }
   }
   for (auto& [replica_number, replica] : state.replicas) {
     if (intact_sequences.contains(replica_number))
       replica.intact_write_sequence = intact_sequences.at(replica_number);
+    replica.replayed_writes = SelectLatestWrites(replayed_writes[replica_number]);
   }
   return durable_records.GetMark(state.mounts.back().mount_id);
 }

@@ -138,6 +138,10 @@ std::optional<uint64_t> JournaledStore::GetIntactWriteSequence(ReplicaId replica
   return GetHandle(replica_id).replica->intact_write_sequence;
 }
 
+const std::optional<ReplayedWrites>& JournaledStore::GetReplayedWrites(ReplicaId replica_id) const {
+  return GetHandle(replica_id).replica->replayed_writes;
+}
+
 bool JournaledStore::HasLostWrites(ReplicaId replica_id) const {
   return GetHandle(replica_id).replica->has_lost_writes;
 }

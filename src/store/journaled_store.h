@@ -32,6 +32,7 @@ class JournaledStore final : public Store {
   std::vector<ByteRange> GetIntentRanges(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const override;
   std::optional<uint64_t> GetIntactWriteSequence(ReplicaId replica_id) const override;
+  const std::optional<ReplayedWrites>& GetReplayedWrites(ReplicaId replica_id) const override;
   bool HasLostWrites(ReplicaId replica_id) const override;
   bool MayLackLastWrites(ReplicaId replica_id) const override;
   std::map<ReplicaId, RangeSet> GetSuspectRanges() const override;

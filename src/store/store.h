@@ -40,6 +40,17 @@ struct StoreWriteOptions {
   TrafficClass traffic_class = TrafficClass::kGuest;
 };
 
+// The latest writes to one replica that a mount found in the journal, in their order.
+struct ReplayedWrites {
+  struct Write {
+    ByteRange range;
+    uint64_t sequence = 0;
+    bool is_zero = false;
+  };
+  uint64_t base_sequence = 0;  // `writes` includes every stored write with a higher sequence.
+  std::vector<Write> writes;
+};
+
 enum class ProbeKind : uint8_t { kRead, kDurableWrite };
 
 // The thin replicas on one disk. Belongs to the disk's event loop. Knows nothing of streams, fences or
@@ -90,6 +101,8 @@ class Store {
   // a higher sequence, until the next write. Damage to the newest records looks the same. Requires that the
   // replica exists.
   virtual std::optional<uint64_t> GetIntactWriteSequence(ReplicaId replica_id) const = 0;
+  // Set from a mount until the replica's next write. Requires that the replica exists.
+  virtual const std::optional<ReplayedWrites>& GetReplayedWrites(ReplicaId replica_id) const = 0;
   // True if a mount found damage to the journal and could not tell whose acknowledged mutations it destroyed.
   // Stays true, across mounts too, until the next SetMetadata. Requires that the replica exists.
   virtual bool HasLostWrites(ReplicaId replica_id) const = 0;

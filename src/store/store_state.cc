@@ -141,7 +141,10 @@ void ApplyEntry(StoreState& state, const JournalEntry& entry) {
   const auto replica = state.replicas.find(record.replica_number);
   if (replica == state.replicas.end()) return;
   replica->second.last_write_sequence = std::max(replica->second.last_write_sequence, record.host_sequence);
-  if (record.ChangesData()) replica->second.intact_write_sequence.reset();
+  if (record.ChangesData()) {
+    replica->second.intact_write_sequence.reset();
+    replica->second.replayed_writes.reset();
+  }
   switch (record.type) {
     case RecordType::kWrite:
     case RecordType::kDirectWrite:

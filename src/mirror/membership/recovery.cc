@@ -327,6 +327,9 @@ void Recovery::DecideInSyncSet() {
     return;
   }
   if (!CanDecide(decision, open_mask)) return;
+  if (!witness_record_ &&
+      !MergeRecentWrites(open_mask & ~unverifiable_mask_, candidate_mask & ~decision.suspect_mask))
+    return;
 
   kept_mask_ = open_mask & ~unverifiable_mask_;
   // A prepared record already counts the ejection that the commit is about to count.
@@ -348,6 +351,16 @@ void Recovery::DecideInSyncSet() {
   }
   if (first_fence_time_) context_.attach.SetLag(context_.clock.GetTime() - *first_fence_time_);
   InitializeDataPath();
+}
+
+bool Recovery::MergeRecentWrites(ReplicaMask kept_mask, ReplicaMask candidate_mask) {
+  const ReplicaMask remounted_mask = context_.replicas.GetMask([&](const Replica& replica) {
+    return (candidate_mask & replica.mask()) != 0 && !IsMountVerified(replica);
+  });
+  if (!merger_ || !merger_->IsFor(kept_mask & remounted_mask, candidate_mask))
+    merger_.emplace(context_, kept_mask & remounted_mask, candidate_mask);
+  wait_reason_ = "waiting for the restarted replicas to exchange their last writes";
+  return merger_->Advance();
 }
 
 void Recovery::InitializeDataPath() {

@@ -5,6 +5,7 @@
 
 #include "mirror/detection/stall_detector.h"
 #include "mirror/membership/membership.h"
+#include "mirror/membership/recent_write_merger.h"
 
 namespace sidewinder {
 
@@ -62,6 +63,8 @@ class Recovery {
   bool CanDecide(const AttachDecision& decision, ReplicaMask open_mask);
   void DecideInSyncSet();
   ReplicaMask FindUnverifiableReplicas(ReplicaMask candidate_mask) const;
+  // Returns true once the replicas of `kept_mask` have the last writes of all candidates.
+  bool MergeRecentWrites(ReplicaMask kept_mask, ReplicaMask candidate_mask);
   // Adds members that have been fenced since the decision, and drops those that do not store the record.
   void ReviseInSyncSet(std::optional<MonotonicTime> arrival_time);
   // True if the only kept replica keeps failing the record, and no other member could replace it.
@@ -93,6 +96,7 @@ class Recovery {
   std::optional<MonotonicTime> first_fence_time_;       // Since when there are candidates.
   BlockSet intent_blocks_;                              // Of every replica that has been kept.
   uint64_t initial_write_sequence_ = 0;                 // Precedes this mirror's first write.
+  std::optional<RecentWriteMerger> merger_;
   EjectionEvidence evidence_;
   bool is_committed_ = false;
   std::string wait_reason_ = "waiting for a controller to grant the volume";

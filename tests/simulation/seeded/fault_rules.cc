@@ -84,8 +84,7 @@ bool CanExposeLostRecords(World& world) {
     const VolumeId volume_id = guest.volume_id();
     const pb::MembershipRecord& committed = world.GetCommittedRecord(volume_id);
     const pb::MembershipRecord prepared = world.GetHighestStoredRecord(volume_id);
-    return !world.corruption().HasRecentJournalHole(volume_id) &&
-           world.corruption().HasIntactMember(volume_id, committed) &&
+    return world.corruption().HasIntactMember(volume_id, committed) &&
            (GetVersion(prepared) <= GetVersion(committed) ||
             world.corruption().HasIntactMember(volume_id, prepared));
   };

@@ -32,12 +32,6 @@ void CorruptionTracker::RecordDestroyedRecord(bool is_noticed) {
   check_evidence();
 }
 
-void CorruptionTracker::RecordJournalHole(const std::string& subject) {
-  if (IsCorruptDisk(subject)) return;
-  hole_time_ = world_.scheduler().GetTime();
-  if (has_silent_loss_) check_evidence();
-}
-
 void CorruptionTracker::RecordReply(VolumeId volume_id, const Frame& reply) {
   if (volume_id > world_.guests().size()) return;
   RangeSet& unrepaired_ranges = volumes_[volume_id].unrepaired_ranges;
@@ -63,7 +57,6 @@ void CorruptionTracker::UpdateLostSectors(VolumeId volume_id) {
 void CorruptionTracker::RecordAcknowledgedWrite(VolumeId volume_id, ByteRange range,
                                                 MonotonicTime arrival_time) {
   VolumeDamage& damage = volumes_[volume_id];
-  damage.last_write_time = std::max(damage.last_write_time, arrival_time);
   auto& sectors = damage.lost_sectors;
   for (auto entry = sectors.lower_bound(range.offset); entry != sectors.lower_bound(range.end()); ++entry) {
     LostSector& sector = entry->second;

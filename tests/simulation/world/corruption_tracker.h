@@ -45,13 +45,9 @@ class CorruptionTracker {
 
   // A mount of the corrupt disk lacks a durable record. `is_noticed` is true if the store has flagged that.
   void RecordDestroyedRecord(bool is_noticed);
-  // A mount has met a crash's hole, so that disk may seem to lack the same writes as the corrupt one.
-  void RecordJournalHole(const std::string& subject);
-  // True if another disk has had one since the volume's last acknowledged write.
-  bool HasRecentJournalHole(VolumeId volume_id) { return hole_time_ >= volumes_[volume_id].last_write_time; }
   // True if the store did not notice the last destroyed record.
   bool HasSilentLoss() const { return has_silent_loss_; }
-  // Runs after either of those two calls.
+  // Runs after RecordDestroyedRecord.
   std::function<void()> check_evidence = [] {};
 
  private:
@@ -60,7 +56,6 @@ class CorruptionTracker {
     MonotonicTime overwrite_time = MonotonicTime::max();
   };
   struct VolumeDamage {
-    MonotonicTime last_write_time;  // The arrival of the latest acknowledged write.
     RangeSet unrepaired_ranges;
     std::map<uint64_t, LostSector> lost_sectors;  // By offset.
   };
@@ -70,7 +65,6 @@ class CorruptionTracker {
   std::string dead_subject_;
   bool has_metadata_damage_ = false;
   bool has_silent_loss_ = false;
-  std::optional<MonotonicTime> hole_time_;
   std::map<VolumeId, VolumeDamage> volumes_;
 };
 

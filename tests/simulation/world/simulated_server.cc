@@ -192,7 +192,6 @@ void SimulatedServer::CheckMountedDisk(uint32_t disk_index) {
     world_.RecordDamagedDisk(*this, disk_index);
     world_.corruption().RecordDestroyedRecord(are_all_flagged);
   }
-  if (marks.size() > 1 && marks[marks.size() - 2].holes.any()) world_.corruption().RecordJournalHole(subject);
   for (const pb::StoredReplica& replica : replicas) {
     world_.RecordStoredRecord(replica);
     if (GetVersion(replica.record()) < GetVersion(history.acknowledged_records[replica.replica_id()]))

@@ -244,6 +244,25 @@ TEST_P(NewestWriteDamageTest, AttachKeepsTheReplicaThatHasTheWrite) {
   ExpectEqualReplicas();
 }
 
+// The peer lacks an earlier write that was never acknowledged, so neither journal is complete.
+TEST_P(NewestWriteDamageTest, AttachTakesTheWriteFromAPeerWithAJournalHole) {
+  SimulatedServer& server = world_.servers()[GetParam()];
+  HangNextWrite(world_.servers()[1 - GetParam()]);
+  StartWrite();
+  world_.RunFor(2ms);
+  const ByteRange direct_range{kData.end(), 64 * kKiB};
+  Write(direct_range);
+  world_.corruption().SetCorruptDisk(MakeDiskSubject(server.name(), 0));
+  FlipBit(server, direct_range.offset);
+  for (SimulatedNode* node : std::initializer_list<SimulatedNode*>{&host0_, &server0_, &server1_}) {
+    node->LosePower();
+    node->Start();
+  }
+  WaitUntilSettled();
+  Read(direct_range);
+  ExpectEqualReplicas();
+}
+
 INSTANTIATE_TEST_SUITE_P(EachServer, NewestWriteDamageTest, testing::Values(0, 1));
 
 TEST_F(DamageTest, IdleVolumeLeavesADeadDisk) {
