@@ -88,7 +88,23 @@ absl::Status RecordDetach(const ControllerContext& context, const admin::DetachV
                                             .detail = request.force() ? "forced" : "",
                                             .actor = context.actor}));
   }
+  RememberRequest(volume, request.request_id());  // Also if there was nothing to detach.
   return absl::OkStatus();
+}
+
+// Detaches `host`, which has refused its assignment in `refused`, unless the volume has a later one.
+absl::Status UndoAttachment(const ControllerContext& context, const pb::VolumeRecord& refused,
+                            const std::string& host) {
+  admin::DetachVolumeRequest request;
+  request.set_name(refused.layout().name());
+  request.set_host(host);
+  const auto detach = [&](pb::VolumeRecord& current, Transaction& transaction) {
+    if (current.assignment_sequence() != refused.assignment_sequence())
+      return absl::AbortedError("the volume has a later assignment");
+    return RecordDetach(context, request, current, transaction);
+  };
+  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(refused.layout(), detach));
+  return DeliverAssignments(context, volume, kHostWaitTime).status();
 }
 
 }  // namespace
@@ -99,7 +115,8 @@ absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
     return absl::InvalidArgumentError("takeover and standby exclude each other");
   if (request.takeover()) SW_RETURN_IF_ERROR(AbandonAwaitedOwner(context, request.name()));
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
-  SW_RETURN_IF_ERROR(RequireHostAnswers(context, request.host(), "start it, or choose another host"));
+  if (!WasRequestApplied(volume, request.request_id()))
+    SW_RETURN_IF_ERROR(RequireHostAnswers(context, request.host(), "start it, or choose another host"));
   SW_RETURN_IF_ERROR(context.cache.ReadIndex(
       [&](const FleetIndex& index) { return CheckCleanFlagCurrent(volume, index.topology()); }));
   const auto displaces_owner = [&](const pb::VolumeRecord& current) {
@@ -113,12 +130,7 @@ absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
   if (request.standby()) SendGrants(context, volume);
   const absl::StatusOr<pb::AttachmentStatus> status = DeliverAttachment(context, volume);
   if (status.ok()) return DescribeUpdatedVolume(context, volume, &*status);
-  if (!IsOutcomeUnknown(status.status())) {  // The host has refused.
-    admin::DetachVolumeRequest undo;
-    undo.set_name(request.name());
-    undo.set_host(request.host());
-    DetachVolume(context, undo).IgnoreError();
-  }
+  if (!IsOutcomeUnknown(status.status())) UndoAttachment(context, volume, request.host()).IgnoreError();
   return status.status();
 }
 
@@ -132,13 +144,15 @@ absl::StatusOr<admin::Volume> DetachVolume(const ControllerContext& context,
   if (!request.host().empty() && !context.cache.ReadIndex(is_host_known))
     return MakeNotFoundError("host", request.host());
   const std::string& owner = original.owner_host();
-  if (owner.empty() || original.is_repair()) return DescribeUpdatedVolume(context, original);
-  if (!request.force() && (request.host().empty() || request.host() == owner)) {
+  const bool has_guest = !owner.empty() && !original.is_repair();
+  if (has_guest && !request.force() && !WasRequestApplied(original, request.request_id()) &&
+      (request.host().empty() || request.host() == owner)) {
     SW_RETURN_IF_ERROR(RequireHostAnswers(context, owner, "use --force to detach without it"));
   }
   SW_ASSIGN_OR_RETURN(
       pb::VolumeRecord volume,
       context.store.UpdateVolume(original.layout(), std::bind_front(RecordDetach, context, request)));
+  if (volume.is_repair()) return DescribeUpdatedVolume(context, volume);
   if (!original.standby_host().empty() && volume.standby_host().empty()) {
     SendGrants(context, volume);
     // A standby holds no state, so if this call is lost, its next heartbeat is soon enough.
@@ -166,7 +180,9 @@ absl::StatusOr<admin::Volume> HandOverVolume(const ControllerContext& context,
                                              const admin::HandOverVolumeRequest& request) {
   SW_ASSIGN_OR_RETURN(
       pb::VolumeRecord volume,
-      context.store.UpdateVolume(request.name(), std::bind_front(RecordHandover, context, request.host())));
+      context.store.UpdateVolume(
+          request.name(),
+          ApplyOnce(request.request_id(), std::bind_front(RecordHandover, context, request.host()))));
   SW_ASSIGN_OR_RETURN(const auto status, DeliverAssignments(context, volume, kHostWaitTime));
   return DescribeUpdatedVolume(context, volume, &status);
 }
