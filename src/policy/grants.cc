@@ -80,8 +80,17 @@ void AdoptLostSize(pb::VolumeRecord& volume, const pb::MembershipRecord& record)
   GrowVolume(volume, record.size_bytes(), /*unix_milliseconds=*/0).IgnoreError();
 }
 
+// A mirror keeps the damage that its copies have met only in memory.
+void RecordLostMirror(pb::VolumeRecord& volume) {
+  if (HasRetiringReplica(volume) || !volume.removed_stale_replicas().empty())
+    volume.set_may_have_unreported_damage(true);
+}
+
 absl::Status ReplaceMembership(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
   SW_RETURN_IF_ERROR(CheckMembers(volume, record));
+  const bool is_same_grant = record.generation() == volume.membership().generation();
+  if (record.incarnation() > (is_same_grant ? volume.membership().incarnation() : 1))
+    RecordLostMirror(volume);
   // A restore stores version 0, with the count of a final record that the owner may since have withdrawn.
   const uint64_t stored_count = IsFromOwner(volume.membership()) ? volume.membership().ejection_count() : 0;
   const uint64_t ejection_count = std::max(stored_count, record.ejection_count());
@@ -126,6 +135,7 @@ absl::Status StartSession(pb::VolumeRecord& volume, const pb::AcquireVolumeReque
   session.set_was_clean(IsUnwrittenSinceDetach(volume));
   session.set_unwritten_assignment_sequence(
       session.was_clean() && volume.is_repair() ? volume.assignment_sequence() : 0);
+  if (!volume.clean()) RecordLostMirror(volume);
   volume.set_clean(false);
   volume.clear_status();
   return absl::OkStatus();

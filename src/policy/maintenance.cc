@@ -24,14 +24,20 @@ void StoreScrubResult(pb::VolumeRecord& volume, const pb::ScrubAttachmentReply& 
   *scrub.mutable_mismatched() = MergeSummaries(scrub.mismatched(), result.mismatched());
   scrub.set_mismatch_bytes(std::max(scrub.mismatch_bytes(), result.mismatch_bytes()));
   *scrub.mutable_unreadable() = *volume.mutable_unreadable() = MergeSummaries({}, result.unreadable());
+  volume.clear_may_have_unreported_damage();
   UpdateMismatchFlag(volume, unix_milliseconds);
 }
 
 std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<VolumeId>& running_volume_ids,
                                      Duration scrub_interval, uint64_t unix_milliseconds,
                                      const absl::flat_hash_map<VolumeId, uint64_t>& attempt_times) {
-  const auto get_scrub_time = [](const SharedVolume& volume) {
-    return std::max(volume->created_unix_milliseconds(), volume->last_scrub().unix_milliseconds());
+  const auto delays_deletion = [](const SharedVolume& volume) {
+    return volume->may_have_unreported_damage() && !volume->removed_stale_replicas().empty();
+  };
+  const auto get_scrub_time = [&](const SharedVolume& volume) {
+    return delays_deletion(volume)
+               ? 0
+               : std::max(volume->created_unix_milliseconds(), volume->last_scrub().unix_milliseconds());
   };
   const auto is_due = [&](const SharedVolume& volume) {
     const auto needs_scrub = [&](const pb::ReplicaLocation& replica) {
@@ -58,7 +64,7 @@ std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<
     if ((volume->status().scrub_remaining_bytes() > 0 && fleet.topology.IsHostUp(volume->owner_host())) ||
         running_volume_ids.contains(volume->layout().volume_id())) {
       reserve_servers(volume);
-    } else if (is_due(volume)) {
+    } else if (delays_deletion(volume) || is_due(volume)) {
       due_volumes.push_back(volume);
     }
   }

@@ -13,10 +13,10 @@ namespace sidewinder {
 void StoreScrubResult(pb::VolumeRecord& volume, const pb::ScrubAttachmentReply& result,
                       uint64_t unix_milliseconds);
 
-// Returns healthy volumes that have not been scrubbed for `scrub_interval` (0 means never) or whose data
-// awaits checksums, most overdue first, such that no server takes part in two scrubs. `running_volume_ids`
-// are scrubs that their records may not show yet. A volume in `attempt_times` ranks as if it was scrubbed
-// then, so one that keeps failing delays no other.
+// Returns healthy volumes that have not been scrubbed for `scrub_interval` (0 means never), whose replaced
+// replica awaits a scrub, or whose data awaits checksums, most overdue first, such that no server takes part
+// in two scrubs. `running_volume_ids` are scrubs that their records may not show yet. A volume in
+// `attempt_times` ranks as if it was scrubbed then, so one that keeps failing delays no other.
 std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<VolumeId>& running_volume_ids,
                                      Duration scrub_interval, uint64_t unix_milliseconds,
                                      const absl::flat_hash_map<VolumeId, uint64_t>& attempt_times = {});

@@ -24,7 +24,9 @@ bool IsReplicaSuperseded(const pb::VolumeRecord& volume, const VolumeHealth& hea
 
 bool IsReplicaExpendable(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
                          ReplicaId replica_id) {
-  return !health.has_damage && IsReplicaSuperseded(volume, health, topology, replica_id);
+  const bool awaits_scrub =
+      volume.may_have_unreported_damage() && !ContainsId(volume.incomplete_replica_ids(), replica_id);
+  return !health.has_damage && !awaits_scrub && IsReplicaSuperseded(volume, health, topology, replica_id);
 }
 
 bool DependsOnServers(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,

@@ -206,3 +206,29 @@ def test_ok_to_stop_notices_a_new_fault_of_an_idle_peer(start_cluster, fault):
     cluster.run("fault", fault, "server1")
     result = cluster.run("server", "ok-to-stop", "server0", check=False)
     check_promise(result.returncode == 1, result.stdout)
+
+
+def test_damage_that_a_restarted_host_forgot_keeps_the_replaced_replica(start_cluster, exit_stack):
+    cluster = start_cluster(servers=3, disks_per_server=1, disk_size="128M", server_bandwidth="10M")
+    client = attach_new_volume(cluster, exit_stack, "32M")
+    sector = os.urandom(512)
+    client.pwrite(sector + b"d" * 3584, 8 * MIB)
+    for index in range(68):  # Several times the journal's size.
+        if index % 17 != 8:
+            client.pwrite(b"f" * MIB, index % 17 * MIB)
+    offset = (cluster.directory / "server1/data/disk0.img").read_bytes().rindex(sector)
+    cluster.run("fault", "flip", "server1", "--offset", offset)
+    cluster.run("cluster", "stop", "server0")
+    client.pwrite(b"f" * 4096, 0)
+    cluster.run("volume", "move", "vol0", "--from", "server0")
+    wait_until(lambda: cluster.get_volume("vol0")["state"] == "resyncing", "the rebuild starts")
+    cluster.run("cluster", "kill", "controller0")
+    wait_until(lambda: cluster.read_metrics("host0")["sidewinder_host_resync_copied_bytes_total"] >= 15 * MIB,
+               "the rebuild has passed the sector")
+    cluster.run("cluster", "stop", "host0")
+    cluster.run("cluster", "start", "host0", "controller0")
+    wait_until_settled(cluster)
+    cluster.run("cluster", "start", "server0")
+    wait_for_promise(lambda: "DATA_UNREADABLE" in list_check_codes(cluster), "the damage is reported", 60)
+    time.sleep(3)
+    check_promise(count_stored_replicas(cluster, "server0") == 1, "the only intact copy was deleted")
