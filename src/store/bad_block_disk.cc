@@ -14,6 +14,10 @@ constexpr int kSkippedDiagnosisCount = 7;
 constexpr size_t kMaxConcurrency = 64;
 constexpr size_t kMaxUnreadableCount = 65536;
 
+bool HasOffsetIn(const absl::btree_set<uint64_t>& offsets, ByteRange range) {
+  return offsets.lower_bound(range.offset) != offsets.lower_bound(range.end());
+}
+
 }  // namespace
 
 struct BadBlockDisk::Transfer {
@@ -33,7 +37,7 @@ struct BadBlockDisk::Transfer {
         attempt_count(error.ok() ? 0 : 1),
         callback(std::move(callback)) {
     for (uint64_t position = 0; position < data.size(); position += kBlockSize)
-      blocks.push_back({offset + position});
+      blocks.push_back({offset + position, offset + position});
   }
 
   Buffer GetData(const Block& block) const { return data.Slice(block.offset - offset, kBlockSize); }
@@ -89,8 +93,8 @@ void BadBlockDisk::Write(uint64_t offset, BufferList data, Durability durability
     return std::make_shared<Transfer>(ProbeKind::kDurableWrite, offset, JoinBuffers(data), traffic_class,
                                       std::move(error), std::move(callback));
   };
-  if (remap_table_.HasRemappedBlock(range) ||
-      unreadable_offsets_.lower_bound(offset) != unreadable_offsets_.lower_bound(range.end())) {
+  if (remap_table_.HasRemappedBlock(range) || HasOffsetIn(unreadable_offsets_, range) ||
+      HasOffsetIn(incomplete_offsets_, range)) {
     return TransferBlocks(create_transfer({}, std::move(callback)));
   }
   device_.Write(offset, std::move(data), durability, traffic_class,
@@ -118,9 +122,21 @@ void BadBlockDisk::TransferBlocks(const TransferPointer& transfer) {
 void BadBlockDisk::TransferBlock(Transfer& transfer, size_t index, Task done) {
   Transfer::Block& block = transfer.blocks[index];
   block.device_offset = remap_table_.GetDeviceOffset(block.offset);
-  auto finish = [&transfer, &block](const absl::Status& status, Task& done) {
+  const bool starts_preserving = transfer.kind != ProbeKind::kRead && block.device_offset == block.offset &&
+                                 incomplete_offsets_.contains(block.offset) &&
+                                 poison_.HasUnreadableSector(transfer.GetData(block).span());
+  if (starts_preserving) block.device_offset = replacement_offsets_.at(block.offset);
+  auto finish = [this, &transfer, &block, starts_preserving](const absl::Status& status, Task& done) {
     block.is_done = status.ok();
-    if (!status.ok()) transfer.error = status;
+    if (!status.ok()) {
+      transfer.error = status;
+    } else if (transfer.kind != ProbeKind::kRead) {
+      if (starts_preserving) remap_table_.RemapBlock(block.offset, block.device_offset);
+      UpdateIncompleteOffsets(block.offset, transfer.GetData(block));
+    } else if (block.device_offset != block.offset) {
+      return ReadPreservedSectors(block.offset, transfer.GetData(block), transfer.traffic_class,
+                                  std::move(done));
+    }
     done();
   };
   auto read_block = [this, &transfer, &block, finish](Task done) {
@@ -144,7 +160,41 @@ void BadBlockDisk::TransferBlock(Transfer& transfer, size_t index, Task done) {
       });
 }
 
+bool BadBlockDisk::PreserveBlock(uint64_t offset) {
+  if (remap_table_.GetDeviceOffset(offset) != offset || remap_table_.GetFreeSpareCount() == 0) return false;
+  if (!replacement_offsets_.contains(offset))
+    replacement_offsets_[offset] = remap_table_.AllocateSpareBlock();
+  incomplete_offsets_.insert(offset);
+  return true;
+}
+
+void BadBlockDisk::ReadPreservedSectors(uint64_t offset, const Buffer& block, TrafficClass traffic_class,
+                                        Task done) {
+  if (!poison_.HasUnreadableSector(block.span())) return done();
+  device_.Read({offset, kBlockSize}, traffic_class,
+               [this, offset, block, done = std::move(done)](const absl::StatusOr<Buffer>& original) mutable {
+                 for (uint64_t position = 0; original.ok() && position < kBlockSize;
+                      position += kSectorSize) {
+                   if (poison_.IsUnreadable(block.span().subspan(position)))
+                     std::copy_n(original->data() + position, kSectorSize, block.data() + position);
+                 }
+                 if (original.ok()) incomplete_offsets_.erase(offset);
+                 done();
+               });
+}
+
+void BadBlockDisk::UpdateIncompleteOffsets(uint64_t offset, const Buffer& block) {
+  if (poison_.HasUnreadableSector(block.span())) {
+    incomplete_offsets_.insert(offset);
+  } else {
+    incomplete_offsets_.erase(offset);
+  }
+}
+
 void BadBlockDisk::DiagnoseFailure(const TransferPointer& transfer) {
+  const auto is_known = [this](const Transfer::Block& block) { return IsUnreadable(block.offset); };
+  if (transfer->kind == ProbeKind::kRead && std::ranges::all_of(transfer->blocks, is_known))
+    return PoisonBlocks(*transfer);
   if (int& skip_count = GetSkipCount(transfer->kind); skip_count > 0) {
     --skip_count;
     return transfer->callback(transfer->error);

@@ -25,6 +25,11 @@ class BadBlockDisk final : public Disk {
     return unreadable_offsets_.contains(remap_table_.GetDeviceOffset(AlignDown(offset, kBlockSize)));
   }
   bool HasUnreadableBlock() const { return !unreadable_offsets_.empty(); }
+  // Lets a write of the unreadable block at `offset` include sectors as they were read. It then goes to a
+  // spare block, and reads take those sectors from the original. Returns false if the block cannot move.
+  bool PreserveBlock(uint64_t offset);
+  // The preserved blocks that lacked sectors when they were last written, and still may.
+  const absl::btree_set<uint64_t>& incomplete_offsets() const { return incomplete_offsets_; }
   // See Store::Probe.
   void Probe(ProbeKind kind, StatusCallback callback);
 
@@ -47,6 +52,8 @@ class BadBlockDisk final : public Disk {
   // The steps of an operation that has failed or that touches a bad block.
   void TransferBlocks(const TransferPointer& transfer);
   void TransferBlock(Transfer& transfer, size_t index, Task done);
+  void ReadPreservedSectors(uint64_t offset, const Buffer& block, TrafficClass traffic_class, Task done);
+  void UpdateIncompleteOffsets(uint64_t offset, const Buffer& block);
   void DiagnoseFailure(const TransferPointer& transfer);
   void PoisonBlocks(Transfer& transfer);
   void MoveBlocks(const TransferPointer& transfer);
@@ -58,6 +65,7 @@ class BadBlockDisk final : public Disk {
   std::array<int, 2> skip_counts_{};
   // By ProbeKind. A probe that fails may have met a bad block, so the next one takes the other block.
   std::array<bool, 2> uses_alternate_probe_block_{};
+  absl::btree_set<uint64_t> incomplete_offsets_;
   // Both are by device offset. Concurrent writes of one bad block share its replacement.
   absl::btree_set<uint64_t> unreadable_offsets_;
   absl::btree_map<uint64_t, uint64_t> replacement_offsets_;

@@ -18,7 +18,7 @@ class Poison {
   bool IsPoisoned(std::span<const uint8_t> sector) const { return LoadValue<uint64_t>(sector, 0) == word_; }
 
   // The variant of poison that stands for a read error. The disk may still hold the data, so this variant is
-  // never stored.
+  // stored only in the spare block of BadBlockDisk::PreserveBlock.
   void FillUnreadableSectors(std::span<uint8_t> sectors) const {
     FillSectors(sectors);
     for (size_t offset = 0; offset < sectors.size(); offset += kSectorSize)
@@ -28,10 +28,14 @@ class Poison {
     return IsPoisoned(sector) && LoadValue<uint64_t>(sector, sizeof(word_)) == ~word_;
   }
   bool HasUnreadableSector(std::span<const uint8_t> sectors) const {
+    return CountUnreadableSectors(sectors) > 0;
+  }
+  size_t CountUnreadableSectors(std::span<const uint8_t> sectors) const {
+    size_t count = 0;
     for (size_t offset = 0; offset < sectors.size(); offset += kSectorSize) {
-      if (IsUnreadable(sectors.subspan(offset))) return true;
+      count += IsUnreadable(sectors.subspan(offset));
     }
-    return false;
+    return count;
   }
 
  private:

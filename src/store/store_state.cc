@@ -86,7 +86,7 @@ StoreState::StoreState(EventLoop& loop, Disk& raw_disk, Superblock decoded_super
     : superblock(std::move(decoded_superblock)),
       device(raw_disk, superblock.checksum_seed),
       disk(loop, device),
-      cache(disk, device.poison(), std::min(kMaxCacheSize, layout.GetJournalSize() / 2),
+      cache(disk, device, std::min(kMaxCacheSize, layout.GetJournalSize() / 2),
             layout.GetMaxRetainedBlockCount()),
       area(layout),
       extents(layout, area, superblock.checksum_seed),
@@ -108,6 +108,7 @@ bool AllocateReservedArea(StoreState& state) {
 std::vector<ByteRange> ListSuspectRanges(const StoreState& state) {
   std::vector<ByteRange> ranges = state.checksums.suspect_ranges();
   std::ranges::copy(state.cache.ListUnreadableBlocks(), std::back_inserter(ranges));
+  for (const uint64_t offset : state.device.incomplete_offsets()) ranges.push_back({offset, kBlockSize});
   return ranges;
 }
 

@@ -17,6 +17,7 @@ constexpr size_t kBaseConcurrency = 4;
 constexpr size_t kMaxIdleConcurrency = 64;
 // Write-back runs at its maximum from here on. The rest of the capacity absorbs delays.
 constexpr double kUrgentFillRatio = 0.25;
+constexpr size_t kMaxRetriedBlockCount = 64;
 constexpr uint64_t kZeroBufferSize = 32 * kKiB;
 
 const Buffer& GetZeroBuffer() {
@@ -36,10 +37,10 @@ void EraseBlocks(CachedRuns& runs, uint64_t group_offset, uint64_t mask) {
 
 }  // namespace
 
-WriteBackCache::WriteBackCache(RetryingDisk& disk, Poison poison, uint64_t capacity_bytes,
+WriteBackCache::WriteBackCache(RetryingDisk& disk, BadBlockDisk& device, uint64_t capacity_bytes,
                                size_t max_retained_count)
     : disk_(disk),
-      poison_(poison),
+      device_(device),
       capacity_block_count_(capacity_bytes / kBlockSize),
       max_retained_count_(max_retained_count) {}
 
@@ -199,7 +200,9 @@ void WriteBackCache::WriteBlocks(Group& group, ByteRange range) {
 
 void WriteBackCache::ReadMissingSectors(uint64_t offset) {
   disk_.Read({offset, kBlockSize}, [this, offset](const Buffer& disk_block) {
-    if (poison_.IsUnreadable(disk_block.span())) return RetainBlock(offset);
+    if (device_.poison().CountUnreadableSectors(disk_block.span()) == kBlockSize / kSectorSize &&
+        (CanRetainBlock(offset) || !device_.PreserveBlock(offset)))
+      return RetainBlock(offset);
     UpdateGroup(offset, [&](Group& group) {
       // A later write or discard may have covered the whole block.
       if ((group.GetIncompleteMask() & GetBlockMask({offset, kBlockSize})) == 0) return;
@@ -212,12 +215,17 @@ void WriteBackCache::ReadMissingSectors(uint64_t offset) {
   });
 }
 
+bool WriteBackCache::CanRetainBlock(uint64_t offset) const {
+  return retained_offsets_.size() < max_retained_count_ || retained_offsets_.contains(offset);
+}
+
 void WriteBackCache::RetainBlock(uint64_t offset) {
   const ByteRange block{offset, kBlockSize};
-  if (retained_offsets_.size() >= max_retained_count_ && !retained_offsets_.contains(offset)) {
+  if (!CanRetainBlock(offset)) {
     return disk_.ReportError(
-        absl::InternalError(fmt::format("over max_retained_count={} partly written blocks are unreadable",
-                                        max_retained_count_)),
+        absl::InternalError(fmt::format(
+            "over max_retained_count={} partly written blocks are unreadable, and no spare block is left",
+            max_retained_count_)),
         [this, block] { FinishOperation(block); });
   }
   UpdateGroup(offset, [&](Group& group) {
@@ -246,8 +254,13 @@ std::vector<ByteRange> WriteBackCache::ListUnreadableBlocks() const {
 
 void WriteBackCache::RetryUnreadableBlocks() {
   if (retained_offsets_.empty()) return;
-  for (const uint64_t offset : retained_offsets_)
-    UpdateGroup(offset, [](Group& group) { group.unreadable_mask = 0; });
+  for (size_t count = std::min(retained_offsets_.size(), kMaxRetriedBlockCount); count > 0; --count) {
+    const auto next = retained_offsets_.upper_bound(last_retried_offset_);
+    last_retried_offset_ = *(next == retained_offsets_.end() ? retained_offsets_.begin() : next);
+    UpdateGroup(last_retried_offset_, [this](Group& group) {
+      group.unreadable_mask &= ~GetBlockMask({last_retried_offset_, kBlockSize});
+    });
+  }
   is_writing_back_ = true;
   StartWriteBack();
 }

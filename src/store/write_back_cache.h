@@ -7,8 +7,8 @@
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
+#include "store/bad_block_disk.h"
 #include "store/cached_runs.h"
-#include "store/poison.h"
 #include "store/retrying_disk.h"
 
 namespace sidewinder {
@@ -19,7 +19,7 @@ namespace sidewinder {
 // checkpoint takes seconds on a slow disk.
 //
 // A partly written block whose other sectors are unreadable is not written back. It is retained: checkpoints
-// store its sectors instead of waiting for it.
+// store its sectors instead of waiting for it. Beyond `max_retained_count`, the device preserves the block.
 //
 // Ranges are disk ranges. Write-back concurrency grows with the backlog: it leaves a fast or busy disk to
 // guest requests, and still keeps up with them on a disk with high latency.
@@ -31,7 +31,8 @@ class WriteBackCache {
     absl::AnyInvocable<double() const> get_journal_fill_ratio = [] { return 0.0; };
   };
 
-  WriteBackCache(RetryingDisk& disk, Poison poison, uint64_t capacity_bytes, size_t max_retained_count);
+  WriteBackCache(RetryingDisk& disk, BadBlockDisk& device, uint64_t capacity_bytes,
+                 size_t max_retained_count);
 
   void SetClient(Client client) { client_ = std::move(client); }
   bool IsFull() const { return unwritten_block_count_ >= capacity_block_count_; }
@@ -117,6 +118,7 @@ class WriteBackCache {
   void StartNextOperation();
   void WriteBlocks(Group& group, ByteRange range);
   void ReadMissingSectors(uint64_t offset);
+  bool CanRetainBlock(uint64_t offset) const;
   void RetainBlock(uint64_t offset);
   void FinishOperation(ByteRange range);
   void ForgetRetainedBlocks(ByteRange range);
@@ -126,7 +128,7 @@ class WriteBackCache {
   void RewriteBlocks();
 
   RetryingDisk& disk_;
-  const Poison poison_;
+  BadBlockDisk& device_;
   const size_t capacity_block_count_;
   const size_t max_retained_count_;
   Client client_;
@@ -136,6 +138,7 @@ class WriteBackCache {
   size_t written_block_count_ = 0;
   size_t undrained_block_count_ = 0;
   absl::btree_set<uint64_t> retained_offsets_;
+  uint64_t last_retried_offset_ = 0;
 
   std::deque<QueueEntry> queue_;  // Has an entry for each group with a ready block.
   size_t in_flight_count_ = 0;

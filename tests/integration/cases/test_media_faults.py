@@ -8,7 +8,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from case_helpers import (KIB, MIB, check_promise, get_released_executable, upgrade_cluster,
+from case_helpers import (KIB, MIB, check_promise, get_released_executable, known_bug, upgrade_cluster,
                           wait_for_promise, wait_for_request)
 from harness import connect_nbd, wait_until
 
@@ -116,6 +116,19 @@ def test_checksum_pages_that_are_unreadable_during_their_update(volume):
     volume.check_data(data)
 
 
+@known_bug("the changes of unreadable checksum pages can fill the checksum log")
+def test_many_unreadable_checksum_pages_do_not_stop_the_writes_of_a_last_copy(volume):
+    volume.eject_peer()
+    volume.write_checksum_pages()
+    volume.fail_reads(volume.get_checksum_table_offset(), MIB)
+    try:
+        for offset in [*range(8 * MIB, 148 * MIB, 32 * KIB)] * 2:
+            if offset % (256 * KIB) != 0:  # Each page keeps checksums that only its stored copy has.
+                volume.write_data(b"\4" * 32 * KIB, offset)
+    except nbd.Error as error:
+        check_promise(False, f"a write failed: {error}")
+
+
 def write_sector_of_unreadable_block(volume, is_degraded):
     """Returns the expected contents of the volume."""
     data = os.urandom(256 * KIB)
@@ -212,6 +225,18 @@ def test_flipped_bit_in_format_1_data_is_not_returned(start_cluster, exit_stack)
         for _ in range(200):
             with suppress(nbd.Error):  # Nothing tells which replica is right.
                 check_promise(client.pread(len(data), 0) == data, "a read returned corrupt data")
+
+
+def test_format_2_disk_with_a_nearly_full_checksum_log_keeps_its_data(start_cluster, exit_stack):
+    volume = MirroredVolume(start_cluster, exit_stack, executable=get_released_executable("da9f91e"))
+    data = os.urandom(96 * MIB)
+    volume.write_data(data)
+    time.sleep(CHECKPOINT_DELAY)
+    upgrade_cluster(volume.cluster)
+    volume.client = exit_stack.enter_context(connect_nbd(volume.uri))
+    volume.eject_peer()
+    for offset in range(0, len(data), MIB):
+        check_promise(volume.client.pread(MIB, offset) == data[offset:offset + MIB], f"offset={offset}")
 
 
 def write_last_copy(volume):

@@ -401,16 +401,29 @@ TEST_F(DamageTest, UnreadableBlockUnderSectorWritesKeepsItsOtherSectors) {
 }
 
 TEST_F(DamageTest, MoreUnreadableBlocksThanACheckpointRetainsLoseNothing) {
-  FillRange({0, kMiB}, 1);
-  Remount();
-  FailRange(Kind::kRead, {data_offset_, kMiB});
-  for (uint64_t offset = 0; offset < kMiB; offset += kBlockSize) FillRange({offset, kSectorSize}, 2);
-  scheduler.RunFor(10s);
-  EXPECT_THAT(store->GetSuspectRanges(), ElementsAre(Key(kFirstReplica)));
-  Remount();
-  for (uint64_t offset = 0; offset < kMiB; offset += kBlockSize) {
-    EXPECT_TRUE(IsFilledWith(kFirstReplica, {offset, kSectorSize}, 2));
-    EXPECT_TRUE(IsFilledWith(kFirstReplica, {offset + kSectorSize, kBlockSize - kSectorSize}, 1));
+  for (const uint64_t size : {512 * kKiB, 2 * kMiB}) {
+    FillRange({0, size}, 1);
+    const bool has_enough_spares = size / kBlockSize < store->GetUsage().spare_block_count;
+    Remount();
+    FailRange(Kind::kRead, {data_offset_, size});
+    for (uint64_t offset = 0; offset < size; offset += kBlockSize) FillRange({offset, kSectorSize}, 2);
+    scheduler.RunFor(10s);
+    EXPECT_THAT(store->GetSuspectRanges(), ElementsAre(Key(kFirstReplica)));
+    if (has_enough_spares) {
+      EXPECT_THAT(store->GetSuspectRanges()[kFirstReplica].GetRuns(), ElementsAre(ByteRange{0, size}));
+      for (uint64_t offset = 0; offset < layout_.GetJournalSize(); offset += kBlockSize)
+        FillRange({offset % size, kSectorSize}, 2);
+      Crash(/*loses_power=*/true);
+      FailRange(Kind::kRead, {data_offset_, size});
+      ASSERT_EQ(Mount(), absl::OkStatus());
+    }
+    Remount();
+    for (uint64_t offset = 0; offset < size; offset += kBlockSize) {
+      EXPECT_TRUE(IsFilledWith(kFirstReplica, {offset, kSectorSize}, 2));
+      EXPECT_TRUE(IsFilledWith(kFirstReplica, {offset + kSectorSize, kBlockSize - kSectorSize}, 1));
+    }
+    ASSERT_TRUE(WriteZeroes(kFirstReplica, {0, size}).ok());
+    Remount();
   }
 }
 
