@@ -29,7 +29,11 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
   ReplicaMask recipient_mask = 0;
   for (Replica* replica : context_.replicas.Select()) {
     if (replica->IsRequired()) {
-      if (replica->IsUsable()) SendWrite(*replica, header, data);
+      if (replica->IsUsable()) {
+        SendWrite(*replica, header, data);
+      } else if (origin == WriteOrigin::kGuest) {
+        replica->difference.AddSupersededRange(range);
+      }
     } else if (replica->role() == ReplicaRole::kTarget && replica->link.HasCredit(header)) {
       replica->difference.RecordSentRange(range);
       SendWrite(*replica, header, data);
@@ -95,6 +99,7 @@ void WritePath::ResendWrites(Replica& replica) {
     if ((write->unanswered_mask & replica.mask()) == 0) continue;
     write->unrefused_mask = kAllReplicasMask;
     CountRareBranch("mirror.write_resent");
+    replica.difference.RemoveSupersededRange(write->range);
     SendWrite(replica, MakeWriteHeader(write->range, write->data, sequence), write->data);
   }
 }

@@ -15,6 +15,7 @@ constexpr uint64_t kMaxOutstandingBytes = kMiB;
 constexpr int kRefillCopyCount = kMaxOutstandingCopies * 3 / 4;
 constexpr uint64_t kRefillByteCount = kMaxOutstandingBytes * 3 / 4;
 constexpr Duration kFailedPassDelay = 250ms;
+constexpr Duration kBlockedPassDelay = 10s;
 // A source that has been unavailable or failed every read for this long no longer holds up what another
 // source has delivered.
 constexpr Duration kFailedSourceTimeout = 20s;
@@ -24,6 +25,13 @@ bool IsUnprotectedSource(const Replica& replica) {
 }
 
 }  // namespace
+
+bool BlockCopier::IsBlocked() const {
+  return IsIdle() && !blocked_blocks_.IsEmpty() &&
+         blocked_blocks_.GetUnionByteCount(target_.difference.dirty_blocks()) ==
+             blocked_blocks_.GetByteCount() &&
+         !context_.clock.CheckDeadline(blocked_retry_time_);
+}
 
 void BlockCopier::StartCopies() {
   for (const auto& [copy, start_time] : std::exchange(deferred_target_reads_, {}))
@@ -166,6 +174,8 @@ void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
   const bool is_new_replica = !open_reply.was_in_sync() && open_reply.intent_base_marks().empty();
   if (is_new_replica && !unknown_sectors.empty() && !copy->target_content)
     return ReadTarget(copy, context_.clock.GetTime());
+  blocked_blocks_.Remove(range);
+  blocked_blocks_.Add(copy->different_blocks);
   RangeSet unreadable_ranges(FindDamagedSectors(*copy, SectorState::kSuperseded));
   for (const ByteRange sector : unknown_sectors) {
     if (is_new_replica &&
@@ -173,8 +183,10 @@ void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
       unreadable_ranges.Add(sector);
     } else {
       CountRareBranch("mirror.unverifiable_sector_kept");
+      blocked_blocks_.Add(sector);
     }
   }
+  if (blocked_blocks_.Overlaps(range)) blocked_retry_time_ = context_.clock.GetTime() + kBlockedPassDelay;
   RangeSet sent_ranges(FindDamagedSectors(*copy, SectorState::kCurrent));  // These need no write.
   if (!sent_ranges.IsEmpty()) CountRareBranch("mirror.intact_sector_kept");
   const std::shared_ptr<WriteCapture> capture = std::move(copy->capture);

@@ -25,6 +25,8 @@ class BlockCopier {
   // Fills the copy window, unless it is nearly full. Finished copies refill it.
   void StartCopies();
   bool IsIdle() const { return outstanding_count_ == 0; }
+  // True, with a wake-up for the next attempt, while every dirty block waits for a guest or an operator.
+  bool IsBlocked() const;
 
  private:
   struct Copy {
@@ -61,6 +63,8 @@ class BlockCopier {
   uint64_t outstanding_bytes_ = 0;
   uint64_t source_failure_count_ = 0;  // Also selects the source.
   MonotonicTime next_pass_time_;
+  BlockSet blocked_blocks_;  // Their last copy met a dispute or an unverifiable sector.
+  MonotonicTime blocked_retry_time_;
   std::map<ReplicaId, MonotonicTime> failure_start_times_;  // Of the sources whose last read failed.
   std::vector<std::pair<std::shared_ptr<Copy>, MonotonicTime>> deferred_target_reads_;
   CallbackScope scope_;

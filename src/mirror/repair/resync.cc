@@ -35,6 +35,9 @@ void Resync::Advance() {
     if (!target_.CanRejoin() || (context_.replicas.GetSurplusMask() & target_.mask()) != 0)
       return membership_.CancelResync(target_);
     if (!PrepareComparison()) return;
+    // Other resyncs of the disk must not wait for this one.
+    if (!comparison_ && !target_.difference.dirty_blocks().IsEmpty() && copier_.IsBlocked())
+      return ReleaseAdmission();
     if (comparison_ || !target_.difference.dirty_blocks().IsEmpty() || !copier_.IsIdle())
       return TransferBlocks();
     StartJoining();
@@ -104,11 +107,15 @@ void Resync::TransferBlocks() {
   }
 }
 
-void Resync::StartJoining() {
+void Resync::ReleaseAdmission() {
   if (std::exchange(admission_, Admission::kNone) != Admission::kNone) {
     admission_scope_.Reset();
     target_.link.Send({.type = FrameType::kReleaseResync}, {}, [](const FrameHeader&, const Frame&) {});
   }
+}
+
+void Resync::StartJoining() {
+  ReleaseAdmission();
   if (!context_.clock.CheckDeadline(target_.ejections.GetEarliestRejoinTime())) return;
   // Once the target is required, new writes wait behind the acknowledged ones that it has yet to store.
   if (write_path_.pacer().IsBehind(target_) || target_.link.IsStalled() ||

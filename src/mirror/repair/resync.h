@@ -32,6 +32,7 @@ class Resync {
   // Returns false while the allocation, and so the amount of work, is unknown.
   bool PrepareComparison();
   void TransferBlocks();
+  void ReleaseAdmission();
   void StartJoining();
   // Returns true if every write up to `sequence` has completed, and otherwise requests a wake-up.
   bool CheckWritesCompleted(uint64_t sequence);
