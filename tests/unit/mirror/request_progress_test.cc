@@ -39,6 +39,15 @@ TEST_F(RequestProgressTest, ReadDoesNotWaitForTheEjectionOfADeadDisk) {
   EXPECT_LT(Read(), 1s);
 }
 
+// The guest's checker has no writes with equal sectors, so this one bypasses it.
+TEST_F(RequestProgressTest, ReadIsNotHeldForAWriteWithOneUnchangedSector) {
+  for (SimulatedServer& server : world_.servers()) server.SetFault(FreezeFault{OperationFilter::kWrites});
+  const Buffer data = Buffer::AllocateZeroed(kBlockSize);
+  data.data()[kSectorSize] = 1;
+  world_.FindOwner(kVolumeId)->device().Write(2 * kMiB, data, [](const absl::Status&) {});
+  EXPECT_FALSE(KeepsWaiting(StartRead({2 * kMiB, kBlockSize}), 100ms));
+}
+
 TEST_F(RequestProgressTest, RejoinIsCommittedWithoutADeadSource) {
   EjectServer1();
   world_.controller().Crash();
