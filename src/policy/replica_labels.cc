@@ -30,6 +30,8 @@ pb::ReplicaLabel MakeReplicaLabel(const pb::VolumeLayout& layout, const pb::Volu
   label.set_layout_revision(layout.revision());
   label.set_iops_limit(layout.iops_limit());
   label.set_bytes_per_second_limit(layout.bytes_per_second_limit());
+  label.set_damage_mask((volume.unreadable().total_bytes() > 0 ? kUnreadableBit : 0) |
+                        (volume.last_scrub().mismatch_bytes() > 0 ? kMismatchBit : 0));
   for (const pb::ReplicaLocation& replica : layout.replicas()) {
     const ReplicaId replica_id = replica.replica_id();
     const uint32_t bit = 1U << label.replica_ids_size();

@@ -227,6 +227,7 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   recovery.clear_wait_reason();
   recovery.clear_awaited_server_hashes();
   const FoundVolume found = CollectEvidence(volume);
+  recovery.set_is_attached(!found.attachments.empty());
   const auto is_found = [&](const auto& entry) { return found.replicas.contains(entry.first); };
   pb::VolumeRecord rebuilt = volume;
   AdoptLayout(rebuilt, found,

@@ -78,6 +78,15 @@ void AdoptLostReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
   }
 }
 
+// True if a later label omits the replica, so that etcd had removed it from the layout.
+bool HasLeftLayout(const FoundVolume& found, ReplicaId replica_id) {
+  const auto has_complete_label = [](const auto& entry) { return !entry.second.label.replica_ids().empty(); };
+  return found.replicas.at(replica_id).label.layout_revision() < found.latest_label.layout_revision() &&
+         std::ranges::all_of(found.replicas, has_complete_label) &&
+         !found.labelled_replicas.contains(replica_id) && !found.MayBeMember(replica_id) &&
+         !ContainsId(found.highest_record.suspect_replica_ids(), replica_id);
+}
+
 void AddFoundReplicas(pb::VolumeRecord& volume, const FoundVolume& found, bool is_label_later) {
   auto& replicas = *volume.mutable_layout()->mutable_replicas();
   const auto add_replicas_if = [&](const auto& is_needed) {
@@ -101,7 +110,7 @@ void AddFoundReplicas(pb::VolumeRecord& volume, const FoundVolume& found, bool i
     add_replicas_if([&](ReplicaId replica_id, const FoundReplica& replica) {
       const bool may_rejoin = replica.fence_generation != 0 && replica.fence_generation >= min_generation;
       return (IsFromOwner(replica.record) || may_rejoin || found.labelled_replicas.empty()) &&
-             !ContainsId(volume.layout().lost_replica_ids(), replica_id);
+             !HasLeftLayout(found, replica_id) && !ContainsId(volume.layout().lost_replica_ids(), replica_id);
     });
   }
 }
@@ -115,6 +124,9 @@ void AdoptKeptReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
   }
   for (const auto& [replica_id, replica] : found.replicas) {
     if (ContainsId(volume.layout().lost_replica_ids(), replica_id)) KeepLostReplica(volume, replica.location);
+    if (HasLeftLayout(found, replica_id) && IsFromOwner(replica.record) &&
+        !IsReplicaStored(volume, replica_id))
+      *volume.add_removed_stale_replicas() = replica.location;
   }
 }
 
@@ -129,6 +141,16 @@ void AdoptIncompleteReplicas(pb::VolumeRecord& volume, const FoundVolume& found)
     SetIdPresent(*volume.mutable_incomplete_replica_ids(), replica_id,
                  is_flagged && !IsInSync(found.highest_record, replica_id) &&
                      std::ranges::none_of(found.replicas, names_replica));
+  }
+}
+
+// Damage keeps replicas from being deleted. One sector stands for its extent until the next scrub.
+void AdoptDamage(pb::VolumeRecord& volume, const pb::ReplicaLabel& label) {
+  if ((label.damage_mask() & kUnreadableBit) != 0 && volume.unreadable().total_bytes() == 0)
+    volume.mutable_unreadable()->set_total_bytes(kSectorSize);
+  if ((label.damage_mask() & kMismatchBit) != 0 && volume.last_scrub().mismatch_bytes() == 0) {
+    volume.mutable_last_scrub()->set_mismatch_bytes(kSectorSize);
+    volume.mutable_layout()->set_has_mismatch(true);
   }
 }
 
@@ -161,8 +183,10 @@ void AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found, bool is_lis
     if (replica.record.generation() > volume.generation() && IsInSync(replica.record, replica_id))
       SetIdPresent(*layout.mutable_lost_replica_ids(), replica_id, false);
   }
-  AdoptHostLayouts(layout, found);
   const pb::ReplicaLabel& label = found.latest_label;
+  const bool may_know_later_damage = label.layout_revision() >= layout.revision();
+  AdoptHostLayouts(layout, found);
+  if (may_know_later_damage) AdoptDamage(volume, label);
   const bool is_label_later = (layout.replicas().empty() || label.layout_revision() > layout.revision()) &&
                               !label.replica_ids().empty();
   const bool has_later_flags = is_label_later && !label.disk_hashes().empty();

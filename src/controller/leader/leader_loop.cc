@@ -139,9 +139,11 @@ void LeaderLoop::StartLabelUpdates(const FleetSnapshot& fleet) {
   for (const SharedVolume& volume : fleet.volumes) {
     term_->previous_volumes[volume->layout().volume_id()] = volume;
     const SharedVolume& previous = previous_volumes[volume->layout().volume_id()];
-    if (previous && previous != volume && fleet.topology.IsVerified(*volume) &&
-        HasLabelChanged(*previous, *volume)) {
-      SubmitJob(jobs_, "label volume " + volume->layout().name(), [this, volume] {
+    // Damage may have been found between this term's audits and its first pass.
+    const bool has_changed = previous ? previous != volume && HasLabelChanged(*previous, *volume)
+                                      : MakeReplicaLabel(volume->layout(), *volume).damage_mask() != 0;
+    if (has_changed && fleet.topology.IsVerified(*volume)) {
+      jobs_.SubmitLatest("label volume " + volume->layout().name(), [this, volume] {
         LabelReplicas(context_, *volume);
         return absl::OkStatus();
       });

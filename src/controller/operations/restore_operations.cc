@@ -83,6 +83,30 @@ std::string DescribeDeletedVolume(const pb::VolumeRecord& volume) {
   return fmt::format("volume_id={:016x}", volume.layout().volume_id());
 }
 
+absl::StatusOr<bool> DeleteUnverifiedVolume(const ControllerContext& context, const std::string& name,
+                                            VolumeId volume_id) {
+  const SharedVolume cached =
+      context.cache.ReadIndex([&](const FleetIndex& index) { return index.FindVolumeByName(name); });
+  if (!cached || !cached->has_recovery()) return false;
+  bool is_deleted = false;
+  const auto erase_record = [&](Transaction& transaction) {
+    const pb::VolumeRecord& volume = transaction.value.volume();
+    const pb::VolumeRecord::Recovery& recovery = volume.recovery();
+    is_deleted = recovery.restore_id() == context.cache.GetRestoreId() &&
+                 !recovery.awaited_server_hashes().empty() && !recovery.is_attached() &&
+                 (volume_id == 0 || volume_id == volume.layout().volume_id());
+    if (!is_deleted) return absl::OkStatus();
+    transaction.events.push_back(MakeEvent({.kind = "volume_deleted",
+                                            .volume = name,
+                                            .detail = DescribeDeletedVolume(volume),
+                                            .actor = context.actor}));
+    transaction.value.clear_record();
+    return absl::OkStatus();
+  };
+  SW_RETURN_IF_ERROR(context.store.UpdateValue(MakeVolumeKey(name), erase_record).status());
+  return is_deleted;
+}
+
 absl::Status RevokeVerification(const ControllerContext& context, const pb::VolumeLayout& layout) {
   const auto revoke = [&](Transaction& transaction) {
     const uint64_t restore_id = context.cache.GetRestoreId();

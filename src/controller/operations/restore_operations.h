@@ -20,6 +20,11 @@ absl::Status AbandonAwaitedOwner(const ControllerContext& context, const std::st
 // The detail of an operator's volume_deleted event, which keeps a later search from recovering the volume.
 std::string DescribeDeletedVolume(const pb::VolumeRecord& volume);
 
+// Deletes only the record of a volume whose verification waits for a server, and which no host has. Its
+// replicas become orphans. Returns false for any other volume. A `volume_id` of 0 matches any.
+absl::StatusOr<bool> DeleteUnverifiedVolume(const ControllerContext& context, const std::string& name,
+                                            VolumeId volume_id);
+
 // Has one volume verified again, after a sign of a restore that its host could have invented.
 absl::Status RevokeVerification(const ControllerContext& context, const pb::VolumeLayout& layout);
 

@@ -102,6 +102,9 @@ absl::StatusOr<pb::VolumeRecord> CommitScrubResult(const ControllerContext& cont
 }  // namespace
 
 absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteVolumeRequest& request) {
+  SW_ASSIGN_OR_RETURN(const bool is_deleted,
+                      DeleteUnverifiedVolume(context, request.name(), request.volume_id()));
+  if (is_deleted) return absl::OkStatus();
   const auto is_selected = [&](const pb::VolumeRecord& volume) {
     return (request.volume_id() == 0 || request.volume_id() == volume.layout().volume_id()) &&
            !WasRequestApplied(volume, request.request_id());

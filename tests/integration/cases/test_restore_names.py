@@ -9,7 +9,7 @@ import pytest
 from case_helpers import MIB, check_promise, wait_for_promise
 from control_helpers import list_check_codes, run_etcdctl, wait_for_control_plane
 from restore_helpers import (NEW_DATA, OLD_DATA, check_content, create_written_volume, has_search_ended,
-                             restore_etcd, retry_command, save_snapshot, stop_control_plane,
+                             restore_etcd, retry_command, save_snapshot, stop_control_plane, wait_for_check,
                              wait_for_recovery, wait_for_replica_count, write_volume)
 from test_etcd_space import compact_history
 
@@ -161,6 +161,19 @@ def test_salvaged_volume_with_one_unopened_replica_is_recovered(start_cluster):
     wait_for_control_plane(lambda: has_search_ended(cluster), "the search ends")
     check_promise("salvaged" in cluster.list_volumes(), "the salvaged volume is not recovered")
     check_content(cluster, OLD_DATA, "salvaged")
+
+
+def test_volume_that_waits_for_a_server_can_be_deleted_for_good(start_cluster):
+    cluster = start_cluster(servers=2)
+    cluster.create_volume("vol0", "64M")
+    cluster.run("cluster", "stop", "server0")
+    restore_etcd(cluster, uses_snapshot=False)
+    wait_for_check(cluster, "RESTORE_UNVERIFIED")
+    wait_for_promise(lambda: cluster.run("volume", "delete", "vol0", "--yes", check=False).returncode == 0,
+                     "vol0 is deleted", 20)
+    cluster.run("cluster", "start", "server0")
+    wait_for_recovery(cluster)
+    check_promise(not cluster.list_volumes(), "the deleted volume has returned")
 
 
 def test_deleted_volume_stays_deleted_after_its_disk_is_replaced(start_cluster):

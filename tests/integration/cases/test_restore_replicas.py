@@ -16,6 +16,7 @@ from restore_helpers import (NEW_DATA, OLD_DATA, add_node, check_content, check_
                              create_written_volume, restore_etcd, retry_command, save_snapshot,
                              stop_control_plane, wait_for_check, wait_for_recovery, wait_for_volume,
                              wait_for_replica_count, write_volume)
+from test_replica_deletion import write_to_one_replica
 
 
 def wait_until_copying(cluster, server):
@@ -313,6 +314,27 @@ def test_server_that_returns_after_the_recovery_leaves_nothing_behind(start_clus
         wait_for_promise(lambda: not cluster.list_servers()["server0"]["lost"], "server0 is usable", 20)
     else:
         wait_for_replica_count(cluster, "server0")
+
+
+@pytest.mark.parametrize("code", ["DATA_UNREADABLE", "SCRUB_MISMATCH"])
+def test_damage_that_keeps_replicas_from_deletion_is_remembered(start_cluster, code):
+    cluster = start_cluster(servers=2, disks_per_server=1, disk_size="128M")
+    save_snapshot(cluster)
+    create_written_volume(cluster, NEW_DATA + 3 * OLD_DATA)
+    if code == "SCRUB_MISMATCH":
+        write_to_one_replica(cluster, replica_index=1, data=OLD_DATA[:4096])
+    else:
+        time.sleep(6)  # A checkpoint.
+        for server in ("server0", "server1"):
+            offset = (cluster.directory / server / "data/disk0.img").read_bytes().rindex(NEW_DATA)
+            cluster.run("fault", "flip", server, "--offset", offset)
+    cluster.run("volume", "scrub", "vol0", check=False)
+    wait_for_check(cluster, code)
+    cluster.run("volume", "detach", "vol0")
+    time.sleep(3)  # The leader writes the labels.
+    restore_etcd(cluster)
+    wait_for_recovery(cluster)
+    check_promise(code in list_check_codes(cluster), f"the restore has cleared {code}")
 
 
 def copy_etcd(cluster):

@@ -4,10 +4,26 @@
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/node_operations.h"
 #include "controller/operations/restore_operations.h"
+#include "policy/restore_progress.h"
+#include "protocol/messages.h"
 #include "protocol/replica_label.h"
 #include "tests/simulation/world/world.h"
 
 namespace sidewinder {
+namespace {
+
+bool HasMemberOnAnotherServer(World& world, VolumeId volume_id, const std::string& excluded_server) {
+  const pb::MembershipRecord& record = world.GetCommittedRecord(volume_id);
+  const auto is_member = [&](const pb::StoredReplica& replica) {
+    return IsInSync(record, replica.replica_id()) && !world.IsDamaged(replica.replica_id());
+  };
+  return std::ranges::any_of(world.servers(), [&](const SimulatedServer& server) {
+    return server.name() != excluded_server &&
+           std::ranges::any_of(server.ListReplicas().replicas(), is_member);
+  });
+}
+
+}  // namespace
 
 void SimulatedOperator::AttachVolume(VolumeId volume_id, const std::string& host, AttachKind kind) {
   pb::admin::AttachVolumeRequest request;
@@ -61,12 +77,27 @@ void SimulatedOperator::UnblockRestore() {
   CountRareBranch("world.restore_needed_operator");
   if (cluster.confirmed_restore_id() != cluster.restore_id())
     return controller.StartOperation("confirm the servers", ConfirmServers);
-  for (const auto& [volume_id, volume] : controller.etcd().volumes) {
+  for (const SimulatedServer& server : world_.servers()) AbandonAwaitedServer(server.name());
+}
+
+void SimulatedOperator::AbandonAwaitedServer(const std::string& server) {
+  std::vector<pb::VolumeRecord> volumes;
+  bool holds_last_copy = false;
+  for (const auto& [volume_id, volume] : world_.controller().etcd().volumes) {
     const auto& hashes = volume.recovery().awaited_server_hashes();
-    for (const SimulatedServer& server : world_.servers()) {
-      if (std::ranges::count(hashes, HashServerName(server.name())) + std::ranges::count(hashes, 0) > 0)
-        return DeclareServerLost(server.name(), /*allows_data_loss=*/true);
+    if (std::ranges::count(hashes, HashServerName(server)) + std::ranges::count(hashes, 0) == 0) continue;
+    if (volume_id > world_.guests().size() || HasMemberOnAnotherServer(world_, volume_id, server)) {
+      volumes.push_back(volume);
+    } else {
+      holds_last_copy = true;
     }
+  }
+  if (volumes.empty()) return;
+  if (!holds_last_copy) return DeclareServerLost(server, /*allows_data_loss=*/true);
+  // The command would also accept the loss of that copy.
+  for (pb::VolumeRecord& volume : volumes) {
+    AbandonServer(volume, server, world_.controller().etcd().cluster.restore_id());
+    world_.controller().StoreVolume(volume);
   }
 }
 

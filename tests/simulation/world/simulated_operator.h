@@ -28,6 +28,8 @@ class SimulatedOperator {
   bool IsRunningRiskyCall() const;
 
  private:
+  // Gives up `server` for each volume that waits for it and has its latest data elsewhere.
+  void AbandonAwaitedServer(const std::string& server);
   void DetachHost(VolumeId volume_id, const std::string& host, bool is_forced);
 
   World& world_;

@@ -1,0 +1,13 @@
+# `declare-restore` applied a refused resize
+
+**Found by** an independent model tester of operations.
+
+**Symptom.** A volume grew from 64 to 800 MiB, beyond the overcommit limit.
+
+**Cause.** The resize had labelled one replica before it found the other stopped, and a recovery adopts the largest label.
+
+**Fix.** A resize first writes the labels with the old size. Only a failure between the two rounds still leaves the new one.
+
+**Cost.** One more round of label writes per resize.
+
+**Test.** `test_refused_resize_is_not_applied` in tests/integration/cases/test_restore_replicas.py.
