@@ -6,7 +6,7 @@
 
 **Cause.** The new deletion check trusted that the owner reports all damage, but a mirror knows it only in memory.
 
-**Fix.** If a mirror restarts or is lost while a replica is retiring or kept, the leader scrubs the volume before it deletes that replica.
+**Fix.** If a mirror restarts, is lost, or detaches before it has reported the end of its copy, while a replica is retiring or kept, the leader scrubs the volume before it deletes that replica.
 
 **Rejected.** A scrub before every deletion would double the traffic of each move.
 

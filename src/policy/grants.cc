@@ -246,6 +246,7 @@ absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host
     CountRareBranch("control.detach_during_rejoin");
     AdoptLaterMarks(*volume.mutable_membership(), record);
   }
+  if (volume.status().state() != pb::AttachmentStatus::HEALTHY) RecordLostMirror(volume);
   volume.set_clean(true);
   volume.clear_status();
   return absl::OkStatus();

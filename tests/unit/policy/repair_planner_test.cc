@@ -278,6 +278,18 @@ TEST_F(RepairPlannerTest, MoveIsCancelledIfItsFinishedReplacementIsUnusableAndNo
   EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(3));
 }
 
+TEST_F(RepairPlannerTest, DetachBeforeTheLastStatusOfAMoveRequiresAScrub) {
+  does_owner_answer_ = false;
+  StartMove();
+  volume_.mutable_status()->set_state(pb::AttachmentStatus::RESYNCING);
+  ASSERT_TRUE(StoreDetachReport(volume_, "host0", MakeMembership(volume_.generation(), 9, {2, 3})).ok());
+  RunStep(0s);
+  EXPECT_THAT(deleted_replica_ids_, testing::IsEmpty());
+  StoreScrubResult(volume_, {}, kTestTime);
+  RunStep(1s);
+  EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(1));
+}
+
 TEST_F(RepairPlannerTest, FollowsNewServerAddress) {
   EditServer(fleet_, 1).mutable_registration()->set_data_address("192.0.2.9:7421");
   EXPECT_EQ(RunStep(0s), Kind::kUpdateLocation);
