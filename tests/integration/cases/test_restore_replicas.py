@@ -8,7 +8,7 @@ import time
 import nbd
 import pytest
 
-from case_helpers import MIB, check_promise, wait_for_promise, wait_for_request
+from case_helpers import MIB, check_promise, known_bug, wait_for_promise, wait_for_request
 from control_helpers import (copy_data_directory, list_check_codes, list_replica_servers,
                              wait_for_control_plane, wait_until_settled)
 from harness import connect_nbd, wait_until
@@ -259,8 +259,10 @@ def start_repair_attachment(cluster):
     wait_for_control_plane(lambda: cluster.get_volume("vol0")["scrub_remaining_bytes"], "the scrub runs")
 
 
-@pytest.mark.parametrize("has_guest", [False, True])
-def test_superseded_owner_does_not_prove_its_stale_replica(start_cluster, has_guest):
+@pytest.mark.parametrize("has_guest, restarts_successor", [
+    (False, False), (True, False),
+    pytest.param(True, True, marks=known_bug("no node that answers knows of the declaration of loss"))])
+def test_superseded_owner_does_not_prove_its_stale_replica(start_cluster, has_guest, restarts_successor):
     cluster = start_cluster(servers=2, server_bandwidth="10M")
     create_written_volume(cluster, b"o" * 24 * MIB)
     save_snapshot(cluster)
@@ -276,6 +278,9 @@ def test_superseded_owner_does_not_prove_its_stale_replica(start_cluster, has_gu
     write_volume(cluster.get_volume("vol0")["nbd_uri"], NEW_DATA)
     cluster.run("volume", "detach", "vol0")
     cluster.run("cluster", "kill", "server1")
+    if restarts_successor:
+        cluster.run("cluster", "power-loss", "host1")
+        cluster.run("cluster", "start", "host1")
     restore_etcd(cluster)
     cluster.run("cluster", "start", "server0", "host0")
     time.sleep(10)
