@@ -41,6 +41,12 @@ HoleBitmap DecodeHoleBitmap(std::string_view bytes) {
   return std::bit_cast<HoleBitmap>(padded_bytes);
 }
 
+uint64_t MakeReadOnlyMountId(const WriteMark& last_mark) {
+  constexpr uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
+  const uint64_t hash = (last_mark.mount_id * kOddMultiplier + last_mark.sequence) * kOddMultiplier;
+  return MakeMountId(GetMountCount(last_mark.mount_id) + 1, hash >> 32);
+}
+
 void DurableRecordSet::AddRecord(uint64_t sequence) {
   if (sequence > max_sequence_) {
     window_ <<= sequence - max_sequence_;
@@ -59,6 +65,7 @@ bool IsMarkCovered(WriteMark mark, std::span<const WriteMark> mount_history) {
   if (mark.mount_id == 0) return true;
   for (const WriteMark& last_mark : mount_history) {
     if (last_mark.mount_id == mark.mount_id) return IsSubset(mark, last_mark);
+    if (mark.sequence == 0 && mark.mount_id == MakeReadOnlyMountId(last_mark)) return true;
   }
   return !mount_history.empty() &&
          GetMountCount(mark.mount_id) < GetMountCount(mount_history.front().mount_id);

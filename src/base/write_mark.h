@@ -39,6 +39,10 @@ constexpr uint64_t MakeMountId(uint64_t mount_count, uint64_t random) {
   return mount_count << 32 | (random & 0xffffffff);
 }
 
+// The id of a read-only mount, which no later mount history lists. It is derived from the last mark that the
+// mount found, so its own mark is covered only by a disk that has that one.
+uint64_t MakeReadOnlyMountId(const WriteMark& last_mark);
+
 // The growing set of one mount's durable journal records, which complete in any order.
 class DurableRecordSet {
  public:

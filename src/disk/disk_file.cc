@@ -63,8 +63,9 @@ absl::Status ReadGeometry(DiskFile& file) {
 
 absl::StatusOr<DiskFile> OpenDiskFile(const std::filesystem::path& path) {
   // O_EXCL refuses a mounted block device, and has no effect on a file.
-  const int descriptor =
-      RetryWhileInUse(EBUSY, [&] { return open(path.c_str(), O_RDWR | O_EXCL | O_CLOEXEC); });
+  int descriptor = RetryWhileInUse(EBUSY, [&] { return open(path.c_str(), O_RDWR | O_EXCL | O_CLOEXEC); });
+  // A file system that errors have made read-only may hold the last copy of a volume. Writes fail with EBADF.
+  if (descriptor < 0 && errno == EROFS) descriptor = open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC);
   if (descriptor < 0) return MakeErrnoError("open", path);
   DiskFile file{.path = path, .descriptor = FileDescriptor(descriptor)};
   // Operations in flight hold the lock too, so no write of a killed server can land after this succeeds.

@@ -30,6 +30,7 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
 
   const DiskFile& file() const { return file_; }
   bool IsRemoved() const {
+    if (is_read_only_ && FileDescriptor(open(file_.path.c_str(), O_RDWR | O_CLOEXEC)).IsOpen()) return true;
     if (first_read_error_time_ && loop_.GetTime() - *first_read_error_time_ >= kDeadDescriptorTimeout)
       return true;
     return last_error_ == ENODEV || last_error_ == ENXIO || (last_error_ != 0 && !IsStillAtPath(file_));
@@ -95,7 +96,7 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
 
   // Closing the file may block, and so may IsRemoved after an error.
   void UpdateThreadPin() {
-    const bool may_block = is_closed_ || last_error_ != 0 || !file_.can_share_thread;
+    const bool may_block = is_closed_ || is_read_only_ || last_error_ != 0 || !file_.can_share_thread;
     thread_pin_ = may_block ? loop_.PinToOwnThread() : nullptr;
   }
 
@@ -201,6 +202,7 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
   const std::shared_ptr<TaskInbox> inbox_ = loop_.inbox();
   UringEventLoop::ThreadPin thread_pin_;
   const DiskFile file_;
+  const bool is_read_only_ = (fcntl(file_.descriptor.get(), F_GETFL) & O_ACCMODE) == O_RDONLY;
   int in_flight_count_ = 0;
   std::deque<std::unique_ptr<FileOperation>> waiting_operations_;
   std::vector<std::unique_ptr<FileOperation>> interrupted_operations_;

@@ -36,6 +36,7 @@ class DiskServiceImpl final : public DiskService {
         member_(group.GetMember(options_.disk_index)),
         disk_(loop, disk, group.shared_queue()),
         mounter_(loop, disk_, options_.server, options_.bandwidth_bytes_per_second, options_.check_blank_disk,
+                 options_.allows_read_only_mount,
                  [this, callback =
                             std::move(mount_callback)](absl::StatusOr<std::unique_ptr<Store>> store) mutable {
                    mount_error_ = store.ok() ? StartServing(*std::move(store)) : store.status();
@@ -45,6 +46,11 @@ class DiskServiceImpl final : public DiskService {
   ~DiskServiceImpl() override { member_.disk_id = 0; }
 
   DiskId GetDiskId() const override { return member_.disk_id; }
+
+  bool NeedsRemount() const override {
+    return IsMounted() && mounter_.IsReadOnly() &&
+           disk_.GetActivity(ProbeKind::kDurableWrite).consecutive_error_count == 0;
+  }
 
   pb::DiskReport GetReport() const override {
     pb::DiskReport report;

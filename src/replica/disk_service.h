@@ -28,6 +28,8 @@ struct DiskServiceOptions {
   std::function<void()> state_change_handler;
   // Runs before a disk is formatted. An error prevents that.
   std::function<absl::Status()> check_blank_disk = absl::OkStatus;
+  // Set by an owner that follows NeedsRemount. A disk that fails writes is then mounted for reading.
+  bool allows_read_only_mount = false;
 };
 
 // Serves the data protocol for the replicas of one disk. Belongs to the disk's event loop. Destroying it
@@ -38,6 +40,8 @@ class DiskService {
 
   // 0 until the disk is mounted. Until then the asynchronous methods fail with Unavailable.
   virtual DiskId GetDiskId() const = 0;
+  // True once a disk that was mounted read-only accepts writes.
+  virtual bool NeedsRemount() const = 0;
   // Sets every field except `path`.
   virtual pb::DiskReport GetReport() const = 0;
   virtual std::vector<pb::StoredReplica> ListReplicas() const = 0;

@@ -29,7 +29,8 @@ uint64_t DecodeReplicaSize(const std::string& encoded_metadata) {
 }  // namespace
 
 StoreMounter::StoreMounter(EventLoop& loop, Disk& disk, std::string server, uint64_t bandwidth,
-                           BlankDiskCheck check_blank_disk, ResultCallback<std::unique_ptr<Store>> callback)
+                           BlankDiskCheck check_blank_disk, bool allows_read_only,
+                           ResultCallback<std::unique_ptr<Store>> callback)
     : loop_(loop),
       disk_(disk),
       options_{.server = std::move(server),
@@ -37,14 +38,15 @@ StoreMounter::StoreMounter(EventLoop& loop, Disk& disk, std::string server, uint
                .decode_replica_size = DecodeReplicaSize},
       bandwidth_(bandwidth),
       check_blank_disk_(std::move(check_blank_disk)),
+      allows_read_only_(allows_read_only),
       callback_(std::move(callback)) {
   StartMount();
 }
 
 void StoreMounter::StartMount() {
   MountStore(loop_, disk_, options_, [this](absl::StatusOr<std::unique_ptr<Store>> store) {
-    if (absl::IsNotFound(store.status())) return HandleBlankDisk();
-    if (!absl::IsAborted(store.status())) return callback_(std::move(store));
+    if (store.ok()) return callback_(std::move(store));
+    if (!absl::IsAborted(store.status())) return HandleMountError(store.status());
     if (!read_error_time_) {
       spdlog::warn("a mount is repeated for up to {} s: {}", ToSeconds(kUnreadableJournalTimeout),
                    store.status().ToString());
@@ -53,6 +55,15 @@ void StoreMounter::StartMount() {
     options_.accepts_unreadable_journal = loop_.GetTime() - *read_error_time_ >= kUnreadableJournalTimeout;
     retry_timer_.Start(kUnreadableJournalRetryInterval, [this] { StartMount(); });
   });
+}
+
+void StoreMounter::HandleMountError(const absl::Status& error) {
+  if (options_.is_read_only) return callback_(first_error_);
+  if (absl::IsNotFound(error)) return HandleBlankDisk();
+  if (!allows_read_only_ || !absl::IsInternal(error)) return callback_(error);
+  first_error_ = error;
+  options_.is_read_only = true;
+  StartMount();
 }
 
 void StoreMounter::HandleBlankDisk() {

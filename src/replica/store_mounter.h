@@ -17,10 +17,14 @@ class StoreMounter {
 
   // If `bandwidth` is 0, the format stores a measured value. `callback` gets the errors of MountStore.
   StoreMounter(EventLoop& loop, Disk& disk, std::string server, uint64_t bandwidth,
-               BlankDiskCheck check_blank_disk, ResultCallback<std::unique_ptr<Store>> callback);
+               BlankDiskCheck check_blank_disk, bool allows_read_only,
+               ResultCallback<std::unique_ptr<Store>> callback);
+
+  bool IsReadOnly() const { return options_.is_read_only; }
 
  private:
   void StartMount();
+  void HandleMountError(const absl::Status& error);
   void HandleBlankDisk();
   void WriteMeasurementRound();
   void FinishMeasurementRound();
@@ -31,10 +35,12 @@ class StoreMounter {
   MountOptions options_;
   uint64_t bandwidth_;
   const BlankDiskCheck check_blank_disk_;
+  const bool allows_read_only_;
   ResultCallback<std::unique_ptr<Store>> callback_;
 
   Timer retry_timer_{loop_};
   std::optional<MonotonicTime> read_error_time_;
+  absl::Status first_error_;
   int finished_round_count_ = 0;
   MonotonicTime round_start_time_;
   uint64_t outstanding_write_count_ = 0;

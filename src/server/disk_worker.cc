@@ -114,6 +114,7 @@ void DiskWorker::MountDisk(DiskGroup& group) {
                                HandleStateChange();
                                RemountIfRemoved(group);
                              }};
+  options.allows_read_only_mount = true;
   options.check_blank_disk = [this] { return CheckForeignData(GetPath(), resources_.disk->GetSize()); };
   const auto handle_result = [this, &group](const absl::Status& status) {
     PublishMountResult(status);
@@ -173,7 +174,7 @@ void DiskWorker::ScheduleIdleProbe(DiskGroup& group) {
 
 // The device may have lost its cache, or be another one, so only a new mount can trust it again.
 bool DiskWorker::RemountIfRemoved(DiskGroup& group) {
-  if (!resources_.disk->IsRemoved()) return false;
+  if (!resources_.disk->IsRemoved() && !service_->NeedsRemount()) return false;
   ScheduleMountRetry(group);
   return true;
 }

@@ -29,6 +29,7 @@ CheckpointScheduler::CheckpointScheduler(EventLoop& loop, StoreState& state, Jou
 }
 
 void CheckpointScheduler::HandleChange() {
+  if (!state_.read_only_error.ok()) return;
   has_changed_ = true;
   state_.checksums.StartPassIfDue();
   if (phase_ != Phase::kIdle) return WriteIfRecordsCompleted();

@@ -306,6 +306,8 @@ void JournaledStore::SubmitMetadata(RecordType type, ReplicaId replica_id, const
 }
 
 void JournaledStore::SubmitRequest(Request request) {
+  if (!state_->read_only_error.ok())
+    return PostResult(std::move(request.callback), SetRefusal(state_->read_only_error, true));
   std::list<Request>& queue = request.IsData() ? waiting_data_ : waiting_metadata_;
   if (queue.empty() && EnsureSpace(request)) return DispatchRequest(request);
   CountRareBranch("store.request_waits_for_space");

@@ -58,7 +58,9 @@ class JournaledStore final : public Store {
     pipeline_.SetDeferredWorkHandler(std::move(handler));
   }
   bool HasWaitingWrite() const override { return !waiting_data_.empty(); }
-  bool IsFailingWrites() const override { return state_->disk.IsFailingWrites(); }
+  bool IsFailingWrites() const override {
+    return state_->disk.IsFailingWrites() || !state_->read_only_error.ok();
+  }
   ByteRange GetProbeArea() const override { return {kProbeOffset, kProbeAreaSize}; }
   void Probe(ProbeKind kind, StatusCallback callback) override;
 

@@ -54,6 +54,7 @@ class Mount {
         state_(std::make_unique<StoreState>(loop, disk, std::move(superblock))),
         layout_(state_->layout),
         accepts_unreadable_journal_(options.accepts_unreadable_journal),
+        is_read_only_(options.is_read_only),
         has_unreadable_remap_table_(
             Poison(/*checksum_seed=*/0)
                 .HasUnreadableSector(header_area.span().subspan(kRemapTableOffset, 2 * kRemapSlotSize))),
@@ -65,6 +66,7 @@ class Mount {
   // A killed process may have left writes in the disk's cache. What the mount reads must not change later.
   void FlushDisk(std::weak_ptr<void> self) {
     state_->disk.AbortOnError(std::move(self), [this](absl::Status status) { callback_(std::move(status)); });
+    if (is_read_only_) return ReadStoredMark();
     state_->disk.Flush([this](FlushResult) { ReadStoredMark(); });
   }
 
@@ -250,6 +252,7 @@ class Mount {
     if (!accepts_unreadable_journal_ && HasReadError() &&
         (has_lost_writes_ || may_lack_batch_ || has_unreadable_payload_))
       return callback_(absl::AbortedError("unreadable blocks may hide acknowledged writes"));
+    if (is_read_only_) return FinishReadOnly();
     if (state_->superblock.is_current && state_->superblock.has_equal_copy) return StoreVerifiedWrites();
     const absl::StatusOr<Buffer> bytes = EncodeSuperblock(state_->superblock);
     if (!bytes.ok()) return callback_(bytes.status());
@@ -268,14 +271,11 @@ class Mount {
 
   // The new seed invalidates the whole journal, so a record that this mount did not find never reappears.
   void StartNewMount() {
-    std::vector<WriteMark>& mounts = state_->mounts;
+    const std::vector<WriteMark>& mounts = state_->mounts;
     const uint64_t mount_count = mounts.empty() ? 1 : GetMountCount(mounts.back().mount_id) + 1;
-    mounts.push_back({MakeMountId(mount_count, loop_.GenerateRandom()), 0});
-    if (mounts.size() > kMaxMountHistorySize)
-      mounts.erase(mounts.begin(), mounts.end() - kMaxMountHistorySize);
+    AddMount(MakeMountId(mount_count, loop_.GenerateRandom()));
     state_->journal_seed = loop_.GenerateRandom();
-    if (has_lost_writes_) FlagLostWrites();
-    for (auto& [replica_number, replica] : state_->replicas) replica.may_lack_last_writes |= may_lack_batch_;
+    FlagLostWrites();
     AllocateReservedArea(*state_);
     state_->extents.allocator().SetUntrimmedBounds(
         {checkpoint_.untrimmed_first_extent(), checkpoint_.untrimmed_extent_count()});
@@ -286,7 +286,33 @@ class Mount {
     });
   }
 
+  void FinishReadOnly() {
+    auto probe_writes = [this](Disk&, StatusCallback done) {
+      state_->device.Probe(
+          ProbeKind::kDurableWrite, [this, done = std::move(done)](absl::Status status) mutable {
+            state_->read_only_error = std::move(status);
+            done(state_->read_only_error.ok() ? absl::InternalError("the disk accepts writes")
+                                              : absl::OkStatus());
+          });
+    };
+    state_->disk.Run(
+        probe_writes, RunOnSuccess([this] {
+          AddMount(MakeReadOnlyMountId(state_->mounts.empty() ? WriteMark{} : state_->mounts.back()));
+          FlagLostWrites();
+          callback_(std::make_unique<JournaledStore>(loop_, std::move(state_)));
+        }));
+  }
+
+  void AddMount(uint64_t mount_id) {
+    std::vector<WriteMark>& mounts = state_->mounts;
+    mounts.push_back({mount_id, 0});
+    if (mounts.size() > kMaxMountHistorySize)
+      mounts.erase(mounts.begin(), mounts.end() - kMaxMountHistorySize);
+  }
+
   void FlagLostWrites() {
+    for (auto& [replica_number, replica] : state_->replicas) replica.may_lack_last_writes |= may_lack_batch_;
+    if (!has_lost_writes_) return;
     CountRareBranch("store.lost_records");
     spdlog::error("disk {:016x} has a damaged journal: its {} replicas may lack acknowledged writes",
                   state_->superblock.identity.disk_id, state_->replicas.size());
@@ -324,6 +350,7 @@ class Mount {
   std::unique_ptr<StoreState> state_;
   const StoreLayout layout_;
   const bool accepts_unreadable_journal_;
+  const bool is_read_only_;
   const bool has_unreadable_remap_table_;
   ResultCallback<std::unique_ptr<Store>> callback_;
 

@@ -171,6 +171,8 @@ struct MountOptions {
   std::string server;
   // A mount discards the journal. Without this, it fails with Aborted if a read error may hide a part of it.
   bool accepts_unreadable_journal = true;
+  // Requires a disk that fails writes. The store keeps the journal in memory, and refuses every mutation.
+  bool is_read_only = false;
   ReplicaSizeDecoder decode_replica_size = [](const std::string&) { return 0; };
 };
 

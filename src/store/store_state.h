@@ -43,6 +43,7 @@ struct StoreState {
 
   pb::Checkpoint last_checkpoint;
   uint64_t journal_seed = 0;
+  absl::Status read_only_error;  // Not OK if the mount is read-only.
   ReplicaSizeDecoder decode_replica_size;
   std::vector<WriteMark> mounts;  // Ends with the current mount, whose sequence is 0.
 };

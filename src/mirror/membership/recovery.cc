@@ -64,7 +64,8 @@ bool IsMarkSuperseded(WriteMark disk_mark, WriteMark owner_mark, const Replica& 
     return true;
   if (replica.open_state.reply().is_written_since_mount())
     owner_mark = replica.open_state.mount_history().back();
-  return disk_mark.mount_id != owner_mark.mount_id &&
+  // A mark without a record may be of a read-only mount, whose count a later mount repeats.
+  return disk_mark.mount_id != owner_mark.mount_id && owner_mark.sequence != 0 &&
          (owner_mark.mount_id == replica.open_state.mount_history().back().mount_id ||
           GetMountCount(owner_mark.mount_id) >= GetMountCount(disk_mark.mount_id));
 }

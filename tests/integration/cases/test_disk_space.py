@@ -1,6 +1,5 @@
 """Free space is returned, and a lack of it is reported and affects only the writes that need space."""
 
-import os
 import subprocess
 import time
 from contextlib import suppress
@@ -9,7 +8,8 @@ from pathlib import Path
 import nbd
 import pytest
 
-from case_helpers import KIB, MIB, check_promise, get_released_executable, upgrade_cluster, wait_for_promise
+from case_helpers import (KIB, MIB, check_promise, get_released_executable, upgrade_cluster, wait_for_promise,
+                          wait_for_request)
 from harness import MAX_GUEST_WAIT_MS, connect_nbd, wait_until
 
 
@@ -53,8 +53,9 @@ def test_upgrade_takes_no_provisioned_space(start_cluster):
         check_promise(fill_range(client, 0, size) == size, "a write failed")
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs needs root")
-def test_full_file_system_is_reported_when_only_write_back_fails(start_cluster, exit_stack, tmp_path):
+@pytest.fixture
+def tmpfs_cluster(start_cluster, exit_stack, tmp_path):
+    """The disk of server0 is on a small file system of its own, at `tmp_path`."""
     cluster = start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="16G")
     path = get_disk_path(cluster)
     cluster.run("cluster", "stop", "server0")
@@ -64,6 +65,26 @@ def test_full_file_system_is_reported_when_only_write_back_fails(start_cluster, 
     subprocess.run(["mv", path, tmp_path], check=True)
     path.symlink_to(tmp_path / path.name)
     cluster.run("cluster", "start", "server0")
+    return cluster
+
+
+def test_last_copy_on_a_read_only_file_system_is_readable_after_a_restart(tmpfs_cluster, tmp_path):
+    cluster = tmpfs_cluster
+    with connect_nbd(cluster.create_attached_volumes(1, "1G")["vol0"]) as client:
+        cluster.run("cluster", "kill", "server1")
+        client.pwrite(b"a" * 4 * KIB, 0)
+        cluster.run("cluster", "stop", "server0")
+        subprocess.run(["mount", "-o", "remount,ro", tmp_path], check=True)
+        cluster.run("cluster", "start", "server0", check=False)
+        check_promise(wait_for_request(client, client.aio_pread(nbd.Buffer(4 * KIB), 0), 30), "a read waits")
+        subprocess.run(["mount", "-o", "remount,rw", tmp_path], check=True)
+        cluster.run("cluster", "start", "server1")
+        cluster.wait_until_healthy()
+        assert client.pread(4 * KIB, 0) == b"a" * 4 * KIB
+
+
+def test_full_file_system_is_reported_when_only_write_back_fails(tmpfs_cluster, exit_stack, tmp_path):
+    cluster = tmpfs_cluster
     client = exit_stack.enter_context(connect_nbd(cluster.create_attached_volumes(1, "1G")["vol0"]))
     deadline = time.monotonic() + 12  # Allocates the blocks of the journal.
     while time.monotonic() < deadline:

@@ -256,6 +256,45 @@ def test_flipped_bit_in_the_superblock(volume):
     volume.check_data(data, timeout=30)
 
 
+def remount_read_only(volume):
+    volume.inject_fault("bad-range", "--offset", 0, "--length", "256M", "--ops", "writes")
+    mount_id = volume.get_disk_report()["mark"]["mount_id"]
+    volume.inject_fault("remove", "--duration", "7s")
+
+    def is_mounted():
+        report = volume.get_disk_report()
+        return report["is_read_only"] and (report["mark"] or {}).get("mount_id") not in (None, mount_id)
+
+    wait_for_promise(is_mounted, "the disk is mounted read-only", 45)
+
+
+@pytest.mark.parametrize("restarts_host", [False, True])
+def test_last_copy_on_a_disk_that_is_read_only_at_its_mount_is_copied(volume, exit_stack, restarts_host):
+    data = write_last_copy(volume)
+    remount_read_only(volume)
+    if restarts_host:
+        volume.cluster.run("cluster", "power-loss", "host0")
+        volume.cluster.run("cluster", "start", "host0")
+    volume.cluster.run("cluster", "start", "server1")
+    wait_for_promise(lambda: volume.cluster.get_replica_states("vol0")["server1"] == "in_sync", "a rejoin")
+    volume.client = exit_stack.enter_context(connect_nbd(volume.uri, 30))
+    volume.write_data(data, BLOCK_SIZE)
+    volume.check_data(data * 2)
+
+
+def test_last_copy_serves_again_when_a_disk_that_was_mounted_read_only_accepts_writes(volume):
+    data = write_last_copy(volume)
+    remount_read_only(volume)
+    volume.check_data(data)
+    volume.inject_fault("clear")
+    wait_for_promise(lambda: volume.get_disk_report()["state"] == "up", "the disk is up")
+    volume.cluster.run("cluster", "start", "server1")
+    volume.cluster.wait_until_healthy()
+    volume.write_data(data, BLOCK_SIZE)
+    volume.check_data(data * 2)
+    check_promise(not volume.get_disk_report()["rolled_back_replica_ids"], "the replica was flagged")
+
+
 def test_unreadable_probe_block(volume):
     data = write_last_copy(volume)
     volume.fail_reads(64 * KIB)

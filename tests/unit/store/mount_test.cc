@@ -212,6 +212,27 @@ TEST_F(MountTest, CopyThatLacksADelayedWriteDoesNotCoverItsMark) {
   EXPECT_FALSE(IsMarkCovered(later_mark, store->GetMountHistory()));
 }
 
+TEST_F(MountTest, ReadOnlyMountServesTheJournalAndItsMarkExposesAnOldCopy) {
+  CreateStore();
+  const SparseImage copy = medium.TakeSnapshot();
+  WriteBlock(0, 1);
+  Crash(false);
+  mount_options.is_read_only = true;
+  EXPECT_FALSE(Mount().ok());
+  disk->options().should_fail = [](const auto& operation) { return operation.kind != Kind::kRead; };
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  EXPECT_FALSE(Write(kReplicaId, 0, CreateFilledBuffer(kBlockSize, 2)).ok());
+  EXPECT_TRUE(IsFilledWith(kReplicaId, {0, kBlockSize}, 1));
+  const WriteMark mark = store->GetWriteMark();
+
+  mount_options.is_read_only = false;
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  EXPECT_TRUE(IsMarkCovered(mark, store->GetMountHistory()));
+  RestoreSnapshot(copy);
+  ASSERT_TRUE(Mount().ok());
+  EXPECT_FALSE(IsMarkCovered(mark, store->GetMountHistory()));
+}
+
 TEST_F(MountTest, KeepsTheLast64Mounts) {
   CreateStore();
   for (int count = 0; count < 70; ++count) ASSERT_TRUE(LosePowerAndMount().ok());
