@@ -8,4 +8,6 @@
 
 **Fix.** A call that is 150 ms late has its server probed. If the probe fails, the call restarts on the first server that answers promptly, and the watch follows. Shorter timeouts and plain hedging were rejected unbuilt, since both repeat transactions when the control plane is merely overloaded. A stalled watch moves after 300 ms, at most once a second. etcd's election timeout is now 500 ms in the example and in local clusters, since the default alone allows 2 s. The longest of 18 handovers then took 0.91 s.
 
-**Test.** `tests/integration/cases/test_controller_failover.py`: `test_handover_avoids_a_paused_node`, `test_ejection_witness_avoids_a_paused_node`.
+That version still waited 2.5 s once: a write went to etcd's paused leader 9 ms before the election, after which every probe succeeded. So a probe now also fails if it shows a new Raft term. The longest of 48 handovers across an election then took 0.64 s.
+
+**Test.** `tests/integration/cases/test_controller_failover.py`: `test_handover_avoids_a_paused_node`, `test_ejection_witness_avoids_a_paused_node`, and `test_handover_repeats_a_write_that_an_election_has_lost`, which failed in one of two runs of the first version.

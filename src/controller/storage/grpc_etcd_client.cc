@@ -32,9 +32,14 @@ GrpcEtcdClient::GrpcEtcdClient(const RpcTransport& transport, const std::vector<
       members_(std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd)),
       batcher_(std::bind_front(&GrpcEtcdClient::RunTransaction, this), kMaxBatchDelay) {
   // A linearizable read also fails on a member that runs but has no leader.
-  const auto probe = [](const auto& channel, grpc::ClientContext& context) {
+  const auto probe = [this](const auto& channel, grpc::ClientContext& context) {
     etcd::RangeResponse response;
-    return etcd::KV::Stub(channel).Range(&context, MakeRevisionRequest(), &response);
+    const uint64_t known_term = probed_raft_term_;
+    grpc::Status status = etcd::KV::Stub(channel).Range(&context, MakeRevisionRequest(), &response);
+    if (!status.ok() || response.header().raft_term() == known_term) return status;
+    // An election can lose a write, and still end before any probe times out.
+    probed_raft_term_ = response.header().raft_term();
+    return grpc::Status(grpc::StatusCode::UNAVAILABLE, "etcd has a new leader");
   };
   members_->StartProbing(probe, std::bind_front(&FailoverClient::MoveCallsToServer, watch_members_.get()));
 }
@@ -51,6 +56,7 @@ auto GrpcEtcdClient::CallLinearizable(Method method, const Request& request, Dur
     response = ConvertError(response.status());
   } else if (const int64_t revision = response->header().revision(); revision >= known_revision) {
     RecordRevision(revision, regression_count);
+    if (probed_raft_term_ == 0) probed_raft_term_ = response->header().raft_term();
   } else {
     const std::lock_guard lock(mutex_);
     if (regression_count_ == regression_count) {

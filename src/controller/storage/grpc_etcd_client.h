@@ -47,8 +47,9 @@ class GrpcEtcdClient final : public EtcdClient {
   void RecordRevision(int64_t revision, uint64_t regression_count);
   absl::Status ConvertError(const absl::Status& status);
 
+  std::atomic<uint64_t> probed_raft_term_ = 0;  // Of the last probe, or else of the first response.
   const std::unique_ptr<FailoverClient> watch_members_;
-  const std::unique_ptr<FailoverClient> members_;  // Its probe thread uses `watch_members_`.
+  const std::unique_ptr<FailoverClient> members_;  // Its probe thread uses the two members above.
   TransactionBatcher batcher_;
   std::atomic<uint64_t> error_count_ = 0;
   std::mutex mutex_;  // Guards changes to the members below.
