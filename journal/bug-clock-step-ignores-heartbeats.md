@@ -6,6 +6,6 @@
 
 **Cause.** Such heartbeats looked like delayed ones of an earlier process.
 
-**Fix.** The controller then asks which process answers at the registered address. If it is the sender, and the record still names the same predecessor, the heartbeat counts. A server that also changes its address still waits.
+**Fix.** The controller then asks which process answers at the heartbeat's address. If it is the sender, and the record still names the same predecessor, the heartbeat counts.
 
 **Test.** `tests/integration/cases/test_node_presence.py`: `test_server_registers_after_its_clock_was_set_back`, which moves the stored start time instead of the clock.

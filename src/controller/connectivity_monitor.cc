@@ -1,5 +1,6 @@
 #include "controller/connectivity_monitor.h"
 
+#include "absl/algorithm/container.h"
 #include "service/parallel.h"
 
 namespace sidewinder {
@@ -8,11 +9,18 @@ namespace {
 constexpr Duration kEtcdCheckInterval = 250ms;
 constexpr Duration kNodeCheckInterval = 1s;
 constexpr Duration kCheckIntervalPerNode = 1ms;
-constexpr size_t kNodeSampleSize = 8;
+constexpr int kNodeSampleSize = 8;
 // Outlasts the presence key of a node that has died, even together with its controller.
 constexpr int kMaxFailedCheckCount = 15;
 // The time that controllers get to publish their presence keys once etcd has space again.
 constexpr Duration kLocalPresenceLifetime = 3s;
+
+void AddNodeSample(const absl::flat_hash_map<std::string, int>& presence_counts, Role role,
+                   std::vector<Identity>& nodes) {
+  std::vector<std::pair<std::string, int>> sample;
+  std::ranges::sample(presence_counts, std::back_inserter(sample), kNodeSampleSize, GetThreadRandom());
+  for (const auto& [name, count] : sample) nodes.push_back({name, role});
+}
 
 }  // namespace
 
@@ -34,26 +42,40 @@ Duration ConnectivityMonitor::CheckNodes() {
   const bool is_only_controller = controller_.cache().ReadIndex([](const FleetIndex& index) {
     return index.controllers().size() == 1;
   }) && controller_.IsLeader();
-  const bool is_reachable =
-      is_only_controller || (IsRoleReachable(Role::kServer) && IsRoleReachable(Role::kHost));
+  const bool is_reachable = is_only_controller || CheckSample();
   failed_check_count_ = is_reachable ? 0 : failed_check_count_ + 1;
-  controller_.session().SetNodesUnreachable(failed_check_count_ > kMaxFailedCheckCount);
+  if (is_only_controller) failed_check_counts_by_server_.clear();
+  controller_.session().SetNodeAccess(
+      failed_check_count_ > kMaxFailedCheckCount,
+      std::ranges::any_of(failed_check_counts_by_server_,
+                          [](const auto& entry) { return entry.second > kMaxFailedCheckCount; }));
   return kNodeCheckInterval + kCheckIntervalPerNode * std::ssize(locally_present_nodes_) -
          (GetMonotonicTime() - start_time);
 }
 
-bool ConnectivityMonitor::IsRoleReachable(Role role) {
-  std::vector<std::pair<std::string, int>> sample;
-  controller_.cache().ReadIndex([&](const FleetIndex& index) {
-    const Topology& topology = index.topology();
-    const auto& counts =
-        role == Role::kServer ? topology.server_presence_counts : topology.host_presence_counts;
-    std::sample(counts.begin(), counts.end(), std::back_inserter(sample), kNodeSampleSize, GetThreadRandom());
-  });
+bool ConnectivityMonitor::CheckSample() {
+  std::vector<Identity> sample;
   std::vector<Identity> nodes;
-  nodes.reserve(sample.size());
-  for (const auto& [name, count] : sample) nodes.push_back({name, role});
-  return nodes.empty() || 2 * SelectAnsweringNodes(nodes).size() > nodes.size();
+  controller_.cache().ReadIndex([&](const FleetIndex& index) {
+    AddNodeSample(index.topology().server_presence_counts, Role::kServer, sample);
+    AddNodeSample(index.topology().host_presence_counts, Role::kHost, sample);
+    nodes = sample;
+    for (const auto& [name, count] : failed_check_counts_by_server_) {
+      const Identity server{name, Role::kServer};
+      if (index.topology().IsServerUp(name) && !absl::c_linear_search(sample, server))
+        nodes.push_back(server);
+    }
+  });
+  const std::vector<Identity> answering_nodes = SelectAnsweringNodes(nodes);
+  auto previous_counts = std::exchange(failed_check_counts_by_server_, {});
+  for (const Identity& node : nodes) {
+    if (node.role == Role::kServer && !absl::c_linear_search(answering_nodes, node))
+      failed_check_counts_by_server_[node.name] = previous_counts[node.name] + 1;
+  }
+  return std::ranges::all_of(std::array{Role::kServer, Role::kHost}, [&](Role role) {
+    const auto sample_size = std::ranges::count(sample, role, &Identity::role);
+    return sample_size == 0 || 2 * std::ranges::count(answering_nodes, role, &Identity::role) > sample_size;
+  });
 }
 
 void ConnectivityMonitor::UpdateLocalPresence() {

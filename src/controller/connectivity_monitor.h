@@ -13,8 +13,9 @@ class ConnectivityMonitor {
  private:
   Duration CheckEtcd();
   Duration CheckNodes();
-  // Returns whether most of a sample of the nodes of `role` that are up answer. True if none is up.
-  bool IsRoleReachable(Role role);
+  // Calls a sample of the nodes that are up, and the servers that failed the last check. Returns whether most
+  // of the sampled servers, and most of the hosts, answer.
+  bool CheckSample();
   // A full etcd refuses new presence keys, so the nodes without one are called instead.
   void UpdateLocalPresence();
   std::vector<Identity> SelectAnsweringNodes(const std::vector<Identity>& nodes);
@@ -24,6 +25,7 @@ class ConnectivityMonitor {
 
   // These belong to `node_thread_`.
   int64_t failed_check_count_ = 0;  // In a row.
+  std::map<std::string, int64_t> failed_check_counts_by_server_;
   std::vector<Identity> locally_present_nodes_;
 
   PeriodicThread etcd_thread_;

@@ -79,13 +79,17 @@ bool ControllerSession::IsLeader() const {
          GetStoredInstanceId() == instance_id_;
 }
 
-absl::Status ControllerSession::CheckNodeAccess() const {
-  const auto has_substitute = [&](const FleetIndex& index) {
+bool ControllerSession::HasSubstitute(bool must_reach_every_server) const {
+  return cache_.ReadIndex([&](const FleetIndex& index) {
     return std::ranges::any_of(index.controllers(), [&](const auto& entry) {
-      return entry.first != name_ && !entry.second.record.are_nodes_unreachable();
+      return entry.first != name_ && !entry.second.record.are_nodes_unreachable() &&
+             !(must_reach_every_server && entry.second.record.has_unreachable_server());
     });
-  };
-  if (!are_nodes_unreachable_ || !cache_.ReadIndex(has_substitute)) return absl::OkStatus();
+  });
+}
+
+absl::Status ControllerSession::CheckNodeAccess() const {
+  if (!are_nodes_unreachable_ || !HasSubstitute(/*must_reach_every_server=*/false)) return absl::OkStatus();
   return absl::UnavailableError(
       fmt::format("controller {} cannot call the nodes; use another controller", name_));
 }
@@ -99,7 +103,9 @@ void ControllerSession::ResignLeadership() {
 Duration ControllerSession::RunOnce() {
   const bool is_renewal_due = GetMonotonicTime() >= next_renewal_time_;
   absl::Status status = is_renewal_due ? RenewLease() : absl::OkStatus();
-  if (status.ok() && IsLeader() && !CheckNodeAccess().ok()) {
+  if (status.ok() && IsLeader() &&
+      (!CheckNodeAccess().ok() ||
+       (has_unreachable_server_ && HasSubstitute(/*must_reach_every_server=*/true)))) {
     spdlog::warn("passing the leadership to a controller that can call the nodes");
     status = store_.ApplyOperations({MakeDeleteOperation(MakeControllerKey(name_))});
   }
@@ -163,6 +169,7 @@ absl::Status ControllerSession::PublishController() {
   pb::StoredValue value;
   value.mutable_controller()->set_instance_id(instance_id_);
   value.mutable_controller()->set_are_nodes_unreachable(are_nodes_unreachable_);
+  value.mutable_controller()->set_has_unreachable_server(has_unreachable_server_);
   value.mutable_controller()->set_version(GetProgramVersion());
   pb::TrafficRates& traffic = *value.mutable_controller()->mutable_traffic();
   {

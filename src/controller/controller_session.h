@@ -20,8 +20,12 @@ class ControllerSession {
                                const pb::TrafficRates& traffic_counters);
 
   bool IsLeader() const;
-  // A leader that cannot call the nodes passes the leadership on, if another controller can.
-  void SetNodesUnreachable(bool are_nodes_unreachable) { are_nodes_unreachable_ = are_nodes_unreachable; }
+  // Sets these fields of the ControllerRecord. A leader passes the leadership on if another controller
+  // reaches more.
+  void SetNodeAccess(bool are_nodes_unreachable, bool has_unreachable_server) {
+    are_nodes_unreachable_ = are_nodes_unreachable;
+    has_unreachable_server_ = has_unreachable_server;
+  }
   // Unavailable if this controller cannot call the nodes, and another can.
   absl::Status CheckNodeAccess() const;
   // Passes the leadership on before a stop, without waiting for the lease to expire.
@@ -42,6 +46,7 @@ class ControllerSession {
   // Publishes the controller's key unless it has this process's id, or a running predecessor's.
   absl::Status ClaimName();
   absl::Status PublishController();
+  bool HasSubstitute(bool must_reach_every_server) const;
   std::optional<uint64_t> GetStoredInstanceId() const;
   // Returns the current time. Time in which this process did not run expires no node. Requires mutex_.
   MonotonicTime DiscountPause();
@@ -54,6 +59,7 @@ class ControllerSession {
   std::atomic<bool> has_resigned_ = false;
   std::atomic<bool> is_duplicate_ = false;
   std::atomic<bool> are_nodes_unreachable_ = false;
+  std::atomic<bool> has_unreachable_server_ = false;
   std::mutex mutex_;
   MonotonicTime last_running_time_;
   std::map<std::string, Node> nodes_;  // By presence key.

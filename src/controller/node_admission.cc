@@ -37,9 +37,7 @@ absl::Status NodeAdmission::AuthorizeDaemon(const grpc::ServerContextBase& call,
   });
   if (registered_id == 0 || registered_id == instance_id) return absl::OkStatus();
   const absl::StatusOr<pb::Instance> instance = context_.nodes.GetInstance(node);
-  // In plaintext, no certificate shows that another node has taken the address.
-  if (!instance.ok() || (!instance->subject().empty() &&
-                         instance->subject() != MakeNodeSubject(GetRoleName(node.role), node.name))) {
+  if (!instance.ok()) {
     // A daemon that still sends heartbeats keeps its name, even if this controller cannot reach it.
     const bool is_up = context_.cache.ReadIndex([&](const FleetIndex& index) {
       return node.role == Role::kHost ? index.topology().IsHostUp(node.name)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/revocation_list.h"
 #include "base/status_macros.h"
 #include "controller/access_authority.h"
 #include "controller/storage/stored_format.h"
@@ -39,8 +40,9 @@ std::string NodeClient::GetAddress(const Identity& node) const {
 
 template <typename Reply>
 absl::StatusOr<Reply> NodeClient::CallNode(const Identity& node, NodeMethod method,
-                                           const google::protobuf::Message& request, Duration timeout) {
-  const std::string address = GetAddress(node);
+                                           const google::protobuf::Message& request, Duration timeout,
+                                           std::string address) {
+  if (address.empty()) address = GetAddress(node);
   if (address.empty()) return MakeNotFoundError(GetRoleName(node.role), node.name);
   Reply reply;
   const absl::Status status = transport_.SendCall({node, address, method, request, reply, timeout});
@@ -56,8 +58,14 @@ absl::Status NodeClient::ChangeReplica(const std::string& server, NodeMethod met
   return CallNode<pb::ReplicaReply>({server, Role::kServer}, method, request, timeout).status();
 }
 
-absl::StatusOr<pb::Instance> NodeClient::GetInstance(const Identity& node) {
-  return CallNode<pb::Instance>(node, NodeMethod::kGetInstance, pb::GetInstanceRequest(), kQueryTimeout);
+absl::StatusOr<pb::Instance> NodeClient::GetInstance(const Identity& node, const std::string& address) {
+  SW_ASSIGN_OR_RETURN(pb::Instance instance,
+                      CallNode<pb::Instance>(node, NodeMethod::kGetInstance, pb::GetInstanceRequest(),
+                                             kQueryTimeout, address));
+  // In plaintext, no certificate shows that another node has taken the address.
+  const std::string subject = MakeNodeSubject(GetRoleName(node.role), node.name);
+  if (instance.subject().empty() || instance.subject() == subject) return instance;
+  return absl::UnavailableError(fmt::format("another node answers at the address of {}", subject));
 }
 
 void NodeClient::SendGrant(const std::string& server, const pb::VolumeRecord& volume) {

@@ -23,7 +23,8 @@ class NodeClient {
 
   NodeClient(NodeTransport& transport, const FleetCache& cache) : transport_(transport), cache_(cache) {}
 
-  absl::StatusOr<pb::Instance> GetInstance(const Identity& node);
+  // An empty `address` means the registered one. Unavailable if another node answers there.
+  absl::StatusOr<pb::Instance> GetInstance(const Identity& node, const std::string& address = "");
 
   // `volume_ids` empty means all.
   absl::StatusOr<pb::HostStatus> GetHostStatus(const std::string& host,
@@ -60,7 +61,8 @@ class NodeClient {
  private:
   template <typename Reply>
   absl::StatusOr<Reply> CallNode(const Identity& node, NodeMethod method,
-                                 const google::protobuf::Message& request, Duration timeout);
+                                 const google::protobuf::Message& request, Duration timeout,
+                                 std::string address = "");
   absl::Status ChangeReplica(const std::string& server, NodeMethod method,
                              const google::protobuf::Message& request, Duration timeout = kCommandTimeout);
   // Returns "" for an unknown node.

@@ -62,7 +62,8 @@ std::optional<uint64_t> FindSupersededInstance(const ControllerContext& context,
     return server->registration().instance_id();
   });
   if (!stored_id) return std::nullopt;
-  const absl::StatusOr<pb::Instance> running = context.nodes.GetInstance({sender.name(), Role::kServer});
+  const absl::StatusOr<pb::Instance> running =
+      context.nodes.GetInstance({sender.name(), Role::kServer}, sender.control_address());
   return running.ok() && running->instance_id() == sender.instance_id() ? stored_id : std::nullopt;
 }
 

@@ -65,6 +65,15 @@ def test_leader_without_nodes_passes_the_repairs_on(start_cluster):
         check_promise(cluster.list_servers()["server1"]["state"] == "up", "a running server is shown as down")
 
 
+def test_leader_without_one_server_passes_the_repairs_on(start_cluster):
+    cluster = start_cluster(controllers=2, disks_per_server=1, disk_size="256M", enable_partitions=True)
+    cluster.create_attached_volumes(1, "64M", lambda _: ["server0", "server1"])
+    cluster.run("cluster", "partition", cluster.run_json("status")["leader"], "server2")
+    cluster.run("server", "drain", "server0")
+    wait_for_promise(lambda: cluster.get_replica_states("vol0").get("server2") == "in_sync",
+                     "the replica has moved", 60)
+
+
 @pytest.mark.isolated
 @pytest.mark.parametrize("partition_age", [0, 8])
 def test_handover_avoids_a_controller_without_etcd(start_cluster, exit_stack, partition_age):
@@ -104,3 +113,21 @@ def test_ejection_witness_avoids_a_paused_node(start_cluster, role):
         cluster.run("fault", "clear", "server0")
         time.sleep(3)
         cluster.wait_until_healthy()
+
+
+def find_etcd_leader(cluster):
+    return next((name for name in cluster.get_node_names("etcd")
+                 if cluster.read_metrics(name)["etcd_server_is_leader"]), None)
+
+
+@pytest.mark.isolated
+def test_handover_repeats_a_write_that_an_election_has_lost(start_cluster, exit_stack):
+    cluster = start_cluster(servers=2, hosts=2, etcd_members=3)
+    clients = connect_standby_and_owner(cluster, exit_stack)
+    for index in range(12):
+        leader = wait_until(lambda: find_etcd_leader(cluster), "etcd has a leader")
+        cluster.run("cluster", "pause", leader)
+        time.sleep(0.35)  # Until shortly before the election.
+        check_write_wait(clients[index % 2], f"the leader {leader} paused")
+        cluster.run("cluster", "resume", leader)
+        time.sleep(1)

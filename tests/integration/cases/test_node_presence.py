@@ -23,6 +23,14 @@ def list_leases(cluster):
     return json.loads(run_etcdctl(cluster, "lease", "list", "--write-out", "json"))["leases"]
 
 
+def read_config_with_new_ports(node, keys):
+    config = Path(node["config_file"]).read_text()
+    for key in keys:
+        with socket.create_server((node[key].split(":")[0], 0)) as listener:
+            config = config.replace(f"'{node[key]}'", "'%s:%d'" % listener.getsockname())
+    return config
+
+
 # The next two tests send the write that a partitioned etcd member delivers after its timeout.
 def test_late_delete_of_a_presence_key_is_undone(cluster):
     assert run_etcdctl(cluster, "del", "/sidewinder/presence/server/server0/controller0").strip() == b"1"
@@ -89,10 +97,8 @@ def test_controller_that_starts_on_a_full_etcd_names_the_cause(cluster_with_full
 def test_second_controller_with_one_name_leaves_the_first_in_charge(cluster, exit_stack, has_own_ports):
     cluster.create_volume("vol0", "64M", ["server0", "server1"])
     node = cluster.list_nodes()["controller0"]
-    config = re.sub(r"dashboard_address.*\n", "", Path(node["config_file"]).read_text())
-    for key in ("rpc_address", "metrics_address") if has_own_ports else ():
-        with socket.create_server((node[key].split(":")[0], 0)) as listener:
-            config = config.replace(f"'{node[key]}'", "'%s:%d'" % listener.getsockname())
+    config = read_config_with_new_ports(node, ("rpc_address", "metrics_address") if has_own_ports else ())
+    config = re.sub(r"dashboard_address.*\n", "", config)
     config_path = Path(node["config_file"]).with_name("duplicate.toml")
     config_path.write_text(config)
     process = subprocess.Popen([SIDEWINDER_EXECUTABLE, "controller", "--config", config_path])
@@ -119,14 +125,17 @@ def test_plaintext_servers_can_swap_their_addresses(start_cluster):
         check_promise(wait_for_request(client, client.aio_pwrite(b"d" * 4096, 0), 45), "the guest hangs")
 
 
-def test_server_registers_after_its_clock_was_set_back(cluster):
+@pytest.mark.parametrize("changed_keys", [(), ("rpc_address",)])
+def test_server_registers_after_its_clock_was_set_back(cluster, changed_keys):
     key = "/sidewinder/servers/server0"
     cluster.run("cluster", "stop", "server0")
+    node = cluster.list_nodes()["server0"]
+    Path(node["config_file"]).write_text(read_config_with_new_ports(node, changed_keys))
     # StoredValue.server.registration.start_unix_microseconds, as by a clock that was 29 s ahead.
     start_time_field = encode_message({5: int((time.time() + 29) * 1e6)})
     run_etcdctl(cluster, "put", key,
                 stdin=read_etcd_value(cluster, key) + encode_message({4: {1: start_time_field}}))
-    cluster.run("cluster", "start", "server0")
+    cluster.run("cluster", "start", "server0", check=False)
     wait_for_promise(lambda: start_time_field not in read_etcd_value(cluster, key),
                      "the new process is registered", 15)
 
