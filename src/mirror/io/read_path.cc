@@ -295,8 +295,9 @@ void ReadPath::AcceptData(const Attempt& attempt, PendingRead& read, Buffer data
   for (uint64_t offset = AlignDown(range.offset, kMaxDataLength); offset < range.end();
        offset += kMaxDataLength) {
     for (const ByteRange run : write_back_ranges.GetRuns({offset, kMaxDataLength})) {
+      const Buffer content = read.data.Slice(run.offset - range.offset, run.length);
       write_path_.Submit(
-          run, ElideZeroes(read.data.Slice(run.offset - range.offset, run.length)),
+          run, context_.divergence.allocated_blocks().Overlaps(run) ? content : ElideZeroes(content),
           is_repair ? context_.clock.GetTime() : read.arrival_time, [](const absl::Status&) {},
           is_repair ? WriteOrigin::kRepair : WriteOrigin::kWriteBack);
     }

@@ -16,10 +16,17 @@ class VolumeDivergence {
   uint64_t change_count() const { return change_count_; }
   bool HasUnsettledRanges() const { return !unsettled_ranges_.IsEmpty(); }
 
+  // Unreconciled blocks that every required replica has allocated. A write-back of zeroes must not free them.
+  const BlockSet& allocated_blocks() const { return allocated_blocks_; }
+  void SetAllocatedBlocks(BlockSet blocks) { allocated_blocks_ = std::move(blocks); }
+
   // `blocks` had writes in flight when the previous owner stopped.
   void AddIntentBlocks(const BlockSet& blocks) { unreconciled_blocks_.Add(blocks); }
   // The required replicas are equal in `range`, or a write to all of them has been submitted.
-  void RecordReconciledRange(ByteRange range) { unreconciled_blocks_.Remove(range); }
+  void RecordReconciledRange(ByteRange range) {
+    unreconciled_blocks_.Remove(range);
+    allocated_blocks_.Remove(range);
+  }
   void RecordReconciledBlocks(const BlockSet& blocks) { unreconciled_blocks_.Remove(blocks); }
   // The replicas may hold different bytes in `range`, none of them acknowledged.
   void RecordFailedWrite(ByteRange range);
@@ -37,6 +44,7 @@ class VolumeDivergence {
  private:
   MirrorContext& context_;
   BlockSet unreconciled_blocks_;
+  BlockSet allocated_blocks_;
   RangeSet unsettled_ranges_;
   uint64_t change_count_ = 0;
 };

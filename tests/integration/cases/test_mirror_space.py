@@ -118,13 +118,17 @@ def test_move_ends_while_the_guest_runs_out_of_space(small_cluster):
         check_promise(False, "writes still fail 40 s after the start of the move")
 
 
-@known_bug("the write-back of a read deallocates written zeroes")
-def test_read_keeps_written_zeroes_allocated(small_cluster):
+@pytest.mark.parametrize("is_early", [
+    False, pytest.param(True, marks=known_bug("a read that precedes the allocation query frees zeroes"))])
+def test_read_keeps_written_zeroes_allocated(small_cluster, is_early):
     uri = add_volume(small_cluster, "vol0", "16M")
     with connect_nbd(uri) as client:
         write_range(client, 0, 16 * MIB, b"\0")
     restart_host(small_cluster)
     with connect_nbd(uri, timeout=30) as client:
+        if not is_early:
+            client.pwrite(bytes(512), 0)
+            time.sleep(1)
         client.pread(16 * MIB, 0)
         with connect_nbd(add_volume(small_cluster, "neighbor", "64M")) as neighbor:
             fill_disks(neighbor)
