@@ -33,9 +33,12 @@ bool BlockCopier::IsBlocked() const {
          !context_.clock.CheckDeadline(blocked_retry_time_);
 }
 
-void BlockCopier::StartCopies() {
+void BlockCopier::ResumeTargetReads() {
   for (const auto& [copy, start_time] : std::exchange(deferred_target_reads_, {}))
     ReadTarget(copy, start_time);
+}
+
+void BlockCopier::StartCopies() {
   if (outstanding_count_ > kRefillCopyCount || outstanding_bytes_ > kRefillByteCount) return;
   target_.difference.PruneDisputedBlocks();
   if (context_.replicas.GetMask(&Replica::IsReadable) == 0 || target_.role() != ReplicaRole::kTarget ||

@@ -24,6 +24,8 @@ class BlockCopier {
 
   // Fills the copy window, unless it is nearly full. Finished copies refill it.
   void StartCopies();
+  // Continues the copies that wait for writes to the target. Call it at each wake-up.
+  void ResumeTargetReads();
   bool IsIdle() const { return outstanding_count_ == 0; }
   // True, with a wake-up for the next attempt, while every dirty block waits for a guest or an operator.
   bool IsBlocked() const;

@@ -34,6 +34,7 @@ void Resync::Advance() {
   if (target_.role() == ReplicaRole::kTarget) {
     if (!target_.CanRejoin() || (context_.replicas.GetSurplusMask() & target_.mask()) != 0)
       return membership_.CancelResync(target_);
+    copier_.ResumeTargetReads();
     if (!PrepareComparison()) return;
     // Other resyncs of the disk must not wait for this one.
     if (!comparison_ && !target_.difference.dirty_blocks().IsEmpty() && copier_.IsBlocked())

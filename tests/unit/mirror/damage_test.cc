@@ -224,7 +224,21 @@ TEST_F(DamageTest, ReconciliationPassesAnUnreadableSector) {
   WaitUntilSettled();
 }
 
-class NewestWriteDamageTest : public DamageTest, public testing::WithParamInterface<int> {};
+class NewestWriteDamageTest : public DamageTest, public testing::WithParamInterface<int> {
+ protected:
+  void ExpectWriteToSurviveDamageAndPowerLoss(ByteRange direct_range) {
+    SimulatedServer& server = world_.servers()[GetParam()];
+    world_.corruption().SetCorruptDisk(MakeDiskSubject(server.name(), 0));
+    FlipBit(server, direct_range.offset);
+    for (SimulatedNode* node : std::initializer_list<SimulatedNode*>{&host0_, &server0_, &server1_}) {
+      node->LosePower();
+      node->Start();
+    }
+    WaitUntilSettled();
+    Read(direct_range);
+    ExpectEqualReplicas();
+  }
+};
 
 // The mount takes the damaged write for a torn one, and the marks are lost with the host.
 TEST_P(NewestWriteDamageTest, AttachKeepsTheReplicaThatHasTheWrite) {
@@ -232,35 +246,17 @@ TEST_P(NewestWriteDamageTest, AttachKeepsTheReplicaThatHasTheWrite) {
   const Request direct_write = StartWrite(direct_range);
   Write();
   FinishRequest(direct_write);
-  SimulatedServer& server = world_.servers()[GetParam()];
-  world_.corruption().SetCorruptDisk(MakeDiskSubject(server.name(), 0));
-  FlipBit(server, direct_range.offset);
-  for (SimulatedNode* node : std::initializer_list<SimulatedNode*>{&host0_, &server0_, &server1_}) {
-    node->LosePower();
-    node->Start();
-  }
-  WaitUntilSettled();
-  Read(direct_range);
-  ExpectEqualReplicas();
+  ExpectWriteToSurviveDamageAndPowerLoss(direct_range);
 }
 
 // The peer lacks an earlier write that was never acknowledged, so neither journal is complete.
 TEST_P(NewestWriteDamageTest, AttachTakesTheWriteFromAPeerWithAJournalHole) {
-  SimulatedServer& server = world_.servers()[GetParam()];
   HangNextWrite(world_.servers()[1 - GetParam()]);
   StartWrite();
   world_.RunFor(2ms);
   const ByteRange direct_range{kData.end(), 64 * kKiB};
   Write(direct_range);
-  world_.corruption().SetCorruptDisk(MakeDiskSubject(server.name(), 0));
-  FlipBit(server, direct_range.offset);
-  for (SimulatedNode* node : std::initializer_list<SimulatedNode*>{&host0_, &server0_, &server1_}) {
-    node->LosePower();
-    node->Start();
-  }
-  WaitUntilSettled();
-  Read(direct_range);
-  ExpectEqualReplicas();
+  ExpectWriteToSurviveDamageAndPowerLoss(direct_range);
 }
 
 INSTANTIATE_TEST_SUITE_P(EachServer, NewestWriteDamageTest, testing::Values(0, 1));
