@@ -15,6 +15,10 @@ constexpr Duration kDrainCheckInterval = 5ms;
 
 // A mirror that is detached before it serves leaves the volume unclean, so a removal first waits this long.
 constexpr Duration kOpenBeforeRemovalTimeout = 1500ms;
+// With the mirror's own timeout, this stays below the time for which a controller waits.
+constexpr Duration kFinalRequestTimeout = 4s;
+// After this long, a new owner that reaches no replica gives the volume back if it is asked to.
+constexpr Duration kOpenBeforeHandoverTimeout = 1200ms;
 // An attach that waits for no unavailable node takes less than this.
 constexpr Duration kMaxOrdinaryOpenDuration = 2s;
 
@@ -33,7 +37,7 @@ pb::ScrubAttachmentReply MakeScrubReply(const ScrubResult& result) {
 Attachment::Attachment(const MirrorConfig& config, AttachmentEnvironment environment)
     : config_(config),
       environment_(environment),
-      router_(environment.loop, environment.migration_client),
+      router_(environment.loop, environment.migration_client, *this),
       rate_limiter_(environment.loop, router_),
       reconcile_timer_(environment.loop) {}
 
@@ -45,7 +49,13 @@ absl::Status Attachment::ApplyAssignment(const pb::Assignment& update) {
     *merged.mutable_layout() = assignment().layout();
     environment_.state_file.StoreAssignment(merged);
     if (mirror_) mirror_->RecheckGeneration();
+  } else if (update.sequence() == assignment().sequence() &&
+             update.peer_address() != assignment().peer_address()) {
+    pb::Assignment merged = assignment();
+    merged.set_peer_address(update.peer_address());
+    environment_.state_file.StoreAssignment(merged);
   }
+  router_.SetPeer(assignment().peer_host());
   ApplyLayout(update.layout());
   absl::Status status = UpdateSockets();
   AdvanceMirrorPhase();
@@ -72,10 +82,27 @@ void Attachment::ApplyLayout(const pb::VolumeLayout& layout) {
   }
   const pb::VolumeLayout& held_layout = assignment().layout();
   rate_limiter_.SetLimits(held_layout.iops_limit(), held_layout.bytes_per_second_limit());
-  if (router_.GetSize() != held_layout.size_bytes()) {
-    router_.SetSize(held_layout.size_bytes());
-    environment_.handler.HandleResize();
-  }
+  UpdateSize();
+}
+
+// A standby can miss a resize that its guest has seen on the owner.
+void Attachment::UpdateSize() {
+  if (assignment().mode() != pb::ATTACHMENT_MODE_STANDBY) peer_size_ = 0;
+  const uint64_t size = std::max(assignment().layout().size_bytes(), peer_size_);
+  if (router_.GetSize() == size) return;
+  router_.SetSize(size);
+  environment_.handler.HandleResize();
+  router_.SynchronizeWithPeer([] {});
+}
+
+void Attachment::HandlePeerSize(uint64_t size) {
+  if (size > kMaxVolumeSize || size % kSectorSize != 0) return;
+  peer_size_ = std::max(peer_size_, size);
+  UpdateSize();
+}
+
+void Attachment::FlushRequests(bool includes_all) {
+  if (environment_.handler.HasFinalRequests() || includes_all) rate_limiter_.FlushWaitingRequests();
 }
 
 absl::Status Attachment::UpdateSockets() {
@@ -93,10 +120,9 @@ bool Attachment::ShouldListen() const {
 // another host has written meanwhile.
 void Attachment::CancelAbandonedRequests() {
   if (ShouldListen() && environment_.handler.MayHaveGuest()) return;
-  rate_limiter_.CancelWaitingRequests();
-  router_.CancelWaitingRequests();
+  rate_limiter_.CancelClientRequests(/*client=*/nullptr);  // A front end cancels those of its connections.
   if (!mirror_) return;
-  if (!tracker_->IsIdle()) mirror_->CancelQueuedRequests();
+  if (!tracker_->IsIdle() && !environment_.handler.HasFinalRequests()) mirror_->CancelQueuedRequests();
   tracker_->FailAbortedRequests();
 }
 
@@ -167,6 +193,7 @@ void Attachment::AdvanceMirrorPhase() {
 
 void Attachment::CreateMirror() {
   mirror_start_time_ = environment_.loop.GetTime();
+  is_mirror_restarted_ = environment_.state_file.content().has_mirror_state();
   mirror_ = Mirror::Create(config_, assignment().layout(),
                            {.loop = environment_.loop,
                             .network = environment_.network,
@@ -178,11 +205,22 @@ void Attachment::CreateMirror() {
 }
 
 bool Attachment::CanDetach() const {
-  const bool is_open = mirror_->GetStatus().state != VolumeState::kOpening;
-  if (removal_start_time_)
-    return is_open || environment_.loop.GetTime() >= *removal_start_time_ + kOpenBeforeRemovalTimeout;
+  const MirrorStatus status = mirror_->GetStatus();
+  const bool is_open = status.state != VolumeState::kOpening;
+  const MonotonicTime current_time = environment_.loop.GetTime();
+  if (removal_start_time_) {
+    if (environment_.handler.HasFinalRequests())
+      return current_time >= *removal_start_time_ + kFinalRequestTimeout;
+    return is_open || current_time >= *removal_start_time_ + kOpenBeforeRemovalTimeout;
+  }
   // In a handover the guest stays connected, so none of its requests may be aborted.
-  return is_open && tracker_->IsIdle();
+  if (!tracker_->IsIdle() || router_.IsReportingOverwrite()) return false;
+  // The state of a restarted mirror may be the only record of its writes.
+  return is_open || (!is_mirror_restarted_ && status.generation != 0 &&
+                     current_time >= mirror_start_time_ + kOpenBeforeHandoverTimeout &&
+                     std::ranges::none_of(status.replicas, [](const ReplicaStatus& replica) {
+                       return replica.is_connected && !replica.is_excluded;
+                     }));
 }
 
 void Attachment::HandleMirrorEvent(const MirrorEvent& event) {
@@ -232,6 +270,29 @@ void Attachment::ServeForwardedRead(ByteRange range, ResultCallback<BufferList> 
     if (!data.ok() && !absl::IsAborted(data.status())) data = absl::DataLossError(data.status().message());
     callback(std::move(data));
   });
+}
+
+void Attachment::ServeForwardedReads(std::span<const ByteRange> ranges, ResultCallback<BufferList> callback) {
+  uint64_t byte_count = 0;
+  for (const ByteRange range : ranges) byte_count += std::min(range.length, kMaxVolumeSize);
+  if (ranges.empty() || ranges.size() > kMaxPeerRangeCount || byte_count > BlockDevice::kMaxTransferSize) {
+    return callback(absl::InvalidArgumentError(
+        fmt::format("range_count={} byte_count={} is not a valid read", ranges.size(), byte_count)));
+  }
+  const auto parts = std::make_shared<std::vector<BufferList>>(ranges.size());
+  const auto finish_part = JoinCallbacks(
+      ranges.size(), [parts, callback = std::move(callback)](const absl::Status& status) mutable {
+        if (!status.ok()) return callback(status);
+        BufferList data;
+        for (BufferList& part : *parts) std::ranges::move(part, std::back_inserter(data));
+        callback(std::move(data));
+      });
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    ServeForwardedRead(ranges[index], [=](absl::StatusOr<BufferList> data) {
+      if (data.ok()) (*parts)[index] = std::move(*data);
+      finish_part(data.status());
+    });
+  }
 }
 
 pb::AttachmentStatus Attachment::GetStatus() const {

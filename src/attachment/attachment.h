@@ -7,6 +7,7 @@
 #include "attachment/attachment_environment.h"
 #include "attachment/rate_limiter.h"
 #include "attachment/request_tracker.h"
+#include "attachment/server_probe.h"
 #include "mirror/mirror.h"
 
 namespace sidewinder {
@@ -17,7 +18,7 @@ bool HasReachedMode(const pb::AttachmentStatus& status);
 // One volume on one host: starts and releases the mirror as the assignment requires. Performs no I/O itself.
 // A guest request passes through RateLimiter, MigrationRouter, RequestTracker and Mirror.
 // Destroying an attachment is equivalent to a crash of the daemon.
-class Attachment {
+class Attachment final : private MigrationRouter::Owner {
  public:
   // The state file must hold an assignment. Nothing runs until the first ApplyAssignment.
   Attachment(const MirrorConfig& config, AttachmentEnvironment environment);
@@ -40,6 +41,12 @@ class Attachment {
                   ResultCallback<pb::ScrubAttachmentReply> callback);
   // Reads for the migration peer. `range` is untrusted. An I/O error is DataLoss.
   void ServeForwardedRead(ByteRange range, ResultCallback<BufferList> callback);
+  // The same for several `ranges`, whose data it returns in order.
+  void ServeForwardedReads(std::span<const ByteRange> ranges, ResultCallback<BufferList> callback);
+
+  MigrationRouter& router() { return router_; }
+  // Closes the connections of clients that have hung up, and cancels what no client waits for.
+  void CancelAbandonedRequests();
 
   pb::AttachmentStatus GetStatus() const;
   VolumeCounters GetCounters() const;
@@ -60,7 +67,13 @@ class Attachment {
   void ApplyLayout(const pb::VolumeLayout& layout);
   absl::Status UpdateSockets();
   bool ShouldListen() const;
-  void CancelAbandonedRequests();
+  void UpdateSize();
+
+  void FlushRequests(bool includes_all) override;
+  void ProbeServers(absl::AnyInvocable<void(bool)> callback) override {
+    server_probe_.Start(assignment().layout(), std::move(callback));
+  }
+  void HandlePeerSize(uint64_t size) override;
 
   // Never call this inside a mirror's callback: it may destroy the mirror or the attachment.
   void Reconcile();
@@ -78,6 +91,9 @@ class Attachment {
   VolumeCounters counters_;
   ActivityMeter activity_meter_{environment_.loop.GetTime()};
   MonotonicTime mirror_start_time_;
+  bool is_mirror_restarted_ = false;
+  uint64_t peer_size_ = 0;
+  ServerProbe server_probe_{environment_.loop, environment_.network};
   MirrorPhase mirror_phase_ = MirrorPhase::kAbsent;
   std::unique_ptr<Mirror> mirror_;
   std::optional<RequestTracker> tracker_;

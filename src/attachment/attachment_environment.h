@@ -24,8 +24,10 @@ class AttachmentHandler {
   // Both are idempotent. Closing also ends the guests' connections.
   virtual absl::Status OpenGuestSockets() = 0;
   virtual void CloseGuestSockets() = 0;
-  // False only if no guest is connected.
+  // False only if no guest is connected. Both first close the connections of clients that have hung up.
   virtual bool MayHaveGuest() { return true; }
+  // True while requests that preceded an orderly disconnect are outstanding. Those must still run.
+  virtual bool HasFinalRequests() { return false; }
 
   virtual void HandleResize() = 0;
   // The controller should get the status at once.

@@ -6,107 +6,271 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
-// After forwarded reads have failed for this long, the standby requests a handover as for a write.
+constexpr Duration kIdlePollInterval = 1s;
+// After the owner has been silent, or has refused reads, for this long, a read requests a handover too.
 constexpr Duration kForwardingTimeout = 1s;
+constexpr Duration kServerReplyLifetime = 1s;
 
 }  // namespace
 
 void MigrationRouter::SetLocalDevice(BlockDevice* device) {
   local_device_ = device;
-  if (device == nullptr) return;
-  CancelClientCalls();
-  for (WaitingRead& read : std::exchange(waiting_reads_, {}))
-    device->Read(read.range, std::move(read.callback));
-  for (HeldRequest& write : std::exchange(waiting_writes_, {})) write.Submit();
+  if (device == nullptr) return SchedulePoll();
+  client_scope_.Reset();
+  is_requesting_handover_ = false;
+  server_reply_time_ = {};
+  poll_timer_.Cancel();
+  read_retry_timer_.Cancel();
+  handover_retry_timer_.Cancel();
+  for (auto& [call_id, reads] : std::exchange(forwarded_reads_, {}))
+    std::ranges::move(reads, std::back_inserter(waiting_reads_));
+  for (WaitingRead& read : std::exchange(waiting_reads_, {})) {
+    if (read.callback) Read(read.range, std::move(read.callback));
+  }
+  for (WaitingWrite& write : std::exchange(waiting_writes_, {})) SubmitWaitingWrite(std::move(write));
 }
 
-void MigrationRouter::CancelWaitingRequests() {
-  CancelClientCalls();
-  for (WaitingRead& read : std::exchange(waiting_reads_, {})) read.callback(MakeDisconnectedError());
-  for (HeldRequest& write : std::exchange(waiting_writes_, {})) write.Cancel();
+void MigrationRouter::SetPeer(const std::string& host) {
+  if (std::exchange(peer_host_, host) == host) return;
+  peer_writes_ = {};
+  unreported_guest_id_ = current_guest_id_ = current_peer_guest_id_ = 0;
+  SchedulePoll();
+}
+
+void MigrationRouter::SynchronizeWithPeer(Task callback) {
+  peer_host_.empty() ? callback() : peer_link_.Synchronize(std::move(callback));
+}
+
+void MigrationRouter::RecordRunningGuest(uint64_t guest_id) {
+  if (local_device_ != nullptr || peer_host_.empty()) return;
+  unreported_guest_id_ = guest_id;
+  peer_link_.Synchronize();
+}
+
+pb::PeerState MigrationRouter::BuildPeerState() {
+  owner_.FlushRequests(/*includes_all=*/false);
+  pb::PeerState state;
+  state.set_size_bytes(size_);
+  for (const WaitingWrite& write : waiting_writes_)
+    AppendPeerRange(*state.mutable_held_writes(), write.range, write.id);
+  peer_writes_.AddOverwrittenRanges(state);
+  state.set_started_guest_id(std::exchange(unreported_guest_id_, 0));
+  state.set_current_peer_guest_id(current_peer_guest_id_);
+  return state;
+}
+
+void MigrationRouter::ApplyPeerState(const pb::PeerState& state) {
+  // A write that this host has already received may be older than the peer's, and must not replace it.
+  if (peer_writes_.HasUnknownWrite(state)) owner_.FlushRequests(/*includes_all=*/true);
+  peer_writes_.ApplyState(state);
+  const auto overwritten_ranges = DecodePeerRanges(state.overwritten_ranges());
+  for (WaitingWrite& write : waiting_writes_) {
+    for (auto [entry, end] = overwritten_ranges.equal_range(write.id); entry != end; ++entry)
+      write.remaining.Remove(entry->second);
+  }
+  if (state.started_guest_id() != 0) current_peer_guest_id_ = state.started_guest_id();
+  current_guest_id_ = state.current_peer_guest_id();
+  owner_.HandlePeerSize(state.size_bytes());
+}
+
+void MigrationRouter::CancelClientRequests(ClientId client) {
+  std::deque<WaitingRead> cancelled_reads = ExtractClientRequests(waiting_reads_, client);
+  // The calls stay, since the owner still runs them.
+  for (auto& [call_id, reads] : forwarded_reads_) {
+    for (WaitingRead& read : reads) {
+      if (read.client == client && read.callback)
+        cancelled_reads.push_back({client, read.range, std::exchange(read.callback, nullptr)});
+    }
+  }
+  for (WaitingWrite& write : ExtractClientRequests(waiting_writes_, client))
+    write.callback(MakeDisconnectedError());
+  for (WaitingRead& read : cancelled_reads) read.callback(MakeDisconnectedError());
+}
+
+template <typename Callback>
+bool MigrationRouter::RefuseIfOutOfRange(ByteRange range, Callback& callback) {
+  if (range.FitsIn(size_)) return false;
+  const absl::Status error = absl::InvalidArgumentError(
+      fmt::format("offset={} length={} exceeds size={}", range.offset, range.length, size_));
+  loop_.Post(scope_.Bind([error, callback = std::move(callback)]() mutable { callback(error); }));
+  return true;
 }
 
 void MigrationRouter::Read(ByteRange range, ResultCallback<BufferList> callback) {
+  if (RefuseIfOutOfRange(range, callback)) return;
   if (local_device_ != nullptr) return local_device_->Read(range, std::move(callback));
-  waiting_reads_.push_back({range, std::move(callback)});
+  if (!HasReads()) {
+    read_progress_time_ = loop_.GetTime();
+    first_failure_time_.reset();
+  }
+  waiting_reads_.push_back({selected_client_, range, std::move(callback)});
   ForwardReads();
+  SchedulePoll();
 }
 
 void MigrationRouter::Write(uint64_t offset, Buffer data, StatusCallback callback) {
-  if (local_device_ != nullptr) return local_device_->Write(offset, std::move(data), std::move(callback));
-  HoldWrite(std::move(callback), [this, offset, data = std::move(data)](auto callback) mutable {
-    Write(offset, std::move(data), std::move(callback));
-  });
+  const ByteRange range{offset, data.size()};
+  RouteWrite(range, std::move(data), std::move(callback));
 }
 
 void MigrationRouter::WriteZeroes(ByteRange range, StatusCallback callback) {
-  if (local_device_ != nullptr) return local_device_->WriteZeroes(range, std::move(callback));
-  HoldWrite(std::move(callback), [this, range](auto callback) { WriteZeroes(range, std::move(callback)); });
+  RouteWrite(range, {}, std::move(callback));
 }
 
 void MigrationRouter::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) {
+  if (RefuseIfOutOfRange(range, callback)) return;
   if (local_device_ != nullptr) return local_device_->GetAllocatedRanges(range, std::move(callback));
   // "May hold data" is always a correct answer.
   loop_.Post(
       scope_.Bind([range, callback = std::move(callback)]() mutable { callback(std::vector{range}); }));
 }
 
+void MigrationRouter::RouteWrite(ByteRange range, Buffer data, StatusCallback callback) {
+  current_peer_guest_id_ = 0;
+  if (std::vector<uint64_t> write_ids = peer_writes_.FindOverlappingWrites(range); !write_ids.empty())
+    callback = ReportOverwrite(std::move(write_ids), range, std::move(callback));
+  if (local_device_ != nullptr) return SubmitWrite(range, std::move(data), std::move(callback));
+  if (waiting_writes_.empty()) peer_link_.Synchronize();
+  waiting_writes_.push_back({selected_client_, loop_.GenerateRandom(), range, std::move(data),
+                             std::move(callback), RangeSet(std::span(&range, 1))});
+  SchedulePoll();
+  RequestHandoverIfNeeded();
+}
+
+void MigrationRouter::SubmitWrite(ByteRange range, Buffer data, StatusCallback callback) {
+  if (RefuseIfOutOfRange(range, callback)) return;
+  if (data.empty()) return local_device_->WriteZeroes(range, std::move(callback));
+  local_device_->Write(range.offset, std::move(data), std::move(callback));
+}
+
+void MigrationRouter::SubmitWaitingWrite(WaitingWrite write) {
+  const std::vector<ByteRange> parts = write.remaining.GetRuns();
+  if (parts.empty())
+    return loop_.Post(scope_.Bind(std::bind_front(std::move(write.callback), absl::OkStatus())));
+  const auto finish_part = JoinCallbacks(parts.size(), std::move(write.callback));
+  for (const ByteRange part : parts) {
+    SubmitWrite(
+        part, write.data.empty() ? Buffer() : write.data.Slice(part.offset - write.range.offset, part.length),
+        finish_part);
+  }
+}
+
+// The acknowledgement waits for the peer, since a restart of this daemon would lose the record.
+StatusCallback MigrationRouter::ReportOverwrite(std::vector<uint64_t> write_ids, ByteRange range,
+                                                StatusCallback callback) {
+  return [this, write_ids = std::move(write_ids), range,
+          callback = std::move(callback)](const absl::Status& status) mutable {
+    if (!status.ok()) return callback(status);
+    peer_writes_.RecordOverwrite(write_ids, range);
+    ++unreported_overwrite_count_;
+    SynchronizeWithPeer([this, callback = std::move(callback)]() mutable {
+      --unreported_overwrite_count_;
+      callback(absl::OkStatus());
+    });
+  };
+}
+
 void MigrationRouter::ForwardReads() {
   if (read_retry_timer_.IsPending()) return;
   while (!waiting_reads_.empty() && forwarded_reads_.size() < kMaxForwardedReadCount) {
-    const uint64_t read_id = next_read_id_++;
-    const WaitingRead& read = forwarded_reads_[read_id] = std::move(waiting_reads_.front());
-    waiting_reads_.pop_front();
-    client_.ReadFromOwner(read.range, client_scope_.Bind([this, read_id](absl::StatusOr<BufferList> data) {
-      HandleForwardedRead(read_id, std::move(data));
-    }));
+    const uint64_t call_id = next_call_id_++;
+    std::vector<WaitingRead>& reads = forwarded_reads_[call_id];
+    std::vector<ByteRange> ranges;
+    uint64_t byte_count = 0;
+    do {
+      reads.push_back(std::move(waiting_reads_.front()));
+      waiting_reads_.pop_front();
+      byte_count += ranges.emplace_back(reads.back().range).length;
+    } while (peer_link_.IsSynchronized() && !reads.back().needs_own_call && !waiting_reads_.empty() &&
+             !waiting_reads_.front().needs_own_call && ranges.size() < kMaxPeerRangeCount &&
+             byte_count + waiting_reads_.front().range.length <= kMaxTransferSize);
+    client_.ReadFromOwner(
+        ranges, client_scope_.Bind(std::bind_front(&MigrationRouter::HandleForwardedReads, this, call_id)));
   }
 }
 
-void MigrationRouter::HandleForwardedRead(uint64_t read_id, absl::StatusOr<BufferList> data) {
-  WaitingRead read = std::move(forwarded_reads_.extract(read_id).mapped());
+void MigrationRouter::HandleForwardedReads(uint64_t call_id, const absl::StatusOr<BufferList>& data) {
+  std::vector<WaitingRead> reads = std::move(forwarded_reads_.extract(call_id).mapped());
   // The owner reports an I/O error as DataLoss. Any other error concerns the call or the ownership.
-  if (data.ok() || absl::IsDataLoss(data.status())) {
+  const bool has_io_error = absl::IsDataLoss(data.status());
+  if (data.ok() || has_io_error) {
+    read_progress_time_ = loop_.GetTime();
     first_failure_time_.reset();
-    ForwardReads();
-    read.callback(std::move(data));
-    return;
+  } else {
+    spdlog::debug("retrying a forwarded read: {}", data.status().ToString());
+    read_retry_timer_.Start(kRetryInterval, [this] { ForwardReads(); });
+    if (!first_failure_time_) first_failure_time_ = loop_.GetTime();
   }
-  spdlog::debug("retrying a forwarded read: {}", data.status().ToString());
-  waiting_reads_.push_front(std::move(read));
-  read_retry_timer_.Start(kRetryInterval, [this] { ForwardReads(); });
-  if (!first_failure_time_) first_failure_time_ = loop_.GetTime();
-  RequestHandoverIfNeeded();
+  if (!data.ok() && (!has_io_error || reads.size() > 1)) {
+    for (WaitingRead& read : std::exchange(reads, {})) {
+      read.needs_own_call = has_io_error;
+      if (read.callback) waiting_reads_.push_front(std::move(read));
+    }
+  }
+  ForwardReads();
+  size_t buffer_index = 0;
+  uint64_t buffer_offset = 0;
+  for (WaitingRead& read : reads) {
+    absl::StatusOr<BufferList> result = BufferList();
+    if (!data.ok()) result = data.status();
+    for (uint64_t missing_size = read.range.length; data.ok() && missing_size > 0;) {
+      const Buffer& buffer = (*data)[buffer_index];
+      const uint64_t size = std::min<uint64_t>(missing_size, buffer.size() - buffer_offset);
+      result->push_back(buffer.Slice(buffer_offset, size));
+      missing_size -= size;
+      buffer_offset += size;
+      if (buffer_offset < buffer.size()) continue;
+      ++buffer_index;
+      buffer_offset = 0;
+    }
+    if (read.callback) read.callback(std::move(result));
+  }
 }
 
-template <typename Function>
-void MigrationRouter::HoldWrite(StatusCallback callback, Function submit) {
-  waiting_writes_.emplace_back(std::move(callback), std::move(submit));
-  RequestHandoverIfNeeded();
+// A standby's polls announce its writes, fetch the size, and tell a slow owner from a silent one.
+void MigrationRouter::SchedulePoll() {
+  const bool is_idle = !HasReads() && waiting_writes_.empty();
+  const Duration delay = is_idle ? kIdlePollInterval : kRetryInterval;
+  if (local_device_ != nullptr || (poll_timer_.IsPending() && poll_time_ <= loop_.GetTime() + delay)) return;
+  poll_time_ = loop_.GetTime() + delay;
+  poll_timer_.Start(delay, [this] {
+    SynchronizeWithPeer([] {});
+    RequestHandoverIfNeeded();
+    SchedulePoll();
+  });
+}
+
+bool MigrationRouter::NeedsHandover() const {
+  if (!waiting_writes_.empty()) return true;
+  const bool has_awaited_read =
+      !waiting_reads_.empty() || std::ranges::any_of(forwarded_reads_, [](const auto& call) {
+        return std::ranges::any_of(call.second,
+                                   [](const WaitingRead& read) { return read.callback != nullptr; });
+      });
+  const MonotonicTime start_time = std::min(first_failure_time_.value_or(MonotonicTime::max()),
+                                            std::max(read_progress_time_, peer_link_.last_reply_time()));
+  return has_awaited_read && loop_.GetTime() >= start_time + kForwardingTimeout;
 }
 
 void MigrationRouter::RequestHandoverIfNeeded() {
-  const bool cannot_forward =
-      first_failure_time_ && loop_.GetTime() >= *first_failure_time_ + kForwardingTimeout;
-  if (is_requesting_handover_ || (waiting_writes_.empty() && !cannot_forward)) return;
+  if (is_requesting_handover_ || !NeedsHandover()) return;
   is_requesting_handover_ = true;
+  const auto retry = [this] {
+    is_requesting_handover_ = false;
+    RequestHandoverIfNeeded();
+  };
+  // A host that cannot open the volume must not take it from one that serves it.
+  if (loop_.GetTime() >= server_reply_time_ + kServerReplyLifetime) {
+    return owner_.ProbeServers(client_scope_.Bind([this, retry](bool is_reachable) {
+      if (is_reachable) server_reply_time_ = loop_.GetTime();
+      retry();
+    }));
+  }
   // Repeats after a success too, since the assignment that follows it can be lost.
-  client_.RequestHandover(client_scope_.Bind([this](const absl::Status& status) {
+  client_.RequestHandover(client_scope_.Bind([this, retry](const absl::Status& status) {
     if (!status.ok()) spdlog::debug("retrying a handover request: {}", status.ToString());
-    handover_retry_timer_.Start(kRetryInterval, [this] {
-      is_requesting_handover_ = false;
-      RequestHandoverIfNeeded();
-    });
+    handover_retry_timer_.Start(kRetryInterval, retry);
   }));
-}
-
-void MigrationRouter::CancelClientCalls() {
-  client_scope_.Reset();
-  for (auto& [read_id, read] : std::exchange(forwarded_reads_, {})) waiting_reads_.push_back(std::move(read));
-  first_failure_time_.reset();
-  is_requesting_handover_ = false;
-  read_retry_timer_.Cancel();
-  handover_retry_timer_.Cancel();
 }
 
 }  // namespace sidewinder

@@ -5,70 +5,128 @@
 #include <optional>
 
 #include "attachment/held_request.h"
-#include "base/block_device.h"
-#include "base/event_loop.h"
+#include "attachment/peer_link.h"
+#include "attachment/peer_writes.h"
 
 namespace sidewinder {
 
-// What a standby needs from other nodes. Callbacks may outlive the caller.
-class MigrationClient {
- public:
-  virtual ~MigrationClient() = default;
-
-  // One attempt to read through the host that owns the volume.
-  virtual void ReadFromOwner(ByteRange range, ResultCallback<BufferList> callback) = 0;
-  // One attempt to ask the controller for ownership, which arrives separately as an assignment.
-  virtual void RequestHandover(StatusCallback callback) = 0;
-};
-
 // Sends requests to the local mirror while this host owns the volume. Otherwise it is a standby: reads go to
 // the owner, and writes wait in order while it requests a handover. The front ends bound its queues.
-class MigrationRouter final : public BlockDevice {
+//
+// A write can wait indefinitely, so the hosts tell each other which writes they hold. If a write arrives on
+// the other host after that and succeeds, the held write omits its sectors, as if it had run just before.
+class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
  public:
+  // Calls to the owner. Each takes the reads that wait when it starts.
   static constexpr size_t kMaxForwardedReadCount = 8;
 
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Passes the router the writes of closed connections, and with `includes_all` every received request.
+    virtual void FlushRequests(bool includes_all) = 0;
+    // See ServerProbe::Start.
+    virtual void ProbeServers(absl::AnyInvocable<void(bool is_reachable)> callback) = 0;
+    virtual void HandlePeerSize(uint64_t size) = 0;
+  };
+
   // Starts as a standby.
-  MigrationRouter(EventLoop& loop, MigrationClient& client)
-      : loop_(loop), client_(client), read_retry_timer_(loop), handover_retry_timer_(loop) {}
+  MigrationRouter(EventLoop& loop, MigrationClient& client, Owner& owner)
+      : loop_(loop),
+        client_(client),
+        owner_(owner),
+        peer_link_(loop, client, *this),
+        poll_timer_(loop),
+        read_retry_timer_(loop),
+        handover_retry_timer_(loop) {}
 
   // A device receives every waiting request, forwarded reads included. Null makes the router a standby.
   void SetLocalDevice(BlockDevice* device);
   // `size` must not exceed the size of the local device.
   void SetSize(uint64_t size) { size_ = size; }
-  // Fails the requests that no local device has received with Aborted, inside the call.
-  void CancelWaitingRequests();
+
+  // `host` is empty outside a live migration.
+  void SetPeer(const std::string& host);
+  // See PeerLink. Without a peer, runs `callback` inside the call.
+  void SynchronizeWithPeer(Task callback);
+  pb::PeerState ServePeerExchange(const pb::PeerState& state) { return peer_link_.ServeExchange(state); }
+  // True while the peer may not know that a write has replaced one that it holds.
+  bool IsReportingOverwrite() const { return unreported_overwrite_count_ > 0; }
+
+  // The client `guest_id` has shown that its VM runs.
+  void RecordRunningGuest(uint64_t guest_id);
+  // True if the peer has received no write since RecordRunningGuest, which an earlier daemon may have called.
+  bool IsGuestCurrent(uint64_t guest_id) const {
+    return guest_id != 0 && guest_id == current_guest_id_ && peer_link_.IsSynchronized();
+  }
 
   uint64_t GetSize() const override { return size_; }
   void Read(ByteRange range, ResultCallback<BufferList> callback) override;
   void Write(uint64_t offset, Buffer data, StatusCallback callback) override;
   void WriteZeroes(ByteRange range, StatusCallback callback) override;
   void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override;
+  void SelectClient(ClientId client) override { selected_client_ = client; }
+  void CancelClientRequests(ClientId client) override;
 
  private:
   struct WaitingRead {
+    ClientId client;
     ByteRange range;
-    ResultCallback<BufferList> callback;
+    ResultCallback<BufferList> callback;  // Null if it was cancelled during a call.
+    bool needs_own_call = false;
   };
 
+  struct WaitingWrite {
+    ClientId client;
+    uint64_t id;
+    ByteRange range;
+    Buffer data;  // Empty for zeroes.
+    StatusCallback callback;
+    RangeSet remaining;  // The part of `range` that the peer has not overwritten.
+  };
+
+  pb::PeerState BuildPeerState() override;
+  void ApplyPeerState(const pb::PeerState& state) override;
+
+  // Fails a request that was valid only for a size that the peer has claimed.
+  template <typename Callback>
+  bool RefuseIfOutOfRange(ByteRange range, Callback& callback);
+  void RouteWrite(ByteRange range, Buffer data, StatusCallback callback);
+  void SubmitWrite(ByteRange range, Buffer data, StatusCallback callback);
+  void SubmitWaitingWrite(WaitingWrite write);
+  StatusCallback ReportOverwrite(std::vector<uint64_t> write_ids, ByteRange range, StatusCallback callback);
   void ForwardReads();
-  void HandleForwardedRead(uint64_t read_id, absl::StatusOr<BufferList> data);
-  template <typename Function>
-  void HoldWrite(StatusCallback callback, Function submit);
+  void HandleForwardedReads(uint64_t call_id, const absl::StatusOr<BufferList>& data);
+  bool HasReads() const { return !waiting_reads_.empty() || !forwarded_reads_.empty(); }
+  void SchedulePoll();
+  bool NeedsHandover() const;
   void RequestHandoverIfNeeded();
-  // Returns the forwarded reads to `waiting_reads_`.
-  void CancelClientCalls();
 
   EventLoop& loop_;
   MigrationClient& client_;
+  Owner& owner_;
   BlockDevice* local_device_ = nullptr;
   uint64_t size_ = 0;
+  ClientId selected_client_ = nullptr;
+
+  std::string peer_host_;
+  PeerLink peer_link_;
+  PeerWrites peer_writes_;
+  size_t unreported_overwrite_count_ = 0;
+  uint64_t unreported_guest_id_ = 0;
+  uint64_t current_guest_id_ = 0;
+  uint64_t current_peer_guest_id_ = 0;
+  MonotonicTime poll_time_;
+  Timer poll_timer_;
 
   std::deque<WaitingRead> waiting_reads_;
-  std::map<uint64_t, WaitingRead> forwarded_reads_;
-  uint64_t next_read_id_ = 0;
-  std::optional<MonotonicTime> first_failure_time_;  // Since the last forwarded read that was answered.
-  std::vector<HeldRequest> waiting_writes_;
+  std::map<uint64_t, std::vector<WaitingRead>> forwarded_reads_;  // By call.
+  uint64_t next_call_id_ = 0;
+  MonotonicTime read_progress_time_;  // Of the last answer, or of the first read after an idle time.
+  std::optional<MonotonicTime> first_failure_time_;  // Since then.
+  std::deque<WaitingWrite> waiting_writes_;
   bool is_requesting_handover_ = false;
+  MonotonicTime server_reply_time_;
   Timer read_retry_timer_;
   Timer handover_retry_timer_;
   CallbackScope client_scope_;

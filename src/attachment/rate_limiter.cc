@@ -20,23 +20,30 @@ void RateLimiter::SetLimits(uint64_t iops_limit, uint64_t bytes_per_second_limit
   if (!waiting_requests_.empty()) StartTimer();
 }
 
-void RateLimiter::CancelWaitingRequests() {
-  for (WaitingRequest& entry : std::exchange(waiting_requests_, {})) entry.request.Cancel();
+void RateLimiter::CancelClientRequests(ClientId client) {
+  for (WaitingRequest& entry : ExtractClientRequests(waiting_requests_, client)) entry.request.Cancel();
+  device_.CancelClientRequests(client);
 }
 
 void RateLimiter::FlushWaitingRequests() {
-  for (WaitingRequest& entry : std::exchange(waiting_requests_, {})) entry.request.Submit();
+  for (WaitingRequest& entry : std::exchange(waiting_requests_, {})) SubmitRequest(entry);
+}
+
+void RateLimiter::SubmitRequest(WaitingRequest& entry) {
+  device_.SelectClient(entry.client);
+  entry.request.Submit();
 }
 
 template <typename Callback, typename Function>
 void RateLimiter::SubmitOrEnqueue(uint64_t byte_count, Callback callback, Function submit) {
   if (waiting_requests_.empty() && GetDelay() == 0ns) {
     ChargeRequest(byte_count);
+    device_.SelectClient(client_);
     submit(std::move(callback));
     return;
   }
   ++delayed_request_count_;
-  waiting_requests_.push_back({byte_count, HeldRequest(std::move(callback), std::move(submit))});
+  waiting_requests_.push_back({client_, byte_count, HeldRequest(std::move(callback), std::move(submit))});
   if (!timer_.IsPending()) StartTimer();
 }
 
@@ -69,7 +76,7 @@ void RateLimiter::SubmitWaitingRequests() {
     WaitingRequest entry = std::move(waiting_requests_.front());
     waiting_requests_.pop_front();
     ChargeRequest(entry.byte_count);
-    entry.request.Submit();
+    SubmitRequest(entry);
   }
 }
 

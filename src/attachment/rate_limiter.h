@@ -20,8 +20,6 @@ class RateLimiter final : public BlockDevice {
 
   // 0 means unlimited. Also applies to waiting requests.
   void SetLimits(uint64_t iops_limit, uint64_t bytes_per_second_limit);
-  // Fails them with Aborted inside the call.
-  void CancelWaitingRequests();
   // Submits the waiting requests now, regardless of the limits.
   void FlushWaitingRequests();
   uint64_t GetDelayedRequestCount() const { return delayed_request_count_; }
@@ -31,6 +29,8 @@ class RateLimiter final : public BlockDevice {
   void Write(uint64_t offset, Buffer data, StatusCallback callback) override;
   void WriteZeroes(ByteRange range, StatusCallback callback) override;
   void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override;
+  void SelectClient(ClientId client) override { client_ = client; }
+  void CancelClientRequests(ClientId client) override;
 
  private:
   // A token bucket that may go into debt, so that a request of any size can pass.
@@ -43,6 +43,7 @@ class RateLimiter final : public BlockDevice {
   };
 
   struct WaitingRequest {
+    ClientId client;
     uint64_t byte_count;
     HeldRequest request;
   };
@@ -50,12 +51,14 @@ class RateLimiter final : public BlockDevice {
   template <typename Callback, typename Function>
   void SubmitOrEnqueue(uint64_t byte_count, Callback callback, Function submit);
   void SubmitWaitingRequests();
+  void SubmitRequest(WaitingRequest& entry);
   void StartTimer();
   void ChargeRequest(uint64_t byte_count);
   Duration GetDelay() const;
 
   EventLoop& loop_;
   BlockDevice& device_;
+  ClientId client_ = nullptr;
   Bucket request_bucket_;
   Bucket byte_bucket_;
   std::deque<WaitingRequest> waiting_requests_;

@@ -33,6 +33,13 @@ class BlockDevice {
   virtual void WriteZeroes(ByteRange range, StatusCallback callback) = 0;
   // Returns the sorted, disjoint parts of `range` that may hold non-zero data.
   virtual void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) = 0;
+
+  // Identifies a connection while it has outstanding requests.
+  using ClientId = const void*;
+  // For devices that hold requests back. Later requests belong to `client`.
+  virtual void SelectClient(ClientId /*client*/) {}
+  // Fails the held requests of `client` with Aborted, inside the call.
+  virtual void CancelClientRequests(ClientId /*client*/) {}
 };
 
 }  // namespace sidewinder

@@ -4,7 +4,6 @@
 
 #include "absl/time/clock.h"
 #include "attachment/status_encoding.h"
-#include "protocol/disk_serial.h"
 #include "service/grant_signature.h"
 
 namespace sidewinder {
@@ -30,7 +29,7 @@ ExportedVolume::ExportedVolume(UringEventLoop& loop, Network& network, const Hos
                                           .control_plane = client_,
                                           .migration_client = client_,
                                           .handler = *this}),
-      sockets_(loop, context.config.sockets, layout().volume_id(), layout().name(), attachment_.device()) {
+      sockets_(loop, context.config.sockets, context.config.run_directory, attachment_) {
   for (const pb::Event& event : state_file_->content().unreported_events()) context_.reports.AddEvent(event);
 }
 
@@ -43,11 +42,6 @@ pb::AttachmentStatus ExportedVolume::GetStatus() const {
     status.set_has_client(sockets_.HasClient());
   }
   return status;
-}
-
-absl::Status ExportedVolume::OpenGuestSockets() {
-  return sockets_.Listen(
-      {.serial = GetDiskSerial(layout()), .is_owner = [this] { return attachment_.IsOwner(); }});
 }
 
 void ExportedVolume::HandleMirrorEvent(const MirrorEvent& event) {

@@ -24,9 +24,10 @@ class ExportedVolume final : private AttachmentHandler {
   void EraseReportedEvents(const std::set<uint64_t>& event_ids) { state_file_->EraseEvents(event_ids); }
 
  private:
-  absl::Status OpenGuestSockets() override;
+  absl::Status OpenGuestSockets() override { return sockets_.Listen(); }
   void CloseGuestSockets() override { sockets_.Close(); }
   bool MayHaveGuest() override { return sockets_.HasGuest(); }
+  bool HasFinalRequests() override { return sockets_.HasFinalRequests(); }
   void HandleResize() override { sockets_.NotifyResize(); }
   void HandleStatusChange() override { context_.reports.RequestHeartbeat(); }
   void HandleMirrorEvent(const MirrorEvent& event) override;

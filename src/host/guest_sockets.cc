@@ -2,11 +2,13 @@
 
 #include <fmt/core.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "base/status_macros.h"
 #include "host/private_directory.h"
+#include "protocol/disk_serial.h"
 
 namespace sidewinder {
 namespace {
@@ -23,24 +25,43 @@ std::optional<std::string> ReadFinalInput(int descriptor) {
 
 }  // namespace
 
-GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config, VolumeId volume_id,
-                           const std::string& volume_name, BlockDevice& device)
+GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config,
+                           const std::filesystem::path& run_directory, Attachment& attachment)
     : loop_(loop),
       group_id_(config.group_id),
-      device_(device),
-      nbd_path_(GetVolumeFilePath(config.directory, volume_id, ".nbd")),
-      vhost_user_path_(GetVolumeFilePath(config.directory, volume_id, ".vhost")),
-      nbd_server_(loop, volume_name, device) {}
+      attachment_(attachment),
+      nbd_path_(GetVolumeFilePath(config.directory, attachment.assignment().layout().volume_id(), ".nbd")),
+      vhost_user_path_(
+          GetVolumeFilePath(config.directory, attachment.assignment().layout().volume_id(), ".vhost")),
+      nbd_server_(loop, attachment.assignment().layout().name(), attachment.device()),
+      clients_(GetVolumeFilePath(run_directory, attachment.assignment().layout().volume_id(), ".clients")) {}
 
-absl::Status GuestSockets::Listen(VhostUserOptions options) {
+absl::Status GuestSockets::Listen() {
+  const pb::Assignment& assignment = attachment_.assignment();
+  // This host has missed a takeover, and the volume has returned since.
+  if (IsListening() && listen_sequence_ < assignment.min_client_sequence()) Close();
   if (IsListening()) return absl::OkStatus();
-  const auto accept_connection = [this](FileDescriptor socket) { AcceptNbdConnection(std::move(socket)); };
+  listen_sequence_ = assignment.sequence();
+  const auto accept_connection = [this](FileDescriptor socket) {
+    AdmitClient(std::move(socket),
+                [this](FileDescriptor admitted_socket, uint64_t, std::shared_ptr<void> registration) {
+                  StartNbdSession(std::move(admitted_socket), std::move(registration));
+                });
+  };
   SW_ASSIGN_OR_RETURN(auto nbd_listener,
                       UnixListener::Listen(loop_, nbd_path_, accept_connection, GetPermissions()));
   SW_RETURN_IF_ERROR(SetGroup(nbd_path_));
-  options.permissions = GetPermissions();
+  const VhostUserOptions options{
+      .serial = GetDiskSerial(assignment.layout()),
+      .permissions = GetPermissions(),
+      .admit_client = std::bind_front(&GuestSockets::AdmitClient, this),
+      .may_replay =
+          [this](uint64_t guest_id) {
+            return attachment_.IsOwner() || attachment_.router().IsGuestCurrent(guest_id);
+          },
+      .record_running_guest = std::bind_front(&MigrationRouter::RecordRunningGuest, &attachment_.router())};
   SW_ASSIGN_OR_RETURN(auto vhost_user_export,
-                      VhostUserExport::Listen(loop_, vhost_user_path_, device_, options));
+                      VhostUserExport::Listen(loop_, vhost_user_path_, attachment_.device(), options));
   SW_RETURN_IF_ERROR(SetGroup(vhost_user_path_));
   nbd_listener_ = std::move(nbd_listener);
   vhost_user_export_ = std::move(vhost_user_export);
@@ -48,6 +69,10 @@ absl::Status GuestSockets::Listen(VhostUserOptions options) {
 }
 
 void GuestSockets::Close() {
+  CloseDroppedConnections();
+  clients_.RetainConnections();
+  admission_scope_.Reset();
+  waiting_client_count_ = 0;
   nbd_listener_.reset();
   nbd_server_.CloseConnections();
   vhost_user_export_.reset();
@@ -57,8 +82,18 @@ void GuestSockets::NotifyResize() {
   if (vhost_user_export_) vhost_user_export_->NotifyResize();
 }
 
-bool GuestSockets::HasGuest() {
+void GuestSockets::CloseDroppedConnections() {
   nbd_server_.CloseDroppedConnections();
+  if (vhost_user_export_) vhost_user_export_->CloseDroppedConnection();
+}
+
+bool GuestSockets::HasFinalRequests() {
+  CloseDroppedConnections();
+  return nbd_server_.HasFinalRequests();
+}
+
+bool GuestSockets::HasGuest() {
+  CloseDroppedConnections();
   return HasClient();
 }
 
@@ -66,10 +101,32 @@ bool GuestSockets::HasClient() const {
   return IsListening() && (nbd_server_.HasActiveSession() || vhost_user_export_->IsConnected());
 }
 
-void GuestSockets::AcceptNbdConnection(FileDescriptor socket) {
+void GuestSockets::AdmitClient(FileDescriptor socket, VhostUserOptions::SessionStarter start_session) {
+  constexpr size_t kMaxWaitingClientCount = 2 * NbdServer::kMaxConnectionCount;
+  if (waiting_client_count_ == kMaxWaitingClientCount) return;
+  ++waiting_client_count_;
+  attachment_.router().SynchronizeWithPeer(admission_scope_.Bind([this, socket = std::move(socket),
+                                                                  start_session =
+                                                                      std::move(start_session)]() mutable {
+    --waiting_client_count_;
+    attachment_.CancelAbandonedRequests();
+    const pb::Assignment& assignment = attachment_.assignment();
+    const ProcessIdentity process = GetPeerProcess(socket.get());
+    if (clients_.HasConnectionBefore(process, assignment.min_client_sequence())) {
+      return spdlog::warn(
+          "volume={}: refusing pid={} until it restarts: another host has had the volume since it connected",
+          assignment.layout().name(), process.process_id);
+    }
+    start_session(std::move(socket), process.Encode(),
+                  clients_.AddConnection(process, assignment.sequence()));
+  }));
+}
+
+void GuestSockets::StartNbdSession(FileDescriptor socket, std::shared_ptr<void> registration) {
   const int descriptor = socket.get();
-  nbd_server_.AddConnection(CreateSocketConnection(loop_, std::move(socket)),
-                            [descriptor] { return ReadFinalInput(descriptor); });
+  nbd_server_.AddConnection(
+      CreateSocketConnection(loop_, std::move(socket)),
+      [descriptor, registration = std::move(registration)] { return ReadFinalInput(descriptor); });
 }
 
 std::filesystem::perms GuestSockets::GetPermissions() const {

@@ -6,8 +6,10 @@
 #include <memory>
 #include <optional>
 
+#include "attachment/attachment.h"
 #include "frontend/nbd/nbd_server.h"
 #include "frontend/vhost_user/vhost_user_export.h"
+#include "host/client_registry.h"
 #include "runtime/unix_socket.h"
 
 namespace sidewinder {
@@ -20,14 +22,14 @@ struct GuestSocketConfig {
   std::optional<gid_t> group_id;  // May connect, in addition to the daemon's user.
 };
 
-// The front ends of one volume. While requests are outstanding, destroy it only together with `device`.
+// The front ends of one volume. While requests are outstanding, destroy it only together with `attachment`.
 class GuestSockets {
  public:
-  GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config, VolumeId volume_id,
-               const std::string& volume_name, BlockDevice& device);
+  GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config,
+               const std::filesystem::path& run_directory, Attachment& attachment);
 
-  // Both are idempotent. Listen sets `options.permissions`. Close also ends the connections.
-  absl::Status Listen(VhostUserOptions options);
+  // Both are idempotent. Close also ends the connections.
+  absl::Status Listen();
   void Close();
 
   // Tells a vhost-user guest. NBD has no such message, and reports the size to new connections.
@@ -36,23 +38,31 @@ class GuestSockets {
   bool HasClient() const;
   // The same, but first closes the connections of clients that have hung up.
   bool HasGuest();
+  bool HasFinalRequests();
   bool IsListening() const { return nbd_listener_ != nullptr; }
   const std::filesystem::path& nbd_path() const { return nbd_path_; }
   const std::filesystem::path& vhost_user_path() const { return vhost_user_path_; }
 
  private:
-  void AcceptNbdConnection(FileDescriptor socket);
+  // Runs `start_session` once no write of an earlier connection, on either host, can follow the client's.
+  void AdmitClient(FileDescriptor socket, VhostUserOptions::SessionStarter start_session);
+  void StartNbdSession(FileDescriptor socket, std::shared_ptr<void> registration);
+  void CloseDroppedConnections();
   std::filesystem::perms GetPermissions() const;
   absl::Status SetGroup(const std::filesystem::path& path) const;
 
   UringEventLoop& loop_;
   const std::optional<gid_t> group_id_;
-  BlockDevice& device_;
+  Attachment& attachment_;
   const std::filesystem::path nbd_path_;
   const std::filesystem::path vhost_user_path_;
   NbdServer nbd_server_;
   std::unique_ptr<UnixListener> nbd_listener_;
   std::unique_ptr<VhostUserExport> vhost_user_export_;
+  uint64_t listen_sequence_ = 0;  // Assignment.sequence when the sockets were opened.
+  size_t waiting_client_count_ = 0;
+  CallbackScope admission_scope_;
+  ClientRegistry clients_;  // Destroyed before the connections, so that it retains them.
 };
 
 }  // namespace sidewinder

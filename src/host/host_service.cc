@@ -131,26 +131,47 @@ void HostService::ReportRefusal(const grpc::ServerContext& context, VolumeId vol
   if (event) registry_.context().reports.AddEvent(*std::move(event));
 }
 
-grpc::Status HostService::ForwardRead(grpc::ServerContext* context, const pb::ForwardReadRequest* request,
-                                      pb::ForwardReadReply* reply) {
-  absl::Status status = RequireRole(*context, {Role::kHost});
+grpc::Status HostService::RequirePeer(const grpc::ServerContext& context, VolumeId volume_id) {
+  absl::Status status = RequireRole(context, {Role::kHost});
   if (!status.ok()) return ToGrpcStatus(status);
   std::string peer_host;
-  status = registry_.VisitVolume(request->volume_id(), [&](ExportedVolume& volume) {
+  status = registry_.VisitVolume(volume_id, [&](ExportedVolume& volume) {
     peer_host = volume.attachment().assignment().peer_host();
     return absl::OkStatus();
   });
   // One answer for every cause, so that the caller learns nothing about the volume.
-  if (!status.ok() || peer_host.empty() || !RequireNode(*context, Role::kHost, peer_host).ok()) {
-    ReportRefusal(*context, request->volume_id());
+  if (!status.ok() || peer_host.empty() || !RequireNode(context, Role::kHost, peer_host).ok()) {
     return {grpc::PERMISSION_DENIED, "the caller is not the migration peer of such a volume"};
   }
+  return grpc::Status::OK;
+}
 
-  const auto data = RunOperation<BufferList>(
-      *context, registry_, request->volume_id(),
-      [&](Attachment& attachment, ResultCallback<BufferList> callback) {
-        attachment.ServeForwardedRead({request->offset(), request->length()}, std::move(callback));
-      });
+// A refusal is no event: the two hosts learn of a migration's start and end at different times.
+grpc::Status HostService::ExchangePeerState(grpc::ServerContext* context, const pb::PeerState* request,
+                                            pb::PeerState* reply) {
+  if (grpc::Status status = RequirePeer(*context, request->volume_id()); !status.ok()) return status;
+  return ToGrpcStatus(registry_.VisitVolume(request->volume_id(), [&](ExportedVolume& volume) {
+    *reply = volume.attachment().router().ServePeerExchange(*request);
+    return absl::OkStatus();
+  }));
+}
+
+grpc::Status HostService::ForwardRead(grpc::ServerContext* context, const pb::ForwardReadRequest* request,
+                                      pb::ForwardReadReply* reply) {
+  if (const absl::Status status = RequireRole(*context, {Role::kHost}); !status.ok())
+    return ToGrpcStatus(status);
+  if (grpc::Status status = RequirePeer(*context, request->volume_id()); !status.ok()) {
+    ReportRefusal(*context, request->volume_id());
+    return status;
+  }
+  std::vector<ByteRange> ranges{{request->offset(), request->length()}};
+  for (const pb::PeerRange& range : request->further_ranges())
+    ranges.push_back({range.offset(), range.length()});
+  const auto data =
+      RunOperation<BufferList>(*context, registry_, request->volume_id(),
+                               [&](Attachment& attachment, ResultCallback<BufferList> callback) {
+                                 attachment.ServeForwardedReads(ranges, std::move(callback));
+                               });
   if (!data.ok()) return ToGrpcStatus(data.status());
   for (const Buffer& buffer : *data) {
     reply->mutable_data()->append(reinterpret_cast<const char*>(buffer.data()), buffer.size());

@@ -22,8 +22,11 @@ class HostService final : public pb::HostService::Service {
                                pb::ScrubAttachmentReply* reply) override;
   grpc::Status ForwardRead(grpc::ServerContext* context, const pb::ForwardReadRequest* request,
                            pb::ForwardReadReply* reply) override;
+  grpc::Status ExchangePeerState(grpc::ServerContext* context, const pb::PeerState* request,
+                                 pb::PeerState* reply) override;
 
  private:
+  grpc::Status RequirePeer(const grpc::ServerContext& context, VolumeId volume_id);
   void ReportRefusal(const grpc::ServerContext& context, VolumeId volume_id);
 
   AttachmentRegistry& registry_;

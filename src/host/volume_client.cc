@@ -15,7 +15,8 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kControllerTimeout = 2s;  // For each controller that is tried.
-constexpr Duration kForwardedReadTimeout = 5s;
+// The owner cannot cancel a read, so a repeated call would add to its queue. Keepalive pings detect its loss.
+constexpr Duration kForwardedReadTimeout = 24h;
 
 auto DiscardReply(StatusCallback callback) {
   return [callback = std::move(callback)](const absl::StatusOr<pb::NodeReply>& reply) mutable {
@@ -33,9 +34,10 @@ absl::StatusOr<BufferList> ReadFromPeer(FailoverClient& peer, const pb::ForwardR
   const auto reply = peer.Call(&pb::HostService::Stub::ForwardRead, request, kForwardedReadTimeout);
   if (!reply.ok()) return reply.status();
   const std::string& data = reply->data();
-  if (data.size() != request.length()) {
-    return absl::DataLossError(
-        fmt::format("the owner returned {} bytes for length={}", data.size(), request.length()));
+  uint64_t length = request.length();
+  for (const pb::PeerRange& range : request.further_ranges()) length += range.length();
+  if (data.size() != length) {
+    return absl::DataLossError(fmt::format("the owner returned {} bytes for length={}", data.size(), length));
   }
   return BufferList{Buffer::CopyFrom({reinterpret_cast<const uint8_t*>(data.data()), data.size()})};
 }
@@ -49,7 +51,9 @@ void VolumeClient::CallController(Method method, Request request, Callback callb
   caller.set_instance_id(GetInstanceId());
   caller.set_volume(assignment_.layout().name());
   caller.set_volume_id(assignment_.layout().volume_id());
-  resources_.controller_calls.StartCall(
+  CallPool& pool =
+      std::is_same_v<Request, pb::HandoverRequest> ? resources_.handover_calls : resources_.controller_calls;
+  pool.StartCall(
       loop_,
       [&controllers = resources_.controllers, method, request = std::move(request)] {
         return controllers.Call(method, request, kControllerTimeout, FailoverClient::kUrgentRestartCount);
@@ -102,7 +106,7 @@ void VolumeClient::RequestHandover(StatusCallback callback) {
                  DiscardReply(std::move(callback)));
 }
 
-void VolumeClient::ReadFromOwner(ByteRange range, ResultCallback<BufferList> callback) {
+std::shared_ptr<FailoverClient> VolumeClient::ConnectPeer() {
   if (!peer_ || peer_address_ != assignment_.peer_address() || peer_host_ != assignment_.peer_host()) {
     DisconnectPeer();
     peer_address_ = assignment_.peer_address();
@@ -110,12 +114,33 @@ void VolumeClient::ReadFromOwner(ByteRange range, ResultCallback<BufferList> cal
     peer_ = std::make_shared<FailoverClient>(resources_.transport, std::vector{peer_address_}, Role::kHost,
                                              peer_host_);
   }
+  return peer_;
+}
+
+void VolumeClient::ExchangePeerState(pb::PeerState state, ResultCallback<pb::PeerState> callback) {
+  state.set_volume_id(assignment_.layout().volume_id());
+  const auto deadline = std::chrono::steady_clock::now() + PeerLink::kExchangeTimeout;
+  resources_.peer_calls.GetPools(assignment_.peer_host())
+      .exchanges.StartCall(
+          loop_,
+          [peer = ConnectPeer(), state = std::move(state), deadline]() -> absl::StatusOr<pb::PeerState> {
+            const Duration timeout = deadline - std::chrono::steady_clock::now();
+            if (timeout <= 0ns) return absl::DeadlineExceededError("no thread was available for the call");
+            return peer->Call(&pb::HostService::Stub::ExchangePeerState, state, timeout);
+          },
+          std::move(callback));
+}
+
+void VolumeClient::ReadFromOwner(std::span<const ByteRange> ranges, ResultCallback<BufferList> callback) {
   pb::ForwardReadRequest request;
   request.set_volume_id(assignment_.layout().volume_id());
-  request.set_offset(range.offset);
-  request.set_length(range.length);
-  resources_.peer_calls.StartCall(
-      loop_, [peer = peer_, request] { return ReadFromPeer(*peer, request); }, std::move(callback));
+  request.set_offset(ranges.front().offset);
+  request.set_length(ranges.front().length);
+  for (const ByteRange range : ranges.subspan(1)) AppendPeerRange(*request.mutable_further_ranges(), range);
+  resources_.peer_calls.GetPools(assignment_.peer_host())
+      .reads.StartCall(
+          loop_, [peer = ConnectPeer(), request] { return ReadFromPeer(*peer, request); },
+          std::move(callback));
 }
 
 void VolumeClient::DisconnectPeer() {

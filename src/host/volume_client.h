@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 
@@ -14,13 +15,32 @@ namespace sidewinder {
 class FailoverClient;
 class RpcTransport;
 
+// Threads for the calls to each migration peer, so that a stalled peer delays no other call. Thread-safe.
+class PeerCallPools {
+ public:
+  struct Pools {
+    CallPool reads;
+    CallPool exchanges;
+  };
+
+  Pools& GetPools(const std::string& peer_host) {
+    const std::lock_guard lock(mutex_);
+    return pools_[peer_host];
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, Pools> pools_;
+};
+
 // The gRPC resources that all volumes of a host share.
 struct RpcResources {
   std::string host_name;
   const RpcTransport& transport;
   FailoverClient& controllers;
   CallPool controller_calls;
-  CallPool peer_calls;  // Separate, so that a stalled peer delays no call to a controller.
+  CallPool handover_calls;  // Separate, since each waits for a call of the other host to a controller.
+  PeerCallPools peer_calls;
 };
 
 // One volume's calls to the controllers and to its migration peer. Belongs to one event loop and never
@@ -42,7 +62,8 @@ class VolumeClient final : public ControlPlane, public MigrationClient {
   void ReportRecord(const pb::MembershipRecord& record, StatusCallback callback) override;
   void ReportDetach(const pb::MembershipRecord& record, StatusCallback callback) override;
 
-  void ReadFromOwner(ByteRange range, ResultCallback<BufferList> callback) override;
+  void ExchangePeerState(pb::PeerState state, ResultCallback<pb::PeerState> callback) override;
+  void ReadFromOwner(std::span<const ByteRange> ranges, ResultCallback<BufferList> callback) override;
   void RequestHandover(StatusCallback callback) override;
 
   // Ignores a grant that is older than the stored one.
@@ -51,6 +72,8 @@ class VolumeClient final : public ControlPlane, public MigrationClient {
  private:
   template <typename Method, typename Request, typename Callback>
   void CallController(Method method, Request request, Callback callback);
+  // Also ends the calls to a peer whose name or address has changed.
+  std::shared_ptr<FailoverClient> ConnectPeer();
   void DisconnectPeer();
 
   UringEventLoop& loop_;

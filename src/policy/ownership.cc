@@ -81,6 +81,34 @@ bool IsOwnerOutdated(const pb::VolumeRecord& volume, const std::string& host,
          status.state() != pb::AttachmentStatus::STOPPED;
 }
 
+const pb::VolumeRecord::GuestHost* FindGuestHost(const pb::VolumeRecord& volume, const std::string& host) {
+  const auto entry = std::ranges::find(volume.guest_hosts(), host, &pb::VolumeRecord::GuestHost::host);
+  return entry == volume.guest_hosts().end() ? nullptr : &*entry;
+}
+
+void AddGuestHost(pb::VolumeRecord& volume, const std::string& host, uint64_t min_client_sequence) {
+  if (host.empty() || FindGuestHost(volume, host) != nullptr) return;
+  pb::VolumeRecord::GuestHost& entry = *volume.add_guest_hosts();
+  entry.set_host(host);
+  entry.set_min_client_sequence(min_client_sequence);
+}
+
+// If hosts hold the volume for guests, makes them its only `guest_hosts`. An older release or a restore of
+// etcd leaves a host without an entry, and its clients are then all valid.
+void RetainGuestHosts(pb::VolumeRecord& volume) {
+  if (volume.owner_host().empty() || volume.is_repair() || volume.transition() == pb::VolumeRecord::DETACH)
+    return;
+  auto& entries = *volume.mutable_guest_hosts();
+  entries.erase(std::remove_if(entries.begin(), entries.end(),
+                               [&](const auto& entry) {
+                                 return entry.host() != volume.owner_host() &&
+                                        entry.host() != volume.standby_host();
+                               }),
+                entries.end());
+  AddGuestHost(volume, volume.owner_host(), 0);
+  AddGuestHost(volume, volume.standby_host(), 0);
+}
+
 }  // namespace
 
 void RaiseAssignmentSequence(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
@@ -98,6 +126,8 @@ void RaiseAssignmentSequence(pb::VolumeRecord& volume, uint64_t unix_millisecond
 absl::Status AssignHost(pb::VolumeRecord& volume, const std::string& host, AttachKind kind,
                         uint64_t unix_milliseconds) {
   SW_RETURN_IF_ERROR(CheckAttach(volume, host, kind));
+  RetainGuestHosts(volume);
+  const bool has_guest_hosts = !volume.guest_hosts().empty();
   if (kind == AttachKind::kStandby) {
     volume.set_standby_host(host);
   } else {
@@ -113,6 +143,9 @@ absl::Status AssignHost(pb::VolumeRecord& volume, const std::string& host, Attac
     volume.clear_transition();
   }
   RaiseAssignmentSequence(volume, unix_milliseconds);
+  if (kind != AttachKind::kRepair)
+    AddGuestHost(volume, host, has_guest_hosts ? volume.assignment_sequence() : 0);
+  RetainGuestHosts(volume);
   return absl::OkStatus();
 }
 
@@ -125,6 +158,7 @@ void RemoveStandby(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
 
 void BeginDetach(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
   if (volume.owner_host().empty() || volume.transition() == pb::VolumeRecord::DETACH) return;
+  RetainGuestHosts(volume);
   volume.set_transition(pb::VolumeRecord::DETACH);
   RaiseAssignmentSequence(volume, unix_milliseconds);
 }
@@ -134,6 +168,8 @@ std::vector<std::string> ApplyDetachRequest(pb::VolumeRecord& volume, const std:
   std::vector<std::string> detached_hosts;
   if (volume.is_repair() || WasRequestApplied(volume, request_id)) return detached_hosts;
   RememberRequest(volume, request_id);
+  RetainGuestHosts(volume);
+  const auto guest_hosts = volume.guest_hosts();
   const auto is_selected = [&](const std::string& name) {
     return !name.empty() && (host.empty() || host == name);
   };
@@ -145,6 +181,8 @@ std::vector<std::string> ApplyDetachRequest(pb::VolumeRecord& volume, const std:
     detached_hosts.push_back(volume.owner_host());
     BeginDetach(volume, unix_milliseconds);
   }
+  // If both hosts are detached, the guest may be running on either.
+  if (host.empty()) *volume.mutable_guest_hosts() = guest_hosts;
   return detached_hosts;
 }
 
@@ -177,6 +215,8 @@ std::optional<pb::Assignment> MakeAssignment(const pb::VolumeRecord& volume, con
   pb::Assignment assignment;
   *assignment.mutable_layout() = volume.layout();
   assignment.set_sequence(volume.assignment_sequence());
+  if (const auto* entry = FindGuestHost(volume, host))
+    assignment.set_min_client_sequence(entry->min_client_sequence());
   assignment.set_peer_host(is_owner ? volume.standby_host() : volume.owner_host());
   if (!is_owner || volume.transition() == pb::VolumeRecord::HANDOVER) {
     assignment.set_mode(pb::ATTACHMENT_MODE_STANDBY);
@@ -217,7 +257,7 @@ void StoreStatus(pb::VolumeRecord& volume, const std::string& host, const pb::At
 bool IsAttachmentDefunct(const pb::AttachmentStatus& status) {
   using Replica = pb::AttachmentStatus::Replica;
   const auto is_open = [](const Replica& replica) { return replica.is_connected() && !replica.is_missing(); };
-  return status.state() == pb::AttachmentStatus::STOPPED ||
+  return status.state() == pb::AttachmentStatus::STOPPED || status.state() == pb::AttachmentStatus::STANDBY ||
          (std::ranges::any_of(status.replicas(), &Replica::is_missing) &&
           std::ranges::none_of(status.replicas(), is_open));
 }

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import socket
 import stat
 import struct
@@ -132,12 +133,7 @@ def test_misbehaving_clients_hold_bounded_memory(start_cluster, start_load, exit
     cluster = start_cluster(set=["host.data_threads=1"])
     volumes = cluster.create_attached_volumes(2)
     load = start_load({"vol1": volumes["vol1"]}, rate=200)
-    buffer = nbd.Buffer(32 * MIB)
-    for _ in range(16):
-        client = exit_stack.enter_context(connect_nbd(volumes["vol0"]))
-        client.set_pread_initialize(False)
-        for _ in range(8):
-            client.aio_pread(buffer, 0)  # The 4 GiB of replies are never read.
+    clients = [exit_stack.enter_context(connect_nbd(volumes["vol0"])) for _ in range(16)]
 
     socket_path = str(get_socket_paths(cluster, "vol0")[0])
     greetings = []
@@ -147,10 +143,20 @@ def test_misbehaving_clients_hold_bounded_memory(start_cluster, start_load, exit
         greetings.append(connection.recv(8))
     assert greetings == [b"NBDMAGIC"] * 48 + [b""] * 52
 
+    buffer = nbd.Buffer(32 * MIB)
+    for client in clients:
+        client.set_pread_initialize(False)
+        for _ in range(8):
+            client.aio_pread(buffer, 0)  # The 4 GiB of replies are never read.
+
     def get_transferred_bytes():
         return cluster.sum_metrics("host")["sidewinder_host_request_bytes_total"]
 
     wait_until(lambda: get_transferred_bytes() >= 128 * MIB, "the first reads complete")
     load.wait_for_writes(200)
     load.stop().check()
-    assert get_transferred_bytes() < 256 * MIB
+    transferred_bytes = get_transferred_bytes()
+    cluster.run("cluster", "stop", "host0")  # Flushes the log.
+    log = (cluster.directory / "host0/host.log").read_text()
+    released_bytes = sum(map(int, re.findall(r"closing a stalled NBD connection.*buffered_bytes=(\d+)", log)))
+    assert transferred_bytes - released_bytes < 256 * MIB

@@ -79,7 +79,8 @@ absl::StatusOr<pb::AttachmentStatus> DeliverAttachment(const ControllerContext& 
 }
 
 absl::Status RecordDetach(const ControllerContext& context, const admin::DetachVolumeRequest& request,
-                          pb::VolumeRecord& volume, Transaction& transaction) {
+                          std::string& removed_standby, pb::VolumeRecord& volume, Transaction& transaction) {
+  removed_standby = volume.standby_host();
   for (const std::string& host :
        ApplyDetachRequest(volume, request.host(), request.request_id(), GetUnixMilliseconds())) {
     transaction.events.push_back(MakeEvent({.kind = "volume_detached",
@@ -89,6 +90,7 @@ absl::Status RecordDetach(const ControllerContext& context, const admin::DetachV
                                             .actor = context.actor}));
   }
   RememberRequest(volume, request.request_id());  // Also if there was nothing to detach.
+  if (!volume.standby_host().empty()) removed_standby.clear();
   return absl::OkStatus();
 }
 
@@ -148,17 +150,22 @@ absl::StatusOr<admin::Volume> DetachVolume(const ControllerContext& context,
   if (has_guest && !request.force() && !WasRequestApplied(original, request.request_id()) &&
       (request.host().empty() || request.host() == owner)) {
     SW_RETURN_IF_ERROR(RequireHostAnswers(context, owner, "use --force to detach without it"));
+    if (request.host() == owner && !original.standby_host().empty()) {
+      SW_RETURN_IF_ERROR(RequireHostAnswers(context, original.standby_host(),
+                                            "it would become the owner, so detach it first, or use --force"));
+    }
   }
+  std::string removed_standby;  // A handover can change the standby until the transaction.
   SW_ASSIGN_OR_RETURN(
       pb::VolumeRecord volume,
-      context.store.UpdateVolume(original.layout(), std::bind_front(RecordDetach, context, request)));
+      context.store.UpdateVolume(original.layout(),
+                                 std::bind_front(RecordDetach, context, request, std::ref(removed_standby))));
   if (volume.is_repair()) return DescribeUpdatedVolume(context, volume);
-  if (!original.standby_host().empty() && volume.standby_host().empty()) {
+  if (!removed_standby.empty()) {
     SendGrants(context, volume);
     // A standby holds no state, so if this call is lost, its next heartbeat is soon enough.
     context.nodes
-        .RemoveAssignment(original.standby_host(), volume.layout().volume_id(), volume.assignment_sequence(),
-                          1s)
+        .RemoveAssignment(removed_standby, volume.layout().volume_id(), volume.assignment_sequence(), 1s)
         .IgnoreError();
   }
   if (request.force()) SW_RETURN_IF_ERROR(ForceDetach(context, volume));
@@ -178,6 +185,10 @@ absl::Status RecordHandover(const ControllerContext& context, const std::string&
 
 absl::StatusOr<admin::Volume> HandOverVolume(const ControllerContext& context,
                                              const admin::HandOverVolumeRequest& request) {
+  SW_ASSIGN_OR_RETURN(const pb::VolumeRecord original, context.store.ReadVolume(request.name()));
+  if (!request.host().empty() && request.host() == original.standby_host() &&
+      !WasRequestApplied(original, request.request_id()))
+    SW_RETURN_IF_ERROR(RequireHostAnswers(context, request.host(), "start it first"));
   SW_ASSIGN_OR_RETURN(
       pb::VolumeRecord volume,
       context.store.UpdateVolume(

@@ -67,6 +67,13 @@ absl::Status ReconcileAttachment(const ControllerContext& context, const std::st
   }
 }
 
+bool HasOutdatedPeerAddress(const ControllerContext& context, const pb::Assignment& assignment) {
+  return !assignment.peer_host().empty() && context.cache.ReadIndex([&](const FleetIndex& index) {
+    const pb::HostRegistration* peer = index.topology().FindHost(assignment.peer_host());
+    return peer != nullptr && peer->control_address() != assignment.peer_address();
+  });
+}
+
 absl::Status ResendAssignment(const ControllerContext& context, const std::string& host,
                               const SharedVolume& cached) {
   const int64_t create_revision = context.cache.GetCreateRevision(MakeVolumeKey(cached->layout().name()));
@@ -116,6 +123,9 @@ void ReconcileHost(const ControllerContext& context, const std::string& host, co
                                         attachment.assignment().sequence(), kHostWaitTime));
     } else if (IsVolumeVerified(*volume, restore_id) && NeedsReconciliation(*volume, host, attachment)) {
       submit(volume_id, std::bind_front(ReconcileAttachment, context, host, volume, attachment));
+    } else if (IsVolumeVerified(*volume, restore_id) &&
+               HasOutdatedPeerAddress(context, attachment.assignment())) {
+      submit(volume_id, std::bind_front(ResendAssignment, context, host, volume));
     }
   }
   for (const SharedVolume& volume : assigned_volumes) {

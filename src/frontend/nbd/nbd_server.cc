@@ -11,12 +11,12 @@ NbdServer::NbdServer(EventLoop& loop, std::string export_name, BlockDevice& devi
 
 void NbdServer::CloseDroppedConnections() {
   for (nbd::Session& session : sessions_) session.CloseIfHungUp();
+  RemoveFinishedSessions();
 }
 
 void NbdServer::AddConnection(std::unique_ptr<Connection> connection,
                               nbd::Session::FinalInputReader read_final_input) {
   CloseDroppedConnections();
-  RemoveFinishedSessions();
   if (sessions_.size() == kMaxConnectionCount) {
     spdlog::warn("volume={}: refusing an NBD connection: the limit is {}", export_name_, kMaxConnectionCount);
     return;
@@ -32,12 +32,54 @@ void NbdServer::CloseConnections() {
 
 bool NbdServer::HasActiveSession() const { return std::ranges::any_of(sessions_, &nbd::Session::IsActive); }
 
-bool NbdServer::HasMemoryFor(const nbd::Session& session, uint64_t byte_count) const {
+bool NbdServer::HasFinalRequests() const {
+  return std::ranges::any_of(sessions_, &nbd::Session::HasFinalRequests);
+}
+
+bool NbdServer::RequestMemory(const nbd::Session& session, uint64_t byte_count) {
   const uint64_t connection_byte_count = session.GetBufferedByteCount() + byte_count;
-  if (connection_byte_count <= kReservedConnectionBytes) return true;
-  uint64_t total_byte_count = byte_count;
-  for (const nbd::Session& session : sessions_) total_byte_count += session.GetBufferedByteCount();
-  return connection_byte_count <= kMaxConnectionBytes && total_byte_count <= kMaxSharedBytes;
+  if (connection_byte_count > kReservedConnectionBytes) {
+    uint64_t shared_byte_count = 0;
+    for (const nbd::Session& other : sessions_) {
+      const uint64_t held_byte_count =
+          &other == &session ? connection_byte_count : other.GetBufferedByteCount();
+      shared_byte_count += held_byte_count - std::min(held_byte_count, kReservedConnectionBytes);
+    }
+    memory_queue_.remove_if(std::mem_fn(&nbd::Session::IsClosed));
+    const bool is_queued = std::ranges::count(memory_queue_, &session) > 0;
+    if (!is_queued && session.GetBufferedByteCount() > kReservedConnectionBytes) {
+      return memory_queue_.empty() && connection_byte_count <= kMaxConnectionBytes &&
+             shared_byte_count <= kMaxSharedBytes - BlockDevice::kMaxTransferSize;
+    }
+    if (!is_queued) memory_queue_.push_back(&session);
+    if (memory_queue_.front() != &session || shared_byte_count > kMaxSharedBytes) {
+      if (!stall_timer_.IsPending()) stall_timer_.Start(kStallTimeout, [this] { CloseStalledSession(); });
+      return false;
+    }
+  }
+  if (memory_queue_.remove(&session) > 0) HandleRelease();  // The next in the queue may fit too.
+  if (memory_queue_.empty() && stall_timer_.IsPending()) stall_timer_.Cancel();
+  return true;
+}
+
+void NbdServer::CloseStalledSession() {
+  constexpr Duration kCheckInterval = 10ms;
+  if (memory_queue_.empty()) return;
+  stall_timer_.Start(kCheckInterval, [this] { CloseStalledSession(); });
+  const auto stalled = std::ranges::find_if(sessions_, [](const nbd::Session& session) {
+    return session.GetBufferedByteCount() > kReservedConnectionBytes &&
+           session.GetStallDuration() >= kStallTimeout;
+  });
+  if (stalled == sessions_.end()) return;
+  spdlog::warn("volume={}: closing a stalled NBD connection: another waits for its buffered_bytes={}",
+               export_name_, stalled->GetBufferedByteCount());
+  stalled->Close();
+}
+
+bool NbdServer::CanStartBlockStatus(const nbd::Session& session) const {
+  size_t request_count = 0;
+  for (const nbd::Session& other : sessions_) request_count += other.GetBlockStatusCount();
+  return session.GetBlockStatusCount() == 0 || request_count < kMaxBlockStatusCount;
 }
 
 void NbdServer::HandleRelease() {
@@ -55,6 +97,7 @@ void NbdServer::ResumeSessions() {
 }
 
 void NbdServer::RemoveFinishedSessions() {
+  memory_queue_.remove_if(std::mem_fn(&nbd::Session::IsClosed));
   sessions_.remove_if(
       [](const nbd::Session& session) { return session.IsClosed() && session.GetRequestCount() == 0; });
 }

@@ -14,12 +14,17 @@ namespace sidewinder {
 class NbdServer final : private nbd::Session::Owner {
  public:
   static constexpr size_t kMaxConnectionCount = 64;
-  // A connection stops receiving at kMaxConnectionBytes of payloads and unsent replies, or when all
-  // connections together hold kMaxSharedBytes. It may always hold kReservedConnectionBytes, so clients that
-  // stop reading cannot block the ordinary requests of another.
+  // A connection stops receiving at kMaxConnectionBytes of payloads and unsent replies. It may always hold
+  // kReservedConnectionBytes, and takes the rest from kMaxSharedBytes. The last kMaxTransferSize of those are
+  // for connections that hold no shared memory, in the order of their requests.
   static constexpr uint64_t kMaxConnectionBytes = BlockDevice::kMaxClientByteCount;
   static constexpr uint64_t kMaxSharedBytes = 128 * kMiB;
   static constexpr uint64_t kReservedConnectionBytes = 2 * kMiB;
+  // If such a connection still has to wait, those that have stalled with shared memory for this long are
+  // closed.
+  static constexpr Duration kStallTimeout = 1s;
+  // Each occupies a server's thread. A connection may always have one.
+  static constexpr size_t kMaxBlockStatusCount = 16;
 
   NbdServer(EventLoop& loop, std::string export_name, BlockDevice& device);
 
@@ -36,21 +41,26 @@ class NbdServer final : private nbd::Session::Owner {
 
   // True if a connection is open, or has ended with NBD_CMD_DISC and still has requests at the device.
   bool HasActiveSession() const;
+  bool HasFinalRequests() const;
   // Includes closed connections that still have requests at the device.
   size_t GetConnectionCount() const { return sessions_.size(); }
 
  private:
-  bool HasMemoryFor(const nbd::Session& session, uint64_t byte_count) const override;
+  bool RequestMemory(const nbd::Session& session, uint64_t byte_count) override;
+  bool CanStartBlockStatus(const nbd::Session& session) const override;
   void HandleRelease() override;
   void HandleWait() override { has_waiting_session_ = true; }
 
   void ResumeSessions();
+  void CloseStalledSession();
   void RemoveFinishedSessions();
 
   EventLoop& loop_;
   const std::string export_name_;
   BlockDevice& device_;
   std::list<nbd::Session> sessions_;
+  std::list<const nbd::Session*> memory_queue_;  // They wait for shared memory, and hold none.
+  Timer stall_timer_{loop_};
   bool has_waiting_session_ = false;
   bool is_resume_posted_ = false;
   CallbackScope scope_;

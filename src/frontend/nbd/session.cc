@@ -43,6 +43,7 @@ void Session::Close() {
   connection_.reset();
   payload_ = {};
   handshake_timer_.Cancel();
+  if (!has_disconnect_request_ && GetRequestCount() > 0) device_.CancelClientRequests(this);
   owner_.HandleWait();
   owner_.HandleRelease();
 }
@@ -69,7 +70,19 @@ bool Session::IsWaiting() const {
   return phase_ == Phase::kAdmission || phase_ == Phase::kDisconnecting || IsClosed();
 }
 
+Duration Session::GetStallDuration() const {
+  const bool is_client_awaited =
+      phase_ == Phase::kPayload || (!IsClosed() && connection_->GetUnsentByteCount() > 0);
+  return is_client_awaited ? loop_.GetTime() - last_progress_time_ : 0ns;
+}
+
+void Session::HandleSendProgress() {
+  last_progress_time_ = loop_.GetTime();
+  owner_.HandleRelease();
+}
+
 void Session::HandleBytes(std::span<const uint8_t> bytes) {
+  last_progress_time_ = loop_.GetTime();
   while (AdvanceParser(bytes)) {
   }
   if (!IsWaiting() || IsClosed()) return;
@@ -135,7 +148,9 @@ bool Session::AdmitRequest() {
   // A refused request waits too, since its reply takes memory.
   const uint64_t buffer_size = validation_status_.ok() ? GetBufferSize(request_) : 0;
   const bool is_within_bounds =
-      GetRequestCount() < kMaxRequestCount && owner_.HasMemoryFor(*this, buffer_size);
+      GetRequestCount() < kMaxRequestCount &&
+      (request_.command != Command::kBlockStatus || owner_.CanStartBlockStatus(*this)) &&
+      owner_.RequestMemory(*this, buffer_size);
   if (!is_within_bounds && !has_hung_up_) return false;
 
   const bool has_payload = request_.command == Command::kWrite;
@@ -145,6 +160,7 @@ bool Session::AdmitRequest() {
   } else if (has_payload) {
     payload_ = Buffer::Allocate(buffer_size);
     phase_ = Phase::kPayload;
+    last_progress_time_ = loop_.GetTime();
   } else {
     SubmitRequest();
   }
@@ -181,6 +197,7 @@ void Session::SubmitToDevice(const Request& request, Buffer payload) {
   const auto complete_write = [this, index](const absl::Status& status) {
     CompleteWithStatus(index, status);
   };
+  device_.SelectClient(this);
   switch (request.command) {
     case Command::kRead:
       device_.Read(request.range, [this, index](absl::StatusOr<BufferList> data) {
@@ -188,6 +205,7 @@ void Session::SubmitToDevice(const Request& request, Buffer payload) {
       });
       break;
     case Command::kBlockStatus:
+      ++block_status_count_;
       SubmitBlockStatus(index);
       break;
     case Command::kWrite:
@@ -209,6 +227,7 @@ void Session::SubmitBlockStatus(size_t request_index) {
                                       kMinBlockStatusLength, kMaxBlockStatusLength);
   };
   device_.GetAllocatedRanges(range, [=, this](absl::StatusOr<std::vector<ByteRange>> ranges) {
+    --block_status_count_;
     CompleteWithPayload(request_index, std::move(ranges), send_reply);
   });
 }
@@ -217,6 +236,7 @@ template <typename Result, typename SendFunction>
 void Session::CompleteWithPayload(size_t request_index, absl::StatusOr<Result> result,
                                   SendFunction send_reply) {
   if (!result.ok()) return CompleteWithStatus(request_index, result.status());
+  if (GetStallDuration() == 0ns) last_progress_time_ = loop_.GetTime();
   if (!IsClosed()) send_reply(*connection_, requests_[request_index], *std::move(result));
   ReleaseRequest(request_index);
 }

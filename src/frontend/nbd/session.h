@@ -21,8 +21,10 @@ class Session final : private Connection::Receiver {
   class Owner {
    public:
     virtual ~Owner() = default;
-    // Decides whether `session` may buffer `byte_count` more bytes.
-    virtual bool HasMemoryFor(const Session& session, uint64_t byte_count) const = 0;
+    // Decides whether `session` may buffer `byte_count` more bytes. After a refusal, it asks again for the
+    // same.
+    virtual bool RequestMemory(const Session& session, uint64_t byte_count) = 0;
+    virtual bool CanStartBlockStatus(const Session& session) const = 0;
     // A session has released memory or has closed. Must not call or destroy a session synchronously.
     virtual void HandleRelease() = 0;
     // A session has begun to wait for Resume().
@@ -38,7 +40,7 @@ class Session final : private Connection::Receiver {
 
   // Continues a session that waits for memory or for the end of its replies, if it now can.
   void Resume();
-  // Closes the connection and drops the requests that the device has not received.
+  // Closes the connection and drops the requests that have not started, unless NBD_CMD_DISC followed them.
   void Close();
   // Closes the connection if the client has closed its socket. If its input ends with NBD_CMD_DISC, first
   // submits all of its writes, regardless of the bounds: the socket's buffer limits their size.
@@ -50,7 +52,11 @@ class Session final : private Connection::Receiver {
   bool IsWaiting() const;
   bool IsClosed() const { return phase_ == Phase::kClosed; }
   // True while the connection is open, and after NBD_CMD_DISC until the requests have completed.
-  bool IsActive() const { return !IsClosed() || (has_disconnect_request_ && GetRequestCount() > 0); }
+  bool IsActive() const { return !IsClosed() || HasFinalRequests(); }
+  bool HasFinalRequests() const { return has_disconnect_request_ && GetRequestCount() > 0; }
+  size_t GetBlockStatusCount() const { return block_status_count_; }
+  // Returns for how long the client has left a reply unread or a payload incomplete, without any progress.
+  Duration GetStallDuration() const;
   size_t GetRequestCount() const { return requests_.size(); }
 
  private:
@@ -60,7 +66,7 @@ class Session final : private Connection::Receiver {
   size_t GetMissingByteCount() const override {
     return phase_ == Phase::kPayload ? payload_.size() - assembler_.filled_size() : 0;
   }
-  void HandleSendProgress() override { owner_.HandleRelease(); }
+  void HandleSendProgress() override;
   void HandleClose(absl::Status reason) override;
 
   // Each returns false if it needs more input or memory, or if the session accepts no more requests.
@@ -106,6 +112,8 @@ class Session final : private Connection::Receiver {
   SlotPool<Request> requests_;  // At the device.
   uint64_t request_byte_count_ = 0;
   MonotonicTime last_request_time_;
+  MonotonicTime last_progress_time_;
+  size_t block_status_count_ = 0;
 
   // A block status reply may describe less than was asked for. Listing much more than fits the reply would
   // occupy the host's and the server's thread, and make a client's walk of the volume quadratic.

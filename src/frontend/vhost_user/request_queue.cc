@@ -1,9 +1,10 @@
 #include "frontend/vhost_user/request_queue.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/eventfd.h>
 
 #include <cstring>
+
+#include "frontend/vhost_user/event_descriptor.h"
 
 namespace sidewinder::vhost_user {
 namespace {
@@ -52,9 +53,7 @@ void RequestQueue::Drain(absl::AnyInvocable<void(uint16_t)> callback) {
 }
 
 void RequestQueue::HandleKick() {
-  eventfd_t kick_count = 0;
-  const ssize_t size = read(kick_event_.get(), &kick_count, sizeof(kick_count));
-  if (size == 0 || (size < 0 && errno != EAGAIN))
+  if (!ClearEvent(kick_event_))
     return Fail(absl::InvalidArgumentError("the kick descriptor is not an eventfd"));
   ProcessRequests();
 }
@@ -66,13 +65,16 @@ bool RequestQueue::CanTakeRequest() const {
 }
 
 void RequestQueue::ProcessRequests() {
-  if (may_guest_have_migrated_ && virtqueue_->HasGuestAddedRequest()) may_guest_have_migrated_ = false;
+  if (may_guest_have_migrated_ && virtqueue_->HasGuestAddedRequest()) {
+    may_guest_have_migrated_ = false;
+    device_.RecordRunningGuest();
+  }
   uint64_t batch_size = 0;
   while (CanTakeRequest() && device_.CanStartRequest() && virtqueue_->PollForRequest()) {
     if (MustWaitForOwnership())
       return ownership_timer_.Start(kOwnershipPollInterval, [this] { ProcessRequests(); });
     if (batch_size >= EventLoop::kMaxBatchSize) {
-      eventfd_write(kick_event_.get(), 1);
+      SignalEvent(kick_event_);
       return;
     }
     DescriptorChain chain;
@@ -119,7 +121,7 @@ void RequestQueue::ScheduleNotification() {
 
 void RequestQueue::Notify() {
   is_notification_pending_ = false;
-  if (virtqueue_->TakeInterruptRequest()) eventfd_write(call_event_.get(), 1);
+  if (virtqueue_->TakeInterruptRequest()) SignalEvent(call_event_);
   if (!virtqueue_->UsesEventIndex()) ProcessRequests();  // A completion may have suppressed a kick.
   if (drain_callback_ && in_flight_count_ == 0 && !CanTakeRequest())
     std::exchange(drain_callback_, nullptr)(virtqueue_->GetNextAvailableIndex());

@@ -24,8 +24,8 @@ class RequestQueue {
   void ProcessRequests();
   // Takes the request with the malformed chain again, if there is one.
   void RetryAfterFailure();
-  // The source QEMU of a completed migration also reconnects, with requests that the destination has since
-  // completed and overwritten. So the queue then runs only while this host owns the volume, until a new
+  // The stopped QEMU of a migration also reconnects, with requests that the other has since
+  // completed and overwritten. So the queue then runs only while the device allows a replay, until a new
   // request shows that the guest is running here.
   void RecordReconnect() { may_guest_have_migrated_ = true; }
   Virtqueue& virtqueue() { return *virtqueue_; }
@@ -37,7 +37,7 @@ class RequestQueue {
  private:
   void HandleKick();
   bool CanTakeRequest() const;
-  bool MustWaitForOwnership() const { return may_guest_have_migrated_ && !device_.IsOwner(); }
+  bool MustWaitForOwnership() const { return may_guest_have_migrated_ && !device_.MayReplay(); }
   void CompleteRequest(DescriptorChain& chain, const absl::StatusOr<BufferList>& result);
   void WriteSegment(GuestBuffer::Segment segment, const uint8_t* data) const;
   void ScheduleNotification();

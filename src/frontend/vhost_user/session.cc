@@ -2,9 +2,9 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/eventfd.h>
 
 #include "base/status_macros.h"
+#include "frontend/vhost_user/event_descriptor.h"
 
 namespace sidewinder::vhost_user {
 namespace {
@@ -164,6 +164,14 @@ absl::Status Session::SetLogBase(Message& message) {
   SW_ASSIGN_OR_RETURN(const auto region, message.TakeValue<FileRegion>());
   SW_ASSIGN_OR_RETURN(const FileDescriptor file, message.TakeDescriptor());
   SW_ASSIGN_OR_RETURN(SharedMapping bitmap, MapFileRegion(file, region));
+  // QEMU discards the log of a lost connection without reading it, so any page may have an unreported write.
+  if (!std::exchange(has_log_, true) && is_reconnect_ && (guest_.features & kLogAllFeature) != 0) {
+    constexpr uint64_t kMaxFilledLogSize = 256 * kMiB;  // For 8 TiB of guest addresses.
+    if (region.size > kMaxFilledLogSize)
+      return absl::InvalidArgumentError(
+          fmt::format("log size={} exceeds {}", region.size, kMaxFilledLogSize));
+    std::ranges::fill(bitmap.bytes, 0xff);
+  }
   guest_.dirty_log.SetBitmap(std::move(bitmap));
   return SendReply(message.type, EncodeValue<uint64_t>(0));
 }
@@ -203,7 +211,7 @@ absl::Status Session::HandleQueueEvent(Message& message) {
     queue->call_event = std::move(event);
   }
   // An interrupt may have been lost with the previous process or the previous descriptor.
-  if (queue->server) eventfd_write(queue->call_event.get(), 1);
+  if (queue->server) SignalEvent(queue->call_event);
   return absl::OkStatus();
 }
 
@@ -216,13 +224,14 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
   std::optional<InflightLog> inflight_log;
   if (queue_index < inflight_region_.queue_count)
     inflight_log.emplace(inflight_mapping_, inflight_region_.queue_size, queue_index);
-  const bool is_reconnect = !queue.was_started && inflight_log && inflight_log->IsInitialized();
-  queue.was_started = true;
+  const bool is_reconnect =
+      !queue.was_started && (is_reconnect_ || (inflight_log && inflight_log->IsInitialized()));
+  queue.was_started = has_started_queue_ = true;
   SW_ASSIGN_OR_RETURN(auto virtqueue,
                       Virtqueue::Create(guest_, queue.size, queue.addresses, std::move(inflight_log)));
   queue.server.emplace(loop_, device_, guest_, std::move(virtqueue), std::move(kick_event), queue.call_event,
                        fmt::format("{} queue_index={}", name_, queue_index));
-  if (is_reconnect) queue.server->RecordReconnect();
+  is_reconnect ? queue.server->RecordReconnect() : device_.RecordRunningGuest();
   queue.server->SetEnabled(queue.is_enabled || (guest_.features & kProtocolFeaturesFeature) == 0);
   if (queue_index == 0) ReportSizeChange();
   return absl::OkStatus();
@@ -246,6 +255,7 @@ absl::Status Session::SendConfig(Message& message) {
   if (header.size != message.payload.size())
     return absl::InvalidArgumentError(fmt::format("size={} does not match the payload", header.size));
   const virtio_blk_config config = device_.GetConfig();
+  if (!has_started_queue_) is_reconnect_ = false;
   if (header.offset == 0) reported_capacity_ = config.capacity;
   // Fields of later versions of the specification read as zero.
   std::string bytes = EncodeValue(config).erase(0, header.offset);

@@ -64,6 +64,11 @@ class Session {
   InflightRegion inflight_region_{};
   SharedMapping inflight_mapping_;
   std::map<uint32_t, Queue> queues_;
+  // QEMU reads the configuration only on its first connection. On a later one it starts the device at once,
+  // even if the VM is stopped.
+  bool is_reconnect_ = true;
+  bool has_started_queue_ = false;
+  bool has_log_ = false;
   bool has_replied_ = false;  // To the latest message.
   bool is_reply_pending_ = false;
   uint64_t reported_capacity_ = 0;

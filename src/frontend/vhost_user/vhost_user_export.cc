@@ -13,14 +13,19 @@ class ListeningExport final : public VhostUserExport {
   ListeningExport(UringEventLoop& loop, BlockDevice& device, const VhostUserOptions& options)
       : loop_(loop),
         name_("vhost-user disk=" + options.serial),
-        device_(loop, device, options.serial, options.is_owner, [this] {
-          if (session_) session_->ResumeQueues();
-        }) {}
+        options_(options),
+        device_(
+            loop, device, options.serial, [this] { return options_.may_replay(guest_id_); },
+            [this] {
+              if (session_) session_->ResumeQueues();
+            },
+            [this] { options_.record_running_guest(guest_id_); }) {}
+  ~ListeningExport() override { EndSession(); }
 
   absl::Status StartListening(const std::filesystem::path& socket_path, std::filesystem::perms permissions) {
     SW_ASSIGN_OR_RETURN(
         listener_, UnixListener::Listen(loop_, socket_path,
-                                        std::bind_front(&ListeningExport::StartSession, this), permissions));
+                                        std::bind_front(&ListeningExport::AcceptClient, this), permissions));
     return absl::OkStatus();
   }
 
@@ -30,15 +35,35 @@ class ListeningExport final : public VhostUserExport {
 
   bool IsConnected() const override { return session_.has_value(); }
 
+  void CloseDroppedConnection() override {
+    if (session_ && session_->HasPeerClosed()) EndSession();
+  }
+
  private:
-  void StartSession(FileDescriptor socket) {
-    if (session_ && !session_->HasPeerClosed()) return spdlog::warn("{} refused a second front end", name_);
-    session_.emplace(loop_, device_, std::move(socket), name_, [this] { session_.reset(); });
+  void AcceptClient(FileDescriptor socket) {
+    options_.admit_client(std::move(socket), std::bind_front(&ListeningExport::StartSession, this));
+  }
+
+  void StartSession(FileDescriptor socket, uint64_t guest_id, std::shared_ptr<void> registration) {
+    CloseDroppedConnection();
+    if (session_) return spdlog::warn("{} refused a second front end", name_);
+    guest_id_ = guest_id;
+    registration_ = std::move(registration);
+    session_.emplace(loop_, device_, std::move(socket), name_, [this] { EndSession(); });
+  }
+
+  void EndSession() {
+    session_.reset();
+    registration_.reset();
+    device_.CancelHeldRequests();
   }
 
   UringEventLoop& loop_;
   const std::string name_;
+  const VhostUserOptions options_;
   vhost_user::VirtioBlockDevice device_;
+  uint64_t guest_id_ = 0;
+  std::shared_ptr<void> registration_;
   std::optional<vhost_user::Session> session_;
   std::unique_ptr<UnixListener> listener_;
 };

@@ -11,9 +11,20 @@
 namespace sidewinder {
 
 struct VhostUserOptions {
+  // `guest_id` identifies the client's process. The connection keeps `registration` until it ends.
+  using SessionStarter =
+      absl::AnyInvocable<void(FileDescriptor socket, uint64_t guest_id, std::shared_ptr<void> registration)>;
+
   std::string serial;  // The guest sees its first 20 bytes as the disk's serial number.
   std::filesystem::perms permissions = UnixListener::kOwnerOnly;
-  std::function<bool()> is_owner = [] { return true; };  // False on the standby host of a live migration.
+  // May drop the client, or start its session later, but not after the export's destruction.
+  std::function<void(FileDescriptor, SessionStarter)> admit_client = [](FileDescriptor socket,
+                                                                        SessionStarter start_session) {
+    start_session(std::move(socket), 0, nullptr);
+  };
+  // See VirtioBlockDevice.
+  std::function<bool(uint64_t guest_id)> may_replay = [](uint64_t) { return true; };
+  std::function<void(uint64_t guest_id)> record_running_guest = [](uint64_t) {};
 };
 
 // Serves a BlockDevice as a vhost-user-blk back end, to one front end (such as QEMU) at a time. Belongs to
@@ -34,6 +45,8 @@ class VhostUserExport {
   // Makes the guest read the device's size again.
   virtual void NotifyResize() = 0;
   virtual bool IsConnected() const = 0;
+  // Ends the connection now if the front end has closed it.
+  virtual void CloseDroppedConnection() = 0;
 };
 
 }  // namespace sidewinder

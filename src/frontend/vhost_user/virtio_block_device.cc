@@ -12,6 +12,8 @@ constexpr uint32_t kMaxSegmentCount = 126;
 constexpr uint32_t kMaxSegmentSize = 256 * kKiB;
 static_assert(uint64_t{kMaxSegmentCount} * kMaxSegmentSize <= BlockDevice::kMaxTransferSize);
 constexpr uint64_t kMaxZeroingLength = kGiB;
+// libblkio ignores the advertised length.
+constexpr uint64_t kMaxAcceptedZeroingLength = 4 * kGiB;
 
 template <typename Value>
 absl::StatusOr<Value> TakeValue(GuestBuffer& input) {
@@ -24,11 +26,13 @@ absl::StatusOr<Value> TakeValue(GuestBuffer& input) {
 }  // namespace
 
 VirtioBlockDevice::VirtioBlockDevice(EventLoop& loop, BlockDevice& device, std::string serial,
-                                     std::function<bool()> is_owner, Task resume_callback)
+                                     std::function<bool()> may_replay, Task resume_callback,
+                                     Task record_running_guest)
     : loop_(loop),
       device_(device),
       serial_(Buffer::AllocateZeroed(VIRTIO_BLK_ID_BYTES)),
-      is_owner_(std::move(is_owner)),
+      may_replay_(std::move(may_replay)),
+      record_running_guest_(std::move(record_running_guest)),
       resume_callback_(std::move(resume_callback)) {
   serial.copy(reinterpret_cast<char*>(serial_.data()), serial_.size());
 }
@@ -81,7 +85,7 @@ absl::StatusOr<VirtioBlockDevice::Command> VirtioBlockDevice::ParseCommand(Guest
           header.type == VIRTIO_BLK_T_DISCARD ? 0 : VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP;
       if (input.size() > 0 || (segment.flags & ~valid_flags) != 0) break;
       return ValidateRange(VIRTIO_BLK_T_WRITE_ZEROES, segment.sector, segment.num_sectors * kSectorSize,
-                           kMaxZeroingLength);
+                           kMaxAcceptedZeroingLength);
     }
     case VIRTIO_BLK_T_FLUSH:
       return Command{header.type};
@@ -117,6 +121,7 @@ void VirtioBlockDevice::StartRequest(const GuestMemory& memory, GuestBuffer& inp
   Buffer data = Buffer::Allocate(command->type == VIRTIO_BLK_T_OUT ? range.length : 0);
   input.CopyTo(data.span());
   if (memory.HasFaulted()) return post_result(absl::DataLossError("guest memory is inaccessible"));
+  device_.SelectClient(this);
   switch (command->type) {
     case VIRTIO_BLK_T_IN:
       return device_.Read(range, std::move(finish));

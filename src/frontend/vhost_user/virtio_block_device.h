@@ -22,14 +22,18 @@ class VirtioBlockDevice {
                                         1ULL << VIRTIO_BLK_F_WRITE_ZEROES;
 
   // `resume_callback` runs when CanStartRequest has become true again.
-  VirtioBlockDevice(EventLoop& loop, BlockDevice& device, std::string serial, std::function<bool()> is_owner,
-                    Task resume_callback);
+  VirtioBlockDevice(
+      EventLoop& loop, BlockDevice& device, std::string serial, std::function<bool()> may_replay,
+      Task resume_callback, Task record_running_guest = [] {});
 
   virtio_blk_config GetConfig() const;
 
   bool CanStartRequest() const;
-  // False on the standby host of a live migration.
-  bool IsOwner() const { return is_owner_(); }
+  // False if the other host of a live migration may have overwritten what the front end has outstanding.
+  bool MayReplay() const { return may_replay_(); }
+  void RecordRunningGuest() { record_running_guest_(); }
+  // Call it at the end of each connection.
+  void CancelHeldRequests() { device_.CancelClientRequests(this); }
 
   // Copies `input` before it returns, and never accesses its `memory` afterwards. `output_size` excludes the
   // status byte. `callback` receives at most `output_size` bytes, or Unimplemented for an unsupported
@@ -51,7 +55,8 @@ class VirtioBlockDevice {
   EventLoop& loop_;
   BlockDevice& device_;
   const Buffer serial_;
-  const std::function<bool()> is_owner_;
+  const std::function<bool()> may_replay_;
+  Task record_running_guest_;
   Task resume_callback_;
   size_t request_count_ = 0;
   uint64_t byte_count_ = 0;

@@ -50,15 +50,33 @@ void SimulatedVolumeClient::RequestHandover(StatusCallback callback) {
   CallController(&NodeRequestHandler::RequestHandover, pb::HandoverRequest(), std::move(callback));
 }
 
-void SimulatedVolumeClient::ReadFromOwner(ByteRange range, ResultCallback<BufferList> callback) {
+template <typename Result, typename Serve>
+void SimulatedVolumeClient::CallPeer(Serve serve, ResultCallback<Result> callback) {
   const pb::Assignment& assignment = state_file_.content().assignment();
   SimulatedHost& peer = assignment.peer_host().empty() ? host_ : world_.FindHost(assignment.peer_host());
-  auto handler = [&peer, range, volume_id = assignment.layout().volume_id()](auto reply) {
+  auto handler = [&peer, serve = std::move(serve), volume_id = assignment.layout().volume_id()](auto reply) {
     SimulatedAttachment* attachment = peer.FindAttachment(volume_id);
     if (attachment == nullptr) return reply(absl::NotFoundError("the volume is not attached"));
-    attachment->product().ServeForwardedRead(range, std::move(reply));
+    serve(attachment->product(), std::move(reply));
   };
-  host_.CallNode<absl::StatusOr<BufferList>>(peer, std::move(handler), std::move(callback));
+  host_.CallNode<absl::StatusOr<Result>>(peer, std::move(handler), std::move(callback));
+}
+
+void SimulatedVolumeClient::ReadFromOwner(std::span<const ByteRange> ranges,
+                                          ResultCallback<BufferList> callback) {
+  CallPeer<BufferList>(
+      [ranges = std::vector(ranges.begin(), ranges.end())](Attachment& attachment, auto reply) {
+        attachment.ServeForwardedReads(ranges, std::move(reply));
+      },
+      std::move(callback));
+}
+
+void SimulatedVolumeClient::ExchangePeerState(pb::PeerState state, ResultCallback<pb::PeerState> callback) {
+  CallPeer<pb::PeerState>(
+      [state = std::move(state)](Attachment& attachment, auto reply) {
+        reply(attachment.router().ServePeerExchange(state));
+      },
+      std::move(callback));
 }
 
 }  // namespace sidewinder

@@ -19,12 +19,16 @@ class SimulatedVolumeClient final : public ControlPlane, public MigrationClient 
   void FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) override;
   void ReportRecord(const pb::MembershipRecord& record, StatusCallback callback) override;
   void ReportDetach(const pb::MembershipRecord& record, StatusCallback callback) override;
-  void ReadFromOwner(ByteRange range, ResultCallback<BufferList> callback) override;
+  void ExchangePeerState(pb::PeerState state, ResultCallback<pb::PeerState> callback) override;
+  void ReadFromOwner(std::span<const ByteRange> ranges, ResultCallback<BufferList> callback) override;
   void RequestHandover(StatusCallback callback) override;
 
  private:
   template <typename Method, typename Request, typename Callback>
   void CallController(Method method, Request request, Callback callback);
+  // Runs serve(attachment, reply) on the peer.
+  template <typename Result, typename Serve>
+  void CallPeer(Serve serve, ResultCallback<Result> callback);
 
   World& world_;
   SimulatedHost& host_;

@@ -29,7 +29,8 @@ struct MockClient : ControlPlane, MigrationClient {
   MOCK_METHOD(void, FetchRecord, (uint64_t, ResultCallback<pb::MembershipRecord>), (override));
   MOCK_METHOD(void, ReportRecord, (const pb::MembershipRecord&, StatusCallback), (override));
   MOCK_METHOD(void, ReportDetach, (const pb::MembershipRecord&, StatusCallback), (override));
-  MOCK_METHOD(void, ReadFromOwner, (ByteRange, ResultCallback<BufferList>), (override));
+  MOCK_METHOD(void, ReadFromOwner, (std::span<const ByteRange>, ResultCallback<BufferList>), (override));
+  MOCK_METHOD(void, ExchangePeerState, (pb::PeerState, ResultCallback<pb::PeerState>), (override));
   MOCK_METHOD(void, RequestHandover, (StatusCallback), (override));
 };
 
@@ -90,7 +91,6 @@ TEST_F(AttachmentTest, OrdersModeAndLayoutIndependently) {
 }
 
 TEST_F(AttachmentTest, ThrottledWriteDoesNotUndoHandover) {
-  EXPECT_CALL(client, RequestHandover).Times(0);
   pb::Assignment assignment;
   assignment.mutable_layout()->set_revision(1);
   assignment.mutable_layout()->set_size_bytes(kGiB);
@@ -100,6 +100,7 @@ TEST_F(AttachmentTest, ThrottledWriteDoesNotUndoHandover) {
     attachment->device().WriteZeroes({0, kBlockSize}, [](const absl::Status&) {});
   ASSERT_TRUE(ApplyAssignment(2, pb::ATTACHMENT_MODE_STANDBY).ok());
   scheduler.RunFor(5s);
+  EXPECT_EQ(attachment->router().ServePeerExchange({}).held_writes_size(), 0);
 }
 
 TEST_F(AttachmentTest, RefusesDelayedRemoval) {

@@ -61,7 +61,8 @@ struct TestClient final : Connection::Receiver {
 
 // An NBD server named "vol0" over a fake device, in virtual time.
 struct TestExport {
-  void RunEvents() { scheduler.RunFor(1s); }
+  Duration event_duration = 1s;
+  void RunEvents() { scheduler.RunFor(event_duration); }
 
   TestClient& OpenConnection() {
     TestClient& client = clients.emplace_back();

@@ -178,6 +178,7 @@ TEST_F(TransmissionTest, LimitsOutstandingRequests) {
 TEST_F(TransmissionTest, ClientsThatStopReadingHoldBoundedMemoryAndBlockNoOtherClient) {
   constexpr size_t kClientCount = 4;
   constexpr size_t kReadCount = 5;
+  event_duration = NbdServer::kStallTimeout / 25;  // The clients resume before they are closed.
   for (size_t index = 0; index < kClientCount; ++index) {
     TestClient& client = ConnectSimple();
     client.keeps_input = false;

@@ -33,8 +33,9 @@ class VhostUserExportTest : public testing::Test {
   void RestartExport() {
     thread_->Call([this] {
       export_.reset();
-      export_ = VhostUserExport::Listen(thread_->loop(), socket_path_, device_,
-                                        {.serial = "vol0", .is_owner = [this] { return is_owner_.load(); }})
+      export_ = VhostUserExport::Listen(
+                    thread_->loop(), socket_path_, device_,
+                    {.serial = "vol0", .may_replay = [this](uint64_t) { return is_owner_.load(); }})
                     .value();
     });
   }

@@ -1,0 +1,55 @@
+#include "attachment/peer_link.h"
+
+namespace sidewinder {
+
+void PeerLink::Synchronize(Task callback) {
+  waiting_callbacks_.push_back(std::move(callback));
+  if (!timer_.IsPending()) timer_.Start(0ns, [this] { StartExchange(); });
+}
+
+pb::PeerState PeerLink::ServeExchange(const pb::PeerState& state) {
+  ApplyState(state);
+  return BuildState();
+}
+
+void PeerLink::StartExchange() {
+  running_callbacks_ = std::exchange(waiting_callbacks_, {});
+  timer_.Start(kExchangeTimeout, [this] {
+    for (Task& callback : std::exchange(waiting_callbacks_, {}))
+      running_callbacks_.push_back(std::move(callback));
+    FinishExchange(/*is_successful=*/false);
+  });
+  client_.ExchangePeerState(BuildState(),
+                            exchange_scope_.Bind([this](const absl::StatusOr<pb::PeerState>& state) {
+                              if (state.ok() || absl::IsUnimplemented(state.status()))
+                                last_reply_time_ = loop_.GetTime();
+                              if (state.ok()) ApplyState(*state);
+                              FinishExchange(state.ok());
+                            }));
+}
+
+void PeerLink::FinishExchange(bool is_successful) {
+  is_synchronized_ = is_successful;
+  exchange_scope_.Reset();
+  timer_.Cancel();
+  if (!waiting_callbacks_.empty()) timer_.Start(0ns, [this] { StartExchange(); });
+  for (Task& callback : std::exchange(running_callbacks_, {})) callback();
+}
+
+pb::PeerState PeerLink::BuildState() {
+  if (instance_id_ == 0) instance_id_ = loop_.GenerateRandom();
+  pb::PeerState state = handler_.BuildPeerState();
+  state.set_instance_id(instance_id_);
+  state.set_sequence(++sequence_);
+  return state;
+}
+
+void PeerLink::ApplyState(const pb::PeerState& state) {
+  // The peer's call and its reply to this host's call can overtake each other.
+  if (state.instance_id() == peer_instance_id_ && state.sequence() <= peer_sequence_) return;
+  peer_instance_id_ = state.instance_id();
+  peer_sequence_ = state.sequence();
+  handler_.ApplyPeerState(state);
+}
+
+}  // namespace sidewinder

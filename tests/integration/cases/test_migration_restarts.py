@@ -1,0 +1,96 @@
+"""vhost-user guests whose host daemon restarts during a migration or a pause."""
+
+import time
+
+import pytest
+
+from case_helpers import GIB, MIB, check_promise, known_bug, wait_for_promise
+from harness import wait_until
+from scripted_clients import (NEW_DATA, OLD_DATA, ScriptedGuest, attach_with_standby, measure_wait,
+                              restart_node)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(servers=2, hosts=2)
+
+
+@pytest.fixture
+def attachments(cluster):
+    return attach_with_standby(cluster)
+
+
+@pytest.fixture
+def source(exit_stack, attachments):
+    guest = ScriptedGuest(exit_stack, attachments[0], "vhost-user")
+    guest.write_data(0, NEW_DATA)
+    return guest
+
+
+@pytest.fixture
+def destination(exit_stack, attachments):
+    return ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer")
+
+
+def test_write_completes_after_destination_daemon_restarts(cluster, source, destination):
+    source.migrate_to(destination, cluster.directory)
+    source.kill()
+    assert destination.read_data() == NEW_DATA
+    cluster.run("cluster", "stop", "host1")
+    destination.submit_request(0, destination.WRITE, 0, data=NEW_DATA)
+    cluster.run("cluster", "start", "host1")
+    check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")
+
+
+@pytest.mark.parametrize("daemon_returns", [
+    True, pytest.param(False, marks=known_bug("QEMU completes a migration without the daemon's dirty log"))])
+def test_completed_read_migrates_after_source_daemon_stops(cluster, source, destination, daemon_returns):
+    source.write_data(MIB, OLD_DATA, slot=1)
+    source.run_qtest("memset", 32 * MIB, 32 * MIB, 1)  # The first pass then takes 32 s.
+    source.run_qmp("migrate-set-parameters", **{"max-bandwidth": MIB})
+    source.start_migration(destination, cluster.directory)
+    wait_until(lambda: source.run_qmp("query-migrate").get("ram", {}).get("transferred", 0) > 2 * MIB,
+               "the buffer has been sent")
+    assert source.read_data(slot=1) == NEW_DATA
+    cluster.run("cluster", "stop", "host0")
+    if daemon_returns:
+        cluster.run("cluster", "start", "host0")
+        source.read_data()
+    time.sleep(0.2)
+    source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
+    source.wait_for_migration(destination)
+    check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
+
+
+@known_bug("QEMU 7.2 does not initialize a vhost-user connection that it lost while the VM was paused")
+def test_disk_works_after_daemon_restarts_during_pause(cluster, source):
+    source.run_qmp("stop")
+    restart_node(cluster, "host0")
+    time.sleep(3)
+    source.run_qmp("cont")
+    check_promise(measure_wait(lambda: source.read_data(timeout=20)) < 20, "the read hangs")
+
+
+@known_bug("the owner completes requests of a stopped VM, whose saved ring index is then outdated")
+def test_paused_guest_migrates_after_daemon_returns(cluster, source, destination):
+    cluster.run("cluster", "stop", "host0")
+    source.submit_request(0, source.WRITE, 0, data=NEW_DATA)
+    source.run_qmp("stop")
+    cluster.run("cluster", "start", "host0")
+    time.sleep(3)
+    source.start_migration(destination, cluster.directory)
+    wait_until(lambda: source.run_qmp("query-migrate")["status"] in ("completed", "failed"), "it ends")
+    time.sleep(2)
+    check_promise(destination.process.poll() is None, "the destination QEMU has exited")
+
+
+@known_bug("a new QEMU reads the new size, and does not tell its guest")
+def test_guest_sees_resize_during_pause_after_migration(cluster, exit_stack, attachments, source):
+    time.sleep(1)
+    source.take_configuration_interrupt()
+    source.run_qmp("stop")
+    cluster.run("volume", "resize", "vol0", "--size", "2G")
+    destination = ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer")
+    source.migrate_to(destination, cluster.directory)
+    destination.run_qmp("cont")
+    wait_for_promise(destination.take_configuration_interrupt, "the guest is notified", timeout=5)

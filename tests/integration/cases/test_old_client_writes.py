@@ -1,0 +1,184 @@
+"""A write of a closed connection, a stopped QEMU or a replaced VM never lands on newer data."""
+
+import os
+import time
+
+import pytest
+
+from case_helpers import MIB, check_promise, known_bug
+from harness import wait_until
+from harness.debian_programs import unpack_qemu
+from scripted_clients import (BLOCK_SIZE, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume,
+                              attach_with_standby, restart_node)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(servers=2, hosts=2)
+
+
+def check_new_data(client):
+    actual = client.read_data()
+    check_promise(actual == NEW_DATA, f"an acknowledged write was replaced with {actual.strip()}")
+
+
+def write_and_disconnect(attachment):
+    with RawNbdClient(attachment) as client:
+        client.send_request(client.WRITE, 0, data=OLD_DATA * 2)
+        client.send_request(client.DISCONNECT)
+
+
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_final_write_on_standby_precedes_later_connection_to_owner(cluster, has_outage):
+    for attempt in range(1 if has_outage else 5):
+        owner, standby = attach_with_standby(cluster, f"vol{attempt}")
+        if has_outage:
+            cluster.run("cluster", "pause", "controller0")
+        write_and_disconnect(standby)
+        with RawNbdClient(owner) as client:
+            client.write_data(0, NEW_DATA)
+            if has_outage:
+                cluster.run("cluster", "resume", "controller0")
+            wait_until(lambda: client.read_data(BLOCK_SIZE) == OLD_DATA, "the rest of the write has run")
+            check_new_data(client)
+
+
+@known_bug("hosts that cannot reach each other do not order a held write")
+def test_final_write_on_standby_precedes_later_connection_in_partition(start_cluster):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    owner, standby = attach_with_standby(cluster)
+    cluster.run("cluster", "partition", "host1", "host0,controller0")
+    write_and_disconnect(standby)
+    with RawNbdClient(owner) as client:
+        client.write_data(0, NEW_DATA)
+        cluster.run("cluster", "heal")
+        wait_until(lambda: client.read_data(BLOCK_SIZE) == OLD_DATA, "the rest of the write has run")
+        check_new_data(client)
+
+
+@pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
+@pytest.mark.parametrize("is_killed", [True, False])
+def test_write_of_abandoned_destination_spares_resumed_source(cluster, exit_stack, frontend, is_killed):
+    owner, standby = attach_with_standby(cluster)
+    source = ScriptedGuest(exit_stack, owner, frontend)
+    destination = ScriptedGuest(exit_stack, standby, frontend, "-incoming", "defer")
+    source.migrate_to(destination, cluster.directory)
+    cluster.run("cluster", "pause", "controller0")
+    destination.submit_request(0, destination.WRITE, 0, data=OLD_DATA)
+    destination.read_data(MIB, slot=1)  # Shows that the standby has received the write.
+    if is_killed:
+        destination.kill()
+        ScriptedGuest(exit_stack, standby, frontend, "-incoming", "defer")
+    else:
+        destination.process.terminate()  # QEMU then waits for the write.
+    time.sleep(3)
+    source.run_qmp("cont")
+    source.write_data(0, NEW_DATA)
+    cluster.run("cluster", "resume", "controller0")
+    time.sleep(5)
+    check_new_data(source)
+
+
+def test_paused_destination_does_not_replay_what_the_drain_left(cluster, exit_stack):
+    command = unpack_qemu("trixie")
+    owner, standby = attach_with_standby(cluster)
+    cluster.run("volume", "limit", "vol0", "--bandwidth", "32M")
+    source = ScriptedGuest(exit_stack, owner, "vhost-user", command=command)
+    destination = ScriptedGuest(exit_stack, standby, "vhost-user", "-incoming", "defer", "-S",
+                                command=command)
+    for slot in range(1, 7):
+        source.submit_request(slot, source.READ, 32 * MIB * slot, 32 * MIB)
+    source.submit_request(0, source.WRITE, 0, data=OLD_DATA)
+    source.migrate_to(destination, cluster.directory)
+    source.run_qmp("cont")
+    source.wait_for_request(0)
+    source.write_data(0, NEW_DATA)
+    cluster.run("volume", "limit", "vol0", "--bandwidth", 0)
+    restart_node(cluster, "host1")
+    time.sleep(6)
+    check_new_data(source)
+
+
+@pytest.mark.parametrize("becomes_owner", [
+    False, pytest.param(True, marks=known_bug("an owner runs the requests of a stopped QEMU"))])
+def test_stopped_source_without_inflight_region_does_not_replay(cluster, exit_stack, becomes_owner):
+    owner, standby = attach_with_standby(cluster)
+    socket_link = cluster.directory / "link"  # Selects the time of the reconnect.
+    socket_link.symlink_to(owner["vhost_user_socket_path"])
+    source = ScriptedGuest(exit_stack, {"vhost_user_socket_path": socket_link}, "vhost-user")
+    source.write_data(0, bytes(BLOCK_SIZE))
+    destination = ScriptedGuest(exit_stack, standby, "vhost-user", "-incoming", "defer")
+    socket_link.unlink()
+    cluster.run("cluster", "stop", "host0")
+    source.start_driver()  # The reset frees the region.
+    source.submit_request(0, source.WRITE, 0, data=OLD_DATA)
+    source.migrate_to(destination, cluster.directory)
+    cluster.run("cluster", "start", "host0")
+    destination.wait_for_request(0)
+    destination.write_data(0, NEW_DATA)
+    socket_link.symlink_to(owner["vhost_user_socket_path"])
+    if becomes_owner:
+        cluster.run("volume", "handover", "vol0", "--host", "host0")
+    time.sleep(6)
+    check_new_data(destination)
+
+
+def test_final_nbd_write_precedes_later_vhost_user_connection(cluster, exit_stack):
+    for name in ("vol0", "vol1"):
+        cluster.create_volume(name, "1G")
+        attachment = attach_volume(cluster, "host0", name=name)
+        cluster.run("volume", "limit", name, "--bandwidth", "1M")
+        with RawNbdClient(attachment) as client:
+            client.write_data(MIB, bytes(8 * MIB))  # Delays the next request by 8 s.
+            for index in range(8192):
+                client.send_request(client.WRITE, MIB + 512 * index, data=bytes(512))
+            client.send_request(client.WRITE, 0, data=OLD_DATA)
+            client.send_request(client.DISCONNECT)
+        guest = ScriptedGuest(exit_stack, attachment, "vhost-user")
+        guest.write_data(0, NEW_DATA, timeout=60)
+        time.sleep(1)
+        check_new_data(guest)
+
+
+def test_detach_runs_throttled_writes_before_disconnect(cluster):
+    write_count = 50
+    cluster.create_volume("vol0", "1G")
+    cluster.run("volume", "limit", "vol0", "--iops", 20)
+    with RawNbdClient(attach_volume(cluster, "host0")) as client:
+        for index in range(write_count):
+            client.send_request(client.WRITE, index * BLOCK_SIZE, data=NEW_DATA)
+        client.send_request(client.DISCONNECT)
+    cluster.run("volume", "detach", "vol0")
+    with RawNbdClient(attach_volume(cluster, "host0")) as client:
+        stored_count = client.read_data(0, write_count * BLOCK_SIZE).count(NEW_DATA)
+    check_promise(stored_count == write_count, f"{stored_count} of {write_count} writes are stored")
+
+
+@pytest.mark.parametrize("frontend, is_standby", [("vhost-user", False), ("nbd", False), ("nbd", True)])
+def test_replaced_vm_cannot_write_after_volume_returns(cluster, exit_stack, frontend, is_standby):
+    cluster.create_volume("vol0", "1G")
+    old_attachment = attach_volume(cluster, "host0")
+    old_guest = ScriptedGuest(exit_stack, old_attachment, frontend)
+    old_guest.write_data(0, bytes(BLOCK_SIZE))
+    cluster.run("cluster", "pause", "host0")
+    old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
+    with RawNbdClient(attach_volume(cluster, "host1", "--takeover")) as client:
+        client.write_data(0, NEW_DATA)
+    cluster.run("cluster", "resume", "host0")
+    wait_until(lambda: not os.path.exists(old_attachment["vhost_user_socket_path"]), "host0 is fenced")
+    if not is_standby:
+        restart_node(cluster, "host0")
+        cluster.run("volume", "detach", "vol0")
+    attachment = attach_volume(cluster, "host0", *(["--standby"] if is_standby else []))
+    time.sleep(8)
+    with RawNbdClient(attachment) as client:
+        check_new_data(client)
+
+
+def test_vm_continues_after_detach_and_attach_to_its_host(cluster, exit_stack):
+    owner, _ = attach_with_standby(cluster)
+    guest = ScriptedGuest(exit_stack, owner, "vhost-user")
+    guest.write_data(0, NEW_DATA)
+    cluster.run("volume", "detach", "vol0")
+    attach_volume(cluster, "host0")
+    check_new_data(guest)
