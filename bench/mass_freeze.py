@@ -48,7 +48,8 @@ def list_unwritten_volumes(scenario: ReferenceScenario) -> list[str]:
 def check_states_at_controller(scenario: ReferenceScenario) -> StateViolations:
     volumes = scenario.cluster.list_volumes()
     return StateViolations(
-        sum(volumes[name]["state"] != "healthy" for name in list_unwritten_volumes(scenario)),
+        sum([replica["state"] for replica in volumes[name]["replicas"]] != ["in_sync"] * 2
+            or volumes[name]["state"] == "stalled" for name in list_unwritten_volumes(scenario)),
         sum(not any(replica["state"] == "in_sync" and replica["server"] != SHARED_SERVER
                     for replica in volume["replicas"]) for volume in volumes.values()))
 
@@ -174,7 +175,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     for phase, iops in completed_iops.items():
         summary.add_rate_target(phase, iops,
                                 arguments.rate * (arguments.burst_factor if arguments.survivor_burst else 1))
-    summary.add_requirement("freeze: idle or read-only volumes not healthy",
+    summary.add_requirement("freeze: unwritten volumes ejected or stalled",
                             max(check.degraded_unwritten_volume_count for check in violations))
     summary.add_requirement("freeze: volumes without an in-sync replica",
                             max(check.volume_without_replica_count for check in violations))

@@ -33,10 +33,11 @@ class BackingFiles:
         return Target([{"ioengine": "io_uring", "filename": path, "sync": "dsync"}
                        for path in self.list_paths()], size)
 
-    def erase_headers(self) -> None:
+    def erase_contents(self) -> None:
         for path in self.list_paths():
             with path.open("r+b", buffering=0) as file:
-                file.write(bytes(1 << 20))
+                while remaining_bytes := path.stat().st_size - file.tell():
+                    file.write(bytes(min(remaining_bytes, 1 << 24)))
                 os.fsync(file.fileno())
 
 
@@ -54,7 +55,7 @@ def create_backing_files(parent_directory: Optional[Path], size: int, server_cou
 def create_cluster(files: BackingFiles, transport: str, settings: Sequence[str],
                    executable: Path = SIDEWINDER_EXECUTABLE, host_count: int = 1) -> Cluster:
     """Returns a cluster that will format `files`. As in production, it has no fault injection layer."""
-    files.erase_headers()
+    files.erase_contents()
     disk_settings = [f"server{index}.disks={[str(path) for path in paths]}"
                      for index, paths in enumerate(files.paths_by_server)]
     return Cluster(files.directory, executable, servers=len(files.paths_by_server), hosts=host_count,
@@ -133,7 +134,7 @@ def start_ceph(stack: ExitStack, files: BackingFiles, volume_size: int) -> Targe
     config_path = directory / "ceph.conf"
     config_path.write_text(format_ceph_config(directory, cluster_id, files.list_paths()))
     os.environ["CEPH_CONF"] = str(config_path)  # fio's RBD engine has no option for it.
-    files.erase_headers()
+    files.erase_contents()
 
     def run_command(command: str) -> None:
         subprocess.run(command.split(), cwd=directory, stdout=subprocess.DEVNULL, check=True, timeout=120)
