@@ -107,7 +107,7 @@ class Cluster:
         """Returns the NBD URI, also for a takeover that has to wait, and so returns status 1."""
         options = format_options({"host": host, "takeover": takeover})
         result = self.run("volume", "attach", name, *options, "--json", check=not takeover, timeout=timeout)
-        if not result.stdout:
+        if result.returncode != 0 and (not result.stdout or json.loads(result.stdout)["state"] != "stalled"):
             raise CommandError(f"the takeover of volume {name} failed: {result.stderr}")
         return str(json.loads(result.stdout)["nbd_uri"])
 

@@ -32,21 +32,31 @@ ProcessIdentity GetPeerProcess(int descriptor) {
 ClientRegistry::ClientRegistry(std::filesystem::path path) : path_(std::move(path)) {
   std::istringstream text(ReadFile(path_).value_or(""));
   for (Entry entry; text >> entry.process.process_id >> entry.process.start_time >> entry.sequence;) {
-    if (IdentifyProcess(entry.process.process_id) == entry.process &&
-        std::ranges::count(entries_, entry) == 0)
-      entries_.push_back(entry);
+    if (IdentifyProcess(entry.process.process_id) == entry.process) entries_.push_back(entry);
   }
   StoreEntries();
 }
 
 std::shared_ptr<void> ClientRegistry::AddConnection(ProcessIdentity process, uint64_t sequence) {
   if (process == ProcessIdentity()) return nullptr;
-  const auto entry = entries_.insert(entries_.end(), {process, sequence});
+  // A reconnection replaces the lost connection.
+  auto entry = std::ranges::find_if(
+      entries_, [&](const Entry& other) { return other.is_retained && other.process == process; });
+  if (entry == entries_.end()) {
+    entry = entries_.insert(entries_.end(), {process});
+  }
+  entry->sequence = sequence;
+  entry->is_retained = false;
   StoreEntries();
   return {nullptr, scope_.Bind([this, entry](void*) {
             entries_.erase(entry);
             StoreEntries();
           })};
+}
+
+void ClientRegistry::RetainConnections() {
+  scope_.Reset();
+  for (Entry& entry : entries_) entry.is_retained = true;
 }
 
 bool ClientRegistry::HasConnectionBefore(ProcessIdentity process, uint64_t sequence) const {

@@ -31,7 +31,8 @@ class ClientRegistry {
   // Records a connection under the assignment `sequence`, until the result is destroyed.
   std::shared_ptr<void> AddConnection(ProcessIdentity process, uint64_t sequence);
   // Makes the records of the current connections last as long as their processes. So does the destructor.
-  void RetainConnections() { scope_.Reset(); }
+  void RetainConnections();
+
   bool HasConnectionBefore(ProcessIdentity process, uint64_t sequence) const;
 
  private:
@@ -39,7 +40,7 @@ class ClientRegistry {
     ProcessIdentity process;
     uint64_t sequence = 0;
 
-    bool operator==(const Entry&) const = default;
+    bool is_retained = true;  // Its connection was lost.
   };
 
   void StoreEntries() const;

@@ -1,1 +1,1 @@
-sidewinder_add_library(protocol DEPENDS sidewinder_base proto_data PkgConfig::xxhash)
+sidewinder_add_library(protocol DEPENDS sidewinder_base proto_access proto_data PkgConfig::xxhash)

@@ -103,7 +103,8 @@ absl::Status UndoAttachment(const ControllerContext& context, const pb::VolumeRe
   const auto detach = [&](pb::VolumeRecord& current, Transaction& transaction) {
     if (current.assignment_sequence() != refused.assignment_sequence())
       return absl::AbortedError("the volume has a later assignment");
-    return RecordDetach(context, request, current, transaction);
+    std::string removed_standby;
+    return RecordDetach(context, request, removed_standby, current, transaction);
   };
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(refused.layout(), detach));
   return DeliverAssignments(context, volume, kHostWaitTime).status();

@@ -6,6 +6,7 @@ import pytest
 
 from case_helpers import GIB, MIB, check_promise, known_bug, wait_for_promise
 from harness import wait_until
+from harness.debian_programs import unpack_qemu
 from scripted_clients import (NEW_DATA, OLD_DATA, ScriptedGuest, attach_with_standby, measure_wait,
                               restart_node)
 
@@ -94,3 +95,21 @@ def test_guest_sees_resize_during_pause_after_migration(cluster, exit_stack, att
     source.migrate_to(destination, cluster.directory)
     destination.run_qmp("cont")
     wait_for_promise(destination.take_configuration_interrupt, "the guest is notified", timeout=5)
+
+
+@known_bug("the first start of a queue after a reconnection looks like that of a stopped QEMU")
+def test_request_in_the_ring_runs_if_destination_daemon_restarted_before(cluster, exit_stack, attachments):
+    command = unpack_qemu("trixie")
+    source = ScriptedGuest(exit_stack, attachments[0], "vhost-user", command=command)
+    destination = ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer",
+                                command=command)
+    restart_node(cluster, "host1")
+    time.sleep(3)
+    cluster.run("volume", "limit", "vol0", "--bandwidth", "32M")
+    for slot in range(1, 7):
+        source.submit_request(slot, source.READ, 32 * MIB * slot, 32 * MIB)
+    source.submit_request(0, source.WRITE, 0, data=OLD_DATA)
+    source.migrate_to(destination, cluster.directory)
+    source.kill()
+    cluster.run("volume", "limit", "vol0", "--bandwidth", 0)
+    check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")

@@ -182,3 +182,18 @@ def test_vm_continues_after_detach_and_attach_to_its_host(cluster, exit_stack):
     cluster.run("volume", "detach", "vol0")
     attach_volume(cluster, "host0")
     check_new_data(guest)
+
+
+def test_client_that_reconnected_and_then_closed_may_return(cluster):
+    cluster.create_volume("vol0", "1G")
+    attachment = attach_volume(cluster, "host0")
+    with RawNbdClient(attachment):
+        restart_node(cluster, "host0")
+    cluster.wait_until_healthy()
+    with RawNbdClient(attachment) as client:
+        client.write_data(0, NEW_DATA)
+    for host in ("host1", "host0"):
+        cluster.run("volume", "detach", "vol0")
+        attachment = attach_volume(cluster, host)
+    with RawNbdClient(attachment) as client:
+        check_new_data(client)
