@@ -46,6 +46,10 @@ class FleetInventory {
   void AddHost(const std::string& host, const pb::HostStatus& status,
                const std::vector<pb::AccessGrant>& grants = {});
 
+  // Adds the records in `volume` to what the nodes hold, since their disks may be older than the snapshot,
+  // and removes the claims of hosts that are invalid or unproven.
+  FoundVolume CollectEvidence(const pb::VolumeRecord& volume) const;
+
   // Rebuilds `volume` and flags it as verified. It adopts the owner, the generation and the layout, clears
   // the clean flag, and stores a superset of the in-sync set with version 0, so that any replica's record
   // wins. While a later copy or an unknown owner may exist, or while PlanLabelUpdate returns a replica, it
@@ -80,9 +84,6 @@ class FleetInventory {
  private:
   using Recovery = pb::VolumeRecord::Recovery;
 
-  // Adds the records in `volume` to what the nodes hold, since their disks may be older than the snapshot,
-  // and removes the claims of hosts that are invalid or unproven.
-  FoundVolume CollectEvidence(const pb::VolumeRecord& volume) const;
   bool IsClaimValid(const pb::VolumeRecord& volume, const pb::AttachmentStatus& claim) const;
   // Both set `recovery.wait_reason` unless no later copy of the volume can exist.
   void CheckReplicasListed(const pb::VolumeRecord& volume, const FoundVolume& found, const Topology& topology,

@@ -97,6 +97,7 @@ absl::Status KeepLateReplicas(const ControllerContext& context, const FleetInven
       if (!IsReplicaStored(volume, replica.location.replica_id()))
         *volume.add_removed_stale_replicas() = replica.location;
     }
+    SortLostReplicas(volume, inventory.CollectEvidence(volume));
     RaiseLayoutRevision(volume, GetUnixMilliseconds());
     return absl::OkStatus();
   };

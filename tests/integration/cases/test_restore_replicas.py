@@ -197,6 +197,30 @@ def test_lost_replica_is_kept_through_a_restore(start_cluster, server_count):
     check_content(cluster, NEW_DATA, "old", host="host1")
 
 
+def test_salvage_prefers_the_lost_replica_to_a_superseded_one(start_cluster):
+    cluster = start_cluster(servers=3, hosts=2, set=["controller.rebuild_delay=2s"])
+    save_snapshot(cluster)
+    uri = create_written_volume(cluster, OLD_DATA)
+    cluster.run("cluster", "kill", "server0")
+    write_volume(uri, OLD_DATA)
+    wait_until_settled(cluster, lambda replica: replica["server"] != "server0")
+    cluster.run("cluster", "kill", "controller0", "server2")
+    write_volume(uri, NEW_DATA)
+    cluster.run("cluster", "kill", "host0", "server1")
+    cluster.run("cluster", "start", "controller0", "server2")
+    retry_command(cluster, "server", "declare-lost", "server1", "--allow-data-loss")
+    retry_command(cluster, "volume", "attach", "vol0", "--host", "host1", "--takeover")
+    cluster.run("cluster", "add-node", "server")
+    wait_until_settled(cluster, lambda replica: replica["server"] != "server1")
+    cluster.run("cluster", "start", "server1")
+    restore_etcd(cluster)
+    wait_for_volume(cluster, lambda volume: volume["state"] == "healthy", "vol0 is recovered")
+    cluster.run("cluster", "start", "server0")
+    wait_for_recovery(cluster)
+    salvage_lost_replica(cluster)
+    check_content(cluster, NEW_DATA, "old", host="host1")
+
+
 def test_confirmed_resize_survives_a_restore_and_the_loss_of_one_server(start_cluster):
     cluster = start_cluster(servers=3)
     create_written_volume(cluster, OLD_DATA)
@@ -226,12 +250,15 @@ def test_refused_resize_is_not_applied(start_cluster):
     check_promise(cluster.get_volume("vol0")["size_bytes"] == 64 * MIB, "vol0 has grown")
 
 
-def test_unchanged_volume_with_a_failed_disk_attaches(start_cluster):
+@pytest.mark.parametrize("is_failure_known", [
+    True, pytest.param(False, marks=known_bug("the clean flag is cleared before the disk counts as failed"))])
+def test_unchanged_volume_with_a_failed_disk_attaches(start_cluster, is_failure_known):
     cluster = start_cluster(servers=2)
     create_written_volume(cluster, OLD_DATA)
     cluster.run("volume", "detach", "vol0")
     cluster.run("fault", "fail", "server1")
-    wait_for_check(cluster, "DISK_FAILED")
+    if is_failure_known:
+        wait_for_check(cluster, "DISK_FAILED")
     cluster.run("controller", "declare-restore")
     wait_for_recovery(cluster)
     check_content(cluster, OLD_DATA)
