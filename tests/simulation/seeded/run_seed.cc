@@ -106,6 +106,11 @@ void OverwriteUnreadableSectors(World& world, VolumeId volume_id) {
   for (const auto& range : status.unreadable().ranges()) {
     const ByteRange volume_range{0, owner->device().GetSize()};
     if (range.offset() >= volume_range.end()) continue;
+    for (uint64_t offset = range.offset(); offset < range.offset() + range.length(); offset += kSectorSize) {
+      if (!world.corruption().HasLostSector(volume_id, {offset, kSectorSize}, MonotonicTime{}))
+        return world.ReportViolation(
+            fmt::format("not healed: vol{} cannot read offset={}", volume_id, offset));
+    }
     CountRareBranch("world.unreadable_range_overwritten");
     world.guest(volume_id).SubmitRequest(*owner, GuestRequest::Kind::kWrite,
                                          volume_range.Intersect({range.offset(), range.length()}));
@@ -131,7 +136,7 @@ bool HasLostReplica(const pb::VolumeRecord& volume) {
   });
 }
 
-void WaitUntilHealed(World& world) {
+void WaitUntilHealed(World& world, const SeedResult& result) {
   const MonotonicTime observation_end = world.scheduler().GetTime() + kLostVolumeObservationPeriod;
   const MonotonicTime restore_deadline = world.scheduler().GetTime() + kRestoreTimeout;
   const MonotonicTime overwrite_time = world.scheduler().GetTime() + kHealTimeout / 2;
@@ -143,7 +148,9 @@ void WaitUntilHealed(World& world) {
     for (const Guest& guest : world.guests()) {
       const VolumeId volume_id = guest.volume_id();
       AdministerVolume(world, volume_id);
-      if (world.scheduler().GetTime() >= overwrite_time) OverwriteUnreadableSectors(world, volume_id);
+      if (world.scheduler().GetTime() >= overwrite_time &&
+          result.branch_counts.contains("mirror.unverifiable_sector_kept"))
+        OverwriteUnreadableSectors(world, volume_id);
       if ((!world.IsSettled(volume_id) || HasLostReplica(world.GetVolumeRecord(volume_id))) &&
           (HasIntactCopy(world, volume_id) || world.scheduler().GetTime() < observation_end))
         unsettled_volume_id = volume_id;
@@ -225,13 +232,13 @@ SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_k
   if (random.DrawBool()) workloads.clear();
   world.RunFor(SimulatedController::kRecoveryDuration);
   const std::set<ReplicaId> salvageable_ids = ListSalvageableReplicas(world);
-  WaitUntilHealed(world);
+  WaitUntilHealed(world, result);
   if (world.violation().empty() && !std::ranges::includes(ListSalvageableReplicas(world), salvageable_ids))
     world.ReportViolation("a replica that was declared lost has been deleted");
   workloads.clear();
   const auto wait_for_recovery = [&] {
     world.RunFor(SimulatedController::kRecoveryDuration);
-    WaitUntilHealed(world);
+    WaitUntilHealed(world, result);
   };
   if (faults.RestartCorruptServer()) wait_for_recovery();
   if (world.config().server_count > 2 && world.IsSettled(1) && random.DrawBool(0.1)) {
