@@ -23,6 +23,15 @@ bool HasMemberOnAnotherServer(World& world, VolumeId volume_id, const std::strin
   });
 }
 
+// A verification must never wait for such a server.
+bool IsServerIntact(World& world, SimulatedServer& server) {
+  const auto is_intact = [&](const pb::DiskReport& disk) {
+    return disk.disk_id() != 0 && std::ranges::none_of(server.ListCreatedReplicas(disk.index()),
+                                                       std::bind_front(&World::IsDamaged, &world));
+  };
+  return std::ranges::all_of(server.GetReport().disks(), is_intact);
+}
+
 }  // namespace
 
 void SimulatedOperator::AttachVolume(VolumeId volume_id, const std::string& host, AttachKind kind) {
@@ -82,31 +91,32 @@ void SimulatedOperator::UnblockRestore() {
 
 void SimulatedOperator::AbandonAwaitedServer(const std::string& server) {
   std::vector<pb::VolumeRecord> volumes;
-  bool holds_last_copy = false;
+  bool has_excluded_volume = false;
   for (const auto& [volume_id, volume] : world_.controller().etcd().volumes) {
     const auto& hashes = volume.recovery().awaited_server_hashes();
     if (std::ranges::count(hashes, HashServerName(server)) + std::ranges::count(hashes, 0) == 0) continue;
-    if (volume_id > world_.guests().size() || HasMemberOnAnotherServer(world_, volume_id, server)) {
+    if (volume_id > world_.guests().size() || (HasMemberOnAnotherServer(world_, volume_id, server) &&
+                                               !IsServerIntact(world_, world_.FindServer(server)))) {
       volumes.push_back(volume);
     } else {
-      holds_last_copy = true;
+      has_excluded_volume = true;
     }
   }
   if (volumes.empty()) return;
-  if (!holds_last_copy) return DeclareServerLost(server, /*allows_data_loss=*/true);
-  // The command would also accept the loss of that copy.
+  if (!has_excluded_volume) return DeclareServerLost(server, /*allows_data_loss=*/true);
+  // The command would also cover that volume.
   for (pb::VolumeRecord& volume : volumes) {
     AbandonServer(volume, server, world_.controller().etcd().cluster.restore_id());
     world_.controller().StoreVolume(volume);
   }
 }
 
-bool SimulatedOperator::FinishRestore() {
-  for (int step_count = 0; step_count < 5; ++step_count) {
-    if (world_.WaitUntil([this] { return world_.controller().AreVolumesVerified(); }, 5s)) return true;
-    UnblockRestore();
-  }
-  return false;
+bool SimulatedOperator::FinishRestore(const std::string& lost_server) {
+  const auto is_verified = [this] { return world_.controller().AreVolumesVerified(); };
+  if (world_.WaitUntil(is_verified, 5s)) return true;
+  world_.controller().StartOperation("confirm the servers", ConfirmServers);
+  if (!lost_server.empty()) DeclareServerLost(lost_server, /*allows_data_loss=*/true);
+  return world_.WaitUntil(is_verified);
 }
 
 bool SimulatedOperator::IsRunningRiskyCall() const {

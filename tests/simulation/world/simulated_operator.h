@@ -21,8 +21,9 @@ class SimulatedOperator {
   void DeclareServerLost(const std::string& server, bool allows_data_loss);
   // Takes the runbook's next step for the volumes that are not verified. Requires that every node runs.
   void UnblockRestore();
-  // Repeats that until they are. Returns false after a timeout.
-  bool FinishRestore();
+  // Returns whether the controllers notice the restore and verify every volume. If they wait, this confirms
+  // the servers, and then declares only `lost_server` lost, unless that is empty.
+  bool FinishRestore(const std::string& lost_server = "");
 
   // True while a takeover, a forced detach or a declaration that allows data loss is in progress.
   bool IsRunningRiskyCall() const;

@@ -142,7 +142,7 @@ TEST_F(PreparedEjectionTest, AttachDoesNotWaitForASuspectThatARestoreOfEtcdOmits
   world_.ReplaceDisk(server2, 0, {});
   server2.Start();
   world_.controller().RestoreEtcd(snapshot);
-  ASSERT_TRUE(world_.admin().FinishRestore());
+  ASSERT_TRUE(world_.admin().FinishRestore("server2"));
   world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
     EXPECT_TRUE(AcceptReplicaLoss(volume, moved_replica_id, unix_milliseconds));
   });
@@ -169,7 +169,7 @@ TEST_F(PreparedEjectionTest, AttachDoesNotWaitForAJoiningReplicaThatARestoreOfEt
   const Request read = StartRead();
   EXPECT_TRUE(KeepsWaiting(read, 1s));
   world_.controller().RestoreEtcd(snapshot);
-  ASSERT_TRUE(world_.admin().FinishRestore());
+  ASSERT_TRUE(world_.admin().FinishRestore("server2"));
   FinishRequest(read);
 }
 

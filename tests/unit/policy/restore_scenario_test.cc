@@ -99,6 +99,21 @@ TEST_F(RestoreScenarioTest, SizeOfAnUnfinishedResizeSurvivesTheOnlyDiskThatStore
   EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
 }
 
+TEST_F(RestoreScenarioTest, ResizeThatARestoreInterruptsEndsOnEveryReplica) {
+  const uint64_t size_bytes = world_.config().volume_size + kMiB;
+  const auto has_size = [&](SimulatedServer& server) {
+    pb::ReplicaLabel label;
+    return label.ParseFromString(server.ListReplicas().replicas(0).label()) &&
+           label.size_bytes() == size_bytes;
+  };
+  world_.controller().ResizeVolume(kVolumeId, size_bytes);
+  ASSERT_TRUE(world_.scheduler().RunUntil([&] { return has_size(server0_) || has_size(server1_); }, 10s));
+  ASSERT_LT(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
+  RestoreEtcd();
+  EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), size_bytes);
+  EXPECT_TRUE(has_size(server0_) && has_size(server1_));
+}
+
 TEST_F(RestoreScenarioTest, ResizeNeedsEveryInSyncReplicaAndARejoinStoresTheSize) {
   const auto resize_volume = [&](uint64_t size_bytes) {
     world_.controller().ResizeVolume(kVolumeId, size_bytes);
