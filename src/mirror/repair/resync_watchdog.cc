@@ -18,8 +18,11 @@ void ResyncWatchdog::Advance() {
     return replica == nullptr || replica->IsInSync();
   });
   for (Replica* replica : context_.replicas.Select(~context_.replicas.GetInSyncMask())) {
-    const auto [entry, is_first_period] = periods_.try_emplace(replica->id());
+    const auto [entry, is_new] = periods_.try_emplace(replica->id());
     Period& period = entry->second;
+    // Only the start of the first resync shows how much is to be copied.
+    const bool was_target = period.was_target || replica->role() == ReplicaRole::kTarget;
+    const bool is_first_period = is_new || was_target != period.was_target;
     if (!is_first_period && !context_.clock.CheckDeadline(period.end_time)) continue;
     const uint64_t remaining_bytes = replica->difference.GetRemainingByteCount();
     const bool has_progress = remaining_bytes + kMinProgressBytes < period.initial_remaining_bytes;
@@ -28,7 +31,7 @@ void ResyncWatchdog::Advance() {
     const bool has_source_failed = failure_count != period.initial_source_failure_count;
     const bool is_stuck = !is_first_period && !has_progress && !has_source_failed && !IsExcused(*replica);
     period = {context_.clock.GetTime() + kProgressPeriod, remaining_bytes, failure_count,
-              is_stuck ? period.stuck_count + 1 : 0};
+              is_stuck ? period.stuck_count + 1 : 0, was_target};
     if (is_first_period || period.stuck_count >= kOverduePeriodCount)
       replica->difference.SetResyncOverdue(!is_first_period);
     context_.clock.WakeAt(period.end_time);

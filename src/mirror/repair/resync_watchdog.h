@@ -24,6 +24,7 @@ class ResyncWatchdog {
     uint64_t initial_remaining_bytes = 0;
     uint64_t initial_source_failure_count = 0;
     int stuck_count = 0;  // Of the consecutive periods before this one.
+    bool was_target = false;
   };
 
   bool IsExcused(const Replica& replica) const;
