@@ -61,13 +61,26 @@ void CapacityMeter::ProbeCapacity(const Throughput& required_capacity, const Thr
   if (!required_share.Exceeds({}) || !required_capacity.Exceeds(required_share))
     return StartProbeIfDue(required_capacity);
   const MonotonicTime current_time = loop_.GetTime();
-  if (current_time >= share_probing_end_time_ && probe_ && probe_->has_failed() &&
-      current_time < probe_->start_time() + kCapacityProbeInterval) {
+  const bool has_failed =
+      probe_ && probe_->has_failed() && current_time < probe_->start_time() + kCapacityProbeInterval;
+  if (current_time >= share_probing_end_time_ && (has_failed || WouldLengthenQueue(required_capacity))) {
     share_probing_end_time_ = current_time + 2 * kCapacityProbeInterval;
     probe_.reset();
     server_devices_ = {};
   }
   StartProbeIfDue(current_time < share_probing_end_time_ ? required_share : required_capacity);
+}
+
+bool CapacityMeter::WouldLengthenQueue(const Throughput& probe_rate) const {
+  const auto is_saturated = [this](const DiskGroup::Member& member) {
+    return member.load.IsSaturated(loop_.GetTime());
+  };
+  if (!disk_.window().IsCongested(loop_.GetTime()) && std::ranges::none_of(group_.members(), is_saturated))
+    return false;
+  // A queue of small operations, such as write-back, says nothing about the bandwidth, and the reverse.
+  const Throughput busy = GetBusyThroughput();
+  return busy.operations_per_second <= probe_rate.operations_per_second &&
+         busy.bytes_per_second <= probe_rate.bytes_per_second;
 }
 
 void CapacityMeter::StartProbeIfDue(const Throughput& required_capacity) {
@@ -77,15 +90,8 @@ void CapacityMeter::StartProbeIfDue(const Throughput& required_capacity) {
     const Duration interval = was_probed ? kCapacityProbeInterval : kCapacityProbeInterval / 5;
     if (loop_.GetTime() < probe_->start_time() + interval) return;
   }
-  if (GetMinCapacity().Exceeds(required_capacity.Scale(CapacityProbe::kMargin))) return;
-  // The probe would lengthen a queue that this disk may share.
-  const auto is_saturated = [this](const DiskGroup::Member& member) {
-    return member.load.IsSaturated(loop_.GetTime());
-  };
-  const bool has_queue =
-      disk_.window().IsCongested(loop_.GetTime()) || std::ranges::any_of(group_.members(), is_saturated);
-  // A queue of small operations, such as write-back, says nothing about the bandwidth.
-  if (has_queue && GetBusyThroughput().operations_per_second <= required_capacity.operations_per_second)
+  if (GetMinCapacity().Exceeds(required_capacity.Scale(CapacityProbe::kMargin)) ||
+      WouldLengthenQueue(required_capacity))
     return;
   CountRareBranch("replica.capacity_probed");
   probe_.emplace(loop_, disk_, probe_area_, required_capacity);

@@ -31,6 +31,8 @@ class CapacityMeter {
   // Per second of busy time. A burst allowance inflates it.
   Throughput GetBusyThroughput() const;
   Throughput GetMinCapacity() const;
+  // True if the disk has or may share a queue, and delivers less than `probe_rate` while it is busy.
+  bool WouldLengthenQueue(const Throughput& probe_rate) const;
   void StartProbeIfDue(const Throughput& required_capacity);
 
   EventLoop& loop_;

@@ -8,18 +8,20 @@ namespace sidewinder {
 namespace {
 
 // Queue time postpones the deadline, and so does the wait for a server's CPU. A volume with little backlog
-// cannot have caused the queue, so its write gets no more time after the queue than it spent in it, and only
-// while the overload is confirmed or the survivor shares it.
+// cannot have caused the queue, so unless the survivor shares the overload, its write gets no more time after
+// the queue than it spent in it, and only while the overload is confirmed.
 MonotonicTime GetQueuedDeadline(const BlockedWriteEvidence& evidence,
                                 const BlockedWriteEvidence::Survivor& survivor) {
   const Duration queue_time = std::max<Duration>(evidence.queue_end_time - evidence.send_time, 0s);
   const MonotonicTime postponed_deadline = evidence.request_deadline + queue_time - kQueueAllowance;
   // The last writes of a long backlog are few, but have been queued for longer than any ejection could save.
   const bool is_backlogged = evidence.has_write_backlog || queue_time >= kMaxPlannedWait;
+  const MonotonicTime max_quiet_deadline =
+      survivor.has_queue ? MonotonicTime::max()
+                         : std::min(evidence.send_time + 2 * queue_time, evidence.overload_end_time);
   const MonotonicTime deadline =
       is_backlogged ? std::max(postponed_deadline, evidence.queue_end_time + kHealthyLatency + kHealthyPause)
-                    : std::min({postponed_deadline, evidence.send_time + 2 * queue_time,
-                                survivor.has_queue ? MonotonicTime::max() : evidence.overload_end_time});
+                    : std::min(postponed_deadline, max_quiet_deadline);
   // Such a volume keeps its 2 s if it has a replica on a server with CPU time to spare.
   const bool is_lag_excused =
       is_backlogged || survivor.server_lag > (evidence.is_server_lagging ? 0s : kMaxHealthyLag);

@@ -42,8 +42,8 @@ struct BlockedWriteEvidence {
     MonotonicTime last_late_reply_time;
     Duration server_lag{};
     bool is_faster = false;  // The suspect's lack of capacity against it is confirmed.
-    // It too has answered a write after over kHealthyLatency, and too long after `send_time` for that to be
-    // the end of an earlier stall.
+    // It too takes over kHealthyLatency for a write: one that is unanswered, or that it answered too long
+    // after `send_time` for that to be the end of an earlier stall.
     bool has_queue = false;
   };
 

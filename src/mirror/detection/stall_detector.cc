@@ -105,7 +105,8 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
     evidence.survivors.push_back(
         {survivor->mask(), survivor->link.GetWriteServiceTime(), survivor->health.last_late_reply_time(),
          survivor->health.GetCurrentServerLag(), (faster_mask & survivor->mask()) != 0,
-         survivor->health.last_slow_reply_time() > send_time + kHealthyPause});
+         survivor->health.last_slow_reply_time() > send_time + kHealthyPause ||
+             survivor->link.GetOldestRequestAge(CreditClass::kWrite) > kHealthyLatency});
   }
   return evidence;
 }

@@ -2,13 +2,12 @@
 
 import os
 import signal
-import subprocess
 import time
 
 import pytest
 
-from case_helpers import check_promise, known_bug
-from harness import BUILD_DIRECTORY, MAX_GUEST_WAIT_MS
+from case_helpers import check_promise
+from harness import MAX_GUEST_WAIT_MS
 
 pytestmark = pytest.mark.isolated
 SERVERS = ("server0", "server1")
@@ -47,11 +46,3 @@ def test_constant_latency_after_short_pauses(start_cluster, start_load):
         time.sleep(seconds)
     time.sleep(16)
     check_burst_is_served(cluster, load)
-
-
-@known_bug("a step to a long latency directly after a tenfold overload can eject, or wait 2.4 s")
-def test_long_latency_directly_after_an_overload():
-    result = subprocess.run([BUILD_DIRECTORY / "bin/overload_test", "--gtest_also_run_disabled_tests",
-                             "--gtest_filter=BurstTest.DISABLED_*"], capture_output=True, text=True)
-    assert "1 test from 1 test suite ran" in result.stdout
-    check_promise(result.returncode == 0, result.stdout)

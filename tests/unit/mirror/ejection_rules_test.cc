@@ -41,7 +41,7 @@ TEST(EjectionRulesTest, QueueAtTheSurvivorNeedsNoConfirmedOverload) {
   BlockedWriteEvidence evidence = CreateLateWriteEvidence();
   evidence.queue_end_time = kBlockedWriteTime + 1s;
   evidence.survivors[0].has_queue = true;
-  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2s);
+  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2500ms);
 }
 
 TEST(EjectionRulesTest, ConfirmedLackOfCapacityOverridesTheQueue) {

@@ -25,7 +25,7 @@ TEST(BurstTest, CongestionEndsIfASmallerWindowDoesNotLowerTheLatency) {
   ExpectBurstIsServed({.latency = {180ms, 180ms}, .requests_per_second = 540, .follows_saturation = true});
 }
 
-// An open bug. tests/integration/cases/test_slow_disks.py runs it as an expected failure.
+// An open bug. tests/integration/cases/test_open_overload_bugs.py runs it as an expected failure.
 TEST(BurstTest, DISABLED_LongLatencyDirectlyAfterAnOverload) {
   for (uint64_t seed = 1; seed <= 4; ++seed)
     ExpectBurstIsServed(

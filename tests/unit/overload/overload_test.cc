@@ -81,5 +81,16 @@ TEST(OverloadTest, DeepReadsAreNotDoubledByHedges) {
       {.bottleneck = Bottleneck::kDiskIops, .capacity_percent = 85, .depth = 256, .write_fraction = 0});
 }
 
+// Open bugs. tests/integration/cases/test_open_overload_bugs.py runs them as expected failures.
+TEST(OverloadTest, DISABLED_ManyDisksShareALimit) {
+  ExpectTargetsMet(
+      {.bottleneck = Bottleneck::kDiskIops, .depth = 16, .busy_volume_count = 30, .disk_count = 24});
+}
+
+TEST(OverloadTest, DISABLED_ManyBusyVolumesShareAServersCpu) {
+  ExpectTargetsMet(
+      {.bottleneck = Bottleneck::kServerCpu, .capacity_percent = 50, .depth = 16, .busy_volume_count = 30});
+}
+
 }  // namespace
 }  // namespace sidewinder

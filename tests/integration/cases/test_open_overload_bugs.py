@@ -1,0 +1,33 @@
+"""Runs the disabled simulator tests that show open bugs of overloaded and slow replicas."""
+
+import subprocess
+
+import pytest
+
+from case_helpers import check_promise, known_bug
+from harness import BUILD_DIRECTORY
+
+OPEN_BUGS = [
+    ("overload_test", "BurstTest.DISABLED_LongLatencyDirectlyAfterAnOverload",
+     "a step to a long latency directly after a tenfold overload can eject, or wait 2.8 s"),
+    ("overload_test", "ForeignQueueTest.DISABLED_DelayOfAboutOneSecond",
+     "one of two disks behind a growing queue of other processes can be ejected"),
+    ("overload_test", "OverloadTest.DISABLED_ManyDisksShareALimit",
+     "24 overloaded disks behind one limit delay a quiet volume by 3 s, and can be ejected"),
+    ("overload_test", "OverloadTest.DISABLED_ManyBusyVolumesShareAServersCpu",
+     "30 volumes that overload a server's CPU raise a quiet volume's p99 above 300 ms"),
+    ("overload_test", "LossyLinkTest.DISABLED_LossOnBothPaths",
+     "15% packet loss on both paths causes waits of over 2 s"),
+    ("mirror_test", "DelayedAttachTest.DISABLED_ReplicaGoesSilentBesideASlowSurvivor",
+     "after a host restart, a silent replica beside a survivor of 900 ms causes a wait of 2.8 s"),
+]
+
+
+@pytest.mark.parametrize("program, test_name", [
+    pytest.param(program, test_name, marks=known_bug(reason), id=test_name.partition("DISABLED_")[2])
+    for program, test_name, reason in OPEN_BUGS])
+def test_simulated_case(program, test_name):
+    result = subprocess.run([BUILD_DIRECTORY / "bin" / program, "--gtest_also_run_disabled_tests",
+                             f"--gtest_filter={test_name}"], capture_output=True, text=True)
+    assert "1 test from 1 test suite ran" in result.stdout
+    check_promise(result.returncode == 0, result.stdout)

@@ -1,0 +1,59 @@
+#include <gmock/gmock.h>
+
+#include "tests/simulation/overload/queued_load.h"
+#include "tests/simulation/world/trace.h"
+#include "tests/simulation/world/world.h"
+
+namespace sidewinder {
+namespace {
+
+// Both disk files are on a file system that other processes overload. Its queue grows to `queue_time` within
+// 4 s. Each operation also waits up to `jitter` for the journal's commit.
+void ExpectNoEjectionBehindForeignQueue(uint64_t seed, Duration queue_time, Duration jitter) {
+  ConfigureTrace(spdlog::level::err);
+  World world({.seed = seed,
+               .disks_per_server = 1,
+               .host_count = 1,
+               .volume_count = 4,
+               .volume_size = 16 * kMiB,
+               .medium = {.size = 16 * kGiB},
+               .checks_timing = false});
+  world.RunFor(2s);
+  std::deque<QueuedLoad> loads;
+  for (Guest& guest : world.guests())
+    loads.emplace_back(world.scheduler(), guest, QueuedLoad::Config{16 * kKiB, 0.65, 1024, 33});
+  Duration time{};
+  for (SimulatedServer& server : world.servers()) {
+    server.SetExtraLatency(0, [&](const SimulatedDiskOperation&) {
+      return (queue_time + world.scheduler().random().DrawDuration(1ms, jitter)) *
+             (std::min<Duration>(time, 4s) / 1ms) / 4000;
+    });
+  }
+  for (; time < 15s; time += 1ms) {
+    for (QueuedLoad& load : loads) load.Advance(/*is_active=*/true);
+    world.RunFor(1ms);
+  }
+  EXPECT_EQ(world.violation(), "");
+  for (const MirrorEvent& event : world.mirror_events()) {
+    ASSERT_NE(event.kind, MirrorEvent::Kind::kEjected)
+        << "seed=" << seed << " queue_ms=" << queue_time / 1ms << " jitter_ms=" << jitter / 1ms << ": "
+        << event.detail;
+  }
+}
+
+void SweepForeignQueue(Duration queue_time) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    for (const Duration jitter : {20ms, 300ms, 800ms})
+      ExpectNoEjectionBehindForeignQueue(seed, queue_time, jitter);
+  }
+}
+
+TEST(ForeignQueueTest, EquallyDelayedReplicasStay) {
+  for (const Duration queue_time : {1400ms, 1700ms, 2500ms}) SweepForeignQueue(queue_time);
+}
+
+// An open bug. tests/integration/cases/test_open_overload_bugs.py runs it as an expected failure.
+TEST(ForeignQueueTest, DISABLED_DelayOfAboutOneSecond) { SweepForeignQueue(1100ms); }
+
+}  // namespace
+}  // namespace sidewinder
