@@ -10,6 +10,6 @@
 
 Still open: checksum pages are paid for in advance, but written in passes of up to 32,768 pages. A change from overwrites to first writes can also exceed one second's budget by what was in flight.
 
-**Cost.** Payload as a share of the limit, in the simulator: mixed sizes 0.85 instead of over 0.9, scattered 64 KiB writes 0.72-0.85 instead of 0.8-0.9, and scattered 4 KiB writes 0.37 instead of 0.475.
+**Cost.** Payload as a share of the limit, in the simulator: mixed sizes 0.85 instead of over 0.9, scattered 64 KiB writes 0.72-0.85 instead of 0.8-0.9, and scattered 4 KiB writes 0.37 instead of 0.475. Small first writes to a large disk are over ten times slower, since they now pay for their padding.
 
 **Test.** `BackgroundLimiterTest.CoversAllDeviceWorkOfScatteredFirstWrites`, and tests/integration/cases/test_background_limit.py, which reads the kernel's counters.

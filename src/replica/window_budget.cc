@@ -35,11 +35,17 @@ void WindowBudget::Release(uint64_t reserved_cost, uint64_t actual_cost, uint64_
   while (!releases_.empty() && releases_.front().expiry_time <= current_time) ExpireOldest();
   reserved_cost_ -= reserved_cost;
   released_cost_ += actual_cost;
+  total_cost_ += actual_cost;
   paced_time_ += GetPacedDuration(actual_cost, limit) - GetPacedDuration(reserved_cost, limit);
   // Rounding up bounds the number of entries.
   const MonotonicTime expiry_time = std::chrono::ceil<std::chrono::milliseconds>(current_time + kWindow);
   if (releases_.empty() || releases_.back().expiry_time < expiry_time) releases_.push_back({expiry_time, 0});
   releases_.back().cost += actual_cost;
+}
+
+uint64_t WindowBudget::GetTotalCost() {
+  const std::lock_guard lock(mutex_);
+  return total_cost_;
 }
 
 void WindowBudget::ExpireOldest() {

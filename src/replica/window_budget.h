@@ -21,6 +21,8 @@ class WindowBudget {
   Duration TryReserve(uint64_t cost, uint64_t limit, MonotonicTime current_time);
   // Replaces the reservation by what the operation really cost.
   void Release(uint64_t reserved_cost, uint64_t actual_cost, uint64_t limit, MonotonicTime current_time);
+  // Returns the sum of all actual costs.
+  uint64_t GetTotalCost();
 
  private:
   struct ReleasedCost {
@@ -31,6 +33,7 @@ class WindowBudget {
   void ExpireOldest();
 
   std::mutex mutex_;
+  uint64_t total_cost_ = 0;
   uint64_t reserved_cost_ = 0;
   uint64_t released_cost_ = 0;  // The sum over `releases_`.
   std::deque<ReleasedCost> releases_;

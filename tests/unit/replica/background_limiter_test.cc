@@ -29,10 +29,10 @@ class BackgroundLoad {
     }
   }
 
-  // Checks each one-second window, and returns the payload's mean rate as a fraction of kLimit. The store's
-  // records and checksums take the rest.
+  // Checks each one-second window, and returns the mean rate that the server is charged, as a fraction of
+  // kLimit.
   double RunFor(Duration duration, uint64_t window_limit = kLimit) {
-    const uint64_t initial_bytes = request_bytes_;
+    const uint64_t initial_bytes = server.group().background_budget().GetTotalCost();
     for (Duration elapsed{}; elapsed < duration && !testing::Test::HasFailure(); elapsed += 1ms) {
       server.scheduler.RunFor(1ms);
       uint64_t request_bytes = 0;
@@ -47,8 +47,10 @@ class BackgroundLoad {
       request_bytes_ = request_bytes;
       device_bytes_ = device_bytes;
     }
-    return (request_bytes_ - initial_bytes) / ToSeconds(duration) / kLimit;
+    return (server.group().background_budget().GetTotalCost() - initial_bytes) / ToSeconds(duration) / kLimit;
   }
+
+  uint64_t request_bytes() const { return request_bytes_; }
 
   TestServer server;
 
@@ -62,26 +64,28 @@ class BackgroundLoad {
 
 TEST(BackgroundLimiterTest, DisksShareTheServerLimit) {
   BackgroundLoad load(6, kGiB, kBandwidth, {4 * kKiB, 32 * kKiB, kMaxDataLength});
-  EXPECT_GT(load.RunFor(4s), 0.83);
+  EXPECT_GT(load.RunFor(4s), 0.9);
 }
 
 TEST(BackgroundLimiterTest, SmallOperationsPayAMinimumAtTheDisk) {
-  EXPECT_NEAR(BackgroundLoad(1, kBandwidth, kGiB, {4 * kKiB}).RunFor(3s), 0.37, 0.02);
-  EXPECT_GT(BackgroundLoad(1, kBandwidth, kGiB, {4 * kKiB, 8 * kKiB, 16 * kKiB, 32 * kKiB}).RunFor(3s), 0.6);
+  BackgroundLoad load(1, kBandwidth, kGiB, {4 * kKiB});
+  EXPECT_GT(load.RunFor(3s), 0.455);
+  EXPECT_NEAR(load.request_bytes() / 3.0 / kLimit, 0.37, 0.02);
+  EXPECT_GT(BackgroundLoad(1, kBandwidth, kGiB, {4 * kKiB, 8 * kKiB, 16 * kKiB, 32 * kKiB}).RunFor(3s), 0.85);
 }
 
 TEST(BackgroundLimiterTest, FrozenDiskNeitherBlocksOthersNorExceedsTheLimitWhenItResumes) {
   BackgroundLoad load(2, kGiB, kBandwidth, {64 * kKiB});
   load.server.fault_disk(0).SetFault(FreezeFault{}, 3s);
-  EXPECT_GT(load.RunFor(3s), 0.7);
-  EXPECT_GT(load.RunFor(3s), 0.75);
+  EXPECT_GT(load.RunFor(3s), 0.8);
+  EXPECT_GT(load.RunFor(3s), 0.9);
 }
 
 TEST(BackgroundLimiterTest, HoldsWithLongTailLatency) {
   BackgroundLoad load(6, kGiB, kBandwidth, {64 * kKiB});
   for (uint32_t index = 0; index < 6; ++index)
     load.server.fault_disk(index).SetFault(SlowFault{20ms, 300ms, 900ms});
-  EXPECT_GT(load.RunFor(6s), 0.7);
+  EXPECT_GT(load.RunFor(6s), 0.75);
 }
 
 TEST(BackgroundLimiterTest, CoversTheStoresOverheadAtTheDiskLayer) {
@@ -131,7 +135,7 @@ TEST(BackgroundLimiterTest, RestartDoesNotRenewTheBudget) {
 TEST(BackgroundLimiterTest, OperatorRaisesTheLimit) {
   BackgroundLoad load(1, kBandwidth, 0, {64 * kKiB});
   load.server.group().SetBackgroundFraction(0.6);
-  EXPECT_GT(load.RunFor(2s, 3 * kLimit), 2.45);
+  EXPECT_GT(load.RunFor(2s, 3 * kLimit), 2.7);
 }
 
 // With no configured bandwidth, formatting measures the device before the fault limits it.
@@ -140,7 +144,7 @@ TEST(BackgroundLimiterTest, SaturationByResyncRevealsTheBandwidth) {
   ASSERT_GT(load.server.group().GetServerBandwidth(), 10 * kBandwidth);
   load.server.fault_disk().SetFault(LimitFault{.bytes_per_second = kBandwidth});
   load.RunFor(3s, 2 * kBandwidth);  // The next window starts 2 s after the saturation.
-  EXPECT_GT(load.RunFor(10s), 0.82);
+  EXPECT_GT(load.RunFor(10s), 0.85);
 }
 
 TEST(BackgroundLimiterTest, LargeOperationsAreNotStarvedByAnotherDisksSmallOnes) {
