@@ -66,7 +66,12 @@ bool FaultGenerator::AddUnreadableBlock() {
   const ByteRange range{block->offset,
                         is_transient ? random_.DrawElement({kBlockSize, 64 * kKiB}) : kBlockSize};
   disk.server.defects(disk.disk_index).AddBadRange(range, OperationFilter::kReads);
-  if (is_transient) ScheduleEnd([disk, range] { disk.server.defects(disk.disk_index).RecordWrite(range); });
+  if (!is_transient) return true;
+  ++world_.corruption().transient_range_count;
+  ScheduleEnd([this, disk, range] {
+    --world_.corruption().transient_range_count;
+    disk.server.defects(disk.disk_index).RecordWrite(range);
+  });
   return true;
 }
 
@@ -82,8 +87,8 @@ bool FaultGenerator::MisplaceWrites() {
   const double probability = random_.DrawElement({0.03, 0.3, 1.0});
   ByteRange area = corrupt_area_;
   if (has_scattered_damage_) {
-    world_.corruption().RecordMetadataDamage();
     area = random_.DrawBool() ? DrawArea() : ByteRange{0, world_.config().medium.size};
+    if (area.offset == 0) world_.corruption().RecordMetadataDamage();
   }
   if (random_.DrawIndex(2) == 0) {
     disk.server.SetDiskFault(disk.disk_index, LostWriteFault{probability, area});

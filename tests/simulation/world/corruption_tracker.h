@@ -49,6 +49,8 @@ class CorruptionTracker {
   bool HasSilentLoss() const { return has_silent_loss_; }
   // Runs after RecordDestroyedRecord.
   std::function<void()> check_evidence = [] {};
+  // The unreadable ranges of the corrupt disk that will become readable by themselves.
+  int transient_range_count = 0;
 
  private:
   struct LostSector {

@@ -212,9 +212,13 @@ void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status&
   if (disks_[disk_index].disk->IsRemoved()) return;
   const bool is_blank =
       std::ranges::count(media_[disk_index].ReadBytes({0, kSectorSize}).span(), 0) == kSectorSize;
-  if (is_blank ? !defects_[disk_index]->IsWritable({0, world_.config().medium.size})
-               : (absl::IsDataLoss(status) || status.message().find("unreadable") != std::string::npos) &&
-                     world_.corruption().HasMetadataDamage(subject)) {
+  const bool is_unreadable =
+      world_.corruption().IsCorruptDisk(subject) && status.message().find("unreadable") != std::string::npos;
+  const bool is_permanent = is_unreadable && world_.corruption().transient_range_count == 0 &&
+                            !defects_[disk_index]->IsReadable({0, world_.config().medium.size});
+  if (is_blank
+          ? !defects_[disk_index]->IsWritable({0, world_.config().medium.size})
+          : (absl::IsDataLoss(status) || is_permanent) && world_.corruption().HasMetadataDamage(subject)) {
     // An operator replaces a disk that cannot be formatted, or that has lost every copy of some metadata.
     CountRareBranch("world.unmountable_disk");
     world_.scheduler().Schedule(0s, [this, disk_index] {
@@ -223,7 +227,7 @@ void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status&
     });
     return;
   }
-  if (disks_[disk_index].last_fault_time == MonotonicTime{})
+  if (!is_unreadable && disks_[disk_index].last_fault_time == MonotonicTime{})
     return world_.ReportViolation(fmt::format("mount failure: {}: {}", subject, status.ToString()));
   // An operator restarts a server whose mount met an injected I/O error.
   world_.scheduler().Schedule(1s, [this] {
