@@ -42,6 +42,20 @@ void AdoptAssignments(pb::VolumeRecord& volume, const FoundVolume& found) {
   }
 }
 
+// A host must go on refusing the clients that another host's guest has replaced.
+void AdoptClientSequences(pb::VolumeRecord& volume, const FoundVolume& found) {
+  for (const auto& [host, attachment] : found.attachments) {
+    const uint64_t sequence =
+        std::min(attachment.assignment().min_client_sequence(), volume.assignment_sequence());
+    if (sequence == 0 || (host != volume.owner_host() && host != volume.standby_host())) continue;
+    auto& entries = *volume.mutable_guest_hosts();
+    const auto existing = std::ranges::find(entries, host, &pb::VolumeRecord::GuestHost::host);
+    pb::VolumeRecord::GuestHost& entry = existing == entries.end() ? *entries.Add() : *existing;
+    entry.set_host(host);
+    entry.set_min_client_sequence(std::max(entry.min_client_sequence(), sequence));
+  }
+}
+
 // A host that has lost power has forgotten its attachments, so only a grant tells that from a detach.
 void AdoptGrant(pb::VolumeRecord& volume, const pb::StoredGrant& grant, const std::string& holder,
                 const Topology& topology) {
@@ -108,6 +122,7 @@ bool AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found, const Topolo
                                   grant.assignment_sequence() > volume.assignment_sequence();
   const bool is_abandoned = volume.recovery().is_owner_abandoned();
   if (is_abandoned || HasOwnerLeft(volume, found, holder.has_value(), listed_hosts)) ClearHosts(volume);
+  AdoptClientSequences(volume, found);
   // Ends a handover that was in progress, and lets the servers supersede the grant of a host that has left.
   if (volume.generation() != 0 || !volume.owner_host().empty())
     volume.set_assignment_sequence(std::max(volume.assignment_sequence(), grant.assignment_sequence()) + 1);
