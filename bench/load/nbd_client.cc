@@ -5,9 +5,9 @@
 namespace sidewinder {
 
 NbdClient::NbdClient(const std::string& uri, uint32_t connection_count, int epoll_descriptor,
-                     uint32_t volume_index) {
+                     uint32_t volume_index, bool uses_new_process) {
   for (uint32_t index = 0; index < connection_count; ++index) {
-    connections_.emplace_back(uri, epoll_descriptor, EventKey{volume_index, index});
+    connections_.emplace_back(uri, epoll_descriptor, EventKey{volume_index, index}, uses_new_process);
   }
 }
 

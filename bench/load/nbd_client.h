@@ -9,7 +9,8 @@ namespace sidewinder {
 // The NBD connections of one volume, which become ready and fail together.
 class NbdClient final : public VolumeClient {
  public:
-  NbdClient(const std::string& uri, uint32_t connection_count, int epoll_descriptor, uint32_t volume_index);
+  NbdClient(const std::string& uri, uint32_t connection_count, int epoll_descriptor, uint32_t volume_index,
+            bool uses_new_process);
 
   bool IsReady() const override;
   const std::string& GetFailure() const override;

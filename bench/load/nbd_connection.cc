@@ -3,6 +3,11 @@
 #include <libnbd.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <sys/un.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <regex>
 
 #include "base/check.h"
 
@@ -25,16 +30,33 @@ uint64_t GetPayloadSize(const LoadRequest& request) {
   return request.HasPayload() ? request.range.length : 0;
 }
 
+// The server sees a child process as its peer. A failed connection fails the negotiation.
+int ConnectFromNewProcess(nbd_handle* handle, const std::string& uri) {
+  std::smatch match;
+  SW_CHECK_THAT(std::regex_match(uri, match, std::regex(R"(nbd\+unix:///(.*)\?socket=(.*))")),
+                "uri=" + uri + " names no Unix socket");
+  nbd_set_export_name(handle, match.str(1).c_str());
+  sockaddr_un address{.sun_family = AF_UNIX};
+  match.str(2).copy(address.sun_path, sizeof(address.sun_path) - 1);
+  const int descriptor = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  const pid_t process_id = fork();
+  if (process_id == 0) _exit(connect(descriptor, reinterpret_cast<sockaddr*>(&address), sizeof(address)));
+  SW_CHECK(process_id > 0 && waitpid(process_id, nullptr, 0) == process_id);
+  return nbd_aio_connect_socket(handle, descriptor);
+}
+
 }  // namespace
 
-NbdConnection::NbdConnection(const std::string& uri, int epoll_descriptor, EventKey event_key)
+NbdConnection::NbdConnection(const std::string& uri, int epoll_descriptor, EventKey event_key,
+                             bool uses_new_process)
     : epoll_descriptor_(epoll_descriptor), event_key_(event_key), handle_(nbd_create()) {
   SW_CHECK(handle_ != nullptr);
   nbd_set_uri_allow_tls(handle_, LIBNBD_TLS_DISABLE);
 #ifdef LIBNBD_HAVE_NBD_SET_REQUEST_EXTENDED_HEADERS
   nbd_set_request_extended_headers(handle_, false);
 #endif
-  HandleNegotiationResult(nbd_aio_connect_uri(handle_, uri.c_str()));
+  HandleNegotiationResult(uses_new_process ? ConnectFromNewProcess(handle_, uri)
+                                           : nbd_aio_connect_uri(handle_, uri.c_str()));
 }
 
 NbdConnection::~NbdConnection() { nbd_close(handle_); }

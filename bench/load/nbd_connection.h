@@ -13,7 +13,8 @@ namespace sidewinder {
 class NbdConnection {
  public:
   // Starts connecting.
-  NbdConnection(const std::string& uri, int epoll_descriptor, EventKey event_key);
+  NbdConnection(const std::string& uri, int epoll_descriptor, EventKey event_key,
+                bool uses_new_process = false);
   NbdConnection(const NbdConnection&) = delete;
   ~NbdConnection();
 

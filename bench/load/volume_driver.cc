@@ -75,7 +75,7 @@ void VolumeDriver::ConnectIfDisconnected() {
   if (client_) return;
   if (context_.config.interface == LoadInterface::kNbd) {
     client_ = std::make_unique<NbdClient>(target_.address, connection_count_, context_.epoll_descriptor,
-                                          volume_index_);
+                                          volume_index_, is_redirected_);
   } else {
     client_ = std::make_unique<VhostUserClient>(target_.address, context_.config.queue_depth,
                                                 context_.epoll_descriptor, volume_index_);
@@ -118,6 +118,7 @@ void VolumeDriver::StartSweep(LoadOperation operation) {
 
 void VolumeDriver::Redirect(std::string address) {
   target_.address = std::move(address);
+  is_redirected_ = true;
   is_takeover_expected_ = false;
   Disconnect("redirected");
   ConnectIfDisconnected();

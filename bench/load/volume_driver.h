@@ -81,6 +81,7 @@ class VolumeDriver {
 
   std::unique_ptr<VolumeClient> client_;  // Null between connection attempts.
   bool is_connected_ = false;
+  bool is_redirected_ = false;  // The volume then stands for a new VM, whose process no host has fenced.
   bool is_takeover_expected_ = false;
   std::string last_connection_failure_;
   uint64_t volume_size_ = 0;  // At the first connection.

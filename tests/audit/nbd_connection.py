@@ -2,6 +2,8 @@
 
 import asyncio
 import itertools
+import os
+import socket
 import struct
 
 COMMANDS = {"read": 0, "write": 1, "trim": 4, "zero": 6}
@@ -9,6 +11,19 @@ REQUEST_MAGIC = 0x25609513
 REPLY_MAGIC = 0x67446698
 CLIENT_FLAGS = 3  # NBD_FLAG_C_FIXED_NEWSTYLE and NBD_FLAG_C_NO_ZEROES.
 OPTION_EXPORT_NAME = 1
+
+
+def connect_from_new_process(socket_path):
+    """Each connection stands for a new VM: a host refuses a process that a takeover has disconnected."""
+    os.stat(socket_path)
+    client = socket.socket(socket.AF_UNIX)
+    client.setblocking(False)
+    if (process_id := os.fork()) == 0:
+        os._exit(client.connect_ex(str(socket_path)))
+    if os.waitpid(process_id, 0)[1] != 0:
+        client.close()
+        raise ConnectionError(f"cannot connect to socket_path={socket_path}")
+    return client
 
 
 class NbdConnection:
@@ -19,7 +34,8 @@ class NbdConnection:
         self._pending = {}
 
     async def connect(self, socket_path, export_name):
-        self._reader, self._writer = await asyncio.open_unix_connection(socket_path, limit=1 << 21)
+        self._reader, self._writer = await asyncio.open_unix_connection(
+            sock=connect_from_new_process(socket_path), limit=1 << 21)
         greeting = await self._reader.readexactly(18)
         assert greeting[:16] == b"NBDMAGICIHAVEOPT", f"invalid greeting {greeting}"
         self._writer.write(struct.pack(">I8sII", CLIENT_FLAGS, b"IHAVEOPT", OPTION_EXPORT_NAME,
