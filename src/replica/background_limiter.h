@@ -19,6 +19,8 @@ class BackgroundLimiter {
 
   // `retry_handler` runs from a timer when a refused TryAcquire may succeed.
   BackgroundLimiter(EventLoop& loop, DiskGroup& group, uint64_t disk_bandwidth, Task retry_handler);
+  // The server's budget outlives the disk, whose outstanding operations are never released.
+  ~BackgroundLimiter() { ReleaseBudgets(reserved_bytes_, reserved_bytes_); }
 
   // Returns true if the operation may start now, and it must then be released. Otherwise call it again after
   // a Release or from `retry_handler`.
