@@ -114,11 +114,15 @@ build_released_program() {
 
 # Runs the integration tests that match the marker expression $1 on $2 workers.
 run_pytest() {
-  local commit
+  local commit process_id process_ids=()
   local -r worker_count=$2
   build_targets release all
   for commit in "${RELEASED_COMMITS[@]}"; do
-    build_released_program "$commit"
+    build_released_program "$commit" &
+    process_ids+=($!)
+  done
+  for process_id in "${process_ids[@]}"; do
+    wait "$process_id"
   done
   # A busy disk can stall for 500 ms, which correctly ejects a replica that a test expects to stay.
   if (($(df --block-size=1G --output=avail /dev/shm | tail -n 1) > 2 * worker_count)); then
@@ -129,7 +133,7 @@ run_pytest() {
 }
 
 run_integration_stage() {
-  run_pytest "not isolated" $((CORE_COUNT / 4 + 2)) # Each worker runs a whole cluster, and mostly waits.
+  run_pytest "not isolated" $((CORE_COUNT / 3 + 2)) # Each worker runs a whole cluster, and mostly waits.
 }
 
 run_isolated_stage() {
