@@ -1,6 +1,6 @@
 # Journal
 
-One file per decision: the problem, each option's numbers, and what went wrong.
+One file per decision: the problem, each option's numbers, and what went wrong. Each `bug-*.md` covers one bug: its finder, symptom, cause, fix and test.
 
 ## Baseline
 
