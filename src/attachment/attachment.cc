@@ -56,6 +56,8 @@ absl::Status Attachment::ApplyAssignment(const pb::Assignment& update) {
     environment_.state_file.StoreAssignment(merged);
   }
   router_.SetPeer(assignment().peer_host());
+  // The peer learns only of the writes that the router holds, and must know which ones it overwrites.
+  rate_limiter_.SetFlushOnWrite(assignment().mode() == pb::ATTACHMENT_MODE_STANDBY);
   ApplyLayout(update.layout());
   absl::Status status = UpdateSockets();
   AdvanceMirrorPhase();

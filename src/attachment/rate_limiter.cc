@@ -58,11 +58,13 @@ void RateLimiter::Write(uint64_t offset, Buffer data, StatusCallback callback) {
                   [this, offset, data = std::move(data)](auto callback) mutable {
                     device_.Write(offset, std::move(data), std::move(callback));
                   });
+  if (should_flush_on_write_) FlushWaitingRequests();
 }
 
 void RateLimiter::WriteZeroes(ByteRange range, StatusCallback callback) {
   SubmitOrEnqueue(0, std::move(callback),
                   [this, range](auto callback) { device_.WriteZeroes(range, std::move(callback)); });
+  if (should_flush_on_write_) FlushWaitingRequests();
 }
 
 void RateLimiter::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) {

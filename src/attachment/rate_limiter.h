@@ -22,6 +22,8 @@ class RateLimiter final : public BlockDevice {
   void SetLimits(uint64_t iops_limit, uint64_t bytes_per_second_limit);
   // Submits the waiting requests now, regardless of the limits.
   void FlushWaitingRequests();
+  // While enabled, each write flushes the waiting requests, itself included.
+  void SetFlushOnWrite(bool is_enabled) { should_flush_on_write_ = is_enabled; }
   uint64_t GetDelayedRequestCount() const { return delayed_request_count_; }
 
   uint64_t GetSize() const override { return device_.GetSize(); }
@@ -59,6 +61,7 @@ class RateLimiter final : public BlockDevice {
   EventLoop& loop_;
   BlockDevice& device_;
   ClientId client_ = nullptr;
+  bool should_flush_on_write_ = false;
   Bucket request_bucket_;
   Bucket byte_bucket_;
   std::deque<WaitingRequest> waiting_requests_;

@@ -13,6 +13,7 @@ import nbd
 import pytest
 
 from harness import connect_nbd, wait_until
+from harness.cpu_usage import read_peak_resident_bytes
 
 MIB = 1 << 20
 VOLUME_SIZE = 1024 * MIB
@@ -143,6 +144,8 @@ def test_misbehaving_clients_hold_bounded_memory(start_cluster, start_load, exit
         greetings.append(connection.recv(8))
     assert greetings == [b"NBDMAGIC"] * 48 + [b""] * 52
 
+    host_pid = cluster.list_nodes()["host0"]["pid"]
+    initial_peak_bytes = read_peak_resident_bytes(host_pid)
     buffer = nbd.Buffer(32 * MIB)
     for client in clients:
         client.set_pread_initialize(False)
@@ -155,6 +158,7 @@ def test_misbehaving_clients_hold_bounded_memory(start_cluster, start_load, exit
     wait_until(lambda: get_transferred_bytes() >= 128 * MIB, "the first reads complete")
     load.wait_for_writes(200)
     load.stop().check()
+    assert read_peak_resident_bytes(host_pid) - initial_peak_bytes < 256 * MIB
     transferred_bytes = get_transferred_bytes()
     cluster.run("cluster", "stop", "host0")  # Flushes the log.
     log = (cluster.directory / "host0/host.log").read_text()

@@ -113,3 +113,23 @@ def test_request_in_the_ring_runs_if_destination_daemon_restarted_before(cluster
     source.kill()
     cluster.run("volume", "limit", "vol0", "--bandwidth", 0)
     check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")
+
+
+@known_bug("the owner has no record that the standby's guest runs")
+@pytest.mark.parametrize("trigger", ["owner_restart", "handover"])
+def test_running_guest_on_standby_survives_daemon_restart(cluster, source, destination, trigger):
+    if trigger == "handover":
+        guest, host = source, "host0"
+        cluster.run("volume", "handover", "vol0", "--host", "host1")
+    else:
+        guest, host = destination, "host1"
+        source.migrate_to(destination, cluster.directory)
+        source.kill()
+        time.sleep(1)
+        restart_node(cluster, "host0")
+    time.sleep(3)
+    assert guest.read_data() == NEW_DATA
+    cluster.run("cluster", "stop", host)
+    guest.submit_request(0, guest.WRITE, 0, data=NEW_DATA)
+    cluster.run("cluster", "start", host)
+    check_promise(measure_wait(lambda: guest.wait_for_request(0, timeout=20)) < 20, "the write hangs")

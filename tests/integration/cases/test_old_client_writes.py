@@ -197,3 +197,34 @@ def test_client_that_reconnected_and_then_closed_may_return(cluster):
         attachment = attach_volume(cluster, host)
     with RawNbdClient(attachment) as client:
         check_new_data(client)
+
+
+@pytest.mark.parametrize("frontend, write_count, trigger", [
+    ("vhost-user", 4, "limit"),
+    pytest.param("nbd", 20, "depth", marks=known_bug("QEMU sends only 16 NBD requests at a time")),
+    pytest.param("nbd", 1, "restart", marks=known_bug("a resent write counts as new"))])
+def test_queued_writes_of_terminated_destination_spare_resumed_source(cluster, exit_stack, frontend,
+                                                                      write_count, trigger):
+    owner, standby = attach_with_standby(cluster)
+    source = ScriptedGuest(exit_stack, owner, frontend)
+    destination = ScriptedGuest(exit_stack, standby, frontend, "-incoming", "defer")
+    source.migrate_to(destination, cluster.directory)
+    if trigger == "limit":
+        cluster.run("volume", "limit", "vol0", "--bandwidth", "1M")
+    cluster.run("cluster", "pause", "controller0")
+    if trigger == "limit":
+        destination.submit_request(21, destination.READ, 100 * MIB, 6 * MIB)  # Delays the writes by 6 s.
+    for slot in range(write_count):
+        destination.submit_request(slot, destination.WRITE, slot * MIB, data=OLD_DATA)
+    time.sleep(0.3)
+    destination.process.terminate()
+    time.sleep(3)
+    source.run_qmp("cont")
+    for slot in range(write_count):
+        source.write_data(slot * MIB, NEW_DATA)
+    if trigger == "restart":
+        restart_node(cluster, "host1")
+    cluster.run("cluster", "resume", "controller0")
+    time.sleep(8)
+    lost_slots = [slot for slot in range(write_count) if source.read_data(slot * MIB) != NEW_DATA]
+    check_promise(not lost_slots, f"the acknowledged writes of slots={lost_slots} were replaced")

@@ -10,10 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from case_helpers import GIB, MIB, check_promise, wait_for_promise
+from case_helpers import GIB, MIB, check_promise, known_bug, wait_for_promise
 from harness import wait_until
 from scripted_clients import (BLOCK_SIZE, MAX_WAIT, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest,
-                              attach_volume, attach_with_standby, measure_wait)
+                              attach_volume, attach_with_standby, measure_wait, restart_node)
 
 
 @pytest.fixture
@@ -206,3 +206,38 @@ def test_forwarded_reads_do_not_accumulate_on_a_stalled_owner(cluster):
         assert all(client.receive_reply() == b"x" * read_size for _ in offsets)
     byte_count = cluster.read_metrics("host0")["sidewinder_host_request_bytes_total"] - 96 * MIB
     check_promise(byte_count == 96 * MIB, f"the owner read {byte_count // MIB} MiB for 96 MiB of requests")
+
+
+@known_bug("the record of a clean detach is only in the memory of the source's daemon")
+def test_handover_needs_one_server_after_source_daemon_restarts(cluster):
+    owner, standby = attach_with_standby(cluster)
+    with RawNbdClient(owner) as client:
+        client.write_data(0, OLD_DATA)
+    with RawNbdClient(standby, timeout=18) as client:
+        time.sleep(6)
+        cluster.run("cluster", "kill", "server1")
+        cluster.run("cluster", "pause", "host0")
+        client.send_request(client.WRITE, 0, data=NEW_DATA)
+        time.sleep(0.3)
+        cluster.run("cluster", "pause", "controller0")  # Keeps the source's ReportDetach pending.
+        cluster.run("cluster", "resume", "host0")
+        time.sleep(0.5)
+        cluster.run("cluster", "kill", "controller0")
+        restart_node(cluster, "host0")
+        cluster.run("cluster", "start", "controller0")
+        check_promise(measure_wait(client.receive_reply) < 18, "the write waits for server1")
+
+
+@pytest.mark.isolated
+@known_bug("the first write after a handover takes three disk operations in sequence")
+def test_handover_on_slow_disks_meets_the_wait_limit(cluster, exit_stack, start_load):
+    owner, standby = (exit_stack.enter_context(RawNbdClient(entry)) for entry in attach_with_standby(cluster))
+    cluster.create_volume("load", "1G")
+    start_load({"load": cluster.attach_volume("load")}, rate=60)  # The disks make continuous progress.
+    for latency in ("300ms", "550ms", "800ms"):  # In steps, so that no disk pauses for stall_timeout.
+        for server in cluster.get_node_names("server"):
+            cluster.run("fault", "slow", server, "--median", latency, "--p99", latency)
+        time.sleep(2)
+    for index, client in enumerate([standby, owner] * 2):
+        check_wait(lambda: client.write_data(index * MIB, NEW_DATA))
+        time.sleep(2)
