@@ -241,3 +241,27 @@ def test_handover_on_slow_disks_meets_the_wait_limit(cluster, exit_stack, start_
     for index, client in enumerate([standby, owner] * 2):
         check_wait(lambda: client.write_data(index * MIB, NEW_DATA))
         time.sleep(2)
+
+
+@pytest.mark.isolated
+def test_handovers_in_both_directions_do_not_deadlock(start_cluster, exit_stack):
+    cluster = start_cluster(servers=2, hosts=2, transport="plaintext")  # Excludes the CPU time of handshakes.
+    client_pairs = []
+    for index in range(160):
+        name = f"vol{index}"
+        cluster.create_volume(name, "1G")
+        attachments = (attach_volume(cluster, f"host{index % 2}", name=name),
+                       attach_volume(cluster, f"host{1 - index % 2}", "--standby", name=name))
+        client_pairs.append([exit_stack.enter_context(RawNbdClient(entry)) for entry in attachments])
+
+    def write_all_volumes(client_index):
+        for clients in client_pairs:
+            clients[client_index].send_request(RawNbdClient.WRITE, 0, data=bytes(BLOCK_SIZE))
+        for clients in client_pairs:
+            clients[client_index].receive_reply()
+
+    waits = []
+    for client_index in (1, 0, 1):
+        time.sleep(2)
+        waits.append(measure_wait(lambda: write_all_volumes(client_index)))
+    check_promise(sorted(waits)[1] <= MAX_WAIT, f"the rounds took {waits} s")
