@@ -1,0 +1,78 @@
+"""One healthy, complete replica serves the guest after a power loss of the host and both servers."""
+
+import time
+
+import nbd
+import pytest
+
+from case_helpers import KIB, MIB, check_promise, known_bug, wait_for_request
+from harness import connect_nbd, wait_until
+
+BLOCK_SIZE = 4 * KIB
+CHECKPOINT_DELAY = 7  # A checkpoint starts 5 s after a write.
+READ_TIMEOUT = 10
+SERVERS = ("server0", "server1")
+DATA = b"\1" * BLOCK_SIZE
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="16G", enable_power_loss=True)
+
+
+def lose_power_after_resync(cluster, block_count):
+    """Leaves `block_count` resync copies in the journal of server1 and host0 stopped. Returns the NBD URI."""
+    uri = cluster.create_attached_volumes(1, "1G")["vol0"]
+    with connect_nbd(uri) as client:
+        cluster.run("cluster", "kill", "server1")
+        for block_index in range(block_count):
+            client.pwrite(DATA, 8 * block_index * BLOCK_SIZE)
+        time.sleep(CHECKPOINT_DELAY)
+        client.pwrite(DATA, 512 * MIB)  # The copies get the sequence of this write.
+        cluster.run("cluster", "start", "server1")
+        wait_until(lambda: cluster.get_replica_states("vol0")["server1"] == "in_sync")
+        client.pwrite(DATA, 512 * MIB)
+    cluster.run("cluster", "power-loss", "host0", *SERVERS)
+    cluster.run("cluster", "start", *SERVERS)
+    return uri
+
+
+def check_first_read(cluster, uri):
+    cluster.run("cluster", "start", "host0")
+    buffer = nbd.Buffer(BLOCK_SIZE)
+    with connect_nbd(uri, 10) as client:
+        is_answered = wait_for_request(client, client.aio_pread(buffer, 0), READ_TIMEOUT)
+        check_promise(is_answered, f"the first read did not end in timeout={READ_TIMEOUT} s")
+    assert buffer.to_bytearray() == DATA
+
+
+@known_bug("the merge of journaled writes waits for a frozen source")
+def test_attach_after_a_power_loss_does_not_wait_for_a_frozen_replica(cluster):
+    uri = lose_power_after_resync(cluster, block_count=1)
+    time.sleep(2)  # The servers receive the volume's generation.
+    cluster.run("fault", "freeze", "server1")
+    check_first_read(cluster, uri)
+
+
+@known_bug("the merge of journaled writes waits for a source that fails reads")
+def test_attach_after_a_power_loss_does_not_wait_for_a_replica_that_fails_reads(cluster):
+    uri = lose_power_after_resync(cluster, block_count=1)
+    time.sleep(2)  # The servers receive the volume's generation.
+    cluster.run("fault", "fail", "server1", "--ops", "reads")
+    check_first_read(cluster, uri)
+
+
+@known_bug("the merge of journaled writes waits for a target that fails writes")
+def test_attach_after_a_power_loss_does_not_wait_for_a_read_only_replica(cluster):
+    uri = lose_power_after_resync(cluster, block_count=1)
+    time.sleep(2)  # The servers receive the volume's generation.
+    cluster.run("fault", "read-only", "server0")
+    check_first_read(cluster, uri)
+
+
+@known_bug("the merge of journaled writes copies a finished resync back, one block at a time")
+def test_attach_after_a_power_loss_does_not_repeat_a_resync(cluster):
+    uri = lose_power_after_resync(cluster, block_count=2000)
+    for server in SERVERS:
+        cluster.run("fault", "slow", server, "--median", "5ms", "--p99", "6ms")
+    check_first_read(cluster, uri)
