@@ -102,6 +102,7 @@ def test_hosts_that_lost_power_get_their_volumes_back(start_cluster):
     cluster.run("cluster", "start", "etcd0", "host0", "host1")
 
     wait_until_recovered(cluster, expected_volumes)
+    cluster.wait_until_healthy()  # The states above may be stored ones, if a restarted host did not answer.
     for uri in volumes.values():
         with connect_nbd(uri) as client:
             client.pwrite(b"n" * BLOCK_SIZE, 0)
