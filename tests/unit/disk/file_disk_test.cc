@@ -111,11 +111,16 @@ TEST_P(MovingFileDiskTest, CompletionsFollowTheLoop) {
   std::string content;
   for (int index = 0; index < 200; ++index) {
     const std::string block = fmt::format("{:4096}", index);
+    const bool leaves_leader = index % 8 == 0;
+    UringEventLoop::ThreadPin pin;
     const auto write_block = [&](StatusCallback callback) {
       file_disk_->Write(content.size(), {ToBuffer(block)}, Durability::kVolatile, TrafficClass::kGuest,
                         std::move(callback));
+      // After a random release, the loop may follow again before the write completes.
+      if (leaves_leader) pin = loop_->PinToOwnThread();
     };
     ASSERT_TRUE(RunOnLeader(write_block).ok());
+    EXPECT_TRUE(has_completed_on_own_thread_ || !leaves_leader);
     forwarded_count += has_completed_on_own_thread_ ? 1 : 0;
     content += block;
   }
