@@ -35,9 +35,8 @@ DashboardSource MakeDashboardSource(const FleetView& view) {
 }  // namespace
 
 absl::Status RunController(const std::filesystem::path& config_path) {
-  SW_ASSIGN_OR_RETURN(const ControllerConfig config, ReadControllerConfig(config_path));
-  SW_RETURN_IF_ERROR(InitializeDaemon(config.node));
-  const RpcTransport transport(config.node.tls);
+  SW_ASSIGN_OR_RETURN(ControllerConfig config, ReadControllerConfig(config_path));
+  SW_ASSIGN_OR_RETURN(const RpcTransport transport, InitializeDaemon(config.node));
   GrpcEtcdClient etcd_client(transport, config.etcd_endpoints);
   GrpcNodeTransport node_transport(transport);
   SW_ASSIGN_OR_RETURN(auto grant_keys, LoadGrantKeys(config.node.tls));

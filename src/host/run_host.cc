@@ -54,8 +54,8 @@ absl::Status ServeVolumes(const HostContext& context) {
 }  // namespace
 
 absl::Status RunHost(const std::filesystem::path& config_path) {
-  SW_ASSIGN_OR_RETURN(const auto config, ReadHostConfig(config_path));
-  SW_RETURN_IF_ERROR(InitializeDaemon(config.node));
+  SW_ASSIGN_OR_RETURN(auto config, ReadHostConfig(config_path));
+  SW_ASSIGN_OR_RETURN(const RpcTransport transport, InitializeDaemon(config.node));
 
   SW_ASSIGN_OR_RETURN(const auto state_directory, StateDirectory::Open(config.run_directory));
   SW_ASSIGN_OR_RETURN(
@@ -66,7 +66,6 @@ absl::Status RunHost(const std::filesystem::path& config_path) {
     transport_options.tls = {tls->ca_file, tls->certificate_file, tls->key_file};
   SW_ASSIGN_OR_RETURN(const auto connector, TcpConnector::Start(transport_options));
 
-  const RpcTransport transport(config.node.tls);
   FailoverClient controllers(transport, config.node.controllers, Role::kController);
   pb::ProbeControllerRequest probe;
   probe.set_host(config.node.name);

@@ -42,15 +42,14 @@ absl::Status WaitForFirstMount(const DiskPool& disks, WakeupSignal& trigger) {
 }  // namespace
 
 absl::Status RunServer(const std::filesystem::path& config_path) {
-  SW_ASSIGN_OR_RETURN(const ServerConfig config, ReadServerConfig(config_path));
-  SW_RETURN_IF_ERROR(InitializeDaemon(config.node));
+  SW_ASSIGN_OR_RETURN(ServerConfig config, ReadServerConfig(config_path));
+  SW_ASSIGN_OR_RETURN(const RpcTransport transport, InitializeDaemon(config.node));
   SW_RETURN_IF_ERROR(GenerationDirectory::CreateDirectory(config.run_directory));
   RevocationFile revocations(config.run_directory, config.node);
   WakeupSignal trigger;
   AccessControl access(config.node);
   SW_ASSIGN_OR_RETURN(const auto disks, DiskPool::Create(config, [&trigger] { trigger.Notify(); }));
 
-  const RpcTransport transport(config.node.tls);
   const auto rpc_service = CreateServerRpcService(config, *disks);
   const auto grant_service = CreateGrantService(*disks);
   const auto instance_service = CreateInstanceService({config.node.name, Role::kServer});

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
+#include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
 #include <memory>
@@ -147,13 +148,21 @@ absl::StatusOr<CertificateSummary> ReadCertificateSummary(const std::filesystem:
 absl::Status VerifyCredentials(const TlsConfig& tls, const std::optional<Identity>& expected_identity) {
   SW_ASSIGN_OR_RETURN(const KeyPair pair, ReadKeyPair(tls));
   SW_ASSIGN_OR_RETURN(const TrustStore store, ReadTrustStore(tls.ca_file));
-  if (const absl::Status status = VerifyChain(pair.certificate, *store); !status.ok()) {
-    return absl::InvalidArgumentError(fmt::format("{} is not valid under the CA {}: {}",
-                                                  tls.certificate_file.string(), tls.ca_file.string(),
-                                                  std::string(status.message())));
-  }
   SW_ASSIGN_OR_RETURN(const CertificateSummary summary,
                       SummarizeCertificate(pair.certificate, tls.certificate_file));
+  const Owned<SSL_CTX, SSL_CTX_free> system_defaults(SSL_CTX_new(TLS_method()));
+  X509_VERIFY_PARAM_set_auth_level(X509_STORE_get0_param(store.get()),
+                                   SSL_CTX_get_security_level(system_defaults.get()));
+  const int last_purpose =
+      summary.identity.role == Role::kAdmin ? X509_PURPOSE_SSL_CLIENT : X509_PURPOSE_SSL_SERVER;
+  for (const int purpose : {X509_PURPOSE_SSL_CLIENT, last_purpose}) {
+    X509_STORE_set_purpose(store.get(), purpose);
+    if (const absl::Status status = VerifyChain(pair.certificate, *store); !status.ok()) {
+      return absl::InvalidArgumentError(fmt::format("{} is not valid under the CA {}: {}",
+                                                    tls.certificate_file.string(), tls.ca_file.string(),
+                                                    std::string(status.message())));
+    }
+  }
   if (!expected_identity || summary.identity == *expected_identity) return absl::OkStatus();
   return absl::InvalidArgumentError(
       fmt::format("{} identifies {} {}, not {} {}; use `sidewinder certificate issue`",

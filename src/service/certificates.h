@@ -37,8 +37,8 @@ absl::StatusOr<std::string> RenewCertificate(const Credentials& authority, const
 
 absl::StatusOr<CertificateSummary> ReadCertificateSummary(const std::filesystem::path& certificate_file);
 
-// Checks that the certificate is current, is signed by the CA, matches the key and states
-// `expected_identity`.
+// Checks that the certificate is current, is signed by the CA, matches the key, states `expected_identity`,
+// and has the strength and the usages that TLS peers require.
 absl::Status VerifyCredentials(const TlsConfig& tls, const std::optional<Identity>& expected_identity);
 
 }  // namespace sidewinder

@@ -6,9 +6,9 @@
 
 #include "base/check.h"
 #include "base/status_macros.h"
+#include "service/certificates.h"
 #include "service/files.h"
 #include "service/wakeup_signal.h"
-#include "service/x509.h"
 
 namespace sidewinder {
 namespace {
@@ -20,6 +20,11 @@ absl::StatusOr<FileDescriptor> CreateMemoryFile(const std::string& content) {
   if (!file.IsOpen() || write(file.get(), content.data(), content.size()) != std::ssize(content))
     return absl::ErrnoToStatus(errno, "cannot copy the TLS files to memory");
   return file;
+}
+
+TlsConfig GetDescriptorPaths(const std::array<FileDescriptor, 3>& files) {
+  const auto get_path = [&](size_t index) { return fmt::format("/proc/self/fd/{}", files[index].get()); };
+  return {.ca_file = get_path(0), .certificate_file = get_path(1), .key_file = get_path(2)};
 }
 
 }  // namespace
@@ -34,31 +39,31 @@ CredentialSnapshot::CredentialSnapshot(TlsConfig source) : source_(std::move(sou
   thread_ = std::jthread([this](const std::stop_token& stop_token) { WatchFiles(stop_token); });
 }
 
-TlsConfig CredentialSnapshot::GetPaths() const {
-  const auto get_path = [this](size_t index) { return fmt::format("/proc/self/fd/{}", files_[index].get()); };
-  return {.ca_file = get_path(0), .certificate_file = get_path(1), .key_file = get_path(2)};
-}
+TlsConfig CredentialSnapshot::GetPaths() const { return GetDescriptorPaths(files_); }
 
 absl::Status CredentialSnapshot::CopyValidFiles() {
-  SW_ASSIGN_OR_RETURN(const std::string ca_pem, ReadFile(source_.ca_file));
-  SW_ASSIGN_OR_RETURN(const std::string certificate_pem, ReadFile(source_.certificate_file));
-  SW_ASSIGN_OR_RETURN(const std::string key_pem, ReadFile(source_.key_file));
-  const std::array contents = {ca_pem, certificate_pem, key_pem};
-  if (contents == contents_) return absl::OkStatus();
-  SW_RETURN_IF_ERROR(DecodeCertificate(ca_pem, source_.ca_file).status());
-  SW_RETURN_IF_ERROR(
-      DecodeKeyPair({certificate_pem, key_pem}, source_.certificate_file, source_.key_file).status());
+  std::array<std::string, 3> contents;
+  SW_ASSIGN_OR_RETURN(contents[0], ReadFile(source_.ca_file));
+  SW_ASSIGN_OR_RETURN(contents[1], ReadFile(source_.certificate_file));
+  SW_ASSIGN_OR_RETURN(contents[2], ReadFile(source_.key_file));
+  if (identity_ && contents == contents_) return absl::OkStatus();
 
   std::array<FileDescriptor, 3> files;
   for (size_t index = 0; index < files.size(); ++index) {
     SW_ASSIGN_OR_RETURN(files[index], CreateMemoryFile(contents[index]));
   }
+  // The first check names the operator's files in its error. The second covers a change since the reads.
+  SW_RETURN_IF_ERROR(VerifyCredentials(source_, identity_));
+  const TlsConfig copy = GetDescriptorPaths(files);
+  SW_RETURN_IF_ERROR(VerifyCredentials(copy, identity_));
+  SW_ASSIGN_OR_RETURN(const CertificateSummary summary, ReadCertificateSummary(copy.certificate_file));
   // dup3 replaces the file behind a path atomically.
   for (size_t index = 0; index < files.size(); ++index) {
     if (dup3(files[index].get(), files_[index].get(), O_CLOEXEC) < 0)
       return absl::ErrnoToStatus(errno, "cannot replace the TLS files in memory");
   }
   contents_ = contents;
+  identity_ = summary.identity;
   return absl::OkStatus();
 }
 

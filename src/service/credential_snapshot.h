@@ -9,8 +9,9 @@
 
 namespace sidewinder {
 
-// Keeps the last valid content of a node's TLS files in memory-backed files. gRPC reloads credentials only
-// from paths, does not validate them, and aborts on an empty certificate or key.
+// Keeps the last valid content of a node's TLS files in memory-backed files. Valid files pass
+// VerifyCredentials with the identity of the first ones. gRPC reloads credentials only from paths, does not
+// validate them, and aborts on an empty certificate or key.
 class CredentialSnapshot {
  public:
   // Copies the files of `source` now, and then every 500 ms.
@@ -24,6 +25,7 @@ class CredentialSnapshot {
   void WatchFiles(const std::stop_token& stop_token);
 
   const TlsConfig source_;
+  std::optional<Identity> identity_;
   // Both are in the order CA, certificate, key.
   std::array<std::string, 3> contents_;
   std::array<FileDescriptor, 3> files_;

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/status_macros.h"
 #include "service/certificates.h"
 
 namespace sidewinder {
@@ -37,7 +38,7 @@ void StartLogging(const NodeConfig& config) {
 
 }  // namespace
 
-absl::Status InitializeDaemon(const NodeConfig& config) {
+absl::StatusOr<RpcTransport> InitializeDaemon(NodeConfig& config) {
   if (config.tls) {
     const absl::Status status = VerifyCredentials(*config.tls, Identity{config.name, config.role});
     if (!status.ok()) return status;
@@ -46,7 +47,10 @@ absl::Status InitializeDaemon(const NodeConfig& config) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
   StartLogging(config);
-  return RaiseOpenFileLimit();
+  SW_RETURN_IF_ERROR(RaiseOpenFileLimit());
+  RpcTransport transport(config.tls);
+  config.tls = transport.GetValidTlsFiles();
+  return transport;
 }
 
 void WaitForTerminationSignal() {

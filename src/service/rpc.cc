@@ -120,6 +120,11 @@ RpcTransport::RpcTransport(const std::optional<TlsConfig>& tls) : is_secure_(tls
   server_credentials_ = grpc::experimental::TlsServerCredentials(server_options);
 }
 
+std::optional<TlsConfig> RpcTransport::GetValidTlsFiles() const {
+  if (!credential_snapshot_) return std::nullopt;
+  return credential_snapshot_->GetPaths();
+}
+
 absl::StatusOr<std::unique_ptr<RpcServer>> RpcTransport::StartServer(
     const std::string& listen_address, const std::vector<grpc::Service*>& services, int max_thread_count,
     size_t max_buffer_bytes) const {

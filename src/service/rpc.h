@@ -66,6 +66,8 @@ class RpcTransport {
                                                const std::string& peer_name) const;
 
   bool IsSecure() const { return is_secure_; }
+  // Paths of the last valid credentials, for use in this process while the transport exists.
+  std::optional<TlsConfig> GetValidTlsFiles() const;
 
  private:
   bool is_secure_;
