@@ -1,6 +1,9 @@
 """A revocation outlives a restart of a node and a restore of etcd."""
 
-from case_helpers import check_promise, wait_for_promise
+import subprocess
+
+from case_helpers import check_promise, known_bug, wait_for_promise
+from control_helpers import run_etcdctl
 from harness import wait_until
 from restore_helpers import OLD_DATA, create_written_volume, restore_etcd, save_snapshot, stop_control_plane
 from wire_clients import OK, DataConnection, call_method, read_attachment
@@ -45,3 +48,16 @@ def test_restored_etcd_gets_the_revocations_back(start_cluster):
     revoke_host0(cluster)
     restore_etcd(cluster)
     wait_for_promise(is_refused, "the controller refuses the revoked host", 20)
+
+
+@known_bug("etcd checks no revocation by key")
+def test_etcd_refuses_the_revoked_key_of_a_controller(start_cluster):
+    cluster = start_cluster(servers=2, controllers=2)
+    run_etcdctl(cluster, "get", "probe")  # It uses the key of controller0.
+    cluster.run("cluster", "stop", "controller0")
+    cluster.run("certificate", "revoke", cluster.directory / "controller0/controller.crt")
+    try:
+        run_etcdctl(cluster, "get", "probe")
+    except subprocess.CalledProcessError:
+        return
+    check_promise(False, "etcd accepts the revoked key")
