@@ -1,11 +1,17 @@
-# After a power loss, the merge of journaled writes delays the attach
+# After a power loss, the merge of journaled writes delayed the attach
 
 **Found by** an independent model tester of that merge.
 
-**Symptom.** If the host and both servers lose power, the attach waits indefinitely for a frozen, unreadable or read-only disk. After a resync of 2,000 blocks it waited 22.6 s on healthy 5 ms disks. da9f91e answers in at most 3 s.
+**Symptom.** If the host and both servers lost power, the attach waited indefinitely for a frozen, unreadable or read-only disk. After a resync of 2,000 blocks it waited 22.6 s on healthy 5 ms disks. da9f91e answers in at most 3 s.
+If the disk with the later journal failed reads, its healthy peer was ejected and the guest got EIO.
 
-**Cause.** `RecentWriteMerger` has no deadline, and copies one range at a time. A resync's copies carry the latest write's sequence, so it takes them for writes that their source lacks.
+**Cause.** `RecentWriteMerger` had no deadline, and copied one range at a time. A resync's copies carry the latest write's sequence, so it took them for writes that their source lacks. The attach ranked the replicas by their journals alone.
 
-**Fix.** None yet. The merge stays, since without it an acknowledged write is lost if each journal lacks another one. Skipping a write whose sequence the target also lists was rejected on paper: it cannot tell which of the two is the copy. Left to try: mark copies in the journal, copy concurrently, and drop a target that fails.
+**Fix.** Only a write above the target's intact sequence is required. A lower one is skipped if the target lists its sequence, and otherwise gets 1 s. It does not matter which of two such
+records is the copy, since the rejoin's marks cover the original. Copies run 64 at a time. A read-only target gives way to a peer whose missing writes are all listed. A replica must answer a read before it displaces an open peer.
 
-**Test.** tests/integration/cases/test_attach_after_power_loss.py, as expected failures.
+**Rejected.** Completing the lower replica in every case: after a crash in that merge it looks verified, and would displace the complete one.
+
+**What still waits.** A write that only an unreadable disk has, beyond the end of its peer's intact journal. A peer that never got it holds the same bytes as one that acknowledged and lost it, so serving would be a guess.
+
+**Test.** tests/integration/cases/test_attach_after_power_loss.py, and the last four tests of `NewestWriteDamageTest`.

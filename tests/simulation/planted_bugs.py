@@ -29,7 +29,7 @@ PLANTED_BUGS = {
         "mirror/membership/membership.cc", "= proposal_->received_mask = 0;", "= 0;"
     ),
     "tentative_record_outlives_mount": Substitution(
-        "mirror/membership/recovery.cc", "if (NamesCurrentMount(record.marks(), replica))", "if (true)"
+        "mirror/membership/recovery.cc", "replica.open_state.NamesCurrentMount(record.marks())", "true"
     ),
     "rejoin_without_etcd": Substitution(
         "mirror/membership/membership.cc",
@@ -160,7 +160,7 @@ PLANTED_BUGS = {
         "unreadable_ranges.Add(sector);", "unreadable_ranges.Add({sector.offset & ~4095UL, 4096});"
     ),
     "skipped_write_ignored": Substitution(
-        "mirror/membership/recovery.cc", "reply.has_intact_write_sequence()", "false"
+        "mirror/membership/recent_write_merger.cc", "reply.has_intact_write_sequence()", "false"
     ),
     "copy_of_failed_write_trusted": Substitution(
         "mirror/repair/block_copier.cc", "context_.divergence.AddUnsettledRange(copy->range);", ""

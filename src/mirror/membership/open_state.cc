@@ -5,6 +5,10 @@
 
 namespace sidewinder {
 
+bool OpenState::NamesCurrentMount(const MarkList& marks) const {
+  return FindMark(marks, replica_id_).value_or(WriteMark{}).mount_id == mount_history_.back().mount_id;
+}
+
 void OpenState::RecordOpen(pb::OpenReply reply) {
   SW_CHECK(!reply.mount_history().empty());
   reply_ = std::move(reply);

@@ -21,6 +21,8 @@ class OpenState {
   bool MayLackChecksums() const {
     return !reply_.supports_checksums() || (reply_.has_unprotected_data() && !is_protected_);
   }
+  // Requires an earlier open.
+  bool NamesCurrentMount(const google::protobuf::RepeatedPtrField<pb::ReplicaMark>& marks) const;
 
   // Requires that `reply` has a mount history.
   void RecordOpen(pb::OpenReply reply);

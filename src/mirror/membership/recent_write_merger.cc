@@ -1,12 +1,18 @@
 #include "mirror/membership/recent_write_merger.h"
 
+#include <set>
+
 #include "base/coverage.h"
+#include "fmt/format.h"
+#include "mirror/detection/timing.h"
 #include "mirror/io/write_path.h"
+#include "protocol/messages.h"
 
 namespace sidewinder {
 namespace {
 
 constexpr Duration kMergeRetryInterval = 100ms;
+constexpr int kMaxOutstandingMergeCount = 64;
 
 std::vector<uint64_t> ListMountIds(const ReplicaSet::List& replicas) {
   std::vector<uint64_t> mount_ids;
@@ -17,31 +23,63 @@ std::vector<uint64_t> ListMountIds(const ReplicaSet::List& replicas) {
 
 }  // namespace
 
-RecentWriteMerger::RecentWriteMerger(MirrorContext& context, ReplicaMask target_mask,
-                                     ReplicaMask candidate_mask)
+bool IsMountVerified(const Replica& replica) {
+  const OpenState& state = replica.open_state;
+  return state.reply().is_written_since_mount() || state.NamesCurrentMount(state.reply().record().marks()) ||
+         state.NamesCurrentMount(state.reply().intent_base_marks());
+}
+
+uint64_t GetIntactSequence(const Replica& replica) {
+  const pb::OpenReply& reply = replica.open_state.reply();
+  return reply.has_intact_write_sequence() && !IsMountVerified(replica) ? reply.intact_write_sequence()
+                                                                        : reply.last_write_sequence();
+}
+
+RecentWriteMerger::RecentWriteMerger(MirrorContext& context, ReplicaMask candidate_mask)
     : context_(context),
-      target_mask_(target_mask),
       candidate_mask_(candidate_mask),
-      mount_ids_(ListMountIds(context.replicas.Select(candidate_mask))) {
-  for (const Replica* target : context_.replicas.Select(target_mask)) {
-    if (target->open_state.reply().has_replayed_writes()) PlanCopies(*target);
+      mount_ids_(ListMountIds(context.replicas.Select(candidate_mask))),
+      optional_deadline_(context.clock.GetTime() + kHealthyLatency) {
+  const ReplicaSet::List replicas = context_.replicas.Select(candidate_mask);
+  uint64_t unlisted_sequence = 0;
+  for (const Replica* replica : replicas) {
+    const pb::OpenReply& reply = replica->open_state.reply();
+    unlisted_sequence =
+        std::max(unlisted_sequence,
+                 reply.has_replayed_writes() ? reply.replayed_writes().base_sequence() : UINT64_MAX);
+  }
+  for (const Replica* replica : replicas) {
+    Candidate& candidate = candidates_[replica->slot_index];
+    candidate.intact_sequence = GetIntactSequence(*replica);
+    if (candidate.intact_sequence >= unlisted_sequence) recent_mask_ |= replica->mask();
+    for (const auto& write : replica->open_state.reply().replayed_writes().writes()) {
+      if (!write.is_zero()) candidate.probe_range = ByteRange{write.offset(), kSectorSize};
+    }
+    if (!IsMountVerified(*replica) && replica->open_state.reply().has_replayed_writes()) PlanCopies(*replica);
   }
 }
 
-bool RecentWriteMerger::IsFor(ReplicaMask target_mask, ReplicaMask candidate_mask) const {
-  // The first copy makes its target look verified.
-  return (target_mask == target_mask_ || written_mask_ != 0) && candidate_mask == candidate_mask_ &&
+bool RecentWriteMerger::IsFor(ReplicaMask candidate_mask) const {
+  return candidate_mask == candidate_mask_ &&
          ListMountIds(context_.replicas.Select(candidate_mask)) == mount_ids_;
 }
 
 void RecentWriteMerger::PlanCopies(const Replica& target) {
+  Candidate& candidate = candidates_[target.slot_index];
+  const pb::ReplayedWrites& own_writes = target.open_state.reply().replayed_writes();
+  // The target has all of these writes. Another range with such a sequence is a resync's copy, or a
+  // relocation.
+  std::set<uint64_t> stored_sequences;
+  for (const auto& write : own_writes.writes()) {
+    if (write.sequence() < candidate.intact_sequence) stored_sequences.insert(write.sequence());
+  }
   std::vector<Copy> writes;
   for (const Replica* source : context_.replicas.Select(candidate_mask_)) {
     for (const auto& write : source->open_state.reply().replayed_writes().writes()) {
       // The target may hold a later write than any other, without listing it.
-      if (write.sequence() <= target.open_state.reply().replayed_writes().base_sequence()) continue;
-      writes.push_back(
-          {source->id(), target.id(), {write.offset(), write.length()}, write.sequence(), write.is_zero()});
+      if (write.sequence() <= own_writes.base_sequence()) continue;
+      if (source != &target && stored_sequences.contains(write.sequence())) continue;
+      writes.push_back({source->id(), {write.offset(), write.length()}, write.sequence(), write.is_zero()});
     }
   }
   std::ranges::stable_sort(writes, {}, [&](const Copy& write) {
@@ -56,64 +94,162 @@ void RecentWriteMerger::PlanCopies(const Replica& target) {
     if (write.source_id == target.id()) continue;
     for (const ByteRange run : latest_ranges.GetRuns()) {
       write.range = run;
-      copies_.push_back(write);
+      candidate.copies.push_back(write);
+      if (write.sequence > candidate.intact_sequence) ++candidate.required_count;
     }
   }
 }
 
-bool RecentWriteMerger::Advance() {
-  if (copies_.empty()) {
-    // The next open reports the intent and the write trackers that include the copies.
-    for (Replica* target : context_.replicas.Select(written_mask_))
-      target->link.Disconnect(absl::CancelledError("the replica is reopened after a merge of writes"));
-    return std::exchange(written_mask_, 0) == 0;
+ReplicaMask RecentWriteMerger::GetIncompleteMask() const {
+  return context_.replicas.GetMask(
+      [this](const Replica& replica) { return candidates_[replica.slot_index].required_count > 0; });
+}
+
+ReplicaMask RecentWriteMerger::SelectTargets(ReplicaMask preferred_mask) const {
+  const ReplicaSet& replicas = context_.replicas;
+  const ReplicaMask incomplete_mask = GetIncompleteMask();
+  const ReplicaMask readable_mask = replicas.GetMask([this](const Replica& replica) {
+    return replica.IsUsable() && candidates_[replica.slot_index].read_error.ok();
+  });
+  const ReplicaMask unwritable_mask = replicas.GetMask([this](const Replica& replica) {
+    return (replica.is_failing_writes() && candidates_[replica.slot_index].required_count > 0) ||
+           replica.link.IsStalled();
+  });
+  const ReplicaMask working_mask = readable_mask & ~unwritable_mask;
+  // Reads have a second replica to turn to, so a read error alone excludes none.
+  if ((preferred_mask & working_mask) != 0) return preferred_mask & ~unwritable_mask;
+  const ReplicaMask substitute_mask =
+      recent_mask_ & working_mask &
+      ((preferred_mask & readable_mask) != 0 ? kAllReplicasMask : ~incomplete_mask);
+  return substitute_mask != 0 ? substitute_mask : preferred_mask;
+}
+
+ReplicaMask RecentWriteMerger::Advance(ReplicaMask preferred_mask) {
+  const ReplicaSet& replicas = context_.replicas;
+  target_mask_ = SelectTargets(preferred_mask);
+  // An excluded replica would be overwritten, so one that cannot be read must not displace it.
+  const bool excludes_replica = (candidate_mask_ & ~target_mask_ & replicas.GetMask(&Replica::IsUsable)) != 0;
+  bool is_finished = target_mask_ != 0 && (!excludes_replica || ProbeReads(target_mask_));
+  for (const Replica* target : replicas.Select(target_mask_)) is_finished &= StartCopies(*target);
+  if (!is_finished) return 0;
+  const ReplicaMask reopened_mask = written_mask_ & target_mask_;
+  written_mask_ &= ~reopened_mask;
+  // The next open reports the intent and the write trackers that include the copies.
+  for (Replica* target : replicas.Select(reopened_mask))
+    target->link.Disconnect(absl::CancelledError("the replica is reopened after a merge of writes"));
+  return reopened_mask == 0 ? target_mask_ : 0;
+}
+
+std::string RecentWriteMerger::DescribeWait() const {
+  std::string text = "waiting for the restarted replicas to exchange their last writes";
+  for (const Replica* replica : context_.replicas.Select(candidate_mask_)) {
+    const absl::Status& read_error = candidates_[replica->slot_index].read_error;
+    if (!replica->IsUsable()) {
+      text += "; " + replica->DescribeUnavailability();
+    } else if (!read_error.ok()) {
+      text += fmt::format("; {} fails reads ({})", replica->location().server(), read_error.ToString());
+    } else if (replica->is_failing_writes()) {
+      text += fmt::format("; {} fails writes", replica->location().server());
+    }
   }
-  if (is_copying_ || !context_.clock.CheckDeadline(retry_time_)) return false;
-  const Copy& copy = copies_.back();
-  Replica* source = context_.replicas.Find(copy.source_id);
-  if (source == nullptr || !source->IsUsable()) return false;
-  CountRareBranch("mirror.recent_write_merged");
-  is_copying_ = true;
-  const ByteRange range{copy.range.offset,
-                        std::min(copy.range.length, copy.is_zero ? kMaxZeroLength : kMaxDataLength)};
-  if (copy.is_zero) {
-    WriteNextRange(range, {});
-    return false;
+  return text;
+}
+
+bool RecentWriteMerger::ProbeReads(ReplicaMask mask) {
+  for (Replica* replica : context_.replicas.Select(mask)) {
+    Candidate& candidate = candidates_[replica->slot_index];
+    if (!candidate.probe_range) return true;
+    if (candidate.is_probing || !context_.clock.CheckDeadline(retry_time_)) continue;
+    candidate.is_probing = true;
+    ReadAroundDamage(*replica, *candidate.probe_range, FailedWrites::kInclude,
+                     scope_.Bind([this, slot_index = replica->slot_index](const auto& content) {
+                       candidates_[slot_index].is_probing = false;
+                       RecordRead(slot_index, content.status());
+                     }));
   }
-  ReadAroundDamage(*source, range, FailedWrites::kReject,
-                   scope_.Bind([this, range](const absl::StatusOr<PartialData>& content) {
-                     if (!content.ok()) return FinishRange(range.end(), content.status());
-                     RangeSet readable_ranges({&range, 1});
-                     readable_ranges.Remove(content->damaged_ranges);
-                     if (readable_ranges.IsEmpty()) return FinishRange(range.end(), absl::OkStatus());
-                     const ByteRange run = readable_ranges.GetRuns().front();
-                     WriteNextRange(run, content->data.Slice(run.offset - range.offset, run.length));
-                   }));
   return false;
 }
 
-void RecentWriteMerger::WriteNextRange(ByteRange range, const Buffer& data) {
-  Replica* target = context_.replicas.Find(copies_.back().target_id);
-  if (target == nullptr || !target->IsUsable())
-    return FinishRange(range.end(), absl::UnavailableError("the target's stream has ended"));
+void RecentWriteMerger::RecordRead(int slot_index, const absl::Status& status) {
+  context_.clock.WakeNow();
+  if (status.ok()) {
+    candidates_[slot_index].probe_range.reset();
+  } else {
+    retry_time_ = context_.clock.GetTime() + kMergeRetryInterval;
+  }
+  if (status.ok() || absl::IsInternal(status)) candidates_[slot_index].read_error = status;
+}
+
+bool RecentWriteMerger::StartCopies(const Replica& target) {
+  Candidate& candidate = candidates_[target.slot_index];
+  if (candidate.copies.empty() && candidate.outstanding_count == 0) return true;
+  const auto is_source_open = [this](const Copy& copy) {
+    const Replica* source = context_.replicas.Find(copy.source_id);
+    return source != nullptr && source->IsUsable();
+  };
+  const bool can_copy = !target.is_failing_writes() &&
+                        (candidate.outstanding_count > 0 || is_source_open(candidate.copies.front()));
+  if (candidate.required_count == 0 && (!can_copy || context_.clock.CheckDeadline(optional_deadline_)))
+    return true;
+  while (!target.is_failing_writes() && !candidate.copies.empty() &&
+         candidate.outstanding_count < kMaxOutstandingMergeCount &&
+         is_source_open(candidate.copies.front()) && context_.clock.CheckDeadline(retry_time_)) {
+    const Copy copy = candidate.copies.front();
+    candidate.copies.pop_front();
+    StartCopy(target.slot_index, copy);
+  }
+  return false;
+}
+
+void RecentWriteMerger::StartCopy(int slot_index, const Copy& copy) {
+  CountRareBranch("mirror.recent_write_merged");
+  ++candidates_[slot_index].outstanding_count;
+  const ByteRange range{copy.range.offset,
+                        std::min(copy.range.length, copy.is_zero ? kMaxZeroLength : kMaxDataLength)};
+  if (copy.is_zero) return WriteRun(slot_index, copy, range, {});
+  Replica& source = *context_.replicas.Find(copy.source_id);
+  ReadAroundDamage(
+      source, range, FailedWrites::kReject,
+      scope_.Bind([=, this, source_index = source.slot_index](const absl::StatusOr<PartialData>& content) {
+        RecordRead(source_index, content.status());
+        if (!content.ok()) return FinishCopy(slot_index, copy, range.end(), content.status());
+        RangeSet readable_ranges({&range, 1});
+        readable_ranges.Remove(content->damaged_ranges);
+        if (readable_ranges.IsEmpty()) return FinishCopy(slot_index, copy, range.end(), absl::OkStatus());
+        const ByteRange run = readable_ranges.GetRuns().front();
+        WriteRun(slot_index, copy, run, content->data.Slice(run.offset - range.offset, run.length));
+      }));
+}
+
+void RecentWriteMerger::WriteRun(int slot_index, const Copy& copy, ByteRange run, const Buffer& data) {
+  const ReplicaSet::List targets = context_.replicas.Select(target_mask_ & (1U << slot_index));
+  if (targets.empty() || !targets.front()->IsUsable())
+    return FinishCopy(slot_index, copy, run.end(), absl::UnavailableError("the target's stream has ended"));
+  Replica* target = targets.front();
   written_mask_ |= target->mask();
-  target->link.Send(MakeWriteHeader(range, data, copies_.back().sequence), data,
-                    scope_.Bind([this](const FrameHeader& request, const Frame& reply) {
-                      FinishRange(request.range().end(), GetReplyStatus(reply));
+  target->link.Send(MakeWriteHeader(run, data, copy.sequence), data,
+                    scope_.Bind([this, target, copy](const FrameHeader& request, const Frame& reply) {
+                      if (reply.header.status == FrameStatus::kIoError) target->RecordWriteFailure();
+                      FinishCopy(target->slot_index, copy, request.range().end(), GetReplyStatus(reply));
                     }));
 }
 
-void RecentWriteMerger::FinishRange(uint64_t end_offset, const absl::Status& status) {
-  is_copying_ = false;
+void RecentWriteMerger::FinishCopy(int slot_index, Copy copy, uint64_t end_offset,
+                                   const absl::Status& status) {
+  Candidate& candidate = candidates_[slot_index];
+  --candidate.outstanding_count;
   context_.clock.WakeNow();
   // A full disk has refused the original write too, so no guest saw it acknowledged.
-  if (!status.ok() && !absl::IsResourceExhausted(status)) {
+  if (status.ok() || absl::IsResourceExhausted(status)) {
+    copy.range = {end_offset, copy.range.end() - end_offset};
+  } else {
     retry_time_ = context_.clock.GetTime() + kMergeRetryInterval;
-    return;
   }
-  ByteRange& range = copies_.back().range;
-  range = {end_offset, range.end() - end_offset};
-  if (range.length == 0) copies_.pop_back();
+  if (copy.range.length > 0) {
+    candidate.copies.push_front(copy);
+  } else if (copy.sequence > candidate.intact_sequence) {
+    --candidate.required_count;
+  }
 }
 
 }  // namespace sidewinder

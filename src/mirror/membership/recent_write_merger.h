@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <deque>
+#include <string>
 #include <vector>
 
 #include "mirror/io/partial_read.h"
@@ -7,40 +10,70 @@
 
 namespace sidewinder {
 
+// True if an earlier owner wrote to the current mount of the replica's disk. It checked its marks first, and
+// the disk cannot have lost anything since.
+bool IsMountVerified(const Replica& replica);
+// Returns the sequence up to which the replica's journal has no gap. A record that a mount took for torn may
+// have been acknowledged and then damaged. Later writes do not make up for it.
+uint64_t GetIntactSequence(const Replica& replica);
+
 // Gives each remounted replica that an attach keeps the latest writes of the other candidates' journals.
 //
 // Without the previous owner's marks, a write that a journal lacks may have been acknowledged and then lost.
 // If each journal lacks another write, no single replica is known to be complete, but their union is.
+//
+// A write above the target's intact sequence is required. A lower one is optional: the target has stored
+// later writes without a gap, so it lacks that one only if they overtook it. It gets kHealthyLatency.
 class RecentWriteMerger {
  public:
-  RecentWriteMerger(MirrorContext& context, ReplicaMask target_mask, ReplicaMask candidate_mask);
+  // Plans from the current open replies, since the first copy removes its target's list of writes.
+  RecentWriteMerger(MirrorContext& context, ReplicaMask candidate_mask);
 
-  // Returns true once every write is stored. Until then it retries, and wakes the mirror.
-  bool Advance();
-  bool IsFor(ReplicaMask target_mask, ReplicaMask candidate_mask) const;
+  bool IsFor(ReplicaMask candidate_mask) const;
+  // Returns the open replicas to keep once they have every write, and until then 0. They are those of
+  // `preferred_mask` that work. If none does, they are the others whose missing writes are all listed.
+  ReplicaMask Advance(ReplicaMask preferred_mask);
+  // Returns the candidates that lack a required write.
+  ReplicaMask GetIncompleteMask() const;
+  std::string DescribeWait() const;
 
  private:
   struct Copy {
     ReplicaId source_id;
-    ReplicaId target_id;
     ByteRange range;
     uint64_t sequence;
     bool is_zero;
   };
+  struct Candidate {
+    uint64_t intact_sequence = 0;
+    std::deque<Copy> copies;  // To this replica, and not started.
+    int outstanding_count = 0;
+    int required_count = 0;                // Of its unfinished copies.
+    std::optional<ByteRange> probe_range;  // Holds data. Set until a read of it has succeeded.
+    bool is_probing = false;
+    absl::Status read_error;  // Of its last read.
+  };
 
   void PlanCopies(const Replica& target);
-  void WriteNextRange(ByteRange range, const Buffer& data);
-  // Removes the part of the next copy below `end_offset` if `status` allows that, and otherwise delays a
-  // retry.
-  void FinishRange(uint64_t end_offset, const absl::Status& status);
+  ReplicaMask SelectTargets(ReplicaMask preferred_mask) const;
+  // Returns true if a replica of `mask` can be read, and otherwise tests them.
+  bool ProbeReads(ReplicaMask mask);
+  // Returns true once `target` needs no further copy.
+  bool StartCopies(const Replica& target);
+  void StartCopy(int slot_index, const Copy& copy);
+  void WriteRun(int slot_index, const Copy& copy, ByteRange run, const Buffer& data);
+  // Queues the part of `copy` from `end_offset` on, or all of it if `status` requires a retry.
+  void FinishCopy(int slot_index, Copy copy, uint64_t end_offset, const absl::Status& status);
+  void RecordRead(int slot_index, const absl::Status& status);
 
   MirrorContext& context_;
-  const ReplicaMask target_mask_;
   const ReplicaMask candidate_mask_;
-  std::vector<uint64_t> mount_ids_;  // Of the candidates.
-  std::vector<Copy> copies_;         // The next one is last.
+  const std::vector<uint64_t> mount_ids_;  // Of the candidates.
+  const MonotonicTime optional_deadline_;
+  std::array<Candidate, kMaxReplicaCount> candidates_;  // By slot.
+  ReplicaMask recent_mask_ = 0;  // The other journals list every write that these replicas may lack.
+  ReplicaMask target_mask_ = 0;
   ReplicaMask written_mask_ = 0;
-  bool is_copying_ = false;
   MonotonicTime retry_time_;
   CallbackScope scope_;
 };

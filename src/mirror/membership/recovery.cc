@@ -16,27 +16,6 @@ constexpr Duration kIdleHandshakeTimeout = 3s;
 // A delayed request of a crashed daemon can take a later grant without a change of the assignment.
 constexpr Duration kGenerationCheckInterval = 30s;
 
-bool NamesCurrentMount(const MarkList& marks, const Replica& replica) {
-  return FindMark(marks, replica.id()).value_or(WriteMark{}).mount_id ==
-         replica.open_state.mount_history().back().mount_id;
-}
-
-// True if an earlier owner wrote to the current mount of the replica's disk. It checked its marks first, and
-// the disk cannot have lost anything since.
-bool IsMountVerified(const Replica& replica) {
-  return replica.open_state.reply().is_written_since_mount() ||
-         NamesCurrentMount(replica.open_state.reply().record().marks(), replica) ||
-         NamesCurrentMount(replica.open_state.reply().intent_base_marks(), replica);
-}
-
-// A record that a mount took for torn may have been acknowledged and then damaged. Later writes do not make
-// up for it.
-uint64_t GetIntactSequence(const Replica& replica) {
-  const pb::OpenReply& reply = replica.open_state.reply();
-  return reply.has_intact_write_sequence() && !IsMountVerified(replica) ? reply.intact_write_sequence()
-                                                                        : reply.last_write_sequence();
-}
-
 // A tentative record counts as withdrawn, since the fence keeps its final record out. But a disk that was
 // mounted again may have lost the final record, so the result then still lists the suspects as such.
 pb::MembershipRecord GetEffectiveRecord(const Replica& replica, const ReplicaSet& replicas) {
@@ -47,7 +26,7 @@ pb::MembershipRecord GetEffectiveRecord(const Replica& replica, const ReplicaSet
     record.add_in_sync_replica_ids(replica_id);
     record.set_ejection_count(record.ejection_count() - 1);
   }
-  if (NamesCurrentMount(record.marks(), replica)) {
+  if (replica.open_state.NamesCurrentMount(record.marks())) {
     CountRareBranch("mirror.tentative_record_discarded");
     record.clear_suspect_replica_ids();
   }
@@ -328,11 +307,10 @@ void Recovery::DecideInSyncSet() {
     return;
   }
   if (!CanDecide(decision, open_mask)) return;
-  if (!witness_record_ &&
-      !MergeRecentWrites(open_mask & ~unverifiable_mask_, candidate_mask & ~decision.suspect_mask))
-    return;
-
   kept_mask_ = open_mask & ~unverifiable_mask_;
+  if (!witness_record_) kept_mask_ = MergeRecentWrites(kept_mask_, candidate_mask & ~decision.suspect_mask);
+  if (!HasDecided()) return;
+
   // A prepared record already counts the ejection that the commit is about to count.
   membership_.SetEjectionCount(witness_record_.value_or(highest_record).ejection_count());
   // Only now, since a record that was the highest earlier may predate the repair of a replica that was not
@@ -354,14 +332,16 @@ void Recovery::DecideInSyncSet() {
   InitializeDataPath();
 }
 
-bool Recovery::MergeRecentWrites(ReplicaMask kept_mask, ReplicaMask candidate_mask) {
-  const ReplicaMask remounted_mask = context_.replicas.GetMask([&](const Replica& replica) {
-    return (candidate_mask & replica.mask()) != 0 && !IsMountVerified(replica);
-  });
-  if (!merger_ || !merger_->IsFor(kept_mask & remounted_mask, candidate_mask))
-    merger_.emplace(context_, kept_mask & remounted_mask, candidate_mask);
-  wait_reason_ = "waiting for the restarted replicas to exchange their last writes";
-  return merger_->Advance();
+ReplicaMask Recovery::MergeRecentWrites(ReplicaMask preferred_mask, ReplicaMask candidate_mask) {
+  if (!merger_ || !merger_->IsFor(candidate_mask)) merger_.emplace(context_, candidate_mask);
+  const ReplicaMask merged_mask = merger_->Advance(preferred_mask);
+  if (merged_mask == 0) {
+    wait_reason_ = merger_->DescribeWait();
+    return 0;
+  }
+  unverifiable_mask_ = (unverifiable_mask_ | merger_->GetIncompleteMask()) & ~merged_mask;
+  merger_.reset();
+  return merged_mask;
 }
 
 void Recovery::InitializeDataPath() {

@@ -63,8 +63,8 @@ class Recovery {
   bool CanDecide(const AttachDecision& decision, ReplicaMask open_mask);
   void DecideInSyncSet();
   ReplicaMask FindUnverifiableReplicas(ReplicaMask candidate_mask) const;
-  // Returns true once the replicas of `kept_mask` have the last writes of all candidates.
-  bool MergeRecentWrites(ReplicaMask kept_mask, ReplicaMask candidate_mask);
+  // Returns the replicas to keep once they have the last writes of all candidates, and until then 0.
+  ReplicaMask MergeRecentWrites(ReplicaMask preferred_mask, ReplicaMask candidate_mask);
   // Adds members that have been fenced since the decision, and drops those that do not store the record.
   void ReviseInSyncSet(std::optional<MonotonicTime> arrival_time);
   // True if the only kept replica keeps failing the record, and no other member could replace it.

@@ -5,7 +5,7 @@ import time
 import nbd
 import pytest
 
-from case_helpers import KIB, MIB, check_promise, known_bug, wait_for_request
+from case_helpers import KIB, MIB, check_promise, wait_for_request
 from harness import connect_nbd, wait_until
 
 BLOCK_SIZE = 4 * KIB
@@ -46,7 +46,6 @@ def check_first_read(cluster, uri):
     assert buffer.to_bytearray() == DATA
 
 
-@known_bug("the merge of journaled writes waits for a frozen source")
 def test_attach_after_a_power_loss_does_not_wait_for_a_frozen_replica(cluster):
     uri = lose_power_after_resync(cluster, block_count=1)
     time.sleep(2)  # The servers receive the volume's generation.
@@ -54,7 +53,6 @@ def test_attach_after_a_power_loss_does_not_wait_for_a_frozen_replica(cluster):
     check_first_read(cluster, uri)
 
 
-@known_bug("the merge of journaled writes waits for a source that fails reads")
 def test_attach_after_a_power_loss_does_not_wait_for_a_replica_that_fails_reads(cluster):
     uri = lose_power_after_resync(cluster, block_count=1)
     time.sleep(2)  # The servers receive the volume's generation.
@@ -62,7 +60,6 @@ def test_attach_after_a_power_loss_does_not_wait_for_a_replica_that_fails_reads(
     check_first_read(cluster, uri)
 
 
-@known_bug("the merge of journaled writes waits for a target that fails writes")
 def test_attach_after_a_power_loss_does_not_wait_for_a_read_only_replica(cluster):
     uri = lose_power_after_resync(cluster, block_count=1)
     time.sleep(2)  # The servers receive the volume's generation.
@@ -70,7 +67,6 @@ def test_attach_after_a_power_loss_does_not_wait_for_a_read_only_replica(cluster
     check_first_read(cluster, uri)
 
 
-@known_bug("the merge of journaled writes copies a finished resync back, one block at a time")
 def test_attach_after_a_power_loss_does_not_repeat_a_resync(cluster):
     uri = lose_power_after_resync(cluster, block_count=2000)
     for server in SERVERS:

@@ -226,10 +226,15 @@ TEST_F(DamageTest, ReconciliationPassesAnUnreadableSector) {
 
 class NewestWriteDamageTest : public DamageTest, public testing::WithParamInterface<int> {
  protected:
+  static constexpr ByteRange kDirectRange{kData.end(), 64 * kKiB};
+
+  void DamageWrite(ByteRange direct_range) {
+    world_.corruption().SetCorruptDisk(MakeDiskSubject(server_.name(), 0));
+    FlipBit(server_, direct_range.offset);
+  }
+
   void ExpectWriteToSurviveDamageAndPowerLoss(ByteRange direct_range) {
-    SimulatedServer& server = world_.servers()[GetParam()];
-    world_.corruption().SetCorruptDisk(MakeDiskSubject(server.name(), 0));
-    FlipBit(server, direct_range.offset);
+    DamageWrite(direct_range);
     for (SimulatedNode* node : std::initializer_list<SimulatedNode*>{&host0_, &server0_, &server1_}) {
       node->LosePower();
       node->Start();
@@ -238,6 +243,28 @@ class NewestWriteDamageTest : public DamageTest, public testing::WithParamInterf
     Read(direct_range);
     ExpectEqualReplicas();
   }
+
+  void StartWriteThatPeerLacks() {
+    HangNextWrite(peer_);
+    StartWrite();
+    world_.RunFor(2ms);
+  }
+
+  // The host starts once the disks are mounted, and `faulty_server` has `fault`.
+  void LosePowerAndSetFault(SimulatedServer& faulty_server, const DiskFault& fault) {
+    host0_.LosePower();
+    for (SimulatedServer* server : {&server0_, &server1_}) {
+      server->LosePower();
+      server->Start();
+    }
+    world_.RunFor(3s);
+    faulty_server.SetFault(fault);
+    host0_.Start();
+    ASSERT_TRUE(world_.WaitUntil([&] { return world_.FindOwner(kVolumeId) != nullptr; }));
+  }
+
+  SimulatedServer& server_ = world_.servers()[GetParam()];
+  SimulatedServer& peer_ = world_.servers()[1 - GetParam()];
 };
 
 // The mount takes the damaged write for a torn one, and the marks are lost with the host.
@@ -257,6 +284,53 @@ TEST_P(NewestWriteDamageTest, AttachTakesTheWriteFromAPeerWithAJournalHole) {
   const ByteRange direct_range{kData.end(), 64 * kKiB};
   Write(direct_range);
   ExpectWriteToSurviveDamageAndPowerLoss(direct_range);
+}
+
+TEST_P(NewestWriteDamageTest, AttachCompletesThePeerOfAReadOnlyReplica) {
+  StartWriteThatPeerLacks();
+  Write(kDirectRange);
+  DamageWrite(kDirectRange);
+  LosePowerAndSetFault(server_, ReadOnlyFault{});
+  EXPECT_LT(Read(kDirectRange), 3s);
+  server_.ClearFaults();
+  ExpectEqualReplicas();
+}
+
+TEST_P(NewestWriteDamageTest, AttachWaitsForTheOnlyCopyOfAWrite) {
+  StartWriteThatPeerLacks();
+  Write(kDirectRange);
+  DamageWrite(kDirectRange);
+  LosePowerAndSetFault(peer_, FreezeFault{OperationFilter::kReads});
+  const Request read = StartRead(kDirectRange);
+  EXPECT_TRUE(KeepsWaiting(read, 5s));
+  peer_.ClearFaults();
+  FinishRequest(read);
+  ExpectEqualReplicas();
+}
+
+TEST_P(NewestWriteDamageTest, ReplicaThatFailsReadsDoesNotDisplaceItsPeer) {
+  peer_.SetFault(FreezeFault{});
+  StartWrite();
+  world_.RunFor(10ms);
+  LosePowerAndSetFault(server_, FailFault{OperationFilter::kReads});
+  const Request read = StartRead();
+  EXPECT_TRUE(KeepsWaiting(read, 5s));
+  EXPECT_THAT(ListEjections(), testing::IsEmpty());
+  server_.ClearFaults();
+  FinishRequest(read);
+  ExpectEqualReplicas();
+}
+
+TEST_P(NewestWriteDamageTest, AttachCopiesWritesConcurrently) {
+  constexpr uint64_t kWriteCount = 100;
+  StartWriteThatPeerLacks();
+  server_.SetFault(FreezeFault{});
+  for (uint64_t index = 1; index <= kWriteCount; ++index) StartWrite({2 * index * kBlockSize, kBlockSize});
+  world_.RunFor(10ms);
+  LosePowerAndSetFault(server_, SlowFault{.median = 50ms, .p99 = 50ms});
+  EXPECT_LT(Read(), 2s);
+  server_.ClearFaults();
+  ExpectEqualReplicas();
 }
 
 INSTANTIATE_TEST_SUITE_P(EachServer, NewestWriteDamageTest, testing::Values(0, 1));
