@@ -6,6 +6,8 @@
 
 **Cause.** QEMU discards a lost connection's dirty log without reading it.
 
-**Fix.** After a reconnect during a migration, the daemon marks every page, so QEMU sends all memory again. Still open: a migration that ends before the daemon returns.
+**Fix.** After a reconnect during a migration, the daemon marks every page, so QEMU sends all memory again.
+
+A migration that ends before the daemon returns cannot be repaired. QEMU 7.2 and 10.0 mark the device as stopped before they would read the log, a back end cannot make them read it earlier, and the destination cannot tell a stale page from one that the guest has restored. So the source's host tells its peer when a log opens and when a drain closes it. Until then the destination's host does not answer the start of the device. QEMU waits for that answer before it runs the VM, so the source remains the valid copy. The cost: such a migration must be repeated, and a partition between the hosts delays its end.
 
 **Test.** `tests/integration/cases/test_migration_restarts.py`: `test_completed_read_migrates_after_source_daemon_stops`.

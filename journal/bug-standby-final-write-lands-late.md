@@ -6,6 +6,8 @@
 
 **Cause.** Such a write must still run, so it waited for the handover, and the owner did not know of it.
 
-**Fix.** A host exchanges its held writes with its peer when it admits a client, and a held write omits the sectors that were replaced since. A silent peer delays a new connection by up to 700 ms. Still open: hosts that cannot reach each other.
+**Fix.** A host exchanges its held writes with its peer when it admits a client, and a held write omits the sectors that were replaced since. A silent peer delays a new connection by up to 700 ms.
 
-**Test.** `tests/integration/cases/test_old_client_writes.py`: `test_final_write_on_standby_precedes_later_connection_to_owner`.
+Hosts that could not reach each other still had no order. Now each logs its last 262,144 writes, and a closed connection's write waits for an exchange, which dates it by its age. Dating every held write in that way was rejected: a loop's cached clock can make a write look older than it is, and an acknowledged write would then be omitted.
+
+**Test.** `tests/integration/cases/test_old_client_writes.py`: `test_final_write_on_standby_precedes_later_connection_to_owner`, `test_final_write_on_standby_precedes_later_connection_in_partition`.

@@ -6,6 +6,8 @@
 
 **Cause.** QEMU drains its disk before it exits, so the connection stayed open and the write stayed held.
 
-**Fix.** The two hosts tell each other which writes they hold. A held write omits the sectors that a later write on the other host has replaced. That later write's acknowledgement waits for the exchange, whose timeout is 700 ms. Still open: NBD writes that QEMU has not sent yet, or sends again to a restarted daemon.
+**Fix.** The two hosts tell each other which writes they hold. A held write omits the sectors that a later write on the other host has replaced. That later write's acknowledgement waits for the exchange, whose timeout is 700 ms.
 
-**Test.** `tests/integration/cases/test_old_client_writes.py`: `test_write_of_abandoned_destination_spares_resumed_source`.
+That missed the NBD writes that QEMU had not sent yet, or sent again to a restarted daemon. They cannot be told from new writes, so they cannot be omitted, only failed. If the other host starts to write and the wait has lasted 0.5 s, all writes of that process fail until it disconnects (`WaitingWriters`). The state file keeps that.
+
+**Test.** `tests/integration/cases/test_old_client_writes.py`: `test_write_of_abandoned_destination_spares_resumed_source`, `test_queued_writes_of_terminated_destination_spare_resumed_source`.

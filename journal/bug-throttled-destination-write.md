@@ -8,4 +8,4 @@
 
 **Fix.** On a standby, a write flushes the rate limiter, so it is announced at once. The cost: the requests that wait at that moment escape the limits. The front ends bound their number.
 
-**Test.** `test_queued_writes_of_terminated_destination_spare_resumed_source` in `tests/integration/cases/test_old_client_writes.py`. Its two NBD variants are expected failures.
+**Test.** `test_queued_writes_of_terminated_destination_spare_resumed_source` in `tests/integration/cases/test_old_client_writes.py`.

@@ -37,7 +37,7 @@ pb::ScrubAttachmentReply MakeScrubReply(const ScrubResult& result) {
 Attachment::Attachment(const MirrorConfig& config, AttachmentEnvironment environment)
     : config_(config),
       environment_(environment),
-      router_(environment.loop, environment.migration_client, *this),
+      router_(environment.loop, environment.migration_client, environment.state_file, *this),
       rate_limiter_(environment.loop, router_),
       reconcile_timer_(environment.loop) {}
 

@@ -10,10 +10,8 @@
 namespace sidewinder {
 
 // A state file that also holds the assignment, so that a restart needs no controller.
-class AttachmentStateFile : public StateFile {
+class AttachmentStateFile : public StateFile, public ClientStateFile {
  public:
-  // Holds the assignment and what LoadState returns.
-  virtual const pb::StoredAttachment& content() const = 0;
   virtual void StoreAssignment(const pb::Assignment& assignment) = 0;
 };
 

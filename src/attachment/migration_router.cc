@@ -15,6 +15,7 @@ constexpr Duration kServerReplyLifetime = 1s;
 
 void MigrationRouter::SetLocalDevice(BlockDevice* device) {
   local_device_ = device;
+  guest_history_.SetOwner(device != nullptr);
   if (device == nullptr) return SchedulePoll();
   client_scope_.Reset();
   is_requesting_handover_ = false;
@@ -27,13 +28,23 @@ void MigrationRouter::SetLocalDevice(BlockDevice* device) {
   for (WaitingRead& read : std::exchange(waiting_reads_, {})) {
     if (read.callback) Read(read.range, std::move(read.callback));
   }
-  for (WaitingWrite& write : std::exchange(waiting_writes_, {})) SubmitWaitingWrite(std::move(write));
+  SubmitOrderedWrites();
 }
 
 void MigrationRouter::SetPeer(const std::string& host) {
-  if (std::exchange(peer_host_, host) == host) return;
+  guest_history_.SetPeer(host);
+  if (peer_host_ == host) return;
   peer_writes_ = {};
-  unreported_guest_id_ = current_guest_id_ = current_peer_guest_id_ = 0;
+  waiting_writers_.ApplyPeerState({});
+  for (WaitingWrite& write : waiting_writes_) {
+    if (!IsUnordered(write)) continue;
+    spdlog::warn(
+        "discarding a closed connection's write at offset={} length={}: the other host never learned of it",
+        write.range.offset, write.range.length);
+    write.remaining = {};
+    write.close_time.reset();
+  }
+  peer_host_ = host;
   SchedulePoll();
 }
 
@@ -41,36 +52,58 @@ void MigrationRouter::SynchronizeWithPeer(Task callback) {
   peer_host_.empty() ? callback() : peer_link_.Synchronize(std::move(callback));
 }
 
-void MigrationRouter::RecordRunningGuest(uint64_t guest_id) {
-  if (local_device_ != nullptr || peer_host_.empty()) return;
-  unreported_guest_id_ = guest_id;
-  peer_link_.Synchronize();
-}
-
 pb::PeerState MigrationRouter::BuildPeerState() {
   owner_.FlushRequests(/*includes_all=*/false);
   pb::PeerState state;
   state.set_size_bytes(size_);
-  for (const WaitingWrite& write : waiting_writes_)
+  for (const WaitingWrite& write : waiting_writes_) {
+    if (state.held_writes_size() == kMaxPeerRangeCount) break;
     AppendPeerRange(*state.mutable_held_writes(), write.range, write.id);
+    pb::PeerRange& entry = *state.mutable_held_writes()->rbegin();
+    entry.set_age_microseconds((loop_.GetTime() - write.arrival_time) / 1us);
+    entry.set_is_final(write.close_time.has_value());
+  }
+  waiting_writers_.AddToState(state);
   peer_writes_.AddOverwrittenRanges(state);
-  state.set_started_guest_id(std::exchange(unreported_guest_id_, 0));
-  state.set_current_peer_guest_id(current_peer_guest_id_);
+  *state.mutable_guest_report() = guest_history_.report();
   return state;
 }
 
 void MigrationRouter::ApplyPeerState(const pb::PeerState& state) {
   // A write that this host has already received may be older than the peer's, and must not replace it.
-  if (peer_writes_.HasUnknownWrite(state)) owner_.FlushRequests(/*includes_all=*/true);
-  peer_writes_.ApplyState(state);
+  is_flushing_ = peer_writes_.HasUnknownWrite(state);
+  if (is_flushing_) owner_.FlushRequests(/*includes_all=*/true);
+  is_flushing_ = false;
+  peer_writes_.ApplyState(state, loop_.GetTime());
+  waiting_writers_.ApplyPeerState(state);
+  FailSupersededWrites();
   const auto overwritten_ranges = DecodePeerRanges(state.overwritten_ranges());
   for (WaitingWrite& write : waiting_writes_) {
     for (auto [entry, end] = overwritten_ranges.equal_range(write.id); entry != end; ++entry)
       write.remaining.Remove(entry->second);
   }
-  if (state.started_guest_id() != 0) current_peer_guest_id_ = state.started_guest_id();
-  current_guest_id_ = state.current_peer_guest_id();
+  if (state.has_guest_report()) guest_history_.ApplyPeerReport(state.guest_report());
   owner_.HandlePeerSize(state.size_bytes());
+}
+
+void MigrationRouter::FailSupersededWrites() {
+  for (WaitingWrite& write : std::exchange(waiting_writes_, {})) {
+    if (!FailIfSuperseded(write.client, write.callback)) waiting_writes_.push_back(std::move(write));
+  }
+}
+
+bool MigrationRouter::FailIfSuperseded(ClientId client, StatusCallback& callback) {
+  if (!waiting_writers_.IsSuperseded(client)) return false;
+  loop_.Post(scope_.Bind(std::bind_front(
+      std::move(callback), absl::FailedPreconditionError("the other host has resumed writing"))));
+  return true;
+}
+
+void MigrationRouter::RemoveClient(ClientId client) {
+  waiting_writers_.RemoveClient(client);
+  for (WaitingWrite& write : waiting_writes_) {
+    if (write.client == client && !write.close_time) write.close_time = loop_.GetTime();
+  }
 }
 
 void MigrationRouter::CancelClientRequests(ClientId client) {
@@ -126,19 +159,22 @@ void MigrationRouter::GetAllocatedRanges(ByteRange range, ResultCallback<std::ve
 }
 
 void MigrationRouter::RouteWrite(ByteRange range, Buffer data, StatusCallback callback) {
-  current_peer_guest_id_ = 0;
-  if (std::vector<uint64_t> write_ids = peer_writes_.FindOverlappingWrites(range); !write_ids.empty())
-    callback = ReportOverwrite(std::move(write_ids), range, std::move(callback));
-  if (local_device_ != nullptr) return SubmitWrite(range, std::move(data), std::move(callback));
+  if (FailIfSuperseded(selected_client_, callback)) return;
+  if (!peer_host_.empty()) callback = TrackWrite(range, std::move(callback));
+  if (local_device_ != nullptr) {
+    for (WaitingWrite& write : waiting_writes_) write.remaining.Remove(range);
+    return SubmitWrite(range, std::move(data), std::move(callback));
+  }
   if (waiting_writes_.empty()) peer_link_.Synchronize();
   waiting_writes_.push_back({selected_client_, loop_.GenerateRandom(), range, std::move(data),
-                             std::move(callback), RangeSet(std::span(&range, 1))});
+                             std::move(callback), RangeSet(std::span(&range, 1)), loop_.GetTime()});
   SchedulePoll();
   RequestHandoverIfNeeded();
 }
 
 void MigrationRouter::SubmitWrite(ByteRange range, Buffer data, StatusCallback callback) {
   if (RefuseIfOutOfRange(range, callback)) return;
+  guest_history_.RecordWrite();
   if (data.empty()) return local_device_->WriteZeroes(range, std::move(callback));
   local_device_->Write(range.offset, std::move(data), std::move(callback));
 }
@@ -155,19 +191,43 @@ void MigrationRouter::SubmitWaitingWrite(WaitingWrite write) {
   }
 }
 
-// The acknowledgement waits for the peer, since a restart of this daemon would lose the record.
-StatusCallback MigrationRouter::ReportOverwrite(std::vector<uint64_t> write_ids, ByteRange range,
-                                                StatusCallback callback) {
-  return [this, write_ids = std::move(write_ids), range,
+bool MigrationRouter::IsUnordered(const WaitingWrite& write) const {
+  // A silent peer admits a connection only after this timeout.
+  return write.close_time && !peer_host_.empty() && *write.close_time >= peer_link_.confirmed_time() &&
+         loop_.GetTime() >= *write.close_time + PeerLink::kExchangeTimeout;
+}
+
+void MigrationRouter::SubmitOrderedWrites() {
+  for (WaitingWrite& write : std::exchange(waiting_writes_, {})) {
+    if (IsUnordered(write)) {
+      waiting_writes_.push_back(std::move(write));
+      continue;
+    }
+    for (WaitingWrite& earlier_write : waiting_writes_) earlier_write.remaining.Remove(write.range);
+    SubmitWaitingWrite(std::move(write));
+  }
+  SchedulePoll();
+}
+
+StatusCallback MigrationRouter::TrackWrite(ByteRange range, StatusCallback callback) {
+  if (waiting_writers_.StartWrite(selected_client_, /*is_held=*/local_device_ == nullptr))
+    ReportOverwrite([] {});
+  return [this, range, client = selected_client_,
+          arrival_time = is_flushing_ ? peer_writes_.latest_arrival_time() + 1ns : loop_.GetTime(),
           callback = std::move(callback)](const absl::Status& status) mutable {
-    if (!status.ok()) return callback(status);
-    peer_writes_.RecordOverwrite(write_ids, range);
-    ++unreported_overwrite_count_;
-    SynchronizeWithPeer([this, callback = std::move(callback)]() mutable {
-      --unreported_overwrite_count_;
-      callback(absl::OkStatus());
-    });
+    waiting_writers_.FinishWrite(client);
+    if (!status.ok() || !peer_writes_.RecordWrite(range, arrival_time)) return callback(status);
+    // The acknowledgement waits for the peer, since a restart of this daemon would lose the record.
+    ReportOverwrite(std::bind_front(std::move(callback), status));
   };
+}
+
+void MigrationRouter::ReportOverwrite(Task callback) {
+  ++unreported_overwrite_count_;
+  SynchronizeWithPeer([this, callback = std::move(callback)]() mutable {
+    --unreported_overwrite_count_;
+    callback();
+  });
 }
 
 void MigrationRouter::ForwardReads() {
@@ -231,17 +291,19 @@ void MigrationRouter::HandleForwardedReads(uint64_t call_id, const absl::StatusO
 void MigrationRouter::SchedulePoll() {
   const bool is_idle = !HasReads() && waiting_writes_.empty();
   const Duration delay = is_idle ? kIdlePollInterval : kRetryInterval;
-  if (local_device_ != nullptr || (poll_timer_.IsPending() && poll_time_ <= loop_.GetTime() + delay)) return;
+  if (local_device_ != nullptr && is_idle) return;
+  if (poll_timer_.IsPending() && poll_time_ <= loop_.GetTime() + delay) return;
   poll_time_ = loop_.GetTime() + delay;
   poll_timer_.Start(delay, [this] {
     SynchronizeWithPeer([] {});
-    RequestHandoverIfNeeded();
+    local_device_ != nullptr ? SubmitOrderedWrites() : RequestHandoverIfNeeded();
     SchedulePoll();
   });
 }
 
 bool MigrationRouter::NeedsHandover() const {
-  if (!waiting_writes_.empty()) return true;
+  if (std::ranges::any_of(waiting_writes_, [this](const WaitingWrite& write) { return !IsUnordered(write); }))
+    return true;
   const bool has_awaited_read =
       !waiting_reads_.empty() || std::ranges::any_of(forwarded_reads_, [](const auto& call) {
         return std::ranges::any_of(call.second,

@@ -4,9 +4,11 @@
 #include <map>
 #include <optional>
 
+#include "attachment/guest_history.h"
 #include "attachment/held_request.h"
 #include "attachment/peer_link.h"
 #include "attachment/peer_writes.h"
+#include "attachment/waiting_writers.h"
 
 namespace sidewinder {
 
@@ -15,6 +17,7 @@ namespace sidewinder {
 //
 // A write can wait indefinitely, so the hosts tell each other which writes they hold. If a write arrives on
 // the other host after that and succeeds, the held write omits its sectors, as if it had run just before.
+// Nobody waits for the write of a closed connection, so it waits for that exchange, even on an owner.
 class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
  public:
   // Calls to the owner. Each takes the reads that wait when it starts.
@@ -31,11 +34,13 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   };
 
   // Starts as a standby.
-  MigrationRouter(EventLoop& loop, MigrationClient& client, Owner& owner)
+  MigrationRouter(EventLoop& loop, MigrationClient& client, ClientStateFile& state_file, Owner& owner)
       : loop_(loop),
         client_(client),
         owner_(owner),
         peer_link_(loop, client, *this),
+        guest_history_(loop, state_file, [this] { peer_link_.Synchronize(); }),
+        waiting_writers_(loop, state_file),
         poll_timer_(loop),
         read_retry_timer_(loop),
         handover_retry_timer_(loop) {}
@@ -53,12 +58,7 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   // True while the peer may not know that a write has replaced one that it holds.
   bool IsReportingOverwrite() const { return unreported_overwrite_count_ > 0; }
 
-  // The client `guest_id` has shown that its VM runs.
-  void RecordRunningGuest(uint64_t guest_id);
-  // True if the peer has received no write since RecordRunningGuest, which an earlier daemon may have called.
-  bool IsGuestCurrent(uint64_t guest_id) const {
-    return guest_id != 0 && guest_id == current_guest_id_ && peer_link_.IsSynchronized();
-  }
+  GuestHistory& guest_history() { return guest_history_; }
 
   uint64_t GetSize() const override { return size_; }
   void Read(ByteRange range, ResultCallback<BufferList> callback) override;
@@ -66,6 +66,10 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   void WriteZeroes(ByteRange range, StatusCallback callback) override;
   void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override;
   void SelectClient(ClientId client) override { selected_client_ = client; }
+  void AddClient(ClientId client, uint64_t process_id) override {
+    waiting_writers_.AddClient(client, process_id);
+  }
+  void RemoveClient(ClientId client) override;
   void CancelClientRequests(ClientId client) override;
 
  private:
@@ -83,10 +87,13 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
     Buffer data;  // Empty for zeroes.
     StatusCallback callback;
     RangeSet remaining;  // The part of `range` that the peer has not overwritten.
+    MonotonicTime arrival_time;
+    std::optional<MonotonicTime> close_time;  // Of its connection.
   };
 
   pb::PeerState BuildPeerState() override;
   void ApplyPeerState(const pb::PeerState& state) override;
+  void HandleExchangeFailure() override { guest_history_.HandleExchangeFailure(); }
 
   // Fails a request that was valid only for a size that the peer has claimed.
   template <typename Callback>
@@ -94,7 +101,13 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   void RouteWrite(ByteRange range, Buffer data, StatusCallback callback);
   void SubmitWrite(ByteRange range, Buffer data, StatusCallback callback);
   void SubmitWaitingWrite(WaitingWrite write);
-  StatusCallback ReportOverwrite(std::vector<uint64_t> write_ids, ByteRange range, StatusCallback callback);
+  // True if a later connection to the peer may have replaced the data, and the peer cannot be asked.
+  bool IsUnordered(const WaitingWrite& write) const;
+  void SubmitOrderedWrites();
+  void FailSupersededWrites();
+  bool FailIfSuperseded(ClientId client, StatusCallback& callback);
+  StatusCallback TrackWrite(ByteRange range, StatusCallback callback);
+  void ReportOverwrite(Task callback);
   void ForwardReads();
   void HandleForwardedReads(uint64_t call_id, const absl::StatusOr<BufferList>& data);
   bool HasReads() const { return !waiting_reads_.empty() || !forwarded_reads_.empty(); }
@@ -113,9 +126,9 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   PeerLink peer_link_;
   PeerWrites peer_writes_;
   size_t unreported_overwrite_count_ = 0;
-  uint64_t unreported_guest_id_ = 0;
-  uint64_t current_guest_id_ = 0;
-  uint64_t current_peer_guest_id_ = 0;
+  GuestHistory guest_history_;
+  WaitingWriters waiting_writers_;
+  bool is_flushing_ = false;
   MonotonicTime poll_time_;
   Timer poll_timer_;
 

@@ -19,17 +19,21 @@ void PeerLink::StartExchange() {
       running_callbacks_.push_back(std::move(callback));
     FinishExchange(/*is_successful=*/false);
   });
-  client_.ExchangePeerState(BuildState(),
-                            exchange_scope_.Bind([this](const absl::StatusOr<pb::PeerState>& state) {
-                              if (state.ok() || absl::IsUnimplemented(state.status()))
-                                last_reply_time_ = loop_.GetTime();
-                              if (state.ok()) ApplyState(*state);
-                              FinishExchange(state.ok());
-                            }));
+  client_.ExchangePeerState(
+      BuildState(),
+      exchange_scope_.Bind([this, start_time = loop_.GetTime()](const absl::StatusOr<pb::PeerState>& state) {
+        if (state.ok() || absl::IsUnimplemented(state.status())) {
+          last_reply_time_ = loop_.GetTime();
+          confirmed_time_ = std::exchange(last_start_time_, start_time);
+        }
+        if (state.ok()) ApplyState(*state);
+        FinishExchange(state.ok());
+      }));
 }
 
 void PeerLink::FinishExchange(bool is_successful) {
   is_synchronized_ = is_successful;
+  if (!is_successful) handler_.HandleExchangeFailure();
   exchange_scope_.Reset();
   timer_.Cancel();
   if (!waiting_callbacks_.empty()) timer_.Start(0ns, [this] { StartExchange(); });

@@ -31,6 +31,7 @@ class PeerLink {
     virtual pb::PeerState BuildPeerState() = 0;
     // `state` is untrusted, and newer than the earlier ones of its instance.
     virtual void ApplyPeerState(const pb::PeerState& state) = 0;
+    virtual void HandleExchangeFailure() = 0;
   };
 
   PeerLink(EventLoop& loop, MigrationClient& client, Handler& handler)
@@ -42,6 +43,8 @@ class PeerLink {
   pb::PeerState ServeExchange(const pb::PeerState& state);
 
   MonotonicTime last_reply_time() const { return last_reply_time_; }
+  // When the last answered exchange but one started. The first after an outage can be slow.
+  MonotonicTime confirmed_time() const { return confirmed_time_; }
   // False unless the peer has answered the last exchange, which an older release does not.
   bool IsSynchronized() const { return is_synchronized_; }
 
@@ -59,6 +62,8 @@ class PeerLink {
   uint64_t peer_instance_id_ = 0;
   uint64_t peer_sequence_ = 0;
   MonotonicTime last_reply_time_;
+  MonotonicTime confirmed_time_;
+  MonotonicTime last_start_time_;  // Of an answered exchange.
   bool is_synchronized_ = false;
   std::vector<Task> running_callbacks_;
   std::vector<Task> waiting_callbacks_;

@@ -32,6 +32,8 @@ class RateLimiter final : public BlockDevice {
   void WriteZeroes(ByteRange range, StatusCallback callback) override;
   void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override;
   void SelectClient(ClientId client) override { client_ = client; }
+  void AddClient(ClientId client, uint64_t process_id) override { device_.AddClient(client, process_id); }
+  void RemoveClient(ClientId client) override { device_.RemoveClient(client); }
   void CancelClientRequests(ClientId client) override;
 
  private:

@@ -38,6 +38,9 @@ class BlockDevice {
   using ClientId = const void*;
   // For devices that hold requests back. Later requests belong to `client`.
   virtual void SelectClient(ClientId /*client*/) {}
+  // Optional, for a connection that may hold further requests back. Its requests can outlast RemoveClient.
+  virtual void AddClient(ClientId /*client*/, uint64_t /*process_id*/) {}
+  virtual void RemoveClient(ClientId /*client*/) {}
   // Fails the held requests of `client` with Aborted, inside the call.
   virtual void CancelClientRequests(ClientId /*client*/) {}
 };

@@ -43,23 +43,18 @@ absl::Status GuestSockets::Listen() {
   if (IsListening()) return absl::OkStatus();
   listen_sequence_ = assignment.sequence();
   const auto accept_connection = [this](FileDescriptor socket) {
-    AdmitClient(std::move(socket),
-                [this](FileDescriptor admitted_socket, uint64_t, std::shared_ptr<void> registration) {
-                  StartNbdSession(std::move(admitted_socket), std::move(registration));
-                });
+    AdmitClient(std::move(socket), [this](FileDescriptor admitted_socket, uint64_t guest_id,
+                                          std::shared_ptr<void> registration) {
+      StartNbdSession(std::move(admitted_socket), guest_id, std::move(registration));
+    });
   };
   SW_ASSIGN_OR_RETURN(auto nbd_listener,
                       UnixListener::Listen(loop_, nbd_path_, accept_connection, GetPermissions()));
   SW_RETURN_IF_ERROR(SetGroup(nbd_path_));
-  const VhostUserOptions options{
-      .serial = GetDiskSerial(assignment.layout()),
-      .permissions = GetPermissions(),
-      .admit_client = std::bind_front(&GuestSockets::AdmitClient, this),
-      .may_replay =
-          [this](uint64_t guest_id) {
-            return attachment_.IsOwner() || attachment_.router().IsGuestCurrent(guest_id);
-          },
-      .record_running_guest = std::bind_front(&MigrationRouter::RecordRunningGuest, &attachment_.router())};
+  const VhostUserOptions options{.serial = GetDiskSerial(assignment.layout()),
+                                 .permissions = GetPermissions(),
+                                 .admit_client = std::bind_front(&GuestSockets::AdmitClient, this),
+                                 .guest_tracker = &attachment_.router().guest_history()};
   SW_ASSIGN_OR_RETURN(auto vhost_user_export,
                       VhostUserExport::Listen(loop_, vhost_user_path_, attachment_.device(), options));
   SW_RETURN_IF_ERROR(SetGroup(vhost_user_path_));
@@ -122,11 +117,12 @@ void GuestSockets::AdmitClient(FileDescriptor socket, VhostUserOptions::SessionS
   }));
 }
 
-void GuestSockets::StartNbdSession(FileDescriptor socket, std::shared_ptr<void> registration) {
+void GuestSockets::StartNbdSession(FileDescriptor socket, uint64_t guest_id,
+                                   std::shared_ptr<void> registration) {
   const int descriptor = socket.get();
   nbd_server_.AddConnection(
       CreateSocketConnection(loop_, std::move(socket)),
-      [descriptor, registration = std::move(registration)] { return ReadFinalInput(descriptor); });
+      [descriptor, registration = std::move(registration)] { return ReadFinalInput(descriptor); }, guest_id);
 }
 
 std::filesystem::perms GuestSockets::GetPermissions() const {

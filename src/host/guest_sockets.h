@@ -46,7 +46,7 @@ class GuestSockets {
  private:
   // Runs `start_session` once no write of an earlier connection, on either host, can follow the client's.
   void AdmitClient(FileDescriptor socket, VhostUserOptions::SessionStarter start_session);
-  void StartNbdSession(FileDescriptor socket, std::shared_ptr<void> registration);
+  void StartNbdSession(FileDescriptor socket, uint64_t guest_id, std::shared_ptr<void> registration);
   void CloseDroppedConnections();
   std::filesystem::perms GetPermissions() const;
   absl::Status SetGroup(const std::filesystem::path& path) const;

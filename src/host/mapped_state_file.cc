@@ -137,6 +137,16 @@ void MappedStateFile::StoreAssignment(const pb::Assignment& assignment) {
   StoreContent();
 }
 
+void MappedStateFile::StoreGuests(const pb::StoredGuests& guests) {
+  *content_.mutable_guests() = guests;
+  StoreContent();
+}
+
+void MappedStateFile::StoreWriters(const pb::StoredWriters& writers) {
+  *content_.mutable_writers() = writers;
+  StoreContent();
+}
+
 void MappedStateFile::StoreSignedGrant(const std::string& signed_grant) {
   content_.set_signed_grant(signed_grant);
   StoreContent();

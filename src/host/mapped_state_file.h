@@ -31,6 +31,8 @@ class MappedStateFile final : public AttachmentStateFile {
   const pb::StoredAttachment& content() const override { return content_; }
   // The serialized `assignment` must be at most kMaxAssignmentSize.
   void StoreAssignment(const pb::Assignment& assignment) override;
+  void StoreGuests(const pb::StoredGuests& guests) override;
+  void StoreWriters(const pb::StoredWriters& writers) override;
   // Requires at most kMaxSignedGrantSize.
   void StoreSignedGrant(const std::string& signed_grant);
   void StoreEvent(const pb::Event& event);

@@ -6,6 +6,7 @@ import struct
 import subprocess
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from harness import wait_until
 
@@ -224,6 +225,16 @@ class ScriptedGuest:
     def wait_for_migration(self, destination):
         wait_until(lambda: self.run_qmp("query-migrate")["status"] == "completed", "the source completes")
         wait_until(lambda: destination.run_qmp("query-status")["status"] != "inmigrate", "the guest arrives")
+
+    def wait_for_resume(self, timeout):
+        """Returns whether the VM runs within `timeout` seconds, and kills QEMU otherwise."""
+        with ThreadPoolExecutor() as pool:
+            future = pool.submit(wait_until, lambda: self.run_qmp("query-status")["running"], "the VM runs")
+            if has_resumed := bool(wait([future], timeout).done):
+                future.result()
+            else:
+                self.kill()  # Ends the call.
+        return has_resumed
 
     def migrate_to(self, destination, directory):
         self.start_migration(destination, directory)

@@ -15,7 +15,7 @@ void NbdServer::CloseDroppedConnections() {
 }
 
 void NbdServer::AddConnection(std::unique_ptr<Connection> connection,
-                              nbd::Session::FinalInputReader read_final_input) {
+                              nbd::Session::FinalInputReader read_final_input, uint64_t process_id) {
   CloseDroppedConnections();
   if (sessions_.size() == kMaxConnectionCount) {
     spdlog::warn("volume={}: refusing an NBD connection: the limit is {}", export_name_, kMaxConnectionCount);
@@ -24,6 +24,7 @@ void NbdServer::AddConnection(std::unique_ptr<Connection> connection,
   nbd::Session::Owner& owner = *this;
   sessions_.emplace_back(owner, loop_, device_, export_name_, std::move(connection),
                          std::move(read_final_input));
+  device_.AddClient(&sessions_.back(), process_id);
 }
 
 void NbdServer::CloseConnections() {

@@ -34,7 +34,8 @@ class NbdServer final : private nbd::Session::Owner {
   // First calls CloseDroppedConnections. Since the device applies overlapping writes in call order, no write
   // of a dropped connection lands after one of `connection`.
   // Closes `connection` if kMaxConnectionCount connections are open or still have requests at the device.
-  void AddConnection(std::unique_ptr<Connection> connection, nbd::Session::FinalInputReader read_final_input);
+  void AddConnection(std::unique_ptr<Connection> connection, nbd::Session::FinalInputReader read_final_input,
+                     uint64_t process_id = 0);
 
   // Closes every connection. Requests that the device has received still complete.
   void CloseConnections();

@@ -43,6 +43,7 @@ void Session::Close() {
   connection_.reset();
   payload_ = {};
   handshake_timer_.Cancel();
+  device_.RemoveClient(this);
   if (!has_disconnect_request_ && GetRequestCount() > 0) device_.CancelClientRequests(this);
   owner_.HandleWait();
   owner_.HandleRelease();

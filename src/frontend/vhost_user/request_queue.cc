@@ -18,11 +18,12 @@ uint8_t ToVirtioStatus(const absl::Status& status) {
 
 }  // namespace
 
-RequestQueue::RequestQueue(UringEventLoop& loop, VirtioBlockDevice& device, const GuestContext& guest,
-                           std::unique_ptr<Virtqueue> virtqueue, FileDescriptor kick_event,
-                           const FileDescriptor& call_event, std::string name)
+RequestQueue::RequestQueue(UringEventLoop& loop, VirtioBlockDevice& device, GuestTracker& tracker,
+                           const GuestContext& guest, std::unique_ptr<Virtqueue> virtqueue,
+                           FileDescriptor kick_event, const FileDescriptor& call_event, std::string name)
     : loop_(loop),
       device_(device),
+      tracker_(tracker),
       guest_(guest),
       virtqueue_(std::move(virtqueue)),
       kick_event_(std::move(kick_event)),
@@ -60,23 +61,23 @@ void RequestQueue::HandleKick() {
 
 bool RequestQueue::CanTakeRequest() const {
   // The index that a drain reports lies after the replayed requests, so those must run.
-  return !has_failed_ &&
-         (drain_callback_ ? virtqueue_->HasReplays() && !MustWaitForOwnership() : is_enabled_);
+  return !has_failed_ && (drain_callback_ ? virtqueue_->HasReplays() && !MustHoldRequests() : is_enabled_);
 }
 
 void RequestQueue::ProcessRequests() {
   if (may_guest_have_migrated_ && virtqueue_->HasGuestAddedRequest()) {
     may_guest_have_migrated_ = false;
-    device_.RecordRunningGuest();
+    tracker_.RecordRunningGuest(guest_.id);
   }
   uint64_t batch_size = 0;
   while (CanTakeRequest() && device_.CanStartRequest() && virtqueue_->PollForRequest()) {
-    if (MustWaitForOwnership())
+    if (MustHoldRequests())
       return ownership_timer_.Start(kOwnershipPollInterval, [this] { ProcessRequests(); });
     if (batch_size >= EventLoop::kMaxBatchSize) {
       SignalEvent(kick_event_);
       return;
     }
+    if (batch_size == 0 && !may_guest_have_migrated_) tracker_.RecordRunningGuest(guest_.id);
     DescriptorChain chain;
     if (const absl::Status status = virtqueue_->TakeRequest(chain); !status.ok()) return Fail(status);
     GuestBuffer input = std::move(chain.readable);

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "base/guest_tracker.h"
 #include "frontend/vhost_user/virtio_block_device.h"
 #include "frontend/vhost_user/virtqueue.h"
 #include "runtime/descriptor_watcher.h"
@@ -15,8 +16,8 @@ namespace sidewinder::vhost_user {
 class RequestQueue {
  public:
   // `call_event` signals interrupts; it may be closed or replaced at any time. `name` is for log messages.
-  RequestQueue(UringEventLoop& loop, VirtioBlockDevice& device, const GuestContext& guest,
-               std::unique_ptr<Virtqueue> virtqueue, FileDescriptor kick_event,
+  RequestQueue(UringEventLoop& loop, VirtioBlockDevice& device, GuestTracker& tracker,
+               const GuestContext& guest, std::unique_ptr<Virtqueue> virtqueue, FileDescriptor kick_event,
                const FileDescriptor& call_event, std::string name);
 
   // Starts disabled.
@@ -25,7 +26,7 @@ class RequestQueue {
   // Takes the request with the malformed chain again, if there is one.
   void RetryAfterFailure();
   // The stopped QEMU of a migration also reconnects, with requests that the other has since
-  // completed and overwritten. So the queue then runs only while the device allows a replay, until a new
+  // completed and overwritten. So the queue then runs only while the tracker allows a replay, until a new
   // request shows that the guest is running here.
   void RecordReconnect() { may_guest_have_migrated_ = true; }
   Virtqueue& virtqueue() { return *virtqueue_; }
@@ -37,7 +38,9 @@ class RequestQueue {
  private:
   void HandleKick();
   bool CanTakeRequest() const;
-  bool MustWaitForOwnership() const { return may_guest_have_migrated_ && !device_.MayReplay(); }
+  bool MustHoldRequests() const {
+    return may_guest_have_migrated_ && !tracker_.MayReplay(guest_.id, guest_.ring_hash);
+  }
   void CompleteRequest(DescriptorChain& chain, const absl::StatusOr<BufferList>& result);
   void WriteSegment(GuestBuffer::Segment segment, const uint8_t* data) const;
   void ScheduleNotification();
@@ -46,6 +49,7 @@ class RequestQueue {
 
   UringEventLoop& loop_;
   VirtioBlockDevice& device_;
+  GuestTracker& tracker_;
   const GuestContext& guest_;
   const std::unique_ptr<Virtqueue> virtqueue_;
   const FileDescriptor kick_event_;

@@ -27,14 +27,17 @@ absl::StatusOr<uint64_t> GetInflightRegionSize(const InflightRegion& region) {
 
 }  // namespace
 
-Session::Session(UringEventLoop& loop, VirtioBlockDevice& device, FileDescriptor socket, std::string name,
-                 Task close_callback)
+Session::Session(UringEventLoop& loop, VirtioBlockDevice& device, GuestTracker& tracker, uint64_t guest_id,
+                 FileDescriptor socket, std::string name, Task close_callback)
     : loop_(loop),
       device_(device),
+      tracker_(tracker),
       socket_(std::move(socket)),
       name_(std::move(name)),
       close_callback_(std::move(close_callback)),
-      watcher_(loop, socket_.get(), Readiness::kReadable, [this] { HandleInput(); }) {
+      watcher_(loop, socket_.get(), Readiness::kReadable, [this] { HandleInput(); }),
+      start_timer_(loop),
+      guest_{.id = guest_id} {
   watcher_.SetEnabled(true);
 }
 
@@ -127,8 +130,32 @@ absl::Status Session::HandleMessage(Message& message) {
 
 absl::Status Session::SetFeatures(Message& message) {
   SW_ASSIGN_OR_RETURN(guest_.features, message.TakeValue<uint64_t>());
-  guest_.dirty_log.SetEnabled((guest_.features & kLogAllFeature) != 0);
+  const bool is_logging = (guest_.features & kLogAllFeature) != 0;
+  guest_.dirty_log.SetEnabled(is_logging);
+  if (std::exchange(is_log_open_, is_logging) != is_logging) {
+    is_logging ? tracker_.RecordLogStart(/*is_refilled=*/is_reconnect_ && !has_started_queue_)
+               : tracker_.RecordLogEnd(/*is_drained=*/false);
+  }
+  if (!tracker_.MayStart(guest_.id)) WaitUntilGuestMayStart(0ns);
   return absl::OkStatus();
+}
+
+void Session::WaitUntilGuestMayStart(Duration waited_duration) {
+  constexpr Duration kPollInterval = 5ms;
+  constexpr Duration kWarningDelay = 1s;
+  const bool may_start = tracker_.MayStart(guest_.id);
+  watcher_.SetEnabled(may_start);
+  if (may_start) return;
+  if (waited_duration == kWarningDelay) {
+    spdlog::warn(
+        "{} does not start: QEMU may have lost the dirty log of the migration's source, and with it guest "
+        "memory. Unless that host confirms the log, kill this QEMU and resume the source",
+        name_);
+  }
+  start_timer_.Start(kPollInterval, [this, duration = waited_duration + kPollInterval] {
+    HasPeerClosed() ? Close(absl::UnavailableError("the front end has closed the connection"))
+                    : WaitUntilGuestMayStart(duration);
+  });
 }
 
 absl::Status Session::SetMemoryTable(Message& message) {
@@ -191,12 +218,22 @@ absl::Status Session::HandleQueueValue(Message& message) {
   if (message.type == MessageType::kSetQueueSize) {
     queue->size = payload.value;
   } else if (message.type == MessageType::kSetQueueBase) {
-    queue->base_index = payload.value;
+    SetBaseIndex(payload.queue_index, payload.value);
   } else {
     queue->is_enabled = payload.value != 0;
     if (queue->server) queue->server->SetEnabled(queue->is_enabled);
   }
   return absl::OkStatus();
+}
+
+void Session::SetBaseIndex(uint32_t queue_index, uint16_t base_index) {
+  constexpr uint64_t kMultiplier = 0x100000001b3;
+  queues_.at(queue_index).base_index = base_index;
+  guest_.ring_hash = 1;
+  for (const auto& [index, queue] : queues_) {
+    if (queue.base_index != 0)
+      guest_.ring_hash = guest_.ring_hash * kMultiplier + (index << 16 | queue.base_index);
+  }
 }
 
 absl::Status Session::HandleQueueEvent(Message& message) {
@@ -229,9 +266,9 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
   queue.was_started = has_started_queue_ = true;
   SW_ASSIGN_OR_RETURN(auto virtqueue,
                       Virtqueue::Create(guest_, queue.size, queue.addresses, std::move(inflight_log)));
-  queue.server.emplace(loop_, device_, guest_, std::move(virtqueue), std::move(kick_event), queue.call_event,
-                       fmt::format("{} queue_index={}", name_, queue_index));
-  is_reconnect ? queue.server->RecordReconnect() : device_.RecordRunningGuest();
+  queue.server.emplace(loop_, device_, tracker_, guest_, std::move(virtqueue), std::move(kick_event),
+                       queue.call_event, fmt::format("{} queue_index={}", name_, queue_index));
+  is_reconnect ? queue.server->RecordReconnect() : tracker_.RecordRunningGuest(guest_.id);
   queue.server->SetEnabled(queue.is_enabled || (guest_.features & kProtocolFeaturesFeature) == 0);
   if (queue_index == 0) ReportSizeChange();
   return absl::OkStatus();
@@ -243,8 +280,12 @@ absl::Status Session::StopQueue(uint32_t queue_index) {
   if (!is_reply_pending_)
     return SendReply(MessageType::kGetQueueBase, EncodeValue(QueueValue{queue_index, queue.base_index}));
   queue.server->Drain([this, &queue, queue_index](uint16_t next_available_index) {
-    queue.base_index = next_available_index;
+    SetBaseIndex(queue_index, next_available_index);
     queue.server.reset();
+    if (std::ranges::none_of(queues_, [](const auto& entry) { return entry.second.server.has_value(); })) {
+      tracker_.RecordStoppedGuest(guest_.ring_hash);
+      if (std::exchange(is_log_open_, false)) tracker_.RecordLogEnd(/*is_drained=*/true);
+    }
     if (const absl::Status status = StopQueue(queue_index); !status.ok()) Close(status);
   });
   return absl::OkStatus();
@@ -254,9 +295,13 @@ absl::Status Session::SendConfig(Message& message) {
   SW_ASSIGN_OR_RETURN(const auto header, message.TakeValue<ConfigHeader>());
   if (header.size != message.payload.size())
     return absl::InvalidArgumentError(fmt::format("size={} does not match the payload", header.size));
-  const virtio_blk_config config = device_.GetConfig();
-  if (!has_started_queue_) is_reconnect_ = false;
-  if (header.offset == 0) reported_capacity_ = config.capacity;
+  virtio_blk_config config = device_.GetConfig();
+  if (!has_started_queue_ && std::exchange(is_reconnect_, false)) {
+    const uint64_t initial_size = tracker_.RecordNewGuest(guest_.id, config.capacity * kSectorSize);
+    if (backend_socket_.IsOpen()) config.capacity = initial_size / kSectorSize;
+  }
+  if (header.offset == 0 && std::exchange(reported_capacity_, uint64_t{config.capacity}) != config.capacity)
+    tracker_.RecordReportedSize(config.capacity * kSectorSize);
   // Fields of later versions of the specification read as zero.
   std::string bytes = EncodeValue(config).erase(0, header.offset);
   bytes.resize(header.size);

@@ -13,8 +13,8 @@ class Session {
  public:
   // `close_callback` runs when the front end disconnects or violates the protocol, and must destroy the
   // session. `name` is for log messages.
-  Session(UringEventLoop& loop, VirtioBlockDevice& device, FileDescriptor socket, std::string name,
-          Task close_callback);
+  Session(UringEventLoop& loop, VirtioBlockDevice& device, GuestTracker& tracker, uint64_t guest_id,
+          FileDescriptor socket, std::string name, Task close_callback);
 
   // Continues the queues that stopped because the device was at its bounds.
   void ResumeQueues();
@@ -39,6 +39,9 @@ class Session {
   absl::Status HandleQueueValue(Message& message);
   absl::Status HandleQueueEvent(Message& message);
   absl::Status SetFeatures(Message& message);
+  // Reads no message until the tracker lets the VM start. QEMU waits for a reply before it runs the VM.
+  void WaitUntilGuestMayStart(Duration waited_duration);
+  void SetBaseIndex(uint32_t queue_index, uint16_t base_index);
   absl::Status SetMemoryTable(Message& message);
   absl::Status ChangeMemoryRegion(Message& message);
   absl::Status SetLogBase(Message& message);
@@ -54,10 +57,12 @@ class Session {
 
   UringEventLoop& loop_;
   VirtioBlockDevice& device_;
+  GuestTracker& tracker_;
   const FileDescriptor socket_;
   const std::string name_;
   Task close_callback_;
   DescriptorWatcher watcher_;
+  Timer start_timer_;
   MessageReader reader_;
   FileDescriptor backend_socket_;
   GuestContext guest_;
@@ -69,6 +74,7 @@ class Session {
   bool is_reconnect_ = true;
   bool has_started_queue_ = false;
   bool has_log_ = false;
+  bool is_log_open_ = false;  // Between GuestTracker::RecordLogStart and RecordLogEnd.
   bool has_replied_ = false;  // To the latest message.
   bool is_reply_pending_ = false;
   uint64_t reported_capacity_ = 0;

@@ -14,12 +14,9 @@ class ListeningExport final : public VhostUserExport {
       : loop_(loop),
         name_("vhost-user disk=" + options.serial),
         options_(options),
-        device_(
-            loop, device, options.serial, [this] { return options_.may_replay(guest_id_); },
-            [this] {
-              if (session_) session_->ResumeQueues();
-            },
-            [this] { options_.record_running_guest(guest_id_); }) {}
+        device_(loop, device, options.serial, [this] {
+          if (session_) session_->ResumeQueues();
+        }) {}
   ~ListeningExport() override { EndSession(); }
 
   absl::Status StartListening(const std::filesystem::path& socket_path, std::filesystem::perms permissions) {
@@ -47,9 +44,9 @@ class ListeningExport final : public VhostUserExport {
   void StartSession(FileDescriptor socket, uint64_t guest_id, std::shared_ptr<void> registration) {
     CloseDroppedConnection();
     if (session_) return spdlog::warn("{} refused a second front end", name_);
-    guest_id_ = guest_id;
     registration_ = std::move(registration);
-    session_.emplace(loop_, device_, std::move(socket), name_, [this] { EndSession(); });
+    GuestTracker& tracker = options_.guest_tracker != nullptr ? *options_.guest_tracker : default_tracker_;
+    session_.emplace(loop_, device_, tracker, guest_id, std::move(socket), name_, [this] { EndSession(); });
   }
 
   void EndSession() {
@@ -62,7 +59,7 @@ class ListeningExport final : public VhostUserExport {
   const std::string name_;
   const VhostUserOptions options_;
   vhost_user::VirtioBlockDevice device_;
-  uint64_t guest_id_ = 0;
+  GuestTracker default_tracker_;
   std::shared_ptr<void> registration_;
   std::optional<vhost_user::Session> session_;
   std::unique_ptr<UnixListener> listener_;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/block_device.h"
+#include "base/guest_tracker.h"
 #include "runtime/unix_socket.h"
 
 namespace sidewinder {
@@ -22,9 +23,7 @@ struct VhostUserOptions {
                                                                         SessionStarter start_session) {
     start_session(std::move(socket), 0, nullptr);
   };
-  // See VirtioBlockDevice.
-  std::function<bool(uint64_t guest_id)> may_replay = [](uint64_t) { return true; };
-  std::function<void(uint64_t guest_id)> record_running_guest = [](uint64_t) {};
+  GuestTracker* guest_tracker = nullptr;  // Optional. Must outlive the export.
 };
 
 // Serves a BlockDevice as a vhost-user-blk back end, to one front end (such as QEMU) at a time. Belongs to

@@ -26,13 +26,10 @@ absl::StatusOr<Value> TakeValue(GuestBuffer& input) {
 }  // namespace
 
 VirtioBlockDevice::VirtioBlockDevice(EventLoop& loop, BlockDevice& device, std::string serial,
-                                     std::function<bool()> may_replay, Task resume_callback,
-                                     Task record_running_guest)
+                                     Task resume_callback)
     : loop_(loop),
       device_(device),
       serial_(Buffer::AllocateZeroed(VIRTIO_BLK_ID_BYTES)),
-      may_replay_(std::move(may_replay)),
-      record_running_guest_(std::move(record_running_guest)),
       resume_callback_(std::move(resume_callback)) {
   serial.copy(reinterpret_cast<char*>(serial_.data()), serial_.size());
 }

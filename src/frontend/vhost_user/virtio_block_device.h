@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <string>
 
 #include "base/block_device.h"
@@ -22,16 +21,11 @@ class VirtioBlockDevice {
                                         1ULL << VIRTIO_BLK_F_WRITE_ZEROES;
 
   // `resume_callback` runs when CanStartRequest has become true again.
-  VirtioBlockDevice(
-      EventLoop& loop, BlockDevice& device, std::string serial, std::function<bool()> may_replay,
-      Task resume_callback, Task record_running_guest = [] {});
+  VirtioBlockDevice(EventLoop& loop, BlockDevice& device, std::string serial, Task resume_callback);
 
   virtio_blk_config GetConfig() const;
 
   bool CanStartRequest() const;
-  // False if the other host of a live migration may have overwritten what the front end has outstanding.
-  bool MayReplay() const { return may_replay_(); }
-  void RecordRunningGuest() { record_running_guest_(); }
   // Call it at the end of each connection.
   void CancelHeldRequests() { device_.CancelClientRequests(this); }
 
@@ -55,8 +49,6 @@ class VirtioBlockDevice {
   EventLoop& loop_;
   BlockDevice& device_;
   const Buffer serial_;
-  const std::function<bool()> may_replay_;
-  Task record_running_guest_;
   Task resume_callback_;
   size_t request_count_ = 0;
   uint64_t byte_count_ = 0;

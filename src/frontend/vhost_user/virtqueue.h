@@ -11,6 +11,8 @@ namespace sidewinder::vhost_user {
 
 // What the queues of one connection share. The front end may change it while they run.
 struct GuestContext {
+  uint64_t id = 0;         // See GuestTracker.
+  uint64_t ring_hash = 0;  // Of the queues' base indexes.
   uint64_t features = 0;
   std::shared_ptr<const GuestMemory> memory = std::make_shared<GuestMemory>();
   DirtyLog dirty_log;

@@ -25,7 +25,8 @@ class FrontendFuzzer {
     int sockets[2];
     SW_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets) == 0);
     socket_ = FileDescriptor(sockets[0]);
-    session_.emplace(*loop_, virtio_device_, FileDescriptor(sockets[1]), "", [this] { session_.reset(); });
+    session_.emplace(*loop_, virtio_device_, tracker_, 0, FileDescriptor(sockets[1]), "",
+                     [this] { session_.reset(); });
   }
 
   void Run() {
@@ -120,7 +121,8 @@ class FrontendFuzzer {
   const FileDescriptor event_{eventfd(0, EFD_NONBLOCK)};
   FileDescriptor socket_;
   FakeBlockDevice device_;
-  VirtioBlockDevice virtio_device_{*loop_, device_, "serial", [] { return true; }, [] {}};
+  VirtioBlockDevice virtio_device_{*loop_, device_, "serial", [] {}};
+  GuestTracker tracker_;
   std::optional<Session> session_;
 };
 

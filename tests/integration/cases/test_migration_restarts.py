@@ -43,8 +43,7 @@ def test_write_completes_after_destination_daemon_restarts(cluster, source, dest
     check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")
 
 
-@pytest.mark.parametrize("daemon_returns", [
-    True, pytest.param(False, marks=known_bug("QEMU completes a migration without the daemon's dirty log"))])
+@pytest.mark.parametrize("daemon_returns", [True, False])
 def test_completed_read_migrates_after_source_daemon_stops(cluster, source, destination, daemon_returns):
     source.write_data(MIB, OLD_DATA, slot=1)
     source.run_qtest("memset", 32 * MIB, 32 * MIB, 1)  # The first pass then takes 32 s.
@@ -59,7 +58,15 @@ def test_completed_read_migrates_after_source_daemon_stops(cluster, source, dest
         source.read_data()
     time.sleep(0.2)
     source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
-    source.wait_for_migration(destination)
+    if not daemon_returns:  # QEMU has lost the page. The destination must not run, so the source can resume.
+        wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the source completes")
+        cluster.run("cluster", "start", "host0")
+        check_promise(not destination.wait_for_resume(timeout=4), "the destination runs without the page")
+        source.run_qmp("cont")
+        destination = source
+        assert source.read_data() == NEW_DATA
+    else:
+        source.wait_for_migration(destination)
     check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
 
 
@@ -85,7 +92,6 @@ def test_paused_guest_migrates_after_daemon_returns(cluster, source, destination
     check_promise(destination.process.poll() is None, "the destination QEMU has exited")
 
 
-@known_bug("a new QEMU reads the new size, and does not tell its guest")
 def test_guest_sees_resize_during_pause_after_migration(cluster, exit_stack, attachments, source):
     time.sleep(1)
     source.take_configuration_interrupt()
@@ -97,14 +103,17 @@ def test_guest_sees_resize_during_pause_after_migration(cluster, exit_stack, att
     wait_for_promise(destination.take_configuration_interrupt, "the guest is notified", timeout=5)
 
 
-@known_bug("the first start of a queue after a reconnection looks like that of a stopped QEMU")
-def test_request_in_the_ring_runs_if_destination_daemon_restarted_before(cluster, exit_stack, attachments):
+@pytest.mark.parametrize("has_source_written", [False, True])
+def test_request_in_the_ring_runs_if_destination_daemon_restarted_before(cluster, exit_stack, attachments,
+                                                                         has_source_written):
     command = unpack_qemu("trixie")
     source = ScriptedGuest(exit_stack, attachments[0], "vhost-user", command=command)
     destination = ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer",
                                 command=command)
     restart_node(cluster, "host1")
     time.sleep(3)
+    if has_source_written:
+        source.write_data(MIB, NEW_DATA)
     cluster.run("volume", "limit", "vol0", "--bandwidth", "32M")
     for slot in range(1, 7):
         source.submit_request(slot, source.READ, 32 * MIB * slot, 32 * MIB)
@@ -115,7 +124,6 @@ def test_request_in_the_ring_runs_if_destination_daemon_restarted_before(cluster
     check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")
 
 
-@known_bug("the owner has no record that the standby's guest runs")
 @pytest.mark.parametrize("trigger", ["owner_restart", "handover"])
 def test_running_guest_on_standby_survives_daemon_restart(cluster, source, destination, trigger):
     if trigger == "handover":

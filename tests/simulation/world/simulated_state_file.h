@@ -20,6 +20,8 @@ class SimulatedStateFile final : public AttachmentStateFile {
   void StoreAssignment(const pb::Assignment& assignment) override {
     *content_.mutable_assignment() = assignment;
   }
+  void StoreGuests(const pb::StoredGuests& guests) override { *content_.mutable_guests() = guests; }
+  void StoreWriters(const pb::StoredWriters& writers) override { *content_.mutable_writers() = writers; }
   // Keeps the later of `grant` and the stored one.
   void AdoptGrant(const std::string& grant);
   std::optional<pb::MirrorState> LoadState() override;

@@ -14,6 +14,8 @@ class MemoryStateFile final : public AttachmentStateFile {
   void StoreAssignment(const pb::Assignment& assignment) override {
     *content_.mutable_assignment() = assignment;
   }
+  void StoreGuests(const pb::StoredGuests& guests) override { *content_.mutable_guests() = guests; }
+  void StoreWriters(const pb::StoredWriters& writers) override { *content_.mutable_writers() = writers; }
   std::optional<pb::MirrorState> LoadState() override { return std::nullopt; }
   void StoreState(const pb::MirrorState&) override { ADD_FAILURE() << "the mirror has no grant"; }
   void EraseState() override {}

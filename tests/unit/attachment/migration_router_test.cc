@@ -10,12 +10,21 @@ namespace {
 
 using testing::ElementsAre;
 
+struct FakeClientStateFile : ClientStateFile {
+  const pb::StoredAttachment& content() const override { return stored; }
+  void StoreGuests(const pb::StoredGuests& guests) override { *stored.mutable_guests() = guests; }
+  void StoreWriters(const pb::StoredWriters& writers) override { *stored.mutable_writers() = writers; }
+
+  pb::StoredAttachment stored;
+};
+
 struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Owner {
   void ReadFromOwner(std::span<const ByteRange> ranges, ResultCallback<BufferList> callback) override {
     owner.Read({0, ranges.size() * 512}, std::move(callback));
   }
   void ExchangePeerState(pb::PeerState state, ResultCallback<pb::PeerState> callback) override {
     loop.Post([this, state, callback = std::move(callback)]() mutable {
+      if (is_partitioned) return callback(absl::UnavailableError(""));
       callback((state.size_bytes() == router.GetSize() ? peer : router).ServePeerExchange(state));
     });
   }
@@ -34,6 +43,28 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
     ++handover_request_count;
     loop.Post([callback = std::move(callback)]() mutable { callback(absl::UnavailableError("")); });
   }
+  void HandOver(MigrationRouter& new_owner) {
+    for (FakeClientStateFile* file : {&state_file, &peer_state_file})
+      file->stored.mutable_assignment()->set_sequence(file->stored.assignment().sequence() + 1);
+    (&new_owner == &router ? peer : router).SetLocalDevice(nullptr);
+    new_owner.SetLocalDevice(&new_owner == &router ? &local_device : &owner);
+    scheduler.RunFor(10ms);
+  }
+  void WriteOnPeer(ByteRange range = {0, 512}) {
+    peer.WriteZeroes(range, [](auto) {});
+    owner.CompleteRequests();
+    scheduler.RunFor(10ms);
+  }
+  void StartFinalWrite() {
+    router.WriteZeroes({0, 2048}, [](auto) {});
+    router.RemoveClient(nullptr);
+    scheduler.RunFor(1s);
+  }
+  std::vector<ByteRange> ListLocalRanges() {
+    std::vector<ByteRange> ranges;
+    for (const auto& request : local_device.requests) ranges.push_back(request.range);
+    return ranges;
+  }
   void StartRead() {
     router.Read({0, 512}, [this](const absl::StatusOr<BufferList>& data) {
       read_codes.push_back(data.status().code());
@@ -44,8 +75,13 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   SimulatedLoop loop{scheduler};
   FakeBlockDevice owner;
   FakeBlockDevice local_device;
-  MigrationRouter router{loop, *this, *this};
-  MigrationRouter peer{loop, *this, *this};
+  FakeClientStateFile state_file;
+  FakeClientStateFile peer_state_file;
+  MigrationRouter router{loop, *this, state_file, *this};
+  MigrationRouter peer{loop, *this, peer_state_file, *this};
+  GuestHistory& history = router.guest_history();
+  GuestHistory& peer_history = peer.guest_history();
+  bool is_partitioned = false;
   bool reaches_servers = true;
   int handover_request_count = 0;
   std::vector<absl::StatusCode> read_codes;
@@ -168,14 +204,141 @@ TEST_F(MigrationRouterTest, EarlierHeldWriteOfThePeerReplacesNothing) {
 }
 
 TEST_F(MigrationRouterTest, GuestIsCurrentUntilThePeerWrites) {
-  peer.SetLocalDevice(&owner);
-  router.RecordRunningGuest(7);
+  HandOver(peer);
+  history.RecordRunningGuest(7);
   scheduler.RunFor(2s);
-  EXPECT_TRUE(router.IsGuestCurrent(7));
-  EXPECT_FALSE(router.IsGuestCurrent(8));
+  EXPECT_TRUE(history.MayReplay(7, 1));
+  EXPECT_FALSE(history.MayReplay(8, 1));
+  WriteOnPeer();
+  EXPECT_FALSE(history.MayReplay(7, 1));
+}
+
+TEST_F(MigrationRouterTest, OutdatedSourceReplaysNothingAsTheOwnerUntilItRuns) {
+  HandOver(router);
+  history.RecordRunningGuest(7);
+  HandOver(peer);
+  scheduler.RunFor(2s);
+  EXPECT_TRUE(history.MayReplay(7, 1));
+  WriteOnPeer();
+  HandOver(router);
+  router.SetPeer("");
+  EXPECT_FALSE(history.MayReplay(7, 1));
+  history.RecordNewGuest(8, kGiB);
+  EXPECT_TRUE(history.MayReplay(8, 1));
+  EXPECT_FALSE(history.MayReplay(7, 1));
+  history.RecordRunningGuest(7);
+  EXPECT_TRUE(history.MayReplay(7, 1));
+}
+
+TEST_F(MigrationRouterTest, SourceThatRegainsTheVolumeInAPartitionWaitsForThePeersReport) {
+  HandOver(router);
+  history.RecordRunningGuest(7);
+  HandOver(peer);
+  is_partitioned = true;
+  scheduler.RunFor(2s);
+  HandOver(router);
+  EXPECT_FALSE(history.MayReplay(7, 1));
+  is_partitioned = false;
+  scheduler.RunFor(2s);
+  EXPECT_TRUE(history.MayReplay(7, 1));
+}
+
+TEST_F(MigrationRouterTest, DestinationReplaysOnlyTheRingsThatTheSourceStoppedWith) {
+  HandOver(peer);
+  history.RecordNewGuest(7, kGiB);
+  scheduler.RunFor(10ms);
+  peer_history.RecordStoppedGuest(5);
+  WriteOnPeer();
+  EXPECT_FALSE(history.MayReplay(7, 5));
+  peer_history.RecordStoppedGuest(6);
+  scheduler.RunFor(10ms);
+  EXPECT_FALSE(history.MayReplay(7, 5));
+  EXPECT_TRUE(history.MayReplay(7, 6));
+}
+
+TEST_F(MigrationRouterTest, DestinationStartsOnlyAfterADrainOfTheSourcesLog) {
+  const auto may_start = [this](uint64_t guest_id) {
+    scheduler.RunFor(10ms);
+    return history.MayStart(guest_id);
+  };
+  history.RecordNewGuest(7, kGiB);
+  peer_history.RecordLogStart(/*is_refilled=*/false);
+  EXPECT_FALSE(may_start(7));
+  peer_history.RecordLogStart(/*is_refilled=*/true);
+  peer_history.RecordLogEnd(/*is_drained=*/true);
+  EXPECT_TRUE(may_start(7));
+
+  for (const bool is_refilled : {false, true}) peer_history.RecordLogStart(is_refilled);
+  peer_history.RecordLogEnd(/*is_drained=*/false);
+  peer_history.RecordLogStart(/*is_refilled=*/false);
+  peer_history.RecordLogEnd(/*is_drained=*/true);
+  EXPECT_FALSE(may_start(7));
+  history.RecordNewGuest(8, kGiB);
+  EXPECT_TRUE(may_start(8));
+}
+
+TEST_F(MigrationRouterTest, FinalWriteWaitsForThePeerEvenOnTheOwner) {
+  HandOver(peer);
+  is_partitioned = true;
+  WriteOnPeer({0, 512});
+  StartFinalWrite();
+  WriteOnPeer({512, 512});
+  HandOver(router);
+  router.WriteZeroes({1536, 512}, [](auto) {});
+  scheduler.RunFor(5s);
+  EXPECT_THAT(ListLocalRanges(), ElementsAre(ByteRange{1536, 512}));
+  is_partitioned = false;
+  scheduler.RunFor(1s);
+  EXPECT_THAT(ListLocalRanges(), ElementsAre(ByteRange{1536, 512}, ByteRange{0, 512}, ByteRange{1024, 512}));
+}
+
+TEST_F(MigrationRouterTest, FinalWriteIsDiscardedIfItsPeerLeavesUninformed) {
+  is_partitioned = true;
+  StartFinalWrite();
+  router.SetPeer("");
+  HandOver(router);
+  EXPECT_THAT(ListLocalRanges(), ElementsAre());
+}
+
+TEST_F(MigrationRouterTest, FinalWriteIsDiscardedIfThePeersLogHasOverflowed) {
+  HandOver(peer);
+  is_partitioned = true;
+  StartFinalWrite();
+  for (size_t index = 0; index <= PeerWrites::kMaxLoggedWriteCount; ++index) {
+    peer.WriteZeroes({kBlockSize, 512}, [](auto) {});
+    owner.CompleteRequests();
+  }
+  is_partitioned = false;
+  scheduler.RunFor(1s);
+  HandOver(router);
+  EXPECT_THAT(ListLocalRanges(), ElementsAre());
+}
+
+TEST_F(MigrationRouterTest, WaitingClientIsSupersededOnlyByALateStartOfWrites) {
+  absl::Status status;
+  const auto write = [&] { router.WriteZeroes({kMiB, 512}, [&](auto result) { status = result; }); };
+  router.AddClient(nullptr, 7);
+  HandOver(peer);
   peer.WriteZeroes({0, 512}, [](auto) {});
-  scheduler.RunFor(2s);
-  EXPECT_FALSE(router.IsGuestCurrent(7));
+  write();
+  scheduler.RunFor(1s);
+  WriteOnPeer();  // The peer has not been idle.
+  write();
+  scheduler.RunFor(10ms);
+  EXPECT_TRUE(status.ok());
+
+  WriteOnPeer();
+  EXPECT_TRUE(absl::IsFailedPrecondition(std::exchange(status, {})));
+  write();
+  scheduler.RunFor(10ms);
+  EXPECT_TRUE(absl::IsFailedPrecondition(status));
+
+  router.RemoveClient(nullptr);
+  router.AddClient(nullptr, 7);
+  write();
+  HandOver(router);
+  local_device.CompleteRequests();
+  EXPECT_TRUE(status.ok());
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ using Requests = std::deque<FakeBlockDevice::Request>;
 constexpr uint32_t kSlotSize = kMiB;
 constexpr uint32_t kDataSize = 2 * kBlockSize;  // In slot 0 it spans two memory regions.
 
-class VhostUserExportTest : public testing::Test {
+class VhostUserExportTest : public testing::Test, public GuestTracker {
  protected:
   VhostUserExportTest() {
     RestartExport();
@@ -30,12 +30,13 @@ class VhostUserExportTest : public testing::Test {
     thread_->Call([this] { export_.reset(); });
   }
 
+  bool MayReplay(uint64_t, uint64_t) override { return is_owner_; }
+
   void RestartExport() {
     thread_->Call([this] {
       export_.reset();
-      export_ = VhostUserExport::Listen(
-                    thread_->loop(), socket_path_, device_,
-                    {.serial = "vol0", .may_replay = [this](uint64_t) { return is_owner_.load(); }})
+      export_ = VhostUserExport::Listen(thread_->loop(), socket_path_, device_,
+                                        {.serial = "vol0", .guest_tracker = this})
                     .value();
     });
   }

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "proto/host.pb.h"
+
+namespace sidewinder {
+
+// Holds what a host must remember of a volume's clients across a restart of its daemon.
+class ClientStateFile {
+ public:
+  virtual ~ClientStateFile() = default;
+  // Also holds the assignment and the mirror's state.
+  virtual const pb::StoredAttachment& content() const = 0;
+  virtual void StoreGuests(const pb::StoredGuests& guests) = 0;
+  virtual void StoreWriters(const pb::StoredWriters& writers) = 0;
+};
+
+}  // namespace sidewinder

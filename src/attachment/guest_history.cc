@@ -1,0 +1,142 @@
+#include "attachment/guest_history.h"
+
+#include <algorithm>
+
+namespace sidewinder {
+namespace {
+
+constexpr int kMaxReplacedGuestCount = 8;
+
+}  // namespace
+
+void GuestHistory::SetPeer(const std::string& host) {
+  if (stored_.peer_host() == host) return;
+  stored_.set_peer_host(host);
+  // A destination can reconnect after the detach of its source, so the report outlives the peer.
+  if (!host.empty()) stored_.clear_peer_report();
+  stored_.mutable_report()->clear_lost_log_sequence();
+  state_file_.StoreGuests(stored_);
+}
+
+void GuestHistory::SetOwner(bool is_owner) {
+  is_owner_ = is_owner;
+  if (!stored_.has_guest() || report().run_id() != 0 || (is_owner && !is_synchronized_)) return;
+  stored_.mutable_guest()->set_needs_peer_report(!is_owner);
+  state_file_.StoreGuests(stored_);
+}
+
+void GuestHistory::RecordWrite() {
+  const uint64_t peer_run_id = stored_.peer_report().run_id();
+  if (report().write_sequence() == GetAssignmentSequence() && report().outdated_run_id() == peer_run_id &&
+      report().stopped_ring_hash() == 0)
+    return;
+  stored_.mutable_report()->set_write_sequence(GetAssignmentSequence());
+  stored_.mutable_report()->set_outdated_run_id(peer_run_id);
+  stored_.mutable_report()->clear_stopped_ring_hash();
+  PublishReport();
+}
+
+void GuestHistory::ApplyPeerReport(const pb::GuestReport& peer_report) {
+  is_synchronized_ = true;
+  *stored_.mutable_peer_report() = peer_report;
+  stored_.mutable_peer_report()->DiscardUnknownFields();
+  if (stored_.has_guest()) {
+    pb::StoredGuests::Guest& guest = *stored_.mutable_guest();
+    if (report().run_id() != 0 ? peer_report.outdated_run_id() == report().run_id()
+                               : peer_report.write_sequence() > guest.run_sequence())
+      guest.set_is_outdated(true);
+    if (is_owner_) guest.clear_needs_peer_report();
+    // A lower sequence is from a peer that has lost its state file.
+    if (!guest.has_run() && peer_report.log_sequence() >= guest.awaited_log_sequence()) {
+      const uint64_t unread_sequence =
+          peer_report.is_log_open() ? peer_report.log_sequence() : peer_report.lost_log_sequence();
+      guest.set_awaited_log_sequence(unread_sequence > guest.initial_log_sequence() ? unread_sequence : 0);
+    }
+  }
+  state_file_.StoreGuests(stored_);
+}
+
+uint64_t GuestHistory::RecordNewGuest(uint64_t guest_id, uint64_t size) {
+  const bool has_peer = !stored_.peer_host().empty();
+  ResetGuest(guest_id, /*needs_run_id=*/has_peer);
+  stored_.mutable_guest()->set_initial_log_sequence(has_peer ? stored_.peer_report().log_sequence() : 0);
+  PublishReport();
+  // QEMU tells its guest only of a change of the size that it has read itself.
+  const uint64_t source_size = stored_.peer_report().guest_size_bytes();
+  return has_peer && source_size != 0 ? std::min(size, source_size) : size;
+}
+
+void GuestHistory::RecordReportedSize(uint64_t size) {
+  stored_.mutable_report()->set_guest_size_bytes(size);
+  PublishReport();
+}
+
+void GuestHistory::RecordRunningGuest(uint64_t guest_id) {
+  const pb::StoredGuests::Guest& guest = stored_.guest();
+  const bool is_recorded =
+      is_owner_ ? guest.run_sequence() == GetAssignmentSequence() : report().run_id() != 0;
+  if (is_recorded && IsLatestGuest(guest_id) && guest.has_run() && !guest.is_outdated()) return;
+  ResetGuest(guest_id, /*needs_run_id=*/!is_owner_);
+  stored_.mutable_guest()->set_has_run(true);
+  PublishReport();
+}
+
+void GuestHistory::ResetGuest(uint64_t guest_id, bool needs_run_id) {
+  auto& replaced_ids = *stored_.mutable_replaced_guest_ids();
+  replaced_ids.erase(std::remove(replaced_ids.begin(), replaced_ids.end(), guest_id), replaced_ids.end());
+  const pb::StoredGuests::Guest& previous = stored_.guest();
+  if (previous.id() != guest_id && previous.id() != 0 &&
+      (previous.is_outdated() || previous.needs_peer_report() || !stored_.peer_host().empty())) {
+    if (replaced_ids.size() >= kMaxReplacedGuestCount) replaced_ids.erase(replaced_ids.begin());
+    replaced_ids.Add(previous.id());
+  }
+  stored_.clear_guest();
+  stored_.mutable_guest()->set_id(guest_id);
+  stored_.mutable_guest()->set_run_sequence(needs_run_id ? 0 : GetAssignmentSequence());
+  stored_.mutable_report()->set_run_id(needs_run_id ? loop_.GenerateRandom() : 0);
+}
+
+void GuestHistory::RecordStoppedGuest(uint64_t ring_hash) {
+  stored_.mutable_report()->set_stopped_ring_hash(ring_hash);
+  PublishReport();
+}
+
+void GuestHistory::RecordLogStart(bool is_refilled) {
+  pb::GuestReport& report = *stored_.mutable_report();
+  is_log_inherited_ = report.is_log_open() && is_refilled;
+  if (report.is_log_open() && !is_refilled) report.set_lost_log_sequence(report.log_sequence());
+  report.set_log_sequence(report.log_sequence() + 1);
+  report.set_is_log_open(true);
+  PublishReport();
+}
+
+void GuestHistory::RecordLogEnd(bool is_drained) {
+  pb::GuestReport& report = *stored_.mutable_report();
+  // QEMU may have sent the last page before it reconnected.
+  if (is_log_inherited_ && !is_drained) report.set_lost_log_sequence(report.log_sequence());
+  report.set_is_log_open(false);
+  PublishReport();
+}
+
+bool GuestHistory::MayStart(uint64_t guest_id) const {
+  return !IsLatestGuest(guest_id) || stored_.guest().awaited_log_sequence() == 0;
+}
+
+bool GuestHistory::MayReplay(uint64_t guest_id, uint64_t ring_hash) {
+  // An unknown process has connected to an earlier release.
+  if (!IsLatestGuest(guest_id))
+    return is_owner_ && std::ranges::count(stored_.replaced_guest_ids(), guest_id) == 0;
+  const pb::StoredGuests::Guest& guest = stored_.guest();
+  // All processes that the daemon cannot see have the id 0.
+  if (is_owner_ ? guest.needs_peer_report() : !is_synchronized_ || guest_id == 0) return false;
+  if (!guest.has_run() && guest.is_outdated() && ring_hash == stored_.peer_report().stopped_ring_hash())
+    RecordRunningGuest(guest_id);
+  return !stored_.guest().is_outdated();
+}
+
+void GuestHistory::PublishReport() {
+  state_file_.StoreGuests(stored_);
+  if (!stored_.peer_host().empty()) handle_report_change_();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "attachment/client_state_file.h"
+#include "base/event_loop.h"
+#include "base/guest_tracker.h"
+
+namespace sidewinder {
+
+// Decides from the reports of both hosts of a live migration whether this host's vhost-user client holds the
+// current copy of its VM. It does until the peer runs a write after the VM was last seen running. A
+// destination that has not run yet does if its rings are those that the source stopped with.
+class GuestHistory final : public GuestTracker {
+ public:
+  // `handle_report_change` runs when the peer should get a new report.
+  GuestHistory(EventLoop& loop, ClientStateFile& state_file, Task handle_report_change)
+      : loop_(loop),
+        state_file_(state_file),
+        stored_(state_file.content().guests()),
+        handle_report_change_(std::move(handle_report_change)) {}
+
+  void SetPeer(const std::string& host);
+  void SetOwner(bool is_owner);
+  // Precedes each write that this host runs.
+  void RecordWrite();
+
+  const pb::GuestReport& report() const { return stored_.report(); }
+  // `peer_report` is untrusted.
+  void ApplyPeerReport(const pb::GuestReport& peer_report);
+  void HandleExchangeFailure() { is_synchronized_ = false; }
+
+  uint64_t RecordNewGuest(uint64_t guest_id, uint64_t size) override;
+  void RecordReportedSize(uint64_t size) override;
+  void RecordRunningGuest(uint64_t guest_id) override;
+  void RecordStoppedGuest(uint64_t ring_hash) override;
+  void RecordLogStart(bool is_refilled) override;
+  void RecordLogEnd(bool is_drained) override;
+  bool MayStart(uint64_t guest_id) const override;
+  bool MayReplay(uint64_t guest_id, uint64_t ring_hash) override;
+
+ private:
+  bool IsLatestGuest(uint64_t guest_id) const {
+    return stored_.has_guest() && stored_.guest().id() == guest_id;
+  }
+  uint64_t GetAssignmentSequence() const { return state_file_.content().assignment().sequence(); }
+  // From now on, a write of the peer makes the guest outdated. `needs_run_id` unless this host is the owner.
+  void ResetGuest(uint64_t guest_id, bool needs_run_id);
+  void PublishReport();
+
+  EventLoop& loop_;
+  ClientStateFile& state_file_;
+  pb::StoredGuests stored_;
+  Task handle_report_change_;
+  bool is_owner_ = false;
+  bool is_synchronized_ = false;
+  bool is_log_inherited_ = false;  // The open log continues one that a lost connection had.
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+
+namespace sidewinder {
+
+// Receives what a vhost-user connection shows of its VM, and decides whether that VM may use the volume.
+// After a live migration two QEMU processes hold copies of one VM, and a back end cannot ask which one runs.
+// `guest_id` identifies the process. The default methods allow everything.
+class GuestTracker {
+ public:
+  virtual ~GuestTracker() = default;
+
+  // The process has connected for the first time. Returns the size in bytes to report to it, at most `size`.
+  virtual uint64_t RecordNewGuest(uint64_t /*guest_id*/, uint64_t size) { return size; }
+  virtual void RecordReportedSize(uint64_t /*size*/) {}
+  virtual void RecordRunningGuest(uint64_t /*guest_id*/) {}
+  // Every queue is drained. `ring_hash` covers their indexes, which a migration passes to its destination.
+  virtual void RecordStoppedGuest(uint64_t /*ring_hash*/) {}
+
+  // QEMU has enabled the dirty log. With `is_refilled`, the log marks every page.
+  virtual void RecordLogStart(bool /*is_refilled*/) {}
+  // QEMU has drained the queues and so reads the log, or has disabled it. Not called for a lost connection.
+  virtual void RecordLogEnd(bool /*is_drained*/) {}
+
+  // False while the VM's memory may lack the results of completed requests.
+  virtual bool MayStart(uint64_t /*guest_id*/) const { return true; }
+  // False if another copy of the VM may have completed and overwritten the requests in the rings.
+  virtual bool MayReplay(uint64_t /*guest_id*/, uint64_t /*ring_hash*/) { return true; }
+};
+
+}  // namespace sidewinder
