@@ -9,3 +9,16 @@
 **Fix.** While an in-sync replica may lack checksums, each guest read goes to all of them, and fails if they differ outside concurrent writes. Nothing tells which one is right, so the operator still chooses with `volume scrub --keep`. A replica that takes over 400 ms is not awaited, which keeps the 2 s bound. Cost: twice the reads, at the slower replica's latency, from the upgrade of a host until the volume's first scrub.
 
 **Test.** `test_flipped_bit_in_format_1_data_is_not_returned` in tests/integration/cases/test_media_faults.py.
+
+## A slow peer, and a host restart
+
+**Symptom.** Beside a 500 ms peer the flipped bit was returned. After a host restart, the reconciliation copied it over the intact version if the guest had just written the next sector.
+
+**Fix.** A read waits for every replica that is still healthy, up to `request_deadline`, and also compares the reconciled part of a partly unreconciled range. The layout carries the ranges of the last scrub's mismatch.
+The host always compares reads of them, and never reconciles them. Cost: until the first scrub, the first reads after a freeze wait 1 s instead of 400 ms, and later ones not at all.
+
+**Rejected.** Treating every difference in data without checksums as a mismatch: each write in flight at a host crash would then read as EIO.
+
+**Open.** A single copy has nothing to be compared with, and refusing its reads would stop every degraded volume during the upgrade. Before the first scrub, damage beside a write in flight looks like that write.
+
+**Test.** tests/integration/cases/test_format_1_damage.py.

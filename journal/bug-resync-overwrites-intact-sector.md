@@ -18,3 +18,6 @@ map on the server.
 
 **Test.** `DamageTest.ResyncKeepsASectorBesideAMissedWrite` and the three tests after it, the simulator's `last copy destroyed` check, and
 `tests/integration/cases/test_resync_damage.py`.
+
+**After a host restart,** a write to the same 4 KiB block still left the sector unproved, so it read as EIO and the peer stayed stale. Servers now keep the intent of unaligned writes by sector, in a second
+map that aligned guests never fill. The resync makes just those sectors dirty. The last case of `test_resync_keeps_the_only_intact_copy_of_a_sector` shows it. A restart of the source's server too still loses the proof.

@@ -38,7 +38,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   uint64_t GetSize() const override { return context_.layout().size_bytes(); }
 
   void Read(ByteRange range, ResultCallback<BufferList> callback) override {
-    AdmitRequest(undecided_requests_, std::move(callback),
+    AdmitRequest(read_gate_, &RequestGate::undecided_requests, std::move(callback),
                  [this, range](MonotonicTime arrival_time, auto done) {
                    StartRead(range, arrival_time, std::move(done));
                  });
@@ -54,9 +54,9 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   }
 
   void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override {
-    AdmitRequest(uncommitted_requests_, std::move(callback), [this, range](MonotonicTime, auto done) {
-      read_path_.GetAllocatedRanges(range, std::move(done));
-    });
+    AdmitRequest(
+        read_gate_, &RequestGate::uncommitted_requests, std::move(callback),
+        [this, range](MonotonicTime, auto done) { read_path_.GetAllocatedRanges(range, std::move(done)); });
   }
 
   void UpdateLayout(const pb::VolumeLayout& layout) override {
@@ -82,7 +82,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   }
 
   void Scrub(ReplicaId kept_replica_id, ResultCallback<ScrubResult> callback) override {
-    AdmitRequest(uncommitted_requests_, std::move(callback),
+    AdmitRequest(write_gate_, &RequestGate::uncommitted_requests, std::move(callback),
                  [this, kept_replica_id](MonotonicTime, auto done) {
                    if (absl::Status status = scrubber_.CheckPreconditions(kept_replica_id); !status.ok())
                      return PostError(std::move(done), std::move(status));
@@ -104,6 +104,14 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
  private:
   // Each entry continues its request if the status is OK, and otherwise fails it.
   using RequestQueue = std::vector<StatusCallback>;
+  // Holds requests during the attach.
+  struct RequestGate {
+    RequestQueue undecided_requests;    // Reads and writes that wait for Recovery::CanStartRequests.
+    RequestQueue uncommitted_requests;  // Their results, and other requests, until the gate opens.
+    bool has_opened = false;
+  };
+
+  bool IsOpen(const RequestGate& gate) const { return gate.has_opened && context_.attach.is_serving(); }
 
   bool HasFence() const { return !recovery_ || recovery_->HasFence(); }
 
@@ -113,55 +121,56 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
         [callback = std::move(callback), error = std::move(error)]() mutable { callback(error); }));
   }
 
-  // Starts the request's clock, and calls start(arrival_time, callback) at once if the mirror serves, and
-  // otherwise when `queue` is released.
+  // Starts the request's clock, and calls start(arrival_time, callback) at once if `gate` is open, and
+  // otherwise when its `queue` is released.
   template <typename Callback, typename Start>
-  void AdmitRequest(RequestQueue& queue, Callback callback, Start start) {
+  void AdmitRequest(RequestGate& gate, RequestQueue RequestGate::*queue, Callback callback, Start start) {
     if (is_stopped_ || !detach_callbacks_.empty()) return PostError(std::move(callback), MakeStoppedError());
     const MonotonicTime arrival_time = context_.clock.GetTime();
-    if (context_.attach.is_serving_guests()) return start(arrival_time, std::move(callback));
+    if (IsOpen(gate)) return start(arrival_time, std::move(callback));
     context_.clock.WakeNow();
     if (!oldest_queued_arrival_time_) oldest_queued_arrival_time_ = arrival_time;
-    queue.push_back([arrival_time, callback = std::move(callback),
-                     start = std::move(start)](const absl::Status& status) mutable {
-      if (!status.ok()) return callback(status);
-      start(arrival_time, std::move(callback));
-    });
+    (gate.*queue)
+        .push_back([arrival_time, callback = std::move(callback),
+                    start = std::move(start)](const absl::Status& status) mutable {
+          if (!status.ok()) return callback(status);
+          start(arrival_time, std::move(callback));
+        });
   }
 
   void AdmitWrite(ByteRange range, Buffer data, StatusCallback callback) {
     AdmitRequest(
-        undecided_requests_, std::move(callback),
+        write_gate_, &RequestGate::undecided_requests, std::move(callback),
         [this, range, data = std::move(data)](MonotonicTime arrival_time, StatusCallback done) mutable {
-          if (!context_.attach.is_serving_guests()) done = DeferUntilServing(std::move(done));
+          if (!IsOpen(write_gate_)) done = DeferUntilOpen(write_gate_, std::move(done));
           SubmitGuestWrite(write_path_, range, std::move(data), arrival_time, std::move(done));
         });
   }
 
   void StartRead(ByteRange range, MonotonicTime arrival_time, ResultCallback<BufferList> callback) {
-    if (context_.attach.is_serving_guests())
-      return SubmitGuestRead(read_path_, range, arrival_time, std::move(callback));
+    if (IsOpen(read_gate_)) return SubmitGuestRead(read_path_, range, arrival_time, std::move(callback));
     const ReplicaMask known_mask = context_.replicas.GetMask(&Replica::IsDifferenceKnown);
     early_read_validator_->RecordRead(range);
     ResultCallback<BufferList> validate_result =
         [=, this, validator = early_read_validator_,
          callback = std::move(callback)](absl::StatusOr<BufferList> data) mutable {
-          // Before the mirror serves guests, only a cancellation gets here.
-          if (!context_.attach.is_serving_guests() || validator->IsResultValid(range, known_mask))
+          // Before the gate opens, only a cancellation gets here.
+          if (!IsOpen(read_gate_) || validator->IsResultValid(range, known_mask))
             return callback(std::move(data));
           CountRareBranch("mirror.early_read_repeated");
           StartRead(range, arrival_time, std::move(callback));
         };
-    SubmitGuestRead(read_path_, range, arrival_time, DeferUntilServing(std::move(validate_result)));
+    SubmitGuestRead(read_path_, range, arrival_time, DeferUntilOpen(read_gate_, std::move(validate_result)));
   }
 
-  // Returns a callback that passes its result to `callback` once the in-sync set is committed.
+  // Returns a callback that passes its result to `callback` once `gate` is open.
   template <typename Result>
-  absl::AnyInvocable<void(Result)> DeferUntilServing(absl::AnyInvocable<void(Result)> callback) {
-    return [this, callback = std::move(callback)](Result result) mutable {
-      if (context_.attach.is_serving_guests()) return callback(std::move(result));
+  absl::AnyInvocable<void(Result)> DeferUntilOpen(RequestGate& gate,
+                                                  absl::AnyInvocable<void(Result)> callback) {
+    return [this, &gate, callback = std::move(callback)](Result result) mutable {
+      if (IsOpen(gate)) return callback(std::move(result));
       CountRareBranch("mirror.early_result_deferred");
-      uncommitted_requests_.push_back(
+      gate.uncommitted_requests.push_back(
           [callback = std::move(callback), result = std::move(result)](const absl::Status& status) mutable {
             callback(status.ok() ? std::move(result) : Result(status));
           });
@@ -172,10 +181,15 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     for (StatusCallback& request : std::exchange(queue, {})) request(status);
   }
 
+  static void ReleaseGate(RequestGate& gate, const absl::Status& status) {
+    ReleaseQueue(gate.undecided_requests, status);
+    ReleaseQueue(gate.uncommitted_requests, status);
+  }
+
   void ReleaseQueuedRequests(const absl::Status& status) {
     oldest_queued_arrival_time_.reset();
-    ReleaseQueue(undecided_requests_, status);
-    ReleaseQueue(uncommitted_requests_, status);
+    ReleaseGate(write_gate_, status);
+    ReleaseGate(read_gate_, status);
   }
 
   // Each step sees the results of the earlier ones in the same pass:
@@ -197,6 +211,8 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     if (recovery_) AdvanceRecovery();
     if (context_.attach.is_serving()) {
       if (!context_.attach.is_serving_guests() && membership_.HasStoredRecord()) StartServingGuests();
+      if (membership_.HasReportedRecord() && !std::exchange(read_gate_.has_opened, true))
+        ReleaseGate(read_gate_, absl::OkStatus());
       ejector_.Advance();
       AdvanceResyncs();
     }
@@ -233,7 +249,9 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     recovery_->Advance(oldest_queued_arrival_time_);
     if (!context_.attach.is_serving()) {
       early_read_validator_->RecordKnownReplicas(context_.replicas.GetMask(&Replica::IsDifferenceKnown));
-      if (recovery_->CanStartRequests()) ReleaseQueue(undecided_requests_, absl::OkStatus());
+      if (!recovery_->CanStartRequests()) return;
+      for (RequestGate* gate : {&write_gate_, &read_gate_})
+        ReleaseQueue(gate->undecided_requests, absl::OkStatus());
       return;
     }
     recovery_.reset();
@@ -246,6 +264,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     context_.EmitEvent(MirrorEvent::Kind::kServing, nullptr,
                        fmt::format("generation={} incarnation={}", context_.attach.fence().generation(),
                                    context_.attach.fence().incarnation()));
+    read_gate_.has_opened = write_gate_.has_opened = true;
     ReleaseQueuedRequests(absl::OkStatus());
   }
 
@@ -357,8 +376,8 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   std::optional<Recovery> recovery_;
   std::array<std::optional<Resync>, kMaxReplicaCount> resyncs_;  // By slot.
 
-  RequestQueue undecided_requests_;    // Reads and writes that wait for Recovery::CanStartRequests.
-  RequestQueue uncommitted_requests_;  // Their results, and other requests, until the mirror serves.
+  RequestGate read_gate_;
+  RequestGate write_gate_;  // Also for scrubs.
   std::optional<MonotonicTime> oldest_queued_arrival_time_;
   // Null once the mirror serves or has stopped. Each early read shares it until that read ends.
   std::shared_ptr<EarlyReadValidator> early_read_validator_ = std::make_shared<EarlyReadValidator>();

@@ -47,7 +47,7 @@ MirrorStatus BuildStatusReport(const MirrorContext& context) {
   } else if (!context.attach.is_serving_guests()) {
     status.state = VolumeState::kStalled;
     status.wait_reason =
-        "the only in-sync replica is on a read-only disk; waiting until another one is in sync";
+        "the only in-sync replica is on a read-only disk; writes wait until another one is in sync";
   } else if (context.replicas.IsFullyRedundant()) {
     status.state = VolumeState::kHealthy;
   } else {

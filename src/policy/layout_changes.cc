@@ -100,8 +100,10 @@ std::vector<pb::Tombstone> DeleteExpendableReplicas(pb::VolumeRecord& volume, co
 
 void UpdateMismatchFlag(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
   const bool has_mismatch = volume.last_scrub().mismatch_bytes() > 0;
-  if (has_mismatch == volume.layout().has_mismatch()) return;
+  if (!has_mismatch && !volume.layout().has_mismatch()) return;
   volume.mutable_layout()->set_has_mismatch(has_mismatch);
+  volume.mutable_layout()->clear_mismatched();
+  if (has_mismatch) *volume.mutable_layout()->mutable_mismatched() = volume.last_scrub().mismatched();
   RaiseLayoutRevision(volume, unix_milliseconds);
 }
 

@@ -166,8 +166,7 @@ pb::OpenReply LocalReplica::MakeOpenReply() {
   reply.set_protocol_version(kProtocolVersion);
   *reply.mutable_previous_fence() = metadata_.previous_fence();
   if (metadata_.has_record()) *reply.mutable_record() = metadata_.record();
-  *reply.mutable_intent_ranges() =
-      EncodeRanges(is_block_intent_complete_ ? block_intent_.GetRanges() : store_.GetIntentRanges(id_));
+  *reply.mutable_intent_ranges() = EncodeRanges(GetIntentRanges());
   *reply.mutable_intent_base_marks() = metadata_.intent_base_marks();
   for (const WriteMark mark : store_.GetMountHistory()) *reply.add_mount_history() = EncodeMark(mark);
   reply.set_supports_checksums(true);
@@ -267,7 +266,18 @@ void LocalReplica::StoreRecord(const pb::StoreRecordRequest& request, StatusCall
 
 void LocalReplica::RecordWrite(ByteRange range, uint64_t sequence) {
   write_trackers_.RecordWrite(range);
-  block_intent_.AddRange(range, sequence);
+  const bool is_aligned = range.offset % kBlockSize == 0 && range.length % kBlockSize == 0;
+  (is_aligned ? block_intent_ : sector_intent_).AddRange(range, sequence);
+}
+
+std::vector<ByteRange> LocalReplica::GetIntentRanges() const {
+  if (!is_block_intent_complete_) return store_.GetIntentRanges(id_);
+  std::vector<ByteRange> block_ranges = block_intent_.GetRanges();
+  const std::vector<ByteRange> sector_ranges = sector_intent_.GetRanges();
+  if (sector_ranges.empty()) return block_ranges;
+  RangeSet ranges(block_ranges);
+  for (const ByteRange range : sector_ranges) ranges.Add(range);
+  return ranges.GetRuns();
 }
 
 void LocalReplica::RecordWriteSuccess() {
@@ -278,7 +288,8 @@ void LocalReplica::RecordWriteSuccess() {
 void LocalReplica::ClearBlockIntent(uint64_t sequence) {
   // Only a failed write that the store still retries can be outstanding with such a sequence.
   if (store_.IsFailingWrites()) return;
-  block_intent_.ClearRegions(sequence, [](ByteRange) { return false; });
+  for (IntentMap* intent : {&block_intent_, &sector_intent_})
+    intent->ClearRegions(sequence, [](ByteRange) { return false; });
   is_block_intent_complete_ = true;
 }
 
@@ -304,6 +315,11 @@ bool LocalReplica::IsChecked(WriteMark lost_mark) const {
   if (is_checked_ || IsWrittenSinceMount()) return true;
   // A restore of etcd can bring back an earlier mark of the same mount.
   if (checked_mark.mount_id == lost_mark.mount_id && checked_mark.sequence >= lost_mark.sequence) return true;
+  // The mount of `lost_mark` does not descend from that of the last write, which the constructor has checked.
+  const uint64_t written_mount_id = generations_.LoadMark(id_).mount_id;
+  if (written_mount_id != 0 && written_mount_id != lost_mark.mount_id &&
+      GetMountCount(written_mount_id) >= GetMountCount(lost_mark.mount_id))
+    return true;
   return IsInSyncOnLaterMount(metadata_.record(), id_, lost_mark, store_.GetMountHistory());
 }
 

@@ -92,9 +92,10 @@ class LocalReplica {
  private:
   // True if the replica was created in this mount, has recorded `lost_mark` before, or a host has written to
   // it or stored a record after that mark. An open is no evidence: its host may be lost before it sets the
-  // flag.
+  // flag. The server's own mark shows such a write in an earlier mount.
   bool IsChecked(WriteMark lost_mark) const;
   bool IsWrittenSinceMount() const { return store_.GetLastWriteSequence(id_) > mount_write_sequence_; }
+  std::vector<ByteRange> GetIntentRanges() const;
   void ClearBlockIntent(uint64_t sequence);
   void StoreMetadata(StatusCallback callback);
   bool IsLatestStream(const pb::StreamId& stream) const;
@@ -132,6 +133,8 @@ class LocalReplica {
   // current where this replica's is damaged. It is complete once a clear has removed the earlier mounts'
   // intent.
   IntentMap block_intent_{kBlockSize, IntentMap::kDefaultMaxRegionCount};
+  IntentMap sector_intent_{kSectorSize,
+                           IntentMap::kDefaultMaxRegionCount};  // Of the writes of partial blocks.
   bool is_block_intent_complete_ = false;
 };
 

@@ -85,11 +85,12 @@ PLANTED_BUGS = {
         "base/write_mark.cc", "return IsSubset(mark, last_mark);", "return IsSubset({}, last_mark);"
     ),
     "no_reconciliation": Substitution(
-        "mirror/membership/recovery.cc", "context_.divergence.AddIntentBlocks(intent_blocks_);", "{}"
+        "mirror/membership/recovery.cc",
+        "context_.divergence.AddIntentBlocks(std::move(intent_blocks));", "{}"
     ),
     "early_result_before_commit": Substitution(
         "mirror/mirror.cc",
-        "if (context_.attach.is_serving_guests()) return callback(std::move(result));",
+        "if (IsOpen(gate)) return callback(std::move(result));",
         "if (!is_stopped_) return callback(std::move(result));",
     ),
     "early_read_not_repeated": Substitution(

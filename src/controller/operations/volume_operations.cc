@@ -94,7 +94,7 @@ absl::StatusOr<pb::VolumeRecord> CommitScrubResult(const ControllerContext& cont
   };
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(layout, store_result));
   // The host's next heartbeat causes a retry.
-  if (layout.has_mismatch() != volume.layout().has_mismatch())
+  if (layout.has_mismatch() || volume.layout().has_mismatch())
     DeliverAssignments(context, volume).IgnoreError();
   return volume;
 }

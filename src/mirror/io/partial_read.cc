@@ -53,4 +53,17 @@ void ReadAroundDamage(Replica& replica, ByteRange range, FailedWrites failed_wri
   ReadNextRun(replica, std::move(read));
 }
 
+void FetchAllocation(Replica& replica, ByteRange range, ResultCallback<RangeSet> callback) {
+  replica.link.Send({.type = FrameType::kGetAllocation,
+                     .flags = kBackgroundFlag,
+                     .offset = range.offset,
+                     .length = range.length},
+                    {}, [callback = std::move(callback)](const FrameHeader&, const Frame& reply) mutable {
+                      const auto ranges =
+                          IsSuccessful(reply) ? ParseRanges(reply.payload) : GetReplyStatus(reply);
+                      if (!ranges.ok()) return callback(ranges.status());
+                      callback(RangeSet(*ranges));
+                    });
+}
+
 }  // namespace sidewinder

@@ -19,4 +19,8 @@ enum class FailedWrites { kReject, kInclude };
 void ReadAroundDamage(Replica& replica, ByteRange range, FailedWrites failed_writes,
                       ResultCallback<PartialData> callback);
 
+// Passes the allocated parts of `range` on one replica to `callback`. The server needs no disk for that.
+// Requires an open stream.
+void FetchAllocation(Replica& replica, ByteRange range, ResultCallback<RangeSet> callback);
+
 }  // namespace sidewinder

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "mirror/io/write_capture.h"
+#include "mirror/membership/attach_decision.h"
 
 namespace sidewinder {
 
@@ -14,20 +15,26 @@ class ReadComparison {
   ReadComparison(ByteRange range, std::shared_ptr<WriteCapture> capture)
       : range_(range), capture_(std::move(capture)) {}
 
-  void ExpectReply() { ++outstanding_count_; }
+  // The replicas may differ in `range` through a write that was never acknowledged.
+  void IgnoreRange(ByteRange range) { ignored_ranges_.Add(range); }
+  void ExpectReply(ReplicaMask mask) { outstanding_mask_ |= mask; }
   // `data` is empty if the replica gave no usable reply.
-  void AddReply(const Buffer& data);
+  void AddReply(ReplicaMask mask, const Buffer& data);
 
   ByteRange range() const { return range_; }
-  bool IsComplete() const { return outstanding_count_ == 0; }
-  bool HasMismatch() const { return has_mismatch_ && !capture_->has_failed_write(); }
+  ReplicaMask outstanding_mask() const { return outstanding_mask_; }
+  bool IsComplete() const { return outstanding_mask_ == 0; }
+  RangeSet GetDifferentRanges() const {
+    return capture_->has_failed_write() ? RangeSet() : different_ranges_;
+  }
 
  private:
   const ByteRange range_;
   const std::shared_ptr<WriteCapture> capture_;
   Buffer first_data_;
-  int outstanding_count_ = 0;
-  bool has_mismatch_ = false;
+  ReplicaMask outstanding_mask_ = 0;
+  RangeSet ignored_ranges_;
+  RangeSet different_ranges_;
 };
 
 }  // namespace sidewinder

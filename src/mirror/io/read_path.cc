@@ -6,6 +6,8 @@
 #include "base/damage.h"
 #include "base/refusal.h"
 #include "fmt/format.h"
+#include "mirror/detection/timing.h"
+#include "mirror/io/partial_read.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -15,9 +17,6 @@ constexpr int kMaxPassesPerHedgeDelay = 8;
 constexpr Duration kMinHedgeRetryInterval = 5ms;
 // An urgent read has no time for the hedge delay of a slow disk, and needs no hedge budget.
 constexpr Duration kUrgentHedgeDelay = 25ms;
-// Exceeds the latency of a burst. A replica that takes longer must not delay a read that another has
-// answered.
-constexpr Duration kReadComparisonTimeout = 400ms;
 constexpr Duration kBlockedReadDelay = 25ms;
 // An error can be transient, while the other replicas never answer.
 constexpr Duration kFailedReadRetryInterval = 250ms;
@@ -159,16 +158,34 @@ bool ReadPath::StartComparison(uint64_t read_id, PendingRead& read, Replica& fir
   const auto lacks_checksums = [](const Replica& replica) {
     return replica.open_state.MayLackChecksums() && replica.IsReadable();
   };
-  if (!read.awaits_failed_writes || read.comparison || context_.replicas.GetMask(lacks_checksums) == 0 ||
-      IsUnreconciled(read))
-    return false;
   const ByteRange range = read.header.range();
+  if (!read.awaits_failed_writes || read.comparison ||
+      (context_.replicas.GetMask(lacks_checksums) == 0 && !context_.divergence.HasMismatchIn(range)))
+    return false;
   read.comparison =
       std::make_shared<ReadComparison>(range, write_path_.StartCapture(range, kAllReplicasMask));
-  for (Replica* replica = &first_replica; replica != nullptr;
-       replica = router_.SelectReplica(read.header, read.outstanding_mask | read.failed_mask))
-    SendAttempt(read_id, read, *replica);
+  for (const ByteRange run : context_.divergence.unreconciled_blocks().GetRuns(range))
+    read.comparison->IgnoreRange(run);
+  SendAttempt(read_id, read, first_replica);
+  for (Replica* replica : context_.replicas.Select(~read.outstanding_mask & ~read.failed_mask)) {
+    if (replica->IsReadable() &&
+        (replica->link.HasCredit(read.header) || GetReadStallTime(*replica) > context_.clock.GetTime()))
+      SendAttempt(read_id, read, *replica);
+  }
   return true;
+}
+
+MonotonicTime ReadPath::GetReadStallTime(const Replica& replica) const {
+  const MonotonicTime wait_start =
+      context_.clock.GetTime() - replica.link.GetOldestRequestAge(CreditClass::kRead);
+  return std::max(wait_start, replica.health.last_read_progress_time()) + kHealthyLatency;
+}
+
+MonotonicTime ReadPath::GetComparisonDeadline(const ComparedRead& read) const {
+  MonotonicTime stall_time;
+  for (const Replica* replica : context_.replicas.Select(read.comparison->outstanding_mask()))
+    stall_time = std::max(stall_time, GetReadStallTime(*replica));
+  return std::min(stall_time, read.arrival_time + context_.config.request_deadline);
 }
 
 void ReadPath::FinishComparison(uint64_t read_id) {
@@ -176,10 +193,12 @@ void ReadPath::FinishComparison(uint64_t read_id) {
   if (!entry) return;
   ComparedRead& read = entry.mapped();
   const ByteRange range = read.comparison->range();
-  if (!read.comparison->HasMismatch() || context_.divergence.unreconciled_blocks().Overlaps(range))
-    return read.callback(std::move(read.data));
-  read.callback(absl::DataLossError(fmt::format(
-      "the replicas differ at offset={} length={}, in data without checksums", range.offset, range.length)));
+  RangeSet different_ranges = read.comparison->GetDifferentRanges();
+  for (const ByteRange run : context_.divergence.unreconciled_blocks().GetRuns(range))
+    different_ranges.Remove(run);
+  if (different_ranges.IsEmpty()) return read.callback(std::move(read.data));
+  read.callback(absl::DataLossError(
+      fmt::format("the replicas differ at offset={} length={}", range.offset, range.length)));
 }
 
 void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica) {
@@ -187,7 +206,7 @@ void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica
   read.send_time = context_.clock.GetTime();
   Attempt attempt{read_id, &replica, read.send_time};
   attempt.comparison = read.comparison;
-  if (attempt.comparison) attempt.comparison->ExpectReply();
+  if (attempt.comparison) attempt.comparison->ExpectReply(replica.mask());
   if (read.header.type == FrameType::kRead) {
     attempt.is_unreconciled = IsUnreconciled(read);
     attempt.write_back_ranges = FindWriteBackRanges(read);
@@ -199,22 +218,55 @@ void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica
   }
   context_.clock.WakeUnlessAnswered(read.send_time +
                                     (read.is_urgent ? kUrgentHedgeDelay : router_.GetHedgeDelay()));
+  if (!attempt.write_back_ranges.empty()) return SendWithAllocationQuery(read.header, std::move(attempt));
   replica.link.Send(read.header, {}, [this, attempt = std::move(attempt)](const FrameHeader&, Frame reply) {
-    const bool is_disconnected = IsDisconnected(reply);
-    if (attempt.comparison)
-      attempt.comparison->AddReply(IsSuccessful(reply) && attempt.replica->IsInSync() ? reply.payload
-                                                                                      : Buffer());
-    HandleReply(attempt, std::move(reply));
-    if (!is_disconnected && attempt.comparison && attempt.comparison->IsComplete())
-      FinishComparison(attempt.read_id);
-    // A disconnection can occur inside another component, so its retries wait for Advance.
-    if (!is_disconnected && !unsent_read_ids_.empty()) DispatchUnsentReads();
+    FinishAttempt(attempt, std::move(reply));
   });
 }
 
+void ReadPath::SendWithAllocationQuery(const FrameHeader& header, Attempt attempt) {
+  struct Replies {
+    Attempt attempt;
+    Frame read_reply;
+    int missing_count = 2;
+  };
+  const auto replies = std::make_shared<Replies>(Replies{std::move(attempt)});
+  Replica& replica = *replies->attempt.replica;
+  const auto count_reply = [this, replies, &replica] {
+    if (--replies->missing_count > 0) return;
+    if (!replica.link.IsOpen()) replies->read_reply.header.status = FrameStatus::kUnavailable;
+    FinishAttempt(replies->attempt, std::move(replies->read_reply));
+  };
+  FetchAllocation(replica, header.range(), [replies, count_reply](absl::StatusOr<RangeSet> ranges) {
+    replies->attempt.allocated_ranges = std::move(ranges).value_or(RangeSet());
+    count_reply();
+  });
+  replica.link.Send(header, {}, [replies, count_reply](const FrameHeader&, Frame reply) {
+    replies->read_reply = std::move(reply);
+    count_reply();
+  });
+}
+
+void ReadPath::FinishAttempt(const Attempt& attempt, Frame reply) {
+  const bool is_disconnected = IsDisconnected(reply);
+  if (attempt.comparison) {
+    attempt.comparison->AddReply(attempt.replica->mask(), IsSuccessful(reply) && attempt.replica->IsInSync()
+                                                              ? reply.payload
+                                                              : Buffer());
+  }
+  HandleReply(attempt, std::move(reply));
+  if (!is_disconnected && attempt.comparison && attempt.comparison->IsComplete())
+    FinishComparison(attempt.read_id);
+  // A disconnection can occur inside another component, so its retries wait for Advance.
+  if (!is_disconnected && !unsent_read_ids_.empty()) DispatchUnsentReads();
+}
+
 void ReadPath::Advance() {
-  while (!compared_reads_.empty() && context_.clock.CheckDeadline(compared_reads_.begin()->second.deadline))
-    FinishComparison(compared_reads_.begin()->first);
+  for (auto entry = compared_reads_.begin(); entry != compared_reads_.end();) {
+    const uint64_t read_id = entry->first;
+    if (context_.clock.CheckDeadline(GetComparisonDeadline(entry->second))) FinishComparison(read_id);
+    entry = compared_reads_.upper_bound(read_id);
+  }
   while (!announced_rewrites_.empty() && announced_rewrites_.front().unanswered_count == 0) {
     PendingRead read = std::move(announced_rewrites_.front().read);
     announced_rewrites_.pop_front();
@@ -295,9 +347,8 @@ void ReadPath::AcceptData(const Attempt& attempt, PendingRead& read, Buffer data
   for (uint64_t offset = AlignDown(range.offset, kMaxDataLength); offset < range.end();
        offset += kMaxDataLength) {
     for (const ByteRange run : write_back_ranges.GetRuns({offset, kMaxDataLength})) {
-      const Buffer content = read.data.Slice(run.offset - range.offset, run.length);
       write_path_.Submit(
-          run, context_.divergence.allocated_blocks().Overlaps(run) ? content : ElideZeroes(content),
+          run, capture->SliceContent(read.data, run, attempt.allocated_ranges),
           is_repair ? context_.clock.GetTime() : read.arrival_time, [](const absl::Status&) {},
           is_repair ? WriteOrigin::kRepair : WriteOrigin::kWriteBack);
     }
@@ -412,9 +463,10 @@ void ReadPath::Restart(uint64_t read_id, Duration delay) {
 void ReadPath::Complete(uint64_t read_id, absl::StatusOr<BufferList> result) {
   const std::unique_ptr<PendingRead> read = reads_.Extract(read_id);
   if (!result.ok() || !read->comparison) return read->callback(std::move(result));
-  const MonotonicTime deadline = read->arrival_time + kReadComparisonTimeout;
-  compared_reads_[read_id] = {read->comparison, deadline, *std::move(result), std::move(read->callback)};
-  if (read->comparison->IsComplete() || context_.clock.CheckDeadline(deadline)) FinishComparison(read_id);
+  compared_reads_[read_id] = {read->comparison, read->arrival_time, *std::move(result),
+                              std::move(read->callback)};
+  if (context_.clock.CheckDeadline(GetComparisonDeadline(compared_reads_[read_id])))
+    FinishComparison(read_id);
 }
 
 void ReadPath::InvalidateReads(ByteRange range) {

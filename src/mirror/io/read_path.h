@@ -71,12 +71,13 @@ class ReadPath {
     bool is_unreconciled = false;
     std::vector<ByteRange> write_back_ranges;
     std::shared_ptr<WriteCapture> capture;  // Set if the replicas may differ in the range.
+    RangeSet allocated_ranges;              // Fetched for a write-back, to tell holes from written zeroes.
     std::shared_ptr<ReadComparison> comparison;
   };
   // A read that has its result, and waits for the other replies of its comparison.
   struct ComparedRead {
     std::shared_ptr<ReadComparison> comparison;
-    MonotonicTime deadline;
+    MonotonicTime arrival_time;
     BufferList data;
     ResultCallback<BufferList> callback;
   };
@@ -90,10 +91,17 @@ class ReadPath {
     const PendingRead& read = *reads_.Find(read_id);
     return read.failed_mask == 0 && read.start_time <= context_.clock.GetTime();
   }
-  // Sends a guest read to every in-sync replica if one of them may lack checksums. Returns false otherwise.
+  // Sends a guest read to every in-sync replica if one of them may lack checksums, or a scrub found a
+  // mismatch. Returns false otherwise.
   bool StartComparison(uint64_t read_id, PendingRead& read, Replica& first_replica);
+  // Returns when `replica` stops being healthy, unless it completes a read.
+  MonotonicTime GetReadStallTime(const Replica& replica) const;
+  // Returns until when `read` waits for the other replies.
+  MonotonicTime GetComparisonDeadline(const ComparedRead& read) const;
   void FinishComparison(uint64_t read_id);
   void SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica);
+  void SendWithAllocationQuery(const FrameHeader& header, Attempt attempt);
+  void FinishAttempt(const Attempt& attempt, Frame reply);
   void HandleReply(const Attempt& attempt, Frame reply);
   // Sets read.data if `data` is usable, and writes it back if the attempt requires that.
   void AcceptData(const Attempt& attempt, PendingRead& read, Buffer data);

@@ -9,11 +9,14 @@ void WriteCapture::AddWrite(ByteRange range, const Buffer& data) {
   if (!range.Overlaps(range_)) return;
   if (written_sectors_.empty()) {
     written_sectors_.resize(range_.length / kSectorSize);
+    discarded_sectors_.resize(written_sectors_.size());
     written_data_ = Buffer::Allocate(range_.length);
   }
   const ByteRange overlap = range.Intersect(range_);
   const uint64_t position = overlap.offset - range_.offset;
   std::fill_n(written_sectors_.begin() + position / kSectorSize, overlap.length / kSectorSize, true);
+  std::fill_n(discarded_sectors_.begin() + position / kSectorSize, overlap.length / kSectorSize,
+              data.empty());
   if (data.empty()) {
     std::fill_n(written_data_.data() + position, overlap.length, uint8_t{0});
   } else {
@@ -36,6 +39,17 @@ Buffer WriteCapture::GetLatestContent(Buffer data) const {
       std::copy_n(written_data_.data() + position, kSectorSize, data.data() + position);
   }
   return data;
+}
+
+Buffer WriteCapture::SliceContent(const Buffer& content, ByteRange run,
+                                  const RangeSet& allocated_ranges) const {
+  Buffer data = content.Slice(run.offset - range_.offset, run.length);
+  for (ByteRange sector{run.offset, kSectorSize}; sector.offset < run.end(); sector.offset += kSectorSize) {
+    if (HasWriteIn(sector) ? !discarded_sectors_[(sector.offset - range_.offset) / kSectorSize]
+                           : allocated_ranges.Overlaps(sector))
+      return data;
+  }
+  return ElideZeroes(std::move(data));
 }
 
 Buffer ElideZeroes(Buffer data) {

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/buffer.h"
-#include "base/types.h"
+#include "base/range_set.h"
 
 namespace sidewinder {
 
@@ -22,6 +22,10 @@ class WriteCapture {
   // Returns the latest content, given the `data` that was read. Requires !has_failed_write().
   Buffer GetLatestContent(Buffer data) const;
 
+  // Returns the part `run` of the latest `content`, or an empty buffer if it is a hole. `allocated_ranges`
+  // are those of the replica that was read. A guest that has written zeroes relies on their space.
+  Buffer SliceContent(const Buffer& content, ByteRange run, const RangeSet& allocated_ranges) const;
+
   // A failed write may or may not be in the data, so the latest content is then unknown.
   void RecordFailedWrite(ByteRange range) { has_failed_write_ |= range.Overlaps(range_); }
   bool has_failed_write() const { return has_failed_write_; }
@@ -29,6 +33,7 @@ class WriteCapture {
  private:
   const ByteRange range_;
   std::vector<bool> written_sectors_;  // Empty until the first write.
+  std::vector<bool> discarded_sectors_;
   Buffer written_data_;
   bool has_failed_write_ = false;
 };

@@ -338,6 +338,7 @@ void Membership::ReportToEtcd() {
       *unreported_record_,
       report_call_.StartAttempt(
           [this, proposal_number = unreported_record_->proposal_number()](const absl::Status&) {
+            has_reported_record_ = true;
             if (unreported_record_->proposal_number() == proposal_number) unreported_record_.reset();
           }));
 }

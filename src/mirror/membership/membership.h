@@ -21,8 +21,8 @@ enum class RecordKind { kTentative, kFinal };
 //
 // So etcd's set always contains the true in-sync set. Other components decide when a change is due. If every
 // in-sync replica is stalled or keeps failing a rejoin record, the rejoin is committed without them, and they
-// are ejected. An attach is committed without them too, so that a resync can start. Guests then wait for a
-// stored record.
+// are ejected. An attach is committed without them too, so that a resync can start. Writes then wait until a
+// replica has stored a record, and reads until a replica or etcd has.
 //
 // A reduction may start with a tentative record, which names the replicas that it would eject. Its commit
 // then needs either record on each member's disk, and the final one in the memory of each member's server. So
@@ -68,6 +68,8 @@ class Membership {
   }
   // True once a replica has stored a committed record of this mirror.
   bool HasStoredRecord() const { return has_stored_record_; }
+  // True once etcd has stored one, which likewise keeps a later attach from choosing another replica.
+  bool HasReportedRecord() const { return has_reported_record_; }
   // Requires a final record, and GetUnpreparedMask() == 0 unless the members have failed an attach's record.
   void CommitReduction(const EjectionEvidence& evidence);
   // Supersedes a proposed reduction, so that a later attach does not act on it.
@@ -150,6 +152,7 @@ class Membership {
   ReplicaMask flagging_mask_ = 0;  // Stale replicas with an outstanding request of FlagInconsistent.
   bool may_be_copy_ = false;       // See MirrorState.may_be_copy.
   bool has_stored_record_ = false;
+  bool has_reported_record_ = false;
   bool is_retrying_attach_record_ = false;
   bool is_awaiting_etcd_ = false;
   std::optional<pb::MembershipRecord> unreported_record_;

@@ -359,10 +359,11 @@ void Recovery::InitializeDataPath() {
 void Recovery::LoadIntentBitmaps() {
   const ReplicaSet& replicas = context_.replicas;
   for (Replica* replica : replicas.Select(kept_mask_ & ~replicas.GetMask(&Replica::IsDifferenceKnown))) {
-    intent_blocks_.Add(replica->difference.AdoptAsSource());
-    if (!intent_blocks_.IsEmpty()) context_.writes.RecordIntent();
+    intent_.Add(replica->difference.AdoptAsSource());
+    BlockSet intent_blocks = intent_.GetBlocks();
+    if (!intent_blocks.IsEmpty()) context_.writes.RecordIntent();
     if (std::popcount(replicas.GetMask(&Replica::IsDifferenceKnown)) > 1)
-      context_.divergence.AddIntentBlocks(intent_blocks_);
+      context_.divergence.AddIntentBlocks(std::move(intent_blocks));
   }
 }
 
@@ -376,7 +377,7 @@ ReplicaMask Recovery::FindUnverifiableReplicas(ReplicaMask candidate_mask) const
   for (const Replica* replica : replicas.Select(candidate_mask)) {
     highest_sequence = std::max(highest_sequence, GetIntactSequence(*replica));
     if (IsMountVerified(*replica)) {
-      has_trusted_intent |= !replica->difference.intent_blocks().IsEmpty();
+      has_trusted_intent |= replica->difference.HasIntent();
     } else {
       remounted_mask |= replica->mask();
     }
@@ -461,7 +462,7 @@ bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
 
 void Recovery::CommitInSyncSet() {
   for (Replica* replica : context_.replicas.Select(~kept_mask_)) {
-    replica->difference.ExcludeAtAttach(intent_blocks_.Clone());
+    replica->difference.ExcludeAtAttach(intent_);
     for (const Replica* source : context_.replicas.Select(kept_mask_))
       replica->difference.AddSourceTrackers(source->open_state, initial_write_sequence_);
     std::string& evidence = evidence_[replica->slot_index];

@@ -94,7 +94,7 @@ class Recovery {
   ReplicaMask unverifiable_mask_ = 0;                   // Members that are kept only if no other one can be.
   ReplicaMask unresponsive_mask_ = 0;                   // Dropped for not storing the record.
   std::optional<MonotonicTime> first_fence_time_;       // Since when there are candidates.
-  BlockSet intent_blocks_;                              // Of every replica that has been kept.
+  SectorSet intent_;                                    // Of every replica that has been kept.
   uint64_t initial_write_sequence_ = 0;                 // Precedes this mirror's first write.
   std::optional<RecentWriteMerger> merger_;
   EjectionEvidence evidence_;

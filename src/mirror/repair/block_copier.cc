@@ -169,9 +169,23 @@ void BlockCopier::ReadTarget(const std::shared_ptr<Copy>& copy, MonotonicTime st
                    }));
 }
 
+void BlockCopier::FetchSourceAllocation(const std::shared_ptr<Copy>& copy) {
+  const ReplicaSet::List sources =
+      context_.replicas.Select(context_.replicas.GetMask([&](const Replica& replica) {
+        return replica.IsReadable() && std::ranges::count(copy->source_ids, replica.id()) > 0;
+      }));
+  if (sources.empty()) return AbandonCopy(copy->range);
+  FetchAllocation(*sources.front(), copy->range, scope_.Bind([this, copy](absl::StatusOr<RangeSet> ranges) {
+    if (!ranges.ok()) return AbandonCopy(copy->range);
+    copy->allocated_ranges = *std::move(ranges);
+    WriteContent(copy);
+  }));
+}
+
 void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
   const ByteRange range = copy->range;
   if (copy->capture->has_failed_write() || !target_.link.IsOpen()) return AbandonCopy(range);
+  if (!copy->allocated_ranges && ElideZeroes(copy->content.data).empty()) return FetchSourceAllocation(copy);
   const std::vector<ByteRange> unknown_sectors = FindDamagedSectors(*copy, SectorState::kUnknown);
   const pb::OpenReply& open_reply = target_.open_state.reply();
   const bool is_new_replica = !open_reply.was_in_sync() && open_reply.intent_base_marks().empty();
@@ -201,8 +215,9 @@ void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
   readable_ranges.Remove(RangeSet(copy->different_blocks.GetRuns(range)));
   target_.difference.SetDisputedBlocks(range, copy->different_blocks);
 
+  const RangeSet allocated_ranges = copy->allocated_ranges.value_or(RangeSet({&range, 1}));
   for (const ByteRange run : readable_ranges.GetRuns()) {
-    if (SendWrite(copy, run, ElideZeroes(data.Slice(run.offset - range.offset, run.length)), kBackgroundFlag))
+    if (SendWrite(copy, run, capture->SliceContent(data, run, allocated_ranges), kBackgroundFlag))
       sent_ranges.Add(run);
   }
   for (const ByteRange run : unreadable_ranges.GetRuns()) {

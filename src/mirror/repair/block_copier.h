@@ -37,6 +37,7 @@ class BlockCopier {
     std::vector<ReplicaId> source_ids;  // Those that `content` includes.
     PartialData content;
     std::optional<PartialData> target_content;  // Read only if a damaged sector is kUnknown.
+    std::optional<RangeSet> allocated_ranges;   // On a source. Fetched only if the content is all zeroes.
     BlockSet different_blocks;
     int outstanding_write_count = 0;
   };
@@ -50,6 +51,7 @@ class BlockCopier {
   std::vector<ByteRange> FindDamagedSectors(const Copy& copy, ReplicaDifference::SectorState state) const;
   // Reads the target once it has answered the writes that were sent up to `start_time`.
   void ReadTarget(const std::shared_ptr<Copy>& copy, MonotonicTime start_time);
+  void FetchSourceAllocation(const std::shared_ptr<Copy>& copy);
   void WriteContent(const std::shared_ptr<Copy>& copy);
   // Returns false if the target has no credit.
   bool SendWrite(const std::shared_ptr<Copy>& copy, ByteRange range, const Buffer& data, uint8_t flags);

@@ -30,8 +30,7 @@ class Comparison {
   // Excludes from the pass, and returns, the blocks that some replica has not allocated. Requires
   // HasAllocation().
   BlockSet ExtractPartlyAllocatedBlocks();
-  // Both require HasAllocation().
-  const BlockSet& allocated_everywhere() const { return allocated_everywhere_; }
+  // Requires HasAllocation().
   const BlockSet& GetAllocatedBlocks(const Replica& replica) const {
     return allocations_[replica.slot_index];
   }

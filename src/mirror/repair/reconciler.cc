@@ -25,12 +25,7 @@ void Reconciler::Advance() {
   next_pass_time_ = context_.clock.GetTime() + kMinPassInterval;
   comparison_.emplace(
       context_, write_path_, required_mask, context_.divergence.unreconciled_blocks().Clone(),
-      [this](const BlockSet& blocks) {
-        context_.divergence.RecordReconciledBlocks(blocks);
-        BlockSet allocated_blocks = comparison_->allocated_everywhere().Clone();
-        allocated_blocks.Intersect(context_.divergence.unreconciled_blocks());
-        context_.divergence.SetAllocatedBlocks(std::move(allocated_blocks));
-      },
+      [this](const BlockSet& blocks) { context_.divergence.RecordReconciledBlocks(blocks); },
       [this](ByteRange range, Comparison::Outcome outcome) {
         if (outcome == Comparison::Outcome::kEqual) return context_.divergence.RecordReconciledRange(range);
         different_blocks_.Add(range);

@@ -8,7 +8,7 @@ namespace sidewinder {
 
 uint64_t ReplicaDifference::GetRemainingByteCount() const {
   BlockSet compared_blocks = unverified_blocks_.Clone();
-  compared_blocks.Add(source_intent_blocks_);
+  compared_blocks.Add(source_intent_.GetBlocks());
   return dirty_blocks_.GetUnionByteCount(compared_blocks);
 }
 
@@ -19,17 +19,19 @@ ReplicaDifference::SectorState ReplicaDifference::GetSectorState(uint64_t offset
 }
 
 void ReplicaDifference::SetIntentRanges(std::span<const ByteRange> ranges) {
-  if (!is_known_) intent_blocks_ = BlockSet(ranges);
+  if (is_known_) return;
+  intent_ = {};
+  for (const ByteRange range : ranges) intent_.Add(range);
 }
 
-BlockSet ReplicaDifference::AdoptAsSource() {
+SectorSet ReplicaDifference::AdoptAsSource() {
   SW_CHECK(!is_known_);
   is_known_ = true;
-  return std::exchange(intent_blocks_, {});
+  return std::exchange(intent_, {});
 }
 
-void ReplicaDifference::ExcludeAtAttach(BlockSet source_intent_blocks) {
-  source_intent_blocks_ = std::move(source_intent_blocks);
+void ReplicaDifference::ExcludeAtAttach(const SectorSet& source_intent) {
+  source_intent_.Add(source_intent);
   is_known_ = false;
 }
 
@@ -46,21 +48,34 @@ bool ReplicaDifference::AreIntentBitmapsValid(const OpenState& target) const {
 
 void ReplicaDifference::StartResync(const OpenState& target, ByteRange volume_range,
                                     uint64_t last_write_sequence) {
-  BlockSet blocks = std::exchange(source_intent_blocks_, {});
-  blocks.Add(std::exchange(intent_blocks_, {}));
+  SectorSet intent = std::exchange(source_intent_, {});
+  intent.Add(std::exchange(intent_, {}));
   if (!is_known_ && !AreIntentBitmapsValid(target)) {
     CountRareBranch("mirror.full_comparison");
-    blocks.Add(volume_range);
+    intent.Add(volume_range);
   }
+  BlockSet blocks = intent.GetBlocks();
   const BlockSet resynced_blocks = FindResyncedBlocks(target, std::exchange(source_trackers_, {}));
   if (!resynced_blocks.IsEmpty()) {
     CountRareBranch("mirror.resync_progress_used");
     // Not from the member sets, which hold what the replica has missed since the attach.
     blocks.Remove(resynced_blocks);
   }
+  BlockSet partial_blocks = blocks.Clone();
+  partial_blocks.Remove(intent.whole_blocks());
+  AddDirtySectors(intent, partial_blocks);
+  blocks.Remove(partial_blocks);
   unverified_blocks_.Add(blocks);
   last_missed_sequence_ = last_write_sequence;
   is_known_ = true;
+}
+
+void ReplicaDifference::AddDirtySectors(const SectorSet& intent, const BlockSet& blocks) {
+  for (const ByteRange run : blocks.GetRuns({0, kMaxVolumeSize})) {
+    for (uint64_t offset = run.offset; offset < run.end(); offset += kSectorSize) {
+      if (intent.Contains(offset)) AddDirtyRange({offset, kSectorSize});
+    }
+  }
 }
 
 void ReplicaDifference::RemoveTrailingWrite() {

@@ -25,8 +25,8 @@ class ReplicaDifference {
 
   // False until this object, or VolumeDivergence, accounts for what the replica held before the attach.
   bool is_known() const { return is_known_; }
-  // The replica's own intent bitmap. Empty once is_known().
-  const BlockSet& intent_blocks() const { return intent_blocks_; }
+  // True if the replica's own intent bitmap is not empty. False once is_known().
+  bool HasIntent() const { return !intent_.GetBlocks().IsEmpty(); }
   const BlockSet& dirty_blocks() const { return dirty_blocks_; }            // To be copied.
   const BlockSet& unverified_blocks() const { return unverified_blocks_; }  // To be compared.
   // Dirty blocks that are not copied, because the in-sync replicas differ there.
@@ -55,9 +55,9 @@ class ReplicaDifference {
   void SetIntentBaseMark(std::optional<WriteMark> mark) { intent_base_mark_ = mark; }
   // The attach keeps the replica. Returns its intent bitmap, which the caller must reconcile. Requires
   // !is_known().
-  BlockSet AdoptAsSource();
-  // The attach commits without the replica. `source_intent_blocks` covers every replica that it has kept.
-  void ExcludeAtAttach(BlockSet source_intent_blocks);
+  SectorSet AdoptAsSource();
+  // The attach commits without the replica. `source_intent` covers every replica that it has kept.
+  void ExcludeAtAttach(const SectorSet& source_intent);
   // Keeps the write trackers of an in-sync `source` for the first resync. `initial_write_sequence` precedes
   // this mirror's first write.
   void AddSourceTrackers(const OpenState& source, uint64_t initial_write_sequence);
@@ -95,6 +95,8 @@ class ReplicaDifference {
 
  private:
   bool AreIntentBitmapsValid(const OpenState& target) const;
+  // Makes the sectors of `intent` in `blocks` dirty, so that the others of those blocks stay kCurrent.
+  void AddDirtySectors(const SectorSet& intent, const BlockSet& blocks);
 
   const uint64_t creation_sequence_;
   bool is_known_ = false;
@@ -112,8 +114,8 @@ class ReplicaDifference {
 
   // Evidence from the attach. The first resync consumes it.
   std::optional<WriteMark> intent_base_mark_;
-  BlockSet intent_blocks_;
-  BlockSet source_intent_blocks_;
+  SectorSet intent_;
+  SectorSet source_intent_;
   std::vector<pb::WriteTracker> source_trackers_;
 };
 

@@ -23,6 +23,18 @@ void SectorSet::Add(ByteRange range) {
                     [this](ByteRange sector) { partial_blocks_[GetSectorIndex(sector.offset)].Add(sector); });
 }
 
+void SectorSet::Add(const SectorSet& other) {
+  whole_blocks_.Add(other.whole_blocks_);
+  for (size_t index = 0; index < partial_blocks_.size(); ++index)
+    partial_blocks_[index].Add(other.partial_blocks_[index]);
+}
+
+BlockSet SectorSet::GetBlocks() const {
+  BlockSet blocks = whole_blocks_.Clone();
+  for (const BlockSet& partial_blocks : partial_blocks_) blocks.Add(partial_blocks);
+  return blocks;
+}
+
 void SectorSet::Remove(ByteRange range) {
   whole_blocks_.Remove(range);
   for (BlockSet& blocks : partial_blocks_) blocks.Remove(range);

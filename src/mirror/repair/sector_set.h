@@ -11,8 +11,13 @@ class SectorSet {
  public:
   void Add(ByteRange range);
   void Add(const BlockSet& blocks) { whole_blocks_.Add(blocks); }
+  void Add(const SectorSet& other);
   void Remove(ByteRange range);
 
+  // Returns the blocks that have a sector in the set.
+  BlockSet GetBlocks() const;
+  // Every other block of GetBlocks() was added in parts.
+  const BlockSet& whole_blocks() const { return whole_blocks_; }
   bool Contains(uint64_t offset) const;
 
  private:

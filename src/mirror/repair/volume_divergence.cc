@@ -6,6 +6,18 @@
 
 namespace sidewinder {
 
+bool VolumeDivergence::HasMismatchIn(ByteRange range) const {
+  return std::ranges::any_of(context_.layout().mismatched().ranges(), [&](const auto& mismatch) {
+    return range.Overlaps({mismatch.offset(), mismatch.length()});
+  });
+}
+
+void VolumeDivergence::AddIntentBlocks(BlockSet blocks) {
+  for (const auto& mismatch : context_.layout().mismatched().ranges())
+    blocks.Remove(ByteRange{mismatch.offset(), mismatch.length()});
+  unreconciled_blocks_.Add(blocks);
+}
+
 void VolumeDivergence::RecordMissedWrite(Replica& replica, ByteRange range) {
   if (range.length <= kMaxDataLength) return replica.difference.AddDirtyRange(range);
   // Only zeroing is this long. A comparison skips what neither replica has allocated; a copy would not.

@@ -14,19 +14,15 @@ class VolumeDivergence {
   const BlockSet& unreconciled_blocks() const { return unreconciled_blocks_; }
   // A comparison that spans a change of this counter is void.
   uint64_t change_count() const { return change_count_; }
+  // True if the last scrub found acknowledged data in `range` to differ.
+  bool HasMismatchIn(ByteRange range) const;
   bool HasUnsettledRanges() const { return !unsettled_ranges_.IsEmpty(); }
 
-  // Unreconciled blocks that every required replica has allocated. A write-back of zeroes must not free them.
-  const BlockSet& allocated_blocks() const { return allocated_blocks_; }
-  void SetAllocatedBlocks(BlockSet blocks) { allocated_blocks_ = std::move(blocks); }
-
-  // `blocks` had writes in flight when the previous owner stopped.
-  void AddIntentBlocks(const BlockSet& blocks) { unreconciled_blocks_.Add(blocks); }
+  // `blocks` had writes in flight when the previous owner stopped. Those of a scrub mismatch are left to the
+  // operator, since a reconciliation could overwrite the intact version.
+  void AddIntentBlocks(BlockSet blocks);
   // The required replicas are equal in `range`, or a write to all of them has been submitted.
-  void RecordReconciledRange(ByteRange range) {
-    unreconciled_blocks_.Remove(range);
-    allocated_blocks_.Remove(range);
-  }
+  void RecordReconciledRange(ByteRange range) { unreconciled_blocks_.Remove(range); }
   void RecordReconciledBlocks(const BlockSet& blocks) { unreconciled_blocks_.Remove(blocks); }
   // The replicas may hold different bytes in `range`, none of them acknowledged.
   void RecordFailedWrite(ByteRange range);
@@ -44,7 +40,6 @@ class VolumeDivergence {
  private:
   MirrorContext& context_;
   BlockSet unreconciled_blocks_;
-  BlockSet allocated_blocks_;
   RangeSet unsettled_ranges_;
   uint64_t change_count_ = 0;
 };

@@ -7,8 +7,8 @@ from contextlib import suppress
 import nbd
 import pytest
 
-from case_helpers import KIB, MIB, check_promise, known_bug, wait_for_promise, wait_for_request
-from harness import connect_nbd
+from case_helpers import KIB, MIB, check_promise, wait_for_promise, wait_for_request
+from harness import connect_nbd, wait_until
 
 EXTENT_SIZE = 256 * KIB
 
@@ -118,8 +118,7 @@ def test_move_ends_while_the_guest_runs_out_of_space(small_cluster):
         check_promise(False, "writes still fail 40 s after the start of the move")
 
 
-@pytest.mark.parametrize("is_early", [
-    False, pytest.param(True, marks=known_bug("a read that precedes the allocation query frees zeroes"))])
+@pytest.mark.parametrize("is_early", [False, True])
 def test_read_keeps_written_zeroes_allocated(small_cluster, is_early):
     uri = add_volume(small_cluster, "vol0", "16M")
     with connect_nbd(uri) as client:
@@ -134,5 +133,20 @@ def test_read_keeps_written_zeroes_allocated(small_cluster, is_early):
             fill_disks(neighbor)
         try:
             write_range(client, 0, 16 * MIB)
+        except nbd.Error as error:
+            check_promise(False, f"an overwrite failed: {error}")
+
+
+def test_resync_keeps_written_zeroes_allocated(small_cluster):
+    with connect_nbd(add_volume(small_cluster, "vol0", "8M")) as client:
+        small_cluster.run("cluster", "kill", "server1")
+        write_range(client, 0, 4 * MIB, b"\0")
+        small_cluster.run("cluster", "start", "server1")
+        wait_until(lambda: is_in_sync(small_cluster, "server1"), "server1 rejoins")
+        small_cluster.run("cluster", "kill", "server0")
+        with connect_nbd(add_volume(small_cluster, "neighbor", "64M", ("server1", "server2"))) as neighbor:
+            fill_disks(neighbor)
+        try:
+            write_range(client, 0, 4 * MIB)
         except nbd.Error as error:
             check_promise(False, f"an overwrite failed: {error}")

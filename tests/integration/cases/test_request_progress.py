@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
-from case_helpers import GIB, KIB, MIB, check_promise, known_bug, wait_for_promise, wait_for_request
+from case_helpers import GIB, KIB, MIB, check_promise, wait_for_promise, wait_for_request
 from harness import connect_nbd, wait_until
 
 
@@ -183,7 +183,6 @@ def test_rejoin_does_not_put_a_write_behind_the_backlog_of_the_target(start_clus
             time.sleep(0.05)
 
 
-@known_bug("a host serves nothing until a replica stores its record")
 def test_read_only_last_copy_serves_reads_after_a_host_restart(volume):
     cluster, uri = volume
     cluster.run("cluster", "kill", "server1")

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
-from case_helpers import (KIB, MIB, check_promise, get_released_executable, known_bug, upgrade_cluster,
+from case_helpers import (KIB, MIB, check_promise, get_released_executable, upgrade_cluster,
                           wait_for_promise)
 from harness import connect_nbd, wait_until
 
@@ -35,9 +35,8 @@ def flip_sectors(cluster, data, sector_indexes):
                     disk[extent_offset + 512 * index] ^= 1
 
 
-@pytest.mark.parametrize("restarts_host, offset, length", [
-    (False, 0, 512), (True, 32 * KIB, 4 * KIB),
-    pytest.param(True, 0, 512, marks=known_bug("nothing proves that the kept sector is current"))])
+@pytest.mark.parametrize("restarts_host, offset, length",
+                         [(False, 0, 512), (True, 32 * KIB, 4 * KIB), (True, 0, 512)])
 def test_resync_keeps_the_only_intact_copy_of_a_sector(start_cluster, restarts_host, offset, length):
     data = os.urandom(256 * KIB)
     cluster, uri = start_written_volume(start_cluster, data)

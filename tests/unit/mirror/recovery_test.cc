@@ -228,6 +228,27 @@ TEST_F(RecoveryTest, RestartOfAWaitingTakeoverStillDetectsARollback) {
   EXPECT_TRUE(KeepsWaiting(StartRead()));
 }
 
+// The controller's mark is of a mount that the copy lacks, and in which the replica stored nothing.
+TEST_F(RecoveryTest, OldMarkSparesALastCopyThatHasEveryWrite) {
+  EjectServer1();
+  world_.RunFor(10s);
+  const SparseImage snapshot = server0_.medium(0).TakeSnapshot();
+  const auto restart_server = [&] {
+    server0_.Crash();
+    server0_.Start();
+  };
+  restart_server();
+  world_.RunFor(20s);
+  world_.controller().Crash();
+  world_.ReplaceDisk(server0_, 0, snapshot);
+  server0_.Start();
+  Write();
+  restart_server();
+  world_.controller().Start();
+  world_.RunFor(20s);
+  Read();
+}
+
 TEST_F(RecoveryTest, OpenByAHostThatIsThenLostDoesNotHideARollback) {
   EjectServer1();
   world_.RunFor(2s);
@@ -445,6 +466,7 @@ TEST_F(ReadOnlyAttachTest, CancelsAnEarlyReadThatWouldBeRepeated) {
   server1_.SetExtraLatency(0, [](const SimulatedDiskOperation& operation) {
     return operation.kind == SimulatedDiskOperation::Kind::kWrite ? 200ms : 0ms;
   });
+  world_.controller().Crash();  // Its confirmation of the record would release the read.
   RestartHost();
   const Request read = StartRead();
   ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().wait_reason().ends_with("membership record"); }));
@@ -455,6 +477,10 @@ TEST_F(ReadOnlyAttachTest, CancelsAnEarlyReadThatWouldBeRepeated) {
       world_.WaitUntil([&] { return GetStatus().wait_reason().ends_with("another one is in sync"); }));
   ASSERT_FALSE(read->status);
 
+  Attachment& attachment = world_.FindOwner(kVolumeId)->product();
+  ASSERT_EQ(attachment.StartRemoval(attachment.assignment().sequence()), absl::OkStatus());
+  ASSERT_FALSE(KeepsWaiting(read));
+  world_.controller().Start();
   world_.controller().UpdateVolume(kVolumeId, BeginDetach);
   EXPECT_TRUE(world_.WaitUntil([&] { return world_.GetVolumeRecord(kVolumeId).owner_host().empty(); }));
   EXPECT_FALSE(read->status.value_or(absl::OkStatus()).ok());

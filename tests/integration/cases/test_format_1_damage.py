@@ -1,0 +1,60 @@
+"""A flipped bit in data of disk format 1, which has no checksums. Only the peer can expose it."""
+
+import os
+import time
+from contextlib import suppress
+
+import nbd
+import pytest
+
+from case_helpers import KIB, check_promise, get_released_executable, known_bug, upgrade_cluster
+from harness import connect_nbd
+from test_resync_damage import flip_sectors, start_written_volume
+
+DATA = os.urandom(256 * KIB)
+
+
+@pytest.fixture
+def volume(start_cluster):
+    """Sector 1 differs on server0."""
+    cluster, uri = start_written_volume(start_cluster, DATA, executable=get_released_executable("4ed11a3"))
+    flip_sectors(cluster, DATA, [1])
+    upgrade_cluster(cluster)
+    return cluster, uri
+
+
+def check_damage_is_not_returned(client, read_count):
+    for _ in range(read_count):
+        with suppress(nbd.Error):  # Nothing tells which replica is right.
+            check_promise(client.pread(512, 512) == DATA[512:1024], "a read returned corrupt data")
+
+
+def test_slow_peer_exposes_damage(volume):
+    cluster, uri = volume
+    cluster.run("fault", "slow", "server1", "--median", "500ms", "--p99", "500ms")
+    with connect_nbd(uri, timeout=30) as client:
+        check_damage_is_not_returned(client, read_count=3)
+
+
+def test_host_restart_does_not_resolve_a_mismatch(volume):
+    cluster, uri = volume
+    assert "replicas differ" in cluster.run("volume", "scrub", "vol0", check=False).stderr
+    with connect_nbd(uri, timeout=30) as client:
+        client.pwrite(DATA[:512], 0)
+        cluster.run("cluster", "kill", "host0")
+    cluster.run("cluster", "start", "host0")
+    with connect_nbd(uri, timeout=30) as client:
+        check_damage_is_not_returned(client, read_count=10)
+        time.sleep(1)
+        check_promise("replicas differ" in cluster.run("volume", "scrub", "vol0", check=False).stderr,
+                      "the reconciliation chose a version")
+        cluster.run("volume", "scrub", "vol0", "--keep", "server1")
+        assert client.pread(len(DATA), 0) == DATA
+
+
+@known_bug("a single copy without checksums cannot be verified")
+def test_last_copy_does_not_return_damage(volume):
+    cluster, uri = volume
+    cluster.run("cluster", "kill", "server1")
+    with connect_nbd(uri, timeout=30) as client:
+        check_damage_is_not_returned(client, read_count=1)
