@@ -6,6 +6,6 @@
 
 **Cause.** The log dropped a checksum as soon as its page write was acknowledged, so the old data matched the old page.
 
-**Fix.** Each page is flushed and read back first, and a page that differs keeps its changes in the log. A version for each page in a parent structure was not built: it needs 8 MiB per TiB and a rule for torn pages. So a disk that returns the new page after a flush, and later reverts both it and the data, is still found only by a scrub. Cost: one more read for each page write, and shared flushes.
+**Fix.** Each page is flushed and read back first, and a page that differs keeps its changes in the log. A later reversion needs [page versions](bug-reverted-checksum-page.md). Cost: one more read for each page write, and shared flushes.
 
 **Test.** `DamageTest.LostWritesOfASectorAndItsChecksumPageAreDamage`, and `test_lost_writes_of_a_sector_and_its_checksum` in tests/integration/cases/test_media_faults.py.

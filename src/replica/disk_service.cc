@@ -12,6 +12,9 @@
 namespace sidewinder {
 namespace {
 
+// Only a mount shows whether the bad blocks of a disk without spare blocks have recovered.
+constexpr Duration kBadBlockRemountInterval = 60s;
+
 void ReportIntegrity(const Store& store, pb::DiskReport& report) {
   const StoreUsage usage = store.GetUsage();
   report.set_lacks_checksum_space(!usage.has_checksums);
@@ -48,8 +51,9 @@ class DiskServiceImpl final : public DiskService {
   DiskId GetDiskId() const override { return member_.disk_id; }
 
   bool NeedsRemount() const override {
-    return IsMounted() && mounter_.IsReadOnly() &&
-           disk_.GetActivity(ProbeKind::kDurableWrite).consecutive_error_count == 0;
+    if (!IsMounted() || !mounter_.IsReadOnly()) return false;
+    if (!mounter_.GetSpareError().ok()) return loop_.GetTime() - mount_time_ >= kBadBlockRemountInterval;
+    return disk_.GetActivity(ProbeKind::kDurableWrite).consecutive_error_count == 0;
   }
 
   pb::DiskReport GetReport() const override {
@@ -63,7 +67,8 @@ class DiskServiceImpl final : public DiskService {
       ReportMountedDisk(report);
       ReportIntegrity(*mounted_->store, report);
     }
-    const absl::Status error = IsMounted() ? mounted_->prober.GetPersistentError() : mount_error_;
+    absl::Status error = IsMounted() ? mounted_->prober.GetPersistentError() : mount_error_;
+    if (IsMounted()) error.Update(mounter_.GetSpareError());
     if (!error.ok()) {
       report.set_state(pb::DiskReport::FAILED);
       report.set_error(std::string(error.message()));
@@ -171,6 +176,7 @@ class DiskServiceImpl final : public DiskService {
   bool IsMounted() const { return GetDiskId() != 0; }
 
   absl::Status StartServing(std::unique_ptr<Store> store) {
+    mount_time_ = loop_.GetTime();
     const StoreIdentity identity = store->GetIdentity();
     const uint64_t bandwidth = options_.bandwidth_bytes_per_second != 0 ? options_.bandwidth_bytes_per_second
                                                                         : identity.bandwidth_bytes_per_second;
@@ -250,6 +256,7 @@ class DiskServiceImpl final : public DiskService {
   MonitoredDisk disk_;
   StoreMounter mounter_;
   absl::Status mount_error_;
+  MonotonicTime mount_time_;
   std::optional<MountedDisk> mounted_;
   std::optional<ReplicaCopier> copier_;
   std::optional<BandwidthLearner> bandwidth_learner_;

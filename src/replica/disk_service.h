@@ -27,7 +27,7 @@ struct DiskServiceOptions {
   // Optional. Runs when the mounted disk stalls, fails or recovers.
   std::function<void()> state_change_handler;
   // Runs before a disk is formatted. An error prevents that.
-  std::function<absl::Status()> check_blank_disk = absl::OkStatus;
+  std::function<void(StatusCallback)> check_blank_disk = [](StatusCallback done) { done(absl::OkStatus()); };
   // Set by an owner that follows NeedsRemount. A disk that fails writes is then mounted for reading.
   bool allows_read_only_mount = false;
 };
@@ -40,7 +40,7 @@ class DiskService {
 
   // 0 until the disk is mounted. Until then the asynchronous methods fail with Unavailable.
   virtual DiskId GetDiskId() const = 0;
-  // True once a disk that was mounted read-only accepts writes.
+  // True once a disk that was mounted read-only may accept writes.
   virtual bool NeedsRemount() const = 0;
   // Sets every field except `path`.
   virtual pb::DiskReport GetReport() const = 0;

@@ -6,6 +6,7 @@
 #include "protocol/replica_label.h"
 #include "replica/replica_config.h"
 #include "spdlog/spdlog.h"
+#include "store/spare_exhaustion.h"
 
 namespace sidewinder {
 namespace {
@@ -63,13 +64,16 @@ void StoreMounter::HandleMountError(const absl::Status& error) {
   if (!allows_read_only_ || !absl::IsInternal(error)) return callback_(error);
   first_error_ = error;
   options_.is_read_only = true;
+  if (IsSpareExhaustion(error)) options_.spare_error = error;
   StartMount();
 }
 
 void StoreMounter::HandleBlankDisk() {
-  if (absl::Status status = check_blank_disk_(); !status.ok()) return callback_(std::move(status));
-  // FormatStore gives the error for a disk that is too small.
-  bandwidth_ != 0 || disk_.GetSize() < kRoundSize ? FormatAndMount() : WriteMeasurementRound();
+  check_blank_disk_([this](const absl::Status& status) {
+    if (!status.ok()) return callback_(status);
+    // FormatStore gives the error for a disk that is too small.
+    bandwidth_ != 0 || disk_.GetSize() < kRoundSize ? FormatAndMount() : WriteMeasurementRound();
+  });
 }
 
 void StoreMounter::WriteMeasurementRound() {

@@ -8,7 +8,7 @@
 namespace sidewinder {
 
 // Runs before a disk is formatted. An error prevents that.
-using BlankDiskCheck = std::function<absl::Status()>;
+using BlankDiskCheck = std::function<void(StatusCallback)>;
 
 // Mounts a disk. A blank one is first formatted under a new disk id.
 class StoreMounter {
@@ -21,6 +21,8 @@ class StoreMounter {
                ResultCallback<std::unique_ptr<Store>> callback);
 
   bool IsReadOnly() const { return options_.is_read_only; }
+  // Not OK if the mount is read-only although the device accepts writes.
+  const absl::Status& GetSpareError() const { return options_.spare_error; }
 
  private:
   void StartMount();

@@ -51,8 +51,8 @@ std::optional<absl::Status> DiskPool::GetMountResult() const {
     const std::optional<absl::Status> result = workers_[index]->GetMountResult();
     if (!result) {
       is_mounting = true;
-    } else if (result->ok()) {
-      return result;
+    } else if (result->ok() || result == DiskWorker::GetBlankCheckStatus()) {
+      return absl::OkStatus();
     } else {
       errors += fmt::format("; disk {} ({}): {}", index, config_.disk_paths[index].string(),
                             std::string(result->message()));

@@ -21,7 +21,8 @@ class DiskPool {
   ~DiskPool();
 
   void StartMounts();
-  // OK once a disk is mounted, an error once every mount has failed, and empty before.
+  // OK once a disk is mounted or in a long blank check, an error once every mount has failed, and empty
+  // before.
   std::optional<absl::Status> GetMountResult() const;
 
   // None of these blocks. See DiskService.

@@ -14,6 +14,7 @@ constexpr Duration kThreadStallDuration = 1s;
 constexpr Duration kMountRetryStep = 250ms;
 constexpr Duration kMaxMountRetryDelay = 5s;
 constexpr Duration kIdleProbeInterval = 5s;
+constexpr Duration kBlankCheckReportDelay = 5s;
 
 // Such a disk is not tried again: an operator may be restoring it, and a partial copy must not be mounted.
 bool IsContentRefused(const absl::Status& mount_status) {
@@ -115,7 +116,7 @@ void DiskWorker::MountDisk(DiskGroup& group) {
                                RemountIfRemoved(group);
                              }};
   options.allows_read_only_mount = true;
-  options.check_blank_disk = [this] { return CheckForeignData(GetPath(), resources_.disk->GetSize()); };
+  options.check_blank_disk = std::bind_front(&DiskWorker::CheckBlankDisk, this);
   const auto handle_result = [this, &group](const absl::Status& status) {
     PublishMountResult(status);
     if (status.ok()) {
@@ -129,6 +130,21 @@ void DiskWorker::MountDisk(DiskGroup& group) {
   };
   service_ = StartDiskService(resources_.loop, *resources_.disk, group, generations_, std::move(options),
                               handle_result);
+}
+
+absl::Status DiskWorker::GetBlankCheckStatus() {
+  return absl::UnavailableError(
+      "the disk has no store, and is formatted once all of it has been read and is blank");
+}
+
+// The check can take hours, and the controller must not wait that long for the disk's former replicas.
+void DiskWorker::CheckBlankDisk(StatusCallback callback) {
+  timer_.Start(kBlankCheckReportDelay, [this] { PublishMountResult(GetBlankCheckStatus()); });
+  CheckForeignData(GetPath(), *resources_.disk,
+                   [this, callback = std::move(callback)](absl::Status status) mutable {
+                     timer_.Cancel();
+                     callback(std::move(status));
+                   });
 }
 
 absl::Status DiskWorker::OpenDisk() {

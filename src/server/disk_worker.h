@@ -52,10 +52,13 @@ class DiskWorker {
 
   // Empty until the mount has ended.
   std::optional<absl::Status> GetMountResult() const;
+  // The mount result during a long check of a disk without a store.
+  static absl::Status GetBlankCheckStatus();
 
  private:
   const std::filesystem::path& GetPath() const { return config_.disk_paths[disk_index_]; }
   void MountDisk(DiskGroup& group);
+  void CheckBlankDisk(StatusCallback callback);
   absl::Status OpenDisk();
   void CloseDisk();
   void ScheduleMountRetry(DiskGroup& group);

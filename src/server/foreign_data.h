@@ -2,12 +2,13 @@
 
 #include <filesystem>
 
-#include "base/types.h"
+#include "disk/disk.h"
 
 namespace sidewinder {
 
 // For a disk whose header area is zero. Fails with FailedPrecondition if it has other data, unless that is
-// the remains of a store. Reads both ends of the disk and samples of the rest, and blocks meanwhile.
-absl::Status CheckForeignData(const std::filesystem::path& path, uint64_t disk_size);
+// the remains of a store. Reads all of `disk`, except the holes of the file at `path`. `callback` may run
+// inside the call, and does not run if `disk` is destroyed.
+void CheckForeignData(const std::filesystem::path& path, Disk& disk, StatusCallback callback);
 
 }  // namespace sidewinder

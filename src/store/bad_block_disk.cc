@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "store/run_concurrently.h"
+#include "store/spare_exhaustion.h"
 
 namespace sidewinder {
 namespace {
@@ -94,7 +95,7 @@ void BadBlockDisk::Write(uint64_t offset, BufferList data, Durability durability
                                       std::move(error), std::move(callback));
   };
   if (remap_table_.HasRemappedBlock(range) || HasOffsetIn(unreadable_offsets_, range) ||
-      HasOffsetIn(incomplete_offsets_, range)) {
+      HasOffsetIn(incomplete_offsets_, range) || HasOffsetIn(diverted_offsets_, range)) {
     return TransferBlocks(create_transfer({}, std::move(callback)));
   }
   device_.Write(offset, std::move(data), durability, traffic_class,
@@ -123,8 +124,9 @@ void BadBlockDisk::TransferBlock(Transfer& transfer, size_t index, Task done) {
   Transfer::Block& block = transfer.blocks[index];
   block.device_offset = remap_table_.GetDeviceOffset(block.offset);
   const bool starts_preserving = transfer.kind != ProbeKind::kRead && block.device_offset == block.offset &&
-                                 incomplete_offsets_.contains(block.offset) &&
-                                 poison_.HasUnreadableSector(transfer.GetData(block).span());
+                                 (diverted_offsets_.contains(block.offset) ||
+                                  (incomplete_offsets_.contains(block.offset) &&
+                                   poison_.HasUnreadableSector(transfer.GetData(block).span())));
   if (starts_preserving) block.device_offset = replacement_offsets_.at(block.offset);
   auto finish = [this, &transfer, &block, starts_preserving](const absl::Status& status, Task& done) {
     block.is_done = status.ok();
@@ -160,27 +162,38 @@ void BadBlockDisk::TransferBlock(Transfer& transfer, size_t index, Task done) {
       });
 }
 
-bool BadBlockDisk::PreserveBlock(uint64_t offset) {
+bool BadBlockDisk::ReserveReplacement(uint64_t offset) {
   if (remap_table_.GetDeviceOffset(offset) != offset || remap_table_.GetFreeSpareCount() == 0) return false;
   if (!replacement_offsets_.contains(offset))
     replacement_offsets_[offset] = remap_table_.AllocateSpareBlock();
+  return true;
+}
+
+bool BadBlockDisk::PreserveBlock(uint64_t offset) {
+  if (!ReserveReplacement(offset)) return false;
   incomplete_offsets_.insert(offset);
+  return true;
+}
+
+bool BadBlockDisk::DivertBlock(uint64_t offset) {
+  if (!ReserveReplacement(offset)) return false;
+  diverted_offsets_.insert(offset);
   return true;
 }
 
 void BadBlockDisk::ReadPreservedSectors(uint64_t offset, const Buffer& block, TrafficClass traffic_class,
                                         Task done) {
   if (!poison_.HasUnreadableSector(block.span())) return done();
-  device_.Read({offset, kBlockSize}, traffic_class,
-               [this, offset, block, done = std::move(done)](const absl::StatusOr<Buffer>& original) mutable {
-                 for (uint64_t position = 0; original.ok() && position < kBlockSize;
-                      position += kSectorSize) {
-                   if (poison_.IsUnreadable(block.span().subspan(position)))
-                     std::copy_n(original->data() + position, kSectorSize, block.data() + position);
-                 }
-                 if (original.ok()) incomplete_offsets_.erase(offset);
-                 done();
-               });
+  ReadOriginalBlock(
+      offset, traffic_class,
+      [this, offset, block, done = std::move(done)](const absl::StatusOr<Buffer>& original) mutable {
+        for (uint64_t position = 0; original.ok() && position < kBlockSize; position += kSectorSize) {
+          if (poison_.IsUnreadable(block.span().subspan(position)))
+            std::copy_n(original->data() + position, kSectorSize, block.data() + position);
+        }
+        if (original.ok()) incomplete_offsets_.erase(offset);
+        done();
+      });
 }
 
 void BadBlockDisk::UpdateIncompleteOffsets(uint64_t offset, const Buffer& block) {
@@ -230,7 +243,8 @@ void BadBlockDisk::MoveBlocks(const TransferPointer& transfer) {
   std::vector<uint64_t> spare_offsets;
   for (const Transfer::Block& block : transfer->blocks) {
     if (!replacement_offsets_.contains(block.device_offset)) {
-      if (remap_table_.GetFreeSpareCount() == 0) return transfer->callback(transfer->error);
+      if (remap_table_.GetFreeSpareCount() == 0)
+        return transfer->callback(MarkSpareExhaustion(transfer->error));
       CountRareBranch("store.remapped_block");
       replacement_offsets_[block.device_offset] = remap_table_.AllocateSpareBlock();
     }

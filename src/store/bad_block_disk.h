@@ -30,6 +30,13 @@ class BadBlockDisk final : public Disk {
   bool PreserveBlock(uint64_t offset);
   // The preserved blocks that lacked sectors when they were last written, and still may.
   const absl::btree_set<uint64_t>& incomplete_offsets() const { return incomplete_offsets_; }
+  // Makes the next write of the block at `offset` go to a spare block, so that ReadOriginalBlock can still
+  // read its present contents. Returns false if the block cannot move.
+  bool DivertBlock(uint64_t offset);
+  // Makes one attempt to read the block at `offset` from where it was before it moved.
+  void ReadOriginalBlock(uint64_t offset, TrafficClass traffic_class, ResultCallback<Buffer> callback) {
+    device_.Read({offset, kBlockSize}, traffic_class, std::move(callback));
+  }
   // See Store::Probe.
   void Probe(ProbeKind kind, StatusCallback callback);
 
@@ -49,6 +56,7 @@ class BadBlockDisk final : public Disk {
   using TransferPointer = std::shared_ptr<Transfer>;
 
   int& GetSkipCount(ProbeKind kind) { return skip_counts_[static_cast<size_t>(kind)]; }
+  bool ReserveReplacement(uint64_t offset);
   // The steps of an operation that has failed or that touches a bad block.
   void TransferBlocks(const TransferPointer& transfer);
   void TransferBlock(Transfer& transfer, size_t index, Task done);
@@ -66,6 +74,7 @@ class BadBlockDisk final : public Disk {
   // By ProbeKind. A probe that fails may have met a bad block, so the next one takes the other block.
   std::array<bool, 2> uses_alternate_probe_block_{};
   absl::btree_set<uint64_t> incomplete_offsets_;
+  absl::btree_set<uint64_t> diverted_offsets_;
   // Both are by device offset. Concurrent writes of one bad block share its replacement.
   absl::btree_set<uint64_t> unreadable_offsets_;
   absl::btree_map<uint64_t, uint64_t> replacement_offsets_;

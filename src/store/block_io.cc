@@ -102,14 +102,15 @@ void ReadBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets, size_t
 }
 
 void WriteBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets, size_t max_concurrency,
-                 absl::AnyInvocable<Buffer(size_t)> get_block, Task on_finished) {
+                 absl::AnyInvocable<Buffer(size_t)> get_block, Task on_finished, Durability durability) {
   const std::vector<BlockRun> runs = FindRuns(offsets);
-  auto write_run = [&disk, runs, get_block = std::move(get_block)](size_t run_index, Task done) mutable {
+  auto write_run = [&disk, runs, durability, get_block = std::move(get_block)](size_t run_index,
+                                                                               Task done) mutable {
     const BlockRun run = runs[run_index];
     BufferList blocks;
     for (size_t index = 0; index < run.block_count; ++index)
       blocks.push_back(get_block(run.first_index + index));
-    disk.Write(run.offset, std::move(blocks), Durability::kVolatile, TrafficClass::kMetadata,
+    disk.Write(run.offset, std::move(blocks), durability, TrafficClass::kMetadata,
                RunOnSuccess(std::move(done)));
   };
   RunConcurrently(runs.size(), max_concurrency, std::move(write_run), std::move(on_finished));

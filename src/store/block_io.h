@@ -13,9 +13,10 @@ namespace sidewinder {
 void ReadBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets, size_t max_concurrency,
                 absl::AnyInvocable<void(size_t, const Buffer&)> consume_block, Task on_finished);
 
-// The writes are volatile. `get_block` runs when the block's write starts.
+// `get_block` runs when the block's write starts.
 void WriteBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets, size_t max_concurrency,
-                 absl::AnyInvocable<Buffer(size_t)> get_block, Task on_finished);
+                 absl::AnyInvocable<Buffer(size_t)> get_block, Task on_finished,
+                 Durability durability = Durability::kVolatile);
 
 // The steps of UpdateBlocks for one block, in order.
 struct BlockUpdater {

@@ -1,5 +1,6 @@
 #include "store/checkpoint.h"
 
+#include "base/status_macros.h"
 #include "fmt/core.h"
 #include "store/block_io.h"
 #include "store/ranges.h"
@@ -76,6 +77,7 @@ EncodedRuns EncodeReservedArea(const ReservedArea& area) {
 absl::Status DecodeReservedArea(const pb::Checkpoint& checkpoint, StoreState& state) {
   const EncodedRuns& runs = checkpoint.reserved_extent_runs();
   const uint32_t log_block_count = checkpoint.checksum_log_block_count();
+  const uint32_t digest_count = checkpoint.checksum_log_digests_size();
   if (runs.empty() && log_block_count == 0) return absl::OkStatus();
   std::vector<ExtentIndex> extents;
   const bool fits_on_disk = DecodeRuns(runs, 1, state.layout.extent_count, [&](ByteRange run) {
@@ -83,6 +85,7 @@ absl::Status DecodeReservedArea(const pb::Checkpoint& checkpoint, StoreState& st
   });
   if (!fits_on_disk || extents.size() != state.area.GetRequiredExtentCount() ||
       log_block_count > state.area.log_block_count() ||
+      (digest_count != 0 && digest_count != log_block_count) ||
       checkpoint.checksum_log_generation() > kMaxLogGeneration) {
     return absl::DataLossError(
         fmt::format("the checkpoint's reserved area is invalid: extent_count={} log_block_count={}",
@@ -94,11 +97,17 @@ absl::Status DecodeReservedArea(const pb::Checkpoint& checkpoint, StoreState& st
 }
 
 void EncodeLogPosition(const StoreState& state, pb::Checkpoint& checkpoint) {
-  const auto [first_block, end_block] = state.checksums.GetLogPosition();
+  const auto& [first_block, end_block, digests] = state.checksums.GetLogPosition();
   const uint64_t capacity = std::max<uint64_t>(state.area.log_block_count(), 1);
   checkpoint.set_checksum_log_generation(first_block / capacity);
   checkpoint.set_checksum_log_first_index(first_block % capacity);
   checkpoint.set_checksum_log_block_count(end_block - first_block);
+  checkpoint.mutable_checksum_log_digests()->Assign(digests.begin(), digests.end());
+  // The pages have the changes that the log has dropped, so their versions go with its position.
+  const VersionTableSummary summary = state.checksums.versions().GetSummary();
+  checkpoint.set_version_table_block_count(summary.block_count);
+  checkpoint.set_version_table_sum(summary.version_sum);
+  checkpoint.set_page_version_limit(summary.version_limit);
 }
 
 // They may be newer than the checkpoint. Those writes are in the journal, so replay repeats them.
@@ -126,6 +135,7 @@ pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& optio
   checkpoint.set_untrimmed_extent_count(untrimmed.extent_count);
   *checkpoint.mutable_reserved_extent_runs() = EncodeReservedArea(state.area);
   const uint64_t other_size = checkpoint.reserved_extent_runs_size() / 2 * kRunSize +
+                              state.area.log_block_count() * sizeof(uint32_t) +
                               state.layout.GetMaxRetainedBlockCount() * kRetainedBlockSize;
   for (const auto& [replica_number, replica] : state.replicas) {
     // The replicas share the slot equally. Widening the intent ranges is safe, so a checkpoint always fits.
@@ -236,6 +246,7 @@ void CommitCheckpoint(StoreState& state, Task on_durable) {
   auto finish = [&state, on_durable = std::move(on_durable)]() mutable {
     if (!state.last_checkpoint.reserved_extent_runs().empty())
       state.device.remap_table().AddSpareBlocks(state.area);
+    state.checksums.versions().SetVersionLimit(state.last_checkpoint.page_version_limit());
     on_durable();
   };
   state.disk.Write(GetCheckpointOffset(state.layout, checkpoint),
@@ -260,14 +271,25 @@ absl::Status LoadCheckpoint(StoreState& state) {
           fmt::format("the checkpoint's entry for replica_id={:016x} is invalid", message.replica_id()));
     }
   }
-  return DecodeReservedArea(checkpoint, state);
+  SW_RETURN_IF_ERROR(DecodeReservedArea(checkpoint, state));
+  if (checkpoint.version_table_block_count() <= state.area.GetVersionBlockCount()) return absl::OkStatus();
+  return absl::DataLossError(
+      fmt::format("the checkpoint's version_table_block_count={} exceeds the table's {} blocks",
+                  checkpoint.version_table_block_count(), state.area.GetVersionBlockCount()));
 }
 
 ChecksumLogPosition DecodeLogPosition(const StoreState& state) {
   const pb::Checkpoint& checkpoint = state.last_checkpoint;
   const uint64_t first_block = checkpoint.checksum_log_generation() * state.area.log_block_count() +
                                checkpoint.checksum_log_first_index();
-  return {first_block, first_block + checkpoint.checksum_log_block_count()};
+  return {first_block,
+          first_block + checkpoint.checksum_log_block_count(),
+          {checkpoint.checksum_log_digests().begin(), checkpoint.checksum_log_digests().end()}};
+}
+
+VersionTableSummary DecodeVersionSummary(const pb::Checkpoint& checkpoint) {
+  return {checkpoint.version_table_block_count(), checkpoint.version_table_sum(),
+          checkpoint.page_version_limit()};
 }
 
 absl::Status LoadRetainedSectors(StoreState& state) {

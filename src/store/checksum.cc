@@ -50,10 +50,10 @@ SectorChecksums ComputeSectorChecksums(std::span<const uint8_t> sectors) {
 }
 
 void ForEachMismatchedSector(std::span<uint8_t> sectors, std::span<const SectorChecksum> checksums,
-                             absl::FunctionRef<void(std::span<uint8_t>)> visit) {
+                             absl::FunctionRef<void(std::span<uint8_t>)> visit, SectorChecksum ignored_bits) {
   ForEachSectorChecksum(sectors.first(checksums.size() * kSectorSize),
                         [&](size_t index, SectorChecksum checksum) {
-                          if (checksum != checksums[index])
+                          if (((checksum ^ checksums[index]) & ~ignored_bits) != 0)
                             visit(sectors.subspan(index * kSectorSize, kSectorSize));
                         });
 }

@@ -26,9 +26,11 @@ using SectorChecksums = absl::InlinedVector<SectorChecksum, 8>;
 inline constexpr SectorChecksum kUnknownChecksum = 0;
 
 SectorChecksums ComputeSectorChecksums(std::span<const uint8_t> sectors);
-// Calls `visit` with each of the first `checksums.size()` sectors that does not have its checksum.
+// Calls `visit` with each of the first `checksums.size()` sectors that does not have its checksum. The
+// comparison leaves out `ignored_bits`.
 void ForEachMismatchedSector(std::span<uint8_t> sectors, std::span<const SectorChecksum> checksums,
-                             absl::FunctionRef<void(std::span<uint8_t>)> visit);
+                             absl::FunctionRef<void(std::span<uint8_t>)> visit,
+                             SectorChecksum ignored_bits = 0);
 
 template <typename Value>
 Value LoadValue(std::span<const uint8_t> bytes, size_t offset) {

@@ -24,6 +24,8 @@ void DecodeRuns(const Buffer& block, ChecksumLog::RunConsumer& consume_run) {
   }
 }
 
+uint32_t GetBlockDigest(const Buffer& block) { return LoadValue<uint32_t>(block.span(), 0); }
+
 // The offsets of the first copy of the blocks, followed by those of the second.
 std::vector<uint64_t> ListBlockOffsets(const ReservedArea& area, uint64_t first_block, uint64_t end_block) {
   std::vector<uint64_t> offsets;
@@ -38,15 +40,18 @@ std::vector<uint64_t> ListBlockOffsets(const ReservedArea& area, uint64_t first_
 
 uint64_t ChecksumLog::GetSeed(uint64_t block) const { return ~checksum_seed_ + block; }
 
-void ChecksumLog::LoadRuns(ChecksumLogPosition position, RunConsumer consume_run,
+void ChecksumLog::LoadRuns(const ChecksumLogPosition& position, RunConsumer consume_run,
                            absl::AnyInvocable<void(bool)> callback) {
   position_ = position;
   first_needed_block_ = truncation_block_ = position.first_block;
   sealed_blocks_.resize(position.end_block - position.first_block);
-  auto keep_valid_copy = [this](size_t index, const Buffer& bytes) {
+  position_.digests.resize(sealed_blocks_.size());
+  auto keep_valid_copy = [this, has_digests = !position.digests.empty()](size_t index, const Buffer& bytes) {
     const uint64_t block = index % sealed_blocks_.size();
-    if (HasValidChecksum(bytes.span(), GetSeed(position_.first_block + block))) {
+    if (HasValidChecksum(bytes.span(), GetSeed(position_.first_block + block)) &&
+        (!has_digests || GetBlockDigest(bytes) == position_.digests[block])) {
       sealed_blocks_[block] = bytes;
+      position_.digests[block] = GetBlockDigest(bytes);
     } else {
       CountRareBranch("store.checksum_log_copy_damaged");
       is_damaged_ = true;
@@ -73,10 +78,14 @@ void ChecksumLog::AppendRun(uint64_t first_sector, std::span<const SectorChecksu
     const std::span<uint8_t> output = open_blocks_.back().span().last(free_size_);
     StoreValue<RunHeader>(output, 0, first_sector << kRunLengthBits | run.size());
     std::memcpy(output.data() + sizeof(RunHeader), run.data(), run.size_bytes());
-    free_size_ -= sizeof(RunHeader) + run.size_bytes();
+    free_size_ -= GetRunSize(run);
     first_sector += run.size();
     checksums = checksums.subspan(run.size());
   }
+}
+
+uint64_t ChecksumLog::GetRunSize(std::span<const SectorChecksum> checksums) {
+  return sizeof(RunHeader) + checksums.size_bytes();
 }
 
 void ChecksumLog::StartTruncation() {
@@ -105,10 +114,15 @@ bool ChecksumLog::CanSeal() const {
 
 void ChecksumLog::SealBlocks() {
   SW_CHECK(CanSeal());
+  std::vector<uint32_t>& digests = position_.digests;
+  digests.erase(digests.begin(), digests.begin() + (first_needed_block_ - position_.first_block));
   position_.first_block = first_needed_block_;
   sealed_blocks_ = std::exchange(open_blocks_, {});
   free_size_ = 0;
-  for (const Buffer& block : sealed_blocks_) StoreChecksum(block.span(), GetSeed(position_.end_block++));
+  for (const Buffer& block : sealed_blocks_) {
+    StoreChecksum(block.span(), GetSeed(position_.end_block++));
+    digests.push_back(GetBlockDigest(block));
+  }
 }
 
 void ChecksumLog::WriteSealedBlocks(size_t max_concurrency, Task on_written) {

@@ -10,6 +10,9 @@ namespace sidewinder {
 struct ChecksumLogPosition {
   uint64_t first_block = 0;
   uint64_t end_block = 0;
+  // One per block, or none before format 4. They exclude what an unfinished checkpoint wrote under the same
+  // block number.
+  std::vector<uint32_t> digests;
 };
 
 // The changes of the checksum table that its stored pages may lack. Each checkpoint appends to it, which
@@ -23,10 +26,11 @@ class ChecksumLog {
       : disk_(disk), area_(area), checksum_seed_(checksum_seed) {}
 
   // Passes the stored runs to `consume_run`, oldest first, and then reports whether it found all of them.
-  void LoadRuns(ChecksumLogPosition position, RunConsumer consume_run,
+  void LoadRuns(const ChecksumLogPosition& position, RunConsumer consume_run,
                 absl::AnyInvocable<void(bool)> callback);
 
   void AppendRun(uint64_t first_sector, std::span<const SectorChecksum> checksums);
+  static uint64_t GetRunSize(std::span<const SectorChecksum> checksums);  // In a block of the log.
 
   // FinishTruncation drops the runs that were appended before StartTruncation.
   void StartTruncation();
@@ -41,7 +45,7 @@ class ChecksumLog {
   void SealBlocks();
   // Volatile writes of the blocks of the last SealBlocks. May be repeated.
   void WriteSealedBlocks(size_t max_concurrency, Task on_written);
-  ChecksumLogPosition position() const { return position_; }
+  const ChecksumLogPosition& position() const { return position_; }
 
  private:
   uint64_t GetSeed(uint64_t block) const;

@@ -3,6 +3,7 @@
 #include "base/coverage.h"
 #include "fmt/core.h"
 #include "store/ranges.h"
+#include "store/spare_exhaustion.h"
 
 namespace sidewinder {
 namespace {
@@ -12,11 +13,33 @@ constexpr uint64_t kMinCacheSize = 32 * kMiB;          // Less on a disk under 4
 // Each of these starts a pass.
 constexpr size_t kMaxChangedPageCount = 32768;
 constexpr double kMaxLogFillRatio = 0.25;
+// Beyond either of these, an unreadable page moves to a spare block.
+constexpr size_t kMaxRetainedPageCount = kMaxChangedPageCount / 4;
+constexpr double kMaxRetainedFillRatio = kMaxLogFillRatio / 2;
 // A checkpoint can wait for a pass of this size. A larger pass keeps the log from overflowing.
 constexpr size_t kMaxAwaitedPageCount = 2048;
 
 bool HasUnknownChecksum(std::span<const SectorChecksum> checksums) {
   return std::ranges::find(checksums, kUnknownChecksum) != checksums.end();
+}
+
+SectorChecksum ChooseKnownChecksum(SectorChecksum preferred, SectorChecksum fallback) {
+  return preferred == kUnknownChecksum ? fallback : preferred;
+}
+
+// Calls `visit` with the first index and the elements of each run without kUnknownChecksum.
+void ForEachKnownRun(const PageChecksums& checksums,
+                     absl::FunctionRef<void(size_t, std::span<const SectorChecksum>)> visit) {
+  for (size_t first = 0; first < checksums.size();) {
+    const std::span<const SectorChecksum> rest = std::span(checksums).subspan(first);
+    const size_t count = std::ranges::find(rest, kUnknownChecksum) - rest.begin();
+    if (count > 0) visit(first, rest.first(count));
+    first += count + 1;
+  }
+}
+
+PageChecksums& ViewChecksums(std::span<uint8_t> page) {
+  return *reinterpret_cast<PageChecksums*>(page.data());
 }
 
 }  // namespace
@@ -42,6 +65,7 @@ ChecksumTable::PageIterator ChecksumTable::PinPage(uint64_t page_index) {
   if (is_new) {
     page = pinned_pages_.emplace(pinned_pages_.end());
     page->index = page_index;
+    page->min_version = versions_.GetVersion(page_index);
     for (const ChecksumChanges* changes : {&writing_changes_, &changes_}) {
       if (changes->HasPage(page_index)) changes->ApplyChanges(page_index, page->GetChecksums());
     }
@@ -68,7 +92,7 @@ void ChecksumTable::EvictPages() {
   }
 }
 
-void ChecksumTable::LoadLog(ChecksumLogPosition position, absl::AnyInvocable<void(bool)> callback) {
+void ChecksumTable::LoadLog(const ChecksumLogPosition& position, absl::AnyInvocable<void(bool)> callback) {
   auto apply_run = [this](uint64_t first_sector, std::span<const SectorChecksum> checksums) {
     if (first_sector + checksums.size() > layout_.GetDataSize() / kSectorSize) return;
     UpdatePages(layout_.GetExtentOffset(0) + first_sector * kSectorSize, checksums);
@@ -103,28 +127,69 @@ void ChecksumTable::PinRange(ByteRange range, bool reloads_pages,
   });
 }
 
-void ChecksumTable::MergeStoredPage(uint64_t page_index, const Buffer& bytes) {
-  Page& page = *pages_.at(page_index);
-  if (page.is_merged) return RepairStoredPage(page, bytes);
-  if (poison_.IsUnreadable(bytes.span())) return;
-  page.is_merged = true;
+DecodedPage ChecksumTable::DecodeStoredPage(uint64_t page_index, PageVersion min_version,
+                                            std::span<uint8_t> bytes) const {
+  if (!poison_.IsUnreadable(bytes)) return codec_.DecodePage(page_index, min_version, ViewChecksums(bytes));
+  ViewChecksums(bytes) = {};
+  return {.is_outdated = true};
+}
+
+void ChecksumTable::LoadPage(uint64_t page_index, bool is_reload, TrafficClass traffic_class,
+                             StatusCallback callback) {
+  auto merge_page = [this, &page = *pages_.at(page_index), is_reload, traffic_class,
+                     callback = std::move(callback)](const absl::StatusOr<Buffer>& bytes) mutable {
+    if (!bytes.ok()) return callback(bytes.status());
+    if (is_reload && !page.bytes.empty()) RepairStoredPage(page, *bytes);
+    if (page.is_merged) return callback(absl::OkStatus());
+    const DecodedPage decoded_page = DecodeStoredPage(page.index, page.min_version, bytes->span());
+    MergeStoredPage(page, *bytes);
+    if (decoded_page.inheritance.sectors.any())
+      return LoadInheritedChecksums(page, decoded_page, traffic_class, std::move(callback));
+    page.is_merged = !decoded_page.is_outdated;
+    callback(absl::OkStatus());
+  };
+  device_.Read({area_.GetChecksumPageOffset(page_index), kBlockSize}, traffic_class, std::move(merge_page));
+}
+
+void ChecksumTable::LoadInheritedChecksums(Page& page, DecodedPage decoded_page, TrafficClass traffic_class,
+                                           StatusCallback callback) {
+  auto merge_original = [this, &page, decoded_page,
+                         callback = std::move(callback)](const absl::StatusOr<Buffer>& bytes) mutable {
+    if (!bytes.ok()) return callback(absl::OkStatus());
+    const PageInheritance& inheritance = decoded_page.inheritance;
+    const bool is_outdated = DecodeStoredPage(page.index, inheritance.min_version, bytes->span()).is_outdated;
+    for (size_t sector = 0; sector < inheritance.sectors.size(); ++sector) {
+      if (!inheritance.sectors[sector])
+        std::ranges::fill(bytes->span().subspan(sector * kSectorSize, kSectorSize), 0);
+    }
+    MergeStoredPage(page, *bytes);
+    page.is_merged |= !decoded_page.is_outdated && !is_outdated;
+    if (page.is_merged) inherited_ranges_.erase(page.index);
+    callback(absl::OkStatus());
+  };
+  device_.ReadOriginalBlock(area_.GetChecksumPageOffset(page.index), traffic_class,
+                            std::move(merge_original));
+}
+
+void ChecksumTable::MergeStoredPage(Page& page, const Buffer& bytes) {
   if (page.bytes.empty()) {
     page.bytes = bytes;
     return;
   }
-  const auto stored = LoadValue<PageChecksums>(bytes.span(), 0);
   PageChecksums& checksums = page.GetChecksums();
-  for (size_t index = 0; index < stored.size(); ++index)
-    checksums[index] = checksums[index] == kUnknownChecksum ? stored[index] : checksums[index];
+  std::ranges::transform(checksums, ViewChecksums(bytes.span()), checksums.begin(), ChooseKnownChecksum);
 }
 
 // `bytes` may predate a pass, which only logs some checksums again.
 void ChecksumTable::RepairStoredPage(const Page& page, const Buffer& bytes) {
-  auto checksums = LoadValue<PageChecksums>(bytes.span(), 0);
+  const Buffer stored_bytes = Buffer::CopyFrom(bytes.span());
+  DecodeStoredPage(page.index, versions_.GetVersion(page.index), stored_bytes.span());
+  PageChecksums& checksums = ViewChecksums(stored_bytes.span());
   ApplyAllChanges(page.index, checksums);
   const PageChecksums& cached = page.GetChecksums();
   for (size_t index = 0; index < cached.size(); ++index)
-    checksums[index] = checksums[index] == cached[index] ? kUnknownChecksum : cached[index];
+    checksums[index] =
+        ((checksums[index] ^ cached[index]) & ~kVersionBit) == 0 ? kUnknownChecksum : cached[index];
   if (checksums == PageChecksums{}) return;
   SetKnownChecksums(page.index, checksums);
   on_changed_();
@@ -134,7 +199,7 @@ void ChecksumTable::ForEachMismatch(ByteRange range, std::span<uint8_t> data,
                                     absl::FunctionRef<void(std::span<uint8_t>)> visit) const {
   ForEachPagePart(range, [&](uint64_t page_index, size_t first, size_t count) {
     ForEachMismatchedSector(data, std::span(pages_.at(page_index)->GetChecksums()).subspan(first, count),
-                            visit);
+                            visit, kVersionBit);
     data = data.subspan(count * kSectorSize);
   });
 }
@@ -154,17 +219,14 @@ void ChecksumTable::ApplyAllChanges(uint64_t page_index, PageChecksums& checksum
 
 void ChecksumTable::CopyKnownChecksums(uint64_t page_index, PageChecksums& checksums) const {
   const auto page = pages_.find(page_index);
-  if (page == pages_.end() || !page->second->is_merged) return ApplyAllChanges(page_index, checksums);
-  checksums = page->second->GetChecksums();
+  if (page == pages_.end() || page->second->bytes.empty()) return ApplyAllChanges(page_index, checksums);
+  std::ranges::transform(page->second->GetChecksums(), checksums, checksums.begin(), ChooseKnownChecksum);
 }
 
 void ChecksumTable::SetKnownChecksums(uint64_t page_index, const PageChecksums& checksums) {
-  for (size_t first = 0; first < checksums.size();) {
-    const std::span<const SectorChecksum> rest = std::span(checksums).subspan(first);
-    const size_t count = std::ranges::find(rest, kUnknownChecksum) - rest.begin();
-    if (count > 0) SetChecksums(GetSectorOffset(page_index, first), rest.first(count));
-    first += count + 1;
-  }
+  ForEachKnownRun(checksums, [&](size_t first, std::span<const SectorChecksum> run) {
+    SetChecksums(GetSectorOffset(page_index, first), run);
+  });
 }
 
 bool ChecksumTable::IsFull() const {
@@ -182,8 +244,31 @@ void ChecksumTable::StartPassIfDue() {
     StartPass();
 }
 
+// A pass reads, writes and verifies each changed page, and writes both copies of its version.
+uint64_t ChecksumTable::GetNextPassSize() const {
+  const uint64_t page_count = changes_.GetPageCount();
+  return (3 * page_count + 2 * std::min<uint64_t>(page_count, versions_.GetSummary().block_count)) *
+         kBlockSize;
+}
+
+std::vector<ByteRange> ChecksumTable::ListSuspectRanges() const {
+  std::vector<ByteRange> ranges = suspect_ranges_;
+  for (const auto& [page_index, page_ranges] : inherited_ranges_)
+    std::ranges::copy(page_ranges, std::back_inserter(ranges));
+  return ranges;
+}
+
 void ChecksumTable::RetryRetainedPages() {
-  if (!suspect_ranges_.empty()) StartPass();
+  const auto has_valid_data = [this](ByteRange range) {
+    bool has_owner = false;
+    ForEachPart(range, layout_.GetUnitSize(),
+                [&](ByteRange part) { has_owner = has_owner || extents_.FindOwner(part.offset) != 0; });
+    return has_owner;
+  };
+  absl::erase_if(inherited_ranges_,
+                 [&](const auto& entry) { return std::ranges::none_of(entry.second, has_valid_data); });
+  const auto has_changes = [this](const auto& entry) { return changes_.HasPage(entry.first); };
+  if (!suspect_ranges_.empty() || std::ranges::any_of(inherited_ranges_, has_changes)) StartPass();
 }
 
 // A page may include changes that no checkpoint has logged. Those are in the journal, so replay repeats them.
@@ -193,7 +278,10 @@ void ChecksumTable::StartPass() {
   std::swap(writing_changes_, changes_);
   log_.StartTruncation();
   const auto page_indexes = std::make_shared<std::vector<uint64_t>>(writing_changes_.ListPageIndexes());
+  const PageVersion version = versions_.AllocateVersion();
   unwritten_page_count_ = page_indexes->size();
+  retained_size_ = 0;
+  retained_page_count_ = 0;
   for (const uint64_t page_index : *page_indexes) unconfirmed_pages_[page_index] = false;
   std::vector<uint64_t> offsets;
   for (const uint64_t page_index : *page_indexes) offsets.push_back(area_.GetChecksumPageOffset(page_index));
@@ -203,32 +291,65 @@ void ChecksumTable::StartPass() {
     CopyKnownChecksums((*page_indexes)[index], checksums);
     return HasUnknownChecksum(checksums);
   };
-  updater.update_block = [this, page_indexes](size_t index, std::span<uint8_t> bytes) {
+  updater.update_block = [this, page_indexes, version](size_t index, std::span<uint8_t> bytes) {
     --unwritten_page_count_;
-    const bool is_updated = UpdateStoredPage((*page_indexes)[index], bytes);
+    const bool is_updated = UpdateStoredPage((*page_indexes)[index], version, bytes);
     unconfirmed_pages_[(*page_indexes)[index]] = !is_updated;
     return is_updated;
   };
   updater.await_flush = [this](Task task) { cache_.AwaitFlush(std::move(task)); };
-  updater.confirm_block = [this, page_indexes](size_t index) {
+  updater.confirm_block = [this, page_indexes, version](size_t index) {
+    versions_.SetVersion((*page_indexes)[index], version);
     unconfirmed_pages_.erase((*page_indexes)[index]);
   };
   UpdateBlocks(
       disk_, offsets, [this] { return cache_.GetMaxConcurrency(); }, std::move(updater),
-      [this] { FinishPass(); });
+      [this] { versions_.WriteDirtyBlocks(cache_.GetMaxConcurrency(), [this] { FinishPass(); }); });
 }
 
 // An unreadable page is overwritten only once no valid data depends on it.
-bool ChecksumTable::UpdateStoredPage(uint64_t page_index, std::span<uint8_t> bytes) const {
+bool ChecksumTable::UpdateStoredPage(uint64_t page_index, PageVersion version, std::span<uint8_t> bytes) {
   const bool is_unreadable = poison_.IsUnreadable(bytes);
-  auto& checksums = *reinterpret_cast<PageChecksums*>(bytes.data());
-  if (is_unreadable) checksums = {};
+  const PageVersion min_version = versions_.GetVersion(page_index);
+  PageInheritance stored_inheritance = DecodeStoredPage(page_index, min_version, bytes).inheritance;
+  if (is_unreadable) stored_inheritance = {stored_inheritance.sectors.set(), min_version};
+  PageChecksums& checksums = ViewChecksums(bytes);
   CopyKnownChecksums(page_index, checksums);
-  for (size_t index = 0; is_unreadable && index < checksums.size(); ++index) {
-    if (checksums[index] == kUnknownChecksum && extents_.FindOwner(GetSectorOffset(page_index, index)) != 0)
-      return false;
+  PageInheritance inheritance{.min_version = stored_inheritance.min_version};
+  std::vector<ByteRange> inherited_ranges;
+  for (size_t index = 0; stored_inheritance.sectors.any() && index < checksums.size(); ++index) {
+    const uint64_t offset = GetSectorOffset(page_index, index);
+    if (checksums[index] != kUnknownChecksum || !stored_inheritance.sectors[index / kChecksumsPerSector] ||
+        extents_.FindOwner(offset) == 0)
+      continue;
+    inheritance.sectors[index / kChecksumsPerSector] = true;
+    AppendRange(inherited_ranges, {offset, kSectorSize});
   }
+  if (inherited_ranges.empty()) {
+    inherited_ranges_.erase(page_index);
+  } else {
+    if (is_unreadable && !DivertUnreadablePage(page_index)) return false;
+    inherited_ranges_[page_index] = std::move(inherited_ranges);
+  }
+  codec_.EncodePage(page_index, version, inheritance, checksums);
   return true;
+}
+
+bool ChecksumTable::DivertUnreadablePage(uint64_t page_index) {
+  PageChecksums changes{};
+  ApplyAllChanges(page_index, changes);
+  uint64_t size = retained_size_;
+  ForEachKnownRun(changes,
+                  [&](size_t, std::span<const SectorChecksum> run) { size += ChecksumLog::GetRunSize(run); });
+  const bool can_retain = retained_page_count_ < kMaxRetainedPageCount &&
+                          size <= kMaxRetainedFillRatio * area_.log_block_count() * kBlockSize;
+  if (!can_retain && device_.DivertBlock(area_.GetChecksumPageOffset(page_index))) {
+    CountRareBranch("store.checksum_page_diverted");
+    return true;
+  }
+  ++retained_page_count_;
+  retained_size_ = size;
+  return false;
 }
 
 void ChecksumTable::FinishPass() {
@@ -256,10 +377,9 @@ void ChecksumTable::FinishPass() {
                      retained_pages.size() >= kMaxChangedPageCount / 2 ||
                      (earlier_fill_ratio == 0 && !log_.CanSeal());
   if (!is_pass_delayed_) return resume();
-  disk_.ReportError(
-      absl::InternalError(fmt::format("page_count={} checksum pages are unreadable or lose their writes",
-                                      retained_pages.size())),
-      resume);
+  const absl::Status error = absl::InternalError(
+      fmt::format("page_count={} checksum pages are unreadable or lose their writes", retained_pages.size()));
+  disk_.ReportError(retained_page_count_ > 0 ? MarkSpareExhaustion(error) : error, resume);
 }
 
 void ChecksumTable::SealLog(Task on_sealed) {

@@ -8,6 +8,7 @@
 #include "store/checksum_changes.h"
 #include "store/checksum_log.h"
 #include "store/extent_map.h"
+#include "store/page_version_table.h"
 #include "store/poison.h"
 #include "store/write_back_cache.h"
 
@@ -17,46 +18,53 @@ namespace sidewinder {
 // write of either gives a mismatch, as does damage to either. Only a cache of the table's pages is in memory.
 // A change reads nothing: it stays in memory and in the log until a pass has written its page and read it
 // back. Passes run beside checkpoints. A page that is unreadable or loses its write retains its changes.
+// If those of the unreadable pages grow too large, further ones move to spare blocks; see PageInheritance.
 //
 // Ranges are disk ranges in the extents. Passing one requires that `area` is allocated.
 class ChecksumTable {
  public:
-  ChecksumTable(RetryingDisk& disk, WriteBackCache& cache, const StoreLayout& layout,
+  ChecksumTable(RetryingDisk& disk, BadBlockDisk& device, WriteBackCache& cache, const StoreLayout& layout,
                 const ReservedArea& area, const ExtentMap& extents, uint64_t checksum_seed)
       : disk_(disk),
+        device_(device),
         cache_(cache),
         layout_(layout),
         area_(area),
         extents_(extents),
         poison_(checksum_seed),
-        log_(disk, area, checksum_seed) {}
+        codec_(checksum_seed),
+        log_(disk, area, checksum_seed),
+        versions_(disk, area, checksum_seed) {}
+
+  PageVersionTable& versions() { return versions_; }
+  const PageVersionTable& versions() const { return versions_; }
 
   // `handler` runs when the table has changed its log by itself, which calls for a checkpoint.
   void SetChangeHandler(Task handler) { on_changed_ = std::move(handler); }
 
   // For mounting. Reports whether the log is complete.
-  void LoadLog(ChecksumLogPosition position, absl::AnyInvocable<void(bool)> callback);
+  void LoadLog(const ChecksumLogPosition& position, absl::AnyInvocable<void(bool)> callback);
 
   // Starts no I/O.
   void SetChecksums(uint64_t offset, std::span<const SectorChecksum> checksums);
 
-  // Keeps the pages of `range` in memory until UnpinRange. Calls `load_page` with the index of each one whose
-  // stored contents must first be passed to MergeStoredPage, or of all if `reloads_pages` is set.
+  // Keeps the pages of `range` in memory until UnpinRange. Calls `load_page` with the index of each one that
+  // needs LoadPage first, or of all if `reloads_pages` is set.
   void PinRange(ByteRange range, bool reloads_pages, absl::FunctionRef<void(uint64_t)> load_page);
-  // May keep and change `bytes`. If the page is cached already, logs the checksums that `bytes` lacks.
-  void MergeStoredPage(uint64_t page_index, const Buffer& bytes);
+  // Requires that the page is pinned. A reload also logs the cached checksums that the stored page lacks.
+  void LoadPage(uint64_t page_index, bool is_reload, TrafficClass traffic_class, StatusCallback callback);
   // Calls `visit` with each sector of `data`, the contents of the pinned `range`, that fails its checksum.
   void ForEachMismatch(ByteRange range, std::span<uint8_t> data,
                        absl::FunctionRef<void(std::span<uint8_t>)> visit) const;
   void UnpinRange(ByteRange range);
 
   void StartPassIfDue();
-  // The next pass reads, writes and verifies each changed page.
-  uint64_t GetNextPassSize() const { return 3 * changes_.GetPageCount() * kBlockSize; }
+  // The bytes that the next pass transfers.
+  uint64_t GetNextPassSize() const;
   // True if changes must wait for the running pass. The limit rises as it progresses.
   bool IsFull() const;
-  // The sectors whose checksums the last pass could not read, or could not store.
-  const std::vector<ByteRange>& suspect_ranges() const { return suspect_ranges_; }
+  // The sectors whose checksums the last pass of their page could not read, or could not store.
+  std::vector<ByteRange> ListSuspectRanges() const;
   void RetryRetainedPages();
 
   // The steps of a checkpoint. `on_sealed` runs inside the call, unless the log needs a pass first. The
@@ -66,12 +74,14 @@ class ChecksumTable {
   void WriteLog(Task on_written) {
     log_.WriteSealedBlocks(cache_.GetMaxConcurrency(), std::move(on_written));
   }
-  ChecksumLogPosition GetLogPosition() const { return log_.position(); }
+  const ChecksumLogPosition& GetLogPosition() const { return log_.position(); }
 
  private:
   struct Page {
     uint64_t index = 0;
     uint32_t pin_count = 0;
+    // The page has every change that a stored page of this version or a later one may lack.
+    PageVersion min_version = 0;
     bool is_merged = false;
     // Empty while no checksum is known, so that the page can adopt the buffer of its read.
     mutable Buffer bytes;
@@ -96,23 +106,34 @@ class ChecksumTable {
   void ApplyAllChanges(uint64_t page_index, PageChecksums& checksums) const;
   // Passes the elements other than kUnknownChecksum to SetChecksums.
   void SetKnownChecksums(uint64_t page_index, const PageChecksums& checksums);
+  // An unreadable page counts as outdated.
+  DecodedPage DecodeStoredPage(uint64_t page_index, PageVersion min_version, std::span<uint8_t> bytes) const;
+  // May keep and change `bytes`, which are decoded.
+  static void MergeStoredPage(Page& page, const Buffer& bytes);
+  void LoadInheritedChecksums(Page& page, DecodedPage decoded_page, TrafficClass traffic_class,
+                              StatusCallback callback);
   void RepairStoredPage(const Page& page, const Buffer& bytes);
   uint64_t GetSectorOffset(uint64_t page_index, size_t index) const;
 
   // The steps of a pass.
   bool IsPassRunning() const { return writing_changes_.GetPageCount() > 0 || is_pass_delayed_; }
   void StartPass();
-  bool UpdateStoredPage(uint64_t page_index, std::span<uint8_t> bytes) const;
+  bool UpdateStoredPage(uint64_t page_index, PageVersion version, std::span<uint8_t> bytes);
+  // Returns false if the unreadable page is to retain its changes.
+  bool DivertUnreadablePage(uint64_t page_index);
   void FinishPass();
   void SealLogIfAwaited();
 
   RetryingDisk& disk_;
+  BadBlockDisk& device_;  // Below `disk_`.
   WriteBackCache& cache_;
   const StoreLayout layout_;
   const ReservedArea& area_;
   const ExtentMap& extents_;
   const Poison poison_;
+  const ChecksumPageCodec codec_;
   ChecksumLog log_;
+  PageVersionTable versions_;
   Task on_changed_ = [] {};
   Task on_sealed_;
 
@@ -124,7 +145,12 @@ class ChecksumTable {
   ChecksumChanges writing_changes_;  // The older ones, which a pass is writing to their pages.
   size_t unwritten_page_count_ = 0;
   absl::btree_map<uint64_t, bool> unconfirmed_pages_;  // Of the running pass. True for an unreadable one.
-  std::vector<ByteRange> suspect_ranges_;
+  // Its unreadable pages that retain their changes, and the bytes that those take in the log.
+  size_t retained_page_count_ = 0;
+  uint64_t retained_size_ = 0;
+  std::vector<ByteRange> suspect_ranges_;  // Of the pages that retain changes.
+  // By page index: the valid sectors whose checksums are only in an original block that was unreadable.
+  absl::btree_map<uint64_t, std::vector<ByteRange>> inherited_ranges_;
   bool is_pass_delayed_ = false;
 };
 

@@ -29,6 +29,9 @@ inline constexpr uint32_t kTableEntriesPerSector = 31;
 inline constexpr uint32_t kTableEntriesPerPage = kTableEntriesPerSector * (kBlockSize / kSectorSize);
 
 inline constexpr uint64_t kDataSizePerChecksumPage = kBlockSize / sizeof(uint32_t) * kSectorSize;
+// The version table has one entry per checksum page.
+inline constexpr uint64_t kVersionsPerSector = 126;
+inline constexpr uint64_t kVersionsPerBlock = kVersionsPerSector * (kBlockSize / kSectorSize);
 
 // The average space for one replica in a checkpoint slot.
 inline constexpr uint64_t kCheckpointBytesPerReplica = 4 * kKiB;

@@ -85,6 +85,12 @@ absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t 
   const Buffer sector = header_area.Slice(0, kSectorSize);
   const Buffer copy = header_area.Slice(kSuperblockCopyOffset, kSectorSize);
   const Buffer& bytes = IsDamagedVersionOf(sector, copy) ? copy : header_area;
+  if (LoadValue<MessageHeader>(bytes.span(), 0).magic != kStoreMagic && HasIntactSuperblock(copy)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the superblock is overwritten with foreign data; if nothing else uses the disk, restore it from its "
+        "copy, the {} bytes at offset={}",
+        kSectorSize, kSuperblockCopyOffset));
+  }
   SW_RETURN_IF_ERROR(CheckFormatVersion(bytes));
   pb::Superblock message;
   if (!DecodeMessage(bytes, 0, message)) return absl::DataLossError("the superblock is corrupt");

@@ -59,6 +59,7 @@ class Mount {
             Poison(/*checksum_seed=*/0)
                 .HasUnreadableSector(header_area.span().subspan(kRemapTableOffset, 2 * kRemapSlotSize))),
         callback_(std::move(callback)) {
+    state_->read_only_error = options.spare_error;
     state_->decode_replica_size = options.decode_replica_size;
     state_->device.remap_table().LoadTable(header_area);
   }
@@ -105,7 +106,8 @@ class Mount {
     if (checkpoint_.checkpoint_number() == 0)
       return Fail(absl::DataLossError("both checkpoints are corrupt"));
     if (absl::Status status = LoadCheckpoint(*state_); !status.ok()) return Fail(status);
-    has_lost_writes_ = state_->device.remap_table().GetRemappedCount() < checkpoint_.remapped_block_count();
+    has_lost_writes_ = checkpoint_.has_lost_writes() ||
+                       state_->device.remap_table().GetRemappedCount() < checkpoint_.remapped_block_count();
     ExtentTable& table = state_->extents.table();
     table.StartLoading(checkpoint_.table_page_count());
     std::vector<uint32_t> pages(table.GetPageCount());
@@ -148,6 +150,13 @@ class Mount {
   void ReadChecksumLog() {
     if (state_->mounts.empty()) return UpgradeSuperblock();  // A new store has neither log nor journal.
     state_->checksums.LoadLog(DecodeLogPosition(*state_), [this](bool is_complete) {
+      has_lost_writes_ |= !is_complete;
+      ReadVersionTable();
+    });
+  }
+
+  void ReadVersionTable() {
+    state_->checksums.versions().LoadTable(DecodeVersionSummary(checkpoint_), [this](bool is_complete) {
       has_lost_writes_ |= !is_complete;
       ReadMarkers();
     });
@@ -265,8 +274,12 @@ class Mount {
 
   // Write-back may change the data of a verified write, which a mount after a crash would then reject.
   void StoreVerifiedWrites() {
-    if (checkpoint_.verified_sequences().empty()) return StartNewMount();
-    CommitCheckpoint(*state_, [this] { StartNewMount(); });
+    if (checkpoint_.verified_sequences().empty()) return RepairVersionTable();
+    CommitCheckpoint(*state_, [this] { RepairVersionTable(); });
+  }
+
+  void RepairVersionTable() {
+    state_->checksums.versions().WriteDirtyBlocks(kWriteBackConcurrency, [this] { StartNewMount(); });
   }
 
   // The new seed invalidates the whole journal, so a record that this mount did not find never reappears.
@@ -290,7 +303,7 @@ class Mount {
     auto probe_writes = [this](Disk&, StatusCallback done) {
       state_->device.Probe(
           ProbeKind::kDurableWrite, [this, done = std::move(done)](absl::Status status) mutable {
-            state_->read_only_error = std::move(status);
+            state_->read_only_error.Update(status);
             done(state_->read_only_error.ok() ? absl::InternalError("the disk accepts writes")
                                               : absl::OkStatus());
           });
@@ -313,6 +326,7 @@ class Mount {
   void FlagLostWrites() {
     for (auto& [replica_number, replica] : state_->replicas) replica.may_lack_last_writes |= may_lack_batch_;
     if (!has_lost_writes_) return;
+    checkpoint_.set_has_lost_writes(true);
     CountRareBranch("store.lost_records");
     spdlog::error("disk {:016x} has a damaged journal: its {} replicas may lack acknowledged writes",
                   state_->superblock.identity.disk_id, state_->replicas.size());

@@ -110,12 +110,10 @@ void ReplicaReader::StartPart(ReadMap::iterator position, Part& part, TrafficCla
   state_.checksums.PinRange(GetDiskRange(part), reloads_pages, [&](uint64_t page_index) {
     CountRareBranch("store.checksum_page_loaded");
     ++position->second.pending_count;
-    state_.device.Read({state_.area.GetChecksumPageOffset(page_index), kBlockSize},
-                       traffic_class == TrafficClass::kGuest ? TrafficClass::kMetadata : traffic_class,
-                       [this, position, page_index](absl::StatusOr<Buffer> page) {
-                         if (page.ok()) state_.checksums.MergeStoredPage(page_index, *page);
-                         HandleCompletion(position, page.status());
-                       });
+    state_.checksums.LoadPage(
+        page_index, reloads_pages,
+        traffic_class == TrafficClass::kGuest ? TrafficClass::kMetadata : traffic_class,
+        [this, position](const absl::Status& status) { HandleCompletion(position, status); });
   });
 }
 

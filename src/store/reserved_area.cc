@@ -1,5 +1,7 @@
 #include "store/reserved_area.h"
 
+#include "store/ranges.h"
+
 namespace sidewinder {
 namespace {
 
@@ -20,6 +22,27 @@ ReservedArea::ReservedArea(const StoreLayout& layout)
 uint32_t ReservedArea::GetRequiredExtentCount() const {
   return AlignUp((first_spare_block_ + spare_block_count_) * kBlockSize, layout_.extent_size) /
          layout_.extent_size;
+}
+
+// The version table takes blocks that format 3 left unused: the checksum pages of the area's own extents, and
+// the blocks after the last spare one.
+void ReservedArea::SetExtents(std::vector<ExtentIndex> extents) {
+  extents_ = std::move(extents);
+  std::vector<ByteRange> ranges;
+  for (const ExtentIndex extent : extents_)
+    AppendRange(ranges, {extent * layout_.extent_size, layout_.extent_size});
+  version_blocks_.clear();
+  for (const ByteRange range : ranges) {
+    const ByteRange pages = AlignInward(range, kDataSizePerChecksumPage);
+    for (uint64_t offset = pages.offset; offset < pages.end(); offset += kDataSizePerChecksumPage)
+      version_blocks_.push_back(offset / kDataSizePerChecksumPage);
+  }
+  const uint64_t end_block = extents_.size() * layout_.extent_size / kBlockSize;
+  for (uint64_t block = first_spare_block_ + spare_block_count_; block < end_block; ++block)
+    version_blocks_.push_back(block);
+  const uint64_t required_count = 2 * AlignUp(first_table_block_, kVersionsPerBlock) / kVersionsPerBlock;
+  version_blocks_.resize(std::min<uint64_t>(version_blocks_.size(), required_count));
+  version_blocks_.shrink_to_fit();
 }
 
 std::vector<uint64_t> ReservedArea::ListTablePageOffsets(const std::vector<uint32_t>& pages) const {

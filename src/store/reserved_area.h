@@ -18,7 +18,7 @@ class ReservedArea {
   bool IsAllocated() const { return !extents_.empty(); }
   const std::vector<ExtentIndex>& extents() const { return extents_; }
   // Requires GetRequiredExtentCount() extents in ascending order.
-  void SetExtents(std::vector<ExtentIndex> extents) { extents_ = std::move(extents); }
+  void SetExtents(std::vector<ExtentIndex> extents);
 
   uint64_t log_block_count() const { return log_block_count_; }
   uint64_t spare_block_count() const { return spare_block_count_; }
@@ -26,6 +26,11 @@ class ReservedArea {
   uint64_t GetChecksumPageOffset(uint64_t page) const { return GetBlockOffset(page); }
   uint64_t GetLogBlockOffset(uint64_t copy, uint64_t block) const {
     return GetBlockOffset(first_log_block_ + copy * log_block_count_ + block);
+  }
+  // Of each copy of the version table. A tiny or fragmented area may not have room for the whole table.
+  uint64_t GetVersionBlockCount() const { return version_blocks_.size() / 2; }
+  uint64_t GetVersionBlockOffset(uint64_t copy, uint64_t block) const {
+    return GetBlockOffset(version_blocks_[copy * GetVersionBlockCount() + block]);
   }
   uint64_t GetSpareBlockOffset(uint64_t block) const { return GetBlockOffset(first_spare_block_ + block); }
   // The offsets of the first copy of the extent table's `pages`, and then, if the area is allocated, of the
@@ -44,6 +49,7 @@ class ReservedArea {
   const uint64_t first_log_block_;
   const uint64_t first_spare_block_;
   std::vector<ExtentIndex> extents_;
+  std::vector<uint32_t> version_blocks_;
 };
 
 }  // namespace sidewinder

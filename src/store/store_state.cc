@@ -90,7 +90,7 @@ StoreState::StoreState(EventLoop& loop, Disk& raw_disk, Superblock decoded_super
             layout.GetMaxRetainedBlockCount()),
       area(layout),
       extents(layout, area, superblock.checksum_seed),
-      checksums(disk, cache, layout, area, extents, superblock.checksum_seed) {}
+      checksums(disk, device, cache, layout, area, extents, superblock.checksum_seed) {}
 
 bool AllocateReservedArea(StoreState& state) {
   ExtentAllocator& allocator = state.extents.allocator();
@@ -106,7 +106,7 @@ bool AllocateReservedArea(StoreState& state) {
 }
 
 std::vector<ByteRange> ListSuspectRanges(const StoreState& state) {
-  std::vector<ByteRange> ranges = state.checksums.suspect_ranges();
+  std::vector<ByteRange> ranges = state.checksums.ListSuspectRanges();
   std::ranges::copy(state.cache.ListUnreadableBlocks(), std::back_inserter(ranges));
   for (const uint64_t offset : state.device.incomplete_offsets()) ranges.push_back({offset, kBlockSize});
   return ranges;

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "fmt/core.h"
+#include "store/spare_exhaustion.h"
 
 namespace sidewinder {
 namespace {
@@ -223,9 +224,9 @@ void WriteBackCache::RetainBlock(uint64_t offset) {
   const ByteRange block{offset, kBlockSize};
   if (!CanRetainBlock(offset)) {
     return disk_.ReportError(
-        absl::InternalError(fmt::format(
+        MarkSpareExhaustion(absl::InternalError(fmt::format(
             "over max_retained_count={} partly written blocks are unreadable, and no spare block is left",
-            max_retained_count_)),
+            max_retained_count_))),
         [this, block] { FinishOperation(block); });
   }
   UpdateGroup(offset, [&](Group& group) {

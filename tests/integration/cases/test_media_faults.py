@@ -8,7 +8,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from case_helpers import (KIB, MIB, check_promise, get_released_executable, known_bug, upgrade_cluster,
+from case_helpers import (KIB, MIB, check_promise, get_released_executable, upgrade_cluster,
                           wait_for_promise, wait_for_request)
 from harness import connect_nbd, wait_until
 
@@ -116,7 +116,6 @@ def test_checksum_pages_that_are_unreadable_during_their_update(volume):
     volume.check_data(data)
 
 
-@known_bug("the changes of unreadable checksum pages can fill the checksum log")
 def test_many_unreadable_checksum_pages_do_not_stop_the_writes_of_a_last_copy(volume):
     volume.eject_peer()
     volume.write_checksum_pages()
@@ -127,6 +126,21 @@ def test_many_unreadable_checksum_pages_do_not_stop_the_writes_of_a_last_copy(vo
                 volume.write_data(b"\4" * 32 * KIB, offset)
     except nbd.Error as error:
         check_promise(False, f"a write failed: {error}")
+
+
+def test_last_copy_without_spare_blocks_serves_reads_after_a_remount(volume):
+    data = os.urandom(MIB)
+    volume.write_data(data)
+    volume.eject_peer()
+    volume.write_data(b"\1" * 4 * MIB, MIB)
+    volume.inject_fault("bad-range", "--offset", EXTENT_AREA_OFFSET + MIB, "--length", 4 * MIB,
+                        "--ops", "writes")
+    with suppress(nbd.Error):
+        volume.write_data(b"\2" * 2 * MIB, MIB, request_size=32 * KIB)
+    volume.inject_fault("remove", "--duration", "1s")
+    wait_until(lambda: volume.get_disk_report()["state"] == "failed")
+    wait_for_promise(lambda: volume.get_disk_report()["is_read_only"], "a read-only mount", 30)
+    volume.check_data(data)
 
 
 def write_sector_of_unreadable_block(volume, is_degraded):
@@ -348,13 +362,16 @@ def test_checkpoints_that_are_briefly_unreadable_during_a_mount(volume):
     wait_for_promise(lambda: volume.get_disk_report()["state"] == "up", "the disk is mounted", 30)
 
 
-@pytest.mark.parametrize("offset", [MIB, 100 * MIB + 5000, 256 * MIB - BLOCK_SIZE])
-def test_disk_with_foreign_data_after_its_first_mebibyte_is_not_formatted(start_cluster, offset):
+@pytest.mark.parametrize("offset, is_sparse", [
+    (MIB, True), (100 * MIB + 5000, True), (256 * MIB - BLOCK_SIZE, True), (100 * MIB + 200 * KIB, False)])
+def test_disk_with_foreign_data_after_its_first_mebibyte_is_not_formatted(start_cluster, offset, is_sparse):
     cluster = start_cluster(servers=2, hosts=1, disks_per_server=2, disk_size="256M")
     path = Path(cluster.list_servers()["server0"]["disks"][1]["report"]["path"])
     cluster.run("cluster", "stop", "server0")
     with open(path, "wb") as disk_file:
         disk_file.truncate(256 * MIB)
+        if not is_sparse:  # Like a block device.
+            os.pwrite(disk_file.fileno(), bytes(offset + MIB), 0)
         os.pwrite(disk_file.fileno(), b"foreign data", offset)
     modification_time = path.stat().st_mtime_ns
     cluster.run("cluster", "start", "server0")

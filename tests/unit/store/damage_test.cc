@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "store/ranges.h"
+#include "store/spare_exhaustion.h"
 #include "tests/unit/store/store_harness.h"
 
 namespace sidewinder {
@@ -151,6 +152,25 @@ TEST_F(DamageTest, DetectsALostWriteOfDataAndOfBothCopiesOfItsChecksums) {
   EXPECT_FALSE(store->HasLostWrites(kFirstReplica));
 }
 
+TEST_F(DamageTest, LossOfALogBlockStaysKnownIfItsMountCrashes) {
+  FillRange({0, kBlockSize}, 1);
+  Remount();
+  FillRange({kMiB, kBlockSize}, 1);  // Changes the extent table, so the mount commits in two steps.
+  for (const uint64_t copy : {0, 1}) FlipBits(area_.GetLogBlockOffset(copy, 0));
+  const SparseImage image = medium.TakeSnapshot();
+  for (int write_count = 0; write_count < 3; ++write_count) {
+    RestoreSnapshot(image);
+    disk->options().should_fail = [this, remaining_count = write_count](const auto& operation) mutable {
+      const ByteRange slots{layout_.GetCheckpointOffset(0), 2 * layout_.GetCheckpointSlotSize()};
+      if (operation.kind != Kind::kWrite) return false;
+      return (remaining_count -= operation.range.Overlaps(slots)) < 0;
+    };
+    ASSERT_FALSE(Mount().ok());
+    Remount();
+    EXPECT_TRUE(store->HasLostWrites(kFirstReplica)) << "write_count=" << write_count;
+  }
+}
+
 TEST_F(DamageTest, DamagedJournalPayloadAffectsOnlyItsSector) {
   FillRange({0, kBlockSize}, 1);
   FillRange({0, kBlockSize}, 2, kSecondReplica);
@@ -290,6 +310,84 @@ TEST_F(DamageTest, LostWritesOfASectorAndItsChecksumPageAreDamage) {
   EXPECT_THAT(store->GetSuspectRanges(), ElementsAre(Key(kFirstReplica)));
   Remount();
   EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}), ElementsAre(ByteRange{0, kBlockSize}));
+}
+
+TEST_F(DamageTest, SectorAndChecksumPageThatRevertAfterTheReadBackAreDamage) {
+  FillRange({0, kMiB}, 1);
+  WriteChecksumPages();
+  for (const bool remounts_first : {false, true}) {
+    if (remounts_first) Remount();
+    LoseWrites({data_offset_, area_.GetChecksumPageOffset(0)}, [&] {
+      FillRange({0, kBlockSize}, 2 + remounts_first);
+      WriteChecksumPages();
+    });
+    // Neither a mount nor the next write of the page makes the old checksums valid.
+    for (int mount_count = 0; mount_count < 2; ++mount_count) {
+      EXPECT_THAT(FindDamage(kFirstReplica, {0, kBlockSize}), ElementsAre(ByteRange{0, kBlockSize}));
+      FillRange({kBlockSize, kBlockSize}, 4);
+      Remount();
+      EXPECT_FALSE(store->HasLostWrites(kFirstReplica));
+      WriteChecksumPages();
+    }
+    for (uint64_t offset = 0; offset < kMiB; offset += kBlockSize) FillRange({offset, kBlockSize}, 1);
+    WriteChecksumPages();
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kMiB}, 1));
+  }
+}
+
+TEST_F(DamageTest, VersionOfAChecksumPageSurvivesOneRevertedCopyAndExposesTwo) {
+  FillRange({0, kMiB}, 1);
+  WriteChecksumPages();
+  const SparseImage image = medium.TakeSnapshot();
+  for (const std::vector<uint64_t>& copies : {std::vector<uint64_t>{0}, {1}, {0, 1}}) {
+    RestoreSnapshot(image);
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    std::vector<uint64_t> offsets{data_offset_, area_.GetChecksumPageOffset(0)};
+    for (const uint64_t copy : copies) offsets.push_back(area_.GetVersionBlockOffset(copy, 0));
+    LoseWrites(offsets, [&] {
+      FillRange({0, kBlockSize}, 2);
+      WriteChecksumPages();
+    });
+    Remount();
+    EXPECT_EQ(store->HasLostWrites(kFirstReplica), copies.size() == 2);
+    if (copies.size() == 2) continue;
+    FlipBits(area_.GetVersionBlockOffset(1 - copies.front(), 0));  // The mount has repaired the other copy.
+    Remount();
+    EXPECT_FALSE(store->HasLostWrites(kFirstReplica));
+    EXPECT_THAT(FindDamage(kFirstReplica, {0, kBlockSize}), ElementsAre(ByteRange{0, kBlockSize}));
+  }
+}
+
+TEST_F(DamageTest, FlippedBitInAChecksumPageDamagesAtMostOneSector) {
+  FillRange({0, kMiB}, 1);
+  WriteChecksumPages();
+  FlipBits(area_.GetChecksumPageOffset(0), 1);  // A bit of the version.
+  FlipBits(area_.GetChecksumPageOffset(0) + sizeof(uint32_t), 2);
+  Remount();
+  EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}), ElementsAre(ByteRange{kSectorSize, kSectorSize}));
+}
+
+TEST_F(DamageTest, LogBlockOfAnUnfinishedCheckpointIsNotLoaded) {
+  FillRange({0, kBlockSize}, 1);
+  const SparseImage early_image = medium.TakeSnapshot();
+  FillRange({0, kBlockSize}, 2);
+  const SparseImage late_image = medium.TakeSnapshot();
+  for (const uint64_t copy : {0, 1}) {
+    const ByteRange block{area_.GetLogBlockOffset(copy, 0), kBlockSize};
+    RestoreSnapshot(early_image);
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    const Buffer unfinished_block = medium.ReadBytes(block);
+    RestoreSnapshot(late_image);
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    medium.WriteBytes(block.offset, unfinished_block.span());
+    Crash(/*loses_power=*/true);
+    disk->options().get_extra_latency = [=](const auto& operation) {
+      return operation.range.Overlaps(block) ? 1s : 0s;
+    };
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    EXPECT_FALSE(store->HasLostWrites(kFirstReplica));
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kBlockSize}, 2)) << "copy=" << copy;
+  }
 }
 
 TEST_F(DamageTest, UnconfirmedDirectWriteSurvivesAnUnreadableBlock) {
@@ -444,6 +542,31 @@ TEST_F(DamageTest, UnreadableChecksumPageIsNeitherCachedNorOverwritten) {
   }
 }
 
+TEST_F(DamageTest, MoreUnreadableChecksumPagesThanTheLogRetainsLoseNothing) {
+  constexpr uint64_t kSize = 90 * kMiB;
+  constexpr uint64_t kOldSize = 8 * kKiB;  // At the start of each extent.
+  const ByteRange pages{area_.GetChecksumPageOffset(0), kSize / kDataSizePerChecksumPage * kBlockSize};
+  FillRange({0, kSize}, 1);
+  Remount();
+  for (const uint8_t value : {2, 3}) {
+    FailRange(Kind::kRead, pages);
+    for (uint64_t offset = 0; offset < kSize; offset += kMinExtentSize)
+      FillRange({offset + kOldSize, kMinExtentSize - kOldSize}, value);
+    EXPECT_THAT(store->GetSuspectRanges(), ElementsAre(Key(kFirstReplica)));
+    Crash(/*loses_power=*/true);
+    FailRange(Kind::kRead, pages);
+    ASSERT_EQ(Mount(), absl::OkStatus());
+  }
+  for (uint64_t offset = 0; offset < kSize; offset += kMinExtentSize)
+    ASSERT_TRUE(IsFilledWith(kFirstReplica, {offset + kOldSize, kMinExtentSize - kOldSize}, 3));
+  FillRange({0, kBlockSize}, 1);
+  Remount();
+  for (uint64_t offset = 0; offset < kSize; offset += kMinExtentSize)
+    ASSERT_TRUE(IsFilledWith(kFirstReplica, {offset, kOldSize}, 1)) << "offset=" << offset;
+  scheduler.RunFor(20s);
+  EXPECT_THAT(store->GetSuspectRanges(), IsEmpty());
+}
+
 TEST_F(DamageTest, UnreadableChecksumPageHealsWhenItsDataIsOverwritten) {
   FillRange({0, 2 * kBlockSize}, 1);
   WriteChecksumPages();
@@ -531,6 +654,24 @@ TEST_F(DamageTest, WriteFailsWhenNoSpareBlockIsLeft) {
   EXPECT_FALSE(Write(kFirstReplica, 8 * kMiB, CreateFilledBuffer(kMiB, 2)).ok());
   Remount();
   EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, spare_size}, 1));
+}
+
+TEST_F(DamageTest, DiskWithMoreBadBlocksThanSpareBlocksMountsReadOnly) {
+  constexpr uint64_t kSize = 2 * kMiB;
+  FillRange({0, kSize}, 1);
+  Remount();
+  for (uint64_t offset = 0; offset < kSize; offset += kBlockSize) FillRange({offset, kSectorSize}, 2);
+  for (const Kind kind : {Kind::kWrite, Kind::kRead}) {
+    Crash(/*loses_power=*/true);
+    FailRange(kind, {data_offset_, kSize});
+    mount_options = {};
+    mount_options.spare_error = Mount();
+    ASSERT_TRUE(IsSpareExhaustion(mount_options.spare_error)) << mount_options.spare_error;
+    mount_options.is_read_only = true;
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {kSize - kBlockSize, kSectorSize}, 2));
+    EXPECT_FALSE(Write(kFirstReplica, 0, CreateFilledBuffer(kBlockSize, 3)).ok());
+  }
 }
 
 TEST_F(DamageTest, RequestsThatMissTheChecksumCacheTakeOneDiskRound) {

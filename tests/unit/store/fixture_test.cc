@@ -5,7 +5,8 @@
 // table's pages, the log and the journal. store-v1-full.img.gz has no free extent.
 // The journal of store-v2-relocation.img.gz has a relocation, a finished sequence of staged writes, and an
 // unfinished one. The checkpoint of store-v3.img.gz has a retained sector, and a checksum log that starts
-// inside its ring.
+// inside its ring. store-v4.img.gz has page versions, and checksum pages that moved while they were
+// unreadable.
 
 #include <gmock/gmock.h>
 
@@ -111,6 +112,18 @@ TEST_F(StoreImageTest, Format3KeepsItsRetainedSector) {
   EXPECT_TRUE(IsFilledWith(kHealthyReplica, {kSectorSize, 256 * kKiB - kSectorSize}, 1));
 }
 
+TEST_F(StoreImageTest, Format4KeepsTheVersionsAndInheritedChecksumsOfItsPages) {
+  LoadImage("v4");
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  EXPECT_FALSE(store->HasLostWrites(kHealthyReplica));
+  EXPECT_GT(store->GetUsage().remapped_block_count, 0);
+  ForEachPart({0, 2 * kMiB}, 256 * kKiB, [&](ByteRange part) {
+    EXPECT_TRUE(IsFilledWith(kHealthyReplica, {part.offset, kBlockSize}, 1));
+    EXPECT_TRUE(IsFilledWith(kHealthyReplica, {part.offset + kBlockSize, part.length - kBlockSize}, 2));
+  });
+  EXPECT_TRUE(IsFilledWith(kHealthyReplica, {2 * kMiB, kMiB}, 1));
+}
+
 TEST_F(StoreImageTest, ReplaysRelocationsAndStagedWrites) {
   LoadImage("v2-relocation");
   ASSERT_EQ(Mount(), absl::OkStatus());
@@ -155,7 +168,7 @@ TEST_F(StoreImageTest, MigrationAndProtectionSurviveACrashAtEveryStep) {
     EXPECT_FALSE(store->HasLostWrites(kSurvivingReplica));
   }
   EXPECT_EQ(store->GetUsage().unprotected_bytes, 0);
-  EXPECT_EQ(medium.ReadBytes({16, 1}).data()[0], 3);  // The superblock's format version.
+  EXPECT_EQ(medium.ReadBytes({16, 1}).data()[0], 4);  // The superblock's format version.
 }
 
 TEST_F(StoreImageTest, FullDiskServesUnprotectedUntilSpaceIsFreed) {

@@ -50,8 +50,8 @@ TEST_F(MountTest, RefusesTheStoreOfAnotherServer) {
 TEST_F(MountTest, RefusesAnUnknownVersion) {
   CreateStore();
   for (const uint64_t offset : {uint64_t{0}, kSuperblockCopyOffset})
-    FlipBits(offset + offsetof(MessageHeader, format_version), 7);
-  ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "format_version=4");
+    FlipBits(offset + offsetof(MessageHeader, format_version), 1);
+  ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "format_version=5");
 }
 
 TEST_F(MountTest, RefusesAnUnknownFeature) {

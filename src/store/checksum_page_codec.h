@@ -1,0 +1,44 @@
+#pragma once
+
+#include "store/checksum_changes.h"
+
+namespace sidewinder {
+
+// The number of the pass that wrote a page of the checksum table, or 0 if no pass of format 4 has.
+using PageVersion = uint32_t;
+
+// In a stored page, this bit of each checksum belongs to the version of the sector that holds it.
+inline constexpr SectorChecksum kVersionBit = 1;
+inline constexpr size_t kChecksumsPerSector = kSectorSize / sizeof(SectorChecksum);
+
+// A page that moved to a spare block while it was unreadable still depends on its original block.
+struct PageInheritance {
+  // The sectors of the page whose unknown checksums are in the original block.
+  std::bitset<kBlockSize / kSectorSize> sectors;
+  PageVersion min_version = 0;  // Of the original block.
+};
+
+struct DecodedPage {
+  bool is_outdated = false;
+  PageInheritance inheritance;
+};
+
+// Converts pages of the checksum table in place. Each sector carries its own version, so a torn page decodes.
+class ChecksumPageCodec {
+ public:
+  explicit ChecksumPageCodec(uint64_t checksum_seed) : checksum_seed_(checksum_seed) {}
+
+  void EncodePage(uint64_t page_index, PageVersion version, const PageInheritance& inheritance,
+                  PageChecksums& checksums) const;
+  // Every checksum in a sector with a version below `min_version` becomes kUnknownChecksum.
+  DecodedPage DecodePage(uint64_t page_index, PageVersion min_version, PageChecksums& checksums) const;
+
+ private:
+  enum class StampKind : uint8_t { kOwnVersion, kInheritedVersion };
+
+  uint64_t MakeStamp(uint64_t sector_number, StampKind kind, PageVersion version) const;
+
+  const uint64_t checksum_seed_;
+};
+
+}  // namespace sidewinder
