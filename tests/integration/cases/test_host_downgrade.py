@@ -2,12 +2,11 @@
 
 import pytest
 
-from case_helpers import check_promise, get_released_executable, known_bug
+from case_helpers import check_promise, get_released_executable
 from scripted_clients import NEW_DATA, RawNbdClient, attach_volume, measure_wait, restart_node
 
 
-@pytest.mark.parametrize("commit", [
-    "da9f91e", pytest.param("4ed11a3", marks=known_bug("servers refuse a host that sends no grant"))])
+@pytest.mark.parametrize("commit", ["da9f91e", "4ed11a3"])
 def test_downgraded_host_serves_its_volume(start_cluster, commit):
     executable = get_released_executable(commit)
     cluster = start_cluster(servers=2)
