@@ -53,12 +53,15 @@ std::optional<RepairStep> PlanLocationUpdate(const pb::VolumeRecord& volume, con
 }
 
 // Gives up a move whose stale replacement `replica_id` has to be replaced, if the old replica still
-// works.
+// works. A stale one only replaces one that is unreachable, since the two would otherwise take turns.
 std::optional<RepairStep> PlanMoveCancellation(const pb::VolumeRecord& volume, const VolumeHealth& health,
                                                ReplicaId replica_id) {
   if (IsInSync(volume.membership(), replica_id)) return std::nullopt;
+  const bool is_unreachable = std::ranges::any_of(health.replicas, [&](const ReplicaAssessment& replica) {
+    return replica.location->replica_id() == replica_id && !replica.IsReachable();
+  });
   for (const ReplicaAssessment& replica : health.replicas) {
-    if (replica.location->retiring() && replica.IsSource() &&
+    if (replica.location->retiring() && (replica.IsSource() || (is_unreachable && replica.IsReachable())) &&
         std::ranges::count(MakeReplacementRequest(volume, replica_id).peer_servers,
                            replica.location->server()) == 0)
       return RepairStep{

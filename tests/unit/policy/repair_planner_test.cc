@@ -278,6 +278,22 @@ TEST_F(RepairPlannerTest, MoveIsCancelledIfItsFinishedReplacementIsUnusableAndNo
   EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(3));
 }
 
+TEST_F(RepairPlannerTest, MoveIsCancelledIfItsTargetIsLostAfterTheOldReplicaLeftTheSet) {
+  fleet_ = MakeTestFleet(3, 1, {volume_});
+  StartMove();
+  CommitMembers({2, 3});
+  CommitMembers({2});
+  fleet_.topology.server_presence_counts.erase("server2");
+  EditServer(fleet_, 2).set_lost(true);
+  EditDisk(fleet_, 0).set_allocated_bytes(kTiB);
+  ASSERT_EQ(RunStep(0s), Kind::kCancelMove);
+  EXPECT_FALSE(FindReplica(volume_, 1)->retiring());
+  EXPECT_EQ(RunStep(1s), std::nullopt);
+  CommitMembers({1, 2});
+  EXPECT_EQ(RunStep(2s), Kind::kRemoveRetired);
+  EXPECT_EQ(FindReplica(volume_, 3), nullptr);
+}
+
 TEST_F(RepairPlannerTest, DetachBeforeTheLastStatusOfAMoveRequiresAScrub) {
   does_owner_answer_ = false;
   StartMove();
