@@ -6,7 +6,7 @@
 
 **Cause.** The verification always cleared the clean flag, and the failed disk cannot be fenced.
 
-**Fix.** The flag stays if every in-sync replica is listed with nothing later, and only one has a working disk. A disk that is not yet reported as failed still causes the wait, until `server declare-lost`.
+**Fix.** The flag stays if every in-sync replica is listed with nothing later, and only one has a working disk. The recovery first probes the disks of such volumes, and gives one that returns errors the 2 s that it needs to count as failed.
 
 **Wrong guesses.** Keeping it for every unchanged volume is unsafe: a host may hold a clean grant from the lost history that it has not used yet.
 

@@ -6,6 +6,10 @@
 
 **Cause.** A serving owner counted as proof, because a successor must fence its replicas. That is not so after a repair attachment or a declaration of loss.
 
-**Fix.** A repair attachment proves nothing, and neither does an owner once any host reports a later detach. If that host has restarted too, the case with a declaration of loss remains.
+**Fix.** A repair attachment proves nothing, and neither does an owner once any host reports a later detach. If that host has restarted too, no node shows the successor. So each declaration that lets an attach skip a replica adds its server to a list, which every server keeps in memory. An owner with an unlisted replica is proof only if the lists of over half of the servers omit its own server.
 
-**Test.** `test_superseded_owner_does_not_prove_its_stale_replica` in tests/integration/cases/test_restore_replicas.py.
+**Cost.** Without that majority, as with one of two servers down, an attached volume stays unverified until the server returns or is declared lost with `--allow-data-loss`. Its guest continues.
+
+**Rejected.** Waiting for every replica in any case would freeze each volume of one dead server in a large fleet. A majority of hosts and servers fails if the successor's host is unknown to the snapshot.
+
+**Test.** `test_superseded_owner_does_not_prove_its_stale_replica` and `test_servers_remember_a_declaration_of_loss_that_the_snapshot_lacks` in tests/integration/cases/test_restore_replicas.py.

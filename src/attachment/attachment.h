@@ -52,6 +52,8 @@ class Attachment final : private MigrationRouter::Owner {
   VolumeCounters GetCounters() const;
   // False if a write would have to wait for a handover.
   bool IsOwner() const { return mirror_phase_ == MirrorPhase::kActive; }
+  // True if no guest has sent a write in the mirror's generation.
+  bool IsUnwritten() const { return tracker_ && !is_mirror_restarted_ && !tracker_->HasReceivedWrite(); }
 
  private:
   enum class MirrorPhase {

@@ -19,6 +19,7 @@ class RequestTracker final : public BlockDevice {
       : loop_(loop), device_(device), counters_(counters) {}
 
   bool IsIdle() const { return requests_.size() == 0; }
+  bool HasReceivedWrite() const { return has_received_write_; }
   // Returns the age of the oldest outstanding request, or zero.
   Duration GetOldestWait() const;
   // Runs the callbacks of the aborted requests.
@@ -47,6 +48,7 @@ class RequestTracker final : public BlockDevice {
   VolumeCounters& counters_;
   SlotPool<Request> requests_;
   std::vector<StatusCallback> aborted_callbacks_;
+  bool has_received_write_ = false;
 };
 
 }  // namespace sidewinder

@@ -138,6 +138,8 @@ std::string FormatVolumeDetails(const Arguments& arguments, const Volume& volume
     std::ranges::copy(FormatActivityRows(volume.activity()), std::back_inserter(rows));
   add_row_if(volume.has_attachment(), "NBD URI:", volume.attachment().nbd_uri());
   add_row_if(volume.has_attachment(), "vhost-user:", volume.attachment().vhost_user_socket_path());
+  add_row_if(!volume.refused_process_ids().empty(),
+             "refused PIDs:", fmt::format("{}", fmt::join(volume.refused_process_ids(), " ")));
   add_row_if(volume.has_standby(), "standby host:", volume.standby().host());
   add_row_if(!volume.repair_host().empty(), "repair host:", volume.repair_host());
   add_row_if(volume.iops_limit() > 0, "IOPS limit:", std::to_string(volume.iops_limit()));

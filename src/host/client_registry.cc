@@ -3,12 +3,48 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <charconv>
+#include <map>
 #include <sstream>
 
+#include "absl/strings/numbers.h"
+#include "absl/time/clock.h"
+#include "host/private_directory.h"
 #include "service/files.h"
 
 namespace sidewinder {
 namespace {
+
+constexpr std::string_view kRegistryExtension = ".clients";
+
+void StoreText(const std::filesystem::path& path, const std::string& text) {
+  if (const absl::Status status = ReplaceFile(path, text, {.mode = 0600}); !status.ok())
+    spdlog::error(status.ToString());
+}
+
+// Returns the volumes whose sockets `command_line` names.
+std::vector<VolumeId> FindSocketVolumes(const std::string& command_line,
+                                        const std::filesystem::path& socket_directory) {
+  constexpr size_t kVolumeIdLength = 16;
+  const std::string prefix = socket_directory / "";
+  std::vector<VolumeId> volume_ids;
+  for (size_t offset = command_line.find(prefix); offset != std::string::npos;
+       offset = command_line.find(prefix, offset + 1)) {
+    VolumeId volume_id = 0;
+    const char* const first = command_line.data() + offset + prefix.size();
+    if (std::from_chars(first, command_line.data() + command_line.size(), volume_id, 16).ptr ==
+        first + kVolumeIdLength)
+      volume_ids.push_back(volume_id);
+  }
+  return volume_ids;
+}
+
+uint64_t GetStartUnixMilliseconds(ProcessIdentity process) {
+  timespec uptime{};
+  clock_gettime(CLOCK_BOOTTIME, &uptime);
+  return absl::ToUnixMillis(absl::Now() - absl::DurationFromTimespec(uptime)) +
+         process.start_time * 1000 / sysconf(_SC_CLK_TCK);
+}
 
 ProcessIdentity IdentifyProcess(uint64_t process_id) {
   constexpr int kSkippedFieldCount = 19;  // Between `comm` and `starttime`; see proc(5).
@@ -29,7 +65,8 @@ ProcessIdentity GetPeerProcess(int descriptor) {
   return IdentifyProcess(credentials.pid);
 }
 
-ClientRegistry::ClientRegistry(std::filesystem::path path) : path_(std::move(path)) {
+ClientRegistry::ClientRegistry(const std::filesystem::path& run_directory, VolumeId volume_id)
+    : path_(GetVolumeFilePath(run_directory, volume_id, kRegistryExtension)) {
   std::istringstream text(ReadFile(path_).value_or(""));
   for (Entry entry; text >> entry.process.process_id >> entry.process.start_time >> entry.sequence;) {
     if (IdentifyProcess(entry.process.process_id) == entry.process) entries_.push_back(entry);
@@ -57,22 +94,93 @@ std::shared_ptr<void> ClientRegistry::AddConnection(ProcessIdentity process, uin
 void ClientRegistry::RetainConnections() {
   scope_.Reset();
   for (Entry& entry : entries_) entry.is_retained = true;
+  if (entries_.empty()) unlink(path_.c_str());
 }
 
-bool ClientRegistry::HasConnectionBefore(ProcessIdentity process, uint64_t sequence) const {
-  return std::ranges::any_of(
-      entries_, [&](const Entry& entry) { return entry.process == process && entry.sequence < sequence; });
+void ClientRegistry::AddLostConnection(ProcessIdentity process, uint64_t sequence) {
+  if (std::ranges::count(entries_, process, &Entry::process) > 0) return;
+  entries_.push_back({process, sequence});
+  StoreEntries();
+}
+
+void ClientRegistry::RevokeConnectionsBefore(uint64_t sequence) {
+  for (Entry& entry : entries_) {
+    if (entry.sequence < sequence) entry.sequence = 0;
+  }
+  StoreEntries();
+}
+
+void ClientRegistry::SuspendConnectionsBefore(uint64_t sequence, ProcessIdentity process) {
+  if (sequence == 0 || std::ranges::count(entries_, process, &Entry::process) > 0) return;
+  for (Entry& entry : entries_) {
+    if (entry.is_retained && entry.sequence != 0 && entry.sequence < sequence)
+      entry.suspended_sequence = std::exchange(entry.sequence, 0);
+  }
+  StoreEntries();
+}
+
+void ClientRegistry::ReinstateSuspendedConnections() {
+  for (Entry& entry : entries_) {
+    if (entry.suspended_sequence != 0)
+      entry = {.process = entry.process, .sequence = entry.suspended_sequence};
+  }
+  StoreEntries();
+}
+
+bool ClientRegistry::RefuseIfRevoked(ProcessIdentity process) {
+  const auto entry = std::ranges::find_if(
+      entries_, [&](const Entry& other) { return other.process == process && other.sequence == 0; });
+  if (entry == entries_.end()) return false;
+  entry->was_refused = true;
+  return true;
+}
+
+std::vector<uint32_t> ClientRegistry::ListRefusedProcesses() const {
+  std::vector<uint32_t> process_ids;
+  for (const Entry& entry : entries_) {
+    if (entry.was_refused && IdentifyProcess(entry.process.process_id) == entry.process)
+      process_ids.push_back(entry.process.process_id);
+  }
+  return process_ids;
 }
 
 void ClientRegistry::StoreEntries() const {
   std::string text;
   for (const Entry& entry : entries_)
     text += fmt::format("{} {} {}\n", entry.process.process_id, entry.process.start_time, entry.sequence);
-  if (text.empty()) {
-    unlink(path_.c_str());
-  } else if (const absl::Status status = ReplaceFile(path_, text, {.mode = 0600}); !status.ok()) {
-    spdlog::error(status.ToString());
+  StoreText(path_, text);
+}
+
+void RecordClientsOfEarlierRelease(const std::filesystem::path& run_directory,
+                                   const std::filesystem::path& socket_directory,
+                                   const std::vector<pb::Assignment>& assignments) {
+  const std::filesystem::path marker_path = run_directory / "clients.scanned";
+  std::error_code error;
+  bool are_clients_recorded = std::filesystem::exists(marker_path, error);
+  std::map<VolumeId, uint64_t> sequences;
+  for (const pb::Assignment& assignment : assignments) {
+    const VolumeId volume_id = assignment.layout().volume_id();
+    sequences[volume_id] = assignment.sequence();
+    // This release has a file for each volume with sockets, so the host was downgraded since the scan.
+    if (assignment.mode() != pb::ATTACHMENT_MODE_REPAIR &&
+        !std::filesystem::exists(GetVolumeFilePath(run_directory, volume_id, kRegistryExtension), error))
+      are_clients_recorded = false;
   }
+  if (are_clients_recorded) return;
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator("/proc", error)) {
+    uint64_t process_id = 0;
+    if (!absl::SimpleAtoi(path.filename().string(), &process_id)) continue;
+    for (const VolumeId volume_id :
+         FindSocketVolumes(ReadFile(path / "cmdline").value_or(""), socket_directory)) {
+      const ProcessIdentity process = IdentifyProcess(process_id);
+      // Sequences follow the clock, and a VM starts after its volume is attached.
+      const uint64_t sequence =
+          sequences.contains(volume_id) ? sequences.at(volume_id) : GetStartUnixMilliseconds(process);
+      if (process != ProcessIdentity())
+        ClientRegistry(run_directory, volume_id).AddLostConnection(process, sequence);
+    }
+  }
+  StoreText(marker_path, "");
 }
 
 }  // namespace sidewinder

@@ -3,8 +3,11 @@
 #include <filesystem>
 #include <list>
 #include <memory>
+#include <vector>
 
 #include "base/event_loop.h"
+#include "base/types.h"
+#include "proto/host.pb.h"
 
 namespace sidewinder {
 
@@ -25,22 +28,36 @@ ProcessIdentity GetPeerProcess(int descriptor);
 // process repeats its requests when it reconnects. The file outlives the attachment and the daemon.
 class ClientRegistry {
  public:
-  // `path` must be on a memory-backed file system.
-  explicit ClientRegistry(std::filesystem::path path);
+  // `run_directory` must be on a memory-backed file system.
+  ClientRegistry(const std::filesystem::path& run_directory, VolumeId volume_id);
 
   // Records a connection under the assignment `sequence`, until the result is destroyed.
   std::shared_ptr<void> AddConnection(ProcessIdentity process, uint64_t sequence);
   // Makes the records of the current connections last as long as their processes. So does the destructor.
   void RetainConnections();
 
-  bool HasConnectionBefore(ProcessIdentity process, uint64_t sequence) const;
+  // Records a lost connection, unless `process` has a record.
+  void AddLostConnection(ProcessIdentity process, uint64_t sequence);
+
+  // Revokes the lost connections under a lower `sequence` for good, since a restore of etcd can lower it.
+  void RevokeConnectionsBefore(uint64_t sequence);
+  // Revokes them if `process` has no record, since it may be the successor of those clients.
+  void SuspendConnectionsBefore(uint64_t sequence, ProcessIdentity process);
+  // Undoes that, unless the daemon has restarted since.
+  void ReinstateSuspendedConnections();
+  // Returns true if `process` has a revoked connection.
+  bool RefuseIfRevoked(ProcessIdentity process);
+  // Returns the ids of those that were refused and still run.
+  std::vector<uint32_t> ListRefusedProcesses() const;
 
  private:
   struct Entry {
     ProcessIdentity process;
-    uint64_t sequence = 0;
+    uint64_t sequence = 0;  // 0 once it is revoked.
 
     bool is_retained = true;  // Its connection was lost.
+    bool was_refused = false;
+    uint64_t suspended_sequence = 0;  // `sequence` before its suspension.
   };
 
   void StoreEntries() const;
@@ -49,5 +66,11 @@ class ClientRegistry {
   std::list<Entry> entries_;
   CallbackScope scope_;
 };
+
+// An earlier release kept no record of its clients. If one may have run, this records each process whose
+// command line names a socket in `socket_directory`. `assignments` are those of the state files.
+void RecordClientsOfEarlierRelease(const std::filesystem::path& run_directory,
+                                   const std::filesystem::path& socket_directory,
+                                   const std::vector<pb::Assignment>& assignments);
 
 }  // namespace sidewinder

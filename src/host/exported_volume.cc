@@ -21,7 +21,7 @@ ExportedVolume::ExportedVolume(UringEventLoop& loop, Network& network, const Hos
       context_(context),
       state_file_(std::move(state_file)),
       handle_removed_(std::move(handle_removed)),
-      client_(loop, context.rpc, *state_file_),
+      client_(loop, context.rpc, *state_file_, [this] { return attachment_.IsUnwritten(); }),
       attachment_(context.config.mirror, {.loop = loop,
                                           .network = network,
                                           .lagging_servers = context.lagging_servers,
@@ -40,6 +40,8 @@ pb::AttachmentStatus ExportedVolume::GetStatus() const {
     status.set_nbd_socket_path(sockets_.nbd_path());
     status.set_vhost_user_socket_path(sockets_.vhost_user_path());
     status.set_has_client(sockets_.HasClient());
+    for (const uint32_t process_id : sockets_.ListRefusedProcesses())
+      status.add_refused_process_ids(process_id);
   }
   return status;
 }

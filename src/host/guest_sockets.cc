@@ -34,12 +34,13 @@ GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config
       vhost_user_path_(
           GetVolumeFilePath(config.directory, attachment.assignment().layout().volume_id(), ".vhost")),
       nbd_server_(loop, attachment.assignment().layout().name(), attachment.device()),
-      clients_(GetVolumeFilePath(run_directory, attachment.assignment().layout().volume_id(), ".clients")) {}
+      clients_(run_directory, attachment.assignment().layout().volume_id()) {}
 
 absl::Status GuestSockets::Listen() {
   const pb::Assignment& assignment = attachment_.assignment();
   // This host has missed a takeover, and the volume has returned since.
   if (IsListening() && listen_sequence_ < assignment.min_client_sequence()) Close();
+  clients_.RevokeConnectionsBefore(assignment.min_client_sequence());
   if (IsListening()) return absl::OkStatus();
   listen_sequence_ = assignment.sequence();
   const auto accept_connection = [this](FileDescriptor socket) {
@@ -100,21 +101,26 @@ void GuestSockets::AdmitClient(FileDescriptor socket, VhostUserOptions::SessionS
   constexpr size_t kMaxWaitingClientCount = 2 * NbdServer::kMaxConnectionCount;
   if (waiting_client_count_ == kMaxWaitingClientCount) return;
   ++waiting_client_count_;
-  attachment_.router().SynchronizeWithPeer(admission_scope_.Bind([this, socket = std::move(socket),
-                                                                  start_session =
-                                                                      std::move(start_session)]() mutable {
-    --waiting_client_count_;
-    attachment_.CancelAbandonedRequests();
-    const pb::Assignment& assignment = attachment_.assignment();
-    const ProcessIdentity process = GetPeerProcess(socket.get());
-    if (clients_.HasConnectionBefore(process, assignment.min_client_sequence())) {
-      return spdlog::warn(
-          "volume={}: refusing pid={} until it restarts: another host has had the volume since it connected",
-          assignment.layout().name(), process.process_id);
-    }
-    start_session(std::move(socket), process.Encode(),
-                  clients_.AddConnection(process, assignment.sequence()));
-  }));
+  attachment_.router().SynchronizeWithPeer(admission_scope_.Bind(
+      [this, socket = std::move(socket), start_session = std::move(start_session)]() mutable {
+        --waiting_client_count_;
+        attachment_.CancelAbandonedRequests();
+        const pb::Assignment& assignment = attachment_.assignment();
+        const ProcessIdentity process = GetPeerProcess(socket.get());
+        // The clients that came first have left without a write.
+        if (assignment.sequence() == assignment.return_sequence() && attachment_.IsUnwritten() &&
+            !HasFinalRequests() && !HasClient())
+          clients_.ReinstateSuspendedConnections();
+        clients_.SuspendConnectionsBefore(assignment.return_sequence(), process);
+        if (clients_.RefuseIfRevoked(process)) {
+          return spdlog::warn(
+              "volume={}: refusing pid={} until it restarts: another guest may have written since it "
+              "connected",
+              assignment.layout().name(), process.process_id);
+        }
+        start_session(std::move(socket), process.Encode(),
+                      clients_.AddConnection(process, assignment.sequence()));
+      }));
 }
 
 void GuestSockets::StartNbdSession(FileDescriptor socket, uint64_t guest_id,

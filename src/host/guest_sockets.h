@@ -39,6 +39,7 @@ class GuestSockets {
   // The same, but first closes the connections of clients that have hung up.
   bool HasGuest();
   bool HasFinalRequests();
+  std::vector<uint32_t> ListRefusedProcesses() const { return clients_.ListRefusedProcesses(); }
   bool IsListening() const { return nbd_listener_ != nullptr; }
   const std::filesystem::path& nbd_path() const { return nbd_path_; }
   const std::filesystem::path& vhost_user_path() const { return vhost_user_path_; }

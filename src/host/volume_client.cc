@@ -97,8 +97,9 @@ void VolumeClient::ReportRecord(const pb::MembershipRecord& record, StatusCallba
 }
 
 void VolumeClient::ReportDetach(const pb::MembershipRecord& record, StatusCallback callback) {
-  CallController(&pb::NodeService::Stub::ReportDetach, MakeReportRequest(record),
-                 DiscardReply(std::move(callback)));
+  pb::ReportRecordRequest request = MakeReportRequest(record);
+  request.set_is_unwritten(is_unwritten_());
+  CallController(&pb::NodeService::Stub::ReportDetach, std::move(request), DiscardReply(std::move(callback)));
 }
 
 void VolumeClient::RequestHandover(StatusCallback callback) {

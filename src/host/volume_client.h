@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -47,12 +48,15 @@ struct RpcResources {
 // blocks.
 class VolumeClient final : public ControlPlane, public MigrationClient {
  public:
-  // `state_file` provides the assignment and stores the grant. It must outlive the client.
-  VolumeClient(UringEventLoop& loop, RpcResources& resources, MappedStateFile& state_file)
+  // `state_file` provides the assignment and stores the grant. It must outlive the client. `is_unwritten`
+  // provides that field of a detach report.
+  VolumeClient(UringEventLoop& loop, RpcResources& resources, MappedStateFile& state_file,
+               std::function<bool()> is_unwritten)
       : loop_(loop),
         resources_(resources),
         state_file_(state_file),
-        assignment_(state_file.content().assignment()) {}
+        assignment_(state_file.content().assignment()),
+        is_unwritten_(std::move(is_unwritten)) {}
   ~VolumeClient() override { DisconnectPeer(); }
 
   void AcquireVolume(uint64_t session_id, uint64_t expected_generation,
@@ -80,6 +84,7 @@ class VolumeClient final : public ControlPlane, public MigrationClient {
   RpcResources& resources_;
   MappedStateFile& state_file_;
   const pb::Assignment& assignment_;
+  const std::function<bool()> is_unwritten_;
   std::shared_ptr<FailoverClient> peer_;
   std::string peer_address_;
   std::string peer_host_;

@@ -45,6 +45,7 @@ enum Check {
   kDiskUnprotected,
   kResyncStuck,
   kHostDown,
+  kClientRefused,
   kReplicasOrphaned,
   kDiskNearlyFull,
   kOvercommitHigh,
@@ -101,6 +102,9 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "the replica is replaced after rebuild_delay if another server has room"},
     {"HOST_DOWN", HealthCheck::WARNING, "hosts down with volumes attached",
      "start the host, or attach its volumes elsewhere with --takeover"},
+    {"CLIENT_REFUSED", HealthCheck::WARNING,
+     "volumes whose host refuses a VM, because another guest may have written since it connected",
+     "stop or restart the process that `volume show` names"},
     {"REPLICAS_ORPHANED", HealthCheck::WARNING, "servers with replicas that belong to no volume",
      "list them with `server show`, and free their space with `server delete-orphans`"},
     {"DISK_NEARLY_FULL", HealthCheck::WARNING, "disks over 75% full", "add disks, or move volumes"},
@@ -226,6 +230,7 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
     findings.AddIf(std::ranges::any_of(health.replicas, &ReplicaAssessment::IsStuck), kResyncStuck, name);
     findings.AddIf(volume->status().has_disputed() || volume->last_scrub().mismatch_bytes() > 0,
                    kScrubMismatch, name);
+    findings.AddIf(!volume->status().refused_process_ids().empty(), kClientRefused, name);
     findings.AddIf(!fleet.topology.IsVerified(*volume), kRestoreUnverified, name);
     findings.AddIf(!CheckCleanFlagCurrent(*volume, fleet.topology).ok(), kEtcdRestartUnconfirmed, name);
   }

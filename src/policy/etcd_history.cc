@@ -66,7 +66,10 @@ bool IsPositionLost(const pb::EtcdPosition& position, const pb::ClusterRecord& c
 bool ShowsUnrecordedRestore(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster,
                             int64_t revision) {
   const bool is_recorded = cluster.restore_id() != 0 && cluster.restore_id() >= GetCurrentTermId(cluster);
-  return !is_recorded && IsPositionLost(position, cluster, revision);
+  const bool precedes_restore = position.term_id() != 0 && position.term_id() < cluster.restore_id();
+  return !is_recorded && !precedes_restore && IsPositionLost(position, cluster, revision);
 }
+
+bool PrecedesRestore(uint64_t counter, uint64_t restore_id) { return counter / 1000 < restore_id >> 32; }
 
 }  // namespace sidewinder

@@ -22,8 +22,12 @@ pb::EtcdPosition FindPastPosition(const pb::ClusterRecord& cluster, int64_t revi
 // True if etcd's history up to `revision` does not include `position`. Conclusive only if `cluster` and
 // `revision` were read after `position` arrived.
 bool IsPositionLost(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster, int64_t revision);
-// The same, unless a restore was recorded since the last start of a controller.
+// The same, unless a restore was recorded since the last start of a controller, or after the term of
+// `position` began.
 bool ShowsUnrecordedRestore(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster,
                             int64_t revision);
+// True if a generation, assignment sequence or layout revision was issued before the restore `restore_id`,
+// which then explains that etcd lacks it. Both values follow the clock.
+bool PrecedesRestore(uint64_t counter, uint64_t restore_id);
 
 }  // namespace sidewinder

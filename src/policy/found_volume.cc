@@ -36,8 +36,9 @@ void AddLabel(FoundVolume& found, const pb::ReplicaLabel& label) {
 
 void AddStoredGrant(FoundVolume& found, const pb::StoredGrant& grant) {
   if (GetGrantVersion(grant) > GetGrantVersion(found.latest_grant)) found.latest_grant = grant;
-  // A server of an earlier release does not store the standby.
-  if (GetGrantVersion(grant) == GetGrantVersion(found.latest_grant) && grant.standby_hash() != 0)
+  // A server of an earlier release stores fewer fields.
+  if (GetGrantVersion(grant) == GetGrantVersion(found.latest_grant) &&
+      grant.ByteSizeLong() > found.latest_grant.ByteSizeLong())
     found.latest_grant = grant;
   found.highest_generation = std::max(found.highest_generation, grant.generation());
 }
@@ -46,6 +47,12 @@ void AddStoredGrant(FoundVolume& found, const pb::StoredGrant& grant) {
 
 const pb::MembershipRecord& GetHighestEtcdRecord(const pb::VolumeRecord& volume) {
   return IsFromOwner(volume.membership()) ? volume.membership() : volume.highest_found_record();
+}
+
+uint64_t GetProvenSize(const pb::StoredReplica& stored) {
+  pb::ReplicaLabel label;
+  return std::max(stored.granted_size_bytes(),
+                  label.ParseFromString(stored.label()) ? label.size_bytes() : 0);
 }
 
 uint64_t GetHighestGeneration(const pb::StoredReplica& stored) {
@@ -73,9 +80,21 @@ void FoundVolume::AddReplica(const pb::ServerRegistration& server, const pb::Dis
   AddStoredGrant(*this, stored.grant());
   if (GetVersion(stored.record()) > GetVersion(highest_record)) highest_record = stored.record();
   highest_generation = std::max(highest_generation, GetHighestGeneration(stored));
+  proven_size_bytes = std::max(proven_size_bytes, GetProvenSize(stored));
 }
 
-void FoundVolume::AddGrant(const pb::AccessGrant& grant) { AddStoredGrant(*this, MakeStoredGrant(grant)); }
+void FoundVolume::AddGrant(const pb::AccessGrant& grant) {
+  AddStoredGrant(*this, MakeStoredGrant(grant));
+  proven_size_bytes = std::max(proven_size_bytes, grant.size_bytes());
+}
+
+void FoundVolume::LimitClaimedSizes(uint64_t stored_size_bytes) {
+  const auto limit_size = [&](auto& claim) {
+    claim.set_size_bytes(std::min(claim.size_bytes(), std::max(proven_size_bytes, stored_size_bytes)));
+  };
+  for (auto& [replica_id, replica] : replicas) limit_size(replica.record);
+  for (auto& [host, attachment] : attachments) limit_size(*attachment.mutable_assignment()->mutable_layout());
+}
 
 const pb::AttachmentStatus* FoundVolume::FindServingAttachment(const std::string& host) const {
   using Status = pb::AttachmentStatus;

@@ -36,6 +36,10 @@ struct FoundVolume {
   // `grant` must come from a controller.
   void AddGrant(const pb::AccessGrant& grant);
 
+  // Lowers each size that a host has reported or stored to `proven_size_bytes`, or to `stored_size_bytes` if
+  // that is larger.
+  void LimitClaimedSizes(uint64_t stored_size_bytes);
+
   // Returns null unless `host` serves the volume in the highest generation.
   const pb::AttachmentStatus* FindServingAttachment(const std::string& host) const;
   // True if the highest record names the replica, or if no owner has stored a record.
@@ -48,12 +52,16 @@ struct FoundVolume {
   pb::MembershipRecord highest_record;
   uint64_t highest_generation = 0;
   pb::StoredGrant latest_grant;
+  uint64_t proven_size_bytes = 0;  // The largest in a label or a grant.
   // Both by host. These are only the hosts' claims.
   std::map<std::string, pb::AttachmentStatus> attachments;
   std::map<std::string, uint64_t> removal_sequences;
 };
 
 const pb::MembershipRecord& GetHighestEtcdRecord(const pb::VolumeRecord& volume);
+
+// The largest size that a controller has sent to the replica. Its server refuses writes beyond it.
+uint64_t GetProvenSize(const pb::StoredReplica& stored);
 
 // A grant refuses every earlier generation of another host, even if its own host never opened the replica.
 uint64_t GetHighestGeneration(const pb::StoredReplica& stored);

@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "base/status_macros.h"
 #include "policy/delayed_call.h"
+#include "policy/guest_hosts.h"
 #include "policy/layout_changes.h"
 #include "protocol/messages.h"
 
@@ -73,11 +74,10 @@ absl::Status RevokeIncompleteVerification(pb::VolumeRecord& volume, const pb::Me
   return absl::OkStatus();
 }
 
-// The verification after a restore of etcd can miss a resize whose assignment was still on its way.
-void AdoptLostSize(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
-  if (volume.restore_id() == 0 || record.size_bytes() <= volume.layout().size_bytes()) return;
-  CountRareBranch("control.lost_size_adopted");
-  GrowVolume(volume, record.size_bytes(), /*unix_milliseconds=*/0).IgnoreError();
+// See HasSizeClaim.
+void StoreSizeClaim(pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
+  if (record.size_bytes() > std::max(volume.layout().size_bytes(), volume.membership().size_bytes()))
+    volume.mutable_membership()->set_size_bytes(record.size_bytes());
 }
 
 // A mirror keeps the damage that its copies have met only in memory.
@@ -94,7 +94,6 @@ absl::Status ReplaceMembership(pb::VolumeRecord& volume, const pb::MembershipRec
   // A restore stores version 0, with the count of a final record that the owner may since have withdrawn.
   const uint64_t stored_count = IsFromOwner(volume.membership()) ? volume.membership().ejection_count() : 0;
   const uint64_t ejection_count = std::max(stored_count, record.ejection_count());
-  AdoptLostSize(volume, record);
   *volume.mutable_membership() = record;
   volume.clear_highest_found_record();
   volume.clear_rolled_back_replica_ids();
@@ -183,7 +182,19 @@ pb::AccessGrant MakeAccessGrant(const pb::VolumeRecord& volume) {
   grant.set_is_repair(volume.is_repair());
   grant.set_standby_host(volume.standby_host());
   grant.set_size_bytes(volume.layout().size_bytes());
+  AddGuestHostsToGrant(volume, grant);
   return grant;
+}
+
+bool HasSizeClaim(const pb::VolumeRecord& volume) {
+  return volume.restore_id() != 0 && volume.membership().size_bytes() > volume.layout().size_bytes();
+}
+
+bool AdoptClaimedSize(pb::VolumeRecord& volume, uint64_t proven_size_bytes) {
+  if (!HasSizeClaim(volume) || proven_size_bytes <= volume.layout().size_bytes()) return false;
+  CountRareBranch("control.lost_size_adopted");
+  const uint64_t size_bytes = std::min(volume.membership().size_bytes(), proven_size_bytes);
+  return GrowVolume(volume, size_bytes, /*unix_milliseconds=*/0).ok();
 }
 
 void AddDiskMarks(pb::Grant& grant, const pb::ServerRecord& server) {
@@ -210,7 +221,7 @@ absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
                              const pb::MembershipRecord& record) {
   SW_RETURN_IF_ERROR(CheckGeneration(volume, host, record.generation()));
   if (GetVersion(record) == GetVersion(volume.membership())) {
-    AdoptLostSize(volume, record);
+    StoreSizeClaim(volume, record);
     return absl::OkStatus();
   }
   SW_RETURN_IF_ERROR(CheckNotDetached(volume));
@@ -236,7 +247,7 @@ absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host
   // waits for its members.
   if (const pb::MembershipRecord rejoin = volume.highest_found_record();
       FollowsUnknownRejoin(rejoin, record)) {
-    AdoptLostSize(volume, record);
+    StoreSizeClaim(volume, record);
     if (!ReplaceMembership(volume, rejoin).ok()) return absl::OkStatus();
   }
   if (GetVersion(record) >= GetVersion(volume.membership())) {
@@ -245,6 +256,7 @@ absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host
     // etcd holds an uncommitted rejoin, whose marks predate the last writes.
     CountRareBranch("control.detach_during_rejoin");
     AdoptLaterMarks(*volume.mutable_membership(), record);
+    StoreSizeClaim(volume, record);
   }
   if (volume.status().state() != pb::AttachmentStatus::HEALTHY) RecordLostMirror(volume);
   volume.set_clean(true);

@@ -28,6 +28,12 @@ absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
 absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host,
                                const pb::MembershipRecord& record);
 
+// True if the owner has reported a larger size than the layout's. The verification after a restore of etcd
+// misses a resize whose labels are on servers that it did not list.
+bool HasSizeClaim(const pb::VolumeRecord& volume);
+// Grows `volume` to that size, but not beyond `proven_size_bytes`. Returns whether it has grown.
+bool AdoptClaimedSize(pb::VolumeRecord& volume, uint64_t proven_size_bytes);
+
 // States the volume's present owner.
 pb::AccessGrant MakeAccessGrant(const pb::VolumeRecord& volume);
 

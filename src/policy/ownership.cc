@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
+#include "policy/guest_hosts.h"
 #include "policy/layout_changes.h"
 #include "protocol/messages.h"
 
@@ -35,6 +36,7 @@ pb::AttachmentStatus SummarizeStatus(const pb::AttachmentStatus& status) {
   summary.set_ejection_count(status.ejection_count());
   summary.set_unreconciled_bytes(status.unreconciled_bytes());
   summary.set_scrub_remaining_bytes(status.scrub_remaining_bytes());
+  *summary.mutable_refused_process_ids() = status.refused_process_ids();
   if (status.has_unreadable()) *summary.mutable_unreadable() = status.unreadable();
   if (status.has_disputed()) *summary.mutable_disputed() = status.disputed();
   *summary.mutable_replicas() = status.replicas();
@@ -81,34 +83,6 @@ bool IsOwnerOutdated(const pb::VolumeRecord& volume, const std::string& host,
          status.state() != pb::AttachmentStatus::STOPPED;
 }
 
-const pb::VolumeRecord::GuestHost* FindGuestHost(const pb::VolumeRecord& volume, const std::string& host) {
-  const auto entry = std::ranges::find(volume.guest_hosts(), host, &pb::VolumeRecord::GuestHost::host);
-  return entry == volume.guest_hosts().end() ? nullptr : &*entry;
-}
-
-void AddGuestHost(pb::VolumeRecord& volume, const std::string& host, uint64_t min_client_sequence) {
-  if (host.empty() || FindGuestHost(volume, host) != nullptr) return;
-  pb::VolumeRecord::GuestHost& entry = *volume.add_guest_hosts();
-  entry.set_host(host);
-  entry.set_min_client_sequence(min_client_sequence);
-}
-
-// If hosts hold the volume for guests, makes them its only `guest_hosts`. An older release or a restore of
-// etcd leaves a host without an entry, and its clients are then all valid.
-void RetainGuestHosts(pb::VolumeRecord& volume) {
-  if (volume.owner_host().empty() || volume.is_repair() || volume.transition() == pb::VolumeRecord::DETACH)
-    return;
-  auto& entries = *volume.mutable_guest_hosts();
-  entries.erase(std::remove_if(entries.begin(), entries.end(),
-                               [&](const auto& entry) {
-                                 return entry.host() != volume.owner_host() &&
-                                        entry.host() != volume.standby_host();
-                               }),
-                entries.end());
-  AddGuestHost(volume, volume.owner_host(), 0);
-  AddGuestHost(volume, volume.standby_host(), 0);
-}
-
 }  // namespace
 
 void RaiseAssignmentSequence(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
@@ -127,7 +101,6 @@ absl::Status AssignHost(pb::VolumeRecord& volume, const std::string& host, Attac
                         uint64_t unix_milliseconds) {
   SW_RETURN_IF_ERROR(CheckAttach(volume, host, kind));
   RetainGuestHosts(volume);
-  const bool has_guest_hosts = !volume.guest_hosts().empty();
   if (kind == AttachKind::kStandby) {
     volume.set_standby_host(host);
   } else {
@@ -143,9 +116,11 @@ absl::Status AssignHost(pb::VolumeRecord& volume, const std::string& host, Attac
     volume.clear_transition();
   }
   RaiseAssignmentSequence(volume, unix_milliseconds);
-  if (kind != AttachKind::kRepair)
-    AddGuestHost(volume, host, has_guest_hosts ? volume.assignment_sequence() : 0);
-  RetainGuestHosts(volume);
+  if (kind == AttachKind::kStandby) {
+    AddStandbyGuestHost(volume, host);
+  } else if (kind != AttachKind::kRepair) {
+    DisplaceGuestHosts(volume, host);
+  }
   return absl::OkStatus();
 }
 
@@ -215,8 +190,7 @@ std::optional<pb::Assignment> MakeAssignment(const pb::VolumeRecord& volume, con
   pb::Assignment assignment;
   *assignment.mutable_layout() = volume.layout();
   assignment.set_sequence(volume.assignment_sequence());
-  if (const auto* entry = FindGuestHost(volume, host))
-    assignment.set_min_client_sequence(entry->min_client_sequence());
+  AddClientSequences(volume, host, assignment);
   assignment.set_peer_host(is_owner ? volume.standby_host() : volume.owner_host());
   if (!is_owner || volume.transition() == pb::VolumeRecord::HANDOVER) {
     assignment.set_mode(pb::ATTACHMENT_MODE_STANDBY);

@@ -108,19 +108,25 @@ bool KeepsCleanFlag(const pb::VolumeRecord& volume, const FoundVolume& found,
 }
 
 // Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection. But its
-// successor need not fence its replicas if it had no guest, or after a declaration of loss, which only that
-// successor can show.
+// successor need not fence its replicas if it had no guest, or after a declaration of loss. That successor
+// has then fenced another replica of the owner's layout.
 bool DoesOwnerProveReplicas(const pb::AttachmentStatus* owner, const FoundVolume& found,
-                            const pb::VolumeRecord& rebuilt) {
+                            const pb::VolumeRecord& rebuilt, const Topology& topology) {
+  if (owner == nullptr) return false;
+  const bool is_layout_listed = std::ranges::all_of(owner->replicas(), [&](const auto& replica) {
+    return found.replicas.contains(replica.replica_id()) ||
+           ContainsId(owner->assignment().layout().lost_replica_ids(), replica.replica_id());
+  });
   // Each in-sync replica shows a resize that it has not heard of, and each confirmed one a takeover.
   const auto is_listed_member = [&](const pb::AttachmentStatus::Replica& replica) {
-    return replica.state() == pb::AttachmentStatus::Replica::IN_SYNC &&
-           found.replicas.contains(replica.replica_id()) &&
-           !found.replicas.at(replica.replica_id()).is_unconfirmed;
+    const auto entry = found.replicas.find(replica.replica_id());
+    return replica.state() == pb::AttachmentStatus::Replica::IN_SYNC && entry != found.replicas.end() &&
+           !entry->second.is_unconfirmed &&
+           (is_layout_listed || !MayServerHaveBeenSkipped(topology, entry->second.location.server()));
   };
   const auto is_in_layout = [&](ReplicaId replica_id) { return FindReplica(rebuilt, replica_id) != nullptr; };
   const auto is_later = [&](const auto& entry) { return entry.second > owner->assignment().sequence(); };
-  return owner != nullptr && owner->assignment().mode() != pb::ATTACHMENT_MODE_REPAIR &&
+  return owner->assignment().mode() != pb::ATTACHMENT_MODE_REPAIR &&
          std::ranges::none_of(found.removal_sequences, is_later) &&
          std::ranges::any_of(owner->replicas(), is_listed_member) &&
          std::ranges::all_of(found.highest_record.in_sync_replica_ids(), is_in_layout);
@@ -215,7 +221,10 @@ FoundVolume FleetInventory::CollectEvidence(const pb::VolumeRecord& volume) cons
   if (GetVersion(GetHighestEtcdRecord(volume)) > GetVersion(found.highest_record))
     found.highest_record = GetHighestEtcdRecord(volume);
   std::erase_if(found.attachments, [&](const auto& claim) { return !IsClaimValid(volume, claim.second); });
-  if (uses_grants_) RemoveUnprovenAttachments(volume, found);
+  if (uses_grants_) {
+    RemoveUnprovenAttachments(volume, found);
+    found.LimitClaimedSizes(volume.layout().size_bytes());
+  }
   for (const auto& [host, attachment] : found.attachments)
     found.highest_generation = std::max(found.highest_generation, attachment.generation());
   return found;
@@ -227,14 +236,15 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   recovery.clear_wait_reason();
   recovery.clear_awaited_server_hashes();
   const FoundVolume found = CollectEvidence(volume);
-  recovery.set_is_attached(!found.attachments.empty());
   const auto is_found = [&](const auto& entry) { return found.replicas.contains(entry.first); };
   pb::VolumeRecord rebuilt = volume;
   AdoptLayout(rebuilt, found,
               std::ranges::all_of(ListRequiredReplicas(volume, found), is_found) || IsComplete(topology));
   const bool is_owner_known = AdoptHosts(rebuilt, found, topology, listed_hosts_);
+  recovery.set_is_attached(!found.attachments.empty() || !is_owner_known ||
+                           (!rebuilt.owner_host().empty() && !rebuilt.is_repair()));
   const pb::AttachmentStatus* owner = found.FindServingAttachment(rebuilt.owner_host());
-  const bool is_proven_by_owner = DoesOwnerProveReplicas(owner, found, rebuilt);
+  const bool is_proven_by_owner = DoesOwnerProveReplicas(owner, found, rebuilt, topology);
   if (!is_proven_by_owner) CheckReplicasListed(volume, found, topology, rebuilt, recovery);
   if (recovery.wait_reason().empty() && rebuilt.layout().replicas().empty())
     recovery.set_wait_reason("no server that has answered has a replica");

@@ -7,6 +7,17 @@
 namespace sidewinder {
 namespace {
 
+// A full list stands for every server.
+constexpr int kMaxSkippedServerCount = 512;
+
+// One list is not enough, since its server may have been cut off when the list changed.
+bool HasWitnessMajority(const Topology& topology) {
+  const size_t witness_count = std::ranges::count_if(topology.servers, [&](const auto& entry) {
+    return entry.second->witness_restore_id() == topology.cluster.restore_id();
+  });
+  return 2 * witness_count > topology.servers.size();
+}
+
 bool IsServerSearched(const pb::ServerRecord& server, const pb::ClusterRecord& cluster) {
   if (!server.has_search()) return cluster.searched_restore_id() == cluster.restore_id();
   // A stored report keeps the id of a disk that is not mounted.
@@ -70,6 +81,7 @@ pb::ServerList MakeServerList(const Topology& topology, const pb::ServerList& he
                               bool is_position_lost) {
   pb::ServerList list;
   for (const auto& [name, server] : topology.servers) list.add_names(name);
+  *list.mutable_skipped_server_hashes() = topology.cluster.skipped_server_hashes();
   list.set_is_complete(topology.cluster.searched_restore_id() == topology.cluster.restore_id());
   list.set_has_outlived_restore(held_list.has_outlived_restore() ||
                                 (held_list.is_complete() && is_position_lost));
@@ -77,11 +89,21 @@ pb::ServerList MakeServerList(const Topology& topology, const pb::ServerList& he
 }
 
 bool AreAllServersKnown(const Topology& topology) {
-  const uint64_t restore_id = topology.cluster.restore_id();
-  // One list is not enough, since its server may have been cut off when another one was added.
-  const size_t witness_count = std::ranges::count_if(
-      topology.servers, [&](const auto& entry) { return entry.second->witness_restore_id() == restore_id; });
-  return topology.cluster.confirmed_restore_id() == restore_id || 2 * witness_count > topology.servers.size();
+  return topology.cluster.confirmed_restore_id() == topology.cluster.restore_id() ||
+         HasWitnessMajority(topology);
+}
+
+bool IsServerListedAsSkipped(const pb::ClusterRecord& cluster, uint32_t server_hash) {
+  return cluster.skipped_server_hashes_size() >= kMaxSkippedServerCount ||
+         std::ranges::count(cluster.skipped_server_hashes(), server_hash) > 0;
+}
+
+void AddSkippedServer(pb::ClusterRecord& cluster, uint32_t server_hash) {
+  if (!IsServerListedAsSkipped(cluster, server_hash)) cluster.add_skipped_server_hashes(server_hash);
+}
+
+bool MayServerHaveBeenSkipped(const Topology& topology, const std::string& server) {
+  return !HasWitnessMajority(topology) || IsServerListedAsSkipped(topology.cluster, HashServerName(server));
 }
 
 pb::VolumeRecord::Recovery& EditRecovery(pb::VolumeRecord& volume, uint64_t restore_id) {

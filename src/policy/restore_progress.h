@@ -25,6 +25,14 @@ pb::ServerList MakeServerList(const Topology& topology, const pb::ServerList& he
 // restore and reported the earlier list.
 bool AreAllServersKnown(const Topology& topology);
 
+// Records that an attach may have skipped the replicas of the server `server_hash`. Servers keep a copy of
+// the list, since an owner that was cut off with that server is otherwise not known to be superseded.
+void AddSkippedServer(pb::ClusterRecord& cluster, uint32_t server_hash);
+bool IsServerListedAsSkipped(const pb::ClusterRecord& cluster, uint32_t server_hash);
+// False only if the lists of most servers show that no declaration of loss, not even one that the restore has
+// lost, let an attach skip `server`.
+bool MayServerHaveBeenSkipped(const Topology& topology, const std::string& server);
+
 // Returns `volume.recovery`, which it resets if that belongs to an earlier restore. This makes a verified
 // volume unverified.
 pb::VolumeRecord::Recovery& EditRecovery(pb::VolumeRecord& volume, uint64_t restore_id);

@@ -191,8 +191,9 @@ void AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found, bool is_lis
                               !label.replica_ids().empty();
   const bool has_later_flags = is_label_later && !label.disk_hashes().empty();
   std::set<ReplicaId> current_ids;
+  if (ValidateVolumeSize(found.proven_size_bytes).ok())
+    layout.set_size_bytes(std::max(layout.size_bytes(), found.proven_size_bytes));
   for (const auto& [replica_id, replica] : found.replicas) {
-    layout.set_size_bytes(std::max(layout.size_bytes(), replica.label.size_bytes()));
     if (ValidateVolumeSize(replica.record.size_bytes()).ok())
       layout.set_size_bytes(std::max(layout.size_bytes(), replica.record.size_bytes()));
     if (has_later_flags && found.labelled_replicas.contains(replica_id)) current_ids.insert(replica_id);

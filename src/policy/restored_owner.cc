@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "policy/grants.h"
+#include "policy/guest_hosts.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -34,6 +35,7 @@ void AdoptAssignments(pb::VolumeRecord& volume, const FoundVolume& found) {
     }
     if (assignment.sequence() <= volume.assignment_sequence()) continue;
     CountRareBranch("control.restore_adopts_owner");
+    volume.clear_displaced_hosts();
     volume.set_assignment_sequence(assignment.sequence());
     volume.set_owner_host(is_standby ? assignment.peer_host() : host);
     volume.set_standby_host(is_standby ? host : assignment.peer_host());
@@ -45,14 +47,21 @@ void AdoptAssignments(pb::VolumeRecord& volume, const FoundVolume& found) {
 // A host must go on refusing the clients that another host's guest has replaced.
 void AdoptClientSequences(pb::VolumeRecord& volume, const FoundVolume& found) {
   for (const auto& [host, attachment] : found.attachments) {
-    const uint64_t sequence =
-        std::min(attachment.assignment().min_client_sequence(), volume.assignment_sequence());
-    if (sequence == 0 || (host != volume.owner_host() && host != volume.standby_host())) continue;
-    auto& entries = *volume.mutable_guest_hosts();
-    const auto existing = std::ranges::find(entries, host, &pb::VolumeRecord::GuestHost::host);
-    pb::VolumeRecord::GuestHost& entry = existing == entries.end() ? *entries.Add() : *existing;
-    entry.set_host(host);
-    entry.set_min_client_sequence(std::max(entry.min_client_sequence(), sequence));
+    if (!volume.is_repair() && (host == volume.owner_host() || host == volume.standby_host()))
+      RaiseClientSequences(volume, host, attachment.assignment());
+  }
+  RetainGuestHosts(volume);
+}
+
+// Call before the generation and the assignments are adopted. Without a grant that lists the hosts, as in
+// plaintext, any host's guest may have written in a later generation.
+void AdoptGrantedGuestHosts(pb::VolumeRecord& volume, const FoundVolume& found) {
+  const pb::StoredGrant& grant = found.latest_grant;
+  if (grant.generation() >= std::max(volume.generation(), found.highest_generation) &&
+      !grant.guest_hosts().empty()) {
+    if (grant.assignment_sequence() > volume.assignment_sequence()) AdoptGuestHosts(volume, grant);
+  } else if (found.highest_generation > volume.generation()) {
+    AdoptGuestHosts(volume, {});
   }
 }
 
@@ -107,6 +116,7 @@ void RemoveUnprovenAttachments(const pb::VolumeRecord& volume, FoundVolume& foun
 
 bool AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found, const Topology& topology,
                 const std::set<std::string>& listed_hosts) {
+  AdoptGrantedGuestHosts(volume, found);
   if (found.highest_generation > volume.generation()) {
     volume.set_generation(found.highest_generation);
     volume.clear_session();

@@ -39,12 +39,13 @@ ReplicaAssessment AssessReplica(const pb::VolumeRecord& volume, const pb::Replic
   const bool has_data = replica.condition != ReplicaCondition::kRolledBack &&
                         replica.condition != ReplicaCondition::kMissing &&
                         replica.condition != ReplicaCondition::kLost && !replica.report->is_missing();
-  const bool owner_denies =
-      replica.report->is_excluded() || (status != nullptr && status->state() != Attachment::OPENING &&
-                                        replica.report->state() != Attachment::Replica::IN_SYNC);
+  const bool has_owner_decided = status != nullptr && status->state() != Attachment::OPENING;
+  const bool is_denied = replica.report->is_excluded() ||
+                         (has_owner_decided ? replica.report->state() != Attachment::Replica::IN_SYNC
+                                            : IsStaleBeforeRestore(volume, location.replica_id()));
   if (replica.report->state() == Attachment::Replica::RESYNCING) {
     replica.state = Replica::RESYNCING;
-  } else if (has_data && !owner_denies && IsInSync(volume.membership(), location.replica_id())) {
+  } else if (has_data && !is_denied && IsInSync(volume.membership(), location.replica_id())) {
     replica.state = Replica::IN_SYNC;
   }
   return replica;
@@ -239,7 +240,7 @@ Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
   description.set_created_unix_milliseconds(volume.created_unix_milliseconds());
   description.set_ejection_count(volume.membership().ejection_count());
   description.set_state(health.state);
-  if (health.state == Volume::STALLED)
+  if (health.state == Volume::STALLED || !topology.IsVerified(volume))
     description.set_wait_reason(DescribeWait(volume, topology, live_status));
   DescribeHosts(volume, topology, description);
   for (const ReplicaAssessment& replica : health.replicas) {
@@ -254,6 +255,7 @@ Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
     description.set_ejection_count(std::max(description.ejection_count(), status->ejection_count()));
     description.set_unreconciled_bytes(status->unreconciled_bytes());
     description.set_scrub_remaining_bytes(status->scrub_remaining_bytes());
+    *description.mutable_refused_process_ids() = status->refused_process_ids();
   }
   if (live_status != nullptr && live_status->has_activity())
     *description.mutable_activity() = live_status->activity();

@@ -48,6 +48,12 @@ bool IsVolumeUnused(const pb::VolumeRecord& volume) {
          volume.unused_assignment_sequence() == volume.assignment_sequence();
 }
 
+bool IsStaleBeforeRestore(const pb::VolumeRecord& volume, ReplicaId replica_id) {
+  const pb::MembershipRecord& record = volume.highest_found_record();
+  return IsFromOwner(record) && !IsInSync(record, replica_id) &&
+         !ContainsId(record.suspect_replica_ids(), replica_id);
+}
+
 const pb::ReplicaLocation* FindReplica(const pb::VolumeRecord& volume, ReplicaId replica_id) {
   for (const auto& replica : volume.layout().replicas()) {
     if (replica.replica_id() == replica_id) return &replica;

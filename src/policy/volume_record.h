@@ -34,6 +34,10 @@ bool IsUnwrittenSinceDetach(const pb::VolumeRecord& volume);
 // True if the volume has never been attached for a guest.
 bool IsVolumeUnused(const pb::VolumeRecord& volume);
 
+// True if the highest record that the verification after a restore of etcd found omits the replica. The
+// rebuilt set names it only in case of a later rejoin, so it is no survivor of the others' loss.
+bool IsStaleBeforeRestore(const pb::VolumeRecord& volume, ReplicaId replica_id);
+
 // Returns null if the layout does not name `replica_id`.
 const pb::ReplicaLocation* FindReplica(const pb::VolumeRecord& volume, ReplicaId replica_id);
 

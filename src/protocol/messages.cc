@@ -120,6 +120,7 @@ pb::StoredGrant MakeStoredGrant(const pb::AccessGrant& grant) {
   stored.set_assignment_sequence(grant.assignment_sequence());
   stored.set_is_repair(grant.is_repair());
   if (!grant.standby_host().empty()) stored.set_standby_hash(HashHostName(grant.standby_host()));
+  *stored.mutable_guest_hosts() = grant.guest_hosts();
   return stored;
 }
 

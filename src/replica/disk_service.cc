@@ -94,6 +94,7 @@ class DiskServiceImpl final : public DiskService {
       if (metadata.has_record()) *entry.mutable_record() = metadata.record();
       *entry.mutable_last_in_sync_version() = metadata.last_in_sync_version();
       if (metadata.has_grant()) *entry.mutable_grant() = metadata.grant();
+      entry.set_granted_size_bytes(metadata.granted_size_bytes());
       entry.set_rolled_back(metadata.rolled_back());
       entry.set_is_copy_target(copier_->IsTarget(replica_id));
       entry.set_min_generation(replica->min_generation().value_or(0));

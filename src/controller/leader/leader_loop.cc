@@ -69,7 +69,7 @@ Duration LeaderLoop::RunOnce() {
   const bool is_presence_known = context_.cache.GetRemainingPresenceDelay() == 0s;
   const FleetSnapshot fleet = context_.cache.TakeSnapshot();
   // An audit can show a restore of etcd, so it runs before anything acts on the records.
-  StartAudits(fleet.topology);
+  StartAudits(fleet);
   if (is_starting) return kMinPassInterval;
   SubmitJob(jobs_, "store etcd's Raft term",
             [this] { return context_.restore_detector.RefreshRaftTerm(context_.cache); });
@@ -98,10 +98,17 @@ void LeaderLoop::SubmitJob(WorkQueue& queue, const std::string& key, WorkQueue::
     queue.SubmitIfIdle(key, std::move(job));
 }
 
-void LeaderLoop::StartAudits(const Topology& topology) {
+void LeaderLoop::StartAudits(const FleetSnapshot& fleet) {
+  const Topology& topology = fleet.topology;
+  std::map<std::string, uint64_t> claimed_bytes_by_server;  // Only an audit can prove a claim.
+  for (const SharedVolume& volume : fleet.volumes) {
+    if (!HasSizeClaim(*volume)) continue;
+    for (const pb::ReplicaLocation& replica : volume->layout().replicas())
+      claimed_bytes_by_server[replica.server()] += volume->membership().size_bytes();
+  }
   for (const auto& [name, server] : topology.servers) {
     std::vector<uint64_t> trigger = {
-        topology.cluster.searched_restore_id(),
+        topology.cluster.searched_restore_id(), claimed_bytes_by_server[name],
         std::max(topology.cluster.unconfirmed_restart().term_id(), server->audited_term_id())};
     for (const auto& disk_mark : server->marks()) trigger.push_back(disk_mark.mark().mount_id());
     Audit& audit = term_->audits[name];

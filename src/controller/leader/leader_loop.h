@@ -37,7 +37,7 @@ class LeaderLoop {
 
   Duration RunOnce();
   void SubmitJob(WorkQueue& queue, const std::string& key, WorkQueue::Job job);
-  void StartAudits(const Topology& topology);
+  void StartAudits(const FleetSnapshot& fleet);
   void StartReclamation(const Topology& topology);
   void StartLabelUpdates(const FleetSnapshot& fleet);
   void StartScrubs(const FleetSnapshot& fleet);

@@ -17,12 +17,35 @@
 namespace sidewinder {
 namespace {
 
-FleetInventory CollectInventory(const ControllerContext& context, const Topology& topology) {
+// A volume keeps its clean flag only beside a disk that is reported as failed. An idle disk is tested rarely,
+// and counts as failed only after 2 s of errors.
+void WaitForFailingDisks(const ControllerContext& context, const std::string& server,
+                         const pb::GetServerReportRequest& probe) {
+  constexpr Duration kFailureReportDelay = 2500ms;
+  const absl::StatusOr<pb::ServerReport> report = context.nodes.GetServerReport(server, probe);
+  const auto is_failing = [&](const pb::DiskReport& disk) {
+    return disk.state() == pb::DiskReport::STALLED && disk.device_errors_total() > 0 &&
+           ContainsId(probe.probed_disk_ids(), disk.disk_id());
+  };
+  if (report.ok() && std::ranges::any_of(report->disks(), is_failing)) SleepFor(kFailureReportDelay);
+}
+
+FleetInventory CollectInventory(const ControllerContext& context, const Topology& topology,
+                                const std::vector<SharedVolume>& unverified_volumes) {
+  std::map<std::string, pb::GetServerReportRequest> probes;
+  for (const SharedVolume& volume : unverified_volumes) {
+    for (const pb::ReplicaLocation& replica : volume->layout().replicas()) {
+      if (volume->clean() && topology.IsServerUp(replica.server()))
+        SetIdPresent(*probes[replica.server()].mutable_probed_disk_ids(), replica.disk_id(), true);
+    }
+  }
   FleetInventory inventory(context.access.UsesGrants());
   std::mutex mutex;
   const std::vector servers(topology.servers.begin(), topology.servers.end());
   RunInParallel(servers.size(), NodeClient::kFanOut, [&](size_t index) {
-    const absl::StatusOr<ServerInventory> listing = context.nodes.ListReplicas(servers[index].first);
+    const std::string& server = servers[index].first;
+    if (probes.contains(server)) WaitForFailingDisks(context, server, probes.at(server));
+    const absl::StatusOr<ServerInventory> listing = context.nodes.ListReplicas(server);
     const std::lock_guard lock(mutex);
     if (listing.ok())
       inventory.AddServer(servers[index].second->registration(), listing->report, listing->replicas);
@@ -230,7 +253,7 @@ absl::Status RecoverFromRestore(const ControllerContext& context) {
     known_volume_ids.insert(volume->layout().volume_id());
     (topology.IsVerified(*volume) ? verified_volumes : unverified_volumes).push_back(volume);
   }
-  const FleetInventory inventory = CollectInventory(context, topology);
+  const FleetInventory inventory = CollectInventory(context, topology, unverified_volumes);
   const auto run_for_each = [&](const auto& items, const auto& function) {
     return RunForEach(items, NodeClient::kFanOut,
                       [&](const auto& item) { return function(context, inventory, topology, item); });

@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "controller/operations/orphaned_replicas.h"
 #include "controller/operations/restore_operations.h"
+#include "policy/etcd_history.h"
 #include "policy/restore.h"
 #include "policy/server_record.h"
 
@@ -28,16 +29,17 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
       context.cache.ReadIndex(is_available)) {
     SW_RETURN_IF_ERROR(context.nodes.SetReplicaLabel(cached.layout(), replica));
   }
-  if (pb::VolumeRecord copy = cached;
-      !ApplyReplicaAudit(copy, replica.replica_id(), stored) && !is_ahead_of(cached)) {
-    return absl::OkStatus();
-  }
+  const auto update_record = [&](pb::VolumeRecord& volume) {
+    const bool has_grown = !is_missing && AdoptClaimedSize(volume, GetProvenSize(*stored));
+    return ApplyReplicaAudit(volume, replica.replica_id(), stored) || has_grown;
+  };
+  if (pb::VolumeRecord copy = cached; !update_record(copy) && !is_ahead_of(cached)) return absl::OkStatus();
   const auto apply_audit = [&](pb::VolumeRecord& volume, Transaction& transaction) {
     if (FindReplica(volume, replica.replica_id()) == nullptr) return absl::OkStatus();
     if (volume.membership().SerializeAsString() != cached.membership().SerializeAsString()) {
       return absl::AbortedError("the membership is newer than the listing");
     }
-    ApplyReplicaAudit(volume, replica.replica_id(), stored);
+    update_record(volume);
     if (is_missing) {
       transaction.events.push_back(MakeEvent(
           {.kind = "replica_missing", .volume = volume.layout().name(), .server = replica.server()}));
@@ -48,7 +50,9 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
                       context.store.UpdateVolume(cached.layout(), apply_audit));
   if (!is_ahead_of(volume)) return absl::OkStatus();
   // A server accepts only a signed generation, but a host can store any record in it.
-  if (context.access.UsesGrants() && !HasLaterGrant(volume, *stored))
+  if ((context.access.UsesGrants() && !HasLaterGrant(volume, *stored)) ||
+      PrecedesRestore(std::max(GetHighestGeneration(*stored), stored->grant().assignment_sequence()),
+                      volume.restore_id()))
     return RevokeVerification(context, volume.layout());
   return context.restore_detector.RecordRestore(
       fmt::format("server {} holds later history of volume {}", replica.server(), volume.layout().name()),
@@ -78,13 +82,14 @@ absl::Status RecordAuditAfterRestart(const ControllerContext& context, const std
 
 // An audit can overlap a replica's creation or deletion, so a replica is reported only once it stays unknown.
 absl::Status ReportOrphans(const ControllerContext& context, const std::string& server,
-                           const Topology& topology, const pb::ListReplicasReply& listing,
+                           const FleetSnapshot& fleet, const pb::ListReplicasReply& listing,
                            OrphanSightings& sightings) {
   const MonotonicTime current_time = GetMonotonicTime();
   auto previous_times = std::exchange(sightings.report_times, {});
-  if (const pb::ServerRecord* record = topology.FindServer(server)) {
+  if (const pb::ServerRecord* record = fleet.topology.FindServer(server)) {
     for (const auto& orphan : record->orphaned_replicas()) previous_times[orphan.replica_id()] = current_time;
   }
+  const bool may_discard = !IsRestoreInProgress(fleet) && !fleet.topology.cluster.has_unconfirmed_restart();
   std::vector<pb::OrphanedReplica> confirmed_orphans;
   for (const pb::OrphanedReplica& orphan : FindOrphanedReplicas(context.cache, listing)) {
     if (!previous_times.contains(orphan.replica_id()))
@@ -96,11 +101,15 @@ absl::Status ReportOrphans(const ControllerContext& context, const std::string& 
     previous_times.try_emplace(orphan.replica_id(), current_time + kOrphanConfirmationDelay);
     const MonotonicTime report_time = previous_times.at(orphan.replica_id());
     sightings.report_times[orphan.replica_id()] = report_time;
-    if (report_time <= current_time) {
-      confirmed_orphans.push_back(orphan);
-    } else {
+    if (report_time > current_time) {
       sightings.next_audit_time = report_time;
+      continue;
     }
+    bool is_discarded = false;
+    if (may_discard) {
+      SW_ASSIGN_OR_RETURN(is_discarded, DiscardUnusedOrphan(context, server, orphan, *stored));
+    }
+    if (!is_discarded) confirmed_orphans.push_back(orphan);
   }
   return StoreOrphanedReplicas(context, server, confirmed_orphans);
 }
@@ -123,7 +132,7 @@ absl::Status AuditServer(const ControllerContext& context, const std::string& se
       }
     }
   }
-  status.Update(ReportOrphans(context, server, fleet.topology, inventory.replicas, sightings));
+  status.Update(ReportOrphans(context, server, fleet, inventory.replicas, sightings));
   if (const uint64_t term_id = fleet.topology.cluster.unconfirmed_restart().term_id();
       status.ok() && term_id != 0)
     return RecordAuditAfterRestart(context, server, inventory.report, term_id);

@@ -116,10 +116,13 @@ absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
                                            const admin::AttachVolumeRequest& request) {
   if (request.takeover() && request.standby())
     return absl::InvalidArgumentError("takeover and standby exclude each other");
-  if (request.takeover()) SW_RETURN_IF_ERROR(AbandonAwaitedOwner(context, request.name()));
+  const auto check_host = [&] {
+    return RequireHostAnswers(context, request.host(), "start it, or choose another host");
+  };
+  if (request.takeover())
+    SW_RETURN_IF_ERROR(AbandonAwaitedOwner(context, request.name(), request.request_id(), check_host));
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
-  if (!WasRequestApplied(volume, request.request_id()))
-    SW_RETURN_IF_ERROR(RequireHostAnswers(context, request.host(), "start it, or choose another host"));
+  if (!WasRequestApplied(volume, request.request_id())) SW_RETURN_IF_ERROR(check_host());
   SW_RETURN_IF_ERROR(context.cache.ReadIndex(
       [&](const FleetIndex& index) { return CheckCleanFlagCurrent(volume, index.topology()); }));
   const auto displaces_owner = [&](const pb::VolumeRecord& current) {
@@ -139,7 +142,9 @@ absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
 
 absl::StatusOr<admin::Volume> DetachVolume(const ControllerContext& context,
                                            const admin::DetachVolumeRequest& request) {
-  if (request.force()) SW_RETURN_IF_ERROR(AbandonAwaitedOwner(context, request.name()));
+  // An awaited owner has no known name, so it may be another host than the requested one.
+  if (request.force() && request.host().empty())
+    SW_RETURN_IF_ERROR(AbandonAwaitedOwner(context, request.name(), request.request_id(), absl::OkStatus));
   SW_ASSIGN_OR_RETURN(const pb::VolumeRecord original, context.store.ReadVolume(request.name()));
   const auto is_host_known = [&](const FleetIndex& index) {
     return index.topology().hosts.contains(request.host());

@@ -4,7 +4,9 @@
 
 #include "base/status_macros.h"
 #include "controller/operations/assignment_delivery.h"
+#include "controller/operations/request_history.h"
 #include "controller/operations/restore_operations.h"
+#include "policy/etcd_history.h"
 #include "policy/ownership.h"
 #include "policy/restore_progress.h"
 #include "protocol/messages.h"
@@ -34,6 +36,9 @@ absl::Status HandleLaterAttachment(const ControllerContext& context, const std::
                  GetGrantVersion(grant) > GetGrantVersion(MakeAccessGrant(current));
         });
   }
+  const uint64_t counter = std::max(
+      {status.generation(), status.assignment().sequence(), status.assignment().layout().revision()});
+  if (is_proven && PrecedesRestore(counter, volume.restore_id())) return RevokeVerification(context, layout);
   if (is_proven) {
     return context.restore_detector.RecordRestore(
         fmt::format("host {} holds a newer state of volume {}", host, layout.name()), volume.restore_id());
@@ -116,7 +121,7 @@ void ReconcileHost(const ControllerContext& context, const std::string& host, co
     const VolumeId volume_id = attachment.assignment().layout().volume_id();
     const SharedVolume& volume = reported_volumes[volume_id];
     if (volume == nullptr) {
-      if (!IsAttachmentDefunct(attachment) ||
+      if (!(IsAttachmentDefunct(attachment) || IsDeletionLogged(context, attachment.assignment().layout())) ||
           context.cache.ReadIndex([](const FleetIndex& index) { return IsSearchPending(index.topology()); }))
         continue;
       submit(volume_id, std::bind_front(&NodeClient::RemoveAssignment, &context.nodes, host, volume_id,

@@ -8,6 +8,7 @@
 #include "controller/operations/access_operations.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
+#include "controller/operations/restore_operations.h"
 #include "policy/cluster_health.h"
 #include "policy/rebalance.h"
 #include "policy/redundancy.h"
@@ -15,6 +16,7 @@
 #include "policy/server_loss.h"
 #include "policy/server_record.h"
 #include "protocol/messages.h"
+#include "protocol/replica_label.h"
 #include "service/parallel.h"
 
 namespace sidewinder {
@@ -189,6 +191,8 @@ absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
                                        .server = request.server(),
                                        .detail = detail,
                                        .actor = context.actor}));
+  if (!loss.uncertain_replicas().empty() || !loss.unverified_volumes().empty())
+    SW_RETURN_IF_ERROR(RecordSkippedServers(context, {HashServerName(request.server())}));
   absl::Status status =
       RunForEach(loss.uncertain_replicas(), NodeClient::kFanOut, std::bind_front(CommitReplicaLoss, context));
   status.Update(RunForEach(

@@ -12,6 +12,7 @@
 #include "policy/delayed_call.h"
 #include "policy/etcd_restart.h"
 #include "policy/grants.h"
+#include "policy/guest_hosts.h"
 #include "policy/restore_progress.h"
 #include "policy/server_record.h"
 #include "policy/traffic.h"
@@ -102,6 +103,7 @@ absl::Status NodeRequestHandler::ReportRecord(const pb::ReportRecordRequest& req
   absl::Status report_status;
   const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
     report_status = StoreMembership(volume, request.caller().host(), request.record());
+    if (!context_.access.UsesGrants()) AdoptClaimedSize(volume, kMaxVolumeSize);
     // A refusal of the owner can change the volume too.
     return IsAssignedHost(volume, request.caller().host()) ? absl::OkStatus() : report_status;
   };
@@ -111,7 +113,10 @@ absl::Status NodeRequestHandler::ReportRecord(const pb::ReportRecordRequest& req
 
 absl::Status NodeRequestHandler::ReportDetach(const pb::ReportRecordRequest& request) {
   const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
-    return StoreDetachReport(volume, request.caller().host(), request.record());
+    SW_RETURN_IF_ERROR(StoreDetachReport(volume, request.caller().host(), request.record()));
+    if (request.is_unwritten()) RecordUnwrittenGeneration(volume);
+    if (!context_.access.UsesGrants()) AdoptClaimedSize(volume, kMaxVolumeSize);
+    return absl::OkStatus();
   };
   return UpdateCallerVolume(request.caller(), store).status();
 }

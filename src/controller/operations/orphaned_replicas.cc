@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
+#include "controller/operations/request_history.h"
+#include "policy/layout_changes.h"
+#include "policy/restored_layout.h"
 
 namespace sidewinder {
 namespace {
@@ -31,6 +34,16 @@ pb::Event MakeOrphanEvent(const ControllerContext& context, const char* kind, co
                     .detail = fmt::format("no volume names replica_id={:016x} on disk_id={:016x}",
                                           orphan.replica_id(), orphan.disk_id()),
                     .actor = context.actor});
+}
+
+// True for the replica of a move or an uncommitted creation that no host has opened. A salvage has only one
+// replica, and fills it itself. The labels of earlier releases do not show a commit.
+bool IsUnusedReplica(const pb::StoredReplica& stored) {
+  pb::ReplicaLabel label;
+  if (stored.fence().generation() != 0 || stored.open() || !label.ParseFromString(stored.label()))
+    return false;
+  if (stored.has_record()) return stored.record().ByteSizeLong() == 0;
+  return label.disk_hashes_size() == 2 && label.etcd_term_id() == 0 && GetHighestGeneration(stored) == 0;
 }
 
 // The stored list can be 30 minutes old.
@@ -68,6 +81,29 @@ std::vector<pb::OrphanedReplica> FindOrphanedReplicas(const FleetCache& cache,
     orphans.push_back(std::move(replica));
   }
   return orphans;
+}
+
+absl::StatusOr<bool> DiscardUnusedOrphan(const ControllerContext& context, const std::string& server,
+                                         const pb::OrphanedReplica& orphan, const pb::StoredReplica& stored) {
+  if (!IsUnusedReplica(stored)) return false;
+  const pb::Tombstone tombstone = MakeOrphanTombstone(server, orphan);
+  if (!stored.has_record())
+    SW_RETURN_IF_ERROR(CancelCreation(context, orphan.volume_name(), orphan.volume_id()));
+  if (!context.cache.SynchronizeWithEtcd()) return absl::UnavailableError("etcd does not answer");
+  const SharedVolume cached = context.cache.FindVolumeById(orphan.volume_id());
+  if (!cached) {
+    SW_RETURN_IF_ERROR(context.store.ApplyOperations({MakePutOperation(tombstone)}));
+    return true;
+  }
+  // A delayed step that would add the replica needs the revision for which it was planned.
+  const auto discard = [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    if (IsReplicaStored(volume, orphan.replica_id())) return absl::OkStatus();
+    RaiseLayoutRevision(volume, GetUnixMilliseconds());
+    transaction.tombstones.push_back(tombstone);
+    return absl::OkStatus();
+  };
+  SW_RETURN_IF_ERROR(context.store.UpdateVolume(cached->layout(), discard).status());
+  return true;
 }
 
 absl::Status StoreOrphanedReplicas(const ControllerContext& context, const std::string& server,

@@ -5,25 +5,52 @@
 #include "base/status_macros.h"
 
 namespace sidewinder {
+namespace {
 
-absl::Status LogDeletion(const ControllerContext& context, const pb::VolumeRecord& volume) {
+absl::Status AddLogEntry(const ControllerContext& context, const std::string& name,
+                         const pb::DeletionLog::Entry& entry) {
   constexpr int kMaxEntryCount = 16;
-  const std::string& name = volume.layout().name();
+  const auto is_replaced = [&](const pb::DeletionLog::Entry& earlier) {
+    return earlier.name() == entry.name() &&
+           (!entry.name().empty() || earlier.volume_id() == entry.volume_id());
+  };
   const auto add_entry = [&](Transaction& transaction) {
     auto& entries = *transaction.value.mutable_deletions()->mutable_entries();
-    if (const auto earlier = std::ranges::find(entries, name, &pb::DeletionLog::Entry::name);
-        earlier != entries.end()) {
+    if (const auto earlier = std::ranges::find_if(entries, is_replaced); earlier != entries.end()) {
       entries.erase(earlier);
     } else if (entries.size() >= kMaxEntryCount) {
       entries.erase(entries.begin());
     }
-    pb::DeletionLog::Entry& entry = *entries.Add();
-    entry.set_name(name);
-    entry.set_volume_id(volume.layout().volume_id());
-    *entry.mutable_recent_request_ids() = volume.recent_request_ids();
+    *entries.Add() = entry;
     return absl::OkStatus();
   };
   return context.store.UpdateValue(MakeDeletionLogKey(name), add_entry).status();
+}
+
+}  // namespace
+
+absl::Status LogDeletion(const ControllerContext& context, const pb::VolumeRecord& volume) {
+  pb::DeletionLog::Entry entry;
+  entry.set_name(volume.layout().name());
+  entry.set_volume_id(volume.layout().volume_id());
+  *entry.mutable_recent_request_ids() = volume.recent_request_ids();
+  return AddLogEntry(context, entry.name(), entry);
+}
+
+bool IsDeletionLogged(const ControllerContext& context, const pb::VolumeLayout& layout) {
+  const std::string key = MakeDeletionLogKey(layout.name());
+  const etcd::KeyValue log =
+      context.cache.ReadIndex([&](const FleetIndex& index) { return index.GetEntry(key); });
+  const pb::StoredValue value = DecodeValue(key, log.value()).value_or(pb::StoredValue());
+  return std::ranges::any_of(value.deletions().entries(), [&](const pb::DeletionLog::Entry& entry) {
+    return entry.name() == layout.name() && entry.volume_id() == layout.volume_id();
+  });
+}
+
+absl::Status CancelCreation(const ControllerContext& context, const std::string& name, VolumeId volume_id) {
+  pb::DeletionLog::Entry entry;
+  entry.set_volume_id(volume_id);
+  return AddLogEntry(context, name, entry);
 }
 
 absl::Status FollowDeletions(const ControllerContext& context, uint64_t request_id,
@@ -36,6 +63,10 @@ absl::Status FollowDeletions(const ControllerContext& context, uint64_t request_
   if (log.mod_revision() == 0) return absl::OkStatus();
   SW_ASSIGN_OR_RETURN(const pb::StoredValue value, DecodeValue(key, log.value()));
   for (const pb::DeletionLog::Entry& entry : value.deletions().entries()) {
+    if (entry.name().empty() && entry.volume_id() == volume.layout().volume_id()) {
+      return absl::UnavailableError(fmt::format(
+          "the replicas of volume {} expired before its creation was committed", volume.layout().name()));
+    }
     if (entry.name() != volume.layout().name()) continue;
     if (entry.volume_id() == volume.layout().volume_id() || WasRequestApplied(entry, request_id))
       return absl::AbortedError(fmt::format("a later request deleted volume {}", entry.name()));

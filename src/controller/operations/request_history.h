@@ -10,8 +10,15 @@ namespace sidewinder {
 // Call it before the deletion of `volume`.
 absl::Status LogDeletion(const ControllerContext& context, const pb::VolumeRecord& volume);
 
+// True if `layout` is of a recently deleted volume. Requires that the cache lacks the volume.
+bool IsDeletionLogged(const ControllerContext& context, const pb::VolumeLayout& layout);
+
+// Keeps a creation that has not been committed yet from ever storing `volume_id` under `name`.
+absl::Status CancelCreation(const ControllerContext& context, const std::string& name, VolumeId volume_id);
+
 // Makes `transaction`, which creates a volume, depend on the deletions so far, and passes it the requests of
 // a deleted volume with that name. Aborted if that one was created by `request_id`, or has the same id.
+// Unavailable after CancelCreation.
 absl::Status FollowDeletions(const ControllerContext& context, uint64_t request_id, Transaction& transaction);
 
 // Runs `operation` unless an earlier attempt of `request_id` has succeeded.

@@ -60,7 +60,8 @@ absl::Status EndUnconfirmedRestart(const ControllerContext& context, uint64_t ma
   return context.store.UpdateValue(MakeClusterKey(), clear).status();
 }
 
-absl::Status AbandonAwaitedOwner(const ControllerContext& context, const std::string& name) {
+absl::Status AbandonAwaitedOwner(const ControllerContext& context, const std::string& name,
+                                 uint64_t request_id, absl::FunctionRef<absl::Status()> check_request) {
   constexpr Duration kVerificationTimeout = 6s;
   const auto get_recovery = [&] {
     const SharedVolume volume =
@@ -68,8 +69,10 @@ absl::Status AbandonAwaitedOwner(const ControllerContext& context, const std::st
     return volume ? volume->recovery() : pb::VolumeRecord::Recovery();
   };
   if (!get_recovery().awaits_owner()) return absl::OkStatus();
+  SW_RETURN_IF_ERROR(check_request());
   const auto abandon = [&](Transaction& transaction) {
-    if (transaction.value.volume().recovery().awaits_owner())
+    const pb::VolumeRecord& volume = transaction.value.volume();
+    if (volume.recovery().awaits_owner() && !WasRequestApplied(volume, request_id))
       transaction.value.mutable_volume()->mutable_recovery()->set_is_owner_abandoned(true);
     return absl::OkStatus();
   };
@@ -119,6 +122,20 @@ absl::Status RevokeVerification(const ControllerContext& context, const pb::Volu
   return context.store.UpdateValue(MakeVolumeKey(layout.name()), revoke).status();
 }
 
+absl::Status RecordSkippedServers(const ControllerContext& context,
+                                  absl::Span<const uint32_t> server_hashes) {
+  const bool are_listed = context.cache.ReadIndex([&](const FleetIndex& index) {
+    return std::ranges::all_of(server_hashes,
+                               std::bind_front(IsServerListedAsSkipped, std::cref(index.topology().cluster)));
+  });
+  if (are_listed) return absl::OkStatus();
+  const auto add_servers = [&](Transaction& transaction) {
+    for (const uint32_t hash : server_hashes) AddSkippedServer(*transaction.value.mutable_cluster(), hash);
+    return absl::OkStatus();
+  };
+  return context.store.UpdateValue(MakeClusterKey(), add_servers).status();
+}
+
 absl::StatusOr<pb::EtcdPosition> ExchangePosition(const ControllerContext& context, const Identity& node,
                                                   const pb::EtcdPosition& position) {
   RestoreDetector& detector = context.restore_detector;
@@ -143,6 +160,7 @@ absl::StatusOr<pb::ServerList> ExchangeServerList(const ControllerContext& conte
   if (is_lost) {
     for (const std::string& name : heartbeat.servers().names())
       SW_RETURN_IF_ERROR(RegisterListedServer(context, name));
+    SW_RETURN_IF_ERROR(RecordSkippedServers(context, heartbeat.servers().skipped_server_hashes()));
   }
   return context.cache.ReadIndex([&](const FleetIndex& index) {
     return MakeServerList(index.topology(), heartbeat.servers(), is_lost);

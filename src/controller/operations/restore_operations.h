@@ -1,5 +1,7 @@
 #pragma once
 
+#include "absl/functional/function_ref.h"
+#include "absl/types/span.h"
 #include "controller/context.h"
 
 // What operators and nodes contribute to the recovery from a restore of etcd. See policy/restore.h.
@@ -14,8 +16,9 @@ absl::Status ConfirmEtcd(const ControllerContext& context);
 absl::Status EndUnconfirmedRestart(const ControllerContext& context, uint64_t max_term_id);
 
 // If the verification of the volume `name` waits for its owner, lets it end with the volume detached, and
-// waits briefly for that.
-absl::Status AbandonAwaitedOwner(const ControllerContext& context, const std::string& name);
+// waits briefly for that. Has no effect if `check_request` fails or `request_id` was applied.
+absl::Status AbandonAwaitedOwner(const ControllerContext& context, const std::string& name,
+                                 uint64_t request_id, absl::FunctionRef<absl::Status()> check_request);
 
 // The detail of an operator's volume_deleted event, which keeps a later search from recovering the volume.
 std::string DescribeDeletedVolume(const pb::VolumeRecord& volume);
@@ -28,10 +31,13 @@ absl::StatusOr<bool> DeleteUnverifiedVolume(const ControllerContext& context, co
 // Has one volume verified again, after a sign of a restore that its host could have invented.
 absl::Status RevokeVerification(const ControllerContext& context, const pb::VolumeLayout& layout);
 
+// See AddSkippedServer.
+absl::Status RecordSkippedServers(const ControllerContext& context, absl::Span<const uint32_t> server_hashes);
+
 // Checks the `position` of a heartbeat for a restore, and returns the node's next one.
 absl::StatusOr<pb::EtcdPosition> ExchangePosition(const ControllerContext& context, const Identity& node,
                                                   const pb::EtcdPosition& position);
-// Registers the servers of a list from a lost history as down, and returns the server's next list.
+// Adopts a list from a lost history, whose servers count as down, and returns the server's next list.
 absl::StatusOr<pb::ServerList> ExchangeServerList(const ControllerContext& context,
                                                   const pb::ServerHeartbeat& heartbeat);
 

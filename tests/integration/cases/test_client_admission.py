@@ -1,13 +1,15 @@
 """A host refuses a VM that another host's guest has replaced, and no other VM."""
 
 import os
+import signal
 import time
 
 import pytest
 
-from case_helpers import check_promise, get_released_executable, known_bug
+from case_helpers import check_promise, get_released_executable, known_bug, wait_for_promise
+from control_helpers import list_check_codes
 from harness import SIDEWINDER_EXECUTABLE, wait_until
-from restore_helpers import restore_etcd, save_snapshot, wait_for_recovery
+from restore_helpers import restore_etcd, retry_command, save_snapshot, wait_for_recovery
 from scripted_clients import (NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume, measure_wait,
                               restart_node)
 
@@ -40,21 +42,69 @@ def check_new_data_remains(client, duration):
         check_promise(client.read_data() == NEW_DATA, "the replaced VM overwrote an acknowledged write")
 
 
-@known_bug("any assignment of another host counts as a replacement of the VM")
-def test_vm_continues_after_unused_attach_to_another_host(cluster, exit_stack):
+@pytest.mark.parametrize("is_read", [False, True])
+def test_vm_continues_after_unused_attach_to_another_host(cluster, exit_stack, is_read):
     guest = start_writing_guest(exit_stack, attach_volume(cluster, "host0"))
-    reattach_volume(cluster, "host1")
+    attachment = reattach_volume(cluster, "host1")
+    if is_read:
+        with RawNbdClient(attachment) as client:
+            assert client.read_data() == OLD_DATA
+        cluster.run("volume", "detach", "vol0")
+        cluster.run("volume", "scrub", "vol0")
     reattach_volume(cluster, "host0")
     check_guest_is_admitted(guest)
 
 
-@known_bug("an older release keeps no record of its clients")
-def test_vm_that_was_replaced_before_the_upgrade_cannot_write(cluster, exit_stack):
+@pytest.mark.parametrize("is_written", [False, True])
+def test_client_that_precedes_the_vm_after_an_unused_attach(cluster, exit_stack, is_written):
+    guest = start_writing_guest(exit_stack, attach_volume(cluster, "host0"))
+    reattach_volume(cluster, "host1")
+    guest.process.send_signal(signal.SIGSTOP)
+    with RawNbdClient(reattach_volume(cluster, "host0")) as client:
+        assert client.read_data() == OLD_DATA
+        if is_written:
+            client.write_data(0, NEW_DATA)
+    guest.process.send_signal(signal.SIGCONT)
+    if is_written:
+        wait_for_promise(lambda: cluster.get_volume("vol0")["refused_process_ids"], "the VM is refused", 15)
+    else:
+        check_guest_is_admitted(guest)
+
+
+@pytest.mark.parametrize("fault", ["stop", "power-loss"])
+def test_write_before_a_restart_of_the_other_host_refuses_the_vm(cluster, exit_stack, fault):
+    old_guest = start_writing_guest(exit_stack, attach_volume(cluster, "host0"))
+    with RawNbdClient(reattach_volume(cluster, "host1")) as client:
+        client.write_data(0, NEW_DATA)
+    old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
+    cluster.run("cluster", fault, "host1")
+    cluster.run("cluster", "start", "host1")
+    cluster.wait_until_healthy()
+    with RawNbdClient(reattach_volume(cluster, "host0")) as client:
+        wait_for_promise(lambda: "CLIENT_REFUSED" in list_check_codes(cluster), "status shows the VM", 15)
+        assert cluster.get_volume("vol0")["refused_process_ids"] == [old_guest.process.pid]
+        check_new_data_remains(client, duration=1)
+    old_guest.kill()
+    wait_until(lambda: "CLIENT_REFUSED" not in list_check_codes(cluster), "the check is cleared")
+
+
+@pytest.mark.parametrize("case", [
+    "state file", "no state file",
+    pytest.param("other path", marks=known_bug("nothing shows the clients of an older release"))])
+def test_vm_that_was_replaced_before_the_upgrade_cannot_write(cluster, exit_stack, case):
+    if case == "no state file":
+        cluster.run("cluster", "power-loss", "host0")  # The current release has not run in this boot.
     cluster.executable = get_released_executable("da9f91e")
     restart_node(cluster, "host0")
     cluster.executable = SIDEWINDER_EXECUTABLE
     time.sleep(3)
-    old_guest = start_writing_guest(exit_stack, attach_volume(cluster, "host0"))
+    attachment = attach_volume(cluster, "host0")
+    if case == "other path":  # As for a hot-plugged disk, the command line does not name the socket.
+        (cluster.directory / "link").symlink_to(attachment["vhost_user_socket_path"])
+        attachment = {"vhost_user_socket_path": cluster.directory / "link"}
+    old_guest = start_writing_guest(exit_stack, attachment)
+    if case == "no state file":
+        cluster.run("volume", "detach", "vol0")
     cluster.run("cluster", "stop", "host0")
     old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
     with RawNbdClient(attach_volume(cluster, "host1", "--takeover")) as client:
@@ -63,6 +113,41 @@ def test_vm_that_was_replaced_before_the_upgrade_cannot_write(cluster, exit_stac
     time.sleep(3)
     with RawNbdClient(reattach_volume(cluster, "host0")) as client:
         check_new_data_remains(client, duration=5)
+
+
+def test_host_drops_a_deleted_volume_whose_servers_are_down(cluster):
+    socket_path = attach_volume(cluster, "host0")["vhost_user_socket_path"]
+    cluster.run("cluster", "kill", "host0", "host1", "server0", "server1")
+    cluster.run("volume", "detach", "vol0", "--force")
+    cluster.run("volume", "delete", "vol0", "--yes")
+    cluster.run("cluster", "start", "host0")
+    wait_for_promise(lambda: not os.path.exists(socket_path), "host0 has closed the socket", 15)
+
+
+def test_current_vm_continues_after_the_upgrade_of_its_host(cluster, exit_stack):
+    attach_volume(cluster, "host1")
+    cluster.executable = get_released_executable("da9f91e")
+    restart_node(cluster, "host0")
+    cluster.executable = SIDEWINDER_EXECUTABLE
+    cluster.run("volume", "detach", "vol0")
+    retry_command(cluster, "volume", "attach", "vol0", "--host", "host0")
+    guest = start_writing_guest(exit_stack, cluster.get_volume("vol0")["attachment"])
+    restart_node(cluster, "host0")
+    check_guest_is_admitted(guest)
+
+
+def test_vm_that_was_replaced_after_the_snapshot_cannot_write(cluster, exit_stack):
+    old_guest = start_writing_guest(exit_stack, attach_volume(cluster, "host0"))
+    cluster.run("volume", "detach", "vol0")
+    save_snapshot(cluster)
+    old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
+    with RawNbdClient(attach_volume(cluster, "host1")) as client:
+        client.write_data(0, NEW_DATA)
+    cluster.run("volume", "detach", "vol0")
+    restore_etcd(cluster)
+    wait_for_recovery(cluster)
+    with RawNbdClient(attach_volume(cluster, "host0")) as client:
+        check_new_data_remains(client, duration=4)
 
 
 def test_replaced_vm_cannot_write_after_a_restore(cluster, exit_stack):
@@ -81,7 +166,6 @@ def test_replaced_vm_cannot_write_after_a_restore(cluster, exit_stack):
         check_new_data_remains(client, duration=20)
 
 
-@known_bug("a restore of etcd brings back outdated guest_hosts")
 def test_current_vm_continues_after_a_restore_during_its_detach(cluster, exit_stack):
     attach_volume(cluster, "host0")
     save_snapshot(cluster)

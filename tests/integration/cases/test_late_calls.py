@@ -10,7 +10,7 @@ import time
 import nbd
 import pytest
 
-from case_helpers import check_promise, find_active_etcd_follower, known_bug, wait_for_promise
+from case_helpers import check_promise, find_active_etcd_follower, wait_for_promise
 from harness import connect_nbd, wait_until
 
 OPTIONS = dict(servers=2, hosts=2, disks_per_server=1, disk_size="256M")
@@ -178,7 +178,6 @@ def test_late_etcd_transaction_does_not_bring_a_deleted_volume_back(start_cluste
         cluster.run(*DELETE.split(), check=False)
 
 
-@known_bug("the empty replicas of an interrupted creation stay until `server delete-orphans`")
 def test_interrupted_creation_leaves_no_replica(start_cluster, exit_stack):
     cluster = start_cluster(**OPTIONS)
 

@@ -194,9 +194,9 @@ def test_client_that_reconnected_and_then_closed_may_return(cluster):
         client.write_data(0, NEW_DATA)
     for host in ("host1", "host0"):
         cluster.run("volume", "detach", "vol0")
-        attachment = attach_volume(cluster, host)
-    with RawNbdClient(attachment) as client:
-        check_new_data(client)
+        with RawNbdClient(attach_volume(cluster, host)) as client:
+            check_new_data(client)
+            client.write_data(0, NEW_DATA)
 
 
 @pytest.mark.parametrize("frontend, write_count, trigger", [

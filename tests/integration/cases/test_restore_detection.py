@@ -5,11 +5,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from case_helpers import GIB, check_promise, get_released_executable, known_bug
-from control_helpers import list_events, run_etcdctl
+from case_helpers import GIB, check_promise, get_released_executable
+from control_helpers import list_events, run_etcdctl, wait_for_control_plane
 from harness import SIDEWINDER_EXECUTABLE, wait_until
 from restore_helpers import (OLD_DATA, check_content, create_written_volume, read_cluster_record,
-                             retry_command, wait_for_recovery)
+                             restore_etcd, retry_command, save_snapshot, wait_for_recovery, write_volume)
+from scripted_clients import restart_node
 from wire_clients import Fixed64, call_method, decode_message, read_attachment
 
 
@@ -81,7 +82,6 @@ def test_owner_that_claims_a_later_assignment_can_be_taken_over(start_cluster, s
     check_promise(cluster.get_volume("vol0")["host"] == "host1", "the former owner has vol0 again")
 
 
-@known_bug("after a restore, etcd adopts any size that an owner reports, lest a resize be lost")
 def test_owner_cannot_grow_its_volume_after_a_restore(start_cluster):
     cluster = start_cluster(servers=2)
     create_written_volume(cluster, OLD_DATA)
@@ -91,7 +91,27 @@ def test_owner_cannot_grow_its_volume_after_a_restore(start_cluster):
     record = {1: attachment.generation, 2: 100, 4: attachment.replica_id, 12: GIB}
     call_method(cluster, "host0", "controller0", "NodeService/ReportRecord",
                 {1: {1: "host0", 2: "vol0", 3: attachment.volume_id}, 2: record})
+    time.sleep(2)  # The claim causes an audit.
     check_promise(cluster.get_volume("vol0")["size_bytes"] < GIB, "the host has resized vol0")
+
+
+@pytest.mark.parametrize("late_node", ["host0", "server0"])
+def test_late_node_does_not_cause_a_second_restore(start_cluster, late_node):
+    cluster = start_cluster(servers=3)
+    cluster.create_volume("vol0", "64M", ("server0", "server1"))
+    save_snapshot(cluster)
+    write_volume(cluster.attach_volume("vol0"), OLD_DATA)
+    time.sleep(2)  # Each node receives a position that the snapshot lacks.
+    cluster.run("cluster", "pause", late_node)
+    restore_etcd(cluster)
+    restart_node(cluster, "controller0")
+    wait_for_control_plane(lambda: list_events(cluster, "etcd_restored"), "the controller answers")
+    restore_id = read_cluster_record(cluster)[1]
+    cluster.run("cluster", "resume", late_node)
+    wait_for_recovery(cluster)
+    check_content(cluster, OLD_DATA)
+    time.sleep(2)
+    check_promise(read_cluster_record(cluster)[1] == restore_id, f"{late_node} has restarted the recovery")
 
 
 def test_one_host_cannot_displace_the_event_log(start_cluster):

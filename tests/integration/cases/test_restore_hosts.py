@@ -65,8 +65,21 @@ def test_takeover_ends_the_wait_for_an_unregistered_host(start_cluster):
     cluster.run("cluster", "power-loss", "host0")
     restore_etcd(cluster, uses_snapshot=False)
     check_verification_waits(cluster, "--takeover")
+    for command in ("attach vol0 --host host9 --takeover", "detach vol0 --host host9 --force"):
+        cluster.run("volume", *command.split(), check=False)
+        check_verification_waits(cluster, "--takeover")
     cluster.attach_volume("vol0", "host1", takeover=True)
     check_content(cluster, OLD_DATA)
+
+
+def test_volume_whose_host_does_not_answer_cannot_be_deleted(start_cluster):
+    cluster = start_cluster(servers=2)
+    create_written_volume(cluster, OLD_DATA)
+    cluster.run("cluster", "kill", "host0", "server1")
+    retry_command(cluster, "controller", "declare-restore")
+    wait_for_volume(cluster, lambda volume: "server1" in volume["wait_reason"], "vol0 waits for server1")
+    check_promise(cluster.run("volume", "delete", "vol0", "--yes", check=False).returncode != 0,
+                  "the attached volume was deleted")
 
 
 @pytest.mark.isolated
@@ -171,11 +184,12 @@ def test_rebooted_host_serves_within_five_seconds(start_cluster):
 
 
 def test_ejection_before_the_verification_is_listed_for_its_volume(start_cluster):
-    cluster = start_cluster(servers=2)
-    cluster.create_volume("vol0", "64M")
+    cluster = start_cluster(servers=3)  # The lists of two servers rule out a lost declaration of loss.
+    cluster.create_volume("vol0", "64M", ("server0", "server1"))
     save_snapshot(cluster)
     uri = cluster.attach_volume("vol0")
     write_volume(uri, OLD_DATA)
+    time.sleep(2)  # Each server receives a position that the snapshot lacks.
     stop_control_plane(cluster)
     cluster.run("cluster", "kill", "server0")
     write_volume(uri, NEW_DATA)

@@ -8,7 +8,7 @@ import time
 import nbd
 import pytest
 
-from case_helpers import MIB, check_promise, known_bug, wait_for_promise, wait_for_request
+from case_helpers import MIB, check_promise, wait_for_promise, wait_for_request
 from control_helpers import (copy_data_directory, list_check_codes, list_replica_servers,
                              wait_for_control_plane, wait_until_settled)
 from harness import connect_nbd, wait_until
@@ -250,8 +250,7 @@ def test_refused_resize_is_not_applied(start_cluster):
     check_promise(cluster.get_volume("vol0")["size_bytes"] == 64 * MIB, "vol0 has grown")
 
 
-@pytest.mark.parametrize("is_failure_known", [
-    True, pytest.param(False, marks=known_bug("the clean flag is cleared before the disk counts as failed"))])
+@pytest.mark.parametrize("is_failure_known", [True, False])
 def test_unchanged_volume_with_a_failed_disk_attaches(start_cluster, is_failure_known):
     cluster = start_cluster(servers=2)
     create_written_volume(cluster, OLD_DATA)
@@ -286,9 +285,7 @@ def start_repair_attachment(cluster):
     wait_for_control_plane(lambda: cluster.get_volume("vol0")["scrub_remaining_bytes"], "the scrub runs")
 
 
-@pytest.mark.parametrize("has_guest, restarts_successor", [
-    (False, False), (True, False),
-    pytest.param(True, True, marks=known_bug("no node that answers knows of the declaration of loss"))])
+@pytest.mark.parametrize("has_guest, restarts_successor", [(False, False), (True, False), (True, True)])
 def test_superseded_owner_does_not_prove_its_stale_replica(start_cluster, has_guest, restarts_successor):
     cluster = start_cluster(servers=2, server_bandwidth="10M")
     create_written_volume(cluster, b"o" * 24 * MIB)
@@ -314,6 +311,52 @@ def test_superseded_owner_does_not_prove_its_stale_replica(start_cluster, has_gu
     check_promise("RESTORE_UNVERIFIED" in list_check_codes(cluster), "vol0 is verified on its stale replica")
     cluster.run("cluster", "start", "server1")
     cluster.run("controller", "confirm-servers")
+    wait_for_recovery(cluster)
+    check_content(cluster, NEW_DATA, host="host1")
+
+
+def test_replica_that_etcd_knows_to_be_stale_does_not_serve_after_a_restore(start_cluster):
+    cluster = start_cluster(servers=2)
+    uri = create_written_volume(cluster, OLD_DATA)
+    cluster.run("cluster", "kill", "server1")
+    write_volume(uri, NEW_DATA)
+    wait_for_check(cluster, "SERVER_DOWN")  # No repair attachment starts.
+    cluster.run("volume", "detach", "vol0")
+    cluster.run("cluster", "kill", "server0")
+    wait_until(lambda: cluster.run_json("status")["down_server_count"] == 2, "both servers are down")
+    cluster.run("cluster", "start", "server1")
+    cluster.run("controller", "declare-restore")
+    check_verification_waits(cluster, "server0 has not answered")
+    for _ in range(2):
+        retry_command(cluster, "server", "declare-lost", "server0", "--allow-data-loss")
+        wait_for_recovery(cluster)
+    states = {replica["server"]: replica["state"] for replica in cluster.get_volume("vol0")["replicas"]}
+    check_promise(states["server1"] == "stale", f"the stale replica has become {states['server1']}")
+    cluster.run("volume", "salvage", "vol0", "--new-name", "vol1", "--allow-data-loss")
+    check_content(cluster, OLD_DATA, "vol1")
+    cluster.run("cluster", "start", "server0")
+    check_content(cluster, NEW_DATA)
+
+
+def test_servers_remember_a_declaration_of_loss_that_the_snapshot_lacks(start_cluster):
+    cluster = start_cluster(servers=5, disks_per_server=1, hosts=2)
+    create_written_volume(cluster, OLD_DATA)
+    for server in ("server2", "server3", "server4"):  # vol0 gets no replacement.
+        cluster.run("server", "drain", server)
+    save_snapshot(cluster)
+    cluster.run("cluster", "kill", "host0", "server0")
+    wait_for_check(cluster, "SERVER_DOWN")
+    retry_command(cluster, "server", "declare-lost", "server0", "--allow-data-loss")
+    retry_command(cluster, "volume", "attach", "vol0", "--host", "host1", "--takeover")
+    write_volume(cluster.get_volume("vol0")["nbd_uri"], NEW_DATA)
+    time.sleep(2)  # Each server receives the list.
+    cluster.run("cluster", "kill", "server1")
+    cluster.run("cluster", "power-loss", "host1")
+    restore_etcd(cluster)
+    cluster.run("cluster", "start", "server0", "host0", "host1")
+    time.sleep(8)
+    wait_for_volume(cluster, lambda volume: "server1 has not answered" in volume["wait_reason"], "vol0 waits")
+    cluster.run("cluster", "start", "server1")
     wait_for_recovery(cluster)
     check_content(cluster, NEW_DATA, host="host1")
 

@@ -5,6 +5,7 @@
 #include "policy/restore_progress.h"
 #include "policy/server_record.h"
 #include "protocol/messages.h"
+#include "protocol/replica_label.h"
 #include "tests/unit/policy/test_fleet.h"
 
 namespace sidewinder {
@@ -255,6 +256,51 @@ TEST_F(RestoreTest, RecoversAnUnopenedVolumeOnlyIfItsCreationWasCommitted) {
   EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::SizeIs(1));
   ListServer(1);
   EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::SizeIs(1)) << "that disk may be old";
+}
+
+TEST_F(RestoreTest, ServingOwnerNeedsItsOtherServerOrProofThatNoneWasSkipped) {
+  AttachTestHost(volume_, "host0");
+  pb::AttachmentStatus owner = MakeServingStatus(volume_);
+  *owner.mutable_assignment() = *MakeAssignment(volume_, "host0");
+  ListServer(0, 1, MakeMembership(volume_.generation(), 1, {1}));
+  ListHost("host0", owner);
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
+
+  FleetSnapshot fleet{.topology = topology_};
+  for (const int server_index : {0, 2}) EditServer(fleet, server_index).set_witness_restore_id(kTestTime);
+  topology_ = fleet.topology;
+  AddSkippedServer(topology_.cluster, HashServerName("server0"));
+  EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
+
+  topology_ = fleet.topology;
+  AddSkippedServer(topology_.cluster, HashServerName("server1"));
+  EXPECT_TRUE(VerifyVolume().ok());
+}
+
+TEST_F(RestoreTest, LaterGenerationWithoutAGrantRefusesEveryFormerClient) {
+  AttachTestHost(volume_, "host0");
+  ListServer(0, 1, MakeMembership(volume_.generation() + 1, 1, {1, 2}));
+  ListServer(1, 2);
+  ASSERT_TRUE(VerifyVolume().ok());
+  AttachTestHost(volume_, "host0");
+  EXPECT_EQ(MakeAssignment(volume_, "host0")->min_client_sequence(), volume_.assignment_sequence());
+}
+
+TEST_F(RestoreTest, OwnerCannotClaimASizeWithoutALabelOrAGrant) {
+  pb::AttachmentStatus attachment = ListGrantedVolume();
+  const uint64_t size_bytes = volume_.layout().size_bytes();
+  attachment.mutable_assignment()->mutable_layout()->set_size_bytes(2 * size_bytes);
+  ListHost("host0", attachment);
+  pb::MembershipRecord record = MakeMembership(attachment.generation(), 1, {1, 2});
+  record.set_size_bytes(3 * size_bytes);
+  ListServer(0, 1, record);
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_EQ(volume_.layout().size_bytes(), size_bytes);
+
+  ASSERT_TRUE(StoreMembership(volume_, "host0", record).ok());
+  EXPECT_FALSE(AdoptClaimedSize(volume_, size_bytes));
+  EXPECT_TRUE(AdoptClaimedSize(volume_, 2 * size_bytes));
+  EXPECT_EQ(volume_.layout().size_bytes(), 2 * size_bytes);
 }
 
 TEST_F(RestoreTest, OwnerCannotClaimAGenerationWithoutAGrant) {

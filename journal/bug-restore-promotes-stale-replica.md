@@ -1,0 +1,11 @@
+# A replica that etcd knew to be stale served after a restore
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** After `declare-restore` the stale replica counted as in sync, so `status --wait` returned early. After `declare-lost` of its peer it served old data.
+
+**Cause.** The rebuilt set names every replica that might have rejoined, and health took that for the in-sync set.
+
+**Fix.** A replica that the highest found record omits is stale until an owner says otherwise. A declaration then lists the volume as lost, and lets no attach skip the peer.
+
+**Test.** `test_replica_that_etcd_knows_to_be_stale_does_not_serve_after_a_restore` in tests/integration/cases/test_restore_replicas.py.

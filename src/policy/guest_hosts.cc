@@ -1,0 +1,126 @@
+#include "policy/guest_hosts.h"
+
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+using GuestHost = pb::VolumeRecord::GuestHost;
+
+uint64_t GetHostHash(const GuestHost& entry) {
+  return entry.host().empty() ? entry.host_hash() : HashHostName(entry.host());
+}
+
+auto FindGuestHost(auto& entries, const std::string& host) {
+  return std::ranges::find(entries, HashHostName(host), GetHostHash);
+}
+
+bool IsGuestHost(const pb::VolumeRecord& volume, const std::string& host) {
+  return FindGuestHost(volume.guest_hosts(), host) != volume.guest_hosts().end();
+}
+
+// Has no effect if `host` is listed or empty.
+void AddGuestHost(pb::VolumeRecord& volume, const std::string& host, uint64_t min_client_sequence) {
+  if (host.empty() || IsGuestHost(volume, host)) return;
+  GuestHost& entry = *volume.add_guest_hosts();
+  entry.set_host(host);
+  entry.set_min_client_sequence(min_client_sequence);
+}
+
+// A mirror that `host` still runs, as for a repair, serves its guest without another generation.
+uint64_t GetLastGenerationBefore(const pb::VolumeRecord& volume, const std::string& host) {
+  const pb::VolumeRecord::Session& session = volume.session();
+  const bool may_keep_generation = !volume.clean() && (session.host() == host || session.host().empty());
+  return may_keep_generation ? session.previous_generation() : volume.generation();
+}
+
+bool CanDisplacedHostsReturn(const pb::VolumeRecord& volume, const std::string& host) {
+  const uint64_t generation = volume.displaced_hosts().generation();
+  // A lost replica may have held writes that were acknowledged to their guests.
+  return volume.has_displaced_hosts() && volume.layout().lost_replica_ids().empty() &&
+         (generation == volume.generation() ||
+          (volume.session().host() == host && generation == GetLastGenerationBefore(volume, host)));
+}
+
+}  // namespace
+
+void AddClientSequences(const pb::VolumeRecord& volume, const std::string& host, pb::Assignment& assignment) {
+  const auto entry = FindGuestHost(volume.guest_hosts(), host);
+  if (entry == volume.guest_hosts().end()) return;
+  assignment.set_min_client_sequence(entry->min_client_sequence());
+  assignment.set_return_sequence(entry->return_sequence());
+}
+
+void AddStandbyGuestHost(pb::VolumeRecord& volume, const std::string& host) {
+  volume.clear_displaced_hosts();  // `host` may be one of them, with a mirror that still runs.
+  AddGuestHost(volume, host, volume.assignment_sequence());
+}
+
+void RetainGuestHosts(pb::VolumeRecord& volume) {
+  if (volume.owner_host().empty() || volume.is_repair() || volume.transition() == pb::VolumeRecord::DETACH)
+    return;
+  const auto has_left = [&](const GuestHost& entry) {
+    return GetHostHash(entry) != HashHostName(volume.owner_host()) &&
+           GetHostHash(entry) != HashHostName(volume.standby_host());
+  };
+  auto& entries = *volume.mutable_guest_hosts();
+  entries.erase(std::remove_if(entries.begin(), entries.end(), has_left), entries.end());
+  AddGuestHost(volume, volume.owner_host(), 0);
+  AddGuestHost(volume, volume.standby_host(), 0);
+}
+
+void DisplaceGuestHosts(pb::VolumeRecord& volume, const std::string& host) {
+  if (!IsGuestHost(volume, host)) {
+    if (CanDisplacedHostsReturn(volume, host))
+      *volume.mutable_guest_hosts() = volume.displaced_hosts().hosts();
+    volume.clear_displaced_hosts();
+    if (IsGuestHost(volume, host)) {
+      FindGuestHost(*volume.mutable_guest_hosts(), host)->set_return_sequence(volume.assignment_sequence());
+    } else if (!volume.guest_hosts().empty()) {
+      *volume.mutable_displaced_hosts()->mutable_hosts() = volume.guest_hosts();
+      volume.mutable_displaced_hosts()->set_generation(GetLastGenerationBefore(volume, host));
+      AddGuestHost(volume, host, volume.assignment_sequence());
+    }
+  }
+  RetainGuestHosts(volume);
+}
+
+void RecordUnwrittenGeneration(pb::VolumeRecord& volume) {
+  if (volume.has_displaced_hosts() &&
+      volume.displaced_hosts().generation() == volume.session().previous_generation())
+    volume.mutable_displaced_hosts()->set_generation(volume.generation());
+}
+
+void AddGuestHostsToGrant(const pb::VolumeRecord& volume, pb::AccessGrant& grant) {
+  for (const GuestHost& entry : volume.guest_hosts()) {
+    pb::StoredGuestHost& stored = *grant.add_guest_hosts();
+    stored.set_host_hash(GetHostHash(entry));
+    stored.set_min_client_sequence(entry.min_client_sequence());
+    stored.set_return_sequence(entry.return_sequence());
+  }
+}
+
+void AdoptGuestHosts(pb::VolumeRecord& volume, const pb::StoredGrant& grant) {
+  volume.clear_displaced_hosts();
+  volume.clear_guest_hosts();
+  for (const pb::StoredGuestHost& stored : grant.guest_hosts()) {
+    GuestHost& entry = *volume.add_guest_hosts();
+    entry.set_host_hash(stored.host_hash());
+    entry.set_min_client_sequence(stored.min_client_sequence());
+    entry.set_return_sequence(stored.return_sequence());
+  }
+  // An unknown host, so that the next one refuses its former clients.
+  if (volume.guest_hosts().empty()) volume.add_guest_hosts();
+}
+
+void RaiseClientSequences(pb::VolumeRecord& volume, const std::string& host, const pb::Assignment& claim) {
+  AddGuestHost(volume, host, 0);
+  GuestHost& entry = *FindGuestHost(*volume.mutable_guest_hosts(), host);
+  const auto raise_sequence = [&](uint64_t stored, uint64_t claimed) {
+    return std::max(stored, std::min(claimed, volume.assignment_sequence()));
+  };
+  entry.set_min_client_sequence(raise_sequence(entry.min_client_sequence(), claim.min_client_sequence()));
+  entry.set_return_sequence(raise_sequence(entry.return_sequence(), claim.return_sequence()));
+}
+
+}  // namespace sidewinder
