@@ -7,6 +7,7 @@
 #include "cli/commands/commands.h"
 #include "cli/completion.h"
 #include "controller/run_controller.h"
+#include "frontend/vhost_user/socket_keeper.h"
 #include "host/run_host.h"
 #include "server/run_server.h"
 #include "service/daemon.h"
@@ -71,6 +72,10 @@ Command DefineRootCommand() {
 }  // namespace sidewinder
 
 int main(int argc, char** argv) {
+  if (argc == 1 && std::string_view(argv[0]) == sidewinder::vhost_user::SocketKeeper::kProgramName) {
+    sidewinder::vhost_user::RunSocketKeeper();
+    std::_Exit(0);
+  }
   const int exit_status = sidewinder::RunCommandLine(sidewinder::DefineRootCommand(), argc, argv);
   std::fflush(stdout);
   sidewinder::FlushLog();

@@ -55,6 +55,7 @@ absl::Status GuestSockets::Listen() {
   const VhostUserOptions options{.serial = GetDiskSerial(assignment.layout()),
                                  .permissions = GetPermissions(),
                                  .admit_client = std::bind_front(&GuestSockets::AdmitClient, this),
+                                 .uses_socket_keeper = true,
                                  .guest_tracker = &attachment_.router().guest_history()};
   SW_ASSIGN_OR_RETURN(auto vhost_user_export,
                       VhostUserExport::Listen(loop_, vhost_user_path_, attachment_.device(), options));

@@ -23,8 +23,7 @@ void NbdServer::AddConnection(std::unique_ptr<Connection> connection,
   }
   nbd::Session::Owner& owner = *this;
   sessions_.emplace_back(owner, loop_, device_, export_name_, std::move(connection),
-                         std::move(read_final_input));
-  device_.AddClient(&sessions_.back(), process_id);
+                         std::move(read_final_input), process_id);
 }
 
 void NbdServer::CloseConnections() {
@@ -41,10 +40,13 @@ bool NbdServer::RequestMemory(const nbd::Session& session, uint64_t byte_count) 
   const uint64_t connection_byte_count = session.GetBufferedByteCount() + byte_count;
   if (connection_byte_count > kReservedConnectionBytes) {
     uint64_t shared_byte_count = 0;
+    bool has_shared_memory = false;  // In any connection of the process.
     for (const nbd::Session& other : sessions_) {
       const uint64_t held_byte_count =
           &other == &session ? connection_byte_count : other.GetBufferedByteCount();
       shared_byte_count += held_byte_count - std::min(held_byte_count, kReservedConnectionBytes);
+      has_shared_memory |= other.process_id() == session.process_id() &&
+                           other.GetBufferedByteCount() > kReservedConnectionBytes;
     }
     memory_queue_.remove_if(std::mem_fn(&nbd::Session::IsClosed));
     const bool is_queued = std::ranges::count(memory_queue_, &session) > 0;
@@ -53,7 +55,11 @@ bool NbdServer::RequestMemory(const nbd::Session& session, uint64_t byte_count) 
              shared_byte_count <= kMaxSharedBytes - BlockDevice::kMaxTransferSize;
     }
     if (!is_queued) memory_queue_.push_back(&session);
-    if (memory_queue_.front() != &session || shared_byte_count > kMaxSharedBytes) {
+    const auto first_of_process =
+        std::ranges::find(memory_queue_, session.process_id(), &nbd::Session::process_id);
+    const bool is_next = *(has_shared_memory ? memory_queue_.begin() : first_of_process) == &session;
+    if (!is_next ||
+        shared_byte_count > kMaxSharedBytes + (has_shared_memory ? 0 : BlockDevice::kMaxTransferSize)) {
       if (!stall_timer_.IsPending()) stall_timer_.Start(kStallTimeout, [this] { CloseStalledSession(); });
       return false;
     }

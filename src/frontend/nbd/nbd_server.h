@@ -16,7 +16,8 @@ class NbdServer final : private nbd::Session::Owner {
   static constexpr size_t kMaxConnectionCount = 64;
   // A connection stops receiving at kMaxConnectionBytes of payloads and unsent replies. It may always hold
   // kReservedConnectionBytes, and takes the rest from kMaxSharedBytes. The last kMaxTransferSize of those are
-  // for connections that hold no shared memory, in the order of their requests.
+  // for connections that hold no shared memory, in the order of their requests. A process that holds none
+  // goes first, and may exceed kMaxSharedBytes by kMaxTransferSize.
   static constexpr uint64_t kMaxConnectionBytes = BlockDevice::kMaxClientByteCount;
   static constexpr uint64_t kMaxSharedBytes = 128 * kMiB;
   static constexpr uint64_t kReservedConnectionBytes = 2 * kMiB;

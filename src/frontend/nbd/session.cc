@@ -11,15 +11,18 @@ constexpr Duration kHandshakeTimeout = 30s;
 }  // namespace
 
 Session::Session(Owner& owner, EventLoop& loop, BlockDevice& device, std::string_view export_name,
-                 std::unique_ptr<Connection> connection, FinalInputReader read_final_input)
+                 std::unique_ptr<Connection> connection, FinalInputReader read_final_input,
+                 uint64_t process_id)
     : owner_(owner),
       loop_(loop),
       device_(device),
       export_name_(export_name),
+      process_id_(process_id),
       connection_(std::move(connection)),
       read_final_input_(std::move(read_final_input)),
       handshake_(*connection_, export_name, device),
       handshake_timer_(loop) {
+  device_.AddClient(this, process_id);
   connection_->SetReceiver(this);
   handshake_timer_.Start(kHandshakeTimeout,
                          [this] { CloseWithError(absl::DeadlineExceededError("handshake timed out")); });

@@ -36,7 +36,7 @@ class Session final : private Connection::Receiver {
   using FinalInputReader = absl::AnyInvocable<std::optional<std::string>()>;
 
   Session(Owner& owner, EventLoop& loop, BlockDevice& device, std::string_view export_name,
-          std::unique_ptr<Connection> connection, FinalInputReader read_final_input);
+          std::unique_ptr<Connection> connection, FinalInputReader read_final_input, uint64_t process_id);
 
   // Continues a session that waits for memory or for the end of its replies, if it now can.
   void Resume();
@@ -54,6 +54,7 @@ class Session final : private Connection::Receiver {
   // True while the connection is open, and after NBD_CMD_DISC until the requests have completed.
   bool IsActive() const { return !IsClosed() || HasFinalRequests(); }
   bool HasFinalRequests() const { return has_disconnect_request_ && GetRequestCount() > 0; }
+  uint64_t process_id() const { return process_id_; }
   size_t GetBlockStatusCount() const { return block_status_count_; }
   // Returns for how long the client has left a reply unread or a payload incomplete, without any progress.
   Duration GetStallDuration() const;
@@ -89,6 +90,7 @@ class Session final : private Connection::Receiver {
   EventLoop& loop_;
   BlockDevice& device_;
   const std::string export_name_;
+  const uint64_t process_id_;
   std::unique_ptr<Connection> connection_;  // Null once closed.
   FinalInputReader read_final_input_;
   Handshake handshake_;

@@ -1,13 +1,17 @@
 #include "frontend/vhost_user/guarded_mapping.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <mutex>
 #include <set>
 #include <thread>
+#include <vector>
 
 #include "base/thread_start.h"
+#include "base/time.h"
 #include "base/types.h"
 
 namespace sidewinder::vhost_user {
@@ -18,13 +22,27 @@ std::mutex mappings_mutex;
 std::set<GuardedMapping*> mappings;
 std::once_flag handler_installation;
 struct sigaction previous_action;
+bool has_limiter_thread = false;
+std::mutex unmapping_mutex;  // While it is held, no address of a mapping is reused.
 
-// Drops the page table entries in parts first, since munmap blocks the other threads' mmap calls meanwhile.
-void UnmapInParts(std::span<uint8_t> bytes) {
+// Works in parts, since each call blocks the other threads' mmap calls. The file keeps the pages.
+void DropPageTableEntries(std::span<uint8_t> bytes) {
   constexpr size_t kPartSize = 64 * kMiB;
   for (size_t offset = 0; offset < bytes.size(); offset += kPartSize)
     madvise(&bytes[offset], std::min(kPartSize, bytes.size() - offset), MADV_DONTNEED);
+}
+
+void UnmapInParts(std::span<uint8_t> bytes) {
+  DropPageTableEntries(bytes);
+  const std::lock_guard lock(unmapping_mutex);
   munmap(bytes.data(), bytes.size());
+}
+
+// Excludes anonymous memory and hugetlbfs; see proc_pid_statm(5).
+uint64_t ReadSharedResidentSize() {
+  uint64_t page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count >> page_count >> page_count;
+  return page_count * sysconf(_SC_PAGESIZE);
 }
 
 }  // namespace
@@ -38,6 +56,23 @@ GuardedMapping::GuardedMapping(std::span<uint8_t> bytes) : bytes_(bytes) {
   });
   const std::lock_guard lock(mappings_mutex);
   mappings.insert(this);
+  if (!has_limiter_thread)
+    has_limiter_thread = TryStartThread([] { std::thread(LimitResidentSize).detach(); }).ok();
+}
+
+void GuardedMapping::LimitResidentSize() {
+  constexpr Duration kCheckInterval = 200ms;
+  while (true) {
+    std::this_thread::sleep_for(kCheckInterval);
+    if (ReadSharedResidentSize() <= kMaxResidentSize) continue;
+    const std::lock_guard unmapping_lock(unmapping_mutex);
+    std::vector<std::span<uint8_t>> ranges;
+    {
+      const std::lock_guard lock(mappings_mutex);
+      for (const GuardedMapping* mapping : mappings) ranges.push_back(mapping->bytes_);
+    }
+    std::ranges::for_each(ranges, DropPageTableEntries);
+  }
 }
 
 GuardedMapping::~GuardedMapping() {

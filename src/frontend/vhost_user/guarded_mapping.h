@@ -10,8 +10,13 @@ namespace sidewinder::vhost_user {
 // Owns the mapping of a file that another process controls. An access raises SIGBUS if that process has
 // truncated the file, or if its file system has no free page. The signal handler then replaces the whole
 // mapping with private zero pages, so that the access succeeds and only this guest is affected.
+//
+// A process's exit takes time for each page that it maps, and delays its successor. So a thread drops the
+// page table entries of all mappings whenever they cover more than kMaxResidentSize.
 class GuardedMapping {
  public:
+  static constexpr uint64_t kMaxResidentSize = uint64_t{1} << 30;
+
   // `bytes` is the result of one mmap call.
   explicit GuardedMapping(std::span<uint8_t> bytes);
   GuardedMapping(const GuardedMapping&) = delete;
@@ -26,6 +31,7 @@ class GuardedMapping {
 
  private:
   static void HandleBusError(int signal_number, siginfo_t* information, void* context);
+  static void LimitResidentSize();
   bool ReplaceWithZeroPages();
 
   const std::span<uint8_t> bytes_;

@@ -29,6 +29,8 @@ class RequestQueue {
   // completed and overwritten. So the queue then runs only while the tracker allows a replay, until a new
   // request shows that the guest is running here.
   void RecordReconnect() { may_guest_have_migrated_ = true; }
+  bool MayGuestBeStopped() const { return may_guest_have_migrated_; }
+  bool IsIdle() const { return in_flight_count_ == 0; }
   Virtqueue& virtqueue() { return *virtqueue_; }
 
   // Takes no new requests. Once none is in flight, passes the next index of the available ring to `callback`,

@@ -64,7 +64,29 @@ bool Session::HasPeerClosed() const {
   return poll(&request, 1, 0) > 0;
 }
 
+bool Session::HasStartedQueue() const {
+  return std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.server.has_value(); });
+}
+
+bool Session::MayHaveOutdatedBaseIndex() {
+  bool has_completion = false;
+  for (auto& [queue_index, queue] : queues_) {
+    if (!queue.server) continue;
+    if (!queue.server->MayGuestBeStopped() || !queue.server->IsIdle()) return false;
+    has_completion |= queue.server->virtqueue().GetUsedIndex() != queue.base_index;
+  }
+  return has_completion;
+}
+
+void Session::UpdateSocketKeeper() {
+  // Only QEMU opens a back-end socket. Its initialization ends with the queues' descriptors.
+  if (is_keeper_enabled_ && !keeper_ && backend_socket_.IsOpen() && !queues_.empty())
+    keeper_.emplace(socket_);
+  if (keeper_) keeper_->SetDeviceStopped(!HasStartedQueue());
+}
+
 void Session::HandleInput() {
+  if (keeper_) keeper_->SetDeviceStopped(false);
   absl::StatusOr<std::optional<Message>> message = reader_.ReadMessage(socket_);
   if (!message.ok()) return Close(message.status());
   if (!message->has_value()) return;
@@ -72,11 +94,10 @@ void Session::HandleInput() {
   absl::Status status = HandleMessage(**message);
   if ((*message)->needs_reply && !has_replied_ && !is_reply_pending_)
     status.Update(SendReply((*message)->type, EncodeValue<uint64_t>(status.ok() ? 0 : 1)));
-  if (!status.ok()) {
-    Close(absl::Status(status.code(),
-                       fmt::format("message type={}: {}", static_cast<uint32_t>((*message)->type),
-                                   std::string(status.message()))));
-  }
+  if (status.ok()) return UpdateSocketKeeper();
+  Close(
+      absl::Status(status.code(), fmt::format("message type={}: {}", static_cast<uint32_t>((*message)->type),
+                                              std::string(status.message()))));
 }
 
 absl::Status Session::HandleMessage(Message& message) {
@@ -131,6 +152,11 @@ absl::Status Session::HandleMessage(Message& message) {
 absl::Status Session::SetFeatures(Message& message) {
   SW_ASSIGN_OR_RETURN(guest_.features, message.TakeValue<uint64_t>());
   const bool is_logging = (guest_.features & kLogAllFeature) != 0;
+  // QEMU migrates a stopped VM without asking for the indexes, but reads them when it loses the connection.
+  if (is_logging && !is_log_open_ && MayHaveOutdatedBaseIndex()) {
+    message.needs_reply = false;
+    return absl::UnavailableError("QEMU must update its queue indexes before it migrates");
+  }
   guest_.dirty_log.SetEnabled(is_logging);
   if (std::exchange(is_log_open_, is_logging) != is_logging) {
     is_logging ? tracker_.RecordLogStart(/*is_refilled=*/is_reconnect_ && !has_started_queue_)
@@ -282,11 +308,12 @@ absl::Status Session::StopQueue(uint32_t queue_index) {
   queue.server->Drain([this, &queue, queue_index](uint16_t next_available_index) {
     SetBaseIndex(queue_index, next_available_index);
     queue.server.reset();
-    if (std::ranges::none_of(queues_, [](const auto& entry) { return entry.second.server.has_value(); })) {
+    if (!HasStartedQueue()) {
       tracker_.RecordStoppedGuest(guest_.ring_hash);
       if (std::exchange(is_log_open_, false)) tracker_.RecordLogEnd(/*is_drained=*/true);
     }
-    if (const absl::Status status = StopQueue(queue_index); !status.ok()) Close(status);
+    if (const absl::Status status = StopQueue(queue_index); !status.ok()) return Close(status);
+    UpdateSocketKeeper();
   });
   return absl::OkStatus();
 }

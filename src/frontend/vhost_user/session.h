@@ -5,6 +5,7 @@
 
 #include "frontend/vhost_user/message.h"
 #include "frontend/vhost_user/request_queue.h"
+#include "frontend/vhost_user/socket_keeper.h"
 
 namespace sidewinder::vhost_user {
 
@@ -16,6 +17,8 @@ class Session {
   Session(UringEventLoop& loop, VirtioBlockDevice& device, GuestTracker& tracker, uint64_t guest_id,
           FileDescriptor socket, std::string name, Task close_callback);
 
+  // Starts a SocketKeeper once the front end has initialized the connection.
+  void EnableSocketKeeper() { is_keeper_enabled_ = true; }
   // Continues the queues that stopped because the device was at its bounds.
   void ResumeQueues();
   // Tells the front end if it has not seen the device's current size.
@@ -35,6 +38,10 @@ class Session {
   };
 
   void HandleInput();
+  bool HasStartedQueue() const;
+  // True if requests have completed for a VM that may have been stopped since before this connection.
+  bool MayHaveOutdatedBaseIndex();
+  void UpdateSocketKeeper();
   absl::Status HandleMessage(Message& message);
   absl::Status HandleQueueValue(Message& message);
   absl::Status HandleQueueEvent(Message& message);
@@ -65,6 +72,8 @@ class Session {
   Timer start_timer_;
   MessageReader reader_;
   FileDescriptor backend_socket_;
+  bool is_keeper_enabled_ = false;
+  std::optional<SocketKeeper> keeper_;
   GuestContext guest_;
   InflightRegion inflight_region_{};
   SharedMapping inflight_mapping_;

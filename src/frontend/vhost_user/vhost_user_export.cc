@@ -47,6 +47,7 @@ class ListeningExport final : public VhostUserExport {
     registration_ = std::move(registration);
     GuestTracker& tracker = options_.guest_tracker != nullptr ? *options_.guest_tracker : default_tracker_;
     session_.emplace(loop_, device_, tracker, guest_id, std::move(socket), name_, [this] { EndSession(); });
+    if (options_.uses_socket_keeper) session_->EnableSocketKeeper();
   }
 
   void EndSession() {

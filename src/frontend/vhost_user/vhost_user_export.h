@@ -23,6 +23,7 @@ struct VhostUserOptions {
                                                                         SessionStarter start_session) {
     start_session(std::move(socket), 0, nullptr);
   };
+  bool uses_socket_keeper = false;        // Requires a program that supports SocketKeeper.
   GuestTracker* guest_tracker = nullptr;  // Optional. Must outlive the export.
 };
 

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from case_helpers import GIB, MIB, check_promise, known_bug, wait_for_promise
+from case_helpers import GIB, MIB, check_promise, wait_for_promise
 from harness import wait_until
 from harness.debian_programs import unpack_qemu
 from scripted_clients import (NEW_DATA, OLD_DATA, ScriptedGuest, attach_with_standby, measure_wait,
@@ -70,7 +70,6 @@ def test_completed_read_migrates_after_source_daemon_stops(cluster, source, dest
     check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
 
 
-@known_bug("QEMU 7.2 does not initialize a vhost-user connection that it lost while the VM was paused")
 def test_disk_works_after_daemon_restarts_during_pause(cluster, source):
     source.run_qmp("stop")
     restart_node(cluster, "host0")
@@ -79,7 +78,23 @@ def test_disk_works_after_daemon_restarts_during_pause(cluster, source):
     check_promise(measure_wait(lambda: source.read_data(timeout=20)) < 20, "the read hangs")
 
 
-@known_bug("the owner completes requests of a stopped VM, whose saved ring index is then outdated")
+@pytest.mark.parametrize("suite", ["bookworm", "trixie", "trixie-backports"])
+def test_disk_survives_further_restart_after_daemon_crashes_before_its_start(cluster, exit_stack, attachments,
+                                                                             suite):
+    source, destination = (
+        ScriptedGuest(exit_stack, attachment, "vhost-user", *arguments,
+                      command=["qemu-system-x86_64"] if suite == "bookworm" else unpack_qemu(suite))
+        for attachment, arguments in zip(attachments, [[], ["-incoming", "defer"]]))
+    cluster.run("cluster", "kill", "host1")
+    cluster.run("cluster", "start", "host1")
+    source.write_data(0, NEW_DATA)
+    source.migrate_to(destination, cluster.directory)
+    for _ in range(2):
+        wait = measure_wait(lambda: destination.write_data(0, NEW_DATA, timeout=20))
+        check_promise(wait < 20, "the write hangs")
+        restart_node(cluster, "host1")
+
+
 def test_paused_guest_migrates_after_daemon_returns(cluster, source, destination):
     cluster.run("cluster", "stop", "host0")
     source.submit_request(0, source.WRITE, 0, data=NEW_DATA)

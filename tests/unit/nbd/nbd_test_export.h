@@ -69,9 +69,10 @@ struct TestExport {
     auto [client_end, server_end] = network.CreateConnectionPair(loop, loop);
     client.connection = std::move(client_end);
     client.connection->SetReceiver(&client);
-    server.AddConnection(std::move(server_end), [&client] {
-      return client.connection ? std::nullopt : std::optional(client.undelivered_output);
-    });
+    server.AddConnection(
+        std::move(server_end),
+        [&client] { return client.connection ? std::nullopt : std::optional(client.undelivered_output); },
+        process_id);
     return client;
   }
 
@@ -90,6 +91,7 @@ struct TestExport {
                      EncodeContextOption(Option::kSetMetaContext, "base:allocation") + EncodeGo("vol0"));
   }
 
+  uint64_t process_id = 0;  // Of the next connections.
   Scheduler scheduler;
   SimulatedLoop loop{scheduler};
   SimulatedNetwork network{scheduler, {.split_probability = 0.5}};

@@ -193,6 +193,15 @@ TEST_F(TransmissionTest, ClientsThatStopReadingHoldBoundedMemoryAndBlockNoOtherC
   EXPECT_EQ(DrainDevice(), kClientCount * kReadCount * 32 * kMiB - NbdServer::kMaxSharedBytes);
 }
 
+TEST_F(TransmissionTest, LargeRequestDoesNotWaitForTheConnectionsOfAnotherProcess) {
+  for (int index = 0; index < 8; ++index) SendRequests(ConnectSimple(), EncodeRequest(kRead, 0, 32 * kMiB));
+  const size_t request_count = device.requests.size();
+  ASSERT_LT(request_count, 8);
+  process_id = 1;
+  SendRequests(ConnectSimple(), EncodeRequest(kRead, 0, 32 * kMiB), 2);
+  EXPECT_EQ(device.requests.size(), request_count + 1);
+}
+
 TEST_F(TransmissionTest, LimitsConnections) {
   for (size_t index = 0; index < NbdServer::kMaxConnectionCount; ++index)
     EXPECT_FALSE(ConnectSimple().is_closed);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <ctime>
 #include <fstream>
 #include <string>
@@ -42,6 +43,24 @@ TEST(SharedMappingTest, LastReferenceDoesNotFreeThePagesOnItsOwnThread) {
   EXPECT_LT((ReadThreadCpuTime() - start_time) / 1us, 15'000);  // Freeing takes about 150 ms.
   for (int attempt = 0; attempt < 3000 && IsFileMapped(name); ++attempt) std::this_thread::sleep_for(10ms);
   EXPECT_FALSE(IsFileMapped(name));
+}
+
+TEST(SharedMappingTest, TouchedPagesBeyondTheLimitLeaveThePageTable) {
+  constexpr uint64_t kSize = 16 * kMiB;
+  const auto read_resident_size = [] {
+    uint64_t page_count = 0;
+    std::ifstream("/proc/self/statm") >> page_count >> page_count >> page_count;
+    return page_count * kBlockSize;
+  };
+  // Mappings of one file need no further memory.
+  const FileDescriptor file = CreateSealedMemoryFile(kSize).value();
+  std::vector<SharedMapping> mappings;
+  while (mappings.size() * kSize <= GuardedMapping::kMaxResidentSize)
+    std::ranges::fill(mappings.emplace_back(MapFileRegion(file, {.size = kSize}).value()).bytes, 1);
+  for (int attempt = 0; attempt < 1000 && read_resident_size() > GuardedMapping::kMaxResidentSize; ++attempt)
+    std::this_thread::sleep_for(10ms);
+  EXPECT_LE(read_resident_size(), GuardedMapping::kMaxResidentSize);
+  EXPECT_EQ(std::ranges::count(mappings.front().bytes, 1), kSize);
 }
 
 }  // namespace

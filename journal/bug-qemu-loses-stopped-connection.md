@@ -1,0 +1,13 @@
+# A daemon restart while a vhost-user device was stopped hung the disk with QEMU 7.2
+
+**Found by** independent model testers of the clients.
+
+**Symptom.** After a restart during a pause, the disk hung at the resume. After one during the boot or before an incoming migration, it hung at the next restart, at any later time.
+
+**Cause.** QEMU before 9.1 skips its cleanup if the connection ends while the device is stopped. QEMU 7.2 also removes its handler for new connections for good.
+
+**Rejected.** Without memory slots QEMU would send its memory at the resume, but the next restart would still hang, and guests would be limited to 8 regions. Closing the broken connection later reaches no handler.
+
+**Fix.** QEMU must not see the end while the device is stopped. A process per connection shares the socket and outlives the daemon. It answers the first messages of the next start and closes the socket, and QEMU reconnects as after any crash. The first request then waits 1 s. Nothing in the protocol identifies 9.1, so every QEMU gets a keeper.
+
+**Test.** `tests/integration/cases/test_migration_restarts.py`: `test_disk_works_after_daemon_restarts_during_pause`, `test_disk_survives_further_restart_after_daemon_crashes_before_its_start`.

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "runtime/file_descriptor.h"
+
+namespace sidewinder::vhost_user {
+
+// Starts a process that shares one connection's socket, and outlives the session and the daemon. QEMU before
+// 9.1 never initializes its back end again if a connection ends while the device is stopped. So the keeper
+// holds such a socket open, and closes it while QEMU starts the device. Any other socket it closes at once.
+class SocketKeeper {
+ public:
+  // The program must call RunSocketKeeper if it is started under this name.
+  static constexpr char kProgramName[] = "sidewinder-socket-keeper";
+
+  explicit SocketKeeper(const FileDescriptor& socket);
+
+  // True only while the device is stopped, and every message that has left the socket has been answered.
+  void SetDeviceStopped(bool is_stopped);
+
+ private:
+  // The pipe carries the changes of `is_stopped_`, and its end shows that the session has ended.
+  FileDescriptor pipe_reader_;  // Prevents SIGPIPE.
+  FileDescriptor pipe_writer_;
+  bool is_stopped_ = false;
+};
+
+// The body of the keeper's process.
+void RunSocketKeeper();
+
+}  // namespace sidewinder::vhost_user
