@@ -11,3 +11,16 @@ that queue released writes in batches, and the target never caught up. A target 
 by when the controller would have replaced it.
 
 **Test.** `SlowTargetTest`, and the tests of a deep write queue, a slow target and its backlog in `tests/integration/cases/test_request_progress.py`.
+
+## A stall of the source counted as a queue
+
+**Found by** an independent model tester of request histories.
+
+**Symptom.** After a 1.2 s freeze of the source, writes were held for a slower target for 3 to 11 s.
+
+**Cause.** Any source latency over 1 s allowed holds of six times that latency.
+
+**Fix.** Only the time since the last gap of 300 ms between the source's replies counts as a queue. A volume whose own queue on the source really exceeds 1 s is still held longer, since its resync could not end otherwise.
+With 12 MiB queued on a 20 MiB/s disk, which is near that threshold, one of four runs waited 6.6 s.
+
+**Test.** `ResyncPacingTest.FreezeOfTheSourceDoesNotLengthenLaterHolds`.

@@ -11,7 +11,10 @@
 namespace sidewinder {
 
 // `ranges` are offsets in the replica: at least one, sorted, disjoint and aligned to kSectorSize.
-absl::Status MakeDamageError(std::span<const ByteRange> ranges);
+absl::Status MakeDamageError(std::span<const ByteRange> ranges, bool may_be_temporary = false);
+
+// True if a read error, of data or of checksums, causes part of the damage. The data may then return.
+bool MayDamageBeTemporary(const absl::Status& status);
 
 // Empty unless `status` is a damage error.
 std::vector<ByteRange> GetDamagedRanges(const absl::Status& status);

@@ -15,6 +15,8 @@ inline constexpr uint32_t kFrameMagic = 0x52445753;  // "SWDR"
 inline constexpr uint32_t kProtocolVersion = 1;
 
 inline constexpr uint64_t kMaxDataLength = 256 * kKiB;  // kRead, kWrite and kHash.
+// A store allocates whole units, so a repair may cover the padding up to this alignment after a volume's end.
+inline constexpr uint64_t kVolumeEndAlignment = kMiB;
 inline constexpr uint64_t kMaxZeroLength = kGiB;
 inline constexpr uint64_t kMaxWriteBackLength = 64 * kKiB;
 inline constexpr uint64_t kMaxReplyPayloadSize = 64 * kMiB;  // Fits the range list of the largest volume.

@@ -17,8 +17,11 @@ void DiskConnection::SendResult(const FrameHeader& request, absl::StatusOr<Buffe
   if (payload.ok()) {
     return SendReply(request, FrameStatus::kOk, disk_.store->GetWriteMark(), *std::move(payload));
   }
-  if (const std::vector<ByteRange> ranges = GetDamagedRanges(payload.status()); !ranges.empty())
-    return SendReply(request, FrameStatus::kDamaged, {}, SerializeMessage(EncodeRanges(ranges)));
+  if (const std::vector<ByteRange> ranges = GetDamagedRanges(payload.status()); !ranges.empty()) {
+    pb::RangeList damage = EncodeRanges(ranges);
+    damage.set_may_be_temporary(MayDamageBeTemporary(payload.status()));
+    return SendReply(request, FrameStatus::kDamaged, {}, SerializeMessage(damage));
+  }
   const bool is_full = absl::IsResourceExhausted(payload.status());
   FrameHeader header = request;
   if (IsRefusal(payload.status())) header.flags |= kRefusalFlag;

@@ -109,7 +109,8 @@ bool LocalReplica::AdoptGrant(const pb::AccessGrant& grant) {
 
 bool LocalReplica::IsInsideVolume(ByteRange range) const {
   return metadata_.granted_size_bytes() == 0 ||
-         range.FitsIn(AlignUp(std::max(metadata_.granted_size_bytes(), label_size_bytes_), kBlockSize));
+         range.FitsIn(
+             AlignUp(std::max(metadata_.granted_size_bytes(), label_size_bytes_), kVolumeEndAlignment));
 }
 
 // A failed update needs no retry: memory has the grant, and a controller repeats it after each mount.
@@ -127,8 +128,9 @@ void LocalReplica::OpenStream(const pb::StreamId& stream, bool accepts_read_only
   metadata_.mutable_fence()->DiscardUnknownFields();
   metadata_.set_stream_number(stream.stream_number());
 
-  // Storing after the drain keeps repeated opens of a frozen disk from queueing one update each.
-  EndStreamAndDrain([this, accepts_read_only] {
+  const auto is_fence_stored = std::make_shared<bool>(false);
+  EndStreamAndDrain([this, accepts_read_only, is_fence_stored] {
+    if (*is_fence_stored && !store_.IsFailingWrites()) return FinishOpen(absl::OkStatus());
     StoreMetadata([this, accepts_read_only, stream_index = closed_stream_count_](const absl::Status& status) {
       if (stream_index != closed_stream_count_) return;
       !status.ok() && accepts_read_only ? OpenIfReadable(status) : FinishOpen(status);
@@ -136,6 +138,13 @@ void LocalReplica::OpenStream(const pb::StreamId& stream, bool accepts_read_only
   });
   end_handler_ = std::move(end_handler);
   open_callback_ = std::move(callback);
+  // The fence need not wait for the drain. But repeated opens of a frozen disk must not queue one update
+  // each.
+  if (!drain_task_ || std::exchange(is_storing_early_fence_, true)) return;
+  StoreMetadata([this, is_fence_stored](const absl::Status& status) {
+    is_storing_early_fence_ = false;
+    *is_fence_stored = status.ok();
+  });
 }
 
 void LocalReplica::OpenIfReadable(const absl::Status& write_error) {

@@ -119,6 +119,7 @@ class LocalReplica {
   bool is_checked_;
   const uint64_t mount_write_sequence_;
   bool is_open_ = false;
+  bool is_storing_early_fence_ = false;
   // True if the record on the disk, and each that may still reach it, names only this replica.
   bool is_durable_sole_member_ = IsSoleMember();
   uint64_t closed_stream_count_ = 0;  // Identifies the current stream in callbacks.

@@ -53,9 +53,10 @@ class ChecksumTable {
   void PinRange(ByteRange range, bool reloads_pages, absl::FunctionRef<void(uint64_t)> load_page);
   // Requires that the page is pinned. A reload also logs the cached checksums that the stored page lacks.
   void LoadPage(uint64_t page_index, bool is_reload, TrafficClass traffic_class, StatusCallback callback);
-  // Calls `visit` with each sector of `data`, the contents of the pinned `range`, that fails its checksum.
+  // Calls `visit` with each sector of `data`, the contents of the pinned `range`, that fails its checksum,
+  // and with whether that checksum is known.
   void ForEachMismatch(ByteRange range, std::span<uint8_t> data,
-                       absl::FunctionRef<void(std::span<uint8_t>)> visit) const;
+                       absl::FunctionRef<void(std::span<uint8_t>, bool)> visit) const;
   void UnpinRange(ByteRange range);
 
   void StartPassIfDue();

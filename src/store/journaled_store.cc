@@ -44,7 +44,7 @@ absl::StatusOr<Buffer> RejectPoison(const Poison& poison, uint64_t offset, absl:
   }
   if (damaged_ranges.empty()) return data;
   CountRareBranch("store.damaged_read");
-  return MakeDamageError(damaged_ranges);
+  return MakeDamageError(damaged_ranges, poison.HasUnreadableSector(data->span()));
 }
 
 }  // namespace

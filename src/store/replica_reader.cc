@@ -141,12 +141,18 @@ void ReplicaReader::HandleCompletion(ReadMap::iterator position, const absl::Sta
 }
 
 void ReplicaReader::VerifyPart(const Part& part, std::span<uint8_t> data) const {
-  state_.checksums.ForEachMismatch(GetDiskRange(part), data, [&](std::span<uint8_t> sector) {
-    const uint8_t* new_data = FindDirectWrite(part.extent, part.range.offset + (sector.data() - data.data()));
-    if (new_data == nullptr) return state_.device.poison().FillSectors(sector);
-    CountRareBranch("store.read_during_direct_write");
-    std::copy_n(new_data, kSectorSize, sector.data());
-  });
+  state_.checksums.ForEachMismatch(
+      GetDiskRange(part), data, [&](std::span<uint8_t> sector, bool has_checksum) {
+        const uint8_t* new_data =
+            FindDirectWrite(part.extent, part.range.offset + (sector.data() - data.data()));
+        if (new_data == nullptr) {
+          const Poison& poison = state_.device.poison();
+          return has_checksum && !poison.IsUnreadable(sector) ? poison.FillSectors(sector)
+                                                              : poison.FillUnreadableSectors(sector);
+        }
+        CountRareBranch("store.read_during_direct_write");
+        std::copy_n(new_data, kSectorSize, sector.data());
+      });
 }
 
 const uint8_t* ReplicaReader::FindDirectWrite(ExtentIndex extent, uint64_t offset) const {

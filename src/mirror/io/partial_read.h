@@ -9,6 +9,7 @@ struct PartialData {
   Buffer data;  // Holds zeroes in the damaged sectors.
   RangeSet damaged_ranges;
   bool has_failed_writes = false;
+  bool may_damage_be_temporary = false;
 };
 
 // Whether a range with writes that failed, and that the replica still retries, gives an error or their data.

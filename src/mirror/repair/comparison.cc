@@ -113,7 +113,8 @@ void Comparison::RequestData(const std::shared_ptr<HashRequest>& request) {
   request->results.clear();
   for (Replica* replica : context_.replicas.Select(replica_mask_)) {
     ReadAroundDamage(*replica, request->range, FailedWrites::kReject,
-                     scope_.Bind([this, request](absl::StatusOr<PartialData> result) {
+                     scope_.Bind([this, request, mask = replica->mask()](absl::StatusOr<PartialData> result) {
+                       if (result.ok() && result->may_damage_be_temporary) request->read_error_mask |= mask;
                        HandleResult(request, std::move(result).value_or(PartialData()));
                      }));
   }
@@ -131,7 +132,7 @@ void Comparison::HandleResult(const std::shared_ptr<HashRequest>& request, Parti
   if (IsFinished()) context_.clock.WakeNow();
 }
 
-Comparison::Outcome Comparison::GetOutcome(const HashRequest& request, ByteRange block) {
+Comparison::Outcome Comparison::GetOutcome(const HashRequest& request, ByteRange block) const {
   const size_t size = request.compares_data ? kBlockSize : kBlockHashSize;
   const size_t position = (block.offset - request.range.offset) / kBlockSize * size;
   const PartialData& first = request.results.front();
@@ -141,6 +142,10 @@ Comparison::Outcome Comparison::GetOutcome(const HashRequest& request, ByteRange
       return Outcome::kUnreadable;
     is_equal &= std::memcmp(result.data.data() + position, first.data.data() + position, size) == 0;
   }
+  if (first.damaged_ranges.Overlaps(block) && is_equal &&
+      (std::popcount(request.read_error_mask) > 1 ||
+       (request.read_error_mask & ~context_.replicas.GetInSyncMask()) != 0))
+    return Outcome::kUnverifiable;
   if (is_equal) return Outcome::kEqual;
   if (request.capture->has_failed_write()) return Outcome::kUnreadable;
   if (!request.compares_data)
@@ -156,7 +161,7 @@ Comparison::Outcome Comparison::GetOutcome(const HashRequest& request, ByteRange
   return Outcome::kRaced;
 }
 
-bool Comparison::HasPartlyRacedBlock(const HashRequest& request) {
+bool Comparison::HasPartlyRacedBlock(const HashRequest& request) const {
   if (!request.capture->HasWriteIn(request.range)) return false;
   for (uint64_t offset = request.range.offset; offset < request.range.end(); offset += kSectorSize) {
     if (!request.capture->HasWriteIn({offset, kSectorSize}) &&

@@ -14,6 +14,8 @@ class Comparison {
  public:
   enum class Outcome {
     kEqual,  // Any damage is in the same sectors on every replica.
+    // As kEqual, but read errors may end, and then reveal a stale version or two different ones.
+    kUnverifiable,
     kDifferent,
     kRaced,       // The blocks differ only in sectors that a concurrent write replaces.
     kUnreadable,  // A replica failed to read or write the blocks, or has damage that another lacks.
@@ -50,6 +52,7 @@ class Comparison {
     ByteRange range;
     std::shared_ptr<WriteCapture> capture;
     bool has_damage = false;
+    ReplicaMask read_error_mask = 0;   // Their damage may be temporary.
     bool compares_data = false;        // Hashes show neither damage nor which sectors differ.
     std::vector<PartialData> results;  // Hashes or data. Empty where the read failed.
   };
@@ -62,8 +65,8 @@ class Comparison {
                              BlockSet allocated_blocks);
   void HandleResult(const std::shared_ptr<HashRequest>& request, PartialData result);
   void RequestData(const std::shared_ptr<HashRequest>& request);
-  static Outcome GetOutcome(const HashRequest& request, ByteRange block);
-  static bool HasPartlyRacedBlock(const HashRequest& request);
+  Outcome GetOutcome(const HashRequest& request, ByteRange block) const;
+  bool HasPartlyRacedBlock(const HashRequest& request) const;
   void ReportOutcomes(const HashRequest& request);
 
   MirrorContext& context_;

@@ -65,7 +65,7 @@ void DamageRepairer::StartRepairs(const Replica& replica) {
 
 void DamageRepairer::RepairPadding() {
   const uint64_t size = context_.layout().size_bytes();
-  const ByteRange padding{size, context_.GetVolumeRange().end() - size};
+  const ByteRange padding{size, AlignUp(size, kVolumeEndAlignment) - size};
   if (padding.length == 0 || outstanding_count_ > 0) return;
   const std::vector<ByteRange> runs = FindUnreadableRanges(context_.replicas).GetRuns(padding);
   if (runs.empty() || !context_.clock.CheckDeadline(next_repair_time_)) return;

@@ -37,10 +37,16 @@ void WritePacer::RecordTargetReply(const Replica& target) {
 void WritePacer::RecordSourceReply(MonotonicTime submit_time, MonotonicTime busy_start_time) {
   if (context_.replicas.GetMask(IsTarget) == 0) return;
   const MonotonicTime current_time = context_.clock.GetTime();
-  const double factor = GetDecayFactor(current_time - std::max(busy_start_time, last_source_reply_time_));
+  const Duration reply_gap = current_time - std::max(busy_start_time, last_source_reply_time_);
+  // A queue keeps delivering replies. A stall says nothing about the work that is queued.
+  if (reply_gap > kHealthyPause) source_resume_time_ = current_time;
+  const double factor = GetDecayFactor(reply_gap);
   source_reply_count_ = source_reply_count_ * factor + 1;
-  peak_source_latency_ =
-      std::max(std::chrono::round<Duration>(peak_source_latency_ * factor), current_time - submit_time);
+  const auto update_peak = [&](Duration& peak, MonotonicTime start_time) {
+    peak = std::max(std::chrono::round<Duration>(peak * factor), current_time - start_time);
+  };
+  update_peak(peak_source_latency_, submit_time);
+  update_peak(peak_moving_latency_, std::max(submit_time, source_resume_time_));
   last_source_reply_time_ = current_time;
 }
 
@@ -72,8 +78,8 @@ Duration WritePacer::GetMaxHoldTime(uint64_t held_bytes) const {
 bool WritePacer::MustHold(const FrameHeader& header, MonotonicTime hold_time, uint64_t held_bytes) {
   // Holding writes moves their queue from the source to the host.
   if (held_bytes == 0) source_queue_time_ = 0s;
-  if (peak_source_latency_ > kHealthyLatency)
-    source_queue_time_ = std::max(source_queue_time_, peak_source_latency_);
+  if (peak_moving_latency_ > kHealthyLatency)
+    source_queue_time_ = std::max(source_queue_time_, peak_moving_latency_);
   // The write would fail and make its blocks dirty, so no resync could end. It succeeds after the rejoin.
   const auto is_resyncing = [](const Replica& replica) {
     return IsTarget(replica) || replica.role() == ReplicaRole::kJoining;

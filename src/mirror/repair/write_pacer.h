@@ -37,11 +37,13 @@ class WritePacer {
 
   MirrorContext& context_;
   std::array<TargetReplies, kMaxReplicaCount> target_replies_;  // By slot.
-  // Both decay only while the source has work, so they show its capacity even while guests are paced.
+  // These three decay only while the source has work, so they show its capacity even while guests are paced.
   double source_reply_count_ = 0;
   Duration peak_source_latency_{};
-  Duration source_queue_time_{};  // Zero unless only a queue explains the latency.
+  Duration peak_moving_latency_{};  // Counts only the time since `source_resume_time_`.
+  Duration source_queue_time_{};    // Zero unless only a queue explains the latency.
   MonotonicTime last_source_reply_time_;
+  MonotonicTime source_resume_time_;
   MonotonicTime quiet_end_time_;
 };
 

@@ -4,6 +4,7 @@ import mmap
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import nbd
 import pytest
@@ -139,3 +140,39 @@ def test_resyncs_that_wait_for_unverifiable_sectors_admit_others(start_cluster):
     cluster.wait_until_ejected(["vol2"], "server1")
     cluster.run("fault", "clear", "server1")
     wait_for_promise(lambda: cluster.get_replica_states("vol2")["server1"] == "in_sync", "vol2 is resynced")
+
+
+def test_sector_that_neither_replica_can_read_does_not_rejoin_stale(start_cluster):
+    old_data, new_data = os.urandom(256 * KIB), os.urandom(256 * KIB)
+    cluster, uri = start_written_volume(start_cluster, old_data)
+    cluster.run("cluster", "stop", "server1")
+    with connect_nbd(uri) as client:
+        client.pwrite(old_data[:512] + new_data[512:4 * KIB], 0)
+    cluster.run("cluster", "stop", "host0", "server0")
+    cluster.run("cluster", "start", "server0", "server1")  # The mount writes the journal back.
+    time.sleep(2)
+    offset = (cluster.directory / "server1/data/disk0.img").read_bytes().rindex(old_data[:512])
+    cluster.run("fault", "bad-range", "server1", "--offset", offset, "--length", 4 * KIB, "--ops", "reads")
+    flip_sectors(cluster, old_data, range(8))
+    cluster.run("cluster", "start", "host0")
+    cluster.run("volume", "wait", "vol0", "--timeout", "5s", check=False)
+    time.sleep(2)
+    cluster.run("fault", "clear", "server1")
+    with connect_nbd(uri, timeout=30) as client, suppress(nbd.Error):
+        check_promise(client.pread(512, 512) == new_data[512:1024], "the read returned stale data")
+
+
+def test_resync_covers_the_padding_after_the_end_of_a_volume(start_cluster):
+    """The allocation unit of such a disk exceeds a block."""
+    size = 16 * MIB + 4 * KIB
+    cluster = start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="8T")
+    uri = cluster.create_attached_volumes(1, str(size))["vol0"]
+    cluster.run("cluster", "stop", "server1")
+    with connect_nbd(uri) as client:
+        client.pwrite(b"a" * 512, size - 512)
+    cluster.run("cluster", "stop", "host0", "server0")
+    cluster.run("cluster", "start", "host0", "server0", "server1")
+    with connect_nbd(uri, timeout=30) as client:
+        client.pread(512, 0)
+    check_promise(cluster.run("volume", "wait", "vol0", "--timeout", "30s", check=False).returncode == 0,
+                  "the volume has not become healthy")

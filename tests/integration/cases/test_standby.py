@@ -229,7 +229,6 @@ def test_handover_needs_one_server_after_source_daemon_restarts(cluster):
 
 
 @pytest.mark.isolated
-@known_bug("the first write after a handover takes three disk operations in sequence")
 def test_handover_on_slow_disks_meets_the_wait_limit(cluster, exit_stack, start_load):
     owner, standby = (exit_stack.enter_context(RawNbdClient(entry)) for entry in attach_with_standby(cluster))
     cluster.create_volume("load", "1G")

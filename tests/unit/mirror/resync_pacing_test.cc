@@ -102,6 +102,20 @@ TEST_F(ResyncPacingTest, GuestDoesNotWaitForATargetThatFreezes) {
   EXPECT_LT(guest_.statistics().max_latency, 20ms);
 }
 
+TEST_F(ResyncPacingTest, FreezeOfTheSourceDoesNotLengthenLaterHolds) {
+  constexpr size_t kDepth = 256;
+  StartResync(48 * kMiB, 20);
+  RunWrites({kVolumeId}, kDepth, 3s);
+  server0_.SetFault(FreezeFault{});
+  RunWrites({kVolumeId}, kDepth, 1500ms);
+  server0_.ClearFaults();
+  server0_.SetFault(LimitFault{.bytes_per_second = kBandwidth});
+  RunWrites({kVolumeId}, kDepth, 2s);
+  guest_.statistics() = {};
+  RunWrites({kVolumeId}, kDepth, 5s);
+  EXPECT_LT(guest_.statistics().max_latency, Guest::kPromisedLatency);
+}
+
 TEST_F(ResyncPacingTest, ResyncGetsItsShareBesideBusyNeighbours) {
   StartResync(8 * kMiB, 100);
   // That takes 8 s at 5%.
