@@ -16,10 +16,10 @@ Controller::Controller(const std::string& name, const ControlPolicy& policy, Etc
       session_(name, etcd_client, cache_, store_),
       leader_loop_(std::bind_front(&ControllerSession::IsLeader, &session_), context_) {}
 
-absl::Status Controller::PrepareLoad(bool has_revision_regressed) {
+absl::Status Controller::PrepareLoad(bool is_history_lost) {
   SW_RETURN_IF_ERROR(restore_detector_.StartTerm());
-  return has_revision_regressed ? restore_detector_.RecordRestore("its revision went backwards")
-                                : absl::OkStatus();
+  return is_history_lost ? restore_detector_.RecordRestore("it lacks revisions that a controller has seen")
+                         : absl::OkStatus();
 }
 
 }  // namespace sidewinder

@@ -23,7 +23,7 @@ class Controller {
   size_t GetJobCount() const { return reconciliation_queue_.GetJobCount() + leader_loop_.GetJobCount(); }
 
  private:
-  absl::Status PrepareLoad(bool has_revision_regressed);
+  absl::Status PrepareLoad(bool is_history_lost);
 
   RestoreDetector restore_detector_;
   FleetCache cache_;

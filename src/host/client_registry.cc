@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <charconv>
+#include <csignal>
 #include <map>
 #include <sstream>
 
@@ -53,7 +56,29 @@ ProcessIdentity IdentifyProcess(uint64_t process_id) {
   std::string field;
   for (int index = 0; index < kSkippedFieldCount; ++index) fields >> field;
   ProcessIdentity process{process_id};
-  return fields >> process.start_time ? process : ProcessIdentity();
+  fields >> process.start_time;
+  return process;
+}
+
+bool MayBeRunning(ProcessIdentity process) {
+  if (process.process_id == 0) return true;
+  return (kill(static_cast<pid_t>(process.process_id), 0) == 0 || errno == EPERM) &&
+         IdentifyProcess(process.process_id) == process;
+}
+
+// Returns 0 unless pidfds have inodes of their own.
+uint64_t GetPeerInode(int descriptor) {
+  constexpr int kPeerPidfdOption = 77;     // SO_PEERPIDFD
+  constexpr int kPidfsMagic = 0x50494446;  // PID_FS_MAGIC
+  int pidfd = -1;
+  socklen_t size = sizeof(pidfd);
+  if (getsockopt(descriptor, SOL_SOCKET, kPeerPidfdOption, &pidfd, &size) != 0) return 0;
+  const FileDescriptor owner(pidfd);
+  struct statfs file_system {};
+  struct stat attributes {};
+  const bool has_inode = fstatfs(pidfd, &file_system) == 0 && file_system.f_type == kPidfsMagic &&
+                         fstat(pidfd, &attributes) == 0;
+  return has_inode ? attributes.st_ino : 0;
 }
 
 }  // namespace
@@ -62,20 +87,20 @@ ProcessIdentity GetPeerProcess(int descriptor) {
   ucred credentials{};
   socklen_t size = sizeof(credentials);
   getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
-  return IdentifyProcess(credentials.pid);
+  return credentials.pid != 0 ? IdentifyProcess(credentials.pid)
+                              : ProcessIdentity{0, GetPeerInode(descriptor)};
 }
 
 ClientRegistry::ClientRegistry(const std::filesystem::path& run_directory, VolumeId volume_id)
     : path_(GetVolumeFilePath(run_directory, volume_id, kRegistryExtension)) {
   std::istringstream text(ReadFile(path_).value_or(""));
   for (Entry entry; text >> entry.process.process_id >> entry.process.start_time >> entry.sequence;) {
-    if (IdentifyProcess(entry.process.process_id) == entry.process) entries_.push_back(entry);
+    if (MayBeRunning(entry.process)) entries_.push_back(entry);
   }
   StoreEntries();
 }
 
 std::shared_ptr<void> ClientRegistry::AddConnection(ProcessIdentity process, uint64_t sequence) {
-  if (process == ProcessIdentity()) return nullptr;
   // A reconnection replaces the lost connection.
   auto entry = std::ranges::find_if(
       entries_, [&](const Entry& other) { return other.is_retained && other.process == process; });
@@ -131,14 +156,17 @@ bool ClientRegistry::RefuseIfRevoked(ProcessIdentity process) {
   const auto entry = std::ranges::find_if(
       entries_, [&](const Entry& other) { return other.process == process && other.sequence == 0; });
   if (entry == entries_.end()) return false;
-  entry->was_refused = true;
+  entry->refusal_time = absl::Now();
   return true;
 }
 
 std::vector<uint32_t> ClientRegistry::ListRefusedProcesses() const {
+  constexpr absl::Duration kMaxReconnectInterval = absl::Seconds(20);  // QEMU's is 16 s.
   std::vector<uint32_t> process_ids;
   for (const Entry& entry : entries_) {
-    if (entry.was_refused && IdentifyProcess(entry.process.process_id) == entry.process)
+    if (entry.refusal_time == absl::InfinitePast()) continue;
+    if (entry.process.process_id != 0 ? MayBeRunning(entry.process)
+                                      : absl::Now() < entry.refusal_time + kMaxReconnectInterval)
       process_ids.push_back(entry.process.process_id);
   }
   return process_ids;
@@ -176,8 +204,7 @@ void RecordClientsOfEarlierRelease(const std::filesystem::path& run_directory,
       // Sequences follow the clock, and a VM starts after its volume is attached.
       const uint64_t sequence =
           sequences.contains(volume_id) ? sequences.at(volume_id) : GetStartUnixMilliseconds(process);
-      if (process != ProcessIdentity())
-        ClientRegistry(run_directory, volume_id).AddLostConnection(process, sequence);
+      ClientRegistry(run_directory, volume_id).AddLostConnection(process, sequence);
     }
   }
   StoreText(marker_path, "");

@@ -5,16 +5,18 @@
 #include <memory>
 #include <vector>
 
+#include "absl/time/time.h"
 #include "base/event_loop.h"
 #include "base/types.h"
 #include "proto/host.pb.h"
 
 namespace sidewinder {
 
-// Identifies a process within one boot. Both fields are 0 if the daemon cannot see the process.
+// Identifies a process within one boot. Before Linux 6.9, all processes outside the daemon's PID namespace
+// share the identity {0, 0}.
 struct ProcessIdentity {
-  uint64_t process_id = 0;
-  uint64_t start_time = 0;
+  uint64_t process_id = 0;  // 0 outside that namespace.
+  uint64_t start_time = 0;  // 0 if /proc hides it. Without a `process_id`, the inode number of its pidfd.
 
   // A process id has at most 22 bits.
   uint64_t Encode() const { return start_time << 22 | process_id; }
@@ -47,7 +49,7 @@ class ClientRegistry {
   void ReinstateSuspendedConnections();
   // Returns true if `process` has a revoked connection.
   bool RefuseIfRevoked(ProcessIdentity process);
-  // Returns the ids of those that were refused and still run.
+  // Returns the ids of those that were refused and still run, or have no id and still reconnect.
   std::vector<uint32_t> ListRefusedProcesses() const;
 
  private:
@@ -56,7 +58,7 @@ class ClientRegistry {
     uint64_t sequence = 0;  // 0 once it is revoked.
 
     bool is_retained = true;  // Its connection was lost.
-    bool was_refused = false;
+    absl::Time refusal_time = absl::InfinitePast();
     uint64_t suspended_sequence = 0;  // `sequence` before its suspension.
   };
 

@@ -73,8 +73,14 @@ bool FleetInventory::WasDeleted(const pb::VolumeRecord& volume, const Topology& 
            (report == nullptr || std::ranges::count(report->disks(), 0, &pb::DiskReport::disk_id) > 0) &&
            std::ranges::count(volume.recovery().lost_server_hashes(), HashServerName(replica.server())) == 0;
   };
-  return found.attachments.empty() && IsComplete(topology) && std::ranges::none_of(replicas, may_exist) &&
-         (replicas.empty() || std::ranges::any_of(replicas, was_freed));
+  if (!found.attachments.empty() || !IsComplete(topology)) return false;
+  if (!replicas.empty())
+    return std::ranges::none_of(replicas, may_exist) && std::ranges::any_of(replicas, was_freed);
+  // The record was made from a label, whose replica may be on any disk.
+  Recovery recovery = volume.recovery();
+  recovery.clear_awaited_server_hashes();
+  CheckServersListed(topology, recovery);
+  return recovery.awaited_server_hashes().empty();
 }
 
 std::vector<pb::VolumeRecord> FleetInventory::ListUnknownVolumes(const std::set<VolumeId>& known_volume_ids,

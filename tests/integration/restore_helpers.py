@@ -28,9 +28,8 @@ def retry_command(cluster, *arguments):
     wait_for_control_plane(lambda: cluster.run(*arguments), f"{arguments} succeeds")
 
 
-def restore_etcd(cluster, uses_snapshot=True):
-    """Steps 1 to 3 of the runbook. Without `uses_snapshot`, etcd starts empty."""
-    stop_control_plane(cluster)
+def replace_etcd_data(cluster, uses_snapshot=True):
+    """Step 2 of the runbook. Without `uses_snapshot`, etcd starts empty."""
     data_directory = cluster.directory / "etcd0/data"
     shutil.rmtree(data_directory)
     if uses_snapshot:
@@ -41,6 +40,12 @@ def restore_etcd(cluster, uses_snapshot=True):
     else:
         data_directory.mkdir(mode=0o700)
     cluster.run("cluster", "start", "etcd0")
+
+
+def restore_etcd(cluster, uses_snapshot=True):
+    """Steps 1 to 3 of the runbook."""
+    stop_control_plane(cluster)
+    replace_etcd_data(cluster, uses_snapshot)
     cluster.run("cluster", "start", *cluster.get_node_names("controller"))
     retry_command(cluster, "controller", "declare-restore")
 

@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "controller/environment.h"
 #include "controller/storage/stored_format.h"
+#include "policy/etcd_history.h"
 
 namespace sidewinder {
 namespace {
@@ -33,6 +34,12 @@ FleetCache::FleetCache(std::string controller_name, EtcdClient& client,
 
 void FleetCache::FollowEtcd() {
   needs_load_ |= loaded_regression_count_ != client_.GetRegressionCount();
+  if (revision_ != 0 && !has_diverged_) {
+    const absl::StatusOr<bool> has_diverged = HasEtcdDiverged();
+    if (!has_diverged.ok()) return;
+    has_diverged_ = *has_diverged;
+    needs_load_ |= *has_diverged;
+  }
   const bool is_loaded = !needs_load_ || LoadIndex().ok();
   is_load_over_quota_ = !is_loaded && client_.HasSpaceAlarm(kSynchronizeTimeout).value_or(false);
   if (!is_loaded) return;
@@ -58,9 +65,24 @@ void FleetCache::FollowEtcd() {
   needs_load_ = absl::IsOutOfRange(status);
 }
 
+absl::StatusOr<bool> FleetCache::HasEtcdDiverged() const {
+  etcd::TxnRequest request;
+  request.add_success()->mutable_request_range()->set_key(MakeClusterKey());
+  SW_ASSIGN_OR_RETURN(const etcd::TxnResponse response, client_.RunTransaction(request));
+  const pb::EtcdPosition position = ReadIndex(
+      [&](const FleetIndex& index) { return MakeEtcdPosition(index.topology().cluster, revision_); });
+  for (const etcd::ResponseOp& result : response.responses()) {
+    for (const etcd::KeyValue& entry : result.response_range().kvs()) {
+      const absl::StatusOr<pb::StoredValue> value = DecodeValue(entry.key(), entry.value());
+      return value.ok() && IsPositionLost(position, value->cluster(), INT64_MAX);
+    }
+  }
+  return position.term_id() != 0;
+}
+
 absl::Status FleetCache::LoadIndex() {
   const uint64_t regression_count = client_.GetRegressionCount();
-  SW_RETURN_IF_ERROR(prepare_load_(regression_count != loaded_regression_count_));
+  SW_RETURN_IF_ERROR(prepare_load_(has_diverged_ || regression_count != loaded_regression_count_));
   FleetIndex index;
   SW_ASSIGN_OR_RETURN(const int64_t revision,
                       client_.ScanKeys([&](const auto& entry) { index.PutEntry(entry); }));
@@ -71,6 +93,7 @@ absl::Status FleetCache::LoadIndex() {
   inherited_revision_ = revision_ == 0 ? revision : 0;
   revision_ = revision;
   loaded_regression_count_ = regression_count;
+  has_diverged_ = false;
   progress_changed_.NotifyAll();
   return absl::OkStatus();
 }
@@ -127,7 +150,7 @@ void FleetCache::SetLocalPresence(const std::vector<Identity>& nodes) {
 }
 
 bool FleetCache::IsLoaded() const {
-  return revision_ != 0 && loaded_regression_count_ == client_.GetRegressionCount();
+  return revision_ != 0 && !has_diverged_ && loaded_regression_count_ == client_.GetRegressionCount();
 }
 
 absl::Status FleetCache::CheckReady() const {

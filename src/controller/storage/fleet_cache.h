@@ -12,7 +12,8 @@ namespace sidewinder {
 // the calls of `client` before destroying it.
 class FleetCache {
  public:
-  // `prepare_load` must succeed before each load. Its argument is whether etcd's revision has gone backwards.
+  // `prepare_load` must succeed before each load. Its argument is whether etcd lacks history that the cache
+  // has.
   FleetCache(std::string controller_name, EtcdClient& client, std::function<absl::Status(bool)> prepare_load);
 
   // Fails until the first load, from a restore until the reload, and while a value has an unknown format.
@@ -58,6 +59,8 @@ class FleetCache {
 
  private:
   void FollowEtcd();
+  // A restored etcd can have a higher revision than the cache, in another history.
+  absl::StatusOr<bool> HasEtcdDiverged() const;
   absl::Status LoadIndex();
   bool IsLoaded() const;      // Requires progress_mutex_.
   void StartPresenceDelay();  // Requires mutex_.
@@ -65,7 +68,8 @@ class FleetCache {
   const std::string controller_name_;
   EtcdClient& client_;
   const std::function<absl::Status(bool)> prepare_load_;
-  bool needs_load_ = true;  // Belongs to the thread.
+  bool needs_load_ = true;                  // Belongs to the thread.
+  std::atomic<bool> has_diverged_ = false;  // Until the next load.
   mutable std::mutex mutex_;
   FleetIndex index_;
   MonotonicTime presence_deadline_;

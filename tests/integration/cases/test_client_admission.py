@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 
 import pytest
@@ -86,6 +87,26 @@ def test_write_before_a_restart_of_the_other_host_refuses_the_vm(cluster, exit_s
         check_new_data_remains(client, duration=1)
     old_guest.kill()
     wait_until(lambda: "CLIENT_REFUSED" not in list_check_codes(cluster), "the check is cleared")
+
+
+def test_daemon_in_a_pid_namespace_refuses_the_replaced_vm(cluster, exit_stack):
+    prefix = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    if subprocess.run([*prefix, "true"]).returncode != 0:
+        pytest.skip("this user cannot create a PID namespace")
+    cluster.run("cluster", "stop", "host0")
+    daemon = subprocess.Popen([*prefix, SIDEWINDER_EXECUTABLE, "host", "--config",
+                               cluster.directory / "host0/host.toml"])
+    exit_stack.callback(daemon.wait)
+    exit_stack.callback(daemon.kill)
+    retry_command(cluster, "volume", "attach", "vol0", "--host", "host0")
+    old_guest = start_writing_guest(exit_stack, cluster.get_volume("vol0")["attachment"])
+    with RawNbdClient(reattach_volume(cluster, "host1")) as client:
+        client.write_data(0, NEW_DATA)
+    old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
+    reattach_volume(cluster, "host0")
+    wait_for_promise(lambda: cluster.get_volume("vol0")["refused_process_ids"], "the VM is refused", 15)
+    with RawNbdClient(reattach_volume(cluster, "host1")) as client:
+        check_new_data_remains(client, duration=1)
 
 
 @pytest.mark.parametrize("case", [

@@ -5,11 +5,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from case_helpers import GIB, check_promise, get_released_executable
+from case_helpers import GIB, check_promise, get_released_executable, wait_for_promise
 from control_helpers import list_events, run_etcdctl, wait_for_control_plane
 from harness import SIDEWINDER_EXECUTABLE, wait_until
 from restore_helpers import (OLD_DATA, check_content, create_written_volume, read_cluster_record,
-                             restore_etcd, retry_command, save_snapshot, wait_for_recovery, write_volume)
+                             replace_etcd_data, restore_etcd, retry_command, save_snapshot, wait_for_recovery,
+                             write_volume)
 from scripted_clients import restart_node
 from wire_clients import Fixed64, call_method, decode_message, read_attachment
 
@@ -112,6 +113,21 @@ def test_late_node_does_not_cause_a_second_restore(start_cluster, late_node):
     check_content(cluster, OLD_DATA)
     time.sleep(2)
     check_promise(read_cluster_record(cluster)[1] == restore_id, f"{late_node} has restarted the recovery")
+
+
+def test_running_controller_notices_a_restore_to_a_higher_revision(start_cluster):
+    cluster = start_cluster(servers=2)
+    for _ in range(200):
+        run_etcdctl(cluster, "put", "/other", "value")
+    save_snapshot(cluster)
+    restore_etcd(cluster, uses_snapshot=False)
+    wait_for_recovery(cluster)
+    create_written_volume(cluster, OLD_DATA)
+    cluster.run("cluster", "stop", "etcd0")
+    replace_etcd_data(cluster)
+    wait_for_promise(lambda: cluster.run("volume", "limit", "vol0", "--iops", 777, check=False).returncode == 0,
+                     "vol0 is recovered", 30)
+    check_content(cluster, OLD_DATA)
 
 
 def test_one_host_cannot_displace_the_event_log(start_cluster):

@@ -303,6 +303,18 @@ TEST_F(RestoreTest, OwnerCannotClaimASizeWithoutALabelOrAGrant) {
   EXPECT_EQ(volume_.layout().size_bytes(), 2 * size_bytes);
 }
 
+TEST_F(RestoreTest, RecoveredVolumeIsNotDeletedWhileADiskIsUnmounted) {
+  volume_.mutable_layout()->clear_replicas();
+  ListServer(1);
+  ListServer(2);
+  pb::ServerReport report;
+  report.add_disks()->set_state(pb::DiskReport::FAILED);
+  inventory_.AddServer(topology_.FindServer("server0")->registration(), report, {});
+  EXPECT_FALSE(inventory_.WasDeleted(volume_, topology_));
+  ListServer(0);
+  EXPECT_TRUE(inventory_.WasDeleted(volume_, topology_));
+}
+
 TEST_F(RestoreTest, OwnerCannotClaimAGenerationWithoutAGrant) {
   for (const uint64_t generation : {2 * kTestTime, UINT64_MAX}) {
     volume_ = MakeTestVolume();
