@@ -125,8 +125,8 @@ def test_running_controller_notices_a_restore_to_a_higher_revision(start_cluster
     create_written_volume(cluster, OLD_DATA)
     cluster.run("cluster", "stop", "etcd0")
     replace_etcd_data(cluster)
-    wait_for_promise(lambda: cluster.run("volume", "limit", "vol0", "--iops", 777, check=False).returncode == 0,
-                     "vol0 is recovered", 30)
+    command = ("volume", "limit", "vol0", "--iops", 777)
+    wait_for_promise(lambda: cluster.run(*command, check=False).returncode == 0, "vol0 is recovered", 30)
     check_content(cluster, OLD_DATA)
 
 

@@ -7,8 +7,11 @@
 #include "absl/strings/escaping.h"
 #include "controller/storage/fleet_index.h"
 #include "policy/grants.h"
+#include "policy/guest_hosts.h"
 #include "policy/ownership.h"
+#include "policy/restore_progress.h"
 #include "policy/volume_health.h"
+#include "protocol/replica_label.h"
 #include "tests/support/fixture.h"
 
 namespace sidewinder {
@@ -21,8 +24,8 @@ using pb::admin::Volume;
 // killed. Never regenerate it: every later release must read it.
 class StoredFormatTest : public testing::Test {
  protected:
-  StoredFormatTest() {
-    const auto fixture = nlohmann::json::parse(ReadFixture("etcd-v1.json"));
+  explicit StoredFormatTest(const std::string& fixture_name = "etcd-v1.json") {
+    const auto fixture = nlohmann::json::parse(ReadFixture(fixture_name));
     for (const auto& item : fixture["kvs"]) {
       etcdserverpb::KeyValue& entry = entries_.emplace_back();
       absl::Base64Unescape(item["key"].get<std::string>(), entry.mutable_key());
@@ -84,6 +87,47 @@ TEST_F(StoredFormatTest, DeletingEveryEntryEmptiesIndexes) {
   EXPECT_FALSE(index_.topology().IsServerUp("server1"));
   EXPECT_THAT(index_.ListHostVolumes("host0"), testing::IsEmpty());
   EXPECT_EQ(index_.GetLeader(), "");
+}
+
+// The second recovery of a cluster: server3 was declared lost in the first, and server1 and server2 are down.
+// The guest of "displaced" ran on host0, and host1 has the volume but has not written.
+class RecoveryFormatTest : public StoredFormatTest {
+ protected:
+  RecoveryFormatTest() : StoredFormatTest("etcd-v1-recovery.json.gz") {}
+};
+
+TEST_F(RecoveryFormatTest, EveryFieldIsKnownAndUnchanged) {
+  ASSERT_TRUE(index_.CheckFormat().ok());
+  for (const auto& entry : entries_) {
+    pb::StoredValue value = DecodeValue(entry.key(), entry.value()).value();
+    value.DiscardUnknownFields();
+    EXPECT_EQ(EncodeValue(value), entry.value()) << entry.key();
+  }
+  EXPECT_TRUE(HasKey(MakeDeletionLogKey("deleted")));
+  EXPECT_TRUE(index_.tombstones().begin()->second->is_volume_deleted());
+}
+
+TEST_F(RecoveryFormatTest, RecoveryKeepsItsProgress) {
+  const Topology& topology = index_.topology();
+  EXPECT_THAT(ListUnsearchedServers(topology), testing::ElementsAre("server1", "server2", "server3"));
+  EXPECT_TRUE(IsServerListedAsSkipped(topology.cluster, HashServerName("server3")));
+  const SharedVolume volume = index_.FindVolumeByName("waiting");
+  EXPECT_TRUE(MayAwaitServer(*volume, topology, "server2"));
+  EXPECT_FALSE(MayAwaitServer(*volume, topology, "server1"));
+  EXPECT_THAT(DescribeVolume(*volume, topology).wait_reason(),
+              testing::HasSubstr("server2 has not answered"));
+}
+
+TEST_F(RecoveryFormatTest, HostsKeepTheirClients) {
+  for (const auto& [name, host, is_admitted] :
+       {std::tuple("waiting", "host0", true), std::tuple("waiting", "host1", false),
+        std::tuple("displaced", "host0", true)}) {
+    pb::VolumeRecord volume = *index_.FindVolumeByName(name);
+    RecordUnwrittenGeneration(volume);
+    ASSERT_TRUE(AssignHost(volume, host, AttachKind::kTakeover, 0).ok());
+    // "waiting" has one host, which is known only by its hash.
+    EXPECT_EQ(MakeAssignment(volume, host)->min_client_sequence() == 0, is_admitted) << name << " " << host;
+  }
 }
 
 }  // namespace
