@@ -10,3 +10,6 @@
 One of five runs still failed, probably since the host had seen no error before the ejection.
 
 **Test.** `test_paused_replica_is_not_ejected_for_one_that_fails_writes` in `tests/integration/cases/test_request_progress.py`.
+
+**Open.** A disk that has failed no operation yet cannot be told from a healthy one, and the 2 s leave no time to wait for its first error. The test above passed 20 of 20 later runs.
+`test_paused_replica_is_not_ejected_before_the_first_write_error_of_its_peer` in test_open_mirror_bugs.py shows the remaining case.

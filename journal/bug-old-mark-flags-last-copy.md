@@ -12,4 +12,4 @@
 
 **Open.** After a reboot, or if the copy lacks several mounts, nothing orders the two histories, and the replica is flagged. A read-only mount's id is covered by every later mount that finds the same journal; no failure of that was found by reading the code.
 
-**Test.** `RecoveryTest.OldMarkSparesALastCopyThatHasEveryWrite`.
+**Test.** `RecoveryTest.OldMarkSparesALastCopyThatHasEveryWrite`, and `test_old_mark_spares_a_last_copy_that_has_every_write` in tests/integration/cases/test_open_mirror_bugs.py.

@@ -19,31 +19,30 @@ void ReadNextRun(Replica& replica, std::unique_ptr<PartialRead> read) {
   if (read->remaining_ranges.IsEmpty()) return read->callback(std::move(read->result));
   const ByteRange run = read->remaining_ranges.GetRuns().front();
   const uint8_t flags = kBackgroundFlag | (read->result.has_failed_writes ? kChecksumFlag : 0);
-  replica.link.Send(
-      {.type = FrameType::kRead, .flags = flags, .offset = run.offset, .length = run.length}, {},
-      [&replica, run, read = std::move(read)](const FrameHeader&, Frame reply) mutable {
-        PartialData& result = read->result;
-        if (IsSuccessful(reply) && run == read->range) {
-          result.data = std::move(reply.payload);
-          return read->callback(std::move(result));
-        }
-        if (read->failed_writes == FailedWrites::kInclude && IsRefusal(GetReplyStatus(reply)) &&
-            !std::exchange(result.has_failed_writes, true))
-          return ReadNextRun(replica, std::move(read));
-        if (result.data.empty()) result.data = Buffer::AllocateZeroed(read->range.length);
-        if (IsSuccessful(reply)) {
-          std::ranges::copy(reply.payload.span(), result.data.data() + (run.offset - read->range.offset));
-          read->remaining_ranges.Remove(run);
-        } else {
-          const std::vector<ByteRange> damaged_ranges = ParseDamagedRanges(run, reply);
-          if (damaged_ranges.empty()) return read->callback(GetReplyStatus(reply));
-          for (const ByteRange range : damaged_ranges) result.damaged_ranges.Add(range);
-          pb::RangeList damage;
-          result.may_damage_be_temporary |= ParseMessage(reply.payload, damage) && damage.may_be_temporary();
-          read->remaining_ranges.Remove(result.damaged_ranges);
-        }
-        ReadNextRun(replica, std::move(read));
-      });
+  replica.link.Send({.type = FrameType::kRead, .flags = flags, .offset = run.offset, .length = run.length},
+                    {}, [&replica, run, read = std::move(read)](const FrameHeader&, Frame reply) mutable {
+                      PartialData& result = read->result;
+                      if (IsSuccessful(reply) && run == read->range) {
+                        result.data = std::move(reply.payload);
+                        return read->callback(std::move(result));
+                      }
+                      if (read->failed_writes == FailedWrites::kInclude && IsRefusal(GetReplyStatus(reply)) &&
+                          !std::exchange(result.has_failed_writes, true))
+                        return ReadNextRun(replica, std::move(read));
+                      if (result.data.empty()) result.data = Buffer::AllocateZeroed(read->range.length);
+                      if (IsSuccessful(reply)) {
+                        std::ranges::copy(reply.payload.span(),
+                                          result.data.data() + (run.offset - read->range.offset));
+                        read->remaining_ranges.Remove(run);
+                      } else {
+                        const std::vector<ByteRange> damaged_ranges = ParseDamagedRanges(run, reply);
+                        if (damaged_ranges.empty()) return read->callback(GetReplyStatus(reply));
+                        for (const ByteRange range : damaged_ranges) result.damaged_ranges.Add(range);
+                        result.may_damage_be_temporary |= MayDamageBeTemporary(reply);
+                        read->remaining_ranges.Remove(result.damaged_ranges);
+                      }
+                      ReadNextRun(replica, std::move(read));
+                    });
 }
 
 }  // namespace

@@ -7,11 +7,19 @@ namespace sidewinder {
 bool DamageMap::RecordReply(const FrameHeader& request, const Frame& reply) {
   if (reply.header.status != FrameStatus::kOk) {
     const std::vector<ByteRange> ranges = ParseDamagedRanges(request.range(), reply);
-    for (const ByteRange range : ranges) damaged_ranges_.Add(range);
-    return !ranges.empty();
+    if (ranges.empty()) return false;
+    damaged_ranges_.Remove(request.range());
+    temporary_ranges_.Remove(request.range());
+    const bool may_be_temporary = MayDamageBeTemporary(reply);
+    for (const ByteRange range : ranges) {
+      damaged_ranges_.Add(range);
+      if (may_be_temporary) temporary_ranges_.Add(range);
+    }
+    return true;
   }
   if (request.IsUnreadableWrite()) {
     damaged_ranges_.Add(request.range());
+    temporary_ranges_.Remove(request.range());
     return true;
   }
   if (damaged_ranges_.IsEmpty()) return false;
@@ -21,7 +29,13 @@ bool DamageMap::RecordReply(const FrameHeader& request, const Frame& reply) {
              request.IsProtection()) {
     return false;
   }
+  temporary_ranges_.Remove(request.range());
   return damaged_ranges_.Remove(request.range()) > 0;
+}
+
+bool MayDamageBeTemporary(const Frame& reply) {
+  pb::RangeList damage;
+  return ParseMessage(reply.payload, damage) && damage.may_be_temporary();
 }
 
 }  // namespace sidewinder

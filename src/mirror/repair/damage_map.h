@@ -15,10 +15,16 @@ class DamageMap {
   // Returns the damaged sectors that were overwritten since the last call.
   RangeSet TakeRepairedRanges() { return std::exchange(repaired_ranges_, {}); }
   const RangeSet& damaged_ranges() const { return damaged_ranges_; }
+  // The damaged sectors that may become readable again without a write.
+  const RangeSet& temporary_ranges() const { return temporary_ranges_; }
 
  private:
   RangeSet damaged_ranges_;
+  RangeSet temporary_ranges_;
   RangeSet repaired_ranges_;
 };
+
+// Requires that `reply` has the status kDamaged.
+bool MayDamageBeTemporary(const Frame& reply);
 
 }  // namespace sidewinder

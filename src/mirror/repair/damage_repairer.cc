@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxBatchRepairCount = 16;
 constexpr Duration kBatchInterval = 50ms;
 constexpr Duration kFailedRepairDelay = 1s;
+constexpr Duration kUnreadableRetryInterval = 5s;
 constexpr Duration kMinEventInterval = 10s;
 
 }  // namespace
@@ -22,6 +23,7 @@ RangeSet FindUnreadableRanges(const ReplicaSet& replicas) {
 
 void DamageRepairer::Advance() {
   RepairPadding();
+  RetryUnreadableRanges();
   CountRepairs();
   EmitEvents();
   for (const Replica* replica : context_.replicas.Select()) {
@@ -60,6 +62,38 @@ void DamageRepairer::StartRepairs(const Replica& replica) {
       if (!status.ok() && !absl::IsDataLoss(status))
         next_repair_time_ = context_.clock.GetTime() + kFailedRepairDelay;
     });
+  }
+}
+
+void DamageRepairer::RetryUnreadableRanges() {
+  const ReplicaSet::List replicas =
+      context_.replicas.Select(context_.replicas.GetMask([](const Replica& replica) {
+        return replica.IsReadable() && !replica.damage.temporary_ranges().IsEmpty();
+      }));
+  if (replicas.empty() || retry_count_ > 0) return;
+  RangeSet ranges;
+  for (const Replica* replica : replicas) {
+    for (const ByteRange run : replica->damage.temporary_ranges().GetRuns()) ranges.Add(run);
+  }
+  ranges.Intersect(FindUnreadableRanges(context_.replicas));
+  if (ranges.IsEmpty() || !context_.clock.CheckDeadline(next_retry_time_)) return;
+  next_retry_time_ = context_.clock.GetTime() + kUnreadableRetryInterval;
+  for (size_t index = 0; index < kMaxBatchRepairCount && !ranges.IsEmpty(); ++index) {
+    if (!ranges.Overlaps({next_retry_offset_, kMaxVolumeSize})) next_retry_offset_ = 0;
+    const ByteRange run = ranges.GetRuns({next_retry_offset_, kMaxVolumeSize}).front();
+    const ByteRange range = run.Intersect({run.offset, kMaxDataLength});
+    ranges.Remove(range);
+    next_retry_offset_ = range.end();
+    for (Replica* replica : replicas) {
+      ++retry_count_;
+      replica->link.Send({.type = FrameType::kRead,
+                          .flags = kBackgroundFlag,
+                          .offset = range.offset,
+                          .length = range.length},
+                         {}, [this](const FrameHeader&, const Frame&) {
+                           if (--retry_count_ == 0) context_.clock.WakeNow();
+                         });
+    }
   }
 }
 

@@ -21,7 +21,9 @@ class DamageRepairer {
  private:
   RangeSet FindRepairableRanges(const Replica& replica) const;
   void StartRepairs(const Replica& replica);
-  // The part of the last block beyond the volume holds zeroes, and no guest could overwrite damage there.
+  // Reads the unreadable sectors again where a read error may have ended. They can then repair the others.
+  void RetryUnreadableRanges();
+  // The padding after the volume's end holds zeroes, and no guest could overwrite damage there.
   void RepairPadding();
   void CountRepairs();
   void EmitEvents();
@@ -31,6 +33,9 @@ class DamageRepairer {
   ReadPath& read_path_;
   int outstanding_count_ = 0;
   MonotonicTime next_repair_time_;
+  int retry_count_ = 0;  // Outstanding reads of RetryUnreadableRanges.
+  uint64_t next_retry_offset_ = 0;
+  MonotonicTime next_retry_time_;
   MonotonicTime next_event_time_;
   std::map<ReplicaId, RangeSet> unreported_repairs_;
   RangeSet reported_unreadable_ranges_;

@@ -176,3 +176,24 @@ def test_resync_covers_the_padding_after_the_end_of_a_volume(start_cluster):
         client.pread(512, 0)
     check_promise(cluster.run("volume", "wait", "vol0", "--timeout", "30s", check=False).returncode == 0,
                   "the volume has not become healthy")
+
+
+def test_sector_is_repaired_once_the_read_error_of_a_resync_ends(start_cluster):
+    data = os.urandom(256 * KIB)
+    cluster, uri = start_written_volume(start_cluster, bytes(512))
+    cluster.run("cluster", "stop", "server1")
+    with connect_nbd(uri) as client:
+        client.pwrite(b"e" * 512, MIB)  # Ejects server1, so that it provably misses `data`.
+        client.pwrite(data, 2 * MIB)
+        time.sleep(7)
+        offset = (cluster.directory / "server0/data/disk0.img").read_bytes().rindex(data[:512])
+        cluster.run("fault", "bad-range", "server0", "--offset", offset, "--length", 4 * KIB,
+                    "--ops", "reads")
+        cluster.run("cluster", "start", "server1")
+        wait_until(lambda: cluster.get_replica_states("vol0")["server1"] == "in_sync", "server1 rejoins")
+        cluster.run("fault", "clear", "server0")
+        wait_for_promise(lambda: data[:512] in (cluster.directory / "server1/data/disk0.img").read_bytes(),
+                         "server1 gets the sector", 20)
+        cluster.run("cluster", "kill", "server0")
+        client.pwrite(b"e" * 512, MIB)
+        assert client.pread(len(data), 2 * MIB) == data
