@@ -42,7 +42,6 @@ class RecoveryFaultDriver(LocalFaultDriver):
             with self._interrupt_nodes(*self._control_nodes, kinds=["kill"]):
                 self._swap_data_directory("etcd0", snapshot)
             self._cli.retry_command("controller", "declare-restore")
-            self._cli.retry_command("controller", "confirm-servers")
         shutil.rmtree(snapshot)
 
     def _swap_data_directory(self, node, other_directory):

@@ -31,10 +31,13 @@ def wait_for_control_plane(condition, description):
     wait_until(try_condition, description, 120)
 
 
-def wait_until_settled(cluster, is_replica_allowed=lambda replica: True):
-    """Waits until every volume is in sync on exactly two allowed replicas and has no repair attachment."""
+def wait_until_settled(cluster, is_replica_allowed=lambda replica: True, expects_damage=False):
+    """Waits until every volume is healthy on exactly two allowed replicas and has no repair attachment.
+
+    With `expects_damage`, each must instead be degraded, by damaged sectors alone.
+    """
     def is_settled(volume):
-        return ((volume["state"] == "healthy" or volume.get("is_only_damaged"))
+        return ((volume.get("is_only_damaged") if expects_damage else volume["state"] == "healthy")
                 and len(volume["replicas"]) == 2 and not volume["repair_host"]
                 and all(map(is_replica_allowed, volume["replicas"])))
 

@@ -36,8 +36,8 @@ def find_disk_offset(cluster, block):
     return (cluster.directory / "server0/data/disk0.img").read_bytes().rindex(block)
 
 
-def wait_until_moved_from(cluster, server):
-    wait_until_settled(cluster, lambda replica: replica["server"] != server)
+def wait_until_moved_from(cluster, server, expects_damage=False):
+    wait_until_settled(cluster, lambda replica: replica["server"] != server, expects_damage)
 
 
 def try_write(client, data, offset):
@@ -66,7 +66,7 @@ def test_rebuild_passes_an_unreadable_block(cluster, client):
     cluster.run("fault", "bad-range", "server0", "--offset", offset, "--ops", "reads")
     cluster.run("cluster", "kill", "server1")
     client.pwrite(DATA[:BLOCK_SIZE], 0)  # Ejects server1.
-    wait_until_moved_from(cluster, "server1")
+    wait_until_moved_from(cluster, "server1", expects_damage=True)
     wait_until(lambda: "DATA_UNREADABLE" in list_check_codes(cluster))
     assert "4096+4096" in cluster.run("volume", "show", "vol0").stdout
     cluster.run("cluster", "kill", "server0")
