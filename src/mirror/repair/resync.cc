@@ -11,7 +11,8 @@ constexpr Duration kWriteCheckInterval = 10ms;
 
 bool Resync::CanStart(const MirrorContext& context, const Replica& replica) {
   return replica.role() == ReplicaRole::kStale && replica.IsUsable() && replica.CanRejoin() &&
-         (context.replicas.GetSurplusMask() & replica.mask()) == 0;
+         (context.replicas.GetSurplusMask() & replica.mask()) == 0 &&
+         context.replicas.GetMask(&Replica::IsReadable) != 0;
 }
 
 Resync::Resync(MirrorContext& context, WritePath& write_path, Membership& membership, Replica& target)

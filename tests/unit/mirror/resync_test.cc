@@ -11,6 +11,18 @@ class ResyncTest : public Scenario {
   uint64_t GetCopiedBytes() { return GetStatus().mirror_counters().resync_copied_bytes(); }
 };
 
+// Its record would flag it as half resynced, although a salvage may need it as it is.
+TEST_F(ResyncTest, DoesNotStartWithoutASource) {
+  EjectServer1();
+  server0_.Crash();
+  world_.RunFor(1s);
+  server1_.ClearFaults();
+  world_.RunFor(10s);
+  EXPECT_EQ(GetStatus().replicas(1).state(), pb::AttachmentStatus::Replica::STALE);
+  server0_.Start();
+  ExpectEqualReplicas();
+}
+
 TEST_F(ResyncTest, CopiesExactlyTheBlocksWrittenWhileOut) {
   Write({kGiB, kMiB});
   EjectServer1();
