@@ -12,8 +12,8 @@
 namespace sidewinder {
 namespace {
 
-// Only a mount shows whether the bad blocks of a disk without spare blocks have recovered.
-constexpr Duration kBadBlockRemountInterval = 60s;
+// Only a mount shows whether a disk that lacked space or spare blocks has recovered.
+constexpr Duration kSpaceRemountInterval = 60s;
 
 void ReportIntegrity(const Store& store, pb::DiskReport& report) {
   const StoreUsage usage = store.GetUsage();
@@ -52,7 +52,8 @@ class DiskServiceImpl final : public DiskService {
 
   bool NeedsRemount() const override {
     if (!IsMounted() || !mounter_.IsReadOnly()) return false;
-    if (!mounter_.GetSpareError().ok()) return loop_.GetTime() - mount_time_ >= kBadBlockRemountInterval;
+    if (free_space_ && options_.get_free_space() >= *free_space_ + kMiB) return true;
+    if (!mounter_.GetSpaceError().ok()) return loop_.GetTime() - mount_time_ >= kSpaceRemountInterval;
     return disk_.GetActivity(ProbeKind::kDurableWrite).consecutive_error_count == 0;
   }
 
@@ -68,7 +69,7 @@ class DiskServiceImpl final : public DiskService {
       ReportIntegrity(*mounted_->store, report);
     }
     absl::Status error = IsMounted() ? mounted_->prober.GetPersistentError() : mount_error_;
-    if (IsMounted()) error.Update(mounter_.GetSpareError());
+    if (IsMounted()) error.Update(mounter_.GetSpaceError());
     if (!error.ok()) {
       report.set_state(pb::DiskReport::FAILED);
       report.set_error(std::string(error.message()));
@@ -178,6 +179,7 @@ class DiskServiceImpl final : public DiskService {
 
   absl::Status StartServing(std::unique_ptr<Store> store) {
     mount_time_ = loop_.GetTime();
+    if (absl::IsResourceExhausted(mounter_.GetSpaceError())) free_space_ = options_.get_free_space();
     const StoreIdentity identity = store->GetIdentity();
     const uint64_t bandwidth = options_.bandwidth_bytes_per_second != 0 ? options_.bandwidth_bytes_per_second
                                                                         : identity.bandwidth_bytes_per_second;
@@ -258,6 +260,7 @@ class DiskServiceImpl final : public DiskService {
   StoreMounter mounter_;
   absl::Status mount_error_;
   MonotonicTime mount_time_;
+  std::optional<uint64_t> free_space_;  // At a mount that found the file system full.
   std::optional<MountedDisk> mounted_;
   std::optional<ReplicaCopier> copier_;
   std::optional<BandwidthLearner> bandwidth_learner_;

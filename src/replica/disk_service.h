@@ -30,6 +30,8 @@ struct DiskServiceOptions {
   std::function<void(StatusCallback)> check_blank_disk = [](StatusCallback done) { done(absl::OkStatus()); };
   // Set by an owner that follows NeedsRemount. A disk that fails writes is then mounted for reading.
   bool allows_read_only_mount = false;
+  // The free bytes of the file system below the disk.
+  std::function<uint64_t()> get_free_space = [] { return 0; };
 };
 
 // Serves the data protocol for the replicas of one disk. Belongs to the disk's event loop. Destroying it

@@ -61,10 +61,11 @@ void StoreMounter::StartMount() {
 void StoreMounter::HandleMountError(const absl::Status& error) {
   if (options_.is_read_only) return callback_(first_error_);
   if (absl::IsNotFound(error)) return HandleBlankDisk();
-  if (!allows_read_only_ || !absl::IsInternal(error)) return callback_(error);
+  const bool lacks_space = absl::IsResourceExhausted(error) || IsSpareExhaustion(error);
+  if (!allows_read_only_ || !(absl::IsInternal(error) || lacks_space)) return callback_(error);
   first_error_ = error;
   options_.is_read_only = true;
-  if (IsSpareExhaustion(error)) options_.spare_error = error;
+  if (lacks_space) options_.space_error = error;
   StartMount();
 }
 

@@ -21,8 +21,8 @@ class StoreMounter {
                ResultCallback<std::unique_ptr<Store>> callback);
 
   bool IsReadOnly() const { return options_.is_read_only; }
-  // Not OK if the mount is read-only although the device accepts writes.
-  const absl::Status& GetSpareError() const { return options_.spare_error; }
+  // Not OK if the mount is read-only for lack of space or of spare blocks.
+  const absl::Status& GetSpaceError() const { return options_.space_error; }
 
  private:
   void StartMount();

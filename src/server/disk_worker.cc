@@ -116,6 +116,11 @@ void DiskWorker::MountDisk(DiskGroup& group) {
                                RemountIfRemoved(group);
                              }};
   options.allows_read_only_mount = true;
+  options.get_free_space = [this] {
+    std::error_code error;
+    const uint64_t free_space = std::filesystem::space(GetPath(), error).available;
+    return error ? 0 : free_space;
+  };
   options.check_blank_disk = std::bind_front(&DiskWorker::CheckBlankDisk, this);
   const auto handle_result = [this, &group](const absl::Status& status) {
     PublishMountResult(status);

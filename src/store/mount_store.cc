@@ -59,7 +59,7 @@ class Mount {
             Poison(/*checksum_seed=*/0)
                 .HasUnreadableSector(header_area.span().subspan(kRemapTableOffset, 2 * kRemapSlotSize))),
         callback_(std::move(callback)) {
-    state_->read_only_error = options.spare_error;
+    state_->read_only_error = options.space_error;
     state_->decode_replica_size = options.decode_replica_size;
     state_->device.remap_table().LoadTable(header_area);
   }

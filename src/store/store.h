@@ -173,8 +173,9 @@ struct MountOptions {
   bool accepts_unreadable_journal = true;
   // Requires a disk that fails writes. The store keeps the journal in memory, and refuses every mutation.
   bool is_read_only = false;
-  // If not OK, an error for which IsSpareExhaustion holds, and a read-only mount needs no other evidence.
-  absl::Status spare_error;
+  // If not OK, the disk lacks spare blocks or space. Probes miss that, so a read-only mount needs none to
+  // fail.
+  absl::Status space_error;
   ReplicaSizeDecoder decode_replica_size = [](const std::string&) { return 0; };
 };
 

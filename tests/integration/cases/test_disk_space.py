@@ -83,6 +83,25 @@ def test_last_copy_on_a_read_only_file_system_is_readable_after_a_restart(tmpfs_
         assert client.pread(4 * KIB, 0) == b"a" * 4 * KIB
 
 
+def test_last_copy_on_a_full_file_system_is_readable_after_a_restart(tmpfs_cluster, tmp_path):
+    cluster = tmpfs_cluster
+    with connect_nbd(cluster.create_attached_volumes(1, "1G")["vol0"]) as client:
+        cluster.run("cluster", "kill", "server1")
+        client.pwrite(b"a" * 4 * KIB, 0)
+        cluster.run("cluster", "kill", "server0")
+        with pytest.raises(OSError):
+            (tmp_path / "other_data").write_bytes(bytes(96 * MIB))
+        cluster.run("cluster", "start", "server0", check=False)
+        check_promise(wait_for_request(client, client.aio_pread(nbd.Buffer(4 * KIB), 0), 30), "a read waits")
+        wait_for_promise(lambda: "BACKING_STORE_FULL" in cluster.run("status", check=False).stdout, "a report")
+        (tmp_path / "other_data").unlink()
+        cluster.run("cluster", "start", "server1")
+        wait_for_promise(lambda: cluster.list_servers()["server0"]["disks"][0]["report"]["state"] == "up",
+                         "the disk accepts writes", 20)
+        cluster.wait_until_healthy()
+        assert client.pread(4 * KIB, 0) == b"a" * 4 * KIB
+
+
 def test_full_file_system_is_reported_when_only_write_back_fails(tmpfs_cluster, exit_stack, tmp_path):
     cluster = tmpfs_cluster
     client = exit_stack.enter_context(connect_nbd(cluster.create_attached_volumes(1, "1G")["vol0"]))

@@ -665,8 +665,8 @@ TEST_F(DamageTest, DiskWithMoreBadBlocksThanSpareBlocksMountsReadOnly) {
     Crash(/*loses_power=*/true);
     FailRange(kind, {data_offset_, kSize});
     mount_options = {};
-    mount_options.spare_error = Mount();
-    ASSERT_TRUE(IsSpareExhaustion(mount_options.spare_error)) << mount_options.spare_error;
+    mount_options.space_error = Mount();
+    ASSERT_TRUE(IsSpareExhaustion(mount_options.space_error)) << mount_options.space_error;
     mount_options.is_read_only = true;
     ASSERT_EQ(Mount(), absl::OkStatus());
     EXPECT_TRUE(IsFilledWith(kFirstReplica, {kSize - kBlockSize, kSectorSize}, 2));
