@@ -100,6 +100,9 @@ void FaultGenerator::TakeSnapshot() {
   Snapshot& snapshot = snapshots_.emplace_back();
   if (is_enabled(&FaultGenerator::RestoreEtcd) || is_enabled(&FaultGenerator::RollBackEtcd))
     snapshot.etcd = world_.controller().etcd();
+  if (is_enabled(&FaultGenerator::LoseStateFiles)) {
+    for (SimulatedHost& host : world_.hosts()) snapshot.state_files.emplace(host.name(), host.state_files());
+  }
   if (!is_enabled(&FaultGenerator::RollBackDisk) && !is_enabled(&FaultGenerator::LoseHostAndDisk)) return;
   for (SimulatedServer& server : world_.servers()) {
     snapshot.server_reports[server.name()] = server.GetReport();

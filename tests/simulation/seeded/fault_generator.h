@@ -37,6 +37,7 @@ class FaultGenerator {
   struct Snapshot {
     std::map<std::string, SparseImage> disks;  // By MakeDiskSubject.
     std::map<std::string, pb::ServerReport> server_reports;
+    std::map<std::string, SimulatedHost::StateFiles> state_files;  // By host.
     EtcdContent etcd;
   };
   static const std::vector<FaultKind>& ListFaultKinds();

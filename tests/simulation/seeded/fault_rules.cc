@@ -32,9 +32,9 @@ bool AreLatestMarksKnown(World& world) {
     if (!world.controller().IsVerified(volume)) return false;
     if (volume.owner_host().empty() || volume.is_repair()) return volume.clean();
     const SimulatedHost::StateFiles& state_files = world.FindHost(volume.owner_host()).state_files();
-    return state_files.contains(guest.volume_id()) &&
-           state_files.at(guest.volume_id()).content().mirror_state().record().generation() ==
-               volume.generation();
+    if (!state_files.contains(guest.volume_id())) return false;
+    const pb::MirrorState& state = state_files.at(guest.volume_id()).content().mirror_state();
+    return state.record().generation() == volume.generation() && !state.may_be_copy();
   });
 }
 

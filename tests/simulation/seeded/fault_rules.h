@@ -25,8 +25,8 @@ bool CanRollBackEtcd(World& world);
 bool CanDeclareLost(World& world, const std::string& server);
 
 // Rule 4. Damage to the records after a disk's stored mark looks like writes that the crash has interrupted.
-// Only the marks, or an in-sync peer whose own journal has no hole, expose it. A run ends when a mount meets
-// such damage without either.
+// Only the marks, or an intact in-sync peer, expose it. A run ends when a mount meets such damage without
+// either.
 bool CanExposeLostRecords(World& world);
 
 // A disk of this size fills up and wraps its journal within a run. Its journal is too small to absorb a

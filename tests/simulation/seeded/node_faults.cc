@@ -1,3 +1,4 @@
+#include "base/coverage.h"
 #include "tests/simulation/seeded/fault_generator.h"
 #include "tests/simulation/seeded/fault_rules.h"
 
@@ -59,19 +60,19 @@ bool FaultGenerator::ResetConnections() {
 }
 
 bool FaultGenerator::CongestNetwork() {
+  // A replica whose requests and replies are each sent again once still answers within 1 s.
+  static constexpr Duration kMaxHealthyLatency = 350ms;
   SimulatedNetworkOptions& options = world_.network().options();
-  if (world_.impairments().GetRecoveryTime({kNetworkSubject}) == MonotonicTime::max()) return false;
-  const Duration duration = DrawFaultDuration();
-  world_.impairments().SetImpaired(kNetworkSubject, "loss", true);
-  ScheduleEnd(duration, [this, &options, normal_options = options] {
-    options = normal_options;
-    // A handshake takes three delays.
-    world_.scheduler().Schedule(3 * SimulatedNetwork::kMaxDelay, [&impairments = world_.impairments()] {
-      impairments.SetImpaired(kNetworkSubject, "loss", false);
-    });
-  });
+  if (options.observe_latency) return false;
+  ScheduleEnd([&options, normal_options = options] { options = normal_options; });
   options.loss_probability = random_.DrawElement({0.02, 0.15, 0.4});
   options.max_latency = random_.DrawElement<Duration>({options.max_latency, 100ms});
+  options.observe_latency = [&world = world_](const std::string& first_node, const std::string& second_node,
+                                              Duration latency) {
+    if (latency <= kMaxHealthyLatency) return;
+    // A handshake takes three times the latency.
+    world.impairments().RecordIncident(MakePathSubject(first_node, second_node), 3 * latency);
+  };
   return true;
 }
 
@@ -81,12 +82,18 @@ bool FaultGenerator::DelayCalls() {
   return true;
 }
 
-// Also stands for copying old files back, since a host deletes those.
+// A host deletes the old copies that it recognizes, so only those of an earlier release need a fault of their
+// own.
 bool FaultGenerator::LoseStateFiles() {
   if (AreMarksNeeded(world_)) return false;
   SimulatedHost& host = DrawHost();
   host.Crash();
   host.state_files().clear();
+  if (random_.DrawBool()) {
+    CountRareBranch("world.state_files_copied_back");
+    host.state_files() = DrawSnapshot().state_files.at(host.name());
+    for (auto& [volume_id, state_file] : host.state_files()) state_file.RemoveCopyDetection();
+  }
   host.Start();
   return true;
 }

@@ -141,15 +141,21 @@ void WaitUntilHealed(World& world, const SeedResult& result) {
   const MonotonicTime restore_deadline = world.scheduler().GetTime() + kRestoreTimeout;
   const MonotonicTime overwrite_time = world.scheduler().GetTime() + kHealTimeout / 2;
   VolumeId unsettled_volume_id = 0;
+  const auto count_kept_sectors = [&] {
+    const auto entry = result.branch_counts.find("mirror.unverifiable_sector_kept");
+    return entry == result.branch_counts.end() ? 0 : entry->second;
+  };
+  uint64_t kept_sector_count = count_kept_sectors();
   const auto are_volumes_healed = [&] {
     world.RunFor(200ms);
     AdministerServers(world, world.scheduler().GetTime() >= restore_deadline);
     unsettled_volume_id = 0;
+    // A blocked resync meets its sector again in each pass.
+    const uint64_t earlier_count = std::exchange(kept_sector_count, count_kept_sectors());
     for (const Guest& guest : world.guests()) {
       const VolumeId volume_id = guest.volume_id();
       AdministerVolume(world, volume_id);
-      if (world.scheduler().GetTime() >= overwrite_time &&
-          result.branch_counts.contains("mirror.unverifiable_sector_kept"))
+      if (world.scheduler().GetTime() >= overwrite_time && kept_sector_count > earlier_count)
         OverwriteUnreadableSectors(world, volume_id);
       if ((!world.IsSettled(volume_id) || HasLostReplica(world.GetVolumeRecord(volume_id))) &&
           (HasIntactCopy(world, volume_id) || world.scheduler().GetTime() < observation_end))

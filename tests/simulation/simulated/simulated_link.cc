@@ -55,7 +55,9 @@ Duration SimulatedLink::DrawLatency() const {
   const double loss_probability = is_lossy ? options.loss_probability : 0;
   for (Duration timeout = kMinRetransmissionTimeout; random.DrawBool(loss_probability); timeout *= 2)
     latency += timeout;
-  return std::min(latency, SimulatedNetwork::kMaxDelay);
+  latency = std::min(latency, SimulatedNetwork::kMaxDelay);
+  if (options.observe_latency) options.observe_latency(sides_[0].node, sides_[1].node, latency);
+  return latency;
 }
 
 bool SimulatedLink::CanReach(int side) const {

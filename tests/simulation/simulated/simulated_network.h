@@ -23,6 +23,8 @@ struct SimulatedNetworkOptions {
   // The probability that a segment is lost. It is sent again after 200 ms, doubling with each further loss.
   double loss_probability = 0;
   std::string lossy_node;  // If set, only its links lose segments.
+  // Optional. Gets the two nodes and the latency of each segment, retransmissions included.
+  std::function<void(const std::string&, const std::string&, Duration)> observe_latency;
   // The probability that a delivery is split at a random byte, applied again to the remainder.
   double split_probability = 0.2;
 };

@@ -117,7 +117,7 @@ void Guest::CheckLatencies() {
     const Duration remaining_time = request->arrival_time + kPromisedLatency - loop_.GetTime();
     if (remaining_time >= 0s) return latency_timer_.Start(remaining_time + 1ns, [this] { CheckLatencies(); });
     last_overdue_request_id_ = request_id;
-    if (world_.config().checks_timing && IsAnswerOwed(*request))
+    if (world_.config().checks_timing && request->attachment->IsServiceOwed(request->arrival_time))
       ReportViolation("wait over 2 s", request_id, "an in-sync replica was healthy throughout");
   }
 }

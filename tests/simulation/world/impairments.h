@@ -19,12 +19,15 @@ class Impairments {
     if (is_impaired) {
       entry.causes.insert(cause);
     } else if (entry.causes.erase(cause) != 0) {
-      entry.recovery_time = scheduler_.GetTime();
+      RecordIncident(subject);
     }
   }
 
-  // Records an impairment without duration.
-  void RecordIncident(const std::string& subject) { subjects_[subject].recovery_time = scheduler_.GetTime(); }
+  // Records an impairment that ends by itself.
+  void RecordIncident(const std::string& subject, Duration duration = 0s) {
+    MonotonicTime& recovery_time = subjects_[subject].recovery_time;
+    recovery_time = std::max(recovery_time, scheduler_.GetTime() + duration);
+  }
 
   // Returns since when all of `subjects` have been healthy, or MonotonicTime::max().
   MonotonicTime GetRecoveryTime(std::initializer_list<std::string> subjects) const {
@@ -47,8 +50,6 @@ class Impairments {
   const Scheduler& scheduler_;
   std::map<std::string, Subject> subjects_;
 };
-
-inline constexpr char kNetworkSubject[] = "network";
 
 // A node's subject is its name, and so is that of a volume's assignment.
 inline std::string MakeDiskSubject(const std::string& server, uint32_t disk_index) {

@@ -11,6 +11,7 @@ SimulatedAttachment::SimulatedAttachment(World& world, SimulatedHost& host, Simu
       host_(host),
       state_file_(state_file),
       volume_id_(state_file.content().assignment().layout().volume_id()),
+      start_time_(world.scheduler().GetTime()),
       client_(world, host, state_file),
       attachment_(world.config().mirror, {host.loop(), host.network(), host.lagging_servers(), state_file,
                                           client_, client_, *this}) {}
@@ -49,6 +50,8 @@ void SimulatedAttachment::HandleRemoved() { host_.EraseAttachment(volume_id_); }
 
 void SimulatedAttachment::HandleMirrorEvent(const MirrorEvent& event) {
   if (event.kind == MirrorEvent::Kind::kEjected && world_.config().checks_timing) CheckEjection(event);
+  if (event.kind == MirrorEvent::Kind::kRolledBack && state_file_.join_times().empty())
+    world_.RecordFlagWithoutMarks(event.replica_id);
   world_.RecordMirrorEvent(event);
 }
 
@@ -58,8 +61,7 @@ MonotonicTime SimulatedAttachment::GetRecoveryTime(ReplicaId replica_id) const {
     return MonotonicTime::max();
   for (const pb::ReplicaLocation& replica : state_file_.content().mirror_state().layout().replicas()) {
     if (replica.replica_id() != replica_id || world_.IsDamaged(replica_id)) continue;
-    return world_.impairments().GetRecoveryTime({kNetworkSubject, replica.server(),
-                                                 MakeReplicaSubject(replica_id),
+    return world_.impairments().GetRecoveryTime({replica.server(), MakeReplicaSubject(replica_id),
                                                  MakeDiskSubject(replica.server(), replica.disk_index()),
                                                  MakePathSubject(host_.name(), replica.server())});
   }
@@ -103,13 +105,17 @@ void SimulatedAttachment::RecordAcknowledgedWrite(MonotonicTime arrival_time) {
   }
 }
 
-// An ejection is false if the replica has been healthy since before a write that this mirror acknowledged,
-// and before every outstanding request.
+// An ejection is false if the replica has been healthy since before every outstanding request, and before a
+// write that this mirror acknowledged or, without one, before this attachment started.
 void SimulatedAttachment::CheckEjection(const MirrorEvent& event) {
-  if (last_write_generation_ == state_file_.content().mirror_state().generation() &&
-      GetRecoveryTime(event.replica_id) <
-          std::min(last_write_arrival_time_, world_.guest(volume_id_).GetOldestArrivalTime()) -
-              kHealthyLatency) {
+  const bool has_written = last_write_generation_ == state_file_.content().mirror_state().generation();
+  // docs/guarantees.md lists these two among the cases in which an attach resyncs a healthy replica.
+  if (!has_written && (event.detail.starts_with("its ejection was prepared before") ||
+                       event.detail.starts_with("it restarted together with")))
+    return;
+  const MonotonicTime proof_time = has_written ? last_write_arrival_time_ : start_time_;
+  if (GetRecoveryTime(event.replica_id) <
+      std::min(proof_time, world_.guest(volume_id_).GetOldestArrivalTime()) - kHealthyLatency) {
     world_.ReportViolation(
         fmt::format("false ejection: {} ejected {}: {}", GetLabel(), event.server, event.detail));
   }

@@ -45,6 +45,7 @@ class SimulatedAttachment final : private AttachmentHandler {
   SimulatedHost& host_;
   SimulatedStateFile& state_file_;
   const VolumeId volume_id_;
+  const MonotonicTime start_time_;
   // Of the latest acknowledged write: its arrival, and the generation of the mirror that acknowledged it.
   MonotonicTime last_write_arrival_time_;
   uint64_t last_write_generation_ = 0;

@@ -4,7 +4,7 @@
 
 #include "base/coverage.h"
 #include "protocol/messages.h"
-#include "store/layout.h"
+#include "store/metadata_format.h"
 #include "tests/simulation/world/reply_observer.h"
 #include "tests/simulation/world/unsigned_grants.h"
 #include "tests/simulation/world/world.h"
@@ -24,6 +24,11 @@ class TrustedPeer final : public HostPeer {
   }
   void ReportRefusal(const std::string& reason) override { spdlog::debug("refused {}", reason); }
 };
+
+bool HasValidSuperblock(const Buffer& sector) {
+  pb::Superblock superblock;
+  return DecodeMessage(sector, /*seed=*/0, superblock);
+}
 
 }  // namespace
 
@@ -66,7 +71,6 @@ void SimulatedServer::DestroyProcess() {
     RecordStoredState(disk_index);
     world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "fault", false);
   }
-  retried_byte_count_ = 0;
   disks_.clear();
   group_.reset();
 }
@@ -192,7 +196,11 @@ void SimulatedServer::CheckMountedDisk(uint32_t disk_index) {
     world_.RecordDamagedDisk(*this, disk_index);
     world_.corruption().RecordDestroyedRecord(are_all_flagged);
   }
+  const StoreLayout layout = ChooseLayout(world_.config().medium.size);
+  const bool is_journal_readable =
+      defects_[disk_index]->IsReadable({layout.GetSegmentOffset(0), layout.GetJournalSize()});
   for (const pb::StoredReplica& replica : replicas) {
+    if (!is_journal_readable) world_.RecordUnreadableJournal(replica.replica_id());
     world_.RecordStoredRecord(replica);
     if (GetVersion(replica.record()) < GetVersion(history.acknowledged_records[replica.replica_id()]))
       world_.ReportViolation(
@@ -216,9 +224,12 @@ void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status&
       world_.corruption().IsCorruptDisk(subject) && status.message().find("unreadable") != std::string::npos;
   const bool is_permanent = is_unreadable && world_.corruption().transient_range_count == 0 &&
                             !defects_[disk_index]->IsReadable({0, world_.config().medium.size});
-  if (is_blank
-          ? !defects_[disk_index]->IsWritable({0, world_.config().medium.size})
-          : (absl::IsDataLoss(status) || is_permanent) && world_.corruption().HasMetadataDamage(subject)) {
+  const bool is_superblock_overwritten = absl::IsFailedPrecondition(status) &&
+                                         !HasValidSuperblock(media_[disk_index].ReadBytes({0, kSectorSize}));
+  const bool is_destroyed =
+      is_superblock_overwritten || (!is_blank && (absl::IsDataLoss(status) || is_permanent));
+  if ((is_destroyed && world_.corruption().HasMetadataDamage(subject)) ||
+      (is_blank && !defects_[disk_index]->IsWritable({0, world_.config().medium.size}))) {
     // An operator replaces a disk that cannot be formatted, or that has lost every copy of some metadata.
     CountRareBranch("world.unmountable_disk");
     world_.scheduler().Schedule(0s, [this, disk_index] {
@@ -244,9 +255,6 @@ void SimulatedServer::RecordAcknowledgement(uint32_t disk_index, const pb::Store
 
 void SimulatedServer::RecordDataReply(uint32_t disk_index, ReplicaId replica_id, const Frame& reply) {
   const FrameHeader& header = reply.header;
-  if (header.type == FrameType::kWrite && header.IsBackground() && header.status == FrameStatus::kIoError &&
-      (header.flags & kRefusalFlag) == 0)
-    retried_byte_count_ += header.length + 2 * kBlockSize;  // With its journal header and padding.
   const auto volume_id = volume_ids_.find(replica_id);
   if (volume_id == volume_ids_.end()) return;
   const bool is_disk_corrupt = world_.corruption().IsCorruptDisk(MakeDiskSubject(name(), disk_index));
@@ -262,12 +270,7 @@ void SimulatedServer::CheckBackgroundLimit(const SimulatedDiskOperation& operati
   const uint64_t bandwidth = config.replica.server_bandwidth_bytes_per_second != 0
                                  ? config.replica.server_bandwidth_bytes_per_second
                                  : config.disk_bytes_per_second * config.disks_per_server;
-  const uint64_t retried_size = operation.kind == SimulatedDiskOperation::Kind::kWrite
-                                    ? std::min(operation.range.length, retried_byte_count_)
-                                    : 0;
-  retried_byte_count_ -= retried_size;
-  const uint64_t byte_count =
-      background_window_.AddBytes(loop().GetTime(), operation.range.length - retried_size);
+  const uint64_t byte_count = background_window_.AddBytes(loop().GetTime(), operation.range.length);
   if (byte_count > kPromisedBackgroundFraction * bandwidth)
     world_.ReportViolation(fmt::format("background limit: {} moved {} bytes in 1 s at bandwidth={}", name(),
                                        byte_count, bandwidth));
@@ -458,9 +461,6 @@ void SimulatedServer::CheckStoredMark(const pb::DiskMark& stored_mark) {
   disk.service->CheckMark(stored_mark, [&disk, stored_mark](const absl::Status& status) {
     if (status.ok()) disk.checked_marks.insert(stored_mark.SerializeAsString());
   });
-  for (const pb::StoredReplica& replica : disk.service->ListReplicas()) {
-    if (replica.rolled_back()) world_.RecordFlaggedReplica(replica.replica_id());
-  }
 }
 
 }  // namespace sidewinder

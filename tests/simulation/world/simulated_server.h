@@ -136,8 +136,6 @@ class SimulatedServer final : public SimulatedNode {
   pb::EtcdPosition etcd_position_;
   pb::ServerList server_list_;
   SlidingWindow background_window_;
-  uint64_t retried_byte_count_ =
-      0;                   // Of failed background writes. The 20% limit does not delay their retries.
   Duration start_time_{};  // Of the process, in elapsed time.
 };
 

@@ -22,7 +22,7 @@ std::optional<pb::MirrorState> SimulatedStateFile::LoadState() {
 void SimulatedStateFile::StoreState(const pb::MirrorState& state) {
   *content_.mutable_mirror_state() = state;
   const pb::MembershipRecord& record = state.record();
-  if (record.generation() != state.generation()) return join_times_.clear();
+  if (record.generation() != state.generation() || state.may_be_copy()) return join_times_.clear();
   world_->RecordCommit(state.layout().volume_id(), record);
   std::erase_if(join_times_, [&](const auto& entry) { return !IsInSync(record, entry.first); });
   for (const ReplicaId replica_id : record.in_sync_replica_ids())

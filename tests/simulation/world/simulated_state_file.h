@@ -32,6 +32,12 @@ class SimulatedStateFile final : public AttachmentStateFile {
     marks_.at(slot_index) = {replica_id, mark};
   }
 
+  // Makes it a file of an earlier release, in which a host cannot recognize a copy.
+  void RemoveCopyDetection() {
+    if (content_.has_mirror_state()) content_.mutable_mirror_state()->set_may_be_copy(true);
+    join_times_.clear();
+  }
+
   // When each replica of the committed set entered it. Empty until the attach has committed its record.
   const std::map<ReplicaId, MonotonicTime>& join_times() const { return join_times_; }
 

@@ -110,7 +110,8 @@ bool World::IsSettled(VolumeId volume_id) {
   return status.state() == pb::AttachmentStatus::HEALTHY && status.generation() == volume.generation() &&
          status.unreconciled_bytes() == 0 &&
          status.assignment().layout().revision() == volume.layout().revision() &&
-         std::ranges::all_of(status.replicas(), &pb::AttachmentStatus::Replica::is_connected);
+         std::ranges::all_of(status.replicas(), &pb::AttachmentStatus::Replica::is_connected) &&
+         std::ranges::none_of(status.replicas(), &pb::AttachmentStatus::Replica::is_rolled_back);
 }
 
 bool World::WaitUntil(absl::FunctionRef<bool()> condition, Duration timeout) {
@@ -171,13 +172,12 @@ void World::RecordReplicaInUse(ReplicaId replica_id, MonotonicTime time) {
   const auto damage = damage_times_.find(replica_id);
   if (damage == damage_times_.end() || damage->second >= time) return;
   damage_times_.erase(damage);
-  repaired_replica_ids_.insert(replica_id);
 }
 
-void World::RecordFlaggedReplica(ReplicaId replica_id) {
-  if (repaired_replica_ids_.contains(replica_id) &&
+void World::RecordFlagWithoutMarks(ReplicaId replica_id) {
+  if (unverifiable_replica_ids_.contains(replica_id) &&
       damage_times_.emplace(replica_id, scheduler_.GetTime()).second)
-    CountRareBranch("world.repaired_replica_flagged");
+    CountRareBranch("world.unverifiable_replica_flagged");
 }
 
 void World::RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record) {

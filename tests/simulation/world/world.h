@@ -74,10 +74,10 @@ class World {
   // The replica was in sync for a write that arrived at `time`, so damage from before then has been repaired.
   void RecordReplicaInUse(ReplicaId replica_id, MonotonicTime time);
 
-  // A server has flagged the replica by the controller's mark. If it was repaired before that check and the
-  // disk was mounted again in between, nothing shows that the mark predates the repair, so it counts as
-  // damaged again.
-  void RecordFlaggedReplica(ReplicaId replica_id);
+  // The mount of the replica's disk met an unreadable journal block, which may have held an acknowledged
+  // write. The replica counts as damaged once a host without its marks flags it.
+  void RecordUnreadableJournal(ReplicaId replica_id) { unverifiable_replica_ids_.insert(replica_id); }
+  void RecordFlagWithoutMarks(ReplicaId replica_id);
 
   void RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record);
   // The true in-sync set.
@@ -114,7 +114,7 @@ class World {
   std::map<ReplicaId, MonotonicTime> damage_times_;
   CorruptionTracker corruption_{*this};
   IntactCopyTracker intact_copies_{*this};
-  std::set<ReplicaId> repaired_replica_ids_;
+  std::set<ReplicaId> unverifiable_replica_ids_;
   std::map<VolumeId, pb::MembershipRecord> committed_records_;
   std::map<VolumeId, std::map<ReplicaId, pb::MembershipRecord>> stored_records_;
   std::vector<MirrorEvent> mirror_events_;
