@@ -93,7 +93,7 @@ def test_last_copy_on_a_full_file_system_is_readable_after_a_restart(tmpfs_clust
             (tmp_path / "other_data").write_bytes(bytes(96 * MIB))
         cluster.run("cluster", "start", "server0", check=False)
         check_promise(wait_for_request(client, client.aio_pread(nbd.Buffer(4 * KIB), 0), 30), "a read waits")
-        wait_for_promise(lambda: "BACKING_STORE_FULL" in cluster.run("status", check=False).stdout, "a report")
+        wait_for_promise(lambda: "BACKING_STORE_FULL" in cluster.run("status", check=False).stdout, "a check")
         (tmp_path / "other_data").unlink()
         cluster.run("cluster", "start", "server1")
         wait_for_promise(lambda: cluster.list_servers()["server0"]["disks"][0]["report"]["state"] == "up",
