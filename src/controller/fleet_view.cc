@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "policy/cluster_health.h"
 #include "policy/redundancy.h"
+#include "policy/restore_progress.h"
 #include "policy/server_record.h"
 #include "policy/traffic.h"
 #include "protocol/messages.h"
@@ -247,7 +248,9 @@ absl::StatusOr<admin::Volume> FleetView::GetVolume(const std::string& name, Fres
   SW_RETURN_IF_ERROR(ValidateName("volume", name));
   SW_ASSIGN_OR_RETURN(const bool is_current, PrepareCache(freshness));
   LiveVolume volume{cache_.ReadIndex([&](const FleetIndex& index) { return index.FindVolumeByName(name); })};
-  if (!volume.record) return MakeNotFoundError("volume", name);
+  if (!volume.record)
+    return cache_.ReadIndex(
+        [&](const FleetIndex& index) { return MakeUnknownVolumeError(index.topology(), name); });
   if (freshness == Freshness::kLive) volume = std::move(QueryOwners({volume.record}, {}).front());
   admin::Volume description = cache_.ReadIndex([&](const FleetIndex& index) {
     return DescribeLiveVolume(*volume.record, volume.status.get(), index.topology(), is_current);

@@ -25,8 +25,8 @@ LossRisk AssessReplicaLoss(const pb::VolumeRecord& volume, const VolumeHealth& h
   }
   if (!has_survivor) return LossRisk::kLost;
   if (loses_member && !health.is_in_sync_set_known) return LossRisk::kUncertain;
-  // A sector that no in-sync replica can read may be intact on a stale one.
-  const bool may_differ = loses_member ? HasMismatch(volume) : health.has_damage;
+  // A sector that no in-sync replica can read may be intact on a stale one, or behind a temporary error.
+  const bool may_differ = health.has_damage || (loses_member && HasMismatch(volume));
   return has_reliable_survivor && !may_differ ? LossRisk::kNone : LossRisk::kUnreliable;
 }
 

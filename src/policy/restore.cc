@@ -107,7 +107,7 @@ bool KeepsCleanFlag(const pb::VolumeRecord& volume, const FoundVolume& found,
          std::ranges::all_of(member_ids, is_intact) && std::ranges::count_if(member_ids, works) == 1;
 }
 
-// Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection. But its
+// Only an active owner can rule out that an unlisted disk holds the survivor of a later ejection. But its
 // successor need not fence its replicas if it had no guest, or after a declaration of loss. That successor
 // has then fenced another replica of the owner's layout.
 bool DoesOwnerProveReplicas(const pb::AttachmentStatus* owner, const FoundVolume& found,
@@ -243,8 +243,8 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   const bool is_owner_known = AdoptHosts(rebuilt, found, topology, listed_hosts_);
   recovery.set_is_attached(!found.attachments.empty() || !is_owner_known ||
                            (!rebuilt.owner_host().empty() && !rebuilt.is_repair()));
-  const pb::AttachmentStatus* owner = found.FindServingAttachment(rebuilt.owner_host());
-  const bool is_proven_by_owner = DoesOwnerProveReplicas(owner, found, rebuilt, topology);
+  const bool is_proven_by_owner =
+      DoesOwnerProveReplicas(found.FindActiveAttachment(rebuilt.owner_host()), found, rebuilt, topology);
   if (!is_proven_by_owner) CheckReplicasListed(volume, found, topology, rebuilt, recovery);
   if (recovery.wait_reason().empty() && rebuilt.layout().replicas().empty())
     recovery.set_wait_reason("no server that has answered has a replica");
@@ -263,7 +263,8 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   }
   if (!recovery.wait_reason().empty()) return absl::UnavailableError(recovery.wait_reason());
   SkipLostRevisions(rebuilt, topology.cluster.restore_id(), unix_milliseconds);
-  if (!KeepsCleanFlag(volume, found, rebuilt)) AdoptMembership(rebuilt, found.highest_record, owner);
+  if (!KeepsCleanFlag(volume, found, rebuilt))
+    AdoptMembership(rebuilt, found.highest_record, found.FindServingAttachment(rebuilt.owner_host()));
   if (!is_proven_by_owner) AcceptDeclaredLosses(volume, found, rebuilt);
   rebuilt.set_restore_id(topology.cluster.restore_id());
   rebuilt.clear_recovery();

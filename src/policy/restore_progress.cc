@@ -55,6 +55,10 @@ absl::Status CheckSearchEnded(const Topology& topology) {
       "`sidewinder status`");
 }
 
+absl::Status MakeUnknownVolumeError(const Topology& topology, const std::string& name) {
+  return IsSearchPending(topology) ? CheckSearchEnded(topology) : MakeNotFoundError("volume", name);
+}
+
 void RecordSearch(pb::ServerRecord& server, const pb::ServerReport& report, uint64_t restore_id) {
   pb::ServerRecord::Search& search = *server.mutable_search();
   if (search.restore_id() > restore_id) return;

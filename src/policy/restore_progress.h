@@ -12,6 +12,9 @@ bool IsSearchPending(const Topology& topology);
 // Returns Unavailable while a search is pending.
 absl::Status CheckSearchEnded(const Topology& topology);
 
+// NotFound, or Unavailable while a search may still find the volume `name`.
+absl::Status MakeUnknownVolumeError(const Topology& topology, const std::string& name);
+
 // Records that the mounted disks of `report` were searched.
 void RecordSearch(pb::ServerRecord& server, const pb::ServerReport& report, uint64_t restore_id);
 // Call before ApplyServerHeartbeat, with the `list` of the reply. An empty disk needs no search.

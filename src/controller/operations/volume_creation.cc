@@ -9,7 +9,6 @@
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/request_history.h"
 #include "policy/replica_loss.h"
-#include "policy/restore_progress.h"
 #include "policy/salvage.h"
 #include "policy/serial_assignment.h"
 #include "policy/server_record.h"
@@ -42,11 +41,7 @@ absl::StatusOr<std::optional<pb::VolumeRecord>> FindCreatedVolume(const Controll
                                                                   const std::string& name,
                                                                   uint64_t request_id) {
   const absl::StatusOr<pb::VolumeRecord> volume = context.store.ReadVolume(name);
-  if (absl::IsNotFound(volume.status())) {
-    SW_RETURN_IF_ERROR(
-        context.cache.ReadIndex([](const FleetIndex& index) { return CheckSearchEnded(index.topology()); }));
-    return std::nullopt;
-  }
+  if (absl::IsNotFound(volume.status())) return std::nullopt;
   SW_RETURN_IF_ERROR(volume.status());
   if (!WasRequestApplied(*volume, request_id)) return MakeExistsError(name);
   SW_RETURN_IF_ERROR(LabelCommittedVolume(context, *volume));

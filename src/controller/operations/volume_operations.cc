@@ -12,6 +12,7 @@
 #include "policy/layout_changes.h"
 #include "policy/maintenance.h"
 #include "policy/ownership.h"
+#include "policy/restore_progress.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -127,6 +128,10 @@ absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteV
   };
   const auto delete_volume = [&]() -> absl::Status {
     SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
+    // A search may still find the requested volume, and give it this name or another.
+    if (request.volume_id() != 0 && request.volume_id() != volume.layout().volume_id())
+      return context.cache.ReadIndex(
+          [](const FleetIndex& index) { return CheckSearchEnded(index.topology()); });
     if (!is_selected(volume)) return absl::OkStatus();
     RememberRequest(volume, request.request_id());
     SW_RETURN_IF_ERROR(EndRepairAttachment(context, request.name()));

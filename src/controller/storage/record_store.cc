@@ -4,6 +4,7 @@
 
 #include "base/status_macros.h"
 #include "base/units.h"
+#include "policy/restore_progress.h"
 
 namespace sidewinder {
 
@@ -27,7 +28,10 @@ absl::StatusOr<pb::VolumeRecord> RecordStore::UpdateVolume(const std::string& na
                                                            const VolumeMutation& mutate) {
   SW_RETURN_IF_ERROR(ValidateName("volume", name));
   const auto mutate_value = [&](Transaction& transaction) {
-    if (!transaction.value.has_volume()) return MakeNotFoundError("volume", name);
+    if (!transaction.value.has_volume()) {
+      return cache_.ReadIndex(
+          [&](const FleetIndex& index) { return MakeUnknownVolumeError(index.topology(), name); });
+    }
     pb::VolumeRecord& volume = *transaction.value.mutable_volume();
     if (!cache_.ReadIndex([&](const FleetIndex& index) { return index.topology().IsVerified(volume); })) {
       return absl::UnavailableError(fmt::format(

@@ -72,6 +72,18 @@ def test_takeover_ends_the_wait_for_an_unregistered_host(start_cluster):
     check_content(cluster, OLD_DATA)
 
 
+def test_restarted_owner_gets_its_ejection_witnessed(start_cluster):
+    cluster = start_cluster(servers=3, set=["host.mirror.ejection_witness=etcd"])
+    save_snapshot(cluster)
+    uri = create_written_volume(cluster, OLD_DATA)
+    time.sleep(2)  # Each server receives a position that the snapshot lacks.
+    stop_control_plane(cluster)
+    cluster.run("cluster", "kill", "server1", "host0")
+    cluster.run("cluster", "start", "host0")
+    restore_etcd(cluster)
+    write_volume(uri, NEW_DATA)
+
+
 def test_volume_whose_host_does_not_answer_cannot_be_deleted(start_cluster):
     cluster = start_cluster(servers=2)
     create_written_volume(cluster, OLD_DATA)

@@ -12,6 +12,9 @@ from restore_helpers import (NEW_DATA, OLD_DATA, check_content, create_written_v
                              restore_etcd, retry_command, save_snapshot, stop_control_plane, wait_for_check,
                              wait_for_recovery, wait_for_replica_count, write_volume)
 from test_etcd_space import compact_history
+from wire_clients import Fixed64, call_method
+
+UNAVAILABLE = 14
 
 
 @pytest.mark.parametrize("restores_snapshot", [False, True])
@@ -141,6 +144,18 @@ def test_name_of_a_volume_that_is_not_yet_recovered_is_not_free(start_cluster, w
     retry_command(cluster, "volume", "provision", "vol0=64M", "--host", "host0", "--resume")
     wait_for_recovery(cluster)
     check_content(cluster, NEW_DATA)
+
+
+def test_volume_that_is_not_yet_recovered_is_not_reported_as_absent(start_cluster):
+    cluster = start_cluster(servers=2)
+    save_snapshot(cluster)
+    cluster.create_volume("vol0", "64M")
+    cluster.run("cluster", "kill", "server0", "server1")
+    restore_etcd(cluster)
+    request = {1: "vol0", 2: Fixed64(1)}
+    codes = [call_method(cluster, "admin", "controller0", f"admin.AdminService/{method}", body)[0]
+             for method, body in (("GetVolume", {1: "vol0"}), ("DeleteVolume", request))]
+    check_promise(codes == [UNAVAILABLE] * 2, f"the calls returned the codes {codes}")
 
 
 def test_salvaged_volume_with_one_unopened_replica_is_recovered(start_cluster):

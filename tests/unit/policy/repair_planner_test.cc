@@ -312,6 +312,14 @@ TEST_F(RepairPlannerTest, FollowsNewServerAddress) {
   EXPECT_EQ(volume_.layout().replicas(1).data_address(), "192.0.2.9:7421");
 }
 
+TEST_F(RepairPlannerTest, LossOfAMemberIsARiskWhileSectorsAreUnreadable) {
+  volume_.mutable_unreadable()->set_total_bytes(kSectorSize);
+  IdList replica_ids;
+  replica_ids.Add(1);
+  const VolumeHealth health = AssessQueriedVolume(volume_, fleet_.topology, nullptr);
+  EXPECT_EQ(AssessReplicaLoss(volume_, health, fleet_.topology, replica_ids), LossRisk::kUnreliable);
+}
+
 TEST(VolumeHealthTest, OwnerReportOverridesOutdatedMembership) {
   pb::VolumeRecord volume = MakeTestVolume();
   AttachTestHost(volume, "host0");
