@@ -12,10 +12,12 @@ namespace {
 constexpr Duration kSteadyCheckInterval = ActivityMeter::kSampleInterval;
 constexpr Duration kUnsteadyCheckInterval = 100ms;
 constexpr Duration kDrainCheckInterval = 5ms;
+constexpr Duration kReportRetryInterval = 250ms;
 
 // A mirror that is detached before it serves leaves the volume unclean, so a removal first waits this long.
 constexpr Duration kOpenBeforeRemovalTimeout = 1500ms;
-// With the mirror's own timeout, this stays below the time for which a controller waits.
+// For final requests that no open mirror runs. With the mirror's own timeout, this stays below the time for
+// which a controller waits.
 constexpr Duration kFinalRequestTimeout = 4s;
 // After this long, a new owner that reaches no replica gives the volume back if it is asked to.
 constexpr Duration kOpenBeforeHandoverTimeout = 1200ms;
@@ -72,7 +74,13 @@ absl::Status Attachment::StartRemoval(uint64_t sequence) {
   }
   if (!removal_start_time_) removal_start_time_ = environment_.loop.GetTime();
   ScheduleReconcile();
-  return UpdateSockets();
+  absl::Status status = UpdateSockets();
+  if (mirror_phase_ == MirrorPhase::kDraining && environment_.handler.HasFinalRequests() && !CanDetach() &&
+      environment_.loop.GetTime() >= *removal_start_time_ + kFinalRequestTimeout) {
+    status.Update(absl::UnavailableError(fmt::format(
+        "volume={} waits for its replicas to store the last writes of a closed connection", GetName())));
+  }
+  return status;
 }
 
 void Attachment::ApplyLayout(const pb::VolumeLayout& layout) {
@@ -104,7 +112,13 @@ void Attachment::HandlePeerSize(uint64_t size) {
 }
 
 void Attachment::FlushRequests(bool includes_all) {
-  if (environment_.handler.HasFinalRequests() || includes_all) rate_limiter_.FlushWaitingRequests();
+  if (!FlushFinalRequests() && includes_all) rate_limiter_.FlushWaitingRequests();
+}
+
+bool Attachment::FlushFinalRequests() {
+  const bool has_final_requests = environment_.handler.HasFinalRequests();
+  if (has_final_requests) rate_limiter_.FlushWaitingRequests();
+  return has_final_requests;
 }
 
 absl::Status Attachment::UpdateSockets() {
@@ -133,7 +147,8 @@ void Attachment::Reconcile() {
       environment_.state_file.content().mirror_state().layout());  // A grant can carry a newer layout.
   CancelAbandonedRequests();
   AdvanceMirrorPhase();
-  if (mirror_phase_ == MirrorPhase::kFenced || (removal_start_time_ && !mirror_)) {
+  if (mirror_phase_ == MirrorPhase::kFenced ||
+      (removal_start_time_ && mirror_phase_ == MirrorPhase::kAbsent)) {
     spdlog::info("volume={} is no longer attached", GetName());
     return environment_.handler.HandleRemoved();
   }
@@ -170,10 +185,14 @@ void Attachment::AdvanceMirrorPhase() {
     environment_.state_file.EraseState();
     mirror_phase_ = MirrorPhase::kAbsent;
   }
+  const pb::StoredAttachment& stored = environment_.state_file.content();
+  if (mirror_phase_ == MirrorPhase::kAbsent && stored.has_detach_record() && !stored.has_mirror_state()) {
+    mirror_phase_ = MirrorPhase::kReporting;
+    ReportStoredDetach();
+  }
   // A standby that still has a mirror state was killed during a handover, and restarts the mirror to detach
   // it.
-  if (mirror_phase_ == MirrorPhase::kAbsent &&
-      (should_own || environment_.state_file.content().has_mirror_state())) {
+  if (mirror_phase_ == MirrorPhase::kAbsent && (should_own || stored.has_mirror_state())) {
     mirror_phase_ = MirrorPhase::kDraining;
     CreateMirror();
   }
@@ -191,6 +210,18 @@ void Attachment::AdvanceMirrorPhase() {
       ScheduleReconcile();
     });
   }
+}
+
+// Without the clean flag, the next owner would wait for every in-sync replica.
+void Attachment::ReportStoredDetach() {
+  environment_.control_plane.ReportDetach(
+      environment_.state_file.content().detach_record(), scope_.Bind([this](const absl::Status& status) {
+        if (!status.ok() && !absl::IsPermissionDenied(status))
+          return report_timer_.Start(kReportRetryInterval, [this] { ReportStoredDetach(); });
+        environment_.state_file.EraseState();
+        mirror_phase_ = MirrorPhase::kAbsent;
+        ScheduleReconcile();
+      }));
 }
 
 void Attachment::CreateMirror() {
@@ -212,7 +243,7 @@ bool Attachment::CanDetach() const {
   const MonotonicTime current_time = environment_.loop.GetTime();
   if (removal_start_time_) {
     if (environment_.handler.HasFinalRequests())
-      return current_time >= *removal_start_time_ + kFinalRequestTimeout;
+      return (!is_open || tracker_->IsIdle()) && current_time >= *removal_start_time_ + kFinalRequestTimeout;
     return is_open || current_time >= *removal_start_time_ + kOpenBeforeRemovalTimeout;
   }
   // In a handover the guest stays connected, so none of its requests may be aborted.
@@ -300,7 +331,8 @@ void Attachment::ServeForwardedReads(std::span<const ByteRange> ranges, ResultCa
 pb::AttachmentStatus Attachment::GetStatus() const {
   pb::AttachmentStatus status;
   *status.mutable_assignment() = assignment();
-  status.set_state(pb::AttachmentStatus::STANDBY);
+  status.set_state(mirror_phase_ == MirrorPhase::kReporting ? pb::AttachmentStatus::STOPPED
+                                                            : pb::AttachmentStatus::STANDBY);
   if (mirror_) EncodeMirrorStatus(mirror_->GetStatus(), status);
   if (last_scrub_) *status.mutable_last_scrub() = *last_scrub_;
   const MonotonicTime current_time = environment_.loop.GetTime();

@@ -47,6 +47,8 @@ class Attachment final : private MigrationRouter::Owner {
   MigrationRouter& router() { return router_; }
   // Closes the connections of clients that have hung up, and cancels what no client waits for.
   void CancelAbandonedRequests();
+  // Exempts the requests that preceded an orderly disconnect from the limits. Returns whether any remains.
+  bool FlushFinalRequests();
 
   pb::AttachmentStatus GetStatus() const;
   VolumeCounters GetCounters() const;
@@ -63,6 +65,7 @@ class Attachment final : private MigrationRouter::Owner {
     kDetaching,
     kDetached,
     kFenced,
+    kReporting,  // An earlier daemon has detached the mirror, and no controller has confirmed that.
   };
 
   const std::string& GetName() const { return assignment().layout().name(); }
@@ -83,6 +86,7 @@ class Attachment final : private MigrationRouter::Owner {
   void AdvanceMirrorPhase();
   void CreateMirror();
   bool CanDetach() const;
+  void ReportStoredDetach();
 
   void HandleMirrorEvent(const MirrorEvent& event);
   absl::Status CheckOwnership() const;
@@ -108,6 +112,8 @@ class Attachment final : private MigrationRouter::Owner {
   std::string reported_summary_;
   pb::AttachmentStatus::State reported_state_ = pb::AttachmentStatus::STANDBY;
   Timer reconcile_timer_;
+  Timer report_timer_{environment_.loop};
+  CallbackScope scope_;
 };
 
 }  // namespace sidewinder

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/status_macros.h"
 #include "base/units.h"
@@ -84,6 +85,23 @@ void AttachmentRegistry::VisitAllVolumes(absl::FunctionRef<void(VolumeId, Export
     thread->Call([&] {
       for (const auto& [volume_id, volume] : thread->volumes()) function(volume_id, *volume);
     });
+  }
+}
+
+void AttachmentRegistry::WaitForFinalRequests() {
+  constexpr Duration kTimeout = 10s;
+  constexpr Duration kPollInterval = 5ms;
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  while (true) {
+    size_t volume_count = 0;
+    VisitAllVolumes([&](VolumeId, ExportedVolume& volume) {
+      volume_count += volume.attachment().FlushFinalRequests() ? 1 : 0;
+    });
+    if (volume_count == 0) return;
+    if (std::chrono::steady_clock::now() >= deadline)
+      return spdlog::warn("dropping the unacknowledged writes of closed connections on {} volumes",
+                          volume_count);
+    std::this_thread::sleep_for(kPollInterval);
   }
 }
 

@@ -179,14 +179,21 @@ std::optional<pb::MirrorState> MappedStateFile::LoadState() {
 
 void MappedStateFile::StoreState(const pb::MirrorState& state) {
   *content_.mutable_mirror_state() = state;
+  content_.clear_detach_record();
   CommitContent();
 }
 
 void MappedStateFile::EraseState() {
   // The state goes first: a state without its marks could accept a rolled-back disk.
   content_.clear_mirror_state();
+  content_.clear_detach_record();
   CommitContent();
   EraseMarks();
+}
+
+void MappedStateFile::StoreDetachRecord(const pb::MembershipRecord& record) {
+  *content_.mutable_detach_record() = record;
+  StoreContent();
 }
 
 WriteMark MappedStateFile::LoadMark(ReplicaId replica_id) {

@@ -42,6 +42,7 @@ class MappedStateFile final : public AttachmentStateFile {
   std::optional<pb::MirrorState> LoadState() override;
   void StoreState(const pb::MirrorState& state) override;
   void EraseState() override;
+  void StoreDetachRecord(const pb::MembershipRecord& record) override;
   WriteMark LoadMark(ReplicaId replica_id) override;
   void StoreMark(int slot_index, ReplicaId replica_id, WriteMark mark) override;
 

@@ -48,6 +48,7 @@ absl::Status ServeVolumes(const HostContext& context) {
 
   spdlog::info("host={} is listening on {}", node.name, node.rpc.listen_address);
   WaitForTerminationSignal();
+  registry.WaitForFinalRequests();
   return absl::OkStatus();
 }
 

@@ -302,7 +302,10 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
       detach_record_ = membership_.GetCommittedRecord();
     }
     // The state file goes first: once the clean flag is set, this host must not be able to restart.
-    if (!is_stopped_) Stop();
+    if (!is_stopped_) {
+      Stop();
+      if (detach_record_) context_.environment.state_file.StoreDetachRecord(*detach_record_);
+    }
     if (!detach_record_ || ownership_loss_) {
       for (StatusCallback& callback : std::exchange(detach_callbacks_, {})) callback(absl::OkStatus());
     } else if (detach_call_.IsDue()) {

@@ -20,6 +20,8 @@ class StateFile {
   virtual void StoreState(const pb::MirrorState& state) = 0;
   // Removes the state and the marks.
   virtual void EraseState() = 0;
+  // Keeps the record of a clean detach for the next daemon, until the next StoreState or EraseState.
+  virtual void StoreDetachRecord(const pb::MembershipRecord& /*record*/) {}
 
   // Returns WriteMark{} if no slot holds `replica_id`.
   virtual WriteMark LoadMark(ReplicaId replica_id) = 0;

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from case_helpers import MIB, check_promise, known_bug
+from case_helpers import MIB, check_promise
 from harness import wait_until
 from harness.debian_programs import unpack_qemu
 from scripted_clients import (BLOCK_SIZE, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume,
@@ -43,7 +43,6 @@ def test_final_write_on_standby_precedes_later_connection_to_owner(cluster, has_
             check_new_data(client)
 
 
-@known_bug("hosts that cannot reach each other do not order a held write")
 def test_final_write_on_standby_precedes_later_connection_in_partition(start_cluster):
     cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
     owner, standby = attach_with_standby(cluster)
@@ -99,8 +98,7 @@ def test_paused_destination_does_not_replay_what_the_drain_left(cluster, exit_st
     check_new_data(source)
 
 
-@pytest.mark.parametrize("becomes_owner", [
-    False, pytest.param(True, marks=known_bug("an owner runs the requests of a stopped QEMU"))])
+@pytest.mark.parametrize("becomes_owner", [False, True])
 def test_stopped_source_without_inflight_region_does_not_replay(cluster, exit_stack, becomes_owner):
     owner, standby = attach_with_standby(cluster)
     socket_link = cluster.directory / "link"  # Selects the time of the reconnect.
@@ -140,7 +138,8 @@ def test_final_nbd_write_precedes_later_vhost_user_connection(cluster, exit_stac
         check_new_data(guest)
 
 
-def test_detach_runs_throttled_writes_before_disconnect(cluster):
+@pytest.mark.parametrize("is_restart", [False, True])
+def test_detach_runs_throttled_writes_before_disconnect(cluster, is_restart):
     write_count = 50
     cluster.create_volume("vol0", "1G")
     cluster.run("volume", "limit", "vol0", "--iops", 20)
@@ -148,10 +147,27 @@ def test_detach_runs_throttled_writes_before_disconnect(cluster):
         for index in range(write_count):
             client.send_request(client.WRITE, index * BLOCK_SIZE, data=NEW_DATA)
         client.send_request(client.DISCONNECT)
+    if is_restart:
+        restart_node(cluster, "host0")
     cluster.run("volume", "detach", "vol0")
     with RawNbdClient(attach_volume(cluster, "host0")) as client:
         stored_count = client.read_data(0, write_count * BLOCK_SIZE).count(NEW_DATA)
     check_promise(stored_count == write_count, f"{stored_count} of {write_count} writes are stored")
+
+
+def test_detach_waits_for_stalled_writes_before_disconnect(cluster):
+    cluster.create_volume("vol0", "1G")
+    with RawNbdClient(attach_volume(cluster, "host0")) as client:
+        cluster.run("cluster", "pause", "server0", "server1")
+        for offset in (MIB, 33 * MIB):  # These keep the last write in the host's memory.
+            client.send_request(client.WRITE, offset, data=b"x" * 32 * MIB)
+        client.send_request(client.WRITE, 0, data=NEW_DATA)
+        client.send_request(client.DISCONNECT)
+    cluster.run("volume", "detach", "vol0", check=False)
+    cluster.run("cluster", "resume", "server0", "server1")
+    wait_until(lambda: cluster.run("volume", "detach", "vol0", check=False).returncode == 0, "it is detached")
+    with RawNbdClient(attach_volume(cluster, "host0")) as client:
+        check_new_data(client)
 
 
 @pytest.mark.parametrize("frontend, is_standby", [("vhost-user", False), ("nbd", False), ("nbd", True)])
@@ -200,9 +216,7 @@ def test_client_that_reconnected_and_then_closed_may_return(cluster):
 
 
 @pytest.mark.parametrize("frontend, write_count, trigger", [
-    ("vhost-user", 4, "limit"),
-    pytest.param("nbd", 20, "depth", marks=known_bug("QEMU sends only 16 NBD requests at a time")),
-    pytest.param("nbd", 1, "restart", marks=known_bug("a resent write counts as new"))])
+    ("vhost-user", 4, "limit"), ("nbd", 20, "depth"), ("nbd", 1, "restart")])
 def test_queued_writes_of_terminated_destination_spare_resumed_source(cluster, exit_stack, frontend,
                                                                       write_count, trigger):
     owner, standby = attach_with_standby(cluster)

@@ -208,7 +208,6 @@ def test_forwarded_reads_do_not_accumulate_on_a_stalled_owner(cluster):
     check_promise(byte_count == 96 * MIB, f"the owner read {byte_count // MIB} MiB for 96 MiB of requests")
 
 
-@known_bug("the record of a clean detach is only in the memory of the source's daemon")
 def test_handover_needs_one_server_after_source_daemon_restarts(cluster):
     owner, standby = attach_with_standby(cluster)
     with RawNbdClient(owner) as client:
