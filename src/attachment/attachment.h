@@ -31,6 +31,7 @@ class Attachment final : private MigrationRouter::Owner {
   // If a guest socket cannot be created, returns the error and keeps retrying.
   absl::Status ApplyAssignment(const pb::Assignment& update);
   // Closes the guest sockets and starts to detach. Refuses a `sequence` below the held one.
+  // Idempotent. Returns Unavailable while final requests delay the detach for long.
   absl::Status StartRemoval(uint64_t sequence);
   bool IsBeingRemoved() const { return removal_start_time_.has_value(); }
 

@@ -12,8 +12,7 @@ class RemovalCall {
 
   // Takes the volume's current `attachment`. Returns the call's result, or nothing while it must wait.
   std::optional<absl::Status> PollAttachment(Attachment& attachment) {
-    if (std::exchange(is_started_, true))
-      return attachment.IsBeingRemoved() ? std::nullopt : std::optional(absl::OkStatus());
+    if (std::exchange(is_started_, true) && !attachment.IsBeingRemoved()) return absl::OkStatus();
     const absl::Status status = attachment.StartRemoval(sequence_);
     return status.ok() ? std::nullopt : std::optional(status);
   }
