@@ -27,6 +27,8 @@ class Attachment final : private MigrationRouter::Owner {
   // Requests that are outstanding when the guest sockets close may never complete.
   BlockDevice& device() { return rate_limiter_; }
 
+  // Optional before the first ApplyAssignment, for which the clients then wait.
+  void OpenSockets() { UpdateSockets().IgnoreError(); }
   // Applies the parts of `update` that are newer than the held assignment. Also starts a new attachment.
   // If a guest socket cannot be created, returns the error and keeps retrying.
   absl::Status ApplyAssignment(const pb::Assignment& update);

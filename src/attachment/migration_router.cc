@@ -33,6 +33,10 @@ void MigrationRouter::SetLocalDevice(BlockDevice* device) {
 
 void MigrationRouter::SetPeer(const std::string& host) {
   guest_history_.SetPeer(host);
+  for (Task& callback : std::exchange(early_callbacks_, std::nullopt).value_or(std::vector<Task>())) {
+    loop_.Post(scope_.Bind(
+        [this, callback = std::move(callback)]() mutable { SynchronizeWithPeer(std::move(callback)); }));
+  }
   if (peer_host_ == host) return;
   peer_writes_ = {};
   waiting_writers_.ApplyPeerState({});
@@ -49,6 +53,7 @@ void MigrationRouter::SetPeer(const std::string& host) {
 }
 
 void MigrationRouter::SynchronizeWithPeer(Task callback) {
+  if (early_callbacks_) return early_callbacks_->push_back(std::move(callback));
   peer_host_.empty() ? callback() : peer_link_.Synchronize(std::move(callback));
 }
 

@@ -52,7 +52,7 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
 
   // `host` is empty outside a live migration.
   void SetPeer(const std::string& host);
-  // See PeerLink. Without a peer, runs `callback` inside the call.
+  // See PeerLink. Waits for the first SetPeer. Without a peer, runs `callback` inside the call.
   void SynchronizeWithPeer(Task callback);
   pb::PeerState ServePeerExchange(const pb::PeerState& state) { return peer_link_.ServeExchange(state); }
   // True while the peer may not know that a write has replaced one that it holds.
@@ -123,6 +123,7 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   ClientId selected_client_ = nullptr;
 
   std::string peer_host_;
+  std::optional<std::vector<Task>> early_callbacks_{std::in_place};  // Until the first SetPeer.
   PeerLink peer_link_;
   PeerWrites peer_writes_;
   size_t unreported_overwrite_count_ = 0;

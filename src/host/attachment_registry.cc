@@ -41,12 +41,17 @@ absl::Status AttachmentRegistry::RestoreAttachments() {
   for (const auto& state_file : state_files) assignments.push_back(state_file->content().assignment());
   RecordClientsOfEarlierRelease(context_.config.run_directory, context_.config.sockets.directory,
                                 assignments);
+  // Every socket must listen before QEMU's first retry, and mirrors that open would delay that.
   for (std::unique_ptr<MappedStateFile>& state_file : state_files) {
     SW_ASSIGN_OR_RETURN(HostDataThread* const thread, SelectThread());
-    // One volume's socket error must not stop the others; that volume retries.
-    const absl::Status status = thread->Call([&] { return thread->AddVolume(std::move(state_file)); });
-    if (!status.ok()) spdlog::error(status.ToString());
+    thread->Call([&] { thread->AddVolume(std::move(state_file)).OpenSockets(); });
   }
+  VisitAllVolumes([](VolumeId, ExportedVolume& volume) {
+    // One volume's socket error must not stop the others; that volume retries.
+    const absl::Status status =
+        volume.attachment().ApplyAssignment(pb::Assignment(volume.attachment().assignment()));
+    if (!status.ok()) spdlog::error(status.ToString());
+  });
   spdlog::info("restarted {} volumes from their state files", state_files.size());
   return absl::OkStatus();
 }
@@ -63,7 +68,7 @@ absl::Status AttachmentRegistry::ApplyAssignment(const pb::Assignment& assignmen
 
   SW_ASSIGN_OR_RETURN(HostDataThread* const thread, SelectThread());
   SW_ASSIGN_OR_RETURN(auto state_file, context_.state_directory.CreateFile(assignment));
-  return thread->Call([&] { return thread->AddVolume(std::move(state_file)); });
+  return thread->Call([&] { return thread->AddVolume(std::move(state_file)).ApplyAssignment(assignment); });
 }
 
 absl::Status AttachmentRegistry::VisitVolume(VolumeId volume_id,

@@ -16,9 +16,8 @@ HostDataThread::~HostDataThread() {
   });
 }
 
-absl::Status HostDataThread::AddVolume(std::unique_ptr<MappedStateFile> state_file) {
-  const pb::Assignment assignment = state_file->content().assignment();
-  const auto [entry, is_new] = volumes_.try_emplace(assignment.layout().volume_id());
+Attachment& HostDataThread::AddVolume(std::unique_ptr<MappedStateFile> state_file) {
+  const auto [entry, is_new] = volumes_.try_emplace(state_file->content().assignment().layout().volume_id());
   SW_CHECK(is_new);
   ++volume_count_;
   entry->second = std::make_unique<ExportedVolume>(
@@ -27,7 +26,7 @@ absl::Status HostDataThread::AddVolume(std::unique_ptr<MappedStateFile> state_fi
         volumes_.erase(entry);
         --volume_count_;
       });
-  return entry->second->attachment().ApplyAssignment(assignment);
+  return entry->second->attachment();
 }
 
 VolumeCounters HostDataThread::GetTotalCounters() const {

@@ -27,8 +27,8 @@ class HostDataThread {
   void JoinPool(SharedThreadPool& pool) { pool.AddLoop(*thread_); }
   size_t GetVolumeCount() const { return volume_count_; }
 
-  // Starts the assignment that `state_file` holds. Returns the result of Attachment::ApplyAssignment.
-  absl::Status AddVolume(std::unique_ptr<MappedStateFile> state_file);
+  // The attachment has not started yet.
+  Attachment& AddVolume(std::unique_ptr<MappedStateFile> state_file);
 
   const std::map<VolumeId, std::unique_ptr<ExportedVolume>>& volumes() const { return volumes_; }
   // Includes the attachments that have been removed.

@@ -191,7 +191,7 @@ class ScriptedGuest:
         head_index = 3 * slot
         self._write_memory(self._DESCRIPTORS + 16 * head_index, struct.pack(
             "<QIHHQIHHQIHH", header_address, 16, 1, head_index + 1,
-            data_address, length or len(data), 1 if data else 3, head_index + 2,
+            data_address, length or len(data), 1 if request_type == self.WRITE else 3, head_index + 2,
             header_address + 16, 1, 2, 0))
         index = int(self.run_qtest("readw", self._AVAILABLE_RING + 2), 16)
         self.run_qtest("writew", self._AVAILABLE_RING + 4 + 2 * (index % self._QUEUE_SIZE), head_index)

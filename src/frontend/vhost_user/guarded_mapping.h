@@ -15,7 +15,8 @@ namespace sidewinder::vhost_user {
 // page table entries of all mappings whenever they cover more than kMaxResidentSize.
 class GuardedMapping {
  public:
-  static constexpr uint64_t kMaxResidentSize = uint64_t{1} << 30;
+  static constexpr uint64_t kMaxResidentSize = uint64_t{2}
+                                               << 30;  // Up to 0.6 s of QEMU's 1 s before its retry.
 
   // `bytes` is the result of one mmap call.
   explicit GuardedMapping(std::span<uint8_t> bytes);

@@ -80,34 +80,43 @@ void RequestQueue::ProcessRequests() {
     if (batch_size == 0 && !may_guest_have_migrated_) tracker_.RecordRunningGuest(guest_.id);
     DescriptorChain chain;
     if (const absl::Status status = virtqueue_->TakeRequest(chain); !status.ok()) return Fail(status);
-    GuestBuffer input = std::move(chain.readable);
     const uint64_t output_size = chain.writable.size() - 1;
-    batch_size += input.size() + output_size;
+    batch_size += chain.readable.size() + output_size;
     ++in_flight_count_;
     loop_.RecordClientRequest(last_request_time_);
-    const GuestMemory& memory = *chain.memory;
-    device_.StartRequest(
-        memory, input, output_size,
-        scope_.Bind([this, chain = std::move(chain)](const absl::StatusOr<BufferList>& result) mutable {
-          CompleteRequest(chain, result);
-        }));
+    StartPart(std::move(chain), output_size, 0);
   }
 }
 
-void RequestQueue::CompleteRequest(DescriptorChain& chain, const absl::StatusOr<BufferList>& result) {
-  const uint64_t writable_size = chain.writable.size();
-  const uint8_t status = ToVirtioStatus(result.status());
-  WriteSegment(chain.writable.TakeLastByte(), &status);
-  for (const Buffer& buffer : result.ok() ? std::span<const Buffer>(*result) : std::span<const Buffer>()) {
+void RequestQueue::StartPart(DescriptorChain chain, uint64_t output_size, uint64_t part_index) {
+  const bool may_have_parts = std::max(chain.readable.size(), output_size) > BlockDevice::kMaxTransferSize;
+  GuestBuffer input = may_have_parts ? chain.readable : std::exchange(chain.readable, {});
+  const GuestMemory& memory = *chain.memory;
+  device_.StartRequest(memory, input, output_size, part_index,
+                       scope_.Bind([this, output_size, part_index, chain = std::move(chain)](
+                                       const absl::StatusOr<BufferList>& result, bool has_next_part) mutable {
+                         if (result.ok()) WriteOutput(chain.writable, *result);
+                         if (has_next_part) return StartPart(std::move(chain), output_size, part_index + 1);
+                         CompleteRequest(chain, output_size, result.status());
+                       }));
+}
+
+void RequestQueue::WriteOutput(GuestBuffer& output, const BufferList& buffers) const {
+  for (const Buffer& buffer : buffers) {
     for (size_t offset = 0; offset < buffer.size();) {
-      const GuestBuffer::Segment segment = chain.writable.TakeFront(buffer.size() - offset);
+      const GuestBuffer::Segment segment = output.TakeFront(buffer.size() - offset);
       WriteSegment(segment, buffer.data() + offset);
       offset += segment.bytes.size();
     }
   }
+}
+
+void RequestQueue::CompleteRequest(DescriptorChain& chain, uint64_t output_size, const absl::Status& status) {
+  const uint8_t status_byte = ToVirtioStatus(status);
+  WriteSegment(chain.writable.TakeLastByte(), &status_byte);
   --in_flight_count_;
   if (chain.memory->HasFaulted()) return Fail(absl::DataLossError("an access to guest memory raised SIGBUS"));
-  virtqueue_->CompleteRequest(chain.head_index, writable_size - chain.writable.size());
+  virtqueue_->CompleteRequest(chain.head_index, output_size + 1 - chain.writable.size());
   ScheduleNotification();
 }
 

@@ -43,7 +43,10 @@ class RequestQueue {
   bool MustHoldRequests() const {
     return may_guest_have_migrated_ && !tracker_.MayReplay(guest_.id, guest_.ring_hash);
   }
-  void CompleteRequest(DescriptorChain& chain, const absl::StatusOr<BufferList>& result);
+  // `output_size` excludes the status byte.
+  void StartPart(DescriptorChain chain, uint64_t output_size, uint64_t part_index);
+  void WriteOutput(GuestBuffer& output, const BufferList& buffers) const;
+  void CompleteRequest(DescriptorChain& chain, uint64_t output_size, const absl::Status& status);
   void WriteSegment(GuestBuffer::Segment segment, const uint8_t* data) const;
   void ScheduleNotification();
   void Notify();

@@ -11,6 +11,7 @@ namespace {
 constexpr uint32_t kMaxSegmentCount = 126;
 constexpr uint32_t kMaxSegmentSize = 256 * kKiB;
 static_assert(uint64_t{kMaxSegmentCount} * kMaxSegmentSize <= BlockDevice::kMaxTransferSize);
+constexpr uint64_t kMaxAcceptedTransferSize = 2 * kGiB;
 constexpr uint64_t kMaxZeroingLength = kGiB;
 // libblkio ignores the advertised length.
 constexpr uint64_t kMaxAcceptedZeroingLength = 4 * kGiB;
@@ -67,14 +68,28 @@ absl::StatusOr<VirtioBlockDevice::Command> VirtioBlockDevice::ValidateRange(uint
   return Command{length == 0 ? VIRTIO_BLK_T_FLUSH : type, {sector * kSectorSize, length}};
 }
 
+absl::StatusOr<VirtioBlockDevice::Command> VirtioBlockDevice::SelectPart(uint32_t type, uint64_t sector,
+                                                                         uint64_t length,
+                                                                         uint64_t part_index) const {
+  SW_ASSIGN_OR_RETURN(Command command, ValidateRange(type, sector, length, kMaxAcceptedTransferSize));
+  const uint64_t offset = part_index * BlockDevice::kMaxTransferSize;
+  if (offset > 0 && offset >= length) return absl::InvalidArgumentError("the guest has changed the request");
+  command.range = {command.range.offset + offset, std::min(length - offset, BlockDevice::kMaxTransferSize)};
+  command.has_next_part = offset + command.range.length < length;
+  return command;
+}
+
 absl::StatusOr<VirtioBlockDevice::Command> VirtioBlockDevice::ParseCommand(GuestBuffer& input,
-                                                                           uint64_t output_size) const {
+                                                                           uint64_t output_size,
+                                                                           uint64_t part_index) const {
   SW_ASSIGN_OR_RETURN(const auto header, TakeValue<virtio_blk_outhdr>(input));
+  if (part_index > 0 && header.type != VIRTIO_BLK_T_IN && header.type != VIRTIO_BLK_T_OUT)
+    return absl::InvalidArgumentError("the guest has changed the request");
   switch (header.type) {
     case VIRTIO_BLK_T_IN:
-      return ValidateRange(header.type, header.sector, output_size, BlockDevice::kMaxTransferSize);
+      return SelectPart(header.type, header.sector, output_size, part_index);
     case VIRTIO_BLK_T_OUT:
-      return ValidateRange(header.type, header.sector, input.size(), BlockDevice::kMaxTransferSize);
+      return SelectPart(header.type, header.sector, input.size(), part_index);
     case VIRTIO_BLK_T_DISCARD:
     case VIRTIO_BLK_T_WRITE_ZEROES: {
       SW_ASSIGN_OR_RETURN(const auto segment, TakeValue<virtio_blk_discard_write_zeroes>(input));
@@ -93,14 +108,16 @@ absl::StatusOr<VirtioBlockDevice::Command> VirtioBlockDevice::ParseCommand(Guest
 }
 
 void VirtioBlockDevice::StartRequest(const GuestMemory& memory, GuestBuffer& input, uint64_t output_size,
-                                     ResultCallback<BufferList> callback) {
-  const uint64_t byte_count = input.size() + output_size;
+                                     uint64_t part_index, PartCallback callback) {
+  const uint64_t byte_count = std::min(input.size() + output_size, BlockDevice::kMaxTransferSize);
+  const absl::StatusOr<Command> command = ParseCommand(input, output_size, part_index);
   ++request_count_;
   byte_count_ += byte_count;
-  auto finish = scope_.Bind(
-      [this, byte_count, callback = std::move(callback)](absl::StatusOr<BufferList> result) mutable {
+  auto finish =
+      scope_.Bind([this, byte_count, has_next_part = command.ok() && command->has_next_part,
+                   callback = std::move(callback)](const absl::StatusOr<BufferList>& result) mutable {
         ReleaseRequest(byte_count);
-        callback(std::move(result));
+        callback(result, has_next_part && result.ok());
       });
   const auto post_result = [&](const absl::StatusOr<BufferList>& result) {
     loop_.Post(std::bind_front(std::move(finish), result));
@@ -111,11 +128,12 @@ void VirtioBlockDevice::StartRequest(const GuestMemory& memory, GuestBuffer& inp
     };
   };
 
-  const absl::StatusOr<Command> command = ParseCommand(input, output_size);
   if (!command.ok()) return post_result(command.status());
   const ByteRange range = command->range;
   // The only copy: every replica gets these bytes even if the guest changes its pages.
   Buffer data = Buffer::Allocate(command->type == VIRTIO_BLK_T_OUT ? range.length : 0);
+  for (uint64_t size = data.empty() ? 0 : part_index * BlockDevice::kMaxTransferSize; size > 0;)
+    size -= input.TakeFront(size).bytes.size();
   input.CopyTo(data.span());
   if (memory.HasFaulted()) return post_result(absl::DataLossError("guest memory is inaccessible"));
   device_.SelectClient(this);

@@ -20,6 +20,8 @@ class VirtioBlockDevice {
                                         1ULL << VIRTIO_BLK_F_MQ | 1ULL << VIRTIO_BLK_F_DISCARD |
                                         1ULL << VIRTIO_BLK_F_WRITE_ZEROES;
 
+  using PartCallback = absl::AnyInvocable<void(const absl::StatusOr<BufferList>& result, bool has_next_part)>;
+
   // `resume_callback` runs when CanStartRequest has become true again.
   VirtioBlockDevice(EventLoop& loop, BlockDevice& device, std::string serial, Task resume_callback);
 
@@ -31,17 +33,21 @@ class VirtioBlockDevice {
 
   // Copies `input` before it returns, and never accesses its `memory` afterwards. `output_size` excludes the
   // status byte. `callback` receives at most `output_size` bytes, or Unimplemented for an unsupported
-  // request.
-  void StartRequest(const GuestMemory& memory, GuestBuffer& input, uint64_t output_size,
-                    ResultCallback<BufferList> callback);
+  // request. Firmware ignores the advertised sizes, so a read or write may need several calls, each with the
+  // whole `input` and the next `part_index`.
+  void StartRequest(const GuestMemory& memory, GuestBuffer& input, uint64_t output_size, uint64_t part_index,
+                    PartCallback callback);
 
  private:
   struct Command {
     uint32_t type;
     ByteRange range;
+    bool has_next_part = false;
   };
 
-  absl::StatusOr<Command> ParseCommand(GuestBuffer& input, uint64_t output_size) const;
+  absl::StatusOr<Command> ParseCommand(GuestBuffer& input, uint64_t output_size, uint64_t part_index) const;
+  absl::StatusOr<Command> SelectPart(uint32_t type, uint64_t sector, uint64_t length,
+                                     uint64_t part_index) const;
   absl::StatusOr<Command> ValidateRange(uint32_t type, uint64_t sector, uint64_t length,
                                         uint64_t max_length) const;
   void ReleaseRequest(uint64_t byte_count);

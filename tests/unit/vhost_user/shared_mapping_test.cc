@@ -55,8 +55,11 @@ TEST(SharedMappingTest, TouchedPagesBeyondTheLimitLeaveThePageTable) {
   // Mappings of one file need no further memory.
   const FileDescriptor file = CreateSealedMemoryFile(kSize).value();
   std::vector<SharedMapping> mappings;
-  while (mappings.size() * kSize <= GuardedMapping::kMaxResidentSize)
-    std::ranges::fill(mappings.emplace_back(MapFileRegion(file, {.size = kSize}).value()).bytes, 1);
+  while (mappings.size() * kSize <= GuardedMapping::kMaxResidentSize) {
+    mappings.push_back(MapFileRegion(file, {.size = kSize}).value());
+    if (mappings.size() == 1) std::ranges::fill(mappings.front().bytes, 1);
+    ASSERT_EQ(madvise(mappings.back().bytes.data(), kSize, MADV_POPULATE_WRITE), 0);
+  }
   for (int attempt = 0; attempt < 1000 && read_resident_size() > GuardedMapping::kMaxResidentSize; ++attempt)
     std::this_thread::sleep_for(10ms);
   EXPECT_LE(read_resident_size(), GuardedMapping::kMaxResidentSize);

@@ -1,0 +1,11 @@
+# With 300 volumes on a host, a daemon restart cost NBD guests 3 to 7 s
+
+**Found by** an independent model tester of the clients.
+
+**Symptom.** The last sockets returned after QEMU's first retry.
+
+**Cause.** The daemon restored one volume at a time, behind the work of the mirrors that were already opening.
+
+**Fix.** It listens on every socket first. A client that connects meanwhile waits for its volume's start. With 300 volumes and the whole cluster on 3 busy cores, the last socket now listens after 0.5 s. Guests there still waited 2.5 to 3.4 s, since the mirrors open at about 110 per second.
+
+**Test.** `tests/integration/cases/test_guest_limits.py`: `test_every_socket_listens_before_a_restarted_daemon_opens_a_volume`.

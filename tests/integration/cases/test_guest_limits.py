@@ -1,0 +1,43 @@
+"""Guests with very large requests, and hosts with very many volumes."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+from case_helpers import MIB, check_promise
+from scripted_clients import BLOCK_SIZE, RawNbdClient, ScriptedGuest, attach_volume
+
+
+def test_vhost_user_request_may_exceed_the_advertised_size(start_cluster, exit_stack):
+    cluster = start_cluster(servers=2, hosts=1)
+    cluster.create_volume("vol0", "1G")
+    attachment = attach_volume(cluster, "host0")
+    guest = ScriptedGuest(exit_stack, attachment, "vhost-user")
+    client = exit_stack.enter_context(RawNbdClient(attachment))
+    blocks = {index: bytes([index + 1]) * BLOCK_SIZE for index in (0, 31, 32, 39)}  # By MiB, and so by slot.
+    for index, block in blocks.items():
+        client.write_data((1 + index) * MIB, block)
+    for request_type, offset in ((guest.READ, MIB), (guest.WRITE, 100 * MIB)):
+        guest.submit_request(0, request_type, offset, 40 * MIB)
+        try:
+            guest.wait_for_request(0)
+        except OSError as error:
+            check_promise(False, str(error))
+    for index, block in blocks.items():
+        assert guest.read_buffer(index) == client.read_data((100 + index) * MIB) == block
+
+
+def test_every_socket_listens_before_a_restarted_daemon_opens_a_volume(start_cluster):
+    cluster = start_cluster(servers=2, hosts=1)
+
+    def create_attached_volume(index):
+        cluster.create_volume(f"vol{index}", "1G")
+        return attach_volume(cluster, "host0", name=f"vol{index}")
+
+    with ThreadPoolExecutor(4) as pool:
+        attachments = list(pool.map(create_attached_volume, range(40)))
+    cluster.run("cluster", "kill", "host0")
+    cluster.run("cluster", "start", "host0")
+    listen_time = max(os.stat(entry["vhost_user_socket_path"]).st_ctime_ns for entry in attachments)
+    # A mirror's first step is to store its new incarnation.
+    open_time = min(path.stat().st_mtime_ns for path in (cluster.directory / "host0").rglob("*.sequence"))
+    check_promise(listen_time <= open_time, f"a socket listened {listen_time - open_time} ns after an open")
