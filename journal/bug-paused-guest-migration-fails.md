@@ -6,6 +6,8 @@
 
 **Cause.** QEMU starts the device after a reconnect even if the VM is paused, and the daemon completed its requests. A migration of a paused VM does not stop the device, so QEMU sent the index from before.
 
-**Fix.** QEMU takes the index from the used ring when it loses a connection. The daemon closes such a connection when the migration starts, unless requests are still in flight.
+**Failed attempt.** QEMU takes the index from the used ring when it loses a connection, so the daemon closed such a connection when the migration started. That worked with QEMU 7.2 and 10.0. A tester found that QEMU 11.1 then crashes if the VM is paused, and fails the migration of an idle VM, which the daemon cannot tell apart. It was undone: the original bug only fails a migration.
 
-**Test.** `tests/integration/cases/test_migration_restarts.py`: `test_paused_guest_migrates_after_daemon_returns`.
+**Fix.** None. Holding the requests instead would hang a guest that runs, since a resume sends the daemon no message.
+
+**Test.** `tests/integration/cases/test_migration_restarts.py`: `test_paused_guest_migrates_after_daemon_returns`, an expected failure. `test_idle_guest_migrates_after_its_request_was_replayed` fails with the attempt.

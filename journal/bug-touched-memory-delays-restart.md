@@ -8,6 +8,6 @@
 
 **Rejected.** Releasing the locks first helps no crash, and systemd still waits for the exit.
 
-**Fix.** A thread drops the page table entries of all guest mappings whenever they cover over 1 GiB. With 8 GiB touched, the stop took 0.16 s instead of 0.9 s. The cost is a page fault for each page beyond that: a second pass of reads into 8 GiB took 13.6 s, almost as long as the first.
+**Fix.** A thread drops the page table entries of all guest mappings whenever they cover over 2 GiB, which takes up to 0.6 s to unmap. With 8 GiB touched, the stop took 0.24 s instead of 1.05 s. The cost is a page fault for each page of a larger working set: repeated reads into 8 GiB took 5.4 µs of the daemon's CPU time per 4 KiB instead of 2.3–2.9 µs, on a busy machine.
 
 **Test.** `SharedMappingTest.TouchedPagesBeyondTheLimitLeaveThePageTable`.

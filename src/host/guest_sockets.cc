@@ -52,11 +52,13 @@ absl::Status GuestSockets::Listen() {
   SW_ASSIGN_OR_RETURN(auto nbd_listener,
                       UnixListener::Listen(loop_, nbd_path_, accept_connection, GetPermissions()));
   SW_RETURN_IF_ERROR(SetGroup(nbd_path_));
-  const VhostUserOptions options{.serial = GetDiskSerial(assignment.layout()),
-                                 .permissions = GetPermissions(),
-                                 .admit_client = std::bind_front(&GuestSockets::AdmitClient, this),
-                                 .uses_socket_keeper = true,
-                                 .guest_tracker = &attachment_.router().guest_history()};
+  const VhostUserOptions options{
+      .serial = GetDiskSerial(assignment.layout()),
+      .permissions = GetPermissions(),
+      .admit_client = std::bind_front(&GuestSockets::AdmitClient, this),
+      // A client that will be refused must not keep another out.
+      .keeper_key = assignment.layout().volume_id() + (assignment.min_client_sequence() << 2),
+      .guest_tracker = &attachment_.router().guest_history()};
   SW_ASSIGN_OR_RETURN(auto vhost_user_export,
                       VhostUserExport::Listen(loop_, vhost_user_path_, attachment_.device(), options));
   SW_RETURN_IF_ERROR(SetGroup(vhost_user_path_));

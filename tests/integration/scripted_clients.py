@@ -226,10 +226,14 @@ class ScriptedGuest:
         wait_until(lambda: self.run_qmp("query-migrate")["status"] == "completed", "the source completes")
         wait_until(lambda: destination.run_qmp("query-status")["status"] != "inmigrate", "the guest arrives")
 
-    def wait_for_resume(self, timeout):
-        """Returns whether the VM runs within `timeout` seconds, and kills QEMU otherwise."""
+    def wait_for_resume(self, timeout, command="query-status"):
+        """Returns whether the VM runs within `timeout` seconds of the QMP `command`. If not, kills QEMU."""
+        def run_and_wait():
+            self.run_qmp(command)
+            wait_until(lambda: self.run_qmp("query-status")["running"], "the VM runs")
+
         with ThreadPoolExecutor() as pool:
-            future = pool.submit(wait_until, lambda: self.run_qmp("query-status")["running"], "the VM runs")
+            future = pool.submit(run_and_wait)
             if has_resumed := bool(wait([future], timeout).done):
                 future.result()
             else:

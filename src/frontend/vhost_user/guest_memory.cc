@@ -93,6 +93,7 @@ bool GuestMemory::HasFaulted() const {
 void DirtyLog::AddRange(ByteRange guest_range) const {
   constexpr uint64_t kPageSize = 4096;  // Fixed by the protocol.
   if (!is_enabled_) return;
+  observer_();
   const uint64_t end_page = std::min((guest_range.end() - 1) / kPageSize + 1, bitmap_.bytes.size() * 8);
   for (uint64_t page = guest_range.offset / kPageSize; page < end_page; ++page)
     std::atomic_ref(bitmap_.bytes[page / 8]).fetch_or(1 << (page % 8));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
@@ -56,6 +57,8 @@ class GuestMemory {
 class DirtyLog {
  public:
   void SetBitmap(SharedMapping bitmap) { bitmap_ = std::move(bitmap); }
+  // `observer` runs in each AddRange while the log is enabled.
+  void SetObserver(std::function<void()> observer) { observer_ = std::move(observer); }
   void SetEnabled(bool is_enabled) { is_enabled_ = is_enabled; }
 
   // Must follow the write. Ignores the pages that the bitmap does not cover.
@@ -63,6 +66,7 @@ class DirtyLog {
 
  private:
   SharedMapping bitmap_;
+  std::function<void()> observer_ = [] {};
   bool is_enabled_ = false;
 };
 

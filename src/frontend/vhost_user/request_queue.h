@@ -30,7 +30,6 @@ class RequestQueue {
   // request shows that the guest is running here.
   void RecordReconnect() { may_guest_have_migrated_ = true; }
   bool MayGuestBeStopped() const { return may_guest_have_migrated_; }
-  bool IsIdle() const { return in_flight_count_ == 0; }
   Virtqueue& virtqueue() { return *virtqueue_; }
 
   // Takes no new requests. Once none is in flight, passes the next index of the available ring to `callback`,

@@ -38,6 +38,7 @@ Session::Session(UringEventLoop& loop, VirtioBlockDevice& device, GuestTracker& 
       watcher_(loop, socket_.get(), Readiness::kReadable, [this] { HandleInput(); }),
       start_timer_(loop),
       guest_{.id = guest_id} {
+  guest_.dirty_log.SetObserver([this] { HandleLoggedWrite(); });
   watcher_.SetEnabled(true);
 }
 
@@ -68,20 +69,26 @@ bool Session::HasStartedQueue() const {
   return std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.server.has_value(); });
 }
 
-bool Session::MayHaveOutdatedBaseIndex() {
-  bool has_completion = false;
-  for (auto& [queue_index, queue] : queues_) {
-    if (!queue.server) continue;
-    if (!queue.server->MayGuestBeStopped() || !queue.server->IsIdle()) return false;
-    has_completion |= queue.server->virtqueue().GetUsedIndex() != queue.base_index;
-  }
-  return has_completion;
+void Session::HandleLoggedWrite() {
+  // QEMU never drains or closes the log of a VM that it has not run since the reconnect.
+  if (is_log_open_ || std::ranges::all_of(queues_, [](const auto& entry) {
+        return !entry.second.server || entry.second.server->MayGuestBeStopped();
+      }))
+    return;
+  is_log_open_ = true;
+  tracker_.RecordLogStart(is_log_refilled_);
+}
+
+void Session::CloseLog(bool is_drained) {
+  // A drained refill also replaces the log of a lost connection.
+  if (is_log_open_ || (is_log_refilled_ && is_drained)) tracker_.RecordLogEnd(is_drained);
+  is_log_open_ = is_log_refilled_ = false;
 }
 
 void Session::UpdateSocketKeeper() {
   // Only QEMU opens a back-end socket. Its initialization ends with the queues' descriptors.
-  if (is_keeper_enabled_ && !keeper_ && backend_socket_.IsOpen() && !queues_.empty())
-    keeper_.emplace(socket_);
+  if (keeper_lock_ && !keeper_ && backend_socket_.IsOpen() && !queues_.empty())
+    keeper_.emplace(socket_, *keeper_lock_);
   if (keeper_) keeper_->SetDeviceStopped(!HasStartedQueue());
 }
 
@@ -152,16 +159,8 @@ absl::Status Session::HandleMessage(Message& message) {
 absl::Status Session::SetFeatures(Message& message) {
   SW_ASSIGN_OR_RETURN(guest_.features, message.TakeValue<uint64_t>());
   const bool is_logging = (guest_.features & kLogAllFeature) != 0;
-  // QEMU migrates a stopped VM without asking for the indexes, but reads them when it loses the connection.
-  if (is_logging && !is_log_open_ && MayHaveOutdatedBaseIndex()) {
-    message.needs_reply = false;
-    return absl::UnavailableError("QEMU must update its queue indexes before it migrates");
-  }
   guest_.dirty_log.SetEnabled(is_logging);
-  if (std::exchange(is_log_open_, is_logging) != is_logging) {
-    is_logging ? tracker_.RecordLogStart(/*is_refilled=*/is_reconnect_ && !has_started_queue_)
-               : tracker_.RecordLogEnd(/*is_drained=*/false);
-  }
+  if (!is_logging) CloseLog(/*is_drained=*/false);
   if (!tracker_.MayStart(guest_.id)) WaitUntilGuestMayStart(0ns);
   return absl::OkStatus();
 }
@@ -224,6 +223,7 @@ absl::Status Session::SetLogBase(Message& message) {
       return absl::InvalidArgumentError(
           fmt::format("log size={} exceeds {}", region.size, kMaxFilledLogSize));
     std::ranges::fill(bitmap.bytes, 0xff);
+    is_log_refilled_ = true;
   }
   guest_.dirty_log.SetBitmap(std::move(bitmap));
   return SendReply(message.type, EncodeValue<uint64_t>(0));
@@ -310,7 +310,7 @@ absl::Status Session::StopQueue(uint32_t queue_index) {
     queue.server.reset();
     if (!HasStartedQueue()) {
       tracker_.RecordStoppedGuest(guest_.ring_hash);
-      if (std::exchange(is_log_open_, false)) tracker_.RecordLogEnd(/*is_drained=*/true);
+      CloseLog(/*is_drained=*/true);
     }
     if (const absl::Status status = StopQueue(queue_index); !status.ok()) return Close(status);
     UpdateSocketKeeper();

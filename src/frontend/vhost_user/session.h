@@ -18,7 +18,7 @@ class Session {
           FileDescriptor socket, std::string name, Task close_callback);
 
   // Starts a SocketKeeper once the front end has initialized the connection.
-  void EnableSocketKeeper() { is_keeper_enabled_ = true; }
+  void EnableSocketKeeper(const KeeperLock& lock) { keeper_lock_ = lock; }
   // Continues the queues that stopped because the device was at its bounds.
   void ResumeQueues();
   // Tells the front end if it has not seen the device's current size.
@@ -39,8 +39,8 @@ class Session {
 
   void HandleInput();
   bool HasStartedQueue() const;
-  // True if requests have completed for a VM that may have been stopped since before this connection.
-  bool MayHaveOutdatedBaseIndex();
+  void HandleLoggedWrite();
+  void CloseLog(bool is_drained);
   void UpdateSocketKeeper();
   absl::Status HandleMessage(Message& message);
   absl::Status HandleQueueValue(Message& message);
@@ -72,7 +72,7 @@ class Session {
   Timer start_timer_;
   MessageReader reader_;
   FileDescriptor backend_socket_;
-  bool is_keeper_enabled_ = false;
+  std::optional<KeeperLock> keeper_lock_;
   std::optional<SocketKeeper> keeper_;
   GuestContext guest_;
   InflightRegion inflight_region_{};
@@ -84,6 +84,7 @@ class Session {
   bool has_started_queue_ = false;
   bool has_log_ = false;
   bool is_log_open_ = false;  // Between GuestTracker::RecordLogStart and RecordLogEnd.
+  bool is_log_refilled_ = false;
   bool has_replied_ = false;  // To the latest message.
   bool is_reply_pending_ = false;
   uint64_t reported_capacity_ = 0;

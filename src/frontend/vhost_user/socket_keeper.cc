@@ -24,14 +24,24 @@ void LogKeeperError(const absl::Status& status) {
   if (!status.ok()) spdlog::warn("cannot start {}: {}", SocketKeeper::kProgramName, status.ToString());
 }
 
-void SpawnAndReapKeeper(FileDescriptor pipe_reader, FileDescriptor socket) {
+FileDescriptor OpenLockDirectory(const KeeperLock& lock) {
+  return FileDescriptor(open(lock.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+struct flock MakeLockRequest(const KeeperLock& lock, int16_t type) {
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(lock.key >> 2), .l_len = 1};
+}
+
+void SpawnAndReapKeeper(FileDescriptor pipe_reader, FileDescriptor socket, const KeeperLock& lock) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, pipe_reader.get(), kKeeperPipeDescriptor);
   posix_spawn_file_actions_adddup2(&actions, socket.get(), kKeeperSocketDescriptor);
   posix_spawn_file_actions_addclosefrom_np(&actions, kKeeperSocketDescriptor + 1);
   std::string name = SocketKeeper::kProgramName;
-  const std::array<char*, 2> arguments{name.data(), nullptr};
+  std::string directory = lock.directory;
+  std::string key = std::to_string(lock.key);
+  const std::array<char*, 4> arguments{name.data(), directory.data(), key.data(), nullptr};
   pid_t process_id = 0;
   const int error_number =
       posix_spawn(&process_id, "/proc/self/exe", &actions, nullptr, arguments.data(), environ);
@@ -59,7 +69,12 @@ bool AnswerEarlyMessage(const FileDescriptor& socket, const Message& message) {
 
 }  // namespace
 
-SocketKeeper::SocketKeeper(const FileDescriptor& socket) {
+bool KeeperLock::IsHeld() const {
+  struct flock request = MakeLockRequest(*this, F_WRLCK);
+  return fcntl(OpenLockDirectory(*this).get(), F_OFD_GETLK, &request) == 0 && request.l_type != F_UNLCK;
+}
+
+SocketKeeper::SocketKeeper(const FileDescriptor& socket, const KeeperLock& lock) {
   std::array<int, 2> descriptors{-1, -1};
   if (pipe2(descriptors.data(), O_CLOEXEC) != 0) {
     LogKeeperError(absl::ErrnoToStatus(errno, "pipe2"));
@@ -72,22 +87,28 @@ SocketKeeper::SocketKeeper(const FileDescriptor& socket) {
     return FileDescriptor(fcntl(file.get(), F_DUPFD_CLOEXEC, kKeeperSocketDescriptor + 1));
   };
   LogKeeperError(TryStartThread(
-      [&] { std::thread(SpawnAndReapKeeper, duplicate(pipe_reader_), duplicate(socket)).detach(); }));
+      [&] { std::thread(SpawnAndReapKeeper, duplicate(pipe_reader_), duplicate(socket), lock).detach(); }));
 }
 
 void SocketKeeper::SetDeviceStopped(bool is_stopped) {
   if (is_stopped != is_stopped_ && write(pipe_writer_.get(), &is_stopped, 1) == 1) is_stopped_ = is_stopped;
 }
 
-void RunSocketKeeper() {
+void RunSocketKeeper(const char* lock_directory, const char* lock_key) {
   prctl(PR_SET_NAME, "socket-keeper");
   setsid();
   const FileDescriptor socket(kKeeperSocketDescriptor);
   char is_stopped = 0;
   while (read(kKeeperPipeDescriptor, &is_stopped, 1) == 1) {
   }
+  pollfd hangup_request{.fd = socket.get(), .events = POLLRDHUP};
+  if (is_stopped == 0 || poll(&hangup_request, 1, 0) != 0) return;
+  const KeeperLock lock{lock_directory, std::strtoull(lock_key, nullptr, 10)};
+  const FileDescriptor directory = OpenLockDirectory(lock);
+  const struct flock lock_request = MakeLockRequest(lock, F_RDLCK);
+  fcntl(directory.get(), F_OFD_SETLK, &lock_request);
   MessageReader reader;
-  for (pollfd request{.fd = socket.get(), .events = POLLIN}; is_stopped != 0 && poll(&request, 1, -1) == 1;) {
+  for (pollfd request{.fd = socket.get(), .events = POLLIN}; poll(&request, 1, -1) == 1;) {
     const absl::StatusOr<std::optional<Message>> message = reader.ReadMessage(socket);
     if (!message.ok() || (message->has_value() && !AnswerEarlyMessage(socket, **message))) return;
   }

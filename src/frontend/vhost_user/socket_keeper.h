@@ -1,18 +1,28 @@
 #pragma once
 
+#include <filesystem>
+
 #include "runtime/file_descriptor.h"
 
 namespace sidewinder::vhost_user {
+
+// A read lock on one byte of a directory. A keeper holds it while it alone holds a connection.
+struct KeeperLock {
+  bool IsHeld() const;
+
+  std::filesystem::path directory;
+  uint64_t key = 0;  // Selects the byte.
+};
 
 // Starts a process that shares one connection's socket, and outlives the session and the daemon. QEMU before
 // 9.1 never initializes its back end again if a connection ends while the device is stopped. So the keeper
 // holds such a socket open, and closes it while QEMU starts the device. Any other socket it closes at once.
 class SocketKeeper {
  public:
-  // The program must call RunSocketKeeper if it is started under this name.
+  // The program must call RunSocketKeeper if it is started under this name with two arguments.
   static constexpr char kProgramName[] = "sidewinder-socket-keeper";
 
-  explicit SocketKeeper(const FileDescriptor& socket);
+  SocketKeeper(const FileDescriptor& socket, const KeeperLock& lock);
 
   // True only while the device is stopped, and every message that has left the socket has been answered.
   void SetDeviceStopped(bool is_stopped);
@@ -25,6 +35,6 @@ class SocketKeeper {
 };
 
 // The body of the keeper's process.
-void RunSocketKeeper();
+void RunSocketKeeper(const char* lock_directory, const char* lock_key);
 
 }  // namespace sidewinder::vhost_user

@@ -20,6 +20,7 @@ class ListeningExport final : public VhostUserExport {
   ~ListeningExport() override { EndSession(); }
 
   absl::Status StartListening(const std::filesystem::path& socket_path, std::filesystem::perms permissions) {
+    if (options_.keeper_key) keeper_lock_ = {socket_path.parent_path(), *options_.keeper_key};
     SW_ASSIGN_OR_RETURN(
         listener_, UnixListener::Listen(loop_, socket_path,
                                         std::bind_front(&ListeningExport::AcceptClient, this), permissions));
@@ -30,7 +31,7 @@ class ListeningExport final : public VhostUserExport {
     if (session_) session_->ReportSizeChange();
   }
 
-  bool IsConnected() const override { return session_.has_value(); }
+  bool IsConnected() const override { return session_ || (keeper_lock_ && keeper_lock_->IsHeld()); }
 
   void CloseDroppedConnection() override {
     if (session_ && session_->HasPeerClosed()) EndSession();
@@ -43,11 +44,11 @@ class ListeningExport final : public VhostUserExport {
 
   void StartSession(FileDescriptor socket, uint64_t guest_id, std::shared_ptr<void> registration) {
     CloseDroppedConnection();
-    if (session_) return spdlog::warn("{} refused a second front end", name_);
+    if (IsConnected()) return spdlog::warn("{} refused a second front end", name_);
     registration_ = std::move(registration);
     GuestTracker& tracker = options_.guest_tracker != nullptr ? *options_.guest_tracker : default_tracker_;
     session_.emplace(loop_, device_, tracker, guest_id, std::move(socket), name_, [this] { EndSession(); });
-    if (options_.uses_socket_keeper) session_->EnableSocketKeeper();
+    if (keeper_lock_) session_->EnableSocketKeeper(*keeper_lock_);
   }
 
   void EndSession() {
@@ -61,6 +62,7 @@ class ListeningExport final : public VhostUserExport {
   const VhostUserOptions options_;
   vhost_user::VirtioBlockDevice device_;
   GuestTracker default_tracker_;
+  std::optional<vhost_user::KeeperLock> keeper_lock_;
   std::shared_ptr<void> registration_;
   std::optional<vhost_user::Session> session_;
   std::unique_ptr<UnixListener> listener_;

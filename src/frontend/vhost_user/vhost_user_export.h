@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/block_device.h"
@@ -23,7 +24,9 @@ struct VhostUserOptions {
                                                                         SessionStarter start_session) {
     start_session(std::move(socket), 0, nullptr);
   };
-  bool uses_socket_keeper = false;        // Requires a program that supports SocketKeeper.
+  // Enables SocketKeeper, which the program must support. A connection that a keeper holds for an earlier
+  // export with the same directory and key counts as this export's.
+  std::optional<uint64_t> keeper_key;
   GuestTracker* guest_tracker = nullptr;  // Optional. Must outlive the export.
 };
 

@@ -43,7 +43,6 @@ class Virtqueue {
   // True while requests that an earlier connection left in flight have not been taken again.
   bool HasReplays() const { return !replay_head_indexes_.empty(); }
   uint16_t GetNextAvailableIndex() const { return next_available_index_; }
-  uint16_t GetUsedIndex() const { return used_ring_.index(); }
   // True if the guest has added a request since Create.
   bool HasGuestAddedRequest() const;
   bool UsesEventIndex() const { return (guest_.features & (1ULL << VIRTIO_RING_F_EVENT_IDX)) != 0; }

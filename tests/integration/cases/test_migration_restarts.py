@@ -1,10 +1,11 @@
 """vhost-user guests whose host daemon restarts during a migration or a pause."""
 
+import socket
 import time
 
 import pytest
 
-from case_helpers import GIB, MIB, check_promise, wait_for_promise
+from case_helpers import GIB, MIB, check_promise, known_bug, wait_for_promise
 from harness import wait_until
 from harness.debian_programs import unpack_qemu
 from scripted_clients import (NEW_DATA, OLD_DATA, ScriptedGuest, attach_with_standby, measure_wait,
@@ -95,6 +96,42 @@ def test_disk_survives_further_restart_after_daemon_crashes_before_its_start(clu
         restart_node(cluster, "host1")
 
 
+def test_idle_guest_that_was_paused_during_a_restart_resumes_on_the_destination(cluster, source, destination):
+    cluster.run("cluster", "stop", "host0")
+    source.run_qmp("stop")
+    cluster.run("cluster", "start", "host0")
+    wait_until(lambda: cluster.get_volume("vol0")["attachment"]["has_client"], "QEMU reconnects")
+    source.migrate_to(destination, cluster.directory)
+    check_promise(destination.wait_for_resume(timeout=10, command="cont"), "the destination blocks")
+    assert destination.read_data() == NEW_DATA
+
+
+def test_idle_guest_migrates_after_its_request_was_replayed(cluster, exit_stack, attachments):
+    command = unpack_qemu("trixie-backports")
+    source = ScriptedGuest(exit_stack, attachments[0], "vhost-user", command=command)
+    destination = ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer", command=command)
+    cluster.run("cluster", "stop", "host0")
+    source.submit_request(0, source.WRITE, 0, data=NEW_DATA)
+    cluster.run("cluster", "start", "host0")
+    source.wait_for_request(0)
+    source.start_migration(destination, cluster.directory)
+    wait_for_promise(lambda: source.run_qmp("query-migrate")["status"] == "completed", "it completes", 10)
+    assert destination.read_data() == NEW_DATA
+
+
+def test_paused_guest_keeps_its_disk_through_a_restart(cluster, attachments, source):
+    source.run_qmp("stop")
+    restart_node(cluster, "host0")
+    with socket.socket(socket.AF_UNIX) as second_client:
+        second_client.settimeout(10)
+        second_client.connect(attachments[0]["vhost_user_socket_path"])
+        check_promise(measure_wait(lambda: second_client.recv(1)) < 10, "a second front end was admitted")
+    assert cluster.get_volume("vol0")["attachment"]["has_client"]
+    source.run_qmp("cont")
+    assert source.read_data() == NEW_DATA
+
+
+@known_bug("the owner completes requests of a stopped VM, whose saved ring index is then outdated")
 def test_paused_guest_migrates_after_daemon_returns(cluster, source, destination):
     cluster.run("cluster", "stop", "host0")
     source.submit_request(0, source.WRITE, 0, data=NEW_DATA)
