@@ -10,6 +10,6 @@
 
 **Fix.** QEMU must not see the end while the device is stopped. A process per connection shares the socket and outlives the daemon. It answers the first messages of the next start and closes the socket, and QEMU reconnects as after any crash. The first request then waits 1 s. Nothing in the protocol identifies 9.1, so every QEMU gets a keeper.
 
-A tester found that the next daemon then admitted a second QEMU. The keeper now holds a lock, which counts as a connection (`test_paused_guest_keeps_its_disk_through_a_restart`).
+A tester found that the next daemon then admitted a second QEMU. The keeper now holds a lock, which counts as a connection (`test_paused_guest_keeps_its_disk_through_a_restart`). The same tester found two more gaps. A restart during the drain of a pause still hung QEMU 7.2, so the keeper now finishes that stop (`test_disk_works_after_daemon_restarts_while_a_pause_drains`). And a keeper let a destination run [without its dirty log](bug-restart-loses-dirty-log.md), so it now waits while the daemon's file `<volume id>.blocked` exists.
 
 **Test.** `tests/integration/cases/test_migration_restarts.py`: `test_disk_works_after_daemon_restarts_during_pause`, `test_disk_survives_further_restart_after_daemon_crashes_before_its_start`.

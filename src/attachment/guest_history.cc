@@ -15,14 +15,19 @@ void GuestHistory::SetPeer(const std::string& host) {
   // A destination can reconnect after the detach of its source, so the report outlives the peer.
   if (!host.empty()) stored_.clear_peer_report();
   stored_.mutable_report()->clear_lost_log_sequence();
-  state_file_.StoreGuests(stored_);
+  Store();
+}
+
+void GuestHistory::SetBlockObserver(std::function<void(bool)> observer) {
+  block_observer_ = std::move(observer);
+  block_observer_(!MayStart(stored_.guest().id()));
 }
 
 void GuestHistory::SetOwner(bool is_owner) {
   is_owner_ = is_owner;
   if (!stored_.has_guest() || report().run_id() != 0 || (is_owner && !is_synchronized_)) return;
   stored_.mutable_guest()->set_needs_peer_report(!is_owner);
-  state_file_.StoreGuests(stored_);
+  Store();
 }
 
 void GuestHistory::RecordWrite() {
@@ -53,7 +58,7 @@ void GuestHistory::ApplyPeerReport(const pb::GuestReport& peer_report) {
       guest.set_awaited_log_sequence(unread_sequence > guest.initial_log_sequence() ? unread_sequence : 0);
     }
   }
-  state_file_.StoreGuests(stored_);
+  Store();
 }
 
 uint64_t GuestHistory::RecordNewGuest(uint64_t guest_id, uint64_t size) {
@@ -134,8 +139,14 @@ bool GuestHistory::MayReplay(uint64_t guest_id, uint64_t ring_hash) {
   return !stored_.guest().is_outdated();
 }
 
-void GuestHistory::PublishReport() {
+void GuestHistory::Store() {
+  const bool was_blocked = state_file_.content().guests().guest().awaited_log_sequence() != 0;
   state_file_.StoreGuests(stored_);
+  if (MayStart(stored_.guest().id()) == was_blocked) block_observer_(!was_blocked);
+}
+
+void GuestHistory::PublishReport() {
+  Store();
   if (!stored_.peer_host().empty()) handle_report_change_();
 }
 

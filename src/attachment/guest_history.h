@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "attachment/client_state_file.h"
 #include "base/event_loop.h"
 #include "base/guest_tracker.h"
@@ -19,6 +21,8 @@ class GuestHistory final : public GuestTracker {
         handle_report_change_(std::move(handle_report_change)) {}
 
   void SetPeer(const std::string& host);
+  // `observer` learns now, and after each change, whether MayStart is false for the latest client.
+  void SetBlockObserver(std::function<void(bool is_blocked)> observer);
   void SetOwner(bool is_owner);
   // Precedes each write that this host runs.
   void RecordWrite();
@@ -44,12 +48,14 @@ class GuestHistory final : public GuestTracker {
   uint64_t GetAssignmentSequence() const { return state_file_.content().assignment().sequence(); }
   // From now on, a write of the peer makes the guest outdated. `needs_run_id` unless this host is the owner.
   void ResetGuest(uint64_t guest_id, bool needs_run_id);
+  void Store();
   void PublishReport();
 
   EventLoop& loop_;
   ClientStateFile& state_file_;
   pb::StoredGuests stored_;
   Task handle_report_change_;
+  std::function<void(bool)> block_observer_ = [](bool) {};
   bool is_owner_ = false;
   bool is_synchronized_ = false;
   bool is_log_inherited_ = false;  // The open log continues one that a lost connection had.

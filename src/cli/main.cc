@@ -72,8 +72,8 @@ Command DefineRootCommand() {
 }  // namespace sidewinder
 
 int main(int argc, char** argv) {
-  if (argc == 3 && std::string_view(argv[0]) == sidewinder::vhost_user::SocketKeeper::kProgramName) {
-    sidewinder::vhost_user::RunSocketKeeper(argv[1], argv[2]);
+  if (argc == 4 && std::string_view(argv[0]) == sidewinder::vhost_user::SocketKeeper::kProgramName) {
+    sidewinder::vhost_user::RunSocketKeeper(argv[1], argv[2], argv[3]);
     std::_Exit(0);
   }
   const int exit_status = sidewinder::RunCommandLine(sidewinder::DefineRootCommand(), argc, argv);

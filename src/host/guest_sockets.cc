@@ -1,5 +1,6 @@
 #include "host/guest_sockets.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -33,6 +34,7 @@ GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config
       nbd_path_(GetVolumeFilePath(config.directory, attachment.assignment().layout().volume_id(), ".nbd")),
       vhost_user_path_(
           GetVolumeFilePath(config.directory, attachment.assignment().layout().volume_id(), ".vhost")),
+      block_path_(GetVolumeFilePath(run_directory, attachment.assignment().layout().volume_id(), ".blocked")),
       nbd_server_(loop, attachment.assignment().layout().name(), attachment.device()),
       clients_(run_directory, attachment.assignment().layout().volume_id()) {}
 
@@ -43,6 +45,9 @@ absl::Status GuestSockets::Listen() {
   clients_.RevokeConnectionsBefore(assignment.min_client_sequence());
   if (IsListening()) return absl::OkStatus();
   listen_sequence_ = assignment.sequence();
+  attachment_.router().guest_history().SetBlockObserver([path = block_path_](bool is_blocked) {
+    is_blocked ? close(open(path.c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, 0600)) : unlink(path.c_str());
+  });
   const auto accept_connection = [this](FileDescriptor socket) {
     AdmitClient(std::move(socket), [this](FileDescriptor admitted_socket, uint64_t guest_id,
                                           std::shared_ptr<void> registration) {
@@ -58,6 +63,7 @@ absl::Status GuestSockets::Listen() {
       .admit_client = std::bind_front(&GuestSockets::AdmitClient, this),
       // A client that will be refused must not keep another out.
       .keeper_key = assignment.layout().volume_id() + (assignment.min_client_sequence() << 2),
+      .keeper_block_path = block_path_,
       .guest_tracker = &attachment_.router().guest_history()};
   SW_ASSIGN_OR_RETURN(auto vhost_user_export,
                       VhostUserExport::Listen(loop_, vhost_user_path_, attachment_.device(), options));
@@ -69,6 +75,7 @@ absl::Status GuestSockets::Listen() {
 
 void GuestSockets::Close() {
   CloseDroppedConnections();
+  if (IsListening() && !vhost_user_export_->IsConnected()) unlink(block_path_.c_str());
   clients_.RetainConnections();
   admission_scope_.Reset();
   waiting_client_count_ = 0;

@@ -57,6 +57,7 @@ class GuestSockets {
   Attachment& attachment_;
   const std::filesystem::path nbd_path_;
   const std::filesystem::path vhost_user_path_;
+  const std::filesystem::path block_path_;  // See SocketKeeper.
   NbdServer nbd_server_;
   std::unique_ptr<UnixListener> nbd_listener_;
   std::unique_ptr<VhostUserExport> vhost_user_export_;

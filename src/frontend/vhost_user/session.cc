@@ -88,8 +88,8 @@ void Session::CloseLog(bool is_drained) {
 void Session::UpdateSocketKeeper() {
   // Only QEMU opens a back-end socket. Its initialization ends with the queues' descriptors.
   if (keeper_lock_ && !keeper_ && backend_socket_.IsOpen() && !queues_.empty())
-    keeper_.emplace(socket_, *keeper_lock_);
-  if (keeper_) keeper_->SetDeviceStopped(!HasStartedQueue());
+    keeper_.emplace(socket_, *keeper_lock_, block_path_);
+  if (keeper_) keeper_->SetDeviceStopped(is_stopping_ || !HasStartedQueue(), draining_queue_index_);
 }
 
 void Session::HandleInput() {
@@ -99,7 +99,7 @@ void Session::HandleInput() {
   if (!message->has_value()) return;
   has_replied_ = false;
   absl::Status status = HandleMessage(**message);
-  if ((*message)->needs_reply && !has_replied_ && !is_reply_pending_)
+  if ((*message)->needs_reply && !has_replied_ && !draining_queue_index_)
     status.Update(SendReply((*message)->type, EncodeValue<uint64_t>(status.ok() ? 0 : 1)));
   if (status.ok()) return UpdateSocketKeeper();
   Close(
@@ -108,7 +108,8 @@ void Session::HandleInput() {
 }
 
 absl::Status Session::HandleMessage(Message& message) {
-  if (is_reply_pending_) return absl::FailedPreconditionError("the previous message has not been answered");
+  if (draining_queue_index_)
+    return absl::FailedPreconditionError("the previous message has not been answered");
   switch (message.type) {
     case MessageType::kGetFeatures:
       return SendReply(message.type, EncodeValue(kFeatures));
@@ -290,6 +291,7 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
   const bool is_reconnect =
       !queue.was_started && (is_reconnect_ || (inflight_log && inflight_log->IsInitialized()));
   queue.was_started = has_started_queue_ = true;
+  is_stopping_ = false;
   SW_ASSIGN_OR_RETURN(auto virtqueue,
                       Virtqueue::Create(guest_, queue.size, queue.addresses, std::move(inflight_log)));
   queue.server.emplace(loop_, device_, tracker_, guest_, std::move(virtqueue), std::move(kick_event),
@@ -302,10 +304,19 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
 
 absl::Status Session::StopQueue(uint32_t queue_index) {
   Queue& queue = queues_.at(queue_index);
-  is_reply_pending_ = queue.server.has_value();
-  if (!is_reply_pending_)
+  draining_queue_index_.reset();
+  if (!queue.server)
     return SendReply(MessageType::kGetQueueBase, EncodeValue(QueueValue{queue_index, queue.base_index}));
+  draining_queue_index_ = queue_index;
+  if (!std::exchange(is_stopping_, true) && keeper_) {
+    // QEMU accepts any index between the used and the available one, and the next daemon ignores it.
+    for (auto& [index, other_queue] : queues_) {
+      if (other_queue.server)
+        keeper_->SetBaseIndex(index, other_queue.server->virtqueue().LoadAvailableIndex());
+    }
+  }
   queue.server->Drain([this, &queue, queue_index](uint16_t next_available_index) {
+    if (keeper_) keeper_->SetDeviceStopped(false);
     SetBaseIndex(queue_index, next_available_index);
     queue.server.reset();
     if (!HasStartedQueue()) {

@@ -18,7 +18,10 @@ class Session {
           FileDescriptor socket, std::string name, Task close_callback);
 
   // Starts a SocketKeeper once the front end has initialized the connection.
-  void EnableSocketKeeper(const KeeperLock& lock) { keeper_lock_ = lock; }
+  void EnableSocketKeeper(const KeeperLock& lock, const std::filesystem::path& block_path) {
+    keeper_lock_ = lock;
+    block_path_ = block_path;
+  }
   // Continues the queues that stopped because the device was at its bounds.
   void ResumeQueues();
   // Tells the front end if it has not seen the device's current size.
@@ -73,6 +76,7 @@ class Session {
   MessageReader reader_;
   FileDescriptor backend_socket_;
   std::optional<KeeperLock> keeper_lock_;
+  std::filesystem::path block_path_;
   std::optional<SocketKeeper> keeper_;
   GuestContext guest_;
   InflightRegion inflight_region_{};
@@ -85,8 +89,9 @@ class Session {
   bool has_log_ = false;
   bool is_log_open_ = false;  // Between GuestTracker::RecordLogStart and RecordLogEnd.
   bool is_log_refilled_ = false;
-  bool has_replied_ = false;  // To the latest message.
-  bool is_reply_pending_ = false;
+  bool has_replied_ = false;                      // To the latest message.
+  bool is_stopping_ = false;                      // From the stop of any queue until the next start.
+  std::optional<uint16_t> draining_queue_index_;  // Its reply is pending.
   uint64_t reported_capacity_ = 0;
   uint32_t last_resumed_index_ = 0;
 };

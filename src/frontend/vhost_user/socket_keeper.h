@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "runtime/file_descriptor.h"
 
@@ -19,22 +20,26 @@ struct KeeperLock {
 // holds such a socket open, and closes it while QEMU starts the device. Any other socket it closes at once.
 class SocketKeeper {
  public:
-  // The program must call RunSocketKeeper if it is started under this name with two arguments.
+  // The program must call RunSocketKeeper if it is started under this name with three arguments.
   static constexpr char kProgramName[] = "sidewinder-socket-keeper";
 
-  SocketKeeper(const FileDescriptor& socket, const KeeperLock& lock);
+  // The keeper answers no message while a file exists at `block_path`.
+  SocketKeeper(const FileDescriptor& socket, const KeeperLock& lock, const std::filesystem::path& block_path);
 
-  // True only while the device is stopped, and every message that has left the socket has been answered.
-  void SetDeviceStopped(bool is_stopped);
+  // True only while the device is stopped or stopping, and every message that has left the socket has been
+  // answered, except for a kGetQueueBase of `unanswered_queue_index`.
+  void SetDeviceStopped(bool is_stopped, std::optional<uint16_t> unanswered_queue_index = std::nullopt);
+  // Sets the keeper's answer to kGetQueueBase.
+  void SetBaseIndex(uint16_t queue_index, uint16_t base_index);
 
  private:
-  // The pipe carries the changes of `is_stopped_`, and its end shows that the session has ended.
+  // The pipe carries these calls, and its end shows that the session has ended.
   FileDescriptor pipe_reader_;  // Prevents SIGPIPE.
   FileDescriptor pipe_writer_;
   bool is_stopped_ = false;
 };
 
 // The body of the keeper's process.
-void RunSocketKeeper(const char* lock_directory, const char* lock_key);
+void RunSocketKeeper(const char* lock_directory, const char* lock_key, const char* block_path);
 
 }  // namespace sidewinder::vhost_user

@@ -48,7 +48,7 @@ class ListeningExport final : public VhostUserExport {
     registration_ = std::move(registration);
     GuestTracker& tracker = options_.guest_tracker != nullptr ? *options_.guest_tracker : default_tracker_;
     session_.emplace(loop_, device_, tracker, guest_id, std::move(socket), name_, [this] { EndSession(); });
-    if (keeper_lock_) session_->EnableSocketKeeper(*keeper_lock_);
+    if (keeper_lock_) session_->EnableSocketKeeper(*keeper_lock_, options_.keeper_block_path);
   }
 
   void EndSession() {

@@ -27,7 +27,8 @@ struct VhostUserOptions {
   // Enables SocketKeeper, which the program must support. A connection that a keeper holds for an earlier
   // export with the same directory and key counts as this export's.
   std::optional<uint64_t> keeper_key;
-  GuestTracker* guest_tracker = nullptr;  // Optional. Must outlive the export.
+  std::filesystem::path keeper_block_path;  // Must exist while GuestTracker::MayStart is false.
+  GuestTracker* guest_tracker = nullptr;    // Optional. Must outlive the export.
 };
 
 // Serves a BlockDevice as a vhost-user-blk back end, to one front end (such as QEMU) at a time. Belongs to

@@ -85,9 +85,7 @@ void Virtqueue::UpdateLogging(const QueueAddresses& addresses) {
   });
 }
 
-bool Virtqueue::HasGuestAddedRequest() const {
-  return LoadFromGuest(available_ring_->idx) != initial_available_index_;
-}
+uint16_t Virtqueue::LoadAvailableIndex() const { return LoadFromGuest(available_ring_->idx); }
 
 bool Virtqueue::PollForRequest() {
   if (HasReplays() || available_index_ != next_available_index_) return true;

@@ -43,8 +43,9 @@ class Virtqueue {
   // True while requests that an earlier connection left in flight have not been taken again.
   bool HasReplays() const { return !replay_head_indexes_.empty(); }
   uint16_t GetNextAvailableIndex() const { return next_available_index_; }
+  uint16_t LoadAvailableIndex() const;
   // True if the guest has added a request since Create.
-  bool HasGuestAddedRequest() const;
+  bool HasGuestAddedRequest() const { return LoadAvailableIndex() != initial_available_index_; }
   bool UsesEventIndex() const { return (guest_.features & (1ULL << VIRTIO_RING_F_EVENT_IDX)) != 0; }
 
   // If it returns false, the guest will send a kick for its next request.

@@ -2,6 +2,7 @@
 
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -44,8 +45,12 @@ def test_write_completes_after_destination_daemon_restarts(cluster, source, dest
     check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")
 
 
-@pytest.mark.parametrize("daemon_returns", [True, False])
-def test_completed_read_migrates_after_source_daemon_stops(cluster, source, destination, daemon_returns):
+@pytest.mark.parametrize("daemon_returns, restarts_destination",
+                         [(True, False), (False, False), (False, True)])
+def test_completed_read_migrates_after_source_daemon_stops(cluster, source, destination, daemon_returns,
+                                                           restarts_destination):
+    if restarts_destination:
+        restart_node(cluster, "host1")
     source.write_data(MIB, OLD_DATA, slot=1)
     source.run_qtest("memset", 32 * MIB, 32 * MIB, 1)  # The first pass then takes 32 s.
     source.run_qmp("migrate-set-parameters", **{"max-bandwidth": MIB})
@@ -109,7 +114,8 @@ def test_idle_guest_that_was_paused_during_a_restart_resumes_on_the_destination(
 def test_idle_guest_migrates_after_its_request_was_replayed(cluster, exit_stack, attachments):
     command = unpack_qemu("trixie-backports")
     source = ScriptedGuest(exit_stack, attachments[0], "vhost-user", command=command)
-    destination = ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer", command=command)
+    destination = ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer",
+                                command=command)
     cluster.run("cluster", "stop", "host0")
     source.submit_request(0, source.WRITE, 0, data=NEW_DATA)
     cluster.run("cluster", "start", "host0")
@@ -117,6 +123,22 @@ def test_idle_guest_migrates_after_its_request_was_replayed(cluster, exit_stack,
     source.start_migration(destination, cluster.directory)
     wait_for_promise(lambda: source.run_qmp("query-migrate")["status"] == "completed", "it completes", 10)
     assert destination.read_data() == NEW_DATA
+
+
+def test_disk_works_after_daemon_restarts_while_a_pause_drains(cluster, source):
+    cluster.run("cluster", "pause", "server0", "server1")
+    source.submit_request(1, source.WRITE, MIB, data=OLD_DATA)
+    with ThreadPoolExecutor() as pool:
+        time.sleep(0.2)
+        pause = pool.submit(source.run_qmp, "stop")
+        time.sleep(0.5)
+        cluster.run("cluster", "kill", "host0")
+        pause.result()
+    cluster.run("cluster", "resume", "server0", "server1")
+    cluster.run("cluster", "start", "host0")
+    source.run_qmp("cont")
+    check_promise(measure_wait(lambda: source.wait_for_request(1, timeout=20)) < 20, "the write hangs")
+    assert source.read_data(MIB) == OLD_DATA
 
 
 def test_paused_guest_keeps_its_disk_through_a_restart(cluster, attachments, source):

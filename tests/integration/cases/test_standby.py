@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from case_helpers import GIB, MIB, check_promise, known_bug, wait_for_promise
+from case_helpers import GIB, MIB, check_promise, wait_for_promise
 from harness import wait_until
 from scripted_clients import (BLOCK_SIZE, MAX_WAIT, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest,
                               attach_volume, attach_with_standby, measure_wait, restart_node)
