@@ -10,4 +10,6 @@
 
 That missed the NBD writes that QEMU had not sent yet, or sent again to a restarted daemon. They cannot be told from new writes, so they cannot be omitted, only failed. If the other host starts to write and the wait has lasted 0.5 s, all writes of that process fail until it disconnects (`WaitingWriters`). The state file keeps that.
 
-**Test.** `tests/integration/cases/test_old_client_writes.py`: `test_write_of_abandoned_destination_spares_resumed_source`, `test_queued_writes_of_terminated_destination_spare_resumed_source`.
+Still open: a destination whose daemon is down from before its first write until the source has resumed. The hosts then see the source's writes, a reconnect and the destination's write, exactly as in a migration that ends during that outage, and NBD has no message for a stopped VM. So no rule can fail the one and pass the other.
+
+**Test.** `tests/integration/cases/test_old_client_writes.py`: `test_write_of_abandoned_destination_spares_resumed_source`, `test_queued_writes_of_terminated_destination_spare_resumed_source`. The variant `outage` is an expected failure.

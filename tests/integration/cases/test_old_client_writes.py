@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from case_helpers import MIB, check_promise
+from case_helpers import MIB, check_promise, known_bug
 from harness import wait_until
 from harness.debian_programs import unpack_qemu
 from scripted_clients import (BLOCK_SIZE, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume,
@@ -216,7 +216,8 @@ def test_client_that_reconnected_and_then_closed_may_return(cluster):
 
 
 @pytest.mark.parametrize("frontend, write_count, trigger", [
-    ("vhost-user", 4, "limit"), ("nbd", 20, "depth"), ("nbd", 1, "restart")])
+    ("vhost-user", 4, "limit"), ("nbd", 20, "depth"), ("nbd", 1, "restart"),
+    pytest.param("nbd", 1, "outage", marks=known_bug("no daemon has seen the write wait"))])
 def test_queued_writes_of_terminated_destination_spare_resumed_source(cluster, exit_stack, frontend,
                                                                       write_count, trigger):
     owner, standby = attach_with_standby(cluster)
@@ -225,6 +226,8 @@ def test_queued_writes_of_terminated_destination_spare_resumed_source(cluster, e
     source.migrate_to(destination, cluster.directory)
     if trigger == "limit":
         cluster.run("volume", "limit", "vol0", "--bandwidth", "1M")
+    if trigger == "outage":
+        cluster.run("cluster", "stop", "host1")
     cluster.run("cluster", "pause", "controller0")
     if trigger == "limit":
         destination.submit_request(21, destination.READ, 100 * MIB, 6 * MIB)  # Delays the writes by 6 s.
@@ -239,6 +242,8 @@ def test_queued_writes_of_terminated_destination_spare_resumed_source(cluster, e
     if trigger == "restart":
         restart_node(cluster, "host1")
     cluster.run("cluster", "resume", "controller0")
+    if trigger == "outage":
+        cluster.run("cluster", "start", "host1")
     time.sleep(8)
     lost_slots = [slot for slot in range(write_count) if source.read_data(slot * MIB) != NEW_DATA]
     check_promise(not lost_slots, f"the acknowledged writes of slots={lost_slots} were replaced")

@@ -21,6 +21,7 @@ std::optional<pb::MirrorState> SimulatedStateFile::LoadState() {
 
 void SimulatedStateFile::StoreState(const pb::MirrorState& state) {
   *content_.mutable_mirror_state() = state;
+  content_.clear_detach_record();
   const pb::MembershipRecord& record = state.record();
   if (record.generation() != state.generation() || state.may_be_copy()) return join_times_.clear();
   world_->RecordCommit(state.layout().volume_id(), record);
@@ -31,6 +32,7 @@ void SimulatedStateFile::StoreState(const pb::MirrorState& state) {
 
 void SimulatedStateFile::EraseState() {
   content_.clear_mirror_state();
+  content_.clear_detach_record();
   marks_ = {};
   join_times_.clear();
 }

@@ -27,6 +27,9 @@ class SimulatedStateFile final : public AttachmentStateFile {
   std::optional<pb::MirrorState> LoadState() override;
   void StoreState(const pb::MirrorState& state) override;
   void EraseState() override;
+  void StoreDetachRecord(const pb::MembershipRecord& record) override {
+    *content_.mutable_detach_record() = record;
+  }
   WriteMark LoadMark(ReplicaId replica_id) override;
   void StoreMark(int slot_index, ReplicaId replica_id, WriteMark mark) override {
     marks_.at(slot_index) = {replica_id, mark};
