@@ -6,6 +6,6 @@
 
 **Cause.** A host without an attachment looked like one that had rebooted.
 
-**Fix.** A host reports its recent removals, from memory.
+**Fix.** A host reports its recent removals, which it keeps in `run_directory`. If it has rebooted too, no node has a trace of the detach, and the volume returns to it.
 
 **Test.** `test_detach_that_the_surviving_server_missed_is_kept` in tests/integration/cases/test_restore_hosts.py.

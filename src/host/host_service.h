@@ -1,9 +1,9 @@
 #pragma once
 
 #include "host/attachment_registry.h"
+#include "host/removal_log.h"
 #include "proto/host.grpc.pb.h"
 #include "service/event_limiter.h"
-#include "service/recent_values.h"
 
 namespace sidewinder {
 
@@ -31,8 +31,7 @@ class HostService final : public pb::HostService::Service {
 
   AttachmentRegistry& registry_;
   EventLimiter event_limiter_;
-  // After a restore of etcd, these tell a detach from a reboot.
-  RecentValues<pb::RemoveAssignmentRequest, 1024> removals_;
+  RemovalLog removals_{registry_.context().config.run_directory};
 };
 
 }  // namespace sidewinder
