@@ -10,6 +10,8 @@
 
 **Cost.** Without that majority, as with one of two servers down, an attached volume stays unverified until the server returns or is declared lost with `--allow-data-loss`. Its guest continues.
 
+**First attempt.** Only a server with a lost position counted, so the volume also waited after a restore of a current snapshot, and after `declare-restore` alone. Now a position from before etcd's restart counts too, and an etcd that was never found restarted or behind a node needs no lists (`test_serving_owner_is_verified_if_no_revision_is_lost`).
+
 **Rejected.** Waiting for every replica in any case would freeze each volume of one dead server in a large fleet. A majority of hosts and servers fails if the successor's host is unknown to the snapshot.
 
 **Test.** `test_superseded_owner_does_not_prove_its_stale_replica` and `test_servers_remember_a_declaration_of_loss_that_the_snapshot_lacks` in tests/integration/cases/test_restore_replicas.py.

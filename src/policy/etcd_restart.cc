@@ -12,6 +12,7 @@ void RecordRaftTerm(pb::ClusterRecord& cluster, uint64_t term_id, uint64_t raft_
     restart.set_term_id(std::max(term_id, cluster.unconfirmed_restart().term_id()));
     restart.set_is_repeated(cluster.has_unconfirmed_restart());
     *cluster.mutable_unconfirmed_restart() = restart;
+    cluster.set_restart_term_id(std::max(term_id, cluster.restart_term_id()));
   }
   cluster.set_raft_term(raft_term);
 }

@@ -111,8 +111,10 @@ bool KeepsCleanFlag(const pb::VolumeRecord& volume, const FoundVolume& found,
 // successor need not fence its replicas if it had no guest, or after a declaration of loss. That successor
 // has then fenced another replica of the owner's layout.
 bool DoesOwnerProveReplicas(const pb::AttachmentStatus* owner, const FoundVolume& found,
-                            const pb::VolumeRecord& rebuilt, const Topology& topology) {
+                            const pb::VolumeRecord& volume, const pb::VolumeRecord& rebuilt,
+                            const Topology& topology) {
   if (owner == nullptr) return false;
+  const bool is_owner_stored = owner->generation() == volume.generation();
   const bool is_layout_listed = std::ranges::all_of(owner->replicas(), [&](const auto& replica) {
     return found.replicas.contains(replica.replica_id()) ||
            ContainsId(owner->assignment().layout().lost_replica_ids(), replica.replica_id());
@@ -122,7 +124,8 @@ bool DoesOwnerProveReplicas(const pb::AttachmentStatus* owner, const FoundVolume
     const auto entry = found.replicas.find(replica.replica_id());
     return replica.state() == pb::AttachmentStatus::Replica::IN_SYNC && entry != found.replicas.end() &&
            !entry->second.is_unconfirmed &&
-           (is_layout_listed || !MayServerHaveBeenSkipped(topology, entry->second.location.server()));
+           (is_layout_listed ||
+            !MayServerHaveBeenSkipped(topology, entry->second.location.server(), is_owner_stored));
   };
   const auto is_in_layout = [&](ReplicaId replica_id) { return FindReplica(rebuilt, replica_id) != nullptr; };
   const auto is_later = [&](const auto& entry) { return entry.second > owner->assignment().sequence(); };
@@ -243,8 +246,8 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   const bool is_owner_known = AdoptHosts(rebuilt, found, topology, listed_hosts_);
   recovery.set_is_attached(!found.attachments.empty() || !is_owner_known ||
                            (!rebuilt.owner_host().empty() && !rebuilt.is_repair()));
-  const bool is_proven_by_owner =
-      DoesOwnerProveReplicas(found.FindActiveAttachment(rebuilt.owner_host()), found, rebuilt, topology);
+  const bool is_proven_by_owner = DoesOwnerProveReplicas(found.FindActiveAttachment(rebuilt.owner_host()),
+                                                         found, volume, rebuilt, topology);
   if (!is_proven_by_owner) CheckReplicasListed(volume, found, topology, rebuilt, recovery);
   if (recovery.wait_reason().empty() && rebuilt.layout().replicas().empty())
     recovery.set_wait_reason("no server that has answered has a replica");

@@ -71,7 +71,9 @@ void RecordSearch(pb::ServerRecord& server, const pb::ServerReport& report, uint
 void ApplyHeartbeatToSearch(pb::ServerRecord& server, const pb::ServerReport& report,
                             const pb::ServerList& list, const pb::ClusterRecord& cluster) {
   if (cluster.restore_id() == 0) return;
-  if (list.has_outlived_restore()) server.set_witness_restore_id(cluster.restore_id());
+  if (list.has_outlived_restore() ||
+      (list.outlived_term_id() != 0 && list.outlived_term_id() < cluster.restore_id()))
+    server.set_witness_restore_id(cluster.restore_id());
   // A new record has no disks yet, and an earlier release stored only that the whole search had ended.
   if (!server.has_search() && cluster.searched_restore_id() == cluster.restore_id())
     RecordSearch(server, server.report(), cluster.restore_id());
@@ -82,13 +84,17 @@ void ApplyHeartbeatToSearch(pb::ServerRecord& server, const pb::ServerReport& re
 }
 
 pb::ServerList MakeServerList(const Topology& topology, const pb::ServerList& held_list,
-                              bool is_position_lost) {
+                              const pb::EtcdPosition& position, bool is_position_lost) {
   pb::ServerList list;
   for (const auto& [name, server] : topology.servers) list.add_names(name);
   *list.mutable_skipped_server_hashes() = topology.cluster.skipped_server_hashes();
   list.set_is_complete(topology.cluster.searched_restore_id() == topology.cluster.restore_id());
   list.set_has_outlived_restore(held_list.has_outlived_restore() ||
                                 (held_list.is_complete() && is_position_lost));
+  list.set_outlived_term_id(held_list.outlived_term_id());
+  if (list.outlived_term_id() == 0 && held_list.is_complete() &&
+      position.term_id() < topology.cluster.restart_term_id())
+    list.set_outlived_term_id(position.term_id());
   return list;
 }
 
@@ -106,8 +112,12 @@ void AddSkippedServer(pb::ClusterRecord& cluster, uint32_t server_hash) {
   if (!IsServerListedAsSkipped(cluster, server_hash)) cluster.add_skipped_server_hashes(server_hash);
 }
 
-bool MayServerHaveBeenSkipped(const Topology& topology, const std::string& server) {
-  return !HasWitnessMajority(topology) || IsServerListedAsSkipped(topology.cluster, HashServerName(server));
+bool MayServerHaveBeenSkipped(const Topology& topology, const std::string& server, bool is_owner_stored) {
+  const pb::ClusterRecord& cluster = topology.cluster;
+  const bool is_history_intact =
+      is_owner_stored && cluster.restart_term_id() == 0 && !cluster.has_lost_history();
+  return !(is_history_intact || HasWitnessMajority(topology)) ||
+         IsServerListedAsSkipped(cluster, HashServerName(server));
 }
 
 pb::VolumeRecord::Recovery& EditRecovery(pb::VolumeRecord& volume, uint64_t restore_id) {

@@ -21,9 +21,9 @@ void RecordSearch(pb::ServerRecord& server, const pb::ServerReport& report, uint
 void ApplyHeartbeatToSearch(pb::ServerRecord& server, const pb::ServerReport& report,
                             const pb::ServerList& list, const pb::ClusterRecord& cluster);
 
-// Returns the list for a server whose heartbeat echoed `held_list`.
+// Returns the list for a server whose heartbeat echoed `held_list` and `position`.
 pb::ServerList MakeServerList(const Topology& topology, const pb::ServerList& held_list,
-                              bool is_position_lost);
+                              const pb::EtcdPosition& position, bool is_position_lost);
 // True if no server is unknown to etcd: an operator has confirmed that, or most servers have run through the
 // restore and reported the earlier list.
 bool AreAllServersKnown(const Topology& topology);
@@ -32,9 +32,10 @@ bool AreAllServersKnown(const Topology& topology);
 // the list, since an owner that was cut off with that server is otherwise not known to be superseded.
 void AddSkippedServer(pb::ClusterRecord& cluster, uint32_t server_hash);
 bool IsServerListedAsSkipped(const pb::ClusterRecord& cluster, uint32_t server_hash);
-// False only if the lists of most servers show that no declaration of loss, not even one that the restore has
-// lost, let an attach skip `server`.
-bool MayServerHaveBeenSkipped(const Topology& topology, const std::string& server);
+// False only if no declaration of loss, not even one that the restore has lost, let an attach skip `server`.
+// The lists of most servers show that. So does an etcd that was never found restarted or behind a node, if
+// `is_owner_stored`, which rules out that it started empty.
+bool MayServerHaveBeenSkipped(const Topology& topology, const std::string& server, bool is_owner_stored);
 
 // Returns `volume.recovery`, which it resets if that belongs to an earlier restore. This makes a verified
 // volume unverified.

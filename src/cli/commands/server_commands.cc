@@ -192,7 +192,7 @@ absl::Status DeclareServerLost(const Arguments& arguments, AdminClient& client) 
   }
   if (!reply.uncertain_volumes().empty()) {
     text += fmt::format(
-        "\nNo host that serves these answers, so they may lack their latest writes. Stop "
+        "\nNo host has proven these to be current, so they may lack their latest writes. Stop "
         "their old hosts first:\n  {}",
         fmt::join(reply.uncertain_volumes(), "\n  "));
   }

@@ -27,7 +27,8 @@ absl::Status RegisterListedServer(const ControllerContext& context, const std::s
 
 absl::Status DeclareRestore(const ControllerContext& context) {
   SW_RETURN_IF_ERROR(context.cache.CheckReady());
-  SW_RETURN_IF_ERROR(context.restore_detector.RecordRestore("declared by " + context.actor));
+  SW_RETURN_IF_ERROR(context.restore_detector.RecordRestore("declared by " + context.actor, UINT64_MAX,
+                                                            /*is_detected=*/false));
   context.cache.SynchronizeWithEtcd();
   return absl::OkStatus();
 }
@@ -163,7 +164,7 @@ absl::StatusOr<pb::ServerList> ExchangeServerList(const ControllerContext& conte
     SW_RETURN_IF_ERROR(RecordSkippedServers(context, heartbeat.servers().skipped_server_hashes()));
   }
   return context.cache.ReadIndex([&](const FleetIndex& index) {
-    return MakeServerList(index.topology(), heartbeat.servers(), is_lost);
+    return MakeServerList(index.topology(), heartbeat.servers(), heartbeat.etcd_position(), is_lost);
   });
 }
 

@@ -58,7 +58,9 @@ absl::Status RestoreDetector::CheckRaftLog(const pb::ClusterRecord& cluster, uin
     pb::ClusterRecord& record = *transaction.value.mutable_cluster();
     record.set_min_raft_index_lead(raft_index - later_revision);
     RecordRaftTerm(record, term_id, raft.raft_term());
-    if (is_restored) record.clear_unconfirmed_restart();
+    if (!is_restored) return absl::OkStatus();
+    record.clear_unconfirmed_restart();
+    record.set_restart_term_id(std::max(term_id, record.restart_term_id()));
     return absl::OkStatus();
   };
   return CommitMutation(client_, MakeClusterKey(), {}, store_lead).status();
@@ -80,10 +82,12 @@ absl::Status RestoreDetector::StartTerm() {
   return absl::OkStatus();
 }
 
-absl::Status RestoreDetector::RecordRestore(const std::string& reason, uint64_t max_restore_id) {
+absl::Status RestoreDetector::RecordRestore(const std::string& reason, uint64_t max_restore_id,
+                                            bool is_detected) {
   bool is_new = false;
   const auto begin_term = [&](Transaction& transaction) -> uint64_t {
     is_new = transaction.value.cluster().restore_id() <= max_restore_id;
+    if (is_detected) transaction.value.mutable_cluster()->set_has_lost_history(true);
     if (!is_new) return 0;
     transaction.value.mutable_cluster()->clear_unconfirmed_restart();  // No clean flag is trusted any more.
     transaction.events.push_back(MakeEvent({.kind = "etcd_restored", .detail = reason}));

@@ -23,7 +23,8 @@ class RestoreDetector {
   absl::Status StartTerm();
 
   // Has no effect if the restore id exceeds `max_restore_id`, the one in which the evidence was found.
-  absl::Status RecordRestore(const std::string& reason, uint64_t max_restore_id = UINT64_MAX);
+  absl::Status RecordRestore(const std::string& reason, uint64_t max_restore_id = UINT64_MAX,
+                             bool is_detected = true);
 
   // Records a restore if `node` holds a position that etcd's history does not include.
   absl::Status CheckPosition(const FleetCache& cache, const std::string& node,

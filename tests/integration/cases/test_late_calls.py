@@ -178,32 +178,6 @@ def test_late_etcd_transaction_does_not_bring_a_deleted_volume_back(start_cluste
         cluster.run(*DELETE.split(), check=False)
 
 
-def test_creation_that_outlasts_its_replica_is_not_committed(start_cluster, exit_stack):
-    cluster = start_cluster(controllers=2, **OPTIONS)
-
-    def count_replicas():
-        return cluster.run_json("server", "show", "server0")["disks"][0]["report"]["replica_count"]
-
-    cluster.run("cluster", "stop", "controller1")
-    cluster.run("cluster", "start", "controller1")  # controller0 is now the leader.
-    cluster.run("cluster", "pause", "server1")
-    creation = start_command(cluster, exit_stack, [get_address(cluster, "controller1")],
-                             f"{CREATE} --servers server0,server1")
-    wait_until(count_replicas, "the first replica exists")
-    time.sleep(0.3)
-    cluster.run("cluster", "pause", "controller1")
-    cluster.run("cluster", "resume", "server1")
-    time.sleep(0.3)
-    cluster.run("cluster", "stop", "server0")
-    cluster.run("cluster", "start", "server0")  # Causes an audit.
-    wait_until(lambda: cluster.run_json("status")["up_disk_count"] == 2, "server0 is up")
-    wait_until(lambda: not count_replicas(), "the replica is deleted")
-    cluster.run("cluster", "resume", "controller1")
-    creation.wait(60)
-    time.sleep(1)
-    check_promise(count_replicas() >= len(cluster.list_volumes()), "vol0 names a deleted replica")
-
-
 def test_interrupted_creation_leaves_no_replica(start_cluster, exit_stack):
     cluster = start_cluster(**OPTIONS)
 

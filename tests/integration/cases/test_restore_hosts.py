@@ -7,7 +7,7 @@ from threading import Event
 
 import pytest
 
-from case_helpers import check_promise
+from case_helpers import check_promise, wait_for_promise
 from control_helpers import list_check_codes, list_events, wait_for_control_plane
 from harness import connect_nbd
 from restore_helpers import (NEW_DATA, OLD_DATA, add_node, check_content, check_verification_waits,
@@ -70,6 +70,22 @@ def test_takeover_ends_the_wait_for_an_unregistered_host(start_cluster):
         check_verification_waits(cluster, "--takeover")
     cluster.attach_volume("vol0", "host1", takeover=True)
     check_content(cluster, OLD_DATA)
+
+
+@pytest.mark.parametrize("server_count, is_restored", [(2, False), (3, True)])
+def test_serving_owner_is_verified_if_no_revision_is_lost(start_cluster, server_count, is_restored):
+    cluster = start_cluster(servers=server_count)
+    uri = create_written_volume(cluster, OLD_DATA)
+    cluster.run("cluster", "kill", "server1")
+    write_volume(uri, NEW_DATA)
+    if is_restored:
+        cluster.run("cluster", "stop", "controller0")
+        save_snapshot(cluster)
+        restore_etcd(cluster)
+    else:
+        cluster.run("controller", "declare-restore")
+    command = ("volume", "limit", "vol0", "--iops", 777)
+    wait_for_promise(lambda: cluster.run(*command, check=False).returncode == 0, "vol0 is verified", 20)
 
 
 def test_restarted_owner_gets_its_ejection_witnessed(start_cluster):

@@ -264,6 +264,7 @@ TEST_F(RestoreTest, ServingOwnerNeedsItsOtherServerOrProofThatNoneWasSkipped) {
   *owner.mutable_assignment() = *MakeAssignment(volume_, "host0");
   ListServer(0, 1, MakeMembership(volume_.generation(), 1, {1}));
   ListHost("host0", owner);
+  topology_.cluster.set_has_lost_history(true);
   EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
 
   FleetSnapshot fleet{.topology = topology_};
@@ -275,6 +276,20 @@ TEST_F(RestoreTest, ServingOwnerNeedsItsOtherServerOrProofThatNoneWasSkipped) {
   topology_ = fleet.topology;
   AddSkippedServer(topology_.cluster, HashServerName("server1"));
   EXPECT_TRUE(VerifyVolume().ok());
+}
+
+TEST_F(RestoreTest, RestartOfEtcdMakesAServerAWitnessOfLaterRestoresOnly) {
+  pb::ServerList held_list;
+  held_list.set_is_complete(true);
+  position_.set_term_id(kTestTime + 1);
+  topology_.cluster.set_restart_term_id(kTestTime + 2);
+  const pb::ServerList list = MakeServerList(topology_, held_list, position_, /*is_position_lost=*/false);
+  pb::ServerRecord server;
+  ApplyHeartbeatToSearch(server, {}, list, topology_.cluster);
+  EXPECT_EQ(server.witness_restore_id(), 0);
+  topology_.cluster.set_restore_id(kTestTime + 3);
+  ApplyHeartbeatToSearch(server, {}, list, topology_.cluster);
+  EXPECT_EQ(server.witness_restore_id(), kTestTime + 3);
 }
 
 TEST_F(RestoreTest, LaterGenerationWithoutAGrantRefusesEveryFormerClient) {
