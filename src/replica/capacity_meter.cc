@@ -125,9 +125,12 @@ void CapacityMeter::FillReport(pb::LoadReport& report) {
   // A thread that sees completions late delivers less than its device can.
   if (load_.IsSaturated(current_time) &&
       group_.server_lag().GetLag(current_time) <= kMaxLagOfDeviceMeasurement) {
-    *report.mutable_max_device_capacity() = EncodeThroughput(saturated_devices.GetCurrent());
-    *report.mutable_device_share() =
-        EncodeThroughput(load_.device_operations.GetHistory(current_time).GetCurrent());
+    // A rate that the window has imposed is no evidence against the device.
+    const Throughput sampled_rate = disk_.window().GetSampledRate(current_time);
+    *report.mutable_max_device_capacity() =
+        EncodeThroughput(GetMaxRates(saturated_devices.GetCurrent(), sampled_rate));
+    *report.mutable_device_share() = EncodeThroughput(
+        GetMaxRates(load_.device_operations.GetHistory(current_time).GetCurrent(), sampled_rate));
   }
   if (current_time >= share_probing_end_time_) server_devices_ = {};
   server_devices_ = GetMaxRates(server_devices_, devices.GetCurrent());

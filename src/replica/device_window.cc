@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/coverage.h"
 
@@ -24,8 +25,22 @@ constexpr double kMaxMinimumFactor = 256;
 constexpr Duration kDrainInterval = 2s;
 constexpr Duration kMinDrainInterval = 500ms;  // While the latency stays above its target.
 constexpr int kOvertakenSampleCount = 16;
+constexpr int kExcessSampleCount = 4;
 // A queue is gone once it has completed nothing for this time.
 constexpr Duration kQueueLifetime = 250ms;
+// A queue is refuted if at most this part of the work has lowered the rate of completions by this factor.
+constexpr double kMaxTestedWorkRatio = 0.5;
+constexpr double kMinRateLoss = 1.75;
+// A refutation by the work of all disks lets each of them test its own queue for this time.
+constexpr Duration kSharedRefutationLifetime = 3 * kDrainInterval;
+constexpr uint64_t kMaxDrainedCount = 3;  // A drain admits one operation of each kind.
+constexpr Duration kMaxOrderedOvertakenTime = 4ms;
+// A drain lasts for three latencies, so it cannot measure a longer one.
+constexpr Duration kMaxDrainedLatency = kMaxBaseLatency / 3;
+
+double GetRatio(uint64_t amount, uint64_t reference) {
+  return static_cast<double>(amount) / std::max<uint64_t>(reference, 1);
+}
 
 }  // namespace
 
@@ -87,7 +102,8 @@ bool DeviceWindow::IsCongested(MonotonicTime current_time) const {
 }
 
 bool DeviceWindow::IsSharedQueueMoving(MonotonicTime current_time) const {
-  return current_time < shared_queue_.completion_time.load() + kQueueLifetime;
+  return current_time < shared_queue_.completion_time.load() + kQueueLifetime &&
+         current_time >= shared_queue_.refutation_end_time.load();
 }
 
 // After a pause, the next operations lower the base latency again. After a rise of the base latency, only a
@@ -95,6 +111,7 @@ bool DeviceWindow::IsSharedQueueMoving(MonotonicTime current_time) const {
 void DeviceWindow::ForgetQueue(MonotonicTime current_time) {
   if (!IsCongested(current_time)) return;
   resume_time_ = busy_start_time_ = current_time;
+  queue_sample_ = {};
   EndCongestion();
 }
 
@@ -102,20 +119,21 @@ void DeviceWindow::EndCongestion() {
   saturation_time_ = {};
   drain_end_time_ = {};
   queued_run_length_ = 0;
+  drain_start_time_ = {};
 }
 
-MonotonicTime DeviceWindow::GetSharedWriteProgressTime() const {
-  const Queue& writes = GetQueue(OperationKind::kDurableWrite);
+MonotonicTime DeviceWindow::GetSharedProgressTime(OperationKind kind) const {
+  const Queue& queue = GetQueue(kind);
   const MonotonicTime completion_time = shared_queue_.completion_time;
-  return writes.GetLength() > 0 && shared_queue_.start_time.load() <= writes.wait_start_time
-             ? completion_time
-             : MonotonicTime{};
+  return queue.GetLength() > 0 && shared_queue_.start_time.load() <= queue.wait_start_time ? completion_time
+                                                                                           : MonotonicTime{};
 }
 
 bool DeviceWindow::IsQueueMoving(MonotonicTime current_time) const {
   const MonotonicTime own_time = completion_times_[0] + 2 * (completion_times_[0] - completion_times_[1]);
   return HasStandingQueue() &&
-         current_time < std::max(own_time, GetSharedWriteProgressTime()) + kTargetQueueDelay / 2;
+         current_time <
+             std::max(own_time, GetSharedProgressTime(OperationKind::kDurableWrite)) + kTargetQueueDelay / 2;
 }
 
 bool DeviceWindow::IsOpen(OperationKind kind, MonotonicTime current_time) const {
@@ -160,10 +178,16 @@ DeviceWindow::Operation DeviceWindow::StartOperation(OperationKind kind, uint64_
   Queue& queue = GetQueue(kind);
   Operation operation{
       .kind = kind,
-      .is_alone = queue.GetLength() == 0 && GetWorkAhead(queue).operation_count < queues_.size(),
-      .is_parallel = queue.GetLength() >= kMinParallelCount,
+      .is_alone =
+          queue.GetLength() == 0 &&
+          GetWorkAhead(queue)
+              .operation_count<queues_.size(), .is_parallel = queue.GetLength() >= kMinParallelCount,
+                               .has_contender = shared_queue_.contender_count>(is_contender_ ? 1 : 0) &&
+          queue.mean_overtaken_time < kMaxOrderedOvertakenTime,
       .byte_count = static_cast<uint32_t>(byte_count),
       .outstanding = {outstanding_count_, outstanding_byte_count_ + byte_count},
+      .server_outstanding = {shared_queue_.outstanding_count++,
+                             shared_queue_.outstanding_byte_count += byte_count},
       .start_time = current_time};
   if (outstanding_count_ == 0) busy_start_time_ = current_time;
   if (queue.GetLength() == 0) queue.wait_start_time = queue.empty_time = current_time;
@@ -210,8 +234,7 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
   UpdateCongestion(operation, completion.was_queued, current_time);
   completion.shows_saturation = completion.was_queued || (latency > queue.GetMaxUnqueuedLatency() &&
                                                           current_time < saturation_time_ + kQueueLifetime);
-  --outstanding_count_;
-  outstanding_byte_count_ -= operation.byte_count;
+  RemoveWork({1, operation.byte_count});
   busy_start_time_ = current_time;
   if (completion.is_in_order) {
     queue.finished = operation.started_total;
@@ -220,6 +243,22 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
   }
   AddCredit(operation, current_time);
   return completion;
+}
+
+void DeviceWindow::RemoveWork(const Amount& work) {
+  outstanding_count_ -= work.operation_count;
+  outstanding_byte_count_ -= work.byte_count;
+  shared_queue_.outstanding_count -= work.operation_count;
+  shared_queue_.outstanding_byte_count -= work.byte_count;
+  SetBacklogged(is_backlogged_);
+}
+
+void DeviceWindow::SetBacklogged(bool is_backlogged) {
+  is_backlogged_ = is_backlogged;
+  const bool is_contender =
+      (is_backlogged || saturation_time_ != MonotonicTime{}) && outstanding_count_ > kMaxDrainedCount;
+  if (std::exchange(is_contender_, is_contender) != is_contender)
+    shared_queue_.contender_count += is_contender ? 1 : -1;
 }
 
 // A thread that is short of CPU time sees completions late. An operation has certainly been at the device
@@ -241,10 +280,25 @@ void DeviceWindow::UpdateCongestion(const Operation& operation, bool was_queued,
   if (latency > GetQueue(operation.kind).GetMaxUnqueuedLatency()) delay_time_ = current_time;
   if (current_time >= delay_time_ + kDrainInterval / 2) saturation_time_ = {};
   if (was_queued && latency > GetQueue(operation.kind).GetTargetLatency()) saturation_time_ = current_time;
-  if (latency <= GetQueue(operation.kind).GetTargetLatency() * 5 / 4) on_target_time_ = current_time;
-  if (was_queued && current_time < saturation_time_ + kDrainInterval)
+  if (was_queued) RecordQueueSample(operation, current_time);
+  mean_excess_latency_ +=
+      (latency - GetQueue(operation.kind).GetTargetLatency() * 5 / 4 - mean_excess_latency_) /
+      kExcessSampleCount;
+  if (mean_excess_latency_ <= 0s) on_target_time_ = current_time;
+  if (was_queued && (current_time < saturation_time_ + kDrainInterval || HasStandingQueue()))
     StartDrainIfDue(operation, current_time);
-  if (!HasStandingQueue()) return;
+  UpdateSharedQueue(operation, was_queued, current_time);
+}
+
+void DeviceWindow::UpdateSharedQueue(const Operation& operation, bool was_queued,
+                                     MonotonicTime current_time) {
+  // With many disks, each may have too few operations in a shared queue to see it stand.
+  if (was_queued) {
+    ++shared_queue_.queued_run_length;
+  } else if (current_time - operation.start_time > kMinQueueDelay && shared_queue_.queued_run_length != 0) {
+    shared_queue_.queued_run_length = 0;
+  }
+  if (!HasStandingQueue() && !(was_queued && shared_queue_.queued_run_length >= kStandingRunLength)) return;
   shared_queue_.start_time = operation.start_time;
   shared_queue_.completion_time = current_time;
 }
@@ -266,17 +320,61 @@ void DeviceWindow::AddCredit(const Operation& operation, MonotonicTime current_t
   queue.credit_time = current_time;
 }
 
-// A queue's latency falls with its length. A lone operation is a single sample, so it gets a wider margin.
-bool DeviceWindow::RefutesQueue(const Operation& operation, MonotonicTime current_time) const {
-  if (current_time >= drain_end_time_ || operation.start_time < drain_start_time_) return false;
+void DeviceWindow::RecordQueueSample(const Operation& operation, MonotonicTime current_time) {
+  const uint64_t operation_count = operation.outstanding.operation_count;
+  if (current_time >= queue_sample_.expiry_time || operation_count >= queue_sample_.peak_operation_count) {
+    queue_sample_.peak_operation_count = operation_count;
+  } else if (8 * operation_count < 7 * queue_sample_.peak_operation_count) {
+    return;
+  }
+  queue_sample_.operation = operation;
+  queue_sample_.latency = current_time - operation.start_time;
+  queue_sample_.expiry_time = current_time + kDrainInterval + 2 * queue_sample_.latency;
+}
+
+// A queue's latency is proportional to its length, which is the work of this disk or that of all disks.
+bool DeviceWindow::RefutesQueue(const Operation& operation, MonotonicTime current_time) {
+  const Operation& sample = queue_sample_.operation;
+  const bool is_overtaken =
+      operation.started_total.operation_count <= GetQueue(operation.kind).finished.operation_count;
+  if (is_overtaken || current_time >= queue_sample_.expiry_time || operation.start_time <= sample.start_time)
+    return false;
   const Duration latency = current_time - operation.start_time;
-  const bool had_less_work =
-      operation.is_alone ||
-      (2 * operation.outstanding.operation_count < drained_outstanding_.operation_count &&
-       2 * operation.outstanding.byte_count <= drained_outstanding_.byte_count);
-  const bool is_final_sample = operation.is_alone && operation.start_time >= drain_sample_time_;
-  return had_less_work && latency > GetQueue(operation.kind).GetTargetLatency() &&
-         latency >= drained_latency_ * (is_final_sample ? 5 : 7) / 8;
+  const auto is_unexplained = [&](const Amount& work, const Amount& sample_work) {
+    const double ratio = std::max(GetRatio(work.operation_count, sample_work.operation_count),
+                                  GetRatio(work.byte_count, sample_work.byte_count));
+    const auto queue_time = queue_sample_.latency * ratio;
+    return ratio <= kMaxTestedWorkRatio && latency >= kMinRateLoss * queue_time &&
+           latency - queue_time > GetBaseLatency(operation.kind) + kTargetQueueDelay / 2;
+  };
+  if (!is_unexplained(operation.outstanding, sample.outstanding)) return false;
+  if (is_unexplained(operation.server_outstanding, sample.server_outstanding))
+    shared_queue_.refutation_end_time = current_time + kSharedRefutationLifetime;
+  return current_time < shared_queue_.refutation_end_time.load() || !operation.has_contender;
+}
+
+void DeviceWindow::RestoreWindow(Queue& queue, MonotonicTime current_time) {
+  const Throughput credit = GetSampledRate(current_time).Scale(ToSeconds(queue.GetTargetLatency()));
+  const double decay = queue.GetCreditDecay(current_time);
+  queue.operation_credit = std::max(queue.operation_credit * decay, credit.operations_per_second);
+  queue.byte_credit = std::max(queue.byte_credit * decay, credit.bytes_per_second);
+  queue.credit_time = current_time;
+  queue_sample_ = {};
+}
+
+Throughput DeviceWindow::GetSampledRate(MonotonicTime current_time) const {
+  if (current_time >= queue_sample_.expiry_time) return {};
+  const Amount& work = queue_sample_.operation.outstanding;
+  return Throughput{static_cast<double>(work.operation_count), static_cast<double>(work.byte_count)}.Scale(
+      1 / ToSeconds(queue_sample_.latency));
+}
+
+// A lone operation is a single sample, so it gets a wider margin.
+bool DeviceWindow::IsUnaffectedByDrain(const Operation& operation, MonotonicTime current_time) const {
+  const Duration latency = current_time - operation.start_time;
+  return operation.is_alone && !operation.has_contender && current_time < drain_end_time_ &&
+         operation.start_time >= drain_start_time_ && latency > GetQueue(operation.kind).GetTargetLatency() &&
+         latency >= drained_latency_ * (operation.start_time >= drain_sample_time_ ? 5 : 7) / 8;
 }
 
 // A device with a queue completes work continuously, so a time without any completion is base latency.
@@ -285,10 +383,13 @@ void DeviceWindow::UpdateBaseLatency(const Operation& operation, Duration busy_t
   Queue& queue = GetQueue(operation.kind);
   Duration base_latency = queue.base_latency;
   const Duration latency = current_time - operation.start_time;
-  if (RefutesQueue(operation, current_time)) {
+  const bool is_refuted =
+      RefutesQueue(operation, current_time) || IsUnaffectedByDrain(operation, current_time);
+  if (is_refuted) {
     base_latency = latency;
     EndCongestion();
-  } else if (operation.is_alone && (current_time < drain_end_time_ || !IsCongested(current_time))) {
+  } else if (operation.is_alone &&
+             (!IsCongested(current_time) || (current_time < drain_end_time_ && !operation.has_contender))) {
     // What looked like a queue was a rise of the base latency, so the window may grow quickly again.
     if (latency > 4 * queue.GetTargetLatency()) saturation_time_ = {};
     // A drain that has lowered the latency has met a queue, of which other disks may have left a part.
@@ -311,13 +412,17 @@ void DeviceWindow::UpdateBaseLatency(const Operation& operation, Duration busy_t
     for (Queue& other : queues_) other.base_latency = std::max(other.base_latency, base_latency);
   }
   queue.base_latency = base_latency;
+  if (is_refuted) RestoreWindow(queue, current_time);
 }
 
 void DeviceWindow::StartDrainIfDue(const Operation& operation, MonotonicTime current_time) {
   if (current_time < drain_end_time_) return;
+  const Duration latency = current_time - operation.start_time;
   // The window had already shrunk when this operation started, without effect.
-  if (operation.start_time > on_target_time_ + kTargetQueueDelay &&
-      current_time > shared_queue_.drain_time.load() + kMinDrainInterval)
+  const bool is_off_target = operation.start_time > on_target_time_ + kTargetQueueDelay;
+  const bool is_untested = latency > kMaxThrottlePeriod && latency < kMaxDrainedLatency &&
+                           current_time > drain_start_time_ + kDrainInterval;
+  if ((is_off_target || is_untested) && current_time > shared_queue_.drain_time.load() + kMinDrainInterval)
     shared_queue_.drain_time = current_time;
   const bool is_requested =
       shared_queue_.drain_time.load() > std::max(drain_start_time_, operation.start_time);
@@ -325,13 +430,12 @@ void DeviceWindow::StartDrainIfDue(const Operation& operation, MonotonicTime cur
                                                      current_time.time_since_epoch() / kDrainInterval;
   if (!is_requested && !is_periodic) return;
   CountRareBranch("replica.device_queue_drained");
-  const Duration latency = std::min(current_time - operation.start_time, kMaxBaseLatency / 3);
+  const Duration round_time = std::min(latency, kMaxDrainedLatency);
   drain_start_time_ = current_time;
-  drain_sample_time_ = current_time + latency * 3 / 4;
-  drain_end_time_ = current_time + 3 * latency;
+  drain_sample_time_ = current_time + round_time * 3 / 4;
+  drain_end_time_ = current_time + 3 * round_time;
   drained_kind_ = operation.kind;
-  drained_outstanding_ = operation.outstanding;
-  drained_latency_ = current_time - operation.start_time;
+  drained_latency_ = latency;
 }
 
 }  // namespace sidewinder

@@ -5,10 +5,14 @@
 #include <cstdint>
 #include <deque>
 
+#include "base/throughput_meter.h"
 #include "base/time.h"
 #include "base/types.h"
 
 namespace sidewinder {
+
+// Linux and QEMU throttle in periods of 100 ms, so any operation may wait this long for its batch.
+inline constexpr Duration kMaxThrottlePeriod = 125ms;
 
 // A device can serve one kind and block another. A flush is a durable write.
 enum class OperationKind : uint8_t { kRead, kDurableWrite, kVolatileWrite };
@@ -18,7 +22,16 @@ enum class OperationKind : uint8_t { kRead, kDurableWrite, kVolatileWrite };
 struct SharedQueueState {
   std::atomic<MonotonicTime> start_time;
   std::atomic<MonotonicTime> completion_time;
-  std::atomic<MonotonicTime> drain_time;  // When a disk last asked all of them to drain.
+  std::atomic<MonotonicTime> drain_time;    // When a disk last asked all of them to drain.
+  std::atomic<uint64_t> queued_run_length;  // Of the completions of all disks, without the fast ones.
+  // Until then, less work at all disks together is known not to lower the latency.
+  std::atomic<MonotonicTime> refutation_end_time;
+  // The disks that are backlogged or saturated, and not drained. They would take any capacity that another
+  // leaves.
+  std::atomic<int> contender_count;
+  // Of all disks. Every operation changes them, so they get a cache line of their own.
+  alignas(64) std::atomic<uint64_t> outstanding_count;
+  std::atomic<uint64_t> outstanding_byte_count;
 };
 
 // Bounds the queue at a device, so that the backlog forms where it can be scheduled. The window is a small
@@ -35,9 +48,12 @@ class DeviceWindow {
     OperationKind kind{};
     bool is_alone = false;     // No queue was ahead of it, so its latency is the base latency.
     bool is_parallel = false;  // Several operations of its kind were ahead of it.
+    // Another disk may keep a shared queue ahead of it. Never set if the device reorders its operations.
+    bool has_contender = false;
     uint32_t byte_count = 0;
-    Amount outstanding;    // What the device held at the start.
-    Amount started_total;  // Of its kind, itself included.
+    Amount outstanding;         // What the device held at the start.
+    Amount server_outstanding;  // What all disks held.
+    Amount started_total;       // Of its kind, itself included.
     MonotonicTime start_time;
   };
   struct Completion {
@@ -51,6 +67,9 @@ class DeviceWindow {
   };
 
   explicit DeviceWindow(SharedQueueState& shared_queue) : shared_queue_(shared_queue) {}
+  ~DeviceWindow() { RemoveWork({outstanding_count_, outstanding_byte_count_}); }
+  DeviceWindow(const DeviceWindow&) = delete;
+  DeviceWindow& operator=(const DeviceWindow&) = delete;
 
   bool IsOpen(OperationKind kind, MonotonicTime current_time) const;
   // True if one more volatile write would add hardly any delay to later requests.
@@ -60,21 +79,27 @@ class DeviceWindow {
     batch_byte_count_ = GetBatchBytes(current_time) + byte_count;
     batch_time_ = current_time;
   }
+  // Whether guest requests wait for the window.
+  void SetBacklogged(bool is_backlogged);
   Operation StartOperation(OperationKind kind, uint64_t byte_count, MonotonicTime current_time);
   Completion FinishOperation(const Operation& operation, MonotonicTime current_time);
 
-  // Returns when the shared queue last moved while it was ahead of the waiting durable writes, if it still
-  // is.
-  MonotonicTime GetSharedWriteProgressTime() const;
+  // Returns when the shared queue last moved while it was ahead of the waiting operations of `kind`, if it
+  // still is.
+  MonotonicTime GetSharedProgressTime(OperationKind kind) const;
   Duration GetBaseLatency(OperationKind kind) const { return GetQueue(kind).base_latency; }
+  // Returns the rate of the device under its largest recent queue. A smaller window may deliver less.
+  Throughput GetSampledRate(MonotonicTime current_time) const;
   // True if the last few operations have all waited in a queue.
-  bool HasStandingQueue() const { return queued_run_length_ >= 3; }
+  bool HasStandingQueue() const { return queued_run_length_ >= kStandingRunLength; }
   // True if a long latency is more likely a queue, or a pause with a queue behind it, than base latency.
   bool IsCongested(MonotonicTime current_time) const;
   // True if the standing queue, its own or a shared one, has moved within a few of its service times.
   bool IsQueueMoving(MonotonicTime current_time) const;
 
  private:
+  static constexpr uint64_t kStandingRunLength = 3;
+
   // An overtaken operation shows tail latency or a hang, and no queue. It counts as finished.
   struct Queue {
     uint64_t GetLength() const { return started.operation_count - finished.operation_count; }
@@ -102,6 +127,14 @@ class DeviceWindow {
     MonotonicTime credit_time;
   };
 
+  // The last late operation that had about the most work ahead of it.
+  struct QueueSample {
+    uint64_t peak_operation_count = 0;
+    Operation operation;
+    Duration latency{};
+    MonotonicTime expiry_time;
+  };
+
   Queue& GetQueue(OperationKind kind) { return queues_[static_cast<size_t>(kind)]; }
   const Queue& GetQueue(OperationKind kind) const { return queues_[static_cast<size_t>(kind)]; }
   // Returns what a new operation would wait for. That excludes the kinds that its own kind has overtaken.
@@ -109,14 +142,21 @@ class DeviceWindow {
   uint64_t GetBatchBytes(MonotonicTime current_time) const {
     return current_time == batch_time_ ? batch_byte_count_ : 0;
   }
+  void RemoveWork(const Amount& work);
   bool IsSharedQueueMoving(MonotonicTime current_time) const;
   void ForgetQueue(MonotonicTime current_time);
   void EndCongestion();
-  // True if the current drain has not lowered the latency.
-  bool RefutesQueue(const Operation& operation, MonotonicTime current_time) const;
+  void RecordQueueSample(const Operation& operation, MonotonicTime current_time);
+  // True if less work than that of `queue_sample_` has lowered the rate instead of the latency. Shares that
+  // result with the other disks if their work has fallen too.
+  bool RefutesQueue(const Operation& operation, MonotonicTime current_time);
+  bool IsUnaffectedByDrain(const Operation& operation, MonotonicTime current_time) const;
+  // Opens the window for the rate of `queue_sample_`.
+  void RestoreWindow(Queue& queue, MonotonicTime current_time);
   double GetMinimumFactor(MonotonicTime current_time) const;
   bool WasQueued(const Operation& operation, MonotonicTime current_time) const;
   void UpdateCongestion(const Operation& operation, bool was_queued, MonotonicTime current_time);
+  void UpdateSharedQueue(const Operation& operation, bool was_queued, MonotonicTime current_time);
   void AddCredit(const Operation& operation, MonotonicTime current_time);
   void UpdateBaseLatency(const Operation& operation, Duration busy_time, MonotonicTime current_time);
   void StartDrainIfDue(const Operation& operation, MonotonicTime current_time);
@@ -140,14 +180,16 @@ class DeviceWindow {
   MonotonicTime delay_time_;   // Of the last completion that took clearly longer than the base latency.
   // A standing queue hides the base latency, so it is drained periodically, and when a smaller window has no
   // effect.
-  MonotonicTime on_target_time_;  // Of the last completion near the target latency.
+  MonotonicTime on_target_time_;  // When the mean latency was last near its target.
+  Duration mean_excess_latency_{};
   MonotonicTime drain_start_time_;
   MonotonicTime drain_end_time_;
   MonotonicTime drain_sample_time_;  // Other disks that share the queue have drained by then.
   OperationKind drained_kind_{};
-  // Of the operation whose completion began the drain.
-  Duration drained_latency_{};
-  Amount drained_outstanding_;
+  Duration drained_latency_{};  // Of the operation whose completion began the drain.
+  QueueSample queue_sample_;
+  bool is_backlogged_ = false;
+  bool is_contender_ = false;
 };
 
 }  // namespace sidewinder

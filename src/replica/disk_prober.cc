@@ -10,8 +10,7 @@ namespace {
 // After this time without a completion the disk is reported as stalled, and probes back off geometrically.
 constexpr Duration kStallDuration = 1s;
 constexpr Duration kSlowProbeInterval = 250ms;
-constexpr Duration kMaxBatchInterval = 125ms;  // Linux and QEMU throttle in periods of 100 ms.
-constexpr uint64_t kMinDeepQueueLength = 16;   // More than the probes of a healthy pause.
+constexpr uint64_t kMinDeepQueueLength = 16;  // More than the probes of a healthy pause.
 constexpr uint64_t kMaxOutstandingProbeCount = 1024;
 constexpr uint64_t kPersistentErrorCount = 8;
 constexpr Duration kPersistentErrorDuration = 2s;
@@ -64,7 +63,8 @@ pb::ProgressReply DiskProber::PollProgress(const pb::ProgressRequest& request) {
   const auto get_idle_microseconds = [this](ProbeKind kind) {
     MonotonicTime progress_time = disk_.GetActivity(kind).last_success_time;
     if (kind == ProbeKind::kDurableWrite)
-      progress_time = std::max(progress_time, disk_.window().GetSharedWriteProgressTime());
+      progress_time =
+          std::max(progress_time, disk_.window().GetSharedProgressTime(OperationKind::kDurableWrite));
     return std::max<Duration>(loop_.GetTime() - progress_time, 0s) / 1us;
   };
   pb::ProgressReply reply;
@@ -110,10 +110,13 @@ std::optional<MonotonicTime> DiskProber::GetNextProbeTime(const ProbeState& stat
   // capacity.
   if (activity.outstanding_count >= kMinDeepQueueLength ||
       (state.last_probe_time <= activity.wait_start_time && disk_.window().IsCongested(loop_.GetTime())))
-    delay = std::max(delay, kMaxBatchInterval);
+    delay = std::max(delay, kMaxThrottlePeriod);
   const Duration wait_duration = GetWaitDuration(activity, state.last_probe_time);
   if (wait_duration >= kStallDuration) delay = wait_duration / 2;
-  return std::max(activity.wait_start_time, state.last_probe_time) + delay;
+  // A shared queue that moves ahead of the waiting operations shows progress without a probe.
+  const MonotonicTime shared_time = disk_.window().GetSharedProgressTime(
+      state.kind == ProbeKind::kRead ? OperationKind::kRead : OperationKind::kDurableWrite);
+  return std::max({activity.wait_start_time, state.last_probe_time, shared_time}) + delay;
 }
 
 void DiskProber::SendDueProbes() {

@@ -53,6 +53,7 @@ void RequestScheduler::RemoveStream(StreamKey stream_key) {
   std::erase(waiting_streams_, stream);
   std::erase(background_streams_, stream);
   streams_.erase(stream_key);
+  disk_.window().SetBacklogged(!waiting_streams_.empty());
 }
 
 void RequestScheduler::SubmitRequest(StreamKey stream_key, Frame request) {
@@ -145,8 +146,9 @@ void RequestScheduler::Dispatch() {
     if (StartNextOperation(may_start_background)) continue;
     CountRareBranch("replica.request_waits");
     if (!window_timer_.IsPending()) window_timer_.Start(kWindowCheckInterval, [this] { Dispatch(); });
-    return;
+    break;
   }
+  disk_.window().SetBacklogged(!waiting_streams_.empty());
 }
 
 bool RequestScheduler::StartNextOperation(bool& may_start_background) {

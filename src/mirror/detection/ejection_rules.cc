@@ -7,6 +7,9 @@
 namespace sidewinder {
 namespace {
 
+// A healthy replica has at least half of its peer's capacity, and so about twice its delay.
+constexpr int kSlowLatencyFactor = 3;
+
 // Queue time postpones the deadline, and so does the wait for a server's CPU. A volume with little backlog
 // cannot have caused the queue, so unless the survivor shares the overload, its write gets no more time after
 // the queue than it spent in it, and only while the overload is confirmed.
@@ -27,6 +30,14 @@ MonotonicTime GetQueuedDeadline(const BlockedWriteEvidence& evidence,
       is_backlogged || survivor.server_lag > (evidence.is_server_lagging ? 0s : kMaxHealthyLag);
   const Duration lag = is_lag_excused ? std::max(evidence.server_lag, survivor.server_lag) : 0s;
   return std::max(deadline, evidence.request_deadline) + kLagRoundCount * lag;
+}
+
+// No server sees the queues that other processes cause. While the survivor is slow too, the suspect must be
+// clearly slower, or an ejection would gain little.
+MonotonicTime GetEqualDelayEndTime(const BlockedWriteEvidence& evidence,
+                                   const BlockedWriteEvidence::Survivor& survivor) {
+  return std::min(survivor.slow_write_time + kHealthyLatency,
+                  evidence.send_time + kSlowLatencyFactor * survivor.slow_write_latency);
 }
 
 // The suspect of a rarely used volume may have had no occasion to report the lag that the survivors have.
@@ -53,7 +64,8 @@ DecisionList ApplyEjectionRules(const BlockedWriteEvidence& evidence) {
     // capacity or no queue explains the wait.
     if (survivor.write_service_time > kHealthyLatency) continue;
     const auto add_decision = [&](EjectionDecision::Cause cause, MonotonicTime deadline) {
-      const MonotonicTime commit_time = std::max(deadline, survivor.last_late_reply_time + kHealthyLatency);
+      const MonotonicTime commit_time = std::max({deadline, survivor.last_late_reply_time + kHealthyLatency,
+                                                  GetEqualDelayEndTime(evidence, survivor)});
       decisions.push_back({cause, commit_time - kDeadlinePrepareLead, commit_time, survivor.mask});
     };
     add_decision(EjectionDecision::Cause::kRequestDeadline, GetQueuedDeadline(evidence, survivor));

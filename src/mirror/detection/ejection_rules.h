@@ -42,9 +42,12 @@ struct BlockedWriteEvidence {
     MonotonicTime last_late_reply_time;
     Duration server_lag{};
     bool is_faster = false;  // The suspect's lack of capacity against it is confirmed.
-    // It too takes over kHealthyLatency for a write: one that is unanswered, or that it answered too long
-    // after `send_time` for that to be the end of an earlier stall.
+    // It has a slow write, or an unanswered one of over kMinSurvivorQueueTime.
     bool has_queue = false;
+    // Of its last write that took over kHealthyLatency: one that is unanswered, or that it answered too long
+    // after `send_time` for that to be the end of an earlier stall.
+    MonotonicTime slow_write_time;
+    Duration slow_write_latency{};
   };
 
   MonotonicTime send_time;

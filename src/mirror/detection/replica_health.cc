@@ -51,7 +51,10 @@ Duration ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime curre
   load_.RecordQueueTime(latency - service_time);
   peak_reply_latency_.AddSample(service_time, current_time);
   if (service_time > kHealthyLatency) last_late_reply_time_ = current_time;
-  if (latency > kHealthyLatency) last_slow_reply_time_ = current_time;
+  if (latency > kHealthyLatency) {
+    last_slow_reply_time_ = current_time;
+    last_slow_reply_latency_ = latency;
+  }
   return latency - service_time;
 }
 

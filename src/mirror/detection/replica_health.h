@@ -76,6 +76,7 @@ class ReplicaHealth {
   MonotonicTime last_late_reply_time() const { return last_late_reply_time_; }
   // The same, queues included.
   MonotonicTime last_slow_reply_time() const { return last_slow_reply_time_; }
+  Duration last_slow_reply_latency() const { return last_slow_reply_latency_; }
 
  private:
   const Duration stall_timeout_;
@@ -84,6 +85,7 @@ class ReplicaHealth {
   MonotonicTime resume_time_;
   MonotonicTime last_late_reply_time_;
   MonotonicTime last_slow_reply_time_;
+  Duration last_slow_reply_latency_{};
   Duration silent_pause_{};
   Duration last_read_latency_{};
   Duration read_interval_{};

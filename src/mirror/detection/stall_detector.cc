@@ -102,11 +102,19 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
       .has_write_backlog = replica.link.HasWriteBacklog()};
   const ReplicaMask faster_mask = load.GetFasterMask(context_.clock.GetTime());
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
-    evidence.survivors.push_back(
-        {survivor->mask(), survivor->link.GetWriteServiceTime(), survivor->health.last_late_reply_time(),
-         survivor->health.GetCurrentServerLag(), (faster_mask & survivor->mask()) != 0,
-         survivor->health.last_slow_reply_time() > send_time + kHealthyPause ||
-             survivor->link.GetOldestRequestAge(CreditClass::kWrite) > kHealthyLatency});
+    BlockedWriteEvidence::Survivor& entry = evidence.survivors.emplace_back(BlockedWriteEvidence::Survivor{
+        survivor->mask(), survivor->link.GetWriteServiceTime(), survivor->health.last_late_reply_time(),
+        survivor->health.GetCurrentServerLag(), (faster_mask & survivor->mask()) != 0});
+    if (survivor->health.last_slow_reply_time() > send_time + kHealthyPause) {
+      entry.slow_write_time = survivor->health.last_slow_reply_time();
+      entry.slow_write_latency = survivor->health.last_slow_reply_latency();
+    }
+    const Duration age = survivor->link.GetOldestRequestAge(CreditClass::kWrite);
+    if (age > kHealthyLatency) {
+      entry.slow_write_time = context_.clock.GetTime();
+      entry.slow_write_latency = std::max(entry.slow_write_latency, age);
+    }
+    entry.has_queue = entry.slow_write_latency > 0s || age > kMinSurvivorQueueTime;
   }
   return evidence;
 }

@@ -39,6 +39,9 @@ static_assert(kHealthyLatency < kDefaultRequestDeadline && kDefaultRequestDeadli
 inline constexpr Duration kQueueAllowance = 200ms;
 static_assert(kDefaultRequestDeadline - kQueueAllowance > kHealthyLatency + kHealthyPause);
 
+// A survivor with an unanswered write of this age is delayed too, by more than a burst or a pause.
+inline constexpr Duration kMinSurvivorQueueTime = 2 * kHealthyPause;
+
 // A server that is short of CPU time handles each event late by its lag. A write and the report that explains
 // it take several such rounds, and one round can be twice as late as any before it.
 inline constexpr Duration kToleratedServerLag = 40ms;

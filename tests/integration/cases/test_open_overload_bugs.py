@@ -8,12 +8,8 @@ from case_helpers import check_promise, known_bug
 from harness import BUILD_DIRECTORY
 
 OPEN_BUGS = [
-    ("overload_test", "BurstTest.DISABLED_LongLatencyDirectlyAfterAnOverload",
-     "a step to a long latency directly after a tenfold overload can eject, or wait 2.8 s"),
-    ("overload_test", "ForeignQueueTest.DISABLED_DelayOfAboutOneSecond",
-     "one of two disks behind a growing queue of other processes can be ejected"),
     ("overload_test", "OverloadTest.DISABLED_ManyDisksShareALimit",
-     "24 overloaded disks behind one limit delay a quiet volume by 3 s, and can be ejected"),
+     "24 overloaded disks behind one limit raise a quiet volume's p99 above 300 ms"),
     ("overload_test", "OverloadTest.DISABLED_ManyBusyVolumesShareAServersCpu",
      "30 volumes that overload a server's CPU raise a quiet volume's p99 above 300 ms"),
     ("overload_test", "LossyLinkTest.DISABLED_LossOnBothPaths",

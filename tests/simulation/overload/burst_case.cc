@@ -24,10 +24,23 @@ std::vector<SlowFault> ListLatencyShapes() {
 std::string DescribeBurstCase(const BurstCase& burst_case) {
   const SlowFault& latency = burst_case.latency;
   return fmt::format(
-      "median_ms={:3} p99_ms={:4} max_ms={:3} servers={} iops={:4} pause_period_ms={:5} saturated={:d}",
+      "median_ms={:3} p99_ms={:4} max_ms={:3} servers={} iops={:4} pause_period_ms={:5} saturated={:d} "
+      "ramp_ms={:4} disks={}",
       latency.median / 1ms, latency.p99 / 1ms, latency.maximum.value_or(latency.p99) / 1ms,
       burst_case.slow_server_count, burst_case.requests_per_second, burst_case.pause_period / 1ms,
-      burst_case.follows_saturation);
+      burst_case.follows_saturation, burst_case.ramp_duration / 1ms, burst_case.disk_count);
+}
+
+// A new SlowFault would delay the outstanding operations again, so the device itself adds this latency.
+void StartLatencyRamp(World& world, SimulatedServer& server, const BurstCase& burst_case) {
+  const auto get_latency = [&world, &burst_case, start_time = world.scheduler().GetTime()](const auto&) {
+    const double progress =
+        ToSeconds(world.scheduler().GetTime() - start_time) / ToSeconds(burst_case.ramp_duration);
+    const Duration latency = world.scheduler().random().DrawDuration(
+        burst_case.latency.median, burst_case.latency.maximum.value_or(burst_case.latency.p99));
+    return std::chrono::ceil<Duration>(latency * std::min(progress, 1.0));
+  };
+  for (int index = 0; index < burst_case.disk_count; ++index) server.SetExtraLatency(index, get_latency);
 }
 
 }  // namespace
@@ -46,12 +59,26 @@ std::vector<BurstCase> ListBurstCases(uint64_t seed) {
                        .follows_saturation = true});
     }
   }
+  for (const Duration min_latency : {100ms, 200ms, 280ms, 300ms}) {
+    for (const Duration ramp_duration : {300ms, 1000ms, 3000ms}) {
+      for (const int slow_server_count : {1, 2}) {
+        for (const int disk_count : {1, 4}) {
+          cases.push_back({.latency = {min_latency, 300ms},
+                           .slow_server_count = slow_server_count,
+                           .duration = 6s,
+                           .seed = seed + cases.size(),
+                           .ramp_duration = ramp_duration,
+                           .disk_count = disk_count});
+        }
+      }
+    }
+  }
   return cases;
 }
 
 OverloadResult RunBurstCase(const BurstCase& burst_case) {
   World world({.seed = burst_case.seed,
-               .disks_per_server = 1,
+               .disks_per_server = burst_case.disk_count,
                .host_count = 1,
                .volume_count = kBurstVolumeCount,
                .volume_size = 32 * kMiB,
@@ -72,7 +99,10 @@ OverloadResult RunBurstCase(const BurstCase& burst_case) {
         server.SetFault(
             LimitFault{.operations_per_second = static_cast<uint64_t>(burst_case.requests_per_second / 10)});
       if (time == 0s) server.ClearFaults();
-      if (time == 0s && index < burst_case.slow_server_count) server.SetFault(burst_case.latency);
+      if (time == 0s && index < burst_case.slow_server_count) {
+        burst_case.ramp_duration > 0s ? StartLatencyRamp(world, server, burst_case)
+                                      : server.SetFault(burst_case.latency);
+      }
       server.SetPaused(time >= 0s && time < burst_case.pause_period && time % 200ms >= 130ms);
     }
     for (QueuedLoad& load : loads) load.Advance(/*is_active=*/time < burst_case.duration);

@@ -15,10 +15,12 @@ struct BurstCase {
   Duration duration = 12s;
   uint64_t seed = 1;
   bool follows_saturation = false;  // For 300 ms before the start, the disks serve a tenth of the requests.
+  Duration ramp_duration{};         // The latency rises linearly for this long, instead of in one step.
+  int disk_count = 1;               // Of each server. The volumes and their load are divided among them.
 };
 
-// Medians from 5 to 300 ms with four shapes of the tail, at two rates, with and without pauses or an earlier
-// saturation, on one or both servers.
+// Medians from 5 to 300 ms with four shapes of the tail, at two rates, on one or both servers. The
+// latency rises in a step, with pauses, after a saturation, or gradually.
 std::vector<BurstCase> ListBurstCases(uint64_t seed);
 
 // Runs the case in virtual time. The targets are no ejection, and no wait of 2 s.

@@ -44,6 +44,16 @@ TEST(EjectionRulesTest, QueueAtTheSurvivorNeedsNoConfirmedOverload) {
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2500ms);
 }
 
+TEST(EjectionRulesTest, SuspectMustBeClearlySlowerThanASlowSurvivor) {
+  BlockedWriteEvidence evidence = CreateLateWriteEvidence();
+  evidence.survivors[0].is_faster = true;
+  evidence.survivors[0].slow_write_latency = 1200ms;
+  evidence.survivors[0].slow_write_time = kBlockedWriteTime + 1200ms;
+  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2200ms);
+  evidence.survivors[0].slow_write_time = kBlockedWriteTime + 10s;
+  ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 3600ms);
+}
+
 TEST(EjectionRulesTest, ConfirmedLackOfCapacityOverridesTheQueue) {
   BlockedWriteEvidence evidence = CreateLateWriteEvidence();
   evidence.queue_end_time = evidence.overload_end_time = kBlockedWriteTime + 10s;

@@ -25,11 +25,16 @@ TEST(BurstTest, CongestionEndsIfASmallerWindowDoesNotLowerTheLatency) {
   ExpectBurstIsServed({.latency = {180ms, 180ms}, .requests_per_second = 540, .follows_saturation = true});
 }
 
-// An open bug. tests/integration/cases/test_open_overload_bugs.py runs it as an expected failure.
-TEST(BurstTest, DISABLED_LongLatencyDirectlyAfterAnOverload) {
+TEST(BurstTest, LongLatencyDirectlyAfterAnOverload) {
   for (uint64_t seed = 1; seed <= 4; ++seed)
     ExpectBurstIsServed(
         {.latency = {250ms, 2s, 300ms}, .duration = 4s, .seed = seed, .follows_saturation = true});
+}
+
+TEST(BurstTest, GraduallyRisingLatencyIsNotTakenForAQueue) {
+  ExpectBurstIsServed({.latency = {100ms, 300ms}, .duration = 3s, .seed = 235, .ramp_duration = 300ms});
+  ExpectBurstIsServed(
+      {.latency = {100ms, 300ms}, .duration = 4s, .seed = 240, .ramp_duration = 1s, .disk_count = 4});
 }
 
 }  // namespace

@@ -52,8 +52,7 @@ TEST(ForeignQueueTest, EquallyDelayedReplicasStay) {
   for (const Duration queue_time : {1400ms, 1700ms, 2500ms}) SweepForeignQueue(queue_time);
 }
 
-// An open bug. tests/integration/cases/test_open_overload_bugs.py runs it as an expected failure.
-TEST(ForeignQueueTest, DISABLED_DelayOfAboutOneSecond) { SweepForeignQueue(1100ms); }
+TEST(ForeignQueueTest, DelayOfAboutOneSecond) { SweepForeignQueue(1100ms); }
 
 }  // namespace
 }  // namespace sidewinder

@@ -81,6 +81,14 @@ TEST(OverloadTest, DeepReadsAreNotDoubledByHedges) {
       {.bottleneck = Bottleneck::kDiskIops, .capacity_percent = 85, .depth = 256, .write_fraction = 0});
 }
 
+// The next test has the target for the quiet volume's p99.
+TEST(OverloadTest, ManyDisksThatShareALimitStayAndServeInTime) {
+  ConfigureTrace(spdlog::level::err);
+  const OverloadResult result = RunOverloadCase(
+      {.bottleneck = Bottleneck::kDiskIops, .depth = 16, .busy_volume_count = 30, .disk_count = 24});
+  EXPECT_THAT(result.missed_targets, testing::IsSubsetOf({"quiet p99"})) << result.description;
+}
+
 // Open bugs. tests/integration/cases/test_open_overload_bugs.py runs them as expected failures.
 TEST(OverloadTest, DISABLED_ManyDisksShareALimit) {
   ExpectTargetsMet(
