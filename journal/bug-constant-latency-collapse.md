@@ -8,6 +8,6 @@
 
 **Fix.** A step in one kind's base latency raises those of the other kinds, whose next completions lower them again. A drain also starts when the latency stays above its target although the window has shrunk. If an operation with under half of the work ahead of it is then no faster, there was no queue: its latency becomes the base, and the congestion ends.
 
-The earlier drain alone, still with lone samples only, left 9 of the 19 failures. The comparison by work ahead leaves 4, with medians of 180 and 250 ms: waits of up to 2.4 s, or ejections. The overload's backlog, two round trips for the test and the window's growth add up to over 1.6 s. That part is still open. Ending a congestion after 150 ms of silence instead of 250 ms was not tried, since real throttles have been silent for 198 ms.
+The earlier drain alone, still with lone samples only, left 9 of the 19 failures. The comparison by work ahead leaves 4, with medians of 180 and 250 ms: waits of up to 2.4 s, or ejections. The overload's backlog, two round trips for the test and the window's growth add up to over 1.6 s. [A test by the rate](bug-gradual-latency-collapse.md) has since fixed those. Ending a congestion after 150 ms of silence instead of 250 ms was not tried, since real throttles have been silent for 198 ms.
 
-**Test.** `test_constant_latency_after_short_pauses` in tests/integration/cases/test_slow_disks.py, and `BurstTest.CongestionEndsIfASmallerWindowDoesNotLowerTheLatency`. tests/integration/cases/test_open_overload_bugs.py shows the open part.
+**Test.** `test_constant_latency_after_short_pauses` in tests/integration/cases/test_slow_disks.py, and `BurstTest.CongestionEndsIfASmallerWindowDoesNotLowerTheLatency`. `BurstTest.LongLatencyDirectlyAfterAnOverload` has the step after an overload.

@@ -10,6 +10,10 @@
 
 **Fix.** An unanswered write of over 1 s shows the survivor's queue too. The suspect then gets its whole deadline outside the queue.
 
-**Still open.** A replica can be ejected while its peer's delay is still below 1 s, or when one write takes 1.5 s beyond the queue that its server sees. The waits remain, since the device cannot serve the load. The original run was not repeated.
+**Second fix.** Replicas were still ejected at delays of about 1 s. Traces showed the suspect's own window holding writes for two more round trips, beside a survivor with 0.7 to 2.8 s. A survivor now shows a queue with an unanswered write of 600 ms. While its writes take over 1 s, the suspect gets three times that latency, under the capacity rule too. With [the window's test by the rate](bug-gradual-latency-collapse.md), none of 216 runs ejected. Without the 600 ms, 22 did.
 
-**Test.** tests/unit/overload/foreign_queue_test.cc, whose disabled test shows the open part.
+**Cost.** Beside a survivor that takes 600 ms to 1 s, a quiet volume's write also waits for the suspect's moving queue.
+
+**Still open.** The waits remain, since the device cannot serve the load. The original run was not repeated.
+
+**Test.** tests/unit/overload/foreign_queue_test.cc, and `EjectionRulesTest.SuspectMustBeClearlySlowerThanASlowSurvivor`.

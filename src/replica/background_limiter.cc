@@ -12,6 +12,14 @@ constexpr double kMaxOutstandingShare = 0.1;
 constexpr Duration kMaxRetryJitter = 6ms;
 static_assert(kMaxRetryJitter < WindowBudget::kPacingCredit, "a retry must not lose budget");
 constexpr Duration kStartDelay = 1s;  // The previous process may have used the current second's budget.
+// Without a recent bandwidth check, a disk counts as having kMinBandwidth. Once that has delayed operations
+// by this much, a check runs, and has a second to itself.
+constexpr Duration kMaxUncheckedDelay = 100ms;
+constexpr Duration kCheckSeparation = 1s;
+constexpr Duration kCheckLifetime = 30s;
+// A result far below the estimate may stem from a short fault, and so expires sooner.
+constexpr Duration kLowCheckLifetime = 10s;
+constexpr uint64_t kLowCheckDivisor = 8;
 
 // Reserved with each operation for the headers that the store may add, and refunded if unused.
 constexpr uint64_t kMaxOverheadBytes = 2 * kBlockSize;
@@ -84,10 +92,36 @@ void BackgroundLimiter::RecordDeferredBytes(uint64_t byte_count) {
   AddOverhead(cost);
 }
 
+uint64_t BackgroundLimiter::GetDiskLimit() const {
+  return group_.GetBackgroundLimit(
+      std::min(disk_bandwidth_, IsCheckExpired() ? kMinBandwidth : checked_bandwidth_));
+}
+
+Duration BackgroundLimiter::StartBandwidthCheck() {
+  const Duration delay = check_expiry_time_ + kCheckSeparation - loop_.GetTime();
+  if (delay > 0s) return delay;
+  earliest_start_time_ = loop_.GetTime() + BandwidthCheck::kTimeout;
+  check_.emplace(loop_, *checked_disk_, probe_area_,
+                 std::bind_front(&BackgroundLimiter::HandleCheckResult, this));
+  return BandwidthCheck::kTimeout;
+}
+
+void BackgroundLimiter::HandleCheckResult(std::optional<uint64_t> bandwidth) {
+  unchecked_delay_ = {};
+  if (bandwidth) checked_bandwidth_ = std::max(*bandwidth, kMinBandwidth);
+  earliest_start_time_ = loop_.GetTime() + kCheckSeparation;
+  const bool is_low = checked_bandwidth_ < disk_bandwidth_ / kLowCheckDivisor;
+  check_expiry_time_ = earliest_start_time_ + (is_low ? kLowCheckLifetime : kCheckLifetime);
+}
+
 Duration BackgroundLimiter::TryReserveBudgets(uint64_t reserved_bytes) {
   const MonotonicTime current_time = loop_.GetTime();
   if (current_time < earliest_start_time_) return earliest_start_time_ - current_time;
   Duration delay = disk_budget_.TryReserve(reserved_bytes, GetDiskLimit(), current_time);
+  if (delay > 0s && IsCheckExpired()) {
+    unchecked_delay_ += delay;
+    if (unchecked_delay_ > kMaxUncheckedDelay) return StartBandwidthCheck();
+  }
   if (delay > 0s) return delay;
   delay = group_.background_budget().TryReserve(reserved_bytes, GetServerLimit(), current_time);
   if (delay > 0s) disk_budget_.Release(reserved_bytes, 0, GetDiskLimit(), current_time);

@@ -2,6 +2,7 @@
 
 #include "base/event_loop.h"
 #include "protocol/frame.h"
+#include "replica/bandwidth_check.h"
 #include "replica/disk_group.h"
 #include "replica/window_budget.h"
 
@@ -32,11 +33,20 @@ class BackgroundLimiter {
   // Takes the device work that a started operation has left to the store. The next Release charges it.
   void RecordDeferredBytes(uint64_t byte_count);
   void SetDiskBandwidth(uint64_t disk_bandwidth) { disk_bandwidth_ = disk_bandwidth; }
+  // For a disk whose bandwidth is only an estimate. The result of a recent BandwidthCheck then bounds it.
+  void RequireBandwidthChecks(MonitoredDisk& disk, ByteRange probe_area) {
+    checked_disk_ = &disk;
+    probe_area_ = probe_area;
+  }
 
  private:
-  uint64_t GetDiskLimit() const { return group_.GetBackgroundLimit(disk_bandwidth_); }
+  bool IsCheckExpired() const { return checked_disk_ != nullptr && loop_.GetTime() >= check_expiry_time_; }
+  uint64_t GetDiskLimit() const;
   uint64_t GetServerLimit() const { return group_.GetBackgroundLimit(group_.GetServerBandwidth()); }
   void AddOverhead(uint64_t byte_count);
+  // Returns the delay after which to try again.
+  Duration StartBandwidthCheck();
+  void HandleCheckResult(std::optional<uint64_t> bandwidth);
   // As WindowBudget::TryReserve, for both budgets or neither.
   Duration TryReserveBudgets(uint64_t reserved_bytes);
   void ReleaseBudgets(uint64_t reserved_bytes, uint64_t actual_bytes);
@@ -46,7 +56,7 @@ class BackgroundLimiter {
   uint64_t disk_bandwidth_;
   Task retry_handler_;
   WindowBudget disk_budget_;
-  const MonotonicTime earliest_start_time_;
+  MonotonicTime earliest_start_time_;
   uint64_t outstanding_bytes_ = 0;  // Of the started operations.
   uint64_t outstanding_count_ = 0;
   uint64_t reserved_bytes_ = 0;       // What those hold of the budgets.
@@ -54,6 +64,12 @@ class BackgroundLimiter {
   uint64_t overhead_bytes_ = 0;       // Seen at the device beyond that. The next Release charges them.
   uint64_t peak_deferred_bytes_ = 0;  // Per operation, of the recent ones. The next ones reserve as much.
   MonotonicTime peak_expiry_time_;
+  MonitoredDisk* checked_disk_ = nullptr;
+  ByteRange probe_area_;
+  std::optional<BandwidthCheck> check_;
+  uint64_t checked_bandwidth_ = UINT64_MAX;
+  MonotonicTime check_expiry_time_;
+  Duration unchecked_delay_{};
   Timer retry_timer_;
 };
 

@@ -340,12 +340,17 @@ bool DeviceWindow::RefutesQueue(const Operation& operation, MonotonicTime curren
   if (is_overtaken || current_time >= queue_sample_.expiry_time || operation.start_time <= sample.start_time)
     return false;
   const Duration latency = current_time - operation.start_time;
+  // A throttle delays even a short queue until its next period. Only a drain without effect excludes that.
+  const bool is_unchanged = current_time < drain_end_time_ && operation.start_time >= drain_start_time_ &&
+                            latency >= drained_latency_ * 7 / 8;
+  const Duration min_unexplained_time = std::max(GetBaseLatency(operation.kind) + kTargetQueueDelay / 2,
+                                                 is_unchanged ? 0s : kMaxThrottlePeriod);
   const auto is_unexplained = [&](const Amount& work, const Amount& sample_work) {
     const double ratio = std::max(GetRatio(work.operation_count, sample_work.operation_count),
                                   GetRatio(work.byte_count, sample_work.byte_count));
     const auto queue_time = queue_sample_.latency * ratio;
     return ratio <= kMaxTestedWorkRatio && latency >= kMinRateLoss * queue_time &&
-           latency - queue_time > GetBaseLatency(operation.kind) + kTargetQueueDelay / 2;
+           latency - queue_time > min_unexplained_time;
   };
   if (!is_unexplained(operation.outstanding, sample.outstanding)) return false;
   if (is_unexplained(operation.server_outstanding, sample.server_outstanding))

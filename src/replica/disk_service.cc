@@ -203,6 +203,7 @@ class DiskServiceImpl final : public DiskService {
   }
 
   void StartLearningBandwidth(uint64_t initial_bandwidth) {
+    mounted_->scheduler.limiter().RequireBandwidthChecks(disk_, mounted_->store->GetProbeArea());
     bandwidth_learner_.emplace(loop_, disk_, initial_bandwidth, [this](uint64_t bandwidth) {
       member_.bandwidth_bytes_per_second = bandwidth;
       mounted_->scheduler.limiter().SetDiskBandwidth(bandwidth);

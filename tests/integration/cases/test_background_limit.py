@@ -7,7 +7,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from case_helpers import KIB, MIB, check_promise, known_bug
+from case_helpers import KIB, MIB, check_promise
 from harness import connect_nbd
 
 pytestmark = pytest.mark.isolated
@@ -48,7 +48,6 @@ def test_padding_of_scattered_first_writes(start_cluster, start_load):
     check_resync_keeps_limit(cluster)
 
 
-@known_bug("without disk_bandwidth, a resync exceeds 20% until saturation reveals the disk's bandwidth")
 def test_disk_that_is_slower_than_at_its_formatting(start_cluster, start_load):
     cluster = start_cluster(servers=2, disks_per_server=1, server_bandwidth=100 * BANDWIDTH)
     volumes = cluster.create_attached_volumes(2, "100G")

@@ -67,6 +67,37 @@ TEST(BackgroundLimiterTest, DisksShareTheServerLimit) {
   EXPECT_GT(load.RunFor(4s), 0.9);
 }
 
+TEST(BackgroundLimiterTest, DiskThatIsSlowerThanAtItsFormattingKeepsItsLimit) {
+  for (const Duration burst_allowance : {0ms, 100ms}) {
+    TestServer server({.disk_bandwidth = 0});
+    const auto client = server.OpenNewReplica(1, 0);
+    server.fault_disk(0).SetFault(
+        LimitFault{.bytes_per_second = kBandwidth, .burst_allowance = burst_allowance});
+    client->StartClosedLoop(4, [&random = server.scheduler.random()] {
+      return MakeWriteRequest({random.DrawIndex(1024) * kMaxDataLength, kMaxDataLength}, 1, kBackgroundFlag);
+    });
+    const auto count_device_bytes = [&] {
+      return server.fault_disk(0).GetByteCount(TrafficClass::kBackground) +
+             server.fault_disk(0).GetByteCount(TrafficClass::kMetadata);
+    };
+    SlidingWindow window;
+    uint64_t byte_count = count_device_bytes();
+    for (Duration time{}; time < 40s; time += 10ms) {
+      server.scheduler.RunFor(10ms);
+      const uint64_t previous_count = std::exchange(byte_count, count_device_bytes());
+      ASSERT_LE(window.AddBytes(server.scheduler.GetTime(), byte_count - previous_count), kLimit)
+          << time / 1ms;
+    }
+    EXPECT_GT(server.service(0).GetReport().resync_bytes_total(), 40 * kLimit / 4);
+  }
+}
+
+TEST(BackgroundLimiterTest, SmallOperationsCauseABandwidthCheckToo) {
+  BackgroundLoad load(1, /*disk_bandwidth=*/0, kGiB, {4 * kKiB});
+  load.RunFor(3s, kGiB);
+  EXPECT_GT(load.request_bytes(), 3 * kMinBandwidth);
+}
+
 TEST(BackgroundLimiterTest, SmallOperationsPayAMinimumAtTheDisk) {
   BackgroundLoad load(1, kBandwidth, kGiB, {4 * kKiB});
   EXPECT_GT(load.RunFor(3s), 0.455);
@@ -142,6 +173,7 @@ TEST(BackgroundLimiterTest, OperatorRaisesTheLimit) {
 TEST(BackgroundLimiterTest, SaturationByResyncRevealsTheBandwidth) {
   BackgroundLoad load(1, 0, 0, {64 * kKiB});
   ASSERT_GT(load.server.group().GetServerBandwidth(), 10 * kBandwidth);
+  load.server.scheduler.RunFor(1200ms);  // The disk slows down after its bandwidth check.
   load.server.fault_disk().SetFault(LimitFault{.bytes_per_second = kBandwidth});
   load.RunFor(3s, 2 * kBandwidth);  // The next window starts 2 s after the saturation.
   EXPECT_GT(load.RunFor(10s), 0.85);
