@@ -36,7 +36,9 @@ AttachDecision DecideAttach(const AttachEvidence& evidence) {
   AttachDecision decision;
   decision.inconsistent_mask = FindInconsistentReplicas(evidence, highest);
 
-  const ReplicaMask witness_mask = evidence.witness_record ? evidence.witness_record->member_mask : 0;
+  // A higher record is only prepared, unless the witness is a copy from before its commit.
+  const ReplicaMask witness_mask =
+      evidence.witness_record && !evidence.may_witness_be_copy ? evidence.witness_record->member_mask : 0;
   decision.member_mask =
       (highest.member_mask | witness_mask) & evidence.layout_mask & ~decision.inconsistent_mask;
   decision.suspect_mask = decision.member_mask & (~highest.member_mask | highest.suspect_mask);

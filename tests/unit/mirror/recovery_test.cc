@@ -249,6 +249,26 @@ TEST_F(RecoveryTest, OldMarkSparesALastCopyThatHasEveryWrite) {
   Read();
 }
 
+TEST_F(RecoveryTest, OldStateFileDoesNotKeepAnEjectedReplicaIfTheSurvivorFailsWrites) {
+  Write();
+  const SimulatedHost::StateFiles old_files = host0_.state_files();
+  world_.controller().Crash();
+  EjectServer1();
+  host0_.Crash();
+  server1_.Crash();
+  server1_.Start();
+  world_.RunFor(1s);
+  server0_.SetFault(ReadOnlyFault{});
+  host0_.state_files() = old_files;
+  host0_.state_files().at(kVolumeId).RemoveCopyDetection();
+  host0_.Start();
+  const Request read = StartRead();
+  world_.RunFor(10s);
+  server0_.ClearFaults();
+  FinishRequest(read);
+  Read();
+}
+
 TEST_F(RecoveryTest, OpenByAHostThatIsThenLostDoesNotHideARollback) {
   EjectServer1();
   world_.RunFor(2s);
