@@ -6,6 +6,6 @@
 
 **Cause.** The write waited for a checkpoint to free the extent, at the head of the one queue of the disk.
 
-**Fix.** Such writes wait in a queue of their own, with the requests that overlap them. The write itself still waits for the checkpoint.
+**Fix.** Such writes wait in a queue of their own, with the requests that overlap them. The write itself then still waited for the checkpoint, 2.4 s on a 300 ms disk. A full disk now reuses a discarded extent at once, and replay takes an extent from its other owner. Extents that a relocation freed, and those of a disk with retained sectors, still wait.
 
-**Test.** The last test of tests/integration/cases/test_disk_space.py.
+**Test.** The last test of tests/integration/cases/test_disk_space.py, `SmallStoreTest.WriteTakesADiscardedExtentWithoutACheckpoint`, and the crash scenarios of the store.

@@ -16,8 +16,10 @@
 | A run ends at a silent loss that no mark and no intact peer can expose | Stays, in 2 of 3,000 seeds. The disks are then identical to those after a torn write. Without it, 1 of 1,500 seeds with forced power losses reads old data. |
 | A volume whose last in-sync copy is destroyed need not heal | Stays, in 4% of the seeds. No replica has the data, and every answer is still checked. |
 
-**Failures of new seeds** had four causes:
+**Failures of new seeds** had these causes:
 
+- An [old state file](bug-old-state-file-copy.md) kept a stale replica in sync.
+- The simulated operator would not give up a missing replica on the server of the only intact one. It now does.
 - After a restore of etcd, a volume that still waited was deleted if its only disk was unmounted during one search. That was a bug of the controller.
 - A misdirected write replaced the superblock. The mount refuses, since another format may own the disk, and now names the intact copy. The simulated operator replaces the disk.
 - A last copy had an unreadable journal block, and its host's marks were lost. Flagging it is right, so this counts as a destroyed copy, but only if an opening host flags it.

@@ -7,12 +7,11 @@
 #include <deque>
 
 #include "base/check.h"
+#include "disk/in_flight_limit.h"
 
 namespace sidewinder {
 namespace {
 
-// Also the number of kernel workers that a blocked disk can occupy.
-constexpr int kMaxOperationsInFlight = 256;
 constexpr uint64_t kMaxZeroBufferSize = kMiB;
 constexpr Duration kResubmitDelay = 1ms;
 // A device can return under the same inode while its old descriptor fails for good.
@@ -82,6 +81,7 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
     BufferList buffers;
     absl::InlinedVector<iovec, 2> vectors;
     StatusCallback callback;
+    MonotonicTime submit_time;
     // The first is set by a submission on the loop's own thread, and the second by one on a leader's.
     UringEventLoop::ThreadPin thread_pin;
     std::weak_ptr<const void> follower_token;
@@ -107,9 +107,10 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
         if (!is_closed_) Submit(std::move(operation));
       });
     }
-    if (in_flight_count_ == kMaxOperationsInFlight)
+    if (in_flight_count_ >= in_flight_limit_.count())
       return waiting_operations_.push_back(std::move(operation));
     ++in_flight_count_;
+    operation->submit_time = loop_.GetTime();
     if (file_.is_memory_backed) return SubmitToLoop(std::move(operation));
     io_uring_sqe entry{};
     PrepareEntry(*operation, entry);
@@ -170,7 +171,8 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
       operation->Advance(result);
       return Submit(std::move(operation));
     }
-    if (!waiting_operations_.empty()) {
+    in_flight_limit_.RecordCompletion(loop_.GetTime() - operation->submit_time, !waiting_operations_.empty());
+    while (!waiting_operations_.empty() && in_flight_count_ < in_flight_limit_.count()) {
       Submit(std::move(waiting_operations_.front()));
       waiting_operations_.pop_front();
     }
@@ -204,6 +206,7 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
   const DiskFile file_;
   const bool is_read_only_ = (fcntl(file_.descriptor.get(), F_GETFL) & O_ACCMODE) == O_RDONLY;
   int in_flight_count_ = 0;
+  InFlightLimit in_flight_limit_;
   std::deque<std::unique_ptr<FileOperation>> waiting_operations_;
   std::vector<std::unique_ptr<FileOperation>> interrupted_operations_;
   Timer resubmit_timer_{loop_};

@@ -1,11 +1,13 @@
 #include "store/extent_allocator.h"
 
 #include "base/check.h"
+#include "base/coverage.h"
 
 namespace sidewinder {
 
 ExtentIndex ExtentAllocator::AllocateExtent() {
-  const ExtentIndex extent = GetLowestFreeExtent();
+  if (free_count_ == 0) CountRareBranch("store.extent_reused_early");
+  const ExtentIndex extent = free_count_ > 0 ? GetLowestFreeExtent() : reusable_.minimum();
   ClaimExtent(extent);
   return extent;
 }
@@ -37,14 +39,15 @@ void ExtentAllocator::ClaimExtent(ExtentIndex extent) {
     untrimmed_.remove(extent);
     --free_count_;
   } else {
-    SW_CHECK(released_.contains(extent));
-    released_.remove(extent);
+    SW_CHECK(released_.contains(extent) || reusable_.contains(extent));
+    for (Roaring* extents : {&released_, &checkpointing_, &reusable_}) extents->remove(extent);
   }
 }
 
-void ExtentAllocator::ReleaseExtent(ExtentIndex extent) {
+void ExtentAllocator::ReleaseExtent(ExtentIndex extent, bool is_reusable) {
   --allocated_count_;
   released_.add(extent);
+  if (is_reusable) reusable_.add(extent);
 }
 
 void ExtentAllocator::StartCheckpoint() {
@@ -55,6 +58,7 @@ void ExtentAllocator::StartCheckpoint() {
 void ExtentAllocator::FinishCheckpoint() {
   free_count_ += checkpointing_.cardinality();
   free_ |= checkpointing_;
+  reusable_ -= checkpointing_;
   untrimmed_ |= checkpointing_;
   checkpointing_ = Roaring();
 }

@@ -51,6 +51,10 @@ void ExtentMap::IndexReplica(ReplicaNumber replica_number, std::vector<uint64_t>
 absl::Status ExtentMap::ClaimExtent(ReplicaNumber replica_number, uint64_t offset, ExtentIndex extent) {
   const std::optional<ExtentIndex> previous_extent = FindExtent(replica_number, offset);
   if (previous_extent == extent) return absl::OkStatus();
+  if (extent / kTableEntriesPerPage < table_.GetPageCount() && GetValidUnits(extent) != 0) {
+    CountRareBranch("store.replay_reused_extent");
+    SetValidUnits(extent, 0);
+  }
   if (!allocator_.IsClaimable(extent)) {
     return absl::DataLossError(
         fmt::format("the journal and the table give extent={} different owners", extent));
@@ -197,14 +201,17 @@ void ExtentMap::MapExtent(ReplicaNumber replica_number, uint64_t offset, ExtentI
 void ExtentMap::ReleaseIfUnused(ExtentIndex extent) {
   const ExtentEntry entry = table_.GetEntry(extent);
   if (entry.valid_units != 0 || pin_counts_.contains(extent)) return;
-  if (FindExtent(entry.replica_number, entry.logical_index * layout_.extent_size) == extent) {
+  // Replay may need the contents of a replacement, or of the extent that it replaced.
+  const bool is_mapped =
+      FindExtent(entry.replica_number, entry.logical_index * layout_.extent_size) == extent;
+  if (is_mapped) {
     const auto replica = extents_.find(entry.replica_number);
     replica->second.erase(entry.logical_index);
     if (replica->second.empty()) extents_.erase(replica);
   }
   table_.SetEntry(extent, {});
   checksummed_units_.erase(extent);
-  allocator_.ReleaseExtent(extent);
+  allocator_.ReleaseExtent(extent, /*is_reusable=*/is_mapped);
 }
 
 }  // namespace sidewinder

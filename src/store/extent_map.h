@@ -25,11 +25,12 @@ class ExtentMap {
   // Builds the map from the loaded table. Drops the entries of unknown replicas, and a second extent for one
   // offset. If an unfinished checkpoint wrote them, replay restores them.
   absl::Status IndexTable(std::span<const ReplicaNumber> replica_numbers);
-  // Makes `extent` the one that holds `offset`, as a replayed record says.
+  // Makes `extent` the one that holds `offset`, as a replayed record says. Another owner loses it: that is an
+  // earlier one whose data was discarded, or a later one whose records follow.
   absl::Status ClaimExtent(ReplicaNumber replica_number, uint64_t offset, ExtentIndex extent);
 
   std::optional<ExtentIndex> FindExtent(ReplicaNumber replica_number, uint64_t offset) const;
-  // Requires a free extent, and that `offset` has none. The caller must pin the result.
+  // Requires a free or reusable extent, and that `offset` has none. The caller must pin the result.
   ExtentIndex AllocateExtent(ReplicaNumber replica_number, uint64_t offset);
   // Allocates and pins a second extent for the offset that `extent` holds. Requires a free extent.
   ExtentIndex AllocateReplacement(ExtentIndex extent);

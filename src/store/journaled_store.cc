@@ -337,8 +337,11 @@ bool JournaledStore::EnsureSpace(const Request& request) {
 }
 
 bool JournaledStore::LacksExtents(const Request& request) {
-  const uint32_t free_count = state_->extents.allocator().GetFreeCount();
+  const ExtentAllocator& allocator = state_->extents.allocator();
+  uint32_t free_count = allocator.GetFreeCount();
   if (request.type != RecordType::kWrite || free_count > kMaxTransferSize / kMinExtentSize) return false;
+  // A mount would load the retained sectors of an extent's previous owner.
+  if (state_->last_checkpoint.retained_sectors().empty()) free_count += allocator.GetReusableCount();
   const ReplicaHandle* handle = FindUsableHandle(request.replica_id);
   return handle != nullptr &&
          CountMissingExtents(*state_, handle->replica_number, request.range) > free_count;
@@ -395,6 +398,7 @@ absl::Status JournaledStore::PlanData(const Request& request, Mutation& mutation
   mutation.range = request.range;
   mutation.traffic_class = request.options.traffic_class;
   if (request.type == RecordType::kWrite) {
+    partial_discards_.RemoveRange(mutation.handle->replica_number, request.range);
     PlanWrite(*state_, relocations_, request.data, request.options.sequence, pipeline_.AcceptsDirectWrites(),
               mutation);
   } else {
@@ -449,6 +453,7 @@ void JournaledStore::HandleApplied(const Mutation& mutation) {
     if (handle.replica == nullptr && handle.order.IsEmpty()) handles_.erase(ReplicaId{handle.replica_id});
     ScheduleExtentRelease();
   }
+  if (mutation.entries.front().record.type == RecordType::kWriteZeroes) FreeDiscardedUnits(mutation);
   checkpoints_.HandleChange();
   mark_writer_.ScheduleWrite();
   for (BlockedRead& read : std::exchange(blocked_reads_, {})) {
@@ -459,6 +464,28 @@ void JournaledStore::HandleApplied(const Mutation& mutation) {
       StartRead(std::move(read));
     }
   }
+}
+
+// The discard of a whole unit changes no data only if it precedes every later write, so it cannot wait for
+// space.
+void JournaledStore::FreeDiscardedUnits(const Mutation& discard) {
+  const ReplicaHandle& handle = *discard.handle;
+  const uint64_t unit_size = state_->layout.GetUnitSize();
+  const auto add_part = [&](ByteRange part) {
+    if (handle.order.HasOverlap(part) ||
+        state_->extents.GetValidRanges(handle.replica_number, part).empty() ||
+        !partial_discards_.AddDiscard(handle.replica_number, part))
+      return;
+    CountRareBranch("store.discards_merged");
+    Request request{.type = RecordType::kWriteZeroes,
+                    .replica_id = handle.replica_id,
+                    .range = AlignOutward(part, unit_size),
+                    .options = {.traffic_class = discard.traffic_class},
+                    .callback = [](const absl::Status&) {}};
+    if (EnsureSpace(request)) AdmitRequest(request);
+  };
+  ForEachRemainder(discard.range, AlignInward(discard.range, unit_size),
+                   [&](ByteRange remainder) { ForEachPart(remainder, unit_size, add_part); });
 }
 
 void JournaledStore::ScheduleExtentRelease() {

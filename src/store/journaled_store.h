@@ -4,6 +4,7 @@
 #include "store/checkpoint_scheduler.h"
 #include "store/extent_trimmer.h"
 #include "store/mutation_pipeline.h"
+#include "store/partial_discards.h"
 #include "store/replica_reader.h"
 #include "store/stored_mark.h"
 
@@ -114,6 +115,7 @@ class JournaledStore final : public Store {
   absl::Status PlanMetadata(const Request& request, Mutation& mutation);
   absl::Status AddHandle(ReplicaId replica_id);
   void HandleApplied(const Mutation& mutation);
+  void FreeDiscardedUnits(const Mutation& discard);
   void ScheduleExtentRelease();
   void HandleDiskError(const absl::Status& error);
 
@@ -123,6 +125,7 @@ class JournaledStore final : public Store {
   SequenceTracker sequences_;
   Journal journal_;
   RelocationPlanner relocations_{*state_};
+  PartialDiscards partial_discards_{state_->layout.GetUnitSize()};
   MutationPipeline pipeline_;
   ReplicaReader reader_;
   ExtentTrimmer trimmer_;

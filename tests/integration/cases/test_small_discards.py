@@ -1,10 +1,9 @@
 """Discards that are smaller than a large disk's allocation unit."""
 
-from case_helpers import KIB, MIB, known_bug, wait_for_promise
+from case_helpers import KIB, MIB, wait_for_promise
 from harness import connect_nbd, wait_until
 
 
-@known_bug("only a discard of a whole allocation unit frees it")
 def test_small_discards_of_all_data_free_its_space(start_cluster):
     data_size = 64 * MIB
     cluster = start_cluster(servers=2, disks_per_server=1, disk_size="15T")  # Below ext4's file size limit.

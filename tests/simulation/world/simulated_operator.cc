@@ -12,14 +12,13 @@
 namespace sidewinder {
 namespace {
 
-bool HasMemberOnAnotherServer(World& world, VolumeId volume_id, const std::string& excluded_server) {
+bool HasIntactMember(World& world, VolumeId volume_id) {
   const pb::MembershipRecord& record = world.GetCommittedRecord(volume_id);
   const auto is_member = [&](const pb::StoredReplica& replica) {
     return IsInSync(record, replica.replica_id()) && !world.IsDamaged(replica.replica_id());
   };
   return std::ranges::any_of(world.servers(), [&](const SimulatedServer& server) {
-    return server.name() != excluded_server &&
-           std::ranges::any_of(server.ListReplicas().replicas(), is_member);
+    return std::ranges::any_of(server.ListReplicas().replicas(), is_member);
   });
 }
 
@@ -95,8 +94,8 @@ void SimulatedOperator::AbandonAwaitedServer(const std::string& server) {
   for (const auto& [volume_id, volume] : world_.controller().etcd().volumes) {
     const auto& hashes = volume.recovery().awaited_server_hashes();
     if (std::ranges::count(hashes, HashServerName(server)) + std::ranges::count(hashes, 0) == 0) continue;
-    if (volume_id > world_.guests().size() || (HasMemberOnAnotherServer(world_, volume_id, server) &&
-                                               !IsServerIntact(world_, world_.FindServer(server)))) {
+    if (volume_id > world_.guests().size() ||
+        (HasIntactMember(world_, volume_id) && !IsServerIntact(world_, world_.FindServer(server)))) {
       volumes.push_back(volume);
     } else {
       has_excluded_volume = true;

@@ -7,6 +7,7 @@
 
 #include <thread>
 
+#include "disk/in_flight_limit.h"
 #include "runtime/loop_thread.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/unit/disk/blocking_disk.h"
@@ -217,6 +218,21 @@ TEST_P(FileDiskTest, DestructionDropsCallbacksAndReleasesTheLock) {
 TEST_P(FileDiskTest, CreationKeepsAnExistingFile) {
   ASSERT_TRUE(CreateSparseFile(path_, kMiB).ok());
   EXPECT_EQ(std::filesystem::file_size(path_), kDiskSize);
+}
+
+TEST(InFlightLimitTest, RisesOnlyWhileItHoldsBackASlowDevice) {
+  InFlightLimit limit;
+  const auto complete_round = [&](Duration latency, bool has_waiting_operation) {
+    for (int count = limit.count(); count > 0; --count)
+      limit.RecordCompletion(latency, has_waiting_operation);
+    return limit.count();
+  };
+  EXPECT_EQ(complete_round(1ms, true), 256);
+  EXPECT_EQ(complete_round(60s, true), 256);  // The end of a freeze.
+  EXPECT_EQ(complete_round(300ms, false), 256);
+  for (const int expected_count : {512, 1024, 2048, 2048})
+    EXPECT_EQ(complete_round(300ms, true), expected_count);
+  EXPECT_EQ(complete_round(1ms, true), 256);
 }
 
 TEST(DiskFileTest, RefusesAMissingPathAndASpecialFile) {

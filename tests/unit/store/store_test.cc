@@ -441,6 +441,66 @@ TEST_F(SmallStoreTest, FullDiskRefusesOnlyNewExtents) {
   EXPECT_TRUE(IsFilledWith(kReplica, {capacity + data.size(), kMiB}, 0));
 }
 
+TEST_F(SmallStoreTest, WriteTakesADiscardedExtentWithoutACheckpoint) {
+  constexpr ReplicaId kOtherReplica = 8;
+  ASSERT_TRUE(CreateReplica(kOtherReplica).ok());
+  WriteSequentially(store->GetUsage().capacity_bytes, kMinExtentSize);
+  scheduler.RunFor(20s);
+  SetConstantLatency(300ms);
+  ASSERT_TRUE(Write(kReplica, 0, CreateFilledBuffer(2 * kBlockSize, 2)).ok());
+  ASSERT_TRUE(WriteZeroes(kReplica, {0, kMinExtentSize}).ok());
+  const MonotonicTime start_time = scheduler.GetTime();
+  ASSERT_TRUE(Write(kOtherReplica, kSectorSize, CreateFilledBuffer(kSectorSize, 3)).ok());
+  EXPECT_EQ(scheduler.GetTime() - start_time, 300ms);
+  // At some of these steps of a checkpoint, the table has the new owner and the journal has both.
+  std::vector<SparseImage> images;
+  for (; images.size() < 80; scheduler.RunFor(100ms)) images.push_back(medium.TakeSnapshot());
+  for (SparseImage& image : images) {
+    RestoreSnapshot(std::move(image));
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    EXPECT_TRUE(IsFilledWith(kReplica, {0, kMinExtentSize}, 0));
+    EXPECT_TRUE(IsFilledWith(kOtherReplica, {kSectorSize, kSectorSize}, 3));
+    EXPECT_TRUE(IsFilledWith(kOtherReplica, {2 * kSectorSize, kMinExtentSize}, 0));
+  }
+}
+
+TEST_F(StoreTest, SlowDiskGetsNoHolePunchUntilItIsFast) {
+  WriteSequentially(16 * kMiB, kMiB);
+  const auto count_trimmed_bytes = [this] {
+    uint64_t byte_count = 0;
+    for (const SimulatedDiskOperation& operation : operations_)
+      byte_count += operation.kind == Kind::kWriteZeroes ? operation.range.length : 0;
+    return byte_count;
+  };
+  SetConstantLatency(300ms);
+  ASSERT_TRUE(WriteZeroes(kReplica, {0, 16 * kMiB}).ok());
+  scheduler.RunFor(60s);
+  EXPECT_EQ(count_trimmed_bytes(), 0);
+  SetConstantLatency(1ms);
+  Duration max_punch_duration{};
+  disk->options().get_extra_latency = [&](const auto& operation) {
+    const Duration duration =
+        operation.kind == Kind::kWriteZeroes ? static_cast<int>(operation.range.length / kKiB) * 100us : 0us;
+    max_punch_duration = std::max(max_punch_duration, duration);
+    return duration;
+  };
+  scheduler.RunFor(120s);
+  EXPECT_EQ(count_trimmed_bytes(), 16 * kMiB);
+  EXPECT_LT(max_punch_duration, 200ms);
+}
+
+TEST_F(StoreTest, SmallDiscardsFreeAUnitUnlessAWriteIntervenes) {
+  ASSERT_TRUE(Write(kReplica, 0, CreateFilledBuffer(2 * kBlockSize, 1)).ok());
+  for (uint64_t offset = 0; offset < 2 * kBlockSize; offset += kKiB) {
+    store->WriteZeroes(kReplica, {offset, kKiB}, {}, TimeRequest());
+    if (offset == 0) store->Write(kReplica, 0, CreateFilledBuffer(kSectorSize, 2), {}, TimeRequest());
+  }
+  scheduler.RunFor(1s);
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  EXPECT_THAT(store->GetAllocatedRanges(kReplica, {0, kMiB}), ElementsAre(ByteRange{0, kBlockSize}));
+  EXPECT_TRUE(IsFilledWith(kReplica, {0, kSectorSize}, 2));
+}
+
 TEST_F(SmallStoreTest, UnfinishedRelocationTakesNoCapacity) {
   const uint64_t capacity = store->GetUsage().capacity_bytes;
   WriteSequentially(2 * kMinExtentSize, kMinExtentSize);
