@@ -264,9 +264,11 @@ TEST_F(RecoveryTest, OldStateFileDoesNotKeepAnEjectedReplicaIfTheSurvivorFailsWr
   host0_.Start();
   const Request read = StartRead();
   world_.RunFor(10s);
+  const ReplicaId stale_replica_id = world_.GetVolumeRecord(kVolumeId).layout().replicas(1).replica_id();
+  EXPECT_THAT(world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids(),
+              testing::Not(testing::Contains(stale_replica_id)));
   server0_.ClearFaults();
   FinishRequest(read);
-  Read();
 }
 
 TEST_F(RecoveryTest, OpenByAHostThatIsThenLostDoesNotHideARollback) {
