@@ -9,3 +9,5 @@
 **Fix.** A connection that starts a queue without having read the configuration is a reconnect too. That caused [a hang](bug-migrated-request-held-after-restart.md). The write still ran if a command made that host the owner, because an owner allowed every replay. The record that ended the hang outlives the migration and the daemon, and an owner obeys it too.
 
 **Test.** `tests/integration/cases/test_old_client_writes.py`: `test_stopped_source_without_inflight_region_does_not_replay`, `test_paused_destination_does_not_replay_what_the_drain_left`.
+
+A tester of that fix found that an owner still trusted a guest that had last run on a standby, without any report from the peer. Now it needs a report, unless this daemon has itself seen the guest run (`MigrationRouterTest.GuestOfAStandbyReplaysAfterATakeoverOnlyIfItWasSeenRunning`).

@@ -25,7 +25,7 @@ void GuestHistory::SetBlockObserver(std::function<void(bool)> observer) {
 
 void GuestHistory::SetOwner(bool is_owner) {
   is_owner_ = is_owner;
-  if (!stored_.has_guest() || report().run_id() != 0 || (is_owner && !is_synchronized_)) return;
+  if (!stored_.has_guest() || (is_owner && !is_synchronized_ && !is_guest_running_)) return;
   stored_.mutable_guest()->set_needs_peer_report(!is_owner);
   Store();
 }
@@ -63,6 +63,7 @@ void GuestHistory::ApplyPeerReport(const pb::GuestReport& peer_report) {
 
 uint64_t GuestHistory::RecordNewGuest(uint64_t guest_id, uint64_t size) {
   const bool has_peer = !stored_.peer_host().empty();
+  is_guest_running_ = false;
   ResetGuest(guest_id, /*needs_run_id=*/has_peer);
   stored_.mutable_guest()->set_initial_log_sequence(has_peer ? stored_.peer_report().log_sequence() : 0);
   PublishReport();
@@ -77,6 +78,7 @@ void GuestHistory::RecordReportedSize(uint64_t size) {
 }
 
 void GuestHistory::RecordRunningGuest(uint64_t guest_id) {
+  is_guest_running_ = true;
   const pb::StoredGuests::Guest& guest = stored_.guest();
   const bool is_recorded =
       is_owner_ ? guest.run_sequence() == GetAssignmentSequence() : report().run_id() != 0;
@@ -97,11 +99,13 @@ void GuestHistory::ResetGuest(uint64_t guest_id, bool needs_run_id) {
   }
   stored_.clear_guest();
   stored_.mutable_guest()->set_id(guest_id);
+  stored_.mutable_guest()->set_needs_peer_report(!is_owner_);
   stored_.mutable_guest()->set_run_sequence(needs_run_id ? 0 : GetAssignmentSequence());
   stored_.mutable_report()->set_run_id(needs_run_id ? loop_.GenerateRandom() : 0);
 }
 
 void GuestHistory::RecordStoppedGuest(uint64_t ring_hash) {
+  is_guest_running_ = false;
   stored_.mutable_report()->set_stopped_ring_hash(ring_hash);
   PublishReport();
 }

@@ -58,6 +58,7 @@ class GuestHistory final : public GuestTracker {
   std::function<void(bool)> block_observer_ = [](bool) {};
   bool is_owner_ = false;
   bool is_synchronized_ = false;
+  bool is_guest_running_ = false;  // This daemon has seen it run, and not stop.
   bool is_log_inherited_ = false;  // The open log continues one that a lost connection had.
 };
 

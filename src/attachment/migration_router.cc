@@ -49,6 +49,7 @@ void MigrationRouter::SetPeer(const std::string& host) {
     write.close_time.reset();
   }
   peer_host_ = host;
+  SynchronizeWithPeer([] {});
   SchedulePoll();
 }
 

@@ -17,6 +17,7 @@ void PeerLink::StartExchange() {
   timer_.Start(kExchangeTimeout, [this] {
     for (Task& callback : std::exchange(waiting_callbacks_, {}))
       running_callbacks_.push_back(std::move(callback));
+    handler_.HandleExchangeFailure();
     FinishExchange(/*is_successful=*/false);
   });
   client_.ExchangePeerState(
@@ -27,13 +28,13 @@ void PeerLink::StartExchange() {
           confirmed_time_ = std::exchange(last_start_time_, start_time);
         }
         if (state.ok()) ApplyState(*state);
+        if (!state.ok() && !absl::IsPermissionDenied(state.status())) handler_.HandleExchangeFailure();
         FinishExchange(state.ok());
       }));
 }
 
 void PeerLink::FinishExchange(bool is_successful) {
   is_synchronized_ = is_successful;
-  if (!is_successful) handler_.HandleExchangeFailure();
   exchange_scope_.Reset();
   timer_.Cancel();
   if (!waiting_callbacks_.empty()) timer_.Start(0ns, [this] { StartExchange(); });

@@ -31,6 +31,7 @@ class PeerLink {
     virtual pb::PeerState BuildPeerState() = 0;
     // `state` is untrusted, and newer than the earlier ones of its instance.
     virtual void ApplyPeerState(const pb::PeerState& state) = 0;
+    // Not called if the peer answers that it has dropped the volume.
     virtual void HandleExchangeFailure() = 0;
   };
 

@@ -233,6 +233,7 @@ TEST_F(MigrationRouterTest, OutdatedSourceReplaysNothingAsTheOwnerUntilItRuns) {
 TEST_F(MigrationRouterTest, SourceThatRegainsTheVolumeInAPartitionWaitsForThePeersReport) {
   HandOver(router);
   history.RecordRunningGuest(7);
+  history.RecordStoppedGuest(1);
   HandOver(peer);
   is_partitioned = true;
   scheduler.RunFor(2s);
@@ -241,6 +242,19 @@ TEST_F(MigrationRouterTest, SourceThatRegainsTheVolumeInAPartitionWaitsForThePee
   is_partitioned = false;
   scheduler.RunFor(2s);
   EXPECT_TRUE(history.MayReplay(7, 1));
+}
+
+TEST_F(MigrationRouterTest, GuestOfAStandbyReplaysAfterATakeoverOnlyIfItWasSeenRunning) {
+  for (const bool has_restarted : {false, true}) {
+    HandOver(peer);
+    history.RecordRunningGuest(7);
+    is_partitioned = true;
+    scheduler.RunFor(2s);
+    GuestHistory restarted_history(loop, state_file, [] {});
+    GuestHistory& current_history = has_restarted ? restarted_history : history;
+    current_history.SetOwner(true);
+    EXPECT_EQ(current_history.MayReplay(7, 1), !has_restarted);
+  }
 }
 
 TEST_F(MigrationRouterTest, DestinationReplaysOnlyTheRingsThatTheSourceStoppedWith) {
