@@ -12,4 +12,4 @@ A migration that ends before the daemon returns cannot be repaired. QEMU 7.2 and
 
 The first version counted a log as open once QEMU enabled it. A tester found that QEMU never closes the log of a VM that was paused across a reconnect, so its destination blocked for good. A log now opens with the first write for a guest that has been seen running (`test_idle_guest_that_was_paused_during_a_restart_resumes_on_the_destination`).
 
-**Test.** `tests/integration/cases/test_migration_restarts.py`: `test_completed_read_migrates_after_source_daemon_stops`.
+**Test.** `tests/integration/cases/test_migration_restarts.py`: `test_completed_read_migrates_after_source_daemon_stops`. `test_migration_ends_while_source_daemon_is_down` shows the blocked migration, and is an expected failure.

@@ -45,12 +45,7 @@ def test_write_completes_after_destination_daemon_restarts(cluster, source, dest
     check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")
 
 
-@pytest.mark.parametrize("daemon_returns, restarts_destination",
-                         [(True, False), (False, False), (False, True)])
-def test_completed_read_migrates_after_source_daemon_stops(cluster, source, destination, daemon_returns,
-                                                           restarts_destination):
-    if restarts_destination:
-        restart_node(cluster, "host1")
+def stop_source_daemon_after_logged_read(cluster, source, destination):
     source.write_data(MIB, OLD_DATA, slot=1)
     source.run_qtest("memset", 32 * MIB, 32 * MIB, 1)  # The first pass then takes 32 s.
     source.run_qmp("migrate-set-parameters", **{"max-bandwidth": MIB})
@@ -59,6 +54,24 @@ def test_completed_read_migrates_after_source_daemon_stops(cluster, source, dest
                "the buffer has been sent")
     assert source.read_data(slot=1) == NEW_DATA
     cluster.run("cluster", "stop", "host0")
+
+
+@known_bug("QEMU discards the dirty log of a lost connection, so the destination must not run")
+def test_migration_ends_while_source_daemon_is_down(cluster, source, destination):
+    stop_source_daemon_after_logged_read(cluster, source, destination)
+    source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
+    wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the source completes")
+    check_promise(destination.wait_for_resume(timeout=4), "the destination blocks")
+    check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
+
+
+@pytest.mark.parametrize("daemon_returns, restarts_destination",
+                         [(True, False), (False, False), (False, True)])
+def test_completed_read_migrates_after_source_daemon_stops(cluster, source, destination, daemon_returns,
+                                                           restarts_destination):
+    if restarts_destination:
+        restart_node(cluster, "host1")
+    stop_source_daemon_after_logged_read(cluster, source, destination)
     if daemon_returns:
         cluster.run("cluster", "start", "host0")
         source.read_data()
