@@ -1,4 +1,4 @@
-# A read was held for a write that it had not seen (partly open)
+# A read was held for a write that it had not seen
 
 **Found by** an independent model tester of recorded requests.
 
@@ -6,7 +6,7 @@
 
 **Cause.** One equal sector counted as evidence that the read contained an unacknowledged write.
 
-**Fix.** One different sector now disproves that, since servers apply a write at once. In one run, 2 of 3,354 requests still exceeded the bound, probably reads that
-did see a write, whose acknowledgement queues behind the backlog.
+**Fix.** One different sector now disproves that, since servers apply a write at once. That left 2 to 4 of 3,400 requests above the bound. The guess that they had seen a write was wrong: any later pending write excused a different sector,
+even if the read did not contain that write either. The sector must now equal the later write. In three runs, no request then exceeded the bound.
 
-**Test.** `RequestProgressTest.ReadIsNotHeldForAWriteWithOneUnchangedSector`.
+**Test.** `RequestProgressTest.ReadIsNotHeldForAWriteWithOneUnchangedSector`, and the test after it.

@@ -21,24 +21,32 @@ constexpr Duration kBlockedReadDelay = 25ms;
 // An error can be transient, while the other replicas never answer.
 constexpr Duration kFailedReadRetryInterval = 250ms;
 
+// Returns true if `sector`, which was read at `offset`, has the content that `write` gives it.
+bool HasSectorOfWrite(const uint8_t* sector, uint64_t offset, const PendingWrite& write) {
+  static constexpr std::array<uint8_t, kSectorSize> kZeroSector{};
+  const uint8_t* written =
+      write.data.empty() ? kZeroSector.data() : write.data.data() + (offset - write.range.offset);
+  return std::memcmp(written, sector, kSectorSize) == 0;
+}
+
+bool BecomesVisibleAtOnce(const PendingWrite& write) { return !write.data.empty() && write.failed_mask == 0; }
+
 // Returns true if `data`, which was read from `range`, may contain `write`. A server makes a write's data
-// visible at once, so one other sector disproves that, unless a later one of the overlapping `writes`
-// explains it.
+// visible at once, so one other sector disproves that, unless it stems from a later one of the overlapping
+// `writes`.
 bool MayContainWrite(ByteRange range, const Buffer& data, const PendingWrite& write,
                      std::span<PendingWrite* const> writes) {
-  static constexpr std::array<uint8_t, kSectorSize> kZeroSector{};
-  const bool is_atomic = !write.data.empty() && write.failed_mask == 0;
   bool has_equal_sector = false;
   const ByteRange overlap = range.Intersect(write.range);
   for (uint64_t offset = overlap.offset; offset < overlap.end(); offset += kSectorSize) {
-    const uint8_t* written =
-        write.data.empty() ? kZeroSector.data() : write.data.data() + (offset - write.range.offset);
+    const uint8_t* sector = data.data() + (offset - range.offset);
     const auto replaces_sector = [&](const PendingWrite* other) {
-      return other->sequence > write.sequence && other->range.Overlaps({offset, kSectorSize});
+      return other->sequence > write.sequence && other->range.Overlaps({offset, kSectorSize}) &&
+             (!BecomesVisibleAtOnce(*other) || HasSectorOfWrite(sector, offset, *other));
     };
-    if (std::memcmp(written, data.data() + (offset - range.offset), kSectorSize) == 0) {
+    if (HasSectorOfWrite(sector, offset, write)) {
       has_equal_sector = true;
-    } else if (is_atomic && std::ranges::none_of(writes, replaces_sector)) {
+    } else if (BecomesVisibleAtOnce(write) && std::ranges::none_of(writes, replaces_sector)) {
       return false;
     }
   }

@@ -48,6 +48,16 @@ TEST_F(RequestProgressTest, ReadIsNotHeldForAWriteWithOneUnchangedSector) {
   EXPECT_FALSE(KeepsWaiting(StartRead({2 * kMiB, kBlockSize}), 100ms));
 }
 
+TEST_F(RequestProgressTest, ReadIsNotHeldForTwoWritesThatItHasNotSeen) {
+  for (SimulatedServer& server : world_.servers()) server.SetFault(FreezeFault{OperationFilter::kWrites});
+  for (const uint8_t value : {1, 2}) {
+    const Buffer data = Buffer::AllocateZeroed(kBlockSize);
+    data.data()[kSectorSize] = value;
+    world_.FindOwner(kVolumeId)->device().Write(2 * kMiB, data, [](const absl::Status&) {});
+  }
+  EXPECT_FALSE(KeepsWaiting(StartRead({2 * kMiB, kBlockSize}), 100ms));
+}
+
 TEST_F(RequestProgressTest, RejoinIsCommittedWithoutADeadSource) {
   EjectServer1();
   world_.controller().Crash();
