@@ -14,11 +14,13 @@
 
 **Symptom.** Beside a 500 ms peer the flipped bit was returned. After a host restart, the reconciliation copied it over the intact version if the guest had just written the next sector.
 
-**Fix.** A read waits for every replica that is still healthy, up to `request_deadline`, and also compares the reconciled part of a partly unreconciled range. The layout carries the ranges of the last scrub's mismatch.
-The host always compares reads of them, and never reconciles them. Cost: until the first scrub, the first reads after a freeze wait 1 s instead of 400 ms, and later ones not at all.
+**Fix.** A read waits for every replica that is still healthy, up to `request_deadline`, and also compares the reconciled part of a partly unreconciled range. The reconciliation writes back only the sectors of the intent,
+which is exact unless a server has just restarted. The layout carries the ranges of the last scrub's mismatch, whose reads are always compared. Cost: until the first scrub, the first reads after a freeze wait 1 s instead of 400 ms, and later ones not at all.
+
+**Failed attempt.** Leaving the mismatch's ranges out of the reconciliation. An independent model tester showed that the list ends at 64 ranges, and that a block which the guest had overwritten since then read as new and later as old.
 
 **Rejected.** Treating every difference in data without checksums as a mismatch: each write in flight at a host crash would then read as EIO.
 
-**Open.** A single copy has nothing to be compared with, and refusing its reads would stop every degraded volume during the upgrade. Before the first scrub, damage beside a write in flight looks like that write.
+**Open.** A single copy has nothing to be compared with, and refusing its reads would stop every degraded volume during the upgrade. If a server restarts too, damage within 64 KiB of a recent write looks like that write.
 
 **Test.** tests/integration/cases/test_format_1_damage.py.

@@ -21,6 +21,6 @@ by when the controller would have replaced it.
 **Cause.** Any source latency over 1 s allowed holds of six times that latency.
 
 **Fix.** Only the time since the last gap of 300 ms between the source's replies counts as a queue. A volume whose own queue on the source really exceeds 1 s is still held longer, since its resync could not end otherwise.
-With 12 MiB queued on a 20 MiB/s disk, which is near that threshold, one of four runs waited 6.6 s.
+The volume's outstanding writes must also take 1 s at the source's rate: with the gap rule alone, one late write among prompt ones still caused holds of 5 s.
 
-**Test.** `ResyncPacingTest.FreezeOfTheSourceDoesNotLengthenLaterHolds`.
+**Test.** `ResyncPacingTest.FreezeOfTheSourceDoesNotLengthenLaterHolds` and the test after it.

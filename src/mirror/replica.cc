@@ -29,6 +29,8 @@ void Replica::Advance() {
 bool Replica::AcceptOpenReply(pb::OpenReply reply) {
   const auto intent_ranges = DecodeRanges(reply.intent_ranges());
   if (!intent_ranges.ok() || reply.mount_history().empty()) return false;
+  // A crash of the server can undo a clear.
+  if (IsInSync() && !intent_ranges->empty()) context_.writes.RecordIntent();
   difference.SetIntentRanges(*intent_ranges);
   open_state.RecordOpen(std::move(reply));
   expected_mark.HandleOpen(open_state.mount_history(), open_state.reply().may_lack_last_writes());

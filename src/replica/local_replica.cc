@@ -46,6 +46,7 @@ LocalReplica::LocalReplica(Store& store, GenerationStore& generations, ReplicaId
       label_size_bytes_(GetLabelledSize(metadata_.label())),
       is_checked_(is_new),
       mount_write_sequence_(is_new ? 0 : store.GetLastWriteSequence(id)) {
+  is_block_intent_complete_ = is_new || store.GetIntentRanges(id).empty();
   metadata_.set_revoked_generation(
       std::max(metadata_.revoked_generation(), generations.LoadRevokedGeneration(id)));
   if (!is_new && !IsMarkCovered(generations.LoadMark(id), store.GetMountHistory())) {

@@ -85,8 +85,7 @@ PLANTED_BUGS = {
         "base/write_mark.cc", "return IsSubset(mark, last_mark);", "return IsSubset({}, last_mark);"
     ),
     "no_reconciliation": Substitution(
-        "mirror/membership/recovery.cc",
-        "context_.divergence.AddIntentBlocks(std::move(intent_blocks));", "{}"
+        "mirror/membership/recovery.cc", "context_.divergence.AddIntent(intent_);", "{}"
     ),
     "early_result_before_commit": Substitution(
         "mirror/mirror.cc",

@@ -143,12 +143,12 @@ void ReadPath::DispatchUnsentReads() {
 
 bool ReadPath::IsUnreconciled(const PendingRead& read) const {
   return read.header.type == FrameType::kRead &&
-         context_.divergence.unreconciled_blocks().Overlaps(read.header.range());
+         !context_.divergence.GetUnreconciledRuns(read.header.range()).empty();
 }
 
 std::vector<ByteRange> ReadPath::FindWriteBackRanges(const PendingRead& read) const {
   std::vector<ByteRange> ranges;
-  if (IsUnreconciled(read)) ranges = context_.divergence.unreconciled_blocks().GetRuns(read.header.range());
+  if (IsUnreconciled(read)) ranges = context_.divergence.GetUnreconciledRuns(read.header.range());
   if (read.excluded_mask != 0) ranges.push_back(read.header.range());
   for (const auto& [mask, failed_ranges] : read.failed_ranges)
     std::ranges::copy(failed_ranges.GetRuns(), std::back_inserter(ranges));
@@ -172,7 +172,7 @@ bool ReadPath::StartComparison(uint64_t read_id, PendingRead& read, Replica& fir
     return false;
   read.comparison =
       std::make_shared<ReadComparison>(range, write_path_.StartCapture(range, kAllReplicasMask));
-  for (const ByteRange run : context_.divergence.unreconciled_blocks().GetRuns(range))
+  for (const ByteRange run : context_.divergence.GetUnreconciledRuns(range))
     read.comparison->IgnoreRange(run);
   SendAttempt(read_id, read, first_replica);
   for (Replica* replica : context_.replicas.Select(~read.outstanding_mask & ~read.failed_mask)) {
@@ -202,8 +202,7 @@ void ReadPath::FinishComparison(uint64_t read_id) {
   ComparedRead& read = entry.mapped();
   const ByteRange range = read.comparison->range();
   RangeSet different_ranges = read.comparison->GetDifferentRanges();
-  for (const ByteRange run : context_.divergence.unreconciled_blocks().GetRuns(range))
-    different_ranges.Remove(run);
+  for (const ByteRange run : context_.divergence.GetUnreconciledRuns(range)) different_ranges.Remove(run);
   if (different_ranges.IsEmpty()) return read.callback(std::move(read.data));
   read.callback(absl::DataLossError(
       fmt::format("the replicas differ at offset={} length={}", range.offset, range.length)));

@@ -360,10 +360,9 @@ void Recovery::LoadIntentBitmaps() {
   const ReplicaSet& replicas = context_.replicas;
   for (Replica* replica : replicas.Select(kept_mask_ & ~replicas.GetMask(&Replica::IsDifferenceKnown))) {
     intent_.Add(replica->difference.AdoptAsSource());
-    BlockSet intent_blocks = intent_.GetBlocks();
-    if (!intent_blocks.IsEmpty()) context_.writes.RecordIntent();
+    if (!intent_.GetBlocks().IsEmpty()) context_.writes.RecordIntent();
     if (std::popcount(replicas.GetMask(&Replica::IsDifferenceKnown)) > 1)
-      context_.divergence.AddIntentBlocks(std::move(intent_blocks));
+      context_.divergence.AddIntent(intent_);
   }
 }
 

@@ -136,7 +136,7 @@ void BlockCopier::MergeContent(Copy& copy, PartialData content) const {
     if (copy.content.damaged_ranges.Remove(sector) > 0) {
       std::ranges::copy(bytes, merged_bytes.begin());
     } else if (!std::ranges::equal(bytes, merged_bytes) && !copy.capture->HasWriteIn(sector) &&
-               !context_.divergence.unreconciled_blocks().Overlaps(sector)) {
+               context_.divergence.GetUnreconciledRuns(sector).empty()) {
       copy.different_blocks.Add(sector);
     }
   }

@@ -6,6 +6,7 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kMinPassInterval = 250ms;
+constexpr Duration kUnverifiablePassInterval = 5s;
 
 }  // namespace
 
@@ -21,14 +22,17 @@ void Reconciler::Advance() {
   if (comparison_ && comparison_->HasAllocation()) comparison_->StartHashing();
   if (comparison_ || is_repairing_ || (required_mask & ~context_.replicas.GetMask(&Replica::IsUsable)) != 0)
     return;
-  if (!context_.clock.CheckDeadline(next_pass_time_)) return;
-  next_pass_time_ = context_.clock.GetTime() + kMinPassInterval;
+  const Duration interval =
+      context_.divergence.IsReconciliationIdle() ? kUnverifiablePassInterval : kMinPassInterval;
+  if (!context_.clock.CheckDeadline(last_pass_time_ + interval)) return;
+  last_pass_time_ = context_.clock.GetTime();
   comparison_.emplace(
       context_, write_path_, required_mask, context_.divergence.unreconciled_blocks().Clone(),
       [this](const BlockSet& blocks) { context_.divergence.RecordReconciledBlocks(blocks); },
       [this](ByteRange range, Comparison::Outcome outcome) {
+        context_.divergence.SetUnverifiable(range, outcome == Comparison::Outcome::kUnverifiable);
         if (outcome == Comparison::Outcome::kEqual) return context_.divergence.RecordReconciledRange(range);
-        different_blocks_.Add(range);
+        if (outcome != Comparison::Outcome::kUnverifiable) different_blocks_.Add(range);
         context_.clock.WakeNow();
       });
 }

@@ -25,7 +25,7 @@ class Reconciler {
   std::optional<Comparison> comparison_;
   BlockSet different_blocks_;
   bool is_repairing_ = false;
-  MonotonicTime next_pass_time_;
+  MonotonicTime last_pass_time_ = MonotonicTime::min();
   CallbackScope scope_;
 };
 

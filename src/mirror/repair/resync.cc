@@ -52,7 +52,7 @@ void Resync::Advance() {
   // A guest write makes its blocks clean when it is sent, so the target is current only once those writes are
   // stored, or, if they failed, reconciled.
   if (target_.role() == ReplicaRole::kJoining && CheckWritesCompleted(join_sequence_) &&
-      target_.difference.trailing_write_count() == 0 && context_.divergence.unreconciled_blocks().IsEmpty()) {
+      target_.difference.trailing_write_count() == 0 && context_.divergence.IsReconciliationIdle()) {
     membership_.ProposeRejoin(target_);
   }
 }

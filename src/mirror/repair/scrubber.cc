@@ -71,7 +71,7 @@ void Scrubber::AdvanceComparison() {
   std::optional<Comparison>& comparison = run_->comparison;
   if (comparison && comparison->IsInterrupted()) comparison.reset();
   // Unreconciled blocks may differ legitimately.
-  if (!comparison && context_.divergence.unreconciled_blocks().IsEmpty() &&
+  if (!comparison && context_.divergence.IsReconciliationIdle() &&
       context_.replicas.GetMask(&Replica::IsReadable) == run_->replica_mask) {
     comparison.emplace(
         context_, write_path_, run_->replica_mask, run_->remaining_blocks.Clone(),
@@ -84,6 +84,8 @@ void Scrubber::AdvanceComparison() {
 void Scrubber::HandleOutcome(ByteRange range, Comparison::Outcome outcome) {
   using enum Comparison::Outcome;
   run_->remaining_blocks.Remove(range);
+  if (outcome == kDifferent && context_.divergence.unreconciled_blocks().Overlaps(range))
+    outcome = kUnreadable;
   const bool needs_rewrite = outcome == kDifferent && run_->kept_mask != 0;
   if (needs_rewrite) run_->rewritten_blocks.Add(range);
   if (needs_rewrite || outcome == kUnreadable) return run_->retried_blocks.Add(range);

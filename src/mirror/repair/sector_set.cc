@@ -48,6 +48,21 @@ void SectorSet::Remove(ByteRange range) {
   });
 }
 
+void SectorSet::Remove(const BlockSet& blocks) {
+  whole_blocks_.Remove(blocks);
+  for (BlockSet& partial_blocks : partial_blocks_) partial_blocks.Remove(blocks);
+}
+
+std::vector<ByteRange> SectorSet::GetRuns(ByteRange range) const {
+  std::vector<ByteRange> runs;
+  for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize) {
+    if (!Contains(offset)) continue;
+    if (runs.empty() || runs.back().end() != offset) runs.push_back({offset, 0});
+    runs.back().length += kSectorSize;
+  }
+  return runs;
+}
+
 bool SectorSet::Contains(uint64_t offset) const {
   const ByteRange sector{offset, kSectorSize};
   return whole_blocks_.Overlaps(sector) || partial_blocks_[GetSectorIndex(offset)].Overlaps(sector);

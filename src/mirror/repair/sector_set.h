@@ -13,12 +13,15 @@ class SectorSet {
   void Add(const BlockSet& blocks) { whole_blocks_.Add(blocks); }
   void Add(const SectorSet& other);
   void Remove(ByteRange range);
+  void Remove(const BlockSet& blocks);
 
   // Returns the blocks that have a sector in the set.
   BlockSet GetBlocks() const;
   // Every other block of GetBlocks() was added in parts.
   const BlockSet& whole_blocks() const { return whole_blocks_; }
   bool Contains(uint64_t offset) const;
+  // Returns the maximal runs, clipped to `range`. Takes time for each sector of `range`.
+  std::vector<ByteRange> GetRuns(ByteRange range) const;
 
  private:
   static size_t GetSectorIndex(uint64_t offset) { return offset % kBlockSize / kSectorSize; }

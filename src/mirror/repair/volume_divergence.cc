@@ -12,10 +12,28 @@ bool VolumeDivergence::HasMismatchIn(ByteRange range) const {
   });
 }
 
-void VolumeDivergence::AddIntentBlocks(BlockSet blocks) {
-  for (const auto& mismatch : context_.layout().mismatched().ranges())
-    blocks.Remove(ByteRange{mismatch.offset(), mismatch.length()});
-  unreconciled_blocks_.Add(blocks);
+std::vector<ByteRange> VolumeDivergence::GetUnreconciledRuns(ByteRange range) const {
+  return unreconciled_blocks_.Overlaps(range) ? unreconciled_sectors_.GetRuns(range)
+                                              : std::vector<ByteRange>();
+}
+
+void VolumeDivergence::AddIntent(const SectorSet& sectors) {
+  unreconciled_sectors_.Add(sectors);
+  unreconciled_blocks_.Add(sectors.GetBlocks());
+}
+
+void VolumeDivergence::RecordReconciledRange(ByteRange range) {
+  unreconciled_sectors_.Remove(range);
+  unreconciled_blocks_.Remove(range);
+  for (const uint64_t offset : {range.offset, range.end() - 1}) {
+    const ByteRange block{AlignDown(offset, kBlockSize), kBlockSize};
+    if (GetUnreconciledRuns(block).empty()) unreconciled_blocks_.Remove(block);
+  }
+}
+
+void VolumeDivergence::RecordReconciledBlocks(const BlockSet& blocks) {
+  unreconciled_sectors_.Remove(blocks);
+  unreconciled_blocks_.Remove(blocks);
 }
 
 void VolumeDivergence::RecordMissedWrite(Replica& replica, ByteRange range) {
@@ -31,6 +49,8 @@ void VolumeDivergence::RecordFailedWrite(ByteRange range) {
   for (Replica* replica : context_.replicas.Select(~required_mask)) RecordMissedWrite(*replica, range);
   if (std::popcount(required_mask) > 1) {
     unreconciled_blocks_.Add(range);
+    unreconciled_sectors_.Add(range);
+    unverifiable_blocks_.Remove(BlockSet({&range, 1}));
     context_.observer.HandleDivergence(range);
   }
   context_.clock.WakeNow();
@@ -43,7 +63,9 @@ void VolumeDivergence::HandleExclusion(bool was_required) {
     for (Replica* replica : context_.replicas.Select(~required_mask))
       replica->difference.AddUnverifiedBlocks(unreconciled_blocks_);
   }
-  if (std::popcount(required_mask) < 2) unreconciled_blocks_.Clear();
+  if (std::popcount(required_mask) >= 2) return;
+  unreconciled_blocks_.Clear();
+  unreconciled_sectors_ = {};
 }
 
 void VolumeDivergence::DistrustUnsettledRanges() {

@@ -12,18 +12,29 @@ class VolumeDivergence {
 
   // Blocks in which the required replicas may differ once their outstanding writes succeed.
   const BlockSet& unreconciled_blocks() const { return unreconciled_blocks_; }
+  // Returns the sectors of those blocks that a write may have changed. A difference in any other is damage of
+  // data without checksums, and a write-back could destroy the intact version. `range` must fit in one frame.
+  std::vector<ByteRange> GetUnreconciledRuns(ByteRange range) const;
+  // True if every unreconciled block waits for the end of a read error, which may never come.
+  bool IsReconciliationIdle() const {
+    return unverifiable_blocks_.GetUnionByteCount(unreconciled_blocks_) ==
+           unverifiable_blocks_.GetByteCount();
+  }
   // A comparison that spans a change of this counter is void.
   uint64_t change_count() const { return change_count_; }
   // True if the last scrub found acknowledged data in `range` to differ.
   bool HasMismatchIn(ByteRange range) const;
   bool HasUnsettledRanges() const { return !unsettled_ranges_.IsEmpty(); }
 
-  // `blocks` had writes in flight when the previous owner stopped. Those of a scrub mismatch are left to the
-  // operator, since a reconciliation could overwrite the intact version.
-  void AddIntentBlocks(BlockSet blocks);
+  // `sectors` had writes in flight when the previous owner stopped.
+  void AddIntent(const SectorSet& sectors);
   // The required replicas are equal in `range`, or a write to all of them has been submitted.
-  void RecordReconciledRange(ByteRange range) { unreconciled_blocks_.Remove(range); }
-  void RecordReconciledBlocks(const BlockSet& blocks) { unreconciled_blocks_.Remove(blocks); }
+  void RecordReconciledRange(ByteRange range);
+  void RecordReconciledBlocks(const BlockSet& blocks);
+  // Whether read errors hide the versions of the unreconciled `range`.
+  void SetUnverifiable(ByteRange range, bool is_unverifiable) {
+    is_unverifiable ? unverifiable_blocks_.Add(range) : unverifiable_blocks_.Remove(range);
+  }
   // The replicas may hold different bytes in `range`, none of them acknowledged.
   void RecordFailedWrite(ByteRange range);
   // `replica` may lack a write to `range`, which does not wait for it.
@@ -39,7 +50,9 @@ class VolumeDivergence {
 
  private:
   MirrorContext& context_;
-  BlockSet unreconciled_blocks_;
+  BlockSet unreconciled_blocks_;  // Those of `unreconciled_sectors_`.
+  SectorSet unreconciled_sectors_;
+  BlockSet unverifiable_blocks_;  // Meaningful only for unreconciled blocks.
   RangeSet unsettled_ranges_;
   uint64_t change_count_ = 0;
 };

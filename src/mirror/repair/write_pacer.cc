@@ -75,11 +75,20 @@ Duration WritePacer::GetMaxHoldTime(uint64_t held_bytes) const {
                                       : std::max(kMaxHoldTime, kMaxPlannedWait - peak_source_latency_);
 }
 
-bool WritePacer::MustHold(const FrameHeader& header, MonotonicTime hold_time, uint64_t held_bytes) {
+void WritePacer::UpdateQueueTime(uint64_t held_bytes, size_t write_count) {
   // Holding writes moves their queue from the source to the host.
-  if (held_bytes == 0) source_queue_time_ = 0s;
+  if (held_bytes == 0) peak_queue_time_ = 0s;
   if (peak_moving_latency_ > kHealthyLatency)
-    source_queue_time_ = std::max(source_queue_time_, peak_moving_latency_);
+    peak_queue_time_ = std::max(peak_queue_time_, peak_moving_latency_);
+  // Single late writes are no queue. The source's rate must explain the latency.
+  const bool has_queue =
+      write_count * ToSeconds(kAllowedLag) > source_reply_count_ * ToSeconds(kHealthyLatency);
+  source_queue_time_ = has_queue ? peak_queue_time_ : 0s;
+}
+
+bool WritePacer::MustHold(const FrameHeader& header, MonotonicTime hold_time, uint64_t held_bytes,
+                          size_t write_count) {
+  UpdateQueueTime(held_bytes, write_count);
   // The write would fail and make its blocks dirty, so no resync could end. It succeeds after the rejoin.
   const auto is_resyncing = [](const Replica& replica) {
     return IsTarget(replica) || replica.role() == ReplicaRole::kJoining;

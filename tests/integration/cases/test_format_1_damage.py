@@ -39,6 +39,7 @@ def test_slow_peer_exposes_damage(volume):
 def test_host_restart_does_not_resolve_a_mismatch(volume):
     cluster, uri = volume
     assert "replicas differ" in cluster.run("volume", "scrub", "vol0", check=False).stderr
+    time.sleep(6)  # The host clears the intent from before the servers' restart.
     with connect_nbd(uri, timeout=30) as client:
         client.pwrite(DATA[:512], 0)
         cluster.run("cluster", "kill", "host0")

@@ -197,3 +197,22 @@ def test_sector_is_repaired_once_the_read_error_of_a_resync_ends(start_cluster):
         cluster.run("cluster", "kill", "server0")
         client.pwrite(b"e" * 512, MIB)
         assert client.pread(len(data), 2 * MIB) == data
+
+
+def test_scrub_and_move_end_beside_an_unreconciled_block_with_read_errors(start_cluster):
+    data = os.urandom(256 * KIB)
+    cluster, uri = start_written_volume(start_cluster, data, servers=3)
+    with connect_nbd(uri) as client:
+        client.pwrite(data[:4 * KIB], 0)
+    cluster.run("cluster", "kill", "host0")
+    time.sleep(7)  # A checkpoint empties the write-back cache.
+    for server in ("server0", "server1"):
+        offset = (cluster.directory / server / "data/disk0.img").read_bytes().rindex(data[:512])
+        cluster.run("fault", "bad-range", server, "--offset", offset, "--length", 4 * KIB, "--ops", "reads")
+    cluster.run("cluster", "start", "host0")
+    with connect_nbd(uri, timeout=30) as client:
+        client.pread(512, MIB)
+    cluster.run("volume", "move", "vol0", "--from", "server0")
+    wait_for_promise(lambda: cluster.get_replica_states("vol0").get("server2") == "in_sync",
+                     "the move's target rejoins", 20)
+    assert "no replica can read" in cluster.run("volume", "scrub", "vol0", check=False).stderr

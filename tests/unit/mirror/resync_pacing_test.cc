@@ -116,6 +116,19 @@ TEST_F(ResyncPacingTest, FreezeOfTheSourceDoesNotLengthenLaterHolds) {
   EXPECT_LT(guest_.statistics().max_latency, Guest::kPromisedLatency);
 }
 
+TEST_F(ResyncPacingTest, LateWriteOfTheSourceDoesNotLengthenLaterHolds) {
+  constexpr size_t kDepth = 400;
+  StartResync(48 * kMiB, 25);
+  RunWrites({kVolumeId}, kDepth, 5s);
+  server0_.SetExtraLatency(0, [delay = Duration(1200ms)](const SimulatedDiskOperation& operation) mutable {
+    return operation.traffic_class == TrafficClass::kGuest ? std::exchange(delay, {}) : Duration();
+  });
+  RunWrites({kVolumeId}, kDepth, 3s);
+  guest_.statistics() = {};
+  RunWrites({kVolumeId}, kDepth, 8s);
+  EXPECT_LT(guest_.statistics().max_latency, Guest::kPromisedLatency);
+}
+
 TEST_F(ResyncPacingTest, ResyncGetsItsShareBesideBusyNeighbours) {
   StartResync(8 * kMiB, 100);
   // That takes 8 s at 5%.
