@@ -6,6 +6,6 @@
 
 **Cause.** An unknown volume was removed only once a server reported its replica as missing, since a restore may have lost it.
 
-**Fix.** An entry in the log of deletions is proof too. The log keeps the last 16 of each of its keys.
+**Fix.** The event of its deletion is proof too, while it is among the 10,000 that are kept. A first attempt used the log of deletions, which forgets a volume when its name is deleted again.
 
 **Test.** `test_host_drops_a_deleted_volume_whose_servers_are_down` in tests/integration/cases/test_client_admission.py.

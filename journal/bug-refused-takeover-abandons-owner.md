@@ -6,6 +6,6 @@
 
 **Cause.** Both gave up the owner before they checked their arguments.
 
-**Fix.** A takeover checks its host and its request id first. A forced detach gives up the owner only without `--host`.
+**Fix.** A takeover checks its host and its request id first. A forced detach gives up the owner only without `--host`. If the verification then waits for something else, the command withdraws its request before it fails.
 
-**Test.** `test_takeover_ends_the_wait_for_an_unregistered_host` in tests/integration/cases/test_restore_hosts.py.
+**Test.** `test_takeover_ends_the_wait_for_an_unregistered_host` and `test_failed_takeover_keeps_the_awaited_owner` in tests/integration/cases/test_restore_hosts.py.

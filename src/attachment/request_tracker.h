@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <variant>
 
 #include "attachment/volume_counters.h"
@@ -15,11 +16,16 @@ namespace sidewinder {
 // to a new attachment repeats the request without seeing an error.
 class RequestTracker final : public BlockDevice {
  public:
-  RequestTracker(EventLoop& loop, BlockDevice& device, VolumeCounters& counters)
-      : loop_(loop), device_(device), counters_(counters) {}
+  RequestTracker(
+      EventLoop& loop, BlockDevice& device, VolumeCounters& counters,
+      std::function<void()> handle_first_write = [] {})
+      : loop_(loop),
+        device_(device),
+        counters_(counters),
+        handle_first_write_(std::move(handle_first_write)) {}
 
   bool IsIdle() const { return requests_.size() == 0; }
-  bool HasReceivedWrite() const { return has_received_write_; }
+  bool HasReceivedWrite() const { return !handle_first_write_; }
   // Returns the age of the oldest outstanding request, or zero.
   Duration GetOldestWait() const;
   // Runs the callbacks of the aborted requests.
@@ -48,7 +54,7 @@ class RequestTracker final : public BlockDevice {
   VolumeCounters& counters_;
   SlotPool<Request> requests_;
   std::vector<StatusCallback> aborted_callbacks_;
-  bool has_received_write_ = false;
+  std::function<void()> handle_first_write_;  // Null once it has run.
 };
 
 }  // namespace sidewinder

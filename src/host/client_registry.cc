@@ -130,24 +130,10 @@ void ClientRegistry::AddLostConnection(ProcessIdentity process, uint64_t sequenc
 
 void ClientRegistry::RevokeConnectionsBefore(uint64_t sequence) {
   for (Entry& entry : entries_) {
-    if (entry.sequence < sequence) entry.sequence = 0;
-  }
-  StoreEntries();
-}
-
-void ClientRegistry::SuspendConnectionsBefore(uint64_t sequence, ProcessIdentity process) {
-  if (sequence == 0 || std::ranges::count(entries_, process, &Entry::process) > 0) return;
-  for (Entry& entry : entries_) {
-    if (entry.is_retained && entry.sequence != 0 && entry.sequence < sequence)
-      entry.suspended_sequence = std::exchange(entry.sequence, 0);
-  }
-  StoreEntries();
-}
-
-void ClientRegistry::ReinstateSuspendedConnections() {
-  for (Entry& entry : entries_) {
-    if (entry.suspended_sequence != 0)
-      entry = {.process = entry.process, .sequence = entry.suspended_sequence};
+    const auto is_open = [&](const Entry& other) {
+      return other.process == entry.process && !other.is_retained;
+    };
+    if (entry.sequence < sequence && std::ranges::none_of(entries_, is_open)) entry.sequence = 0;
   }
   StoreEntries();
 }

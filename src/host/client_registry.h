@@ -42,11 +42,8 @@ class ClientRegistry {
   void AddLostConnection(ProcessIdentity process, uint64_t sequence);
 
   // Revokes the lost connections under a lower `sequence` for good, since a restore of etcd can lower it.
+  // Spares a process that has another connection open.
   void RevokeConnectionsBefore(uint64_t sequence);
-  // Revokes them if `process` has no record, since it may be the successor of those clients.
-  void SuspendConnectionsBefore(uint64_t sequence, ProcessIdentity process);
-  // Undoes that, unless the daemon has restarted since.
-  void ReinstateSuspendedConnections();
   // Returns true if `process` has a revoked connection.
   bool RefuseIfRevoked(ProcessIdentity process);
   // Returns the ids of those that were refused and still run, or have no id and still reconnect.
@@ -59,7 +56,6 @@ class ClientRegistry {
 
     bool is_retained = true;  // Its connection was lost.
     absl::Time refusal_time = absl::InfinitePast();
-    uint64_t suspended_sequence = 0;  // `sequence` before its suspension.
   };
 
   void StoreEntries() const;

@@ -28,6 +28,7 @@ class ExportedVolume final : private AttachmentHandler {
   void CloseGuestSockets() override { sockets_.Close(); }
   bool MayHaveGuest() override { return sockets_.HasGuest(); }
   bool HasFinalRequests() override { return sockets_.HasFinalRequests(); }
+  void HandleFirstWrite() override { sockets_.RevokeAbsentClients(); }
   void HandleResize() override { sockets_.NotifyResize(); }
   void HandleStatusChange() override { context_.reports.RequestHeartbeat(); }
   void HandleMirrorEvent(const MirrorEvent& event) override;

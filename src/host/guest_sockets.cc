@@ -43,6 +43,8 @@ absl::Status GuestSockets::Listen() {
   // This host has missed a takeover, and the volume has returned since.
   if (IsListening() && listen_sequence_ < assignment.min_client_sequence()) Close();
   clients_.RevokeConnectionsBefore(assignment.min_client_sequence());
+  // The guest of a migration can write on the peer.
+  if (!assignment.peer_host().empty()) RevokeAbsentClients();
   if (IsListening()) return absl::OkStatus();
   listen_sequence_ = assignment.sequence();
   attachment_.router().guest_history().SetBlockObserver([path = block_path_](bool is_blocked) {
@@ -84,6 +86,11 @@ void GuestSockets::Close() {
   vhost_user_export_.reset();
 }
 
+void GuestSockets::RevokeAbsentClients() {
+  if (const uint64_t sequence = attachment_.assignment().return_sequence())
+    clients_.RevokeConnectionsBefore(sequence);
+}
+
 void GuestSockets::NotifyResize() {
   if (vhost_user_export_) vhost_user_export_->NotifyResize();
 }
@@ -117,11 +124,6 @@ void GuestSockets::AdmitClient(FileDescriptor socket, VhostUserOptions::SessionS
         attachment_.CancelAbandonedRequests();
         const pb::Assignment& assignment = attachment_.assignment();
         const ProcessIdentity process = GetPeerProcess(socket.get());
-        // The clients that came first have left without a write.
-        if (assignment.sequence() == assignment.return_sequence() && attachment_.IsUnwritten() &&
-            !HasFinalRequests() && !HasClient())
-          clients_.ReinstateSuspendedConnections();
-        clients_.SuspendConnectionsBefore(assignment.return_sequence(), process);
         if (clients_.RefuseIfRevoked(process)) {
           return spdlog::warn(
               "volume={}: refusing pid={} until it restarts: another guest may have written since it "

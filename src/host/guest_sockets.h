@@ -32,6 +32,9 @@ class GuestSockets {
   absl::Status Listen();
   void Close();
 
+  // Call before a write. It excludes the clients that have not reconnected since Assignment.return_sequence.
+  void RevokeAbsentClients();
+
   // Tells a vhost-user guest. NBD has no such message, and reports the size to new connections.
   void NotifyResize();
 

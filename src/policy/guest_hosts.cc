@@ -70,17 +70,19 @@ void RetainGuestHosts(pb::VolumeRecord& volume) {
 }
 
 void DisplaceGuestHosts(pb::VolumeRecord& volume, const std::string& host) {
-  if (!IsGuestHost(volume, host)) {
-    if (CanDisplacedHostsReturn(volume, host))
-      *volume.mutable_guest_hosts() = volume.displaced_hosts().hosts();
-    volume.clear_displaced_hosts();
-    if (IsGuestHost(volume, host)) {
-      FindGuestHost(*volume.mutable_guest_hosts(), host)->set_return_sequence(volume.assignment_sequence());
-    } else if (!volume.guest_hosts().empty()) {
-      *volume.mutable_displaced_hosts()->mutable_hosts() = volume.guest_hosts();
-      volume.mutable_displaced_hosts()->set_generation(GetLastGenerationBefore(volume, host));
-      AddGuestHost(volume, host, volume.assignment_sequence());
+  constexpr int kMaxDisplacedHostCount = 8;
+  if (!IsGuestHost(volume, host) && !volume.guest_hosts().empty()) {
+    if (!CanDisplacedHostsReturn(volume, host)) volume.clear_displaced_hosts();
+    volume.mutable_displaced_hosts()->set_generation(GetLastGenerationBefore(volume, host));
+    auto& entries = *volume.mutable_displaced_hosts()->mutable_hosts();
+    entries.MergeFrom(volume.guest_hosts());
+    if (const auto entry = FindGuestHost(entries, host); entry != entries.end()) {
+      entry->set_return_sequence(volume.assignment_sequence());
+      *volume.add_guest_hosts() = *entry;
+      entries.erase(entry);
     }
+    AddGuestHost(volume, host, volume.assignment_sequence());
+    entries.DeleteSubrange(0, std::max(entries.size() - kMaxDisplacedHostCount, 0));
   }
   RetainGuestHosts(volume);
 }

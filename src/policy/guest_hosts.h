@@ -16,8 +16,8 @@ void AddStandbyGuestHost(pb::VolumeRecord& volume, const std::string& host);
 // etcd leaves a host without an entry, and its clients are then all valid.
 void RetainGuestHosts(pb::VolumeRecord& volume);
 
-// Call once `host` is the owner for a guest. If no guest of the listed hosts has written, their predecessors
-// return. Then makes `host` the only entry, and remembers those that it displaces.
+// Call once `host` is the owner for a guest. Makes it the only entry, and remembers those that it displaces.
+// A displaced host keeps its clients if it returns before any guest has written.
 void DisplaceGuestHosts(pb::VolumeRecord& volume, const std::string& host);
 
 // Call once the last generation has detached without a guest's write.

@@ -244,7 +244,7 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   AdoptLayout(rebuilt, found,
               std::ranges::all_of(ListRequiredReplicas(volume, found), is_found) || IsComplete(topology));
   const bool is_owner_known = AdoptHosts(rebuilt, found, topology, listed_hosts_);
-  recovery.set_is_attached(!found.attachments.empty() || !is_owner_known ||
+  recovery.set_is_attached(!found.attachments.empty() || recovery.is_owner_abandoned() || !is_owner_known ||
                            (!rebuilt.owner_host().empty() && !rebuilt.is_repair()));
   const bool is_proven_by_owner = DoesOwnerProveReplicas(found.FindActiveAttachment(rebuilt.owner_host()),
                                                          found, volume, rebuilt, topology);

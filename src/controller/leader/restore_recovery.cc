@@ -189,7 +189,7 @@ bool IsDeletionInHistory(const FleetIndex& index, const std::set<std::string>& d
   constexpr int64_t kMaxReusedRevisionCount = 1000;
   pb::EtcdPosition position = volume.recovered_position();
   position.set_revision(position.revision() + kMaxReusedRevisionCount);
-  return deletion_details.contains(DescribeDeletedVolume(volume)) ||
+  return deletion_details.contains(DescribeDeletedVolume(volume.layout().volume_id())) ||
          (position.term_id() != 0 && !IsPositionLost(position, index.topology().cluster, INT64_MAX));
 }
 
@@ -262,11 +262,7 @@ absl::Status RecoverFromRestore(const ControllerContext& context) {
 
   std::vector<pb::VolumeRecord> unknown_volumes = inventory.ListUnknownVolumes(known_volume_ids, topology);
   context.cache.ReadIndex([&](const FleetIndex& index) {
-    std::set<std::string> deletion_details;
-    for (const auto& [key, event] : index.events()) {
-      if (event->kind() == "volume_deleted" && event->host().empty())
-        deletion_details.insert(event->detail());
-    }
+    const std::set<std::string> deletion_details = ListDeletionDetails(index);
     std::erase_if(unknown_volumes,
                   std::bind_front(IsDeletionInHistory, std::cref(index), std::cref(deletion_details)));
   });

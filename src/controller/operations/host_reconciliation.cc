@@ -4,7 +4,6 @@
 
 #include "base/status_macros.h"
 #include "controller/operations/assignment_delivery.h"
-#include "controller/operations/request_history.h"
 #include "controller/operations/restore_operations.h"
 #include "policy/etcd_history.h"
 #include "policy/ownership.h"
@@ -117,11 +116,14 @@ void ReconcileHost(const ControllerContext& context, const std::string& host, co
     queue.SubmitLatest(fmt::format("reconcile volume {:016x} on {}", volume_id, host), std::move(job));
   };
 
+  std::optional<std::set<std::string>> deletion_details;
   for (const auto& attachment : status.attachments()) {
     const VolumeId volume_id = attachment.assignment().layout().volume_id();
     const SharedVolume& volume = reported_volumes[volume_id];
     if (volume == nullptr) {
-      if (!(IsAttachmentDefunct(attachment) || IsDeletionLogged(context, attachment.assignment().layout())) ||
+      if (!deletion_details) deletion_details = context.cache.ReadIndex(ListDeletionDetails);
+      if (!(IsAttachmentDefunct(attachment) ||
+            deletion_details->contains(DescribeDeletedVolume(volume_id))) ||
           context.cache.ReadIndex([](const FleetIndex& index) { return IsSearchPending(index.topology()); }))
         continue;
       submit(volume_id, std::bind_front(&NodeClient::RemoveAssignment, &context.nodes, host, volume_id,

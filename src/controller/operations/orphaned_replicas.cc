@@ -22,8 +22,8 @@ pb::Tombstone MakeOrphanTombstone(const std::string& server, const pb::OrphanedR
 bool IsKnownReplica(const FleetIndex& index, const pb::OrphanedReplica& replica) {
   if (index.tombstones().contains(MakeTombstoneKey(MakeOrphanTombstone("", replica)))) return true;
   const SharedVolume volume = index.FindVolumeById(replica.volume_id());
-  return volume && std::ranges::count(ListStoredReplicas(*volume), replica.replica_id(),
-                                      &pb::ReplicaLocation::replica_id) > 0;
+  // An unverified record may lack any of its replicas.
+  return volume && (!index.topology().IsVerified(*volume) || IsReplicaStored(*volume, replica.replica_id()));
 }
 
 pb::Event MakeOrphanEvent(const ControllerContext& context, const char* kind, const std::string& server,

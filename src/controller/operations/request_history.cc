@@ -37,16 +37,6 @@ absl::Status LogDeletion(const ControllerContext& context, const pb::VolumeRecor
   return AddLogEntry(context, entry.name(), entry);
 }
 
-bool IsDeletionLogged(const ControllerContext& context, const pb::VolumeLayout& layout) {
-  const std::string key = MakeDeletionLogKey(layout.name());
-  const etcd::KeyValue log =
-      context.cache.ReadIndex([&](const FleetIndex& index) { return index.GetEntry(key); });
-  const pb::StoredValue value = DecodeValue(key, log.value()).value_or(pb::StoredValue());
-  return std::ranges::any_of(value.deletions().entries(), [&](const pb::DeletionLog::Entry& entry) {
-    return entry.name() == layout.name() && entry.volume_id() == layout.volume_id();
-  });
-}
-
 absl::Status CancelCreation(const ControllerContext& context, const std::string& name, VolumeId volume_id) {
   pb::DeletionLog::Entry entry;
   entry.set_volume_id(volume_id);

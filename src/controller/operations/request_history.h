@@ -10,9 +10,6 @@ namespace sidewinder {
 // Call it before the deletion of `volume`.
 absl::Status LogDeletion(const ControllerContext& context, const pb::VolumeRecord& volume);
 
-// True if `layout` is of a recently deleted volume. Requires that the cache lacks the volume.
-bool IsDeletionLogged(const ControllerContext& context, const pb::VolumeLayout& layout);
-
 // Keeps a creation that has not been committed yet from ever storing `volume_id` under `name`.
 absl::Status CancelCreation(const ControllerContext& context, const std::string& name, VolumeId volume_id);
 

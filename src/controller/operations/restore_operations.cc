@@ -80,11 +80,23 @@ absl::Status AbandonAwaitedOwner(const ControllerContext& context, const std::st
   SW_RETURN_IF_ERROR(context.store.UpdateValue(MakeVolumeKey(name), abandon).status());
   const MonotonicTime deadline = GetMonotonicTime() + kVerificationTimeout;
   while (get_recovery().is_owner_abandoned() && GetMonotonicTime() < deadline) SleepFor(100ms);
-  return absl::OkStatus();
+  // The caller is about to fail, so the owner must not be given up later.
+  const auto withdraw = [](Transaction& transaction) {
+    if (transaction.value.volume().recovery().is_owner_abandoned())
+      transaction.value.mutable_volume()->mutable_recovery()->clear_is_owner_abandoned();
+    return absl::OkStatus();
+  };
+  return context.store.UpdateValue(MakeVolumeKey(name), withdraw).status();
 }
 
-std::string DescribeDeletedVolume(const pb::VolumeRecord& volume) {
-  return fmt::format("volume_id={:016x}", volume.layout().volume_id());
+std::string DescribeDeletedVolume(VolumeId volume_id) { return fmt::format("volume_id={:016x}", volume_id); }
+
+std::set<std::string> ListDeletionDetails(const FleetIndex& index) {
+  std::set<std::string> details;
+  for (const auto& [key, event] : index.events()) {
+    if (event->kind() == "volume_deleted" && event->host().empty()) details.insert(event->detail());
+  }
+  return details;
 }
 
 absl::StatusOr<bool> DeleteUnverifiedVolume(const ControllerContext& context, const std::string& name,
@@ -102,7 +114,7 @@ absl::StatusOr<bool> DeleteUnverifiedVolume(const ControllerContext& context, co
     if (!is_deleted) return absl::OkStatus();
     transaction.events.push_back(MakeEvent({.kind = "volume_deleted",
                                             .volume = name,
-                                            .detail = DescribeDeletedVolume(volume),
+                                            .detail = DescribeDeletedVolume(volume.layout().volume_id()),
                                             .actor = context.actor}));
     transaction.value.clear_record();
     return absl::OkStatus();

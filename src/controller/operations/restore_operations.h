@@ -21,7 +21,9 @@ absl::Status AbandonAwaitedOwner(const ControllerContext& context, const std::st
                                  uint64_t request_id, absl::FunctionRef<absl::Status()> check_request);
 
 // The detail of an operator's volume_deleted event, which keeps a later search from recovering the volume.
-std::string DescribeDeletedVolume(const pb::VolumeRecord& volume);
+std::string DescribeDeletedVolume(VolumeId volume_id);
+// The details of the stored volume_deleted events.
+std::set<std::string> ListDeletionDetails(const FleetIndex& index);
 
 // Deletes only the record of a volume whose verification waits for a server, and which no host has. Its
 // replicas become orphans. Returns false for any other volume. A `volume_id` of 0 matches any.

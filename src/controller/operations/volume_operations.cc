@@ -121,7 +121,7 @@ absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteV
     for (pb::Tombstone& tombstone : transaction.tombstones) tombstone.set_is_volume_deleted(true);
     transaction.events.push_back(MakeEvent({.kind = "volume_deleted",
                                             .volume = request.name(),
-                                            .detail = DescribeDeletedVolume(volume),
+                                            .detail = DescribeDeletedVolume(volume.layout().volume_id()),
                                             .actor = context.actor}));
     transaction.value.clear_record();
     return absl::OkStatus();

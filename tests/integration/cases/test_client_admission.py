@@ -65,11 +65,14 @@ def test_client_that_precedes_the_vm_after_an_unused_attach(cluster, exit_stack,
         assert client.read_data() == OLD_DATA
         if is_written:
             client.write_data(0, NEW_DATA)
-    guest.process.send_signal(signal.SIGCONT)
-    if is_written:
-        wait_for_promise(lambda: cluster.get_volume("vol0")["refused_process_ids"], "the VM is refused", 15)
-    else:
-        check_guest_is_admitted(guest)
+    restart_node(cluster, "host0")
+    cluster.wait_until_healthy()
+    with RawNbdClient(cluster.get_volume("vol0")):
+        guest.process.send_signal(signal.SIGCONT)
+        if is_written:
+            wait_for_promise(lambda: cluster.get_volume("vol0")["refused_process_ids"], "a refusal", 15)
+        else:
+            check_guest_is_admitted(guest)
 
 
 @pytest.mark.parametrize("fault", ["stop", "power-loss"])

@@ -72,6 +72,22 @@ def test_takeover_ends_the_wait_for_an_unregistered_host(start_cluster):
     check_content(cluster, OLD_DATA)
 
 
+def test_failed_takeover_keeps_the_awaited_owner(start_cluster):
+    cluster = start_cluster(servers=2, hosts=2)
+    create_written_volume(cluster, OLD_DATA)
+    cluster.run("cluster", "stop", "host0")
+    restore_etcd(cluster, uses_snapshot=False)
+    check_verification_waits(cluster, "--takeover")
+    time.sleep(11)  # An orphan is reported after 10 s.
+    check_promise("REPLICAS_ORPHANED" not in list_check_codes(cluster), "vol0's replicas count as orphans")
+    cluster.run("cluster", "pause", "server1")
+    assert cluster.run("volume", "attach", "vol0", "--host", "host1", "--takeover", check=False).returncode
+    cluster.run("cluster", "start", "host0")
+    cluster.run("cluster", "resume", "server1")
+    wait_for_recovery(cluster)
+    check_promise(cluster.get_volume("vol0")["host"] == "host0", "the failed takeover has detached vol0")
+
+
 @pytest.mark.parametrize("server_count, is_restored", [(2, False), (3, True)])
 def test_serving_owner_is_verified_if_no_revision_is_lost(start_cluster, server_count, is_restored):
     cluster = start_cluster(servers=server_count)

@@ -55,6 +55,18 @@ TEST_F(GuestHostsTest, UnwrittenAttachmentKeepsItsOwnClients) {
   EXPECT_TRUE(ReturnToHost("host1"));
 }
 
+TEST_F(GuestHostsTest, EveryHostSinceTheLastWriteKeepsItsClients) {
+  for (const char* host : {"host1", "host2"}) {
+    AttachTestHost(volume_, host);
+    DetachOwner(/*is_unwritten=*/true);
+  }
+  EXPECT_TRUE(ReturnToHost("host1"));
+  EXPECT_TRUE(ReturnToHost("host0"));
+  AttachTestHost(volume_, "host0");
+  DetachOwner(/*is_unwritten=*/false);
+  EXPECT_FALSE(ReturnToHost("host2"));
+}
+
 TEST_F(GuestHostsTest, GenerationWithoutAReportCountsAsWritten) {
   AttachTestHost(volume_, "host1");
   AttachTestHost(volume_, "host1");
