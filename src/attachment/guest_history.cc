@@ -15,6 +15,7 @@ void GuestHistory::SetPeer(const std::string& host) {
   // A destination can reconnect after the detach of its source, so the report outlives the peer.
   if (!host.empty()) stored_.clear_peer_report();
   stored_.mutable_report()->clear_lost_log_sequence();
+  stored_.mutable_report()->clear_is_log_open();
   Store();
 }
 

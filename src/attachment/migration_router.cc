@@ -33,6 +33,7 @@ void MigrationRouter::SetLocalDevice(BlockDevice* device) {
 
 void MigrationRouter::SetPeer(const std::string& host) {
   guest_history_.SetPeer(host);
+  if (host.empty()) waiting_writers_.ForgetWaits();
   for (Task& callback : std::exchange(early_callbacks_, std::nullopt).value_or(std::vector<Task>())) {
     loop_.Post(scope_.Bind(
         [this, callback = std::move(callback)]() mutable { SynchronizeWithPeer(std::move(callback)); }));

@@ -35,6 +35,12 @@ void WaitingWriters::RemoveClient(BlockDevice::ClientId client) {
     EraseWriter(index);
 }
 
+void WaitingWriters::ForgetWaits() {
+  for (int index = stored_.writers_size() - 1; index >= 0; --index) {
+    if (!stored_.writers(index).is_superseded()) EraseWriter(index);
+  }
+}
+
 bool WaitingWriters::IsSuperseded(BlockDevice::ClientId client) const {
   const int index = stored_.writers().empty() ? -1 : FindWriterIndex(client);
   return index >= 0 && stored_.writers(index).is_superseded();

@@ -22,6 +22,8 @@ class WaitingWriters {
 
   void AddClient(BlockDevice::ClientId client, uint64_t process_id) { process_ids_[client] = process_id; }
   void RemoveClient(BlockDevice::ClientId client);
+  // For the end of a migration. Superseded processes stay so.
+  void ForgetWaits();
   bool IsSuperseded(BlockDevice::ClientId client) const;
 
   // Returns true if the write supersedes a process of the peer. Must be followed by FinishWrite.

@@ -291,6 +291,20 @@ TEST_F(MigrationRouterTest, DestinationStartsOnlyAfterADrainOfTheSourcesLog) {
   EXPECT_TRUE(may_start(8));
 }
 
+TEST_F(MigrationRouterTest, NothingOfAnEarlierMigrationAffectsTheNext) {
+  peer_history.RecordLogStart(/*is_refilled=*/false);
+  router.AddClient(nullptr, 7);
+  router.WriteZeroes({0, 512}, [](auto) {});
+  for (const char* host : {"", "host2"}) {
+    router.SetPeer(host);
+    peer.SetPeer(host);
+  }
+  history.RecordNewGuest(8, kGiB);
+  scheduler.RunFor(1s);
+  EXPECT_TRUE(history.MayStart(8));
+  EXPECT_EQ(state_file.stored.writers().writers_size(), 0);
+}
+
 TEST_F(MigrationRouterTest, FinalWriteWaitsForThePeerEvenOnTheOwner) {
   HandOver(peer);
   is_partitioned = true;
