@@ -20,7 +20,13 @@ using Requests = std::deque<FakeBlockDevice::Request>;
 constexpr uint32_t kSlotSize = kMiB;
 constexpr uint32_t kDataSize = 2 * kBlockSize;  // In slot 0 it spans two memory regions.
 
-class VhostUserExportTest : public testing::Test, public GuestTracker {
+struct FakeGuestTracker : GuestTracker {
+  bool MayReplay(uint64_t, uint64_t) override { return is_owner; }
+
+  std::atomic<bool> is_owner = true;
+};
+
+class VhostUserExportTest : public testing::Test {
  protected:
   VhostUserExportTest() {
     RestartExport();
@@ -30,13 +36,11 @@ class VhostUserExportTest : public testing::Test, public GuestTracker {
     thread_->Call([this] { export_.reset(); });
   }
 
-  bool MayReplay(uint64_t, uint64_t) override { return is_owner_; }
-
   void RestartExport() {
     thread_->Call([this] {
       export_.reset();
       export_ = VhostUserExport::Listen(thread_->loop(), socket_path_, device_,
-                                        {.serial = "vol0", .guest_tracker = this})
+                                        {.serial = "vol0", .guest_tracker = &tracker_})
                     .value();
     });
   }
@@ -88,7 +92,7 @@ class VhostUserExportTest : public testing::Test, public GuestTracker {
   TemporaryDirectory directory_;
   const std::filesystem::path socket_path_ = directory_ / "socket";
   FakeBlockDevice device_;
-  std::atomic<bool> is_owner_ = true;
+  FakeGuestTracker tracker_;
   const std::unique_ptr<LoopThread> thread_ = LoopThread::Start("export").value();
   std::unique_ptr<VhostUserExport> export_;
   Driver driver_{/*queue_count=*/2, kSlotSize};
@@ -193,7 +197,7 @@ TEST_F(VhostUserExportTest, MigrationWithoutADrainReplaysNoCompletedRequest) {
 TEST_F(VhostUserExportTest, StandbyReplaysOnlyForARunningGuestOrAsTheOwner) {
   queue_.AddRequest(0, VIRTIO_BLK_T_OUT, 0, kSectorSize);
   TakeDeviceRequests(1);
-  is_owner_ = false;
+  tracker_.is_owner = false;
   ASSERT_TRUE(driver_.Connect(socket_path_).ok());
   EXPECT_EQ(TakeDeviceRequests(0).size(), 0);
   queue_.AddRequest(1, VIRTIO_BLK_T_OUT, 1, kSectorSize);
@@ -203,7 +207,7 @@ TEST_F(VhostUserExportTest, StandbyReplaysOnlyForARunningGuestOrAsTheOwner) {
   RequestReply(MessageType::kGetQueueBase, EncodeValue(QueueValue{}));  // A stop does not wait for them.
   ASSERT_TRUE(driver_.Connect(socket_path_).ok());
   ASSERT_EQ(TakeDeviceRequests(0).size(), 0);
-  is_owner_ = true;
+  tracker_.is_owner = true;
   EXPECT_EQ(TakeDeviceRequests(1).size(), 2);
 }
 
