@@ -10,4 +10,4 @@
 
 **Still open.** Without a spare block, the disk fails writes. Both the old page and its changes must be kept, since the error may end, and any space for that is finite. Overwriting the page would destroy intact data, and recomputing it from the data would certify unverified data. The failing disk is reported, and its replicas are rebuilt from their peers or from the read-only mount.
 
-**Test.** `DamageTest.MoreUnreadableChecksumPagesThanTheLogRetainsLoseNothing`, `DamageTest.DiskWithMoreBadBlocksThanSpareBlocksMountsReadOnly`, and in tests/integration/cases/test_media_faults.py `test_many_unreadable_checksum_pages_do_not_stop_the_writes_of_a_last_copy` and the test after it.
+**Test.** `DamageTest.MoreUnreadableChecksumPagesThanTheLogRetainsLoseNothing`, `DamageTest.DiskWithMoreBadBlocksThanSpareBlocksMountsReadOnly`, and in tests/integration/cases/test_media_faults.py `test_many_unreadable_checksum_pages_do_not_stop_the_writes_of_a_last_copy` and the two tests after it, of which the first is expected to fail.

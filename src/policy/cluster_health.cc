@@ -40,6 +40,7 @@ enum Check {
   kServerDown,
   kServerStalled,
   kDiskFailed,
+  kDiskBeingChecked,
   kDiskBadBlocks,
   kDiskDamaged,
   kDiskUnprotected,
@@ -94,6 +95,8 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
     {"SERVER_STALLED", HealthCheck::WARNING, "servers with a stalled disk",
      "check the disks and their controller"},
     {"DISK_FAILED", HealthCheck::WARNING, "failed disks", "replace the disk"},
+    {"DISK_BEING_CHECKED", HealthCheck::WARNING, "new disks that are read in full before they are formatted",
+     "wait; the server's log shows the progress"},
     {"DISK_BAD_BLOCKS", HealthCheck::WARNING, "disks with remapped bad blocks", "drain and replace the disk"},
     {"DISK_DAMAGED", HealthCheck::WARNING, "disks with unreadable blocks or lost writes",
      "wait for the automatic scrub; drain the disk if this recurs"},
@@ -194,9 +197,10 @@ void CountServer(const Server& server, ClusterStatus& status, Findings& findings
   for (const auto& disk : server.disks()) {
     const pb::DiskReport& report = disk.report();
     const std::string name = fmt::format("{} disk {}", server.name(), report.index());
-    const bool has_failed = report.state() == pb::DiskReport::FAILED;
+    const bool has_failed = report.state() == pb::DiskReport::FAILED && !report.is_being_checked();
     status.set_up_disk_count(status.up_disk_count() + (!is_down && report.state() == pb::DiskReport::UP));
     status.set_failed_disk_count(status.failed_disk_count() + has_failed);
+    findings.AddIf(report.is_being_checked(), kDiskBeingChecked, name);
     findings.AddIf(report.remapped_block_count() > 0, kDiskBadBlocks, name);
     findings.AddIf(!report.damaged_replica_ids().empty(), kDiskDamaged, name);
     findings.AddIf(report.lacks_checksum_space(), kDiskUnprotected, name);

@@ -93,6 +93,7 @@ pb::DiskReport DiskWorker::WaitForSnapshot(uint64_t snapshot_number, MonotonicTi
     report.set_state(pb::DiskReport::FAILED);
     report.set_error(std::string(mount_result_->message()));
     report.set_is_out_of_space(absl::IsResourceExhausted(*mount_result_));
+    report.set_is_being_checked(mount_result_ == GetBlankCheckStatus());
   } else if (!is_current && report.state() == pb::DiskReport::UP &&
              deadline - *snapshot_request_time_ >= kThreadStallDuration) {
     report.set_state(pb::DiskReport::STALLED);
@@ -144,10 +145,13 @@ absl::Status DiskWorker::GetBlankCheckStatus() {
 
 // The check can take hours, and the controller must not wait that long for the disk's former replicas.
 void DiskWorker::CheckBlankDisk(StatusCallback callback) {
-  timer_.Start(kBlankCheckReportDelay, [this] { PublishMountResult(GetBlankCheckStatus()); });
+  // The read error of an earlier check stays visible, since this one is likely to meet it again.
+  if (!has_blank_check_failed_)
+    timer_.Start(kBlankCheckReportDelay, [this] { PublishMountResult(GetBlankCheckStatus()); });
   CheckForeignData(GetPath(), *resources_.disk,
                    [this, callback = std::move(callback)](absl::Status status) mutable {
                      timer_.Cancel();
+                     has_blank_check_failed_ = !status.ok();
                      callback(std::move(status));
                    });
 }

@@ -88,6 +88,7 @@ class DiskWorker {
   std::unique_ptr<DiskService> service_;  // Null if `resources_.disk` is.
   UringEventLoop::ThreadPin mount_pin_;
   Duration mount_retry_delay_{};
+  bool has_blank_check_failed_ = false;
   bool was_mounted_ = false;
   bool is_stopped_ = false;
   const std::unique_ptr<LoopThread> thread_;

@@ -8,7 +8,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from case_helpers import (KIB, MIB, check_promise, get_released_executable, upgrade_cluster,
+from case_helpers import (KIB, MIB, check_promise, get_released_executable, known_bug, upgrade_cluster,
                           wait_for_promise, wait_for_request)
 from harness import connect_nbd, wait_until
 
@@ -116,8 +116,7 @@ def test_checksum_pages_that_are_unreadable_during_their_update(volume):
     volume.check_data(data)
 
 
-def test_many_unreadable_checksum_pages_do_not_stop_the_writes_of_a_last_copy(volume):
-    volume.eject_peer()
+def check_writes_under_unreadable_checksum_pages(volume):
     volume.write_checksum_pages()
     volume.fail_reads(volume.get_checksum_table_offset(), MIB)
     try:
@@ -126,6 +125,20 @@ def test_many_unreadable_checksum_pages_do_not_stop_the_writes_of_a_last_copy(vo
                 volume.write_data(b"\4" * 32 * KIB, offset)
     except nbd.Error as error:
         check_promise(False, f"a write failed: {error}")
+
+
+def test_many_unreadable_checksum_pages_do_not_stop_the_writes_of_a_last_copy(volume):
+    volume.eject_peer()
+    check_writes_under_unreadable_checksum_pages(volume)
+
+
+@known_bug("without a spare block, only the checksum log can keep the changes of an unreadable page")
+def test_unreadable_checksum_pages_do_not_stop_the_writes_of_a_disk_without_spare_blocks(volume):
+    volume.eject_peer()
+    spare_size = volume.get_disk_report()["spare_block_count"] * BLOCK_SIZE
+    volume.inject_fault("bad-range", "--offset", EXTENT_AREA_OFFSET + MIB, "--length", spare_size,
+                        "--ops", "writes")
+    check_writes_under_unreadable_checksum_pages(volume)
 
 
 def test_last_copy_without_spare_blocks_serves_reads_after_a_remount(volume):

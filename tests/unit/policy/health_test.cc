@@ -43,6 +43,9 @@ TEST(DiskHealthTest, FullFileSystemIsNoDiskFailure) {
   FleetSnapshot fleet = MakeTestFleet(2);
   EditDisk(fleet, 1).set_state(pb::DiskReport::FAILED);
   EXPECT_EQ(SummarizeFleet(fleet, {}).checks(0).code(), "DISK_FAILED");
+  EditDisk(fleet, 1).set_is_being_checked(true);
+  EXPECT_EQ(SummarizeFleet(fleet, {}).checks(0).code(), "DISK_BEING_CHECKED");
+  EditDisk(fleet, 1).set_is_being_checked(false);
   EditDisk(fleet, 1).set_is_out_of_space(true);
   const pb::admin::ClusterStatus status = SummarizeFleet(fleet, {});
   ASSERT_EQ(status.checks_size(), 1);
