@@ -108,6 +108,8 @@ void SimulatedAttachment::RecordAcknowledgedWrite(MonotonicTime arrival_time) {
 // An ejection is false if the replica has been healthy since before every outstanding request, and before a
 // write that this mirror acknowledged or, without one, before this attachment started.
 void SimulatedAttachment::CheckEjection(const MirrorEvent& event) {
+  // A repair of the scratch volume can outlast its deletion.
+  if (volume_id_ > world_.guests().size() && !world_.controller().etcd().volumes.contains(volume_id_)) return;
   const bool has_written = last_write_generation_ == state_file_.content().mirror_state().generation();
   // docs/guarantees.md lists these two among the cases in which an attach resyncs a healthy replica.
   if (!has_written && (event.detail.starts_with("its ejection was prepared before") ||
