@@ -114,7 +114,6 @@ bool DoesOwnerProveReplicas(const pb::AttachmentStatus* owner, const FoundVolume
                             const pb::VolumeRecord& volume, const pb::VolumeRecord& rebuilt,
                             const Topology& topology) {
   if (owner == nullptr) return false;
-  const bool is_owner_stored = owner->generation() == volume.generation();
   const bool is_layout_listed = std::ranges::all_of(owner->replicas(), [&](const auto& replica) {
     return found.replicas.contains(replica.replica_id()) ||
            ContainsId(owner->assignment().layout().lost_replica_ids(), replica.replica_id());
@@ -124,8 +123,8 @@ bool DoesOwnerProveReplicas(const pb::AttachmentStatus* owner, const FoundVolume
     const auto entry = found.replicas.find(replica.replica_id());
     return replica.state() == pb::AttachmentStatus::Replica::IN_SYNC && entry != found.replicas.end() &&
            !entry->second.is_unconfirmed &&
-           (is_layout_listed ||
-            !MayServerHaveBeenSkipped(topology, entry->second.location.server(), is_owner_stored));
+           (is_layout_listed || !MayServerHaveBeenSkipped(topology, entry->second.location.server(), volume,
+                                                          owner->generation()));
   };
   const auto is_in_layout = [&](ReplicaId replica_id) { return FindReplica(rebuilt, replica_id) != nullptr; };
   const auto is_later = [&](const auto& entry) { return entry.second > owner->assignment().sequence(); };

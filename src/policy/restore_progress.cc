@@ -87,7 +87,7 @@ pb::ServerList MakeServerList(const Topology& topology, const pb::ServerList& he
                               const pb::EtcdPosition& position, bool is_position_lost) {
   pb::ServerList list;
   for (const auto& [name, server] : topology.servers) list.add_names(name);
-  *list.mutable_skipped_server_hashes() = topology.cluster.skipped_server_hashes();
+  *list.mutable_skipped_servers() = topology.cluster.skipped_servers();
   list.set_is_complete(topology.cluster.searched_restore_id() == topology.cluster.restore_id());
   list.set_has_outlived_restore(held_list.has_outlived_restore() ||
                                 (held_list.is_complete() && is_position_lost));
@@ -103,21 +103,49 @@ bool AreAllServersKnown(const Topology& topology) {
          HasWitnessMajority(topology);
 }
 
-bool IsServerListedAsSkipped(const pb::ClusterRecord& cluster, uint32_t server_hash) {
-  return cluster.skipped_server_hashes_size() >= kMaxSkippedServerCount ||
-         std::ranges::count(cluster.skipped_server_hashes(), server_hash) > 0;
+pb::SkippedServer MakeSkippedServer(const std::string& server, uint64_t generation) {
+  pb::SkippedServer skipped;
+  skipped.set_server_hash(HashServerName(server));
+  skipped.set_generation(generation);
+  return skipped;
 }
 
-void AddSkippedServer(pb::ClusterRecord& cluster, uint32_t server_hash) {
-  if (!IsServerListedAsSkipped(cluster, server_hash)) cluster.add_skipped_server_hashes(server_hash);
+bool IsServerListedAsSkipped(const pb::ClusterRecord& cluster, const pb::SkippedServer& skipped) {
+  return cluster.skipped_servers_size() >= kMaxSkippedServerCount ||
+         std::ranges::any_of(cluster.skipped_servers(), [&](const pb::SkippedServer& entry) {
+           return entry.server_hash() == skipped.server_hash() && entry.generation() >= skipped.generation();
+         });
 }
 
-bool MayServerHaveBeenSkipped(const Topology& topology, const std::string& server, bool is_owner_stored) {
+void AddSkippedServer(pb::ClusterRecord& cluster, const pb::SkippedServer& skipped) {
+  if (IsServerListedAsSkipped(cluster, skipped)) return;
+  auto& entries = *cluster.mutable_skipped_servers();
+  const auto entry = std::ranges::find(entries, skipped.server_hash(), &pb::SkippedServer::server_hash);
+  (entry == entries.end() ? *entries.Add() : *entry) = skipped;
+}
+
+std::vector<pb::SkippedServer> FindUnlistedSkippedServers(const FleetSnapshot& fleet,
+                                                          uint64_t unix_milliseconds) {
+  std::vector<pb::SkippedServer> entries;
+  for (const SharedVolume& volume : fleet.volumes) {
+    if (volume->layout().lost_replica_ids().empty()) continue;
+    for (const pb::ReplicaLocation* replica : ListStoredReplicas(*volume)) {
+      if (ContainsId(volume->layout().lost_replica_ids(), replica->replica_id()) &&
+          !IsServerListedAsSkipped(fleet.topology.cluster, MakeSkippedServer(replica->server(), 0)))
+        entries.push_back(
+            MakeSkippedServer(replica->server(), std::max(volume->generation(), unix_milliseconds)));
+    }
+  }
+  return entries;
+}
+
+bool MayServerHaveBeenSkipped(const Topology& topology, const std::string& server,
+                              const pb::VolumeRecord& volume, uint64_t generation) {
   const pb::ClusterRecord& cluster = topology.cluster;
   const bool is_history_intact =
-      is_owner_stored && cluster.restart_term_id() == 0 && !cluster.has_lost_history();
+      generation == volume.generation() && cluster.restart_term_id() == 0 && !cluster.has_lost_history();
   return !(is_history_intact || HasWitnessMajority(topology)) ||
-         IsServerListedAsSkipped(cluster, HashServerName(server));
+         IsServerListedAsSkipped(cluster, MakeSkippedServer(server, generation));
 }
 
 pb::VolumeRecord::Recovery& EditRecovery(pb::VolumeRecord& volume, uint64_t restore_id) {

@@ -28,14 +28,19 @@ pb::ServerList MakeServerList(const Topology& topology, const pb::ServerList& he
 // restore and reported the earlier list.
 bool AreAllServersKnown(const Topology& topology);
 
-// Records that an attach may have skipped the replicas of the server `server_hash`. Servers keep a copy of
-// the list, since an owner that was cut off with that server is otherwise not known to be superseded.
-void AddSkippedServer(pb::ClusterRecord& cluster, uint32_t server_hash);
-bool IsServerListedAsSkipped(const pb::ClusterRecord& cluster, uint32_t server_hash);
-// False only if no declaration of loss, not even one that the restore has lost, let an attach skip `server`.
-// The lists of most servers show that. So does an etcd that was never found restarted or behind a node, if
-// `is_owner_stored`, which rules out that it started empty.
-bool MayServerHaveBeenSkipped(const Topology& topology, const std::string& server, bool is_owner_stored);
+// Servers keep a copy of ClusterRecord.skipped_servers, since an owner that was cut off with such a server is
+// otherwise not known to be superseded.
+pb::SkippedServer MakeSkippedServer(const std::string& server, uint64_t generation);
+void AddSkippedServer(pb::ClusterRecord& cluster, const pb::SkippedServer& skipped);
+bool IsServerListedAsSkipped(const pb::ClusterRecord& cluster, const pb::SkippedServer& skipped);
+// Returns the entries that are missing for lost replicas, since an earlier release kept no list.
+std::vector<pb::SkippedServer> FindUnlistedSkippedServers(const FleetSnapshot& fleet,
+                                                          uint64_t unix_milliseconds);
+// False only if no declaration of loss, not even one that the restore has lost, let a successor of
+// `generation` skip `server`. The lists of most servers show that. So does an etcd that was never found
+// restarted or behind a node, if `volume` has that generation, which rules out that it started empty.
+bool MayServerHaveBeenSkipped(const Topology& topology, const std::string& server,
+                              const pb::VolumeRecord& volume, uint64_t generation);
 
 // Returns `volume.recovery`, which it resets if that belongs to an earlier restore. This makes a verified
 // volume unverified.

@@ -59,6 +59,14 @@ absl::Status ServerLoss::CheckApplicable() const {
       fmt::format("server {} is up and has all of its replicas; drain it, or stop it first", server_));
 }
 
+std::vector<pb::SkippedServer> ServerLoss::ListSkippedServers(uint64_t unix_milliseconds) const {
+  if (uncertain_replicas_.empty() && unverified_volumes_.empty()) return {};
+  uint64_t generation = unix_milliseconds;  // An unverified record can lack the latest generation.
+  for (const UncertainReplica& replica : uncertain_replicas_)
+    generation = std::max(generation, replica.volume->generation());
+  return {MakeSkippedServer(server_, generation)};
+}
+
 void ServerLoss::ApplyToServer(pb::ServerRecord& server) const {
   server.mutable_registration()->set_name(server_);
   if (!is_up_) {

@@ -30,6 +30,8 @@ class ServerLoss {
 
   void ApplyToServer(pb::ServerRecord& server) const;
   const std::vector<UncertainReplica>& uncertain_replicas() const { return uncertain_replicas_; }
+  // The entry for ClusterRecord.skipped_servers, if an attach may skip a replica.
+  std::vector<pb::SkippedServer> ListSkippedServers(uint64_t unix_milliseconds) const;
   // Those of the report whose verification after a restore of etcd may end without the server.
   const std::vector<SharedVolume>& unverified_volumes() const { return unverified_volumes_; }
 

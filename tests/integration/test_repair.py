@@ -257,8 +257,6 @@ def test_long_salvage_outlasts_admin_timeout_and_is_no_orphan(cluster):
     cluster.create_volume("vol0", servers=("server0", "server1"))
     write_and_detach(cluster, "vol0", b"o" * (18 << 20))
     cluster.run("cluster", "kill", "server0")
-    # While it counts as up, a repair attachment starts, and its resync changes the source's record.
-    wait_until(lambda: cluster.run_json("status")["down_server_count"] == 1, "server0 is down")
     write_and_detach(cluster, "vol0", b"n" * BLOCK_SIZE)
     cluster.run("cluster", "kill", "server1")
     wait_until(lambda: cluster.run_json("status")["down_server_count"] == 2, "both servers are down")

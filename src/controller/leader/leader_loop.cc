@@ -10,6 +10,7 @@
 #include "policy/cluster_health.h"
 #include "policy/etcd_restart.h"
 #include "policy/maintenance.h"
+#include "policy/restore_progress.h"
 
 namespace sidewinder {
 namespace {
@@ -78,6 +79,9 @@ Duration LeaderLoop::RunOnce() {
               std::bind_front(EndUnconfirmedRestart, context_,
                               fleet.topology.cluster.unconfirmed_restart().term_id()));
   }
+  if (auto servers = FindUnlistedSkippedServers(fleet, GetUnixMilliseconds()); !servers.empty())
+    SubmitJob(jobs_, "list skipped servers",
+              std::bind_front(RecordSkippedServers, context_, std::move(servers)));
   if (IsRestoreInProgress(fleet))
     SubmitJob(jobs_, "recover from the restore", std::bind_front(RecoverFromRestore, context_));
   for (const RepairStep& step : term_->planner.PlanRepairs(fleet, start_time, GetUnixMilliseconds())) {

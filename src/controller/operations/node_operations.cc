@@ -16,7 +16,6 @@
 #include "policy/server_loss.h"
 #include "policy/server_record.h"
 #include "protocol/messages.h"
-#include "protocol/replica_label.h"
 #include "service/parallel.h"
 
 namespace sidewinder {
@@ -191,8 +190,7 @@ absl::StatusOr<admin::DeclareServerLostReply> DeclareServerLost(
                                        .server = request.server(),
                                        .detail = detail,
                                        .actor = context.actor}));
-  if (!loss.uncertain_replicas().empty() || !loss.unverified_volumes().empty())
-    SW_RETURN_IF_ERROR(RecordSkippedServers(context, {HashServerName(request.server())}));
+  SW_RETURN_IF_ERROR(RecordSkippedServers(context, loss.ListSkippedServers(GetUnixMilliseconds())));
   absl::Status status =
       RunForEach(loss.uncertain_replicas(), NodeClient::kFanOut, std::bind_front(CommitReplicaLoss, context));
   status.Update(RunForEach(

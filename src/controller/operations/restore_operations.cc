@@ -136,14 +136,14 @@ absl::Status RevokeVerification(const ControllerContext& context, const pb::Volu
 }
 
 absl::Status RecordSkippedServers(const ControllerContext& context,
-                                  absl::Span<const uint32_t> server_hashes) {
+                                  const std::vector<pb::SkippedServer>& servers) {
   const bool are_listed = context.cache.ReadIndex([&](const FleetIndex& index) {
-    return std::ranges::all_of(server_hashes,
+    return std::ranges::all_of(servers,
                                std::bind_front(IsServerListedAsSkipped, std::cref(index.topology().cluster)));
   });
   if (are_listed) return absl::OkStatus();
   const auto add_servers = [&](Transaction& transaction) {
-    for (const uint32_t hash : server_hashes) AddSkippedServer(*transaction.value.mutable_cluster(), hash);
+    for (const auto& server : servers) AddSkippedServer(*transaction.value.mutable_cluster(), server);
     return absl::OkStatus();
   };
   return context.store.UpdateValue(MakeClusterKey(), add_servers).status();
@@ -173,7 +173,8 @@ absl::StatusOr<pb::ServerList> ExchangeServerList(const ControllerContext& conte
   if (is_lost) {
     for (const std::string& name : heartbeat.servers().names())
       SW_RETURN_IF_ERROR(RegisterListedServer(context, name));
-    SW_RETURN_IF_ERROR(RecordSkippedServers(context, heartbeat.servers().skipped_server_hashes()));
+    const auto& skipped_servers = heartbeat.servers().skipped_servers();
+    SW_RETURN_IF_ERROR(RecordSkippedServers(context, {skipped_servers.begin(), skipped_servers.end()}));
   }
   return context.cache.ReadIndex([&](const FleetIndex& index) {
     return MakeServerList(index.topology(), heartbeat.servers(), heartbeat.etcd_position(), is_lost);

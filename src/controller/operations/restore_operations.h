@@ -1,7 +1,6 @@
 #pragma once
 
 #include "absl/functional/function_ref.h"
-#include "absl/types/span.h"
 #include "controller/context.h"
 
 // What operators and nodes contribute to the recovery from a restore of etcd. See policy/restore.h.
@@ -34,7 +33,8 @@ absl::StatusOr<bool> DeleteUnverifiedVolume(const ControllerContext& context, co
 absl::Status RevokeVerification(const ControllerContext& context, const pb::VolumeLayout& layout);
 
 // See AddSkippedServer.
-absl::Status RecordSkippedServers(const ControllerContext& context, absl::Span<const uint32_t> server_hashes);
+absl::Status RecordSkippedServers(const ControllerContext& context,
+                                  const std::vector<pb::SkippedServer>& servers);
 
 // Checks the `position` of a heartbeat for a restore, and returns the node's next one.
 absl::StatusOr<pb::EtcdPosition> ExchangePosition(const ControllerContext& context, const Identity& node,

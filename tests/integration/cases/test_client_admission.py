@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
@@ -146,6 +147,26 @@ def test_host_drops_a_deleted_volume_whose_servers_are_down(cluster):
     cluster.run("volume", "delete", "vol0", "--yes")
     cluster.run("cluster", "start", "host0")
     wait_for_promise(lambda: not os.path.exists(socket_path), "host0 has closed the socket", 15)
+
+
+@known_bug("an older release keeps no record of a clean disconnect")
+def test_disk_that_was_unplugged_before_the_upgrade_can_return(cluster, exit_stack):
+    cluster.executable = get_released_executable("da9f91e")
+    restart_node(cluster, "host0")
+    cluster.executable = SIDEWINDER_EXECUTABLE
+    retry_command(cluster, "volume", "attach", "vol0", "--host", "host0")
+    script = "import sys, nbd\nfor _ in sys.stdin: h = nbd.NBD(); h.connect_uri(sys.argv[1]); h.shutdown()"
+    client = exit_stack.enter_context(subprocess.Popen(
+        [sys.executable, "-c", script, cluster.get_volume("vol0")["nbd_uri"]], stdin=subprocess.PIPE))
+    client.stdin.write(b"\n")
+    client.stdin.flush()
+    time.sleep(1)
+    restart_node(cluster, "host0")
+    with RawNbdClient(attach_volume(cluster, "host1", "--takeover")) as other_client:
+        other_client.write_data(0, NEW_DATA)
+    reattach_volume(cluster, "host0")
+    client.communicate(b"\n", timeout=30)
+    check_promise(client.returncode == 0, "the client is refused")
 
 
 def test_current_vm_continues_after_the_upgrade_of_its_host(cluster, exit_stack):

@@ -7,7 +7,7 @@ from threading import Event
 
 import pytest
 
-from case_helpers import check_promise, wait_for_promise
+from case_helpers import check_promise, known_bug, wait_for_promise
 from control_helpers import list_check_codes, list_events, wait_for_control_plane
 from harness import connect_nbd
 from restore_helpers import (NEW_DATA, OLD_DATA, add_node, check_content, check_verification_waits,
@@ -88,7 +88,9 @@ def test_failed_takeover_keeps_the_awaited_owner(start_cluster):
     check_promise(cluster.get_volume("vol0")["host"] == "host0", "the failed takeover has detached vol0")
 
 
-@pytest.mark.parametrize("server_count, is_restored", [(2, False), (3, True)])
+@pytest.mark.parametrize("server_count, is_restored", [
+    (2, False), (3, True),
+    pytest.param(2, True, marks=known_bug("one of two servers cannot rule out a lost declaration of loss"))])
 def test_serving_owner_is_verified_if_no_revision_is_lost(start_cluster, server_count, is_restored):
     cluster = start_cluster(servers=server_count)
     uri = create_written_volume(cluster, OLD_DATA)
@@ -101,7 +103,7 @@ def test_serving_owner_is_verified_if_no_revision_is_lost(start_cluster, server_
     else:
         cluster.run("controller", "declare-restore")
     command = ("volume", "limit", "vol0", "--iops", 777)
-    wait_for_promise(lambda: cluster.run(*command, check=False).returncode == 0, "vol0 is verified", 20)
+    wait_for_promise(lambda: cluster.run(*command, check=False).returncode == 0, "vol0 is verified", 15)
 
 
 def test_restarted_owner_gets_its_ejection_witnessed(start_cluster):
@@ -175,15 +177,18 @@ def test_standby_and_limits_survive_a_reboot_of_the_owner(start_cluster):
     check_promise(cluster.get_volume("vol0")["iops_limit"] == 500, "the limit has reverted")
 
 
-def test_detach_that_the_surviving_server_missed_is_kept(start_cluster):
+@pytest.mark.parametrize("restarts_host", [False, True])
+def test_detach_that_the_surviving_server_missed_is_kept(start_cluster, restarts_host):
     cluster = start_cluster(servers=3)
     cluster.create_volume("vol0", "64M", ("server0", "server1"))
     save_snapshot(cluster)
     write_volume(cluster.attach_volume("vol0"), OLD_DATA)
     cluster.run("cluster", "stop", "server1")
     cluster.run("volume", "detach", "vol0")
-    cluster.run("cluster", "kill", "server0", "host0")
-    cluster.run("cluster", "start", "host0")
+    cluster.run("cluster", "kill", "server0")
+    if restarts_host:
+        cluster.run("cluster", "kill", "host0")
+        cluster.run("cluster", "start", "host0")
     restore_etcd(cluster)
     cluster.run("cluster", "start", "server1")
     retry_command(cluster, "server", "declare-lost", "server0", "--allow-data-loss")
@@ -228,17 +233,22 @@ def test_rebooted_host_serves_within_five_seconds(start_cluster):
     check_promise(wait_seconds <= 5, f"the first read returned after {wait_seconds:.1f} s")
 
 
-def test_ejection_before_the_verification_is_listed_for_its_volume(start_cluster):
-    cluster = start_cluster(servers=3)  # The lists of two servers rule out a lost declaration of loss.
+@pytest.mark.parametrize("server_count", [2, 3])
+def test_ejection_before_the_verification_is_listed_for_its_volume(start_cluster, server_count):
+    cluster = start_cluster(servers=server_count)
     cluster.create_volume("vol0", "64M", ("server0", "server1"))
     save_snapshot(cluster)
     uri = cluster.attach_volume("vol0")
     write_volume(uri, OLD_DATA)
-    time.sleep(2)  # Each server receives a position that the snapshot lacks.
     stop_control_plane(cluster)
     cluster.run("cluster", "kill", "server0")
     write_volume(uri, NEW_DATA)
     restore_etcd(cluster)
+    if server_count == 2:  # One server's list cannot rule out a lost declaration of loss.
+        wait_for_volume(cluster, lambda volume: "server0 has not" in volume["wait_reason"], "vol0 waits")
+        write_volume(uri, NEW_DATA)
+        retry_command(cluster, "server", "declare-lost", "server0", "--allow-data-loss")
+        cluster.run("controller", "confirm-servers")
     wait_for_control_plane(lambda: list_events(cluster, "replica_ejected")
                            and "RESTORE_UNVERIFIED" not in list_check_codes(cluster), "the event is stored")
     check_promise(list_events(cluster, "replica_ejected")[0]["volume"] == "vol0", "the event has no volume")

@@ -11,7 +11,6 @@
 #include "policy/ownership.h"
 #include "policy/restore_progress.h"
 #include "policy/volume_health.h"
-#include "protocol/replica_label.h"
 #include "tests/support/fixture.h"
 
 namespace sidewinder {
@@ -110,7 +109,7 @@ TEST_F(RecoveryFormatTest, EveryFieldIsKnownAndUnchanged) {
 TEST_F(RecoveryFormatTest, RecoveryKeepsItsProgress) {
   const Topology& topology = index_.topology();
   EXPECT_THAT(ListUnsearchedServers(topology), testing::ElementsAre("server1", "server2", "server3"));
-  EXPECT_TRUE(IsServerListedAsSkipped(topology.cluster, HashServerName("server3")));
+  EXPECT_TRUE(IsServerListedAsSkipped(topology.cluster, MakeSkippedServer("server3", 1)));
   const SharedVolume volume = index_.FindVolumeByName("waiting");
   EXPECT_TRUE(MayAwaitServer(*volume, topology, "server2"));
   EXPECT_FALSE(MayAwaitServer(*volume, topology, "server1"));

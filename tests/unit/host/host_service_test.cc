@@ -63,7 +63,9 @@ struct HostServiceTest : testing::Test {
   const ReservedPort host_port;
   const ReservedPort controller_port;
 
-  const HostConfig config{.sockets = {.directory = directory.path()}, .max_data_thread_count = 2};
+  const HostConfig config{.run_directory = directory.path(),
+                          .sockets = {.directory = directory.path()},
+                          .max_data_thread_count = 2};
   const StateDirectory state_directory = StateDirectory::Open(directory.path()).value();
   const std::unique_ptr<TcpConnector> connector = TcpConnector::Start({}).value();
   const RpcTransport transport{IssueTlsConfig({"host0", Role::kHost})};

@@ -3,9 +3,9 @@
 #include "policy/etcd_history.h"
 #include "policy/etcd_restart.h"
 #include "policy/restore_progress.h"
+#include "policy/restored_layout.h"
 #include "policy/server_record.h"
 #include "protocol/messages.h"
-#include "protocol/replica_label.h"
 #include "tests/unit/policy/test_fleet.h"
 
 namespace sidewinder {
@@ -270,12 +270,22 @@ TEST_F(RestoreTest, ServingOwnerNeedsItsOtherServerOrProofThatNoneWasSkipped) {
   FleetSnapshot fleet{.topology = topology_};
   for (const int server_index : {0, 2}) EditServer(fleet, server_index).set_witness_restore_id(kTestTime);
   topology_ = fleet.topology;
-  AddSkippedServer(topology_.cluster, HashServerName("server0"));
+  AddSkippedServer(topology_.cluster, MakeSkippedServer("server0", volume_.generation()));
   EXPECT_TRUE(absl::IsUnavailable(VerifyVolume()));
 
   topology_ = fleet.topology;
-  AddSkippedServer(topology_.cluster, HashServerName("server1"));
+  AddSkippedServer(topology_.cluster, MakeSkippedServer("server1", volume_.generation()));
+  AddSkippedServer(topology_.cluster, MakeSkippedServer("server0", volume_.generation() - 1));
   EXPECT_TRUE(VerifyVolume().ok());
+}
+
+TEST_F(RestoreTest, LossThatAnEarlierReleaseAcceptedIsListedOnce) {
+  KeepLostReplica(volume_, MakeTestLocation(3, 2));
+  FleetSnapshot fleet = MakeTestFleet(3, 1, {volume_});
+  for (const pb::SkippedServer& entry : FindUnlistedSkippedServers(fleet, kTestTime))
+    AddSkippedServer(fleet.topology.cluster, entry);
+  EXPECT_TRUE(IsServerListedAsSkipped(fleet.topology.cluster, MakeSkippedServer("server2", kTestTime)));
+  EXPECT_THAT(FindUnlistedSkippedServers(fleet, kTestTime + 1), testing::IsEmpty());
 }
 
 TEST_F(RestoreTest, RestartOfEtcdMakesAServerAWitnessOfLaterRestoresOnly) {
