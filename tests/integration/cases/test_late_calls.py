@@ -193,3 +193,23 @@ def test_interrupted_creation_leaves_no_replica(start_cluster, exit_stack):
     cluster.run("cluster", "start", "controller0")
     cluster.wait_until_healthy()
     wait_for_promise(lambda: not count_replicas(), "the replica is deleted", 20)
+
+
+def test_interrupted_move_leaves_no_replica(start_cluster, exit_stack):
+    cluster = start_cluster(**{**OPTIONS, "servers": 3})
+    cluster.create_volume("vol0", "16M", ("server0", "server1"))
+
+    def count_replicas():
+        return cluster.run_json("server", "show", "server2")["disks"][0]["report"]["replica_count"]
+
+    cluster.run("cluster", "pause", "server1")  # Holds the move at its labels.
+    move = start_command(cluster, exit_stack, [get_address(cluster, "controller0")],
+                         "volume move vol0 --from server0 --to server2")
+    wait_until(count_replicas, "the replacement exists")
+    move.kill()
+    cluster.run("cluster", "kill", "controller0")
+    cluster.run("cluster", "resume", "server1")
+    cluster.run("cluster", "start", "controller0")
+    cluster.wait_until_healthy()
+    wait_for_promise(lambda: not count_replicas(), "the replacement is deleted", 25)
+    assert [replica["server"] for replica in cluster.get_volume("vol0")["replicas"]] == ["server0", "server1"]
