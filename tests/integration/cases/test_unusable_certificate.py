@@ -47,6 +47,10 @@ def test_unusable_certificate_does_not_replace_working_credentials(start_cluster
     time.sleep(3)  # The documented limit of a reload is 2 s.
     if node != "controller0":
         restart_node(cluster, "controller0")  # The node must open a new connection.
+    if defect == "short-key":
+        time.sleep(10)  # A server without heartbeats counts as down by then.
+        status = cluster.run("status", check=False).stdout
+        check_promise("SERVER_DOWN" not in status, status)
 
     def create_volume():
         return cluster.run("volume", "create", "vol0", "--size", "64M", check=False).returncode == 0
