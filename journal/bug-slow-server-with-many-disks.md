@@ -10,6 +10,8 @@
 
 Traces showed three gaps in the first version. The disks' probes overlap only in part, so the server now keeps its best total for 4 s. One disk's failed probe made the others decline theirs. And a probe for the sum that failed late blocked the next probe for 2 s.
 
-**Limit.** If the peers are spread over lightly loaded servers, none shows four times the sum, and the slow disks stay. Inferring independence from the order of completions was rejected on paper, since a controller need not serve its disks in order.
+If the peers were spread over lightly loaded servers, none showed four times the sum, and guests waited 6 s. A peer disk that has shown its own part now asks all disks of its server to probe for theirs.
+
+**Limit.** The slow disks stay if the peer's whole server lacks four times their sum. Inferring independence from the order of completions was rejected on paper, since a controller need not serve its disks in order.
 
 **Test.** tests/unit/overload/slow_server_test.cc, and `test_server_whose_disks_are_all_slow_is_ejected` in tests/integration/cases/test_overloaded_servers.py.

@@ -68,7 +68,11 @@ void CapacityMeter::ProbeCapacity(const Throughput& required_capacity, const Thr
     probe_.reset();
     server_devices_ = {};
   }
-  StartProbeIfDue(current_time < share_probing_end_time_ ? required_share : required_capacity);
+  if (current_time >= share_probing_end_time_) return StartProbeIfDue(required_capacity);
+  StartProbeIfDue(required_share);
+  // The peers of the other saturated disks may be on other servers, so that no host asks this server's disks.
+  if (GetMinCapacity().Exceeds(required_share) && !server_devices_.Exceeds(required_capacity))
+    group_.ProbeServerCapacity(required_capacity, current_time);
 }
 
 bool CapacityMeter::WouldLengthenQueue(const Throughput& probe_rate) const {

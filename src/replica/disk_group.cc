@@ -6,9 +6,11 @@
 
 namespace sidewinder {
 
-DiskGroup::DiskGroup(ReplicaConfig config, uint32_t disk_count, LatencyChangeHandler latency_change_handler)
+DiskGroup::DiskGroup(ReplicaConfig config, uint32_t disk_count, LatencyChangeHandler latency_change_handler,
+                     CapacityProbeHandler capacity_probe_handler)
     : config_(config),
       latency_change_handler_(std::move(latency_change_handler)),
+      capacity_probe_handler_(std::move(capacity_probe_handler)),
       members_(disk_count),
       background_fraction_(config.background_fraction) {}
 
@@ -45,6 +47,12 @@ void DiskGroup::NotifyLatencyChange(bool is_slow) const {
 
 int DiskGroup::CountSlowDisks() const {
   return std::ranges::count_if(members_, [](const Member& member) { return member.is_slow.load(); });
+}
+
+void DiskGroup::ProbeServerCapacity(const Throughput& server_rate, MonotonicTime current_time) {
+  if (!capacity_probe_handler_ || current_time < next_probe_time_.load()) return;
+  next_probe_time_ = current_time + RateHistory::kInterval;
+  capacity_probe_handler_(server_rate.Scale(1.0 / members_.size()));
 }
 
 RecentThroughput DiskGroup::GetRequestThroughput(MonotonicTime current_time) const {

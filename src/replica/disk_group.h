@@ -26,8 +26,11 @@ class DiskGroup {
   // Runs on the thread of a disk whose `is_slow` has changed. Must pass the value to
   // DiskService::HandleNeighborLatencyChange of each disk, on that disk's thread, and must not block.
   using LatencyChangeHandler = std::function<void(bool is_slow)>;
+  // The same for DiskService::ProbeCapacity.
+  using CapacityProbeHandler = std::function<void(const Throughput& rate)>;
 
-  DiskGroup(ReplicaConfig config, uint32_t disk_count, LatencyChangeHandler latency_change_handler = nullptr);
+  DiskGroup(ReplicaConfig config, uint32_t disk_count, LatencyChangeHandler latency_change_handler = nullptr,
+            CapacityProbeHandler capacity_probe_handler = nullptr);
 
   const ReplicaConfig& config() const { return config_; }
   const std::vector<Member>& members() const { return members_; }
@@ -42,6 +45,8 @@ class DiskGroup {
 
   void NotifyLatencyChange(bool is_slow) const;
   int CountSlowDisks() const;
+  // Asks each disk to show its part of `server_rate`, unless one has just asked.
+  void ProbeServerCapacity(const Throughput& server_rate, MonotonicTime current_time);
 
   // Each write-back counts as an operation: it takes CPU time too, and a peer's probe writes cause none.
   RecentThroughput GetRequestThroughput(MonotonicTime current_time) const;
@@ -57,6 +62,8 @@ class DiskGroup {
  private:
   const ReplicaConfig config_;
   const LatencyChangeHandler latency_change_handler_;
+  const CapacityProbeHandler capacity_probe_handler_;
+  std::atomic<MonotonicTime> next_probe_time_;
   std::vector<Member> members_;
   std::atomic<double> background_fraction_;
   SharedQueueState shared_queue_;

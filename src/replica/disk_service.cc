@@ -121,6 +121,10 @@ class DiskServiceImpl final : public DiskService {
     if (IsMounted()) mounted_->latency_monitor.HandleNeighborChange(is_slow);
   }
 
+  void ProbeCapacity(const Throughput& rate) override {
+    if (IsMounted()) mounted_->capacity.ProbeCapacity(rate, {});
+  }
+
   void AcceptConnection(DiskId disk_id, std::unique_ptr<Connection> connection,
                         std::unique_ptr<HostPeer> peer) override {
     if (IsMounted() && disk_id == GetDiskId()) {

@@ -53,6 +53,8 @@ class DiskService {
   virtual void SendProbes(StatusCallback read_callback, StatusCallback write_callback) = 0;
   // See DiskGroup::LatencyChangeHandler. Has no effect before the mount.
   virtual void HandleNeighborLatencyChange(bool is_slow) = 0;
+  // See DiskGroup::ProbeServerCapacity. Has no effect before the mount.
+  virtual void ProbeCapacity(const Throughput& rate) = 0;
 
   // Takes a stream or control connection for `disk_id`. If that is not this disk's id, requests are answered
   // with kUnavailable while some disk of the group is not mounted, and with kNotFound otherwise.

@@ -31,8 +31,11 @@ absl::StatusOr<std::unique_ptr<DiskPool>> DiskPool::Create(
 
 DiskPool::DiskPool(const ServerConfig& config, std::unique_ptr<LoopThread> missing_disk_thread)
     : config_(config),
-      group_(config.replica, config.disk_paths.size(),
-             [this](bool is_slow) { BroadcastLatencyChange(is_slow); }),
+      group_(
+          config.replica, config.disk_paths.size(), [this](bool is_slow) { BroadcastLatencyChange(is_slow); },
+          [this](const Throughput& rate) {
+            PostToServices([rate](DiskService& service) { service.ProbeCapacity(rate); }).IgnoreError();
+          }),
       missing_disk_thread_(std::move(missing_disk_thread)) {}
 
 DiskPool::~DiskPool() {

@@ -43,9 +43,14 @@ void SimulatedServer::CreateProcess() {
   etcd_position_.Clear();
   server_list_.Clear();
   start_time_ = world_.scheduler().GetElapsedTime();
-  group_.emplace(world_.config().replica, media_.size(), [this](bool is_slow) {
-    for (OpenDisk& disk : disks_) disk.service->HandleNeighborLatencyChange(is_slow);
-  });
+  group_.emplace(
+      world_.config().replica, media_.size(),
+      [this](bool is_slow) {
+        for (OpenDisk& disk : disks_) disk.service->HandleNeighborLatencyChange(is_slow);
+      },
+      [this](const Throughput& rate) {
+        for (OpenDisk& disk : disks_) disk.service->ProbeCapacity(rate);
+      });
   disks_.resize(media_.size());
   for (uint32_t disk_index = 0; disk_index < disks_.size(); ++disk_index) MountDisk(disk_index);
   network().Listen([this](DiskId disk_id, std::unique_ptr<Connection> connection) {

@@ -7,24 +7,31 @@
 namespace sidewinder {
 namespace {
 
-// Each disk has its own limit, and one volume that offers 10 MiB/s. Returns the number of ejections.
-int RunWithIndependentLimits(uint64_t fast_bandwidth, uint64_t slow_bandwidth, Duration max_wait) {
-  constexpr int kDiskCount = 12;
+// Each disk has its own limit. 12 disks of server1 have one volume each that offers 10 MiB/s. With
+// `has_idle_peer`, one more has its other replica on an otherwise idle server. Returns the number of
+// ejections.
+int RunWithIndependentLimits(uint64_t fast_bandwidth, uint64_t slow_bandwidth, Duration max_wait,
+                             bool has_idle_peer = false) {
+  const int disk_count = has_idle_peer ? 36 : 12;
   ConfigureTrace(spdlog::level::err);
-  World world({.disks_per_server = kDiskCount,
+  World world({.server_count = has_idle_peer ? 3 : 2,
+               .disks_per_server = disk_count,
                .host_count = 1,
-               .volume_count = kDiskCount,
+               .volume_count = disk_count,
                .volume_size = 16 * kMiB,
                .medium = {.size = 16 * kGiB},
                .checks_timing = false});
   world.RunFor(2s);
-  for (int index = 0; index < kDiskCount; ++index) {
-    world.servers()[0].SetDiskFault(index, LimitFault{.bytes_per_second = fast_bandwidth});
-    world.servers()[1].SetDiskFault(index, LimitFault{.bytes_per_second = slow_bandwidth});
+  for (int index = 0; index < disk_count; ++index) {
+    for (SimulatedServer& server : world.servers())
+      server.SetDiskFault(index, LimitFault{.bytes_per_second = server.name() == "server1" ? slow_bandwidth
+                                                                                           : fast_bandwidth});
   }
   std::deque<QueuedLoad> loads;
-  for (Guest& guest : world.guests())
-    loads.emplace_back(world.scheduler(), guest, QueuedLoad::Config{256 * kKiB, 1, 64, 40});
+  for (Guest& guest : world.guests()) {
+    if (!has_idle_peer || guest.volume_id() == 1 || guest.volume_id() % 3 == 2)
+      loads.emplace_back(world.scheduler(), guest, QueuedLoad::Config{256 * kKiB, 1, 64, 40});
+  }
   for (Duration time{}; time < 8s; time += 1ms) {
     for (QueuedLoad& load : loads) load.Advance(/*is_active=*/time < 4s);
     world.RunFor(1ms);
@@ -36,6 +43,11 @@ int RunWithIndependentLimits(uint64_t fast_bandwidth, uint64_t slow_bandwidth, D
 
 TEST(SlowServerTest, ManyDisksWithATenthOfTheBandwidthAreEjected) {
   EXPECT_EQ(RunWithIndependentLimits(30 * kMiB, 3 * kMiB, 2s), 12);
+}
+
+TEST(SlowServerTest, IdlePeerShowsTheCapacityOfAllItsDisks) {
+  EXPECT_EQ(RunWithIndependentLimits(30 * kMiB, 3 * kMiB, 2s, /*has_idle_peer=*/true), 13);
+  EXPECT_EQ(RunWithIndependentLimits(12 * kMiB, 6 * kMiB, 5s, /*has_idle_peer=*/true), 0);
 }
 
 TEST(SlowServerTest, ManyDisksWithHalfTheBandwidthStay) {
