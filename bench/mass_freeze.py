@@ -8,6 +8,7 @@ from typing import NamedTuple, Optional, Sequence
 
 from harness import LoadReport
 from harness.benchmark import Summary, create_argument_parser, log_progress
+from harness.cluster import JsonObject
 from harness.cpu_usage import CpuMeter
 from harness.load import RateMeter
 from harness.metrics import scrape_metrics
@@ -45,11 +46,20 @@ def list_unwritten_volumes(scenario: ReferenceScenario) -> list[str]:
     return list(scenario.volumes)[volume_count - 2 * (volume_count // VOLUMES_PER_IDLE_VOLUME):]
 
 
+def is_intact(volume: JsonObject) -> bool:
+    """True if the volume is healthy, or degraded by nothing but the frozen server's unavailability."""
+    replicas = volume["replicas"]
+    unavailable_servers = [replica["server"] for replica in replicas if replica["unavailable"]]
+    return ((volume["state"], unavailable_servers) in (("healthy", []), ("degraded", [SHARED_SERVER]))
+            and [replica["state"] for replica in replicas] == ["in_sync"] * 2
+            and not any(replica[flag] for replica in replicas for flag in ("missing", "rolled_back", "lost"))
+            and not any(volume[damage]["total_bytes"] for damage in ("unreadable", "mismatched")))
+
+
 def check_states_at_controller(scenario: ReferenceScenario) -> StateViolations:
     volumes = scenario.cluster.list_volumes()
     return StateViolations(
-        sum([replica["state"] for replica in volumes[name]["replicas"]] != ["in_sync"] * 2
-            or volumes[name]["state"] == "stalled" for name in list_unwritten_volumes(scenario)),
+        sum(not is_intact(volumes[name]) for name in list_unwritten_volumes(scenario)),
         sum(not any(replica["state"] == "in_sync" and replica["server"] != SHARED_SERVER
                     for replica in volume["replicas"]) for volume in volumes.values()))
 
@@ -175,7 +185,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     for phase, iops in completed_iops.items():
         summary.add_rate_target(phase, iops,
                                 arguments.rate * (arguments.burst_factor if arguments.survivor_burst else 1))
-    summary.add_requirement("freeze: unwritten volumes ejected or stalled",
+    summary.add_requirement("freeze: unwritten volumes not intact",
                             max(check.degraded_unwritten_volume_count for check in violations))
     summary.add_requirement("freeze: volumes without an in-sync replica",
                             max(check.volume_without_replica_count for check in violations))

@@ -103,7 +103,9 @@ def check_result(result: Result, busy_volume_count: int) -> Summary:
     max_busy_wait_ms = max(MAX_GUEST_WAIT_MS, round(1250 * burst.queue_seconds))
     pause_ms = BOTTLENECKS[case.bottleneck].pause_ms
     if case.expects_ejection:
-        if result.ejections or result.busy_report.max_latency_ms > MAX_EJECTION_MS:
+        # Only a closed loop whose whole queue the slow server serves in time delays no write.
+        is_queue_short = case.queue_depth and 100_000 * burst.queue_seconds / case.percent < MAX_EJECTION_MS
+        if not is_queue_short or result.ejections or result.busy_report.max_latency_ms > MAX_EJECTION_MS:
             summary.add_target("slow server ejected after, ms",
                                get_last_ejection_ms(result, busy_volume_count),
                                get_ejection_deadline_ms(case))

@@ -72,7 +72,7 @@ An old state file also hides a disk that was rolled back to the same time, altho
 whenever a server and the host daemon restart with a write in flight. The file is in memory and is never backed up, so the manual lists the case instead.
 
 **A test with two outcomes.** `test_never_answers_while_the_peer_is_down` timed out once with a rebooted host and an old copy. A heartbeat had reported the last write just before the kill,
-so the rollback was known, and the attach waited for the operator as documented. The test now expects that wait whenever the rollback was reported, and has a case that forces it.
+so the rollback was known, and the attach waited for the operator as documented. Each case now forces one outcome: the controller is down during the last write and the server loses its run directory, or the test waits for a heartbeat.
 
 **One rule for a later mount.** In seed 800070715 a restart had checked and used a disk that lacked only unacknowledged writes. After a power loss, the server skipped the
 controller's old mark, but the next attach applied it and flagged the last replica. Both now call `IsInSyncOnLaterMount`.

@@ -28,12 +28,14 @@ def replace_disks(cluster, disk_content):
         (server_directory / "old_copy").rename(server_directory / "data")
 
 
-def write_around_copy(cluster):
+def write_around_copy(cluster, stops_controller=False):
     """Returns the URI of vol0. The copy has its current membership record, but not its last write."""
     uri = cluster.create_attached_volumes(1)["vol0"]
     with connect_nbd(uri) as handle:
         handle.pwrite(OLD_DATA, 0)
         copy_disks(cluster)
+        if stops_controller:
+            cluster.run("cluster", "kill", "controller0")
         handle.pwrite(NEW_DATA, 0)
     return uri
 
@@ -51,19 +53,24 @@ def wait_until_repaired(cluster):
 @for_each_disk_content
 @pytest.mark.parametrize("host_event", ["none", "detach", "restart", "reboot", "late_reboot"])
 def test_never_answers_while_the_peer_is_down(start_cluster, disk_content, host_event):
-    cluster = start_cluster(servers=2, disks_per_server=1)
-    uri = write_around_copy(cluster)
+    is_write_unreported = host_event == "reboot"
+    cluster = start_cluster(servers=2, disks_per_server=1, enable_power_loss=is_write_unreported)
+    uri = write_around_copy(cluster, stops_controller=is_write_unreported)
     if host_event == "detach":
         cluster.run("volume", "detach", "vol0")
     is_reboot_late = host_event == "late_reboot"
     if is_reboot_late:
-        time.sleep(3)  # A heartbeat of server0 reports the last write, as it sometimes does without this.
+        time.sleep(3)  # A heartbeat of server0 reports the last write.
         host_event = "reboot"
     restarted_hosts = ["host0"] if host_event in ("restart", "reboot") else []
     cluster.run("cluster", "kill", "server0", "server1", *restarted_hosts)
     if host_event == "reboot":
         cluster.run("cluster", "power-loss", "host0")
+    if is_write_unreported:
+        cluster.run("cluster", "power-loss", "server0")  # Its run directory has the last write's mark too.
     replace_disks(cluster, disk_content)
+    if is_write_unreported:
+        cluster.run("cluster", "start", "controller0")
     cluster.run("cluster", "start", "server0", *restarted_hosts)
 
     executor = ThreadPoolExecutor()
@@ -71,10 +78,10 @@ def test_never_answers_while_the_peer_is_down(start_cluster, disk_content, host_
         lambda: read_data(cluster.attach_volume("vol0") if host_event == "detach" else uri))
     executor.shutdown(wait=False)
     assert not wait([read], timeout=3).done, f"the read returned {read.result()[:4]} without server1"
-    is_rollback_known = bool(cluster.run_json("events", "--kind", "replica_rolled_back"))
-    assert is_rollback_known or not (is_reboot_late and disk_content == "old_copy")
+    if host_event == "reboot" and disk_content == "old_copy":
+        assert bool(cluster.run_json("events", "--kind", "replica_rolled_back")) == is_reboot_late
     cluster.run("cluster", "start", "server1")
-    if host_event == "reboot" and (disk_content == "empty" or is_rollback_known):
+    if host_event == "reboot" and (disk_content == "empty" or is_reboot_late):
         # With the state file and one replica gone, only an operator can say that server1 was not ejected.
         assert not wait([read], timeout=2).done
         cluster.run("server", "declare-lost", "server0", "--allow-data-loss")

@@ -95,6 +95,20 @@ TEST(OverloadTest, DISABLED_ManyDisksShareALimit) {
       {.bottleneck = Bottleneck::kDiskIops, .depth = 16, .busy_volume_count = 30, .disk_count = 24});
 }
 
+TEST(OverloadTest, DISABLED_ManyDisksShareAVeryLowLimit) {
+  ConfigureTrace(spdlog::level::err);
+  for (const double write_fraction : {1.0, 0.65}) {
+    const OverloadResult result = RunOverloadCase({.bottleneck = Bottleneck::kDiskIops,
+                                                   .capacity_percent = 50,
+                                                   .depth = 16,
+                                                   .write_fraction = write_fraction,
+                                                   .busy_volume_count = 30,
+                                                   .disk_count = 24});
+    EXPECT_THAT(result.missed_targets, testing::IsSubsetOf({"quiet p99", "busy wait", "goodput"}))
+        << result.description;
+  }
+}
+
 TEST(OverloadTest, DISABLED_ManyBusyVolumesShareAServersCpu) {
   ExpectTargetsMet(
       {.bottleneck = Bottleneck::kServerCpu, .capacity_percent = 50, .depth = 16, .busy_volume_count = 30});

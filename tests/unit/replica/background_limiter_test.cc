@@ -33,6 +33,7 @@ class BackgroundLoad {
   // kLimit.
   double RunFor(Duration duration, uint64_t window_limit = kLimit) {
     const uint64_t initial_bytes = server.group().background_budget().GetTotalCost();
+    const uint64_t initial_request_bytes = request_bytes_;
     for (Duration elapsed{}; elapsed < duration && !testing::Test::HasFailure(); elapsed += 1ms) {
       server.scheduler.RunFor(1ms);
       uint64_t request_bytes = 0;
@@ -47,9 +48,12 @@ class BackgroundLoad {
       request_bytes_ = request_bytes;
       device_bytes_ = device_bytes;
     }
+    payload_fraction_ = (request_bytes_ - initial_request_bytes) / ToSeconds(duration) / kLimit;
     return (server.group().background_budget().GetTotalCost() - initial_bytes) / ToSeconds(duration) / kLimit;
   }
 
+  // The mean rate of the requests' data in the last run, as a fraction of kLimit.
+  double payload_fraction() const { return payload_fraction_; }
   uint64_t request_bytes() const { return request_bytes_; }
 
   TestServer server;
@@ -58,6 +62,7 @@ class BackgroundLoad {
   std::vector<std::unique_ptr<TestClient>> clients_;
   uint64_t request_bytes_ = 0;
   uint64_t device_bytes_ = 0;
+  double payload_fraction_ = 0;
   SlidingWindow request_window_;
   SlidingWindow device_window_;
 };
@@ -65,6 +70,7 @@ class BackgroundLoad {
 TEST(BackgroundLimiterTest, DisksShareTheServerLimit) {
   BackgroundLoad load(6, kGiB, kBandwidth, {4 * kKiB, 32 * kKiB, kMaxDataLength});
   EXPECT_GT(load.RunFor(4s), 0.9);
+  EXPECT_GT(load.payload_fraction(), 0.83);
 }
 
 TEST(BackgroundLimiterTest, DiskThatIsSlowerThanAtItsFormattingKeepsItsLimit) {
@@ -102,14 +108,18 @@ TEST(BackgroundLimiterTest, SmallOperationsPayAMinimumAtTheDisk) {
   BackgroundLoad load(1, kBandwidth, kGiB, {4 * kKiB});
   EXPECT_GT(load.RunFor(3s), 0.455);
   EXPECT_NEAR(load.request_bytes() / 3.0 / kLimit, 0.37, 0.02);
-  EXPECT_GT(BackgroundLoad(1, kBandwidth, kGiB, {4 * kKiB, 8 * kKiB, 16 * kKiB, 32 * kKiB}).RunFor(3s), 0.85);
+  BackgroundLoad mixed_load(1, kBandwidth, kGiB, {4 * kKiB, 8 * kKiB, 16 * kKiB, 32 * kKiB});
+  EXPECT_GT(mixed_load.RunFor(3s), 0.85);
+  EXPECT_GT(mixed_load.payload_fraction(), 0.6);
 }
 
 TEST(BackgroundLimiterTest, FrozenDiskNeitherBlocksOthersNorExceedsTheLimitWhenItResumes) {
   BackgroundLoad load(2, kGiB, kBandwidth, {64 * kKiB});
   load.server.fault_disk(0).SetFault(FreezeFault{}, 3s);
   EXPECT_GT(load.RunFor(3s), 0.8);
+  EXPECT_GT(load.payload_fraction(), 0.7);
   EXPECT_GT(load.RunFor(3s), 0.9);
+  EXPECT_GT(load.payload_fraction(), 0.75);
 }
 
 TEST(BackgroundLimiterTest, HoldsWithLongTailLatency) {
@@ -117,6 +127,7 @@ TEST(BackgroundLimiterTest, HoldsWithLongTailLatency) {
   for (uint32_t index = 0; index < 6; ++index)
     load.server.fault_disk(index).SetFault(SlowFault{20ms, 300ms, 900ms});
   EXPECT_GT(load.RunFor(6s), 0.75);
+  EXPECT_GT(load.payload_fraction(), 0.7);
 }
 
 TEST(BackgroundLimiterTest, CoversTheStoresOverheadAtTheDiskLayer) {
@@ -167,6 +178,7 @@ TEST(BackgroundLimiterTest, OperatorRaisesTheLimit) {
   BackgroundLoad load(1, kBandwidth, 0, {64 * kKiB});
   load.server.group().SetBackgroundFraction(0.6);
   EXPECT_GT(load.RunFor(2s, 3 * kLimit), 2.7);
+  EXPECT_GT(load.payload_fraction(), 2.45);
 }
 
 // With no configured bandwidth, formatting measures the device before the fault limits it.
@@ -177,6 +189,7 @@ TEST(BackgroundLimiterTest, SaturationByResyncRevealsTheBandwidth) {
   load.server.fault_disk().SetFault(LimitFault{.bytes_per_second = kBandwidth});
   load.RunFor(3s, 2 * kBandwidth);  // The next window starts 2 s after the saturation.
   EXPECT_GT(load.RunFor(10s), 0.85);
+  EXPECT_GT(load.payload_fraction(), 0.82);
 }
 
 TEST(BackgroundLimiterTest, LargeOperationsAreNotStarvedByAnotherDisksSmallOnes) {

@@ -66,6 +66,21 @@ TEST_F(RequestSchedulerTest, HighLatencyAloneQueuesARequestOnlyAtTheStartOfABurs
   EXPECT_LT(MeasureBurstQueueDelay({900ms, 900ms}), 600ms);
 }
 
+TEST_F(RequestSchedulerTest, HighLatencyAloneQueuesNoRequestAfterTheStartOfABurst) {
+  for (const SlowFault& fault : {SlowFault{20ms, 300ms, 900ms}, {300ms, 300ms}, {900ms, 900ms}}) {
+    disk_.SetFault(fault);
+    StreamResult result;
+    const auto key = AddStream(result, false);
+    for (Duration time{}; time < 8s; time += 1ms) {
+      if (time == 2s) result.max_queue_delay = 0s;
+      SubmitReads(key, 5);
+      scheduler_.RunFor(1ms);
+    }
+    scheduler_.RunFor(3s);
+    EXPECT_EQ(result.max_queue_delay, 0s) << fault.median / 1ms;
+  }
+}
+
 TEST_F(RequestSchedulerTest, TailOfABatchDoesNotLimitTheNextBatch) {
   disk_.SetFault(SlowFault{20ms, 300ms, 900ms});
   StreamResult result;
