@@ -169,13 +169,16 @@ void World::RecordDamagedDisk(SimulatedServer& server, uint32_t disk_index) {
 }
 
 void World::RecordReplicaInUse(ReplicaId replica_id, MonotonicTime time) {
+  if (const auto entry = unreadable_journal_times_.find(replica_id);
+      entry != unreadable_journal_times_.end() && entry->second < time)
+    unreadable_journal_times_.erase(entry);
   const auto damage = damage_times_.find(replica_id);
   if (damage == damage_times_.end() || damage->second >= time) return;
   damage_times_.erase(damage);
 }
 
 void World::RecordFlagWithoutMarks(ReplicaId replica_id) {
-  if (unverifiable_replica_ids_.contains(replica_id) &&
+  if (unreadable_journal_times_.contains(replica_id) &&
       damage_times_.emplace(replica_id, scheduler_.GetTime()).second)
     CountRareBranch("world.unverifiable_replica_flagged");
 }

@@ -75,8 +75,10 @@ class World {
   void RecordReplicaInUse(ReplicaId replica_id, MonotonicTime time);
 
   // The mount of the replica's disk met an unreadable journal block, which may have held an acknowledged
-  // write. The replica counts as damaged once a host without its marks flags it.
-  void RecordUnreadableJournal(ReplicaId replica_id) { unverifiable_replica_ids_.insert(replica_id); }
+  // write. The replica counts as damaged once a host without its marks flags it before its next write.
+  void RecordUnreadableJournal(ReplicaId replica_id) {
+    unreadable_journal_times_[replica_id] = scheduler_.GetTime();
+  }
   void RecordFlagWithoutMarks(ReplicaId replica_id);
 
   void RecordCommit(VolumeId volume_id, const pb::MembershipRecord& record);
@@ -114,7 +116,7 @@ class World {
   std::map<ReplicaId, MonotonicTime> damage_times_;
   CorruptionTracker corruption_{*this};
   IntactCopyTracker intact_copies_{*this};
-  std::set<ReplicaId> unverifiable_replica_ids_;
+  std::map<ReplicaId, MonotonicTime> unreadable_journal_times_;
   std::map<VolumeId, pb::MembershipRecord> committed_records_;
   std::map<VolumeId, std::map<ReplicaId, pb::MembershipRecord>> stored_records_;
   std::vector<MirrorEvent> mirror_events_;
