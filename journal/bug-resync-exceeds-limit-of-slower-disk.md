@@ -14,4 +14,4 @@ A budget of busy time was rejected on paper: a token bucket refills during the p
 
 **Limit.** No check within 20% can see past a longer allowance or a cache, since the device answers exactly like a faster one. Saturation still reveals those within 2 s, as it does a disk that slows down between checks.
 
-**Test.** `test_disk_that_is_slower_than_at_its_formatting` in tests/integration/cases/test_background_limit.py, and `BackgroundLimiterTest.DiskThatIsSlowerThanAtItsFormattingKeepsItsLimit`.
+**Test.** `test_disk_that_is_slower_than_at_its_formatting` in tests/integration/cases/test_background_limit.py, and `BackgroundLimiterTest.DiskThatIsSlowerThanAtItsFormattingKeepsItsLimit`. tests/integration/cases/test_open_overload_bugs.py shows a disk that slows down between checks.

@@ -16,6 +16,8 @@ OPEN_BUGS = [
      "30 volumes that overload a server's CPU raise a quiet volume's p99 above 300 ms"),
     ("overload_test", "LossyLinkTest.DISABLED_LossOnBothPaths",
      "15% packet loss on both paths causes waits of over 2 s"),
+    ("replica_test", "BackgroundLimiterTest.DISABLED_DiskSlowsDownBetweenBandwidthChecks",
+     "without disk_bandwidth, a resync exceeds 20% of a disk that slows down suddenly, for up to 2 s"),
     ("mirror_test", "DelayedAttachTest.DISABLED_ReplicaGoesSilentBesideASlowSurvivor",
      "after a host restart, a silent replica beside a survivor of 900 ms causes a wait of 2.8 s"),
 ]

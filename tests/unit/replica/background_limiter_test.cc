@@ -192,6 +192,16 @@ TEST(BackgroundLimiterTest, SaturationByResyncRevealsTheBandwidth) {
   EXPECT_GT(load.payload_fraction(), 0.82);
 }
 
+// An open bug. tests/integration/cases/test_open_overload_bugs.py runs it as an expected failure.
+TEST(BackgroundLimiterTest, DISABLED_DiskSlowsDownBetweenBandwidthChecks) {
+  BackgroundLoad load(1, 0, 0, {64 * kKiB});
+  load.server.scheduler.RunFor(1200ms);
+  load.RunFor(1ms, UINT64_MAX);
+  load.server.fault_disk().SetFault(LimitFault{.bytes_per_second = kBandwidth});
+  load.RunFor(1100ms, UINT64_MAX);  // Until no window includes the faster disk.
+  load.RunFor(3s);
+}
+
 TEST(BackgroundLimiterTest, LargeOperationsAreNotStarvedByAnotherDisksSmallOnes) {
   TestServer server({.disk_count = 2, .config = {.server_bandwidth_bytes_per_second = 5 * kMiB}});
   const auto small_client = server.OpenNewReplica(1, 0);
