@@ -39,7 +39,8 @@ void GuestHistory::RecordWrite() {
   stored_.mutable_report()->set_write_sequence(GetAssignmentSequence());
   stored_.mutable_report()->set_outdated_run_id(peer_run_id);
   stored_.mutable_report()->clear_stopped_ring_hash();
-  PublishReport();
+  // Only a vhost-user client needs it before the next poll, and an exchange would slow each handover.
+  stored_.has_peer_report() && !stored_.peer_report().has_guest() ? Store() : PublishReport();
 }
 
 void GuestHistory::ApplyPeerReport(const pb::GuestReport& peer_report) {
@@ -102,6 +103,7 @@ void GuestHistory::ResetGuest(uint64_t guest_id, bool needs_run_id) {
   stored_.mutable_guest()->set_id(guest_id);
   stored_.mutable_guest()->set_needs_peer_report(!is_owner_);
   stored_.mutable_guest()->set_run_sequence(needs_run_id ? 0 : GetAssignmentSequence());
+  stored_.mutable_report()->set_has_guest(true);
   stored_.mutable_report()->set_run_id(needs_run_id ? loop_.GenerateRandom() : 0);
 }
 
