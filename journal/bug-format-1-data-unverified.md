@@ -19,6 +19,8 @@ which is exact unless a server has just restarted. The layout carries the ranges
 
 **Failed attempt.** Leaving the mismatch's ranges out of the reconciliation. An independent model tester showed that the list ends at 64 ranges, and that a block which the guest had overwritten since then read as new and later as old.
 
+**Regression.** Copies of finished reads queued without a bound for a slow replica, and a later read waited 4 s behind them, as an independent model tester showed. A replica without credit now gets none once its oldest read is 1 s old (`ComparedReadTest`).
+
 **Rejected.** Treating every difference in data without checksums as a mismatch: each write in flight at a host crash would then read as EIO.
 
 **Open.** A single copy has nothing to be compared with, and refusing its reads would stop every degraded volume during the upgrade. If a server restarts too, damage within 64 KiB of a recent write looks like that write.

@@ -176,8 +176,9 @@ bool ReadPath::StartComparison(uint64_t read_id, PendingRead& read, Replica& fir
     read.comparison->IgnoreRange(run);
   SendAttempt(read_id, read, first_replica);
   for (Replica* replica : context_.replicas.Select(~read.outstanding_mask & ~read.failed_mask)) {
-    if (replica->IsReadable() &&
-        (replica->link.HasCredit(read.header) || GetReadStallTime(*replica) > context_.clock.GetTime()))
+    // A read that has ended cannot be withdrawn, so only a short queue may grow beyond the credits.
+    if (replica->IsReadable() && (replica->link.HasCredit(read.header) ||
+                                  replica->link.GetOldestRequestAge(CreditClass::kRead) < kHealthyLatency))
       SendAttempt(read_id, read, *replica);
   }
   return true;

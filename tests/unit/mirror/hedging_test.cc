@@ -127,5 +127,32 @@ TEST_P(IdleHedgingPerServerTest, LateRepliesAfterAThawDoNotDelayAHedge) {
   }
 }
 
+class ComparedReadTest : public Scenario {
+ protected:
+  ComparedReadTest() : Scenario({.checks_timing = false}) {}
+};
+
+TEST_F(ComparedReadTest, SlowReplicaGetsNoUnboundedBacklog) {
+  constexpr ByteRange kRange{0, 4 * kMiB};
+  Write(kRange);
+  world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+    volume.mutable_layout()->mutable_mismatched()->add_ranges()->set_length(kRange.length);
+    RaiseLayoutRevision(volume, unix_milliseconds);
+  });
+  world_.RunFor(15s);
+  server0_.SetFault(LimitFault{.bytes_per_second = 40 * kMiB});
+  server1_.SetFault(LimitFault{.bytes_per_second = 2 * kMiB});
+  const auto fill_queue = [&] {
+    while (guest_.GetOutstandingCount() < 8) StartRead(kRange);
+    return false;
+  };
+  world_.WaitUntil(fill_queue, 12s);
+  world_.WaitUntil([&] { return guest_.GetOutstandingCount() == 0; });
+  server1_.ClearFaults();
+  server1_.SetFault(LimitFault{.bytes_per_second = 40 * kMiB});
+  server0_.Crash();
+  EXPECT_LT(Read(), Guest::kPromisedLatency);
+}
+
 }  // namespace
 }  // namespace sidewinder
