@@ -8,4 +8,4 @@
 
 **Fix.** The audit deletes an orphan that no host has opened, if it is a replacement or its label shows no commit. It first excludes a late commit, by an entry in the log of deletions or a new layout revision. The copy of an interrupted salvage has data, and stays an orphan.
 
-**Test.** `test_interrupted_creation_leaves_no_replica` and `test_interrupted_move_leaves_no_replica` in tests/integration/cases/test_late_calls.py.
+**Test.** `test_interrupted_creation_leaves_no_replica` and `test_interrupted_move_leaves_no_replica` in tests/integration/cases/test_late_calls.py, and `CreationThatOutlastsAReplicaIsNotCommitted`.

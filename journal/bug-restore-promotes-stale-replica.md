@@ -8,4 +8,6 @@
 
 **Fix.** A replica that the highest found record omits is stale until an owner says otherwise. A declaration then lists the volume as lost, and lets no attach skip the peer.
 
+**Cost.** The record may be of an ejection that was never committed. If its survivor is then destroyed before an owner has reported, the intact replica needs `volume salvage`.
+
 **Test.** `test_replica_that_etcd_knows_to_be_stale_does_not_serve_after_a_restore` in tests/integration/cases/test_restore_replicas.py.

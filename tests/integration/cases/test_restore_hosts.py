@@ -177,8 +177,9 @@ def test_standby_and_limits_survive_a_reboot_of_the_owner(start_cluster):
     check_promise(cluster.get_volume("vol0")["iops_limit"] == 500, "the limit has reverted")
 
 
-@pytest.mark.parametrize("restarts_host", [False, True])
-def test_detach_that_the_surviving_server_missed_is_kept(start_cluster, restarts_host):
+@pytest.mark.parametrize("host_fault", [
+    None, "kill", pytest.param("power-loss", marks=known_bug("no node has a trace of the detach"))])
+def test_detach_that_the_surviving_server_missed_is_kept(start_cluster, host_fault):
     cluster = start_cluster(servers=3)
     cluster.create_volume("vol0", "64M", ("server0", "server1"))
     save_snapshot(cluster)
@@ -186,8 +187,8 @@ def test_detach_that_the_surviving_server_missed_is_kept(start_cluster, restarts
     cluster.run("cluster", "stop", "server1")
     cluster.run("volume", "detach", "vol0")
     cluster.run("cluster", "kill", "server0")
-    if restarts_host:
-        cluster.run("cluster", "kill", "host0")
+    if host_fault:
+        cluster.run("cluster", host_fault, "host0")
         cluster.run("cluster", "start", "host0")
     restore_etcd(cluster)
     cluster.run("cluster", "start", "server1")

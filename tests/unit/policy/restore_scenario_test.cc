@@ -30,6 +30,30 @@ class RestoreScenarioTest : public Scenario {
   const EtcdContent snapshot_ = world_.controller().etcd();
 };
 
+TEST_F(RestoreScenarioTest, CreationThatOutlastsAReplicaIsNotCommitted) {
+  pb::VolumeLayout layout = world_.GetVolumeRecord(kVolumeId).layout();
+  layout.set_name("late");
+  layout.set_volume_id(77);
+  for (pb::ReplicaLocation& replica : *layout.mutable_replicas())
+    replica.set_replica_id(~replica.replica_id());
+  absl::Status status = absl::UnknownError("the creation has not ended");
+  world_.controller().StartOperation("create a volume slowly", [&](const ControllerContext& context) {
+    for (const pb::ReplicaLocation& replica : layout.replicas())
+      EXPECT_TRUE(context.nodes.CreateReplica(layout, replica).ok());
+    SleepFor(30s);
+    return status = CommitVolume(context, layout, /*request_id=*/0, {.kind = "volume_created"}).status();
+  });
+  world_.RunFor(1s);
+  ASSERT_EQ(server0_.ListReplicas().replicas_size(), 2);
+  server0_.Crash();  // Causes an audit.
+  server0_.Start();
+  world_.RunFor(25s);
+  ASSERT_EQ(server0_.ListReplicas().replicas_size(), 1);
+  world_.RunFor(10s);
+  EXPECT_TRUE(absl::IsUnavailable(status)) << status;
+  EXPECT_EQ(world_.controller().etcd().volumes.size(), 1);
+}
+
 TEST_F(RestoreScenarioTest, TentativeEjectionIsNotCounted) {
   server1_.SetFault(FreezeFault{});
   PrepareEjectionOfServer1(MirrorConfig{}.stall_timeout - 20ms);
