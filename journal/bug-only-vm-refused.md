@@ -8,6 +8,6 @@
 
 **Fix.** A detach report says whether a guest has sent a write in its generation. If no generation since the displacement can have had one, the earlier hosts return. A restarted or silent host proves nothing. Status reports a refused process as `CLIENT_REFUSED`.
 
-**First attempt.** It admitted the old VM after its successor had written on the same host, which `test_replaced_vm_cannot_write_after_a_restore` showed. The second attempt excluded the earlier clients when a new one connected, so a reader cost the VM its disk. Now the first write excludes those that are still absent. It also remembered only the last host that had written, and refused a VM that had only read.
+**First attempt.** It admitted the old VM after its successor had written on the same host, which `test_replaced_vm_cannot_write_after_a_restore` showed. The second attempt excluded the earlier clients when a new one connected, so a reader cost the VM its disk. Now the first write, or a handover, excludes those that are still absent; a standby alone did so at first, and must not. It also remembered only the last host that had written, and refused a VM that had only read.
 
 **Test.** `test_vm_continues_after_unused_attach_to_another_host`, `test_client_that_precedes_the_vm_after_an_unused_attach` and `test_write_before_a_restart_of_the_other_host_refuses_the_vm` in tests/integration/cases/test_client_admission.py; tests/unit/policy/guest_hosts_test.cc.

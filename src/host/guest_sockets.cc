@@ -44,7 +44,7 @@ absl::Status GuestSockets::Listen() {
   if (IsListening() && listen_sequence_ < assignment.min_client_sequence()) Close();
   clients_.RevokeConnectionsBefore(assignment.min_client_sequence());
   // The guest of a migration can write on the peer.
-  if (!assignment.peer_host().empty()) RevokeAbsentClients();
+  if (assignment.mode() == pb::ATTACHMENT_MODE_STANDBY) RevokeAbsentClients();
   if (IsListening()) return absl::OkStatus();
   listen_sequence_ = assignment.sequence();
   attachment_.router().guest_history().SetBlockObserver([path = block_path_](bool is_blocked) {

@@ -66,6 +66,7 @@ def test_client_that_precedes_the_vm_after_an_unused_attach(cluster, exit_stack,
         assert client.read_data() == OLD_DATA
         if is_written:
             client.write_data(0, NEW_DATA)
+    attach_volume(cluster, "host1", "--standby")
     restart_node(cluster, "host0")
     cluster.wait_until_healthy()
     with RawNbdClient(cluster.get_volume("vol0")):
