@@ -13,3 +13,5 @@
 A tester found that the next daemon then admitted a second QEMU. The keeper now holds a lock, which counts as a connection (`test_paused_guest_keeps_its_disk_through_a_restart`). The same tester found two more gaps. A restart during the drain of a pause still hung QEMU 7.2, so the keeper now finishes that stop (`test_disk_works_after_daemon_restarts_while_a_pause_drains`). And a keeper let a destination run [without its dirty log](bug-restart-loses-dirty-log.md), so it now waits while the daemon's file `<volume id>.blocked` exists.
 
 **Test.** `tests/integration/cases/test_migration_restarts.py`: `test_disk_works_after_daemon_restarts_during_pause`, `test_disk_survives_further_restart_after_daemon_crashes_before_its_start`.
+
+Still open: a keeper that dies with the daemon, as in a container (`test_disk_works_after_socket_keeper_dies_with_the_daemon`, an expected failure). Only a process outside the daemon's could hold the socket.

@@ -1,6 +1,9 @@
 """vhost-user guests whose host daemon restarts during a migration or a pause."""
 
+import os
+import signal
 import socket
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -152,6 +155,19 @@ def test_disk_works_after_daemon_restarts_while_a_pause_drains(cluster, source):
     source.run_qmp("cont")
     check_promise(measure_wait(lambda: source.wait_for_request(1, timeout=20)) < 20, "the write hangs")
     assert source.read_data(MIB) == OLD_DATA
+
+
+@known_bug("QEMU 7.2 does not initialize a vhost-user connection that it lost while the VM was paused")
+def test_disk_works_after_socket_keeper_dies_with_the_daemon(cluster, source):
+    source.run_qmp("stop")
+    daemon_id = cluster.list_nodes()["host0"]["pid"]
+    keeper_id = wait_until(lambda: subprocess.run(["pgrep", "--parent", str(daemon_id)], text=True,
+                                                  stdout=subprocess.PIPE).stdout, "the keeper runs")
+    os.kill(int(keeper_id), signal.SIGKILL)
+    restart_node(cluster, "host0")
+    time.sleep(2)
+    source.run_qmp("cont")
+    check_promise(measure_wait(lambda: source.read_data(timeout=6)) < 6, "the read hangs")
 
 
 def test_paused_guest_keeps_its_disk_through_a_restart(cluster, attachments, source):
