@@ -15,3 +15,5 @@ A tester found that the next daemon then admitted a second QEMU. The keeper now 
 **Test.** `tests/integration/cases/test_migration_restarts.py`: `test_disk_works_after_daemon_restarts_during_pause`, `test_disk_survives_further_restart_after_daemon_crashes_before_its_start`.
 
 Still open: a keeper that dies with the daemon, as in a container (`test_disk_works_after_socket_keeper_dies_with_the_daemon`, an expected failure). Only a process outside the daemon's could hold the socket.
+
+Also open: with several disks, a restart during a pause's drain hangs those that QEMU 7.2 stops later (`test_two_disks_work_after_daemon_restarts_while_a_pause_drains`, an expected failure). Their keepers cannot know of the pause. Sharing that state between volumes was not tried.

@@ -18,7 +18,7 @@ class GuestTracker {
   // Every queue is drained. `ring_hash` covers their indexes, which a migration passes to its destination.
   virtual void RecordStoppedGuest(uint64_t /*ring_hash*/) {}
 
-  // The dirty log has its first entry of a running VM. With `is_refilled`, it has also marked every page.
+  // The dirty log has its first entry. With `is_refilled`, it has also marked every page.
   virtual void RecordLogStart(bool /*is_refilled*/) {}
   // QEMU has drained the queues and so reads the log, or has disabled it. Not called for a lost connection.
   virtual void RecordLogEnd(bool /*is_drained*/) {}

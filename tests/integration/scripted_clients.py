@@ -1,5 +1,6 @@
 """Clients whose every request the test controls: a raw NBD connection, and a QEMU without a guest kernel."""
 
+import copy
 import json
 import socket
 import struct
@@ -100,6 +101,7 @@ class ScriptedGuest:
     READ, WRITE = 0, 1
     _QUEUE_SIZE = 128
     _PENDING_STATUS = 0xFF
+    _PCI_SLOT = 4
     _BAR = 0xE0000000
     _DESCRIPTORS, _AVAILABLE_RING, _USED_RING, _HEADERS = range(0x100000, 0x104000, 0x1000)
 
@@ -167,7 +169,7 @@ class ScriptedGuest:
     def start_driver(self):
         """Resets the device, and initializes it with VIRTIO_F_VERSION_1 and one queue."""
         for register, value in ((0x20, self._BAR), (0x24, 0), (0x04, 6)):
-            self.run_qtest("outl", 0xCF8, 0x80000000 | 4 << 11 | register)
+            self.run_qtest("outl", 0xCF8, 0x80000000 | self._PCI_SLOT << 11 | register)
             self.run_qtest("outl", 0xCFC, value)
         self.run_qtest("writeb", self._BAR + 0x14, 0)
         self._write_memory(self._DESCRIPTORS, bytes(0x3000))
@@ -177,6 +179,15 @@ class ScriptedGuest:
                 ("writel", 0x28, self._AVAILABLE_RING), ("writel", 0x30, self._USED_RING),
                 ("writew", 0x1C, 1), ("writeb", 0x14, 15)):
             self.run_qtest(command, self._BAR + offset, value)
+
+    def start_second_driver(self):
+        """Returns an object that drives the device with addr=5. Both use the same buffer for a `slot`."""
+        disk = copy.copy(self)
+        disk._PCI_SLOT, disk._BAR = 5, self._BAR + 0x10000
+        disk._DESCRIPTORS, disk._AVAILABLE_RING, disk._USED_RING, disk._HEADERS = range(
+            0x110000, 0x114000, 0x1000)
+        disk.start_driver()
+        return disk
 
     def take_configuration_interrupt(self):
         """Returns whether the device has raised one since the last call."""

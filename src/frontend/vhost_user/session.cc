@@ -70,10 +70,11 @@ bool Session::HasStartedQueue() const {
 }
 
 void Session::HandleLoggedWrite() {
-  // QEMU never drains or closes the log of a VM that it has not run since the reconnect.
-  if (is_log_open_ || std::ranges::all_of(queues_, [](const auto& entry) {
-        return !entry.second.server || entry.second.server->MayGuestBeStopped();
-      }))
+  const auto may_be_stopped = [](const auto& entry) {
+    return !entry.second.server || entry.second.server->MayGuestBeStopped();
+  };
+  // The source of a completed migration also reconnects with a log, which QEMU never closes.
+  if (is_log_open_ || ((!has_log_ || is_log_refilled_) && std::ranges::all_of(queues_, may_be_stopped)))
     return;
   is_log_open_ = true;
   tracker_.RecordLogStart(is_log_refilled_);

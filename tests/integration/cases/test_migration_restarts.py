@@ -12,8 +12,8 @@ import pytest
 from case_helpers import GIB, MIB, check_promise, known_bug, wait_for_promise
 from harness import wait_until
 from harness.debian_programs import unpack_qemu
-from scripted_clients import (NEW_DATA, OLD_DATA, ScriptedGuest, attach_with_standby, measure_wait,
-                              restart_node)
+from scripted_clients import (NEW_DATA, OLD_DATA, ScriptedGuest, attach_volume, attach_with_standby,
+                              measure_wait, restart_node)
 
 
 @pytest.fixture
@@ -48,13 +48,15 @@ def test_write_completes_after_destination_daemon_restarts(cluster, source, dest
     check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")
 
 
-def stop_source_daemon_after_logged_read(cluster, source, destination):
+def stop_source_daemon_after_logged_read(cluster, source, destination, stops_destination=False):
     source.write_data(MIB, OLD_DATA, slot=1)
     source.run_qtest("memset", 32 * MIB, 32 * MIB, 1)  # The first pass then takes 32 s.
     source.run_qmp("migrate-set-parameters", **{"max-bandwidth": MIB})
     source.start_migration(destination, cluster.directory)
     wait_until(lambda: source.run_qmp("query-migrate").get("ram", {}).get("transferred", 0) > 2 * MIB,
                "the buffer has been sent")
+    if stops_destination:
+        cluster.run("cluster", "stop", "host1")
     assert source.read_data(slot=1) == NEW_DATA
     cluster.run("cluster", "stop", "host0")
 
@@ -66,6 +68,15 @@ def test_migration_ends_while_source_daemon_is_down(cluster, source, destination
     wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the source completes")
     check_promise(destination.wait_for_resume(timeout=4), "the destination blocks")
     check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
+
+
+@known_bug("the destination's host has not heard of the dirty log")
+def test_destination_does_not_run_without_a_page_after_both_daemons_stop(cluster, source, destination):
+    stop_source_daemon_after_logged_read(cluster, source, destination, stops_destination=True)
+    cluster.run("cluster", "start", "host1")
+    source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
+    wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the source completes")
+    check_promise(not destination.wait_for_resume(timeout=3), "the destination runs without the page")
 
 
 @pytest.mark.parametrize("daemon_returns, restarts_destination",
@@ -141,9 +152,11 @@ def test_idle_guest_migrates_after_its_request_was_replayed(cluster, exit_stack,
     assert destination.read_data() == NEW_DATA
 
 
-def test_disk_works_after_daemon_restarts_while_a_pause_drains(cluster, source):
+def restart_daemon_while_a_pause_drains(cluster, disks):
+    source = disks[0]
     cluster.run("cluster", "pause", "server0", "server1")
-    source.submit_request(1, source.WRITE, MIB, data=OLD_DATA)
+    for disk in disks:
+        disk.submit_request(1, disk.WRITE, MIB, data=OLD_DATA)
     with ThreadPoolExecutor() as pool:
         time.sleep(0.2)
         pause = pool.submit(source.run_qmp, "stop")
@@ -153,6 +166,10 @@ def test_disk_works_after_daemon_restarts_while_a_pause_drains(cluster, source):
     cluster.run("cluster", "resume", "server0", "server1")
     cluster.run("cluster", "start", "host0")
     source.run_qmp("cont")
+
+
+def test_disk_works_after_daemon_restarts_while_a_pause_drains(cluster, source):
+    restart_daemon_while_a_pause_drains(cluster, [source])
     check_promise(measure_wait(lambda: source.wait_for_request(1, timeout=20)) < 20, "the write hangs")
     assert source.read_data(MIB) == OLD_DATA
 
@@ -168,6 +185,41 @@ def test_disk_works_after_socket_keeper_dies_with_the_daemon(cluster, source):
     time.sleep(2)
     source.run_qmp("cont")
     check_promise(measure_wait(lambda: source.read_data(timeout=6)) < 6, "the read hangs")
+
+
+def test_destination_does_not_run_without_the_result_of_a_replayed_read(cluster, source, destination):
+    source.run_qtest("memset", 32 * MIB, 32 * MIB, 1)
+    cluster.run("cluster", "stop", "host0")
+    source.submit_request(1, source.READ, 0, len(NEW_DATA))
+    cluster.run("cluster", "pause", "server0", "server1")
+    cluster.run("cluster", "start", "host0", check=False)
+    wait_until(lambda: cluster.get_volume("vol0")["attachment"]["has_client"], "QEMU reconnects")
+    source.run_qmp("migrate-set-parameters", **{"max-bandwidth": MIB})
+    source.start_migration(destination, cluster.directory)
+    wait_until(lambda: source.run_qmp("query-migrate").get("ram", {}).get("transferred", 0) > MIB,
+               "the buffer has been sent")
+    cluster.run("cluster", "resume", "server0", "server1")
+    source.wait_for_request(1)
+    time.sleep(1.5)  # The standby has polled.
+    cluster.run("cluster", "stop", "host0")
+    source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
+    wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the source completes")
+    check_promise(not destination.wait_for_resume(timeout=3), "the destination runs without the page")
+
+
+@known_bug("QEMU 7.2 stops the second disk on a closed socket")
+def test_two_disks_work_after_daemon_restarts_while_a_pause_drains(cluster, exit_stack, attachments):
+    cluster.create_volume("vol1", "1G")
+    path = attach_volume(cluster, "host0", name="vol1")["vhost_user_socket_path"]
+    guest = ScriptedGuest(exit_stack, attachments[0], "vhost-user", "-chardev",
+                          f"socket,id=disk2,path={path},reconnect=1",
+                          "-device", "vhost-user-blk-pci,chardev=disk2,addr=5")
+    disks = [guest, guest.start_second_driver()]
+    for disk in disks:
+        disk.read_data()
+    restart_daemon_while_a_pause_drains(cluster, disks)
+    for disk in disks:
+        check_promise(measure_wait(lambda: disk.wait_for_request(1, timeout=8)) < 8, "a write hangs")
 
 
 def test_paused_guest_keeps_its_disk_through_a_restart(cluster, attachments, source):
