@@ -23,6 +23,7 @@ which is exact unless a server has just restarted. The layout carries the ranges
 
 **Rejected.** Treating every difference in data without checksums as a mismatch: each write in flight at a host crash would then read as EIO.
 
-**Open.** A single copy has nothing to be compared with, and refusing its reads would stop every degraded volume during the upgrade. If a server restarts too, damage within 64 KiB of a recent write looks like that write.
+**Open.** A single copy has nothing to be compared with, and refusing its reads would stop every degraded volume during the upgrade. If a server restarts too, damage within 64 KiB of a recent write looks like that write, unless a scrub has listed it: such a server also reports its exact recent writes,
+and the rest of a listed range is not reconciled. An unacknowledged write to that very range, which a checkpoint has taken out of the journal, then stays a mismatch.
 
 **Test.** tests/integration/cases/test_format_1_damage.py.

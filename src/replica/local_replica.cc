@@ -47,6 +47,10 @@ LocalReplica::LocalReplica(Store& store, GenerationStore& generations, ReplicaId
       is_checked_(is_new),
       mount_write_sequence_(is_new ? 0 : store.GetLastWriteSequence(id)) {
   is_block_intent_complete_ = is_new || store.GetIntentRanges(id).empty();
+  if (!is_block_intent_complete_) {
+    const ReplayedWrites replayed = store.GetReplayedWrites(id).value_or(ReplayedWrites());
+    for (const ReplayedWrites::Write& write : replayed.writes) AddIntent(write.range, /*sequence=*/0);
+  }
   metadata_.set_revoked_generation(
       std::max(metadata_.revoked_generation(), generations.LoadRevokedGeneration(id)));
   if (!is_new && !IsMarkCovered(generations.LoadMark(id), store.GetMountHistory())) {
@@ -176,7 +180,10 @@ pb::OpenReply LocalReplica::MakeOpenReply() {
   reply.set_protocol_version(kProtocolVersion);
   *reply.mutable_previous_fence() = metadata_.previous_fence();
   if (metadata_.has_record()) *reply.mutable_record() = metadata_.record();
-  *reply.mutable_intent_ranges() = EncodeRanges(GetIntentRanges());
+  *reply.mutable_intent_ranges() = EncodeRanges(GetExactIntentRanges());
+  if (!is_block_intent_complete_)
+    *reply.mutable_recent_write_ranges() =
+        std::exchange(*reply.mutable_intent_ranges(), EncodeRanges(store_.GetIntentRanges(id_)));
   *reply.mutable_intent_base_marks() = metadata_.intent_base_marks();
   for (const WriteMark mark : store_.GetMountHistory()) *reply.add_mount_history() = EncodeMark(mark);
   reply.set_supports_checksums(true);
@@ -276,12 +283,15 @@ void LocalReplica::StoreRecord(const pb::StoreRecordRequest& request, StatusCall
 
 void LocalReplica::RecordWrite(ByteRange range, uint64_t sequence) {
   write_trackers_.RecordWrite(range);
+  AddIntent(range, sequence);
+}
+
+void LocalReplica::AddIntent(ByteRange range, uint64_t sequence) {
   const bool is_aligned = range.offset % kBlockSize == 0 && range.length % kBlockSize == 0;
   (is_aligned ? block_intent_ : sector_intent_).AddRange(range, sequence);
 }
 
-std::vector<ByteRange> LocalReplica::GetIntentRanges() const {
-  if (!is_block_intent_complete_) return store_.GetIntentRanges(id_);
+std::vector<ByteRange> LocalReplica::GetExactIntentRanges() const {
   std::vector<ByteRange> block_ranges = block_intent_.GetRanges();
   const std::vector<ByteRange> sector_ranges = sector_intent_.GetRanges();
   if (sector_ranges.empty()) return block_ranges;

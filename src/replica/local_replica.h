@@ -95,7 +95,8 @@ class LocalReplica {
   // flag. The server's own mark shows such a write in an earlier mount.
   bool IsChecked(WriteMark lost_mark) const;
   bool IsWrittenSinceMount() const { return store_.GetLastWriteSequence(id_) > mount_write_sequence_; }
-  std::vector<ByteRange> GetIntentRanges() const;
+  void AddIntent(ByteRange range, uint64_t sequence);
+  std::vector<ByteRange> GetExactIntentRanges() const;
   void ClearBlockIntent(uint64_t sequence);
   void StoreMetadata(StatusCallback callback);
   bool IsLatestStream(const pb::StreamId& stream) const;

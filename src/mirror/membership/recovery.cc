@@ -359,10 +359,15 @@ void Recovery::InitializeDataPath() {
 void Recovery::LoadIntentBitmaps() {
   const ReplicaSet& replicas = context_.replicas;
   for (Replica* replica : replicas.Select(kept_mask_ & ~replicas.GetMask(&Replica::IsDifferenceKnown))) {
-    intent_.Add(replica->difference.AdoptAsSource());
+    SectorSet intent = replica->difference.AdoptAsSource();
+    intent_.Add(intent);
+    for (const ByteRange run :
+         context_.divergence.FindUnwrittenMismatch(replica->open_state.reply()).GetRuns())
+      intent.Remove(run);
+    unreconciled_intent_.Add(intent);
     if (!intent_.GetBlocks().IsEmpty()) context_.writes.RecordIntent();
     if (std::popcount(replicas.GetMask(&Replica::IsDifferenceKnown)) > 1)
-      context_.divergence.AddIntent(intent_);
+      context_.divergence.AddIntent(unreconciled_intent_);
   }
 }
 

@@ -95,7 +95,8 @@ class Recovery {
   ReplicaMask unresponsive_mask_ = 0;                   // Dropped for not storing the record.
   std::optional<MonotonicTime> first_fence_time_;       // Since when there are candidates.
   SectorSet intent_;                                    // Of every replica that has been kept.
-  uint64_t initial_write_sequence_ = 0;                 // Precedes this mirror's first write.
+  SectorSet unreconciled_intent_;  // The same without a known mismatch, which a resync must still compare.
+  uint64_t initial_write_sequence_ = 0;  // Precedes this mirror's first write.
   std::optional<RecentWriteMerger> merger_;
   EjectionEvidence evidence_;
   bool is_committed_ = false;

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "mirror/mirror_context.h"
+#include "protocol/messages.h"
 
 namespace sidewinder {
 
@@ -15,6 +16,17 @@ bool VolumeDivergence::HasMismatchIn(ByteRange range) const {
 std::vector<ByteRange> VolumeDivergence::GetUnreconciledRuns(ByteRange range) const {
   return unreconciled_blocks_.Overlaps(range) ? unreconciled_sectors_.GetRuns(range)
                                               : std::vector<ByteRange>();
+}
+
+RangeSet VolumeDivergence::FindUnwrittenMismatch(const pb::OpenReply& reply) const {
+  if (!reply.has_recent_write_ranges() || !context_.layout().has_mismatched()) return {};
+  const auto written_ranges = DecodeRanges(reply.recent_write_ranges());
+  if (!written_ranges.ok()) return {};
+  RangeSet ranges;
+  for (const auto& mismatch : context_.layout().mismatched().ranges())
+    ranges.Add({mismatch.offset(), mismatch.length()});
+  ranges.Remove(RangeSet(*written_ranges));
+  return ranges;
 }
 
 void VolumeDivergence::AddIntent(const SectorSet& sectors) {

@@ -26,6 +26,9 @@ class VolumeDivergence {
   bool HasMismatchIn(ByteRange range) const;
   bool HasUnsettledRanges() const { return !unsettled_ranges_.IsEmpty(); }
 
+  // Returns the sectors of the last scrub's mismatch that only the coarse units of a replica's intent can
+  // include. A reconciliation could overwrite their intact version.
+  RangeSet FindUnwrittenMismatch(const pb::OpenReply& reply) const;
   // `sectors` had writes in flight when the previous owner stopped.
   void AddIntent(const SectorSet& sectors);
   // The required replicas are equal in `range`, or a write to all of them has been submitted.

@@ -36,14 +36,14 @@ def test_slow_peer_exposes_damage(volume):
         check_damage_is_not_returned(client, read_count=3)
 
 
-def test_host_restart_does_not_resolve_a_mismatch(volume):
+@pytest.mark.parametrize("servers", [(), ("server0", "server1")], ids=["host", "all"])
+def test_host_restart_does_not_resolve_a_mismatch(volume, servers):
     cluster, uri = volume
     assert "replicas differ" in cluster.run("volume", "scrub", "vol0", check=False).stderr
-    time.sleep(6)  # The host clears the intent from before the servers' restart.
     with connect_nbd(uri, timeout=30) as client:
         client.pwrite(DATA[:512], 0)
-        cluster.run("cluster", "kill", "host0")
-    cluster.run("cluster", "start", "host0")
+        cluster.run("cluster", "kill", "host0", *servers)
+    cluster.run("cluster", "start", *servers, "host0")
     with connect_nbd(uri, timeout=30) as client:
         check_damage_is_not_returned(client, read_count=10)
         time.sleep(1)
