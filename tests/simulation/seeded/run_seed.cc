@@ -127,6 +127,7 @@ void AdministerServers(World& world, bool is_restore_overdue) {
       world.admin().DrainServer(server.name(), /*is_cancellation=*/true);
   }
   if (is_restore_overdue && !world.controller().AreVolumesVerified()) world.admin().UnblockRestore();
+  world.admin().CheckLastCopies();
 }
 
 // The controller replaces such a replica even if it is in sync.

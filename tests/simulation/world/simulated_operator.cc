@@ -12,14 +12,16 @@
 namespace sidewinder {
 namespace {
 
-bool HasIntactMember(World& world, VolumeId volume_id) {
-  const pb::MembershipRecord& record = world.GetCommittedRecord(volume_id);
-  const auto is_member = [&](const pb::StoredReplica& replica) {
-    return IsInSync(record, replica.replica_id()) && !world.IsDamaged(replica.replica_id());
-  };
-  return std::ranges::any_of(world.servers(), [&](const SimulatedServer& server) {
-    return std::ranges::any_of(server.ListReplicas().replicas(), is_member);
-  });
+std::vector<ReplicaId> ListIntactMembers(World& world, VolumeId volume_id) {
+  std::vector<ReplicaId> replica_ids;
+  for (const SimulatedServer& server : world.servers()) {
+    for (const auto listing = server.ListReplicas(); const pb::StoredReplica& replica : listing.replicas()) {
+      if (IsInSync(world.GetCommittedRecord(volume_id), replica.replica_id()) &&
+          !world.IsDamaged(replica.replica_id()))
+        replica_ids.push_back(replica.replica_id());
+    }
+  }
+  return replica_ids;
 }
 
 // A verification must never wait for such a server.
@@ -94,9 +96,10 @@ void SimulatedOperator::AbandonAwaitedServer(const std::string& server) {
   for (const auto& [volume_id, volume] : world_.controller().etcd().volumes) {
     const auto& hashes = volume.recovery().awaited_server_hashes();
     if (std::ranges::count(hashes, HashServerName(server)) + std::ranges::count(hashes, 0) == 0) continue;
-    if (volume_id > world_.guests().size() ||
-        (HasIntactMember(world_, volume_id) && !IsServerIntact(world_, world_.FindServer(server)))) {
+    if (volume_id > world_.guests().size() || (!ListIntactMembers(world_, volume_id).empty() &&
+                                               !IsServerIntact(world_, world_.FindServer(server)))) {
       volumes.push_back(volume);
+      if (volume_id <= world_.guests().size()) RecordLastCopy(volume_id, server);
     } else {
       has_excluded_volume = true;
     }
@@ -108,6 +111,25 @@ void SimulatedOperator::AbandonAwaitedServer(const std::string& server) {
     AbandonServer(volume, server, world_.controller().etcd().cluster.restore_id());
     world_.controller().StoreVolume(volume);
   }
+}
+
+void SimulatedOperator::RecordLastCopy(VolumeId volume_id, const std::string& server) {
+  const std::vector<ReplicaId> replica_ids = ListIntactMembers(world_, volume_id);
+  const auto is_member = [&](const pb::StoredReplica& replica) {
+    return replica.replica_id() == replica_ids.front();
+  };
+  if (replica_ids.size() == 1 &&
+      std::ranges::any_of(world_.FindServer(server).ListReplicas().replicas(), is_member))
+    last_copies_[volume_id] = replica_ids.front();
+}
+
+void SimulatedOperator::CheckLastCopies() {
+  for (const auto& [volume_id, replica_id] : last_copies_) {
+    if (ContainsId(world_.GetVolumeRecord(volume_id).layout().lost_replica_ids(), replica_id))
+      world_.ReportViolation(
+          fmt::format("volume lost: the only intact replica of vol{} was given up", volume_id));
+  }
+  std::erase_if(last_copies_, [this](const auto& entry) { return world_.IsSettled(entry.first); });
 }
 
 bool SimulatedOperator::FinishRestore(const std::string& lost_server) {

@@ -21,6 +21,8 @@ class SimulatedOperator {
   void DeclareServerLost(const std::string& server, bool allows_data_loss);
   // Takes the runbook's next step for the volumes that are not verified. Requires that every node runs.
   void UnblockRestore();
+  // Giving up what a running server lacks must not cover the only intact replica, which that server has.
+  void CheckLastCopies();
   // Returns whether the controllers notice the restore and verify every volume. If they wait, this confirms
   // the servers, and then declares only `lost_server` lost, unless that is empty.
   bool FinishRestore(const std::string& lost_server = "");
@@ -29,12 +31,14 @@ class SimulatedOperator {
   bool IsRunningRiskyCall() const;
 
  private:
-  // Gives up `server` for each volume that waits for it and has its latest data elsewhere.
+  // Gives up `server` for each volume that waits for it and has an intact in-sync replica.
   void AbandonAwaitedServer(const std::string& server);
+  void RecordLastCopy(VolumeId volume_id, const std::string& server);
   void DetachHost(VolumeId volume_id, const std::string& host, bool is_forced);
 
   World& world_;
   std::vector<std::weak_ptr<const void>> risky_calls_;
+  std::map<VolumeId, ReplicaId> last_copies_;
 };
 
 }  // namespace sidewinder

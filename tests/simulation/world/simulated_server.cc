@@ -225,8 +225,8 @@ void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status&
   if (disks_[disk_index].disk->IsRemoved()) return;
   const bool is_blank =
       std::ranges::count(media_[disk_index].ReadBytes({0, kSectorSize}).span(), 0) == kSectorSize;
-  const bool is_unreadable =
-      world_.corruption().IsCorruptDisk(subject) && status.message().find("unreadable") != std::string::npos;
+  const bool is_unreadable = world_.corruption().HasMetadataDamage(subject) &&
+                             status.message().find("unreadable") != std::string::npos;
   const bool is_permanent = is_unreadable && world_.corruption().transient_range_count == 0 &&
                             !defects_[disk_index]->IsReadable({0, world_.config().medium.size});
   const bool is_superblock_overwritten = absl::IsFailedPrecondition(status) &&
