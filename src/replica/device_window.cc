@@ -52,6 +52,8 @@ Duration DeviceWindow::Queue::GetMaxUnqueuedLatency() const {
   return GetTargetLatency() - kTargetQueueDelay + kMinQueueDelay;
 }
 
+bool DeviceWindow::Queue::HasLongBaseLatency() const { return base_latency > 2 * kMaxThrottlePeriod; }
+
 double DeviceWindow::Queue::GetCreditDecay(MonotonicTime current_time) const {
   if (current_time == credit_time) return 1;
   return std::exp(-ToSeconds(current_time - credit_time) / ToSeconds(GetTargetLatency()));
@@ -211,7 +213,8 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
   if (std::min(completion.busy_time, latency - last_latency_) > kTargetQueueDelay)
     silence_end_times_ = {current_time, silence_end_times_[0]};
   last_latency_ = latency;
-  if (completion.is_in_order && operation.is_parallel && operation.start_time < silence_end_times_[1]) {
+  if (completion.is_in_order && operation.is_parallel && operation.start_time < silence_end_times_[1] &&
+      !(queue.HasLongBaseLatency() && latency <= queue.GetTargetLatency())) {
     saturation_time_ = delay_time_ = current_time;
     minimum_factor_ = 1;
   }
@@ -278,7 +281,11 @@ void DeviceWindow::UpdateCongestion(const Operation& operation, bool was_queued,
                         ? 1
                         : GetMinimumFactor(current_time);
   if (latency > GetQueue(operation.kind).GetMaxUnqueuedLatency()) delay_time_ = current_time;
-  if (current_time >= delay_time_ + kDrainInterval / 2) saturation_time_ = {};
+  const Queue& queue = GetQueue(operation.kind);
+  const bool has_met_no_queue = queue.HasLongBaseLatency() && operation.is_parallel &&
+                                operation.start_time > delay_time_ &&
+                                latency <= queue.base_latency + kMinQueueDelay;
+  if (has_met_no_queue || current_time >= delay_time_ + kDrainInterval / 2) saturation_time_ = {};
   if (was_queued && latency > GetQueue(operation.kind).GetTargetLatency()) saturation_time_ = current_time;
   if (was_queued) RecordQueueSample(operation, current_time);
   mean_excess_latency_ +=

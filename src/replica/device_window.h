@@ -105,6 +105,8 @@ class DeviceWindow {
     uint64_t GetLength() const { return started.operation_count - finished.operation_count; }
     Duration GetTargetLatency() const;
     Duration GetMaxUnqueuedLatency() const;
+    // Longer than a throttle's periods can feign. Such a device completes in batches without any queue.
+    bool HasLongBaseLatency() const;
     double GetCreditDecay(MonotonicTime current_time) const;
     // Both precede the update of `finished`. The first returns the age of the oldest operation that
     // `operation` overtakes, or its own latency.

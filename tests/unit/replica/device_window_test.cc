@@ -26,5 +26,29 @@ TEST(DeviceWindowTest, BatchesWithRisingLatencyAreAQueue) {
   EXPECT_FALSE(IsCongestedAfterTwoBatches(200ms));
 }
 
+// Each round of writes takes 300 ms. The thread sees those of the second round in two parts, both late.
+bool IsCongestedAfterLateCompletions(Duration pause, int round_count) {
+  SharedQueueState shared_queue;
+  DeviceWindow window(shared_queue);
+  MonotonicTime time(100s);
+  for (int round = 0; round < round_count; ++round) {
+    std::vector<DeviceWindow::Operation> operations(16);
+    for (DeviceWindow::Operation& operation : operations)
+      operation = window.StartOperation(OperationKind::kDurableWrite, kBlockSize, time);
+    time += 300ms;
+    for (int index = 0; index < 16; ++index) {
+      if (round == 1 && index % 8 == 0) time += pause;
+      window.FinishOperation(operations[index], time);
+    }
+    time += 1ms;
+  }
+  return window.IsCongested(time);
+}
+
+TEST(DeviceWindowTest, PausesOfTheThreadAreNoLastingQueueAtALongLatency) {
+  EXPECT_FALSE(IsCongestedAfterLateCompletions(60ms, 2));
+  EXPECT_FALSE(IsCongestedAfterLateCompletions(100ms, 3));
+}
+
 }  // namespace
 }  // namespace sidewinder
