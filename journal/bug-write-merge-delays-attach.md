@@ -10,6 +10,8 @@ If the disk with the later journal failed reads, its healthy peer was ejected an
 **Fix.** Only a write above the target's intact sequence is required. A lower one is skipped if the target lists its sequence, and otherwise gets 1 s. It does not matter which of two such
 records is the copy, since the rejoin's marks cover the original. Copies run 64 at a time. A read-only target gives way to a peer whose missing writes are all listed. A replica must answer a read before it displaces an open peer.
 
+Its reads are guest traffic: as background traffic they waited seconds for the limit, as another independent model tester showed (`LowBandwidthMergeTest`).
+
 **Rejected.** Completing the lower replica in every case: after a crash in that merge it looks verified, and would displace the complete one.
 
 **What still waits.** A write that only an unreadable disk has, beyond the end of its peer's intact journal. A peer that never got it holds the same bytes as one that acknowledged and lost it, so serving would be a guess.

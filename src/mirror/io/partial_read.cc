@@ -10,6 +10,7 @@ namespace {
 struct PartialRead {
   ByteRange range;
   FailedWrites failed_writes;
+  bool is_background;
   ResultCallback<PartialData> callback;
   RangeSet remaining_ranges;
   PartialData result;
@@ -18,7 +19,8 @@ struct PartialRead {
 void ReadNextRun(Replica& replica, std::unique_ptr<PartialRead> read) {
   if (read->remaining_ranges.IsEmpty()) return read->callback(std::move(read->result));
   const ByteRange run = read->remaining_ranges.GetRuns().front();
-  const uint8_t flags = kBackgroundFlag | (read->result.has_failed_writes ? kChecksumFlag : 0);
+  const uint8_t flags =
+      (read->is_background ? kBackgroundFlag : 0) | (read->result.has_failed_writes ? kChecksumFlag : 0);
   replica.link.Send({.type = FrameType::kRead, .flags = flags, .offset = run.offset, .length = run.length},
                     {}, [&replica, run, read = std::move(read)](const FrameHeader&, Frame reply) mutable {
                       PartialData& result = read->result;
@@ -48,8 +50,9 @@ void ReadNextRun(Replica& replica, std::unique_ptr<PartialRead> read) {
 }  // namespace
 
 void ReadAroundDamage(Replica& replica, ByteRange range, FailedWrites failed_writes,
-                      ResultCallback<PartialData> callback) {
-  auto read = std::make_unique<PartialRead>(PartialRead{range, failed_writes, std::move(callback)});
+                      ResultCallback<PartialData> callback, bool is_background) {
+  auto read =
+      std::make_unique<PartialRead>(PartialRead{range, failed_writes, is_background, std::move(callback)});
   read->remaining_ranges.Add(range);
   ReadNextRun(replica, std::move(read));
 }

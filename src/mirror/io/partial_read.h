@@ -15,10 +15,10 @@ struct PartialData {
 // Whether a range with writes that failed, and that the replica still retries, gives an error or their data.
 enum class FailedWrites { kReject, kInclude };
 
-// Reads every undamaged sector of `range` from one replica, as background traffic. Fails on any error other
-// than damage. Requires an open stream.
+// Reads every undamaged sector of `range` from one replica, by default as background traffic. Fails on any
+// error other than damage. Requires an open stream.
 void ReadAroundDamage(Replica& replica, ByteRange range, FailedWrites failed_writes,
-                      ResultCallback<PartialData> callback);
+                      ResultCallback<PartialData> callback, bool is_background = true);
 
 // Passes the allocated parts of `range` on one replica to `callback`. The server needs no disk for that.
 // Requires an open stream.

@@ -165,7 +165,8 @@ bool RecentWriteMerger::ProbeReads(ReplicaMask mask) {
                      scope_.Bind([this, slot_index = replica->slot_index](const auto& content) {
                        candidates_[slot_index].is_probing = false;
                        RecordRead(slot_index, content.status());
-                     }));
+                     }),
+                     /*is_background=*/false);
   }
   return false;
 }
@@ -218,7 +219,8 @@ void RecentWriteMerger::StartCopy(int slot_index, const Copy& copy) {
         if (readable_ranges.IsEmpty()) return FinishCopy(slot_index, copy, range.end(), absl::OkStatus());
         const ByteRange run = readable_ranges.GetRuns().front();
         WriteRun(slot_index, copy, run, content->data.Slice(run.offset - range.offset, run.length));
-      }));
+      }),
+      /*is_background=*/false);
 }
 
 void RecentWriteMerger::WriteRun(int slot_index, const Copy& copy, ByteRange run, const Buffer& data) {

@@ -24,6 +24,7 @@ uint64_t GetIntactSequence(const Replica& replica);
 //
 // A write above the target's intact sequence is required. A lower one is optional: the target has stored
 // later writes without a gap, so it lacks that one only if they overtook it. It gets kHealthyLatency.
+// Guests wait for the merge, so none of its requests is background traffic.
 class RecentWriteMerger {
  public:
   // Plans from the current open replies, since the first copy removes its target's list of writes.

@@ -226,6 +226,8 @@ TEST_F(DamageTest, ReconciliationPassesAnUnreadableSector) {
 
 class NewestWriteDamageTest : public DamageTest, public testing::WithParamInterface<int> {
  protected:
+  explicit NewestWriteDamageTest(const WorldConfig& config = {.server_count = 3}) : DamageTest(config) {}
+
   static constexpr ByteRange kDirectRange{kData.end(), 64 * kKiB};
 
   void DamageWrite(ByteRange direct_range) {
@@ -334,6 +336,22 @@ TEST_P(NewestWriteDamageTest, AttachCopiesWritesConcurrently) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EachServer, NewestWriteDamageTest, testing::Values(0, 1));
+
+class LowBandwidthMergeTest : public NewestWriteDamageTest {
+ protected:
+  LowBandwidthMergeTest() : NewestWriteDamageTest({.disk_bytes_per_second = 8 * kMiB}) {}
+};
+
+TEST_P(LowBandwidthMergeTest, AttachDoesNotWaitForTheBackgroundLimit) {
+  StartWriteThatPeerLacks();
+  server_.SetFault(FreezeFault{});
+  StartWrite({kMiB, 8 * kMiB});
+  world_.RunFor(100ms);
+  LosePowerAndSetFault(server_, SlowFault{.median = 1ms, .p99 = 1ms});
+  EXPECT_LT(Read(), 2s);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachServer, LowBandwidthMergeTest, testing::Values(0, 1));
 
 TEST_F(DamageTest, IdleVolumeLeavesADeadDisk) {
   server0_.SetFault(FailFault{});
