@@ -21,6 +21,8 @@ which is exact unless a server has just restarted. The layout carries the ranges
 
 **Regression.** Copies of finished reads queued without a bound for a slow replica, and a later read waited 4 s behind them, as an independent model tester showed. A replica without credit now gets none once its oldest read is 1 s old (`ComparedReadTest`).
 
+Writing back by sector in data with checksums too made one read wait 9 s for thousands of small writes, so that stays by block (`ResyncPacingTest.ReadWritesBackScatteredSectorsTogether`).
+
 **Rejected.** Treating every difference in data without checksums as a mismatch: each write in flight at a host crash would then read as EIO.
 
 **Open.** A single copy has nothing to be compared with, and refusing its reads would stop every degraded volume during the upgrade. If a server restarts too, damage within 64 KiB of a recent write looks like that write, unless a scrub has listed it: such a server also reports its exact recent writes,

@@ -14,8 +14,12 @@ bool VolumeDivergence::HasMismatchIn(ByteRange range) const {
 }
 
 std::vector<ByteRange> VolumeDivergence::GetUnreconciledRuns(ByteRange range) const {
-  return unreconciled_blocks_.Overlaps(range) ? unreconciled_sectors_.GetRuns(range)
-                                              : std::vector<ByteRange>();
+  if (!unreconciled_blocks_.Overlaps(range)) return {};
+  const ReplicaMask unprotected_mask = context_.replicas.GetMask([](const Replica& replica) {
+    return replica.IsInSync() && replica.IsDifferenceKnown() && replica.open_state.MayLackChecksums();
+  });
+  return unprotected_mask != 0 || HasMismatchIn(range) ? unreconciled_sectors_.GetRuns(range)
+                                                       : unreconciled_blocks_.GetRuns(range);
 }
 
 RangeSet VolumeDivergence::FindUnwrittenMismatch(const pb::OpenReply& reply) const {
@@ -39,7 +43,7 @@ void VolumeDivergence::RecordReconciledRange(ByteRange range) {
   unreconciled_blocks_.Remove(range);
   for (const uint64_t offset : {range.offset, range.end() - 1}) {
     const ByteRange block{AlignDown(offset, kBlockSize), kBlockSize};
-    if (GetUnreconciledRuns(block).empty()) unreconciled_blocks_.Remove(block);
+    if (unreconciled_sectors_.GetRuns(block).empty()) unreconciled_blocks_.Remove(block);
   }
 }
 

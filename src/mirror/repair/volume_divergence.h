@@ -12,8 +12,9 @@ class VolumeDivergence {
 
   // Blocks in which the required replicas may differ once their outstanding writes succeed.
   const BlockSet& unreconciled_blocks() const { return unreconciled_blocks_; }
-  // Returns the sectors of those blocks that a write may have changed. A difference in any other is damage of
-  // data without checksums, and a write-back could destroy the intact version. `range` must fit in one frame.
+  // Returns their parts in `range`, which must fit in one frame. Where damage may go undetected, these are
+  // only the sectors that a write may have changed, since a write-back could destroy the intact version of
+  // another.
   std::vector<ByteRange> GetUnreconciledRuns(ByteRange range) const;
   // True if every unreconciled block waits for the end of a read error, which may never come.
   bool IsReconciliationIdle() const {

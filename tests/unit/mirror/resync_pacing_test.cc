@@ -170,6 +170,18 @@ TEST_F(ResyncPacingTest, ReconciliationStaysWithinTheLimitAtTheDevice) {
   ExpectEqualReplicas();
 }
 
+TEST_F(ResyncPacingTest, ReadWritesBackScatteredSectorsTogether) {
+  constexpr ByteRange kRange{0, 256 * kKiB};
+  for (uint64_t offset = 0; offset < kRange.length; offset += 2 * kSectorSize)
+    StartWrite({offset, kSectorSize});
+  world_.RunFor(100ms);
+  const uint64_t initial_count = server0_.GetReport().disks(0).mark().sequence();
+  RestartHost();
+  Read(kRange);
+  constexpr uint64_t kMarkStep = 1 << 16;  // Per journal record.
+  EXPECT_LT((server0_.GetReport().disks(0).mark().sequence() - initial_count) / kMarkStep, 32);
+}
+
 TEST_F(ResyncPacingTest, DiscardOfAWholeVolumeDelaysNoNeighbour) {
   for (SimulatedServer* server : {&server0_, &server1_}) server->SetFault(SlowFault{10ms, 10ms});
   RunWrites({2}, 1, 3s);
