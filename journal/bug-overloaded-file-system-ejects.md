@@ -17,3 +17,5 @@
 **Still open.** The waits remain, since the device cannot serve the load. The original run was not repeated.
 
 **Test.** tests/unit/overload/foreign_queue_test.cc, and `EjectionRulesTest.SuspectMustBeClearlySlowerThanASlowSurvivor`.
+
+**Regression**, found by an independent model tester. A volume's own backlog of 3 s also made the survivor slow, so a hung write waited 10 s instead of 4.7 s. The three latencies no longer apply to a volume with a backlog (`OverloadTest.HungWriteBehindABacklogEjects`).

@@ -6,7 +6,7 @@
 
 **Cause.** The limit rested on a measurement that could be years old, or inflated by a throttle's allowance.
 
-**Fix.** A disk counts as having 2 MiB/s until that delays background traffic by 100 ms. `BandwidthCheck` then writes for up to 80 ms, with a second free of background traffic on either side. A throttle admits 100 ms of its rate at once, so the bytes are divided by the time plus 100 ms. The check itself thus stays below 20%. Its result bounds the estimate for 30 s.
+**Fix.** A disk counts as having 2 MiB/s until that delays background traffic by 100 ms. `BandwidthCheck` then writes for up to 70 ms, with a second free of background traffic on either side. A throttle admits 100 ms of its rate at once, so the bytes are divided by the time plus 100 ms. The check itself thus stays below 20%. Its result bounds the estimate for 30 s.
 
 A budget of busy time was rejected on paper: a token bucket refills during the pauses, so it answers at full speed until the traffic has its whole rate.
 
@@ -15,3 +15,5 @@ A budget of busy time was rejected on paper: a token bucket refills during the p
 **Limit.** No check within 20% can see past a longer allowance or a cache, since the device answers exactly like a faster one. Saturation still reveals those within 2 s, as it does a disk that slows down between checks.
 
 **Test.** `test_disk_that_is_slower_than_at_its_formatting` in tests/integration/cases/test_background_limit.py, and `BackgroundLimiterTest.DiskThatIsSlowerThanAtItsFormattingKeepsItsLimit`. tests/integration/cases/test_open_overload_bugs.py shows a disk that slows down between checks.
+
+**Regressions**, found by an independent model tester. The check took latency for a limit: at 10 ms per operation, a resync took 16 s instead of 5 s. It now gives no result above 5 ms, where only saturation corrects the estimate, as before (`BandwidthCheckDoesNotTakeLatencyForALimit`). And the attach after a power loss waited up to 6 s for the check, since its merge read as background traffic. Guests wait for those reads, so they are now guest reads.

@@ -108,10 +108,12 @@ Duration BackgroundLimiter::StartBandwidthCheck() {
 
 void BackgroundLimiter::HandleCheckResult(std::optional<uint64_t> bandwidth) {
   unchecked_delay_ = {};
-  if (bandwidth) checked_bandwidth_ = std::max(*bandwidth, kMinBandwidth);
-  earliest_start_time_ = loop_.GetTime() + kCheckSeparation;
+  checked_bandwidth_ = std::max(bandwidth.value_or(UINT64_MAX), kMinBandwidth);
+  const Duration separation = bandwidth ? kCheckSeparation : 0s;
+  earliest_start_time_ = loop_.GetTime() + separation;
   const bool is_low = checked_bandwidth_ < disk_bandwidth_ / kLowCheckDivisor;
   check_expiry_time_ = earliest_start_time_ + (is_low ? kLowCheckLifetime : kCheckLifetime);
+  retry_timer_.Start(separation, [this] { retry_handler_(); });
 }
 
 Duration BackgroundLimiter::TryReserveBudgets(uint64_t reserved_bytes) {

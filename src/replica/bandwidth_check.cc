@@ -3,10 +3,13 @@
 namespace sidewinder {
 namespace {
 
-constexpr Duration kWriteDuration = 80ms;
+constexpr Duration kWriteDuration = 70ms;
 // A throttle admits this much of its rate at once.
 constexpr Duration kBurstAllowance = 100ms;
 constexpr int kMaxCheckWriteCount = 4;
+// So few writes cannot saturate a device with a longer latency.
+constexpr Duration kMaxCheckedLatency = 5ms;
+constexpr int kLatencyAttemptCount = 3;
 
 }  // namespace
 
@@ -16,11 +19,22 @@ BandwidthCheck::BandwidthCheck(EventLoop& loop, MonitoredDisk& disk, ByteRange p
       offset_(probe_area.offset),
       zeroes_(Buffer::AllocateZeroed(probe_area.length)),
       callback_(std::move(callback)),
-      start_time_(loop.GetTime()),
-      initial_byte_count_(GetDeviceByteCount()),
       timeout_timer_(loop) {
-  timeout_timer_.Start(kTimeout, [this] { Finish(GetShownBandwidth()); });
-  SendWrite();
+  timeout_timer_.Start(kTimeout, [this] { Finish(std::nullopt); });
+  MeasureLatency(kLatencyAttemptCount);
+}
+
+void BandwidthCheck::MeasureLatency(int attempt_count) {
+  if (attempt_count == 0) return Finish(std::nullopt);
+  disk_.Write(offset_, {zeroes_.Slice(0, kBlockSize)}, Durability::kDurable, TrafficClass::kMetadata,
+              scope_.Bind([this, attempt_count, send_time = loop_.GetTime()](const absl::Status& status) {
+                if (!status.ok()) return Finish(std::nullopt);
+                if (loop_.GetTime() - send_time > kMaxCheckedLatency)
+                  return MeasureLatency(attempt_count - 1);
+                start_time_ = loop_.GetTime();
+                initial_byte_count_ = GetDeviceByteCount();
+                SendWrite();
+              }));
 }
 
 uint64_t BandwidthCheck::GetDeviceByteCount() const {

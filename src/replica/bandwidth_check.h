@@ -13,13 +13,15 @@ class BandwidthCheck {
  public:
   static constexpr Duration kTimeout = 1s;
 
-  // Gets nothing if a write has failed. Must not destroy the check.
+  // Gets nothing if a write has failed, or if the device's latency would limit the result instead of its
+  // bandwidth. Must not destroy the check.
   using Callback = absl::AnyInvocable<void(std::optional<uint64_t> bytes_per_second)>;
 
   BandwidthCheck(EventLoop& loop, MonitoredDisk& disk, ByteRange probe_area, Callback callback);
 
  private:
   uint64_t GetDeviceByteCount() const;
+  void MeasureLatency(int attempt_count);
   void SendWrite();
   void HandleWriteResult(MonotonicTime send_time, const absl::Status& status);
   void Finish(std::optional<uint64_t> bandwidth);
@@ -30,8 +32,8 @@ class BandwidthCheck {
   const uint64_t offset_;
   const Buffer zeroes_;
   Callback callback_;
-  const MonotonicTime start_time_;
-  const uint64_t initial_byte_count_;
+  MonotonicTime start_time_;
+  uint64_t initial_byte_count_ = 0;
   int outstanding_count_ = 0;
   Timer timeout_timer_;
   CallbackScope scope_;

@@ -115,6 +115,8 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
       entry.slow_write_latency = std::max(entry.slow_write_latency, age);
     }
     entry.has_queue = entry.slow_write_latency > 0s || age > kMinSurvivorQueueTime;
+    // The volume's own backlog explains the survivor's latency, and says nothing about hidden queues.
+    if (evidence.has_write_backlog || survivor->link.HasWriteBacklog()) entry.slow_write_latency = 0s;
   }
   return evidence;
 }

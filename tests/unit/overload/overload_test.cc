@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "tests/simulation/overload/overload_case.h"
+#include "tests/simulation/overload/queued_load.h"
 #include "tests/simulation/world/trace.h"
+#include "tests/simulation/world/world.h"
 
 namespace sidewinder {
 namespace {
@@ -79,6 +81,22 @@ TEST(OverloadTest, ManyConnectionsKeepTheQueueOfALinkShort) {
 TEST(OverloadTest, DeepReadsAreNotDoubledByHedges) {
   ExpectTargetsMet(
       {.bottleneck = Bottleneck::kDiskIops, .capacity_percent = 85, .depth = 256, .write_fraction = 0});
+}
+
+TEST(OverloadTest, HungWriteBehindABacklogEjects) {
+  ConfigureTrace(spdlog::level::err);
+  World world({.host_count = 1, .medium = {.size = 16 * kGiB}, .checks_timing = false});
+  world.RunFor(2s);
+  for (SimulatedServer& server : world.servers()) server.SetFault(LimitFault{.bytes_per_second = 4 * kMiB});
+  QueuedLoad load(world.scheduler(), world.guests().front(), {64 * kKiB, 1, 200});
+  for (Duration time{}; time < 18s; time += 1ms) {
+    if (time == 5s) world.servers()[1].SetFault(HangFault{0.02});
+    load.Advance(/*is_active=*/true);
+    world.RunFor(1ms);
+  }
+  EXPECT_LT(load.GetWaitQuantile(1) / 1ms, 7000);
+  EXPECT_THAT(world.mirror_events(),
+              testing::Contains(testing::Field(&MirrorEvent::kind, MirrorEvent::Kind::kEjected)));
 }
 
 // The next test has the target for the quiet volume's p99.

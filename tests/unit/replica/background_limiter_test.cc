@@ -98,6 +98,13 @@ TEST(BackgroundLimiterTest, DiskThatIsSlowerThanAtItsFormattingKeepsItsLimit) {
   }
 }
 
+TEST(BackgroundLimiterTest, BandwidthCheckDoesNotTakeLatencyForALimit) {
+  BackgroundLoad load(1, /*disk_bandwidth=*/0, kGiB, {kMaxDataLength});
+  load.server.fault_disk().SetFault(SlowFault{50ms, 50ms});
+  load.RunFor(4s, kGiB);
+  EXPECT_GT(load.request_bytes(), 8 * kMiB);
+}
+
 TEST(BackgroundLimiterTest, SmallOperationsCauseABandwidthCheckToo) {
   BackgroundLoad load(1, /*disk_bandwidth=*/0, kGiB, {4 * kKiB});
   load.RunFor(3s, kGiB);
