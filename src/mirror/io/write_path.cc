@@ -63,8 +63,8 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
 
 void WritePath::SubmitPaced(ByteRange range, Buffer data, MonotonicTime arrival_time,
                             StatusCallback callback) {
-  if (held_writes_.empty() &&
-      !pacer_.MustHold(MakeWriteHeader(range, data, 0), arrival_time, held_bytes_, pending_writes_.size()))
+  if (held_writes_.empty() && !pacer_.MustHold(MakeWriteHeader(range, data, 0), arrival_time, held_bytes_,
+                                               {.in_flight = pending_writes_.size()}))
     return Submit(range, std::move(data), arrival_time, std::move(callback));
   held_bytes_ += data.size();
   held_writes_.push_back({range, std::move(data), arrival_time, std::move(callback)});
@@ -78,7 +78,7 @@ void WritePath::ReleaseDueWrites() {
   while (!held_writes_.empty()) {
     const HeldWrite& write = held_writes_.front();
     if (pacer_.MustHold(MakeWriteHeader(write.range, write.data, 0), write.arrival_time, held_bytes_,
-                        held_writes_.size() + pending_writes_.size()))
+                        {.held = held_writes_.size(), .in_flight = pending_writes_.size()}))
       return;
     ReleaseOldestHeldWrite();
   }

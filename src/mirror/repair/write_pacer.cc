@@ -17,6 +17,9 @@ constexpr Duration kMaxTargetSilence = kAllowedLag / 2;
 constexpr double kMaxCapacityRatio = 6;
 // The source may still need kHealthyLatency after the hold.
 constexpr Duration kMaxHoldTime = kMaxPlannedWait - kHealthyLatency;
+// The limit of a hold beside a source with a long tail.
+constexpr Duration kMinHoldTime = 300ms;
+constexpr Duration kTailMemory = 30s;
 // A guest with this much queued would outrun a target even if each write took kMaxHoldTime.
 constexpr uint64_t kDeepQueueBytes = 24 * kMiB;
 // A resync with at most this much to copy can end within kMaxHoldTime.
@@ -47,6 +50,9 @@ void WritePacer::RecordSourceReply(MonotonicTime submit_time, MonotonicTime busy
   };
   update_peak(peak_source_latency_, submit_time);
   update_peak(peak_moving_latency_, std::max(submit_time, source_resume_time_));
+  const double tail_factor = std::exp(-ToSeconds(reply_gap) / ToSeconds(kTailMemory));
+  tail_latency_ = std::max(std::chrono::round<Duration>(tail_latency_ * tail_factor),
+                           std::min(current_time - submit_time, kHealthyLatency));
   last_source_reply_time_ = current_time;
 }
 
@@ -71,24 +77,27 @@ bool WritePacer::HasLateTrailingWrite(const Replica& target) const {
 Duration WritePacer::GetMaxHoldTime(uint64_t held_bytes) const {
   // The volume has a queue on the source, for which the slowest paced target needs this long.
   if (source_queue_time_ > 0s) return std::chrono::round<Duration>(kMaxCapacityRatio * source_queue_time_);
-  return held_bytes < kDeepQueueBytes ? kMaxHoldTime
-                                      : std::max(kMaxHoldTime, kMaxPlannedWait - peak_source_latency_);
+  if (held_bytes >= kDeepQueueBytes) return std::max(kMaxHoldTime, kMaxPlannedWait - peak_source_latency_);
+  // A write can meet the source's tail in two consecutive disk operations.
+  return std::clamp(kMaxPlannedWait - 2 * tail_latency_, kMinHoldTime, kMaxHoldTime);
 }
 
-void WritePacer::UpdateQueueTime(uint64_t held_bytes, size_t write_count) {
-  // Holding writes moves their queue from the source to the host.
-  if (held_bytes == 0) peak_queue_time_ = 0s;
-  if (peak_moving_latency_ > kHealthyLatency)
-    peak_queue_time_ = std::max(peak_queue_time_, peak_moving_latency_);
+void WritePacer::UpdateQueueTime(WriteCounts counts) {
   // Single late writes are no queue. The source's rate must explain the latency.
-  const bool has_queue =
-      write_count * ToSeconds(kAllowedLag) > source_reply_count_ * ToSeconds(kHealthyLatency);
-  source_queue_time_ = has_queue ? peak_queue_time_ : 0s;
+  const auto is_queue = [this](size_t write_count) {
+    return write_count * ToSeconds(kAllowedLag) > source_reply_count_ * ToSeconds(kHealthyLatency);
+  };
+  // Holding writes moves their queue from the source to the host. So held writes maintain a queue, but are
+  // no evidence of one.
+  if (counts.held == 0) peak_queue_time_ = 0s;
+  if (peak_moving_latency_ > kHealthyLatency && is_queue(counts.in_flight))
+    peak_queue_time_ = std::max(peak_queue_time_, peak_moving_latency_);
+  source_queue_time_ = is_queue(counts.held + counts.in_flight) ? peak_queue_time_ : 0s;
 }
 
 bool WritePacer::MustHold(const FrameHeader& header, MonotonicTime hold_time, uint64_t held_bytes,
-                          size_t write_count) {
-  UpdateQueueTime(held_bytes, write_count);
+                          WriteCounts counts) {
+  UpdateQueueTime(counts);
   // The write would fail and make its blocks dirty, so no resync could end. It succeeds after the rejoin.
   const auto is_resyncing = [](const Replica& replica) {
     return IsTarget(replica) || replica.role() == ReplicaRole::kJoining;

@@ -10,6 +10,11 @@ namespace sidewinder {
 // journal/resync-pacing.md.
 class WritePacer {
  public:
+  struct WriteCounts {
+    size_t held = 0;
+    size_t in_flight = 0;
+  };
+
   explicit WritePacer(MirrorContext& context) : context_(context) {}
 
   void RecordTargetReply(const Replica& target);
@@ -19,8 +24,8 @@ class WritePacer {
   // A write has failed, and left blocks that a resync must compare or copy.
   void RecordDivergence();
   // Returns true, and requests a wake-up, if a write that has waited since `hold_time` must wait longer.
-  // `held_bytes` is the size of all held writes, and `write_count` counts them and those in flight.
-  bool MustHold(const FrameHeader& header, MonotonicTime hold_time, uint64_t held_bytes, size_t write_count);
+  // `held_bytes` is the size of all held writes.
+  bool MustHold(const FrameHeader& header, MonotonicTime hold_time, uint64_t held_bytes, WriteCounts counts);
   // True if a new write would wait too long behind the acknowledged writes that `target` has yet to store.
   bool IsBehind(const Replica& target) const;
 
@@ -33,15 +38,16 @@ class WritePacer {
   // Returns about as many writes as `target` has stored in the last 500 ms.
   double GetReplyCount(const Replica& target) const;
   bool HasLateTrailingWrite(const Replica& target) const;
-  void UpdateQueueTime(uint64_t held_bytes, size_t write_count);
+  void UpdateQueueTime(WriteCounts counts);
   Duration GetMaxHoldTime(uint64_t held_bytes) const;
 
   MirrorContext& context_;
   std::array<TargetReplies, kMaxReplicaCount> target_replies_;  // By slot.
-  // These three decay only while the source has work, so they show its capacity even while guests are paced.
+  // These four decay only while the source has work, so they show its capacity even while guests are paced.
   double source_reply_count_ = 0;
   Duration peak_source_latency_{};
   Duration peak_moving_latency_{};  // Counts only the time since `source_resume_time_`.
+  Duration tail_latency_{};         // The source's peak, decaying over kTailMemory.
   Duration peak_queue_time_{};      // Since no write was held.
   Duration source_queue_time_{};    // Zero unless only a queue explains the latency.
   MonotonicTime last_source_reply_time_;
