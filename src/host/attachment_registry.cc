@@ -58,13 +58,19 @@ absl::Status AttachmentRegistry::RestoreAttachments() {
 
 absl::Status AttachmentRegistry::ApplyAssignment(const pb::Assignment& assignment) {
   SW_RETURN_IF_ERROR(ValidateAssignment(assignment));
+  std::optional<absl::Status> status;
+  const auto update_attachment = [&] {
+    return VisitVolume(assignment.layout().volume_id(),
+                       [&](ExportedVolume& volume) {
+                         status = volume.attachment().ApplyAssignment(assignment);
+                         return absl::OkStatus();
+                       })
+        .ok();
+  };
+  // A guest waits for a handover, which must not queue behind those of other volumes.
+  if (update_attachment()) return *status;
   const std::lock_guard lock(creation_mutex_);
-  bool exists = false;
-  absl::Status status = VisitVolume(assignment.layout().volume_id(), [&](ExportedVolume& volume) {
-    exists = true;
-    return volume.attachment().ApplyAssignment(assignment);
-  });
-  if (exists) return status;
+  if (update_attachment()) return *status;
 
   SW_ASSIGN_OR_RETURN(HostDataThread* const thread, SelectThread());
   SW_ASSIGN_OR_RETURN(auto state_file, context_.state_directory.CreateFile(assignment));
@@ -74,6 +80,7 @@ absl::Status AttachmentRegistry::ApplyAssignment(const pb::Assignment& assignmen
 absl::Status AttachmentRegistry::VisitVolume(VolumeId volume_id,
                                              absl::FunctionRef<absl::Status(ExportedVolume&)> function) {
   for (HostDataThread* thread : ListThreads()) {
+    if (!thread->HasVolume(volume_id)) continue;
     const std::optional<absl::Status> status = thread->Call([&]() -> std::optional<absl::Status> {
       const auto entry = thread->volumes().find(volume_id);
       if (entry == thread->volumes().end()) return std::nullopt;

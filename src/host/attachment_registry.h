@@ -30,9 +30,9 @@ class AttachmentRegistry {
 
   // An empty `volume_ids` selects all volumes.
   pb::HostStatus GetStatus(const std::set<VolumeId>& volume_ids = {});
-  // Returns the totals since the daemon started.
   // Waits up to 10 s for the requests that preceded an NBD_CMD_DISC, which no client repeats after a restart.
   void WaitForFinalRequests();
+  // Returns the totals since the daemon started.
   VolumeCounters GetTotalCounters();
 
   const HostContext& context() const { return context_; }

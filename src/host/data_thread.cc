@@ -19,14 +19,30 @@ HostDataThread::~HostDataThread() {
 Attachment& HostDataThread::AddVolume(std::unique_ptr<MappedStateFile> state_file) {
   const auto [entry, is_new] = volumes_.try_emplace(state_file->content().assignment().layout().volume_id());
   SW_CHECK(is_new);
-  ++volume_count_;
+  {
+    const std::lock_guard lock(volume_ids_mutex_);
+    volume_ids_.insert(entry->first);
+  }
   entry->second = std::make_unique<ExportedVolume>(
       thread_->loop(), *network_, context_, std::move(state_file), [this, entry = entry] {
         removed_counters_ += entry->second->attachment().GetCounters();
+        {
+          const std::lock_guard lock(volume_ids_mutex_);
+          volume_ids_.erase(entry->first);
+        }
         volumes_.erase(entry);
-        --volume_count_;
       });
   return entry->second->attachment();
+}
+
+size_t HostDataThread::GetVolumeCount() const {
+  const std::lock_guard lock(volume_ids_mutex_);
+  return volume_ids_.size();
+}
+
+bool HostDataThread::HasVolume(VolumeId volume_id) const {
+  const std::lock_guard lock(volume_ids_mutex_);
+  return volume_ids_.contains(volume_id);
 }
 
 VolumeCounters HostDataThread::GetTotalCounters() const {

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <memory>
+#include <mutex>
+#include <set>
 
 #include "host/exported_volume.h"
 #include "runtime/loop_thread.h"
@@ -23,9 +24,10 @@ class HostDataThread {
     return thread_->Call(std::move(function));
   }
 
-  // Both are thread-safe.
+  // These are thread-safe, and do not wait for the loop.
   void JoinPool(SharedThreadPool& pool) { pool.AddLoop(*thread_); }
-  size_t GetVolumeCount() const { return volume_count_; }
+  size_t GetVolumeCount() const;
+  bool HasVolume(VolumeId volume_id) const;
 
   // The attachment has not started yet.
   Attachment& AddVolume(std::unique_ptr<MappedStateFile> state_file);
@@ -39,7 +41,8 @@ class HostDataThread {
   const HostContext& context_;
   std::unique_ptr<Network> network_;
   std::map<VolumeId, std::unique_ptr<ExportedVolume>> volumes_;
-  std::atomic<size_t> volume_count_ = 0;
+  mutable std::mutex volume_ids_mutex_;
+  std::set<VolumeId> volume_ids_;  // The keys of `volumes_`, for other threads.
   VolumeCounters removed_counters_;
 };
 

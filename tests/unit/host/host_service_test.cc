@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 
+#include <future>
+
 #include "service/certificates.h"
 #include "service/failover_client.h"
 #include "tests/support/temporary_directory.h"
@@ -90,6 +92,20 @@ TEST_F(HostServiceTest, ApplyAndRemoveAreIdempotent) {
     EXPECT_EQ(CallAs(controller, &Stub::RemoveAssignment, request), kOk);
     EXPECT_TRUE(state_directory.LoadFiles().value().empty());
   }
+}
+
+TEST_F(HostServiceTest, LookupDoesNotWaitForTheThreadOfAnotherVolume) {
+  ASSERT_TRUE(registry.ApplyAssignment(MakeApplyRequest().assignment()).ok());
+  std::future<absl::Status> result;
+  const auto look_up_while_blocked = [&](ExportedVolume&) {
+    result = std::async(std::launch::async, [&] {
+      return registry.VisitVolume(8, [](ExportedVolume&) { return absl::OkStatus(); });
+    });
+    EXPECT_EQ(result.wait_for(20s), std::future_status::ready);
+    return absl::OkStatus();
+  };
+  EXPECT_TRUE(registry.VisitVolume(7, look_up_while_blocked).ok());
+  EXPECT_EQ(result.get().code(), kNotFound);
 }
 
 TEST_F(HostServiceTest, InvalidAssignmentChangesNothing) {
