@@ -9,6 +9,7 @@ readonly RELEASED_COMMITS=(4ed11a3 da9f91e)
 readonly REPORT_DIRECTORY=$PWD/build/test-reports
 CORE_COUNT=$(nproc)
 readonly CORE_COUNT
+readonly MIN_CONCURRENT_CORE_COUNT=24
 
 print_usage() {
   cat <<END
@@ -47,7 +48,7 @@ configure_preset() {
 # Builds the targets $2... of the CMake preset $1.
 build_targets() {
   configure_preset "$1"
-  cmake --build --preset "$1" --parallel "$CORE_COUNT" --target "${@:2}"
+  cmake --build --preset "$1" --parallel "$(nproc)" --target "${@:2}"
 }
 
 build_product() {
@@ -76,7 +77,7 @@ create_package() {
 # Runs CTest with the arguments $2... in the build of the preset $1.
 run_ctest() {
   # The sanitizers of Debian 12 crash under the address space randomization of newer kernels.
-  setarch --addr-no-randomize ctest --test-dir "build/$1" --parallel "$CORE_COUNT" --output-on-failure \
+  setarch --addr-no-randomize ctest --test-dir "build/$1" --parallel "$(nproc)" --output-on-failure \
     --no-tests=error --timeout 1800 --output-junit "$report_file" "${@:2}"
 }
 
@@ -86,7 +87,7 @@ list_sources() {
 }
 
 run_lint_stage() {
-  list_sources -name '*.cc' -o -name '*.h' | xargs -0 -n 32 -P "$CORE_COUNT" clang-format --dry-run --Werror
+  list_sources -name '*.cc' -o -name '*.h' | xargs -0 -n 32 -P "$(nproc)" clang-format --dry-run --Werror
   "$PYTHON" -m flake8
   list_sources -name '*.py' -not -path './tests/*' | xargs -0 "$PYTHON" -m mypy --strict
   shellcheck sw .ci/run packaging/debian/postinst
@@ -142,7 +143,7 @@ run_isolated_stage() {
 
 # Runs clang-tidy with the options $@ on the NUL-terminated paths of its standard input.
 run_clang_tidy() {
-  xargs -0 -n 1 -P "$CORE_COUNT" clang-tidy --quiet "$@" \
+  xargs -0 -n 1 -P "$(nproc)" clang-tidy --quiet "$@" \
     --extra-arg={-fno-caret-diagnostics,-I"$PWD",-I"$PWD/src",-isystem"$PWD/build/release"}
 }
 
@@ -179,6 +180,37 @@ run_fuzz_stage() {
   run_ctest fuzz --label-regex fuzz
 }
 
+# Runs the stages $@ in turn, and creates STAGE.passed in $REPORT_DIRECTORY for each that succeeds.
+run_stages() {
+  local stage
+  for stage; do
+    echo "== Stage $stage"
+    TIMEFORMAT="== Stage $stage took %0R s (CPU time: %0U s user, %0S s system)"
+    time (
+      set -e
+      report_file=$REPORT_DIRECTORY/$stage.xml
+      "run_${stage}_stage"
+    )
+    ((PIPESTATUS[0] != 0)) || touch "$REPORT_DIRECTORY/$stage.passed"
+  done
+}
+
+# Runs the stages $2... on the cores that the Python slice $1 selects from the available ones.
+run_stages_on_cores() (
+  "$PYTHON" -c "import os; os.sched_setaffinity(os.getppid(), sorted(os.sched_getaffinity(0))[$1])"
+  run_stages "${@:2}"
+)
+
+# The integration tests mostly wait, so the CPU-bound stages run beside them, on cores of their own.
+run_all_stages_concurrently() {
+  local -r log_file=$REPORT_DIRECTORY/analysis.log
+  run_stages_on_cores "$((CORE_COUNT / 2)):" tidy asan tsan fuzz &>"$log_file" &
+  run_stages_on_cores ":$((CORE_COUNT / 2))" lint unit integration
+  wait
+  cat "$log_file"
+  run_stages isolated
+}
+
 run_tests() {
   (($# > 0)) || set -- "${TEST_STAGES[@]}"
   local stage failed_stages=()
@@ -190,15 +222,13 @@ run_tests() {
   rm -rf "$REPORT_DIRECTORY"
   mkdir -p "$REPORT_DIRECTORY"
   set +e # A failed stage does not stop the others. `||` would also disable -e inside the stage.
+  if [[ $* == "${TEST_STAGES[*]}" ]] && ((CORE_COUNT >= MIN_CONCURRENT_CORE_COUNT)); then
+    run_all_stages_concurrently
+  else
+    run_stages "$@"
+  fi
   for stage; do
-    echo "== Stage $stage"
-    TIMEFORMAT="== Stage $stage took %0R s (CPU time: %0U s user, %0S s system)"
-    time (
-      set -e
-      report_file=$REPORT_DIRECTORY/$stage.xml
-      "run_${stage}_stage"
-    )
-    ((PIPESTATUS[0] == 0)) || failed_stages+=("$stage")
+    [[ -e $REPORT_DIRECTORY/$stage.passed ]] || failed_stages+=("$stage")
   done
   "$PYTHON" tests/summarize_reports.py "$REPORT_DIRECTORY" "${failed_stages[@]}"
 }
