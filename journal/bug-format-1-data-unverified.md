@@ -25,7 +25,23 @@ Writing back by sector in data with checksums too made one read wait 9 s for tho
 
 **Rejected.** Treating every difference in data without checksums as a mismatch: each write in flight at a host crash would then read as EIO.
 
-**Open.** A single copy has nothing to be compared with, and refusing its reads would stop every degraded volume during the upgrade. If a server restarts too, damage within 64 KiB of a recent write looks like that write, unless a scrub has listed it: such a server also reports its exact recent writes,
-and the rest of a listed range is not reconciled. An unacknowledged write to that very range, which a checkpoint has taken out of the journal, then stays a mismatch.
-
 **Test.** tests/integration/cases/test_format_1_damage.py.
+
+## A restart of the servers, and a resync
+
+**Symptom.** Damage replaced the intact copy if it was within 64 KiB of a recent write and a server restarted with the host, or within the 4 KiB block of a write that a resync copied.
+
+**Cause.** The stored intent had units of 64 KiB, and a resync copied whole blocks.
+
+**Fix.** The store keeps the intent of a replica without checksums by sector, in its checkpoints too. A resync from such a source skips the sectors in which the target has missed no write. The mismatch then remains for the
+operator's choice. The intent still widens beyond 32,768 scattered writes since its last clear, and the first mount inherits the coarse intent of the earlier release.
+
+**Test.** `test_restart_of_all_nodes_keeps_the_intact_copy_beside_a_write` and `test_resync_keeps_the_intact_copy_beside_a_write`.
+
+## A single copy (open)
+
+Take two histories. In one, the guest wrote X and a bit flipped to give Y. In the other, the guest wrote Y. Format 1 stored nothing that depends on the data once its journal was reused, so the disk holds the same bytes in both,
+and only the peer differs. While the peer is down or frozen, a read must return Y within 2 s in the second history, so it does in the first. Waiting for the peer would stop every such guest during each server's
+restart in the rolling upgrade itself, and for good if the peer's disk has died.
+
+**Test.** `test_last_copy_does_not_return_damage`, expected to fail.

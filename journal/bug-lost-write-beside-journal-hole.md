@@ -7,7 +7,7 @@
 **Cause.** The attach kept the replica whose journal was intact up to the highest sequence. Here neither was complete.
 
 **Fix.** Servers list the writes that their mount replayed, and the attach copies the latest write of each sector to the replicas that it keeps. Keeping both and
-steering the reconciliation was rejected, since one may be an old snapshot. The lists are not stored, so a second mount before the attach leaves only the earlier rule.
+steering the reconciliation was rejected, since one may be an old snapshot. See also [the interrupted merge](bug-interrupted-merge-loses-write.md).
 
 **Cost.** An attach after a power loss first copies the writes that were in flight, one at a time.
 

@@ -10,9 +10,12 @@ namespace {
 
 // Bounds the time that one busy replica adds to each checkpoint.
 constexpr size_t kMaxIntentRangeCount = 32768;
+// The latest replayed writes are stored even below the intact sequence, since others may have overtaken them.
+constexpr size_t kMinReplayedWriteCount = 32;
 // Upper bounds of encoded sizes.
-constexpr uint64_t kReplicaSizeWithoutIntent = Store::kMaxMetadataSize + 80;
-constexpr uint64_t kRunSize = 8;
+constexpr uint64_t kReplicaSizeWithoutIntent = Store::kMaxMetadataSize + 96;
+constexpr uint64_t kRunSize = 10;
+constexpr uint64_t kWriteSize = 32;
 constexpr uint64_t kRetainedBlockSize = kBlockSize + 160;
 constexpr uint64_t kMaxLogGeneration = uint64_t{1} << 48;  // Block numbers must not overflow.
 // The flushes and commits of a checkpoint, and their share of its progress.
@@ -22,8 +25,9 @@ constexpr double kRoundShare = 0.2;
 using EncodedRuns = google::protobuf::RepeatedField<uint32_t>;
 
 // `ranges` are sorted, disjoint and aligned to `unit_size`.
-EncodedRuns EncodeRuns(const std::vector<ByteRange>& ranges, uint64_t unit_size) {
-  EncodedRuns runs;
+template <typename Runs = EncodedRuns>
+Runs EncodeRuns(const std::vector<ByteRange>& ranges, uint64_t unit_size) {
+  Runs runs;
   uint64_t previous_end = 0;
   for (const ByteRange range : ranges) {
     runs.Add((range.offset - previous_end) / unit_size);
@@ -34,10 +38,11 @@ EncodedRuns EncodeRuns(const std::vector<ByteRange>& ranges, uint64_t unit_size)
 }
 
 // Stops and returns false at a range that ends after `max_end`.
-bool DecodeRuns(const EncodedRuns& runs, uint64_t unit_size, uint64_t max_end,
+bool DecodeRuns(const auto& runs, uint64_t unit_size, uint64_t max_end,
                 absl::FunctionRef<void(ByteRange)> visit) {
   ByteRange range;
   for (int index = 0; index + 1 < runs.size(); index += 2) {
+    if (std::max(runs[index], runs[index + 1]) > max_end / unit_size) return false;
     range = {range.end() + runs[index] * unit_size, runs[index + 1] * unit_size};
     if (!range.FitsIn(max_end)) return false;
     visit(range);
@@ -45,15 +50,53 @@ bool DecodeRuns(const EncodedRuns& runs, uint64_t unit_size, uint64_t max_end,
   return true;
 }
 
-void EncodeReplica(const StoredReplica& replica, size_t max_range_count, pb::Checkpoint::Replica& message) {
+void EncodeReplayedWrites(const StoredReplica& replica, size_t max_write_count,
+                          pb::Checkpoint::Replica& message) {
+  const std::vector<ReplayedWrites::Write>& writes = replica.replayed_writes->writes;
+  const auto first_write = std::ranges::find_if(writes, [&](const ReplayedWrites::Write& write) {
+    return write.sequence > replica.intact_write_sequence.value_or(UINT64_MAX);
+  });
+  const ReplayedWrites latest = replica.replayed_writes->SelectLatestWrites(
+      std::min(max_write_count, writes.end() - first_write + kMinReplayedWriteCount));
+  message.set_replayed_base_sequence(latest.base_sequence);
+  for (const ReplayedWrites::Write& write : latest.writes) {
+    pb::Checkpoint::Write& entry = *message.add_replayed_writes();
+    entry.set_offset(write.range.offset);
+    entry.set_length(write.range.length);
+    entry.set_sequence(write.sequence);
+    entry.set_is_zero(write.is_zero);
+  }
+}
+
+bool DecodeReplayedWrites(const pb::Checkpoint::Replica& message, ReplayedWrites& replayed) {
+  replayed.base_sequence = message.replayed_base_sequence();
+  for (const pb::Checkpoint::Write& write : message.replayed_writes()) {
+    const ByteRange range{write.offset(), write.length()};
+    if (range.length == 0 || !range.IsAligned(kSectorSize) || !range.FitsIn(kMaxVolumeSize)) return false;
+    replayed.writes.push_back({range, write.sequence(), write.is_zero()});
+  }
+  return true;
+}
+
+// The replayed writes and the intent take at most `list_size` bytes together.
+void EncodeReplica(const StoredReplica& replica, uint64_t list_size, pb::Checkpoint::Replica& message) {
   message.set_replica_id(replica.replica_id);
   message.set_metadata(replica.metadata);
   message.set_last_write_sequence(replica.last_write_sequence);
   message.set_has_lost_writes(replica.has_lost_writes);
   message.set_may_lack_last_writes(replica.may_lack_last_writes);
   if (replica.intact_write_sequence) message.set_intact_write_sequence(*replica.intact_write_sequence);
-  *message.mutable_intent_runs() =
-      EncodeRuns(replica.intent.GetRanges(std::min(max_range_count, kMaxIntentRangeCount)), kIntentUnitSize);
+  if (replica.replayed_writes) EncodeReplayedWrites(replica, list_size / 2 / kWriteSize, message);
+  const size_t max_range_count = (list_size - message.replayed_writes_size() * kWriteSize) / kRunSize;
+  const std::vector<ByteRange> ranges =
+      replica.intent.GetRanges(std::min(max_range_count, kMaxIntentRangeCount));
+  message.set_has_sector_intent(replica.intent.min_unit_size() == kSectorSize);
+  if (message.has_sector_intent()) {
+    *message.mutable_sector_intent_runs() =
+        EncodeRuns<google::protobuf::RepeatedField<uint64_t>>(ranges, kSectorSize);
+  } else {
+    *message.mutable_intent_runs() = EncodeRuns(ranges, kIntentUnitSize);
+  }
 }
 
 bool DecodeReplica(const pb::Checkpoint::Replica& message, StoredReplica& replica) {
@@ -63,8 +106,13 @@ bool DecodeReplica(const pb::Checkpoint::Replica& message, StoredReplica& replic
   replica.has_lost_writes = message.has_lost_writes();
   replica.may_lack_last_writes = message.may_lack_last_writes();
   if (message.has_intact_write_sequence()) replica.intact_write_sequence = message.intact_write_sequence();
-  return DecodeRuns(message.intent_runs(), kIntentUnitSize, kMaxVolumeSize,
-                    [&](ByteRange range) { replica.intent.AddRange(range, 0); }) &&
+  if (message.has_replayed_base_sequence() &&
+      !DecodeReplayedWrites(message, replica.replayed_writes.emplace()))
+    return false;
+  if (message.has_sector_intent()) replica.intent.SetMinUnitSize(kSectorSize);
+  const auto add_intent = [&](ByteRange range) { replica.intent.AddRange(range, 0); };
+  return DecodeRuns(message.intent_runs(), kIntentUnitSize, kMaxVolumeSize, add_intent) &&
+         DecodeRuns(message.sector_intent_runs(), kSectorSize, kMaxVolumeSize, add_intent) &&
          message.replica_number() != 0 && replica.metadata.size() <= Store::kMaxMetadataSize;
 }
 
@@ -143,7 +191,7 @@ pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& optio
         (kCheckpointBytesPerReplica * state.layout.max_replica_count - other_size) / state.replicas.size();
     pb::Checkpoint::Replica& message = *checkpoint.add_replicas();
     message.set_replica_number(replica_number);
-    EncodeReplica(replica, (size_limit - kReplicaSizeWithoutIntent) / kRunSize, message);
+    EncodeReplica(replica, size_limit - kReplicaSizeWithoutIntent, message);
   }
   return checkpoint;
 }

@@ -10,6 +10,12 @@ namespace sidewinder {
 IntentMap::IntentMap(uint64_t min_unit_size, size_t max_region_count)
     : min_unit_size_(min_unit_size), max_region_count_(max_region_count), unit_size_(min_unit_size) {}
 
+void IntentMap::SetMinUnitSize(uint64_t min_unit_size) {
+  if (min_unit_size == min_unit_size_) return;
+  min_unit_size_ = min_unit_size;
+  unit_size_ < min_unit_size ? ChangeUnitSize(min_unit_size) : ShrinkUnits();
+}
+
 ByteRange IntentMap::AddRange(ByteRange range, uint64_t sequence) {
   while (range.length / GetRegionSize() > max_region_count_) ChangeUnitSize(2 * unit_size_);
   SetBits(range, sequence);
@@ -21,9 +27,13 @@ size_t IntentMap::ClearRegions(uint64_t sequence, absl::FunctionRef<bool(ByteRan
   const size_t removed_count = absl::erase_if(regions_, [&](const auto& region) {
     return region.second.max_sequence <= sequence && !is_busy({region.first, GetRegionSize()});
   });
+  ShrinkUnits();
+  return removed_count;
+}
+
+void IntentMap::ShrinkUnits() {
   while (unit_size_ > min_unit_size_ && regions_.size() <= max_region_count_ / 8)
     ChangeUnitSize(unit_size_ / 2);
-  return removed_count;
 }
 
 std::vector<ByteRange> IntentMap::GetRanges(size_t max_range_count) const {

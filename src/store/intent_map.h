@@ -20,6 +20,10 @@ class IntentMap {
   IntentMap(uint64_t min_unit_size, size_t max_region_count);
   IntentMap() : IntentMap(kIntentUnitSize, kDefaultMaxRegionCount) {}
 
+  uint64_t min_unit_size() const { return min_unit_size_; }
+  // `min_unit_size` is a power of two.
+  void SetMinUnitSize(uint64_t min_unit_size);
+
   // Returns `range` extended to whole units.
   ByteRange AddRange(ByteRange range, uint64_t sequence);
   // Removes each region that has no sequence above `sequence`, unless `is_busy` returns true for it.
@@ -37,6 +41,7 @@ class IntentMap {
 
   uint64_t GetRegionSize() const { return 64 * unit_size_; }
   void SetBits(ByteRange range, uint64_t sequence);
+  void ShrinkUnits();
   void ChangeUnitSize(uint64_t unit_size);
 
   uint64_t min_unit_size_;

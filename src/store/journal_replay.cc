@@ -8,14 +8,10 @@ namespace sidewinder {
 namespace {
 
 // Bounds an open reply, to twice the writes that a host can have outstanding.
-ReplayedWrites SelectLatestWrites(const ReplayedWrites& replayed) {
-  constexpr size_t kMaxWriteCount = 8192;
-  const size_t dropped_count = replayed.writes.size() - std::min(replayed.writes.size(), kMaxWriteCount);
-  ReplayedWrites latest{replayed.base_sequence,
-                        {replayed.writes.begin() + dropped_count, replayed.writes.end()}};
-  for (size_t index = 0; index < dropped_count; ++index)
-    latest.base_sequence = std::max(latest.base_sequence, replayed.writes[index].sequence);
-  return latest;
+constexpr size_t kMaxReplayedWriteCount = 8192;
+
+void AddIntent(const JournalRecord& record, IntentMap& intent) {
+  intent.AddRange(intent.min_unit_size() == kSectorSize ? record.range : record.GetIntentRange(), 0);
 }
 
 // The valid sectors that a torn write has reached get their new checksums. The others keep their old ones.
@@ -50,6 +46,14 @@ JournalEntry ResolveExtent(const StoreState& state, JournalEntry entry) {
 }
 
 }  // namespace
+
+ReplayedWrites ReplayedWrites::SelectLatestWrites(size_t max_write_count) const {
+  const size_t dropped_count = writes.size() - std::min(writes.size(), max_write_count);
+  ReplayedWrites latest{base_sequence, {writes.begin() + dropped_count, writes.end()}};
+  for (size_t index = 0; index < dropped_count; ++index)
+    latest.base_sequence = std::max(latest.base_sequence, writes[index].sequence);
+  return latest;
+}
 
 JournalReplay::JournalReplay(JournalContents contents, const pb::Checkpoint& checkpoint)
     : applied_sequence_(checkpoint.applied_sequence()),
@@ -91,7 +95,8 @@ absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
   const std::map<ReplicaNumber, uint64_t> intact_sequences = FindIntactSequences(state);
   std::map<ReplicaNumber, ReplayedWrites> replayed_writes;
   for (const auto& [replica_number, replica] : state.replicas)
-    replayed_writes[replica_number].base_sequence = replica.last_write_sequence;
+    replayed_writes[replica_number] =
+        replica.replayed_writes.value_or(ReplayedWrites{replica.last_write_sequence});
   DurableRecordSet durable_records(applied_sequence_);
   for (const JournalEntry& stored_entry : entries_) {
     const JournalEntry entry = ResolveExtent(state, stored_entry);
@@ -99,7 +104,7 @@ absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
     // The checkpoint may already include the replica's deletion.
     const auto replica = state.replicas.find(record.replica_number);
     const bool has_replica = replica != state.replicas.end();
-    if (has_replica && record.ChangesData()) replica->second.intent.AddRange(record.GetIntentRange(), 0);
+    if (has_replica && record.ChangesData()) AddIntent(record, replica->second.intent);
     if (IsUnconfirmed(record)) {
       CountRareBranch("store.replay_torn_direct_write");
       ApplyTornWrite(state, entry, torn_data_.at(record.sequence));
@@ -111,15 +116,20 @@ absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
     }
     ApplyEntry(state, entry);
     durable_records.AddRecord(record.sequence);
-    if (record.ChangesData()) {
+    if (record.ChangesData() && record.host_sequence != 0) {
       replayed_writes[record.replica_number].writes.push_back(
           {record.range, record.host_sequence, record.type == RecordType::kWriteZeroes});
     }
   }
   for (auto& [replica_number, replica] : state.replicas) {
-    if (intact_sequences.contains(replica_number))
-      replica.intact_write_sequence = intact_sequences.at(replica_number);
-    replica.replayed_writes = SelectLatestWrites(replayed_writes[replica_number]);
+    if (intact_sequences.contains(replica_number)) {
+      replica.intact_write_sequence =
+          std::min(intact_sequences.at(replica_number), replica.intact_write_sequence.value_or(UINT64_MAX));
+    }
+    replica.replayed_writes = replayed_writes[replica_number].SelectLatestWrites(kMaxReplayedWriteCount);
+    // Without checksums, damage inside the intent looks like an unacknowledged write.
+    replica.intent.SetMinUnitSize(state.extents.GetUnprotectedSize(replica_number) > 0 ? kSectorSize
+                                                                                       : kIntentUnitSize);
   }
   return durable_records.GetMark(state.mounts.back().mount_id);
 }

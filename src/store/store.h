@@ -35,12 +35,14 @@ struct StoreUsage {
 };
 
 struct StoreWriteOptions {
-  uint64_t sequence = 0;  // The host's write sequence. Not unique, and it may decrease.
+  // The host's write sequence. Not unique, and it may decrease. A write with sequence 0 changes neither
+  // GetIntactWriteSequence nor GetReplayedWrites.
+  uint64_t sequence = 0;
   // A kBackground overwrite reaches the disk once instead of twice, but takes two disk rounds.
   TrafficClass traffic_class = TrafficClass::kGuest;
 };
 
-// The latest writes to one replica that a mount found in the journal, in their order.
+// The latest writes to one replica that mounts found in the journal, in their order.
 struct ReplayedWrites {
   struct Write {
     ByteRange range;
@@ -49,6 +51,8 @@ struct ReplayedWrites {
   };
   uint64_t base_sequence = 0;  // `writes` includes every stored write with a higher sequence.
   std::vector<Write> writes;
+
+  ReplayedWrites SelectLatestWrites(size_t max_write_count) const;
 };
 
 enum class ProbeKind : uint8_t { kRead, kDurableWrite };
@@ -101,7 +105,8 @@ class Store {
   // a higher sequence, until the next write. Damage to the newest records looks the same. Requires that the
   // replica exists.
   virtual std::optional<uint64_t> GetIntactWriteSequence(ReplicaId replica_id) const = 0;
-  // Set from a mount until the replica's next write. Requires that the replica exists.
+  // Set from a mount until the replica's next write. A further mount keeps the writes above the intact
+  // sequence, as far as the checkpoint has room. Requires that the replica exists.
   virtual const std::optional<ReplayedWrites>& GetReplayedWrites(ReplicaId replica_id) const = 0;
   // True if a mount found damage to the journal and could not tell whose acknowledged mutations it destroyed.
   // Stays true, across mounts too, until the next SetMetadata. Requires that the replica exists.

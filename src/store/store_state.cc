@@ -142,7 +142,7 @@ void ApplyEntry(StoreState& state, const JournalEntry& entry) {
   const auto replica = state.replicas.find(record.replica_number);
   if (replica == state.replicas.end()) return;
   replica->second.last_write_sequence = std::max(replica->second.last_write_sequence, record.host_sequence);
-  if (record.ChangesData()) {
+  if (record.ChangesData() && record.host_sequence != 0) {
     replica->second.intact_write_sequence.reset();
     replica->second.replayed_writes.reset();
   }

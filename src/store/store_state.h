@@ -21,7 +21,7 @@ struct StoredReplica {
   bool has_lost_writes = false;
   bool may_lack_last_writes = false;
   std::optional<uint64_t> intact_write_sequence;
-  std::optional<ReplayedWrites> replayed_writes;  // Not stored.
+  std::optional<ReplayedWrites> replayed_writes;
 };
 
 // The contents of a store: the last checkpoint plus the durable journal records. A mount builds it, and the

@@ -12,7 +12,8 @@ constexpr uint64_t kMinDirectWriteSize = 64 * kKiB;
 JournalRecord CreateDataRecord(ReplicaHandle& handle, ByteRange intent_range, uint64_t host_sequence) {
   handle.last_admitted_sequence = std::max(handle.last_admitted_sequence, host_sequence);
   JournalRecord record{.replica_number = handle.replica_number, .host_sequence = host_sequence};
-  record.AddIntentRange(handle.replica->intent.AddRange(intent_range, host_sequence));
+  record.AddIntentRange(
+      AlignOutward(handle.replica->intent.AddRange(intent_range, host_sequence), kIntentUnitSize));
   return record;
 }
 

@@ -212,8 +212,13 @@ void RecentWriteMerger::StartCopy(int slot_index, const Copy& copy) {
   ReadAroundDamage(
       source, range, FailedWrites::kReject,
       scope_.Bind([=, this, source_index = source.slot_index](const absl::StatusOr<PartialData>& content) {
-        RecordRead(source_index, content.status());
-        if (!content.ok()) return FinishCopy(slot_index, copy, range.end(), content.status());
+        const absl::Status status =
+            content.ok() && content->may_damage_be_temporary
+                ? absl::InternalError(
+                      fmt::format("a block is unreadable in offset={} length={}", range.offset, range.length))
+                : content.status();
+        RecordRead(source_index, status);
+        if (!status.ok()) return FinishCopy(slot_index, copy, range.end(), status);
         RangeSet readable_ranges({&range, 1});
         readable_ranges.Remove(content->damaged_ranges);
         if (readable_ranges.IsEmpty()) return FinishCopy(slot_index, copy, range.end(), absl::OkStatus());
@@ -229,7 +234,7 @@ void RecentWriteMerger::WriteRun(int slot_index, const Copy& copy, ByteRange run
     return FinishCopy(slot_index, copy, run.end(), absl::UnavailableError("the target's stream has ended"));
   Replica* target = targets.front();
   written_mask_ |= target->mask();
-  target->link.Send(MakeWriteHeader(run, data, copy.sequence), data,
+  target->link.Send(MakeWriteHeader(run, data, /*sequence=*/0), data,
                     scope_.Bind([this, target, copy](const FrameHeader& request, const Frame& reply) {
                       if (reply.header.status == FrameStatus::kIoError) target->RecordWriteFailure();
                       FinishCopy(target->slot_index, copy, request.range().end(), GetReplyStatus(reply));

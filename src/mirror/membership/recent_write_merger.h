@@ -25,9 +25,13 @@ uint64_t GetIntactSequence(const Replica& replica);
 // A write above the target's intact sequence is required. A lower one is optional: the target has stored
 // later writes without a gap, so it lacks that one only if they overtook it. It gets kHealthyLatency.
 // Guests wait for the merge, so none of its requests is background traffic.
+//
+// Copies have sequence 0, which leaves the target's sequences and its list of writes as they are. So the next
+// attach repeats an interrupted merge.
 class RecentWriteMerger {
  public:
-  // Plans from the current open replies, since the first copy removes its target's list of writes.
+  // Plans from the current open replies. On a server of an earlier release, a copy removes the list of
+  // writes.
   RecentWriteMerger(MirrorContext& context, ReplicaMask candidate_mask);
 
   bool IsFor(ReplicaMask candidate_mask) const;

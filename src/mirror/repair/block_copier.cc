@@ -143,8 +143,12 @@ void BlockCopier::MergeContent(Copy& copy, PartialData content) const {
 }
 
 std::vector<ByteRange> BlockCopier::FindDamagedSectors(const Copy& copy, SectorState state) const {
+  // Without checksums, any sector may be damaged, so none may replace a current one.
+  const bool is_unverified =
+      state == SectorState::kCurrent && context_.replicas.GetMask(IsUnprotectedSource) != 0;
   std::vector<ByteRange> sectors;
-  for (const ByteRange run : copy.content.damaged_ranges.GetRuns()) {
+  for (const ByteRange run :
+       is_unverified ? std::vector{copy.range} : copy.content.damaged_ranges.GetRuns()) {
     for (ByteRange sector{run.offset, kSectorSize}; sector.offset < run.end(); sector.offset += kSectorSize) {
       if (!copy.capture->HasWriteIn(sector) && target_.difference.GetSectorState(sector.offset) == state)
         sectors.push_back(sector);

@@ -8,7 +8,7 @@ import nbd
 import pytest
 
 from case_helpers import KIB, check_promise, get_released_executable, known_bug, upgrade_cluster
-from harness import connect_nbd
+from harness import connect_nbd, wait_until
 from test_resync_damage import flip_sectors, start_written_volume
 
 DATA = os.urandom(256 * KIB)
@@ -29,6 +29,16 @@ def check_damage_is_not_returned(client, read_count):
             check_promise(client.pread(512, 512) == DATA[512:1024], "a read returned corrupt data")
 
 
+def check_intact_copy_remains(cluster, uri):
+    with connect_nbd(uri, timeout=30) as client:
+        check_damage_is_not_returned(client, read_count=10)
+        time.sleep(1)
+        check_promise("replicas differ" in cluster.run("volume", "scrub", "vol0", check=False).stderr,
+                      "the reconciliation chose a version")
+        cluster.run("volume", "scrub", "vol0", "--keep", "server1")
+        assert client.pread(len(DATA), 0) == DATA
+
+
 def test_slow_peer_exposes_damage(volume):
     cluster, uri = volume
     cluster.run("fault", "slow", "server1", "--median", "500ms", "--p99", "500ms")
@@ -44,13 +54,29 @@ def test_host_restart_does_not_resolve_a_mismatch(volume, servers):
         client.pwrite(DATA[:512], 0)
         cluster.run("cluster", "kill", "host0", *servers)
     cluster.run("cluster", "start", *servers, "host0")
+    check_intact_copy_remains(cluster, uri)
+
+
+@pytest.mark.parametrize("server_fault", ["kill", "stop"])
+def test_restart_of_all_nodes_keeps_the_intact_copy_beside_a_write(volume, server_fault):
+    cluster, uri = volume
     with connect_nbd(uri, timeout=30) as client:
-        check_damage_is_not_returned(client, read_count=10)
-        time.sleep(1)
-        check_promise("replicas differ" in cluster.run("volume", "scrub", "vol0", check=False).stderr,
-                      "the reconciliation chose a version")
-        cluster.run("volume", "scrub", "vol0", "--keep", "server1")
-        assert client.pread(len(DATA), 0) == DATA
+        client.pwrite(DATA[:512], 0)
+        cluster.run("cluster", "kill", "host0")
+    cluster.run("cluster", server_fault, "server0", "server1")
+    cluster.run("cluster", "start", "server0", "server1", "host0")
+    check_intact_copy_remains(cluster, uri)
+
+
+def test_resync_keeps_the_intact_copy_beside_a_write(volume):
+    cluster, uri = volume
+    cluster.run("cluster", "kill", "server1")
+    with connect_nbd(uri, timeout=30) as client:
+        client.pwrite(DATA[:512], 0)
+    cluster.wait_until_ejected(["vol0"], "server1")
+    cluster.run("cluster", "start", "server1")
+    wait_until(lambda: cluster.get_replica_states("vol0")["server1"] == "in_sync")
+    check_intact_copy_remains(cluster, uri)
 
 
 @known_bug("a single copy without checksums cannot be verified")

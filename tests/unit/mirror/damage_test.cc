@@ -288,6 +288,82 @@ TEST_P(NewestWriteDamageTest, AttachTakesTheWriteFromAPeerWithAJournalHole) {
   ExpectWriteToSurviveDamageAndPowerLoss(direct_range);
 }
 
+class InterruptedMergeTest : public NewestWriteDamageTest {
+ protected:
+  // server_ has silently lost an acknowledged write, and peer_ lacks an earlier one.
+  void LoseWriteAndPower() {
+    StartWriteThatPeerLacks();
+    Write(kDirectRange);
+    DamageWrite(kDirectRange);
+    LosePowerAndSetFault(peer_, FreezeFault{OperationFilter::kReads});
+  }
+
+  // The copy of a discard needs no read, so it reaches server_ while the lost write cannot.
+  void StartMergeThatCopiesOnlyADiscard() {
+    StartWriteThatPeerLacks();
+    Write(kDirectRange);
+    HangNextWrite(server_);
+    StartRequest(GuestRequest::Kind::kWriteZeroes, {8 * kBlockSize, kBlockSize});
+    world_.RunFor(2ms);
+    DamageWrite(kDirectRange);
+    LosePowerAndSetFault(peer_, FreezeFault{OperationFilter::kReads});
+  }
+
+  void ExpectWriteAfterPowerLoss(std::initializer_list<SimulatedNode*> nodes) {
+    world_.RunFor(1s);
+    ASSERT_THAT(GetStatus().wait_reason(), testing::HasSubstr("exchange their last writes"));
+    host0_.LosePower();
+    peer_.ClearFaults();
+    for (SimulatedNode* node : nodes) {
+      node->LosePower();
+      node->Start();
+    }
+    world_.RunFor(3s);
+    host0_.Start();
+    WaitUntilSettled();
+    Read(kDirectRange);
+    ExpectEqualReplicas();
+  }
+};
+
+TEST_P(InterruptedMergeTest, WriteSurvivesTheLossOfTheHost) {
+  StartMergeThatCopiesOnlyADiscard();
+  ExpectWriteAfterPowerLoss({});
+}
+
+TEST_P(InterruptedMergeTest, WriteSurvivesTheLossOfTheHostAndTheTarget) {
+  StartMergeThatCopiesOnlyADiscard();
+  ExpectWriteAfterPowerLoss({&server_});
+}
+
+TEST_P(InterruptedMergeTest, WriteSurvivesASecondPowerLossOfEveryNode) {
+  StartMergeThatCopiesOnlyADiscard();
+  ExpectWriteAfterPowerLoss({&server_, &peer_});
+}
+
+TEST_P(InterruptedMergeTest, WriteSurvivesASecondMountBeforeAnyCopy) {
+  LoseWriteAndPower();
+  ExpectWriteAfterPowerLoss({&server_, &peer_});
+}
+
+TEST_P(InterruptedMergeTest, AttachWaitsForTheEndOfAReadError) {
+  LoseWriteAndPower();
+  host0_.LosePower();
+  peer_.ClearFaults();
+  peer_.defects(0).AddBadRange({GetDiskOffset(kDirectRange.offset), kBlockSize}, OperationFilter::kReads);
+  host0_.Start();
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.FindOwner(kVolumeId) != nullptr; }));
+  const Request read = StartRead(kDirectRange);
+  EXPECT_TRUE(KeepsWaiting(read, 5s));
+  EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr(peer_.name() + " fails reads"));
+  peer_.defects(0).Clear();
+  FinishRequest(read);
+  ExpectEqualReplicas();
+}
+
+// With server0, the power loss happens to keep the peer's hung write, so no merge is needed.
+INSTANTIATE_TEST_SUITE_P(Server1, InterruptedMergeTest, testing::Values(1));
+
 TEST_P(NewestWriteDamageTest, AttachCompletesThePeerOfAReadOnlyReplica) {
   StartWriteThatPeerLacks();
   Write(kDirectRange);

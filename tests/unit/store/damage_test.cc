@@ -413,7 +413,11 @@ TEST_F(DamageTest, SkippedWriteIsReportedUntilTheNextWrite) {
     EXPECT_EQ(store->GetIntactWriteSequence(kFirstReplica), 5);
     EXPECT_EQ(store->GetIntactWriteSequence(kSecondReplica), std::nullopt);
   }
-  FillRange({0, kBlockSize}, 3);
+  ASSERT_TRUE(Write(kFirstReplica, 0, CreateFilledBuffer(kBlockSize, 3), {.sequence = 0}).ok());
+  Remount();
+  EXPECT_EQ(store->GetIntactWriteSequence(kFirstReplica), 5);
+  EXPECT_EQ(store->GetReplayedWrites(kFirstReplica)->writes.back().sequence, 7);
+  ASSERT_TRUE(Write(kFirstReplica, 0, CreateFilledBuffer(kBlockSize, 3), {.sequence = 8}).ok());
   Remount();
   EXPECT_EQ(store->GetIntactWriteSequence(kFirstReplica), std::nullopt);
 }
