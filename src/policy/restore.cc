@@ -148,7 +148,10 @@ bool IsReplicaAheadOfEtcd(const pb::VolumeRecord& volume, const pb::StoredReplic
                                   GetVersion(record) > GetVersion(volume.membership()) &&
                                   !(std::ranges::all_of(record.in_sync_replica_ids(), is_known) &&
                                     std::ranges::all_of(record.suspect_replica_ids(), is_known));
-  return HasLaterGrant(volume, stored) || has_unknown_member ||
+  // A label alone may be that of an unfinished resize, but an owner learns only committed sizes.
+  const bool has_later_size =
+      std::min(record.size_bytes(), GetProvenSize(stored)) > volume.layout().size_bytes();
+  return HasLaterGrant(volume, stored) || has_unknown_member || has_later_size ||
          FollowsUnknownRejoin(record, volume.membership());
 }
 

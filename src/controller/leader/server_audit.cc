@@ -15,6 +15,21 @@ namespace {
 // Exceeds the time from a replica's creation until a layout names it.
 constexpr Duration kOrphanConfirmationDelay = 10s;
 
+// A label may be all that shows a creation or a change which etcd has lost. Ignores one below
+// `min_layout_revision`. Returns Aborted once a restore is recorded, since the audit's records are then old.
+absl::Status CheckLabelPosition(const ControllerContext& context, const std::string& server,
+                                const pb::StoredReplica& stored, uint64_t min_layout_revision = 0) {
+  pb::ReplicaLabel label;
+  const uint64_t restore_id = context.cache.GetRestoreId();
+  // The recovery from `restore_id` covers an earlier term.
+  if (!label.ParseFromString(stored.label()) || label.etcd_term_id() < restore_id ||
+      label.layout_revision() < min_layout_revision)
+    return absl::OkStatus();
+  SW_RETURN_IF_ERROR(context.restore_detector.CheckPosition(context.cache, server, GetLabelPosition(label)));
+  return context.cache.GetRestoreId() == restore_id ? absl::OkStatus()
+                                                    : absl::AbortedError("etcd was restored");
+}
+
 // `stored` is null if the disk lacks the replica.
 absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeRecord& cached,
                           const pb::ReplicaLocation& replica, const pb::StoredReplica* stored) {
@@ -59,16 +74,6 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
       volume.restore_id());
 }
 
-// The label may be all that shows a creation which etcd has lost.
-absl::Status CheckOrphanPosition(const ControllerContext& context, const std::string& server,
-                                 const pb::ListReplicasReply& listing, const pb::OrphanedReplica& orphan) {
-  pb::ReplicaLabel label;
-  label.ParseFromString(
-      std::ranges::find(listing.replicas(), orphan.replica_id(), &pb::StoredReplica::replica_id)->label());
-  if (label.etcd_term_id() < context.cache.GetRestoreId()) return absl::OkStatus();  // The search covers it.
-  return context.restore_detector.CheckPosition(context.cache, server, GetLabelPosition(label));
-}
-
 absl::Status RecordAuditAfterRestart(const ControllerContext& context, const std::string& server,
                                      const pb::ServerReport& report, uint64_t term_id) {
   if (std::ranges::count(report.disks(), pb::DiskReport::MOUNTING, &pb::DiskReport::state) > 0)
@@ -92,11 +97,11 @@ absl::Status ReportOrphans(const ControllerContext& context, const std::string& 
   const bool may_discard = !IsRestoreInProgress(fleet) && !fleet.topology.cluster.has_unconfirmed_restart();
   std::vector<pb::OrphanedReplica> confirmed_orphans;
   for (const pb::OrphanedReplica& orphan : FindOrphanedReplicas(context.cache, listing)) {
-    if (!previous_times.contains(orphan.replica_id()))
-      SW_RETURN_IF_ERROR(CheckOrphanPosition(context, server, listing, orphan));
-    // A salvage names its replica only after the copy, which can take hours.
     const auto stored =
         std::ranges::find(listing.replicas(), orphan.replica_id(), &pb::StoredReplica::replica_id);
+    if (!previous_times.contains(orphan.replica_id()))
+      SW_RETURN_IF_ERROR(CheckLabelPosition(context, server, *stored));
+    // A salvage names its replica only after the copy, which can take hours.
     if (stored->is_copy_target()) previous_times.erase(orphan.replica_id());
     previous_times.try_emplace(orphan.replica_id(), current_time + kOrphanConfirmationDelay);
     const MonotonicTime report_time = previous_times.at(orphan.replica_id());
@@ -122,7 +127,12 @@ absl::Status AuditServer(const ControllerContext& context, const std::string& se
   const FleetSnapshot fleet = context.cache.TakeSnapshot();
   SW_ASSIGN_OR_RETURN(const ServerInventory inventory, context.nodes.ListReplicas(server));
   absl::flat_hash_map<ReplicaId, const pb::StoredReplica*> stored_replicas;
-  for (const auto& stored : inventory.replicas.replicas()) stored_replicas[stored.replica_id()] = &stored;
+  for (const auto& stored : inventory.replicas.replicas()) {
+    stored_replicas[stored.replica_id()] = &stored;
+    // Before any label is rewritten. A verification raises the revision above the labels that it has used.
+    if (const SharedVolume volume = context.cache.FindVolumeById(stored.volume_id()))
+      SW_RETURN_IF_ERROR(CheckLabelPosition(context, server, stored, volume->layout().revision()));
+  }
   absl::Status status;
   for (const SharedVolume& volume : fleet.volumes) {
     for (const auto& replica : volume->layout().replicas()) {

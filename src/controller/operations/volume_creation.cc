@@ -36,10 +36,24 @@ absl::Status LabelCommittedVolume(const ControllerContext& context, const pb::Vo
       fmt::format("volume {} exists, but none of its servers has stored that", volume.layout().name()));
 }
 
+// After a restart, etcd's data may be an old copy that lacks a volume, until the nodes have reported.
+absl::Status WaitForRestoreDetection(const ControllerContext& context) {
+  SW_RETURN_IF_ERROR(context.cache.CheckReady());
+  const auto has_unconfirmed_restart = [](const FleetIndex& index) {
+    return index.topology().cluster.has_unconfirmed_restart();
+  };
+  const MonotonicTime deadline = GetMonotonicTime() + context.policy.startup_delay;
+  while (context.cache.ReadIndex(has_unconfirmed_restart) && GetMonotonicTime() < deadline &&
+         !context.restore_detector.CheckStartupDelay(/*create_revision=*/0).ok())
+    SleepFor(50ms);
+  return absl::OkStatus();
+}
+
 // Returns the volume that an earlier attempt of the request created, or nothing if `name` is free.
 absl::StatusOr<std::optional<pb::VolumeRecord>> FindCreatedVolume(const ControllerContext& context,
                                                                   const std::string& name,
                                                                   uint64_t request_id) {
+  SW_RETURN_IF_ERROR(WaitForRestoreDetection(context));
   const absl::StatusOr<pb::VolumeRecord> volume = context.store.ReadVolume(name);
   if (absl::IsNotFound(volume.status())) return std::nullopt;
   SW_RETURN_IF_ERROR(volume.status());

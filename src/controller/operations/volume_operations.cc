@@ -47,8 +47,9 @@ absl::StatusOr<pb::VolumeRecord> StartMove(const ControllerContext& context, con
   return ExecuteRepairStep(context, step, request.request_id());
 }
 
-absl::StatusOr<admin::Volume> ChangeLayout(const ControllerContext& context, const std::string& name,
-                                           uint64_t request_id, const RecordStore::VolumeMutation& mutate) {
+absl::StatusOr<pb::VolumeRecord> ChangeLayout(const ControllerContext& context, const std::string& name,
+                                              uint64_t request_id,
+                                              const RecordStore::VolumeMutation& mutate) {
   pb::VolumeRecord previous;
   const auto change = [&](pb::VolumeRecord& volume, Transaction& transaction) {
     previous = volume;
@@ -57,7 +58,16 @@ absl::StatusOr<admin::Volume> ChangeLayout(const ControllerContext& context, con
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(name, change));
   DeliverAssignments(context, volume).IgnoreError();  // The host's next heartbeat causes a retry.
   if (HasLabelChanged(previous, volume)) LabelReplicas(context, volume);
-  return DescribeUpdatedVolume(context, volume);
+  return volume;
+}
+
+// Only a label that was written after the commit shows that an old copy of etcd's data lacks the resize.
+absl::StatusOr<admin::Volume> ConfirmResize(const ControllerContext& context,
+                                            const pb::VolumeRecord& volume) {
+  if (!LabelReplicas(context, volume).empty()) return DescribeUpdatedVolume(context, volume);
+  return absl::UnavailableError(
+      fmt::format("volume {} has size_bytes={}, but none of its servers has stored that it is committed",
+                  volume.layout().name(), volume.layout().size_bytes()));
 }
 
 // Attaches a detached volume for repair. The leader detaches it once it is idle and not held.
@@ -160,7 +170,7 @@ absl::StatusOr<admin::Volume> MoveVolume(const ControllerContext& context,
 absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
                                            const admin::ResizeVolumeRequest& request) {
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord grown, context.store.ReadVolume(request.name()));
-  if (WasRequestApplied(grown, request.request_id())) return DescribeUpdatedVolume(context, grown);
+  if (WasRequestApplied(grown, request.request_id())) return ConfirmResize(context, grown);
   pb::VolumeRecord original = grown;
   const uint64_t old_size_bytes = grown.layout().size_bytes();
   const uint64_t revision = grown.layout().revision();
@@ -177,36 +187,37 @@ absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
   std::erase_if(trial.replicas,
                 [&](const auto& replica) { return !ContainsId(tried_ids, replica.replica_id()); });
   const IdList labelled_ids = WriteLabels(context, {grown.layout(), trial.replicas});
-  return ChangeLayout(
-      context, request.name(), request.request_id(), [&](pb::VolumeRecord& volume, Transaction& transaction) {
-        const std::string detail = fmt::format("from {} to {}", FormatSize(volume.layout().size_bytes()),
-                                               FormatSize(request.size_bytes()));
-        transaction.events.push_back(MakeEvent(
-            {.kind = "volume_resized", .volume = request.name(), .detail = detail, .actor = context.actor}));
-        return CommitResize(volume, request.size_bytes(), labelled_ids, GetUnixMilliseconds());
-      });
+  const auto commit = [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    const std::string detail = fmt::format("from {} to {}", FormatSize(volume.layout().size_bytes()),
+                                           FormatSize(request.size_bytes()));
+    transaction.events.push_back(MakeEvent(
+        {.kind = "volume_resized", .volume = request.name(), .detail = detail, .actor = context.actor}));
+    return CommitResize(volume, request.size_bytes(), labelled_ids, GetUnixMilliseconds());
+  };
+  SW_ASSIGN_OR_RETURN(grown, ChangeLayout(context, request.name(), request.request_id(), commit));
+  return ConfirmResize(context, grown);
 }
 
 absl::StatusOr<admin::Volume> SetVolumeLimits(const ControllerContext& context,
                                               const admin::SetVolumeLimitsRequest& request) {
-  return ChangeLayout(
-      context, request.name(), request.request_id(), [&](pb::VolumeRecord& volume, Transaction& transaction) {
-        pb::VolumeLayout& layout = *volume.mutable_layout();
-        const std::pair old_limits(layout.iops_limit(), layout.bytes_per_second_limit());
-        if (request.has_iops_limit()) layout.set_iops_limit(request.iops_limit());
-        if (request.has_bytes_per_second_limit())
-          layout.set_bytes_per_second_limit(request.bytes_per_second_limit());
-        if (old_limits == std::pair(layout.iops_limit(), layout.bytes_per_second_limit()))
-          return absl::OkStatus();
-        RaiseLayoutRevision(volume, GetUnixMilliseconds());
-        const std::string detail = fmt::format("iops_limit={} bytes_per_second_limit={}", layout.iops_limit(),
-                                               layout.bytes_per_second_limit());
-        transaction.events.push_back(MakeEvent({.kind = "volume_limits_set",
-                                                .volume = request.name(),
-                                                .detail = detail,
-                                                .actor = context.actor}));
-        return absl::OkStatus();
-      });
+  const auto set_limits = [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    pb::VolumeLayout& layout = *volume.mutable_layout();
+    const std::pair old_limits(layout.iops_limit(), layout.bytes_per_second_limit());
+    if (request.has_iops_limit()) layout.set_iops_limit(request.iops_limit());
+    if (request.has_bytes_per_second_limit())
+      layout.set_bytes_per_second_limit(request.bytes_per_second_limit());
+    if (old_limits == std::pair(layout.iops_limit(), layout.bytes_per_second_limit()))
+      return absl::OkStatus();
+    RaiseLayoutRevision(volume, GetUnixMilliseconds());
+    const std::string detail = fmt::format("iops_limit={} bytes_per_second_limit={}", layout.iops_limit(),
+                                           layout.bytes_per_second_limit());
+    transaction.events.push_back(MakeEvent(
+        {.kind = "volume_limits_set", .volume = request.name(), .detail = detail, .actor = context.actor}));
+    return absl::OkStatus();
+  };
+  SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume,
+                      ChangeLayout(context, request.name(), request.request_id(), set_limits));
+  return DescribeUpdatedVolume(context, volume);
 }
 
 absl::StatusOr<admin::ScrubReport> ScrubVolume(const ControllerContext& context,

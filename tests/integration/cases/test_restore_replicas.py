@@ -469,3 +469,14 @@ def test_volume_that_an_undeclared_copy_of_etcd_lacks_is_recovered(start_cluster
     cut_power_and_copy_etcd_back(cluster, "host0", "server0", "server1")
     cluster.run("cluster", "up")
     wait_for_volume(cluster, lambda volume: volume["state"] == "healthy", "vol0 is recovered")
+
+
+def test_resize_that_an_undeclared_copy_of_etcd_lacks_is_recovered(start_cluster):
+    cluster = start_cluster(servers=2, enable_power_loss=True)
+    cluster.create_volume("vol0", "64M")
+    copy_etcd(cluster)
+    cluster.run("cluster", "up")
+    retry_command(cluster, "volume", "resize", "vol0", "--size", "96M")
+    cut_power_and_copy_etcd_back(cluster, "host0", "server0", "server1")
+    cluster.run("cluster", "up")
+    wait_for_volume(cluster, lambda volume: volume["size_bytes"] == 96 * MIB, "vol0 has its new size")

@@ -108,9 +108,14 @@ bool HasIntactCopy(World& world, VolumeId volume_id) {
     return !std::ranges::all_of(record.in_sync_replica_ids(), is_gone);
   };
   const pb::MembershipRecord& committed = world.GetCommittedRecord(volume_id);
-  const pb::MembershipRecord prepared = world.GetHighestStoredRecord(volume_id);
+  const pb::VolumeRecord& volume = world.GetVolumeRecord(volume_id);
+  pb::MembershipRecord prepared = world.GetHighestStoredRecord(volume_id);
+  // After a restore, etcd keeps a final record even if its disk loses it.
+  if (const pb::MembershipRecord& found = volume.highest_found_record();
+      found.suspect_replica_ids().empty() && GetVersion(found) > GetVersion(prepared))
+    prepared = found;
   // An attach cannot tell whether a prepared ejection was committed.
-  const bool is_opening = world.GetVolumeRecord(volume_id).status().state() == pb::AttachmentStatus::OPENING;
+  const bool is_opening = volume.status().state() == pb::AttachmentStatus::OPENING;
   return has_intact_member(committed) &&
          (!is_opening || GetVersion(prepared) <= GetVersion(committed) || has_intact_member(prepared));
 }

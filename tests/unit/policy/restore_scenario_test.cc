@@ -1,4 +1,6 @@
+#include "controller/operations/restore_operations.h"
 #include "controller/operations/volume_creation.h"
+#include "controller/operations/volume_operations.h"
 #include "policy/layout_changes.h"
 #include "protocol/messages.h"
 #include "tests/unit/mirror/scenario.h"
@@ -348,6 +350,129 @@ TEST_F(RestoreScenarioTest, EjectionWhoseFinalRecordWasLostIsCountedAtTheNextAtt
   AttachToHost1(AttachKind::kTakeover);
   WaitUntilSettled();
   EXPECT_EQ(GetStoredEjectionCount(), 1);
+}
+
+// The parameter says whether the owner committed the ejection before it lost power. The nodes hold the same
+// records in both cases, so the ejected replica must not serve in either.
+class FoundEjectionTest : public RestoreScenarioTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(FoundEjectionTest, EjectedReplicaNeedsASalvageOnceTheSurvivorIsDestroyed) {
+  world_.controller().Crash();
+  server1_.SetFault(FreezeFault{});
+  const Request write = PrepareEjectionOfServer1(MirrorConfig{}.stall_timeout - 20ms);
+  world_.SetBlocked(server0_, host0_, !GetParam());
+  world_.RunFor(200ms);
+  ASSERT_EQ(write->status.has_value(), GetParam());
+  host0_.LosePower();
+  server1_.ClearFaults();
+  RestoreEtcd();
+  const pb::VolumeRecord& volume = world_.GetVolumeRecord(kVolumeId);
+  const ReplicaId ejected_id = server1_.ListReplicas().replicas(0).replica_id();
+  EXPECT_TRUE(IsStaleBeforeRestore(volume, ejected_id));
+
+  server0_.LosePower();
+  world_.ReplaceDisk(server0_, 0, {});
+  world_.RunFor(6s);
+  world_.admin().DeclareServerLost(server0_.name(), /*allows_data_loss=*/true);
+  world_.RunFor(6s);
+  AttachToHost1(AttachKind::kTakeover);
+  EXPECT_TRUE(KeepsWaiting(StartRead()));
+  absl::Status status = absl::UnknownError("the salvage has not ended");
+  world_.controller().StartOperation("plan a salvage", [&](const ControllerContext& context) {
+    pb::admin::SalvageVolumeRequest request;
+    request.set_name(volume.layout().name());
+    request.set_new_name("salvaged");
+    return status = SalvageVolume(context, request).status();
+  });
+  world_.RunFor(5s);
+  EXPECT_THAT(std::string(status.message()), testing::HasSubstr("the source is the replica on server1"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Commit, FoundEjectionTest, testing::Bool());
+
+// etcd's data directory is copied back, and nobody declares that.
+class UndeclaredRestoreTest : public Scenario {
+ protected:
+  UndeclaredRestoreTest() : Scenario({.control = {.overcommit_ratio = 1e9}}) {
+    world_.RunFor(3s);
+    Write();
+  }
+
+  // Leaves no node with a position.
+  void CutPowerAndRollBackEtcd(const EtcdContent& copy) {
+    const std::vector<SimulatedNode*> nodes = {&host0_, &host1_, &server0_, &server1_};
+    for (SimulatedNode* node : nodes) node->LosePower();
+    world_.controller().RollBackEtcd(copy);
+    for (SimulatedNode* node : nodes) node->Start();
+    world_.RunFor(10s);
+    world_.controller().StartOperation("confirm the servers", ConfirmServers);
+    world_.RunFor(5s);
+  }
+
+  const pb::VolumeLayout& GetLayout() { return world_.controller().etcd().volumes.at(kVolumeId).layout(); }
+
+  const uint64_t grown_size_bytes_ = world_.config().volume_size + kMiB;
+};
+
+TEST_F(UndeclaredRestoreTest, ConfirmedResizeOfADetachedVolumeIsKept) {
+  world_.controller().UpdateVolume(kVolumeId, BeginDetach);
+  world_.RunFor(3s);
+  const EtcdContent copy = world_.controller().etcd();
+  pb::admin::ResizeVolumeRequest request;
+  request.set_name(GetLayout().name());
+  request.set_size_bytes(grown_size_bytes_);
+  bool is_confirmed = false;
+  world_.controller().StartAdminCall(ResizeVolume, request, [&] { is_confirmed = true; });
+  ASSERT_TRUE(world_.scheduler().RunUntil([&] { return is_confirmed; }, 10s));
+  CutPowerAndRollBackEtcd(copy);
+  EXPECT_EQ(GetLayout().size_bytes(), grown_size_bytes_);
+}
+
+TEST_F(UndeclaredRestoreTest, UnconfirmedResizeThatAGuestHasUsedIsKept) {
+  const EtcdContent copy = world_.controller().etcd();
+  world_.controller().ResizeVolume(kVolumeId, grown_size_bytes_);
+  ASSERT_TRUE(
+      world_.scheduler().RunUntil([&] { return GetLayout().size_bytes() == grown_size_bytes_; }, 10s));
+  for (SimulatedServer& server : world_.servers()) world_.SetBlocked(world_.controller(), server, true);
+  world_.RunFor(100ms);
+  Write({grown_size_bytes_ - kBlockSize, kBlockSize});
+  world_.controller().Crash();
+  world_.RunFor(10s);
+  for (SimulatedServer& server : world_.servers()) world_.SetBlocked(world_.controller(), server, false);
+  CutPowerAndRollBackEtcd(copy);
+  ASSERT_EQ(GetLayout().size_bytes(), grown_size_bytes_);
+  Read({grown_size_bytes_ - kBlockSize, kBlockSize});
+}
+
+TEST_F(UndeclaredRestoreTest, LimitsAreKept) {
+  const EtcdContent copy = world_.controller().etcd();
+  pb::admin::SetVolumeLimitsRequest request;
+  request.set_name(GetLayout().name());
+  request.set_iops_limit(7777);
+  world_.controller().StartAdminCall(SetVolumeLimits, request);
+  world_.RunFor(100ms);
+  CutPowerAndRollBackEtcd(copy);
+  EXPECT_EQ(GetLayout().iops_limit(), 7777);
+}
+
+TEST_F(UndeclaredRestoreTest, NameOfALostVolumeIsNotReusedBeforeTheNodesHaveReported) {
+  const auto create_volume = [&] {
+    pb::admin::CreateVolumeRequest request;
+    request.set_name("data");
+    request.set_size_bytes(kMiB);
+    bool is_created = false;
+    const auto call = world_.controller().StartAdminCall(CreateVolume, request, [&] { is_created = true; });
+    EXPECT_TRUE(world_.WaitUntil([&] { return call.expired(); }));
+    return is_created;
+  };
+  const EtcdContent copy = world_.controller().etcd();
+  ASSERT_TRUE(create_volume());
+  world_.controller().RollBackEtcd(copy);
+  for (int attempt = 0; attempt < 50; ++attempt) {
+    world_.RunFor(10ms * attempt);
+    ASSERT_FALSE(create_volume());
+  }
+  EXPECT_EQ(world_.controller().etcd().volumes.size(), 2);
 }
 
 class GrantRestoreTest : public Scenario {
