@@ -243,6 +243,18 @@ void WritePath::FailWrites(const absl::Status& error) {
   for (HeldWrite& write : std::exchange(held_writes_, {})) write.callback(error);
 }
 
+void WritePath::FailWritesWithoutSpace() {
+  const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
+  for (auto& [sequence, write] : pending_writes_) {
+    if ((write->failed_mask & in_sync_mask) == 0 || !absl::IsResourceExhausted(write->error) ||
+        (write->unanswered_mask & in_sync_mask) != 0)
+      continue;
+    CountRareBranch("mirror.ejection_without_space");
+    write->failed_mask |= in_sync_mask;
+    needs_completion_pass_ = true;
+  }
+}
+
 std::shared_ptr<WriteCapture> WritePath::StartCapture(ByteRange range, ReplicaMask source_mask) {
   auto capture = std::make_shared<WriteCapture>(range);
   for (const PendingWrite* write : FindOverlappingWrites(range)) {

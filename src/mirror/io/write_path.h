@@ -41,7 +41,8 @@ struct PendingWrite {
 FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequence);
 
 // Sends each write to all replicas in one order, and acknowledges it once every required replica has stored
-// it. A write fails only if it fails on every in-sync replica; otherwise it waits for an ejection.
+// it. A write fails only if it fails on every in-sync replica; otherwise it waits for an ejection, but see
+// FailWritesWithoutSpace.
 class WritePath {
  public:
   explicit WritePath(MirrorContext& context) : context_(context) {}
@@ -62,6 +63,9 @@ class WritePath {
   void ExcludeReplica(Replica& replica, bool was_required);
   void Advance();
   void FailWrites(const absl::Status& error);
+  // Call it if the in-sync replicas cannot store an ejection. Each write that waits for one because a replica
+  // is out of space then counts as failed on all of them.
+  void FailWritesWithoutSpace();
 
   // Captures the writes to `range` that a replica of `source_mask` has not answered, and all later ones.
   std::shared_ptr<WriteCapture> StartCapture(ByteRange range, ReplicaMask source_mask);

@@ -278,6 +278,8 @@ void Membership::Advance() {
   if (context_.attach.is_serving() && !proposal_ && proposed_size_bytes_ < context_.layout().size_bytes())
     Propose(ProposalKind::kRefresh, context_.replicas.GetInSyncMask());
   if (!proposal_) return;
+  if (context_.attach.is_serving() && HasReduction() && HaveFailedProposal(proposal_->mask))
+    write_path_.FailWritesWithoutSpace();
   if (GetUnpreparedMask() != 0 && !HaveSourcesFailedRejoin()) return StoreOnReplicas();
   if (IsProposed(ProposalKind::kRejoin)) return CommitRejoin();
   if (IsProposed(ProposalKind::kRefresh)) proposal_.reset();

@@ -13,8 +13,8 @@ from case_helpers import (KIB, MIB, check_promise, get_released_executable, upgr
 from harness import MAX_GUEST_WAIT_MS, connect_nbd, wait_until
 
 
-def get_disk_path(cluster):
-    return Path(cluster.list_servers()["server0"]["disks"][0]["report"]["path"])
+def get_disk_path(cluster, server="server0"):
+    return Path(cluster.list_servers()[server]["disks"][0]["report"]["path"])
 
 
 def fill_range(client, offset, length, request_size=256 * KIB):
@@ -53,18 +53,22 @@ def test_upgrade_takes_no_provisioned_space(start_cluster):
         check_promise(fill_range(client, 0, size) == size, "a write failed")
 
 
+def move_disk_file(cluster, server, directory):
+    path = get_disk_path(cluster, server)
+    cluster.run("cluster", "stop", server)
+    subprocess.run(["mv", path, directory / server], check=True)
+    path.symlink_to(directory / server)
+    cluster.run("cluster", "start", server)
+
+
 @pytest.fixture
 def tmpfs_cluster(start_cluster, exit_stack, tmp_path):
     """The disk of server0 is on a small file system of its own, at `tmp_path`."""
     cluster = start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="16G")
-    path = get_disk_path(cluster)
-    cluster.run("cluster", "stop", "server0")
     if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=96M", "tmpfs", tmp_path]).returncode != 0:
         pytest.skip("mounting a tmpfs is not permitted")
     exit_stack.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)
-    subprocess.run(["mv", path, tmp_path], check=True)
-    path.symlink_to(tmp_path / path.name)
-    cluster.run("cluster", "start", "server0")
+    move_disk_file(cluster, "server0", tmp_path)
     return cluster
 
 
@@ -100,6 +104,22 @@ def test_last_copy_on_a_full_file_system_is_readable_after_a_restart(tmpfs_clust
                          "the disk accepts writes", 20)
         cluster.wait_until_healthy()
         assert client.pread(4 * KIB, 0) == b"a" * 4 * KIB
+
+
+def test_write_fails_if_one_file_system_holds_both_replicas_and_fills(tmpfs_cluster, exit_stack, tmp_path):
+    cluster = tmpfs_cluster
+    move_disk_file(cluster, "server1", tmp_path)
+    (tmp_path / "other_data").write_bytes(bytes(64 * MIB))
+    client = exit_stack.enter_context(connect_nbd(cluster.create_attached_volumes(1, "1G")["vol0"]))
+    data = nbd.Buffer.from_bytearray(bytearray(b"d" * 256 * KIB))
+    with pytest.raises(nbd.Error, match="ENOSPC"):
+        for offset in range(0, 64 * MIB, 512 * KIB):
+            check_promise(wait_for_request(client, client.aio_pwrite(data, offset), 20), "a write waits")
+    (tmp_path / "other_data").unlink()
+    cluster.wait_until_healthy()
+    assert client.pread(256 * KIB, offset - 512 * KIB) == data.to_bytearray()
+    client.pread(256 * KIB, offset)
+    cluster.run("volume", "scrub", "vol0")
 
 
 def test_full_file_system_is_reported_when_only_write_back_fails(tmpfs_cluster, exit_stack, tmp_path):

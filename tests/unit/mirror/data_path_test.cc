@@ -40,6 +40,25 @@ TEST_F(FullDiskTest, ReadSucceedsOverAWriteThatEveryReplicaRefused) {
   EXPECT_TRUE(absl::IsResourceExhausted(write->status.value()));
 }
 
+TEST_F(FullDiskTest, WriteFailsIfItsOnlyHolderCannotStoreTheEjectionOfAFullReplica) {
+  const ByteRange unallocated{16 * kMiB, kBlockSize};
+  Write();
+  server1_.FillDisk(0);
+  world_.RunFor(20s);
+  world_.SetBlocked(host0_, server1_, true);
+  const Request write = StartWrite(unallocated);
+  world_.RunFor(10ms);
+  server0_.SetFault(FailFault{OperationFilter::kWrites});
+  world_.SetBlocked(host0_, server1_, false);
+  ASSERT_FALSE(KeepsWaiting(write, 2s));
+  EXPECT_TRUE(absl::IsResourceExhausted(*write->status));
+  Read();
+  for (SimulatedServer& server : world_.servers()) server.ClearFaults();
+  WaitUntilSettled();
+  Read(unallocated);
+  ExpectEqualReplicas();
+}
+
 TEST_F(FullDiskTest, RefusedWriteDoesNotReplaceTheCopyOfADirtyBlock) {
   const ByteRange dirty_block{16 * kMiB - kBlockSize, kBlockSize};
   Write(dirty_block);
