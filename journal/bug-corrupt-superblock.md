@@ -8,4 +8,8 @@
 
 **Fix.** Each mount keeps a copy at 32 KiB. It is used only if the superblock is unreadable or still mostly equal, since another format may have replaced the first block and spared the copy.
 
-**Test.** `MountTest.RepairsEitherSuperblockFromTheOther`, and `test_flipped_bit_in_the_superblock` in tests/integration/cases/test_media_faults.py.
+**A superblock that was overwritten whole** still kept the disk from mounting; the simulator's misdirected writes showed that. It is now repaired too if the sector holds other metadata of the store, or if everything before the copy is zero.
+Any other content may be a foreign header, so the disk is mounted from the copy behind a layer that refuses all writes, probes included. Its replicas serve reads and are copied, as from any read-only disk.
+Guessing from known signatures was rejected: a wrong guess overwrites another system's data.
+
+**Test.** `MountTest.RepairsEitherSuperblockFromTheOther`, `MountTest.RepairsASuperblockThatIsZeroedOrReplacedByOtherMetadata`, and `test_flipped_bit_in_the_superblock` and `test_last_copy_behind_an_overwritten_superblock_is_copied_and_not_written` in tests/integration/cases/test_media_faults.py.

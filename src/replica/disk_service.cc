@@ -37,9 +37,10 @@ class DiskServiceImpl final : public DiskService {
         generations_(generations),
         options_(std::move(options)),
         member_(group.GetMember(options_.disk_index)),
-        disk_(loop, disk, group.shared_queue()),
-        mounter_(loop, disk_, options_.server, options_.bandwidth_bytes_per_second, options_.check_blank_disk,
-                 options_.allows_read_only_mount,
+        device_(loop, disk),
+        disk_(loop, device_, group.shared_queue()),
+        mounter_(loop, disk_, device_, options_.server, options_.bandwidth_bytes_per_second,
+                 options_.check_blank_disk, options_.allows_read_only_mount,
                  [this, callback =
                             std::move(mount_callback)](absl::StatusOr<std::unique_ptr<Store>> store) mutable {
                    mount_error_ = store.ok() ? StartServing(*std::move(store)) : store.status();
@@ -70,6 +71,7 @@ class DiskServiceImpl final : public DiskService {
     }
     absl::Status error = IsMounted() ? mounted_->prober.GetPersistentError() : mount_error_;
     if (IsMounted()) error.Update(mounter_.GetSpaceError());
+    if (IsMounted()) error.Update(device_.write_error());
     if (!error.ok()) {
       report.set_state(pb::DiskReport::FAILED);
       report.set_error(std::string(error.message()));
@@ -261,6 +263,7 @@ class DiskServiceImpl final : public DiskService {
   GenerationStore& generations_;
   const DiskServiceOptions options_;
   DiskGroup::Member& member_;
+  WriteProtectableDisk device_;
   MonitoredDisk disk_;
   StoreMounter mounter_;
   absl::Status mount_error_;

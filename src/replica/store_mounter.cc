@@ -6,6 +6,7 @@
 #include "protocol/replica_label.h"
 #include "replica/replica_config.h"
 #include "spdlog/spdlog.h"
+#include "store/metadata_format.h"
 #include "store/spare_exhaustion.h"
 
 namespace sidewinder {
@@ -29,11 +30,12 @@ uint64_t DecodeReplicaSize(const std::string& encoded_metadata) {
 
 }  // namespace
 
-StoreMounter::StoreMounter(EventLoop& loop, Disk& disk, std::string server, uint64_t bandwidth,
-                           BlankDiskCheck check_blank_disk, bool allows_read_only,
+StoreMounter::StoreMounter(EventLoop& loop, Disk& disk, WriteProtectableDisk& device, std::string server,
+                           uint64_t bandwidth, BlankDiskCheck check_blank_disk, bool allows_read_only,
                            ResultCallback<std::unique_ptr<Store>> callback)
     : loop_(loop),
       disk_(disk),
+      device_(device),
       options_{.server = std::move(server),
                .accepts_unreadable_journal = false,
                .decode_replica_size = DecodeReplicaSize},
@@ -61,11 +63,15 @@ void StoreMounter::StartMount() {
 void StoreMounter::HandleMountError(const absl::Status& error) {
   if (options_.is_read_only) return callback_(first_error_);
   if (absl::IsNotFound(error)) return HandleBlankDisk();
+  const bool has_foreign_header = IsForeignHeaderError(error);
   const bool lacks_space = absl::IsResourceExhausted(error) || IsSpareExhaustion(error);
-  if (!allows_read_only_ || !(absl::IsInternal(error) || lacks_space)) return callback_(error);
+  if (!allows_read_only_ || !(absl::IsInternal(error) || lacks_space || has_foreign_header))
+    return callback_(error);
   first_error_ = error;
   options_.is_read_only = true;
   if (lacks_space) options_.space_error = error;
+  options_.accepts_foreign_header = has_foreign_header;
+  if (has_foreign_header) device_.ProtectFromWrites(error.message());
   StartMount();
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "disk/write_protectable_disk.h"
 #include "store/store.h"
 
 namespace sidewinder {
@@ -16,8 +17,9 @@ class StoreMounter {
   static constexpr uint64_t kRoundSize = 8 * kMiB;  // What the bandwidth measurement writes in parallel.
 
   // If `bandwidth` is 0, the format stores a measured value. `callback` gets the errors of MountStore.
-  StoreMounter(EventLoop& loop, Disk& disk, std::string server, uint64_t bandwidth,
-               BlankDiskCheck check_blank_disk, bool allows_read_only,
+  // `device` lies below `disk`.
+  StoreMounter(EventLoop& loop, Disk& disk, WriteProtectableDisk& device, std::string server,
+               uint64_t bandwidth, BlankDiskCheck check_blank_disk, bool allows_read_only,
                ResultCallback<std::unique_ptr<Store>> callback);
 
   bool IsReadOnly() const { return options_.is_read_only; }
@@ -34,6 +36,7 @@ class StoreMounter {
 
   EventLoop& loop_;
   Disk& disk_;
+  WriteProtectableDisk& device_;
   MountOptions options_;
   uint64_t bandwidth_;
   const BlankDiskCheck check_blank_disk_;

@@ -51,10 +51,11 @@ std::optional<absl::Status> DiskPool::GetMountResult() const {
   std::string errors;
   bool is_mounting = false;
   for (size_t index = 0; index < workers_.size(); ++index) {
+    const bool is_checking = workers_[index]->IsCheckingBlankDisk();
     const std::optional<absl::Status> result = workers_[index]->GetMountResult();
     if (!result) {
       is_mounting = true;
-    } else if (result->ok() || result == DiskWorker::GetBlankCheckStatus()) {
+    } else if (result->ok() || is_checking || workers_[index]->IsCheckingBlankDisk()) {
       return absl::OkStatus();
     } else {
       errors += fmt::format("; disk {} ({}): {}", index, config_.disk_paths[index].string(),

@@ -125,6 +125,7 @@ void DiskWorker::MountDisk(DiskGroup& group) {
   options.check_blank_disk = std::bind_front(&DiskWorker::CheckBlankDisk, this);
   const auto handle_result = [this, &group](const absl::Status& status) {
     PublishMountResult(status);
+    is_checking_blank_disk_ = false;
     if (status.ok()) {
       was_mounted_ = true;
       mount_pin_.reset();
@@ -148,7 +149,11 @@ void DiskWorker::CheckBlankDisk(StatusCallback callback) {
   // The read error of an earlier check stays visible, since this one is likely to meet it again.
   if (!has_blank_check_failed_)
     timer_.Start(kBlankCheckReportDelay, [this] { PublishMountResult(GetBlankCheckStatus()); });
-  CheckForeignData(GetPath(), *resources_.disk,
+  is_checking_blank_disk_ = true;
+  const auto publish_read_status = [this](const absl::Status& status) {
+    PublishMountResult(status.ok() ? GetBlankCheckStatus() : status);
+  };
+  CheckForeignData(GetPath(), *resources_.disk, timer_, publish_read_status,
                    [this, callback = std::move(callback)](absl::Status status) mutable {
                      timer_.Cancel();
                      has_blank_check_failed_ = !status.ok();

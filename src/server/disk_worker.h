@@ -52,10 +52,13 @@ class DiskWorker {
 
   // Empty until the mount has ended.
   std::optional<absl::Status> GetMountResult() const;
-  // The mount result during a long check of a disk without a store.
-  static absl::Status GetBlankCheckStatus();
+  // True from the start of the check of a disk without a store until its mount ends. A mount result is then
+  // preliminary.
+  bool IsCheckingBlankDisk() const { return is_checking_blank_disk_; }
 
  private:
+  // The mount result during a long check.
+  static absl::Status GetBlankCheckStatus();
   const std::filesystem::path& GetPath() const { return config_.disk_paths[disk_index_]; }
   void MountDisk(DiskGroup& group);
   void CheckBlankDisk(StatusCallback callback);
@@ -74,6 +77,7 @@ class DiskWorker {
   const std::function<void()> state_change_handler_;
   GenerationDirectory generations_{config_.run_directory};
   std::atomic<uint32_t> waiting_task_count_ = 0;
+  std::atomic<bool> is_checking_blank_disk_ = false;
 
   mutable std::mutex mutex_;  // Guards this group. Never held during I/O.
   std::condition_variable snapshot_updated_;

@@ -7,10 +7,11 @@ namespace sidewinder {
 using ExtentIndex = uint32_t;    // A physical extent of the data area.
 using ReplicaNumber = uint32_t;  // A short name of a replica on one disk. Non-zero and never reused.
 
-// The superblock and its copy, the stored mark, the probe area, the remap table and spare blocks. A disk has
-// no store if all of it is zero.
+// The superblock and its copy, the start of the version table's second copy, the stored mark, the probe area,
+// the remap table and spare blocks. A disk has no store if all of it is zero.
 inline constexpr uint64_t kHeaderAreaSize = kMiB;
 inline constexpr uint64_t kSuperblockCopyOffset = 32 * kKiB;
+inline constexpr uint64_t kHeaderVersionOffset = 36 * kKiB;
 inline constexpr uint64_t kStoredMarkOffset = 60 * kKiB;
 inline constexpr uint64_t kProbeOffset = 64 * kKiB;
 inline constexpr uint64_t kProbeAreaSize = 256 * kKiB;

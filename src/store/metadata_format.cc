@@ -9,6 +9,11 @@
 namespace sidewinder {
 namespace {
 
+constexpr char kForeignHeaderMessage[] =
+    "the superblock is overwritten with foreign data, so the disk is not written; if nothing else uses it, "
+    "copy the 512 bytes at offset=32768 to offset=0 and restart the server";
+static_assert(kSuperblockCopyOffset == 32768);
+
 bool IsAllZero(const Buffer& bytes) {
   return bytes.data()[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
 }
@@ -18,13 +23,16 @@ bool HasIntactSuperblock(const Buffer& bytes) {
   return DecodeMessage(bytes, 0, message);
 }
 
-// Another format may have replaced the superblock and spared the copy, so most bytes must still be equal.
-bool IsDamagedVersionOf(const Buffer& sector, const Buffer& copy) {
-  if (HasIntactSuperblock(sector) || !HasIntactSuperblock(copy)) return false;
+// Another format may have replaced the superblock and spared the copy. `prefix` is all that precedes `copy`.
+bool MayBeForeignHeader(const Buffer& prefix, const Buffer& copy) {
+  const Buffer sector = prefix.Slice(0, kSectorSize);
+  if (IsAllZero(prefix) || Poison(/*checksum_seed=*/0).IsUnreadable(sector.span())) return false;
+  const auto header = LoadValue<MessageHeader>(sector.span(), 0);
+  if (header.magic == kStoreMagic && header.format_version <= kStoreFormatVersion) return false;
   const size_t size = sizeof(MessageHeader) + LoadValue<MessageHeader>(copy.span(), 0).message_size;
   size_t equal_count = 0;
   for (size_t index = 0; index < size; ++index) equal_count += sector.data()[index] == copy.data()[index];
-  return equal_count > size / 2 || Poison(/*checksum_seed=*/0).IsUnreadable(sector.span());
+  return equal_count <= size / 2;
 }
 
 absl::Status CheckFormatVersion(const Buffer& header_area) {
@@ -81,16 +89,15 @@ absl::StatusOr<Buffer> EncodeSuperblock(const Superblock& superblock) {
   return EncodeMessage(message, 0);
 }
 
-absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t disk_size) {
+absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t disk_size,
+                                            bool accepts_foreign_header) {
   const Buffer sector = header_area.Slice(0, kSectorSize);
   const Buffer copy = header_area.Slice(kSuperblockCopyOffset, kSectorSize);
-  const Buffer& bytes = IsDamagedVersionOf(sector, copy) ? copy : header_area;
-  if (LoadValue<MessageHeader>(bytes.span(), 0).magic != kStoreMagic && HasIntactSuperblock(copy)) {
-    return absl::FailedPreconditionError(fmt::format(
-        "the superblock is overwritten with foreign data; if nothing else uses the disk, restore it from its "
-        "copy, the {} bytes at offset={}",
-        kSectorSize, kSuperblockCopyOffset));
-  }
+  const bool needs_copy = !HasIntactSuperblock(sector) && HasIntactSuperblock(copy);
+  if (needs_copy && !accepts_foreign_header &&
+      MayBeForeignHeader(header_area.Slice(0, kSuperblockCopyOffset), copy))
+    return absl::FailedPreconditionError(kForeignHeaderMessage);
+  const Buffer& bytes = needs_copy ? copy : header_area;
   SW_RETURN_IF_ERROR(CheckFormatVersion(bytes));
   pb::Superblock message;
   if (!DecodeMessage(bytes, 0, message)) return absl::DataLossError("the superblock is corrupt");
@@ -109,6 +116,10 @@ absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t 
                     LoadValue<MessageHeader>(bytes.span(), 0).format_version == kStoreFormatVersion &&
                         message.incompatible_features() == kStoreFeatures,
                     std::ranges::equal(sector.span(), copy.span())};
+}
+
+bool IsForeignHeaderError(const absl::Status& error) {
+  return error == absl::FailedPreconditionError(kForeignHeaderMessage);
 }
 
 pb::Checkpoint::Mount EncodeMount(WriteMark mark) {

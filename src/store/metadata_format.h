@@ -39,7 +39,10 @@ bool DecodeMessage(const Buffer& bytes, uint64_t seed, google::protobuf::Message
 absl::StatusOr<Buffer> EncodeSuperblock(const Superblock& superblock);
 // `header_area` is the start of the disk. Takes the copy if the superblock is damaged. Fails as MountStore
 // does.
-absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t disk_size);
+absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t disk_size,
+                                            bool accepts_foreign_header = false);
+// True if only `accepts_foreign_header` was missing: the copy is intact, but another format may own the disk.
+bool IsForeignHeaderError(const absl::Status& error);
 
 pb::Checkpoint::Mount EncodeMount(WriteMark mark);
 WriteMark DecodeMount(const pb::Checkpoint::Mount& mount);

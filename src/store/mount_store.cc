@@ -402,8 +402,9 @@ void MountStore(EventLoop& loop, Disk& disk, MountOptions options,
   auto start_mount = [&loop, &disk, device, options = std::move(options),
                       callback = std::move(callback)](absl::StatusOr<Buffer> header_area) mutable {
     if (!header_area.ok()) return callback(header_area.status());
-    absl::StatusOr<Superblock> superblock = DecodeSuperblock(*header_area, disk.GetSize());
-    if (!superblock.ok() && device->HasUnreadableBlock())
+    absl::StatusOr<Superblock> superblock =
+        DecodeSuperblock(*header_area, disk.GetSize(), options.accepts_foreign_header);
+    if (!superblock.ok() && !IsForeignHeaderError(superblock.status()) && device->HasUnreadableBlock())
       return callback(absl::InternalError("the header is partly unreadable, and has no usable superblock"));
     if (!superblock.ok()) return callback(superblock.status());
     if (superblock->identity.server != options.server) {

@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint64_t kMaxLogBlockCount = 4096;
 constexpr uint64_t kMaxSpareBlockCount = 8192;
+constexpr uint64_t kHeaderVersionBlockCount = (kStoredMarkOffset - kHeaderVersionOffset) / kBlockSize;
 
 }  // namespace
 
@@ -31,18 +32,25 @@ void ReservedArea::SetExtents(std::vector<ExtentIndex> extents) {
   std::vector<ByteRange> ranges;
   for (const ExtentIndex extent : extents_)
     AppendRange(ranges, {extent * layout_.extent_size, layout_.extent_size});
-  version_blocks_.clear();
+  unused_blocks_.clear();
   for (const ByteRange range : ranges) {
     const ByteRange pages = AlignInward(range, kDataSizePerChecksumPage);
     for (uint64_t offset = pages.offset; offset < pages.end(); offset += kDataSizePerChecksumPage)
-      version_blocks_.push_back(offset / kDataSizePerChecksumPage);
+      unused_blocks_.push_back(offset / kDataSizePerChecksumPage);
   }
   const uint64_t end_block = extents_.size() * layout_.extent_size / kBlockSize;
   for (uint64_t block = first_spare_block_ + spare_block_count_; block < end_block; ++block)
-    version_blocks_.push_back(block);
-  const uint64_t required_count = 2 * AlignUp(first_table_block_, kVersionsPerBlock) / kVersionsPerBlock;
-  version_blocks_.resize(std::min<uint64_t>(version_blocks_.size(), required_count));
-  version_blocks_.shrink_to_fit();
+    unused_blocks_.push_back(block);
+  const uint64_t required_count = AlignUp(first_table_block_, kVersionsPerBlock) / kVersionsPerBlock;
+  version_block_count_ = std::min<uint64_t>(
+      {required_count, unused_blocks_.size(), (unused_blocks_.size() + kHeaderVersionBlockCount) / 2});
+}
+
+// The copies are as far apart as possible, so that one bad range does not destroy both.
+uint64_t ReservedArea::GetVersionBlockOffset(uint64_t copy, uint64_t block) const {
+  if (copy == 0) return GetBlockOffset(unused_blocks_[block]);
+  if (block < kHeaderVersionBlockCount) return kHeaderVersionOffset + block * kBlockSize;
+  return GetBlockOffset(unused_blocks_[unused_blocks_.size() - version_block_count_ + block]);
 }
 
 std::vector<uint64_t> ReservedArea::ListTablePageOffsets(const std::vector<uint32_t>& pages) const {

@@ -28,10 +28,8 @@ class ReservedArea {
     return GetBlockOffset(first_log_block_ + copy * log_block_count_ + block);
   }
   // Of each copy of the version table. A tiny or fragmented area may not have room for the whole table.
-  uint64_t GetVersionBlockCount() const { return version_blocks_.size() / 2; }
-  uint64_t GetVersionBlockOffset(uint64_t copy, uint64_t block) const {
-    return GetBlockOffset(version_blocks_[copy * GetVersionBlockCount() + block]);
-  }
+  uint64_t GetVersionBlockCount() const { return version_block_count_; }
+  uint64_t GetVersionBlockOffset(uint64_t copy, uint64_t block) const;
   uint64_t GetSpareBlockOffset(uint64_t block) const { return GetBlockOffset(first_spare_block_ + block); }
   // The offsets of the first copy of the extent table's `pages`, and then, if the area is allocated, of the
   // second.
@@ -49,7 +47,8 @@ class ReservedArea {
   const uint64_t first_log_block_;
   const uint64_t first_spare_block_;
   std::vector<ExtentIndex> extents_;
-  std::vector<uint32_t> version_blocks_;
+  std::vector<uint32_t> unused_blocks_;  // In ascending order. The version table takes some of them.
+  uint64_t version_block_count_ = 0;
 };
 
 }  // namespace sidewinder

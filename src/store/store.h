@@ -181,6 +181,8 @@ struct MountOptions {
   // If not OK, the disk lacks spare blocks or space. Probes miss that, so a read-only mount needs none to
   // fail.
   absl::Status space_error;
+  // Takes the superblock's copy even if another format may own the disk. Requires a write-protected disk.
+  bool accepts_foreign_header = false;
   ReplicaSizeDecoder decode_replica_size = [](const std::string&) { return 0; };
 };
 

@@ -283,6 +283,30 @@ def test_flipped_bit_in_the_superblock(volume):
     volume.check_data(data, timeout=30)
 
 
+def test_last_copy_behind_an_overwritten_superblock_is_copied_and_not_written(volume):
+    data = write_last_copy(volume)
+    path = Path(volume.get_disk_report()["path"])
+    volume.cluster.run("cluster", "kill", "server0")
+    with open(path, "r+b") as disk_file:
+        disk_file.write(os.urandom(BLOCK_SIZE))
+    modification_time = path.stat().st_mtime_ns
+    volume.cluster.run("cluster", "start", "server0", check=False)
+    volume.check_data(data, timeout=20)
+    assert "superblock" in volume.get_disk_report()["error"]
+    volume.cluster.run("cluster", "start", "server1")
+    wait_for_promise(lambda: volume.cluster.get_replica_states("vol0")["server1"] == "in_sync", "a rejoin")
+    volume.write_data(data, BLOCK_SIZE)
+    volume.cluster.run("cluster", "stop", "server0")
+    check_promise(path.stat().st_mtime_ns == modification_time, "the disk was written")
+
+    with open(path, "r+b") as disk_file:
+        disk_file.write(os.pread(disk_file.fileno(), SECTOR_SIZE, 32 * KIB))
+    volume.cluster.run("cluster", "start", "server0")
+    volume.cluster.wait_until_healthy()
+    volume.eject_peer()
+    volume.check_data(data * 2)
+
+
 def remount_read_only(volume):
     volume.inject_fault("bad-range", "--offset", 0, "--length", "256M", "--ops", "writes")
     mount_id = volume.get_disk_report()["mark"]["mount_id"]
@@ -390,3 +414,32 @@ def test_disk_with_foreign_data_after_its_first_mebibyte_is_not_formatted(start_
     cluster.run("cluster", "start", "server0")
     wait_for_promise(lambda: "foreign data" in cluster.run("server", "show", "server0").stdout, "refusal", 20)
     check_promise(path.stat().st_mtime_ns == modification_time, "the disk was written")
+
+
+@pytest.mark.parametrize("writes_header", [False, True])
+def test_check_of_a_blank_disk_waits_at_an_unreadable_block(start_cluster, writes_header):
+    cluster = start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="64M")
+    bad_offset = 40 * MIB + 3 * BLOCK_SIZE
+
+    def get_report():
+        return cluster.run_json("server", "show", "server0")["disks"][0]["report"]
+
+    path = Path(get_report()["path"])
+    cluster.run("fault", "bad-range", "server0", "--offset", bad_offset, "--length", BLOCK_SIZE,
+                "--ops", "reads")
+    path.with_suffix(".new").write_bytes(bytes(64 * MIB))  # Without holes, like a block device.
+    path.with_suffix(".new").rename(path)
+    cluster.run("fault", "remove", "server0", "--duration", "1s")
+    wait_for_promise(lambda: f"offset={bad_offset} " in get_report()["error"], "the block is named", 20)
+    time.sleep(1)
+    assert not get_report()["is_being_checked"] and path.read_bytes() == bytes(64 * MIB)
+    if writes_header:
+        with open(path, "r+b") as disk_file:
+            disk_file.write(b"foreign data")
+    cluster.run("fault", "clear", "server0")
+    if writes_header:
+        wait_for_promise(lambda: "was written" in get_report()["error"], "the disk is refused", 20)
+    else:
+        wait_for_promise(lambda: get_report()["state"] == "up", "the disk is formatted")
+    log = (cluster.directory / "server0" / "server.log").read_text()
+    check_promise(log.count("reading offset=1048576 ") == 1, "the check started again")

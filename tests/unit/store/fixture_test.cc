@@ -124,6 +124,17 @@ TEST_F(StoreImageTest, Format4KeepsTheVersionsAndInheritedChecksumsOfItsPages) {
   EXPECT_TRUE(IsFilledWith(kHealthyReplica, {2 * kMiB, kMiB}, 1));
 }
 
+TEST_F(StoreImageTest, Format4SurvivesTheLossOfARangeAroundEitherVersionTable) {
+  for (const ByteRange range : {ByteRange{GetReservedArea().GetVersionBlockOffset(0, 0), 64 * kKiB},
+                                ByteRange{36 * kKiB, 24 * kKiB}}) {
+    RestoreSnapshot({});
+    LoadImage("v4");
+    medium.WriteBytes(range.offset, CreateFilledBuffer(range.length, 0x55).span());
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    EXPECT_FALSE(store->HasLostWrites(kHealthyReplica)) << "offset=" << range.offset;
+  }
+}
+
 TEST_F(StoreImageTest, ReplaysRelocationsAndStagedWrites) {
   LoadImage("v2-relocation");
   ASSERT_EQ(Mount(), absl::OkStatus());

@@ -93,6 +93,40 @@ TEST_F(MountTest, RefusesAForeignHeaderBesideTheSuperblockCopy) {
   ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "foreign data");
 }
 
+TEST_F(MountTest, RepairsASuperblockThatIsZeroedOrReplacedByOtherMetadata) {
+  CreateStore();
+  WriteBlock(0, 1);
+  for (const uint64_t source_offset : {kBlockSize, layout_.GetCheckpointOffset(0)}) {
+    medium.WriteBytes(0, medium.ReadBytes({source_offset, kBlockSize}).span());
+    ASSERT_EQ(LosePowerAndMount(), absl::OkStatus()) << "source_offset=" << source_offset;
+    EXPECT_TRUE(IsFilledWith(kReplicaId, {0, kBlockSize}, 1));
+    EXPECT_TRUE(std::ranges::equal(medium.ReadBytes({0, kSectorSize}).span(),
+                                   medium.ReadBytes({kSuperblockCopyOffset, kSectorSize}).span()));
+  }
+}
+
+TEST_F(MountTest, RefusesAForeignHeaderAfterAZeroedSuperblock) {
+  CreateStore();
+  medium.WriteBytes(0, Buffer::AllocateZeroed(kSectorSize).span());
+  FlipBits(kSectorSize);
+  ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "foreign data");
+}
+
+TEST(ReservedAreaTest, CopiesOfTheVersionTableAreFarApartAndDoNotOverlap) {
+  for (uint64_t disk_size = kMinDiskSize; disk_size < 64 * kGiB; disk_size += AlignUp(disk_size / 16, kMiB)) {
+    SCOPED_TRACE(testing::Message() << "disk_size=" << disk_size);
+    const ReservedArea area = StoreHarness({.size = disk_size}).GetReservedArea();
+    std::set<uint64_t> offsets;
+    for (uint64_t block = 0; block < area.GetVersionBlockCount(); ++block) {
+      const auto [low_offset, high_offset] =
+          std::minmax({area.GetVersionBlockOffset(0, block), area.GetVersionBlockOffset(1, block)});
+      ASSERT_GE(high_offset - low_offset, 384 * kKiB);
+      offsets.insert({low_offset, high_offset});
+    }
+    EXPECT_EQ(offsets.size(), 2 * area.GetVersionBlockCount());
+  }
+}
+
 TEST_F(MountTest, NoSingleUnreadableHeaderBlockPreventsAMount) {
   CreateStore();
   for (uint64_t offset = 0; offset < kHeaderAreaSize; offset += kBlockSize) {
