@@ -4,6 +4,7 @@
 #include "fmt/core.h"
 #include "store/block_io.h"
 #include "store/ranges.h"
+#include "store/version_sums.h"
 
 namespace sidewinder {
 namespace {
@@ -15,6 +16,7 @@ constexpr size_t kMinReplayedWriteCount = 32;
 // Upper bounds of encoded sizes.
 constexpr uint64_t kReplicaSizeWithoutIntent = Store::kMaxMetadataSize + 96;
 constexpr uint64_t kRunSize = 10;
+constexpr uint64_t kVersionSumSize = 10;
 constexpr uint64_t kWriteSize = 32;
 constexpr uint64_t kRetainedBlockSize = kBlockSize + 160;
 constexpr uint64_t kMaxLogGeneration = uint64_t{1} << 48;  // Block numbers must not overflow.
@@ -154,7 +156,7 @@ void EncodeLogPosition(const StoreState& state, pb::Checkpoint& checkpoint) {
   // The pages have the changes that the log has dropped, so their versions go with its position.
   const VersionTableSummary summary = state.checksums.versions().GetSummary();
   checkpoint.set_version_table_block_count(summary.block_count);
-  checkpoint.set_version_table_sum(summary.version_sum);
+  checkpoint.mutable_version_table_sums()->Assign(summary.version_sums.begin(), summary.version_sums.end());
   checkpoint.set_page_version_limit(summary.version_limit);
 }
 
@@ -182,7 +184,10 @@ pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& optio
   checkpoint.set_untrimmed_first_extent(untrimmed.first_extent);
   checkpoint.set_untrimmed_extent_count(untrimmed.extent_count);
   *checkpoint.mutable_reserved_extent_runs() = EncodeReservedArea(state.area);
-  const uint64_t other_size = checkpoint.reserved_extent_runs_size() / 2 * kRunSize +
+  const uint64_t version_sum_count = std::min(state.layout.GetTablePageCount(), kMaxVersionSumCount) +
+                                     std::min(state.area.GetVersionBlockCount(), kMaxVersionSumCount);
+  const uint64_t other_size = version_sum_count * kVersionSumSize +
+                              checkpoint.reserved_extent_runs_size() / 2 * kRunSize +
                               state.area.log_block_count() * sizeof(uint32_t) +
                               state.layout.GetMaxRetainedBlockCount() * kRetainedBlockSize;
   for (const auto& [replica_number, replica] : state.replicas) {
@@ -203,7 +208,8 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
         checkpoint(BuildCheckpoint(state, options)),
         table_pages(state.extents.table().TakeDirtyPages(state.last_checkpoint.checkpoint_number() + 1)),
         on_durable(std::move(on_durable)) {
-    checkpoint.set_table_version_sum(state.extents.table().GetVersionSum());
+    const std::vector<uint64_t> version_sums = state.extents.table().GetVersionSums();
+    checkpoint.mutable_table_version_sums()->Assign(version_sums.begin(), version_sums.end());
   }
 
   size_t CountUnwrittenBlocks() const {
@@ -335,8 +341,14 @@ ChecksumLogPosition DecodeLogPosition(const StoreState& state) {
           {checkpoint.checksum_log_digests().begin(), checkpoint.checksum_log_digests().end()}};
 }
 
+std::vector<uint64_t> DecodeTableVersionSums(const pb::Checkpoint& checkpoint) {
+  if (checkpoint.table_version_sum() != 0) return {checkpoint.table_version_sum()};
+  return {checkpoint.table_version_sums().begin(), checkpoint.table_version_sums().end()};
+}
+
 VersionTableSummary DecodeVersionSummary(const pb::Checkpoint& checkpoint) {
-  return {checkpoint.version_table_block_count(), checkpoint.version_table_sum(),
+  return {checkpoint.version_table_block_count(),
+          {checkpoint.version_table_sums().begin(), checkpoint.version_table_sums().end()},
           checkpoint.page_version_limit()};
 }
 

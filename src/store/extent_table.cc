@@ -4,6 +4,7 @@
 
 #include "fmt/core.h"
 #include "store/checksum.h"
+#include "store/version_sums.h"
 
 namespace sidewinder {
 namespace {
@@ -50,9 +51,9 @@ void ExtentTable::LoadPage(uint32_t page, const Buffer& bytes) {
   }
 }
 
-absl::Status ExtentTable::FinishLoading(int copy_count, uint64_t min_version_sum) {
+absl::Status ExtentTable::FinishLoading(int copy_count, std::span<const uint64_t> min_version_sums) {
   const std::vector<LoadedSector> all_sectors = std::move(loaded_sectors_);
-  uint64_t oldest_version_sum = 0;
+  std::vector<uint64_t> oldest_versions;
   for (size_t page = 0; page < pages_.size(); ++page) {
     const auto sectors = std::span(all_sectors).subspan(page * kSectorsPerPage, kSectorsPerPage);
     const int intact_count = std::ranges::min(sectors, {}, &LoadedSector::copy_count).copy_count;
@@ -63,13 +64,16 @@ absl::Status ExtentTable::FinishLoading(int copy_count, uint64_t min_version_sum
     const auto [oldest, latest] = std::ranges::minmax(sectors, {}, &LoadedSector::version);
     if (intact_count < copy_count || oldest.version != latest.version) SetPageDirty(page);
     pages_[page]->version = latest.version;
-    version_sum_ += latest.version;
-    oldest_version_sum += oldest.version;
+    oldest_versions.push_back(oldest.version);
   }
-  if (oldest_version_sum >= min_version_sum) return absl::OkStatus();
-  return absl::DataLossError(
-      fmt::format("the extent table has lost a write: version_sum={}, expected at least {}",
-                  oldest_version_sum, min_version_sum));
+  if (!HasOutdatedBlock(oldest_versions, min_version_sums)) return absl::OkStatus();
+  return absl::DataLossError("the extent table has lost a write: a page is older than the checkpoint");
+}
+
+std::vector<uint64_t> ExtentTable::GetVersionSums() const {
+  std::vector<uint64_t> versions(pages_.size());
+  std::ranges::transform(pages_, versions.begin(), &Page::version);
+  return ComputeVersionSums(versions);
 }
 
 std::vector<EncodedPage> ExtentTable::TakeDirtyPages(uint64_t version) {
@@ -78,7 +82,6 @@ std::vector<EncodedPage> ExtentTable::TakeDirtyPages(uint64_t version) {
     if (!is_dirty_[page]) continue;
     is_dirty_[page] = false;
     --dirty_page_count_;
-    version_sum_ += version - pages_[page]->version;
     pages_[page]->version = version;
     encoded_pages.push_back({page, EncodePage(page)});
   }

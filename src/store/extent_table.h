@@ -43,12 +43,12 @@ class ExtentTable {
   // each sector. A page whose `copy_count` copies are not all intact and equal becomes dirty.
   void StartLoading(uint32_t page_count);
   void LoadPage(uint32_t page, const Buffer& bytes);
-  absl::Status FinishLoading(int copy_count, uint64_t min_version_sum);
+  absl::Status FinishLoading(int copy_count, std::span<const uint64_t> min_version_sums);
 
   // Encodes the pages that changed since the last call. `version` exceeds that of every stored page.
   std::vector<EncodedPage> TakeDirtyPages(uint64_t version);
   void SetAllPagesDirty();
-  uint64_t GetVersionSum() const { return version_sum_; }
+  std::vector<uint64_t> GetVersionSums() const;  // See ComputeVersionSums.
   uint64_t GetDirtySize() const { return dirty_page_count_ * kBlockSize; }
 
  private:
@@ -69,7 +69,6 @@ class ExtentTable {
   std::vector<std::unique_ptr<Page>> pages_;
   std::vector<bool> is_dirty_;
   size_t dirty_page_count_ = 0;
-  uint64_t version_sum_ = 0;
   std::vector<LoadedSector> loaded_sectors_;
 };
 

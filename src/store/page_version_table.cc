@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "store/block_io.h"
+#include "store/version_sums.h"
 
 namespace sidewinder {
 namespace {
@@ -31,9 +32,10 @@ uint64_t PageVersionTable::GetSectorSeed(uint32_t block, size_t sector) const {
   return checksum_seed_ + area_.GetVersionBlockOffset(0, block) + sector * kSectorSize;
 }
 
-void PageVersionTable::LoadTable(VersionTableSummary summary, absl::AnyInvocable<void(bool)> callback) {
+void PageVersionTable::LoadTable(const VersionTableSummary& summary,
+                                 absl::AnyInvocable<void(bool)> callback) {
   last_version_ = version_limit_ = summary.version_limit;
-  summary_.block_count = summary.block_count;
+  block_versions_.resize(summary.block_count);
   versions_.resize(summary.block_count * kVersionsPerBlock);
   std::vector<uint32_t> blocks(summary.block_count);
   std::iota(blocks.begin(), blocks.end(), 0);
@@ -43,10 +45,9 @@ void PageVersionTable::LoadTable(VersionTableSummary summary, absl::AnyInvocable
     LoadBlock(block, bytes, /*is_first_copy=*/++copy_counts[block] == 1);
   };
   ReadBlocks(disk_, ListBlockOffsets(blocks), kVersionReadConcurrency, std::move(load_block),
-             [this, summary, callback = std::move(callback)]() mutable {
-               summary_.version_sum = std::accumulate(versions_.begin(), versions_.end(), uint64_t{0});
-               stored_summary_ = summary_;
-               callback(summary_.version_sum >= summary.version_sum);
+             [this, min_sums = summary.version_sums, callback = std::move(callback)]() mutable {
+               stored_block_versions_ = block_versions_;
+               callback(!HasOutdatedBlock(block_versions_, min_sums));
              });
 }
 
@@ -65,6 +66,7 @@ void PageVersionTable::LoadBlock(uint32_t block, const Buffer& bytes, bool is_fi
       ++version;
     }
   }
+  block_versions_[block] = std::accumulate(version - kVersionsPerBlock, version, uint64_t{0});
   if (has_difference && !is_first_copy) dirty_blocks_.insert(block);
 }
 
@@ -88,8 +90,8 @@ void PageVersionTable::SetVersion(uint64_t page_index, PageVersion version) {
   if (version <= old_version) return;
   versions_[page_index] = version;
   if (block >= area_.GetVersionBlockCount()) return;
-  summary_.version_sum += version - old_version;
-  summary_.block_count = std::max(summary_.block_count, block + 1);
+  if (block >= block_versions_.size()) block_versions_.resize(block + 1);
+  block_versions_[block] += version - old_version;
   dirty_blocks_.insert(block);
 }
 
@@ -98,7 +100,7 @@ void PageVersionTable::WriteDirtyBlocks(size_t max_concurrency, Task on_written)
   dirty_blocks_.clear();
   auto get_block = [this, blocks](size_t index) { return EncodeBlock(blocks[index % blocks.size()]); };
   auto finish = [this, on_written = std::move(on_written)]() mutable {
-    stored_summary_ = summary_;
+    stored_block_versions_ = block_versions_;
     on_written();
   };
   WriteBlocks(disk_, ListBlockOffsets(blocks), max_concurrency, get_block, std::move(finish),
@@ -111,9 +113,8 @@ PageVersion PageVersionTable::AllocateVersion() {
 }
 
 VersionTableSummary PageVersionTable::GetSummary() const {
-  VersionTableSummary summary = stored_summary_;
-  summary.version_limit = last_version_ + std::min(kReservedVersionCount, UINT32_MAX - last_version_);
-  return summary;
+  return {static_cast<uint32_t>(stored_block_versions_.size()), ComputeVersionSums(stored_block_versions_),
+          last_version_ + std::min(kReservedVersionCount, UINT32_MAX - last_version_)};
 }
 
 }  // namespace sidewinder

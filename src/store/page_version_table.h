@@ -11,9 +11,9 @@ namespace sidewinder {
 
 // What a checkpoint stores about the version table.
 struct VersionTableSummary {
-  uint32_t block_count = 0;       // Later blocks are uninitialized.
-  uint64_t version_sum = 0;       // A lower bound. A smaller sum reveals a write that both copies lost.
-  PageVersion version_limit = 0;  // No stored page has a higher version.
+  uint32_t block_count = 0;            // Later blocks are uninitialized.
+  std::vector<uint64_t> version_sums;  // See ComputeVersionSums. A block's version is the sum of its entries.
+  PageVersion version_limit = 0;       // No stored page has a higher version.
 };
 
 // A lower bound of the version of each stored page of the checksum table, which exposes a page that the disk
@@ -24,7 +24,7 @@ class PageVersionTable {
       : disk_(disk), area_(area), checksum_seed_(checksum_seed) {}
 
   // For mounting. Reports whether the table is complete. A block whose copies differ becomes dirty.
-  void LoadTable(VersionTableSummary summary, absl::AnyInvocable<void(bool)> callback);
+  void LoadTable(const VersionTableSummary& summary, absl::AnyInvocable<void(bool)> callback);
 
   PageVersion GetVersion(uint64_t page_index) const {
     return page_index < versions_.size() ? versions_[page_index] : 0;
@@ -52,8 +52,8 @@ class PageVersionTable {
   const uint64_t checksum_seed_;
   std::deque<PageVersion> versions_;  // By page index, in whole blocks.
   absl::btree_set<uint32_t> dirty_blocks_;
-  VersionTableSummary summary_;         // Includes the dirty blocks.
-  VersionTableSummary stored_summary_;  // Excludes them.
+  std::vector<uint64_t> block_versions_;         // Includes the dirty blocks.
+  std::vector<uint64_t> stored_block_versions_;  // Excludes them.
   PageVersion last_version_ = 0;
   PageVersion version_limit_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "store/page_version_table.h"
 #include "store/ranges.h"
 #include "store/spare_exhaustion.h"
 #include "tests/unit/store/store_harness.h"
@@ -137,6 +138,22 @@ TEST_F(DamageTest, DetectsALostWriteOfBothCopiesOfTheTable) {
   Remount();
   LoseWrites(area_.ListTablePageOffsets({0}), [&] { FillRange({kBlockSize, kBlockSize}, 2); });
   EXPECT_TRUE(absl::IsDataLoss(LosePowerAndMount()));
+}
+
+TEST_F(DamageTest, PagesOfAnUnfinishedCheckpointDoNotHideALostWriteOfTheTable) {
+  const uint64_t second_page_offset = kTableEntriesPerPage * layout_.extent_size;
+  for (uint64_t offset = 0; offset <= second_page_offset; offset += layout_.extent_size)
+    FillRange({offset, kBlockSize}, 1);
+  Remount();
+  LoseWrites(area_.ListTablePageOffsets({1}), [&] { FillRange({second_page_offset, 2 * kBlockSize}, 2); });
+  const Buffer first_page = medium.ReadBytes({layout_.GetTablePageOffset(0), kBlockSize});
+  FillRange({kBlockSize, kBlockSize}, 3);
+  ASSERT_TRUE(scheduler.RunUntil([&] {
+    return !std::ranges::equal(medium.ReadBytes({layout_.GetTablePageOffset(0), kBlockSize}).span(),
+                               first_page.span());
+  }));
+  Crash(/*loses_power=*/false);
+  EXPECT_TRUE(absl::IsDataLoss(Mount()));
 }
 
 TEST_F(DamageTest, DetectsALostWriteOfDataAndOfBothCopiesOfItsChecksums) {
@@ -356,6 +373,29 @@ TEST_F(DamageTest, VersionOfAChecksumPageSurvivesOneRevertedCopyAndExposesTwo) {
     EXPECT_FALSE(store->HasLostWrites(kFirstReplica));
     EXPECT_THAT(FindDamage(kFirstReplica, {0, kBlockSize}), ElementsAre(ByteRange{0, kBlockSize}));
   }
+}
+
+TEST(PageVersionTableTest, PassAfterTheCheckpointDoesNotHideALostWrite) {
+  StoreHarness harness({.size = kGiB});
+  const ReservedArea area = harness.GetReservedArea();
+  RetryingDisk disk(*harness.loop, *harness.disk);
+  PageVersionTable table(disk, area, /*checksum_seed=*/1);
+  const auto store_version = [&](uint64_t page_index, PageVersion version) {
+    table.SetVersion(page_index, version);
+    table.WriteDirtyBlocks(/*max_concurrency=*/1, [] {});
+    harness.scheduler.RunFor(1s);
+  };
+  store_version(kVersionsPerBlock, 1);
+  const VersionTableSummary summary = table.GetSummary();
+  store_version(0, 2);
+  const auto is_complete = [&] {
+    PageVersionTable loaded_table(disk, area, /*checksum_seed=*/1);
+    return harness.AwaitResult<bool>([&](auto done) { loaded_table.LoadTable(summary, done); });
+  };
+  EXPECT_TRUE(is_complete());
+  for (const uint64_t copy : {0, 1})
+    harness.medium.WriteBytes(area.GetVersionBlockOffset(copy, 1), Buffer::AllocateZeroed(kBlockSize).span());
+  EXPECT_FALSE(is_complete());
 }
 
 TEST_F(DamageTest, FlippedBitInAChecksumPageDamagesAtMostOneSector) {
