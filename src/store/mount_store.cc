@@ -124,8 +124,8 @@ class Mount {
 
   absl::Status IndexTable() {
     ExtentMap& extents = state_->extents;
-    SW_RETURN_IF_ERROR(
-        extents.table().FinishLoading(state_->area.IsAllocated() ? 2 : 1, DecodeTableVersionSums(checkpoint_)));
+    SW_RETURN_IF_ERROR(extents.table().FinishLoading(state_->area.IsAllocated() ? 2 : 1,
+                                                     DecodeTableVersionSums(checkpoint_)));
     std::vector<ReplicaNumber> replica_numbers;
     for (const auto& [replica_number, replica] : state_->replicas) replica_numbers.push_back(replica_number);
     SW_RETURN_IF_ERROR(extents.IndexTable(replica_numbers));
