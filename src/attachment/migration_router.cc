@@ -111,6 +111,7 @@ void MigrationRouter::RemoveClient(ClientId client) {
   for (WaitingWrite& write : waiting_writes_) {
     if (write.client == client && !write.close_time) write.close_time = loop_.GetTime();
   }
+  SchedulePoll();
 }
 
 void MigrationRouter::CancelClientRequests(ClientId client) {
@@ -296,7 +297,11 @@ void MigrationRouter::HandleForwardedReads(uint64_t call_id, const absl::StatusO
 
 // A standby's polls announce its writes, fetch the size, and tell a slow owner from a silent one.
 void MigrationRouter::SchedulePoll() {
-  const bool is_idle = !HasReads() && waiting_writes_.empty();
+  // Repeating what the peer knows would slow the handovers of a host with many volumes.
+  const bool is_idle = !HasReads() && std::ranges::all_of(waiting_writes_, [this](const WaitingWrite& write) {
+    return !write.close_time && peer_link_.IsSynchronized() &&
+           write.arrival_time <= peer_link_.last_start_time();
+  });
   const Duration delay = is_idle ? kIdlePollInterval : kRetryInterval;
   if (local_device_ != nullptr && is_idle) return;
   if (poll_timer_.IsPending() && poll_time_ <= loop_.GetTime() + delay) return;

@@ -44,6 +44,8 @@ class PeerLink {
   pb::PeerState ServeExchange(const pb::PeerState& state);
 
   MonotonicTime last_reply_time() const { return last_reply_time_; }
+  // When the last answered exchange started.
+  MonotonicTime last_start_time() const { return last_start_time_; }
   // When the last answered exchange but one started. The first after an outage can be slow.
   MonotonicTime confirmed_time() const { return confirmed_time_; }
   // False unless the peer has answered the last exchange, which an older release does not.

@@ -23,6 +23,7 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
     owner.Read({0, ranges.size() * 512}, std::move(callback));
   }
   void ExchangePeerState(pb::PeerState state, ResultCallback<pb::PeerState> callback) override {
+    ++exchange_count;
     loop.Post([this, state, callback = std::move(callback)]() mutable {
       if (is_partitioned) return callback(absl::UnavailableError(""));
       callback((state.size_bytes() == router.GetSize() ? peer : router).ServePeerExchange(state));
@@ -84,6 +85,7 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   bool is_partitioned = false;
   bool reaches_servers = true;
   int handover_request_count = 0;
+  int exchange_count = 0;
   std::vector<absl::StatusCode> read_codes;
 };
 
@@ -126,6 +128,19 @@ TEST_F(MigrationRouterTest, HoldsWritesInOrderAndRequestsHandoverUntilItOwnsVolu
   EXPECT_TRUE(owner.requests.empty());
   ASSERT_EQ(local_device.requests.size(), 2);
   EXPECT_EQ(local_device.requests[0].operation, FakeBlockDevice::Operation::kWrite);
+}
+
+TEST_F(MigrationRouterTest, AnnouncesEachHeldWritePromptlyAndThenPollsAtTheIdleRate) {
+  peer.SetLocalDevice(&owner);
+  for (const uint64_t offset : {0, 512}) {
+    scheduler.RunFor(1ms);
+    exchange_count = 0;
+    router.WriteZeroes({offset, 512}, [](auto) {});
+    scheduler.RunFor(101ms);
+    EXPECT_GT(exchange_count, 0);
+    scheduler.RunFor(5s);
+    EXPECT_LE(exchange_count, 8);
+  }
 }
 
 TEST_F(MigrationRouterTest, NewOwnerAnswersForwardedReadExactlyOnce) {
