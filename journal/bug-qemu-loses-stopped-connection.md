@@ -16,4 +16,4 @@ A tester found that the next daemon then admitted a second QEMU. The keeper now 
 
 Still open: a keeper that dies with the daemon, as in a container (`test_disk_works_after_socket_keeper_dies_with_the_daemon`, an expected failure). Only a process outside the daemon's could hold the socket.
 
-Also open: with several disks, a restart during a pause's drain hangs those that QEMU 7.2 stops later (`test_two_disks_work_after_daemon_restarts_while_a_pause_drains`, an expected failure). Their keepers cannot know of the pause. Sharing that state between volumes was not tried.
+A keeper knew only what its session had read. So a restart hung a disk that QEMU was about to stop: the second disk of a VM whose first one was draining, or any disk of a stalled daemon. Independent model testers of the clients found both. Such a keeper now waits 10 ms for a stop message, and up to 500 ms while another keeper of that QEMU holds a lock that marks a stop. It does not know the ring index, so it gives an empty reply, after which QEMU uses the used index (`test_two_disks_work_after_daemon_restarts_while_a_pause_drains`, `test_disk_works_after_a_pause_while_the_daemon_is_stalled`).

@@ -14,4 +14,8 @@ The first version counted a log as open once QEMU enabled it. A tester found tha
 
 **Test.** `tests/integration/cases/test_migration_restarts.py`: `test_completed_read_migrates_after_source_daemon_stops`. `test_migration_ends_while_source_daemon_is_down` shows the blocked migration, and is an expected failure.
 
-Still open: the destination's host hears of no log if it is down or cut off from the guest's first request until the source's daemon has stopped (`test_destination_does_not_run_without_a_page_after_both_daemons_stop`, an expected failure). Reporting the log when QEMU enables it was the first version, which blocked migrations without a fault. Blocking whenever the source is silent would stop every migration that starts while its daemon is down.
+The destination's host heard of no log if it was down from the guest's first request until the source's daemon had stopped. It now treats its own restart, and two timeouts of the peer, as a report that may be missing, and starts an incoming VM only after the next one. Its keeper starts one only while the daemon holds a lock. A refused call counts as no gap, so a migration still works while the source's daemon is down (`test_destination_does_not_run_without_a_page_after_both_daemons_stop`).
+
+An independent model tester of the clients found two more faults in the condition for a guest that has not been seen running. A read that the reconnect replayed opened no log, so a second stop lost it (`test_destination_does_not_run_without_a_read_that_a_reconnect_replayed`). And a VM that was paused before the reconnect is never drained, so its destination blocked for good (`test_guest_that_was_paused_during_a_restart_in_its_migration_resumes`). Now every request opens a log, and for such a guest the daemon closes it once QEMU has cleared its bits. QEMU's exit closes it too.
+
+**Still open,** by the code: hosts that have had no contact since the destination QEMU started, or whose link fails without timeouts, look like a source whose daemon is down. If that daemon then stops during the migration, the destination runs without the pages.

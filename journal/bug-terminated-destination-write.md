@@ -10,6 +10,10 @@
 
 That missed the NBD writes that QEMU had not sent yet, or sent again to a restarted daemon. They cannot be told from new writes, so they cannot be omitted, only failed. If the other host starts to write and the wait has lasted 0.5 s, all writes of that process fail until it disconnects (`WaitingWriters`). The state file keeps that.
 
-Still open: a destination whose daemon is down from before its first write until the source has resumed. The hosts then see the source's writes, a reconnect and the destination's write, exactly as in a migration that ends during that outage, and NBD has no message for a stopped VM. So no rule can fail the one and pass the other.
+That missed a destination whose daemon is down from before its first write until the source has resumed. The hosts then see the source's writes, a reconnect and the destination's write, exactly as in a migration that ends during that outage. The two differ only in what follows: the source of a completed migration exits, and a resumed one writes again. So a host records every 200 ms that an NBD process is connected. A write that follows a reconnect within QEMU's retry delay requests no handover while a client that has written since the outage is connected to the peer. The cost: such a migration's first write waits until the source QEMU exits or its host is detached.
 
-**Test.** `tests/integration/cases/test_old_client_writes.py`: `test_write_of_abandoned_destination_spares_resumed_source`, `test_queued_writes_of_terminated_destination_spare_resumed_source`. The variant `outage` is an expected failure.
+It also missed a partition in which the controller returned before the peer. A write that has waited for 2 s, or follows such a reconnect, now requests no handover while the peer is silent.
+
+**Still open.** A resumed source that writes and then exits before the destination's daemon returns. Every message is then that of a completed migration, and NBD has none for a stopped VM, so no rule can fail the one and pass the other. By the code, the evidence is also lost if the source's daemon restarts before its client writes again. A destination that has completed a write is a second writer: its further writes look like those of any two clients that share a volume, which take turns by design.
+
+**Test.** `tests/integration/cases/test_old_client_writes.py`: `test_write_of_abandoned_destination_spares_resumed_source`, `test_queued_writes_of_terminated_destination_spare_resumed_source`, `test_write_of_cut_off_destination_spares_resumed_source`, `test_nbd_migration_that_ends_during_an_outage_continues_without_its_source`. `test_write_of_terminated_destination_spares_source_that_has_exited` is an expected failure.

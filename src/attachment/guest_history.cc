@@ -12,6 +12,7 @@ constexpr int kMaxReplacedGuestCount = 8;
 void GuestHistory::SetPeer(const std::string& host) {
   if (stored_.peer_host() == host) return;
   stored_.set_peer_host(host);
+  if (stored_.has_guest()) stored_.mutable_guest()->clear_may_be_incoming();
   // A destination can reconnect after the detach of its source, so the report outlives the peer.
   if (!host.empty()) stored_.clear_peer_report();
   stored_.mutable_report()->clear_lost_log_sequence();
@@ -19,9 +20,10 @@ void GuestHistory::SetPeer(const std::string& host) {
   Store();
 }
 
-void GuestHistory::SetBlockObserver(std::function<void(bool)> observer) {
-  block_observer_ = std::move(observer);
-  block_observer_(!MayStart(stored_.guest().id()));
+void GuestHistory::SetPermissionObserver(std::function<void(StartPermission)> observer) {
+  permission_observer_ = std::move(observer);
+  reported_permission_ = GetStartPermission();
+  permission_observer_(reported_permission_);
 }
 
 void GuestHistory::SetOwner(bool is_owner) {
@@ -45,6 +47,7 @@ void GuestHistory::RecordWrite() {
 
 void GuestHistory::ApplyPeerReport(const pb::GuestReport& peer_report) {
   is_synchronized_ = true;
+  timeout_count_ = 0;
   *stored_.mutable_peer_report() = peer_report;
   stored_.mutable_peer_report()->DiscardUnknownFields();
   if (stored_.has_guest()) {
@@ -53,6 +56,8 @@ void GuestHistory::ApplyPeerReport(const pb::GuestReport& peer_report) {
                                : peer_report.write_sequence() > guest.run_sequence())
       guest.set_is_outdated(true);
     if (is_owner_) guest.clear_needs_peer_report();
+    guest.set_may_be_incoming(guest.is_before_start() && peer_report.has_guest() &&
+                              !stored_.peer_host().empty());
     // A lower sequence is from a peer that has lost its state file.
     if (!guest.has_run() && peer_report.log_sequence() >= guest.awaited_log_sequence()) {
       const uint64_t unread_sequence =
@@ -63,11 +68,20 @@ void GuestHistory::ApplyPeerReport(const pb::GuestReport& peer_report) {
   Store();
 }
 
+void GuestHistory::HandleExchangeFailure(bool is_timeout) {
+  is_synchronized_ = false;
+  if (is_timeout && timeout_count_ < kMaxTimeoutCount) ++timeout_count_;
+  ReportPermission();
+}
+
 uint64_t GuestHistory::RecordNewGuest(uint64_t guest_id, uint64_t size) {
   const bool has_peer = !stored_.peer_host().empty();
   is_guest_running_ = false;
   ResetGuest(guest_id, /*needs_run_id=*/has_peer);
   stored_.mutable_guest()->set_initial_log_sequence(has_peer ? stored_.peer_report().log_sequence() : 0);
+  stored_.mutable_guest()->set_is_before_start(true);
+  stored_.mutable_guest()->set_may_be_incoming(has_peer && is_synchronized_ &&
+                                               stored_.peer_report().has_guest());
   PublishReport();
   // QEMU tells its guest only of a change of the size that it has read itself.
   const uint64_t source_size = stored_.peer_report().guest_size_bytes();
@@ -77,6 +91,13 @@ uint64_t GuestHistory::RecordNewGuest(uint64_t guest_id, uint64_t size) {
 void GuestHistory::RecordReportedSize(uint64_t size) {
   stored_.mutable_report()->set_guest_size_bytes(size);
   PublishReport();
+}
+
+void GuestHistory::RecordQueueStart(uint64_t guest_id) {
+  if (!IsLatestGuest(guest_id) || !stored_.guest().is_before_start()) return;
+  stored_.mutable_guest()->clear_is_before_start();
+  stored_.mutable_guest()->clear_may_be_incoming();
+  Store();
 }
 
 void GuestHistory::RecordRunningGuest(uint64_t guest_id) {
@@ -131,7 +152,19 @@ void GuestHistory::RecordLogEnd(bool is_drained) {
 }
 
 bool GuestHistory::MayStart(uint64_t guest_id) const {
-  return !IsLatestGuest(guest_id) || stored_.guest().awaited_log_sequence() == 0;
+  return !IsLatestGuest(guest_id) || GetStartPermission() != StartPermission::kDenied;
+}
+
+GuestHistory::StartPermission GuestHistory::GetStartPermission() const {
+  if (stored_.guest().awaited_log_sequence() != 0) return StartPermission::kDenied;
+  if (!stored_.guest().may_be_incoming()) return StartPermission::kGranted;
+  return timeout_count_ < kMaxTimeoutCount ? StartPermission::kProvisional : StartPermission::kDenied;
+}
+
+void GuestHistory::ReportPermission() {
+  if (reported_permission_ == GetStartPermission()) return;
+  reported_permission_ = GetStartPermission();
+  permission_observer_(reported_permission_);
 }
 
 bool GuestHistory::MayReplay(uint64_t guest_id, uint64_t ring_hash) {
@@ -147,9 +180,8 @@ bool GuestHistory::MayReplay(uint64_t guest_id, uint64_t ring_hash) {
 }
 
 void GuestHistory::Store() {
-  const bool was_blocked = state_file_.content().guests().guest().awaited_log_sequence() != 0;
   state_file_.StoreGuests(stored_);
-  if (MayStart(stored_.guest().id()) == was_blocked) block_observer_(!was_blocked);
+  ReportPermission();
 }
 
 void GuestHistory::PublishReport() {

@@ -13,6 +13,13 @@ namespace sidewinder {
 // destination that has not run yet does if its rings are those that the source stopped with.
 class GuestHistory final : public GuestTracker {
  public:
+  // Whether the latest client may start its device.
+  enum class StartPermission {
+    kGranted,
+    kProvisional,  // It ends with this daemon, since the peer could then lose a dirty log unnoticed.
+    kDenied,
+  };
+
   // `handle_report_change` runs when the peer should get a new report.
   GuestHistory(EventLoop& loop, ClientStateFile& state_file, Task handle_report_change)
       : loop_(loop),
@@ -21,8 +28,8 @@ class GuestHistory final : public GuestTracker {
         handle_report_change_(std::move(handle_report_change)) {}
 
   void SetPeer(const std::string& host);
-  // `observer` learns now, and after each change, whether MayStart is false for the latest client.
-  void SetBlockObserver(std::function<void(bool is_blocked)> observer);
+  // `observer` runs now, and after each change.
+  void SetPermissionObserver(std::function<void(StartPermission)> observer);
   void SetOwner(bool is_owner);
   // Precedes each write that this host runs.
   void RecordWrite();
@@ -30,10 +37,15 @@ class GuestHistory final : public GuestTracker {
   const pb::GuestReport& report() const { return stored_.report(); }
   // `peer_report` is untrusted.
   void ApplyPeerReport(const pb::GuestReport& peer_report);
-  void HandleExchangeFailure() { is_synchronized_ = false; }
+  void HandleExchangeFailure(bool is_timeout);
+
+  bool IsLatestGuest(uint64_t guest_id) const {
+    return stored_.has_guest() && stored_.guest().id() == guest_id;
+  }
 
   uint64_t RecordNewGuest(uint64_t guest_id, uint64_t size) override;
   void RecordReportedSize(uint64_t size) override;
+  void RecordQueueStart(uint64_t guest_id) override;
   void RecordRunningGuest(uint64_t guest_id) override;
   void RecordStoppedGuest(uint64_t ring_hash) override;
   void RecordLogStart(bool is_refilled) override;
@@ -42,9 +54,11 @@ class GuestHistory final : public GuestTracker {
   bool MayReplay(uint64_t guest_id, uint64_t ring_hash) override;
 
  private:
-  bool IsLatestGuest(uint64_t guest_id) const {
-    return stored_.has_guest() && stored_.guest().id() == guest_id;
-  }
+  // A daemon that is down refuses calls and writes no guest memory. One that is stopping can cause a timeout.
+  static constexpr int kMaxTimeoutCount = 2;
+
+  StartPermission GetStartPermission() const;
+  void ReportPermission();
   uint64_t GetAssignmentSequence() const { return state_file_.content().assignment().sequence(); }
   // From now on, a write of the peer makes the guest outdated. `needs_run_id` unless this host is the owner.
   void ResetGuest(uint64_t guest_id, bool needs_run_id);
@@ -55,7 +69,9 @@ class GuestHistory final : public GuestTracker {
   ClientStateFile& state_file_;
   pb::StoredGuests stored_;
   Task handle_report_change_;
-  std::function<void(bool)> block_observer_ = [](bool) {};
+  std::function<void(StartPermission)> permission_observer_ = [](StartPermission) {};
+  StartPermission reported_permission_ = StartPermission::kGranted;
+  int timeout_count_ = kMaxTimeoutCount;  // Since the peer's last report. At the limit, one may be missing.
   bool is_owner_ = false;
   bool is_synchronized_ = false;
   bool is_guest_running_ = false;  // This daemon has seen it run, and not stop.

@@ -33,7 +33,7 @@ void MigrationRouter::SetLocalDevice(BlockDevice* device) {
 
 void MigrationRouter::SetPeer(const std::string& host) {
   guest_history_.SetPeer(host);
-  if (host.empty()) waiting_writers_.ForgetWaits();
+  waiting_writers_.SetMigrating(!host.empty());
   for (Task& callback : std::exchange(early_callbacks_, std::nullopt).value_or(std::vector<Task>())) {
     loop_.Post(scope_.Bind(
         [this, callback = std::move(callback)]() mutable { SynchronizeWithPeer(std::move(callback)); }));
@@ -313,7 +313,13 @@ void MigrationRouter::SchedulePoll() {
   });
 }
 
+std::string_view MigrationRouter::GetWaitReason() const {
+  if (local_device_ != nullptr || waiting_writes_.empty()) return "";
+  return waiting_writers_.GetWaitReason(peer_link_.last_reply_time());
+}
+
 bool MigrationRouter::NeedsHandover() const {
+  if (!GetWaitReason().empty()) return false;
   if (std::ranges::any_of(waiting_writes_, [this](const WaitingWrite& write) { return !IsUnordered(write); }))
     return true;
   const bool has_awaited_read =

@@ -57,6 +57,8 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   pb::PeerState ServePeerExchange(const pb::PeerState& state) { return peer_link_.ServeExchange(state); }
   // True while the peer may not know that a write has replaced one that it holds.
   bool IsReportingOverwrite() const { return unreported_overwrite_count_ > 0; }
+  // Returns why the waiting writes request no handover, or an empty string.
+  std::string_view GetWaitReason() const;
 
   GuestHistory& guest_history() { return guest_history_; }
 
@@ -93,7 +95,7 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
 
   pb::PeerState BuildPeerState() override;
   void ApplyPeerState(const pb::PeerState& state) override;
-  void HandleExchangeFailure() override { guest_history_.HandleExchangeFailure(); }
+  void HandleExchangeFailure(bool is_timeout) override { guest_history_.HandleExchangeFailure(is_timeout); }
 
   // Fails a request that was valid only for a size that the peer has claimed.
   template <typename Callback>

@@ -17,7 +17,7 @@ void PeerLink::StartExchange() {
   timer_.Start(kExchangeTimeout, [this] {
     for (Task& callback : std::exchange(waiting_callbacks_, {}))
       running_callbacks_.push_back(std::move(callback));
-    handler_.HandleExchangeFailure();
+    handler_.HandleExchangeFailure(/*is_timeout=*/true);
     FinishExchange(/*is_successful=*/false);
   });
   client_.ExchangePeerState(
@@ -28,7 +28,8 @@ void PeerLink::StartExchange() {
           confirmed_time_ = std::exchange(last_start_time_, start_time);
         }
         if (state.ok()) ApplyState(*state);
-        if (!state.ok() && !absl::IsPermissionDenied(state.status())) handler_.HandleExchangeFailure();
+        if (!state.ok() && !absl::IsPermissionDenied(state.status()))
+          handler_.HandleExchangeFailure(absl::IsDeadlineExceeded(state.status()));
         FinishExchange(state.ok());
       }));
 }

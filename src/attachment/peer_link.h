@@ -32,7 +32,7 @@ class PeerLink {
     // `state` is untrusted, and newer than the earlier ones of its instance.
     virtual void ApplyPeerState(const pb::PeerState& state) = 0;
     // Not called if the peer answers that it has dropped the volume.
-    virtual void HandleExchangeFailure() = 0;
+    virtual void HandleExchangeFailure(bool is_timeout) = 0;
   };
 
   PeerLink(EventLoop& loop, MigrationClient& client, Handler& handler)

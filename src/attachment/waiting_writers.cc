@@ -10,13 +10,24 @@ namespace sidewinder {
 namespace {
 
 constexpr int kMaxWriterCount = 16;
+constexpr int kMaxStoredClientCount = 64;
+constexpr Duration kClientStoreInterval = 200ms;
+// A client repeats its requests within this time of its reconnect.
+constexpr Duration kResendTimeout = 2s;
+
+MonotonicTime DecodeStoredTime(int64_t nanoseconds) { return MonotonicTime(Duration(nanoseconds)); }
+
+// QEMU doubles its retry interval from 1 s to 16 s.
+Duration GetMaxReconnectDelay(Duration outage_duration) {
+  return std::min<Duration>(outage_duration + 1s, 16s) + kResendTimeout;
+}
 
 }  // namespace
 
 int WaitingWriters::FindWriterIndex(BlockDevice::ClientId client) const {
-  const auto entry = process_ids_.find(client);
-  for (int index = 0; entry != process_ids_.end() && index < stored_.writers_size(); ++index) {
-    if (stored_.writers(index).process_id() == entry->second) return index;
+  const auto entry = clients_.find(client);
+  for (int index = 0; entry != clients_.end() && index < stored_.writers_size(); ++index) {
+    if (stored_.writers(index).process_id() == entry->second.process_id) return index;
   }
   return -1;
 }
@@ -26,19 +37,86 @@ void WaitingWriters::EraseWriter(int index) {
   state_file_.StoreWriters(stored_);
 }
 
-void WaitingWriters::RemoveClient(BlockDevice::ClientId client) {
-  const int index = FindWriterIndex(client);
-  process_ids_.erase(client);
-  if (index >= 0 && std::ranges::none_of(process_ids_, [&](const auto& entry) {
-        return entry.second == stored_.writers(index).process_id();
-      }))
-    EraseWriter(index);
+void WaitingWriters::AddClient(BlockDevice::ClientId client, uint64_t process_id) {
+  Client& entry = clients_[client] = {.process_id = process_id, .connect_time = loop_.GetTime()};
+  for (const pb::StoredWriters::Client& stored_client : stored_.clients()) {
+    const MonotonicTime seen_time = DecodeStoredTime(stored_client.seen_nanoseconds());
+    if (stored_client.process_id() == process_id && seen_time < start_time_ &&
+        entry.connect_time < start_time_ + GetMaxReconnectDelay(start_time_ - seen_time))
+      entry.outage_time = seen_time;
+  }
+  if (is_migrating_) StoreClients();
 }
 
-void WaitingWriters::ForgetWaits() {
+void WaitingWriters::StoreClients() {
+  if (clients_.empty()) return;
+  auto& stored_clients = *stored_.mutable_clients();
+  for (const auto& [client, entry] : clients_) {
+    if (entry.outage_time && loop_.GetTime() < entry.connect_time + kResendTimeout) continue;
+    EraseStoredClient(entry.process_id);
+    if (stored_clients.size() >= kMaxStoredClientCount) stored_clients.DeleteSubrange(0, 1);
+    pb::StoredWriters::Client& stored_client = *stored_clients.Add();
+    stored_client.set_process_id(entry.process_id);
+    stored_client.set_seen_nanoseconds(loop_.GetTime().time_since_epoch() / 1ns);
+  }
+  state_file_.StoreWriters(stored_);
+  client_timer_.Start(kClientStoreInterval, [this] { StoreClients(); });
+}
+
+void WaitingWriters::EraseStoredClient(uint64_t process_id) {
+  auto& stored_clients = *stored_.mutable_clients();
+  const auto entry = std::ranges::find(stored_clients, process_id, &pb::StoredWriters::Client::process_id);
+  if (entry != stored_clients.end()) stored_clients.erase(entry);
+}
+
+void WaitingWriters::RemoveClient(BlockDevice::ClientId client) {
+  const int index = FindWriterIndex(client);
+  const auto node = clients_.extract(client);
+  if (node.empty() || std::ranges::any_of(clients_, [&](const auto& entry) {
+        return entry.second.process_id == node.mapped().process_id;
+      }))
+    return;
+  EraseStoredClient(node.mapped().process_id);
+  if (index >= 0) return EraseWriter(index);
+  if (is_migrating_) state_file_.StoreWriters(stored_);
+}
+
+void WaitingWriters::SetMigrating(bool is_migrating) {
+  is_migrating_ = is_migrating;
+  if (is_migrating) return StoreClients();
+  client_timer_.Cancel();
+  for (auto& [client, entry] : clients_) entry.outage_time = entry.write_time = std::nullopt;
+  if (!stored_.clients().empty()) {
+    stored_.clear_clients();
+    state_file_.StoreWriters(stored_);
+  }
   for (int index = stored_.writers_size() - 1; index >= 0; --index) {
     if (!stored_.writers(index).is_superseded()) EraseWriter(index);
   }
+}
+
+std::string_view WaitingWriters::GetWaitReason(MonotonicTime peer_reply_time) const {
+  constexpr Duration kPeerReplyLifetime = 2s;  // Longer than the interval of idle polls.
+  constexpr Duration kMaxUnreportedWait = 2s;
+  for (const auto& [client, entry] : clients_) {
+    const int index = FindWriterIndex(client);
+    if (index < 0 || stored_.writers(index).is_superseded()) continue;
+    const pb::StoredWriters::Writer& writer = stored_.writers(index);
+    const bool has_outage = writer.outage_nanoseconds() != 0;
+    if (loop_.GetTime() >= peer_reply_time + kPeerReplyLifetime &&
+        (has_outage ||
+         loop_.GetTime() >= DecodeStoredTime(writer.start_nanoseconds()) + kMaxUnreportedWait)) {
+      return "an NBD client's write waits for the other host to confirm that its client has not resumed. If "
+             "it "
+             "has not, detach that host";
+    }
+    if (has_outage && peer_write_time_ >= DecodeStoredTime(writer.outage_nanoseconds()) + kMinWaitDuration) {
+      return "an NBD client's write may be older than writes on the other host, since this daemon was down. "
+             "Stop "
+             "the QEMU that is not in use, or detach its host";
+    }
+  }
+  return "";
 }
 
 bool WaitingWriters::IsSuperseded(BlockDevice::ClientId client) const {
@@ -47,11 +125,15 @@ bool WaitingWriters::IsSuperseded(BlockDevice::ClientId client) const {
 }
 
 bool WaitingWriters::StartWrite(BlockDevice::ClientId client, bool is_held) {
-  if (is_held && process_ids_.contains(client) && FindWriterIndex(client) < 0) {
+  const auto entry = clients_.find(client);
+  if (entry != clients_.end()) entry->second.write_time = loop_.GetTime();
+  if (is_held && entry != clients_.end() && FindWriterIndex(client) < 0) {
     if (stored_.writers_size() >= kMaxWriterCount) EraseWriter(0);
     pb::StoredWriters::Writer& writer = *stored_.add_writers();
     writer.set_id(loop_.GenerateRandom());
-    writer.set_process_id(process_ids_.at(client));
+    writer.set_process_id(entry->second.process_id);
+    if (entry->second.outage_time && loop_.GetTime() < entry->second.connect_time + kResendTimeout)
+      writer.set_outage_nanoseconds(entry->second.outage_time->time_since_epoch() / 1ns);
     writer.set_start_nanoseconds(loop_.GetTime().time_since_epoch() / 1ns);
     state_file_.StoreWriters(stored_);
   }
@@ -81,12 +163,18 @@ void WaitingWriters::AddToState(pb::PeerState& state) const {
     if (writer.is_superseded()) continue;
     pb::PeerWriter& entry = *state.add_waiting_writers();
     entry.set_id(writer.id());
-    entry.set_age_microseconds((loop_.GetTime() - MonotonicTime(Duration(writer.start_nanoseconds()))) / 1us);
+    entry.set_age_microseconds((loop_.GetTime() - DecodeStoredTime(writer.start_nanoseconds())) / 1us);
   }
   for (const uint64_t writer_id : ListSupersededPeerWriters()) state.add_superseded_writer_ids(writer_id);
+  std::optional<MonotonicTime> write_time;
+  for (const auto& [client, entry] : clients_) write_time = std::max(write_time, entry.write_time);
+  if (write_time) state.set_client_write_age_microseconds((loop_.GetTime() - *write_time) / 1us);
 }
 
 void WaitingWriters::ApplyPeerState(const pb::PeerState& state) {
+  peer_write_time_.reset();
+  if (state.has_client_write_age_microseconds())
+    peer_write_time_ = DecodePeerAge(state.client_write_age_microseconds(), loop_.GetTime());
   peer_start_times_.clear();
   for (int index = 0; index < std::min(state.waiting_writers_size(), kMaxWriterCount); ++index) {
     const pb::PeerWriter& writer = state.waiting_writers(index);

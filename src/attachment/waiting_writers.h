@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "attachment/client_state_file.h"
 #include "base/block_device.h"
@@ -12,19 +13,26 @@ namespace sidewinder {
 // writes that it has not sent, or sends again after a reconnect, and those look new. If the other host starts
 // to write during that wait, the migration was abandoned. The process is then superseded until it
 // disconnects.
+//
+// A write that a client repeats after an outage of this daemon has an unknown age. If the other host's client
+// has written since, either the migration has ended after that, or its source has resumed. Only the end of
+// that client's connection, its next write or the operator can tell which, so the handover waits for one of
+// them.
 class WaitingWriters {
  public:
   // Longer than an ordinary handover, during which two clients may both write.
   static constexpr Duration kMinWaitDuration = 500ms;
 
   WaitingWriters(EventLoop& loop, ClientStateFile& state_file)
-      : loop_(loop), state_file_(state_file), stored_(state_file.content().writers()) {}
+      : loop_(loop), state_file_(state_file), stored_(state_file.content().writers()), client_timer_(loop) {}
 
-  void AddClient(BlockDevice::ClientId client, uint64_t process_id) { process_ids_[client] = process_id; }
+  void AddClient(BlockDevice::ClientId client, uint64_t process_id);
   void RemoveClient(BlockDevice::ClientId client);
-  // For the end of a migration. Superseded processes stay so.
-  void ForgetWaits();
+  // False ends the waits. Superseded processes stay so.
+  void SetMigrating(bool is_migrating);
   bool IsSuperseded(BlockDevice::ClientId client) const;
+  // Returns why a handover could let a write of an abandoned migration run, or an empty string.
+  std::string_view GetWaitReason(MonotonicTime peer_reply_time) const;
 
   // Returns true if the write supersedes a process of the peer. Must be followed by FinishWrite.
   bool StartWrite(BlockDevice::ClientId client, bool is_held);
@@ -34,6 +42,16 @@ class WaitingWriters {
   void ApplyPeerState(const pb::PeerState& state);
 
  private:
+  struct Client {
+    uint64_t process_id = 0;
+    MonotonicTime connect_time;
+    std::optional<MonotonicTime> outage_time;  // Set if it may have reconnected for an older request.
+    std::optional<MonotonicTime> write_time;
+  };
+
+  // Repeats during a migration, so that the next daemon knows when each process lost its connection.
+  void StoreClients();
+  void EraseStoredClient(uint64_t process_id);
   // Returns -1 if the process of `client` has no entry.
   int FindWriterIndex(BlockDevice::ClientId client) const;
   void EraseWriter(int index);
@@ -42,7 +60,11 @@ class WaitingWriters {
   EventLoop& loop_;
   ClientStateFile& state_file_;
   pb::StoredWriters stored_;
-  std::map<BlockDevice::ClientId, uint64_t> process_ids_;
+  const MonotonicTime start_time_ = loop_.GetTime();
+  bool is_migrating_ = false;
+  std::map<BlockDevice::ClientId, Client> clients_;
+  Timer client_timer_;
+  std::optional<MonotonicTime> peer_write_time_;        // Of its connected clients.
   std::map<uint64_t, MonotonicTime> peer_start_times_;  // By writer id.
   size_t write_count_ = 0;
   MonotonicTime first_write_time_;  // Since `write_count_` was last 0.

@@ -14,13 +14,15 @@ class GuestTracker {
   // The process has connected for the first time. Returns the size in bytes to report to it, at most `size`.
   virtual uint64_t RecordNewGuest(uint64_t /*guest_id*/, uint64_t size) { return size; }
   virtual void RecordReportedSize(uint64_t /*size*/) {}
+  virtual void RecordQueueStart(uint64_t /*guest_id*/) {}
   virtual void RecordRunningGuest(uint64_t /*guest_id*/) {}
   // Every queue is drained. `ring_hash` covers their indexes, which a migration passes to its destination.
   virtual void RecordStoppedGuest(uint64_t /*ring_hash*/) {}
 
   // The dirty log has its first entry. With `is_refilled`, it has also marked every page.
   virtual void RecordLogStart(bool /*is_refilled*/) {}
-  // QEMU has drained the queues and so reads the log, or has disabled it. Not called for a lost connection.
+  // With `is_drained`, QEMU has read the log, or does so now that the queues are drained. Otherwise it has
+  // disabled the log or exited. Not called for a connection that this side ends.
   virtual void RecordLogEnd(bool /*is_drained*/) {}
 
   // False while the VM's memory may lack the results of completed requests.

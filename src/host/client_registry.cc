@@ -19,6 +19,7 @@ namespace sidewinder {
 namespace {
 
 constexpr std::string_view kRegistryExtension = ".clients";
+constexpr ProcessIdentity kUnknownProcess{0, std::numeric_limits<uint64_t>::max()};
 
 void StoreText(const std::filesystem::path& path, const std::string& text) {
   if (const absl::Status status = ReplaceFile(path, text, {.mode = 0600}); !status.ok())
@@ -104,9 +105,9 @@ std::shared_ptr<void> ClientRegistry::AddConnection(ProcessIdentity process, uin
   // A reconnection replaces the lost connection.
   auto entry = std::ranges::find_if(
       entries_, [&](const Entry& other) { return other.is_retained && other.process == process; });
-  if (entry == entries_.end()) {
-    entry = entries_.insert(entries_.end(), {process});
-  }
+  const bool is_new = entry == entries_.end();
+  if (is_new) entry = entries_.insert(entries_.end(), {process});
+  entry->is_new = is_new;
   entry->sequence = sequence;
   entry->is_retained = false;
   StoreEntries();
@@ -126,6 +127,34 @@ void ClientRegistry::AddLostConnection(ProcessIdentity process, uint64_t sequenc
   if (std::ranges::count(entries_, process, &Entry::process) > 0) return;
   entries_.push_back({process, sequence});
   StoreEntries();
+}
+
+void ClientRegistry::AddUnknownConnections(uint64_t sequence) {
+  entries_.remove_if([](const Entry& entry) { return entry.process == kUnknownProcess; });
+  AddLostConnection(kUnknownProcess, sequence);
+}
+
+bool ClientRegistry::RefuseUnknownReconnect(uint64_t guest_id, uint64_t min_sequence) {
+  const auto entry = std::ranges::find_if(entries_, [&](const Entry& other) {
+    return other.process.Encode() == guest_id && other.is_new && !other.is_retained;
+  });
+  if (entry == entries_.end() || entry->process == ProcessIdentity()) return false;
+  const auto unknown_entry = std::ranges::find(entries_, kUnknownProcess, &Entry::process);
+  uint64_t sequence = entry->process.process_id != 0 ? GetStartUnixMilliseconds(entry->process) : 1;
+  if (unknown_entry != entries_.end()) sequence = unknown_entry->sequence;
+  if (sequence != 0 && sequence >= min_sequence) return false;
+  entries_.push_back({.process = entry->process, .refusal_time = absl::Now()});
+  StoreEntries();
+  return true;
+}
+
+std::vector<uint64_t> ClientRegistry::ListLostProcesses() const {
+  std::vector<uint64_t> guest_ids;
+  for (const Entry& entry : entries_) {
+    if (entry.is_retained && entry.sequence != 0 && entry.process != kUnknownProcess)
+      guest_ids.push_back(entry.process.Encode());
+  }
+  return guest_ids;
 }
 
 void ClientRegistry::RevokeConnectionsBefore(uint64_t sequence) {
@@ -181,6 +210,8 @@ void RecordClientsOfEarlierRelease(const std::filesystem::path& run_directory,
       are_clients_recorded = false;
   }
   if (are_clients_recorded) return;
+  for (const auto& [volume_id, sequence] : sequences)
+    ClientRegistry(run_directory, volume_id).AddUnknownConnections(sequence);
   for (const std::filesystem::path& path : std::filesystem::directory_iterator("/proc", error)) {
     uint64_t process_id = 0;
     if (!absl::SimpleAtoi(path.filename().string(), &process_id)) continue;

@@ -41,6 +41,14 @@ class ClientRegistry {
   // Records a lost connection, unless `process` has a record.
   void AddLostConnection(ProcessIdentity process, uint64_t sequence);
 
+  // Records that an earlier release may have served any process under `sequence`.
+  void AddUnknownConnections(uint64_t sequence);
+  // For a connection that turns out to replace a lost one. If that has no record, an earlier release served
+  // it. Returns true, and revokes it, if it may precede `min_sequence`.
+  bool RefuseUnknownReconnect(uint64_t guest_id, uint64_t min_sequence);
+  // Returns the encoded processes of the lost connections that are not revoked.
+  std::vector<uint64_t> ListLostProcesses() const;
+
   // Revokes the lost connections under a lower `sequence` for good, since a restore of etcd can lower it.
   // Spares a process that has another connection open.
   void RevokeConnectionsBefore(uint64_t sequence);
@@ -55,6 +63,7 @@ class ClientRegistry {
     uint64_t sequence = 0;  // 0 once it is revoked.
 
     bool is_retained = true;  // Its connection was lost.
+    bool is_new = false;      // Its connection replaces none that has a record.
     absl::Time refusal_time = absl::InfinitePast();
   };
 

@@ -8,6 +8,7 @@
 #include <sys/socket.h>
 
 #include "base/status_macros.h"
+#include "frontend/vhost_user/socket_keeper.h"
 #include "host/private_directory.h"
 #include "protocol/disk_serial.h"
 
@@ -22,6 +23,16 @@ std::optional<std::string> ReadFinalInput(int descriptor) {
   std::string input(byte_count, '\0');
   input.resize(std::max<ssize_t>(recv(descriptor, input.data(), input.size(), MSG_DONTWAIT), 0));
   return input;
+}
+
+// See SocketKeeper.
+std::function<void(GuestHistory::StartPermission)> MakeBlockFileUpdater(const std::filesystem::path& path) {
+  using enum GuestHistory::StartPermission;
+  return [path, lock = std::make_shared<FileDescriptor>()](GuestHistory::StartPermission permission) {
+    permission == kGranted ? unlink(path.c_str())
+                           : close(open(path.c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, 0600));
+    *lock = permission == kProvisional ? vhost_user::KeeperLock{path}.Acquire() : FileDescriptor();
+  };
 }
 
 }  // namespace
@@ -47,9 +58,7 @@ absl::Status GuestSockets::Listen() {
   if (assignment.mode() == pb::ATTACHMENT_MODE_STANDBY) RevokeAbsentClients();
   if (IsListening()) return absl::OkStatus();
   listen_sequence_ = assignment.sequence();
-  attachment_.router().guest_history().SetBlockObserver([path = block_path_](bool is_blocked) {
-    is_blocked ? close(open(path.c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, 0600)) : unlink(path.c_str());
-  });
+  attachment_.router().guest_history().SetPermissionObserver(MakeBlockFileUpdater(block_path_));
   const auto accept_connection = [this](FileDescriptor socket) {
     AdmitClient(std::move(socket), [this](FileDescriptor admitted_socket, uint64_t guest_id,
                                           std::shared_ptr<void> registration) {
@@ -59,14 +68,19 @@ absl::Status GuestSockets::Listen() {
   SW_ASSIGN_OR_RETURN(auto nbd_listener,
                       UnixListener::Listen(loop_, nbd_path_, accept_connection, GetPermissions()));
   SW_RETURN_IF_ERROR(SetGroup(nbd_path_));
-  const VhostUserOptions options{
-      .serial = GetDiskSerial(assignment.layout()),
-      .permissions = GetPermissions(),
-      .admit_client = std::bind_front(&GuestSockets::AdmitClient, this),
-      // A client that will be refused must not keep another out.
-      .keeper_key = assignment.layout().volume_id() + (assignment.min_client_sequence() << 2),
-      .keeper_block_path = block_path_,
-      .guest_tracker = &attachment_.router().guest_history()};
+  const VhostUserOptions options{.serial = GetDiskSerial(assignment.layout()),
+                                 .permissions = GetPermissions(),
+                                 .admit_client = std::bind_front(&GuestSockets::AdmitClient, this),
+                                 .admit_reconnect =
+                                     [this](uint64_t guest_id) {
+                                       return attachment_.router().guest_history().IsLatestGuest(guest_id) ||
+                                              !clients_.RefuseUnknownReconnect(
+                                                  guest_id, attachment_.assignment().min_client_sequence());
+                                     },
+                                 .keeper_key = assignment.layout().volume_id(),
+                                 .list_lost_guests = [this] { return clients_.ListLostProcesses(); },
+                                 .keeper_block_path = block_path_,
+                                 .guest_tracker = &attachment_.router().guest_history()};
   SW_ASSIGN_OR_RETURN(auto vhost_user_export,
                       VhostUserExport::Listen(loop_, vhost_user_path_, attachment_.device(), options));
   SW_RETURN_IF_ERROR(SetGroup(vhost_user_path_));

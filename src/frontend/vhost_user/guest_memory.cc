@@ -90,11 +90,21 @@ bool GuestMemory::HasFaulted() const {
   return std::ranges::any_of(regions_, [](const auto& region) { return region.second.owner->HasFaulted(); });
 }
 
+uint64_t DirtyLog::GetEndPage(ByteRange guest_range) const {
+  return std::min((guest_range.end() - 1) / kPageSize + 1, bitmap_.bytes.size() * 8);
+}
+
+bool DirtyLog::HasUnreadPage(ByteRange guest_range) const {
+  for (uint64_t page = guest_range.offset / kPageSize; page < GetEndPage(guest_range); ++page) {
+    if ((std::atomic_ref(bitmap_.bytes[page / 8]).load() >> (page % 8) & 1) != 0) return true;
+  }
+  return false;
+}
+
 void DirtyLog::AddRange(ByteRange guest_range) const {
-  constexpr uint64_t kPageSize = 4096;  // Fixed by the protocol.
   if (!is_enabled_) return;
-  observer_();
-  const uint64_t end_page = std::min((guest_range.end() - 1) / kPageSize + 1, bitmap_.bytes.size() * 8);
+  observer_(guest_range);
+  const uint64_t end_page = GetEndPage(guest_range);
   for (uint64_t page = guest_range.offset / kPageSize; page < end_page; ++page)
     std::atomic_ref(bitmap_.bytes[page / 8]).fetch_or(1 << (page % 8));
 }

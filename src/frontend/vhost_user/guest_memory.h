@@ -58,15 +58,21 @@ class DirtyLog {
  public:
   void SetBitmap(SharedMapping bitmap) { bitmap_ = std::move(bitmap); }
   // `observer` runs in each AddRange while the log is enabled.
-  void SetObserver(std::function<void()> observer) { observer_ = std::move(observer); }
+  void SetObserver(std::function<void(ByteRange)> observer) { observer_ = std::move(observer); }
   void SetEnabled(bool is_enabled) { is_enabled_ = is_enabled; }
 
   // Must follow the write. Ignores the pages that the bitmap does not cover.
   void AddRange(ByteRange guest_range) const;
+  // The front end clears the bits that it reads.
+  bool HasUnreadPage(ByteRange guest_range) const;
 
  private:
+  static constexpr uint64_t kPageSize = 4096;  // Fixed by the protocol.
+
+  uint64_t GetEndPage(ByteRange guest_range) const;
+
   SharedMapping bitmap_;
-  std::function<void()> observer_ = [] {};
+  std::function<void(ByteRange)> observer_ = [](ByteRange) {};
   bool is_enabled_ = false;
 };
 

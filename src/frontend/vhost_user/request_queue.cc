@@ -78,6 +78,7 @@ void RequestQueue::ProcessRequests() {
       return;
     }
     if (batch_size == 0 && !may_guest_have_migrated_) tracker_.RecordRunningGuest(guest_.id);
+    has_taken_request_ = true;
     DescriptorChain chain;
     if (const absl::Status status = virtqueue_->TakeRequest(chain); !status.ok()) return Fail(status);
     const uint64_t output_size = chain.writable.size() - 1;

@@ -30,6 +30,7 @@ class RequestQueue {
   // request shows that the guest is running here.
   void RecordReconnect() { may_guest_have_migrated_ = true; }
   bool MayGuestBeStopped() const { return may_guest_have_migrated_; }
+  bool HasTakenRequest() const { return has_taken_request_; }
   Virtqueue& virtqueue() { return *virtqueue_; }
 
   // Takes no new requests. Once none is in flight, passes the next index of the available ring to `callback`,
@@ -63,6 +64,7 @@ class RequestQueue {
   Timer ownership_timer_;
   size_t in_flight_count_ = 0;
   bool may_guest_have_migrated_ = false;
+  bool has_taken_request_ = false;
   bool is_enabled_ = false;
   bool has_failed_ = false;
   bool is_notification_pending_ = false;

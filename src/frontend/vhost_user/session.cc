@@ -37,9 +37,16 @@ Session::Session(UringEventLoop& loop, VirtioBlockDevice& device, GuestTracker& 
       close_callback_(std::move(close_callback)),
       watcher_(loop, socket_.get(), Readiness::kReadable, [this] { HandleInput(); }),
       start_timer_(loop),
+      log_timer_(loop),
       guest_{.id = guest_id} {
-  guest_.dirty_log.SetObserver([this] { HandleLoggedWrite(); });
+  guest_.dirty_log.SetObserver(std::bind_front(&Session::HandleLoggedWrite, this));
   watcher_.SetEnabled(true);
+}
+
+Session::~Session() {
+  CloseLogIfRead();
+  // A QEMU that exits has either read the log or not completed its migration.
+  if (is_log_open_ && HasPeerClosed()) CloseLog(/*is_drained=*/false);
 }
 
 void Session::ResumeQueues() {
@@ -69,21 +76,46 @@ bool Session::HasStartedQueue() const {
   return std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.server.has_value(); });
 }
 
-void Session::HandleLoggedWrite() {
-  const auto may_be_stopped = [](const auto& entry) {
+bool Session::MayGuestBeStopped() const {
+  return std::ranges::all_of(queues_, [](const auto& entry) {
     return !entry.second.server || entry.second.server->MayGuestBeStopped();
-  };
-  // The source of a completed migration also reconnects with a log, which QEMU never closes.
-  if (is_log_open_ || ((!has_log_ || is_log_refilled_) && std::ranges::all_of(queues_, may_be_stopped)))
-    return;
-  is_log_open_ = true;
-  tracker_.RecordLogStart(is_log_refilled_);
+  });
+}
+
+void Session::HandleLoggedWrite(ByteRange guest_range) {
+  if (is_log_open_ && watched_ranges_.IsEmpty()) return;
+  if (MayGuestBeStopped()) {
+    // The source of a completed migration also reconnects with a log, which QEMU never reads.
+    if (std::ranges::none_of(queues_, [](const auto& entry) {
+          return entry.second.server && entry.second.server->HasTakenRequest();
+        }))
+      return;
+    WatchLoggedRange(guest_range);
+  } else {
+    watched_ranges_ = {};
+  }
+  if (!std::exchange(is_log_open_, true)) tracker_.RecordLogStart(is_log_refilled_);
+}
+
+void Session::WatchLoggedRange(ByteRange guest_range) {
+  watched_ranges_.Add(guest_range);
+  if (!log_timer_.IsPending()) log_timer_.Start(0ns, [this] { CloseLogIfRead(); });
+}
+
+void Session::CloseLogIfRead() {
+  constexpr Duration kPollInterval = 20ms;
+  if (watched_ranges_.IsEmpty()) return;
+  if (std::ranges::any_of(watched_ranges_.GetRuns(),
+                          std::bind_front(&DirtyLog::HasUnreadPage, &guest_.dirty_log)))
+    return log_timer_.Start(kPollInterval, [this] { CloseLogIfRead(); });
+  CloseLog(/*is_drained=*/true);
 }
 
 void Session::CloseLog(bool is_drained) {
   // A drained refill also replaces the log of a lost connection.
   if (is_log_open_ || (is_log_refilled_ && is_drained)) tracker_.RecordLogEnd(is_drained);
   is_log_open_ = is_log_refilled_ = false;
+  watched_ranges_ = {};
 }
 
 void Session::UpdateSocketKeeper() {
@@ -226,6 +258,10 @@ absl::Status Session::SetLogBase(Message& message) {
           fmt::format("log size={} exceeds {}", region.size, kMaxFilledLogSize));
     std::ranges::fill(bitmap.bytes, 0xff);
     is_log_refilled_ = true;
+    // QEMU reads the whole log in one step, but clears only the bits of its memory.
+    for (const auto& [queue_index, queue] : queues_) {
+      if (queue.server) WatchLoggedRange({queue.addresses.used_ring_guest_address, 1});
+    }
   }
   guest_.dirty_log.SetBitmap(std::move(bitmap));
   return SendReply(message.type, EncodeValue<uint64_t>(0));
@@ -291,6 +327,9 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
     inflight_log.emplace(inflight_mapping_, inflight_region_.queue_size, queue_index);
   const bool is_reconnect =
       !queue.was_started && (is_reconnect_ || (inflight_log && inflight_log->IsInitialized()));
+  if (is_reconnect && !has_started_queue_ && !reconnect_filter_(guest_.id))
+    return absl::PermissionDeniedError("another guest may have written since its earlier connection");
+  tracker_.RecordQueueStart(guest_.id);
   queue.was_started = has_started_queue_ = true;
   is_stopping_ = false;
   SW_ASSIGN_OR_RETURN(auto virtqueue,

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "base/range_set.h"
 #include "frontend/vhost_user/message.h"
 #include "frontend/vhost_user/request_queue.h"
 #include "frontend/vhost_user/socket_keeper.h"
@@ -16,12 +17,15 @@ class Session {
   // session. `name` is for log messages.
   Session(UringEventLoop& loop, VirtioBlockDevice& device, GuestTracker& tracker, uint64_t guest_id,
           FileDescriptor socket, std::string name, Task close_callback);
+  ~Session();
 
   // Starts a SocketKeeper once the front end has initialized the connection.
   void EnableSocketKeeper(const KeeperLock& lock, const std::filesystem::path& block_path) {
     keeper_lock_ = lock;
     block_path_ = block_path;
   }
+  // See VhostUserOptions::admit_reconnect.
+  void SetReconnectFilter(std::function<bool(uint64_t)> filter) { reconnect_filter_ = std::move(filter); }
   // Continues the queues that stopped because the device was at its bounds.
   void ResumeQueues();
   // Tells the front end if it has not seen the device's current size.
@@ -42,7 +46,12 @@ class Session {
 
   void HandleInput();
   bool HasStartedQueue() const;
-  void HandleLoggedWrite();
+  // True until the guest has shown on this connection that it runs. QEMU does not stop the device of a VM
+  // that was already stopped at the reconnect, so only the bitmap shows that it has read the log.
+  bool MayGuestBeStopped() const;
+  void HandleLoggedWrite(ByteRange guest_range);
+  void WatchLoggedRange(ByteRange guest_range);
+  void CloseLogIfRead();
   void CloseLog(bool is_drained);
   void UpdateSocketKeeper();
   absl::Status HandleMessage(Message& message);
@@ -71,8 +80,10 @@ class Session {
   const FileDescriptor socket_;
   const std::string name_;
   Task close_callback_;
+  std::function<bool(uint64_t)> reconnect_filter_ = [](uint64_t) { return true; };
   DescriptorWatcher watcher_;
   Timer start_timer_;
+  Timer log_timer_;
   MessageReader reader_;
   FileDescriptor backend_socket_;
   std::optional<KeeperLock> keeper_lock_;
@@ -89,6 +100,7 @@ class Session {
   bool has_log_ = false;
   bool is_log_open_ = false;  // Between GuestTracker::RecordLogStart and RecordLogEnd.
   bool is_log_refilled_ = false;
+  RangeSet watched_ranges_;                       // Of the log, while MayGuestBeStopped.
   bool has_replied_ = false;                      // To the latest message.
   bool is_stopping_ = false;                      // From the stop of any queue until the next start.
   std::optional<uint16_t> draining_queue_index_;  // Its reply is pending.

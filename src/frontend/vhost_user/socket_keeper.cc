@@ -5,6 +5,7 @@
 #include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -20,6 +21,8 @@ namespace {
 // In the keeper's process.
 constexpr int kKeeperPipeDescriptor = 0;
 constexpr int kKeeperSocketDescriptor = 1;
+
+constexpr Duration kStopTimeout = 500ms;  // For all devices of a VM, once no daemon drains them.
 
 struct KeeperUpdate {
   enum class Kind : uint16_t { kRunning, kStopped, kDraining, kBaseIndex };
@@ -37,8 +40,8 @@ void LogKeeperError(const absl::Status& status) {
   if (!status.ok()) spdlog::warn("cannot start {}: {}", SocketKeeper::kProgramName, status.ToString());
 }
 
-FileDescriptor OpenLockDirectory(const KeeperLock& lock) {
-  return FileDescriptor(open(lock.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+FileDescriptor OpenLockFile(const KeeperLock& lock) {
+  return FileDescriptor(open(lock.path.c_str(), O_RDONLY | O_CLOEXEC));
 }
 
 struct flock MakeLockRequest(const KeeperLock& lock, int16_t type) {
@@ -53,7 +56,7 @@ void SpawnAndReapKeeper(FileDescriptor pipe_reader, FileDescriptor socket, const
   posix_spawn_file_actions_adddup2(&actions, socket.get(), kKeeperSocketDescriptor);
   posix_spawn_file_actions_addclosefrom_np(&actions, kKeeperSocketDescriptor + 1);
   std::string name = SocketKeeper::kProgramName;
-  std::string directory = lock.directory;
+  std::string directory = lock.path;
   std::string key = std::to_string(lock.key);
   const std::array<char*, 5> arguments{name.data(), directory.data(), key.data(), block_path.data(), nullptr};
   pid_t process_id = 0;
@@ -65,22 +68,32 @@ void SpawnAndReapKeeper(FileDescriptor pipe_reader, FileDescriptor socket, const
   waitpid(process_id, nullptr, 0);
 }
 
+// QEMU disables the queues first, and then asks for their indexes.
+bool IsStopMessage(const Message& message) {
+  if (message.type != MessageType::kSetQueueEnabled) return message.type == MessageType::kGetQueueBase;
+  return Message{message.type, message.payload}.TakeValue<QueueValue>().value_or(QueueValue{0, 1}).value == 0;
+}
+
 // Returns false for any message but those that QEMU sends while it stops the device, or before it counts the
 // device as started.
 bool AnswerEarlyMessage(const FileDescriptor& socket, Message message,
-                        std::map<uint32_t, uint16_t>& base_indexes) {
+                        const std::map<uint32_t, uint16_t>& base_indexes) {
+  if (message.type == MessageType::kSetQueueEnabled && !IsStopMessage(message)) return false;
   switch (message.type) {
     case MessageType::kGetQueueBase: {
       const uint32_t queue_index = message.TakeValue<QueueValue>().value_or(QueueValue{}).queue_index;
-      return SendMessage(socket, message.type, kReplyFlag,
-                         EncodeValue(QueueValue{queue_index, base_indexes[queue_index]}))
-          .ok();
+      // After an empty reply QEMU takes the index from the used ring, as after a lost connection.
+      const std::string payload = base_indexes.contains(queue_index)
+                                      ? EncodeValue(QueueValue{queue_index, base_indexes.at(queue_index)})
+                                      : "";
+      return SendMessage(socket, message.type, kReplyFlag, payload).ok();
     }
     case MessageType::kGetInflightRegion:  // A size of 0 makes QEMU ask again at the next start.
       return SendMessage(socket, message.type, kReplyFlag, EncodeValue(InflightRegion{})).ok();
     case MessageType::kSetFeatures:
     case MessageType::kSetInflightRegion:
     case MessageType::kSetQueueCall:
+    case MessageType::kSetQueueEnabled:
     case MessageType::kSetQueueError:
       return !message.needs_reply ||
              SendMessage(socket, message.type, kReplyFlag, EncodeValue<uint64_t>(0)).ok();
@@ -89,11 +102,42 @@ bool AnswerEarlyMessage(const FileDescriptor& socket, Message message,
   }
 }
 
+// The keepers of one QEMU's disks share it. One holds it while QEMU's main thread stops its device.
+KeeperLock MakeStopLock(const FileDescriptor& socket, const char* lock_directory) {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  return {lock_directory, static_cast<uint64_t>(credentials.pid) << 2};
+}
+
+bool WaitForInput(const FileDescriptor& socket, Duration timeout) {
+  pollfd request{.fd = socket.get(), .events = POLLIN};
+  return poll(&request, 1, static_cast<int>(timeout / 1ms)) == 1;
+}
+
+// QEMU stops its devices one after the other, and notices no hangup meanwhile.
+std::optional<Message> WaitForStopMessage(const FileDescriptor& socket, const KeeperLock& stop_lock,
+                                          MessageReader& reader) {
+  constexpr Duration kPollInterval = 10ms;
+  for (Duration duration = 0ns; !WaitForInput(socket, kPollInterval); duration += kPollInterval) {
+    if (duration >= kStopTimeout || !stop_lock.IsHeld()) return std::nullopt;
+  }
+  std::optional<Message> message = reader.ReadMessage(socket).value_or(std::nullopt);
+  return message && IsStopMessage(*message) ? std::move(message) : std::nullopt;
+}
+
 }  // namespace
+
+FileDescriptor KeeperLock::Acquire() const {
+  FileDescriptor file = OpenLockFile(*this);
+  const struct flock request = MakeLockRequest(*this, F_RDLCK);
+  fcntl(file.get(), F_OFD_SETLK, &request);
+  return file;
+}
 
 bool KeeperLock::IsHeld() const {
   struct flock request = MakeLockRequest(*this, F_WRLCK);
-  return fcntl(OpenLockDirectory(*this).get(), F_OFD_GETLK, &request) == 0 && request.l_type != F_UNLCK;
+  return fcntl(OpenLockFile(*this).get(), F_OFD_GETLK, &request) == 0 && request.l_type != F_UNLCK;
 }
 
 SocketKeeper::SocketKeeper(const FileDescriptor& socket, const KeeperLock& lock,
@@ -132,6 +176,8 @@ void RunSocketKeeper(const char* lock_directory, const char* lock_key, const cha
   prctl(PR_SET_NAME, "socket-keeper");
   setsid();
   const FileDescriptor socket(kKeeperSocketDescriptor);
+  const KeeperLock stop_lock = MakeStopLock(socket, lock_directory);
+  FileDescriptor held_stop_lock;
   KeeperUpdate state;
   std::map<uint32_t, uint16_t> base_indexes;
   for (KeeperUpdate update; read(kKeeperPipeDescriptor, &update, sizeof(update)) == sizeof(update);) {
@@ -139,20 +185,30 @@ void RunSocketKeeper(const char* lock_directory, const char* lock_key, const cha
       base_indexes[update.queue_index] = update.base_index;
     } else {
       state = update;
+      held_stop_lock = state.kind == Kind::kDraining ? stop_lock.Acquire() : FileDescriptor();
     }
   }
   pollfd hangup_request{.fd = socket.get(), .events = POLLRDHUP};
-  if (state.kind == Kind::kRunning || poll(&hangup_request, 1, 0) != 0) return;
-  const KeeperLock lock{lock_directory, std::strtoull(lock_key, nullptr, 10)};
-  const FileDescriptor directory = OpenLockDirectory(lock);
-  const struct flock lock_request = MakeLockRequest(lock, F_RDLCK);
-  fcntl(directory.get(), F_OFD_SETLK, &lock_request);
-  if (state.kind == Kind::kDraining)
-    AnswerEarlyMessage(socket, {MessageType::kGetQueueBase, EncodeValue(QueueValue{state.queue_index})},
-                       base_indexes);
+  if (poll(&hangup_request, 1, 0) != 0) return;
   MessageReader reader;
-  for (pollfd request{.fd = socket.get(), .events = POLLIN}; poll(&request, 1, -1) == 1;) {
-    while (access(block_path, F_OK) == 0 && poll(&hangup_request, 1, kBlockPollMilliseconds) == 0) {
+  std::optional<Message> stop_message;
+  if (state.kind == Kind::kDraining)
+    stop_message = {MessageType::kGetQueueBase, EncodeValue(QueueValue{state.queue_index})};
+  if (state.kind == Kind::kRunning) {
+    base_indexes.clear();
+    stop_message = WaitForStopMessage(socket, stop_lock, reader);
+    if (!stop_message) return;
+    held_stop_lock = stop_lock.Acquire();
+  }
+  const FileDescriptor held_lock = KeeperLock{lock_directory, std::strtoull(lock_key, nullptr, 10)}.Acquire();
+  if (stop_message) AnswerEarlyMessage(socket, std::move(*stop_message), base_indexes);
+  while (true) {
+    if (!WaitForInput(socket, held_stop_lock.IsOpen() ? kStopTimeout : -1ms)) {
+      held_stop_lock = {};
+      continue;
+    }
+    while (access(block_path, F_OK) == 0 && !KeeperLock{block_path}.IsHeld() &&
+           poll(&hangup_request, 1, kBlockPollMilliseconds) == 0) {
     }
     absl::StatusOr<std::optional<Message>> message = reader.ReadMessage(socket);
     if (!message.ok() ||

@@ -7,23 +7,27 @@
 
 namespace sidewinder::vhost_user {
 
-// A read lock on one byte of a directory. A keeper holds it while it alone holds a connection.
+// A read lock on one byte of a file or directory. It ends with the process that holds it.
 struct KeeperLock {
+  // Holds the lock until the result is closed.
+  FileDescriptor Acquire() const;
   bool IsHeld() const;
 
-  std::filesystem::path directory;
+  std::filesystem::path path;
   uint64_t key = 0;  // Selects the byte.
 };
 
 // Starts a process that shares one connection's socket, and outlives the session and the daemon. QEMU before
 // 9.1 never initializes its back end again if a connection ends while the device is stopped. So the keeper
-// holds such a socket open, and closes it while QEMU starts the device. Any other socket it closes at once.
+// holds such a socket open, and closes it while QEMU starts the device. It closes any other socket, unless
+// QEMU is about to stop the device.
 class SocketKeeper {
  public:
   // The program must call RunSocketKeeper if it is started under this name with three arguments.
   static constexpr char kProgramName[] = "sidewinder-socket-keeper";
 
-  // The keeper answers no message while a file exists at `block_path`.
+  // The keeper holds `lock` while it alone holds the connection. It answers no message while a file exists at
+  // `block_path`, unless a process holds that file's KeeperLock.
   SocketKeeper(const FileDescriptor& socket, const KeeperLock& lock, const std::filesystem::path& block_path);
 
   // True only while the device is stopped or stopping, and every message that has left the socket has been

@@ -20,7 +20,7 @@ class ListeningExport final : public VhostUserExport {
   ~ListeningExport() override { EndSession(); }
 
   absl::Status StartListening(const std::filesystem::path& socket_path, std::filesystem::perms permissions) {
-    if (options_.keeper_key) keeper_lock_ = {socket_path.parent_path(), *options_.keeper_key};
+    socket_directory_ = socket_path.parent_path();
     SW_ASSIGN_OR_RETURN(
         listener_, UnixListener::Listen(loop_, socket_path,
                                         std::bind_front(&ListeningExport::AcceptClient, this), permissions));
@@ -31,13 +31,20 @@ class ListeningExport final : public VhostUserExport {
     if (session_) session_->ReportSizeChange();
   }
 
-  bool IsConnected() const override { return session_ || (keeper_lock_ && keeper_lock_->IsHeld()); }
+  bool IsConnected() const override {
+    const auto has_keeper = [this](uint64_t guest_id) { return GetKeeperLock(guest_id).IsHeld(); };
+    return session_ || std::ranges::any_of(options_.list_lost_guests(), has_keeper);
+  }
 
   void CloseDroppedConnection() override {
     if (session_ && session_->HasPeerClosed()) EndSession();
   }
 
  private:
+  vhost_user::KeeperLock GetKeeperLock(uint64_t guest_id) const {
+    return {socket_directory_, options_.keeper_key.value_or(0) + (guest_id << 2)};
+  }
+
   void AcceptClient(FileDescriptor socket) {
     options_.admit_client(std::move(socket), std::bind_front(&ListeningExport::StartSession, this));
   }
@@ -48,7 +55,9 @@ class ListeningExport final : public VhostUserExport {
     registration_ = std::move(registration);
     GuestTracker& tracker = options_.guest_tracker != nullptr ? *options_.guest_tracker : default_tracker_;
     session_.emplace(loop_, device_, tracker, guest_id, std::move(socket), name_, [this] { EndSession(); });
-    if (keeper_lock_) session_->EnableSocketKeeper(*keeper_lock_, options_.keeper_block_path);
+    session_->SetReconnectFilter(options_.admit_reconnect);
+    if (options_.keeper_key)
+      session_->EnableSocketKeeper(GetKeeperLock(guest_id), options_.keeper_block_path);
   }
 
   void EndSession() {
@@ -62,7 +71,7 @@ class ListeningExport final : public VhostUserExport {
   const VhostUserOptions options_;
   vhost_user::VirtioBlockDevice device_;
   GuestTracker default_tracker_;
-  std::optional<vhost_user::KeeperLock> keeper_lock_;
+  std::filesystem::path socket_directory_;
   std::shared_ptr<void> registration_;
   std::optional<vhost_user::Session> session_;
   std::unique_ptr<UnixListener> listener_;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/block_device.h"
 #include "base/guest_tracker.h"
@@ -24,10 +25,13 @@ struct VhostUserOptions {
                                                                         SessionStarter start_session) {
     start_session(std::move(socket), 0, nullptr);
   };
+  // Runs before a client starts a queue as QEMU does after a reconnect. False ends the connection.
+  std::function<bool(uint64_t guest_id)> admit_reconnect = [](uint64_t) { return true; };
   // Enables SocketKeeper, which the program must support. A connection that a keeper holds for an earlier
-  // export with the same directory and key counts as this export's.
+  // export with the same directory and key counts as this export's, if `list_lost_guests` names its client.
   std::optional<uint64_t> keeper_key;
-  std::filesystem::path keeper_block_path;  // Must exist while GuestTracker::MayStart is false.
+  std::function<std::vector<uint64_t>()> list_lost_guests = [] { return std::vector<uint64_t>(); };
+  std::filesystem::path keeper_block_path;  // See SocketKeeper.
   GuestTracker* guest_tracker = nullptr;    // Optional. Must outlive the export.
 };
 

@@ -29,6 +29,14 @@ def start_writing_guest(exit_stack, attachment, frontend="vhost-user"):
     return guest
 
 
+def hide_socket_paths(cluster, attachment):
+    """Returns an attachment whose sockets QEMU's command line does not name, as for a hot-plugged disk."""
+    (cluster.directory / "vhost").symlink_to(attachment["vhost_user_socket_path"])
+    (cluster.directory / "nbd").symlink_to(attachment["nbd_uri"].split("socket=")[1])
+    return {"vhost_user_socket_path": cluster.directory / "vhost",
+            "nbd_uri": f"nbd+unix:///?socket={cluster.directory}/nbd"}
+
+
 def reattach_volume(cluster, host):
     cluster.run("volume", "detach", "vol0")
     return attach_volume(cluster, host)
@@ -115,21 +123,21 @@ def test_daemon_in_a_pid_namespace_refuses_the_replaced_vm(cluster, exit_stack):
 
 
 @pytest.mark.parametrize("case", [
-    "state file", "no state file",
-    pytest.param("other path", marks=known_bug("nothing shows the clients of an older release"))])
+    "state file", "no state file", "other path", "other path, no state file",
+    pytest.param("other path, nbd", marks=known_bug("an NBD reconnect looks like a new connection"))])
 def test_vm_that_was_replaced_before_the_upgrade_cannot_write(cluster, exit_stack, case):
-    if case == "no state file":
+    if "no state file" in case:
         cluster.run("cluster", "power-loss", "host0")  # The current release has not run in this boot.
     cluster.executable = get_released_executable("da9f91e")
     restart_node(cluster, "host0")
     cluster.executable = SIDEWINDER_EXECUTABLE
     time.sleep(3)
     attachment = attach_volume(cluster, "host0")
-    if case == "other path":  # As for a hot-plugged disk, the command line does not name the socket.
-        (cluster.directory / "link").symlink_to(attachment["vhost_user_socket_path"])
-        attachment = {"vhost_user_socket_path": cluster.directory / "link"}
-    old_guest = start_writing_guest(exit_stack, attachment)
-    if case == "no state file":
+    frontend = "nbd" if "nbd" in case else "vhost-user"
+    if "other path" in case:
+        attachment = hide_socket_paths(cluster, attachment)
+    old_guest = start_writing_guest(exit_stack, attachment, frontend)
+    if "no state file" in case:
         cluster.run("volume", "detach", "vol0")
     cluster.run("cluster", "stop", "host0")
     old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
@@ -170,16 +178,30 @@ def test_disk_that_was_unplugged_before_the_upgrade_can_return(cluster, exit_sta
     check_promise(client.returncode == 0, "the client is refused")
 
 
-def test_current_vm_continues_after_the_upgrade_of_its_host(cluster, exit_stack):
+@pytest.mark.parametrize("is_hot_plugged", [False, True])
+def test_current_vm_continues_after_the_upgrade_of_its_host(cluster, exit_stack, is_hot_plugged):
     attach_volume(cluster, "host1")
     cluster.executable = get_released_executable("da9f91e")
     restart_node(cluster, "host0")
     cluster.executable = SIDEWINDER_EXECUTABLE
     cluster.run("volume", "detach", "vol0")
     retry_command(cluster, "volume", "attach", "vol0", "--host", "host0")
-    guest = start_writing_guest(exit_stack, cluster.get_volume("vol0")["attachment"])
+    attachment = cluster.get_volume("vol0")["attachment"]
+    if is_hot_plugged:
+        attachment = hide_socket_paths(cluster, cluster.get_volume("vol0") | attachment)
+    guest = start_writing_guest(exit_stack, attachment)
     restart_node(cluster, "host0")
     check_guest_is_admitted(guest)
+
+
+def test_revoked_paused_vm_does_not_keep_a_new_vm_out(cluster, exit_stack):
+    start_writing_guest(exit_stack, attach_volume(cluster, "host0")).run_qmp("stop")
+    reattach_volume(cluster, "host1")
+    attachment = reattach_volume(cluster, "host0")
+    with RawNbdClient(attachment) as client:
+        client.write_data(0, NEW_DATA)
+    wait_for_promise(lambda: not cluster.get_volume("vol0")["attachment"]["has_client"], "no client", 10)
+    assert ScriptedGuest(exit_stack, attachment, "vhost-user").read_data() == NEW_DATA
 
 
 def test_vm_that_was_replaced_after_the_snapshot_cannot_write(cluster, exit_stack):

@@ -48,13 +48,23 @@ def test_write_completes_after_destination_daemon_restarts(cluster, source, dest
     check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")
 
 
-def stop_source_daemon_after_logged_read(cluster, source, destination, stops_destination=False):
+def start_slow_migration(cluster, source, destination):
+    """Returns once QEMU has sent the buffer of slot 1, which holds OLD_DATA."""
     source.write_data(MIB, OLD_DATA, slot=1)
     source.run_qtest("memset", 32 * MIB, 32 * MIB, 1)  # The first pass then takes 32 s.
     source.run_qmp("migrate-set-parameters", **{"max-bandwidth": MIB})
     source.start_migration(destination, cluster.directory)
     wait_until(lambda: source.run_qmp("query-migrate").get("ram", {}).get("transferred", 0) > 2 * MIB,
                "the buffer has been sent")
+
+
+def complete_migration_on_source(source):
+    source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
+    wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the source completes")
+
+
+def stop_source_daemon_after_logged_read(cluster, source, destination, stops_destination=False):
+    start_slow_migration(cluster, source, destination)
     if stops_destination:
         cluster.run("cluster", "stop", "host1")
     assert source.read_data(slot=1) == NEW_DATA
@@ -70,10 +80,12 @@ def test_migration_ends_while_source_daemon_is_down(cluster, source, destination
     check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
 
 
-@known_bug("the destination's host has not heard of the dirty log")
-def test_destination_does_not_run_without_a_page_after_both_daemons_stop(cluster, source, destination):
+@pytest.mark.parametrize("daemon_returns", [True, False])
+def test_destination_does_not_run_without_a_page_after_both_daemons_stop(cluster, source, destination,
+                                                                         daemon_returns):
     stop_source_daemon_after_logged_read(cluster, source, destination, stops_destination=True)
-    cluster.run("cluster", "start", "host1")
+    if daemon_returns:
+        cluster.run("cluster", "start", "host1")
     source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
     wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the source completes")
     check_promise(not destination.wait_for_resume(timeout=3), "the destination runs without the page")
@@ -101,6 +113,41 @@ def test_completed_read_migrates_after_source_daemon_stops(cluster, source, dest
     else:
         source.wait_for_migration(destination)
     check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
+
+
+def test_destination_does_not_run_without_a_read_that_a_reconnect_replayed(cluster, source, destination):
+    start_slow_migration(cluster, source, destination)
+    cluster.run("cluster", "stop", "host0")
+    source.submit_request(1, source.READ, 0, len(NEW_DATA))
+    cluster.run("cluster", "start", "host0")
+    source.wait_for_request(1)
+    time.sleep(1.5)  # The standby has polled.
+    cluster.run("cluster", "stop", "host0")
+    complete_migration_on_source(source)
+    check_promise(not destination.wait_for_resume(timeout=2) or destination.read_buffer(1) == NEW_DATA,
+                  "the destination runs without the page")
+
+
+def test_guest_that_was_paused_during_a_restart_in_its_migration_resumes(cluster, source, destination):
+    stop_source_daemon_after_logged_read(cluster, source, destination)
+    source.run_qmp("stop")
+    cluster.run("cluster", "start", "host0")
+    wait_until(lambda: cluster.get_volume("vol0")["attachment"]["has_client"], "QEMU reconnects")
+    complete_migration_on_source(source)
+    check_promise(destination.wait_for_resume(timeout=10, command="cont"), "the destination blocks")
+    assert destination.read_buffer(1) == NEW_DATA
+
+
+def test_disk_works_after_a_pause_while_the_daemon_is_stalled(cluster, source):
+    cluster.run("cluster", "pause", "host0")
+    with ThreadPoolExecutor() as pool:
+        pause = pool.submit(source.run_qmp, "stop")
+        time.sleep(1)
+        cluster.run("cluster", "kill", "host0")
+        pause.result()
+    cluster.run("cluster", "start", "host0")
+    source.run_qmp("cont")
+    check_promise(measure_wait(lambda: source.read_data(timeout=20)) < 20, "the read hangs")
 
 
 def test_disk_works_after_daemon_restarts_during_pause(cluster, source):
@@ -207,7 +254,6 @@ def test_destination_does_not_run_without_the_result_of_a_replayed_read(cluster,
     check_promise(not destination.wait_for_resume(timeout=3), "the destination runs without the page")
 
 
-@known_bug("QEMU 7.2 stops the second disk on a closed socket")
 def test_two_disks_work_after_daemon_restarts_while_a_pause_drains(cluster, exit_stack, attachments):
     cluster.create_volume("vol1", "1G")
     path = attach_volume(cluster, "host0", name="vol1")["vhost_user_socket_path"]

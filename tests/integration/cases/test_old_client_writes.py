@@ -217,7 +217,7 @@ def test_client_that_reconnected_and_then_closed_may_return(cluster):
 
 @pytest.mark.parametrize("frontend, write_count, trigger", [
     ("vhost-user", 4, "limit"), ("nbd", 20, "depth"), ("nbd", 1, "restart"),
-    pytest.param("nbd", 1, "outage", marks=known_bug("no daemon has seen the write wait"))])
+    ("nbd", 1, "outage")])
 def test_queued_writes_of_terminated_destination_spare_resumed_source(cluster, exit_stack, frontend,
                                                                       write_count, trigger):
     owner, standby = attach_with_standby(cluster)
@@ -247,3 +247,67 @@ def test_queued_writes_of_terminated_destination_spare_resumed_source(cluster, e
     time.sleep(8)
     lost_slots = [slot for slot in range(write_count) if source.read_data(slot * MIB) != NEW_DATA]
     check_promise(not lost_slots, f"the acknowledged writes of slots={lost_slots} were replaced")
+
+
+def queue_write_on_destination(cluster, exit_stack, *fault):
+    """Returns the source and the destination of an NBD migration, whose first write follows the `fault`."""
+    owner, standby = attach_with_standby(cluster)
+    source = ScriptedGuest(exit_stack, owner, "nbd")
+    destination = ScriptedGuest(exit_stack, standby, "nbd", "-incoming", "defer")
+    source.migrate_to(destination, cluster.directory)
+    cluster.run("cluster", *fault)
+    destination.submit_request(0, destination.WRITE, 0, data=OLD_DATA)
+    time.sleep(1)
+    return source, destination
+
+
+def test_write_of_cut_off_destination_spares_resumed_source(start_cluster, exit_stack):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    source, destination = queue_write_on_destination(cluster, exit_stack, "partition", "host1",
+                                                     "host0,server0,server1")
+    destination.process.terminate()
+    time.sleep(2)
+    source.run_qmp("cont")
+    source.write_data(0, NEW_DATA)
+    cluster.run("cluster", "pause", "host0")  # Keeps the hosts apart while the partition changes.
+    cluster.run("cluster", "pause", "host1")
+    cluster.run("cluster", "heal")
+    cluster.run("cluster", "partition", "host1", "host0")
+    cluster.run("cluster", "resume", "host0", "host1")
+    time.sleep(4)
+    cluster.run("cluster", "heal")
+    destination.process.wait(timeout=60)
+    check_new_data(source)
+
+
+@known_bug("the hosts see the same requests as in a migration that ends during the outage")
+def test_write_of_terminated_destination_spares_source_that_has_exited(cluster, exit_stack):
+    source, destination = queue_write_on_destination(cluster, exit_stack, "stop", "host1")
+    destination.process.terminate()
+    source.run_qmp("cont")
+    source.write_data(0, NEW_DATA)
+    source.kill()
+    cluster.run("cluster", "start", "host1")
+    destination.process.wait(timeout=60)
+    with RawNbdClient(cluster.get_volume("vol0")) as client:
+        check_new_data(client)
+
+
+@pytest.mark.parametrize("decision", ["exit", "detach"])
+def test_nbd_migration_that_ends_during_an_outage_continues_without_its_source(cluster, exit_stack, decision):
+    owner, standby = attach_with_standby(cluster)
+    source = ScriptedGuest(exit_stack, owner, "nbd")
+    destination = ScriptedGuest(exit_stack, standby, "nbd", "-incoming", "defer")
+    cluster.run("cluster", "stop", "host1")
+    time.sleep(1)
+    source.write_data(0, OLD_DATA)
+    cluster.run("cluster", "start", "host1")
+    source.migrate_to(destination, cluster.directory)
+    destination.submit_request(0, destination.WRITE, 0, data=NEW_DATA)
+    time.sleep(0.5)
+    if decision == "exit":
+        source.kill()
+    else:
+        cluster.run("volume", "detach", "vol0", "--host", "host0")
+    destination.wait_for_request(0)
+    check_new_data(destination)

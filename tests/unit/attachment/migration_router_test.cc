@@ -25,6 +25,7 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   void ExchangePeerState(pb::PeerState state, ResultCallback<pb::PeerState> callback) override {
     ++exchange_count;
     loop.Post([this, state, callback = std::move(callback)]() mutable {
+      if (is_silent) return;
       if (is_partitioned) return callback(absl::UnavailableError(""));
       callback((state.size_bytes() == router.GetSize() ? peer : router).ServePeerExchange(state));
     });
@@ -83,6 +84,7 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   GuestHistory& history = router.guest_history();
   GuestHistory& peer_history = peer.guest_history();
   bool is_partitioned = false;
+  bool is_silent = false;
   bool reaches_servers = true;
   int handover_request_count = 0;
   int exchange_count = 0;
@@ -304,6 +306,28 @@ TEST_F(MigrationRouterTest, DestinationStartsOnlyAfterADrainOfTheSourcesLog) {
   EXPECT_FALSE(may_start(7));
   history.RecordNewGuest(8, kGiB);
   EXPECT_TRUE(may_start(8));
+}
+
+TEST_F(MigrationRouterTest, DestinationWaitsForASilentSourceButNotForOneThatIsDown) {
+  peer_history.RecordNewGuest(6, kGiB);
+  history.RecordNewGuest(7, kGiB);
+  scheduler.RunFor(10ms);
+  is_partitioned = true;
+  scheduler.RunFor(5s);
+  EXPECT_TRUE(history.MayStart(7));
+  is_silent = true;
+  scheduler.RunFor(5s);
+  is_silent = false;
+  scheduler.RunFor(5s);
+  EXPECT_FALSE(history.MayStart(7));
+  is_partitioned = false;
+  scheduler.RunFor(2s);
+  EXPECT_TRUE(history.MayStart(7));
+
+  history.RecordQueueStart(7);
+  is_silent = true;
+  scheduler.RunFor(5s);
+  EXPECT_TRUE(history.MayStart(7));
 }
 
 TEST_F(MigrationRouterTest, NothingOfAnEarlierMigrationAffectsTheNext) {
