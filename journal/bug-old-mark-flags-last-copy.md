@@ -10,6 +10,10 @@
 
 **Failed attempt.** Trusting any own mark that the disk covers also passed the test, and covered copies that lack several mounts. But a `run_directory` that returns together with the disk would then have hidden a real rollback.
 
-**Open.** After a reboot, or if the copy lacks several mounts, nothing orders the two histories, and the replica is flagged. A read-only mount's id is covered by every later mount that finds the same journal; no failure of that was found by reading the code.
+**Several lost mounts.** The copy's next mount had a lower count than the lost one, so it could have been its ancestor. A mount's count now skips ahead to the Unix time in seconds. Every rule needs only that a descendant
+has a higher count, which holds with any clock. A wrong clock merely brings the needless flag back.
 
-**Test.** `RecoveryTest.OldMarkSparesALastCopyThatHasEveryWrite`, and `test_old_mark_spares_a_last_copy_that_has_every_write` in tests/integration/cases/test_open_mirror_bugs.py.
+**Open.** If the machine reboots between that write and its first heartbeat, `run_directory` is gone and the replica is flagged. Storing the write's mount on the disk would not do: a second old copy would bring that
+claim back without the later writes.
+
+**Test.** `LostMountTest.OldMarkSparesALastCopyThatHasEveryWrite`, and `test_old_mark_spares_a_last_copy_that_has_every_write` in tests/integration/cases/test_open_mirror_bugs.py.

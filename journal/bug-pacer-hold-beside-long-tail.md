@@ -12,4 +12,4 @@
 
 **Cost.** Beside such a source, a guest is slowed less, so a resync to a slower target can take longer.
 
-**Test.** `test_slow_resync_target_holds_no_write_past_the_bound` in `tests/integration/cases/test_request_progress.py`, unchanged.
+**Test.** `test_slow_resync_target_holds_no_write_past_the_bound` in `tests/integration/cases/test_request_progress.py`, unchanged. `SourceTailTest` in `tests/unit/mirror/resync_pacing_test.cc` has a deterministic case for each cause.

@@ -20,7 +20,8 @@ HoleBitmap DecodeHoleBitmap(std::string_view bytes);
 // disk covers it.
 struct WriteMark {
   // The disk's mount count in the upper 32 bits and a random number in the lower 32, so a rolled-back disk
-  // does not repeat an id. 0 means "no mark".
+  // does not repeat an id. 0 means "no mark". The count exceeds that of each mount in the disk's history.
+  // It also skips ahead to the Unix time in seconds, and so normally exceeds those that a rollback has lost.
   uint64_t mount_id = 0;
   // Increases with each durable write of that mount: 65,536 times the highest durable record, minus the
   // number of lower records that are not durable.

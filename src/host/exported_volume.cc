@@ -4,6 +4,7 @@
 
 #include "absl/time/clock.h"
 #include "attachment/status_encoding.h"
+#include "protocol/messages.h"
 #include "service/grant_signature.h"
 
 namespace sidewinder {
@@ -35,7 +36,9 @@ ExportedVolume::ExportedVolume(UringEventLoop& loop, Network& network, const Hos
 
 pb::AttachmentStatus ExportedVolume::GetStatus() const {
   pb::AttachmentStatus status = attachment_.GetStatus();
-  status.set_grant_signer_id(GetGrantSignerId(client_.GetSignedGrant()));
+  const std::string grant = client_.GetSignedGrant();
+  status.set_grant_signer_id(
+      CoversLayout(PeekGrant(grant), status.assignment().layout()) ? GetGrantSignerId(grant) : 0);
   if (sockets_.IsListening()) {
     status.set_nbd_socket_path(sockets_.nbd_path());
     status.set_vhost_user_socket_path(sockets_.vhost_user_path());

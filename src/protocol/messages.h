@@ -50,6 +50,11 @@ inline auto GetVersion(const pb::MembershipRecord& record) {
 inline auto GetVersion(const pb::Fence& fence) { return std::tuple(fence.generation(), fence.incarnation()); }
 // Of an AccessGrant or a StoredGrant.
 auto GetGrantVersion(const auto& grant) { return std::pair(grant.generation(), grant.assignment_sequence()); }
+// If not, the host reports grant_signer_id=0 and so gets a new grant. A server that has missed a resize
+// learns of it from that grant, even if it reaches no controller.
+inline bool CoversLayout(const pb::AccessGrant& grant, const pb::VolumeLayout& layout) {
+  return grant.size_bytes() >= layout.size_bytes();
+}
 // Returns `update` with the larger size. A restore of etcd can lose a resize that a guest has seen.
 pb::VolumeLayout MergeLayouts(const pb::VolumeLayout& held, pb::VolumeLayout update);
 

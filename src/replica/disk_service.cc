@@ -40,7 +40,7 @@ class DiskServiceImpl final : public DiskService {
         device_(loop, disk),
         disk_(loop, device_, group.shared_queue()),
         mounter_(loop, disk_, device_, options_.server, options_.bandwidth_bytes_per_second,
-                 options_.check_blank_disk, options_.allows_read_only_mount,
+                 options_.check_blank_disk, options_.allows_read_only_mount, options_.unix_time,
                  [this, callback =
                             std::move(mount_callback)](absl::StatusOr<std::unique_ptr<Store>> store) mutable {
                    mount_error_ = store.ok() ? StartServing(*std::move(store)) : store.status();

@@ -32,6 +32,8 @@ struct DiskServiceOptions {
   bool allows_read_only_mount = false;
   // The free bytes of the file system below the disk.
   std::function<uint64_t()> get_free_space = [] { return 0; };
+  // At the start. It orders this mount after those that an old copy of the disk lacks. Any value is safe.
+  Duration unix_time{};
 };
 
 // Serves the data protocol for the replicas of one disk. Belongs to the disk's event loop. Destroying it

@@ -21,6 +21,9 @@ constexpr uint64_t kWriteSize = kMiB;
 constexpr Duration kUnreadableJournalTimeout = 30s;
 constexpr Duration kUnreadableJournalRetryInterval = 1s;
 
+// A clock that is far ahead must leave counts for later mounts.
+constexpr int64_t kMaxClockMountCount = 0xf0000000;
+
 uint64_t DecodeReplicaSize(const std::string& encoded_metadata) {
   pb::ReplicaMetadata metadata;
   pb::ReplicaLabel label;
@@ -32,12 +35,14 @@ uint64_t DecodeReplicaSize(const std::string& encoded_metadata) {
 
 StoreMounter::StoreMounter(EventLoop& loop, Disk& disk, WriteProtectableDisk& device, std::string server,
                            uint64_t bandwidth, BlankDiskCheck check_blank_disk, bool allows_read_only,
-                           ResultCallback<std::unique_ptr<Store>> callback)
+                           Duration unix_time, ResultCallback<std::unique_ptr<Store>> callback)
     : loop_(loop),
       disk_(disk),
       device_(device),
       options_{.server = std::move(server),
                .accepts_unreadable_journal = false,
+               .min_mount_count =
+                   static_cast<uint32_t>(std::clamp<int64_t>(unix_time / 1s, 1, kMaxClockMountCount)),
                .decode_replica_size = DecodeReplicaSize},
       bandwidth_(bandwidth),
       check_blank_disk_(std::move(check_blank_disk)),

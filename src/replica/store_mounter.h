@@ -19,7 +19,7 @@ class StoreMounter {
   // If `bandwidth` is 0, the format stores a measured value. `callback` gets the errors of MountStore.
   // `device` lies below `disk`.
   StoreMounter(EventLoop& loop, Disk& disk, WriteProtectableDisk& device, std::string server,
-               uint64_t bandwidth, BlankDiskCheck check_blank_disk, bool allows_read_only,
+               uint64_t bandwidth, BlankDiskCheck check_blank_disk, bool allows_read_only, Duration unix_time,
                ResultCallback<std::unique_ptr<Store>> callback);
 
   bool IsReadOnly() const { return options_.is_read_only; }

@@ -117,6 +117,7 @@ void DiskWorker::MountDisk(DiskGroup& group) {
                                RemountIfRemoved(group);
                              }};
   options.allows_read_only_mount = true;
+  options.unix_time = std::chrono::system_clock::now().time_since_epoch();
   options.get_free_space = [this] {
     std::error_code error;
     const uint64_t free_space = std::filesystem::space(GetPath(), error).available;

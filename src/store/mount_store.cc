@@ -55,6 +55,7 @@ class Mount {
         layout_(state_->layout),
         accepts_unreadable_journal_(options.accepts_unreadable_journal),
         is_read_only_(options.is_read_only),
+        min_mount_count_(options.min_mount_count),
         has_unreadable_remap_table_(
             Poison(/*checksum_seed=*/0)
                 .HasUnreadableSector(header_area.span().subspan(kRemapTableOffset, 2 * kRemapSlotSize))),
@@ -286,7 +287,7 @@ class Mount {
   void StartNewMount() {
     const std::vector<WriteMark>& mounts = state_->mounts;
     const uint64_t mount_count = mounts.empty() ? 1 : GetMountCount(mounts.back().mount_id) + 1;
-    AddMount(MakeMountId(mount_count, loop_.GenerateRandom()));
+    AddMount(MakeMountId(std::max(mount_count, min_mount_count_), loop_.GenerateRandom()));
     state_->journal_seed = loop_.GenerateRandom();
     FlagLostWrites();
     AllocateReservedArea(*state_);
@@ -365,6 +366,7 @@ class Mount {
   const StoreLayout layout_;
   const bool accepts_unreadable_journal_;
   const bool is_read_only_;
+  const uint64_t min_mount_count_;
   const bool has_unreadable_remap_table_;
   ResultCallback<std::unique_ptr<Store>> callback_;
 

@@ -183,6 +183,7 @@ struct MountOptions {
   absl::Status space_error;
   // Takes the superblock's copy even if another format may own the disk. Requires a write-protected disk.
   bool accepts_foreign_header = false;
+  uint32_t min_mount_count = 1;  // See WriteMark::mount_id.
   ReplicaSizeDecoder decode_replica_size = [](const std::string&) { return 0; };
 };
 

@@ -15,6 +15,8 @@ constexpr uint64_t kSequenceGap = 1 << 24;
 constexpr Duration kIdleHandshakeTimeout = 3s;
 // A delayed request of a crashed daemon can take a later grant without a change of the assignment.
 constexpr Duration kGenerationCheckInterval = 30s;
+// A late report of the previous daemon can remove a replica that a restart awaits from etcd's set.
+constexpr Duration kRecordRefreshInterval = 1s;
 
 // A tentative record counts as withdrawn, since the fence keeps its final record out. But a disk that was
 // mounted again may have lost the final record, so the result then still lists the suspects as such.
@@ -145,10 +147,11 @@ void Recovery::CheckGeneration() {
     return;
   context_.environment.control_plane.FetchRecord(
       context_.attach.fence().generation(),
-      control_call_.StartAttempt([this, check_time = generation_check_time_](const auto&) {
+      control_call_.StartAttempt([this, check_time = generation_check_time_](const auto& record) {
         // A request that arrived during the call needs another one.
         if (generation_check_time_ == check_time)
           generation_check_time_ = context_.clock.GetTime() + kGenerationCheckInterval;
+        if (IsRestart() && !HasDecided()) HandleFetchedRecord(*record);
       }));
 }
 
@@ -191,6 +194,9 @@ void Recovery::HandleFetchedRecord(const pb::MembershipRecord& record) {
   if (witness_record_ && !HasDecided() && RefutesWitness(record, *witness_record_))
     return context_.observer.HandleLaterOwner(context_.attach.fence().generation());
   etcd_record_ = record;
+  if (may_witness_be_copy_)
+    generation_check_time_ =
+        std::min(generation_check_time_, context_.clock.GetTime() + kRecordRefreshInterval);
 }
 
 void Recovery::DetectOutdatedGrant() {

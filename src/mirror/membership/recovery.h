@@ -49,6 +49,7 @@ class Recovery {
   void HandleGrant(const pb::Grant& grant);
   void FetchEtcdRecord();
   // A later grant may never reach a replica, and etcd takes no status from an outdated generation.
+  // A restart that has not decided also adopts etcd's current record.
   void CheckGeneration();
 
   pb::MembershipRecord GetHighestRecord() const;

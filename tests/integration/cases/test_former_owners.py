@@ -67,6 +67,23 @@ def test_replica_that_missed_a_resize_accepts_the_new_range(start_cluster):
         assert client.pread(4 * KIB, 100 * MIB) == b"c" * 4 * KIB
 
 
+def test_replica_that_no_controller_reaches_accepts_the_new_range(start_cluster):
+    cluster = start_cluster(servers=2, disks_per_server=1, hosts=1, enable_partitions=True)
+    uri = create_written_volume(cluster)
+    cluster.run("cluster", "partition", "server0", "controller0")
+    cluster.run("cluster", "pause", "server0")
+    with connect_nbd(uri) as client:
+        client.pwrite(b"b" * 4 * KIB, 0)
+    cluster.wait_until_ejected(["vol0"], "server0")
+    wait_until(lambda: cluster.run("volume", "resize", "vol0", "--size", "128M", check=False).returncode == 0)
+    with connect_nbd(uri) as client:
+        client.pwrite(b"c" * 4 * KIB, 100 * MIB)
+        cluster.run("cluster", "resume", "server0")
+        wait_for_promise(lambda: cluster.get_replica_states("vol0")["server0"] == "in_sync", "it rejoins")
+        cluster.run("cluster", "kill", "server1")
+        assert client.pread(4 * KIB, 100 * MIB) == b"c" * 4 * KIB
+
+
 def test_kept_lost_replica_refuses_the_former_owner(start_cluster):
     cluster = start_cluster(servers=3, disks_per_server=1, hosts=2)
     create_written_volume(cluster)

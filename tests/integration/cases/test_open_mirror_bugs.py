@@ -15,8 +15,7 @@ def restart_server(cluster):
     cluster.run("cluster", "start", "server0")
 
 
-@pytest.mark.parametrize("lost_mount_count", [
-    1, pytest.param(2, marks=known_bug("nothing shows that the lost mounts precede the last write"))])
+@pytest.mark.parametrize("lost_mount_count", [1, 2])
 def test_old_mark_spares_a_last_copy_that_has_every_write(start_cluster, lost_mount_count):
     cluster = start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="64M")
     with connect_nbd(cluster.create_attached_volumes(1, "8M")["vol0"]) as client:

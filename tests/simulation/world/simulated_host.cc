@@ -2,6 +2,7 @@
 
 #include "attachment/removal_call.h"
 #include "controller/operations/assignment_delivery.h"
+#include "protocol/messages.h"
 #include "tests/simulation/world/unsigned_grants.h"
 #include "tests/simulation/world/world.h"
 
@@ -94,7 +95,9 @@ pb::HostStatus SimulatedHost::GetStatus() {
     const std::string& grant = state_files_.at(volume_id).content().signed_grant();
     pb::AttachmentStatus& entry = *status.add_attachments() = attachment.product().GetStatus();
     entry.set_signed_grant(grant);
-    entry.set_grant_signer_id(grant.empty() ? 0 : UnsignedGrantKeys::kSignerId);
+    const bool is_current =
+        CoversLayout(ParseUnsignedGrant(grant).value_or(pb::AccessGrant()), entry.assignment().layout());
+    entry.set_grant_signer_id(is_current ? UnsignedGrantKeys::kSignerId : 0);
   }
   return status;
 }

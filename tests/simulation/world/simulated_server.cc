@@ -129,10 +129,13 @@ void SimulatedServer::MountDisk(uint32_t disk_index) {
   auto device = std::make_unique<SimulatedDisk>(loop(), media_[disk_index], options);
   disk.device = device.get();
   disk.disk = std::make_unique<FaultInjectingDisk>(loop(), std::move(device), defects_[disk_index]);
-  disk.service = StartDiskService(
-      loop(), *disk.disk, *group_, generations_,
-      {name(), disk_index, world_.config().disk_bytes_per_second, [this] { SendHeartbeat(); }},
-      std::bind_front(&SimulatedServer::HandleMountResult, this, disk_index));
+  disk.service = StartDiskService(loop(), *disk.disk, *group_, generations_,
+                                  {.server = name(),
+                                   .disk_index = disk_index,
+                                   .bandwidth_bytes_per_second = world_.config().disk_bytes_per_second,
+                                   .state_change_handler = [this] { SendHeartbeat(); },
+                                   .unix_time = world_.scheduler().GetElapsedTime()},
+                                  std::bind_front(&SimulatedServer::HandleMountResult, this, disk_index));
 }
 
 // DiskWorker also tries while the device is absent, which fails without any effect.

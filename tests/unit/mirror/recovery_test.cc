@@ -228,8 +228,10 @@ TEST_F(RecoveryTest, RestartOfAWaitingTakeoverStillDetectsARollback) {
   EXPECT_TRUE(KeepsWaiting(StartRead()));
 }
 
+class LostMountTest : public RecoveryTest, public testing::WithParamInterface<int> {};
+
 // The controller's mark is of a mount that the copy lacks, and in which the replica stored nothing.
-TEST_F(RecoveryTest, OldMarkSparesALastCopyThatHasEveryWrite) {
+TEST_P(LostMountTest, OldMarkSparesALastCopyThatHasEveryWrite) {
   EjectServer1();
   world_.RunFor(10s);
   const SparseImage snapshot = server0_.medium(0).TakeSnapshot();
@@ -237,8 +239,10 @@ TEST_F(RecoveryTest, OldMarkSparesALastCopyThatHasEveryWrite) {
     server0_.Crash();
     server0_.Start();
   };
-  restart_server();
-  world_.RunFor(20s);
+  for (int mount_count = 0; mount_count < GetParam(); ++mount_count) {
+    restart_server();
+    world_.RunFor(20s);
+  }
   world_.controller().Crash();
   world_.ReplaceDisk(server0_, 0, snapshot);
   server0_.Start();
@@ -247,6 +251,26 @@ TEST_F(RecoveryTest, OldMarkSparesALastCopyThatHasEveryWrite) {
   world_.controller().Start();
   world_.RunFor(20s);
   Read();
+}
+
+INSTANTIATE_TEST_SUITE_P(LostMountCount, LostMountTest, testing::Values(1, 2, 5));
+
+// The previous daemon's report of an ejection reaches etcd after its successor has read etcd's set.
+TEST_F(RecoveryTest, RestartStopsWaitingForAReplicaThatALateReportRemoves) {
+  Write();
+  world_.controller().Crash();
+  server1_.Crash();
+  Write();
+  const pb::MembershipRecord late_record = world_.GetCommittedRecord(kVolumeId);
+  host0_.Crash();
+  host0_.state_files().at(kVolumeId).RemoveCopyDetection();
+  world_.controller().Start();
+  host0_.Start();
+  const Request read = StartRead();
+  ASSERT_TRUE(KeepsWaiting(read, 10s));
+  world_.controller().UpdateVolume(
+      kVolumeId, [&](pb::VolumeRecord& volume, uint64_t) { *volume.mutable_membership() = late_record; });
+  EXPECT_FALSE(KeepsWaiting(read, 2s));
 }
 
 TEST_F(RecoveryTest, OldStateFileDoesNotKeepAnEjectedReplicaIfTheSurvivorFailsWrites) {

@@ -129,6 +129,31 @@ TEST_F(ResyncPacingTest, LateWriteOfTheSourceDoesNotLengthenLaterHolds) {
   EXPECT_LT(guest_.statistics().max_latency, Guest::kPromisedLatency);
 }
 
+class SourceTailTest : public ResyncPacingTest {
+ protected:
+  // Returns the longest wait at `depth`, while one in `period` operations of the source takes `tail_latency`.
+  Duration MeasureMaxLatency(size_t depth, Duration tail_latency, int period) {
+    server0_.SetExtraLatency(0, [=, count = 0](const SimulatedDiskOperation& operation) mutable {
+      return operation.traffic_class == TrafficClass::kGuest && ++count % period == 0 ? tail_latency
+                                                                                      : Duration();
+    });
+    RunWrites({kVolumeId}, depth, 3s);
+    guest_.statistics() = {};
+    RunWrites({kVolumeId}, depth, 8s);
+    return guest_.statistics().max_latency;
+  }
+};
+
+TEST_F(SourceTailTest, HoldLeavesTimeForTheTail) {
+  StartResync(48 * kMiB, 40);
+  EXPECT_LT(MeasureMaxLatency(/*depth=*/200, 1200ms, /*period=*/100), Guest::kPromisedLatency);
+}
+
+TEST_F(SourceTailTest, HeldWritesAreNoQueue) {
+  StartResync(48 * kMiB, 25);
+  EXPECT_LT(MeasureMaxLatency(/*depth=*/400, 900ms, /*period=*/100), Guest::kPromisedLatency);
+}
+
 TEST_F(ResyncPacingTest, ResyncGetsItsShareBesideBusyNeighbours) {
   StartResync(8 * kMiB, 100);
   // That takes 8 s at 5%.
