@@ -11,7 +11,8 @@ constexpr Duration kProbeDuration = 700ms;
 constexpr Duration kMinPlannedLatency = 25ms;
 // A shorter base latency may include the operations of other disks, and would make the writes a long queue.
 constexpr Duration kLongBaseLatency = 200ms;
-// The device may be behind the required rate by this time, and by one round of writes.
+// The device may be behind the required rate by this time, by the lag of the server, and by one round of
+// writes.
 constexpr Duration kMaxProbeLag = 100ms;
 constexpr double kMinOutstandingWriteCount = 8;
 constexpr double kMaxOutstandingWriteCount = 256;
@@ -23,10 +24,11 @@ Duration GetPlannedLatency(const DeviceWindow& window) {
 
 }  // namespace
 
-CapacityProbe::CapacityProbe(EventLoop& loop, MonitoredDisk& disk, ByteRange probe_area,
-                             const Throughput& required_rate)
+CapacityProbe::CapacityProbe(EventLoop& loop, MonitoredDisk& disk, const ServerLag& server_lag,
+                             ByteRange probe_area, const Throughput& required_rate)
     : loop_(loop),
       disk_(disk),
+      server_lag_(server_lag),
       offset_(probe_area.offset),
       required_rate_(required_rate),
       start_time_(loop.GetTime()),
@@ -54,14 +56,21 @@ Throughput CapacityProbe::GetShownRate() const {
   return {rate, rate * zeroes_.size()};
 }
 
+double CapacityProbe::GetCompletedCount() const {
+  return std::min<double>(completed_.operation_count,
+                          static_cast<double>(completed_.byte_count) / zeroes_.size());
+}
+
 void CapacityProbe::SendDueWrites() {
   const Duration elapsed_time = loop_.GetTime() - start_time_;
   if (elapsed_time > planned_latency_ + kProbeDuration) return;
-  const double required_count = required_writes_per_second_ * ToSeconds(elapsed_time - kMaxProbeLag);
-  has_failed_ |= success_count_ + max_outstanding_count_ < required_count;
+  const Duration max_lag = kMaxProbeLag + server_lag_.GetLag(loop_.GetTime());
+  const double required_count = required_writes_per_second_ * ToSeconds(elapsed_time - max_lag);
+  has_failed_ |= GetCompletedCount() + max_outstanding_count_ < required_count;
   if (has_failed_) return;
   const double due_count = kMargin * required_writes_per_second_ * ToSeconds(elapsed_time);
-  for (; sent_count_ < max_outstanding_count_ + std::min<double>(success_count_, due_count); ++sent_count_) {
+  const double max_count = max_outstanding_count_ + std::min(due_count - GetCompletedCount(), 0.0);
+  for (; sent_count_ - success_count_ < max_count; ++sent_count_) {
     // The rate is the host's choice, so only the window bounds the queue that guests may meet.
     if (sent_count_ - success_count_ >= kMinOutstandingWriteCount &&
         !disk_.window().IsOpen(OperationKind::kDurableWrite, loop_.GetTime()))
@@ -77,7 +86,8 @@ void CapacityProbe::RecordResult(const absl::Status& status) {
   success_count_ += status.ok();
   if (success_count_ <= kMinOutstandingWriteCount) RaiseConcurrency(2 * (loop_.GetTime() - start_time_));
   const Duration elapsed_time = std::max(loop_.GetTime() - start_time_, kMinPlannedLatency / 2);
-  shown_writes_per_second_ = std::max(shown_writes_per_second_, success_count_ / ToSeconds(elapsed_time));
+  shown_writes_per_second_ =
+      std::max(shown_writes_per_second_, GetCompletedCount() / ToSeconds(elapsed_time));
   SendDueWrites();
 }
 

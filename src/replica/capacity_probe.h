@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/throughput_meter.h"
+#include "replica/lag_meter.h"
 #include "replica/monitored_disk.h"
 
 namespace sidewinder {
@@ -13,7 +14,8 @@ class CapacityProbe {
   // The probe offers this multiple of the required rate.
   static constexpr double kMargin = 1.5;
 
-  CapacityProbe(EventLoop& loop, MonitoredDisk& disk, ByteRange probe_area, const Throughput& required_rate);
+  CapacityProbe(EventLoop& loop, MonitoredDisk& disk, const ServerLag& server_lag, ByteRange probe_area,
+                const Throughput& required_rate);
 
   MonotonicTime start_time() const { return start_time_; }
   const Throughput& required_rate() const { return required_rate_; }
@@ -21,14 +23,22 @@ class CapacityProbe {
   // Returns the highest mean rate since the start, at most the offered one, or zero once the probe has
   // failed.
   Throughput GetShownRate() const;
+  // Takes each successful operation of the device. The probe adds only what the others leave of the rate.
+  void RecordCompletion(uint64_t byte_count) {
+    ++completed_.operation_count;
+    completed_.byte_count += byte_count;
+  }
 
  private:
+  // Returns the work of the device since the start, in probe writes.
+  double GetCompletedCount() const;
   void RaiseConcurrency(Duration latency);
   void SendDueWrites();
   void RecordResult(const absl::Status& status);
 
   EventLoop& loop_;
   MonitoredDisk& disk_;
+  const ServerLag& server_lag_;
   const uint64_t offset_;
   const Throughput required_rate_;
   const MonotonicTime start_time_;
@@ -38,6 +48,7 @@ class CapacityProbe {
   int max_outstanding_count_ = 0;
   int sent_count_ = 0;
   int success_count_ = 0;
+  DeviceWindow::Amount completed_;
   double shown_writes_per_second_ = 0;
   bool has_failed_ = false;
   Timer timer_;

@@ -222,6 +222,7 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
   UpdateBaseLatency(operation, completion.busy_time, current_time);
   queue.RecordOrder(operation, current_time);
   if (current_time != completion_times_[0]) completion_times_ = {current_time, completion_times_[0]};
+  completion.last_pending_time = completion_times_[1];
   completion.was_queued = completion.is_in_order && WasQueued(operation, current_time);
   // A device with random latencies also delays operations, but reorders them widely.
   if (queue.finished_start_time - operation.start_time > latency / 2) {

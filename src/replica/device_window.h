@@ -63,7 +63,8 @@ class DeviceWindow {
     bool shows_saturation = false;
     // It is in order, and is a durable write or was ahead of the one that has waited since then.
     bool advances_writes = false;
-    Duration busy_time{};  // Since the previous completion, or since the device got work.
+    Duration busy_time{};             // Since the previous completion, or since the device got work.
+    MonotonicTime last_pending_time;  // Of the previous batch of completions, which did not include it.
   };
 
   explicit DeviceWindow(SharedQueueState& shared_queue) : shared_queue_(shared_queue) {}
@@ -81,6 +82,10 @@ class DeviceWindow {
   }
   // Whether guest requests wait for the window.
   void SetBacklogged(bool is_backlogged);
+  // True if requests wait for a window that holds only a few large operations, too few to show their queue.
+  bool MayHideQueue() const {
+    return is_backlogged_ && GetBaseLatency(OperationKind::kDurableWrite) < kMaxThrottlePeriod;
+  }
   Operation StartOperation(OperationKind kind, uint64_t byte_count, MonotonicTime current_time);
   Completion FinishOperation(const Operation& operation, MonotonicTime current_time);
 

@@ -40,6 +40,22 @@ MonotonicTime GetEqualDelayEndTime(const BlockedWriteEvidence& evidence,
                   evidence.send_time + kSlowLatencyFactor * survivor.slow_write_latency);
 }
 
+// If both devices are slow, the time outside the server's own queue is measured by the survivor's device.
+MonotonicTime GetEqualDeviceEndTime(const BlockedWriteEvidence& evidence,
+                                    const BlockedWriteEvidence::Survivor& survivor) {
+  if (std::min(evidence.device_latency.value_or(0s), survivor.device_latency) <= kHealthyDiskLatency)
+    return {};
+  return std::max(evidence.send_time, evidence.queue_end_time) + kSlowLatencyFactor * survivor.device_latency;
+}
+
+// True if the suspect holds a write although its device is fast. The survivor's slow device is no excuse for
+// that.
+bool IsWriteHungBesideSlowDevice(const BlockedWriteEvidence& evidence,
+                                 const BlockedWriteEvidence::Survivor& survivor) {
+  return evidence.device_latency && *evidence.device_latency < kHealthyPause &&
+         evidence.write_service_time > 2 * kHealthyPause && survivor.device_latency > kHealthyDiskLatency;
+}
+
 // The suspect of a rarely used volume may have had no occasion to report the lag that the survivors have.
 MonotonicTime GetStallCommitTime(const BlockedWriteEvidence& evidence) {
   Duration lag = kMaxLaggingSilenceTimeout;
@@ -60,17 +76,25 @@ DecisionList ApplyEjectionRules(const BlockedWriteEvidence& evidence) {
                           GetStallCommitTime(evidence), 0}};
   for (const BlockedWriteEvidence::Survivor& survivor : evidence.survivors) {
     decisions.front().survivor_mask |= survivor.mask;
-    // A replica that makes progress is ejected only for a survivor that keeps up, and only if it lacks
-    // capacity or no queue explains the wait.
-    if (survivor.write_service_time > kHealthyLatency) continue;
+    // A replica that makes progress is ejected only for a hung write or for a survivor that keeps up, and
+    // only if it lacks capacity or no queue explains the wait.
+    const bool is_write_hung = IsWriteHungBesideSlowDevice(evidence, survivor);
+    if (survivor.write_service_time > kHealthyLatency && !is_write_hung) continue;
+    const MonotonicTime min_commit_time =
+        is_write_hung
+            ? MonotonicTime{}
+            : std::max({survivor.last_late_reply_time + kHealthyLatency,
+                        GetEqualDelayEndTime(evidence, survivor), GetEqualDeviceEndTime(evidence, survivor)});
     const auto add_decision = [&](EjectionDecision::Cause cause, MonotonicTime deadline) {
-      const MonotonicTime commit_time = std::max({deadline, survivor.last_late_reply_time + kHealthyLatency,
-                                                  GetEqualDelayEndTime(evidence, survivor)});
+      const MonotonicTime commit_time = std::max(deadline, min_commit_time);
       decisions.push_back({cause, commit_time - kDeadlinePrepareLead, commit_time, survivor.mask});
     };
     add_decision(EjectionDecision::Cause::kRequestDeadline, GetQueuedDeadline(evidence, survivor));
-    if (survivor.is_faster && survivor.server_lag <= kMaxSurvivorLag)
-      add_decision(EjectionDecision::Cause::kLowCapacity, evidence.request_deadline - kCapacityDeadlineLead);
+    if (survivor.is_faster && (survivor.server_lag <= kMaxSurvivorLag || survivor.outpaces_device)) {
+      const Duration lead = survivor.has_queue ? kMinCapacityDeadlineLead : kCapacityDeadlineLead;
+      add_decision(EjectionDecision::Cause::kLowCapacity,
+                   std::max(evidence.request_deadline - lead, evidence.send_time + kHealthyLatency));
+    }
   }
   return decisions;
 }

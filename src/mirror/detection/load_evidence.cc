@@ -41,6 +41,12 @@ bool LacksCapacity(const LoadSample& suspect, const LoadSample& peer) {
          peer.volume_writes.Exceeds(suspect.volume_writes.Scale(kCapacityFactor));
 }
 
+bool OutpacesDevice(const LoadSample& peer, const LoadSample& suspect) {
+  return suspect.max_device_capacity &&
+         (peer.volume_writes.Exceeds(suspect.volume_writes.Scale(2)) ||
+          peer.server_writes.current.Exceeds(suspect.server_requests.current.Scale(2)));
+}
+
 void LoadEvidence::RecordReply(uint64_t byte_count, bool is_write, MonotonicTime current_time) {
   if (is_write) writes_.AddOperation(byte_count, current_time);
   if (group_byte_count_ == 0) group_start_time_ = current_time;
@@ -63,8 +69,9 @@ void LoadEvidence::RecordHostMeasurements(MonotonicTime wait_start, MonotonicTim
 }
 
 void LoadEvidence::RecordComparison(ReplicaMask faster_mask, MonotonicTime current_time) {
+  const Duration lag = sample_.max_device_capacity ? 0s : sample_.server_lag;
   const Duration confirmation =
-      std::min(kCapacityConfirmation + kSilentLagRoundCount * sample_.server_lag, kMaxCapacityConfirmation);
+      std::min(kCapacityConfirmation + kSilentLagRoundCount * lag, kMaxCapacityConfirmation);
   capacity_lack_.AddSample(faster_mask != 0, confirmation + kLoadSampleLifetime, current_time);
   capacity_lack_end_time_ = capacity_lack_.GetExpiryTime(confirmation);
   if (faster_mask != 0) faster_mask_ = faster_mask;

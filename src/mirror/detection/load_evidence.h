@@ -19,6 +19,7 @@ struct LoadSample {
   MonotonicTime time;
   Duration server_lag{};  // It delays the next report too.
   Duration write_service_time{};
+  std::optional<Duration> device_latency;
   std::optional<Throughput> max_device_capacity;  // Only of a saturated device.
   Throughput min_device_capacity;
   Throughput device_share;
@@ -33,6 +34,9 @@ struct LoadSample {
 std::optional<Throughput> GetRequiredPeerCapacity(const LoadSample& sample);
 // True if the samples prove that `peer` has several times the capacity of `suspect`, which delays a write.
 bool LacksCapacity(const LoadSample& suspect, const LoadSample& peer);
+// True if the device of `suspect` is saturated, and `peer` completes real writes at over twice the rate.
+// Unlike the probes of a disk, that holds for the CPU of the peer's server too.
+bool OutpacesDevice(const LoadSample& peer, const LoadSample& suspect);
 
 // Explains why writes to one replica are late: they wait in a queue, which is no evidence against it, or it
 // lacks capacity. Without load reports, nothing is explained. Performs no I/O and reads no clock.

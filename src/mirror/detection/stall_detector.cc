@@ -100,11 +100,19 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
       .server_lag = replica.health.GetServerLag(context_.clock.GetTime()),
       .is_server_lagging = lagging_reply_time > send_time,
       .has_write_backlog = replica.link.HasWriteBacklog()};
+  if (load.sample().IsCurrent(context_.clock.GetTime())) {
+    evidence.device_latency = load.sample().device_latency;
+    evidence.write_service_time = load.sample().write_service_time;
+  }
   const ReplicaMask faster_mask = load.GetFasterMask(context_.clock.GetTime());
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
     BlockedWriteEvidence::Survivor& entry = evidence.survivors.emplace_back(BlockedWriteEvidence::Survivor{
         survivor->mask(), survivor->link.GetWriteServiceTime(), survivor->health.last_late_reply_time(),
-        survivor->health.GetCurrentServerLag(), (faster_mask & survivor->mask()) != 0});
+        survivor->health.GetCurrentServerLag(), (faster_mask & survivor->mask()) != 0,
+        OutpacesDevice(survivor->health.load().sample(), load.sample())});
+    if (const LoadSample& sample = survivor->health.load().sample();
+        sample.IsCurrent(context_.clock.GetTime()))
+      entry.device_latency = sample.device_latency.value_or(0s);
     if (survivor->health.last_slow_reply_time() > send_time + kHealthyPause) {
       entry.slow_write_time = survivor->health.last_slow_reply_time();
       entry.slow_write_latency = survivor->health.last_slow_reply_latency();

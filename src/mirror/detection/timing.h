@@ -65,15 +65,17 @@ inline constexpr Duration kLoadSampleLifetime = 4 * kLoadReportInterval;
 // An overload or a lack of capacity must last this long, which a healthy pause and the burst after it do not.
 inline constexpr Duration kCapacityConfirmation = 500ms;
 static_assert(kCapacityConfirmation > kHealthyPause + RateHistory::kInterval);
-// The ejection is then complete by the request deadline.
-inline constexpr Duration kCapacityDeadlineLead = 100ms;
-// A lagging server delivers in bursts, so it gets as long as that deadline allows.
+// A confirmed lack of capacity ejects this long before the request deadline, once no healthy replica would
+// take as long. That leaves time to complete the backlog of all volumes that eject together.
+inline constexpr Duration kCapacityDeadlineLead = kDefaultRequestDeadline - kHealthyLatency - kHealthyPause;
+// A survivor with a queue of its own may yet turn out to be as slow.
+inline constexpr Duration kMinCapacityDeadlineLead = 100ms;
+// A lagging server delivers in bursts, so its link or CPU gets as long as the request deadline allows.
 inline constexpr Duration kMaxCapacityConfirmation = 800ms;
-static_assert(kLoadReportAge + 3 * kLoadReportInterval + kMaxCapacityConfirmation <=
-              kDefaultRequestDeadline - kCapacityDeadlineLead);
+static_assert(kLoadReportAge + 3 * kLoadReportInterval + kMaxCapacityConfirmation < kDefaultRequestDeadline);
 // The slow replica's report, the peer's capacity probe and its report, and the confirmation.
 static_assert(RateHistory::kCurrentPeriod + RateHistory::kInterval + 3 * kLoadReportInterval + kHealthyPause +
-                  kCapacityConfirmation <=
-              kDefaultRequestDeadline - kCapacityDeadlineLead);
+                  kCapacityConfirmation <
+              kDefaultRequestDeadline);
 
 }  // namespace sidewinder

@@ -269,7 +269,10 @@ void ReplicaLink::PollProgress() {
     context_.clock.WakeAfter(kOverdueAge);
   }
   const bool requests_load = NeedsLoadReport();
-  if (requests_load) poll_time = std::min(poll_time, poll_send_time_ + kLoadReportInterval);
+  if (requests_load) {
+    const bool starts_probe = !has_requested_capacity_ && FindSaturatedPeer() != nullptr;
+    poll_time = std::min(poll_time, poll_send_time_ + (starts_probe ? 0s : kLoadReportInterval));
+  }
   // The stream's progress says nothing about the connection that carries the record.
   if (outstanding_record_count_ > 0)
     poll_time = std::min(poll_time, std::max(record_send_time_, poll_send_time_) + kProgressLifetime);
@@ -280,6 +283,15 @@ void ReplicaLink::PollProgress() {
 bool ReplicaLink::NeedsLoadReport() const {
   return is_open_ &&
          context_.replicas.GetMask([](const Replica& replica) { return replica.link.HasLateWrite(); }) != 0;
+}
+
+const LoadSample* ReplicaLink::FindSaturatedPeer() const {
+  for (const Replica* peer :
+       context_.replicas.Select(~replica_.mask() & context_.replicas.GetRequiredMask())) {
+    const LoadSample& sample = peer->health.load().sample();
+    if (sample.max_device_capacity && peer->link.HasLateWrite()) return &sample;
+  }
+  return nullptr;
 }
 
 bool ReplicaLink::HasLateWrite() const { return GetOldestRequestAge(CreditClass::kWrite) >= kLoadReportAge; }
@@ -296,12 +308,11 @@ void ReplicaLink::SendPoll(bool requests_load) {
   // A pending open fences earlier generations for good, but not earlier incarnations.
   if (!IsFenced() && !context_.attach.is_serving() && stream_.fence().incarnation() == 1)
     *request.mutable_opening_stream() = stream_;
-  for (const Replica* peer : context_.replicas.Select(~replica_.mask())) {
-    const std::optional<Throughput> required = GetRequiredPeerCapacity(peer->health.load().sample());
-    if (!required || !peer->link.HasLateWrite()) continue;
-    *request.mutable_required_capacity() = EncodeThroughput(*required);
-    *request.mutable_required_share() =
-        EncodeThroughput(peer->health.load().sample().device_share.Scale(kCapacityFactor));
+  const LoadSample* saturated_peer = FindSaturatedPeer();
+  has_requested_capacity_ = saturated_peer != nullptr;
+  if (saturated_peer != nullptr) {
+    *request.mutable_required_capacity() = EncodeThroughput(*GetRequiredPeerCapacity(*saturated_peer));
+    *request.mutable_required_share() = EncodeThroughput(saturated_peer->device_share.Scale(kCapacityFactor));
   }
   request.set_skips_read_probe(stream_channel_->GetOldestSendTime(CreditClass::kRead) ==
                                    MonotonicTime::max() &&
@@ -401,6 +412,8 @@ void ReplicaLink::RecordLoadReport(const pb::LoadReport& report) {
                     .server_requests = DecodeRecentThroughput(report.server_requests())};
   if (report.has_max_device_capacity())
     sample.max_device_capacity = DecodeThroughput(report.max_device_capacity());
+  if (report.has_device_latency_microseconds())
+    sample.device_latency = ConvertMicroseconds(report.device_latency_microseconds());
   replica_.health.load().RecordSample(sample);
   for (Replica* replica : context_.replicas.Select())
     replica->health.load().RecordHostMeasurements(replica->link.GetWriteWaitStart(), sample.time);

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "mirror/detection/lagging_servers.h"
+#include "mirror/detection/load_evidence.h"
 #include "mirror/detection/replica_health.h"
 #include "mirror/detection/silent_connection_detector.h"
 #include "mirror/io/request_channel.h"
@@ -77,6 +78,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   void SendPoll(bool requests_load);
   bool HasLateWrite() const;
   bool NeedsLoadReport() const;
+  // Returns the sample of a peer whose saturated device delays a guest's write, or null.
+  const LoadSample* FindSaturatedPeer() const;
   void RecordLoadReport(const pb::LoadReport& report);
   void RecordSilentPause();
   void PingStream();
@@ -112,6 +115,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   bool is_open_pending_ = false;  // The server has sent ProgressReply.pending_open for this stream.
   bool has_open_result_ = false;
   int suspect_read_count_ = 0;
+  bool has_requested_capacity_ = false;  // In the last poll.
   bool is_polling_ = false;
   int outstanding_ping_count_ = 0;
   Duration pause_before_silence_{};  // RunningClock::GetTotalPause() at the last poll or reply.

@@ -58,6 +58,8 @@ TEST(EjectionRulesTest, ConfirmedLackOfCapacityOverridesTheQueue) {
   BlockedWriteEvidence evidence = CreateLateWriteEvidence();
   evidence.queue_end_time = evidence.overload_end_time = kBlockedWriteTime + 10s;
   evidence.survivors[0].is_faster = true;
+  ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 1300ms);
+  evidence.survivors[0].has_queue = true;
   ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 1600ms);
 }
 
@@ -68,9 +70,11 @@ TEST(EjectionRulesTest, LagOfEitherServerIsQueueTime) {
   evidence.has_write_backlog = true;
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 2500ms);
   evidence.survivors[0].is_faster = true;
-  ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 1600ms);
+  ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 1300ms);
   evidence.survivors[0].server_lag = 200ms;
   ExpectDecision(evidence, EjectionDecision::Cause::kRequestDeadline, 3300ms);
+  evidence.survivors[0].outpaces_device = true;
+  ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 1300ms);
 }
 
 TEST(EjectionRulesTest, QuietVolumeWaitsOnlyIfBothServersLag) {

@@ -54,5 +54,35 @@ TEST(ForeignQueueTest, EquallyDelayedReplicasStay) {
 
 TEST(ForeignQueueTest, DelayOfAboutOneSecond) { SweepForeignQueue(1100ms); }
 
+// The survivor must store the write, and then the record of the ejection.
+TEST(ForeignQueueTest, HungWriteWaitsOnlyForTheSurvivor) {
+  for (const Duration queue_time : {950ms, 1100ms}) {
+    ConfigureTrace(spdlog::level::err);
+    World world(
+        {.disks_per_server = 1, .host_count = 1, .medium = {.size = 16 * kGiB}, .checks_timing = false});
+    world.RunFor(2s);
+    QueuedLoad load(world.scheduler(), world.guests().front(), {16 * kKiB, 1, 1024, 10});
+    Duration time{};
+    bool has_hung = false;
+    world.servers()[0].SetExtraLatency(0, [&](const SimulatedDiskOperation&) {
+      return queue_time * (std::min<Duration>(time, 4s) / 1ms) / 4000;
+    });
+    world.servers()[1].SetExtraLatency(0, [&](const SimulatedDiskOperation& operation) -> Duration {
+      const bool is_guest_write =
+          operation.durability == Durability::kDurable && operation.range.length >= 16 * kKiB;
+      return time >= 8s && is_guest_write && !std::exchange(has_hung, true) ? 1h : 0s;
+    });
+    for (; time < 20s; time += 1ms) {
+      load.Advance(/*is_active=*/time < 14s);
+      world.RunFor(1ms);
+    }
+    EXPECT_EQ(world.violation(), "");
+    EXPECT_TRUE(has_hung);
+    EXPECT_EQ(load.GetBacklog(), 0U) << "queue_ms=" << queue_time / 1ms;
+    EXPECT_LT(load.GetWaitQuantile(1) / 1ms, (2 * queue_time + 100ms) / 1ms)
+        << "queue_ms=" << queue_time / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace sidewinder

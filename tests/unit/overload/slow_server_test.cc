@@ -42,7 +42,7 @@ int RunWithIndependentLimits(uint64_t fast_bandwidth, uint64_t slow_bandwidth, D
 }
 
 TEST(SlowServerTest, ManyDisksWithATenthOfTheBandwidthAreEjected) {
-  EXPECT_EQ(RunWithIndependentLimits(30 * kMiB, 3 * kMiB, 2s), 12);
+  EXPECT_EQ(RunWithIndependentLimits(30 * kMiB, 3 * kMiB, 1500ms), 12);
 }
 
 TEST(SlowServerTest, IdlePeerShowsTheCapacityOfAllItsDisks) {
