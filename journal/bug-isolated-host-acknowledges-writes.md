@@ -6,7 +6,17 @@
 
 **Cause.** An ejection needs only the host and the survivor.
 
-**Fix.** None exists within the promises. The two nodes see the same silence if the control plane and the other server are merely down, where the 2 s bound requires the
-acknowledgement. A lease would stop those guests in every outage of the control plane that outlasts it. `ejection_witness = "etcd"` makes the opposite choice.
+**Fix.** None exists within the promises. Each side of the partition has two histories with the same messages:
+
+| Side | One history | The other | Required |
+| --- | --- | --- | --- |
+| The host and its server | Every other node is down, or cut off and waiting. | They are cut off, and an operator has moved the volume. | In the first, a healthy in-sync replica exists, so each write must be acknowledged within 2 s. |
+| The other nodes | The two are destroyed. | They are cut off. | In the first, the volume is never served again unless an operator can give them up. |
+
+No message crosses, so each side acts alike in both histories, however long it waits. The default already waits on the second side: the takeover does not start by itself, and the declaration
+needs `--allow-data-loss`. The lost writes were saved while degraded, on the server that the operator gave up.
+
+**Rejected.** A lease from the control plane, or from any other nodes, stops a degraded volume whenever those are down for longer than the lease, which breaks the 2 s bound. Any length is a choice between that
+and a takeover that waits as long. A second confirmation that the host is dead gives the operator no new evidence. `ejection_witness = "etcd"` gives up the bound instead.
 
 **Test.** `test_isolated_host_acknowledges_no_write_after_its_server_was_declared_lost`, expected to fail, in `tests/integration/cases/test_lost_evidence.py`.

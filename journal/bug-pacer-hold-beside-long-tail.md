@@ -12,4 +12,4 @@
 
 **Cost.** Beside such a source, a guest is slowed less, so a resync to a slower target can take longer.
 
-**Test.** `test_slow_resync_target_holds_no_write_past_the_bound` in `tests/integration/cases/test_request_progress.py`, unchanged. `SourceTailTest` in `tests/unit/mirror/resync_pacing_test.cc` has a deterministic case for each cause.
+**Test.** `test_slow_resync_target_holds_no_write_past_the_bound` in `tests/integration/cases/test_request_progress.py`, unchanged. `SourceTailTest` in `tests/unit/mirror/resync_pacing_test.cc` is deterministic: its two cases wait 2.2 s and 7.9 s without the fix. Only the first cause is tested alone, since the shorter hold hid the second in every scenario that was tried.

@@ -67,12 +67,15 @@ uint64_t BlockSet::GetUnionByteCount(const BlockSet& other) const {
   return roaring_bitmap_or_cardinality(bitmap_.get(), other.bitmap_.get()) * kBlockSize;
 }
 
-std::optional<ByteRange> BlockSet::FindRun(uint64_t offset, uint64_t max_length) const {
+std::optional<ByteRange> BlockSet::FindRun(uint64_t offset, uint64_t max_length, uint64_t end_offset) const {
   roaring_uint32_iterator_t iterator;
   roaring_init_iterator(bitmap_.get(), &iterator);
   if (!roaring_move_uint32_iterator_equalorlarger(&iterator, RoundDownToBlock(offset))) return std::nullopt;
   const uint64_t first_block = iterator.current_value;
-  const uint64_t max_count = AlignUp(first_block + 1, max_length / kBlockSize) - first_block;
+  const uint64_t end_block =
+      std::min(AlignUp(first_block + 1, max_length / kBlockSize), RoundUpToBlock(end_offset));
+  if (first_block >= end_block) return std::nullopt;
+  const uint64_t max_count = end_block - first_block;
   const auto is_run = [&](uint64_t count) {
     return count <= max_count && CountBlocks(first_block, first_block + count) == count;
   };
@@ -95,8 +98,8 @@ std::optional<ByteRange> BlockSet::FindRun(uint64_t offset, uint64_t max_length)
 
 std::vector<ByteRange> BlockSet::GetRuns(ByteRange range) const {
   std::vector<ByteRange> runs;
-  for (auto run = FindRun(range.offset, kMaxVolumeSize); run && run->Overlaps(range);
-       run = FindRun(run->end(), kMaxVolumeSize)) {
+  for (auto run = FindRun(range.offset, kMaxVolumeSize, range.end()); run && run->Overlaps(range);
+       run = FindRun(run->end(), kMaxVolumeSize, range.end())) {
     runs.push_back(run->Intersect(range));
   }
   return runs;

@@ -32,8 +32,10 @@ class BlockSet {
   uint64_t GetByteCount() const;
   uint64_t GetUnionByteCount(const BlockSet& other) const;
 
-  // Returns the first run of blocks at or after `offset`, cut at a multiple of `max_length`.
-  std::optional<ByteRange> FindRun(uint64_t offset, uint64_t max_length) const;
+  // Returns the first run of blocks at or after `offset`, cut at a multiple of `max_length` and after the
+  // block before `end_offset`. Its cost grows with the run's length.
+  std::optional<ByteRange> FindRun(uint64_t offset, uint64_t max_length,
+                                   uint64_t end_offset = UINT32_MAX * kBlockSize) const;
   // Returns the maximal runs, clipped to `range`.
   std::vector<ByteRange> GetRuns(ByteRange range) const;
 

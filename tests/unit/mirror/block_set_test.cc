@@ -85,5 +85,17 @@ TEST(BlockSetTest, CutsRunsAtMultiplesOfTheMaximumLength) {
   EXPECT_EQ(blocks.FindRun(kMaxVolumeSize, kMiB), std::nullopt);
 }
 
+// Measuring the whole run takes milliseconds per call, and the clipped one under a microsecond.
+TEST(BlockSetTest, GetRunsDoesNotMeasureARunBeyondTheRange) {
+  BlockSet blocks;
+  blocks.Add({0, kMaxVolumeSize});
+  const std::clock_t start_time = std::clock();
+  for (uint64_t offset = 0; offset < 2000 * kMiB; offset += kMiB) {
+    const ByteRange range{offset, kBlockSize};
+    ASSERT_EQ(blocks.GetRuns(range), std::vector{range});
+  }
+  EXPECT_LT(std::clock() - start_time, CLOCKS_PER_SEC / 2);
+}
+
 }  // namespace
 }  // namespace sidewinder

@@ -149,7 +149,7 @@ TEST_F(SourceTailTest, HoldLeavesTimeForTheTail) {
   EXPECT_LT(MeasureMaxLatency(/*depth=*/200, 1200ms, /*period=*/100), Guest::kPromisedLatency);
 }
 
-TEST_F(SourceTailTest, HeldWritesAreNoQueue) {
+TEST_F(SourceTailTest, HoldsDoNotGrowAfterLateWrites) {
   StartResync(48 * kMiB, 25);
   EXPECT_LT(MeasureMaxLatency(/*depth=*/400, 900ms, /*period=*/100), Guest::kPromisedLatency);
 }
