@@ -6,6 +6,10 @@
 
 **Cause.** gRPC receives and parses a request before the handler checks the role, and had no memory quota.
 
-**Fix.** Requests are limited to 16 MiB. That alone bounds nothing, since gRPC 1.51 checks the size only after it has buffered the message, so each gRPC server also has a quota, beyond which it cancels calls. Six requests of 250 MiB then took 368 MiB on a server. A controller's quota is 4 GiB, because gRPC also counts up to 1 MiB of spare buffers per connection; so there the bug is only bounded.
+**First attempt.** A size limit of 16 MiB bounds nothing, since gRPC 1.51 checks the size only after it has buffered the message. A quota for each gRPC server does, but it cancels the calls of any caller, and a controller's must be 4 GiB, because gRPC counts up to 1 MiB of spare buffers per connection.
 
-**Test.** `tests/integration/cases/test_rpc_message_size.py`; its controller case is expected to fail.
+**Fix.** `RequestMeter` reads the HTTP/2 frame headers as gRPC decrypts them, and counts the bytes of incomplete requests for each role and name. Beyond 32 MiB, that caller's connection is closed. It overrides `SSL_read`, since gRPC has no hook there. The quota remains for the sum of all callers.
+
+**Rejected.** A check of the role before the request is read leaves every method that the role may call. TCP's byte counters cannot tell a slow, endless request from a long series of small ones. Terminating TLS outside gRPC would replace the authentication of all control traffic.
+
+**Test.** `tests/integration/cases/test_rpc_message_size.py`, and `tests/unit/service/request_meter_test.cc`.

@@ -31,11 +31,15 @@ std::string AccessAuthority::SignGrant(const pb::VolumeRecord& volume) const {
   return keys_ ? keys_->SignGrant(MakeAccessGrant(volume)) : "";
 }
 
-void AccessAuthority::AddRevocations(uint64_t known_version, pb::HeartbeatReply& reply) const {
+void AccessAuthority::AddRevocations(uint64_t known_version, uint64_t signer_id,
+                                     pb::HeartbeatReply& reply) const {
+  // A restored etcd accepts the list only while its signer's certificate is valid.
+  const bool needs_signature = keys_ && signer_id != 0 && signer_id != keys_->GetSignerId();
   cache_.ReadIndex([&](const FleetIndex& index) {
     const pb::Revocations& revocations = index.topology().cluster.revocations();
     reply.set_lacks_revocations(revocations.version() < known_version);
-    if (revocations.version() > known_version) *reply.mutable_revocations() = revocations;
+    if (revocations.version() > known_version || (revocations.version() == known_version && needs_signature))
+      *reply.mutable_revocations() = revocations;
   });
   if (!keys_ || !reply.has_revocations()) return;
   pb::AccessGrant content;
@@ -49,7 +53,7 @@ pb::Revocations AccessAuthority::VerifyRevocations(const pb::Revocations& claim)
 }
 
 void AccessAuthority::AddUpdates(const pb::HostHeartbeat& heartbeat, pb::HeartbeatReply& reply) const {
-  AddRevocations(heartbeat.revocation_version(), reply);
+  AddRevocations(heartbeat.revocation_version(), heartbeat.revocation_signer_id(), reply);
   if (!keys_) return;
   const uint64_t signer_id = keys_->GetSignerId();
   for (const pb::AttachmentStatus& attachment : heartbeat.status().attachments()) {
@@ -66,7 +70,7 @@ void AccessAuthority::AddUpdates(const pb::HostHeartbeat& heartbeat, pb::Heartbe
 }
 
 void AccessAuthority::AddUpdates(const pb::ServerHeartbeat& heartbeat, pb::HeartbeatReply& reply) const {
-  AddRevocations(heartbeat.revocation_version(), reply);
+  AddRevocations(heartbeat.revocation_version(), heartbeat.revocation_signer_id(), reply);
   if (!keys_) return;
   const std::vector<SharedVolume> volumes = cache_.ReadIndex(
       [&](const FleetIndex& index) { return index.ListServerVolumes(heartbeat.registration().name()); });

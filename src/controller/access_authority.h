@@ -38,7 +38,7 @@ class AccessAuthority {
 
  private:
   Duration Refresh();
-  void AddRevocations(uint64_t known_version, pb::HeartbeatReply& reply) const;
+  void AddRevocations(uint64_t known_version, uint64_t signer_id, pb::HeartbeatReply& reply) const;
 
   const FleetCache& cache_;
   const std::unique_ptr<GrantKeys> keys_;

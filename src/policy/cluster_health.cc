@@ -90,7 +90,7 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
     {"ETCD_UNAVAILABLE", HealthCheck::WARNING, "etcd does not answer, so attaches, rejoins and repairs wait",
      "restore a majority of the etcd members"},
     {"VOLUME_DEGRADED", HealthCheck::WARNING, "volumes with one in-sync replica",
-     "restore the server, or wait for the resync or rebuild"},
+     "restore the server, or wait for the resync or rebuild; `volume show` says if that cannot start"},
     {"SERVER_DOWN", HealthCheck::WARNING, "servers down", "start the server, or declare it lost"},
     {"SERVER_STALLED", HealthCheck::WARNING, "servers with a stalled disk",
      "check the disks and their controller"},

@@ -87,14 +87,8 @@ bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
   return HasRetiringReplica(volume) && kept_source_count >= 2 && !volume.layout().has_mismatch();
 }
 
-// An unclean attach has to fence every replica of the stored set that is not lost.
 bool CanAttach(const pb::VolumeRecord& volume, const VolumeHealth& health) {
-  const auto blocks_attach = [&](const ReplicaAssessment& replica) {
-    return IsInSync(volume.membership(), replica.location->replica_id()) && !replica.IsReachable() &&
-           !replica.is_read_only && replica.condition != ReplicaCondition::kLost;
-  };
-  return health.HasReadableReplica() &&
-         (IsUnwrittenSinceDetach(volume) || std::ranges::none_of(health.replicas, blocks_attach));
+  return health.HasReadableReplica() && FindAttachBlocker(volume, health) == nullptr;
 }
 
 bool IsRepairActive(const pb::VolumeRecord& volume, const VolumeHealth& health, uint64_t unix_milliseconds) {

@@ -70,15 +70,18 @@ void RecordSearch(pb::ServerRecord& server, const pb::ServerReport& report, uint
 
 void ApplyHeartbeatToSearch(pb::ServerRecord& server, const pb::ServerReport& report,
                             const pb::ServerList& list, const pb::ClusterRecord& cluster) {
+  // A record without `search` would count as searched once a search that has overlooked it ends.
+  const bool had_search = server.has_search();
+  server.mutable_search();
   if (cluster.restore_id() == 0) return;
   if (list.has_outlived_restore() ||
       (list.outlived_term_id() != 0 && list.outlived_term_id() < cluster.restore_id()))
     server.set_witness_restore_id(cluster.restore_id());
   // A new record has no disks yet, and an earlier release stored only that the whole search had ended.
-  if (!server.has_search() && cluster.searched_restore_id() == cluster.restore_id())
+  if (!had_search && cluster.searched_restore_id() == cluster.restore_id())
     RecordSearch(server, server.report(), cluster.restore_id());
   for (const pb::DiskReport& disk : report.disks()) {
-    if (server.has_search() && disk.state() == pb::DiskReport::UP && disk.replica_count() == 0)
+    if (disk.state() == pb::DiskReport::UP && disk.replica_count() == 0)
       SetIdPresent(*server.mutable_search()->mutable_disk_ids(), disk.disk_id(), true);
   }
 }

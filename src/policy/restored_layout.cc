@@ -76,6 +76,13 @@ void AdoptLostReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
         replica.fence_generation < found.highest_record.generation())
       SetIdPresent(lost_ids, replica_id, true);
   }
+  // A search recognizes a late replica by this id, since its label can be as old as the snapshot.
+  for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
+    const ReplicaId replica_id = replica.replica_id();
+    if (!found.replicas.contains(replica_id) && !found.labelled_replicas.contains(replica_id) &&
+        !found.MayBeMember(replica_id))
+      SetIdPresent(lost_ids, replica_id, true);
+  }
 }
 
 // True if a later label omits the replica, so that etcd had removed it from the layout.

@@ -110,6 +110,17 @@ std::string DescribeWait(const pb::VolumeRecord& volume, const Topology& topolog
   return fmt::format("no in-sync replica is available on {}", fmt::join(servers, " or "));
 }
 
+// Empty unless a detached volume cannot be opened.
+std::string DescribeRepairWait(const pb::VolumeRecord& volume, const VolumeHealth& health) {
+  const ReplicaAssessment* blocker =
+      volume.owner_host().empty() ? FindAttachBlocker(volume, health) : nullptr;
+  if (blocker == nullptr) return "";
+  return fmt::format(
+      "a rebuild or an attach needs the replica on {0}, which may have the latest writes; restore it, or run "
+      "`server declare-lost {0}`",
+      blocker->location->server());
+}
+
 std::string EncodeUriPath(const std::string& path) {
   std::string encoded;
   for (const unsigned char character : path) {
@@ -207,6 +218,16 @@ VolumeHealth AssessQueriedVolume(const pb::VolumeRecord& volume, const Topology&
   return health;
 }
 
+const ReplicaAssessment* FindAttachBlocker(const pb::VolumeRecord& volume, const VolumeHealth& health) {
+  if (IsUnwrittenSinceDetach(volume)) return nullptr;
+  for (const ReplicaAssessment& replica : health.replicas) {
+    if (IsInSync(volume.membership(), replica.location->replica_id()) && !replica.IsReachable() &&
+        !replica.is_read_only && replica.condition != ReplicaCondition::kLost)
+      return &replica;
+  }
+  return nullptr;
+}
+
 SharedVolume AddOwnerProgress(SharedVolume volume, const Attachment& live_status) {
   if (live_status.generation() < volume->generation() || live_status.state() == Attachment::OPENING ||
       SelectStatus(*volume, &live_status) == nullptr) {
@@ -240,8 +261,9 @@ Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
   description.set_created_unix_milliseconds(volume.created_unix_milliseconds());
   description.set_ejection_count(volume.membership().ejection_count());
   description.set_state(health.state);
-  if (health.state == Volume::STALLED || !topology.IsVerified(volume))
-    description.set_wait_reason(DescribeWait(volume, topology, live_status));
+  description.set_wait_reason(health.state == Volume::STALLED || !topology.IsVerified(volume)
+                                  ? DescribeWait(volume, topology, live_status)
+                                  : DescribeRepairWait(volume, health));
   DescribeHosts(volume, topology, description);
   for (const ReplicaAssessment& replica : health.replicas) {
     Replica& entry = *description.add_replicas();

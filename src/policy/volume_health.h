@@ -53,6 +53,10 @@ VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topolo
 VolumeHealth AssessQueriedVolume(const pb::VolumeRecord& volume, const Topology& topology,
                                  const pb::AttachmentStatus* live_status);
 
+// An unclean attach has to fence every replica of the stored set that is not lost. Returns one that cannot be
+// fenced now, or null.
+const ReplicaAssessment* FindAttachBlocker(const pb::VolumeRecord& volume, const VolumeHealth& health);
+
 // Returns `volume` with the replicas that its owner has added or rejoined since it was read. `live_status`
 // must have been read after it. A whole move can lie in between, and would show as the loss of the old
 // replica.

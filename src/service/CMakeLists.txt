@@ -6,5 +6,5 @@ sidewinder_add_library(service
           absl::synchronization protobuf::libprotobuf nlohmann_json::nlohmann_json
           grpc_access proto_event proto_node PkgConfig::xxhash
   TEST_DEPENDS grpc_server)
-# Only shared libraries refer to monotonic_waits.cc.
-target_link_options(sidewinder_service INTERFACE LINKER:--undefined=gpr_cv_wait)
+# Only shared libraries refer to monotonic_waits.cc and request_meter.cc.
+target_link_options(sidewinder_service INTERFACE LINKER:--undefined=gpr_cv_wait LINKER:--undefined=SSL_read)

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "proto/node.pb.h"
+#include "service/grant_signature.h"
 #include "service/node_config.h"
 
 namespace sidewinder {
@@ -17,6 +18,7 @@ class RevocationFile {
   template <typename Heartbeat>
   void AddToHeartbeat(Heartbeat& heartbeat) const {
     heartbeat.set_revocation_version(revocations_.version());
+    heartbeat.set_revocation_signer_id(GetGrantSignerId(revocations_.signature()));
     heartbeat.clear_revocations();
     if (is_requested_) *heartbeat.mutable_revocations() = revocations_;
   }

@@ -53,8 +53,8 @@ class RpcTransport {
   explicit RpcTransport(const std::optional<TlsConfig>& tls);
 
   // `services` must outlive the result. Each synchronous call in progress takes one thread; calls beyond
-  // `max_thread_count` fail with ResourceExhausted. gRPC 1.51 buffers a whole request before it checks the
-  // size, and cancels calls once all buffers exceed `max_buffer_bytes`.
+  // `max_thread_count` fail with ResourceExhausted. With TLS, RequestMeter limits each caller's incomplete
+  // requests. gRPC cancels any calls once the buffers of all callers exceed `max_buffer_bytes`.
   absl::StatusOr<std::unique_ptr<RpcServer>> StartServer(const std::string& listen_address,
                                                          const std::vector<grpc::Service*>& services,
                                                          int max_thread_count = 512,

@@ -171,8 +171,8 @@ def test_salvage_does_not_copy_an_incomplete_replacement(start_cluster):
     check_content(cluster, OLD_DATA, "salvaged", 60 * MIB)
 
 
-@pytest.mark.parametrize("server_count", [2, 3])
-def test_lost_replica_is_kept_through_a_restore(start_cluster, server_count):
+@pytest.mark.parametrize("server_count, is_server_late", [(2, False), (3, False), (3, True)])
+def test_lost_replica_is_kept_through_a_restore(start_cluster, server_count, is_server_late):
     cluster = start_cluster(servers=server_count, hosts=2)
     uri = create_written_volume(cluster, OLD_DATA)
     save_snapshot(cluster)
@@ -188,8 +188,12 @@ def test_lost_replica_is_kept_through_a_restore(start_cluster, server_count):
     if server_count == 3:
         wait_until_settled(cluster)
     cluster.run("volume", "detach", "vol0")
-    cluster.run("cluster", "start", "server0")
+    if not is_server_late:
+        cluster.run("cluster", "start", "server0")
     restore_etcd(cluster)
+    if is_server_late:
+        check_content(cluster, OLD_DATA, host="host1")
+        cluster.run("cluster", "start", "server0")
     wait_for_recovery(cluster)
     check_content(cluster, OLD_DATA, host="host1")
     time.sleep(3)  # Long enough to resync or delete the lost replica.

@@ -50,6 +50,23 @@ def test_restored_etcd_gets_the_revocations_back(start_cluster):
     wait_for_promise(is_refused, "the controller refuses the revoked host", 20)
 
 
+def test_revocations_are_signed_again_with_a_new_certificate(start_cluster):
+    def read_stored_lists():
+        return [path.read_bytes() for path in cluster.directory.glob("*/run/*.revocations")]
+
+    cluster = start_cluster(servers=2)
+    revoke_host0(cluster)
+    cluster.run("certificate", "issue", "controller0", "--role", "controller", "--ca-directory",
+                cluster.directory / "ca", "--output-directory", cluster.directory / "renewed")
+    cluster.run("cluster", "stop", "controller0")
+    for name in ("controller.key", "controller.crt"):
+        (cluster.directory / "renewed" / name).replace(cluster.directory / "controller0" / name)
+    cluster.run("cluster", "start", "controller0")
+    certificate = (cluster.directory / "controller0/controller.crt").read_bytes()
+    wait_for_promise(lambda: sum(certificate in stored for stored in read_stored_lists()) >= 2,
+                     "both servers keep a list that the new certificate has signed", 20)
+
+
 @known_bug("etcd checks no revocation by key")
 def test_etcd_refuses_the_revoked_key_of_a_controller(start_cluster):
     cluster = start_cluster(servers=2, controllers=2)

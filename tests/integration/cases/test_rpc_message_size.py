@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from case_helpers import KIB, MIB, check_promise, known_bug
+from case_helpers import KIB, MIB, check_promise
 from wire_clients import call_method
 
 
@@ -18,8 +18,8 @@ def read_peak_memory(node):
 @pytest.mark.isolated
 @pytest.mark.parametrize("node, method", [
     ("server0", "ServerService/CreateReplica"),
-    pytest.param("controller0", "admin.AdminService/CreateVolume",
-                 marks=known_bug("a controller buffers up to 4 GiB of requests")),
+    ("controller0", "admin.AdminService/CreateVolume"),
+    ("controller0", "NodeService/SendHostHeartbeat"),
 ])
 def test_large_requests_of_a_refused_caller_take_bounded_memory(cluster, node, method):
     def send_request(_):

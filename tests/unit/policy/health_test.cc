@@ -39,6 +39,16 @@ TEST_F(AttachedVolumeTest, FinishedResyncAddsNoProgressToTheNextOne) {
   EXPECT_EQ(description.replicas(1).resync_copied_bytes(), 1);
 }
 
+TEST(DetachedVolumeTest, UncleanVolumeNamesTheReplicaThatItsRebuildWaitsFor) {
+  const Topology topology = MakeTestFleet(3).topology;
+  pb::VolumeRecord volume = MakeTestVolume();
+  volume.add_missing_replica_ids(2);
+  EXPECT_EQ(DescribeVolume(volume, topology).wait_reason(), "");
+  volume.set_clean(false);
+  EXPECT_THAT(DescribeVolume(volume, topology).wait_reason(),
+              testing::HasSubstr("server declare-lost server1"));
+}
+
 TEST(DiskHealthTest, FullFileSystemIsNoDiskFailure) {
   FleetSnapshot fleet = MakeTestFleet(2);
   EditDisk(fleet, 1).set_state(pb::DiskReport::FAILED);

@@ -302,6 +302,15 @@ TEST_F(RestoreTest, RestartOfEtcdMakesAServerAWitnessOfLaterRestoresOnly) {
   EXPECT_EQ(server.witness_restore_id(), kTestTime + 3);
 }
 
+TEST_F(RestoreTest, ServerThatRegistersWhileTheSearchEndsIsSearched) {
+  pb::ServerRecord server = *topology_.FindServer("server2");
+  server.mutable_report()->mutable_disks(0)->set_replica_count(1);
+  ApplyHeartbeatToSearch(server, server.report(), {}, topology_.cluster);
+  topology_.servers["server2"] = std::make_shared<pb::ServerRecord>(server);
+  topology_.cluster.set_searched_restore_id(kTestTime);
+  EXPECT_THAT(ListUnsearchedServers(topology_), ElementsAre("server2"));
+}
+
 TEST_F(RestoreTest, LaterGenerationWithoutAGrantRefusesEveryFormerClient) {
   AttachTestHost(volume_, "host0");
   ListServer(0, 1, MakeMembership(volume_.generation() + 1, 1, {1, 2}));

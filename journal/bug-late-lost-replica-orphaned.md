@@ -1,0 +1,11 @@
+# A restore turned a lost replica into an orphan
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** A replica that was declared lost returned after a restore of etcd. It was reported as orphaned, and `volume salvage --from-lost-replica` could not reach the writes that only it had.
+
+**Cause.** The labels say only that some lost replica is kept outside the layout. The recovery applied that to the replicas that it found, and forgot it for one whose server was down. That replica's own label was older than the snapshot, so the later search ignored it.
+
+**Fix.** The recovery also flags each replica of the snapshot's layout that it has not found and that the labels omit.
+
+**Test.** `test_lost_replica_is_kept_through_a_restore[3-True]` in tests/integration/cases/test_restore_replicas.py.
