@@ -14,7 +14,7 @@ constexpr Duration kUnsteadyCheckInterval = 100ms;
 constexpr Duration kDrainCheckInterval = 5ms;
 constexpr Duration kReportRetryInterval = 250ms;
 
-// A mirror that is detached before it serves leaves the volume unclean, so a removal first waits this long.
+// Only a mirror that serves can make an unclean volume clean, so a removal first waits this long.
 constexpr Duration kOpenBeforeRemovalTimeout = 1500ms;
 // For final requests that no open mirror runs. With the mirror's own timeout, this stays below the time for
 // which a controller waits.
@@ -180,6 +180,7 @@ void Attachment::AdvanceMirrorPhase() {
   const bool should_own = !removal_start_time_ && assignment().mode() != pb::ATTACHMENT_MODE_STANDBY;
   if (mirror_phase_ == MirrorPhase::kDetached) {
     counters_.mirror += mirror_->GetStatus().counters;
+    tracker_->FailAbortedRequests();
     tracker_.reset();
     mirror_.reset();
     environment_.state_file.EraseState();
@@ -202,6 +203,8 @@ void Attachment::AdvanceMirrorPhase() {
     mirror_phase_ = should_own ? MirrorPhase::kActive : MirrorPhase::kDraining;
     router_.SetLocalDevice(should_own ? &*tracker_ : nullptr);
   }
+  if (mirror_phase_ == MirrorPhase::kDraining && !assignment().peer_host().empty())
+    mirror_->RecordWaitingGuest();
   if (mirror_phase_ == MirrorPhase::kDraining && CanDetach()) {
     mirror_phase_ = MirrorPhase::kDetaching;
     mirror_->Detach([this](const absl::Status& status) {
@@ -247,8 +250,12 @@ bool Attachment::CanDetach() const {
       return (!is_open || tracker_->IsIdle()) && current_time >= *removal_start_time_ + kFinalRequestTimeout;
     return is_open || current_time >= *removal_start_time_ + kOpenBeforeRemovalTimeout;
   }
-  // In a handover the guest stays connected, so none of its requests may be aborted.
-  if (!tracker_->IsIdle() || router_.IsReportingOverwrite()) return false;
+  // In a handover a guest stays connected, so none of its requests may be aborted. The peer repeats its
+  // reads.
+  const bool is_request_awaited =
+      tracker_->GetRequestCount() > forwarded_read_count_ &&
+      (environment_.handler.MayHaveGuest() || environment_.handler.HasFinalRequests());
+  if (is_request_awaited || router_.IsReportingOverwrite()) return false;
   // The state of a restarted mirror may be the only record of its writes.
   return is_open || (!is_mirror_restarted_ && status.generation != 0 &&
                      current_time >= mirror_start_time_ + kOpenBeforeHandoverTimeout &&
@@ -300,7 +307,9 @@ void Attachment::ServeForwardedRead(ByteRange range, ResultCallback<BufferList> 
         absl::InvalidArgumentError(fmt::format("offset={} length={} is not a valid read of size={}",
                                                range.offset, range.length, router_.GetSize())));
   }
-  tracker_->Read(range, [callback = std::move(callback)](absl::StatusOr<BufferList> data) mutable {
+  ++forwarded_read_count_;
+  tracker_->Read(range, [this, callback = std::move(callback)](absl::StatusOr<BufferList> data) mutable {
+    --forwarded_read_count_;
     if (!data.ok() && !absl::IsAborted(data.status())) data = absl::DataLossError(data.status().message());
     callback(std::move(data));
   });

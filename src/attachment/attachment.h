@@ -82,6 +82,7 @@ class Attachment final : private MigrationRouter::Owner {
     server_probe_.Start(assignment().layout(), std::move(callback));
   }
   void HandlePeerSize(uint64_t size) override;
+  Duration GetServerSilence() const override { return mirror_->GetStatus().silence_duration; }
 
   // Never call this inside a mirror's callback: it may destroy the mirror or the attachment.
   void Reconcile();
@@ -101,6 +102,7 @@ class Attachment final : private MigrationRouter::Owner {
   ActivityMeter activity_meter_{environment_.loop.GetTime()};
   MonotonicTime mirror_start_time_;
   bool is_mirror_restarted_ = false;
+  size_t forwarded_read_count_ = 0;  // Of the requests in `tracker_`.
   uint64_t peer_size_ = 0;
   ServerProbe server_probe_{environment_.loop, environment_.network};
   MirrorPhase mirror_phase_ = MirrorPhase::kAbsent;

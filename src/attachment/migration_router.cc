@@ -63,6 +63,7 @@ pb::PeerState MigrationRouter::BuildPeerState() {
   owner_.FlushRequests(/*includes_all=*/false);
   pb::PeerState state;
   state.set_size_bytes(size_);
+  if (local_device_ != nullptr) state.set_server_silence_microseconds(owner_.GetServerSilence() / 1us);
   for (const WaitingWrite& write : waiting_writes_) {
     if (state.held_writes_size() == kMaxPeerRangeCount) break;
     AppendPeerRange(*state.mutable_held_writes(), write.range, write.id);
@@ -90,6 +91,8 @@ void MigrationRouter::ApplyPeerState(const pb::PeerState& state) {
       write.remaining.Remove(entry->second);
   }
   if (state.has_guest_report()) guest_history_.ApplyPeerReport(state.guest_report());
+  peer_server_silence_ =
+      loop_.GetTime() - DecodePeerAge(state.server_silence_microseconds(), loop_.GetTime());
   owner_.HandlePeerSize(state.size_bytes());
 }
 
@@ -327,8 +330,10 @@ bool MigrationRouter::NeedsHandover() const {
         return std::ranges::any_of(call.second,
                                    [](const WaitingRead& read) { return read.callback != nullptr; });
       });
-  const MonotonicTime start_time = std::min(first_failure_time_.value_or(MonotonicTime::max()),
-                                            std::max(read_progress_time_, peer_link_.last_reply_time()));
+  // An owner that no server answers is as useless as a silent one.
+  const MonotonicTime start_time =
+      std::min(first_failure_time_.value_or(MonotonicTime::max()),
+               std::max(read_progress_time_, peer_link_.last_reply_time() - peer_server_silence_));
   return has_awaited_read && loop_.GetTime() >= start_time + kForwardingTimeout;
 }
 

@@ -31,6 +31,8 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
     // See ServerProbe::Start.
     virtual void ProbeServers(absl::AnyInvocable<void(bool is_reachable)> callback) = 0;
     virtual void HandlePeerSize(uint64_t size) = 0;
+    // See MirrorStatus::silence_duration. Only while the router has a local device.
+    virtual Duration GetServerSilence() const = 0;
   };
 
   // Starts as a standby.
@@ -139,6 +141,7 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   std::map<uint64_t, std::vector<WaitingRead>> forwarded_reads_;  // By call.
   uint64_t next_call_id_ = 0;
   MonotonicTime read_progress_time_;  // Of the last answer, or of the first read after an idle time.
+  Duration peer_server_silence_{};    // As of the peer's last state.
   std::optional<MonotonicTime> first_failure_time_;  // Since then.
   std::deque<WaitingWrite> waiting_writes_;
   bool is_requesting_handover_ = false;

@@ -25,6 +25,7 @@ class RequestTracker final : public BlockDevice {
         handle_first_write_(std::move(handle_first_write)) {}
 
   bool IsIdle() const { return requests_.size() == 0; }
+  size_t GetRequestCount() const { return requests_.size(); }
   bool HasReceivedWrite() const { return !handle_first_write_; }
   // Returns the age of the oldest outstanding request, or zero.
   Duration GetOldestWait() const;

@@ -18,8 +18,10 @@
 namespace sidewinder {
 namespace {
 
-// A detach fails the requests that are still outstanding after this long. The intent bitmaps cover them.
+// A detach fails the writes that are still outstanding after this long. The intent bitmaps cover them.
 constexpr Duration kDetachDrainTimeout = 3s;
+// The same for reads, which the next owner can repeat.
+constexpr Duration kDetachReadTimeout = 100ms;
 // A detach waits this long for the last intent clear, which only saves the next owner a comparison.
 constexpr Duration kDetachClearTimeout = 100ms;
 
@@ -67,6 +69,12 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
 
   void RecheckGeneration() override {
     if (recovery_) recovery_->RequestGenerationCheck();
+  }
+
+  void RecordWaitingGuest() override {
+    if (!recovery_ || oldest_queued_arrival_time_) return;
+    oldest_queued_arrival_time_ = context_.clock.GetTime();
+    context_.clock.WakeNow();
   }
 
   void CancelQueuedRequests() override {
@@ -280,7 +288,8 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   // Returns true once no request is outstanding and the last intent clear has had its time.
   bool DrainRequests() {
     write_path_.ReleaseHeldWrites();
-    if (!write_path_.pending_writes().empty() || !read_path_.IsIdle()) {
+    if (!write_path_.pending_writes().empty() ||
+        (!read_path_.IsIdle() && !context_.clock.CheckDeadline(detach_time_ + kDetachReadTimeout))) {
       constexpr Duration kDrainCheckInterval = 5ms;
       context_.clock.WakeAfter(kDrainCheckInterval);
       return context_.clock.CheckDeadline(detach_time_ + kDetachDrainTimeout);
@@ -300,6 +309,9 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
       // Stopping erases the marks, which may be the only evidence of a rollback.
       CountRareBranch("mirror.detach_during_restart");
       detach_record_ = membership_.GetCommittedRecord();
+    } else if (recovery_ && recovery_->IsCleanGrantUnused()) {
+      CountRareBranch("mirror.detach_before_commit");
+      detach_record_.emplace().set_generation(context_.attach.fence().generation());
     }
     // The state file goes first: once the clean flag is set, this host must not be able to restart.
     if (!is_stopped_) {

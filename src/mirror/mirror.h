@@ -40,14 +40,17 @@ class Mirror : public BlockDevice {
   // the latest, and is fenced otherwise.
   virtual void RecheckGeneration() = 0;
 
+  // A guest waits on another host, so a mirror that is opening uses the deadlines of a queued request.
+  virtual void RecordWaitingGuest() = 0;
+
   // Fails the requests that wait for the mirror to serve and are not outstanding on a replica. Call it when
   // their guest is disconnected, so that they cannot overwrite what another owner writes meanwhile. Their
   // callbacks run inside this call. No later read overtakes a write that is outstanding.
   virtual void CancelQueuedRequests() = 0;
 
-  // Refuses new requests, gives the outstanding ones 3 s, erases the state and reports the detach, retrying
-  // until etcd has it. A restart first waits for etcd to confirm its state file. A mirror whose attach has
-  // not committed stops without a report, which leaves the volume unclean.
+  // Refuses new requests, gives outstanding writes 3 s and reads 100 ms, erases the state and reports the
+  // detach, retrying until etcd has it. A restart first waits for etcd to confirm its state file. A mirror
+  // whose attach has not committed leaves the volume as clean or unclean as its grant was.
   virtual void Detach(StatusCallback callback) = 0;
 
   // Compares the in-sync replicas as background traffic. FailedPrecondition if fewer than two are in sync or

@@ -51,6 +51,7 @@ struct MirrorStatus {
   uint64_t ejection_count = 0;
   uint64_t unreconciled_bytes = 0;  // In-sync replicas may differ here by unacknowledged writes.
   uint64_t scrub_remaining_bytes = 0;
+  Duration silence_duration{};  // Since the server of an in-sync replica last answered.
   std::vector<ReplicaStatus> replicas;
   MirrorCounters counters;
   std::vector<ByteRange> unreadable_ranges;

@@ -20,6 +20,7 @@ MirrorStatus BuildStatusReport(const MirrorContext& context) {
                       .counters = context.counters};
   status.unreadable_ranges = FindUnreadableRanges(context.replicas).GetRuns();
   bool has_resync = false;
+  MonotonicTime last_reply_time;
   std::vector<std::string> wait_reasons;
   for (const Replica* replica : context.replicas.Select()) {
     // The last block or intent region can extend beyond the volume.
@@ -37,9 +38,11 @@ MirrorStatus BuildStatusReport(const MirrorContext& context) {
     if (!replica->IsInSync() && !replica->difference.disputed_blocks().IsEmpty())
       status.disputed_ranges = replica->difference.disputed_blocks().GetRuns(context.GetVolumeRange());
     has_resync |= status.replicas.back().state == ReplicaState::kResyncing;
-    if (replica->IsInSync() && !replica->IsWorking())
-      wait_reasons.push_back(replica->DescribeUnavailability());
+    if (!replica->IsInSync()) continue;
+    if (!replica->IsWorking()) wait_reasons.push_back(replica->DescribeUnavailability());
+    last_reply_time = std::max(last_reply_time, replica->health.last_reply_time());
   }
+  status.silence_duration = context.clock.GetTime() - last_reply_time;
   if (!context.attach.is_serving()) return status;
   if (context.replicas.GetMask(&Replica::IsWorking) == 0) {
     status.state = VolumeState::kStalled;

@@ -240,6 +240,13 @@ absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host
                                const pb::MembershipRecord& record) {
   SW_RETURN_IF_ERROR(CheckGeneration(volume, host, record.generation()));
   if (volume.clean()) return absl::OkStatus();
+  if (record.in_sync_replica_ids().empty()) {
+    // The attach has not committed. A record that was rebuilt after a restore may lack its grant's evidence.
+    volume.set_clean(volume.session().was_clean() && !volume.has_highest_found_record() &&
+                     volume.membership().generation() < record.generation());
+    volume.clear_status();
+    return absl::OkStatus();
+  }
   // A stopped mirror cannot change its record, so the detach ends without the clean flag. The next
   // verification then has no serving owner, and waits for every server.
   if (!RevokeIncompleteVerification(volume, record).ok()) return absl::OkStatus();

@@ -59,6 +59,9 @@ class RawNbdClient:
         return self
 
     def __exit__(self, *exception):
+        self.close()
+
+    def close(self):
         self._socket.close()
 
     def _receive_bytes(self, size):

@@ -39,6 +39,8 @@ struct Bounds {
   // The first owner is a repair attachment. It has no guest, so the second grant is clean while it still
   // runs.
   bool has_repair_owner = false;
+  // An owner with a clean grant may detach before it has committed a record.
+  bool has_early_detach = false;
 };
 
 enum class PlantedBug {
@@ -48,6 +50,7 @@ enum class PlantedBug {
   kRemovalIgnoresRecord,
   kUncleanGrantIsWitness,
   kRepairOwnerServesGuest,
+  kEarlyDetachAfterCommit,
   kAttachFencesTwo,
   kRestartTrustsStateFile,
   kCommitSkipsConfirmation,
@@ -275,6 +278,14 @@ class Search {
             [](State& next, Host& host) {
               next.clean = 1;
               next.etcd_record = std::max(next.etcd_record, host.file_record);
+              host = {.report = host.report};
+            });
+    const bool has_committed = current.file_record.generation == current.generation;
+    AddStep(bounds_.has_early_detach && current.file_record.in_sync != 0 && !current.has_old_file &&
+                current.generation == state.generation &&
+                (!has_committed || bug_ == PlantedBug::kEarlyDetachAfterCommit),
+            [](State& next, Host& host) {
+              next.clean = 1;
               host = {.report = host.report};
             });
   }
@@ -507,6 +518,12 @@ TEST(MembershipModelTest, RepairAttachmentLeavesAVolumeClean) {
   EXPECT_EQ(Search(PlantedBug::kRepairOwnerServesGuest, bounds).FindViolation(), "stale read");
   const Bounds resync_bounds{.change_count = 1, .has_declaration = true, .has_repair_owner = true};
   EXPECT_EQ(Search(PlantedBug::kNone, resync_bounds).FindViolation(), "");
+}
+
+TEST(MembershipModelTest, DetachBeforeTheFirstCommitLeavesAVolumeClean) {
+  const Bounds bounds{.restart_count = 1, .change_count = 1, .has_early_detach = true};
+  EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
+  EXPECT_EQ(Search(PlantedBug::kEarlyDetachAfterCommit, bounds).FindViolation(), "stale read");
 }
 
 TEST(MembershipModelTest, ReadOnlySourceIsSafe) {

@@ -68,6 +68,7 @@ class ReplicaHealth {
   const RecentPeak& peak_read_latency() const { return peak_read_latency_; }
   // Of writes and polls.
   const RecentPeak& peak_reply_latency() const { return peak_reply_latency_; }
+  MonotonicTime last_reply_time() const { return last_reply_time_; }
   MonotonicTime last_write_progress_time() const { return last_write_progress_time_; }
   MonotonicTime last_read_progress_time() const { return last_read_progress_time_; }
   // When the disk last came out of a stall.

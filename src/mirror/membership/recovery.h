@@ -39,6 +39,11 @@ class Recovery {
     return witness_record_ && !may_witness_be_copy_ &&
            witness_record_->generation() == context_.attach.fence().generation();
   }
+  // True if the grant was clean, and no record has been committed since. No request can then have completed.
+  bool IsCleanGrantUnused() const {
+    return witness_record_ && !may_witness_be_copy_ && !is_committed_ &&
+           witness_record_->generation() < context_.attach.fence().generation();
+  }
   // Sets the wait reason, and which replicas are excluded.
   void AddToStatus(MirrorStatus& status) const;
 

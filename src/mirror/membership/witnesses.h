@@ -49,6 +49,7 @@ class ControlPlane {
   // same generation, or if `record` names a replica that is no longer in the layout.
   virtual void ReportRecord(const pb::MembershipRecord& record, StatusCallback callback) = 0;
   // Sets the clean flag, and stores `record`. If etcd holds a higher version, it takes only the later marks.
+  // A record without members restores the flag that the grant of its generation had.
   virtual void ReportDetach(const pb::MembershipRecord& record, StatusCallback callback) = 0;
 };
 

@@ -35,6 +35,7 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
     loop.StartTimer(loop.GetTime() + 1ms, std::bind_front(std::move(callback), reaches_servers));
   }
   void HandlePeerSize(uint64_t) override {}
+  Duration GetServerSilence() const override { return 0s; }
   void SetUp() override {
     router.SetSize(kGiB);
     peer.SetSize(2 * kGiB);  // The size identifies the sender of a state.

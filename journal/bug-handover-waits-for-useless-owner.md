@@ -1,0 +1,20 @@
+# A handover waited for an owner that could not serve
+
+**Found by** an independent model tester of the clients.
+
+**Symptoms.**
+
+1. A VM migrated away from a host that had lost its storage network. Its first read, and every write after it, waited until the operator detached the source.
+2. An owner that had lost the servers never gave the volume back after its client had exited with a write outstanding.
+3. With one silent server, the first write after a restart of the source's daemon waited 3 s.
+
+**Causes.** The owner answered the standby's polls, so the read started no handover. The handover of a later write waited until the owner had no
+request, which counted forwarded reads and the requests of closed connections. A mirror that opens gives a silent server 3 s unless a request is queued,
+and the request waited on the other host.
+
+**Fix.** The owner reports how long its servers have been silent, and the standby counts that as the owner's silence. A handover waits only for the
+requests of a local guest; a detach gives reads 100 ms. A mirror that is asked to hand over uses the deadlines of a queued request.
+
+**Remains.** In the second case the detach gives the abandoned write 3 s, as every detach does.
+
+**Tests.** The first three in `tests/integration/cases/test_handover_faults.py`.
