@@ -93,7 +93,7 @@ void Recovery::Restart(const pb::MirrorState& state) {
   witness_record_ = state.record();
   for (Replica* replica : context_.replicas.Select()) {
     replica->expected_mark.Initialize(context_.environment.state_file.LoadMark(replica->id()));
-    replica->expected_mark.SetLatest();
+    replica->expected_mark.SetLatest(!state.may_be_copy());
   }
   AdoptMissingMarks(state.record());
   // Replicas may now have other slots, so the record keeps the marks and the slots are emptied.
@@ -118,6 +118,7 @@ void Recovery::HandleGrant(const pb::Grant& grant) {
   previous_generation_ = grant.previous_generation();
   etcd_record_ = grant.record();
   if (grant.clean()) witness_record_ = grant.record();
+  for (Replica* replica : context_.replicas.Select()) replica->expected_mark.SetLatest(grant.clean());
   membership_.SetEjectionCount(grant.record().ejection_count());
   membership_.SetWitnessRecord(witness_record_);
   membership_.StoreState();
@@ -209,6 +210,7 @@ void Recovery::DetectOutdatedGrant() {
   CountRareBranch("mirror.grant_outdated");
   is_etcd_outdated_ = true;
   witness_record_.reset();
+  for (Replica* replica : context_.replicas.Select()) replica->expected_mark.SetLatest(false);
   membership_.SetWitnessRecord(std::nullopt);
   membership_.StoreState();
 }

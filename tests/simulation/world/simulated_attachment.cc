@@ -50,7 +50,8 @@ void SimulatedAttachment::HandleRemoved() { host_.EraseAttachment(volume_id_); }
 
 void SimulatedAttachment::HandleMirrorEvent(const MirrorEvent& event) {
   if (event.kind == MirrorEvent::Kind::kEjected && world_.config().checks_timing) CheckEjection(event);
-  if (event.kind == MirrorEvent::Kind::kRolledBack && state_file_.join_times().empty())
+  const pb::MirrorState& state = state_file_.content().mirror_state();
+  if (event.kind == MirrorEvent::Kind::kRolledBack && (!state.has_record() || state.may_be_copy()))
     world_.RecordFlagWithoutMarks(event.replica_id);
   world_.RecordMirrorEvent(event);
 }

@@ -25,9 +25,9 @@ class TrustedPeer final : public HostPeer {
   void ReportRefusal(const std::string& reason) override { spdlog::debug("refused {}", reason); }
 };
 
-bool HasValidSuperblock(const Buffer& sector) {
+bool HasValidSuperblock(const SimulatedMedium& medium, uint64_t offset) {
   pb::Superblock superblock;
-  return DecodeMessage(sector, /*seed=*/0, superblock);
+  return DecodeMessage(medium.ReadBytes({offset, kSectorSize}), /*seed=*/0, superblock);
 }
 
 }  // namespace
@@ -226,16 +226,26 @@ void SimulatedServer::HandleMountResult(uint32_t disk_index, const absl::Status&
     return SendHeartbeat();
   }
   if (disks_[disk_index].disk->IsRemoved()) return;
+  if (IsForeignHeaderError(status) && world_.corruption().HasMetadataDamage(subject)) {
+    // An operator restores the superblock, as the error says.
+    CountRareBranch("world.superblock_restored");
+    world_.scheduler().Schedule(0s, [this, &medium = media_[disk_index]] {
+      Crash();
+      medium.WriteBytes(0, medium.ReadBytes({kSuperblockCopyOffset, kSectorSize}).span());
+      Start();
+    });
+    return;
+  }
   const bool is_blank =
       std::ranges::count(media_[disk_index].ReadBytes({0, kSectorSize}).span(), 0) == kSectorSize;
   const bool is_unreadable = world_.corruption().HasMetadataDamage(subject) &&
                              status.message().find("unreadable") != std::string::npos;
   const bool is_permanent = is_unreadable && world_.corruption().transient_range_count == 0 &&
                             !defects_[disk_index]->IsReadable({0, world_.config().medium.size});
-  const bool is_superblock_overwritten = absl::IsFailedPrecondition(status) &&
-                                         !HasValidSuperblock(media_[disk_index].ReadBytes({0, kSectorSize}));
-  const bool is_destroyed =
-      is_superblock_overwritten || (!is_blank && (absl::IsDataLoss(status) || is_permanent));
+  const bool lacks_superblock = absl::IsFailedPrecondition(status) &&
+                                !HasValidSuperblock(media_[disk_index], 0) &&
+                                !HasValidSuperblock(media_[disk_index], kSuperblockCopyOffset);
+  const bool is_destroyed = lacks_superblock || (!is_blank && (absl::IsDataLoss(status) || is_permanent));
   if ((is_destroyed && world_.corruption().HasMetadataDamage(subject)) ||
       (is_blank && !defects_[disk_index]->IsWritable({0, world_.config().medium.size}))) {
     // An operator replaces a disk that cannot be formatted, or that has lost every copy of some metadata.

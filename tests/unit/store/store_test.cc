@@ -501,6 +501,15 @@ TEST_F(StoreTest, SmallDiscardsFreeAUnitUnlessAWriteIntervenes) {
   EXPECT_TRUE(IsFilledWith(kReplica, {0, kSectorSize}, 2));
 }
 
+TEST_F(StoreTest, SmallDiscardsSpareAWriteThatFollowsACompletedOne) {
+  ASSERT_TRUE(Write(kReplica, 0, CreateFilledBuffer(kBlockSize, 1)).ok());
+  ASSERT_TRUE(WriteZeroes(kReplica, {0, kKiB}).ok());
+  ASSERT_TRUE(Write(kReplica, 0, CreateFilledBuffer(kSectorSize, 2)).ok());
+  ASSERT_TRUE(WriteZeroes(kReplica, {kKiB, kBlockSize - kKiB}).ok());
+  scheduler.RunFor(1s);
+  EXPECT_TRUE(IsFilledWith(kReplica, {0, kSectorSize}, 2));
+}
+
 TEST_F(SmallStoreTest, UnfinishedRelocationTakesNoCapacity) {
   const uint64_t capacity = store->GetUsage().capacity_bytes;
   WriteSequentially(2 * kMinExtentSize, kMinExtentSize);
