@@ -287,8 +287,11 @@ void LocalReplica::RecordWrite(ByteRange range, uint64_t sequence) {
 }
 
 void LocalReplica::AddIntent(ByteRange range, uint64_t sequence) {
-  const bool is_aligned = range.offset % kBlockSize == 0 && range.length % kBlockSize == 0;
-  (is_aligned ? block_intent_ : sector_intent_).AddRange(range, sequence);
+  const uint64_t start = std::min(AlignUp(range.offset, kBlockSize), range.end());
+  const uint64_t end = std::max(AlignDown(range.end(), kBlockSize), start);
+  if (range.offset < start) sector_intent_.AddRange({range.offset, start - range.offset}, sequence);
+  if (start < end) block_intent_.AddRange({start, end - start}, sequence);
+  if (end < range.end()) sector_intent_.AddRange({end, range.end() - end}, sequence);
 }
 
 std::vector<ByteRange> LocalReplica::GetExactIntentRanges() const {

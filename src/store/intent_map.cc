@@ -17,6 +17,9 @@ void IntentMap::SetMinUnitSize(uint64_t min_unit_size) {
 }
 
 ByteRange IntentMap::AddRange(ByteRange range, uint64_t sequence) {
+  // Each region costs time, so a large discard takes no more of them than it would in units of a block.
+  while (unit_size_ < kBlockSize && range.length / GetRegionSize() > max_region_count_ / 8)
+    ChangeUnitSize(2 * unit_size_);
   while (range.length / GetRegionSize() > max_region_count_) ChangeUnitSize(2 * unit_size_);
   SetBits(range, sequence);
   while (regions_.size() > max_region_count_) ChangeUnitSize(2 * unit_size_);

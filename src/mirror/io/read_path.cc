@@ -1,5 +1,6 @@
 #include "mirror/io/read_path.h"
 
+#include <bitset>
 #include <cstring>
 
 #include "base/coverage.h"
@@ -20,6 +21,7 @@ constexpr Duration kUrgentHedgeDelay = 25ms;
 constexpr Duration kBlockedReadDelay = 25ms;
 // An error can be transient, while the other replicas never answer.
 constexpr Duration kFailedReadRetryInterval = 250ms;
+constexpr uint64_t kMaxComparedWriteCount = 16;  // Of writes that cover the whole read.
 
 // Returns true if `sector`, which was read at `offset`, has the content that `write` gives it.
 bool HasSectorOfWrite(const uint8_t* sector, uint64_t offset, const PendingWrite& write) {
@@ -31,26 +33,32 @@ bool HasSectorOfWrite(const uint8_t* sector, uint64_t offset, const PendingWrite
 
 bool BecomesVisibleAtOnce(const PendingWrite& write) { return !write.data.empty() && write.failed_mask == 0; }
 
-// Returns true if `data`, which was read from `range`, may contain `write`. A server makes a write's data
-// visible at once, so one other sector disproves that, unless it stems from a later one of the overlapping
-// `writes`.
-bool MayContainWrite(ByteRange range, const Buffer& data, const PendingWrite& write,
-                     std::span<PendingWrite* const> writes) {
-  bool has_equal_sector = false;
-  const ByteRange overlap = range.Intersect(write.range);
-  for (uint64_t offset = overlap.offset; offset < overlap.end(); offset += kSectorSize) {
-    const uint8_t* sector = data.data() + (offset - range.offset);
-    const auto replaces_sector = [&](const PendingWrite* other) {
-      return other->sequence > write.sequence && other->range.Overlaps({offset, kSectorSize}) &&
-             (!BecomesVisibleAtOnce(*other) || HasSectorOfWrite(sector, offset, *other));
-    };
-    if (HasSectorOfWrite(sector, offset, write)) {
-      has_equal_sector = true;
-    } else if (BecomesVisibleAtOnce(write) && std::ranges::none_of(writes, replaces_sector)) {
-      return false;
+// Keeps those of the overlapping `writes` that `data`, which was read from `range`, may contain. A server
+// makes a write's data visible at once, so one other sector disproves that, unless it stems from a later
+// write. The cost is bounded by examining only the latest writes. Keeping another one merely delays the read.
+void RemoveAbsentWrites(ByteRange range, const Buffer& data, absl::InlinedVector<PendingWrite*, 4>& writes) {
+  std::bitset<kMaxDataLength / kSectorSize> replaced_sectors;  // By a later write.
+  uint64_t compared_bytes = 0;
+  for (auto entry = writes.rbegin();
+       entry != writes.rend() && compared_bytes < kMaxComparedWriteCount * range.length; ++entry) {
+    const PendingWrite& write = **entry;
+    const ByteRange overlap = range.Intersect(write.range);
+    compared_bytes += overlap.length;
+    bool has_equal_sector = false;
+    bool is_disproved = false;
+    for (uint64_t offset = overlap.offset; offset < overlap.end(); offset += kSectorSize) {
+      const bool is_equal = HasSectorOfWrite(data.data() + (offset - range.offset), offset, write);
+      const size_t index = (offset - range.offset) / kSectorSize;
+      has_equal_sector |= is_equal;
+      if (is_equal || !BecomesVisibleAtOnce(write)) {
+        replaced_sectors.set(index);
+      } else {
+        is_disproved |= !replaced_sectors.test(index);
+      }
     }
+    if (is_disproved || !has_equal_sector) *entry = nullptr;
   }
-  return has_equal_sector;
+  writes.erase(std::remove(writes.begin(), writes.end(), nullptr), writes.end());
 }
 
 }  // namespace
@@ -370,13 +378,12 @@ void ReadPath::HoldReply(const Attempt& attempt, PendingRead& read, Buffer data)
   AcceptData(attempt, read, std::move(data));
   auto writes = write_path_.FindOverlappingWrites(read.header.range());
   if (!read.data.empty()) {
-    const auto overlapping_writes = writes;
-    const auto is_absent = [&](const PendingWrite* write) {
-      // Every replica that can read a repair's range already returns its data.
-      return (write->origin == WriteOrigin::kRepair && read.awaits_failed_writes) ||
-             !MayContainWrite(read.header.range(), read.data, *write, overlapping_writes);
+    RemoveAbsentWrites(read.header.range(), read.data, writes);
+    // Every replica that can read a repair's range already returns its data.
+    const auto is_harmless_repair = [&](const PendingWrite* write) {
+      return write->origin == WriteOrigin::kRepair && read.awaits_failed_writes;
     };
-    writes.erase(std::remove_if(writes.begin(), writes.end(), is_absent), writes.end());
+    writes.erase(std::remove_if(writes.begin(), writes.end(), is_harmless_repair), writes.end());
   }
   read.error = absl::OkStatus();
   if (writes.empty()) return ReleaseReply(attempt.read_id, read);

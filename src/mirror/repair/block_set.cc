@@ -58,7 +58,12 @@ uint64_t BlockSet::CountBlocks(uint64_t first_block, uint64_t end_block) const {
 }
 
 bool BlockSet::Overlaps(ByteRange range) const {
-  return !IsEmpty() && CountBlocks(RoundDownToBlock(range.offset), RoundUpToBlock(range.end())) > 0;
+  const uint64_t first_block = RoundDownToBlock(range.offset);
+  const uint64_t end_block = RoundUpToBlock(range.end());
+  if (IsEmpty()) return false;
+  // CountBlocks scans up to 8 KiB.
+  return end_block == first_block + 1 ? roaring_bitmap_contains(bitmap_.get(), first_block)
+                                      : CountBlocks(first_block, end_block) > 0;
 }
 
 uint64_t BlockSet::GetByteCount() const { return roaring_bitmap_get_cardinality(bitmap_.get()) * kBlockSize; }

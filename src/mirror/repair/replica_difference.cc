@@ -63,19 +63,14 @@ void ReplicaDifference::StartResync(const OpenState& target, ByteRange volume_ra
   }
   BlockSet partial_blocks = blocks.Clone();
   partial_blocks.Remove(intent.whole_blocks());
-  AddDirtySectors(intent, partial_blocks);
+  // The other sectors of those blocks stay kCurrent.
+  intent.Intersect(partial_blocks);
+  dirty_sectors_.Add(intent);
+  dirty_blocks_.Add(partial_blocks);
   blocks.Remove(partial_blocks);
   unverified_blocks_.Add(blocks);
   last_missed_sequence_ = last_write_sequence;
   is_known_ = true;
-}
-
-void ReplicaDifference::AddDirtySectors(const SectorSet& intent, const BlockSet& blocks) {
-  for (const ByteRange run : blocks.GetRuns({0, kMaxVolumeSize})) {
-    for (uint64_t offset = run.offset; offset < run.end(); offset += kSectorSize) {
-      if (intent.Contains(offset)) AddDirtyRange({offset, kSectorSize});
-    }
-  }
 }
 
 void ReplicaDifference::RemoveTrailingWrite() {

@@ -95,8 +95,6 @@ class ReplicaDifference {
 
  private:
   bool AreIntentBitmapsValid(const OpenState& target) const;
-  // Makes the sectors of `intent` in `blocks` dirty, so that the others of those blocks stay kCurrent.
-  void AddDirtySectors(const SectorSet& intent, const BlockSet& blocks);
 
   const uint64_t creation_sequence_;
   bool is_known_ = false;

@@ -53,6 +53,11 @@ void SectorSet::Remove(const BlockSet& blocks) {
   for (BlockSet& partial_blocks : partial_blocks_) partial_blocks.Remove(blocks);
 }
 
+void SectorSet::Intersect(const BlockSet& blocks) {
+  whole_blocks_.Intersect(blocks);
+  for (BlockSet& partial_blocks : partial_blocks_) partial_blocks.Intersect(blocks);
+}
+
 std::vector<ByteRange> SectorSet::GetRuns(ByteRange range) const {
   std::vector<ByteRange> runs;
   for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize) {

@@ -14,6 +14,7 @@ class SectorSet {
   void Add(const SectorSet& other);
   void Remove(ByteRange range);
   void Remove(const BlockSet& blocks);
+  void Intersect(const BlockSet& blocks);
 
   // Returns the blocks that have a sector in the set.
   BlockSet GetBlocks() const;

@@ -137,6 +137,14 @@ TEST_F(StreamTest, ClearIntentKeepsLaterWritesAndStoresMarks) {
   EXPECT_EQ(server_.ConnectClient()->OpenStream(MakeStreamId(1, 3)).intent_base_marks_size(), 1);
 }
 
+// By sector, they would need so many regions that the units double.
+TEST_F(StreamTest, IntentOfALargeDiscardHasOnlyItsEdgesBySector) {
+  const std::vector<ByteRange> ranges{{kSectorSize, kGiB - kSectorSize}, {2 * kGiB, kGiB - kSectorSize}};
+  for (const ByteRange range : ranges) client_->RunRequest(MakeRangeRequest(FrameType::kWriteZeroes, range));
+  const pb::OpenReply reply = server_.ConnectClient()->OpenStream(MakeStreamId(1, 2));
+  EXPECT_EQ(DecodeRanges(reply.intent_ranges()).value(), ranges);
+}
+
 TEST(RequestSizeTest, LimitsAdmitTheLargestMarksOfEveryReplica) {
   pb::StoreRecordRequest request;
   *request.mutable_stream() = MakeStreamId(UINT64_MAX, UINT64_MAX);

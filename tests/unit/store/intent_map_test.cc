@@ -70,6 +70,12 @@ TEST(IntentMapTest, MatchesAModel) {
   }
 }
 
+TEST(IntentMapTest, LargeRangeTakesUnitsOfABlock) {
+  IntentMap map(kSectorSize, IntentMap::kDefaultMaxRegionCount);
+  EXPECT_EQ(map.AddRange({kSectorSize, kMiB}, 1), (ByteRange{kSectorSize, kMiB}));
+  EXPECT_EQ(map.AddRange({kSectorSize, kGiB - kSectorSize}, 1), (ByteRange{0, kGiB}));
+}
+
 TEST(IntentMapTest, RegainsItsPrecisionAfterAClear) {
   IntentMap map;
   map.AddRange({0, 500 * kGiB}, 1);
