@@ -14,7 +14,7 @@
 
 **Cost.** Beside a survivor that takes 600 ms to 1 s, a quiet volume's write also waits for the suspect's moving queue.
 
-**Still open.** The waits remain, since the device cannot serve the load. The original run was not repeated. The project's own freeze with 216 disk files on ext4 still ejected good replicas in 2 of 3 runs at 1e0c99a, after 0 of 6 at 5ed15cb and e6d2021, 2 of 6 before these fixes, and 1 of 3 at da9f91e. The evidence in the last runs was different: "no disk progress for 500 ms", on one server within 70 ms. Whether the file system or the server stalled was not traced.
+**Still open.** The waits remain, since the device cannot serve the load. The original run was not repeated. The project's own freeze still ejected good replicas, [for another cause](bug-busy-file-system-stalls-a-disk.md).
 
 **Test.** tests/unit/overload/foreign_queue_test.cc, and `EjectionRulesTest.SuspectMustBeClearlySlowerThanASlowSurvivor`.
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/buffer.h"
+#include "base/time.h"
 #include "base/types.h"
 
 namespace sidewinder {
@@ -26,6 +27,9 @@ class Disk {
   virtual uint32_t GetSectorSize() const = 0;  // 512 or 4096.
   // True if operations fail because the device has disappeared. If it returns, it must be opened again.
   virtual bool IsRemoved() const { return false; }
+  // While a write waits in a file system, returns when that last completed a write to any disk. Otherwise
+  // zero.
+  virtual MonotonicTime GetFileSystemProgressTime() const { return {}; }
 
   virtual void Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) = 0;
   // `data` has at most 1024 elements.

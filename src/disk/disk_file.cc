@@ -7,6 +7,7 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/utsname.h>
 #include <sys/vfs.h>
 
@@ -50,6 +51,9 @@ absl::Status ReadGeometry(DiskFile& file) {
     file.size = AlignDown(status.stx_size, file.sector_size);
     file.is_memory_backed = file_system.f_type == TMPFS_MAGIC;
     file.can_share_thread = file.is_memory_backed || HasParallelDirectWrites(file_system);
+    if (!file.is_memory_backed)
+      file.file_system_progress =
+          &FileSystemProgress::GetInstance(makedev(status.stx_dev_major, status.stx_dev_minor));
   } else {
     return absl::InvalidArgumentError(
         fmt::format("disk path={} is neither a block device nor a regular file", file.path.string()));

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/types.h"
+#include "disk/file_system_progress.h"
 #include "runtime/file_descriptor.h"
 
 namespace sidewinder {
@@ -17,6 +18,7 @@ struct DiskFile {
   // False if io_uring's workers serialize the file's writes. They do so by a 6-bit hash of the inode, so a
   // blocked write could hold up the other files of its thread.
   bool can_share_thread = true;
+  FileSystemProgress* file_system_progress = nullptr;  // Null for a block device, and on tmpfs.
 };
 
 // Returns NotFound if `path` does not exist, and FailedPrecondition if it is locked or mounted. May block for

@@ -43,6 +43,7 @@ class FaultInjectingDisk final : public Disk {
   uint64_t GetSize() const override { return disk_->GetSize(); }
   uint32_t GetSectorSize() const override { return disk_->GetSectorSize(); }
   bool IsRemoved() const override { return !defects_->IsHandleValid(device_handle_) || disk_->IsRemoved(); }
+  MonotonicTime GetFileSystemProgressTime() const override { return disk_->GetFileSystemProgressTime(); }
   void Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) override;
   void Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
              StatusCallback callback) override;

@@ -35,6 +35,12 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
     return last_error_ == ENODEV || last_error_ == ENXIO || (last_error_ != 0 && !IsStillAtPath(file_));
   }
 
+  MonotonicTime GetFileSystemProgressTime() const {
+    return file_.file_system_progress != nullptr && in_flight_write_count_ > 0
+               ? file_.file_system_progress->GetTime()
+               : MonotonicTime{};
+  }
+
   void StartOperation(Opcode opcode, ByteRange range, BufferList buffers, StatusCallback callback) {
     SW_CHECK(range.FitsIn(file_.size) && range.IsAligned(file_.sector_size));
     auto operation = std::make_unique<FileOperation>();
@@ -110,6 +116,7 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
     if (in_flight_count_ >= in_flight_limit_.count())
       return waiting_operations_.push_back(std::move(operation));
     ++in_flight_count_;
+    in_flight_write_count_ += operation->opcode != Opcode::kRead;
     operation->submit_time = loop_.GetTime();
     if (file_.is_memory_backed) return SubmitToLoop(std::move(operation));
     io_uring_sqe entry{};
@@ -166,6 +173,7 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
     if ((result < 0 || is_short) && loop_.IsFollowing())
       return loop_.PostToOwnThread(BindCompletion(std::move(operation), result));
     --in_flight_count_;
+    if (operation->opcode != Opcode::kRead) RecordWriteResult(result);
     if (is_closed_) return;
     if (is_short && result > 0) {
       operation->Advance(result);
@@ -191,6 +199,12 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
                     file_.path.string(), operation->range.offset, operation->range.length)));
   }
 
+  void RecordWriteResult(int result) {
+    --in_flight_write_count_;
+    if (file_.file_system_progress != nullptr && result > 0)
+      file_.file_system_progress->RecordWrite(loop_.GetTime());
+  }
+
   // A device that keeps refusing therefore looks stalled, not failed.
   void ResubmitLater(std::unique_ptr<FileOperation> operation) {
     interrupted_operations_.push_back(std::move(operation));
@@ -206,6 +220,7 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
   const DiskFile file_;
   const bool is_read_only_ = (fcntl(file_.descriptor.get(), F_GETFL) & O_ACCMODE) == O_RDONLY;
   int in_flight_count_ = 0;
+  int in_flight_write_count_ = 0;  // Of all operations but reads.
   InFlightLimit in_flight_limit_;
   std::deque<std::unique_ptr<FileOperation>> waiting_operations_;
   std::vector<std::unique_ptr<FileOperation>> interrupted_operations_;
@@ -224,6 +239,7 @@ class FileDisk final : public Disk {
   uint64_t GetSize() const override { return queue_->file().size; }
   uint32_t GetSectorSize() const override { return queue_->file().sector_size; }
   bool IsRemoved() const override { return queue_->IsRemoved(); }
+  MonotonicTime GetFileSystemProgressTime() const override { return queue_->GetFileSystemProgressTime(); }
 
   void Read(ByteRange range, TrafficClass /*traffic_class*/, ResultCallback<Buffer> callback) override {
     Buffer buffer = Buffer::Allocate(range.length);

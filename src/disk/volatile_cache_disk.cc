@@ -74,6 +74,7 @@ class VolatileCacheDisk final : public Disk {
   uint64_t GetSize() const override { return disk_->GetSize(); }
   uint32_t GetSectorSize() const override { return disk_->GetSectorSize(); }
   bool IsRemoved() const override { return disk_->IsRemoved(); }
+  MonotonicTime GetFileSystemProgressTime() const override { return disk_->GetFileSystemProgressTime(); }
 
   void Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) override {
     disk_->Read(range, traffic_class,

@@ -64,6 +64,7 @@ class MonitoredDisk final : public Disk {
 
   uint64_t GetSize() const override { return disk_.GetSize(); }
   uint32_t GetSectorSize() const override { return disk_.GetSectorSize(); }
+  MonotonicTime GetFileSystemProgressTime() const override { return disk_.GetFileSystemProgressTime(); }
   void Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) override;
   void Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
              StatusCallback callback) override;

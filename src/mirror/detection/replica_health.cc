@@ -89,8 +89,9 @@ MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start) const {
       idle_start + std::max(std::max(stall_timeout_, silence_timeout) - silent_pause_, kMinSecondTimeout);
   const MonotonicTime confirmed_time =
       std::max(idle_start, first_observation_time_ - kMaxObservationDelay) + stall_timeout_ + lag;
-  return last_observation_time_ >= confirmed_time - kMaxObservationAge ? std::min(confirmed_time, silent_time)
-                                                                       : silent_time;
+  const bool is_confirmed = last_observation_time_ >= confirmed_time - kMaxObservationAge;
+  return std::max(is_confirmed ? std::min(confirmed_time, silent_time) : silent_time,
+                  std::min(file_system_progress_time_ + stall_timeout_, idle_start + kMaxFileSystemWait));
 }
 
 // Polls are sequential, so the thread that answers one this late has handled its completions since the

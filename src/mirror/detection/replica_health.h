@@ -17,6 +17,8 @@ class ReplicaHealth {
   // The disk completed a durable write, for any volume, at `progress_time`. `wait_start` is when this host
   // began to wait for the replica, or MonotonicTime::max().
   void RecordWriteProgress(MonotonicTime progress_time, MonotonicTime wait_start);
+  // The disk's write waits in a file system, which completed a write to some disk at `progress_time`.
+  void RecordFileSystemProgress(MonotonicTime progress_time) { file_system_progress_time_ = progress_time; }
   // The server has just answered a poll, which makes it probe the disk, or has refused a connection.
   void RecordObservation(Duration round_trip, MonotonicTime current_time);
   // The time that the host did not run while the server was silent. It shortens the silence timeout.
@@ -37,7 +39,7 @@ class ReplicaHealth {
 
   // Returns the time at which the disk counts as stalled for a wait that began at `wait_start`. That takes
   // stall_timeout if the server confirms the stall, and longer if it is silent and its replies were recently
-  // slow, as on a congested network.
+  // slow, as on a congested network, or if the disk waits for a file system that serves other disks.
   MonotonicTime GetStallTime(MonotonicTime wait_start) const;
   MonotonicTime GetEarliestStallTime(MonotonicTime wait_start) const {
     return std::max(wait_start, last_write_progress_time_) + stall_timeout_;
@@ -83,6 +85,7 @@ class ReplicaHealth {
   const Duration stall_timeout_;
   MonotonicTime last_write_progress_time_;
   MonotonicTime last_read_progress_time_;
+  MonotonicTime file_system_progress_time_;
   MonotonicTime resume_time_;
   MonotonicTime last_late_reply_time_;
   MonotonicTime last_slow_reply_time_;

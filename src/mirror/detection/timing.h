@@ -24,6 +24,9 @@ static_assert(kMaxStallTimeout - kStallPrepareLead + kHealthyDiskLatency <= kMax
 
 // Silence takes kHealthyLatency, and up to this after slow replies.
 inline constexpr Duration kMaxSilenceTimeout = 1600ms;
+// A busy file system can hold one file's writes for several journal commits, while it serves other files.
+inline constexpr Duration kMaxFileSystemWait = 1500ms;
+static_assert(kMaxFileSystemWait <= kMaxSilenceTimeout);
 // Two timeouts of kHealthyLatency do not fit, so the second is shortened, at most to this.
 inline constexpr Duration kMinSecondTimeout = kHealthyPause + 50ms;
 // A survivor that was fast can be slow by the next record.

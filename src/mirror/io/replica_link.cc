@@ -392,6 +392,9 @@ void ReplicaLink::HandleProgressReply(const Frame& reply) {
   replica_.health.RecordReadProgress(current_time - ConvertMicroseconds(progress.read_idle_microseconds()));
   replica_.health.RecordWriteProgress(current_time - ConvertMicroseconds(progress.write_idle_microseconds()),
                                       write_wait_start_);
+  if (progress.has_file_system_idle_microseconds())
+    replica_.health.RecordFileSystemProgress(current_time -
+                                             ConvertMicroseconds(progress.file_system_idle_microseconds()));
   replica_.health.RecordObservation(current_time - poll_send_time_, current_time);
   if (!first_poll_reply_time_) first_poll_reply_time_ = current_time;
   if (progress.has_pending_open() && !IsFenced()) {

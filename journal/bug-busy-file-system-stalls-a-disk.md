@@ -1,0 +1,18 @@
+# A disk file that waited for its busy file system was ejected
+
+**Found by** the 400-volume freeze with 216 disk files on one ext4 device.
+
+**Symptom.** Two of three runs ejected good replicas for "no disk progress for 500 ms". One volume then waited 15 s, because its other server froze next.
+
+**Trace.** 24 disk files shared one ext4 loop device that paused for at most 240 ms at a time. Durable writes took up to 2.8 s. Kernel stacks showed single waits of up to 1.3 s for a request tag of the device, 470 ms for the journal's copy of an inode whose
+modification time changed, and 370 ms for a commit. Files compete for these without fairness, so one can complete nothing while others go on. That run ejected nothing, since all replicas were delayed. Holding one file's inode lock for 800 ms gave the original message every time. The original run's own waits were not traced.
+
+**Cause.** The stall timeout assumes that a disk has a device to itself.
+
+**Fix.** A server reports when the file system in which a write waits last completed a write to any of its disks. While that continues, the stall takes 1.5 s. A frozen file system or device completes no write, and still takes 500 ms.
+
+**Cost.** A file that is really stuck, beside others that work, costs guests 1.5 s instead of 0.5 s.
+
+**Limit.** A server with one disk file on the file system, or only idle others, has no such evidence.
+
+**Test.** tests/integration/cases/test_busy_file_system.py.
