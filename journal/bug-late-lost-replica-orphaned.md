@@ -4,8 +4,8 @@
 
 **Symptom.** A replica that was declared lost returned after a restore of etcd. It was reported as orphaned, and `volume salvage --from-lost-replica` could not reach the writes that only it had.
 
-**Cause.** The labels say only that some lost replica is kept outside the layout. The recovery applied that to the replicas that it found, and forgot it for one whose server was down. That replica's own label was older than the snapshot, so the later search ignored it.
+**Cause.** The labels say only that some lost replica is kept outside the layout. The recovery applied that to the replicas that it found, and forgot it for one whose server was down. That replica's own label was older than the snapshot, so the later search ignored it. The same happened to a replica that was kept for unreadable sectors. A second recovery took the orphan for a stale replica, and deleted it.
 
-**Fix.** The recovery also flags each replica of the snapshot's layout that it has not found and that the labels omit.
+**Fix.** The recovery also flags each replica of the snapshot's layout that it has not found and that the labels omit. A search keeps each former member whose label precedes the restore. Both keep a replica as lost if its own record names no replica that is still in use.
 
-**Test.** `test_lost_replica_is_kept_through_a_restore[3-True]` in tests/integration/cases/test_restore_replicas.py.
+**Test.** `test_lost_replica_is_kept_through_a_restore[3-True]` in tests/integration/cases/test_restore_replicas.py; `ReplacedReplicaIsKeptWhateverTheAgeOfItsLabel` and `ReplacedSurvivorIsKeptAsLostAlthoughNoLabelSaysSo` in tests/unit/policy/restore_test.cc.

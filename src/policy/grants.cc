@@ -96,6 +96,7 @@ absl::Status ReplaceMembership(pb::VolumeRecord& volume, const pb::MembershipRec
   const uint64_t ejection_count = std::max(stored_count, record.ejection_count());
   *volume.mutable_membership() = record;
   volume.clear_highest_found_record();
+  volume.clear_owner_membership();
   volume.clear_rolled_back_replica_ids();
   volume.mutable_membership()->set_ejection_count(ejection_count);
   for (const ReplicaId replica_id : record.in_sync_replica_ids()) {

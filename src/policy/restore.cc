@@ -41,6 +41,29 @@ void AdoptMembership(pb::VolumeRecord& volume, const pb::MembershipRecord& highe
   volume.set_clean(false);
 }
 
+// An owner, even a stalled one, may be the only node that knows of an ejection, and may be gone before the
+// verification ends.
+void RecordOwnerMembership(pb::VolumeRecord& volume, const FoundVolume& found) {
+  for (const auto& [host, attachment] : found.attachments) {
+    pb::MembershipRecord record;
+    record.set_generation(attachment.generation());
+    record.set_ejection_count(attachment.ejection_count());
+    for (const pb::AttachmentStatus::Replica& replica : attachment.replicas()) {
+      if (replica.state() == pb::AttachmentStatus::Replica::IN_SYNC &&
+          record.in_sync_replica_ids_size() < kMaxReplicaCount)
+        record.add_in_sync_replica_ids(replica.replica_id());
+    }
+    if (attachment.state() != pb::AttachmentStatus::OPENING && !record.in_sync_replica_ids().empty() &&
+        record.generation() >= volume.owner_membership().generation())
+      *volume.mutable_owner_membership() = record;
+  }
+  const pb::MembershipRecord& highest = found.highest_record;
+  if (highest.generation() > volume.owner_membership().generation() ||
+      highest.ejection_count() >=
+          volume.owner_membership().ejection_count() + highest.suspect_replica_ids_size())
+    volume.clear_owner_membership();
+}
+
 // A host that did not answer may hold a later revision than any that was found, and would ignore another
 // layout with the same one. The wall clock cannot rule that out, since a revision may be ahead of it. The gap
 // differs between two restores of one snapshot.
@@ -82,7 +105,8 @@ void AcceptDeclaredLosses(const pb::VolumeRecord& volume, const FoundVolume& fou
   const bool has_survivor = std::ranges::any_of(found.replicas, [&](const auto& entry) {
     return found.MayBeMember(entry.first) && IsInSync(rebuilt.membership(), entry.first) &&
            !entry.second.is_rolled_back && !ContainsId(lost_ids, entry.first) &&
-           !ContainsId(rebuilt.incomplete_replica_ids(), entry.first);
+           !ContainsId(rebuilt.incomplete_replica_ids(), entry.first) &&
+           !IsStaleBeforeRestore(rebuilt, entry.first);
   });
   for (const auto& [replica_id, replica] : ListRequiredReplicas(volume, found)) {
     if (!found.replicas.contains(replica_id) && IsServerAbandoned(volume.recovery(), replica.server_hash) &&
@@ -90,6 +114,18 @@ void AcceptDeclaredLosses(const pb::VolumeRecord& volume, const FoundVolume& fou
                                                      : IsInSync(found.highest_record, replica_id)))
       SetIdPresent(lost_ids, replica_id, true);
   }
+}
+
+// An attach skips lost replicas, and would then trust the record of one that the owner has ejected. That one
+// stays available for a salvage.
+void ExcludeEjectedReplicas(pb::VolumeRecord& volume) {
+  IdList& lost_ids = *volume.mutable_layout()->mutable_lost_replica_ids();
+  const auto is_lost = [&](ReplicaId replica_id) { return ContainsId(lost_ids, replica_id); };
+  if (!volume.has_owner_membership() ||
+      !std::ranges::all_of(volume.owner_membership().in_sync_replica_ids(), is_lost))
+    return;
+  for (const pb::ReplicaLocation& replica : volume.layout().replicas())
+    SetIdPresent(lost_ids, replica.replica_id(), true);
 }
 
 // A grant that no host has used yet leaves no trace, so an unchanged volume usually loses its clean flag too.
@@ -241,6 +277,7 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   recovery.clear_wait_reason();
   recovery.clear_awaited_server_hashes();
   const FoundVolume found = CollectEvidence(volume);
+  RecordOwnerMembership(volume, found);
   const auto is_found = [&](const auto& entry) { return found.replicas.contains(entry.first); };
   pb::VolumeRecord rebuilt = volume;
   AdoptLayout(rebuilt, found,
@@ -271,6 +308,7 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   if (!KeepsCleanFlag(volume, found, rebuilt))
     AdoptMembership(rebuilt, found.highest_record, found.FindServingAttachment(rebuilt.owner_host()));
   if (!is_proven_by_owner) AcceptDeclaredLosses(volume, found, rebuilt);
+  ExcludeEjectedReplicas(rebuilt);
   rebuilt.set_restore_id(topology.cluster.restore_id());
   rebuilt.clear_recovery();
   volume = std::move(rebuilt);

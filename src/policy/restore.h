@@ -53,7 +53,7 @@ class FleetInventory {
   // Rebuilds `volume` and flags it as verified. It adopts the owner, the generation and the layout, clears
   // the clean flag, and stores a superset of the in-sync set with version 0, so that any replica's record
   // wins. While a later copy or an unknown owner may exist, or while PlanLabelUpdate returns a replica, it
-  // fails with Unavailable and changes only `volume.recovery`.
+  // fails with Unavailable and changes only `volume.recovery` and `volume.owner_membership`.
   absl::Status VerifyVolume(pb::VolumeRecord& volume, const Topology& topology,
                             uint64_t unix_milliseconds) const;
 

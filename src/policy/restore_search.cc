@@ -12,8 +12,9 @@ namespace sidewinder {
 namespace {
 
 // A restore begins a term, so no revision of the current one is lost.
-bool IsLabelFromLostHistory(const pb::ReplicaLabel& label, const Topology& topology) {
-  return IsPositionLost(GetLabelPosition(label), topology.cluster, INT64_MAX);
+bool DoesLabelPrecedeRestore(const pb::ReplicaLabel& label, const Topology& topology) {
+  return label.etcd_term_id() < topology.cluster.restore_id() ||
+         IsPositionLost(GetLabelPosition(label), topology.cluster, INT64_MAX);
 }
 
 // A creation is confirmed to its caller only after a label has its position.
@@ -127,16 +128,12 @@ std::vector<LateReplica> FleetInventory::ListLateReplicas(const pb::VolumeRecord
   const auto entry = volumes_.find(volume.layout().volume_id());
   if (entry == volumes_.end()) return late_replicas;
   const IdList& lost_ids = volume.layout().lost_replica_ids();
-  const auto is_in_use = [&](ReplicaId member_id) {
-    return FindReplica(volume, member_id) != nullptr && !ContainsId(lost_ids, member_id);
-  };
   for (const auto& [replica_id, replica] : entry->second.replicas) {
     if (IsReplicaStored(volume, replica_id)) continue;
     if (ContainsId(lost_ids, replica_id)) {
       late_replicas.push_back({replica.location, /*is_lost=*/true});
-    } else if (IsInSync(replica.record, replica_id) && IsLabelFromLostHistory(replica.label, topology)) {
-      late_replicas.push_back(
-          {replica.location, std::ranges::none_of(replica.record.in_sync_replica_ids(), is_in_use)});
+    } else if (IsFromOwner(replica.record) && DoesLabelPrecedeRestore(replica.label, topology)) {
+      late_replicas.push_back({replica.location, MayHaveUniqueWrites(volume, replica)});
     }
   }
   return late_replicas;

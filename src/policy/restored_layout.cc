@@ -131,9 +131,9 @@ void AdoptKeptReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
   }
   for (const auto& [replica_id, replica] : found.replicas) {
     if (ContainsId(volume.layout().lost_replica_ids(), replica_id)) KeepLostReplica(volume, replica.location);
-    if (HasLeftLayout(found, replica_id) && IsFromOwner(replica.record) &&
-        !IsReplicaStored(volume, replica_id))
-      *volume.add_removed_stale_replicas() = replica.location;
+    if (!HasLeftLayout(found, replica_id) || !IsFromOwner(replica.record)) continue;
+    if (MayHaveUniqueWrites(volume, replica)) KeepLostReplica(volume, replica.location);
+    if (!IsReplicaStored(volume, replica_id)) *volume.add_removed_stale_replicas() = replica.location;
   }
 }
 
@@ -237,6 +237,15 @@ void SortLostReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
                      GetVersion(is_found ? entry->second.record : pb::MembershipRecord::default_instance()));
   });
   volume.mutable_removed_lost_replicas()->Assign(replicas.begin(), replicas.end());
+}
+
+bool MayHaveUniqueWrites(const pb::VolumeRecord& volume, const FoundReplica& replica) {
+  const auto is_in_use = [&](ReplicaId member_id) {
+    return FindReplica(volume, member_id) != nullptr &&
+           !ContainsId(volume.layout().lost_replica_ids(), member_id);
+  };
+  return IsInSync(replica.record, replica.location.replica_id()) &&
+         std::ranges::none_of(replica.record.in_sync_replica_ids(), is_in_use);
 }
 
 bool IsReplicaStored(const pb::VolumeRecord& volume, ReplicaId replica_id) {

@@ -49,9 +49,12 @@ bool IsVolumeUnused(const pb::VolumeRecord& volume) {
 }
 
 bool IsStaleBeforeRestore(const pb::VolumeRecord& volume, ReplicaId replica_id) {
-  const pb::MembershipRecord& record = volume.highest_found_record();
-  return IsFromOwner(record) && !IsInSync(record, replica_id) &&
-         !ContainsId(record.suspect_replica_ids(), replica_id);
+  const auto omits_replica = [&](const pb::MembershipRecord& record) {
+    return IsFromOwner(record) && !IsInSync(record, replica_id) &&
+           !ContainsId(record.suspect_replica_ids(), replica_id);
+  };
+  return volume.has_highest_found_record() &&
+         (omits_replica(volume.highest_found_record()) || omits_replica(volume.owner_membership()));
 }
 
 const pb::ReplicaLocation* FindReplica(const pb::VolumeRecord& volume, ReplicaId replica_id) {

@@ -390,6 +390,57 @@ TEST_P(FoundEjectionTest, EjectedReplicaNeedsASalvageOnceTheSurvivorIsDestroyed)
 
 INSTANTIATE_TEST_SUITE_P(Commit, FoundEjectionTest, testing::Bool());
 
+// The survivor of an ejection that the snapshot lacks is down, so only its stalled owner knows of it.
+class StalledOwnerTest : public RestoreScenarioTest {
+ protected:
+  void RestoreEtcdWithoutTheSurvivor(const EtcdContent& snapshot) {
+    EjectServer1();
+    server0_.Crash();
+    server1_.Crash();
+    server1_.ClearFaults();
+    server1_.Start();
+    read_ = StartRead();
+    world_.RunFor(3s);
+    ASSERT_EQ(GetStatus().state(), pb::AttachmentStatus::STALLED);
+    world_.controller().RestoreEtcd(snapshot);
+    world_.RunFor(8s);
+  }
+
+  void ExpectTakeoverToWait() {
+    host0_.LosePower();
+    world_.controller().StartOperation("confirm the servers", ConfirmServers);
+    // The second round meets a verified volume.
+    for (int round = 0; round < 2; ++round) {
+      world_.admin().DeclareServerLost(server0_.name(), /*allows_data_loss=*/true);
+      world_.RunFor(6s);
+      world_.admin().AttachVolume(kVolumeId, host1_.name(), AttachKind::kTakeover);
+      world_.RunFor(10s);
+    }
+    ASSERT_NE(host1_.FindAttachment(kVolumeId), nullptr);
+    EXPECT_TRUE(KeepsWaiting(StartRead()));
+  }
+
+  Request read_;
+};
+
+TEST_F(StalledOwnerTest, EjectedReplicaDoesNotServeAfterTheOwnerIsGone) {
+  RestoreEtcdWithoutTheSurvivor(snapshot_);
+  ExpectTakeoverToWait();
+}
+
+TEST_F(StalledOwnerTest, EjectedReplicaDoesNotServeWithoutASnapshot) {
+  RestoreEtcdWithoutTheSurvivor({});
+  ExpectTakeoverToWait();
+}
+
+TEST_F(StalledOwnerTest, GuestResumesIfTheSurvivorReturnsAfterItsDeclarationOfLoss) {
+  RestoreEtcdWithoutTheSurvivor(snapshot_);
+  ASSERT_TRUE(world_.admin().FinishRestore(server0_.name()));
+  world_.RunFor(3s);
+  server0_.Start();
+  FinishRequest(read_);
+}
+
 // etcd's data directory is copied back, and nobody declares that.
 class UndeclaredRestoreTest : public Scenario {
  protected:

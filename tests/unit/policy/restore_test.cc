@@ -311,6 +311,27 @@ TEST_F(RestoreTest, ServerThatRegistersWhileTheSearchEndsIsSearched) {
   EXPECT_THAT(ListUnsearchedServers(topology_), ElementsAre("server2"));
 }
 
+TEST_F(RestoreTest, ReplacedReplicaIsKeptWhateverTheAgeOfItsLabel) {
+  position_.set_term_id(0);  // Every history includes that position.
+  ListServer(0, 1, MakeMembership(5, 1, {1, 2}));
+  *volume_.mutable_layout()->mutable_replicas(0) = MakeTestLocation(3, 2);
+  const std::vector<LateReplica> replicas = inventory_.ListLateReplicas(volume_, topology_);
+  ASSERT_EQ(replicas.size(), 1);
+  EXPECT_EQ(replicas.front().location.replica_id(), 1);
+  EXPECT_FALSE(replicas.front().is_lost);
+}
+
+TEST_F(RestoreTest, ReplacedSurvivorIsKeptAsLostAlthoughNoLabelSaysSo) {
+  ListServer(0, 1, MakeMembership(5, 2, {1}));
+  *volume_.mutable_layout()->mutable_replicas(0) = MakeTestLocation(3, 2);
+  volume_.mutable_layout()->set_revision(volume_.layout().revision() + 1);
+  ListServer(1, 2, MakeMembership(6, 2, {2, 3}));
+  ListServer(2, 3, MakeMembership(6, 2, {2, 3}));
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_THAT(volume_.layout().lost_replica_ids(), ElementsAre(1));
+  EXPECT_THAT(volume_.removed_stale_replicas(), testing::IsEmpty());
+}
+
 TEST_F(RestoreTest, LaterGenerationWithoutAGrantRefusesEveryFormerClient) {
   AttachTestHost(volume_, "host0");
   ListServer(0, 1, MakeMembership(volume_.generation() + 1, 1, {1, 2}));
