@@ -12,11 +12,12 @@ Traces showed three gaps in the first version. The disks' probes overlap only in
 
 If the peers were spread over lightly loaded servers, none showed four times the sum, and guests waited 6 s. A peer disk that has shown its own part now asks all disks of its server to probe for theirs.
 
-**Late ejection**, found by CI on a machine with slower cores: a guest waited 2,146 ms. On two cores, the test waited 3.6 to 8.7 s. Traces showed five causes.
+**Late ejection**, found by CI on a machine with slower cores: a guest waited 2,146 ms. On two cores, the test waited 3.6 to 8.7 s. Traces showed six causes.
 
 - Each peer disk first probed for the whole sum, which failed after 250 ms and made its server lag. It now starts with its own part, at once, and counts the guests' operations towards it.
 - A server that lagged by over 100 ms reported no capacity. It now divides the delivered rate by the time in which the device certainly had work.
-- A peer that lagged was never faster, and its probes failed for the lag. It is now faster while it also completes twice the real writes.
+- A peer that lagged was never faster. It now is while it also completes twice the real writes.
+- One pause of 150 ms of the peer's thread failed its probe, and the next was due 2 s later. A probe now leaves out the time in which its thread did not run (`SlowServerTest.LagOfBothServersHidesNoSlowDisks`).
 - A window of one or two large writes hid the saturation for up to 400 ms, which cost the confirmation twice that. A measurement now stands for 1 s while requests wait. Keeping it for devices with a long latency too ejected replicas behind a foreign queue.
 - A confirmed lack of capacity waited until 1.6 s. It now ejects at 1.3 s, unless the peer has a queue too.
 

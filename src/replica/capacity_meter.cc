@@ -115,7 +115,7 @@ void CapacityMeter::StartProbeIfDue(std::optional<CapacityProbe>& probe,
       WouldLengthenQueue(required_capacity))
     return;
   CountRareBranch("replica.capacity_probed");
-  probe.emplace(loop_, disk_, group_.server_lag(), probe_area_, required_capacity);
+  probe.emplace(loop_, disk_, probe_area_, required_capacity);
 }
 
 void CapacityMeter::WriteProbe(uint64_t byte_count, StatusCallback callback) {

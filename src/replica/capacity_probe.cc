@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace sidewinder {
 namespace {
@@ -11,9 +12,10 @@ constexpr Duration kProbeDuration = 700ms;
 constexpr Duration kMinPlannedLatency = 25ms;
 // A shorter base latency may include the operations of other disks, and would make the writes a long queue.
 constexpr Duration kLongBaseLatency = 200ms;
-// The device may be behind the required rate by this time, by the lag of the server, and by one round of
+// The device may be behind the required rate by this time, by the pauses of its thread, and by one round of
 // writes.
 constexpr Duration kMaxProbeLag = 100ms;
+constexpr Duration kSendInterval = 5ms;
 constexpr double kMinOutstandingWriteCount = 8;
 constexpr double kMaxOutstandingWriteCount = 256;
 
@@ -24,11 +26,10 @@ Duration GetPlannedLatency(const DeviceWindow& window) {
 
 }  // namespace
 
-CapacityProbe::CapacityProbe(EventLoop& loop, MonitoredDisk& disk, const ServerLag& server_lag,
-                             ByteRange probe_area, const Throughput& required_rate)
+CapacityProbe::CapacityProbe(EventLoop& loop, MonitoredDisk& disk, ByteRange probe_area,
+                             const Throughput& required_rate)
     : loop_(loop),
       disk_(disk),
-      server_lag_(server_lag),
       offset_(probe_area.offset),
       required_rate_(required_rate),
       start_time_(loop.GetTime()),
@@ -64,7 +65,9 @@ double CapacityProbe::GetCompletedCount() const {
 void CapacityProbe::SendDueWrites() {
   const Duration elapsed_time = loop_.GetTime() - start_time_;
   if (elapsed_time > planned_latency_ + kProbeDuration) return;
-  const Duration max_lag = kMaxProbeLag + server_lag_.GetLag(loop_.GetTime());
+  const Duration run_gap = loop_.GetTime() - std::exchange(last_run_time_, loop_.GetTime());
+  if (run_gap > kSendInterval + EventLoop::kMaxTimerDelay) pause_time_ += run_gap;
+  const Duration max_lag = kMaxProbeLag + pause_time_;
   const double required_count = required_writes_per_second_ * ToSeconds(elapsed_time - max_lag);
   has_failed_ |= GetCompletedCount() + max_outstanding_count_ < required_count;
   if (has_failed_) return;
@@ -78,7 +81,7 @@ void CapacityProbe::SendDueWrites() {
     disk_.Write(offset_, {zeroes_}, Durability::kDurable, TrafficClass::kMetadata,
                 scope_.Bind([this](const absl::Status& status) { RecordResult(status); }));
   }
-  if (!timer_.IsPending()) timer_.Start(kMinPlannedLatency / 5, [this] { SendDueWrites(); });
+  if (!timer_.IsPending()) timer_.Start(kSendInterval, [this] { SendDueWrites(); });
 }
 
 void CapacityProbe::RecordResult(const absl::Status& status) {

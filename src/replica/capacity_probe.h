@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/throughput_meter.h"
-#include "replica/lag_meter.h"
 #include "replica/monitored_disk.h"
 
 namespace sidewinder {
@@ -14,8 +13,7 @@ class CapacityProbe {
   // The probe offers this multiple of the required rate.
   static constexpr double kMargin = 1.5;
 
-  CapacityProbe(EventLoop& loop, MonitoredDisk& disk, const ServerLag& server_lag, ByteRange probe_area,
-                const Throughput& required_rate);
+  CapacityProbe(EventLoop& loop, MonitoredDisk& disk, ByteRange probe_area, const Throughput& required_rate);
 
   MonotonicTime start_time() const { return start_time_; }
   const Throughput& required_rate() const { return required_rate_; }
@@ -38,11 +36,12 @@ class CapacityProbe {
 
   EventLoop& loop_;
   MonitoredDisk& disk_;
-  const ServerLag& server_lag_;
   const uint64_t offset_;
   const Throughput required_rate_;
   const MonotonicTime start_time_;
   const Duration planned_latency_;
+  MonotonicTime last_run_time_ = start_time_;
+  Duration pause_time_{};  // For which the thread did not run.
   Buffer zeroes_;
   double required_writes_per_second_ = 0;
   int max_outstanding_count_ = 0;

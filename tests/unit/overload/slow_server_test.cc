@@ -8,10 +8,10 @@ namespace sidewinder {
 namespace {
 
 // Each disk has its own limit. 12 disks of server1 have one volume each that offers 10 MiB/s. With
-// `has_idle_peer`, one more has its other replica on an otherwise idle server. Returns the number of
-// ejections.
+// `has_idle_peer`, one more has its other replica on an otherwise idle server. Both servers wait `lag` of
+// every 400 ms for a CPU. Returns the number of ejections.
 int RunWithIndependentLimits(uint64_t fast_bandwidth, uint64_t slow_bandwidth, Duration max_wait,
-                             bool has_idle_peer = false) {
+                             bool has_idle_peer = false, Duration lag = 0s) {
   const int disk_count = has_idle_peer ? 36 : 12;
   ConfigureTrace(spdlog::level::err);
   World world({.server_count = has_idle_peer ? 3 : 2,
@@ -33,6 +33,7 @@ int RunWithIndependentLimits(uint64_t fast_bandwidth, uint64_t slow_bandwidth, D
       loads.emplace_back(world.scheduler(), guest, QueuedLoad::Config{256 * kKiB, 1, 64, 40});
   }
   for (Duration time{}; time < 8s; time += 1ms) {
+    for (SimulatedServer& server : world.servers()) server.SetPaused(time % 400ms >= 400ms - lag);
     for (QueuedLoad& load : loads) load.Advance(/*is_active=*/time < 4s);
     world.RunFor(1ms);
   }
@@ -43,6 +44,11 @@ int RunWithIndependentLimits(uint64_t fast_bandwidth, uint64_t slow_bandwidth, D
 
 TEST(SlowServerTest, ManyDisksWithATenthOfTheBandwidthAreEjected) {
   EXPECT_EQ(RunWithIndependentLimits(30 * kMiB, 3 * kMiB, 1500ms), 12);
+}
+
+TEST(SlowServerTest, LagOfBothServersHidesNoSlowDisks) {
+  EXPECT_EQ(RunWithIndependentLimits(100 * kMiB, 3 * kMiB, 2s, /*has_idle_peer=*/false, /*lag=*/150ms), 12);
+  EXPECT_EQ(RunWithIndependentLimits(12 * kMiB, 6 * kMiB, 8s, /*has_idle_peer=*/false, /*lag=*/150ms), 0);
 }
 
 TEST(SlowServerTest, IdlePeerShowsTheCapacityOfAllItsDisks) {
