@@ -6,6 +6,20 @@
 
 **Cause.** A replica that had failed a request never got it again.
 
-**Fix.** Reads are retried there every 250 ms. A write is sent again once that disk works, unless it would land on a later write.
+**Fix.** Reads are retried there every 250 ms. A write is sent again once that disk works.
 
 **Test.** `test_request_is_retried_after_a_transient_error` in `tests/integration/cases/test_request_progress.py`.
+
+## Overlapping writes
+
+**Symptom.** An independent model tester of the core kept several writes to one offset outstanding, and a third of them got EIO after the frozen peer's ejection.
+
+**Cause.** A failed write was not sent again once the disk had stored a later one in its range, which it would have overwritten.
+
+**Fix.** The retry carries the later writes' data in the sectors that they share. Sending those writes again was rejected: the disk would show older data in between, and a write could have two replies outstanding.
+
+**Failed attempt.** Merging alone gave a scrub mismatch in one of 3,000 simulator seeds. A retry can be sent again after a reconnection, or to the other replica once a later write has completed. So each resend merges too, such writes complete in order, and no copy is made while one is unanswered.
+
+**Open.** A discard of over 256 KiB has no such form, and still fails in that case.
+
+**Test.** `RequestProgressTest.WriteIsRetriedBelowALaterOne`.

@@ -103,7 +103,13 @@ void WritePath::ResendWrites(Replica& replica) {
     write->unrefused_mask = kAllReplicasMask;
     CountRareBranch("mirror.write_resent");
     replica.difference.RemoveSupersededRange(write->range);
-    SendWrite(replica, MakeWriteHeader(write->range, write->data, sequence), write->data);
+    const auto is_stored = [&](const PendingWrite* later) {
+      return ((later->unanswered_mask | later->failed_mask) & replica.mask()) == 0;
+    };
+    const Buffer data = write->is_reordered && write->range.length <= kMaxDataLength
+                            ? MergeLaterWrites(*write, is_stored)
+                            : write->data;
+    SendWrite(replica, MakeWriteHeader(write->range, data, sequence), data);
   }
 }
 
@@ -118,19 +124,51 @@ void WritePath::RetryFailedWrites() {
     // Once a replica has stored the write, an ejection completes it.
     const ReplicaMask peer_mask = replicas.GetInSyncMask() & ~write->failed_mask;
     if ((peer_mask & write->unanswered_mask) == 0 || (peer_mask & ~write->unanswered_mask) != 0) continue;
-    ReplicaMask retry_mask = write->failed_mask & recovered_mask;
-    // It must not land on top of a later write. None has completed, since a peer answers them in order.
-    for (const PendingWrite* other : FindOverlappingWrites(write->range)) {
-      if (other->sequence > sequence) retry_mask &= other->failed_mask;
-    }
-    for (Replica* replica : replicas.Select(retry_mask)) {
-      CountRareBranch("mirror.failed_write_retried");
-      write->failed_mask &= ~replica->mask();
-      write->unanswered_mask |= replica->mask();
-      write->unrefused_mask = kAllReplicasMask;
-      SendWrite(*replica, MakeWriteHeader(write->range, write->data, sequence), write->data);
-    }
+    for (Replica* replica : replicas.Select(write->failed_mask & recovered_mask))
+      RetryWrite(*write, *replica);
   }
+}
+
+void WritePath::RetryWrite(PendingWrite& write, Replica& replica) {
+  auto later_writes = FindOverlappingWrites(write.range);
+  later_writes.erase(later_writes.begin(), std::ranges::find(later_writes, &write) + 1);
+  const auto is_overwritten = [&](const PendingWrite* later) {
+    return (later->failed_mask & replica.mask()) == 0;
+  };
+  Buffer data = write.data;
+  if (std::ranges::any_of(later_writes, is_overwritten)) {
+    if (write.range.length > kMaxDataLength) return;
+    CountRareBranch("mirror.retry_includes_later_write");
+    write.is_reordered = true;
+    for (PendingWrite* later : later_writes) {
+      later->is_reordered = true;
+      later->unrefused_mask = kAllReplicasMask;
+    }
+    data = MergeLaterWrites(write, is_overwritten);
+  }
+  CountRareBranch("mirror.failed_write_retried");
+  write.failed_mask &= ~replica.mask();
+  write.unanswered_mask |= replica.mask();
+  write.unrefused_mask = kAllReplicasMask;
+  SendWrite(replica, MakeWriteHeader(write.range, data, write.sequence), data);
+}
+
+Buffer WritePath::MergeLaterWrites(const PendingWrite& write,
+                                   absl::FunctionRef<bool(const PendingWrite*)> is_included) {
+  const auto overlapping_writes = FindOverlappingWrites(write.range);
+  RangeSet remaining_ranges({&write.range, 1});
+  WriteCapture capture(write.range);
+  for (auto entry = overlapping_writes.rbegin(); *entry != &write && !remaining_ranges.IsEmpty(); ++entry) {
+    const PendingWrite& later = **entry;
+    if (!is_included(&later)) continue;
+    for (const ByteRange run : remaining_ranges.GetRuns(later.range))
+      capture.AddWrite(
+          run, later.data.empty() ? Buffer() : later.data.Slice(run.offset - later.range.offset, run.length));
+    remaining_ranges.Remove(later.range);
+  }
+  if (!capture.HasWriteIn(write.range)) return write.data;
+  return capture.GetLatestContent(write.data.empty() ? Buffer::AllocateZeroed(write.range.length)
+                                                     : write.data);
 }
 
 void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const Frame& reply) {
@@ -176,13 +214,15 @@ void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const 
 void WritePath::CompleteIfAnswered(PendingWrite& write) {
   const ReplicaMask required_mask = context_.replicas.GetRequiredMask();
   if ((write.unanswered_mask & required_mask) != 0) return;
-  if ((write.failed_mask & required_mask) == 0) return Complete(write, absl::OkStatus());
-  if ((context_.replicas.GetInSyncMask() & ~write.failed_mask) != 0) return;
-  // A failure can overtake an earlier write, and captures rely on overlapping writes leaving in order.
-  if (FindOverlappingWrites(write.range).front() != &write) {
+  const bool is_stored = (write.failed_mask & required_mask) == 0;
+  if (!is_stored && (context_.replicas.GetInSyncMask() & ~write.failed_mask) != 0) return;
+  // A failure can overtake an earlier write, and a success an earlier write's retry. Captures and retries
+  // rely on overlapping writes leaving in order.
+  if ((!is_stored || write.is_reordered) && FindOverlappingWrites(write.range).front() != &write) {
     needs_completion_pass_ = true;
     return context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
   }
+  if (is_stored) return Complete(write, absl::OkStatus());
   CountRareBranch("mirror.write_failed_everywhere");
   // A replica that was not a recipient may have got the data through a resync copy.
   const bool is_refused = write.unrefused_mask == 0 && context_.replicas.Select(~write.failed_mask).empty();
@@ -202,6 +242,7 @@ void WritePath::CompleteIfAnswered(PendingWrite& write) {
 }
 
 void WritePath::Complete(PendingWrite& write, const absl::Status& status) {
+  if (write.is_reordered) context_.clock.WakeNow();  // Later writes may wait for it.
   pacer_.RecordSourceReply(write.submit_time, pending_writes_.front().second->submit_time);
   const std::unique_ptr<PendingWrite> owner = pending_writes_.Extract(write.sequence);
   if (write.sequence <= indexed_sequence_) pending_ranges_.RemoveRange(write.range, write.sequence);
@@ -259,7 +300,9 @@ std::shared_ptr<WriteCapture> WritePath::StartCapture(ByteRange range, ReplicaMa
   auto capture = std::make_shared<WriteCapture>(range);
   for (const PendingWrite* write : FindOverlappingWrites(range)) {
     if ((write->unanswered_mask & source_mask) != 0) capture->AddWrite(write->range, write->data);
-    if ((write->failed_mask & source_mask) != 0) capture->RecordFailedWrite(write->range);
+    // An unanswered retry may precede a write that the source has answered, and that is not captured.
+    const ReplicaMask unknown_mask = write->failed_mask | (write->is_reordered ? write->unanswered_mask : 0);
+    if ((unknown_mask & source_mask) != 0) capture->RecordFailedWrite(write->range);
   }
   std::erase_if(captures_, [](const auto& other) { return other.expired(); });
   captures_.push_back(capture);

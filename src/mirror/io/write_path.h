@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "base/sequence_map.h"
 #include "mirror/io/range_index.h"
 #include "mirror/io/write_capture.h"
@@ -32,6 +33,7 @@ struct PendingWrite {
   ReplicaMask failed_mask = 0;
   // Recipients that have not refused it. Never empty for a write that was resent or replaces a repair.
   ReplicaMask unrefused_mask = 0;
+  bool is_reordered = false;  // A replica has got it and an overlapping write out of order, through a retry.
   absl::Status error;
   StatusCallback callback;
   std::vector<StatusCallback> waiters;
@@ -56,7 +58,7 @@ class WritePath {
   void ReleaseHeldWrites();
 
   // Sends a replica's unanswered writes on its new stream. Servers answer overlapping writes in order, so
-  // this cannot put a write on top of a later one.
+  // only a retry can land on top of a later one.
   void ResendWrites(Replica& replica);
   // Call it once `replica` is stale: what it has not stored becomes dirty. The next Advance acknowledges what
   // waited for it.
@@ -89,6 +91,12 @@ class WritePath {
   void ReleaseDueWrites();
   // Sends the writes that wait for another replica to a replica that failed them, and whose disk works again.
   void RetryFailedWrites();
+  // The retry lands on top of later writes, so it carries their data. A long discard cannot, and is then not
+  // sent. Requires that no later overlapping write has completed.
+  void RetryWrite(PendingWrite& write, Replica& replica);
+  // Returns the data of `write`, overwritten by the later writes that `is_included` selects.
+  Buffer MergeLaterWrites(const PendingWrite& write,
+                          absl::FunctionRef<bool(const PendingWrite*)> is_included);
   void SendWrite(Replica& replica, const FrameHeader& header, const Buffer& data);
   void HandleReply(Replica& replica, const FrameHeader& request, const Frame& reply);
   void CompleteIfAnswered(PendingWrite& write);

@@ -33,6 +33,22 @@ TEST_F(RequestProgressTest, WriteIsRetriedBesideAFrozenPeer) {
   ExpectSuccessAfterTransientError(GuestRequest::Kind::kWrite);
 }
 
+TEST_F(RequestProgressTest, WriteIsRetriedBelowALaterOne) {
+  server1_.SetFault(FreezeFault{});
+  server0_.SetFault(FailFault{});
+  std::vector<Request> writes;
+  for (uint64_t index = 0; index < 200; ++index) {
+    if (index == 150) server0_.ClearFaults();
+    const auto kind = index % 7 == 0 ? GuestRequest::Kind::kWriteZeroes : GuestRequest::Kind::kWrite;
+    writes.push_back(StartRequest(kind, {index % 5 * kSectorSize, kBlockSize}));
+    world_.RunFor(2ms);
+  }
+  for (const Request& write : writes) FinishRequest(write);
+  Read({0, 2 * kBlockSize});
+  server1_.ClearFaults();
+  ExpectEqualReplicas();
+}
+
 TEST_F(RequestProgressTest, ReadDoesNotWaitForTheEjectionOfADeadDisk) {
   server1_.SetFault(SlowFault{850ms, 850ms, 850ms});
   server0_.SetFault(FailFault{});
