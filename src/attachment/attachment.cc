@@ -270,6 +270,8 @@ void Attachment::HandleMirrorEvent(const MirrorEvent& event) {
                           event.kind == Kind::kFenced || event.kind == Kind::kUnreadable;
   spdlog::log(is_failure ? spdlog::level::warn : spdlog::level::info, "volume={} event={} server={} {}",
               GetName(), GetEventKindName(event.kind), event.server, event.detail);
+  if (event.kind == Kind::kServing)
+    router_.guest_history().RecordOpenedVolume(mirror_->GetOpenedWriteSequence());
   if (event.kind == Kind::kEjected) ++counters_.ejection_count;
   if (event.kind == Kind::kRejoined) ++counters_.rejoin_count;
   if (event.kind == Kind::kFenced) mirror_phase_ = MirrorPhase::kFenced;

@@ -83,6 +83,7 @@ class Attachment final : private MigrationRouter::Owner {
   }
   void HandlePeerSize(uint64_t size) override;
   Duration GetServerSilence() const override { return mirror_->GetStatus().silence_duration; }
+  uint64_t GetLastWriteSequence() const override { return mirror_ ? mirror_->GetLastWriteSequence() : 0; }
 
   // Never call this inside a mirror's callback: it may destroy the mirror or the attachment.
   void Reconcile();

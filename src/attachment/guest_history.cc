@@ -33,6 +33,16 @@ void GuestHistory::SetOwner(bool is_owner) {
   Store();
 }
 
+// The peer may be gone for good. If the volume has no later write, its last report was its final one.
+void GuestHistory::RecordOpenedVolume(uint64_t write_sequence) {
+  const uint64_t reported_sequence = stored_.peer_report().last_write_sequence();
+  if (!is_owner_ || !stored_.guest().needs_peer_report() || reported_sequence == 0 ||
+      write_sequence > reported_sequence)
+    return;
+  stored_.mutable_guest()->clear_needs_peer_report();
+  Store();
+}
+
 void GuestHistory::RecordWrite() {
   const uint64_t peer_run_id = stored_.peer_report().run_id();
   if (report().write_sequence() == GetAssignmentSequence() && report().outdated_run_id() == peer_run_id &&

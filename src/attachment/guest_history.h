@@ -31,6 +31,8 @@ class GuestHistory final : public GuestTracker {
   // `observer` runs now, and after each change.
   void SetPermissionObserver(std::function<void(StartPermission)> observer);
   void SetOwner(bool is_owner);
+  // `write_sequence` is the highest that the in-sync replicas had when this host opened them.
+  void RecordOpenedVolume(uint64_t write_sequence);
   // Precedes each write that this host runs.
   void RecordWrite();
 

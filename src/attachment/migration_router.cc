@@ -39,7 +39,7 @@ void MigrationRouter::SetPeer(const std::string& host) {
         [this, callback = std::move(callback)]() mutable { SynchronizeWithPeer(std::move(callback)); }));
   }
   if (peer_host_ == host) return;
-  peer_writes_ = {};
+  peer_writes_ = PeerWrites(waiting_writers_.GetWriteTimeBound());
   waiting_writers_.ApplyPeerState({});
   for (WaitingWrite& write : waiting_writes_) {
     if (!IsUnordered(write)) continue;
@@ -74,6 +74,7 @@ pb::PeerState MigrationRouter::BuildPeerState() {
   waiting_writers_.AddToState(state);
   peer_writes_.AddOverwrittenRanges(state);
   *state.mutable_guest_report() = guest_history_.report();
+  state.mutable_guest_report()->set_last_write_sequence(owner_.GetLastWriteSequence());
   return state;
 }
 
@@ -171,7 +172,11 @@ void MigrationRouter::GetAllocatedRanges(ByteRange range, ResultCallback<std::ve
 
 void MigrationRouter::RouteWrite(ByteRange range, Buffer data, StatusCallback callback) {
   if (FailIfSuperseded(selected_client_, callback)) return;
-  if (!peer_host_.empty()) callback = TrackWrite(range, std::move(callback));
+  if (peer_host_.empty()) {
+    waiting_writers_.RecordUntrackedWrite();
+  } else {
+    callback = TrackWrite(range, std::move(callback));
+  }
   if (local_device_ != nullptr) {
     for (WaitingWrite& write : waiting_writes_) write.remaining.Remove(range);
     return SubmitWrite(range, std::move(data), std::move(callback));

@@ -33,6 +33,8 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
     virtual void HandlePeerSize(uint64_t size) = 0;
     // See MirrorStatus::silence_duration. Only while the router has a local device.
     virtual Duration GetServerSilence() const = 0;
+    // See Mirror::GetLastWriteSequence. Returns 0 without a mirror.
+    virtual uint64_t GetLastWriteSequence() const = 0;
   };
 
   // Starts as a standby.

@@ -28,6 +28,9 @@ class PeerWrites {
  public:
   static constexpr size_t kMaxLoggedWriteCount = 1 << 18;
 
+  // The writes that precede the log arrived by `unlogged_write_time`.
+  explicit PeerWrites(MonotonicTime unlogged_write_time = {}) : overflow_time_(unlogged_write_time) {}
+
   bool HasUnknownWrite(const pb::PeerState& state) const;
   // Adopts `state.held_writes`, and forgets the other writes.
   void ApplyState(const pb::PeerState& state, MonotonicTime current_time);
@@ -55,7 +58,7 @@ class PeerWrites {
   RangeSet all_ranges_;
   MonotonicTime latest_arrival_time_;  // Of any write that has been in `writes_`.
   std::deque<LoggedWrite> log_;
-  MonotonicTime overflow_time_;  // The latest arrival of a write that did not fit the log.
+  MonotonicTime overflow_time_;  // The latest arrival of a write that is not in the log.
 };
 
 }  // namespace sidewinder

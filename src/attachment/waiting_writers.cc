@@ -83,12 +83,16 @@ void WaitingWriters::RemoveClient(BlockDevice::ClientId client) {
 
 void WaitingWriters::SetMigrating(bool is_migrating) {
   is_migrating_ = is_migrating;
-  if (is_migrating) return StoreClients();
+  if (is_migrating) {
+    if (stored_.write_deadline_nanoseconds() == 0) StoreWriteDeadline(untracked_write_time_);
+    return StoreClients();
+  }
   client_timer_.Cancel();
   for (auto& [client, entry] : clients_) entry.outage_time = entry.write_time = std::nullopt;
-  if (!stored_.clients().empty()) {
+  if (!stored_.clients().empty() || stored_.write_deadline_nanoseconds() != 0) {
+    untracked_write_time_ = std::max(untracked_write_time_, GetWriteTimeBound());
     stored_.clear_clients();
-    state_file_.StoreWriters(stored_);
+    StoreWriteDeadline({});
   }
   for (int index = stored_.writers_size() - 1; index >= 0; --index) {
     if (!stored_.writers(index).is_superseded()) EraseWriter(index);
@@ -124,7 +128,18 @@ bool WaitingWriters::IsSuperseded(BlockDevice::ClientId client) const {
   return index >= 0 && stored_.writers(index).is_superseded();
 }
 
+void WaitingWriters::StoreWriteDeadline(MonotonicTime deadline) {
+  stored_.set_write_deadline_nanoseconds(deadline.time_since_epoch() / 1ns);
+  state_file_.StoreWriters(stored_);
+}
+
+MonotonicTime WaitingWriters::GetWriteTimeBound() const {
+  return std::min(loop_.GetTime(), DecodeStoredTime(stored_.write_deadline_nanoseconds()));
+}
+
 bool WaitingWriters::StartWrite(BlockDevice::ClientId client, bool is_held) {
+  if (loop_.GetTime() > DecodeStoredTime(stored_.write_deadline_nanoseconds()))
+    StoreWriteDeadline(loop_.GetTime() + kClientStoreInterval);
   const auto entry = clients_.find(client);
   if (entry != clients_.end()) entry->second.write_time = loop_.GetTime();
   if (is_held && entry != clients_.end() && FindWriterIndex(client) < 0) {

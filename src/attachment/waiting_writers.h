@@ -34,6 +34,10 @@ class WaitingWriters {
   // Returns why a handover could let a write of an abandoned migration run, or an empty string.
   std::string_view GetWaitReason(MonotonicTime peer_reply_time) const;
 
+  // Precedes each write outside a migration.
+  void RecordUntrackedWrite() { untracked_write_time_ = loop_.GetTime(); }
+  // During a migration, no write has arrived after the result, in an earlier daemon either.
+  MonotonicTime GetWriteTimeBound() const;
   // Returns true if the write supersedes a process of the peer. Must be followed by FinishWrite.
   bool StartWrite(BlockDevice::ClientId client, bool is_held);
   void FinishWrite(BlockDevice::ClientId client);
@@ -51,6 +55,7 @@ class WaitingWriters {
 
   // Repeats during a migration, so that the next daemon knows when each process lost its connection.
   void StoreClients();
+  void StoreWriteDeadline(MonotonicTime deadline);
   void EraseStoredClient(uint64_t process_id);
   // Returns -1 if the process of `client` has no entry.
   int FindWriterIndex(BlockDevice::ClientId client) const;
@@ -61,6 +66,7 @@ class WaitingWriters {
   ClientStateFile& state_file_;
   pb::StoredWriters stored_;
   const MonotonicTime start_time_ = loop_.GetTime();
+  MonotonicTime untracked_write_time_ = start_time_;
   bool is_migrating_ = false;
   std::map<BlockDevice::ClientId, Client> clients_;
   Timer client_timer_;

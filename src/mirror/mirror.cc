@@ -109,6 +109,15 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     return status;
   }
 
+  uint64_t GetLastWriteSequence() const override { return recovery_ ? 0 : context_.writes.last_sequence(); }
+
+  uint64_t GetOpenedWriteSequence() const override {
+    uint64_t sequence = 0;
+    for (const Replica* replica : context_.replicas.Select(context_.replicas.GetInSyncMask()))
+      sequence = std::max(sequence, replica->open_state.reply().last_write_sequence());
+    return sequence;
+  }
+
  private:
   // Each entry continues its request if the status is OK, and otherwise fails it.
   using RequestQueue = std::vector<StatusCallback>;

@@ -59,6 +59,11 @@ class Mirror : public BlockDevice {
   virtual void Scrub(ReplicaId kept_replica_id, ResultCallback<ScrubResult> callback) = 0;
 
   virtual MirrorStatus GetStatus() const = 0;
+
+  // Every later write, of any owner, has a higher sequence. 0 until the mirror serves.
+  virtual uint64_t GetLastWriteSequence() const = 0;
+  // The highest sequence that an in-sync replica had when its stream was opened.
+  virtual uint64_t GetOpenedWriteSequence() const = 0;
 };
 
 }  // namespace sidewinder

@@ -151,6 +151,9 @@ absl::Status Session::HandleMessage(Message& message) {
     case MessageType::kGetQueueCount:
       return SendReply(message.type, EncodeValue<uint64_t>(VirtioBlockDevice::kMaxQueueCount));
     case MessageType::kSetOwner:
+      // A new device on the same connection adds all regions again, and removes none of its predecessor's.
+      guest_.memory = std::make_shared<GuestMemory>();
+      return absl::OkStatus();
     case MessageType::kResetOwner:
     case MessageType::kSetProtocolFeatures:
     case MessageType::kSetQueueError:

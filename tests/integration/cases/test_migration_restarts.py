@@ -48,6 +48,26 @@ def test_write_completes_after_destination_daemon_restarts(cluster, source, dest
     check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")
 
 
+@pytest.mark.parametrize("has_source_resumed", [False, True])
+def test_request_runs_after_an_outage_that_covers_the_detach_of_the_source(cluster, source, destination,
+                                                                           has_source_resumed):
+    source.migrate_to(destination, cluster.directory)
+    assert destination.read_data() == NEW_DATA
+    time.sleep(1.5)  # The standby has polled.
+    cluster.run("cluster", "kill", "host1")
+    destination.submit_request(0, destination.WRITE, 0, data=OLD_DATA)
+    if has_source_resumed:
+        destination.run_qmp("stop")
+        source.run_qmp("cont")
+        source.write_data(0, NEW_DATA)
+    source.kill()
+    cluster.run("volume", "detach", "vol0", "--host", "host0", "--force", check=False)
+    cluster.run("cluster", "start", "host1")
+    timeout = 5 if has_source_resumed else 20
+    has_run = measure_wait(lambda: destination.wait_for_request(0, timeout)) < timeout
+    check_promise(has_run != has_source_resumed, f"has_run={has_run} for the destination's write")
+
+
 def start_slow_migration(cluster, source, destination):
     """Returns once QEMU has sent the buffer of slot 1, which holds OLD_DATA."""
     source.write_data(MIB, OLD_DATA, slot=1)

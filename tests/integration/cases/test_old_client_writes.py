@@ -55,6 +55,22 @@ def test_final_write_on_standby_precedes_later_connection_in_partition(start_clu
         check_new_data(client)
 
 
+def test_final_write_on_standby_spares_a_write_before_the_owners_restart(start_cluster):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    owner, standby = attach_with_standby(cluster)
+    cluster.run("cluster", "partition", "host1", "host0,controller0")
+    write_and_disconnect(standby)
+    time.sleep(1)
+    with RawNbdClient(owner) as client:
+        client.write_data(0, NEW_DATA)
+    restart_node(cluster, "host0")
+    cluster.run("cluster", "heal")
+    wait_until(lambda: cluster.get_volume("vol0")["host"] == "host1", "the standby has taken the volume")
+    time.sleep(3)  # The write first waits for two exchanges.
+    with RawNbdClient(standby) as client:
+        check_new_data(client)
+
+
 @pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
 @pytest.mark.parametrize("is_killed", [True, False])
 def test_write_of_abandoned_destination_spares_resumed_source(cluster, exit_stack, frontend, is_killed):

@@ -36,6 +36,7 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   }
   void HandlePeerSize(uint64_t) override {}
   Duration GetServerSilence() const override { return 0s; }
+  uint64_t GetLastWriteSequence() const override { return 0; }
   void SetUp() override {
     router.SetSize(kGiB);
     peer.SetSize(2 * kGiB);  // The size identifies the sender of a state.
@@ -380,6 +381,20 @@ TEST_F(MigrationRouterTest, FinalWriteIsDiscardedIfThePeersLogHasOverflowed) {
   scheduler.RunFor(1s);
   HandOver(router);
   EXPECT_THAT(ListLocalRanges(), ElementsAre());
+}
+
+TEST_F(MigrationRouterTest, FinalWriteIsDiscardedOnlyIfThePeersEarlierDaemonWroteAfterIt) {
+  HandOver(peer);
+  is_partitioned = true;
+  StartFinalWrite();
+  for (const bool has_written : {false, true}) {
+    if (has_written) WriteOnPeer();
+    scheduler.RunFor(1s);
+    MigrationRouter restarted_peer{loop, *this, peer_state_file, *this};
+    restarted_peer.SetPeer("host1");
+    const pb::PeerState state = restarted_peer.ServePeerExchange(router.ServePeerExchange({}));
+    EXPECT_EQ(state.overwritten_ranges_size(), has_written ? 1 : 0);
+  }
 }
 
 TEST_F(MigrationRouterTest, WaitingClientIsSupersededOnlyByALateStartOfWrites) {
