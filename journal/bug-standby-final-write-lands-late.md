@@ -11,3 +11,10 @@
 Hosts that could not reach each other still had no order. Now each logs its last 262,144 writes, and a closed connection's write waits for an exchange, which dates it by its age. Dating every held write in that way was rejected: a loop's cached clock can make a write look older than it is, and an acknowledged write would then be omitted.
 
 **Test.** `tests/integration/cases/test_old_client_writes.py`: `test_final_write_on_standby_precedes_later_connection_to_owner`, `test_final_write_on_standby_precedes_later_connection_in_partition`.
+
+An independent model tester of the clients found four more faults, which `test_old_client_writes.py` covers:
+
+- The owner's log of writes began empty after a restart, and was taken as complete. The state file now bounds the time of the last write, and an older final write is discarded (`test_final_write_on_standby_spares_a_write_before_the_owners_restart`).
+- A stalled standby dated a write by when it read the socket. Input that follows a stall is now dated by the stall's start (`test_final_write_on_standby_spares_a_write_that_it_was_not_told_of`).
+- A write that the owner had once confirmed ran although the hosts had since lost contact. It now needs a recent answer (the same test).
+- A stalled owner took a closed connection's write for a resumed source, and failed the standby's client. It dates the write in the same way (`test_final_write_on_stalled_owner_fails_no_later_client`).

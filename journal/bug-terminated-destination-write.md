@@ -14,6 +14,8 @@ That missed a destination whose daemon is down from before its first write until
 
 It also missed a partition in which the controller returned before the peer. A write that has waited for 2 s, or follows such a reconnect, now requests no handover while the peer is silent.
 
+An independent model tester of the clients found the same loss with vhost-user and a stalled daemon. The cause there was that the drain waited for the held write. A stop now cancels it and leaves it in the ring, so a terminated QEMU exits at once and a paused one repeats it (`test_write_of_terminated_destination_on_stalled_host_spares_resumed_source`, `test_write_that_a_pause_leaves_on_a_standby_runs_after_the_resume`). For NBD, a stall of 2 s counts as an outage.
+
 **Still open.** A resumed source that writes and then exits before the destination's daemon returns. Every message is then that of a completed migration, and NBD has none for a stopped VM, so no rule can fail the one and pass the other. By the code, the evidence is also lost if the source's daemon restarts before its client writes again. A destination that has completed a write is a second writer: its further writes look like those of any two clients that share a volume, which take turns by design.
 
 **Test.** `tests/integration/cases/test_old_client_writes.py`: `test_write_of_abandoned_destination_spares_resumed_source`, `test_queued_writes_of_terminated_destination_spare_resumed_source`, `test_write_of_cut_off_destination_spares_resumed_source`, `test_nbd_migration_that_ends_during_an_outage_continues_without_its_source`. `test_write_of_terminated_destination_spares_source_that_has_exited` is an expected failure.

@@ -113,7 +113,9 @@ bool MigrationRouter::FailIfSuperseded(ClientId client, StatusCallback& callback
 void MigrationRouter::RemoveClient(ClientId client) {
   waiting_writers_.RemoveClient(client);
   for (WaitingWrite& write : waiting_writes_) {
-    if (write.client == client && !write.close_time) write.close_time = loop_.GetTime();
+    if (write.client != client || write.close_time) continue;
+    write.close_time = loop_.GetTime();
+    write.min_close_time = waiting_writers_.GetInputTime();
   }
   SchedulePoll();
 }
@@ -183,7 +185,8 @@ void MigrationRouter::RouteWrite(ByteRange range, Buffer data, StatusCallback ca
   }
   if (waiting_writes_.empty()) peer_link_.Synchronize();
   waiting_writes_.push_back({selected_client_, loop_.GenerateRandom(), range, std::move(data),
-                             std::move(callback), RangeSet(std::span(&range, 1)), loop_.GetTime()});
+                             std::move(callback), RangeSet(std::span(&range, 1)),
+                             waiting_writers_.GetInputTime()});
   SchedulePoll();
   RequestHandoverIfNeeded();
 }
@@ -208,9 +211,12 @@ void MigrationRouter::SubmitWaitingWrite(WaitingWrite write) {
 }
 
 bool MigrationRouter::IsUnordered(const WaitingWrite& write) const {
-  // A silent peer admits a connection only after this timeout.
-  return write.close_time && !peer_host_.empty() && *write.close_time >= peer_link_.confirmed_time() &&
-         loop_.GetTime() >= *write.close_time + PeerLink::kExchangeTimeout;
+  // Without an answer, the peer admits a connection or acknowledges an overwrite only after this timeout.
+  const auto has_expired = [this](MonotonicTime time) {
+    return loop_.GetTime() >= time + PeerLink::kExchangeTimeout;
+  };
+  return write.close_time && !peer_host_.empty() && has_expired(write.min_close_time) &&
+         (*write.close_time >= peer_link_.confirmed_time() || has_expired(peer_link_.last_start_time()));
 }
 
 void MigrationRouter::SubmitOrderedWrites() {
@@ -322,7 +328,7 @@ void MigrationRouter::SchedulePoll() {
 }
 
 std::string_view MigrationRouter::GetWaitReason() const {
-  if (local_device_ != nullptr || waiting_writes_.empty()) return "";
+  if (!HasWriteAwaitingHandover()) return "";
   return waiting_writers_.GetWaitReason(peer_link_.last_reply_time());
 }
 

@@ -61,6 +61,7 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   pb::PeerState ServePeerExchange(const pb::PeerState& state) { return peer_link_.ServeExchange(state); }
   // True while the peer may not know that a write has replaced one that it holds.
   bool IsReportingOverwrite() const { return unreported_overwrite_count_ > 0; }
+  bool HasWriteAwaitingHandover() const { return local_device_ == nullptr && !waiting_writes_.empty(); }
   // Returns why the waiting writes request no handover, or an empty string.
   std::string_view GetWaitReason() const;
 
@@ -95,6 +96,7 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
     RangeSet remaining;  // The part of `range` that the peer has not overwritten.
     MonotonicTime arrival_time;
     std::optional<MonotonicTime> close_time;  // Of its connection.
+    MonotonicTime min_close_time;             // Earlier than that if this thread was stalled.
   };
 
   pb::PeerState BuildPeerState() override;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "attachment/peer_link.h"
 #include "attachment/peer_writes.h"
 
 namespace sidewinder {
@@ -48,8 +49,21 @@ void WaitingWriters::AddClient(BlockDevice::ClientId client, uint64_t process_id
   if (is_migrating_) StoreClients();
 }
 
+MonotonicTime WaitingWriters::GetInputTime() const {
+  if (loop_.GetTime() < stall_end_time_) return stall_start_time_;
+  // The peer admits a connection only once this host has answered, or has been silent for that long.
+  return store_time_ && loop_.GetTime() >= *store_time_ + PeerLink::kExchangeTimeout ? *store_time_
+                                                                                     : loop_.GetTime();
+}
+
 void WaitingWriters::StoreClients() {
+  if (store_time_ && loop_.GetTime() >= *store_time_ + PeerLink::kExchangeTimeout) {
+    stall_start_time_ = GetInputTime();
+    stall_end_time_ = loop_.GetTime() + kClientStoreInterval;
+  }
+  store_time_.reset();
   if (clients_.empty()) return;
+  store_time_ = loop_.GetTime();
   auto& stored_clients = *stored_.mutable_clients();
   for (const auto& [client, entry] : clients_) {
     if (entry.outage_time && loop_.GetTime() < entry.connect_time + kResendTimeout) continue;
@@ -88,6 +102,7 @@ void WaitingWriters::SetMigrating(bool is_migrating) {
     return StoreClients();
   }
   client_timer_.Cancel();
+  store_time_.reset();
   for (auto& [client, entry] : clients_) entry.outage_time = entry.write_time = std::nullopt;
   if (!stored_.clients().empty() || stored_.write_deadline_nanoseconds() != 0) {
     untracked_write_time_ = std::max(untracked_write_time_, GetWriteTimeBound());
@@ -149,11 +164,13 @@ bool WaitingWriters::StartWrite(BlockDevice::ClientId client, bool is_held) {
     writer.set_process_id(entry->second.process_id);
     if (entry->second.outage_time && loop_.GetTime() < entry->second.connect_time + kResendTimeout)
       writer.set_outage_nanoseconds(entry->second.outage_time->time_since_epoch() / 1ns);
+    if (loop_.GetTime() >= GetInputTime() + kResendTimeout && writer.outage_nanoseconds() == 0)
+      writer.set_outage_nanoseconds(GetInputTime().time_since_epoch() / 1ns);
     writer.set_start_nanoseconds(loop_.GetTime().time_since_epoch() / 1ns);
     state_file_.StoreWriters(stored_);
   }
   const size_t superseded_count = ListSupersededPeerWriters().size();
-  last_write_time_ = loop_.GetTime();
+  last_write_time_ = std::max(last_write_time_, GetInputTime());
   if (write_count_++ == 0) first_write_time_ = last_write_time_;
   return ListSupersededPeerWriters().size() > superseded_count;
 }

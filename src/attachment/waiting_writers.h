@@ -34,6 +34,9 @@ class WaitingWriters {
   // Returns why a handover could let a write of an abandoned migration run, or an empty string.
   std::string_view GetWaitReason(MonotonicTime peer_reply_time) const;
 
+  // Returns the current time, or just after a stall of this thread in a migration, the start of that stall.
+  // An NBD client may have sent what its session reads now since then.
+  MonotonicTime GetInputTime() const;
   // Precedes each write outside a migration.
   void RecordUntrackedWrite() { untracked_write_time_ = loop_.GetTime(); }
   // During a migration, no write has arrived after the result, in an earlier daemon either.
@@ -70,6 +73,9 @@ class WaitingWriters {
   bool is_migrating_ = false;
   std::map<BlockDevice::ClientId, Client> clients_;
   Timer client_timer_;
+  std::optional<MonotonicTime> store_time_;  // Of the last StoreClients, while it repeats.
+  MonotonicTime stall_start_time_;
+  MonotonicTime stall_end_time_;                        // Includes the time to read the sockets.
   std::optional<MonotonicTime> peer_write_time_;        // Of its connected clients.
   std::map<uint64_t, MonotonicTime> peer_start_times_;  // By writer id.
   size_t write_count_ = 0;

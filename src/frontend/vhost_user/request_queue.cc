@@ -47,6 +47,13 @@ void RequestQueue::RetryAfterFailure() {
   ProcessRequests();
 }
 
+void RequestQueue::AbandonRequests() {
+  scope_.Reset();
+  in_flight_count_ = 0;
+  has_failed_ = true;
+  is_notification_pending_ = false;
+}
+
 void RequestQueue::Drain(absl::AnyInvocable<void(uint16_t)> callback) {
   drain_callback_ = std::move(callback);
   ProcessRequests();

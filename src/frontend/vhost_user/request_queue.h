@@ -33,6 +33,8 @@ class RequestQueue {
   bool HasTakenRequest() const { return has_taken_request_; }
   Virtqueue& virtqueue() { return *virtqueue_; }
 
+  // Takes no more requests, and drops the results of those in flight. The next start runs them again.
+  void AbandonRequests();
   // Takes no new requests. Once none is in flight, passes the next index of the available ring to `callback`,
   // which may destroy the queue.
   void Drain(absl::AnyInvocable<void(uint16_t)> callback);

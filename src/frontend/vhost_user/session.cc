@@ -371,6 +371,13 @@ absl::Status Session::StopQueue(uint32_t queue_index) {
   if (!queue.server)
     return SendReply(MessageType::kGetQueueBase, EncodeValue(QueueValue{queue_index, queue.base_index}));
   draining_queue_index_ = queue_index;
+  // QEMU also stops the device before it exits, and the VM's other copy may resume while the write waits.
+  if (has_held_write_()) {
+    for (auto& [index, other_queue] : queues_) {
+      if (other_queue.server) other_queue.server->AbandonRequests();
+    }
+    device_.CancelHeldRequests();
+  }
   if (!std::exchange(is_stopping_, true) && keeper_) {
     // QEMU accepts any index between the used and the available one, and the next daemon ignores it.
     for (auto& [index, other_queue] : queues_) {

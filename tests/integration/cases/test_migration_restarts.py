@@ -347,6 +347,16 @@ def test_paused_guest_migrates_after_daemon_returns(cluster, source, destination
     check_promise(destination.process.poll() is None, "the destination QEMU has exited")
 
 
+@known_bug("QEMU 11.1 dereferences a null pointer when it saves a disconnected device")
+def test_qemu_11_survives_a_save_while_the_daemon_is_down(cluster, exit_stack, attachments):
+    guest = ScriptedGuest(exit_stack, attachments[0], "vhost-user", command=unpack_qemu("trixie-backports"))
+    cluster.run("cluster", "stop", "host0")
+    guest.run_qmp("stop")
+    guest.run_qmp("migrate", uri="exec:cat >/dev/null")
+    time.sleep(2)
+    check_promise(guest.process.poll() is None, "the source QEMU has crashed")
+
+
 def test_guest_sees_resize_during_pause_after_migration(cluster, exit_stack, attachments, source):
     time.sleep(1)
     source.take_configuration_interrupt()

@@ -28,6 +28,18 @@ def write_and_disconnect(attachment):
         client.send_request(client.DISCONNECT)
 
 
+def queue_write_on_destination(cluster, exit_stack, *fault, frontend="nbd"):
+    """Returns the source and the destination of a migration, whose first write follows the `fault`."""
+    owner, standby = attach_with_standby(cluster)
+    source = ScriptedGuest(exit_stack, owner, frontend)
+    destination = ScriptedGuest(exit_stack, standby, frontend, "-incoming", "defer")
+    source.migrate_to(destination, cluster.directory)
+    cluster.run("cluster", *fault)
+    destination.submit_request(0, destination.WRITE, 0, data=OLD_DATA)
+    time.sleep(1)
+    return source, destination
+
+
 @pytest.mark.parametrize("has_outage", [False, True])
 def test_final_write_on_standby_precedes_later_connection_to_owner(cluster, has_outage):
     for attempt in range(1 if has_outage else 5):
@@ -53,6 +65,63 @@ def test_final_write_on_standby_precedes_later_connection_in_partition(start_clu
         cluster.run("cluster", "heal")
         wait_until(lambda: client.read_data(BLOCK_SIZE) == OLD_DATA, "the rest of the write has run")
         check_new_data(client)
+
+
+@pytest.mark.parametrize("paused_node", ["host1", "controller0"])
+def test_final_write_on_standby_spares_a_write_that_it_was_not_told_of(start_cluster, paused_node):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    owner, standby = attach_with_standby(cluster)
+    with RawNbdClient(standby) as client:
+        client.read_data()
+        cluster.run("cluster", "pause", paused_node)
+        client.send_request(client.WRITE, 0, data=OLD_DATA * 2)
+        client.send_request(client.DISCONNECT)
+    time.sleep(1)
+    if paused_node == "controller0":
+        cluster.run("cluster", "partition", "host0", "host1")
+    with RawNbdClient(owner) as client:
+        client.write_data(0, NEW_DATA)
+        cluster.run("cluster", "resume", paused_node)
+        time.sleep(2)
+        cluster.run("cluster", "heal")
+        wait_until(lambda: client.read_data(BLOCK_SIZE) == OLD_DATA, "the rest of the write has run")
+        check_new_data(client)
+
+
+def test_final_write_on_stalled_owner_fails_no_later_client(cluster):
+    owner, standby = attach_with_standby(cluster)
+    with RawNbdClient(owner) as client:
+        client.read_data()
+        cluster.run("cluster", "pause", "host0")
+        client.send_request(client.WRITE, MIB, data=OLD_DATA)
+        client.send_request(client.DISCONNECT)
+    with RawNbdClient(standby) as client:
+        client.send_request(client.WRITE, 0, data=NEW_DATA)
+        time.sleep(1.5)
+        cluster.run("cluster", "resume", "host0")
+        client.receive_reply()
+
+
+@pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
+def test_write_of_terminated_destination_on_stalled_host_spares_resumed_source(cluster, exit_stack, frontend):
+    source, destination = queue_write_on_destination(cluster, exit_stack, "pause", "host1", frontend=frontend)
+    destination.process.terminate()
+    time.sleep(1)
+    source.run_qmp("cont")
+    source.write_data(0, NEW_DATA)
+    cluster.run("cluster", "resume", "host1")
+    time.sleep(3)
+    check_new_data(source)
+
+
+def test_write_that_a_pause_leaves_on_a_standby_runs_after_the_resume(cluster, exit_stack):
+    _, destination = queue_write_on_destination(cluster, exit_stack, "pause", "controller0",
+                                                frontend="vhost-user")
+    destination.run_qmp("stop")
+    cluster.run("cluster", "resume", "controller0")
+    destination.run_qmp("cont")
+    destination.wait_for_request(0)
+    assert destination.read_data() == OLD_DATA
 
 
 def test_final_write_on_standby_spares_a_write_before_the_owners_restart(start_cluster):
@@ -263,18 +332,6 @@ def test_queued_writes_of_terminated_destination_spare_resumed_source(cluster, e
     time.sleep(8)
     lost_slots = [slot for slot in range(write_count) if source.read_data(slot * MIB) != NEW_DATA]
     check_promise(not lost_slots, f"the acknowledged writes of slots={lost_slots} were replaced")
-
-
-def queue_write_on_destination(cluster, exit_stack, *fault):
-    """Returns the source and the destination of an NBD migration, whose first write follows the `fault`."""
-    owner, standby = attach_with_standby(cluster)
-    source = ScriptedGuest(exit_stack, owner, "nbd")
-    destination = ScriptedGuest(exit_stack, standby, "nbd", "-incoming", "defer")
-    source.migrate_to(destination, cluster.directory)
-    cluster.run("cluster", *fault)
-    destination.submit_request(0, destination.WRITE, 0, data=OLD_DATA)
-    time.sleep(1)
-    return source, destination
 
 
 def test_write_of_cut_off_destination_spares_resumed_source(start_cluster, exit_stack):
