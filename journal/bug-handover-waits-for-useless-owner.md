@@ -15,6 +15,9 @@ and the request waited on the other host.
 **Fix.** The owner reports how long its servers have been silent, and the standby counts that as the owner's silence. A handover waits only for the
 requests of a local guest; a detach gives reads 100 ms. A mirror that is asked to hand over uses the deadlines of a queued request.
 
+**Missed at first.** A second independent model tester restarted the isolated source's daemon, and the handover hung again: a restarted mirror never gave
+the volume up before it had opened. It now does if its detach can report the record and the marks of its state file.
+
 **Remains.** In the second case the detach gives the abandoned write 3 s, as every detach does.
 
-**Tests.** The first three in `tests/integration/cases/test_handover_faults.py`.
+**Tests.** The first four in `tests/integration/cases/test_handover_faults.py`.

@@ -257,7 +257,7 @@ bool Attachment::CanDetach() const {
       (environment_.handler.MayHaveGuest() || environment_.handler.HasFinalRequests());
   if (is_request_awaited || router_.IsReportingOverwrite()) return false;
   // The state of a restarted mirror may be the only record of its writes.
-  return is_open || (!is_mirror_restarted_ && status.generation != 0 &&
+  return is_open || (!status.has_unreportable_state && status.generation != 0 &&
                      current_time >= mirror_start_time_ + kOpenBeforeHandoverTimeout &&
                      std::ranges::none_of(status.replicas, [](const ReplicaStatus& replica) {
                        return replica.is_connected && !replica.is_excluded;

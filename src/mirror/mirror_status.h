@@ -46,7 +46,8 @@ struct MirrorCounters {
 
 struct MirrorStatus {
   VolumeState state = VolumeState::kOpening;
-  std::string wait_reason;  // In kOpening and kStalled: which server is awaited, and why.
+  std::string wait_reason;              // In kOpening and kStalled: which server is awaited, and why.
+  bool has_unreportable_state = false;  // In kOpening: a detach would erase a record that etcd cannot take.
   uint64_t generation = 0;
   uint64_t ejection_count = 0;
   uint64_t unreconciled_bytes = 0;  // In-sync replicas may differ here by unacknowledged writes.

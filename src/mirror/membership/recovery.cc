@@ -265,6 +265,7 @@ std::string Recovery::DescribeWait(const AttachDecision& decision, ReplicaMask a
 
 void Recovery::AddToStatus(MirrorStatus& status) const {
   status.wait_reason = wait_reason_;
+  status.has_unreportable_state = IsRestart() && !HasOwnRecord() && !IsCleanGrantUnused();
   const ReplicaMask member_mask =
       HasDecided() ? context_.replicas.GetInSyncMask() : DecideAttach(CollectEvidence()).member_mask;
   for (ReplicaStatus& replica : status.replicas)

@@ -38,6 +38,15 @@ def test_read_takes_the_volume_from_an_owner_that_reaches_no_server(cluster, exi
     assert destination.read_data() == OLD_DATA
 
 
+def test_restarted_owner_that_reaches_no_server_hands_over(cluster, exit_stack):
+    source, destination = connect_clients(cluster, exit_stack)
+    source.close()
+    cluster.run("cluster", "partition", "host0", "server0,server1")
+    restart_node(cluster, "host0")
+    check_wait(lambda: destination.write_data(MIB, NEW_DATA), max_wait=10)
+    assert destination.read_data() == OLD_DATA
+
+
 def test_owner_that_reaches_no_server_gives_up_the_write_of_a_closed_connection(cluster, exit_stack):
     source, destination = connect_clients(cluster, exit_stack)
     cluster.run("cluster", "partition", "host0", "server0,server1")
