@@ -492,6 +492,7 @@ TEST_F(UndeclaredRestoreTest, UnconfirmedResizeThatAGuestHasUsedIsKept) {
   for (SimulatedServer& server : world_.servers()) world_.SetBlocked(world_.controller(), server, false);
   CutPowerAndRollBackEtcd(copy);
   ASSERT_EQ(GetLayout().size_bytes(), grown_size_bytes_);
+  AttachToHost1(AttachKind::kTakeover);  // Without grants, a rebooted host does not get its volume back.
   Read({grown_size_bytes_ - kBlockSize, kBlockSize});
 }
 
