@@ -58,6 +58,19 @@ def check_errors(history):
             yield f"a {request.operation} on {request.host} got error {request.error} at {request.end:.3f}"
 
 
+def check_refusals(history):
+    """A host may refuse a VM only if another host's guest sent a write since that VM's last answered one."""
+    for refusal in history.refusals:
+        last_write_time = max([refusal.start, *(
+            request.start for request in history.requests
+            if request.host == refusal.host and request.operation != "read" and request.error == 0
+            and request.end < refusal.end)])
+        if not any(request.host != refusal.host and request.operation != "read"
+                   and request.start < refusal.end and request.end > last_write_time
+                   for request in history.requests):
+            yield f"{refusal.host} refused its VM at {refusal.end:.3f}, although no other guest had written"
+
+
 def check_last_copy(history):
     """Only an injected old disk may take the last in-sync replica, which must show as rolled back."""
     for sample in history.samples:
@@ -145,6 +158,7 @@ VOLUME_CHECKS = {
     "saved_writes": check_saved_writes,
     "wait_limit": check_wait_limit,
     "errors": check_errors,
+    "false_refusal": check_refusals,
     "last_copy": check_last_copy,
     "false_ejection": check_ejections,
     "reopen_ejection": check_reopens,
@@ -172,6 +186,7 @@ def audit_volume(record_directory, name):
                   for promise, check in VOLUME_CHECKS.items() for message in check(history)]
     counts = Counter(request.operation if request.error == 0 else f"error {request.error}"
                      for request in history.requests)
+    counts["refusals"] = len(history.refusals)
     counts["ejections"] = sum(after.ejection_count - before.ejection_count
                               for before, after in itertools.pairwise(history.samples))
     return violations, counts, max((wait.healthy_seconds for wait in history.waits), default=0)

@@ -14,7 +14,7 @@ import struct
 import time
 import zlib
 
-from .nbd_connection import NbdConnection
+from .nbd_connection import GuestProcess, NbdConnection
 from .record import RecordWriter
 
 SECTOR_SIZE = 512
@@ -50,6 +50,7 @@ class RecordingClient:
         self._iops, self._clock_error = iops, clock_error
         self._random = random.Random(f"{seed}/{volume}/{host}")
         self._connection = NbdConnection()
+        self._guest_process, self._connect_time = GuestProcess(), time.time()
         self._connected, self._terminated = asyncio.Event(), asyncio.Event()
         self._queue_depth = QUEUE_DEPTH
 
@@ -66,11 +67,33 @@ class RecordingClient:
             for task in tasks:
                 task.cancel()
 
+    async def _open_connection(self, guest_process):
+        connection = NbdConnection()
+        await connection.connect(self._socket_path, self._volume, guest_process)
+        return connection
+
+    async def _reconnect_guest(self):
+        """Starts a new VM only if the host refuses the present one before and after it accepts another."""
+        with contextlib.suppress(asyncio.IncompleteReadError):
+            return await self._open_connection(self._guest_process)
+        spare_process = GuestProcess()
+        try:
+            (await self._open_connection(spare_process)).close_connection()
+            with contextlib.suppress(asyncio.IncompleteReadError):
+                return await self._open_connection(self._guest_process)
+            connection = await self._open_connection(spare_process)
+            self._record.append(type="refusal", host=self._host, start=self._connect_time, end=time.time())
+            self._guest_process, spare_process = spare_process, self._guest_process
+            return connection
+        finally:
+            spare_process.stop_process()
+
     async def _maintain_connection(self):
         while True:
-            connection = NbdConnection()
             try:
-                await connection.connect(self._socket_path, self._volume)
+                attempt_time = time.time()
+                connection = await self._reconnect_guest()
+                self._connect_time = attempt_time
             except (OSError, EOFError):
                 await asyncio.sleep(0.05)
                 continue

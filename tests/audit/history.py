@@ -32,11 +32,11 @@ class VolumeHistory:
         self.samples, self.scrubs, self.reopens = (
             [entry for entry in read_entries(record_directory, pattern) if entry.name == name]
             for pattern in ("volumes.jsonl", "scrubs.jsonl", "reopens.jsonl"))
-        entries = {"request": [], "reply": [], "wait": [], "stall": [], "final_scan": []}
+        entries = {"request": [], "reply": [], "wait": [], "stall": [], "refusal": [], "final_scan": []}
         for entry in read_entries(record_directory, f"requests.{name}.*.jsonl"):
             entries[entry.type].append(entry)
         self.requests = sorted(entries["request"], key=lambda request: request.start)
-        self.waits, self.stalls = entries["wait"], entries["stall"]
+        self.waits, self.stalls, self.refusals = entries["wait"], entries["stall"], entries["refusal"]
         self.has_final_scan = bool(entries["final_scan"])
         replies = {reply.id: (reply.end, reply.error, reply.runs) for reply in entries["reply"]}
         for request in self.requests:
@@ -78,13 +78,13 @@ class VolumeHistory:
     def list_healthy_servers(self, host, time, is_attaching):
         """Returns the servers with a healthy in-sync replica from which `host` has to serve at `time`.
 
-        An attach without a clean detach or a state file needs the control plane and every replica.
+        An attach without a clean detach or a state file needs the control plane and every in-sync replica.
         """
         samples = self.list_enclosing_samples(time, time)
         impaired = self.list_impaired_nodes(host, time, time)
         if not samples or host in impaired or any(sample.host != host for sample in samples):
             return set()
-        servers = {replica.server for sample in samples for replica in sample.replicas}
+        servers = {server for sample in samples for server in get_in_sync_replicas(sample).values()}
         recently_impaired = self.list_impaired_nodes(host, time - CONTROL_STARTUP_SECONDS, time)
         if is_attaching and (servers & impaired or any(map(is_control_node, recently_impaired))):
             return set()

@@ -77,6 +77,8 @@ PLANTED_VIOLATIONS = {
     "errors/all_copies_stalled": lambda record: record.add_request("read", 19.5, 2, error=5),
     "errors/one_copy_works": lambda record: record.add_request("read", 5.5, 1, error=5),
     "errors/disk_not_full": lambda record: record.add_request("write", 3, 3, error=28),
+    "false_refusal/only_guest": lambda record: record.requests.append(
+        dict(type="refusal", host="host0", start=0, end=35)),
     "last_copy/ejected": lambda record: record.mark_stale(1, [21]),
     "false_ejection/slow_replica": lambda record: record.mark_stale(1, [36]),
     "false_ejection/between_samples": lambda record: record.volumes[-1].update(ejection_count=2),
@@ -108,6 +110,15 @@ def test_saved_writes_looks_past_a_stalled_takeover(tmp_path, is_ejected):
     for sample in record.volumes[37:]:
         sample.update(generation=2, ejection_count=1 + is_ejected)
     assert record.list_violated_promises(tmp_path) == ([] if is_ejected else ["saved_writes"])
+
+
+@pytest.mark.parametrize("write_time, is_justified", [(31, False), (34, True)])
+def test_refusal_needs_a_write_of_another_host_after_the_last_own_one(tmp_path, write_time, is_justified):
+    record = ExampleRecord()
+    record.add_request("zero", write_time, ZERO_VALUE)
+    record.requests[-3].update(host="host1")
+    record.requests.append(dict(type="refusal", host="host0", start=0, end=35))
+    assert record.list_violated_promises(tmp_path) == ([] if is_justified else ["false_refusal"])
 
 
 def test_overload_excuses_no_wait_or_ejection(tmp_path):
