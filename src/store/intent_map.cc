@@ -55,11 +55,17 @@ std::vector<ByteRange> IntentMap::GetRanges(size_t max_range_count) const {
   return ranges;
 }
 
+// A discard can cover every region, and a search for each would block the event loop.
 void IntentMap::SetBits(ByteRange range, uint64_t sequence) {
+  auto entry = regions_.lower_bound(AlignDown(range.offset, GetRegionSize()));
   ForEachPart(range, GetRegionSize(), [&](ByteRange part) {
-    Region& region = regions_[AlignDown(part.offset, GetRegionSize())];
+    const uint64_t offset = AlignDown(part.offset, GetRegionSize());
+    if (entry == regions_.end() || entry->first != offset)
+      entry = regions_.emplace_hint(entry, offset, Region());
+    Region& region = entry->second;
     region.max_sequence = std::max(region.max_sequence, sequence);
-    region.written_units |= GetRangeMask(part, unit_size_);
+    region.written_units |= part.length == GetRegionSize() ? UINT64_MAX : GetRangeMask(part, unit_size_);
+    ++entry;
   });
 }
 
