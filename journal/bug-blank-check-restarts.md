@@ -8,4 +8,6 @@
 
 **Fix.** The check narrows an error down to its block, reports that block and what to do, and retries only it, at intervals that grow to 60 s. It does not skip the block, which may hold foreign data. It starts again only if the whole device fails. At its end it requires that the header is still zero.
 
-**Test.** `test_check_of_a_blank_disk_waits_at_an_unreadable_block` in tests/integration/cases/test_media_faults.py.
+`server show` also called a disk `failed` during its check, and now says `checking`.
+
+**Test.** `test_check_of_a_blank_disk_waits_at_an_unreadable_block` and `test_long_check_of_a_new_device_is_reported_and_delays_nothing` in tests/integration/cases/test_media_faults.py.

@@ -38,7 +38,8 @@ std::string FormatDiskTable(const Arguments& arguments, const Server& server) {
       {"DISK", "STATE", "REPLICAS", "ALLOCATED", "PROVISIONED", "CAPACITY", "PATH", "ERROR"}};
   for (const admin::Disk& disk : server.disks()) {
     const pb::DiskReport& report = disk.report();
-    const std::string state = server.refreshed() ? pb::DiskReport::State_Name(report.state()) : "unknown";
+    std::string state = report.is_being_checked() ? "checking" : pb::DiskReport::State_Name(report.state());
+    if (!server.refreshed()) state = "unknown";
     rows.push_back({std::to_string(report.index()),
                     FormatState(arguments, state) + (disk.draining() ? ",draining" : ""),
                     std::to_string(disk.replica_count()), FormatSize(report.allocated_bytes()),

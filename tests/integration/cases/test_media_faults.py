@@ -1,6 +1,7 @@
 """Read errors, lost writes and flipped bits on one disk destroy no data and cause no wrong read."""
 
 import os
+import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -11,6 +12,7 @@ import pytest
 from case_helpers import (KIB, MIB, check_promise, get_released_executable, known_bug, upgrade_cluster,
                           wait_for_promise, wait_for_request)
 from harness import connect_nbd, wait_until
+from harness.loop_file_system import can_mount_loop_devices
 
 SECTOR_SIZE = 512
 BLOCK_SIZE = 4 * KIB
@@ -443,3 +445,22 @@ def test_check_of_a_blank_disk_waits_at_an_unreadable_block(start_cluster, write
         wait_for_promise(lambda: get_report()["state"] == "up", "the disk is formatted")
     log = (cluster.directory / "server0" / "server.log").read_text()
     check_promise(log.count("reading offset=1048576 ") == 1, "the check started again")
+
+
+@pytest.mark.skipif(not can_mount_loop_devices(), reason="needs root and loop devices")
+def test_long_check_of_a_new_device_is_reported_and_delays_nothing(start_cluster, exit_stack, tmp_path):
+    cluster = start_cluster(servers=2, hosts=1, disks_per_server=2, disk_size="64M")
+    path = Path(cluster.list_servers()["server0"]["disks"][1]["report"]["path"])
+    cluster.run("cluster", "stop", "server0")
+    with open(tmp_path / "device", "wb") as backing_file:
+        backing_file.truncate(4 << 40)
+    device = subprocess.check_output(["losetup", "--find", "--show", tmp_path / "device"], text=True).strip()
+    exit_stack.callback(subprocess.run, ["losetup", "--detach", device], check=True)
+    path.unlink()
+    path.symlink_to(device)
+    cluster.run("cluster", "start", "server0")
+    wait_until(lambda: "DISK_BEING_CHECKED" in cluster.run("status").stdout)
+    check_promise("failed" not in cluster.run("server", "show", "server0").stdout, "the disk shows as failed")
+    with connect_nbd(cluster.create_attached_volumes(1, "8M")["vol0"]) as client:
+        client.pwrite(b"a" * BLOCK_SIZE, 0)
+    cluster.run("cluster", "stop", "server0")

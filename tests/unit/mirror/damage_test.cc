@@ -288,6 +288,16 @@ TEST_P(NewestWriteDamageTest, AttachTakesTheWriteFromAPeerWithAJournalHole) {
   ExpectWriteToSurviveDamageAndPowerLoss(direct_range);
 }
 
+TEST_F(DamageTest, LastCopyIsWholeOnceItsOverwrittenSuperblockIsRestored) {
+  EjectServer1();
+  world_.corruption().SetCorruptDisk(MakeDiskSubject(server0_.name(), 0));
+  world_.corruption().RecordMetadataDamage();
+  server0_.Crash();
+  server0_.medium(0).WriteBytes(0, std::vector<uint8_t>(kBlockSize, 0x55));
+  server0_.Start();
+  Read(kData);
+}
+
 class InterruptedMergeTest : public NewestWriteDamageTest {
  protected:
   // server_ has silently lost an acknowledged write, and peer_ lacks an earlier one.
