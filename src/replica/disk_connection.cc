@@ -212,7 +212,7 @@ void DiskConnection::HandleGetProgress(const Frame& request) {
     disk_.capacity.ProbeCapacity(DecodeThroughput(message.required_capacity()),
                                  DecodeThroughput(message.required_share()));
     disk_.capacity.FillReport(*reply.mutable_load());
-    reply.mutable_load()->set_write_service_microseconds(disk_.scheduler.GetMaxWriteServiceTime() / 1us);
+    reply.mutable_load()->set_write_service_microseconds(disk_.scheduler.MeasureMaxWriteServiceTime() / 1us);
   }
   SendReply(request.header, FrameStatus::kOk, {}, SerializeMessage(reply));
 }

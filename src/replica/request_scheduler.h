@@ -42,7 +42,9 @@ class RequestScheduler {
   void SubmitRequest(StreamKey stream_key, Frame request);
   void FinishRequest(const StartedRequest& started);
 
-  Duration GetMaxWriteServiceTime() const { return writes_.GetMaxServiceTime(loop_.GetTime()); }
+  Duration MeasureMaxWriteServiceTime() {
+    return writes_.MeasureMaxServiceTime(disk_.window(), loop_.GetTime());
+  }
   BackgroundLimiter& limiter() { return limiter_; }
 
  private:

@@ -35,7 +35,10 @@ void WriteServiceTracker::RecordCompletion(const DeviceWindow::Operation& operat
     queue_end_time_ = current_time - window.GetBaseLatency(OperationKind::kDurableWrite);
 }
 
-Duration WriteServiceTracker::GetMaxServiceTime(MonotonicTime current_time) const {
+Duration WriteServiceTracker::MeasureMaxServiceTime(const DeviceWindow& window, MonotonicTime current_time) {
+  // In a queue that many disks share, each has too few completions of its own to show that it moves.
+  queue_end_time_ = std::max(queue_end_time_, window.GetSharedProgressTime(OperationKind::kDurableWrite) -
+                                                  window.GetBaseLatency(OperationKind::kDurableWrite));
   if (!overtaken_writes_.empty()) return current_time - overtaken_writes_.front().service_start_time;
   if (queued_writes_.empty()) return 0s;
   return current_time - std::max(queued_writes_.front().service_start_time, queue_end_time_);

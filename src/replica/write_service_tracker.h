@@ -24,7 +24,7 @@ class WriteServiceTracker {
                         const DeviceWindow& window, MonotonicTime current_time);
 
   // Returns the longest service time among the unfinished writes.
-  Duration GetMaxServiceTime(MonotonicTime current_time) const;
+  Duration MeasureMaxServiceTime(const DeviceWindow& window, MonotonicTime current_time);
 
  private:
   // The first two are in start order.

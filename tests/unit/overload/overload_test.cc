@@ -107,13 +107,7 @@ TEST(OverloadTest, ManyDisksThatShareALimitStayAndServeInTime) {
   EXPECT_THAT(result.missed_targets, testing::IsSubsetOf({"quiet p99"})) << result.description;
 }
 
-// Open bugs. tests/integration/cases/test_open_overload_bugs.py runs them as expected failures.
-TEST(OverloadTest, DISABLED_ManyDisksShareALimit) {
-  ExpectTargetsMet(
-      {.bottleneck = Bottleneck::kDiskIops, .depth = 16, .busy_volume_count = 30, .disk_count = 24});
-}
-
-TEST(OverloadTest, DISABLED_ManyDisksShareAVeryLowLimit) {
+void ExpectNoEjectionOrQuietWaitAtAVeryLowLimit(uint64_t seed) {
   ConfigureTrace(spdlog::level::err);
   for (const double write_fraction : {1.0, 0.65}) {
     const OverloadResult result = RunOverloadCase({.bottleneck = Bottleneck::kDiskIops,
@@ -121,10 +115,23 @@ TEST(OverloadTest, DISABLED_ManyDisksShareAVeryLowLimit) {
                                                    .depth = 16,
                                                    .write_fraction = write_fraction,
                                                    .busy_volume_count = 30,
-                                                   .disk_count = 24});
+                                                   .disk_count = 24,
+                                                   .seed = seed});
     EXPECT_THAT(result.missed_targets, testing::IsSubsetOf({"quiet p99", "busy wait", "goodput"}))
         << result.description;
   }
+}
+
+TEST(OverloadTest, WaitInAQueueOfManyDisksIsQueueTime) { ExpectNoEjectionOrQuietWaitAtAVeryLowLimit(1); }
+
+// Open bugs. tests/integration/cases/test_open_overload_bugs.py runs them as expected failures.
+TEST(OverloadTest, DISABLED_ManyDisksShareALimit) {
+  ExpectTargetsMet(
+      {.bottleneck = Bottleneck::kDiskIops, .depth = 16, .busy_volume_count = 30, .disk_count = 24});
+}
+
+TEST(OverloadTest, DISABLED_ManyDisksShareAVeryLowLimit) {
+  for (uint64_t seed = 2; seed <= 3; ++seed) ExpectNoEjectionOrQuietWaitAtAVeryLowLimit(seed);
 }
 
 TEST(OverloadTest, DISABLED_ManyBusyVolumesShareAServersCpu) {
