@@ -14,6 +14,13 @@ bool IsServerLoaded(const LoadSample& sample) {
   return !kMinServerCapacity.Exceeds(sample.server_requests.peak);
 }
 
+// Such devices may wait in the same foreign queue. Their rates then show only the sizes of their windows.
+bool HaveSimilarLongLatencies(const LoadSample& first, const LoadSample& second) {
+  const auto [low, high] =
+      std::minmax({first.device_latency.value_or(0s), second.device_latency.value_or(0s)});
+  return low > kHealthyPause && high < 2 * low;
+}
+
 }  // namespace
 
 bool LoadSample::IsCurrent(MonotonicTime current_time) const {
@@ -27,6 +34,7 @@ std::optional<Throughput> GetRequiredPeerCapacity(const LoadSample& sample) {
 
 bool LacksCapacity(const LoadSample& suspect, const LoadSample& peer) {
   if (const auto required = GetRequiredPeerCapacity(suspect); required && suspect.IsCurrent(peer.time)) {
+    if (HaveSimilarLongLatencies(suspect, peer)) return false;
     // Whether the suspect's saturated devices share a limit is unknown, so the peer must be faster in both
     // cases.
     return peer.min_device_capacity.Exceeds(*required) ||
