@@ -25,7 +25,7 @@ RangeIndex::SequenceList RangeIndex::FindOverlaps(ByteRange range) const {
   };
   add_overlaps(range.offset - std::min(range.offset, kMaxDataLength), range.end());
   add_overlaps(kLongRangeOffset, kLongRangeOffset);
-  std::ranges::sort(sequences);
+  if (!std::ranges::is_sorted(sequences)) std::ranges::sort(sequences);
   return sequences;
 }
 

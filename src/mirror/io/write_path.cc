@@ -218,7 +218,8 @@ void WritePath::CompleteIfAnswered(PendingWrite& write) {
   if (!is_stored && (context_.replicas.GetInSyncMask() & ~write.failed_mask) != 0) return;
   // A failure can overtake an earlier write, and a success an earlier write's retry. Captures and retries
   // rely on overlapping writes leaving in order.
-  if ((!is_stored || write.is_reordered) && FindOverlappingWrites(write.range).front() != &write) {
+  if ((!is_stored || write.is_reordered) && pending_writes_.front().first != write.sequence &&
+      FindOverlappingWrites(write.range).front() != &write) {
     needs_completion_pass_ = true;
     return context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
   }
