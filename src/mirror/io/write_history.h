@@ -10,6 +10,7 @@ namespace sidewinder {
 class WriteHistory {
  public:
   uint64_t last_sequence() const { return last_sequence_; }
+  bool has_written() const { return has_written_; }
   // Until the writes up to this sequence complete, reads must include them, and no intent may be cleared.
   uint64_t barrier_sequence() const { return barrier_sequence_; }
   // True if a replica may have intent bits set.
@@ -17,7 +18,7 @@ class WriteHistory {
 
   // Returns the sequence of a new write.
   uint64_t AllocateSequence() {
-    has_intent_ = true;
+    has_intent_ = has_written_ = true;
     return ++last_sequence_;
   }
   // Gives later writes a sequence above `sequence`.
@@ -33,6 +34,7 @@ class WriteHistory {
   uint64_t last_sequence_ = 0;
   uint64_t barrier_sequence_ = 0;
   bool has_intent_ = false;
+  bool has_written_ = false;
 };
 
 }  // namespace sidewinder

@@ -243,9 +243,17 @@ void BlockCopier::AbandonCopy(ByteRange range) {
   FinishCopy(range);
 }
 
+uint64_t BlockCopier::GetCopySequence() const {
+  if (context_.writes.has_written()) return context_.writes.last_sequence();
+  uint64_t sequence = 0;
+  for (const Replica* replica : context_.replicas.Select(context_.replicas.GetInSyncMask() | target_.mask()))
+    sequence = std::max(sequence, replica->open_state.reply().last_write_sequence());
+  return sequence;
+}
+
 bool BlockCopier::SendWrite(const std::shared_ptr<Copy>& copy, ByteRange range, const Buffer& data,
                             uint8_t flags) {
-  FrameHeader header = MakeWriteHeader(range, data, context_.writes.last_sequence());
+  FrameHeader header = MakeWriteHeader(range, data, GetCopySequence());
   header.flags = flags;
   if (!target_.link.HasCredit(header)) return false;
   ++copy->outstanding_write_count;

@@ -53,6 +53,8 @@ class BlockCopier {
   void ReadTarget(const std::shared_ptr<Copy>& copy, MonotonicTime start_time);
   void FetchSourceAllocation(const std::shared_ptr<Copy>& copy);
   void WriteContent(const std::shared_ptr<Copy>& copy);
+  // Returns the sequence of the latest write. A higher one would make an attach distrust the source.
+  uint64_t GetCopySequence() const;
   // Returns false if the target has no credit.
   bool SendWrite(const std::shared_ptr<Copy>& copy, ByteRange range, const Buffer& data, uint8_t flags);
   void AbandonCopy(ByteRange range);

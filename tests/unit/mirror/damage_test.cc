@@ -409,6 +409,20 @@ TEST_P(NewestWriteDamageTest, ReplicaThatFailsReadsDoesNotDisplaceItsPeer) {
   ExpectEqualReplicas();
 }
 
+TEST_P(NewestWriteDamageTest, IdleResyncDoesNotMakeItsTargetLookNewer) {
+  peer_.Crash();
+  Write();
+  RestartHost();
+  world_.RunFor(5s);
+  peer_.Start();
+  WaitUntilSettled();
+  world_.RunFor(15s);
+  LosePowerAndSetFault(peer_, FreezeFault{});
+  EXPECT_LT(Read(), 2s);
+  peer_.ClearFaults();
+  ExpectEqualReplicas();
+}
+
 TEST_P(NewestWriteDamageTest, AttachCopiesWritesConcurrently) {
   constexpr uint64_t kWriteCount = 100;
   StartWriteThatPeerLacks();
