@@ -9,3 +9,6 @@
 **Fix.** The recovery also flags each replica of the snapshot's layout that it has not found and that the labels omit. A search keeps each former member whose label precedes the restore. Both keep a replica as lost if its own record names no replica that is still in use.
 
 **Test.** `test_lost_replica_is_kept_through_a_restore[3-True]` in tests/integration/cases/test_restore_replicas.py; `ReplacedReplicaIsKeptWhateverTheAgeOfItsLabel` and `ReplacedSurvivorIsKeptAsLostAlthoughNoLabelSaysSo` in tests/unit/policy/restore_test.cc.
+
+**Second attempt.** Another model tester used a snapshot that lacked the volume, so no layout named the replica, and it was deleted as stale. The record and its labels now keep the fact that some lost replica exists,
+and every late former member of such a volume is kept (`LateLostReplicaThatTheSnapshotLacksIsKept`).

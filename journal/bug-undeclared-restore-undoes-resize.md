@@ -14,3 +14,11 @@ A size that an owner has stored, and that a label or a grant proves, also counts
 **Cost.** A resize takes one more call to each server. A resize to the current size fails while no replica is available.
 
 **Test.** `UndeclaredRestoreTest` in tests/unit/policy/restore_scenario_test.cc, and `test_resize_that_an_undeclared_copy_of_etcd_lacks_is_recovered` in tests/integration/cases/test_restore_replicas.py.
+
+**Second attempt.** An independent model tester hid the lost resize with a `volume limit` on the old copy. The audit ignored a label below the record's revision, and the command could also overwrite the label first.
+The audit now checks every label, and no label is written to a server that awaits its audit after an unconfirmed restart. A resize, a move or a change of limits waits up to 3 s for that audit
+(`NewLimitsDoNotHideALostResize`).
+
+**Open.** A rebooted host gets its assignment from the old copy, and exports the old size until a server of the volume is audited. An NBD client keeps that size until it reconnects
+(`test_undeclared_copy_of_etcd_does_not_export_the_old_size`, expected to fail). No fix was tried. Delaying the servers' confirmation would not help, since the host already has the old layout.
+The assignment would have to wait for the audits, without blocking a volume whose other server is dead.

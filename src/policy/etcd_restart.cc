@@ -31,6 +31,12 @@ void AddRestartWitnesses(pb::ClusterRecord& cluster, uint64_t term_id, size_t wi
   if (2 * witness_count > node_count) cluster.clear_unconfirmed_restart();
 }
 
+bool IsAuditPending(const Topology& topology, const std::string& server) {
+  const pb::ServerRecord* record = topology.FindServer(server);
+  return topology.cluster.has_unconfirmed_restart() && record != nullptr &&
+         record->audited_term_id() != topology.cluster.unconfirmed_restart().term_id();
+}
+
 absl::Status CheckCleanFlagCurrent(const pb::VolumeRecord& volume, const Topology& topology) {
   if (!topology.cluster.has_unconfirmed_restart() || !IsUnwrittenSinceDetach(volume)) return absl::OkStatus();
   for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {

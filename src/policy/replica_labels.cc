@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "policy/etcd_restart.h"
 #include "policy/layout_changes.h"
 #include "protocol/messages.h"
 #include "protocol/replica_label.h"
@@ -43,6 +44,7 @@ pb::ReplicaLabel MakeReplicaLabel(const pb::VolumeLayout& layout, const pb::Volu
     label.add_server_hashes(HashServerName(replica.server()));
     label.add_disk_hashes(HashDiskId(replica.disk_id()));
   }
+  if (volume.may_lack_lost_replica_id()) label.set_lost_mask(kRemovedLostReplicaBit);
   for (const ReplicaId replica_id : layout.lost_replica_ids()) {
     const auto index = std::ranges::find(label.replica_ids(), replica_id) - label.replica_ids().begin();
     label.set_lost_mask(label.lost_mask() |
@@ -61,6 +63,7 @@ pb::EtcdPosition GetLabelPosition(const pb::ReplicaLabel& label) {
 LabelUpdate PlanLabels(const pb::VolumeRecord& volume, const Topology& topology) {
   LabelUpdate update{.layout = volume.layout()};
   for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
+    if (IsAuditPending(topology, replica.server())) continue;
     if (topology.GetReplicaCondition(volume, replica) == ReplicaCondition::kAvailable ||
         topology.IsReplicaReadOnly(volume, replica))
       update.replicas.push_back(replica);

@@ -133,7 +133,8 @@ std::vector<LateReplica> FleetInventory::ListLateReplicas(const pb::VolumeRecord
     if (ContainsId(lost_ids, replica_id)) {
       late_replicas.push_back({replica.location, /*is_lost=*/true});
     } else if (IsFromOwner(replica.record) && DoesLabelPrecedeRestore(replica.label, topology)) {
-      late_replicas.push_back({replica.location, MayHaveUniqueWrites(volume, replica)});
+      late_replicas.push_back(
+          {replica.location, volume.may_lack_lost_replica_id() || MayHaveUniqueWrites(volume, replica)});
     }
   }
   return late_replicas;

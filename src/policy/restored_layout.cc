@@ -70,6 +70,7 @@ void AdoptLostReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
     if (replica.is_lost) SetIdPresent(lost_ids, replica_id, true);
   }
   if ((found.latest_label.lost_mask() & kRemovedLostReplicaBit) == 0) return;
+  volume.set_may_lack_lost_replica_id(true);
   // The label does not say which of the replicas that it omits are lost, so each one is kept.
   for (const auto& [replica_id, replica] : found.replicas) {
     if (!found.labelled_replicas.contains(replica_id) && !found.MayBeMember(replica_id) &&

@@ -15,16 +15,14 @@ namespace {
 // Exceeds the time from a replica's creation until a layout names it.
 constexpr Duration kOrphanConfirmationDelay = 10s;
 
-// A label may be all that shows a creation or a change which etcd has lost. Ignores one below
-// `min_layout_revision`. Returns Aborted once a restore is recorded, since the audit's records are then old.
+// A label may be all that shows a creation or a change which etcd has lost. Returns Aborted once a restore is
+// recorded, since the audit's records are then old.
 absl::Status CheckLabelPosition(const ControllerContext& context, const std::string& server,
-                                const pb::StoredReplica& stored, uint64_t min_layout_revision = 0) {
+                                const pb::StoredReplica& stored) {
   pb::ReplicaLabel label;
   const uint64_t restore_id = context.cache.GetRestoreId();
   // The recovery from `restore_id` covers an earlier term.
-  if (!label.ParseFromString(stored.label()) || label.etcd_term_id() < restore_id ||
-      label.layout_revision() < min_layout_revision)
-    return absl::OkStatus();
+  if (!label.ParseFromString(stored.label()) || label.etcd_term_id() < restore_id) return absl::OkStatus();
   SW_RETURN_IF_ERROR(context.restore_detector.CheckPosition(context.cache, server, GetLabelPosition(label)));
   return context.cache.GetRestoreId() == restore_id ? absl::OkStatus()
                                                     : absl::AbortedError("etcd was restored");
@@ -40,7 +38,14 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
   const auto is_available = [&](const FleetIndex& index) {
     return index.topology().GetReplicaCondition(cached, replica) == ReplicaCondition::kAvailable;
   };
-  if (!is_missing && !is_ahead_of(cached) && IsLabelOutdated(*stored, cached) &&
+  // A lost term can have a higher id than the restore, and would show another one after each restart.
+  const auto has_lost_label = [&](const FleetIndex& index) {
+    pb::ReplicaLabel label;
+    return label.ParseFromString(stored->label()) &&
+           IsPositionLost(GetLabelPosition(label), index.topology().cluster, INT64_MAX);
+  };
+  if (!is_missing && !is_ahead_of(cached) &&
+      (IsLabelOutdated(*stored, cached) || context.cache.ReadIndex(has_lost_label)) &&
       context.cache.ReadIndex(is_available)) {
     SW_RETURN_IF_ERROR(context.nodes.SetReplicaLabel(cached.layout(), replica));
   }
@@ -129,9 +134,9 @@ absl::Status AuditServer(const ControllerContext& context, const std::string& se
   absl::flat_hash_map<ReplicaId, const pb::StoredReplica*> stored_replicas;
   for (const auto& stored : inventory.replicas.replicas()) {
     stored_replicas[stored.replica_id()] = &stored;
-    // Before any label is rewritten. A verification raises the revision above the labels that it has used.
-    if (const SharedVolume volume = context.cache.FindVolumeById(stored.volume_id()))
-      SW_RETURN_IF_ERROR(CheckLabelPosition(context, server, stored, volume->layout().revision()));
+    // Before any label is rewritten.
+    if (context.cache.FindVolumeById(stored.volume_id()))
+      SW_RETURN_IF_ERROR(CheckLabelPosition(context, server, stored));
   }
   absl::Status status;
   for (const SharedVolume& volume : fleet.volumes) {

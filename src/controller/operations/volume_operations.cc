@@ -9,6 +9,7 @@
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/request_history.h"
 #include "controller/operations/restore_operations.h"
+#include "policy/etcd_restart.h"
 #include "policy/layout_changes.h"
 #include "policy/maintenance.h"
 #include "policy/ownership.h"
@@ -22,6 +23,20 @@ namespace admin = pb::admin;
 
 // Long enough for the host to open the volume and to report the scrub's progress.
 constexpr uint64_t kScrubHoldMilliseconds = 60'000;
+
+// Lets the audits that follow a restart of etcd end, so that the running servers of a volume can be labelled.
+void WaitForAudits(const ControllerContext& context, const std::string& name) {
+  constexpr Duration kAuditTimeout = 3s;
+  const auto has_pending_audit = [&](const FleetIndex& index) {
+    const SharedVolume volume = index.FindVolumeByName(name);
+    return volume && std::ranges::any_of(volume->layout().replicas(), [&](const auto& replica) {
+             return index.topology().IsServerUp(replica.server()) &&
+                    IsAuditPending(index.topology(), replica.server());
+           });
+  };
+  const MonotonicTime deadline = GetMonotonicTime() + kAuditTimeout;
+  while (context.cache.ReadIndex(has_pending_audit) && GetMonotonicTime() < deadline) SleepFor(50ms);
+}
 
 absl::StatusOr<pb::VolumeRecord> StartMove(const ControllerContext& context, const pb::VolumeRecord& volume,
                                            const admin::MoveVolumeRequest& request) {
@@ -158,6 +173,7 @@ absl::StatusOr<admin::Volume> MoveVolume(const ControllerContext& context,
   if (request.to_server() == request.from_server()) {
     return absl::InvalidArgumentError(fmt::format("to_server={} equals from_server", request.to_server()));
   }
+  WaitForAudits(context, request.name());
   while (true) {
     SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
     if (WasRequestApplied(volume, request.request_id())) return DescribeUpdatedVolume(context, volume);
@@ -169,6 +185,7 @@ absl::StatusOr<admin::Volume> MoveVolume(const ControllerContext& context,
 
 absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
                                            const admin::ResizeVolumeRequest& request) {
+  WaitForAudits(context, request.name());
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord grown, context.store.ReadVolume(request.name()));
   if (WasRequestApplied(grown, request.request_id())) return ConfirmResize(context, grown);
   pb::VolumeRecord original = grown;
@@ -200,6 +217,7 @@ absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
 
 absl::StatusOr<admin::Volume> SetVolumeLimits(const ControllerContext& context,
                                               const admin::SetVolumeLimitsRequest& request) {
+  WaitForAudits(context, request.name());
   const auto set_limits = [&](pb::VolumeRecord& volume, Transaction& transaction) {
     pb::VolumeLayout& layout = *volume.mutable_layout();
     const std::pair old_limits(layout.iops_limit(), layout.bytes_per_second_limit());

@@ -4,11 +4,13 @@ import re
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import nbd
 import pytest
 
-from case_helpers import MIB, check_promise, wait_for_promise, wait_for_request
+from case_helpers import MIB, check_promise, known_bug, wait_for_promise, wait_for_request
 from control_helpers import (copy_data_directory, list_check_codes, list_replica_servers,
                              wait_for_control_plane, wait_until_settled)
 from harness import connect_nbd, wait_until
@@ -484,3 +486,23 @@ def test_resize_that_an_undeclared_copy_of_etcd_lacks_is_recovered(start_cluster
     cut_power_and_copy_etcd_back(cluster, "host0", "server0", "server1")
     cluster.run("cluster", "up")
     wait_for_volume(cluster, lambda volume: volume["size_bytes"] == 96 * MIB, "vol0 has its new size")
+
+
+@known_bug("a rebooted host exports the size of an undeclared copy of etcd until a server is audited")
+def test_undeclared_copy_of_etcd_does_not_export_the_old_size(start_cluster):
+    def read_exported_size():
+        with suppress(nbd.Error), connect_nbd(uri, timeout=10) as client:
+            return client.get_size()
+
+    cluster = start_cluster(servers=2, enable_power_loss=True)
+    uri = create_written_volume(cluster, OLD_DATA)
+    copy_etcd(cluster)
+    cluster.run("cluster", "up")
+    retry_command(cluster, "volume", "resize", "vol0", "--size", "96M")
+    cut_power_and_copy_etcd_back(cluster, "host0", "server0", "server1")
+    cluster.run("cluster", "start", "etcd0", "controller0", "host0")
+    with ThreadPoolExecutor(1) as executor:
+        size = executor.submit(read_exported_size)
+        time.sleep(5)  # The host gets its assignment.
+        cluster.run("cluster", "start", "server0", "server1")
+        check_promise(size.result() != 64 * MIB, "vol0 is exported with its old size")

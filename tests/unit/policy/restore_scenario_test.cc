@@ -496,6 +496,41 @@ TEST_F(UndeclaredRestoreTest, UnconfirmedResizeThatAGuestHasUsedIsKept) {
   Read({grown_size_bytes_ - kBlockSize, kBlockSize});
 }
 
+// The parameter says whether the servers return only after the change.
+class ChangeAfterUndeclaredRestoreTest : public UndeclaredRestoreTest,
+                                         public testing::WithParamInterface<bool> {};
+
+TEST_P(ChangeAfterUndeclaredRestoreTest, NewLimitsDoNotHideALostResize) {
+  world_.controller().UpdateVolume(kVolumeId, BeginDetach);
+  world_.RunFor(3s);
+  const EtcdContent copy = world_.controller().etcd();
+  world_.controller().ResizeVolume(kVolumeId, grown_size_bytes_);
+  world_.RunFor(1s);
+  for (SimulatedHost& host : world_.hosts()) host.LosePower();
+  world_.controller().Crash();
+  for (SimulatedServer& server : world_.servers()) {
+    server.LosePower();
+    if (!GetParam()) server.Start();
+  }
+  world_.RunFor(100ms);
+  world_.controller().RollBackEtcd(copy);
+  world_.RunFor(50ms);
+  pb::admin::SetVolumeLimitsRequest request;
+  request.set_name(GetLayout().name());
+  request.set_iops_limit(7777);
+  world_.controller().StartAdminCall(SetVolumeLimits, request);
+  world_.RunFor(15s);
+  for (SimulatedServer& server : world_.servers()) {
+    if (GetParam()) server.Start();
+  }
+  world_.RunFor(5s);
+  world_.controller().StartOperation("confirm the servers", ConfirmServers);
+  world_.RunFor(5s);
+  EXPECT_EQ(GetLayout().size_bytes(), grown_size_bytes_);
+}
+
+INSTANTIATE_TEST_SUITE_P(LateServers, ChangeAfterUndeclaredRestoreTest, testing::Bool());
+
 TEST_F(UndeclaredRestoreTest, LimitsAreKept) {
   const EtcdContent copy = world_.controller().etcd();
   pb::admin::SetVolumeLimitsRequest request;

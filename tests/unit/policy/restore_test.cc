@@ -332,6 +332,20 @@ TEST_F(RestoreTest, ReplacedSurvivorIsKeptAsLostAlthoughNoLabelSaysSo) {
   EXPECT_THAT(volume_.removed_stale_replicas(), testing::IsEmpty());
 }
 
+TEST_F(RestoreTest, LateLostReplicaThatTheSnapshotLacksIsKept) {
+  volume_.mutable_layout()->add_lost_replica_ids(3);
+  ListServer(0, 1, MakeMembership(6, 2, {1, 2}));
+  ListServer(1, 2, MakeMembership(6, 2, {1, 2}));
+  volume_.mutable_layout()->clear_lost_replica_ids();
+  volume_.mutable_layout()->clear_replicas();
+  ASSERT_TRUE(VerifyVolume().ok());
+  EXPECT_NE(MakeReplicaLabel(volume_.layout(), volume_).lost_mask(), 0);
+  ListServer(2, 3, MakeMembership(5, 1, {2, 3}));
+  const std::vector<LateReplica> replicas = inventory_.ListLateReplicas(volume_, topology_);
+  ASSERT_EQ(replicas.size(), 1);
+  EXPECT_TRUE(replicas.front().is_lost);
+}
+
 TEST_F(RestoreTest, LaterGenerationWithoutAGrantRefusesEveryFormerClient) {
   AttachTestHost(volume_, "host0");
   ListServer(0, 1, MakeMembership(volume_.generation() + 1, 1, {1, 2}));
