@@ -17,6 +17,7 @@ void GuestHistory::SetPeer(const std::string& host) {
   if (!host.empty()) stored_.clear_peer_report();
   stored_.mutable_report()->clear_lost_log_sequence();
   stored_.mutable_report()->clear_is_log_open();
+  stored_.mutable_report()->clear_is_log_inherited();
   Store();
 }
 
@@ -74,6 +75,10 @@ void GuestHistory::ApplyPeerReport(const pb::GuestReport& peer_report) {
           peer_report.is_log_open() ? peer_report.log_sequence() : peer_report.lost_log_sequence();
       guest.set_awaited_log_sequence(unread_sequence > guest.initial_log_sequence() ? unread_sequence : 0);
     }
+    // The source can still drain that log, by a reset, but no migration would send its pages.
+    if (is_start_blocked_ && guest.awaited_log_sequence() != 0 && peer_report.is_log_open() &&
+        peer_report.is_log_inherited())
+      guest.set_is_log_lost(true);
   }
   Store();
 }
@@ -104,6 +109,7 @@ void GuestHistory::RecordReportedSize(uint64_t size) {
 }
 
 void GuestHistory::RecordQueueStart(uint64_t guest_id) {
+  is_start_blocked_ = false;
   if (!IsLatestGuest(guest_id) || !stored_.guest().is_before_start()) return;
   stored_.mutable_guest()->clear_is_before_start();
   stored_.mutable_guest()->clear_may_be_incoming();
@@ -131,6 +137,7 @@ void GuestHistory::ResetGuest(uint64_t guest_id, bool needs_run_id) {
     replaced_ids.Add(previous.id());
   }
   stored_.clear_guest();
+  is_start_blocked_ = false;
   stored_.mutable_guest()->set_id(guest_id);
   stored_.mutable_guest()->set_needs_peer_report(!is_owner_);
   stored_.mutable_guest()->set_run_sequence(needs_run_id ? 0 : GetAssignmentSequence());
@@ -146,7 +153,7 @@ void GuestHistory::RecordStoppedGuest(uint64_t ring_hash) {
 
 void GuestHistory::RecordLogStart(bool is_refilled) {
   pb::GuestReport& report = *stored_.mutable_report();
-  is_log_inherited_ = report.is_log_open() && is_refilled;
+  report.set_is_log_inherited(report.is_log_open() && is_refilled);
   if (report.is_log_open() && !is_refilled) report.set_lost_log_sequence(report.log_sequence());
   report.set_log_sequence(report.log_sequence() + 1);
   report.set_is_log_open(true);
@@ -156,7 +163,8 @@ void GuestHistory::RecordLogStart(bool is_refilled) {
 void GuestHistory::RecordLogEnd(bool is_drained) {
   pb::GuestReport& report = *stored_.mutable_report();
   // QEMU may have sent the last page before it reconnected.
-  if (is_log_inherited_ && !is_drained) report.set_lost_log_sequence(report.log_sequence());
+  if (report.is_log_inherited() && !is_drained) report.set_lost_log_sequence(report.log_sequence());
+  report.clear_is_log_inherited();
   report.set_is_log_open(false);
   PublishReport();
 }
@@ -166,7 +174,8 @@ bool GuestHistory::MayStart(uint64_t guest_id) const {
 }
 
 GuestHistory::StartPermission GuestHistory::GetStartPermission() const {
-  if (stored_.guest().awaited_log_sequence() != 0) return StartPermission::kDenied;
+  if (stored_.guest().awaited_log_sequence() != 0 || stored_.guest().is_log_lost())
+    return StartPermission::kDenied;
   if (!stored_.guest().may_be_incoming()) return StartPermission::kGranted;
   return timeout_count_ < kMaxTimeoutCount ? StartPermission::kProvisional : StartPermission::kDenied;
 }

@@ -25,7 +25,9 @@ class GuestHistory final : public GuestTracker {
       : loop_(loop),
         state_file_(state_file),
         stored_(state_file.content().guests()),
-        handle_report_change_(std::move(handle_report_change)) {}
+        handle_report_change_(std::move(handle_report_change)) {
+    if (report().is_log_open()) stored_.mutable_report()->set_is_log_inherited(true);
+  }
 
   void SetPeer(const std::string& host);
   // `observer` runs now, and after each change.
@@ -41,6 +43,7 @@ class GuestHistory final : public GuestTracker {
   void ApplyPeerReport(const pb::GuestReport& peer_report);
   void HandleExchangeFailure(bool is_timeout);
 
+  uint64_t GetLatestGuestId() const { return stored_.guest().id(); }
   bool IsLatestGuest(uint64_t guest_id) const {
     return stored_.has_guest() && stored_.guest().id() == guest_id;
   }
@@ -53,6 +56,7 @@ class GuestHistory final : public GuestTracker {
   void RecordLogStart(bool is_refilled) override;
   void RecordLogEnd(bool is_drained) override;
   bool MayStart(uint64_t guest_id) const override;
+  void RecordBlockedStart() override { is_start_blocked_ = true; }
   bool MayReplay(uint64_t guest_id, uint64_t ring_hash) override;
 
  private:
@@ -77,7 +81,7 @@ class GuestHistory final : public GuestTracker {
   bool is_owner_ = false;
   bool is_synchronized_ = false;
   bool is_guest_running_ = false;  // This daemon has seen it run, and not stop.
-  bool is_log_inherited_ = false;  // The open log continues one that a lost connection had.
+  bool is_start_blocked_ = false;
 };
 
 }  // namespace sidewinder

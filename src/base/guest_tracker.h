@@ -27,6 +27,8 @@ class GuestTracker {
 
   // False while the VM's memory may lack the results of completed requests.
   virtual bool MayStart(uint64_t /*guest_id*/) const { return true; }
+  // The VM has waited for MayStart for longer than any report takes, so its migration ended before the next.
+  virtual void RecordBlockedStart() {}
   // False if another copy of the VM may have completed and overwritten the requests in the rings.
   virtual bool MayReplay(uint64_t /*guest_id*/, uint64_t /*ring_hash*/) { return true; }
 };

@@ -93,6 +93,10 @@ absl::Status GuestSockets::Listen() {
 void GuestSockets::Close() {
   CloseDroppedConnections();
   if (IsListening() && !vhost_user_export_->IsConnected()) unlink(block_path_.c_str());
+  // The next attachment knows nothing of this guest's migration.
+  const GuestHistory& history = attachment_.router().guest_history();
+  if (IsListening() && vhost_user_export_->IsConnected() && !history.MayStart(history.GetLatestGuestId()))
+    vhost_user_export_->BlockKeeper(history.GetLatestGuestId());
   clients_.RetainConnections();
   admission_scope_.Reset();
   waiting_client_count_ = 0;

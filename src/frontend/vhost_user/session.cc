@@ -228,6 +228,7 @@ void Session::WaitUntilGuestMayStart(Duration waited_duration) {
   watcher_.SetEnabled(may_start);
   if (may_start) return;
   if (waited_duration == kWarningDelay) {
+    tracker_.RecordBlockedStart();
     spdlog::warn(
         "{} does not start: QEMU may have lost the dirty log of the migration's source, and with it guest "
         "memory. Unless that host confirms the log, kill this QEMU and resume the source",

@@ -12,6 +12,7 @@
 #include <map>
 #include <thread>
 
+#include "absl/cleanup/cleanup.h"
 #include "base/thread_start.h"
 #include "frontend/vhost_user/message.h"
 
@@ -110,16 +111,27 @@ KeeperLock MakeStopLock(const FileDescriptor& socket, const char* lock_directory
   return {lock_directory, static_cast<uint64_t>(credentials.pid) << 2};
 }
 
-bool WaitForInput(const FileDescriptor& socket, Duration timeout) {
-  pollfd request{.fd = socket.get(), .events = POLLIN};
+bool WaitForEvent(const FileDescriptor& socket, int16_t event, Duration timeout) {
+  pollfd request{.fd = socket.get(), .events = event};
   return poll(&request, 1, static_cast<int>(timeout / 1ms)) == 1;
+}
+
+void WaitWhileBlocked(const FileDescriptor& socket, const char* block_path,
+                      const std::string& permanent_block_path) {
+  constexpr Duration kPollInterval = 5ms;
+  const auto is_blocked = [&] {
+    return (access(block_path, F_OK) == 0 && !KeeperLock{block_path}.IsHeld()) ||
+           access(permanent_block_path.c_str(), F_OK) == 0;
+  };
+  while (is_blocked() && !WaitForEvent(socket, POLLRDHUP, kPollInterval)) {
+  }
 }
 
 // QEMU stops its devices one after the other, and notices no hangup meanwhile.
 std::optional<Message> WaitForStopMessage(const FileDescriptor& socket, const KeeperLock& stop_lock,
                                           MessageReader& reader) {
   constexpr Duration kPollInterval = 10ms;
-  for (Duration duration = 0ns; !WaitForInput(socket, kPollInterval); duration += kPollInterval) {
+  for (Duration duration = 0ns; !WaitForEvent(socket, POLLIN, kPollInterval); duration += kPollInterval) {
     if (duration >= kStopTimeout || !stop_lock.IsHeld()) return std::nullopt;
   }
   std::optional<Message> message = reader.ReadMessage(socket).value_or(std::nullopt);
@@ -170,9 +182,12 @@ void SocketKeeper::SetBaseIndex(uint16_t queue_index, uint16_t base_index) {
   SendKeeperUpdate(pipe_writer_, {KeeperUpdate::Kind::kBaseIndex, queue_index, base_index});
 }
 
+std::string GetPermanentBlockPath(const std::filesystem::path& block_path, const KeeperLock& lock) {
+  return fmt::format("{}.{:016x}", block_path.string(), lock.key);
+}
+
 void RunSocketKeeper(const char* lock_directory, const char* lock_key, const char* block_path) {
   using Kind = KeeperUpdate::Kind;
-  constexpr int kBlockPollMilliseconds = 5;
   prctl(PR_SET_NAME, "socket-keeper");
   setsid();
   const FileDescriptor socket(kKeeperSocketDescriptor);
@@ -188,8 +203,10 @@ void RunSocketKeeper(const char* lock_directory, const char* lock_key, const cha
       held_stop_lock = state.kind == Kind::kDraining ? stop_lock.Acquire() : FileDescriptor();
     }
   }
-  pollfd hangup_request{.fd = socket.get(), .events = POLLRDHUP};
-  if (poll(&hangup_request, 1, 0) != 0) return;
+  const KeeperLock lock{lock_directory, std::strtoull(lock_key, nullptr, 10)};
+  const std::string permanent_block_path = GetPermanentBlockPath(block_path, lock);
+  const absl::Cleanup delete_file = [&] { unlink(permanent_block_path.c_str()); };
+  if (WaitForEvent(socket, POLLRDHUP, 0ms)) return;
   MessageReader reader;
   std::optional<Message> stop_message;
   if (state.kind == Kind::kDraining)
@@ -200,16 +217,14 @@ void RunSocketKeeper(const char* lock_directory, const char* lock_key, const cha
     if (!stop_message) return;
     held_stop_lock = stop_lock.Acquire();
   }
-  const FileDescriptor held_lock = KeeperLock{lock_directory, std::strtoull(lock_key, nullptr, 10)}.Acquire();
+  const FileDescriptor held_lock = lock.Acquire();
   if (stop_message) AnswerEarlyMessage(socket, std::move(*stop_message), base_indexes);
   while (true) {
-    if (!WaitForInput(socket, held_stop_lock.IsOpen() ? kStopTimeout : -1ms)) {
+    if (!WaitForEvent(socket, POLLIN, held_stop_lock.IsOpen() ? kStopTimeout : -1ms)) {
       held_stop_lock = {};
       continue;
     }
-    while (access(block_path, F_OK) == 0 && !KeeperLock{block_path}.IsHeld() &&
-           poll(&hangup_request, 1, kBlockPollMilliseconds) == 0) {
-    }
+    WaitWhileBlocked(socket, block_path, permanent_block_path);
     absl::StatusOr<std::optional<Message>> message = reader.ReadMessage(socket);
     if (!message.ok() ||
         (message->has_value() && !AnswerEarlyMessage(socket, std::move(**message), base_indexes)))

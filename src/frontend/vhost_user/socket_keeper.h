@@ -43,6 +43,9 @@ class SocketKeeper {
   bool is_stopped_ = false;
 };
 
+// While a file exists there, the keeper with that lock answers no message. It deletes the file when it exits.
+std::string GetPermanentBlockPath(const std::filesystem::path& block_path, const KeeperLock& lock);
+
 // The body of the keeper's process.
 void RunSocketKeeper(const char* lock_directory, const char* lock_key, const char* block_path);
 

@@ -1,5 +1,6 @@
 #include "frontend/vhost_user/vhost_user_export.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "base/status_macros.h"
@@ -34,6 +35,11 @@ class ListeningExport final : public VhostUserExport {
   bool IsConnected() const override {
     const auto has_keeper = [this](uint64_t guest_id) { return GetKeeperLock(guest_id).IsHeld(); };
     return session_ || std::ranges::any_of(options_.list_lost_guests(), has_keeper);
+  }
+
+  void BlockKeeper(uint64_t guest_id) override {
+    const std::string path = GetPermanentBlockPath(options_.keeper_block_path, GetKeeperLock(guest_id));
+    close(open(path.c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, 0600));
   }
 
   void CloseDroppedConnection() override {

@@ -55,6 +55,8 @@ class VhostUserExport {
   // Makes the guest read the device's size again.
   virtual void NotifyResize() = 0;
   virtual bool IsConnected() const = 0;
+  // Keeps that client's keeper from starting the device, whatever a later export allows.
+  virtual void BlockKeeper(uint64_t guest_id) = 0;
   // Ends the connection now if the front end has closed it.
   virtual void CloseDroppedConnection() = 0;
 };

@@ -1,10 +1,12 @@
 """Guests with very large requests, and hosts with very many volumes."""
 
 import os
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from case_helpers import MIB, check_promise
-from scripted_clients import BLOCK_SIZE, RawNbdClient, ScriptedGuest, attach_volume
+from case_helpers import MIB, check_promise, known_bug
+from scripted_clients import BLOCK_SIZE, MAX_WAIT, RawNbdClient, ScriptedGuest, attach_volume
 
 
 def test_vhost_user_request_may_exceed_the_advertised_size(start_cluster, exit_stack):
@@ -26,18 +28,41 @@ def test_vhost_user_request_may_exceed_the_advertised_size(start_cluster, exit_s
         assert guest.read_buffer(index) == client.read_data((100 + index) * MIB) == block
 
 
-def test_every_socket_listens_before_a_restarted_daemon_opens_a_volume(start_cluster):
-    cluster = start_cluster(servers=2, hosts=1)
-
+def attach_many_volumes(cluster, volume_count, size):
     def create_attached_volume(index):
-        cluster.create_volume(f"vol{index}", "1G")
+        cluster.create_volume(f"vol{index}", size)
         return attach_volume(cluster, "host0", name=f"vol{index}")
 
     with ThreadPoolExecutor(4) as pool:
-        attachments = list(pool.map(create_attached_volume, range(40)))
+        return list(pool.map(create_attached_volume, range(volume_count)))
+
+
+def test_every_socket_listens_before_a_restarted_daemon_opens_a_volume(start_cluster):
+    cluster = start_cluster(servers=2, hosts=1)
+    attachments = attach_many_volumes(cluster, 40, "1G")
     cluster.run("cluster", "kill", "host0")
     cluster.run("cluster", "start", "host0")
     listen_time = max(os.stat(entry["vhost_user_socket_path"]).st_ctime_ns for entry in attachments)
     # A mirror's first step is to store its new incarnation.
     open_time = min(path.stat().st_mtime_ns for path in (cluster.directory / "host0").rglob("*.sequence"))
     check_promise(listen_time <= open_time, f"a socket listened {listen_time - open_time} ns after an open")
+
+
+@known_bug("all TLS handshakes share the core, and time out together")
+def test_restart_with_many_volumes_on_one_core_meets_the_wait_limit(start_cluster):
+    cluster = start_cluster(servers=2, hosts=1)
+    attachments = attach_many_volumes(cluster, 300, "16M")
+    cluster.run("cluster", "kill", "host0")
+    cores = os.sched_getaffinity(0)
+    for node in cluster.list_nodes().values():
+        if node.get("pid"):
+            subprocess.run(["taskset", "--all-tasks", "--cpu-list", "--pid", str(min(cores)),
+                            str(node["pid"])], stdout=subprocess.DEVNULL)
+    os.sched_setaffinity(0, {min(cores)})  # The daemon inherits it.
+    try:
+        cluster.run("cluster", "start", "host0", check=False)
+    finally:
+        os.sched_setaffinity(0, cores)
+    time.sleep(MAX_WAIT)
+    open_count = (cluster.directory / "host0/host.log").read_text().count("incarnation=2")
+    check_promise(open_count == len(attachments), f"only {open_count} volumes serve")

@@ -135,6 +135,22 @@ def test_completed_read_migrates_after_source_daemon_stops(cluster, source, dest
     check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
 
 
+@pytest.mark.parametrize("action", ["reset", "reattach"])
+def test_destination_without_a_page_stays_blocked(cluster, source, destination, action):
+    stop_source_daemon_after_logged_read(cluster, source, destination)
+    complete_migration_on_source(source)
+    wait_until(lambda: "does not start" in (cluster.directory / "host1/host.log").read_text(), "it blocks")
+    cluster.run("cluster", "start", "host0")
+    wait_until(lambda: cluster.get_volume("vol0")["attachment"]["has_client"], "QEMU reconnects")
+    if action == "reset":
+        time.sleep(1)
+        source.run_qmp("system_reset")
+    else:
+        cluster.run("volume", "detach", "vol0", "--host", "host1")
+        attach_volume(cluster, "host1", "--standby")
+    check_promise(not destination.wait_for_resume(timeout=3), "the destination runs without the page")
+
+
 def test_destination_does_not_run_without_a_read_that_a_reconnect_replayed(cluster, source, destination):
     start_slow_migration(cluster, source, destination)
     cluster.run("cluster", "stop", "host0")
