@@ -8,8 +8,8 @@
 
 **Failed attempt.** QEMU takes the index from the used ring when it loses a connection, so the daemon closed such a connection when the migration started. That worked with QEMU 7.2 and 10.0. A tester found that QEMU 11.1 then crashes if the VM is paused, and fails the migration of an idle VM, which the daemon cannot tell apart. It was undone: the original bug only fails a migration.
 
-**Fix.** The daemon closes the connection before a migration, and only for a VM that is evidently stopped. A guest with event indexes, such as Linux, publishes which result it has read. If the results of a reconnect stay unread for 500 ms and no dirty log is enabled, the daemon closes the connection once. The cost is a further second in which QEMU 11.1 [must not save the VM](bug-qemu-11-crashes-disconnected.md).
+**Second failed attempt.** The daemon closed the connection before any migration, once a guest with event indexes had left the results unread for 500 ms. That worked with QEMU 7.2 and 11.1. But a tester migrated in the second before the reconnect, and [QEMU 11.1 crashed](bug-qemu-11-crashes-disconnected.md). It was undone for the same reason.
 
-**Still open.** A guest without event indexes, which cannot be told from an idle one, and a migration that has started by then. Holding the requests instead would hang a guest that runs, since a resume sends the daemon no message.
+**Fix.** None. Holding the requests instead would hang a guest that runs, since a resume sends the daemon no message.
 
-**Test.** `tests/integration/cases/test_migration_restarts.py`: `test_paused_guest_with_event_indexes_migrates_after_daemon_returns`. `test_paused_guest_migrates_after_daemon_returns` is an expected failure. `test_idle_guest_migrates_after_its_request_was_replayed` fails with the first attempt.
+**Test.** `tests/integration/cases/test_migration_restarts.py`: `test_paused_guest_migrates_after_daemon_returns`, an expected failure. `test_idle_guest_migrates_after_its_request_was_replayed` fails with the attempt.

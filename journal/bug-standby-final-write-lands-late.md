@@ -17,4 +17,6 @@ An independent model tester of the clients found four more faults, which `test_o
 - The owner's log of writes began empty after a restart, and was taken as complete. The state file now bounds the time of the last write, and an older final write is discarded (`test_final_write_on_standby_spares_a_write_before_the_owners_restart`).
 - A stalled standby dated a write by when it read the socket. Input that follows a stall is now dated by the stall's start (`test_final_write_on_standby_spares_a_write_that_it_was_not_told_of`).
 - A write that the owner had once confirmed ran although the hosts had since lost contact. It now needs a recent answer (the same test).
-- A stalled owner took a closed connection's write for a resumed source, and failed the standby's client. It dates the write in the same way (`test_final_write_on_stalled_owner_fails_no_later_client`).
+- A stalled owner took a closed connection's write for a resumed source, and failed the standby's client. It dates the write in the same way (`test_final_write_on_stalled_owner_fails_no_later_client`). The first version did so for open connections too, so a tester's resumed source superseded nothing (`test_source_on_a_stalled_host_supersedes_the_destination`).
+
+**Still open.** Those bounds can drop a final write that nothing replaced: if the owner wrote within 200 ms before its daemon died, or wrote that range during the standby's stall. The order of the two writes is then unknown, and the unacknowledged one yields (`test_final_write_on_a_stalled_standby_follows_an_earlier_write`, an expected failure).

@@ -14,7 +14,7 @@ That missed a destination whose daemon is down from before its first write until
 
 It also missed a partition in which the controller returned before the peer. A write that has waited for 2 s, or follows such a reconnect, now requests no handover while the peer is silent.
 
-An independent model tester of the clients found the same loss with vhost-user and a stalled daemon. The cause there was that the drain waited for the held write. A stop now cancels it and leaves it in the ring, so a terminated QEMU exits at once and a paused one repeats it (`test_write_of_terminated_destination_on_stalled_host_spares_resumed_source`, `test_write_that_a_pause_leaves_on_a_standby_runs_after_the_resume`). For NBD, a stall of 2 s counts as an outage.
+An independent model tester of the clients found the same loss with vhost-user and a stalled daemon. The cause there was that the drain waited for the held write. A stop now cancels it and leaves it in the ring, so a terminated QEMU exits at once and a paused one repeats it (`test_write_of_terminated_destination_on_stalled_host_spares_resumed_source`, `test_write_that_a_pause_leaves_on_a_standby_runs_after_the_resume`). A tester found that release 1.0.0 cannot resume such a ring, so the drain still waits unless the peer has sent a report (`test_write_that_waits_at_the_stop_completes_with_an_older_destination`). For NBD, a stall of 2 s counts as an outage.
 
 **Still open.** A resumed source that writes and then exits before the destination's daemon returns. Every message is then that of a completed migration, and NBD has none for a stopped VM, so no rule can fail the one and pass the other. By the code, the evidence is also lost if the source's daemon restarts before its client writes again. A destination that has completed a write is a second writer: its further writes look like those of any two clients that share a volume, which take turns by design.
 

@@ -90,6 +90,13 @@ void WaitingWriters::RemoveClient(BlockDevice::ClientId client) {
         return entry.second.process_id == node.mapped().process_id;
       }))
     return;
+  // After a stall, the writes of a connection that has closed may precede the peer's wait.
+  if (node.mapped().write_time > GetInputTime()) {
+    MonotonicTime write_time = GetInputTime();
+    for (const auto& [other_client, entry] : clients_)
+      write_time = std::max(write_time, entry.write_time.value_or(write_time));
+    last_write_time_ = std::min(last_write_time_, write_time);
+  }
   EraseStoredClient(node.mapped().process_id);
   if (index >= 0) return EraseWriter(index);
   if (is_migrating_) state_file_.StoreWriters(stored_);
@@ -170,7 +177,7 @@ bool WaitingWriters::StartWrite(BlockDevice::ClientId client, bool is_held) {
     state_file_.StoreWriters(stored_);
   }
   const size_t superseded_count = ListSupersededPeerWriters().size();
-  last_write_time_ = std::max(last_write_time_, GetInputTime());
+  last_write_time_ = loop_.GetTime();
   if (write_count_++ == 0) first_write_time_ = last_write_time_;
   return ListSupersededPeerWriters().size() > superseded_count;
 }

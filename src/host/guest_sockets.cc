@@ -77,7 +77,11 @@ absl::Status GuestSockets::Listen() {
             return attachment_.router().guest_history().IsLatestGuest(guest_id) ||
                    !clients_.RefuseUnknownReconnect(guest_id, attachment_.assignment().min_client_sequence());
           },
-      .has_held_write = [this] { return attachment_.router().HasWriteAwaitingHandover(); },
+      // An earlier release sends no report, and may not find the requests that a stop leaves in the rings.
+      .has_held_write =
+          [&router = attachment_.router()] {
+            return router.HasWriteAwaitingHandover() && router.guest_history().HasPeerReport();
+          },
       .keeper_key = assignment.layout().volume_id(),
       .list_lost_guests = [this] { return clients_.ListLostProcesses(); },
       .keeper_block_path = block_path_,

@@ -102,7 +102,6 @@ class ScriptedGuest:
     """
 
     READ, WRITE = 0, 1
-    EVENT_INDEX_FEATURE = 1 << 29
     _QUEUE_SIZE = 128
     _PENDING_STATUS = 0xFF
     _PCI_SLOT = 4
@@ -170,16 +169,15 @@ class ScriptedGuest:
     def read_buffer(self, slot):
         return bytes.fromhex(self.run_qtest("read", self._get_buffer_address(slot), BLOCK_SIZE)[2:])
 
-    def start_driver(self, features=0):
-        """Resets the device, and initializes it with one queue, VIRTIO_F_VERSION_1 and the 32 `features`."""
+    def start_driver(self):
+        """Resets the device, and initializes it with VIRTIO_F_VERSION_1 and one queue."""
         for register, value in ((0x20, self._BAR), (0x24, 0), (0x04, 6)):
             self.run_qtest("outl", 0xCF8, 0x80000000 | self._PCI_SLOT << 11 | register)
             self.run_qtest("outl", 0xCFC, value)
         self.run_qtest("writeb", self._BAR + 0x14, 0)
         self._write_memory(self._DESCRIPTORS, bytes(0x3000))
         for command, offset, value in (
-                ("writeb", 0x14, 3), ("writel", 0x08, 0), ("writel", 0x0C, features),
-                ("writel", 0x08, 1), ("writel", 0x0C, 1), ("writeb", 0x14, 11),
+                ("writeb", 0x14, 3), ("writel", 0x08, 1), ("writel", 0x0C, 1), ("writeb", 0x14, 11),
                 ("writew", 0x16, 0), ("writew", 0x18, self._QUEUE_SIZE), ("writel", 0x20, self._DESCRIPTORS),
                 ("writel", 0x28, self._AVAILABLE_RING), ("writel", 0x30, self._USED_RING),
                 ("writew", 0x1C, 1), ("writeb", 0x14, 15)):

@@ -38,7 +38,6 @@ Session::Session(UringEventLoop& loop, VirtioBlockDevice& device, GuestTracker& 
       watcher_(loop, socket_.get(), Readiness::kReadable, [this] { HandleInput(); }),
       start_timer_(loop),
       log_timer_(loop),
-      base_index_timer_(loop),
       guest_{.id = guest_id} {
   guest_.dirty_log.SetObserver(std::bind_front(&Session::HandleLoggedWrite, this));
   watcher_.SetEnabled(true);
@@ -117,24 +116,6 @@ void Session::CloseLog(bool is_drained) {
   if (is_log_open_ || (is_log_refilled_ && is_drained)) tracker_.RecordLogEnd(is_drained);
   is_log_open_ = is_log_refilled_ = false;
   watched_ranges_ = {};
-}
-
-void Session::CloseIfBaseIndexIsStale(bool was_stale) {
-  constexpr Duration kCheckInterval = 500ms;
-  if (!keeper_ || !HasStartedQueue() || is_stopping_ || !MayGuestBeStopped()) return;
-  bool has_unread_results = false;
-  bool is_busy = false;
-  for (auto& [queue_index, queue] : queues_) {
-    if (!queue.server) continue;
-    has_unread_results |= queue.server->HasTakenRequest() && queue.server->virtqueue().HasUnreadResults();
-    is_busy |= queue.server->virtqueue().HasOutstandingRequests();
-  }
-  // A dirty log would be lost with the connection.
-  const bool is_stale = has_unread_results && !is_busy && (guest_.features & kLogAllFeature) == 0;
-  if (was_stale && is_stale)
-    return Close(absl::UnavailableError("the VM is stopped, and QEMU must read its ring indexes again"));
-  if (has_unread_results || is_busy)
-    base_index_timer_.Start(kCheckInterval, [=, this] { CloseIfBaseIndexIsStale(is_stale); });
 }
 
 void Session::UpdateSocketKeeper() {
@@ -361,7 +342,6 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
                        queue.call_event, fmt::format("{} queue_index={}", name_, queue_index));
   is_reconnect ? queue.server->RecordReconnect() : tracker_.RecordRunningGuest(guest_.id);
   queue.server->SetEnabled(queue.is_enabled || (guest_.features & kProtocolFeaturesFeature) == 0);
-  if (is_reconnect) base_index_timer_.Start(0ns, [this] { CloseIfBaseIndexIsStale(/*was_stale=*/false); });
   if (queue_index == 0) ReportSizeChange();
   return absl::OkStatus();
 }

@@ -55,9 +55,6 @@ class Session {
   void WatchLoggedRange(ByteRange guest_range);
   void CloseLogIfRead();
   void CloseLog(bool is_drained);
-  // A migration of a VM that was stopped at the reconnect sends the ring indexes from before it, which the
-  // destination refuses if requests have completed since. QEMU updates them when it loses the connection.
-  void CloseIfBaseIndexIsStale(bool was_stale);
   void UpdateSocketKeeper();
   absl::Status HandleMessage(Message& message);
   absl::Status HandleQueueValue(Message& message);
@@ -90,7 +87,6 @@ class Session {
   DescriptorWatcher watcher_;
   Timer start_timer_;
   Timer log_timer_;
-  Timer base_index_timer_;
   MessageReader reader_;
   FileDescriptor backend_socket_;
   std::optional<KeeperLock> keeper_lock_;

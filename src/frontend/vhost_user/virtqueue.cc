@@ -87,10 +87,6 @@ void Virtqueue::UpdateLogging(const QueueAddresses& addresses) {
 
 uint16_t Virtqueue::LoadAvailableIndex() const { return LoadFromGuest(available_ring_->idx); }
 
-bool Virtqueue::HasUnreadResults() const {
-  return UsesEventIndex() && LoadFromGuest(available_ring_->ring[size_]) != used_ring_.index();
-}
-
 bool Virtqueue::PollForRequest() {
   if (HasReplays() || available_index_ != next_available_index_) return true;
   available_index_ = LoadFromGuest(available_ring_->idx);

@@ -46,9 +46,6 @@ class Virtqueue {
   uint16_t LoadAvailableIndex() const;
   // True if the guest has added a request since Create.
   bool HasGuestAddedRequest() const { return LoadAvailableIndex() != initial_available_index_; }
-  // True if a guest with event indexes has not yet asked for an interrupt after the latest result.
-  bool HasUnreadResults() const;
-  bool HasOutstandingRequests() const { return LoadAvailableIndex() != used_ring_.index(); }
   bool UsesEventIndex() const { return (guest_.features & (1ULL << VIRTIO_RING_F_EVENT_IDX)) != 0; }
 
   // If it returns false, the guest will send a kick for its next request.

@@ -328,29 +328,7 @@ def test_paused_guest_keeps_its_disk_through_a_restart(cluster, attachments, sou
     assert source.read_data() == NEW_DATA
 
 
-@pytest.mark.parametrize("suite", ["bookworm", "trixie-backports"])
-def test_paused_guest_with_event_indexes_migrates_after_daemon_returns(cluster, exit_stack, attachments,
-                                                                       suite):
-    source, destination = (
-        ScriptedGuest(exit_stack, attachment, "vhost-user", *arguments,
-                      command=["qemu-system-x86_64"] if suite == "bookworm" else unpack_qemu(suite))
-        for attachment, arguments in zip(attachments, [[], ["-incoming", "defer"]]))
-    source.start_driver(source.EVENT_INDEX_FEATURE)
-    cluster.run("cluster", "stop", "host0")
-    source.submit_request(0, source.WRITE, 0, data=NEW_DATA)
-    source.run_qmp("stop")
-    cluster.run("cluster", "start", "host0")
-    source.wait_for_request(0)
-    time.sleep(4)  # The daemon waits 1 s, and so does QEMU.
-    source.start_migration(destination, cluster.directory)
-    wait_until(lambda: source.run_qmp("query-migrate")["status"] in ("completed", "failed"), "it ends")
-    time.sleep(1)
-    check_promise(destination.process.poll() is None, "the destination QEMU has exited")
-    check_promise(destination.wait_for_resume(timeout=10, command="cont"), "the destination blocks")
-    assert destination.read_data() == NEW_DATA
-
-
-@known_bug("without event indexes, a stopped VM looks like an idle one")
+@known_bug("the owner completes requests of a stopped VM, whose saved ring index is then outdated")
 def test_paused_guest_migrates_after_daemon_returns(cluster, source, destination):
     cluster.run("cluster", "stop", "host0")
     source.submit_request(0, source.WRITE, 0, data=NEW_DATA)

@@ -2,11 +2,12 @@
 
 import os
 import time
+from contextlib import suppress
 
 import pytest
 
-from case_helpers import MIB, check_promise, known_bug
-from harness import wait_until
+from case_helpers import MIB, check_promise, get_released_executable, known_bug
+from harness import SIDEWINDER_EXECUTABLE, wait_until
 from harness.debian_programs import unpack_qemu
 from scripted_clients import (BLOCK_SIZE, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume,
                               attach_with_standby, restart_node)
@@ -86,6 +87,57 @@ def test_final_write_on_standby_spares_a_write_that_it_was_not_told_of(start_clu
         cluster.run("cluster", "heal")
         wait_until(lambda: client.read_data(BLOCK_SIZE) == OLD_DATA, "the rest of the write has run")
         check_new_data(client)
+
+
+@known_bug("the order of two writes during a stall is unknown")
+def test_final_write_on_a_stalled_standby_follows_an_earlier_write(cluster):
+    owner, standby = attach_with_standby(cluster)
+    with RawNbdClient(owner) as source:
+        with RawNbdClient(standby) as client:
+            cluster.run("cluster", "pause", "host1")
+            time.sleep(1)
+            source.write_data(0, OLD_DATA)
+            client.send_request(client.WRITE, 0, data=NEW_DATA * 2)
+            client.send_request(client.DISCONNECT)
+        cluster.run("cluster", "resume", "host1")
+        wait_until(lambda: source.read_data(BLOCK_SIZE) == NEW_DATA, "the rest of the write has run")
+        check_promise(source.read_data() == NEW_DATA, "a part of the final write was dropped")
+
+
+def test_source_on_a_stalled_host_supersedes_the_destination(cluster):
+    owner, standby = attach_with_standby(cluster)
+    with RawNbdClient(owner) as source, RawNbdClient(standby) as destination:
+        source.write_data(0, bytes(BLOCK_SIZE))
+        cluster.run("cluster", "pause", "host0", "controller0")
+        destination.send_request(destination.WRITE, MIB, data=OLD_DATA)
+        time.sleep(2)
+        source.send_request(source.WRITE, 0, data=NEW_DATA)
+        cluster.run("cluster", "resume", "host0")
+        source.receive_reply()
+        time.sleep(1.5)  # The hosts have exchanged their states.
+        cluster.run("cluster", "resume", "controller0")
+        with suppress(OSError):
+            destination.receive_reply()
+            destination.write_data(0, OLD_DATA)
+        check_new_data(source)
+
+
+def test_write_that_waits_at_the_stop_completes_with_an_older_destination(cluster, exit_stack):
+    cluster.executable = get_released_executable("4ed11a3")
+    restart_node(cluster, "host1")
+    cluster.executable = SIDEWINDER_EXECUTABLE
+    owner, standby = attach_with_standby(cluster)
+    source = ScriptedGuest(exit_stack, owner, "vhost-user")
+    destination = ScriptedGuest(exit_stack, standby, "vhost-user", "-incoming", "defer")
+    cluster.run("volume", "handover", "vol0", "--host", "host1")
+    cluster.run("cluster", "pause", "controller0")
+    source.submit_request(1, source.WRITE, 0, data=NEW_DATA)
+    source.read_data(MIB, slot=2)  # Completes before the write.
+    source.start_migration(destination, cluster.directory)
+    time.sleep(1.5)
+    cluster.run("cluster", "resume", "controller0")
+    source.wait_for_migration(destination)
+    destination.wait_for_request(1, timeout=15)
 
 
 def test_final_write_on_stalled_owner_fails_no_later_client(cluster):
