@@ -15,6 +15,8 @@ WAIT_LIMIT = 2.0
 BACKGROUND_FRACTION = 0.2
 # An ejection may follow the end of its cause by one request's wait.
 EJECTION_DELAY = WAIT_LIMIT
+# A client whose write has waited this long for a handover loses its right to write if the other host writes.
+HANDOVER_WAIT_LIMIT = 0.5
 # The kinds of fault that explain an error, by its number and by whether the request is a read.
 ERROR_CAUSES = {
     (errno.ENOSPC, False): {"full_disk"},
@@ -45,10 +47,29 @@ def check_wait_limit(history):
                    f"the client was not scheduled for {stall_seconds:.2f} s")
 
 
+def list_superseded_periods(history):
+    """Yields (host, start, end) for each write that waited for a handover while the other host wrote."""
+    for fault in history.faults:
+        if fault.kind != "two_writers" or history.name not in fault.targets:
+            continue
+        writes = [request for request in history.requests
+                  if request.operation != "read" and fault.start <= request.start <= fault.end]
+        for write in writes:
+            if write.end - write.start >= HANDOVER_WAIT_LIMIT and any(
+                    other.host != write.host and other.error == 0 and other.end > write.start
+                    and other.start < write.end for other in writes):
+                yield write.host, write.start, fault.end
+
+
 def check_errors(history):
-    """Allows an error only if the disks of all in-sync replicas return it, or the host is fenced."""
+    """Allows an error only if the disks of all in-sync replicas return it, or the client is fenced."""
+    superseded_periods = list(list_superseded_periods(history))
     for request in history.requests:
         if request.error in (0, DISCONNECTED):
+            continue
+        if request.error == errno.EIO and request.operation != "read" and any(
+                host == request.host and start <= request.end <= end
+                for host, start, end in superseded_periods):
             continue
         faults = history.list_faults(request.start, request.end)
         causes = ERROR_CAUSES.get((request.error, request.operation == "read"), ())

@@ -5,6 +5,7 @@ One runs for each volume on every host, owner or not, so a host that serves afte
 
 import asyncio
 import contextlib
+import errno
 import itertools
 import multiprocessing
 import random
@@ -51,6 +52,7 @@ class RecordingClient:
         self._random = random.Random(f"{seed}/{volume}/{host}")
         self._connection = NbdConnection()
         self._guest_process, self._connect_time = GuestProcess(), time.time()
+        self._is_failing_writes = False
         self._connected, self._terminated = asyncio.Event(), asyncio.Event()
         self._queue_depth = QUEUE_DEPTH
 
@@ -73,7 +75,10 @@ class RecordingClient:
         return connection
 
     async def _reconnect_guest(self):
-        """Starts a new VM only if the host refuses the present one before and after it accepts another."""
+        """Starts a new VM if the present one's writes fail, or the host refuses it but accepts another."""
+        if self._is_failing_writes:
+            self._guest_process.stop_process()
+            self._guest_process, self._is_failing_writes = GuestProcess(), False
         with contextlib.suppress(asyncio.IncompleteReadError):
             return await self._open_connection(self._guest_process)
         spare_process = GuestProcess()
@@ -159,6 +164,8 @@ class RecordingClient:
         except OSError:
             error, data = DISCONNECTED, b""
         end = time.time()
+        if operation != "read" and error != DISCONNECTED:
+            self._is_failing_writes = error == errno.EIO
         values = (decode_sector(self._volume, index, data[offset:offset + SECTOR_SIZE])
                   for index, offset in enumerate(range(0, len(data), SECTOR_SIZE), sector))
         self._record.append(type="reply", id=request_id, end=end, error=error,

@@ -231,13 +231,16 @@ class LocalFaultDriver(FaultDriver):
     def run_live_migration_scenario(self):
         """Guests write on both hosts, so the ownership alternates, also during a server's outage."""
         owners = {name: self._get_volume(name)["host"] for name in self._volumes[:3]}
-        for name, owner in owners.items():
-            standby = next(host for host in self._hosts if host != owner)
-            self._cli.retry_command("volume", "attach", name, "--host", standby, "--standby")
-        self._sleep_randomly(1, 3)
-        self.run_server_outage_scenario()
-        for name, owner in owners.items():
-            self._cli.retry_command("volume", "detach", name, "--host", owner)
+        with self._record_fault("two_writers", *owners):
+            for name, owner in owners.items():
+                standby = next(host for host in self._hosts if host != owner)
+                self._cli.retry_command("volume", "attach", name, "--host", standby, "--standby")
+            self._sleep_randomly(1, 3)
+            self.run_server_outage_scenario()
+            for name, owner in owners.items():
+                self._cli.retry_command("volume", "detach", name, "--host", owner)
+            self._sleep_randomly(2, 3)
+            self._restart_nodes(*self._hosts, kinds=["kill"])  # A superseded client becomes a new VM.
 
     def run_degraded_reattach_scenario(self):
         with self._interrupt_nodes(self._servers[0]):
