@@ -13,10 +13,11 @@ namespace sidewinder {
 // before it checks its size or its caller, and its only limit cancels the calls of any caller.
 class RequestMeter {
  public:
-  // Twice the largest valid request.
-  static constexpr size_t kMaxCallerBytes = 32 * kMiB;
-  // What gRPC allocates for a call, apart from its messages.
-  static constexpr size_t kStreamBytes = 16 * kKiB;
+  // Four times the largest valid request.
+  static constexpr size_t kMaxCallerBytes = 64 * kMiB;
+  // Bounds the number of calls. In a burst, a client sends the headers of all calls before most of their
+  // data.
+  static constexpr size_t kStreamBytes = 4 * kKiB;
 
   // All connections of one caller share `caller_bytes`, which must outlive this object.
   explicit RequestMeter(std::atomic<size_t>& caller_bytes) : caller_bytes_(caller_bytes) {}

@@ -10,7 +10,7 @@ class RequestMeterTest : public testing::Test {
   static constexpr std::string_view kPreface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
   enum FrameType : uint8_t { kData = 0, kHeaders = 1, kReset = 3, kPing = 6 };
 
-  static std::string MakeFrame(FrameType type, uint8_t stream_id, size_t size, bool is_last = false) {
+  static std::string MakeFrame(FrameType type, uint16_t stream_id, size_t size, bool is_last = false) {
     const std::array<uint8_t, 9> header = {static_cast<uint8_t>(size >> 16),
                                            static_cast<uint8_t>(size >> 8),
                                            static_cast<uint8_t>(size),
@@ -18,8 +18,8 @@ class RequestMeterTest : public testing::Test {
                                            is_last,
                                            0,
                                            0,
-                                           0,
-                                           stream_id};
+                                           static_cast<uint8_t>(stream_id >> 8),
+                                           static_cast<uint8_t>(stream_id)};
     return std::string(header.begin(), header.end()) + std::string(size, '\0');
   }
 
@@ -54,11 +54,18 @@ TEST_F(RequestMeterTest, ResetEndsOnlyItsOwnRequest) {
   EXPECT_EQ(caller_bytes_, RequestMeter::kStreamBytes + 20);
 }
 
+TEST_F(RequestMeterTest, BurstOfSmallCallsIsWithinTheLimit) {
+  const auto meter = OpenConnection();
+  for (uint16_t index = 0; index < 10'000; ++index)
+    ASSERT_TRUE(
+        meter->CountBytes(MakeFrame(kHeaders, 2 * index + 1, 200) + MakeFrame(kData, 2 * index + 1, 1000)));
+}
+
 TEST_F(RequestMeterTest, ConnectionsOfOneCallerShareTheLimit) {
-  const std::string frame = MakeFrame(kData, 1, RequestMeter::kMaxCallerBytes / 3);
+  const std::string frame = MakeFrame(kData, 1, RequestMeter::kMaxCallerBytes / 5);
   auto first_meter = OpenConnection();
   auto second_meter = OpenConnection();
-  EXPECT_TRUE(first_meter->CountBytes(frame + frame));
+  EXPECT_TRUE(first_meter->CountBytes(frame + frame + frame + frame));
   EXPECT_FALSE(second_meter->CountBytes(frame));
   first_meter.reset();
   second_meter.reset();
