@@ -100,6 +100,16 @@ def test_migration_ends_while_source_daemon_is_down(cluster, source, destination
     check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
 
 
+@known_bug("a paused destination sends no message before its resume, when the source may be gone")
+def test_paused_guest_resumes_after_migration_ends_while_source_daemon_is_down(cluster, source, destination):
+    stop_source_daemon_after_logged_read(cluster, source, destination)
+    source.run_qmp("stop")
+    complete_migration_on_source(source)
+    source.wait_for_migration(destination)
+    source.kill()  # As libvirt does, since both sides have reported success.
+    check_promise(destination.wait_for_resume(timeout=3, command="cont"), "the only remaining QEMU blocks")
+
+
 @pytest.mark.parametrize("daemon_returns", [True, False])
 def test_destination_does_not_run_without_a_page_after_both_daemons_stop(cluster, source, destination,
                                                                          daemon_returns):
