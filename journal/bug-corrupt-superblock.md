@@ -12,4 +12,6 @@
 Any other content may be a foreign header, so the disk is mounted from the copy behind a layer that refuses all writes, probes included. Its replicas serve reads and are copied, as from any read-only disk.
 Guessing from known signatures was rejected: a wrong guess overwrites another system's data.
 
+**Still open.** If both in-sync disks of a volume are mounted that way, its reads wait until one superblock is restored, as a model tester of the fix found. A host serves without a stored record only from a sole in-sync replica. No change of that rule was tried. `test_volume_is_readable_if_both_superblocks_are_overwritten` is expected to fail.
+
 **Test.** `MountTest.RepairsEitherSuperblockFromTheOther`, `MountTest.RepairsASuperblockThatIsZeroedOrReplacedByOtherMetadata`, and `test_flipped_bit_in_the_superblock` and `test_last_copy_behind_an_overwritten_superblock_is_copied_and_not_written` in tests/integration/cases/test_media_faults.py.
