@@ -18,6 +18,6 @@ requests of a local guest; a detach gives reads 100 ms. A mirror that is asked t
 **Missed at first.** A second independent model tester restarted the isolated source's daemon, and the handover hung again: a restarted mirror never gave
 the volume up before it had opened. It now does if its detach can report the record and the marks of its state file.
 
-**Remains.** In the second case the detach gives the abandoned write 3 s, as every detach does.
+That tester also measured 3 to 4 s in the second case, because the detach gave the abandoned write 3 s. It now gives up after 400 ms in which no server answers.
 
 **Tests.** The first four in `tests/integration/cases/test_handover_faults.py`.

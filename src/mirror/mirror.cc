@@ -20,6 +20,8 @@ namespace {
 
 // A detach fails the writes that are still outstanding after this long. The intent bitmaps cover them.
 constexpr Duration kDetachDrainTimeout = 3s;
+// The same while no server answers.
+constexpr Duration kDetachSilenceTimeout = 400ms;
 // The same for reads, which the next owner can repeat.
 constexpr Duration kDetachReadTimeout = 100ms;
 // A detach waits this long for the last intent clear, which only saves the next owner a comparison.
@@ -301,7 +303,10 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
         (!read_path_.IsIdle() && !context_.clock.CheckDeadline(detach_time_ + kDetachReadTimeout))) {
       constexpr Duration kDrainCheckInterval = 5ms;
       context_.clock.WakeAfter(kDrainCheckInterval);
-      return context_.clock.CheckDeadline(detach_time_ + kDetachDrainTimeout);
+      const Duration silence_duration =
+          std::min(GetSilenceDuration(context_), context_.clock.GetTime() - detach_time_);
+      return silence_duration >= kDetachSilenceTimeout ||
+             context_.clock.CheckDeadline(detach_time_ + kDetachDrainTimeout);
     }
     if (!clear_deadline_) {
       clear_deadline_ = context_.clock.GetTime() + kDetachClearTimeout;

@@ -48,9 +48,9 @@ class Mirror : public BlockDevice {
   // callbacks run inside this call. No later read overtakes a write that is outstanding.
   virtual void CancelQueuedRequests() = 0;
 
-  // Refuses new requests, gives outstanding writes 3 s and reads 100 ms, erases the state and reports the
-  // detach, retrying until etcd has it. A restart first waits for etcd to confirm its state file. A mirror
-  // whose attach has not committed leaves the volume as clean or unclean as its grant was.
+  // Refuses new requests, gives reads 100 ms and writes 3 s while a server answers, erases the state and
+  // reports the detach, retrying until etcd has it. A restart first waits for etcd to confirm its state file.
+  // A mirror whose attach has not committed leaves the volume as clean or unclean as its grant was.
   virtual void Detach(StatusCallback callback) = 0;
 
   // Compares the in-sync replicas as background traffic. FailedPrecondition if fewer than two are in sync or

@@ -14,13 +14,19 @@ ReplicaState GetReplicaState(const Replica& replica) {
 
 }  // namespace
 
+Duration GetSilenceDuration(const MirrorContext& context) {
+  MonotonicTime last_reply_time;
+  for (const Replica* replica : context.replicas.Select(context.replicas.GetInSyncMask()))
+    last_reply_time = std::max(last_reply_time, replica->health.last_reply_time());
+  return context.clock.GetTime() - last_reply_time;
+}
+
 MirrorStatus BuildStatusReport(const MirrorContext& context) {
   MirrorStatus status{.generation = context.attach.fence().generation(),
                       .unreconciled_bytes = context.divergence.unreconciled_blocks().GetByteCount(),
                       .counters = context.counters};
   status.unreadable_ranges = FindUnreadableRanges(context.replicas).GetRuns();
   bool has_resync = false;
-  MonotonicTime last_reply_time;
   std::vector<std::string> wait_reasons;
   for (const Replica* replica : context.replicas.Select()) {
     // The last block or intent region can extend beyond the volume.
@@ -38,11 +44,10 @@ MirrorStatus BuildStatusReport(const MirrorContext& context) {
     if (!replica->IsInSync() && !replica->difference.disputed_blocks().IsEmpty())
       status.disputed_ranges = replica->difference.disputed_blocks().GetRuns(context.GetVolumeRange());
     has_resync |= status.replicas.back().state == ReplicaState::kResyncing;
-    if (!replica->IsInSync()) continue;
-    if (!replica->IsWorking()) wait_reasons.push_back(replica->DescribeUnavailability());
-    last_reply_time = std::max(last_reply_time, replica->health.last_reply_time());
+    if (replica->IsInSync() && !replica->IsWorking())
+      wait_reasons.push_back(replica->DescribeUnavailability());
   }
-  status.silence_duration = context.clock.GetTime() - last_reply_time;
+  status.silence_duration = GetSilenceDuration(context);
   if (!context.attach.is_serving()) return status;
   if (context.replicas.GetMask(&Replica::IsWorking) == 0) {
     status.state = VolumeState::kStalled;

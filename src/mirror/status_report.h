@@ -4,6 +4,9 @@
 
 namespace sidewinder {
 
+// See MirrorStatus::silence_duration.
+Duration GetSilenceDuration(const MirrorContext& context);
+
 // Returns the parts of a mirror's status that follow from `context`. The state is kOpening unless it is
 // serving.
 MirrorStatus BuildStatusReport(const MirrorContext& context);

@@ -47,13 +47,14 @@ def test_restarted_owner_that_reaches_no_server_hands_over(cluster, exit_stack):
     assert destination.read_data() == OLD_DATA
 
 
+@pytest.mark.isolated
 def test_owner_that_reaches_no_server_gives_up_the_write_of_a_closed_connection(cluster, exit_stack):
     source, destination = connect_clients(cluster, exit_stack)
     cluster.run("cluster", "partition", "host0", "server0,server1")
     source.send_request(source.WRITE, 0, data=OLD_DATA)
     time.sleep(0.5)
     source.close()
-    check_wait(lambda: destination.write_data(0, NEW_DATA), max_wait=10)
+    check_wait(lambda: destination.write_data(0, NEW_DATA))
     cluster.run("cluster", "heal")
     time.sleep(2)
     assert destination.read_data() == NEW_DATA
