@@ -17,6 +17,9 @@ static_assert((kIntervalCount + 1) * kInterval < 2s, "saturation must reveal the
 // A saturated device holds at least this much work on average, and that work waits in a queue.
 constexpr double kMinOutstandingCost = 256 * kKiB;
 constexpr Duration kMinQueueTime = 2ms;
+// A slow device saturates with less work, which then waits longer.
+constexpr double kMinSlowOutstandingCost = 64 * kKiB;
+constexpr Duration kMinSlowQueueTime = 10ms;
 // A rise by less is ignored, since each change of the bandwidth is written to etcd.
 constexpr double kMinIncreaseFactor = 1.15;
 
@@ -72,9 +75,11 @@ void BandwidthEstimator::FinishInterval(MonotonicTime current_time) {
   const double latency_seconds = interval.cost_seconds / interval.cost;
   base_latency_seconds_ = std::min(base_latency_seconds_, latency_seconds);
   has_base_latency_ = latency_seconds < 2 * base_latency_seconds_ + ToSeconds(kMinQueueTime);
+  const bool has_long_queue = latency_seconds >= 2 * base_latency_seconds_ + ToSeconds(kMinSlowQueueTime);
+  const double min_cost = has_long_queue ? kMinSlowOutstandingCost : kMinOutstandingCost;
   // Below kMinBandwidth the device is stalled or out of IOPS, which says nothing about its bandwidth.
   const bool is_saturated =
-      rate >= kMinBandwidth && interval.cost_seconds / seconds >= kMinOutstandingCost && !has_base_latency_;
+      rate >= kMinBandwidth && interval.cost_seconds / seconds >= min_cost && !has_base_latency_;
   if (!is_saturated) {
     saturated_rates_.clear();
     if (current_time - last_saturation_time_ > kRetentionTime) bandwidth_ = initial_bandwidth_;

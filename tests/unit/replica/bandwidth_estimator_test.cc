@@ -36,6 +36,12 @@ TEST_F(BandwidthEstimatorTest, LongLatencyWithoutAQueueIsNoSaturation) {
   EXPECT_EQ(RunDevice(10s, 100, 25ms), 400);
 }
 
+TEST_F(BandwidthEstimatorTest, SlowDeviceSaturatesWithLittleOutstandingWork) {
+  RunDevice(1s, 1, 100us);
+  EXPECT_EQ(RunDevice(3s, 16, 5ms), kInitialMib);
+  EXPECT_NEAR(RunDevice(1600ms, 8, 25ms), 8, 0.1);
+}
+
 TEST_F(BandwidthEstimatorTest, TrickleAndFreezeRevealNothing) {
   RunDevice(1s, 50, 100us);
   EXPECT_EQ(RunDevice(10s, 0.5, 5s), kInitialMib);
