@@ -38,6 +38,13 @@ operator's choice. The intent still widens beyond 32,768 scattered writes since 
 
 **Test.** `test_restart_of_all_nodes_keeps_the_intact_copy_beside_a_write` and `test_resync_keeps_the_intact_copy_beside_a_write`.
 
+## A coarse intent (open)
+
+A discard of over 128 MiB widens the intent too, which bounds its CPU time. If the host and the servers then restart before the intent is cleared, damage beside a recent write replaces the intact copy.
+A fix needs an intent with several unit sizes at once, or a reconciliation that reports a mismatch outside the listed writes. Neither has been attempted.
+
+**Test.** `test_coarse_intent_keeps_the_intact_copy_beside_a_write`, expected to fail.
+
 ## A single copy (open)
 
 Take two histories. In one, the guest wrote X and a bit flipped to give Y. In the other, the guest wrote Y. Format 1 stored nothing that depends on the data once its journal was reused, so the disk holds the same bytes in both,

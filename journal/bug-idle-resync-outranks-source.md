@@ -8,6 +8,16 @@
 
 **Fix.** Until the host's first write, copies carry the highest sequence that the source or the target holds.
 
-**Open.** By the code, a target still ranks higher if it held an unacknowledged write that the source never got, or if the source's journal has a hole, until the next write. And a replica that lists no write gets no test read before it displaces its peer.
+**Open.** By the code, a target still ranks higher if it held an unacknowledged write that the source never got, or if the source's journal has a hole, until the next write.
 
 **Test.** `NewestWriteDamageTest.IdleResyncDoesNotMakeItsTargetLookNewer`.
+
+## No test read
+
+**Symptom.** After a power loss, a replica that failed reads displaced its readable peer, and the guest got EIO.
+
+**Cause.** The test read used a write that the replica listed. After a checkpoint, or with only discards in its journal, it listed none.
+
+**Fix.** The attach then reads the replica's first allocated sector. Cost: two more round trips in such an attach. If the peer may lack a write, the attach waits for the unreadable disk.
+
+**Test.** `NewestWriteDamageTest.UnreadableReplicaWithoutListedWritesDoesNotDisplaceItsPeer` and `UnreadableReplicaThatListsOnlyADiscardDoesNotDisplaceItsPeer`.

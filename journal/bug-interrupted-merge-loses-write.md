@@ -17,3 +17,11 @@ copy waits for the end of a read error.
 any guest write, the next attach repeats the merge.
 
 **Test.** `InterruptedMergeTest` in tests/unit/mirror/damage_test.cc. Four of its five cases fail without the fix.
+
+## A checkpoint without room for the list (open)
+
+On a disk with `max_replica_count` replicas, a checkpoint lists only the last 13 writes of each. If the peer stored more than that after the lost write, and is mounted twice before the attach, the merge does not
+see that write, and the guest reads old data. Each replica then lacks a write and only one of them is listed, so neither is known to be complete. A wait would never end, also after a power loss that lost nothing.
+A fix must keep the whole list, in the journal or in a larger checkpoint. It has not been attempted.
+
+**Test.** `test_merge_keeps_a_write_that_the_checkpoint_cannot_list`, expected to fail. `FullCheckpointMergeTest.ListedWriteSurvivesTwoMounts` passes with fewer later writes.

@@ -14,6 +14,6 @@
 has a higher count, which holds with any clock. A wrong clock merely brings the needless flag back.
 
 **Open.** If the machine reboots between that write and its first heartbeat, `run_directory` is gone and the replica is flagged. Storing the write's mount on the disk would not do: a second old copy would bring that
-claim back without the later writes.
+claim back without the later writes. `test_old_mark_spares_a_last_copy_after_a_reboot` shows this, and is expected to fail.
 
 **Test.** `LostMountTest.OldMarkSparesALastCopyThatHasEveryWrite`, and `test_old_mark_spares_a_last_copy_that_has_every_write` in tests/integration/cases/test_open_mirror_bugs.py.

@@ -20,6 +20,6 @@
 
 **Failed attempt.** Merging alone gave a scrub mismatch in one of 3,000 simulator seeds. A retry can be sent again after a reconnection, or to the other replica once a later write has completed. So each resend merges too, such writes complete in order, and no copy is made while one is unanswered.
 
-**Open.** A discard of over 256 KiB has no such form, and still fails in that case.
+**Open.** A discard of over 256 KiB has no such form, and still fails in that case (`test_long_discard_is_retried_below_a_later_write`, expected to fail). Its retry would need several requests for one write.
 
 **Test.** `RequestProgressTest.WriteIsRetriedBelowALaterOne`.

@@ -5,11 +5,12 @@ While the bug is open, the case has the mark known_bug. A case that measures tim
 mark `pytest.mark.isolated`.
 """
 
+import subprocess
 import time
 
 import pytest
 
-from harness import REPOSITORY_ROOT, SIDEWINDER_EXECUTABLE, wait_until
+from harness import BUILD_DIRECTORY, REPOSITORY_ROOT, SIDEWINDER_EXECUTABLE, wait_until
 from harness.metrics import scrape_metrics
 
 KIB = 1 << 10
@@ -29,6 +30,14 @@ def check_promise(condition, message):
 def known_bug(reason):
     """Marks an open bug's test. Only PromiseViolation is expected; a pass is allowed, as a race can hide."""
     return pytest.mark.xfail(reason=reason, raises=PromiseViolation, strict=False)
+
+
+def run_disabled_test(program, test_name):
+    """Runs one disabled GoogleTest case of `program`. Its failure raises PromiseViolation."""
+    result = subprocess.run([BUILD_DIRECTORY / "bin" / program, "--gtest_also_run_disabled_tests",
+                             f"--gtest_filter={test_name}"], capture_output=True, text=True)
+    assert "1 test from 1 test suite ran" in result.stdout
+    check_promise(result.returncode == 0, result.stdout)
 
 
 def wait_for_promise(predicate, description, timeout=60):

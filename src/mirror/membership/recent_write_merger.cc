@@ -55,6 +55,7 @@ RecentWriteMerger::RecentWriteMerger(MirrorContext& context, ReplicaMask candida
     for (const auto& write : replica->open_state.reply().replayed_writes().writes()) {
       if (!write.is_zero()) candidate.probe_range = ByteRange{write.offset(), kSectorSize};
     }
+    candidate.needs_probe_range = !candidate.probe_range && !IsMountVerified(*replica);
     if (!IsMountVerified(*replica) && replica->open_state.reply().has_replayed_writes()) PlanCopies(*replica);
   }
 }
@@ -158,9 +159,13 @@ std::string RecentWriteMerger::DescribeWait() const {
 bool RecentWriteMerger::ProbeReads(ReplicaMask mask) {
   for (Replica* replica : context_.replicas.Select(mask)) {
     Candidate& candidate = candidates_[replica->slot_index];
-    if (!candidate.probe_range) return true;
+    if (!candidate.probe_range && !candidate.needs_probe_range) return true;
     if (candidate.is_probing || !context_.clock.CheckDeadline(retry_time_)) continue;
     candidate.is_probing = true;
+    if (!candidate.probe_range) {
+      FetchProbeRange(*replica);
+      continue;
+    }
     ReadAroundDamage(*replica, *candidate.probe_range, FailedWrites::kInclude,
                      scope_.Bind([this, slot_index = replica->slot_index](const auto& content) {
                        candidates_[slot_index].is_probing = false;
@@ -171,10 +176,25 @@ bool RecentWriteMerger::ProbeReads(ReplicaMask mask) {
   return false;
 }
 
+void RecentWriteMerger::FetchProbeRange(Replica& replica) {
+  FetchAllocation(
+      replica, context_.GetVolumeRange(),
+      scope_.Bind([this, slot_index = replica.slot_index](const absl::StatusOr<RangeSet>& ranges) {
+        Candidate& candidate = candidates_[slot_index];
+        candidate.is_probing = false;
+        if (!ranges.ok()) return RecordRead(slot_index, ranges.status());
+        candidate.needs_probe_range = false;
+        if (!ranges->IsEmpty())
+          candidate.probe_range = ByteRange{ranges->GetRuns().front().offset, kSectorSize};
+        context_.clock.WakeNow();
+      }));
+}
+
 void RecentWriteMerger::RecordRead(int slot_index, const absl::Status& status) {
   context_.clock.WakeNow();
   if (status.ok()) {
     candidates_[slot_index].probe_range.reset();
+    candidates_[slot_index].needs_probe_range = false;
   } else {
     retry_time_ = context_.clock.GetTime() + kMergeRetryInterval;
   }

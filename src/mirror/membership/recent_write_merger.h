@@ -55,6 +55,7 @@ class RecentWriteMerger {
     int outstanding_count = 0;
     int required_count = 0;                // Of its unfinished copies.
     std::optional<ByteRange> probe_range;  // Holds data. Set until a read of it has succeeded.
+    bool needs_probe_range = false;        // It was remounted, and lists no write with data.
     bool is_probing = false;
     absl::Status read_error;  // Of its last read.
   };
@@ -63,6 +64,8 @@ class RecentWriteMerger {
   ReplicaMask SelectTargets(ReplicaMask preferred_mask) const;
   // Returns true if a replica of `mask` can be read, and otherwise tests them.
   bool ProbeReads(ReplicaMask mask);
+  // Selects the first allocated sector. A replica without one needs no test.
+  void FetchProbeRange(Replica& replica);
   // Returns true once `target` needs no further copy.
   bool StartCopies(const Replica& target);
   void StartCopy(int slot_index, const Copy& copy);

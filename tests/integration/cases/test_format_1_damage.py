@@ -7,7 +7,7 @@ from contextlib import suppress
 import nbd
 import pytest
 
-from case_helpers import KIB, check_promise, get_released_executable, known_bug, upgrade_cluster
+from case_helpers import KIB, MIB, check_promise, get_released_executable, known_bug, upgrade_cluster
 from harness import connect_nbd, wait_until
 from test_resync_damage import flip_sectors, start_written_volume
 
@@ -76,6 +76,18 @@ def test_resync_keeps_the_intact_copy_beside_a_write(volume):
     cluster.wait_until_ejected(["vol0"], "server1")
     cluster.run("cluster", "start", "server1")
     wait_until(lambda: cluster.get_replica_states("vol0")["server1"] == "in_sync")
+    check_intact_copy_remains(cluster, uri)
+
+
+@known_bug("a coarse write intent includes sectors that the guest did not write")
+def test_coarse_intent_keeps_the_intact_copy_beside_a_write(volume):
+    cluster, uri = volume
+    cluster.run("volume", "resize", "vol0", "--size", "192M")
+    with connect_nbd(uri, timeout=30) as client:
+        client.trim(160 * MIB, 32 * MIB)  # Doubles the unit size of the intent.
+        client.pwrite(DATA[:512], 0)
+        cluster.run("cluster", "kill", "host0", "server0", "server1")
+    cluster.run("cluster", "start", "server0", "server1", "host0")
     check_intact_copy_remains(cluster, uri)
 
 

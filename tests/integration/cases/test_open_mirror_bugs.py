@@ -5,7 +5,7 @@ import time
 import nbd
 import pytest
 
-from case_helpers import KIB, check_promise, known_bug, wait_for_request
+from case_helpers import KIB, check_promise, known_bug, run_disabled_test, wait_for_request
 from harness import connect_nbd
 from test_old_server_disk import copy_disks, replace_disks
 
@@ -48,3 +48,18 @@ def test_paused_replica_is_not_ejected_before_the_first_write_error_of_its_peer(
         time.sleep(1)
         check_promise(all(event["server"] != "server1" for event in cluster.list_ejections()),
                       "the intact replica was ejected")
+
+
+@known_bug("a checkpoint without room for the list of recent writes drops the oldest ones")
+def test_merge_keeps_a_write_that_the_checkpoint_cannot_list():
+    run_disabled_test("mirror_test", "FullCheckpointMergeTest.DISABLED_UnlistedWriteSurvivesTwoMounts")
+
+
+@known_bug("the retry of a discard over 256 KiB cannot carry the data of a later write")
+def test_long_discard_is_retried_below_a_later_write():
+    run_disabled_test("mirror_test", "RequestProgressTest.DISABLED_LongDiscardIsRetriedBelowALaterWrite")
+
+
+@known_bug("a reboot before the first heartbeat removes the evidence of a write since the lost mount")
+def test_old_mark_spares_a_last_copy_after_a_reboot():
+    run_disabled_test("mirror_test", "LostMountRebootTest.DISABLED_OldMarkSparesALastCopyAfterAReboot")

@@ -1,11 +1,8 @@
 """Runs the disabled simulator tests that show open bugs of overloaded and slow replicas."""
 
-import subprocess
-
 import pytest
 
-from case_helpers import check_promise, known_bug
-from harness import BUILD_DIRECTORY
+from case_helpers import known_bug, run_disabled_test
 
 OPEN_BUGS = [
     ("overload_test", "OverloadTest.DISABLED_ManyDisksShareALimit",
@@ -27,7 +24,4 @@ OPEN_BUGS = [
     pytest.param(program, test_name, marks=known_bug(reason), id=test_name.partition("DISABLED_")[2])
     for program, test_name, reason in OPEN_BUGS])
 def test_simulated_case(program, test_name):
-    result = subprocess.run([BUILD_DIRECTORY / "bin" / program, "--gtest_also_run_disabled_tests",
-                             f"--gtest_filter={test_name}"], capture_output=True, text=True)
-    assert "1 test from 1 test suite ran" in result.stdout
-    check_promise(result.returncode == 0, result.stdout)
+    run_disabled_test(program, test_name)

@@ -265,6 +265,17 @@ class NewestWriteDamageTest : public DamageTest, public testing::WithParamInterf
     ASSERT_TRUE(world_.WaitUntil([&] { return world_.FindOwner(kVolumeId) != nullptr; }));
   }
 
+  // Every node loses power, and server_ returns unreadable.
+  void ExpectNoEjectionWhileReadsFail() {
+    LosePowerAndSetFault(server_, FailFault{OperationFilter::kReads});
+    const Request read = StartRead();
+    EXPECT_TRUE(KeepsWaiting(read, 5s));
+    EXPECT_THAT(ListEjections(), testing::IsEmpty());
+    server_.ClearFaults();
+    FinishRequest(read);
+    ExpectEqualReplicas();
+  }
+
   SimulatedServer& server_ = world_.servers()[GetParam()];
   SimulatedServer& peer_ = world_.servers()[1 - GetParam()];
 };
@@ -400,13 +411,25 @@ TEST_P(NewestWriteDamageTest, ReplicaThatFailsReadsDoesNotDisplaceItsPeer) {
   peer_.SetFault(FreezeFault{});
   StartWrite();
   world_.RunFor(10ms);
-  LosePowerAndSetFault(server_, FailFault{OperationFilter::kReads});
-  const Request read = StartRead();
-  EXPECT_TRUE(KeepsWaiting(read, 5s));
-  EXPECT_THAT(ListEjections(), testing::IsEmpty());
-  server_.ClearFaults();
-  FinishRequest(read);
-  ExpectEqualReplicas();
+  ExpectNoEjectionWhileReadsFail();
+}
+
+// server_ stores a checkpoint while the host is down, so its journal is empty at the power loss.
+TEST_P(NewestWriteDamageTest, UnreadableReplicaWithoutListedWritesDoesNotDisplaceItsPeer) {
+  peer_.SetFault(FreezeFault{});
+  StartWrite();
+  world_.RunFor(10ms);
+  host0_.LosePower();
+  world_.RunFor(60s);
+  ExpectNoEjectionWhileReadsFail();
+}
+
+// The only listed write of server_ is a discard, which holds no data for a test read.
+TEST_P(NewestWriteDamageTest, UnreadableReplicaThatListsOnlyADiscardDoesNotDisplaceItsPeer) {
+  peer_.SetFault(FreezeFault{});
+  StartRequest(GuestRequest::Kind::kWriteZeroes, {kMiB, kBlockSize});
+  world_.RunFor(10ms);
+  ExpectNoEjectionWhileReadsFail();
 }
 
 TEST_P(NewestWriteDamageTest, IdleResyncDoesNotMakeItsTargetLookNewer) {
@@ -436,6 +459,53 @@ TEST_P(NewestWriteDamageTest, AttachCopiesWritesConcurrently) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EachServer, NewestWriteDamageTest, testing::Values(0, 1));
+
+// Each disk holds max_replica_count replicas, which minimizes each one's share of the checkpoint.
+class FullCheckpointMergeTest : public Scenario {
+ protected:
+  static constexpr uint64_t kDiskSize = 64 * kMiB;
+
+  FullCheckpointMergeTest()
+      : Scenario({.volume_count = static_cast<int>(ChooseLayout(kDiskSize).max_replica_count),
+                  .volume_size = kMiB,
+                  .medium{.size = kDiskSize, .garbage_offset = kMiB}}) {}
+
+  // server1 silently loses an acknowledged write. server0 lacks an earlier write, and alone stores
+  // `later_write_count` later ones. Both disks are then mounted twice.
+  void ExpectWriteAfterTwoMounts(uint64_t later_write_count) {
+    constexpr ByteRange kLostRange{256 * kKiB, 64 * kKiB};
+    Write({0, kLostRange.offset});
+    world_.RunFor(15s);
+    HangNextWrite(server0_);
+    StartWrite();
+    world_.RunFor(2ms);
+    Write(kLostRange);
+    server1_.SetFault(FreezeFault{});
+    for (uint64_t index = 1; index <= later_write_count; ++index)
+      StartWrite({2 * index * kBlockSize, kBlockSize});
+    world_.RunFor(10ms);
+    world_.corruption().SetCorruptDisk(MakeDiskSubject(server1_.name(), 0));
+    server1_.medium(0).WriteBytes(ChooseLayout(kDiskSize).GetExtentOffset(0) + kLostRange.offset,
+                                  std::vector<uint8_t>(kSectorSize, 0x55));
+    host0_.LosePower();
+    for (int mount_count = 0; mount_count < 2; ++mount_count) {
+      for (SimulatedServer& server : world_.servers()) {
+        server.LosePower();
+        server.ClearFaults();
+        server.Start();
+      }
+      world_.RunFor(3s);
+    }
+    host0_.Start();
+    WaitUntilSettled();
+    Read(kLostRange);
+  }
+};
+
+TEST_F(FullCheckpointMergeTest, ListedWriteSurvivesTwoMounts) { ExpectWriteAfterTwoMounts(5); }
+
+// An open bug. tests/integration/cases/test_open_mirror_bugs.py runs it as an expected failure.
+TEST_F(FullCheckpointMergeTest, DISABLED_UnlistedWriteSurvivesTwoMounts) { ExpectWriteAfterTwoMounts(25); }
 
 class LowBandwidthMergeTest : public NewestWriteDamageTest {
  protected:

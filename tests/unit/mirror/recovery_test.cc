@@ -228,29 +228,47 @@ TEST_F(RecoveryTest, RestartOfAWaitingTakeoverStillDetectsARollback) {
   EXPECT_TRUE(KeepsWaiting(StartRead()));
 }
 
-class LostMountTest : public RecoveryTest, public testing::WithParamInterface<int> {};
-
-// The controller's mark is of a mount that the copy lacks, and in which the replica stored nothing.
-TEST_P(LostMountTest, OldMarkSparesALastCopyThatHasEveryWrite) {
-  EjectServer1();
-  world_.RunFor(10s);
-  const SparseImage snapshot = server0_.medium(0).TakeSnapshot();
-  const auto restart_server = [&] {
-    server0_.Crash();
+class LostMountTest : public RecoveryTest, public testing::WithParamInterface<int> {
+ protected:
+  // The controller's mark is of a mount that the copy lacks, and in which the replica stored nothing.
+  // Leaves the controller down.
+  void WriteToCopyWithoutMounts(int lost_mount_count) {
+    EjectServer1();
+    world_.RunFor(10s);
+    const SparseImage snapshot = server0_.medium(0).TakeSnapshot();
+    for (int mount_count = 0; mount_count < lost_mount_count; ++mount_count) {
+      server0_.Crash();
+      server0_.Start();
+      world_.RunFor(20s);
+    }
+    world_.controller().Crash();
+    world_.ReplaceDisk(server0_, 0, snapshot);
     server0_.Start();
-  };
-  for (int mount_count = 0; mount_count < GetParam(); ++mount_count) {
-    restart_server();
-    world_.RunFor(20s);
+    Write();
   }
-  world_.controller().Crash();
-  world_.ReplaceDisk(server0_, 0, snapshot);
-  server0_.Start();
-  Write();
-  restart_server();
-  world_.controller().Start();
-  world_.RunFor(20s);
-  Read();
+
+  void StartNodesAndRead() {
+    server0_.Start();
+    world_.controller().Start();
+    world_.RunFor(20s);
+    Read();
+  }
+};
+
+TEST_P(LostMountTest, OldMarkSparesALastCopyThatHasEveryWrite) {
+  WriteToCopyWithoutMounts(GetParam());
+  server0_.Crash();
+  StartNodesAndRead();
+}
+
+using LostMountRebootTest = LostMountTest;
+
+// The reboot clears run_directory before any heartbeat has reported the write's mount.
+// An open bug. tests/integration/cases/test_open_mirror_bugs.py runs it as an expected failure.
+TEST_F(LostMountRebootTest, DISABLED_OldMarkSparesALastCopyAfterAReboot) {
+  WriteToCopyWithoutMounts(1);
+  server0_.LosePower();
+  StartNodesAndRead();
 }
 
 INSTANTIATE_TEST_SUITE_P(LostMountCount, LostMountTest, testing::Values(1, 2, 5));

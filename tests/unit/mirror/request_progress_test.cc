@@ -23,6 +23,19 @@ class RequestProgressTest : public Scenario {
     server1_.ClearFaults();
     ExpectEqualReplicas();
   }
+
+  void ExpectDiscardRetryBelowALaterWrite(uint64_t discard_length) {
+    server1_.SetFault(FreezeFault{});
+    server0_.SetFault(FailFault{});
+    const Request discard = StartRequest(GuestRequest::Kind::kWriteZeroes, {0, discard_length});
+    world_.RunFor(300ms);
+    server0_.ClearFaults();
+    FinishRequest(StartWrite());
+    FinishRequest(discard);
+    Read({0, discard_length});
+    server1_.ClearFaults();
+    ExpectEqualReplicas();
+  }
 };
 
 TEST_F(RequestProgressTest, ReadIsRetriedBesideAFrozenPeer) {
@@ -47,6 +60,15 @@ TEST_F(RequestProgressTest, WriteIsRetriedBelowALaterOne) {
   Read({0, 2 * kBlockSize});
   server1_.ClearFaults();
   ExpectEqualReplicas();
+}
+
+TEST_F(RequestProgressTest, ShortDiscardIsRetriedBelowALaterWrite) {
+  ExpectDiscardRetryBelowALaterWrite(kMaxDataLength);
+}
+
+// An open bug. tests/integration/cases/test_open_mirror_bugs.py runs it as an expected failure.
+TEST_F(RequestProgressTest, DISABLED_LongDiscardIsRetriedBelowALaterWrite) {
+  ExpectDiscardRetryBelowALaterWrite(2 * kMaxDataLength);
 }
 
 TEST_F(RequestProgressTest, ReadDoesNotWaitForTheEjectionOfADeadDisk) {
