@@ -9,6 +9,8 @@ OPEN_BUGS = [
      "24 overloaded disks behind one limit raise a quiet volume's p99 above 300 ms"),
     ("overload_test", "OverloadTest.DISABLED_ManyDisksShareAVeryLowLimit",
      "24 disks that share 200 IOPS can be ejected when the overload starts, or delay a quiet volume by 2 s"),
+    ("overload_test", "LaggingServerTest.DISABLED_EqualSharedLimitsUnderLag",
+     "servers that are short of CPU time, with equal limits that their disks share, can be ejected"),
     ("overload_test", "OverloadTest.DISABLED_ManyBusyVolumesShareAServersCpu",
      "30 volumes that overload a server's CPU raise a quiet volume's p99 above 300 ms"),
     ("overload_test", "LossyLinkTest.DISABLED_LossOnBothPaths",

@@ -45,5 +45,35 @@ TEST(LaggingServerTest, FrozenPeerDiskCostsUnderTwoSeconds) {
   ExpectBoundedWaitBesideLaggingSurvivor([](SimulatedServer& server) { server.SetFault(FreezeFault{}); });
 }
 
+// An open bug. Each server has four disks behind one limit, and pauses at random for up to 200 ms.
+TEST(LaggingServerTest, DISABLED_EqualSharedLimitsUnderLag) {
+  ConfigureTrace(spdlog::level::err);
+  World world({.seed = 7,
+               .disks_per_server = 4,
+               .host_count = 1,
+               .volume_count = 12,
+               .volume_size = 128 * kMiB,
+               .medium = {.size = 16 * kGiB},
+               .checks_timing = false});
+  world.RunFor(2s);
+  for (SimulatedServer& server : world.servers()) server.SetFault(LimitFault{.bytes_per_second = 10 * kMiB});
+  std::deque<QueuedLoad> loads;
+  for (Guest& guest : world.guests()) {
+    loads.emplace_back(world.scheduler(), guest,
+                       QueuedLoad::Config{16 * kKiB, 0.65, 1024, 1000.0 / (loads.size() + 1)});
+  }
+  std::array<Duration, 2> pauses{};
+  for (Duration time{}; time < 10s; time += 1ms) {
+    for (size_t index = 0; index < pauses.size(); ++index) {
+      if (time % 250ms == 0s) pauses[index] = world.scheduler().random().DrawDuration(1ms, 200ms);
+      world.servers()[index].SetPaused(time % 250ms < pauses[index]);
+    }
+    for (QueuedLoad& load : loads) load.Advance(/*is_active=*/true);
+    world.RunFor(1ms);
+  }
+  for (const MirrorEvent& event : world.mirror_events())
+    ASSERT_NE(event.kind, MirrorEvent::Kind::kEjected) << event.detail;
+}
+
 }  // namespace
 }  // namespace sidewinder
