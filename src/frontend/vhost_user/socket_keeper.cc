@@ -14,6 +14,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/thread_start.h"
+#include "base/time.h"
 #include "frontend/vhost_user/message.h"
 
 namespace sidewinder::vhost_user {
