@@ -16,3 +16,6 @@ modification time changed, and 370 ms for a commit. Files compete for these with
 **Limit.** A server with one disk file on the file system, or only idle others, has no such evidence.
 
 **Test.** tests/integration/cases/test_busy_file_system.py.
+
+**The 400-volume freeze on ext4,** five alternating runs with `--peer-servers 8`: 3f21d42 ejected 0, 3, 0, 0 and 16 good replicas, and the last run waited 18.4 s.
+1f74dd6, with this fix and the other changes of the detection, ejected none, and waited at most 1.47 s. Earlier, 1e0c99a had ejected 3, 0 and 2, and da9f91e 0, 1 and 0.
