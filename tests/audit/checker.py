@@ -48,7 +48,7 @@ def check_wait_limit(history):
 
 
 def list_superseded_periods(history):
-    """Yields (host, start, end) for each write that waited for a handover while the other host wrote."""
+    """Yields (host, start, end) for each write that waited for a handover while the other host resumed."""
     for fault in history.faults:
         if fault.kind != "two_writers" or history.name not in fault.targets:
             continue
@@ -56,8 +56,8 @@ def list_superseded_periods(history):
                   if request.operation != "read" and fault.start <= request.start <= fault.end]
         for write in writes:
             if write.end - write.start >= HANDOVER_WAIT_LIMIT and any(
-                    other.host != write.host and other.error == 0 and other.end > write.start
-                    and other.start < write.end for other in writes):
+                    other.host != write.host and other.error == 0 and write.start < other.start < write.end
+                    and other.end >= write.start + HANDOVER_WAIT_LIMIT for other in writes):
                 yield write.host, write.start, fault.end
 
 

@@ -121,13 +121,13 @@ def test_refusal_needs_a_write_of_another_host_after_the_last_own_one(tmp_path, 
     assert record.list_violated_promises(tmp_path) == ([] if is_justified else ["false_refusal"])
 
 
-@pytest.mark.parametrize("wait, error_time, is_allowed",
-                         [(0.6, 36, True), (0.4, 36, False), (0.6, 38, False)])
-def test_only_a_superseded_writer_gets_errors(tmp_path, wait, error_time, is_allowed):
+@pytest.mark.parametrize("wait, resume_time, error_time, is_allowed", [
+    (0.6, 35.55, 36, True), (0.6, 35.1, 36, False), (0.4, 35.1, 36, False), (0.6, 35.55, 38, False)])
+def test_only_a_superseded_writer_gets_errors(tmp_path, wait, resume_time, error_time, is_allowed):
     record = ExampleRecord()
     record.add_fault("two_writers", "vol0", 34, 37)
     record.add_request("zero", 35, ZERO_VALUE, duration=wait)
-    record.add_request("zero", 35.1, ZERO_VALUE)
+    record.add_request("zero", resume_time, ZERO_VALUE)
     record.requests[-3].update(host="host1")
     record.add_request("zero", error_time, ZERO_VALUE, error=5)
     assert record.list_violated_promises(tmp_path) == ([] if is_allowed else ["errors"])

@@ -43,8 +43,7 @@ MonotonicTime GetEqualDelayEndTime(const BlockedWriteEvidence& evidence,
 // If both devices are slow, the time outside the server's own queue is measured by the survivor's device.
 MonotonicTime GetEqualDeviceEndTime(const BlockedWriteEvidence& evidence,
                                     const BlockedWriteEvidence::Survivor& survivor) {
-  if (std::min(evidence.device_latency.value_or(0s), survivor.device_latency) <= kHealthyDiskLatency)
-    return {};
+  if (std::min(evidence.device_latency.value_or(0s), survivor.device_latency) <= kHealthyLatency) return {};
   return std::max(evidence.send_time, evidence.queue_end_time) + kSlowLatencyFactor * survivor.device_latency;
 }
 

@@ -56,7 +56,9 @@ TEST(ForeignQueueTest, DelayOfAboutOneSecond) { SweepForeignQueue(1100ms); }
 
 // The survivor must store the write, and then the record of the ejection.
 TEST(ForeignQueueTest, HungWriteWaitsOnlyForTheSurvivor) {
-  for (const Duration queue_time : {950ms, 1100ms}) {
+  for (const auto& test_case : {std::pair(950ms, false), std::pair(1100ms, false), std::pair(930ms, true)}) {
+    const Duration queue_time = test_case.first;
+    const bool is_suspect_slow = test_case.second;
     ConfigureTrace(spdlog::level::err);
     World world(
         {.disks_per_server = 1, .host_count = 1, .medium = {.size = 16 * kGiB}, .checks_timing = false});
@@ -64,13 +66,13 @@ TEST(ForeignQueueTest, HungWriteWaitsOnlyForTheSurvivor) {
     QueuedLoad load(world.scheduler(), world.guests().front(), {16 * kKiB, 1, 1024, 10});
     Duration time{};
     bool has_hung = false;
-    world.servers()[0].SetExtraLatency(0, [&](const SimulatedDiskOperation&) {
-      return queue_time * (std::min<Duration>(time, 4s) / 1ms) / 4000;
-    });
+    const auto get_latency = [&] { return queue_time * (std::min<Duration>(time, 4s) / 1ms) / 4000; };
+    world.servers()[0].SetExtraLatency(0, [&](const SimulatedDiskOperation&) { return get_latency(); });
     world.servers()[1].SetExtraLatency(0, [&](const SimulatedDiskOperation& operation) -> Duration {
       const bool is_guest_write =
           operation.durability == Durability::kDurable && operation.range.length >= 16 * kKiB;
-      return time >= 8s && is_guest_write && !std::exchange(has_hung, true) ? 1h : 0s;
+      if (time >= 8s && is_guest_write && !std::exchange(has_hung, true)) return 1h;
+      return is_suspect_slow ? get_latency() : 0s;
     });
     for (; time < 20s; time += 1ms) {
       load.Advance(/*is_active=*/time < 14s);
