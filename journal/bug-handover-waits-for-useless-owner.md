@@ -21,3 +21,6 @@ the volume up before it had opened. It now does if its detach can report the rec
 That tester also measured 3 to 4 s in the second case, because the detach gave the abandoned write 3 s. It now gives up after 400 ms in which no server answers.
 
 **Tests.** The first four in `tests/integration/cases/test_handover_faults.py`.
+
+**Still open.** The writes before an `NBD_CMD_DISC` must run, so on an owner that reaches no server they block the handover until `volume detach --force`. A third
+independent model tester found that. No fix was tried: `test_final_write_on_an_owner_that_reaches_no_server_blocks_no_handover`.

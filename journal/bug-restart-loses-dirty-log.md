@@ -23,3 +23,7 @@ An independent model tester of handovers released a blocked destination in two w
 **The blocked migration stays open.** QEMU reads the log at the final stop only if it has not seen a hangup, so a keeper could hold the socket and answer that stop. But the destination must not trust a keeper that may have died, and the keeper has no link to it. The proof would have to travel in guest memory, and the destination would have to check it before QEMU names the rings. That was designed but not built: it would leave the second before each reconnect, which is most of an ordinary restart. QEMU 11.1 itself fails a migration whose back end is disconnected.
 
 **Also open,** by the code: hosts that have had no contact since the destination QEMU started, or whose link fails without timeouts, look like a source whose daemon is down. If that daemon then stops during the migration, the destination runs without the pages.
+
+**Still open,** found by an independent model tester of the clients; no fix was tried. A reset of the source releases a destination that its socket keeper blocks
+(`test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_is_reset`). A detach blocks an incoming QEMU for good although no log is lost
+(`test_destination_runs_after_it_is_attached_again_during_a_migration`).

@@ -20,3 +20,9 @@ An independent model tester of the clients found four more faults, which `test_o
 - A stalled owner took a closed connection's write for a resumed source, and failed the standby's client. It dates the write in the same way (`test_final_write_on_stalled_owner_fails_no_later_client`). The first version did so for open connections too, so a tester's resumed source superseded nothing (`test_source_on_a_stalled_host_supersedes_the_destination`).
 
 **Still open.** Those bounds can drop a final write that nothing replaced: if the owner wrote within 200 ms before its daemon died, or wrote that range during the standby's stall. The order of the two writes is then unknown, and the unacknowledged one yields (`test_final_write_on_a_stalled_standby_follows_an_earlier_write`, an expected failure).
+
+**Two more regressions of the backdating,** found by an independent model tester of the clients. A client that disconnected within 200 ms of a stall's end had its
+acknowledged write backdated, and the abandoned destination overwrote it. And a client that kept its socket after `NBD_CMD_DISC` was backdated too late, so a later client got `EIO`.
+Writes are now backdated at that request or at the close, and only if none has completed since the stall. A first attempt compared with the stall's nominal start, which
+also counted completions just before it. Tests: `test_acknowledged_write_after_a_stall_is_kept_if_its_client_disconnects` and
+`test_final_write_of_a_client_that_awaits_the_close_fails_no_later_client`.

@@ -19,3 +19,7 @@ An independent model tester of the clients found the same loss with vhost-user a
 **Still open.** A resumed source that writes and then exits before the destination's daemon returns. Every message is then that of a completed migration, and NBD has none for a stopped VM, so no rule can fail the one and pass the other. By the code, the evidence is also lost if the source's daemon restarts before its client writes again. A destination that has completed a write is a second writer: its further writes look like those of any two clients that share a volume, which take turns by design.
 
 **Test.** `tests/integration/cases/test_old_client_writes.py`: `test_write_of_abandoned_destination_spares_resumed_source`, `test_queued_writes_of_terminated_destination_spare_resumed_source`, `test_write_of_cut_off_destination_spares_resumed_source`, `test_nbd_migration_that_ends_during_an_outage_continues_without_its_source`. `test_write_of_terminated_destination_spares_source_that_has_exited` is an expected failure.
+
+**The drain for an older peer brought the lost write back,** for every destination whose peer had sent no report; an independent model tester of the clients found that.
+Only a stop during an outgoing migration drains now. By the code, a VM that was paused with a held write and then migrates to 4ed11a3 never runs that write.
+Test: `test_terminated_destination_spares_a_resumed_source_that_it_never_reached`.

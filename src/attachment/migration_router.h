@@ -77,6 +77,7 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
     waiting_writers_.AddClient(client, process_id);
   }
   void RemoveClient(ClientId client) override;
+  void RecordDisconnectRequest(ClientId client) override { waiting_writers_.BackdateFinalWrites(client); }
   void CancelClientRequests(ClientId client) override;
 
  private:

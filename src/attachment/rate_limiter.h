@@ -34,6 +34,7 @@ class RateLimiter final : public BlockDevice {
   void SelectClient(ClientId client) override { client_ = client; }
   void AddClient(ClientId client, uint64_t process_id) override { device_.AddClient(client, process_id); }
   void RemoveClient(ClientId client) override { device_.RemoveClient(client); }
+  void RecordDisconnectRequest(ClientId client) override { device_.RecordDisconnectRequest(client); }
   void CancelClientRequests(ClientId client) override;
 
  private:

@@ -83,20 +83,28 @@ void WaitingWriters::EraseStoredClient(uint64_t process_id) {
   if (entry != stored_clients.end()) stored_clients.erase(entry);
 }
 
+void WaitingWriters::BackdateFinalWrites(BlockDevice::ClientId client) {
+  const auto entry = clients_.find(client);
+  MonotonicTime write_time = GetInputTime();
+  // A stall lasts at least kExchangeTimeout, so an earlier completion preceded it.
+  if (entry == clients_.end() || entry->second.write_time <= write_time ||
+      finish_time_ >= write_time + PeerLink::kExchangeTimeout)
+    return;
+  for (const auto& [other_client, other_entry] : clients_) {
+    if (other_client != client)
+      write_time = std::max(write_time, other_entry.write_time.value_or(write_time));
+  }
+  last_write_time_ = std::min(last_write_time_, write_time);
+}
+
 void WaitingWriters::RemoveClient(BlockDevice::ClientId client) {
+  BackdateFinalWrites(client);
   const int index = FindWriterIndex(client);
   const auto node = clients_.extract(client);
   if (node.empty() || std::ranges::any_of(clients_, [&](const auto& entry) {
         return entry.second.process_id == node.mapped().process_id;
       }))
     return;
-  // After a stall, the writes of a connection that has closed may precede the peer's wait.
-  if (node.mapped().write_time > GetInputTime()) {
-    MonotonicTime write_time = GetInputTime();
-    for (const auto& [other_client, entry] : clients_)
-      write_time = std::max(write_time, entry.write_time.value_or(write_time));
-    last_write_time_ = std::min(last_write_time_, write_time);
-  }
   EraseStoredClient(node.mapped().process_id);
   if (index >= 0) return EraseWriter(index);
   if (is_migrating_) state_file_.StoreWriters(stored_);
@@ -184,6 +192,7 @@ bool WaitingWriters::StartWrite(BlockDevice::ClientId client, bool is_held) {
 
 void WaitingWriters::FinishWrite(BlockDevice::ClientId client) {
   --write_count_;
+  finish_time_ = loop_.GetTime();
   const int index = FindWriterIndex(client);
   if (index >= 0 && !stored_.writers(index).is_superseded()) EraseWriter(index);
 }

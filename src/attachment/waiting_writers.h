@@ -28,6 +28,9 @@ class WaitingWriters {
 
   void AddClient(BlockDevice::ClientId client, uint64_t process_id);
   void RemoveClient(BlockDevice::ClientId client);
+  // For a client that disconnects. The writes that it sent during a stall may precede the peer's wait, unless
+  // a write has completed since.
+  void BackdateFinalWrites(BlockDevice::ClientId client);
   // False ends the waits. Superseded processes stay so.
   void SetMigrating(bool is_migrating);
   bool IsSuperseded(BlockDevice::ClientId client) const;
@@ -81,6 +84,7 @@ class WaitingWriters {
   size_t write_count_ = 0;
   MonotonicTime first_write_time_;  // Since `write_count_` was last 0.
   MonotonicTime last_write_time_;
+  MonotonicTime finish_time_;  // Of the last write of any client.
 };
 
 }  // namespace sidewinder

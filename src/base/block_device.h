@@ -41,6 +41,8 @@ class BlockDevice {
   // Optional, for a connection that may hold further requests back. Its requests can outlast RemoveClient.
   virtual void AddClient(ClientId /*client*/, uint64_t /*process_id*/) {}
   virtual void RemoveClient(ClientId /*client*/) {}
+  // The client has announced that it sends no further request.
+  virtual void RecordDisconnectRequest(ClientId /*client*/) {}
   // Fails the held requests of `client` with Aborted, inside the call.
   virtual void CancelClientRequests(ClientId /*client*/) {}
 };

@@ -140,6 +140,7 @@ bool Session::ReceiveHeader(std::span<const uint8_t>& input) {
   request_ = DecodeRequest(header_, handshake_.has_structured_replies());
   if (request_.command == Command::kDisconnect) {
     has_disconnect_request_ = true;
+    device_.RecordDisconnectRequest(this);
     phase_ = Phase::kDisconnecting;
     return false;
   }

@@ -145,6 +145,31 @@ def test_completed_read_migrates_after_source_daemon_stops(cluster, source, dest
     check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
 
 
+@known_bug("only a session notices that a reset has lost the log, and the socket keeper has none")
+def test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_is_reset(cluster, source,
+                                                                                     destination):
+    stop_source_daemon_after_logged_read(cluster, source, destination)
+    complete_migration_on_source(source)
+    time.sleep(2)
+    restart_node(cluster, "host1")
+    cluster.run("cluster", "start", "host0")
+    time.sleep(2.5)
+    source.run_qmp("system_reset")
+    check_promise(not destination.wait_for_resume(timeout=5), "the destination runs without the page")
+
+
+@known_bug("a detach blocks every incoming QEMU that awaits the source's dirty log")
+def test_destination_runs_after_it_is_attached_again_during_a_migration(cluster, source, destination):
+    start_slow_migration(cluster, source, destination)
+    assert source.read_data(slot=1) == NEW_DATA
+    time.sleep(0.2)
+    cluster.run("volume", "detach", "vol0", "--host", "host1")
+    attach_volume(cluster, "host1", "--standby")
+    time.sleep(3)
+    complete_migration_on_source(source)
+    check_promise(destination.wait_for_resume(timeout=4), "the destination blocks")
+
+
 @pytest.mark.parametrize("action", ["reset", "reattach"])
 def test_destination_without_a_page_stays_blocked(cluster, source, destination, action):
     stop_source_daemon_after_logged_read(cluster, source, destination)

@@ -1,6 +1,7 @@
 """A write of a closed connection, a stopped QEMU or a replaced VM never lands on newer data."""
 
 import os
+import threading
 import time
 from contextlib import suppress
 
@@ -10,7 +11,7 @@ from case_helpers import MIB, check_promise, get_released_executable, known_bug
 from harness import SIDEWINDER_EXECUTABLE, wait_until
 from harness.debian_programs import unpack_qemu
 from scripted_clients import (BLOCK_SIZE, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume,
-                              attach_with_standby, restart_node)
+                              attach_with_standby, measure_wait, restart_node)
 
 
 @pytest.fixture
@@ -152,6 +153,67 @@ def test_final_write_on_stalled_owner_fails_no_later_client(cluster):
         time.sleep(1.5)
         cluster.run("cluster", "resume", "host0")
         client.receive_reply()
+
+
+def test_final_write_of_a_client_that_awaits_the_close_fails_no_later_client(cluster, exit_stack):
+    for server in ("server0", "server1"):
+        cluster.run("fault", "slow", server, "--median", "20ms", "--p99", "20ms")
+    owner, standby = attach_with_standby(cluster)
+    old_client = exit_stack.enter_context(RawNbdClient(owner))
+    old_client.write_data(MIB, OLD_DATA)
+    cluster.run("cluster", "pause", "host0")
+    old_client.send_request(old_client.WRITE, MIB, data=OLD_DATA)
+    old_client.send_request(old_client.DISCONNECT)
+    with RawNbdClient(standby) as client:
+        client.send_request(client.WRITE, 0, data=NEW_DATA)
+        time.sleep(1.5)
+        cluster.run("cluster", "resume", "host0")
+        client.receive_reply()
+
+
+def test_acknowledged_write_after_a_stall_is_kept_if_its_client_disconnects(cluster, exit_stack):
+    for index in range(5):  # The disconnect races with the exchange between the hosts.
+        attachments = attach_with_standby(cluster, f"vol{index}")
+        source, destination = (exit_stack.enter_context(RawNbdClient(entry)) for entry in attachments)
+        source.write_data(0, OLD_DATA)
+        cluster.run("cluster", "pause", "host0")
+        destination.send_request(destination.WRITE, 0, data=OLD_DATA)
+        time.sleep(1.5)
+        source.send_request(source.WRITE, 0, data=NEW_DATA)
+        resume_thread = threading.Thread(target=cluster.run, args=("cluster", "resume", "host0"))
+        resume_thread.start()
+        source.receive_reply()
+        source.send_request(source.DISCONNECT)
+        source.close()
+        resume_thread.join()
+        with suppress(OSError):
+            destination.receive_reply()
+        with RawNbdClient(attachments[0]) as client:
+            check_new_data(client)
+
+
+def test_terminated_destination_spares_a_resumed_source_that_it_never_reached(start_cluster, exit_stack):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    cluster.run("cluster", "partition", "host0", "host1")
+    source, destination = queue_write_on_destination(cluster, exit_stack, "pause", "controller0",
+                                                     frontend="vhost-user")
+    destination.process.terminate()
+    time.sleep(1)
+    source.run_qmp("cont")
+    source.write_data(0, NEW_DATA)
+    cluster.run("cluster", "resume", "controller0")
+    time.sleep(4)
+    check_new_data(source)
+
+
+@known_bug("a handover waits for the writes that precede NBD_CMD_DISC without a timeout")
+def test_final_write_on_an_owner_that_reaches_no_server_blocks_no_handover(start_cluster):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    owner, standby = attach_with_standby(cluster)
+    cluster.run("cluster", "partition", "host0", "server0,server1")
+    write_and_disconnect(owner)
+    with RawNbdClient(standby, timeout=6) as client:
+        check_promise(measure_wait(lambda: client.write_data(MIB, NEW_DATA)) < 6, "the write waits")
 
 
 @pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
