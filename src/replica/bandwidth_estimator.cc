@@ -17,7 +17,8 @@ static_assert((kIntervalCount + 1) * kInterval < 2s, "saturation must reveal the
 // A saturated device holds at least this much work on average, and that work waits in a queue.
 constexpr double kMinOutstandingCost = 256 * kKiB;
 constexpr Duration kMinQueueTime = 2ms;
-// A slow device saturates with less work, which then waits longer.
+// A slow device saturates with less work, which then waits longer. Only the window can tell that from
+// latency.
 constexpr double kMinSlowOutstandingCost = 64 * kKiB;
 constexpr Duration kMinSlowQueueTime = 10ms;
 // A rise by less is ignored, since each change of the bandwidth is written to etcd.
@@ -37,11 +38,13 @@ BandwidthEstimator::BandwidthEstimator(uint64_t initial_bandwidth)
       bandwidth_(initial_bandwidth),
       base_latency_seconds_(StoreMounter::kRoundSize / std::max<double>(initial_bandwidth, 1)) {}
 
-void BandwidthEstimator::RecordCompletion(uint64_t byte_count, Duration latency, MonotonicTime current_time) {
+void BandwidthEstimator::RecordCompletion(uint64_t byte_count, Duration latency, MonotonicTime current_time,
+                                          bool shows_saturation) {
   if (current_time - interval_.start_time >= kInterval) FinishInterval(current_time);
   const double cost = std::max(byte_count, BackgroundLimiter::kMinDiskCost);
   interval_.byte_count += byte_count;
   interval_.cost += cost;
+  if (shows_saturation) interval_.queued_cost += cost;
   interval_.cost_seconds += cost * ToSeconds(latency);
   bytes_since_saturation_ += byte_count;
   DetectRecovery(current_time);
@@ -75,7 +78,8 @@ void BandwidthEstimator::FinishInterval(MonotonicTime current_time) {
   const double latency_seconds = interval.cost_seconds / interval.cost;
   base_latency_seconds_ = std::min(base_latency_seconds_, latency_seconds);
   has_base_latency_ = latency_seconds < 2 * base_latency_seconds_ + ToSeconds(kMinQueueTime);
-  const bool has_long_queue = latency_seconds >= 2 * base_latency_seconds_ + ToSeconds(kMinSlowQueueTime);
+  const bool has_long_queue = latency_seconds >= 2 * base_latency_seconds_ + ToSeconds(kMinSlowQueueTime) &&
+                              2 * interval.queued_cost >= interval.cost;
   const double min_cost = has_long_queue ? kMinSlowOutstandingCost : kMinOutstandingCost;
   // Below kMinBandwidth the device is stalled or out of IOPS, which says nothing about its bandwidth.
   const bool is_saturated =

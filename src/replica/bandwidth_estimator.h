@@ -22,8 +22,10 @@ class BandwidthEstimator {
 
   explicit BandwidthEstimator(uint64_t initial_bandwidth);
 
-  // Takes every successful device operation, whatever its traffic class.
-  void RecordCompletion(uint64_t byte_count, Duration latency, MonotonicTime current_time);
+  // Takes every successful device operation, whatever its traffic class. See DeviceWindow::Completion for
+  // `shows_saturation`.
+  void RecordCompletion(uint64_t byte_count, Duration latency, MonotonicTime current_time,
+                        bool shows_saturation = false);
 
   // In bytes per second.
   uint64_t GetBandwidth() const { return bandwidth_; }
@@ -38,6 +40,7 @@ class BandwidthEstimator {
     MonotonicTime start_time;
     uint64_t byte_count = 0;
     double cost = 0;
+    double queued_cost = 0;
     double cost_seconds = 0;  // Of cost times latency.
   };
 

@@ -12,7 +12,7 @@ class BandwidthLearner {
                    absl::AnyInvocable<void(uint64_t)> change_handler);
 
  private:
-  void RecordCompletion(uint64_t byte_count, MonotonicTime start_time);
+  void RecordCompletion(uint64_t byte_count, MonotonicTime start_time, bool shows_saturation);
   void ProbeIfNeeded();
 
   EventLoop& loop_;

@@ -10,10 +10,11 @@ class BandwidthEstimatorTest : public testing::Test {
   static constexpr double kInitialMib = 2600;
 
   // Completes operations of 64 KiB at `mib_per_second`, and returns the estimate in MiB/s.
-  double RunDevice(Duration duration, double mib_per_second, Duration latency) {
+  double RunDevice(Duration duration, double mib_per_second, Duration latency,
+                   bool shows_saturation = false) {
     for (const MonotonicTime end_time = current_time_ + duration; current_time_ < end_time;) {
       current_time_ += std::chrono::round<Duration>(1s / (16 * mib_per_second));
-      estimator_.RecordCompletion(64 * kKiB, latency, current_time_);
+      estimator_.RecordCompletion(64 * kKiB, latency, current_time_, shows_saturation);
     }
     return static_cast<double>(estimator_.GetBandwidth()) / kMiB;
   }
@@ -38,8 +39,9 @@ TEST_F(BandwidthEstimatorTest, LongLatencyWithoutAQueueIsNoSaturation) {
 
 TEST_F(BandwidthEstimatorTest, SlowDeviceSaturatesWithLittleOutstandingWork) {
   RunDevice(1s, 1, 100us);
-  EXPECT_EQ(RunDevice(3s, 16, 5ms), kInitialMib);
-  EXPECT_NEAR(RunDevice(1600ms, 8, 25ms), 8, 0.1);
+  EXPECT_EQ(RunDevice(3s, 16, 5ms, /*shows_saturation=*/true), kInitialMib);
+  EXPECT_EQ(RunDevice(3s, 5, 25ms), kInitialMib);
+  EXPECT_NEAR(RunDevice(1600ms, 8, 25ms, /*shows_saturation=*/true), 8, 0.1);
 }
 
 TEST_F(BandwidthEstimatorTest, TrickleAndFreezeRevealNothing) {
