@@ -8,7 +8,10 @@
 
 **Fix.** Until the host's first write, copies carry the highest sequence that the source or the target holds.
 
-**Open.** By the code, a target still ranks higher if it held an unacknowledged write that the source never got, or if the source's journal has a hole, until the next write.
+**Open.** A target still ranks higher if it held an unacknowledged write that the source never got, or, by the code, if the source's journal has a hole, until the next write.
+Another independent model tester showed the first case on the real programs: after the power loss the healthy source was ejected, and with the target's disk frozen or unreadable the first read waited over 15 s.
+The target keeps its `last_write_sequence`, and nothing raises the source's at the rejoin. No fix was tried. The rejoin would have to store an equal sequence on the source
+(`test_unacknowledged_write_does_not_make_a_resync_target_look_newer`, expected to fail).
 
 **Test.** `NewestWriteDamageTest.IdleResyncDoesNotMakeItsTargetLookNewer`.
 

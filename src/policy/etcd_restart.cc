@@ -31,10 +31,13 @@ void AddRestartWitnesses(pb::ClusterRecord& cluster, uint64_t term_id, size_t wi
   if (2 * witness_count > node_count) cluster.clear_unconfirmed_restart();
 }
 
-bool IsAuditPending(const Topology& topology, const std::string& server) {
-  const pb::ServerRecord* record = topology.FindServer(server);
-  return topology.cluster.has_unconfirmed_restart() && record != nullptr &&
-         record->audited_term_id() != topology.cluster.unconfirmed_restart().term_id();
+bool IsAuditPending(const Topology& topology, const pb::ReplicaLocation& replica) {
+  const pb::ServerRecord* record = topology.FindServer(replica.server());
+  if (!topology.cluster.has_unconfirmed_restart() || record == nullptr) return false;
+  const uint64_t term_id = topology.cluster.unconfirmed_restart().term_id();
+  const pb::ServerRecord::PartialAudit& audit = record->partial_audit();
+  return record->audited_term_id() != term_id &&
+         (audit.term_id() != term_id || !ContainsId(audit.disk_ids(), replica.disk_id()));
 }
 
 absl::Status CheckCleanFlagCurrent(const pb::VolumeRecord& volume, const Topology& topology) {

@@ -17,8 +17,8 @@ bool IsRestartWitness(const pb::EtcdPosition& position, const pb::ClusterRecord&
 void AddRestartWitnesses(pb::ClusterRecord& cluster, uint64_t term_id, size_t witness_count,
                          size_t node_count);
 
-// True while the labels of `server` may show that etcd's data is an old copy, so none may be overwritten.
-bool IsAuditPending(const Topology& topology, const std::string& server);
+// True while the label of `replica` may show that etcd's data is an old copy, so it must not be overwritten.
+bool IsAuditPending(const Topology& topology, const pb::ReplicaLocation& replica);
 
 // Returns Unavailable if a replica that has not been audited could refute the clean flag of `volume`.
 absl::Status CheckCleanFlagCurrent(const pb::VolumeRecord& volume, const Topology& topology);

@@ -63,7 +63,7 @@ pb::EtcdPosition GetLabelPosition(const pb::ReplicaLabel& label) {
 LabelUpdate PlanLabels(const pb::VolumeRecord& volume, const Topology& topology) {
   LabelUpdate update{.layout = volume.layout()};
   for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
-    if (IsAuditPending(topology, replica.server())) continue;
+    if (IsAuditPending(topology, replica)) continue;
     if (topology.GetReplicaCondition(volume, replica) == ReplicaCondition::kAvailable ||
         topology.IsReplicaReadOnly(volume, replica))
       update.replicas.push_back(replica);

@@ -79,15 +79,29 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
       volume.restore_id());
 }
 
+// A disk that is mounting or is in `failed_disk_ids` leaves the audit incomplete, but blocks no other disk.
 absl::Status RecordAuditAfterRestart(const ControllerContext& context, const std::string& server,
-                                     const pb::ServerReport& report, uint64_t term_id) {
-  if (std::ranges::count(report.disks(), pb::DiskReport::MOUNTING, &pb::DiskReport::state) > 0)
-    return absl::UnavailableError(fmt::format("server {} is still mounting a disk", server));
+                                     const pb::ServerReport& report, const IdList& failed_disk_ids,
+                                     uint64_t term_id) {
+  pb::ServerRecord::PartialAudit audit;
+  audit.set_term_id(term_id);
+  for (const pb::DiskReport& disk : report.disks()) {
+    if (disk.state() != pb::DiskReport::MOUNTING && !ContainsId(failed_disk_ids, disk.disk_id()))
+      audit.add_disk_ids(disk.disk_id());
+  }
+  const bool is_complete = audit.disk_ids_size() == report.disks_size();
   const auto store = [&](pb::ServerRecord& record, Transaction&) {
-    record.set_audited_term_id(term_id);
+    if (is_complete) {
+      record.set_audited_term_id(term_id);
+      record.clear_partial_audit();
+    } else {
+      *record.mutable_partial_audit() = audit;
+    }
     return absl::OkStatus();
   };
-  return context.store.UpdateServer(server, store).status();
+  SW_RETURN_IF_ERROR(context.store.UpdateServer(server, store).status());
+  return is_complete ? absl::OkStatus()
+                     : absl::UnavailableError(fmt::format("server {} is still mounting a disk", server));
 }
 
 // An audit can overlap a replica's creation or deletion, so a replica is reported only once it stays unknown.
@@ -139,18 +153,23 @@ absl::Status AuditServer(const ControllerContext& context, const std::string& se
       SW_RETURN_IF_ERROR(CheckLabelPosition(context, server, stored));
   }
   absl::Status status;
+  IdList failed_disk_ids;
   for (const SharedVolume& volume : fleet.volumes) {
     for (const auto& replica : volume->layout().replicas()) {
       if (replica.server() == server && fleet.topology.IsVerified(*volume) &&
           FindDiskById(inventory.report, replica.disk_id())) {
-        status.Update(AuditReplica(context, *volume, replica, stored_replicas[replica.replica_id()]));
+        const absl::Status result =
+            AuditReplica(context, *volume, replica, stored_replicas[replica.replica_id()]);
+        if (!result.ok()) SetIdPresent(failed_disk_ids, replica.disk_id(), true);
+        status.Update(result);
       }
     }
   }
-  status.Update(ReportOrphans(context, server, fleet, inventory.replicas, sightings));
+  const absl::Status orphan_status = ReportOrphans(context, server, fleet, inventory.replicas, sightings);
+  status.Update(orphan_status);
   if (const uint64_t term_id = fleet.topology.cluster.unconfirmed_restart().term_id();
-      status.ok() && term_id != 0)
-    return RecordAuditAfterRestart(context, server, inventory.report, term_id);
+      orphan_status.ok() && term_id != 0)
+    status.Update(RecordAuditAfterRestart(context, server, inventory.report, failed_disk_ids, term_id));
   return status;
 }
 

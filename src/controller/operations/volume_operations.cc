@@ -31,7 +31,7 @@ void WaitForAudits(const ControllerContext& context, const std::string& name) {
     const SharedVolume volume = index.FindVolumeByName(name);
     return volume && std::ranges::any_of(volume->layout().replicas(), [&](const auto& replica) {
              return index.topology().IsServerUp(replica.server()) &&
-                    IsAuditPending(index.topology(), replica.server());
+                    IsAuditPending(index.topology(), replica);
            });
   };
   const MonotonicTime deadline = GetMonotonicTime() + kAuditTimeout;

@@ -1,5 +1,6 @@
 """After a restore of etcd, a volume serves only its latest replica, and keeps the others."""
 
+import json
 import re
 import shutil
 import subprocess
@@ -11,7 +12,7 @@ import nbd
 import pytest
 
 from case_helpers import MIB, check_promise, known_bug, wait_for_promise, wait_for_request
-from control_helpers import (copy_data_directory, list_check_codes, list_replica_servers,
+from control_helpers import (copy_data_directory, list_check_codes, list_replica_servers, run_etcdctl,
                              wait_for_control_plane, wait_until_settled)
 from harness import connect_nbd, wait_until
 from restore_helpers import (NEW_DATA, OLD_DATA, add_node, check_content, check_verification_waits,
@@ -506,3 +507,22 @@ def test_undeclared_copy_of_etcd_does_not_export_the_old_size(start_cluster):
         time.sleep(5)  # The host gets its assignment.
         cluster.run("cluster", "start", "server0", "server1")
         check_promise(size.result() != 64 * MIB, "vol0 is exported with its old size")
+
+
+@known_bug("etcd reuses the lost revisions before a controller begins a term, so no label shows the loss")
+def test_undeclared_copy_of_etcd_is_noticed_after_its_revisions_are_reused(start_cluster):
+    def read_revision():
+        return json.loads(run_etcdctl(cluster, "get", "/unrelated", "-w", "json"))["header"]["revision"]
+
+    cluster = start_cluster(servers=2, enable_power_loss=True)
+    cluster.run("cluster", "pause", "etcd0")  # The controller's term continues, so the copy includes it.
+    copy_data_directory(cluster.directory / "etcd0/data", cluster.directory / "copy")
+    cluster.run("cluster", "resume", "etcd0")
+    cluster.create_volume("vol0", "64M")
+    lost_revision = read_revision()
+    cut_power_and_copy_etcd_back(cluster, "host0", "server0", "server1")
+    cluster.run("cluster", "start", "etcd0")
+    while read_revision() < lost_revision:  # Each write takes a revision, as the expiry of a lease does.
+        run_etcdctl(cluster, "put", "/unrelated", "value")
+    cluster.run("cluster", "up")
+    wait_for_promise(lambda: "vol0" in cluster.list_volumes(), "vol0 is recovered", 8)

@@ -446,6 +446,25 @@ TEST_P(NewestWriteDamageTest, IdleResyncDoesNotMakeItsTargetLookNewer) {
   ExpectEqualReplicas();
 }
 
+// An open bug. tests/integration/cases/test_open_mirror_bugs.py runs it as an expected failure.
+TEST_P(NewestWriteDamageTest, DISABLED_UnacknowledgedWriteDoesNotMakeAResyncTargetLookNewer) {
+  server_.SetFault(FreezeFault{});
+  StartWrite();
+  world_.RunFor(10ms);
+  host0_.Crash();
+  server_.Crash();
+  peer_.Crash();
+  server_.Start();
+  host0_.Start();
+  world_.RunFor(5s);
+  Read();
+  peer_.Start();
+  WaitUntilSettled();
+  world_.RunFor(15s);
+  LosePowerAndSetFault(peer_, FreezeFault{});
+  EXPECT_FALSE(KeepsWaiting(StartRead(), 2s));
+}
+
 TEST_P(NewestWriteDamageTest, AttachCopiesWritesConcurrently) {
   constexpr uint64_t kWriteCount = 100;
   StartWriteThatPeerLacks();

@@ -562,6 +562,32 @@ TEST_F(UndeclaredRestoreTest, NameOfALostVolumeIsNotReusedBeforeTheNodesHaveRepo
   EXPECT_EQ(world_.controller().etcd().volumes.size(), 2);
 }
 
+class UnconfirmedRestartTest : public Scenario {
+ protected:
+  UnconfirmedRestartTest() : Scenario({.disks_per_server = 2}) {}
+};
+
+TEST_F(UnconfirmedRestartTest, HungMountDoesNotBlockTheLabelsOfAnotherDisk) {
+  Write();
+  world_.controller().UpdateVolume(kVolumeId, BeginDetach);
+  world_.RunFor(3s);
+  const pb::VolumeLayout layout = world_.GetVolumeRecord(kVolumeId).layout();
+  ASSERT_EQ(layout.replicas(0).server(), server0_.name());
+  const uint32_t hung_disk_index = 1 - layout.replicas(0).disk_index();
+  const std::vector<SimulatedNode*> nodes = {&host0_, &host1_, &server0_, &server1_};
+  for (SimulatedNode* node : nodes) node->LosePower();
+  world_.controller().RollBackEtcd(EtcdContent(world_.controller().etcd()));
+  for (SimulatedNode* node : nodes) node->Start();
+  server0_.SetDiskFault(hung_disk_index, FreezeFault{});
+  world_.RunFor(10s);
+  ASSERT_EQ(server0_.GetReport().disks(hung_disk_index).state(), pb::DiskReport::MOUNTING);
+
+  world_.controller().ResizeVolume(kVolumeId, layout.size_bytes() + kMiB);
+  world_.RunFor(2s);
+  EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).layout().size_bytes(), layout.size_bytes() + kMiB);
+  EXPECT_TRUE(world_.controller().etcd().cluster.has_unconfirmed_restart());
+}
+
 class GrantRestoreTest : public Scenario {
  protected:
   GrantRestoreTest() : Scenario({.uses_grants = true}) {}
