@@ -65,6 +65,20 @@ bool RecentWriteMerger::IsFor(ReplicaMask candidate_mask) const {
          ListMountIds(context_.replicas.Select(candidate_mask)) == mount_ids_;
 }
 
+// A resync may have undone an unacknowledged discard, so only a read shows what the source holds there.
+void RecentWriteMerger::ReadOverwrittenZeroes(std::vector<Copy>& writes, size_t first_index,
+                                              ByteRange range) {
+  for (size_t index = first_index, end_index = writes.size(); index < end_index; ++index) {
+    const Copy discard = writes[index];
+    const uint64_t offset = std::max(discard.range.offset, range.offset);
+    const uint64_t end_offset = std::min(discard.range.end(), range.end());
+    // The stable sort keeps it after the discard, so it takes precedence.
+    if (discard.is_zero && offset < end_offset)
+      writes.push_back(
+          {discard.source_id, {offset, end_offset - offset}, discard.sequence, /*is_zero=*/false});
+  }
+}
+
 void RecentWriteMerger::PlanCopies(const Replica& target) {
   Candidate& candidate = candidates_[target.slot_index];
   const pb::ReplayedWrites& own_writes = target.open_state.reply().replayed_writes();
@@ -76,11 +90,16 @@ void RecentWriteMerger::PlanCopies(const Replica& target) {
   }
   std::vector<Copy> writes;
   for (const Replica* source : context_.replicas.Select(candidate_mask_)) {
+    const size_t first_index = writes.size();
     for (const auto& write : source->open_state.reply().replayed_writes().writes()) {
+      const ByteRange range{write.offset(), write.length()};
       // The target may hold a later write than any other, without listing it.
-      if (write.sequence() <= own_writes.base_sequence()) continue;
-      if (source != &target && stored_sequences.contains(write.sequence())) continue;
-      writes.push_back({source->id(), {write.offset(), write.length()}, write.sequence(), write.is_zero()});
+      if (write.sequence() > own_writes.base_sequence() &&
+          (source == &target || !stored_sequences.contains(write.sequence()))) {
+        writes.push_back({source->id(), range, write.sequence(), write.is_zero()});
+      } else if (source != &target && !write.is_zero()) {
+        ReadOverwrittenZeroes(writes, first_index, range);
+      }
     }
   }
   std::ranges::stable_sort(writes, {}, [&](const Copy& write) {

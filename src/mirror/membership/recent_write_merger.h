@@ -60,6 +60,8 @@ class RecentWriteMerger {
     absl::Status read_error;  // Of its last read.
   };
 
+  // Appends a copy for each part of `range` that a discard in `writes`, from `first_index` on, covers.
+  static void ReadOverwrittenZeroes(std::vector<Copy>& writes, size_t first_index, ByteRange range);
   void PlanCopies(const Replica& target);
   ReplicaMask SelectTargets(ReplicaMask preferred_mask) const;
   // Returns true if a replica of `mask` can be read, and otherwise tests them.

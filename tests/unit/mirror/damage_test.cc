@@ -465,6 +465,27 @@ TEST_P(NewestWriteDamageTest, DISABLED_UnacknowledgedWriteDoesNotMakeAResyncTarg
   EXPECT_FALSE(KeepsWaiting(StartRead(), 2s));
 }
 
+TEST_P(NewestWriteDamageTest, MergeDoesNotRepeatADiscardThatAResyncHasUndone) {
+  constexpr ByteRange kRange{16 * kKiB, 8 * kKiB};
+  server_.SetFault(FreezeFault{});
+  StartRequest(GuestRequest::Kind::kWriteZeroes, kRange);
+  world_.RunFor(10ms);
+  host0_.Crash();
+  server_.Crash();
+  peer_.Crash();
+  server_.Start();
+  host0_.Start();
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.FindOwner(kVolumeId) != nullptr; }));
+  Read(kRange);
+  Write();  // The resync's copies get its sequence.
+  peer_.Start();
+  ASSERT_TRUE(world_.WaitUntil([&] { return GetStatus().state() == pb::AttachmentStatus::HEALTHY; }));
+  Write();
+  LosePowerAndSetFault(peer_, SlowFault{.median = 1ms, .p99 = 1ms});
+  Read(kRange);
+  ExpectEqualReplicas();
+}
+
 TEST_P(NewestWriteDamageTest, AttachCopiesWritesConcurrently) {
   constexpr uint64_t kWriteCount = 100;
   StartWriteThatPeerLacks();
