@@ -13,3 +13,6 @@ This was not tried on real processes.
 **Rejected.** Dropping that part of the discard: the skipped write may be a relocation, which keeps the zeroes.
 
 **Test.** `NewestWriteDamageTest.MergeDoesNotRepeatADiscardThatAResyncHasUndone`. Its first version passed without the fix, since it lacked a guest write after the resync.
+
+**Seeds after the fix.** `sidewinder-simulate --seed 9100001 --count 12000 --force cut_all_power,freeze_disks` at b4fdcdb had no wrong read. Seed 9107174 ejected a healthy replica at an attach,
+and the attaches of 9111269 and 9111777 did not end. They are not diagnosed.
