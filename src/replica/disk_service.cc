@@ -134,7 +134,7 @@ class DiskServiceImpl final : public DiskService {
           std::make_unique<DiskConnection>(std::move(connection), std::move(peer), *mounted_));
     } else {
       connections_.AddConnection(
-          std::make_unique<MissingDiskConnection>(std::move(connection), group_, disk_id));
+          std::make_unique<MissingDiskConnection>(std::move(connection), group_, disk_id, std::move(peer)));
     }
   }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replica/access_guard.h"
 #include "replica/disk_group.h"
 #include "replica/host_connection.h"
 
@@ -9,14 +10,16 @@ namespace sidewinder {
 // been mounted, so that the host reconnects to the right thread.
 class MissingDiskConnection final : public HostConnection {
  public:
-  MissingDiskConnection(std::unique_ptr<Connection> connection, const DiskGroup& group, DiskId disk_id)
-      : HostConnection(std::move(connection)), group_(group), disk_id_(disk_id) {}
+  MissingDiskConnection(std::unique_ptr<Connection> connection, const DiskGroup& group, DiskId disk_id,
+                        std::unique_ptr<HostPeer> peer)
+      : HostConnection(std::move(connection)), group_(group), disk_id_(disk_id), peer_(std::move(peer)) {}
 
  private:
   void HandleRequest(Frame request) override;
 
   const DiskGroup& group_;
   const DiskId disk_id_;
+  const std::unique_ptr<HostPeer> peer_;  // Counts the connection against its host's limit.
 };
 
 }  // namespace sidewinder

@@ -1,5 +1,7 @@
 #include "server/access_control.h"
 
+#include <fmt/format.h>
+
 #include "proto/access.grpc.pb.h"
 
 namespace sidewinder {
@@ -26,6 +28,10 @@ class GrantService final : public pb::GrantService::Service {
 class AccessControl::Peer final : public HostPeer {
  public:
   Peer(AccessControl& control, std::string host) : control_(control), host_(std::move(host)) {}
+  ~Peer() override {
+    const std::lock_guard lock(control_.mutex_);
+    --control_.connection_counts_[host_];
+  }
 
   std::optional<pb::AccessGrant> VerifyGrant(const std::string& signed_grant) override {
     return control_.verifier_->VerifyGrant(signed_grant, host_);
@@ -42,8 +48,17 @@ AccessControl::AccessControl(const NodeConfig& config) : server_(config.name) {
   if (config.tls) verifier_.emplace(config.tls->ca_file);
 }
 
-std::unique_ptr<HostPeer> AccessControl::CreatePeer(const std::string& host) {
+absl::StatusOr<std::unique_ptr<HostPeer>> AccessControl::CreatePeer(const std::string& host) {
   if (!verifier_) return nullptr;
+  if (std::unique_lock lock(mutex_); connection_counts_[host] < kMaxHostConnectionCount) {
+    ++connection_counts_[host];
+  } else {
+    lock.unlock();
+    const std::string reason =
+        fmt::format("the host has reached the limit of {} data connections", kMaxHostConnectionCount);
+    RecordRefusal(host, reason);
+    return absl::ResourceExhaustedError(reason);
+  }
   verifier_->LoadFiles().IgnoreError();  // The TLS handshake has logged an invalid file.
   return std::make_unique<Peer>(*this, host);
 }

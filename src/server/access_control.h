@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <vector>
 
@@ -14,11 +15,14 @@ namespace sidewinder {
 // Verifies the grants of a server's connections, and collects their refusals as events. Thread-safe.
 class AccessControl {
  public:
+  // Leaves file descriptors for other hosts. A host needs a few connections for each replica.
+  static constexpr size_t kMaxHostConnectionCount = 16384;
+
   explicit AccessControl(const NodeConfig& config);
 
-  // Returns null in plaintext. Reads the CA file, so it must stay off the disk threads. The result must not
-  // outlive this object.
-  std::unique_ptr<HostPeer> CreatePeer(const std::string& host);
+  // Returns null in plaintext, and ResourceExhausted if `host` has kMaxHostConnectionCount peers. Reads the
+  // CA file, so it must stay off the disk threads. The result must not outlive this object.
+  absl::StatusOr<std::unique_ptr<HostPeer>> CreatePeer(const std::string& host);
 
   // Returns the oldest events, which stay queued until RemoveEvents.
   std::vector<pb::Event> PeekEvents() const;
@@ -34,6 +38,7 @@ class AccessControl {
   EventLimiter event_limiter_;
   mutable std::mutex mutex_;
   std::vector<pb::Event> events_;
+  std::map<std::string, size_t> connection_counts_;  // By host name.
 };
 
 // The GrantService of proto/access.proto. `disks` must outlive it.

@@ -76,9 +76,10 @@ void DiskPool::AcceptConnection(DiskId disk_id, EstablishedSocket socket, std::u
     // A dropped task closes the socket, and the host reconnects.
     return worker.PostServiceTask(std::move(accept)).IgnoreError();
   }
-  missing_disk_thread_->Post([this, disk_id, socket = std::move(socket)]() mutable {
+  missing_disk_thread_->Post([this, disk_id, socket = std::move(socket), peer = std::move(peer)]() mutable {
     missing_disk_connections_.AddConnection(std::make_unique<MissingDiskConnection>(
-        CreateSocketConnection(missing_disk_thread_->loop(), std::move(socket)), group_, disk_id));
+        CreateSocketConnection(missing_disk_thread_->loop(), std::move(socket)), group_, disk_id,
+        std::move(peer)));
   });
 }
 

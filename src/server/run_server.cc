@@ -20,8 +20,9 @@ absl::StatusOr<std::unique_ptr<DataListener>> ListenForHosts(const ServerConfig&
   if (const auto& tls = config.node.tls) options.tls = {tls->ca_file, tls->certificate_file, tls->key_file};
   return DataListener::Listen(config.data.listen_address, options,
                               [&](DiskId disk_id, const PeerIdentity& peer, EstablishedSocket socket) {
-                                disks.AcceptConnection(disk_id, std::move(socket),
-                                                       access.CreatePeer(peer.node_name));
+                                auto host = access.CreatePeer(peer.node_name);
+                                if (host.ok())
+                                  disks.AcceptConnection(disk_id, std::move(socket), *std::move(host));
                               });
 }
 

@@ -51,10 +51,12 @@ RequestMeter* GetRequestMeter(SSL* ssl) {
 }  // namespace
 
 RequestMeter::~RequestMeter() {
+  caller_bytes_ -= kConnectionBytes;
   for (const auto& [stream_id, byte_count] : bytes_by_stream_) caller_bytes_ -= byte_count;
 }
 
 bool RequestMeter::CountBytes(std::string_view bytes) {
+  if (std::exchange(is_new_, false) && caller_bytes_ > kMaxCallerBytes) return false;
   while (true) {
     const size_t payload_size = std::min(remaining_payload_size_, bytes.size());
     bytes.remove_prefix(payload_size);

@@ -18,9 +18,13 @@ class RequestMeter {
   // Bounds the number of calls. In a burst, a client sends the headers of all calls before most of their
   // data.
   static constexpr size_t kStreamBytes = 4 * kKiB;
+  // Bounds the number of connections. A host has one to its peer for each volume in migration.
+  static constexpr size_t kConnectionBytes = 16 * kKiB;
 
   // All connections of one caller share `caller_bytes`, which must outlive this object.
-  explicit RequestMeter(std::atomic<size_t>& caller_bytes) : caller_bytes_(caller_bytes) {}
+  explicit RequestMeter(std::atomic<size_t>& caller_bytes) : caller_bytes_(caller_bytes) {
+    caller_bytes_ += kConnectionBytes;
+  }
   RequestMeter(const RequestMeter&) = delete;
   RequestMeter& operator=(const RequestMeter&) = delete;
   ~RequestMeter();
@@ -35,6 +39,7 @@ class RequestMeter {
   void EndFrame();
 
   std::atomic<size_t>& caller_bytes_;
+  bool is_new_ = true;
   std::map<uint32_t, size_t> bytes_by_stream_;
   std::string frame_header_;
   size_t remaining_payload_size_ = kClientPrefaceSize;

@@ -15,6 +15,7 @@
 #include "base/units.h"
 #include "runtime/tcp_socket.h"
 #include "service/address.h"
+#include "service/call_limit.h"
 #include "service/credential_snapshot.h"
 #include "service/tcp_listener.h"
 #include "service/x509.h"
@@ -130,6 +131,7 @@ absl::StatusOr<std::unique_ptr<RpcServer>> RpcTransport::StartServer(
     size_t max_buffer_bytes) const {
   absl::StatusOr<FileDescriptor> listening_socket = ListenOnTcpAddress(listen_address);
   if (!listening_socket.ok()) return MakeListenError(listen_address);
+  SetNodeCallLimit(max_thread_count / 2);
   grpc::ServerBuilder builder;
   using grpc::experimental::ExternalConnectionAcceptor;
   const std::shared_ptr<ExternalConnectionAcceptor> acceptor =
@@ -198,6 +200,7 @@ std::optional<Identity> GetPeerIdentity(const grpc::ServerContextBase& context) 
 absl::Status RequireRole(const grpc::ServerContextBase& context, std::initializer_list<Role> roles) {
   if (IsPlaintext(context)) return absl::OkStatus();
   SW_RETURN_IF_ERROR(CheckPeerNotRevoked(context));
+  SW_RETURN_IF_ERROR(CheckNodeCallLimit());
   const std::optional<Identity> peer = GetPeerIdentity(context);
   std::vector<std::string> role_names;
   for (const Role role : roles) {
@@ -210,6 +213,7 @@ absl::Status RequireRole(const grpc::ServerContextBase& context, std::initialize
 absl::Status RequireNode(const grpc::ServerContextBase& context, Role role, const std::string& name) {
   if (IsPlaintext(context)) return absl::OkStatus();
   SW_RETURN_IF_ERROR(CheckPeerNotRevoked(context));
+  SW_RETURN_IF_ERROR(CheckNodeCallLimit());
   const std::optional<Identity> peer = GetPeerIdentity(context);
   if (peer == Identity{name, role}) return absl::OkStatus();
   return MakePermissionError(peer, GetRoleName(role) + " " + name);

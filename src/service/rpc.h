@@ -53,8 +53,9 @@ class RpcTransport {
   explicit RpcTransport(const std::optional<TlsConfig>& tls);
 
   // `services` must outlive the result. Each synchronous call in progress takes one thread; calls beyond
-  // `max_thread_count` fail with ResourceExhausted. With TLS, RequestMeter limits each caller's incomplete
-  // requests. gRPC cancels any calls once the buffers of all callers exceed `max_buffer_bytes`.
+  // `max_thread_count` fail with ResourceExhausted. With TLS, one host or server gets half of them, and
+  // RequestMeter limits each caller's connections and incomplete requests. gRPC cancels any calls once the
+  // buffers of all callers exceed `max_buffer_bytes`.
   absl::StatusOr<std::unique_ptr<RpcServer>> StartServer(const std::string& listen_address,
                                                          const std::vector<grpc::Service*>& services,
                                                          int max_thread_count = 512,
@@ -79,8 +80,8 @@ class RpcTransport {
 // Returns what the caller's certificate states; nullopt in plaintext or if it names no role.
 std::optional<Identity> GetPeerIdentity(const grpc::ServerContextBase& context);
 
-// Both return PermissionDenied for any other caller, and Unauthenticated for a revoked one. A plaintext
-// server authorizes every caller.
+// Both return PermissionDenied for any other caller, Unauthenticated for a revoked one, and Unavailable for
+// one with too many calls. A plaintext server authorizes every caller.
 absl::Status RequireRole(const grpc::ServerContextBase& context, std::initializer_list<Role> roles);
 absl::Status RequireNode(const grpc::ServerContextBase& context, Role role, const std::string& name);
 

@@ -41,9 +41,9 @@ TEST_F(RequestMeterTest, CountsARequestUntilItsLastByteInAnySegmentation) {
     const std::string_view incomplete(bytes.data(), bytes.size() - 1);
     for (size_t offset = 0; offset < incomplete.size(); offset += segment_size)
       ASSERT_TRUE(meter.CountBytes(incomplete.substr(offset, segment_size)));
-    ASSERT_EQ(caller_bytes_, RequestMeter::kStreamBytes + 40);
+    ASSERT_EQ(caller_bytes_, RequestMeter::kConnectionBytes + RequestMeter::kStreamBytes + 40);
     ASSERT_TRUE(meter.CountBytes(bytes.substr(incomplete.size())));
-    ASSERT_EQ(caller_bytes_, 0);
+    ASSERT_EQ(caller_bytes_, RequestMeter::kConnectionBytes);
   }
 }
 
@@ -51,7 +51,7 @@ TEST_F(RequestMeterTest, ResetEndsOnlyItsOwnRequest) {
   const auto meter = OpenConnection();
   ASSERT_TRUE(
       meter->CountBytes(MakeFrame(kHeaders, 1, 10) + MakeFrame(kHeaders, 3, 20) + MakeFrame(kReset, 1, 4)));
-  EXPECT_EQ(caller_bytes_, RequestMeter::kStreamBytes + 20);
+  EXPECT_EQ(caller_bytes_, RequestMeter::kConnectionBytes + RequestMeter::kStreamBytes + 20);
 }
 
 TEST_F(RequestMeterTest, BurstOfSmallCallsIsWithinTheLimit) {
@@ -70,6 +70,14 @@ TEST_F(RequestMeterTest, ConnectionsOfOneCallerShareTheLimit) {
   first_meter.reset();
   second_meter.reset();
   EXPECT_EQ(caller_bytes_, 0);
+}
+
+TEST_F(RequestMeterTest, LimitsTheIdleConnectionsOfACaller) {
+  std::vector<std::unique_ptr<RequestMeter>> meters(4096);
+  for (auto& meter : meters) meter = OpenConnection();
+  EXPECT_FALSE(RequestMeter(caller_bytes_).CountBytes(kPreface));
+  meters.pop_back();
+  EXPECT_TRUE(RequestMeter(caller_bytes_).CountBytes(kPreface));
 }
 
 }  // namespace

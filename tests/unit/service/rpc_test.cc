@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/syscall.h>
 
+#include <latch>
 #include <list>
 #include <thread>
 
@@ -73,6 +74,43 @@ TEST_F(RpcTest, AuthorizesByRoleAndName) {
   EXPECT_EQ(CallAsHost0(Connect(authority_.IssueFiles({"host0", Role::kHost}))), kOk);
   EXPECT_EQ(CallAsHost0(Connect(authority_.IssueFiles({"host1", Role::kHost}))), kPermissionDenied);
   EXPECT_EQ(CallAsHost0(Connect(authority_.IssueFiles({"host0", Role::kServer}))), kPermissionDenied);
+}
+
+// Holds each call of host0 until `release` opens.
+struct BlockingService : pb::ServerService::Service {
+  grpc::Status ListReplicas(grpc::ServerContext* context, const pb::ListReplicasRequest*,
+                            pb::ListReplicasReply*) override {
+    const absl::Status status = RequireRole(*context, {Role::kHost});
+    if (status.ok() && GetPeerIdentity(*context)->name == "host0") {
+      ++blocked_call_count;
+      release.wait();
+    }
+    return ToGrpcStatus(status);
+  }
+
+  std::atomic<int> blocked_call_count = 0;
+  std::latch release{1};
+};
+
+TEST_F(RpcTest, OneHostCannotTakeAllThreads) {
+  constexpr int kThreadCount = 32;
+  BlockingService service;
+  const auto server = RpcTransport(server_tls_).StartServer(address_, {&service}, kThreadCount).value();
+  FailoverClient client = Connect(authority_.IssueFiles({"host0", Role::kHost}));
+  const auto call = [&] { return client.Call(&Stub::ListReplicas, pb::ListReplicasRequest(), 60s).status(); };
+  std::atomic<int> failed_call_count = 0;
+  std::vector<std::jthread> threads;
+  for (int call_count = 1; call_count <= kThreadCount; ++call_count) {
+    threads.emplace_back([&] { failed_call_count += call().ok() ? 0 : 1; });
+    while (service.blocked_call_count + failed_call_count < call_count) std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_EQ(service.blocked_call_count, kThreadCount / 2);
+  EXPECT_EQ(CallAsHost0(Connect(authority_.IssueFiles({"host1", Role::kHost}))), absl::StatusCode::kOk);
+  service.release.count_down();
+  threads.clear();
+  EXPECT_EQ(failed_call_count, kThreadCount / 2);
+  // The server counts a call until shortly after its reply.
+  for (int attempt = 0; !call().ok(); ++attempt) ASSERT_LT(attempt, 1000);
 }
 
 TEST_F(RpcTest, RefusesUnauthenticatedPeers) {
