@@ -26,3 +26,6 @@ acknowledged write backdated, and the abandoned destination overwrote it. And a 
 Writes are now backdated at that request or at the close, and only if none has completed since the stall. A first attempt compared with the stall's nominal start, which
 also counted completions just before it. Tests: `test_acknowledged_write_after_a_stall_is_kept_if_its_client_disconnects` and
 `test_final_write_of_a_client_that_awaits_the_close_fails_no_later_client`.
+
+An independent model tester of the final changes got that `EIO` again with two such connections: the backdating of the second took the first one's write as recent.
+Each connection now keeps its backdated time (the same test, with `connection_count=2`).

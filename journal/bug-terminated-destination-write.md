@@ -21,5 +21,7 @@ An independent model tester of the clients found the same loss with vhost-user a
 **Test.** `tests/integration/cases/test_old_client_writes.py`: `test_write_of_abandoned_destination_spares_resumed_source`, `test_queued_writes_of_terminated_destination_spare_resumed_source`, `test_write_of_cut_off_destination_spares_resumed_source`, `test_nbd_migration_that_ends_during_an_outage_continues_without_its_source`. `test_write_of_terminated_destination_spares_source_that_has_exited` is an expected failure.
 
 **The drain for an older peer brought the lost write back,** for every destination whose peer had sent no report; an independent model tester of the clients found that.
-Only a stop during an outgoing migration drains now. By the code, a VM that was paused with a held write and then migrates to 4ed11a3 never runs that write.
-Test: `test_terminated_destination_spares_a_resumed_source_that_it_never_reached`.
+The next attempt drained only during an outgoing migration. An independent model tester of the final changes broke it both ways: a destination that got SIGTERM
+during a save lost data again, and a VM that was paused and then migrated to 4ed11a3 never ran its write. No stop drains a held write now. That release resumes at the used index
+of the available ring, which is wrong once a later request has completed first, so a stop writes the unfinished requests back to those consumed entries, and logs the page.
+Tests: `test_terminated_destination_spares_a_resumed_source_that_it_never_reached`, `test_write_that_waits_at_the_stop_completes_with_an_older_destination`.

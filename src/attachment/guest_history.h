@@ -43,7 +43,6 @@ class GuestHistory final : public GuestTracker {
   void ApplyPeerReport(const pb::GuestReport& peer_report);
   void HandleExchangeFailure(bool is_timeout);
 
-  bool HasPeerReport() const { return stored_.has_peer_report(); }
   uint64_t GetLatestGuestId() const { return stored_.guest().id(); }
   bool IsLatestGuest(uint64_t guest_id) const {
     return stored_.has_guest() && stored_.guest().id() == guest_id;

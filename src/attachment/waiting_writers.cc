@@ -90,10 +90,9 @@ void WaitingWriters::BackdateFinalWrites(BlockDevice::ClientId client) {
   if (entry == clients_.end() || entry->second.write_time <= write_time ||
       finish_time_ >= write_time + PeerLink::kExchangeTimeout)
     return;
-  for (const auto& [other_client, other_entry] : clients_) {
-    if (other_client != client)
-      write_time = std::max(write_time, other_entry.write_time.value_or(write_time));
-  }
+  entry->second.write_time = write_time;
+  for (const auto& [other_client, other_entry] : clients_)
+    write_time = std::max(write_time, other_entry.write_time.value_or(write_time));
   last_write_time_ = std::min(last_write_time_, write_time);
 }
 

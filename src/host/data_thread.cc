@@ -26,11 +26,11 @@ Attachment& HostDataThread::AddVolume(std::unique_ptr<MappedStateFile> state_fil
   entry->second = std::make_unique<ExportedVolume>(
       thread_->loop(), *network_, context_, std::move(state_file), [this, entry = entry] {
         removed_counters_ += entry->second->attachment().GetCounters();
-        {
-          const std::lock_guard lock(volume_ids_mutex_);
-          volume_ids_.erase(entry->first);
-        }
+        const VolumeId volume_id = entry->first;
+        // The destructor deletes socket files, so no other thread may attach the volume before it returns.
         volumes_.erase(entry);
+        const std::lock_guard lock(volume_ids_mutex_);
+        volume_ids_.erase(volume_id);
       });
   return entry->second->attachment();
 }

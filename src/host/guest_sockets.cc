@@ -68,26 +68,20 @@ absl::Status GuestSockets::Listen() {
   SW_ASSIGN_OR_RETURN(auto nbd_listener,
                       UnixListener::Listen(loop_, nbd_path_, accept_connection, GetPermissions()));
   SW_RETURN_IF_ERROR(SetGroup(nbd_path_));
-  const VhostUserOptions options{.serial = GetDiskSerial(assignment.layout()),
-                                 .permissions = GetPermissions(),
-                                 .admit_client = std::bind_front(&GuestSockets::AdmitClient, this),
-                                 .admit_reconnect =
-                                     [this](uint64_t guest_id) {
-                                       return attachment_.router().guest_history().IsLatestGuest(guest_id) ||
-                                              !clients_.RefuseUnknownReconnect(
-                                                  guest_id, attachment_.assignment().min_client_sequence());
-                                     },
-                                 // An earlier release sends no report, and may not find the requests that a
-                                 // migration leaves in the rings.
-                                 .has_held_write =
-                                     [&router = attachment_.router()](bool is_migrating) {
-                                       return router.HasWriteAwaitingHandover() &&
-                                              (!is_migrating || router.guest_history().HasPeerReport());
-                                     },
-                                 .keeper_key = assignment.layout().volume_id(),
-                                 .list_lost_guests = [this] { return clients_.ListLostProcesses(); },
-                                 .keeper_block_path = block_path_,
-                                 .guest_tracker = &attachment_.router().guest_history()};
+  const VhostUserOptions options{
+      .serial = GetDiskSerial(assignment.layout()),
+      .permissions = GetPermissions(),
+      .admit_client = std::bind_front(&GuestSockets::AdmitClient, this),
+      .admit_reconnect =
+          [this](uint64_t guest_id) {
+            return attachment_.router().guest_history().IsLatestGuest(guest_id) ||
+                   !clients_.RefuseUnknownReconnect(guest_id, attachment_.assignment().min_client_sequence());
+          },
+      .has_held_write = [this] { return attachment_.router().HasWriteAwaitingHandover(); },
+      .keeper_key = assignment.layout().volume_id(),
+      .list_lost_guests = [this] { return clients_.ListLostProcesses(); },
+      .keeper_block_path = block_path_,
+      .guest_tracker = &attachment_.router().guest_history()};
   SW_ASSIGN_OR_RETURN(auto vhost_user_export,
                       VhostUserExport::Listen(loop_, vhost_user_path_, attachment_.device(), options));
   SW_RETURN_IF_ERROR(SetGroup(vhost_user_path_));

@@ -86,6 +86,16 @@ absl::StatusOr<void*> GuestMemory::TranslateFrontendRange(ByteRange range, size_
       "ring address={:#x} length={} is unaligned or outside guest memory", range.offset, range.length));
 }
 
+uint64_t GuestMemory::GetGuestAddress(const void* pointer) const {
+  const auto get_offset = [pointer](const auto& region) {
+    return reinterpret_cast<uintptr_t>(pointer) - reinterpret_cast<uintptr_t>(region.second.bytes.data());
+  };
+  const auto entry = std::ranges::find_if(
+      regions_, [&](const auto& region) { return get_offset(region) < region.first.size; });
+  SW_CHECK(entry != regions_.end());
+  return entry->first.guest_address + get_offset(*entry);
+}
+
 bool GuestMemory::HasFaulted() const {
   return std::ranges::any_of(regions_, [](const auto& region) { return region.second.owner->HasFaulted(); });
 }

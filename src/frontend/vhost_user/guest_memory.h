@@ -46,6 +46,8 @@ class GuestMemory {
   absl::Status AppendRange(ByteRange range, GuestBuffer& buffer) const;
   // `range` holds virtual addresses of the front end, and must lie in one region.
   absl::StatusOr<void*> TranslateFrontendRange(ByteRange range, size_t alignment) const;
+  // `pointer` must lie in a range that TranslateFrontendRange has returned.
+  uint64_t GetGuestAddress(const void* pointer) const;
   // If true, what was read from the memory may be zeroes, and what was written may be lost.
   bool HasFaulted() const;
 

@@ -141,8 +141,9 @@ void RequestQueue::Notify() {
   is_notification_pending_ = false;
   if (virtqueue_->TakeInterruptRequest()) SignalEvent(call_event_);
   if (!virtqueue_->UsesEventIndex()) ProcessRequests();  // A completion may have suppressed a kick.
-  if (drain_callback_ && in_flight_count_ == 0 && !CanTakeRequest())
-    std::exchange(drain_callback_, nullptr)(virtqueue_->GetNextAvailableIndex());
+  if (!drain_callback_ || in_flight_count_ > 0 || CanTakeRequest()) return;
+  virtqueue_->RequeueUnfinishedRequests();
+  std::exchange(drain_callback_, nullptr)(virtqueue_->GetNextAvailableIndex());
 }
 
 void RequestQueue::Fail(const absl::Status& error) {

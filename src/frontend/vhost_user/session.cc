@@ -353,7 +353,7 @@ absl::Status Session::StopQueue(uint32_t queue_index) {
     return SendReply(MessageType::kGetQueueBase, EncodeValue(QueueValue{queue_index, queue.base_index}));
   draining_queue_index_ = queue_index;
   // QEMU also stops the device before it exits, and the VM's other copy may resume while the write waits.
-  if (has_held_write_(/*is_migrating=*/(guest_.features & kLogAllFeature) != 0)) {
+  if (has_held_write_()) {
     for (auto& [index, other_queue] : queues_) {
       if (other_queue.server) other_queue.server->AbandonRequests();
     }

@@ -27,7 +27,7 @@ class Session {
   // See VhostUserOptions::admit_reconnect.
   void SetReconnectFilter(std::function<bool(uint64_t)> filter) { reconnect_filter_ = std::move(filter); }
   // See VhostUserOptions::has_held_write.
-  void SetHeldWriteProbe(std::function<bool(bool)> probe) { has_held_write_ = std::move(probe); }
+  void SetHeldWriteProbe(std::function<bool()> probe) { has_held_write_ = std::move(probe); }
   // Continues the queues that stopped because the device was at its bounds.
   void ResumeQueues();
   // Tells the front end if it has not seen the device's current size.
@@ -83,7 +83,7 @@ class Session {
   const std::string name_;
   Task close_callback_;
   std::function<bool(uint64_t)> reconnect_filter_ = [](uint64_t) { return true; };
-  std::function<bool(bool)> has_held_write_ = [](bool) { return false; };
+  std::function<bool()> has_held_write_ = [] { return false; };
   DescriptorWatcher watcher_;
   Timer start_timer_;
   Timer log_timer_;

@@ -28,7 +28,7 @@ struct VhostUserOptions {
   // Runs before a client starts a queue as QEMU does after a reconnect. False ends the connection.
   std::function<bool(uint64_t guest_id)> admit_reconnect = [](uint64_t) { return true; };
   // True while a write waits for another host. A stop then leaves the requests in the rings.
-  std::function<bool(bool is_migrating)> has_held_write = [](bool) { return false; };
+  std::function<bool()> has_held_write = [] { return false; };
   // Enables SocketKeeper, which the program must support. A connection that a keeper holds for an earlier
   // export with the same directory and key counts as this export's, if `list_lost_guests` names its client.
   std::optional<uint64_t> keeper_key;

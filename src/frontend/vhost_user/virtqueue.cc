@@ -161,6 +161,15 @@ void Virtqueue::CompleteRequest(uint16_t head_index, uint32_t written_size) {
   if (inflight_log_) inflight_log_->CommitCompletion(head_index, used_ring_.index());
 }
 
+void Virtqueue::RequeueUnfinishedRequests() {
+  uint16_t ring_index = used_ring_.index();
+  for (const uint16_t head_index : used_ring_.Recover(next_available_index_)) {
+    uint16_t& entry = available_ring_->ring[ring_index++ % size_];
+    if (std::atomic_ref(entry).exchange(head_index) != head_index)
+      guest_.dirty_log.AddRange({ring_memory_->GetGuestAddress(&entry), sizeof(entry)});
+  }
+}
+
 bool Virtqueue::TakeInterruptRequest() {
   // The guest must see the used index before this reads whether it is waiting.
   used_ring_.PublishIndex();

@@ -53,6 +53,10 @@ class Virtqueue {
   // Requires that PollForRequest returned true. After an error the same request is the next one.
   absl::Status TakeRequest(DescriptorChain& chain);
   void CompleteRequest(uint16_t head_index, uint32_t written_size);
+  // Writes the head indexes of the unfinished requests to the consumed entries of the available ring, from
+  // the used index on. A back end without UsedRing's record resumes there. Requires that no request is
+  // running.
+  void RequeueUnfinishedRequests();
 
   // Returns whether the guest wants an interrupt for the requests completed since the last call.
   bool TakeInterruptRequest();

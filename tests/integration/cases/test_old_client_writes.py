@@ -123,7 +123,8 @@ def test_source_on_a_stalled_host_supersedes_the_destination(cluster):
         check_new_data(source)
 
 
-def test_write_that_waits_at_the_stop_completes_with_an_older_destination(cluster, exit_stack):
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_write_that_waits_at_the_stop_completes_with_an_older_destination(cluster, exit_stack, is_paused):
     cluster.executable = get_released_executable("4ed11a3")
     restart_node(cluster, "host1")
     cluster.executable = SIDEWINDER_EXECUTABLE
@@ -134,11 +135,16 @@ def test_write_that_waits_at_the_stop_completes_with_an_older_destination(cluste
     cluster.run("cluster", "pause", "controller0")
     source.submit_request(1, source.WRITE, 0, data=NEW_DATA)
     source.read_data(MIB, slot=2)  # Completes before the write.
+    if is_paused:
+        source.run_qmp("stop")
     source.start_migration(destination, cluster.directory)
     time.sleep(1.5)
     cluster.run("cluster", "resume", "controller0")
     source.wait_for_migration(destination)
+    if is_paused:
+        destination.run_qmp("cont")
     destination.wait_for_request(1, timeout=15)
+    assert destination.read_data(slot=3) == NEW_DATA
 
 
 def test_final_write_on_stalled_owner_fails_no_later_client(cluster):
@@ -155,15 +161,18 @@ def test_final_write_on_stalled_owner_fails_no_later_client(cluster):
         client.receive_reply()
 
 
-def test_final_write_of_a_client_that_awaits_the_close_fails_no_later_client(cluster, exit_stack):
+@pytest.mark.parametrize("connection_count", [1, 2])
+def test_final_write_of_a_client_that_awaits_the_close_fails_no_later_client(cluster, exit_stack,
+                                                                             connection_count):
     for server in ("server0", "server1"):
         cluster.run("fault", "slow", server, "--median", "20ms", "--p99", "20ms")
     owner, standby = attach_with_standby(cluster)
-    old_client = exit_stack.enter_context(RawNbdClient(owner))
-    old_client.write_data(MIB, OLD_DATA)
+    old_clients = [exit_stack.enter_context(RawNbdClient(owner)) for _ in range(connection_count)]
+    old_clients[0].write_data(MIB, OLD_DATA)
     cluster.run("cluster", "pause", "host0")
-    old_client.send_request(old_client.WRITE, MIB, data=OLD_DATA)
-    old_client.send_request(old_client.DISCONNECT)
+    for old_client in old_clients:
+        old_client.send_request(old_client.WRITE, MIB, data=OLD_DATA)
+        old_client.send_request(old_client.DISCONNECT)
     with RawNbdClient(standby) as client:
         client.send_request(client.WRITE, 0, data=NEW_DATA)
         time.sleep(1.5)
@@ -192,11 +201,17 @@ def test_acknowledged_write_after_a_stall_is_kept_if_its_client_disconnects(clus
             check_new_data(client)
 
 
-def test_terminated_destination_spares_a_resumed_source_that_it_never_reached(start_cluster, exit_stack):
+@pytest.mark.parametrize("is_saving", [False, True])
+def test_terminated_destination_spares_a_resumed_source_that_it_never_reached(start_cluster, exit_stack,
+                                                                              is_saving):
     cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
     cluster.run("cluster", "partition", "host0", "host1")
     source, destination = queue_write_on_destination(cluster, exit_stack, "pause", "controller0",
                                                      frontend="vhost-user")
+    if is_saving:
+        destination.run_qmp("migrate-set-parameters", **{"max-bandwidth": 1000})
+        destination.run_qmp("migrate", uri="exec:cat >/dev/null")
+        wait_until(lambda: destination.run_qmp("query-migrate")["status"] == "active", "the save runs")
     destination.process.terminate()
     time.sleep(1)
     source.run_qmp("cont")

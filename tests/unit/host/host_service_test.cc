@@ -108,6 +108,26 @@ TEST_F(HostServiceTest, LookupDoesNotWaitForTheThreadOfAnotherVolume) {
   EXPECT_EQ(result.get().code(), kNotFound);
 }
 
+TEST_F(HostServiceTest, LookupWaitsUntilARemovedVolumeIsDestroyed) {
+  ASSERT_TRUE(registry.ApplyAssignment(MakeApplyRequest().assignment()).ok());
+  std::future<absl::Status> result;
+  std::promise<std::future_status> early_status;
+  const auto look_up_in_destructor = [&](void*) {
+    result = std::async(std::launch::async, [&] {
+      return registry.VisitVolume(7, [](ExportedVolume&) { return absl::OkStatus(); });
+    });
+    early_status.set_value(result.wait_for(200ms));
+  };
+  const auto start_removal = [&](ExportedVolume& volume) {
+    volume.attachment().router().guest_history().SetPermissionObserver(
+        [hook = std::shared_ptr<void>(nullptr, look_up_in_destructor)](GuestHistory::StartPermission) {});
+    return volume.attachment().StartRemoval(0);
+  };
+  ASSERT_TRUE(registry.VisitVolume(7, start_removal).ok());
+  EXPECT_EQ(early_status.get_future().get(), std::future_status::timeout);
+  EXPECT_EQ(result.get().code(), kNotFound);
+}
+
 TEST_F(HostServiceTest, InvalidAssignmentChangesNothing) {
   pb::ApplyAssignmentRequest request = MakeApplyRequest();
   request.mutable_assignment()->mutable_layout()->set_size_bytes(1000);
