@@ -38,12 +38,15 @@ operator's choice. The intent still widens beyond 32,768 scattered writes since 
 
 **Test.** `test_restart_of_all_nodes_keeps_the_intact_copy_beside_a_write` and `test_resync_keeps_the_intact_copy_beside_a_write`.
 
-## A coarse intent (open)
+## A discard widened the intent
 
-A discard of over 128 MiB widens the intent too, which bounds its CPU time. If the host and the servers then restart before the intent is cleared, damage beside a recent write replaces the intact copy.
-A fix needs an intent with several unit sizes at once, or a reconciliation that reports a mismatch outside the listed writes. Neither has been attempted.
+**Symptom.** After a discard of over 128 MiB and a restart of the host and the servers, damage beside a recent write replaced the intact copy.
 
-**Test.** `test_coarse_intent_keeps_the_intact_copy_beside_a_write`, expected to fail.
+**Cause.** The discard doubled the unit size of the whole bitmap, which bounded its CPU time.
+
+**Fix.** The intent lists long ranges beside its bitmap. The stored format is unchanged.
+
+**Test.** `test_coarse_intent_keeps_the_intact_copy_beside_a_write` and `IntentMapTest.DiscardsDoNotWidenWrites`.
 
 ## A single copy (open)
 

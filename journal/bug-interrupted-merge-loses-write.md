@@ -18,10 +18,18 @@ any guest write, the next attach repeats the merge.
 
 **Test.** `InterruptedMergeTest` in tests/unit/mirror/damage_test.cc. Four of its five cases fail without the fix.
 
-## A checkpoint without room for the list (open)
+## A checkpoint without room for the list
 
-On a disk with `max_replica_count` replicas, a checkpoint lists only the last 13 writes of each. If the peer stored more than that after the lost write, and is mounted twice before the attach, the merge does not
-see that write, and the guest reads old data. Each replica then lacks a write and only one of them is listed, so neither is known to be complete. A wait would never end, also after a power loss that lost nothing.
-A fix must keep the whole list, in the journal or in a larger checkpoint. It has not been attempted.
+**Symptom.** On a disk with `max_replica_count` replicas, a checkpoint listed only the last 13 writes of each. If the peer had stored more than that after the lost write, and was mounted twice before the attach,
+the merge did not see that write, and the guest read old data.
 
-**Test.** `test_merge_keeps_a_write_that_the_checkpoint_cannot_list`, expected to fail. `FullCheckpointMergeTest.ListedWriteSurvivesTwoMounts` passes with fewer later writes.
+**Cause.** Every replica had an equal share of the checkpoint, less the largest possible metadata, and the merge could not tell a truncated list from a complete one.
+
+**Fix.** The lists get the checkpoint's free space before the intent, which can be widened safely. On a disk of 4 GiB or more that is about 300,000 writes, more than its journal holds with payloads. If they still do not fit, only the
+longest are truncated, and flagged. The attach keeps no remounted replica that may lack a write of the truncated part, and names it in its wait reason.
+
+**Rejected.** Inferring the truncation from the list's base sequence. An ordinary checkpoint can also raise that above the intact sequence, so attaches after a harmless power loss would wait.
+
+**Cost.** One optional field in the checkpoint and in the open reply. After a truncation, the attach waits for `server declare-lost`, also if nothing was lost.
+
+**Test.** `FullCheckpointMergeTest.ListMayExceedTheShareOfItsReplica` and `OverflowingCheckpointMergeTest` in tests/unit/mirror/damage_test.cc.

@@ -24,6 +24,7 @@ uint64_t GetLabelledSize(const std::string& encoded_label) {
 pb::ReplayedWrites EncodeReplayedWrites(const ReplayedWrites& replayed) {
   pb::ReplayedWrites message;
   message.set_base_sequence(replayed.base_sequence);
+  message.set_is_truncated(replayed.is_truncated);
   for (const ReplayedWrites::Write& write : replayed.writes) {
     pb::ReplayedWrites::Write& entry = *message.add_writes();
     entry.set_offset(write.range.offset);

@@ -14,7 +14,7 @@ constexpr size_t kMaxIntentRangeCount = 32768;
 // The latest replayed writes are stored even below the intact sequence, since others may have overtaken them.
 constexpr size_t kMinReplayedWriteCount = 32;
 // Upper bounds of encoded sizes.
-constexpr uint64_t kReplicaSizeWithoutIntent = Store::kMaxMetadataSize + 96;
+constexpr uint64_t kReplicaHeaderSize = 96;
 constexpr uint64_t kRunSize = 10;
 constexpr uint64_t kVersionSumSize = 10;
 constexpr uint64_t kWriteSize = 32;
@@ -52,14 +52,55 @@ bool DecodeRuns(const auto& runs, uint64_t unit_size, uint64_t max_end,
   return true;
 }
 
-void EncodeReplayedWrites(const StoredReplica& replica, size_t max_write_count,
-                          pb::Checkpoint::Replica& message) {
+// Returns how many of the latest replayed writes a merge may need.
+size_t CountNeededWrites(const StoredReplica& replica) {
+  if (!replica.replayed_writes) return 0;
   const std::vector<ReplayedWrites::Write>& writes = replica.replayed_writes->writes;
   const auto first_write = std::ranges::find_if(writes, [&](const ReplayedWrites::Write& write) {
     return write.sequence > replica.intact_write_sequence.value_or(UINT64_MAX);
   });
-  const ReplayedWrites latest = replica.replayed_writes->SelectLatestWrites(
-      std::min(max_write_count, writes.end() - first_write + kMinReplayedWriteCount));
+  return std::min(writes.size(), writes.end() - first_write + kMinReplayedWriteCount);
+}
+
+// The limits that make each replica's lists fit in the checkpoint.
+struct ListLimits {
+  size_t write_count = 0;
+  size_t intent_range_count = 0;
+};
+
+// The replicas take at most `size` bytes together. Widening the intent ranges is safe, so the replayed writes
+// get the space first, and only the longest lists are truncated.
+ListLimits ChooseListLimits(const StoreState& state, uint64_t size) {
+  const size_t replica_count = std::max<size_t>(state.replicas.size(), 1);
+  uint64_t free_size = size;
+  std::vector<size_t> write_counts;
+  for (const auto& [replica_number, replica] : state.replicas) {
+    free_size -= kReplicaHeaderSize + replica.metadata.size() + kRunSize;
+    write_counts.push_back(CountNeededWrites(replica));
+  }
+  std::ranges::sort(write_counts);
+  ListLimits limits;
+  for (size_t index = 0; index < write_counts.size(); ++index) {
+    // Each remaining list is at least this long, and grows from the previous limit to the new one.
+    const uint64_t step_size = (write_counts.size() - index) * kWriteSize;
+    const size_t step_count = std::min(write_counts[index] - limits.write_count, free_size / step_size);
+    free_size -= step_count * step_size;
+    limits.write_count += step_count;
+    if (limits.write_count < write_counts[index]) break;
+  }
+  // The first limit keeps the checkpoints of many busy replicas short.
+  const uint64_t intent_size = std::min(size / replica_count - kReplicaHeaderSize - Store::kMaxMetadataSize,
+                                        free_size / replica_count + kRunSize);
+  limits.intent_range_count = std::min(intent_size / kRunSize, kMaxIntentRangeCount);
+  return limits;
+}
+
+void EncodeReplayedWrites(const StoredReplica& replica, size_t max_write_count,
+                          pb::Checkpoint::Replica& message) {
+  const size_t needed_count = CountNeededWrites(replica);
+  const ReplayedWrites latest =
+      replica.replayed_writes->SelectLatestWrites(std::min(max_write_count, needed_count));
+  message.set_are_replayed_writes_truncated(latest.is_truncated || max_write_count < needed_count);
   message.set_replayed_base_sequence(latest.base_sequence);
   for (const ReplayedWrites::Write& write : latest.writes) {
     pb::Checkpoint::Write& entry = *message.add_replayed_writes();
@@ -72,6 +113,7 @@ void EncodeReplayedWrites(const StoredReplica& replica, size_t max_write_count,
 
 bool DecodeReplayedWrites(const pb::Checkpoint::Replica& message, ReplayedWrites& replayed) {
   replayed.base_sequence = message.replayed_base_sequence();
+  replayed.is_truncated = message.are_replayed_writes_truncated();
   for (const pb::Checkpoint::Write& write : message.replayed_writes()) {
     const ByteRange range{write.offset(), write.length()};
     if (range.length == 0 || !range.IsAligned(kSectorSize) || !range.FitsIn(kMaxVolumeSize)) return false;
@@ -80,18 +122,15 @@ bool DecodeReplayedWrites(const pb::Checkpoint::Replica& message, ReplayedWrites
   return true;
 }
 
-// The replayed writes and the intent take at most `list_size` bytes together.
-void EncodeReplica(const StoredReplica& replica, uint64_t list_size, pb::Checkpoint::Replica& message) {
+void EncodeReplica(const StoredReplica& replica, ListLimits limits, pb::Checkpoint::Replica& message) {
   message.set_replica_id(replica.replica_id);
   message.set_metadata(replica.metadata);
   message.set_last_write_sequence(replica.last_write_sequence);
   message.set_has_lost_writes(replica.has_lost_writes);
   message.set_may_lack_last_writes(replica.may_lack_last_writes);
   if (replica.intact_write_sequence) message.set_intact_write_sequence(*replica.intact_write_sequence);
-  if (replica.replayed_writes) EncodeReplayedWrites(replica, list_size / 2 / kWriteSize, message);
-  const size_t max_range_count = (list_size - message.replayed_writes_size() * kWriteSize) / kRunSize;
-  const std::vector<ByteRange> ranges =
-      replica.intent.GetRanges(std::min(max_range_count, kMaxIntentRangeCount));
+  if (replica.replayed_writes) EncodeReplayedWrites(replica, limits.write_count, message);
+  const std::vector<ByteRange> ranges = replica.intent.GetRanges(limits.intent_range_count);
   message.set_has_sector_intent(replica.intent.min_unit_size() == kSectorSize);
   if (message.has_sector_intent()) {
     *message.mutable_sector_intent_runs() =
@@ -190,13 +229,12 @@ pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& optio
                               checkpoint.reserved_extent_runs_size() / 2 * kRunSize +
                               state.area.log_block_count() * sizeof(uint32_t) +
                               state.layout.GetMaxRetainedBlockCount() * kRetainedBlockSize;
+  const ListLimits limits =
+      ChooseListLimits(state, kCheckpointBytesPerReplica * state.layout.max_replica_count - other_size);
   for (const auto& [replica_number, replica] : state.replicas) {
-    // The replicas share the slot equally. Widening the intent ranges is safe, so a checkpoint always fits.
-    const uint64_t size_limit =
-        (kCheckpointBytesPerReplica * state.layout.max_replica_count - other_size) / state.replicas.size();
     pb::Checkpoint::Replica& message = *checkpoint.add_replicas();
     message.set_replica_number(replica_number);
-    EncodeReplica(replica, size_limit - kReplicaSizeWithoutIntent, message);
+    EncodeReplica(replica, limits, message);
   }
   return checkpoint;
 }

@@ -6,6 +6,11 @@
 #include "store/ranges.h"
 
 namespace sidewinder {
+namespace {
+
+constexpr uint64_t kMaxShortRangeLength = kMiB;
+
+}  // namespace
 
 IntentMap::IntentMap(uint64_t min_unit_size, size_t max_region_count)
     : min_unit_size_(min_unit_size), max_region_count_(max_region_count), unit_size_(min_unit_size) {}
@@ -17,17 +22,45 @@ void IntentMap::SetMinUnitSize(uint64_t min_unit_size) {
 }
 
 ByteRange IntentMap::AddRange(ByteRange range, uint64_t sequence) {
+  if (range.length > kMaxShortRangeLength && min_unit_size_ < kIntentUnitSize &&
+      long_ranges_.size() < max_region_count_) {
+    long_ranges_.push_back({range, sequence});
+  } else {
+    AddToBitmap(range, sequence);
+  }
+  return AlignOutward(range, unit_size_);
+}
+
+void IntentMap::AddToBitmap(ByteRange range, uint64_t sequence) {
   // Each region costs time, so a large discard takes no more of them than it would in units of a block.
   while (unit_size_ < kBlockSize && range.length / GetRegionSize() > max_region_count_ / 8)
     ChangeUnitSize(2 * unit_size_);
   while (range.length / GetRegionSize() > max_region_count_) ChangeUnitSize(2 * unit_size_);
   SetBits(range, sequence);
   while (regions_.size() > max_region_count_) ChangeUnitSize(2 * unit_size_);
-  return AlignOutward(range, unit_size_);
+}
+
+size_t IntentMap::ClearLongRanges(uint64_t sequence, absl::FunctionRef<bool(ByteRange)> is_busy) {
+  size_t removed_count = 0;
+  for (const LongRange& entry : std::exchange(long_ranges_, {})) {
+    if (entry.sequence > sequence) {
+      long_ranges_.push_back(entry);
+      continue;
+    }
+    ++removed_count;
+    if (!is_busy(entry.range)) continue;
+    std::vector<ByteRange> busy_ranges;
+    ForEachPart(entry.range, kMaxShortRangeLength, [&](ByteRange part) {
+      if (is_busy(part)) AppendRange(busy_ranges, part);
+    });
+    for (const ByteRange range : busy_ranges) AddRange(range, entry.sequence);
+  }
+  return removed_count;
 }
 
 size_t IntentMap::ClearRegions(uint64_t sequence, absl::FunctionRef<bool(ByteRange)> is_busy) {
-  const size_t removed_count = absl::erase_if(regions_, [&](const auto& region) {
+  size_t removed_count = ClearLongRanges(sequence, is_busy);
+  removed_count += absl::erase_if(regions_, [&](const auto& region) {
     return region.second.max_sequence <= sequence && !is_busy({region.first, GetRegionSize()});
   });
   ShrinkUnits();
@@ -40,6 +73,19 @@ void IntentMap::ShrinkUnits() {
 }
 
 std::vector<ByteRange> IntentMap::GetRanges(size_t max_range_count) const {
+  std::vector<ByteRange> ranges = GetBitmapRanges(max_range_count);
+  if (long_ranges_.empty()) return ranges;
+  for (const LongRange& entry : long_ranges_) ranges.push_back(entry.range);
+  std::ranges::sort(ranges, {}, &ByteRange::offset);
+  for (uint64_t alignment = min_unit_size_; alignment == min_unit_size_ || ranges.size() > max_range_count;
+       alignment *= 2) {
+    for (const ByteRange range : std::exchange(ranges, {}))
+      AppendRange(ranges, AlignOutward(range, alignment));
+  }
+  return ranges;
+}
+
+std::vector<ByteRange> IntentMap::GetBitmapRanges(size_t max_range_count) const {
   std::vector<ByteRange> ranges;
   for (auto region = regions_.begin(); region != regions_.end() && ranges.size() <= max_range_count;
        ++region) {

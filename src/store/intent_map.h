@@ -12,6 +12,8 @@ namespace sidewinder {
 // The parts of one replica that were written since they were last cleared: a sparse bitmap with one bit per
 // unit, cleared in regions of 64 units. Units double in size whenever there would be more than
 // `max_region_count` regions, and shrink again after a clear. See journal/intent-granularity.md.
+// A map with units below kIntentUnitSize lists as many long ranges beside the bitmap, so that discards do not
+// widen the writes.
 class IntentMap {
  public:
   static constexpr size_t kDefaultMaxRegionCount = 32768;
@@ -39,7 +41,16 @@ class IntentMap {
     uint64_t written_units = 0;
   };
 
+  struct LongRange {
+    ByteRange range;
+    uint64_t sequence = 0;
+  };
+
   uint64_t GetRegionSize() const { return 64 * unit_size_; }
+  void AddToBitmap(ByteRange range, uint64_t sequence);
+  // As ClearRegions, but keeps only the busy parts of a range.
+  size_t ClearLongRanges(uint64_t sequence, absl::FunctionRef<bool(ByteRange)> is_busy);
+  std::vector<ByteRange> GetBitmapRanges(size_t max_range_count) const;
   void SetBits(ByteRange range, uint64_t sequence);
   void ShrinkUnits();
   void ChangeUnitSize(uint64_t unit_size);
@@ -48,6 +59,7 @@ class IntentMap {
   size_t max_region_count_;
   uint64_t unit_size_;
   absl::btree_map<uint64_t, Region> regions_;  // By offset.
+  std::vector<LongRange> long_ranges_;
 };
 
 }  // namespace sidewinder

@@ -49,7 +49,7 @@ JournalEntry ResolveExtent(const StoreState& state, JournalEntry entry) {
 
 ReplayedWrites ReplayedWrites::SelectLatestWrites(size_t max_write_count) const {
   const size_t dropped_count = writes.size() - std::min(writes.size(), max_write_count);
-  ReplayedWrites latest{base_sequence, {writes.begin() + dropped_count, writes.end()}};
+  ReplayedWrites latest{base_sequence, {writes.begin() + dropped_count, writes.end()}, is_truncated};
   for (size_t index = 0; index < dropped_count; ++index)
     latest.base_sequence = std::max(latest.base_sequence, writes[index].sequence);
   return latest;

@@ -51,6 +51,7 @@ struct ReplayedWrites {
   };
   uint64_t base_sequence = 0;  // `writes` includes every stored write with a higher sequence.
   std::vector<Write> writes;
+  bool is_truncated = false;  // A checkpoint has raised `base_sequence` for lack of room.
 
   ReplayedWrites SelectLatestWrites(size_t max_write_count) const;
 };
@@ -106,7 +107,7 @@ class Store {
   // replica exists.
   virtual std::optional<uint64_t> GetIntactWriteSequence(ReplicaId replica_id) const = 0;
   // Set from a mount until the replica's next write. A further mount keeps the writes above the intact
-  // sequence, as far as the checkpoint has room. Requires that the replica exists.
+  // sequence, or sets `is_truncated`. Requires that the replica exists.
   virtual const std::optional<ReplayedWrites>& GetReplayedWrites(ReplicaId replica_id) const = 0;
   // True if a mount found damage to the journal and could not tell whose acknowledged mutations it destroyed.
   // Stays true, across mounts too, until the next SetMetadata. Requires that the replica exists.

@@ -21,6 +21,18 @@ std::vector<uint64_t> ListMountIds(const ReplicaSet::List& replicas) {
   return mount_ids;
 }
 
+// True if `source` may hold a write that `target` lacks, and a checkpoint has dropped it from a list.
+bool MayLackUnlistedWrite(const Replica& target, const Replica& source) {
+  const uint64_t intact_sequence = GetIntactSequence(target);
+  const auto is_truncated = [&](const Replica& replica) {
+    const pb::ReplayedWrites& writes = replica.open_state.reply().replayed_writes();
+    return writes.is_truncated() && writes.base_sequence() > intact_sequence;
+  };
+  return &source != &target && !IsMountVerified(target) &&
+         source.open_state.reply().last_write_sequence() > intact_sequence &&
+         (is_truncated(source) || is_truncated(target));
+}
+
 }  // namespace
 
 bool IsMountVerified(const Replica& replica) {
@@ -52,6 +64,9 @@ RecentWriteMerger::RecentWriteMerger(MirrorContext& context, ReplicaMask candida
     Candidate& candidate = candidates_[replica->slot_index];
     candidate.intact_sequence = GetIntactSequence(*replica);
     if (candidate.intact_sequence >= unlisted_sequence) recent_mask_ |= replica->mask();
+    for (const Replica* source : replicas) {
+      if (MayLackUnlistedWrite(*replica, *source)) unmergeable_mask_ |= replica->mask();
+    }
     for (const auto& write : replica->open_state.reply().replayed_writes().writes()) {
       if (!write.is_zero()) candidate.probe_range = ByteRange{write.offset(), kSectorSize};
     }
@@ -121,8 +136,9 @@ void RecentWriteMerger::PlanCopies(const Replica& target) {
 }
 
 ReplicaMask RecentWriteMerger::GetIncompleteMask() const {
-  return context_.replicas.GetMask(
-      [this](const Replica& replica) { return candidates_[replica.slot_index].required_count > 0; });
+  return unmergeable_mask_ | context_.replicas.GetMask([this](const Replica& replica) {
+    return candidates_[replica.slot_index].required_count > 0;
+  });
 }
 
 ReplicaMask RecentWriteMerger::SelectTargets(ReplicaMask preferred_mask) const {
@@ -146,7 +162,7 @@ ReplicaMask RecentWriteMerger::SelectTargets(ReplicaMask preferred_mask) const {
 
 ReplicaMask RecentWriteMerger::Advance(ReplicaMask preferred_mask) {
   const ReplicaSet& replicas = context_.replicas;
-  target_mask_ = SelectTargets(preferred_mask);
+  target_mask_ = SelectTargets(preferred_mask) & ~unmergeable_mask_;
   // An excluded replica would be overwritten, so one that cannot be read must not displace it.
   const bool excludes_replica = (candidate_mask_ & ~target_mask_ & replicas.GetMask(&Replica::IsUsable)) != 0;
   bool is_finished = target_mask_ != 0 && (!excludes_replica || ProbeReads(target_mask_));
@@ -170,6 +186,9 @@ std::string RecentWriteMerger::DescribeWait() const {
       text += fmt::format("; {} fails reads ({})", replica->location().server(), read_error.ToString());
     } else if (replica->is_failing_writes()) {
       text += fmt::format("; {} fails writes", replica->location().server());
+    } else if ((unmergeable_mask_ & replica->mask()) != 0) {
+      text += fmt::format("; {} may lack writes that no checkpoint had room to list",
+                          replica->location().server());
     }
   }
   return text;

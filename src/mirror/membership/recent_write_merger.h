@@ -38,7 +38,7 @@ class RecentWriteMerger {
   // Returns the open replicas to keep once they have every write, and until then 0. They are those of
   // `preferred_mask` that work. If none does, they are the others whose missing writes are all listed.
   ReplicaMask Advance(ReplicaMask preferred_mask);
-  // Returns the candidates that lack a required write.
+  // Returns the candidates that lack a required write, or may lack an unlisted one.
   ReplicaMask GetIncompleteMask() const;
   std::string DescribeWait() const;
 
@@ -81,7 +81,8 @@ class RecentWriteMerger {
   const std::vector<uint64_t> mount_ids_;  // Of the candidates.
   const MonotonicTime optional_deadline_;
   std::array<Candidate, kMaxReplicaCount> candidates_;  // By slot.
-  ReplicaMask recent_mask_ = 0;  // The other journals list every write that these replicas may lack.
+  ReplicaMask recent_mask_ = 0;       // The other journals list every write that these replicas may lack.
+  ReplicaMask unmergeable_mask_ = 0;  // A truncated list may omit such a write, so they are never kept.
   ReplicaMask target_mask_ = 0;
   ReplicaMask written_mask_ = 0;
   MonotonicTime retry_time_;

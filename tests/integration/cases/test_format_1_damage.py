@@ -79,12 +79,11 @@ def test_resync_keeps_the_intact_copy_beside_a_write(volume):
     check_intact_copy_remains(cluster, uri)
 
 
-@known_bug("a coarse write intent includes sectors that the guest did not write")
 def test_coarse_intent_keeps_the_intact_copy_beside_a_write(volume):
     cluster, uri = volume
     cluster.run("volume", "resize", "vol0", "--size", "192M")
     with connect_nbd(uri, timeout=30) as client:
-        client.trim(160 * MIB, 32 * MIB)  # Doubles the unit size of the intent.
+        client.trim(160 * MIB, 32 * MIB)  # Too long for a bitmap of sectors.
         client.pwrite(DATA[:512], 0)
         cluster.run("cluster", "kill", "host0", "server0", "server1")
     cluster.run("cluster", "start", "server0", "server1", "host0")

@@ -50,11 +50,6 @@ def test_paused_replica_is_not_ejected_before_the_first_write_error_of_its_peer(
                       "the intact replica was ejected")
 
 
-@known_bug("a checkpoint without room for the list of recent writes drops the oldest ones")
-def test_merge_keeps_a_write_that_the_checkpoint_cannot_list():
-    run_disabled_test("mirror_test", "FullCheckpointMergeTest.DISABLED_UnlistedWriteSurvivesTwoMounts")
-
-
 @known_bug("the retry of a discard over 256 KiB cannot carry the data of a later write")
 def test_long_discard_is_retried_below_a_later_write():
     run_disabled_test("mirror_test", "RequestProgressTest.DISABLED_LongDiscardIsRetriedBelowALaterWrite")

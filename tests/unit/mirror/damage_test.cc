@@ -503,17 +503,17 @@ INSTANTIATE_TEST_SUITE_P(EachServer, NewestWriteDamageTest, testing::Values(0, 1
 // Each disk holds max_replica_count replicas, which minimizes each one's share of the checkpoint.
 class FullCheckpointMergeTest : public Scenario {
  protected:
-  static constexpr uint64_t kDiskSize = 64 * kMiB;
+  static constexpr ByteRange kLostRange{256 * kKiB, 64 * kKiB};
 
-  FullCheckpointMergeTest()
-      : Scenario({.volume_count = static_cast<int>(ChooseLayout(kDiskSize).max_replica_count),
+  explicit FullCheckpointMergeTest(uint64_t disk_size = 64 * kMiB)
+      : Scenario({.volume_count = static_cast<int>(ChooseLayout(disk_size).max_replica_count),
                   .volume_size = kMiB,
-                  .medium{.size = kDiskSize, .garbage_offset = kMiB}}) {}
+                  .medium{.size = disk_size, .garbage_offset = kMiB}}),
+        layout_(ChooseLayout(disk_size)) {}
 
   // server1 silently loses an acknowledged write. server0 lacks an earlier write, and alone stores
   // `later_write_count` later ones. Both disks are then mounted twice.
-  void ExpectWriteAfterTwoMounts(uint64_t later_write_count) {
-    constexpr ByteRange kLostRange{256 * kKiB, 64 * kKiB};
+  void LoseWriteAndMountTwice(uint64_t later_write_count) {
     Write({0, kLostRange.offset});
     world_.RunFor(15s);
     HangNextWrite(server0_);
@@ -521,11 +521,10 @@ class FullCheckpointMergeTest : public Scenario {
     world_.RunFor(2ms);
     Write(kLostRange);
     server1_.SetFault(FreezeFault{});
-    for (uint64_t index = 1; index <= later_write_count; ++index)
-      StartWrite({2 * index * kBlockSize, kBlockSize});
-    world_.RunFor(10ms);
+    for (uint64_t index = 1; index <= later_write_count; ++index) StartLaterWrite(index);
+    world_.RunFor(later_write_duration_);
     world_.corruption().SetCorruptDisk(MakeDiskSubject(server1_.name(), 0));
-    server1_.medium(0).WriteBytes(ChooseLayout(kDiskSize).GetExtentOffset(0) + kLostRange.offset,
+    server1_.medium(0).WriteBytes(layout_.GetExtentOffset(0) + kLostRange.offset,
                                   std::vector<uint8_t>(kSectorSize, 0x55));
     host0_.LosePower();
     for (int mount_count = 0; mount_count < 2; ++mount_count) {
@@ -537,15 +536,47 @@ class FullCheckpointMergeTest : public Scenario {
       world_.RunFor(3s);
     }
     host0_.Start();
+  }
+
+  virtual void StartLaterWrite(uint64_t index) { StartWrite({2 * index * kBlockSize, kBlockSize}); }
+
+  void ExpectWriteAfterTwoMounts(uint64_t later_write_count) {
+    LoseWriteAndMountTwice(later_write_count);
     WaitUntilSettled();
     Read(kLostRange);
   }
+
+  const StoreLayout layout_;
+  Duration later_write_duration_ = 10ms;
 };
 
 TEST_F(FullCheckpointMergeTest, ListedWriteSurvivesTwoMounts) { ExpectWriteAfterTwoMounts(5); }
 
-// An open bug. tests/integration/cases/test_open_mirror_bugs.py runs it as an expected failure.
-TEST_F(FullCheckpointMergeTest, DISABLED_UnlistedWriteSurvivesTwoMounts) { ExpectWriteAfterTwoMounts(25); }
+TEST_F(FullCheckpointMergeTest, ListMayExceedTheShareOfItsReplica) { ExpectWriteAfterTwoMounts(25); }
+
+// Discards take so little of the journal that their list can exceed the whole checkpoint of a small disk.
+class OverflowingCheckpointMergeTest : public FullCheckpointMergeTest {
+ protected:
+  OverflowingCheckpointMergeTest() : FullCheckpointMergeTest(kMinDiskSize) { later_write_duration_ = 200ms; }
+
+  void StartLaterWrite(uint64_t index) override {
+    StartRequest(GuestRequest::Kind::kWriteZeroes, {512 * kKiB + index % 1024 * kSectorSize, kSectorSize});
+  }
+};
+
+TEST_F(OverflowingCheckpointMergeTest, LongListSurvivesTwoMounts) { ExpectWriteAfterTwoMounts(1000); }
+
+TEST_F(OverflowingCheckpointMergeTest, AttachWaitsIfTheListIsTruncated) {
+  LoseWriteAndMountTwice(2000);
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.FindOwner(kVolumeId) != nullptr; }));
+  const Request read = StartRead(kLostRange);
+  ASSERT_TRUE(KeepsWaiting(read));
+  EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr("no checkpoint had room"));
+  server1_.Crash();
+  world_.RunFor(30s);
+  world_.admin().DeclareServerLost(server1_.name(), /*allows_data_loss=*/true);
+  FinishRequest(read);
+}
 
 class LowBandwidthMergeTest : public NewestWriteDamageTest {
  protected:

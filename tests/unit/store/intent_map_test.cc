@@ -72,8 +72,36 @@ TEST(IntentMapTest, MatchesAModel) {
 
 TEST(IntentMapTest, LargeRangeTakesUnitsOfABlock) {
   IntentMap map(kSectorSize, IntentMap::kDefaultMaxRegionCount);
+  // Fills the list of long ranges.
+  for (size_t count = 0; count < IntentMap::kDefaultMaxRegionCount; ++count) map.AddRange({kGiB, kGiB}, 1);
   EXPECT_EQ(map.AddRange({kSectorSize, kMiB}, 1), (ByteRange{kSectorSize, kMiB}));
   EXPECT_EQ(map.AddRange({kSectorSize, kGiB - kSectorSize}, 1), (ByteRange{0, kGiB}));
+}
+
+TEST(IntentMapTest, DiscardsDoNotWidenWrites) {
+  constexpr ByteRange kWrite{kSectorSize, kSectorSize};
+  constexpr ByteRange kDiscards{kGiB + kSectorSize, 100 * kGiB};
+  IntentMap map(kSectorSize, IntentMap::kDefaultMaxRegionCount);
+  ForEachPart(kDiscards, kGiB, [&](ByteRange part) { map.AddRange(part, 1); });
+  map.AddRange(kWrite, 2);
+  EXPECT_THAT(map.GetRanges(), testing::ElementsAre(kWrite, kDiscards));
+  ASSERT_THAT(map.GetRanges(1), testing::SizeIs(1));
+  EXPECT_EQ(map.GetRanges(1).front().Intersect({0, kDiscards.end()}), (ByteRange{0, kDiscards.end()}));
+  map.SetMinUnitSize(kIntentUnitSize);
+  EXPECT_THAT(map.GetRanges(),
+              testing::ElementsAre(ByteRange{0, kIntentUnitSize}, AlignOutward(kDiscards, kIntentUnitSize)));
+}
+
+TEST(IntentMapTest, ClearKeepsOnlyTheLaterAndBusyPartsOfDiscards) {
+  constexpr ByteRange kBusyRegion{5 * kMiB, 64 * kSectorSize};
+  constexpr ByteRange kLaterDiscard{2 * kGiB, kGiB};
+  IntentMap map(kSectorSize, IntentMap::kDefaultMaxRegionCount);
+  map.AddRange({0, kGiB}, 1);
+  map.AddRange(kLaterDiscard, 2);
+  map.ClearRegions(1, [&](ByteRange range) { return range.Overlaps(kBusyRegion); });
+  EXPECT_THAT(map.GetRanges(), testing::ElementsAre(kBusyRegion, kLaterDiscard));
+  EXPECT_EQ(map.ClearRegions(2, [](ByteRange) { return false; }), 2);
+  EXPECT_THAT(map.GetRanges(), testing::IsEmpty());
 }
 
 TEST(IntentMapTest, RegainsItsPrecisionAfterAClear) {
