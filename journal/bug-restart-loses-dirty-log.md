@@ -18,12 +18,18 @@ The destination's host heard of no log if it was down from the guest's first req
 
 An independent model tester of the clients found two more faults in the condition for a guest that has not been seen running. A read that the reconnect replayed opened no log, so a second stop lost it (`test_destination_does_not_run_without_a_read_that_a_reconnect_replayed`). And a VM that was paused before the reconnect is never drained, so its destination blocked for good (`test_guest_that_was_paused_during_a_restart_in_its_migration_resumes`). Now every request opens a log, and for such a guest the daemon closes it once QEMU has cleared its bits. QEMU's exit closes it too.
 
-An independent model tester of handovers released a blocked destination in two ways (`test_destination_without_a_page_stays_blocked`). A reset of the source drained its refilled log, although the migration had ended. A destination that has been blocked for 1 s now takes a report of such a log as final. A destination that is paused, or that its keeper blocks, does not know that the migration has ended, so by the code a reset still releases it. And a new attachment deleted the keeper's block file, so a detach now leaves one for that QEMU alone. The same tester showed that a VM which arrives paused blocks only after libvirt has destroyed its source; it sends no message earlier (`test_paused_guest_resumes_after_migration_ends_while_source_daemon_is_down`, an expected failure).
+An independent model tester of handovers released a blocked destination in two ways (`test_destination_without_a_page_stays_blocked`). A reset of the source drained its refilled log, although the migration had ended. A destination that has been blocked for 1 s now takes a report of such a log as final. And a new attachment deleted the keeper's block file, so a detach now leaves one for that QEMU alone. The same tester showed that a VM which arrives paused blocks only after libvirt has destroyed its source; it sends no message earlier (`test_paused_guest_resumes_after_migration_ends_while_source_daemon_is_down`, an expected failure).
 
 **The blocked migration stays open.** QEMU reads the log at the final stop only if it has not seen a hangup, so a keeper could hold the socket and answer that stop. But the destination must not trust a keeper that may have died, and the keeper has no link to it. The proof would have to travel in guest memory, and the destination would have to check it before QEMU names the rings. That was designed but not built: it would leave the second before each reconnect, which is most of an ordinary restart. QEMU 11.1 itself fails a migration whose back end is disconnected.
 
 **Also open,** by the code: hosts that have had no contact since the destination QEMU started, or whose link fails without timeouts, look like a source whose daemon is down. If that daemon then stops during the migration, the destination runs without the pages.
 
-**Still open,** found by an independent model tester of the clients; no fix was tried. A reset of the source releases a destination that its socket keeper blocks
-(`test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_is_reset`). A detach blocks an incoming QEMU for good although no log is lost
+**A reset of the source still released a destination** that was paused or that its socket keeper blocked, since neither knows that the migration has ended. An independent model tester of the clients
+found that. The source's host now decides. If the device stops before a request or a read of the log has shown that the migration outlasted the reconnect, the stop is either a pause
+during the migration or a reset, perhaps after it. Counting both as a lost log was rejected: the paused VM would arrive, block, and be lost. The messages are the same, but a reset closes
+the file of the inflight region. So the daemon locks that file, waits for a reply from QEMU's main loop, and closes the log only if the lock still exists (`ResetProbe`).
+The cost: after such a reset during a migration, the destination blocks unless the guest starts its disk again before the migration ends.
+Tests: `test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_is_reset`, `test_paused_destination_runs_only_if_the_refilled_log_was_sent`.
+
+**Still open,** found by the same tester. A detach blocks an incoming QEMU for good although no log is lost
 (`test_destination_runs_after_it_is_attached_again_during_a_migration`).

@@ -118,6 +118,14 @@ void Session::CloseLog(bool is_drained) {
   watched_ranges_ = {};
 }
 
+void Session::CloseLogUnlessReset() {
+  watched_ranges_ = {};
+  // QEMU sends the region again at each start.
+  inflight_region_ = {};
+  inflight_mapping_ = {};
+  if (reset_probe_) reset_probe_->RunUnlessReset(backend_socket_, [this] { CloseLog(/*is_drained=*/true); });
+}
+
 void Session::UpdateSocketKeeper() {
   // Only QEMU opens a back-end socket. Its initialization ends with the queues' descriptors.
   if (keeper_lock_ && !keeper_ && backend_socket_.IsOpen() && !queues_.empty())
@@ -180,6 +188,7 @@ absl::Status Session::HandleMessage(Message& message) {
     case MessageType::kSetQueueCall:
       return HandleQueueEvent(message);
     case MessageType::kSetBackendSocket: {
+      reset_probe_.reset();
       SW_ASSIGN_OR_RETURN(backend_socket_, message.TakeDescriptor());
       return absl::OkStatus();
     }
@@ -370,11 +379,14 @@ absl::Status Session::StopQueue(uint32_t queue_index) {
     if (keeper_) keeper_->SetDeviceStopped(false);
     SetBaseIndex(queue_index, next_available_index);
     queue.server.reset();
+    // Neither a request nor a read of the log has shown that the migration outlasted the reconnect.
+    const bool may_have_migrated = is_log_refilled_ && !watched_ranges_.IsEmpty();
     if (!HasStartedQueue()) {
       tracker_.RecordStoppedGuest(guest_.ring_hash);
-      CloseLog(/*is_drained=*/true);
+      if (!may_have_migrated) CloseLog(/*is_drained=*/true);
     }
     if (const absl::Status status = StopQueue(queue_index); !status.ok()) return Close(status);
+    if (!HasStartedQueue() && may_have_migrated) CloseLogUnlessReset();
     UpdateSocketKeeper();
   });
   return absl::OkStatus();
@@ -417,6 +429,8 @@ absl::Status Session::SetInflightRegion(Message& message) {
   SW_ASSIGN_OR_RETURN(const FileDescriptor file, message.TakeDescriptor());
   SW_ASSIGN_OR_RETURN(inflight_mapping_,
                       MapFileRegion(file, {.size = size, .offset = inflight_region_.file_region.offset}));
+  reset_probe_.reset();
+  if ((guest_.features & kLogAllFeature) != 0) reset_probe_.emplace(loop_, file);
   return absl::OkStatus();
 }
 

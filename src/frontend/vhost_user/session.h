@@ -6,6 +6,7 @@
 #include "base/range_set.h"
 #include "frontend/vhost_user/message.h"
 #include "frontend/vhost_user/request_queue.h"
+#include "frontend/vhost_user/reset_probe.h"
 #include "frontend/vhost_user/socket_keeper.h"
 
 namespace sidewinder::vhost_user {
@@ -55,6 +56,8 @@ class Session {
   void WatchLoggedRange(ByteRange guest_range);
   void CloseLogIfRead();
   void CloseLog(bool is_drained);
+  // The stopped source of a completed migration also reads its refilled log, in a reset, but sends no page.
+  void CloseLogUnlessReset();
   void UpdateSocketKeeper();
   absl::Status HandleMessage(Message& message);
   absl::Status HandleQueueValue(Message& message);
@@ -95,6 +98,7 @@ class Session {
   GuestContext guest_;
   InflightRegion inflight_region_{};
   SharedMapping inflight_mapping_;
+  std::optional<ResetProbe> reset_probe_;  // Set if the device has started during a migration.
   std::map<uint32_t, Queue> queues_;
   // QEMU reads the configuration only on its first connection. On a later one it starts the device at once,
   // even if the VM is stopped.

@@ -145,7 +145,6 @@ def test_completed_read_migrates_after_source_daemon_stops(cluster, source, dest
     check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
 
 
-@known_bug("only a session notices that a reset has lost the log, and the socket keeper has none")
 def test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_is_reset(cluster, source,
                                                                                      destination):
     stop_source_daemon_after_logged_read(cluster, source, destination)
@@ -156,6 +155,31 @@ def test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_is_r
     time.sleep(2.5)
     source.run_qmp("system_reset")
     check_promise(not destination.wait_for_resume(timeout=5), "the destination runs without the page")
+
+
+@pytest.mark.parametrize("suite", ["bookworm", "trixie"])
+@pytest.mark.parametrize("action", ["reset", "pause"])
+def test_paused_destination_runs_only_if_the_refilled_log_was_sent(cluster, exit_stack, attachments, action,
+                                                                   suite):
+    source, destination = (
+        ScriptedGuest(exit_stack, attachment, "vhost-user", *arguments,
+                      command=["qemu-system-x86_64"] if suite == "bookworm" else unpack_qemu(suite))
+        for attachment, arguments in zip(attachments, [[], ["-incoming", "defer", "-S"]]))
+    source.write_data(0, NEW_DATA)
+    stop_source_daemon_after_logged_read(cluster, source, destination)
+    if action == "reset":
+        complete_migration_on_source(source)
+    cluster.run("cluster", "start", "host0")
+    wait_until(lambda: cluster.get_volume("vol0")["attachment"]["has_client"], "QEMU reconnects")
+    source.run_qmp("system_reset" if action == "reset" else "stop")
+    if action == "reset":
+        check_promise(not destination.wait_for_resume(timeout=3, command="cont"), "it runs without the page")
+        return
+    complete_migration_on_source(source)
+    source.wait_for_migration(destination)
+    source.kill()
+    check_promise(destination.wait_for_resume(timeout=20, command="cont"), "the destination blocks")
+    assert destination.read_buffer(1) == NEW_DATA
 
 
 @known_bug("a detach blocks every incoming QEMU that awaits the source's dirty log")
