@@ -11,3 +11,7 @@
 **Cost.** Up to 2 s, once, after etcd and every controller have restarted.
 
 **Test.** `NameOfALostVolumeIsNotReusedBeforeTheNodesHaveReported` in tests/unit/policy/restore_scenario_test.cc.
+
+**Second attempt.** An independent model tester of restores started both servers of the lost volume late, and the volume with the data got the suffix. A creation now also needs the audit of all servers but one, apart from those declared lost:
+a volume has two servers, so one of them is then audited. After a power loss of the whole site with two dead servers, no volume can be created until `controller confirm-etcd`, and status says so
+(`test_name_of_a_lost_volume_is_not_reused_while_its_servers_are_late`). Servers that the copy does not know cannot be waited for, so the rule for names remains.

@@ -19,4 +19,8 @@ needs `--allow-data-loss`. The lost writes were saved while degraded, on the ser
 **Rejected.** A lease from the control plane, or from any other nodes, stops a degraded volume whenever those are down for longer than the lease, which breaks the 2 s bound. Any length is a choice between that
 and a takeover that waits as long. A second confirmation that the host is dead gives the operator no new evidence. `ejection_witness = "etcd"` gives up the bound instead.
 
+The table also covers a declaration that waits or refuses while the owner is silent. A destroyed owner is silent for ever, so a wait that ends does so in both histories, and one that does not end leaves no way to serve the volume again.
+Sending the operator to `volume salvage` instead keeps the old volume consistent only in name: the guest moves to the copy, and the isolated host's writes are abandoned just the same. It would also
+replace the documented recovery from a lost rack by a full copy of each volume.
+
 **Test.** `test_isolated_host_acknowledges_no_write_after_its_server_was_declared_lost`, expected to fail, in `tests/integration/cases/test_lost_evidence.py`.

@@ -12,3 +12,7 @@
 
 **Second attempt.** Another model tester used a snapshot that lacked the volume, so no layout named the replica, and it was deleted as stale. The record and its labels now keep the fact that some lost replica exists,
 and every late former member of such a volume is kept (`LateLostReplicaThatTheSnapshotLacksIsKept`).
+
+**Third attempt.** An independent model tester of the latest fixes restored etcd once more while the volume was attached, and the replica was deleted. The recovery read that fact only from a label later than the layout,
+and had just adopted the owner's layout, which is as late and lacks the replica's id. It now compares the label with the restored record. The same rule also covers a replica that the verification itself finds
+(`test_unnamed_lost_replica_is_kept_through_a_second_restore`). The cost is that such a volume keeps its other former members as lost too, until it is deleted.

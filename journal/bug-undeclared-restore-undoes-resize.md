@@ -19,6 +19,7 @@ A size that an owner has stored, and that a label or a grant proves, also counts
 The audit now checks every label, and no label is written to a server that awaits its audit after an unconfirmed restart. A resize, a move or a change of limits waits up to 3 s for that audit
 (`NewLimitsDoNotHideALostResize`).
 
-**Open.** A rebooted host gets its assignment from the old copy, and exports the old size until a server of the volume is audited. An NBD client keeps that size until it reconnects
-(`test_undeclared_copy_of_etcd_does_not_export_the_old_size`, expected to fail). No fix was tried. Delaying the servers' confirmation would not help, since the host already has the old layout.
-The assignment would have to wait for the audits, without blocking a volume whose other server is dead.
+**Third attempt.** A rebooted host got its assignment from the old copy, and exported the old size until a server of the volume was audited. An NBD client kept that size until it reconnected.
+Delaying the servers' confirmation would not help, since the host already has the old layout. During an unconfirmed restart, a host that lacks the attachment now gets it only once each in-sync replica is audited or declared lost
+(`test_undeclared_copy_of_etcd_does_not_export_the_old_size`). Its I/O would wait for the same replicas (`RebootedHostNeedsAHungMountEvenIfEtcdIsConfirmed`). The cost is that the sockets appear later, and that an attach
+returns `UNAVAILABLE` instead of a stalled volume until then.

@@ -96,7 +96,7 @@ void FlagConnectedEndpoints(NodeClient& nodes, const pb::AttachmentStatus* owner
       status.ok() && std::ranges::any_of(status->attachments(), &pb::AttachmentStatus::has_client));
 }
 
-// Returns `server` with the state of each disk that is no longer up in `live_report`.
+// Returns `server` with the state of each disk that is no longer up in `live_report`, and of its certificate.
 std::shared_ptr<const pb::ServerRecord> AddDiskFaults(pb::ServerRecord server,
                                                       const pb::ServerReport& live_report) {
   for (pb::DiskReport& disk : *server.mutable_report()->mutable_disks()) {
@@ -104,6 +104,7 @@ std::shared_ptr<const pb::ServerRecord> AddDiskFaults(pb::ServerRecord server,
     if (disk.state() == pb::DiskReport::UP)
       disk.set_state(live_disk != nullptr ? live_disk->state() : pb::DiskReport::MOUNTING);
   }
+  server.mutable_report()->set_is_certificate_expired(live_report.is_certificate_expired());
   return std::make_shared<pb::ServerRecord>(std::move(server));
 }
 

@@ -85,7 +85,7 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "servers not yet searched for volumes since etcd was restored, so none can be created",
      "start every server, or declare it lost"},
     {"ETCD_RESTART_UNCONFIRMED", HealthCheck::WARNING,
-     "detached volumes that cannot attach, because a server has not answered since etcd restarted",
+     "creations or attaches wait, because a server has not answered since etcd restarted",
      "start the server, or run `controller confirm-etcd` if etcd's data was not replaced by a copy"},
     {"ETCD_UNAVAILABLE", HealthCheck::WARNING, "etcd does not answer, so attaches, rejoins and repairs wait",
      "restore a majority of the etcd members"},
@@ -122,6 +122,8 @@ class Findings {
     if (!has_failed) return;
     if (++counts_[check] <= kMaxExampleCount && !name.empty()) examples_[check].push_back(name);
   }
+
+  bool HasFailed(Check check) const { return counts_[check] > 0; }
 
   void WriteChecks(ClusterStatus& status) const {
     for (int index = 0; index < kCheckCount; ++index) {
@@ -236,7 +238,7 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
                    kScrubMismatch, name);
     findings.AddIf(!volume->status().refused_process_ids().empty(), kClientRefused, name);
     findings.AddIf(!fleet.topology.IsVerified(*volume), kRestoreUnverified, name);
-    findings.AddIf(!CheckCleanFlagCurrent(*volume, fleet.topology).ok(), kEtcdRestartUnconfirmed, name);
+    findings.AddIf(DependsOnRestart(*volume, fleet.topology), kEtcdRestartUnconfirmed, name);
   }
   status.set_healthy_volume_count(state_counts[Volume::HEALTHY]);
   status.set_degraded_volume_count(state_counts[Volume::DEGRADED]);
@@ -277,6 +279,8 @@ ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& po
   status.set_is_search_pending(IsSearchPending(topology));
   for (const std::string& name : unsearched_servers) findings.AddIf(true, kRestoreSearchPending, name);
   findings.AddIf(status.is_search_pending() && unsearched_servers.empty(), kRestoreSearchPending);
+  findings.AddIf(!findings.HasFailed(kEtcdRestartUnconfirmed) && !CheckNamesCurrent(topology).ok(),
+                 kEtcdRestartUnconfirmed);
   findings.AddIf(AreRebuildsSuspended(topology, policy), kRebuildsSuspended);
   const double provisioning_limit = policy.overcommit_ratio * status.capacity_bytes();
   findings.AddIf(status.provisioned_bytes() > kOvercommitWarningFraction * provisioning_limit,

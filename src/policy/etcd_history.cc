@@ -34,6 +34,14 @@ void SetTermStart(pb::ClusterRecord& cluster, uint64_t term_id, int64_t revision
   }
 }
 
+void SetLastWriteRevision(pb::ClusterRecord& cluster, uint64_t term_id, int64_t revision) {
+  for (Term& term : *cluster.mutable_terms()) {
+    const int64_t known_revision =
+        term.last_write_revision() != 0 ? term.last_write_revision() : term.start_revision() - 1;
+    if (term.id() <= term_id && revision < known_revision) term.set_last_write_revision(revision);
+  }
+}
+
 pb::EtcdPosition MakeEtcdPosition(const pb::ClusterRecord& cluster, int64_t revision) {
   pb::EtcdPosition position;
   position.set_revision(revision);
@@ -68,6 +76,18 @@ bool ShowsUnrecordedRestore(const pb::EtcdPosition& position, const pb::ClusterR
   const bool is_recorded = cluster.restore_id() != 0 && cluster.restore_id() >= GetCurrentTermId(cluster);
   const bool precedes_restore = position.term_id() != 0 && position.term_id() < cluster.restore_id();
   return !is_recorded && !precedes_restore && IsPositionLost(position, cluster, revision);
+}
+
+bool FollowsLastWrite(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster) {
+  const auto& terms = cluster.terms();
+  const auto term = std::ranges::find(terms, position.term_id(), &Term::id);
+  if (term == terms.end() || term + 1 == terms.end()) return false;
+  const int64_t revision = (term + 1)->last_write_revision();
+  return revision != 0 && position.revision() > revision;
+}
+
+bool IsLabelPositionLost(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster) {
+  return IsPositionLost(position, cluster, INT64_MAX) || FollowsLastWrite(position, cluster);
 }
 
 bool PrecedesRestore(uint64_t counter, uint64_t restore_id) { return counter / 1000 < restore_id >> 32; }

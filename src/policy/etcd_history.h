@@ -14,6 +14,10 @@ uint64_t BeginTerm(pb::ClusterRecord& cluster, bool is_restore, uint64_t random,
                    uint64_t unix_milliseconds = 0);
 // `revision` is that of the transaction that began `term_id`. Also covers earlier terms that lack theirs.
 void SetTermStart(pb::ClusterRecord& cluster, uint64_t term_id, int64_t revision);
+// `revision` is the highest one of any key but the cluster's, as read after `term_id` began. The expiry of
+// leases in an old copy of etcd's data reuses lost revisions before a term begins, but does not raise this
+// one.
+void SetLastWriteRevision(pb::ClusterRecord& cluster, uint64_t term_id, int64_t revision);
 
 // `cluster` must be at least as recent as `revision`.
 pb::EtcdPosition MakeEtcdPosition(const pb::ClusterRecord& cluster, int64_t revision);
@@ -26,6 +30,10 @@ bool IsPositionLost(const pb::EtcdPosition& position, const pb::ClusterRecord& c
 // `position` began.
 bool ShowsUnrecordedRestore(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster,
                             int64_t revision);
+// True if the term of `position`, at which a volume's record was written, had no such write that late.
+bool FollowsLastWrite(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster);
+// True if a label's `position` is from a term that etcd lacks, or from the lost end of one.
+bool IsLabelPositionLost(const pb::EtcdPosition& position, const pb::ClusterRecord& cluster);
 // True if a generation, assignment sequence or layout revision was issued before the restore `restore_id`,
 // which then explains that etcd lacks it. Both values follow the clock.
 bool PrecedesRestore(uint64_t counter, uint64_t restore_id);

@@ -5,6 +5,21 @@
 #include "protocol/messages.h"
 
 namespace sidewinder {
+namespace {
+
+absl::Status MakeUnconfirmedError(const std::string& subject) {
+  return absl::UnavailableError(
+      fmt::format("{} has not answered since etcd and most nodes restarted; start that server, or run "
+                  "`sidewinder controller confirm-etcd` if etcd's data was not replaced by a copy",
+                  subject));
+}
+
+absl::Status MakeUnconfirmedError(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica) {
+  return MakeUnconfirmedError(
+      fmt::format("the replica of volume {} on {}", volume.layout().name(), replica.server()));
+}
+
+}  // namespace
 
 void RecordRaftTerm(pb::ClusterRecord& cluster, uint64_t term_id, uint64_t raft_term) {
   if (cluster.raft_term() != raft_term && cluster.raft_term() != 0) {
@@ -48,18 +63,40 @@ absl::Status CheckCleanFlagCurrent(const pb::VolumeRecord& volume, const Topolog
         (server->audited_term_id() == topology.cluster.unconfirmed_restart().term_id() &&
          topology.GetDiskReport(replica).state() != pb::DiskReport::FAILED))
       continue;
-    return absl::UnavailableError(fmt::format(
-        "the replica of volume {} on {} has not answered since etcd and most nodes restarted; start that "
-        "server, or run `sidewinder controller confirm-etcd` if etcd's data was not replaced by a copy",
-        volume.layout().name(), replica.server()));
+    return MakeUnconfirmedError(volume, replica);
   }
   return absl::OkStatus();
 }
 
+absl::Status CheckSizeCurrent(const pb::VolumeRecord& volume, const Topology& topology) {
+  if (volume.is_repair()) return absl::OkStatus();
+  for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
+    if (IsAuditPending(topology, replica) && IsInSync(volume.membership(), replica.replica_id()) &&
+        topology.GetReplicaCondition(volume, replica) != ReplicaCondition::kLost)
+      return MakeUnconfirmedError(volume, replica);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckNamesCurrent(const Topology& topology) {
+  if (!topology.cluster.has_unconfirmed_restart()) return absl::OkStatus();
+  int pending_count = 0;
+  for (const auto& [name, server] : topology.servers) {
+    if (server->audited_term_id() != topology.cluster.unconfirmed_restart().term_id() && !server->lost() &&
+        ++pending_count == 2)
+      return MakeUnconfirmedError(fmt::format("{}, which may hold a volume that etcd lacks,", name));
+  }
+  return absl::OkStatus();
+}
+
+bool DependsOnRestart(const pb::VolumeRecord& volume, const Topology& topology) {
+  return !CheckCleanFlagCurrent(volume, topology).ok() || !CheckSizeCurrent(volume, topology).ok();
+}
+
 bool IsRestartResolved(const FleetSnapshot& fleet) {
-  return fleet.topology.cluster.has_unconfirmed_restart() &&
-         std::ranges::all_of(fleet.volumes, [&](const SharedVolume& volume) {
-           return CheckCleanFlagCurrent(*volume, fleet.topology).ok();
+  return fleet.topology.cluster.has_unconfirmed_restart() && CheckNamesCurrent(fleet.topology).ok() &&
+         std::ranges::none_of(fleet.volumes, [&](const SharedVolume& volume) {
+           return DependsOnRestart(*volume, fleet.topology);
          });
 }
 

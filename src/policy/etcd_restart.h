@@ -3,9 +3,9 @@
 #include "policy/topology.h"
 
 // While etcd and every controller are stopped, etcd's data can be replaced by an old copy, and nodes that
-// restart too cannot show that. Only an attach of a clean volume trusts etcd without fencing every replica.
-// So it waits until the other replicas' servers are audited, most nodes have shown that they ran throughout,
-// or an operator confirms the data.
+// restart too cannot show that. Three things trust etcd without asking every replica: the attach of a clean
+// volume, the size in a new attachment, and the choice of a name. They wait until the servers that could
+// refute them are audited, most nodes have shown that they ran throughout, or an operator confirms the data.
 namespace sidewinder {
 
 // Call after `term_id` has begun. Each restart of etcd raises `raft_term`. A record without one is trusted.
@@ -22,7 +22,14 @@ bool IsAuditPending(const Topology& topology, const pb::ReplicaLocation& replica
 
 // Returns Unavailable if a replica that has not been audited could refute the clean flag of `volume`.
 absl::Status CheckCleanFlagCurrent(const pb::VolumeRecord& volume, const Topology& topology);
-// True if there is an unconfirmed restart, and no volume depends on it.
+// Returns Unavailable if a replica that has not been audited could show a larger size of `volume`. An attach
+// of a volume that is not clean needs that replica anyway.
+absl::Status CheckSizeCurrent(const pb::VolumeRecord& volume, const Topology& topology);
+// Returns Unavailable if servers that have not been audited could hold both replicas of an unknown volume.
+absl::Status CheckNamesCurrent(const Topology& topology);
+// True if `volume` fails CheckCleanFlagCurrent or CheckSizeCurrent.
+bool DependsOnRestart(const pb::VolumeRecord& volume, const Topology& topology);
+// True if there is an unconfirmed restart, and nothing depends on it.
 bool IsRestartResolved(const FleetSnapshot& fleet);
 
 }  // namespace sidewinder

@@ -97,10 +97,15 @@ const char* Placer::FindServerConflict(const pb::ServerRecord& server,
   if (server.draining()) return "is draining";
   if (!topology_.IsServerUp(name)) return "is down";
   if (std::ranges::count(request.excluded_servers, name) > 0) return "is excluded from this placement";
+  return FindPeerConflict(name, request);
+}
+
+const char* Placer::FindPeerConflict(const std::string& name, const PlacementRequest& request) const {
+  const pb::ServerRecord* server = topology_.FindServer(name);
   for (const std::string& peer_name : request.peer_servers) {
     if (peer_name == name) return "already holds a replica of the volume";
     const pb::ServerRecord* peer = topology_.FindServer(peer_name);
-    if (peer != nullptr && GetFailureDomain(*peer) == GetFailureDomain(server)) {
+    if (peer != nullptr && server != nullptr && GetFailureDomain(*peer) == GetFailureDomain(*server)) {
       return "is in the same failure domain as the other replica";
     }
   }

@@ -60,6 +60,8 @@ class Placer {
 
   // Returns the constraint of `request` that `server` violates, or null.
   const char* FindServerConflict(const pb::ServerRecord& server, const PlacementRequest& request) const;
+  // The same for `request.peer_servers` alone.
+  const char* FindPeerConflict(const std::string& name, const PlacementRequest& request) const;
   bool HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& disk,
                    const PlacementRequest& request) const;
   pb::ReplicaLocation MakeLocation(const pb::ServerRecord& server, const pb::DiskReport& disk);

@@ -1,11 +1,26 @@
 #include "policy/redundancy.h"
 
+#include "policy/placement.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
+namespace {
+
+// Returns how many more bytes of `volume` the disk of `replica` can take. Only a full disk limits that.
+uint64_t GetWritableBytes(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica,
+                          const Topology& topology) {
+  const pb::DiskReport& disk = topology.GetDiskReport(replica);
+  const uint64_t free_bytes = disk.capacity_bytes() - std::min(disk.allocated_bytes(), disk.capacity_bytes());
+  const bool has_room = disk.allocated_bytes() <= kFullDiskFraction * disk.capacity_bytes() ||
+                        topology.GetAllocatedBytes(replica) + free_bytes >= volume.layout().size_bytes();
+  return has_room ? UINT64_MAX : free_bytes;
+}
+
+}  // namespace
 
 bool IsReplicaReliable(const ReplicaAssessment& replica, const Topology& topology) {
   return replica.IsSource() && !replica.is_disconnected && !replica.report->has_repairable_damage() &&
+         !topology.FindServer(replica.location->server())->report().is_certificate_expired() &&
          !replica.awaits_repair && !IsDiskWornOut(topology.GetDiskReport(*replica.location));
 }
 
@@ -31,18 +46,22 @@ bool IsReplicaExpendable(const pb::VolumeRecord& volume, const VolumeHealth& hea
 
 bool DependsOnServers(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
                       const std::set<std::string>& servers) {
-  bool may_hold_in_sync_replica = false;
+  // The most that any such replica can take, on `servers` and elsewhere.
+  std::optional<uint64_t> stopped_bytes;
+  std::optional<uint64_t> remaining_bytes;
   for (const ReplicaAssessment& replica : health.replicas) {
+    const std::optional writable_bytes = GetWritableBytes(volume, *replica.location, topology);
     if (servers.contains(replica.location->server())) {
-      may_hold_in_sync_replica |= health.is_in_sync_set_known
+      const bool may_be_in_sync = health.is_in_sync_set_known
                                       ? replica.IsInSync()
                                       : replica.condition != ReplicaCondition::kLost &&
                                             IsInSync(volume.membership(), replica.location->replica_id());
+      if (may_be_in_sync) stopped_bytes = std::max(stopped_bytes, writable_bytes);
     } else if (health.is_in_sync_set_known && !HasMismatch(volume) && IsReplicaReliable(replica, topology)) {
-      return false;
+      remaining_bytes = std::max(remaining_bytes, writable_bytes);
     }
   }
-  return may_hold_in_sync_replica;
+  return stopped_bytes > remaining_bytes;
 }
 
 void CountNeededReplicas(FleetSnapshot& fleet) {

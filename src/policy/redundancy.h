@@ -8,7 +8,8 @@
 // operator that a server or a disk is not needed, decides by these functions.
 namespace sidewinder {
 
-// In sync, readable now, without known damage that a peer could repair, and not on a worn-out disk.
+// In sync, readable now, without known damage that a peer could repair, not on a worn-out disk, and on a
+// server whose certificate has not expired.
 bool IsReplicaReliable(const ReplicaAssessment& replica, const Topology& topology);
 
 // True if a scrub or a copy has found a difference that no operator has resolved.
@@ -25,7 +26,7 @@ bool IsReplicaExpendable(const pb::VolumeRecord& volume, const VolumeHealth& hea
                          ReplicaId replica_id);
 
 // True if `servers` may hold an in-sync replica, and no other server is known to have a reliable one with the
-// same data.
+// same data. One on a full disk counts only if it has as much room for writes.
 bool DependsOnServers(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
                       const std::set<std::string>& servers);
 

@@ -55,15 +55,15 @@ std::optional<RepairStep> PlanLocationUpdate(const pb::VolumeRecord& volume, con
 // Gives up a move whose stale replacement `replica_id` has to be replaced, if the old replica still
 // works. A stale one only replaces one that is unreachable, since the two would otherwise take turns.
 std::optional<RepairStep> PlanMoveCancellation(const pb::VolumeRecord& volume, const VolumeHealth& health,
-                                               ReplicaId replica_id) {
+                                               const Placer& placer, ReplicaId replica_id) {
   if (IsInSync(volume.membership(), replica_id)) return std::nullopt;
   const bool is_unreachable = std::ranges::any_of(health.replicas, [&](const ReplicaAssessment& replica) {
     return replica.location->replica_id() == replica_id && !replica.IsReachable();
   });
   for (const ReplicaAssessment& replica : health.replicas) {
     if (replica.location->retiring() && (replica.IsSource() || (is_unreachable && replica.IsReachable())) &&
-        std::ranges::count(MakeReplacementRequest(volume, replica_id).peer_servers,
-                           replica.location->server()) == 0)
+        placer.FindPeerConflict(replica.location->server(), MakeReplacementRequest(volume, replica_id)) ==
+            nullptr)
       return RepairStep{
           .kind = Kind::kCancelMove, .replica = *replica.location, .old_replica_id = replica_id};
   }
@@ -200,8 +200,9 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
     PlacementRequest request = MakeReplacementRequest(volume, old_replica_id);
     if (overdue_replica_ids_.contains(old_replica_id))
       request.excluded_servers.push_back(FindReplica(volume, old_replica_id)->server());
-    const auto location = Placer(topology, policy_.overcommit_ratio, random_).PlaceReplica(request);
-    if (!location.ok()) return PlanMoveCancellation(volume, health, old_replica_id);
+    Placer placer(topology, policy_.overcommit_ratio, random_);
+    const auto location = placer.PlaceReplica(request);
+    if (!location.ok()) return PlanMoveCancellation(volume, health, placer, old_replica_id);
     if (health.replicas.size() >= kFullLayoutReplicaCount)
       return PlanStaleRemoval(volume, health, needs_rebuild);
     topology.CountReplica(*location, volume.layout().size_bytes(), 1);

@@ -14,7 +14,7 @@ namespace {
 // A restore begins a term, so no revision of the current one is lost.
 bool DoesLabelPrecedeRestore(const pb::ReplicaLabel& label, const Topology& topology) {
   return label.etcd_term_id() < topology.cluster.restore_id() ||
-         IsPositionLost(GetLabelPosition(label), topology.cluster, INT64_MAX);
+         IsLabelPositionLost(GetLabelPosition(label), topology.cluster);
 }
 
 // A creation is confirmed to its caller only after a label has its position.
@@ -115,8 +115,7 @@ bool FleetInventory::IsSuccessor(const pb::VolumeRecord& unknown, const pb::Volu
   const pb::EtcdPosition& position = unknown.recovered_position();
   // The labels of earlier releases have no position, but no deleted volume has a guest.
   if (position.term_id() == 0) return has_guest(unknown) && !has_guest(stored);
-  return IsPositionLost(position, topology.cluster, INT64_MAX) &&
-         (has_guest(unknown) || !has_guest(stored)) &&
+  return IsLabelPositionLost(position, topology.cluster) && (has_guest(unknown) || !has_guest(stored)) &&
          get_order(position) > get_order(stored.has_recovered_position()
                                              ? stored.recovered_position()
                                              : FindPastPosition(topology.cluster, create_revision));
@@ -133,8 +132,7 @@ std::vector<LateReplica> FleetInventory::ListLateReplicas(const pb::VolumeRecord
     if (ContainsId(lost_ids, replica_id)) {
       late_replicas.push_back({replica.location, /*is_lost=*/true});
     } else if (IsFromOwner(replica.record) && DoesLabelPrecedeRestore(replica.label, topology)) {
-      late_replicas.push_back(
-          {replica.location, volume.may_lack_lost_replica_id() || MayHaveUniqueWrites(volume, replica)});
+      late_replicas.push_back({replica.location, MayBeLostReplica(volume, replica)});
     }
   }
   return late_replicas;

@@ -70,7 +70,6 @@ void AdoptLostReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
     if (replica.is_lost) SetIdPresent(lost_ids, replica_id, true);
   }
   if ((found.latest_label.lost_mask() & kRemovedLostReplicaBit) == 0) return;
-  volume.set_may_lack_lost_replica_id(true);
   // The label does not say which of the replicas that it omits are lost, so each one is kept.
   for (const auto& [replica_id, replica] : found.replicas) {
     if (!found.labelled_replicas.contains(replica_id) && !found.MayBeMember(replica_id) &&
@@ -84,6 +83,17 @@ void AdoptLostReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
         !found.MayBeMember(replica_id))
       SetIdPresent(lost_ids, replica_id, true);
   }
+}
+
+// True if a label may count a lost replica that `volume` does not. An owner's layout does not refute that,
+// since it lacks the id of one that an earlier recovery did not find.
+bool MayLackLostReplica(const pb::VolumeRecord& volume, const FoundVolume& found) {
+  const auto counts_lost_replica = [](const pb::ReplicaLabel& label) {
+    return (label.lost_mask() & kRemovedLostReplicaBit) != 0;
+  };
+  return counts_lost_replica(found.latest_label) &&
+         (found.latest_label.layout_revision() > volume.layout().revision() ||
+          !counts_lost_replica(MakeReplicaLabel(volume.layout(), volume)));
 }
 
 // True if a later label omits the replica, so that etcd had removed it from the layout.
@@ -133,7 +143,7 @@ void AdoptKeptReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
   for (const auto& [replica_id, replica] : found.replicas) {
     if (ContainsId(volume.layout().lost_replica_ids(), replica_id)) KeepLostReplica(volume, replica.location);
     if (!HasLeftLayout(found, replica_id) || !IsFromOwner(replica.record)) continue;
-    if (MayHaveUniqueWrites(volume, replica)) KeepLostReplica(volume, replica.location);
+    if (MayBeLostReplica(volume, replica)) KeepLostReplica(volume, replica.location);
     if (!IsReplicaStored(volume, replica_id)) *volume.add_removed_stale_replicas() = replica.location;
   }
 }
@@ -191,6 +201,7 @@ void AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found, bool is_lis
     if (replica.record.generation() > volume.generation() && IsInSync(replica.record, replica_id))
       SetIdPresent(*layout.mutable_lost_replica_ids(), replica_id, false);
   }
+  if (MayLackLostReplica(volume, found)) volume.set_may_lack_lost_replica_id(true);
   const pb::ReplicaLabel& label = found.latest_label;
   const bool may_know_later_damage = label.layout_revision() >= layout.revision();
   AdoptHostLayouts(layout, found);
@@ -240,13 +251,14 @@ void SortLostReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
   volume.mutable_removed_lost_replicas()->Assign(replicas.begin(), replicas.end());
 }
 
-bool MayHaveUniqueWrites(const pb::VolumeRecord& volume, const FoundReplica& replica) {
+bool MayBeLostReplica(const pb::VolumeRecord& volume, const FoundReplica& replica) {
   const auto is_in_use = [&](ReplicaId member_id) {
     return FindReplica(volume, member_id) != nullptr &&
            !ContainsId(volume.layout().lost_replica_ids(), member_id);
   };
-  return IsInSync(replica.record, replica.location.replica_id()) &&
-         std::ranges::none_of(replica.record.in_sync_replica_ids(), is_in_use);
+  return volume.may_lack_lost_replica_id() ||
+         (IsInSync(replica.record, replica.location.replica_id()) &&
+          std::ranges::none_of(replica.record.in_sync_replica_ids(), is_in_use));
 }
 
 bool IsReplicaStored(const pb::VolumeRecord& volume, ReplicaId replica_id) {

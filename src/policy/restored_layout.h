@@ -18,7 +18,8 @@ void SortLostReplicas(pb::VolumeRecord& volume, const FoundVolume& found);
 // True if the layout names the replica, or if it is kept outside the layout.
 bool IsReplicaStored(const pb::VolumeRecord& volume, ReplicaId replica_id);
 
-// True if `replica` is in sync by its own record, which names no replica that `volume` still uses.
-bool MayHaveUniqueWrites(const pb::VolumeRecord& volume, const FoundReplica& replica);
+// True if the former member `replica` may have writes that `volume` lacks: a lost replica's id is unknown, or
+// it is in sync by its own record, which names no replica that `volume` still uses.
+bool MayBeLostReplica(const pb::VolumeRecord& volume, const FoundReplica& replica);
 
 }  // namespace sidewinder

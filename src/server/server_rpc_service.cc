@@ -6,6 +6,7 @@
 #include "base/status_macros.h"
 #include "proto/server.grpc.pb.h"
 #include "server/fault_request.h"
+#include "service/certificates.h"
 #include "service/recent_values.h"
 #include "service/rpc.h"
 #include "spdlog/spdlog.h"
@@ -25,6 +26,12 @@ absl::Status WaitUntilReady(const grpc::ServerContext& context, const std::futur
     if (context.IsCancelled()) return absl::DeadlineExceededError("the disk has not answered");
   }
   return absl::OkStatus();
+}
+
+bool IsCertificateExpired(const NodeConfig& config) {
+  if (!config.tls) return false;
+  const absl::StatusOr<CertificateSummary> summary = ReadCertificateSummary(config.tls->certificate_file);
+  return summary.ok() && summary->expiry_time <= std::chrono::system_clock::now();
 }
 
 class ServerRpcService final : public pb::ServerService::Service {
@@ -61,8 +68,10 @@ class ServerRpcService final : public pb::ServerService::Service {
   grpc::Status GetServerReport(grpc::ServerContext* context, const pb::GetServerReportRequest* request,
                                pb::ServerReport* reply) override {
     const absl::Status status = Authorize(*context);
-    if (status.ok()) *reply = ProbeDisks(*request);
-    return ToGrpcStatus(status);
+    if (!status.ok()) return ToGrpcStatus(status);
+    *reply = ProbeDisks(*request);
+    reply->set_is_certificate_expired(IsCertificateExpired(config_.node));
+    return grpc::Status::OK;
   }
 
   grpc::Status SetBackgroundLimit(grpc::ServerContext* context, const pb::BackgroundLimitRequest* request,

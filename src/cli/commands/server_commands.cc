@@ -173,9 +173,11 @@ absl::Status CheckOkToStop(const Arguments& arguments, AdminClient& client) {
         "of {} of them, so start their hosts or attach them elsewhere",
         servers, reply.blocking_volumes_size(), reply.unconfirmed_volume_count()));
   }
-  return absl::FailedPreconditionError(fmt::format(
-      "stopping {} would leave {} volumes without an in-sync replica; pass --wait to wait for resync",
-      servers, reply.blocking_volumes_size()));
+  return absl::FailedPreconditionError(
+      fmt::format("stopping {} would leave {} volumes without an in-sync replica on a usable server; pass "
+                  "--wait to wait for resync, "
+                  "and check the other servers' disks, free space and certificates",
+                  servers, reply.blocking_volumes_size()));
 }
 
 absl::Status DeclareServerLost(const Arguments& arguments, AdminClient& client) {

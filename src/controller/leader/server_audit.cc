@@ -23,7 +23,8 @@ absl::Status CheckLabelPosition(const ControllerContext& context, const std::str
   const uint64_t restore_id = context.cache.GetRestoreId();
   // The recovery from `restore_id` covers an earlier term.
   if (!label.ParseFromString(stored.label()) || label.etcd_term_id() < restore_id) return absl::OkStatus();
-  SW_RETURN_IF_ERROR(context.restore_detector.CheckPosition(context.cache, server, GetLabelPosition(label)));
+  SW_RETURN_IF_ERROR(
+      context.restore_detector.CheckLabelPosition(context.cache, server, GetLabelPosition(label)));
   return context.cache.GetRestoreId() == restore_id ? absl::OkStatus()
                                                     : absl::AbortedError("etcd was restored");
 }
@@ -42,7 +43,7 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
   const auto has_lost_label = [&](const FleetIndex& index) {
     pb::ReplicaLabel label;
     return label.ParseFromString(stored->label()) &&
-           IsPositionLost(GetLabelPosition(label), index.topology().cluster, INT64_MAX);
+           IsLabelPositionLost(GetLabelPosition(label), index.topology().cluster);
   };
   if (!is_missing && !is_ahead_of(cached) &&
       (IsLabelOutdated(*stored, cached) || context.cache.ReadIndex(has_lost_label)) &&

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
+#include "policy/etcd_restart.h"
 #include "policy/ownership.h"
 #include "policy/volume_health.h"
 #include "service/parallel.h"
@@ -44,7 +45,31 @@ absl::Status CommitTransition(const ControllerContext& context, pb::VolumeRecord
   return absl::OkStatus();
 }
 
+// A guest keeps the size that it gets first. So while etcd's may be old, only a host that already has the
+// volume gets `assignment`.
+absl::StatusOr<pb::AttachmentStatus> SendAssignment(const ControllerContext& context,
+                                                    const pb::VolumeRecord& volume, const std::string& host,
+                                                    const pb::Assignment& assignment, Duration wait_time) {
+  if (const absl::Status size_status = CheckSizeCurrent(context, volume); !size_status.ok()) {
+    const VolumeId volume_id = volume.layout().volume_id();
+    SW_ASSIGN_OR_RETURN(const pb::HostStatus host_status, context.nodes.GetHostStatus(host, {volume_id}));
+    const auto get_volume_id = [](const auto& entry) { return entry.assignment().layout().volume_id(); };
+    if (std::ranges::count(host_status.attachments(), volume_id, get_volume_id) == 0) return size_status;
+  }
+  return context.nodes.ApplyAssignment(host, assignment, wait_time);
+}
+
 }  // namespace
+
+absl::Status CheckSizeCurrent(const ControllerContext& context, const pb::VolumeRecord& volume) {
+  return context.cache.ReadIndex([&](const FleetIndex& index) {
+    // The record of a restore ends the unconfirmed restart, and may be later than `volume`.
+    if (volume.restore_id() < index.topology().cluster.restore_id())
+      return absl::UnavailableError(
+          fmt::format("etcd was restored, and volume {} is being verified", volume.layout().name()));
+    return CheckSizeCurrent(volume, index.topology());
+  });
+}
 
 absl::StatusOr<pb::AttachmentStatus> DeliverAssignments(const ControllerContext& context,
                                                         pb::VolumeRecord& volume, Duration wait_time) {
@@ -54,10 +79,10 @@ absl::StatusOr<pb::AttachmentStatus> DeliverAssignments(const ControllerContext&
   }
   absl::StatusOr<pb::AttachmentStatus> owner_status = pb::AttachmentStatus();
   if (const auto assignment = MakeAssignment(volume, volume.owner_host())) {
-    owner_status = context.nodes.ApplyAssignment(volume.owner_host(), *assignment, wait_time);
+    owner_status = SendAssignment(context, volume, volume.owner_host(), *assignment, wait_time);
   }
   if (const auto assignment = MakeAssignment(volume, volume.standby_host())) {
-    SW_RETURN_IF_ERROR(context.nodes.ApplyAssignment(volume.standby_host(), *assignment, 0s).status());
+    SW_RETURN_IF_ERROR(SendAssignment(context, volume, volume.standby_host(), *assignment, 0s).status());
   }
   return owner_status;
 }

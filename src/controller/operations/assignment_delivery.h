@@ -10,6 +10,10 @@ namespace sidewinder {
 // How long an admin request waits for a host to open or to stop a volume.
 inline constexpr Duration kHostWaitTime = 8s;
 
+// Returns Unavailable while `volume` may be from an old copy of etcd's data; see policy/etcd_restart.h. No
+// host starts to export it until then.
+absl::Status CheckSizeCurrent(const ControllerContext& context, const pb::VolumeRecord& volume);
+
 // Finishes a detach or a handover, then sends the owner and the standby their assignments. Waits up to
 // `wait_time` for the owner to serve. Updates `volume`, and returns the owner's status, which is empty
 // without an owner.

@@ -83,6 +83,7 @@ absl::Status ResendAssignment(const ControllerContext& context, const std::strin
   const int64_t create_revision = context.cache.GetCreateRevision(MakeVolumeKey(cached->layout().name()));
   if (!context.restore_detector.CheckStartupDelay(create_revision).ok()) return absl::OkStatus();
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(cached->layout().name()));
+  const absl::Status size_status = CheckSizeCurrent(context, volume);
   absl::Status delivery_status = DeliverAssignments(context, volume).status();
   if (delivery_status.ok() || host != volume.owner_host()) return delivery_status;
   // An owner without an attachment sends no status that would replace the stored one.
@@ -91,6 +92,7 @@ absl::Status ResendAssignment(const ControllerContext& context, const std::strin
   status.set_state(pb::AttachmentStatus::OPENING);
   status.set_wait_reason(fmt::format("host {} has not accepted the assignment: {}", host,
                                      absl::StatusCodeToString(delivery_status.code())));
+  if (!size_status.ok()) status.set_wait_reason(std::string(size_status.message()));
   const auto store = [&](pb::VolumeRecord& record, Transaction&) {
     StoreStatus(record, host, status);
     return absl::OkStatus();

@@ -8,6 +8,7 @@
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/request_history.h"
+#include "policy/etcd_restart.h"
 #include "policy/replica_loss.h"
 #include "policy/salvage.h"
 #include "policy/serial_assignment.h"
@@ -37,25 +38,33 @@ absl::Status LabelCommittedVolume(const ControllerContext& context, const pb::Vo
 }
 
 // After a restart, etcd's data may be an old copy that lacks a volume, until the nodes have reported.
+// Returns Unavailable if too few have.
 absl::Status WaitForRestoreDetection(const ControllerContext& context) {
-  SW_RETURN_IF_ERROR(context.cache.CheckReady());
-  const auto has_unconfirmed_restart = [](const FleetIndex& index) {
-    return index.topology().cluster.has_unconfirmed_restart();
-  };
-  const MonotonicTime deadline = GetMonotonicTime() + context.policy.startup_delay;
-  while (context.cache.ReadIndex(has_unconfirmed_restart) && GetMonotonicTime() < deadline &&
-         !context.restore_detector.CheckStartupDelay(/*create_revision=*/0).ok())
-    SleepFor(50ms);
-  return absl::OkStatus();
+  constexpr Duration kAuditTimeout = 6s;
+  const MonotonicTime deadline = GetMonotonicTime() + context.policy.startup_delay + kAuditTimeout;
+  for (;; SleepFor(50ms)) {
+    const bool is_starting = !context.restore_detector.CheckStartupDelay(/*create_revision=*/0).ok();
+    absl::Status status = context.cache.ReadIndex([&](const FleetIndex& index) {
+      return is_starting && index.topology().cluster.has_unconfirmed_restart()
+                 ? absl::UnavailableError("the controller waits for the nodes' heartbeats")
+                 : CheckNamesCurrent(index.topology());
+    });
+    if (status.ok() || GetMonotonicTime() >= deadline) return status;
+  }
 }
 
 // Returns the volume that an earlier attempt of the request created, or nothing if `name` is free.
 absl::StatusOr<std::optional<pb::VolumeRecord>> FindCreatedVolume(const ControllerContext& context,
                                                                   const std::string& name,
                                                                   uint64_t request_id) {
-  SW_RETURN_IF_ERROR(WaitForRestoreDetection(context));
+  SW_RETURN_IF_ERROR(context.cache.CheckReady());
+  // Runs first, since the record of a restore ends the wait, and then fails the read.
+  const absl::Status name_status = WaitForRestoreDetection(context);
   const absl::StatusOr<pb::VolumeRecord> volume = context.store.ReadVolume(name);
-  if (absl::IsNotFound(volume.status())) return std::nullopt;
+  if (absl::IsNotFound(volume.status())) {
+    SW_RETURN_IF_ERROR(name_status);
+    return std::nullopt;
+  }
   SW_RETURN_IF_ERROR(volume.status());
   if (!WasRequestApplied(*volume, request_id)) return MakeExistsError(name);
   SW_RETURN_IF_ERROR(LabelCommittedVolume(context, *volume));

@@ -195,7 +195,10 @@ absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
   grown.mutable_layout()->set_revision(revision);  // A label names only a revision that etcd has committed.
   SW_ASSIGN_OR_RETURN(const std::vector<Reservation> reservations,
                       context.reserver.ReserveGrowth(grown, request.size_bytes() - old_size_bytes));
-  // A label's size never falls, and a restore of etcd adopts it. So a trial with the old size comes first.
+  // A label's size never falls, and a restore of etcd adopts it. So a check of etcd and a trial with the old
+  // size come first.
+  if (const absl::Status status = context.cache.CheckEtcdWritable(); !status.ok())
+    return absl::UnavailableError(status.message());
   LabelUpdate trial = context.cache.ReadIndex(
       [&](const FleetIndex& index) { return PlanLabels(original, index.topology()); });
   const IdList tried_ids = WriteLabels(context, trial);

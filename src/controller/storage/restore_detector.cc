@@ -46,12 +46,29 @@ absl::StatusOr<int64_t> RestoreDetector::CommitTerm(const std::function<uint64_t
   return result.revision;
 }
 
+absl::Status RestoreDetector::StoreLastWriteRevision(uint64_t term_id) {
+  int64_t revision = 1;  // That of an empty etcd.
+  // The deletion of a volume's key leaves an event with its revision.
+  const auto add_entry = [&, cluster_key = MakeClusterKey()](const etcd::KeyValue& entry) {
+    if (entry.key().starts_with(kKeyPrefix) && entry.key() != cluster_key)
+      revision = std::max(revision, entry.mod_revision());
+  };
+  SW_RETURN_IF_ERROR(client_.ScanKeys(add_entry).status());
+  const auto store_revision = [&](Transaction& transaction) {
+    SetLastWriteRevision(*transaction.value.mutable_cluster(), term_id, revision);
+    return absl::OkStatus();
+  };
+  return CommitMutation(client_, MakeClusterKey(), {}, store_revision).status();
+}
+
 absl::Status RestoreDetector::CheckRaftLog(const pb::ClusterRecord& cluster, uint64_t term_id,
                                            int64_t revision) {
   SW_ASSIGN_OR_RETURN(const etcd::StatusResponse raft, client_.ReadRaftStatus(revision));
   const auto raft_index = static_cast<int64_t>(raft.raft_index());
   const bool is_restored =
       cluster.has_min_raft_index_lead() && raft_index - revision < cluster.min_raft_index_lead();
+  if (is_restored || raft.raft_term() != cluster.raft_term())
+    SW_RETURN_IF_ERROR(StoreLastWriteRevision(term_id));
   if (is_restored) SW_RETURN_IF_ERROR(RecordRestore("etcd has started a new Raft log", cluster.restore_id()));
   SW_ASSIGN_OR_RETURN(const int64_t later_revision, client_.ReadRevision(EtcdClient::kDefaultTimeout));
   const auto store_lead = [&](Transaction& transaction) {
@@ -111,7 +128,23 @@ absl::Status RestoreDetector::CheckPosition(const FleetCache& cache, const std::
     });
   };
   SW_ASSIGN_OR_RETURN(const bool is_lost, IsPositionLost(cache, position));
-  if (!is_lost || !shows_restore()) return absl::OkStatus();
+  return is_lost && shows_restore() ? RecordLostPosition(cache, node, position, restore_id)
+                                    : absl::OkStatus();
+}
+
+absl::Status RestoreDetector::CheckLabelPosition(const FleetCache& cache, const std::string& server,
+                                                 const pb::EtcdPosition& position) {
+  uint64_t restore_id = 0;
+  const bool shows_restore = cache.ReadIndex([&](const FleetIndex& index) {
+    restore_id = index.topology().cluster.restore_id();
+    return position.term_id() >= restore_id && FollowsLastWrite(position, index.topology().cluster);
+  });
+  return shows_restore ? RecordLostPosition(cache, server, position, restore_id)
+                       : CheckPosition(cache, server, position);
+}
+
+absl::Status RestoreDetector::RecordLostPosition(const FleetCache& cache, const std::string& node,
+                                                 const pb::EtcdPosition& position, uint64_t restore_id) {
   SW_RETURN_IF_ERROR(RecordRestore(
       fmt::format("{} has seen revision {}, which etcd has lost", node, position.revision()), restore_id));
   return cache.SynchronizeWithEtcd() ? absl::OkStatus()

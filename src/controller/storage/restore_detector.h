@@ -29,6 +29,9 @@ class RestoreDetector {
   // Records a restore if `node` holds a position that etcd's history does not include.
   absl::Status CheckPosition(const FleetCache& cache, const std::string& node,
                              const pb::EtcdPosition& position);
+  // The same for the position of a label, which is that of a write to a volume's record.
+  absl::Status CheckLabelPosition(const FleetCache& cache, const std::string& server,
+                                  const pb::EtcdPosition& position);
 
   // Stores etcd's Raft term, so that an election which this controller has outlived is no restart to the
   // next.
@@ -42,6 +45,10 @@ class RestoreDetector {
   absl::Status CheckStartupDelay(int64_t create_revision);
 
  private:
+  absl::Status RecordLostPosition(const FleetCache& cache, const std::string& node,
+                                  const pb::EtcdPosition& position, uint64_t restore_id);
+  // Reads every key. See SetLastWriteRevision.
+  absl::Status StoreLastWriteRevision(uint64_t term_id);
   // Records a restart that the Raft term shows, and a restore that the Raft index shows. `cluster` must have
   // been read at or before `revision`, which began `term_id`.
   absl::Status CheckRaftLog(const pb::ClusterRecord& cluster, uint64_t term_id, int64_t revision);

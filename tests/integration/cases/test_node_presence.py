@@ -12,6 +12,7 @@ import pytest
 from case_helpers import MIB, check_promise, wait_for_promise, wait_for_request
 from control_helpers import list_check_codes, list_events, run_etcdctl
 from harness import SIDEWINDER_EXECUTABLE, connect_nbd, wait_until
+from restore_helpers import retry_command, wait_for_recovery
 from wire_clients import encode_message
 
 
@@ -83,6 +84,19 @@ def test_full_etcd_and_an_expired_lease_mark_no_node_as_down(cluster_with_full_e
         time.sleep(1)
     cluster.run("cluster", "kill", "server2")
     wait_for_promise(lambda: list_check_codes(cluster) == {"ETCD_FULL", "SERVER_DOWN"}, "server2 is down")
+
+
+def test_resize_that_a_full_etcd_refused_is_not_applied_later(cluster_with_full_etcd):
+    cluster = cluster_with_full_etcd
+    assert cluster.run("volume", "resize", "vol0", "--size", "96M", check=False).returncode != 0
+    run_etcdctl(cluster, "del", "filler")
+    status = json.loads(run_etcdctl(cluster, "get", "filler", "--write-out", "json"))
+    run_etcdctl(cluster, "compact", "--physical", str(status["header"]["revision"]))
+    run_etcdctl(cluster, "defrag")
+    run_etcdctl(cluster, "alarm", "disarm")
+    retry_command(cluster, "controller", "declare-restore")
+    wait_for_recovery(cluster)
+    check_promise(cluster.get_volume("vol0")["size_bytes"] == 64 * MIB, "vol0 has grown")
 
 
 def test_controller_that_starts_on_a_full_etcd_names_the_cause(cluster_with_full_etcd):

@@ -11,7 +11,7 @@ from contextlib import suppress
 import nbd
 import pytest
 
-from case_helpers import MIB, check_promise, known_bug, wait_for_promise, wait_for_request
+from case_helpers import MIB, check_promise, wait_for_promise, wait_for_request
 from control_helpers import (copy_data_directory, list_check_codes, list_replica_servers, run_etcdctl,
                              wait_for_control_plane, wait_until_settled)
 from harness import connect_nbd, wait_until
@@ -202,6 +202,30 @@ def test_lost_replica_is_kept_through_a_restore(start_cluster, server_count, is_
     time.sleep(3)  # Long enough to resync or delete the lost replica.
     salvage_lost_replica(cluster)
     check_content(cluster, NEW_DATA, "old", host="host1")
+
+
+@pytest.mark.parametrize("is_server_late", [False, True])
+def test_unnamed_lost_replica_is_kept_through_a_second_restore(start_cluster, is_server_late):
+    cluster = start_cluster(servers=3, hosts=2, disks_per_server=1)
+    save_snapshot(cluster)
+    create_written_volume(cluster, OLD_DATA)
+    cluster.run("cluster", "kill", "host0", "server0")
+    retry_command(cluster, "server", "declare-lost", "server0", "--allow-data-loss")
+    write_volume(cluster.attach_volume("vol0", "host1", takeover=True), NEW_DATA)
+    wait_until_settled(cluster, lambda replica: replica["server"] != "server0")
+    cluster.run("volume", "detach", "vol0")
+    restore_etcd(cluster)
+    check_content(cluster, NEW_DATA, host="host1")  # The owner's layout lacks the id of the lost replica.
+    stop_control_plane(cluster)
+    if not is_server_late:
+        cluster.run("cluster", "start", "server0")
+    restore_etcd(cluster)
+    wait_for_volume(cluster, lambda volume: not volume["wait_reason"], "vol0 is verified")
+    if is_server_late:
+        cluster.run("cluster", "start", "server0")
+    wait_for_recovery(cluster)
+    salvage_lost_replica(cluster)
+    check_content(cluster, OLD_DATA, "old", host="host1")
 
 
 def test_salvage_prefers_the_lost_replica_to_a_superseded_one(start_cluster):
@@ -489,7 +513,6 @@ def test_resize_that_an_undeclared_copy_of_etcd_lacks_is_recovered(start_cluster
     wait_for_volume(cluster, lambda volume: volume["size_bytes"] == 96 * MIB, "vol0 has its new size")
 
 
-@known_bug("a rebooted host exports the size of an undeclared copy of etcd until a server is audited")
 def test_undeclared_copy_of_etcd_does_not_export_the_old_size(start_cluster):
     def read_exported_size():
         with suppress(nbd.Error), connect_nbd(uri, timeout=10) as client:
@@ -509,7 +532,6 @@ def test_undeclared_copy_of_etcd_does_not_export_the_old_size(start_cluster):
         check_promise(size.result() != 64 * MIB, "vol0 is exported with its old size")
 
 
-@known_bug("etcd reuses the lost revisions before a controller begins a term, so no label shows the loss")
 def test_undeclared_copy_of_etcd_is_noticed_after_its_revisions_are_reused(start_cluster):
     def read_revision():
         return json.loads(run_etcdctl(cluster, "get", "/unrelated", "-w", "json"))["header"]["revision"]
@@ -526,3 +548,30 @@ def test_undeclared_copy_of_etcd_is_noticed_after_its_revisions_are_reused(start
         run_etcdctl(cluster, "put", "/unrelated", "value")
     cluster.run("cluster", "up")
     wait_for_promise(lambda: "vol0" in cluster.list_volumes(), "vol0 is recovered", 8)
+
+
+def test_name_of_a_lost_volume_is_not_reused_while_its_servers_are_late(start_cluster):
+    cluster = start_cluster(servers=4, disks_per_server=1, enable_power_loss=True)
+    copy_etcd(cluster)
+    cluster.run("cluster", "up")
+    create_written_volume(cluster, NEW_DATA)
+    cluster.run("volume", "detach", "vol0")
+    cut_power_and_copy_etcd_back(cluster, "host0", *cluster.get_node_names("server"))
+    cluster.run("cluster", "start", "etcd0", "controller0", "host0", "server2", "server3")
+    wait_for_check(cluster, "SERVER_DOWN")
+    result = cluster.run("volume", "create", "vol0", "--size", "8M", check=False)
+    check_promise("confirm-etcd" in result.stderr, f"the creation does not wait for the servers: {result}")
+    assert "ETCD_RESTART_UNCONFIRMED" in list_check_codes(cluster)
+    cluster.run("cluster", "start", "server0", "server1")
+    check_content(cluster, NEW_DATA)
+
+
+def test_rebooted_host_gets_its_volume_once_a_dead_server_is_declared_lost(start_cluster):
+    cluster = start_cluster(servers=3, disks_per_server=1, enable_power_loss=True)
+    create_written_volume(cluster, NEW_DATA)
+    cluster.run("cluster", "power-loss", *cluster.list_nodes())
+    cluster.run("cluster", "start", *(cluster.list_nodes().keys() - {"server0"}))
+    wait_for_volume(cluster, lambda volume: "server0" in volume["wait_reason"], "vol0 waits for server0")
+    retry_command(cluster, "volume", "create", "unrelated", "--size", "8M")
+    retry_command(cluster, "server", "declare-lost", "server0", "--allow-data-loss")
+    check_content(cluster, NEW_DATA)

@@ -38,5 +38,29 @@ TEST_F(EtcdHistoryTest, NewWritesDoNotHideARestoreAndItsIdNeverRepeats) {
   }
 }
 
+TEST(LastWriteTest, LabelAfterTheLastWriteOfItsTermIsLost) {
+  pb::ClusterRecord cluster;
+  const auto begin_term = [&](int64_t revision) {
+    const uint64_t term_id = BeginTerm(cluster, /*is_restore=*/false, /*random=*/1);
+    SetTermStart(cluster, term_id, revision);
+    return term_id;
+  };
+  begin_term(2);
+  const pb::EtcdPosition kept = MakeEtcdPosition(cluster, 10);
+  const pb::EtcdPosition lost = MakeEtcdPosition(cluster, 11);
+  const uint64_t second_id = begin_term(20);
+  const pb::EtcdPosition later = MakeEtcdPosition(cluster, 25);
+  const uint64_t third_id = begin_term(30);
+  EXPECT_FALSE(IsLabelPositionLost(lost, cluster));
+
+  SetLastWriteRevision(cluster, second_id, 10);
+  SetLastWriteRevision(cluster, third_id, 35);  // Another controller has written since.
+  SetLastWriteRevision(cluster, second_id, 15);
+  EXPECT_TRUE(IsLabelPositionLost(lost, cluster));
+  EXPECT_FALSE(IsLabelPositionLost(kept, cluster));
+  EXPECT_FALSE(IsLabelPositionLost(later, cluster));
+  EXPECT_FALSE(IsPositionLost(lost, cluster, 40)) << "a node's position can be that of a deletion";
+}
+
 }  // namespace
 }  // namespace sidewinder

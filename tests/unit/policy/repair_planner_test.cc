@@ -278,6 +278,19 @@ TEST_F(RepairPlannerTest, MoveIsCancelledIfItsFinishedReplacementIsUnusableAndNo
   EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(3));
 }
 
+TEST_F(RepairPlannerTest, MoveIsNotCancelledIntoTheFailureDomainOfTheOtherReplica) {
+  fleet_ = MakeTestFleet(3, 1, {volume_});
+  for (const int server_index : {0, 1})
+    EditServer(fleet_, server_index).mutable_registration()->set_failure_domain("rack1");
+  StartMove();
+  CommitMembers({1, 2});
+  fleet_.topology.server_presence_counts.erase("server2");
+  EditServer(fleet_, 2).set_lost(true);
+  EXPECT_EQ(RunStep(0s), std::nullopt);
+  EditServer(fleet_, 0).mutable_registration()->set_failure_domain("rack0");
+  EXPECT_EQ(RunStep(1s), Kind::kCancelMove);
+}
+
 TEST_F(RepairPlannerTest, MoveIsCancelledIfItsTargetIsLostAfterTheOldReplicaLeftTheSet) {
   fleet_ = MakeTestFleet(3, 1, {volume_});
   StartMove();

@@ -588,6 +588,29 @@ TEST_F(UnconfirmedRestartTest, HungMountDoesNotBlockTheLabelsOfAnotherDisk) {
   EXPECT_TRUE(world_.controller().etcd().cluster.has_unconfirmed_restart());
 }
 
+// The wait for the audit of a disk that hangs in its mount costs a rebooted host nothing.
+TEST_F(UnconfirmedRestartTest, RebootedHostNeedsAHungMountEvenIfEtcdIsConfirmed) {
+  world_.RunFor(3s);
+  Write();
+  const uint32_t disk_index = world_.GetVolumeRecord(kVolumeId).layout().replicas(0).disk_index();
+  const std::vector<SimulatedNode*> nodes = {&host0_, &host1_, &server0_, &server1_};
+  for (SimulatedNode* node : nodes) node->LosePower();
+  world_.controller().RollBackEtcd(EtcdContent(world_.controller().etcd()));
+  for (SimulatedNode* node : nodes) node->Start();
+  server0_.SetDiskFault(disk_index, FreezeFault{});
+  world_.RunFor(10s);
+  EXPECT_EQ(host0_.FindAttachment(kVolumeId), nullptr);
+  EXPECT_THAT(world_.GetVolumeRecord(kVolumeId).status().wait_reason(), testing::HasSubstr("on server0"));
+
+  world_.controller().StartOperation("confirm etcd", ConfirmEtcd);
+  world_.RunFor(3s);
+  ASSERT_NE(host0_.FindAttachment(kVolumeId), nullptr);
+  const Request read = StartRead();
+  EXPECT_TRUE(KeepsWaiting(read));
+  server0_.ClearFaults();
+  FinishRequest(read);
+}
+
 class GrantRestoreTest : public Scenario {
  protected:
   GrantRestoreTest() : Scenario({.uses_grants = true}) {}
