@@ -22,5 +22,10 @@ That tester also measured 3 to 4 s in the second case, because the detach gave t
 
 **Tests.** The first four in `tests/integration/cases/test_handover_faults.py`.
 
-**Still open.** The writes before an `NBD_CMD_DISC` must run, so on an owner that reaches no server they block the handover until `volume detach --force`. A third
-independent model tester found that. No fix was tried: `test_final_write_on_an_owner_that_reaches_no_server_blocks_no_handover`.
+**Final writes.** A third independent model tester found that the writes before an `NBD_CMD_DISC` blocked the handover of such an owner, since they must run. Dropping them
+would have turned a hang into a loss. During a migration the router now keeps a copy of each running write. After 500 ms without an answer from a server, it holds the final ones
+as a standby does, so they run when that host reaches a server again, and omit what the peer has written. The standby's write waited 0.7 to 1.0 s in seven runs.
+Tests: `test_final_write_on_an_owner_that_reaches_no_server_blocks_no_handover`, `test_final_write_that_a_handover_leaves_behind_runs_below_later_writes`.
+
+The handover still waits, as it does for a connected client, if the peer cannot order the write: it runs an older release, or the write precedes the hosts' first exchange.
+It also waits for such a connection's reads, and for writes that a volume limit held back until after the close.

@@ -21,6 +21,8 @@ constexpr Duration kOpenBeforeRemovalTimeout = 1500ms;
 constexpr Duration kFinalRequestTimeout = 4s;
 // After this long, a new owner that reaches no replica gives the volume back if it is asked to.
 constexpr Duration kOpenBeforeHandoverTimeout = 1200ms;
+// After this long without an answer from a server, a handover no longer waits for final writes.
+constexpr Duration kFinalWriteSilenceTimeout = 500ms;
 // An attach that waits for no unavailable node takes less than this.
 constexpr Duration kMaxOrdinaryOpenDuration = 2s;
 
@@ -207,6 +209,7 @@ void Attachment::AdvanceMirrorPhase() {
     mirror_->RecordWaitingGuest();
   if (mirror_phase_ == MirrorPhase::kDraining && CanDetach()) {
     mirror_phase_ = MirrorPhase::kDetaching;
+    if (!removal_start_time_) router_.RequeueFinalWrites();
     mirror_->Detach([this](const absl::Status& status) {
       if (!status.ok()) spdlog::warn("volume={} is left unclean: {}", GetName(), status.ToString());
       if (mirror_phase_ == MirrorPhase::kDetaching) mirror_phase_ = MirrorPhase::kDetached;
@@ -251,9 +254,12 @@ bool Attachment::CanDetach() const {
     return is_open || current_time >= *removal_start_time_ + kOpenBeforeRemovalTimeout;
   }
   // In a handover a guest stays connected, so none of its requests may be aborted. The peer repeats its
-  // reads.
+  // reads, and the router its final writes.
+  const bool is_silent = status.silence_duration >= kFinalWriteSilenceTimeout &&
+                         tracker_->GetOldestWait() >= kFinalWriteSilenceTimeout;
   const bool is_request_awaited =
-      tracker_->GetRequestCount() > forwarded_read_count_ &&
+      tracker_->GetRequestCount() >
+          forwarded_read_count_ + (is_silent ? router_.CountRunningFinalWrites() : 0) &&
       (environment_.handler.MayHaveGuest() || environment_.handler.HasFinalRequests());
   if (is_request_awaited || router_.IsReportingOverwrite()) return false;
   // The state of a restarted mirror may be the only record of its writes.

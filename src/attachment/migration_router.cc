@@ -17,6 +17,7 @@ void MigrationRouter::SetLocalDevice(BlockDevice* device) {
   local_device_ = device;
   guest_history_.SetOwner(device != nullptr);
   if (device == nullptr) return SchedulePoll();
+  ResetOwnerExchange();
   client_scope_.Reset();
   is_requesting_handover_ = false;
   server_reply_time_ = {};
@@ -39,6 +40,7 @@ void MigrationRouter::SetPeer(const std::string& host) {
         [this, callback = std::move(callback)]() mutable { SynchronizeWithPeer(std::move(callback)); }));
   }
   if (peer_host_ == host) return;
+  ResetOwnerExchange();
   peer_writes_ = PeerWrites(waiting_writers_.GetWriteTimeBound());
   waiting_writers_.ApplyPeerState({});
   for (WaitingWrite& write : waiting_writes_) {
@@ -63,6 +65,7 @@ pb::PeerState MigrationRouter::BuildPeerState() {
   owner_.FlushRequests(/*includes_all=*/false);
   pb::PeerState state;
   state.set_size_bytes(size_);
+  state.set_supports_final_writes(true);
   if (local_device_ != nullptr) state.set_server_silence_microseconds(owner_.GetServerSilence() / 1us);
   for (const WaitingWrite& write : waiting_writes_) {
     if (state.held_writes_size() == kMaxPeerRangeCount) break;
@@ -79,6 +82,8 @@ pb::PeerState MigrationRouter::BuildPeerState() {
 }
 
 void MigrationRouter::ApplyPeerState(const pb::PeerState& state) {
+  if (local_device_ != nullptr && !owner_exchange_time_ && state.supports_final_writes())
+    owner_exchange_time_ = loop_.GetTime();
   // A write that this host has already received may be older than the peer's, and must not replace it.
   is_flushing_ = peer_writes_.HasUnknownWrite(state);
   if (is_flushing_) owner_.FlushRequests(/*includes_all=*/true);
@@ -117,6 +122,9 @@ void MigrationRouter::RemoveClient(ClientId client) {
     write.close_time = loop_.GetTime();
     write.min_close_time = waiting_writers_.GetInputTime();
   }
+  for (WaitingWrite& write : running_writes_) {
+    if (write.client == client) write.close_time = loop_.GetTime();
+  }
   SchedulePoll();
 }
 
@@ -128,6 +136,9 @@ void MigrationRouter::CancelClientRequests(ClientId client) {
       if (read.client == client && read.callback)
         cancelled_reads.push_back({client, read.range, std::exchange(read.callback, nullptr)});
     }
+  }
+  for (WaitingWrite& write : running_writes_) {
+    if (write.client == client) write.close_time.reset();
   }
   for (WaitingWrite& write : ExtractClientRequests(waiting_writes_, client))
     write.callback(MakeDisconnectedError());
@@ -181,6 +192,7 @@ void MigrationRouter::RouteWrite(ByteRange range, Buffer data, StatusCallback ca
   }
   if (local_device_ != nullptr) {
     for (WaitingWrite& write : waiting_writes_) write.remaining.Remove(range);
+    if (owner_exchange_time_) return SubmitRepeatableWrite(range, std::move(data), std::move(callback));
     return SubmitWrite(range, std::move(data), std::move(callback));
   }
   if (waiting_writes_.empty()) peer_link_.Synchronize();
@@ -196,6 +208,45 @@ void MigrationRouter::SubmitWrite(ByteRange range, Buffer data, StatusCallback c
   guest_history_.RecordWrite();
   if (data.empty()) return local_device_->WriteZeroes(range, std::move(callback));
   local_device_->Write(range.offset, std::move(data), std::move(callback));
+}
+
+void MigrationRouter::SubmitRepeatableWrite(ByteRange range, Buffer data, StatusCallback callback) {
+  // With that arrival time it precedes every write that the peer runs next, as it does if it runs now.
+  const auto entry =
+      running_writes_.insert(running_writes_.end(), {selected_client_, 0, range, data, std::move(callback),
+                                                     RangeSet(std::span(&range, 1)), *owner_exchange_time_});
+  SubmitWrite(range, std::move(data), [this, entry](const absl::Status& status) {
+    std::for_each(running_writes_.begin(), entry,
+                  [&](WaitingWrite& earlier_write) { earlier_write.remaining.Remove(entry->range); });
+    StatusCallback client_callback = std::move(entry->callback);
+    running_writes_.erase(entry);
+    if (client_callback) client_callback(status);
+  });
+}
+
+void MigrationRouter::ResetOwnerExchange() {
+  owner_exchange_time_.reset();
+  for (WaitingWrite& write : running_writes_) {
+    write.client = nullptr;
+    write.close_time.reset();
+  }
+}
+
+size_t MigrationRouter::CountRunningFinalWrites() const {
+  return std::ranges::count_if(running_writes_,
+                               [](const WaitingWrite& write) { return write.close_time.has_value(); });
+}
+
+void MigrationRouter::RequeueFinalWrites() {
+  for (auto write = running_writes_.rbegin(); write != running_writes_.rend(); ++write) {
+    if (!write->close_time) continue;
+    WaitingWrite& held_write = waiting_writes_.emplace_front(std::exchange(*write, {}));
+    held_write.id = loop_.GenerateRandom();
+    // So it is unordered until an exchange has announced it.
+    held_write.close_time = loop_.GetTime();
+    held_write.min_close_time = loop_.GetTime() - PeerLink::kExchangeTimeout;
+  }
+  SchedulePoll();
 }
 
 void MigrationRouter::SubmitWaitingWrite(WaitingWrite write) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <optional>
 
@@ -62,6 +63,10 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   // True while the peer may not know that a write has replaced one that it holds.
   bool IsReportingOverwrite() const { return unreported_overwrite_count_ > 0; }
   bool HasWriteAwaitingHandover() const { return local_device_ == nullptr && !waiting_writes_.empty(); }
+  // Counts the writes before an NBD_CMD_DISC that the last local device runs, and that this can hold again.
+  size_t CountRunningFinalWrites() const;
+  // Holds them as a standby's, and ignores that device's results. Requires that it runs no other write.
+  void RequeueFinalWrites();
   // Returns why the waiting writes request no handover, or an empty string.
   std::string_view GetWaitReason() const;
 
@@ -109,6 +114,9 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   bool RefuseIfOutOfRange(ByteRange range, Callback& callback);
   void RouteWrite(ByteRange range, Buffer data, StatusCallback callback);
   void SubmitWrite(ByteRange range, Buffer data, StatusCallback callback);
+  void SubmitRepeatableWrite(ByteRange range, Buffer data, StatusCallback callback);
+  // For a new peer or a new period of ownership. The running writes cannot be requeued any more.
+  void ResetOwnerExchange();
   void SubmitWaitingWrite(WaitingWrite write);
   // True if a later connection to the peer may have replaced the data, and the peer cannot be asked.
   bool IsUnordered(const WaitingWrite& write) const;
@@ -149,6 +157,9 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   Duration peer_server_silence_{};    // As of the peer's last state.
   std::optional<MonotonicTime> first_failure_time_;  // Since then.
   std::deque<WaitingWrite> waiting_writes_;
+  // Of the peer's first state since this host became the owner. The peer has run no later write.
+  std::optional<MonotonicTime> owner_exchange_time_;
+  std::list<WaitingWrite> running_writes_;  // Copies of the writes since then that the local device runs.
   bool is_requesting_handover_ = false;
   MonotonicTime server_reply_time_;
   Timer read_retry_timer_;

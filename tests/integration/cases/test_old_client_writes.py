@@ -221,7 +221,6 @@ def test_terminated_destination_spares_a_resumed_source_that_it_never_reached(st
     check_new_data(source)
 
 
-@known_bug("a handover waits for the writes that precede NBD_CMD_DISC without a timeout")
 def test_final_write_on_an_owner_that_reaches_no_server_blocks_no_handover(start_cluster):
     cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
     owner, standby = attach_with_standby(cluster)
@@ -229,6 +228,18 @@ def test_final_write_on_an_owner_that_reaches_no_server_blocks_no_handover(start
     write_and_disconnect(owner)
     with RawNbdClient(standby, timeout=6) as client:
         check_promise(measure_wait(lambda: client.write_data(MIB, NEW_DATA)) < 6, "the write waits")
+
+
+def test_final_write_that_a_handover_leaves_behind_runs_below_later_writes(start_cluster):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    owner, standby = attach_with_standby(cluster)
+    cluster.run("cluster", "partition", "host0", "server0,server1")
+    write_and_disconnect(owner)
+    with RawNbdClient(standby) as client:
+        client.write_data(0, NEW_DATA)
+        cluster.run("cluster", "heal")
+        wait_until(lambda: client.read_data(BLOCK_SIZE) == OLD_DATA, "the rest of the write has run")
+        check_new_data(client)
 
 
 @pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
