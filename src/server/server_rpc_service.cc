@@ -5,9 +5,9 @@
 
 #include "base/status_macros.h"
 #include "proto/server.grpc.pb.h"
+#include "server/deletion_file.h"
 #include "server/fault_request.h"
 #include "service/certificates.h"
-#include "service/recent_values.h"
 #include "service/rpc.h"
 #include "spdlog/spdlog.h"
 
@@ -46,7 +46,7 @@ class ServerRpcService final : public pb::ServerService::Service {
   grpc::Status DeleteReplica(grpc::ServerContext* context, const pb::ReplicaRequest* request,
                              pb::ReplicaReply*) override {
     const absl::Status status = CallDisk(*context, request->disk_id(), &DiskService::DeleteReplica, *request);
-    if (status.ok() && request->is_volume_deleted()) deleted_volume_ids_.AddValue(request->volume_id());
+    if (status.ok() && request->is_volume_deleted()) deletions_.AddVolume(request->volume_id());
     return ToGrpcStatus(status);
   }
 
@@ -136,7 +136,7 @@ class ServerRpcService final : public pb::ServerService::Service {
 
   absl::Status CollectReplicas(const grpc::ServerContext& context, pb::ListReplicasReply& reply) {
     SW_RETURN_IF_ERROR(Authorize(context));
-    for (const VolumeId volume_id : deleted_volume_ids_.CopyValues()) reply.add_deleted_volume_ids(volume_id);
+    for (const VolumeId volume_id : deletions_.ListVolumes()) reply.add_deleted_volume_ids(volume_id);
     for (uint32_t index = 0; index < config_.disk_paths.size(); ++index) {
       if (disks_.group().GetMember(index).disk_id == 0) continue;
       const auto promise = std::make_shared<std::promise<std::vector<pb::StoredReplica>>>();
@@ -197,8 +197,7 @@ class ServerRpcService final : public pb::ServerService::Service {
 
   const ServerConfig& config_;
   DiskPool& disks_;
-  // After a restore of etcd, these keep the replicas on other servers from being recovered.
-  RecentValues<VolumeId, 4096> deleted_volume_ids_;
+  DeletionFile deletions_{config_.run_directory};
 };
 
 }  // namespace

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from case_helpers import MIB, check_promise, wait_for_promise
+from case_helpers import MIB, check_promise, known_bug, wait_for_promise
 from control_helpers import list_check_codes, run_etcdctl, wait_for_control_plane
 from restore_helpers import (NEW_DATA, OLD_DATA, check_content, create_written_volume, has_search_ended,
                              restore_etcd, retry_command, save_snapshot, stop_control_plane, wait_for_check,
@@ -191,16 +191,22 @@ def test_volume_that_waits_for_a_server_can_be_deleted_for_good(start_cluster):
     check_promise(not cluster.list_volumes(), "the deleted volume has returned")
 
 
-def test_deleted_volume_stays_deleted_after_its_disk_is_replaced(start_cluster):
-    cluster = start_cluster(servers=3, disks_per_server=1)
+@pytest.mark.parametrize("fault, replaced_servers", [
+    ("power-loss", ["server1"]), ("stop", ["server0", "server1"]),
+    pytest.param("power-loss", ["server0", "server1"], marks=known_bug("the reboots erase the deletion"))])
+def test_deleted_volume_stays_deleted_after_its_disk_is_replaced(start_cluster, fault, replaced_servers):
+    cluster = start_cluster(servers=3, disks_per_server=1, enable_power_loss=True)
     create_written_volume(cluster, OLD_DATA)
     save_snapshot(cluster)
     cluster.run("volume", "detach", "vol0")
     cluster.run("volume", "delete", "vol0", "--yes")
     for server in ("server0", "server1"):
         wait_for_replica_count(cluster, server)
-    cluster.run("cluster", "stop", "server0", "server1")
-    (cluster.directory / "server1/data/disk0.img").unlink()
+    wait_for_control_plane(lambda: not run_etcdctl(cluster, "get", "--prefix", "/sidewinder/tombstones/"),
+                           "the deletions are durable")
+    cluster.run("cluster", fault, "server0", "server1")
+    for server in replaced_servers:
+        (cluster.directory / server / "data/disk0.img").unlink()
     cluster.run("cluster", "start", "server0", "server1")
     restore_etcd(cluster)
     wait_for_recovery(cluster)
@@ -222,6 +228,7 @@ def test_volume_that_was_deleted_while_a_server_was_down_stays_deleted(start_clu
     stop_control_plane(cluster)
     if case == "after_snapshot_with_restart":
         cluster.run("cluster", "stop", "server0")
+        (cluster.directory / "server0/run/deletions").unlink()  # As a reboot does.
         cluster.run("cluster", "start", "server0")
     cluster.run("cluster", "start", "server1")
     restore_etcd(cluster)

@@ -409,6 +409,8 @@ def test_server_that_returns_after_the_recovery_leaves_nothing_behind(start_clus
         for server in ("server1", "server2"):
             wait_for_replica_count(cluster, server)
         cluster.run("cluster", "stop", "server1", "server2")
+        for server in ("server1", "server2"):
+            (cluster.directory / server / "run/deletions").unlink()  # As a reboot does.
     elif case == "replaced":
         (cluster.directory / "server0/data/disk0.img").unlink()
     cluster.run("cluster", "up")
