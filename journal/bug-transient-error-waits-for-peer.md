@@ -20,6 +20,13 @@
 
 **Failed attempt.** Merging alone gave a scrub mismatch in one of 3,000 simulator seeds. A retry can be sent again after a reconnection, or to the other replica once a later write has completed. So each resend merges too, such writes complete in order, and no copy is made while one is unanswered.
 
-**Open.** A discard of over 256 KiB has no such form, and still fails in that case (`test_long_discard_is_retried_below_a_later_write`, expected to fail). Its retry would need several requests for one write.
-
 **Test.** `RequestProgressTest.WriteIsRetriedBelowALaterOne`.
+
+## Long discards
+
+**Symptom.** A discard of over 256 KiB still got EIO in that case, since its merged data does not fit in a frame.
+
+**Fix.** Its retry is one request per later write's part and one per run of zeroes, and their replies count as one. A write can be answered before the parts that it does not overlap, so overlapping writes
+complete in order until the discard has. No test reaches the reconnection that needs this order.
+
+**Test.** `RequestProgressTest.LongDiscardIsRetriedBelowALaterWrite`, `RetryOrderTest`, and `test_long_discard_is_retried_below_later_writes` in `tests/integration/cases/test_request_progress.py`.

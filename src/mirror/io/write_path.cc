@@ -106,10 +106,11 @@ void WritePath::ResendWrites(Replica& replica) {
     const auto is_stored = [&](const PendingWrite* later) {
       return ((later->unanswered_mask | later->failed_mask) & replica.mask()) == 0;
     };
-    const Buffer data = write->is_reordered && write->range.length <= kMaxDataLength
-                            ? MergeLaterWrites(*write, is_stored)
-                            : write->data;
-    SendWrite(replica, MakeWriteHeader(write->range, data, sequence), data);
+    if (write->is_reordered) {
+      SendMergedWrite(*write, replica, is_stored);
+    } else {
+      SendWrite(replica, MakeWriteHeader(write->range, write->data, sequence), write->data);
+    }
   }
 }
 
@@ -135,40 +136,77 @@ void WritePath::RetryWrite(PendingWrite& write, Replica& replica) {
   const auto is_overwritten = [&](const PendingWrite* later) {
     return (later->failed_mask & replica.mask()) == 0;
   };
-  Buffer data = write.data;
-  if (std::ranges::any_of(later_writes, is_overwritten)) {
-    if (write.range.length > kMaxDataLength) return;
+  const bool overwrites_later_write = std::ranges::any_of(later_writes, is_overwritten);
+  if (overwrites_later_write) {
     CountRareBranch("mirror.retry_includes_later_write");
     write.is_reordered = true;
     for (PendingWrite* later : later_writes) {
       later->is_reordered = true;
       later->unrefused_mask = kAllReplicasMask;
     }
-    data = MergeLaterWrites(write, is_overwritten);
   }
   CountRareBranch("mirror.failed_write_retried");
   write.failed_mask &= ~replica.mask();
   write.unanswered_mask |= replica.mask();
   write.unrefused_mask = kAllReplicasMask;
-  SendWrite(replica, MakeWriteHeader(write.range, data, write.sequence), data);
+  if (overwrites_later_write) return SendMergedWrite(write, replica, is_overwritten);
+  SendWrite(replica, MakeWriteHeader(write.range, write.data, write.sequence), write.data);
 }
 
-Buffer WritePath::MergeLaterWrites(const PendingWrite& write,
-                                   absl::FunctionRef<bool(const PendingWrite*)> is_included) {
+std::vector<WritePath::WritePart> WritePath::ListLaterParts(const PendingWrite& write,
+                                                            WriteFilter is_included) {
   const auto overlapping_writes = FindOverlappingWrites(write.range);
   RangeSet remaining_ranges({&write.range, 1});
-  WriteCapture capture(write.range);
+  std::vector<WritePart> parts;
   for (auto entry = overlapping_writes.rbegin(); *entry != &write && !remaining_ranges.IsEmpty(); ++entry) {
     const PendingWrite& later = **entry;
     if (!is_included(&later)) continue;
     for (const ByteRange run : remaining_ranges.GetRuns(later.range))
-      capture.AddWrite(
-          run, later.data.empty() ? Buffer() : later.data.Slice(run.offset - later.range.offset, run.length));
+      parts.push_back({run, later.data.empty()
+                                ? Buffer()
+                                : later.data.Slice(run.offset - later.range.offset, run.length)});
     remaining_ranges.Remove(later.range);
   }
-  if (!capture.HasWriteIn(write.range)) return write.data;
-  return capture.GetLatestContent(write.data.empty() ? Buffer::AllocateZeroed(write.range.length)
-                                                     : write.data);
+  return parts;
+}
+
+void WritePath::SendMergedWrite(const PendingWrite& write, Replica& replica, WriteFilter is_included) {
+  std::vector<WritePart> parts = ListLaterParts(write, is_included);
+  Buffer data = write.data;
+  if (!parts.empty()) {
+    if (write.range.length > kMaxDataLength) return SendSplitDiscard(write, replica, std::move(parts));
+    WriteCapture capture(write.range);
+    for (const WritePart& part : parts) capture.AddWrite(part.range, part.data);
+    data = capture.GetLatestContent(data.empty() ? Buffer::AllocateZeroed(write.range.length) : data);
+  }
+  SendWrite(replica, MakeWriteHeader(write.range, data, write.sequence), data);
+}
+
+void WritePath::SendSplitDiscard(const PendingWrite& discard, Replica& replica,
+                                 std::vector<WritePart> parts) {
+  CountRareBranch("mirror.discard_retry_split");
+  last_split_sequence_ = std::max(last_split_sequence_, discard.sequence);
+  std::erase_if(parts, [](const WritePart& part) { return part.data.empty(); });
+  RangeSet zero_ranges({&discard.range, 1});
+  for (const WritePart& part : parts) zero_ranges.Remove(part.range);
+  for (const ByteRange run : zero_ranges.GetRuns()) parts.push_back({run, {}});
+  struct Replies {
+    FrameHeader request;
+    size_t missing_count;
+    Frame reply;  // A disconnection takes precedence over an error, and an error over a success.
+  };
+  const auto replies = std::make_shared<Replies>(
+      Replies{MakeWriteHeader(discard.range, discard.data, discard.sequence), parts.size()});
+  for (const WritePart& part : parts) {
+    replica.link.Send(MakeWriteHeader(part.range, part.data, discard.sequence), part.data,
+                      [this, &replica, replies](const FrameHeader&, Frame reply) {
+                        if (IsSuccessful(replies->reply) || IsDisconnected(reply))
+                          replies->reply = std::move(reply);
+                        --replies->missing_count;
+                        if (replies->missing_count == 0)
+                          HandleReply(replica, replies->request, replies->reply);
+                      });
+  }
 }
 
 void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const Frame& reply) {
@@ -216,10 +254,11 @@ void WritePath::CompleteIfAnswered(PendingWrite& write) {
   if ((write.unanswered_mask & required_mask) != 0) return;
   const bool is_stored = (write.failed_mask & required_mask) == 0;
   if (!is_stored && (context_.replicas.GetInSyncMask() & ~write.failed_mask) != 0) return;
-  // A failure can overtake an earlier write, and a success an earlier write's retry. Captures and retries
-  // rely on overlapping writes leaving in order.
-  if ((!is_stored || write.is_reordered) && pending_writes_.front().first != write.sequence &&
-      FindOverlappingWrites(write.range).front() != &write) {
+  // A failure can overtake an earlier write, and a success an earlier write's retry or the other parts of a
+  // split discard. Captures and retries rely on overlapping writes leaving in order.
+  const uint64_t oldest_sequence = pending_writes_.front().first;
+  if ((!is_stored || write.is_reordered || oldest_sequence <= last_split_sequence_) &&
+      oldest_sequence != write.sequence && FindOverlappingWrites(write.range).front() != &write) {
     needs_completion_pass_ = true;
     return context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
   }

@@ -87,16 +87,27 @@ class WritePath {
     StatusCallback callback;
   };
 
+  struct WritePart {
+    ByteRange range;
+    Buffer data;  // Empty for zeroes.
+  };
+  using WriteFilter = absl::FunctionRef<bool(const PendingWrite*)>;
+
   void ReleaseOldestHeldWrite();
   void ReleaseDueWrites();
   // Sends the writes that wait for another replica to a replica that failed them, and whose disk works again.
   void RetryFailedWrites();
-  // The retry lands on top of later writes, so it carries their data. A long discard cannot, and is then not
-  // sent. Requires that no later overlapping write has completed.
+  // The retry lands on top of later writes, so it carries their data. Requires that no later overlapping
+  // write has completed.
   void RetryWrite(PendingWrite& write, Replica& replica);
-  // Returns the data of `write`, overwritten by the later writes that `is_included` selects.
-  Buffer MergeLaterWrites(const PendingWrite& write,
-                          absl::FunctionRef<bool(const PendingWrite*)> is_included);
+  // Returns the latest content of the disjoint ranges in which the later writes that `is_included` selects
+  // overlap `write`.
+  std::vector<WritePart> ListLaterParts(const PendingWrite& write, WriteFilter is_included);
+  // Sends `write`, overwritten by the later writes that `is_included` selects.
+  void SendMergedWrite(const PendingWrite& write, Replica& replica, WriteFilter is_included);
+  // Sends a discard whose merged data exceeds a frame as one request per part, and handles their replies as
+  // one.
+  void SendSplitDiscard(const PendingWrite& discard, Replica& replica, std::vector<WritePart> parts);
   void SendWrite(Replica& replica, const FrameHeader& header, const Buffer& data);
   void HandleReply(Replica& replica, const FrameHeader& request, const Frame& reply);
   void CompleteIfAnswered(PendingWrite& write);
@@ -110,6 +121,7 @@ class WritePath {
   // The pending writes up to `indexed_sequence_`. A query adds the later ones, so most writes never enter it.
   RangeIndex pending_ranges_;
   uint64_t indexed_sequence_ = 0;
+  uint64_t last_split_sequence_ = 0;  // The highest of SendSplitDiscard.
   std::vector<std::weak_ptr<WriteCapture>> captures_;
   bool needs_completion_pass_ = false;
   bool may_have_failed_writes_ = false;

@@ -123,6 +123,7 @@ void Membership::Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_
   record.set_proposal_number(++last_proposal_number_);
   proposed_size_bytes_ = context_.layout().size_bytes();
   record.set_size_bytes(proposed_size_bytes_);
+  record.set_complete_write_sequence(complete_sequence_);
   for (const Replica* replica : replicas.Select(mask)) record.add_in_sync_replica_ids(replica->id());
   const ReplicaMask ejected_mask = replicas.GetInSyncMask() & ~mask & ~replicas.GetSurplusMask();
   record.set_ejection_count(ejection_count_ + std::popcount(ejected_mask));
@@ -170,6 +171,7 @@ void Membership::ProposeRejoin(const Replica& replica) {
   if (IsProposed(ProposalKind::kReduction) || IsProposed(ProposalKind::kRejoin) || is_awaiting_etcd_) return;
   // etcd may hold an earlier rejoin, and must not lose a replica that is still required.
   rejoining_mask_ |= replica.mask();
+  complete_sequence_ = write_path_.GetCompletedSequence();
   Propose(ProposalKind::kRejoin, context_.replicas.GetInSyncMask() | rejoining_mask_);
 }
 

@@ -48,6 +48,8 @@ class Membership {
     may_be_copy_ = may_be_copy;
   }
   void SetEjectionCount(uint64_t ejection_count) { ejection_count_ = ejection_count; }
+  // See MembershipRecord.complete_write_sequence.
+  void SetCompleteSequence(uint64_t sequence) { complete_sequence_ = sequence; }
 
   // Starts storing `mask`, a non-empty subset of the in-sync replicas, on its members. Commits nothing, and
   // replaces any other proposal. If that reduction is already proposed, it can only become final.
@@ -147,6 +149,7 @@ class Membership {
   std::optional<Proposal> proposal_;
   uint64_t last_proposal_number_ = 0;
   uint64_t ejection_count_ = 0;
+  uint64_t complete_sequence_ = 0;
   uint64_t proposed_size_bytes_ = 0;
   ReplicaMask rejoining_mask_ = 0;
   ReplicaMask flagging_mask_ = 0;  // Stale replicas with an outstanding request of FlagInconsistent.

@@ -12,6 +12,7 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kMergeRetryInterval = 100ms;
+constexpr Duration kDevicePollInterval = 10ms;
 constexpr int kMaxOutstandingMergeCount = 64;
 
 std::vector<uint64_t> ListMountIds(const ReplicaSet::List& replicas) {
@@ -22,8 +23,8 @@ std::vector<uint64_t> ListMountIds(const ReplicaSet::List& replicas) {
 }
 
 // True if `source` may hold a write that `target` lacks, and a checkpoint has dropped it from a list.
-bool MayLackUnlistedWrite(const Replica& target, const Replica& source) {
-  const uint64_t intact_sequence = GetIntactSequence(target);
+bool MayLackUnlistedWrite(const Replica& target, const Replica& source, uint64_t complete_sequence) {
+  const uint64_t intact_sequence = GetIntactSequence(target, complete_sequence);
   const auto is_truncated = [&](const Replica& replica) {
     const pb::ReplayedWrites& writes = replica.open_state.reply().replayed_writes();
     return writes.is_truncated() && writes.base_sequence() > intact_sequence;
@@ -41,17 +42,18 @@ bool IsMountVerified(const Replica& replica) {
          state.NamesCurrentMount(state.reply().intent_base_marks());
 }
 
-uint64_t GetIntactSequence(const Replica& replica) {
+uint64_t GetIntactSequence(const Replica& replica, uint64_t complete_sequence) {
   const pb::OpenReply& reply = replica.open_state.reply();
-  return reply.has_intact_write_sequence() && !IsMountVerified(replica) ? reply.intact_write_sequence()
-                                                                        : reply.last_write_sequence();
+  const bool has_gap = reply.has_intact_write_sequence() && !IsMountVerified(replica);
+  return std::max(has_gap ? reply.intact_write_sequence() : reply.last_write_sequence(), complete_sequence);
 }
 
-RecentWriteMerger::RecentWriteMerger(MirrorContext& context, ReplicaMask candidate_mask)
+RecentWriteMerger::RecentWriteMerger(MirrorContext& context, ReplicaMask candidate_mask,
+                                     uint64_t complete_sequence)
     : context_(context),
       candidate_mask_(candidate_mask),
       mount_ids_(ListMountIds(context.replicas.Select(candidate_mask))),
-      optional_deadline_(context.clock.GetTime() + kHealthyLatency) {
+      start_time_(context.clock.GetTime()) {
   const ReplicaSet::List replicas = context_.replicas.Select(candidate_mask);
   uint64_t unlisted_sequence = 0;
   for (const Replica* replica : replicas) {
@@ -62,16 +64,18 @@ RecentWriteMerger::RecentWriteMerger(MirrorContext& context, ReplicaMask candida
   }
   for (const Replica* replica : replicas) {
     Candidate& candidate = candidates_[replica->slot_index];
-    candidate.intact_sequence = GetIntactSequence(*replica);
+    candidate.intact_sequence = GetIntactSequence(*replica, complete_sequence);
     if (candidate.intact_sequence >= unlisted_sequence) recent_mask_ |= replica->mask();
     for (const Replica* source : replicas) {
-      if (MayLackUnlistedWrite(*replica, *source)) unmergeable_mask_ |= replica->mask();
+      if (MayLackUnlistedWrite(*replica, *source, complete_sequence)) unmergeable_mask_ |= replica->mask();
     }
     for (const auto& write : replica->open_state.reply().replayed_writes().writes()) {
       if (!write.is_zero()) candidate.probe_range = ByteRange{write.offset(), kSectorSize};
     }
     candidate.needs_probe_range = !candidate.probe_range && !IsMountVerified(*replica);
-    if (!IsMountVerified(*replica) && replica->open_state.reply().has_replayed_writes()) PlanCopies(*replica);
+    candidate.needs_device_read = !candidate.probe_range && IsMountVerified(*replica);
+    if (!IsMountVerified(*replica) && replica->open_state.reply().has_replayed_writes())
+      PlanCopies(*replica, complete_sequence);
   }
 }
 
@@ -94,7 +98,7 @@ void RecentWriteMerger::ReadOverwrittenZeroes(std::vector<Copy>& writes, size_t 
   }
 }
 
-void RecentWriteMerger::PlanCopies(const Replica& target) {
+void RecentWriteMerger::PlanCopies(const Replica& target, uint64_t complete_sequence) {
   Candidate& candidate = candidates_[target.slot_index];
   const pb::ReplayedWrites& own_writes = target.open_state.reply().replayed_writes();
   // The target has all of these writes. Another range with such a sequence is a resync's copy, or a
@@ -109,7 +113,7 @@ void RecentWriteMerger::PlanCopies(const Replica& target) {
     for (const auto& write : source->open_state.reply().replayed_writes().writes()) {
       const ByteRange range{write.offset(), write.length()};
       // The target may hold a later write than any other, without listing it.
-      if (write.sequence() > own_writes.base_sequence() &&
+      if (write.sequence() > std::max(own_writes.base_sequence(), complete_sequence) &&
           (source == &target || !stored_sequences.contains(write.sequence()))) {
         writes.push_back({source->id(), range, write.sequence(), write.is_zero()});
       } else if (source != &target && !write.is_zero()) {
@@ -197,11 +201,11 @@ std::string RecentWriteMerger::DescribeWait() const {
 bool RecentWriteMerger::ProbeReads(ReplicaMask mask) {
   for (Replica* replica : context_.replicas.Select(mask)) {
     Candidate& candidate = candidates_[replica->slot_index];
-    if (!candidate.probe_range && !candidate.needs_probe_range) return true;
+    if (!candidate.probe_range && !candidate.needs_probe_range && !candidate.needs_device_read) return true;
     if (candidate.is_probing || !context_.clock.CheckDeadline(retry_time_)) continue;
     candidate.is_probing = true;
     if (!candidate.probe_range) {
-      FetchProbeRange(*replica);
+      candidate.needs_device_read ? PollDeviceRead(*replica) : FetchProbeRange(*replica);
       continue;
     }
     ReadAroundDamage(*replica, *candidate.probe_range, FailedWrites::kInclude,
@@ -228,11 +232,27 @@ void RecentWriteMerger::FetchProbeRange(Replica& replica) {
       }));
 }
 
+void RecentWriteMerger::PollDeviceRead(Replica& replica) {
+  replica.link.AwaitRecordReceipt(
+      scope_.Bind([this, slot_index = replica.slot_index](const FrameHeader&, const Frame& reply) {
+        candidates_[slot_index].is_probing = false;
+        pb::ProgressReply progress;
+        if (!IsSuccessful(reply) || !ParseMessage(reply.payload, progress))
+          return RecordRead(slot_index, absl::UnavailableError("the server has reported no progress"));
+        const Duration wait_duration = context_.clock.GetTime() - start_time_;
+        if (std::cmp_less_equal(progress.read_idle_microseconds(), wait_duration / 1us))
+          return RecordRead(slot_index, absl::OkStatus());
+        if (wait_duration >= kHealthyLatency)
+          return RecordRead(slot_index, absl::InternalError("its disk completes no read"));
+        retry_time_ = context_.clock.GetTime() + kDevicePollInterval;
+      }));
+}
+
 void RecentWriteMerger::RecordRead(int slot_index, const absl::Status& status) {
   context_.clock.WakeNow();
   if (status.ok()) {
     candidates_[slot_index].probe_range.reset();
-    candidates_[slot_index].needs_probe_range = false;
+    candidates_[slot_index].needs_probe_range = candidates_[slot_index].needs_device_read = false;
   } else {
     retry_time_ = context_.clock.GetTime() + kMergeRetryInterval;
   }
@@ -248,7 +268,8 @@ bool RecentWriteMerger::StartCopies(const Replica& target) {
   };
   const bool can_copy = !target.is_failing_writes() &&
                         (candidate.outstanding_count > 0 || is_source_open(candidate.copies.front()));
-  if (candidate.required_count == 0 && (!can_copy || context_.clock.CheckDeadline(optional_deadline_)))
+  if (candidate.required_count == 0 &&
+      (!can_copy || context_.clock.CheckDeadline(start_time_ + kHealthyLatency)))
     return true;
   while (!target.is_failing_writes() && !candidate.copies.empty() &&
          candidate.outstanding_count < kMaxOutstandingMergeCount &&

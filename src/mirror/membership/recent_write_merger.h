@@ -14,8 +14,9 @@ namespace sidewinder {
 // the disk cannot have lost anything since.
 bool IsMountVerified(const Replica& replica);
 // Returns the sequence up to which the replica's journal has no gap. A record that a mount took for torn may
-// have been acknowledged and then damaged. Later writes do not make up for it.
-uint64_t GetIntactSequence(const Replica& replica);
+// have been acknowledged and then damaged. Later writes do not make up for it. The result is at least
+// `complete_sequence`, the complete_write_sequence of the highest record.
+uint64_t GetIntactSequence(const Replica& replica, uint64_t complete_sequence);
 
 // Gives each remounted replica that an attach keeps the latest writes of the other candidates' journals.
 //
@@ -32,7 +33,7 @@ class RecentWriteMerger {
  public:
   // Plans from the current open replies. On a server of an earlier release, a copy removes the list of
   // writes.
-  RecentWriteMerger(MirrorContext& context, ReplicaMask candidate_mask);
+  RecentWriteMerger(MirrorContext& context, ReplicaMask candidate_mask, uint64_t complete_sequence);
 
   bool IsFor(ReplicaMask candidate_mask) const;
   // Returns the open replicas to keep once they have every write, and until then 0. They are those of
@@ -56,18 +57,22 @@ class RecentWriteMerger {
     int required_count = 0;                // Of its unfinished copies.
     std::optional<ByteRange> probe_range;  // Holds data. Set until a read of it has succeeded.
     bool needs_probe_range = false;        // It was remounted, and lists no write with data.
+    // It was not remounted, and lists no write with data. Its server may answer any read from its cache.
+    bool needs_device_read = false;
     bool is_probing = false;
     absl::Status read_error;  // Of its last read.
   };
 
   // Appends a copy for each part of `range` that a discard in `writes`, from `first_index` on, covers.
   static void ReadOverwrittenZeroes(std::vector<Copy>& writes, size_t first_index, ByteRange range);
-  void PlanCopies(const Replica& target);
+  void PlanCopies(const Replica& target, uint64_t complete_sequence);
   ReplicaMask SelectTargets(ReplicaMask preferred_mask) const;
   // Returns true if a replica of `mask` can be read, and otherwise tests them.
   bool ProbeReads(ReplicaMask mask);
   // Selects the first allocated sector. A replica without one needs no test.
   void FetchProbeRange(Replica& replica);
+  // Makes the server probe its device, and succeeds if that has completed a read since start_time_.
+  void PollDeviceRead(Replica& replica);
   // Returns true once `target` needs no further copy.
   bool StartCopies(const Replica& target);
   void StartCopy(int slot_index, const Copy& copy);
@@ -79,7 +84,7 @@ class RecentWriteMerger {
   MirrorContext& context_;
   const ReplicaMask candidate_mask_;
   const std::vector<uint64_t> mount_ids_;  // Of the candidates.
-  const MonotonicTime optional_deadline_;
+  const MonotonicTime start_time_;
   std::array<Candidate, kMaxReplicaCount> candidates_;  // By slot.
   ReplicaMask recent_mask_ = 0;       // The other journals list every write that these replicas may lack.
   ReplicaMask unmergeable_mask_ = 0;  // A truncated list may omit such a write, so they are never kept.

@@ -175,6 +175,18 @@ pb::MembershipRecord Recovery::GetHighestRecord() const {
   return highest;
 }
 
+// A controller of an earlier release removes the field from etcd's copy.
+uint64_t Recovery::FindCompleteSequence(const pb::MembershipRecord& highest_record) const {
+  if (!IsFromOwner(highest_record)) return 0;
+  uint64_t sequence = highest_record.complete_write_sequence();
+  for (const Replica* replica : context_.replicas.Select()) {
+    const pb::MembershipRecord& record = replica->open_state.reply().record();
+    if (GetVersion(record) == GetVersion(highest_record))
+      sequence = std::max(sequence, record.complete_write_sequence());
+  }
+  return sequence;
+}
+
 void Recovery::AdoptMissingMarks(const pb::MembershipRecord& record) {
   for (Replica* replica : context_.replicas.Select())
     replica->expected_mark.Initialize(FindMark(record.marks(), replica->id()).value_or(WriteMark{}));
@@ -301,6 +313,7 @@ void Recovery::DecideInSyncSet() {
   }
   if (etcd_record_) CheckMarks(*etcd_record_);
   if (etcd_record_ || witness_record_) CheckMarks(highest_record);
+  complete_sequence_ = FindCompleteSequence(highest_record);
   const AttachDecision decision = DecideAttach(CollectEvidence());
   const ReplicaMask candidate_mask = decision.candidate_mask;
   const ReplicaMask open_mask = candidate_mask & context_.replicas.GetMask(&Replica::IsUsable);
@@ -322,6 +335,7 @@ void Recovery::DecideInSyncSet() {
 
   // A prepared record already counts the ejection that the commit is about to count.
   membership_.SetEjectionCount(witness_record_.value_or(highest_record).ejection_count());
+  membership_.SetCompleteSequence(complete_sequence_);
   // Only now, since a record that was the highest earlier may predate the repair of a replica that was not
   // yet open.
   if (witness_record_) AdoptMissingMarks(*witness_record_);
@@ -342,7 +356,8 @@ void Recovery::DecideInSyncSet() {
 }
 
 ReplicaMask Recovery::MergeRecentWrites(ReplicaMask preferred_mask, ReplicaMask candidate_mask) {
-  if (!merger_ || !merger_->IsFor(candidate_mask)) merger_.emplace(context_, candidate_mask);
+  if (!merger_ || !merger_->IsFor(candidate_mask))
+    merger_.emplace(context_, candidate_mask, complete_sequence_);
   const ReplicaMask merged_mask = merger_->Advance(preferred_mask);
   if (merged_mask == 0) {
     wait_reason_ = merger_->DescribeWait();
@@ -362,6 +377,7 @@ void Recovery::InitializeDataPath() {
                                                              : FindMark(base_marks, replica->id()));
     context_.writes.SkipSequencesUpTo(replica->open_state.reply().last_write_sequence() + kSequenceGap);
   }
+  context_.writes.SkipSequencesUpTo(complete_sequence_ + kSequenceGap);
   initial_write_sequence_ = context_.writes.last_sequence();
 }
 
@@ -388,7 +404,7 @@ ReplicaMask Recovery::FindUnverifiableReplicas(ReplicaMask candidate_mask) const
   ReplicaMask remounted_mask = 0;
   bool has_trusted_intent = false;
   for (const Replica* replica : replicas.Select(candidate_mask)) {
-    highest_sequence = std::max(highest_sequence, GetIntactSequence(*replica));
+    highest_sequence = std::max(highest_sequence, GetIntactSequence(*replica, complete_sequence_));
     if (IsMountVerified(*replica)) {
       has_trusted_intent |= replica->difference.HasIntent();
     } else {
@@ -396,7 +412,7 @@ ReplicaMask Recovery::FindUnverifiableReplicas(ReplicaMask candidate_mask) const
     }
   }
   return remounted_mask & replicas.GetMask([&](const Replica& replica) {
-    return has_trusted_intent || GetIntactSequence(replica) < highest_sequence;
+    return has_trusted_intent || GetIntactSequence(replica, complete_sequence_) < highest_sequence;
   });
 }
 

@@ -58,6 +58,8 @@ class Recovery {
   void CheckGeneration();
 
   pb::MembershipRecord GetHighestRecord() const;
+  // Returns the complete_write_sequence of `highest_record`, or of another holder's copy of it.
+  uint64_t FindCompleteSequence(const pb::MembershipRecord& highest_record) const;
   void AdoptMissingMarks(const pb::MembershipRecord& record);
   void CheckMarks(const pb::MembershipRecord& record);
   void HandleFetchedRecord(const pb::MembershipRecord& record);
@@ -101,7 +103,8 @@ class Recovery {
   ReplicaMask unresponsive_mask_ = 0;                   // Dropped for not storing the record.
   std::optional<MonotonicTime> first_fence_time_;       // Since when there are candidates.
   SectorSet intent_;                                    // Of every replica that has been kept.
-  SectorSet unreconciled_intent_;  // The same without a known mismatch, which a resync must still compare.
+  SectorSet unreconciled_intent_;   // The same without a known mismatch, which a resync must still compare.
+  uint64_t complete_sequence_ = 0;  // Of the highest record.
   uint64_t initial_write_sequence_ = 0;  // Precedes this mirror's first write.
   std::optional<RecentWriteMerger> merger_;
   EjectionEvidence evidence_;

@@ -72,3 +72,21 @@ def test_attach_after_a_power_loss_does_not_repeat_a_resync(cluster):
     for server in SERVERS:
         cluster.run("fault", "slow", server, "--median", "5ms", "--p99", "6ms")
     check_first_read(cluster, uri)
+
+
+def test_unreadable_replica_that_kept_running_does_not_displace_its_restarted_peer(cluster):
+    uri = cluster.create_attached_volumes(1, "16M")["vol0"]
+    with connect_nbd(uri) as client:
+        client.pwrite(DATA * 256, 0)
+        client.pwrite(DATA, 0)  # It stays in the servers' caches.
+    cluster.run("cluster", "power-loss", "host0", "server1")
+    cluster.run("cluster", "start", "server1")
+    cluster.run("fault", "fail", "server0", "--ops", "reads")
+    cluster.run("cluster", "start", "host0")
+    with connect_nbd(uri, 10) as client:
+        buffer = nbd.Buffer(MIB)
+        cookie = client.aio_pread(buffer, 0)
+        is_answered = wait_for_request(client, cookie, 4)
+        cluster.run("fault", "clear", "server0")
+        assert is_answered or wait_for_request(client, cookie, READ_TIMEOUT)
+    assert buffer.to_bytearray() == DATA * 256

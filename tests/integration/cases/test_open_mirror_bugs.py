@@ -50,17 +50,6 @@ def test_paused_replica_is_not_ejected_before_the_first_write_error_of_its_peer(
                       "the intact replica was ejected")
 
 
-@known_bug("the retry of a discard over 256 KiB cannot carry the data of a later write")
-def test_long_discard_is_retried_below_a_later_write():
-    run_disabled_test("mirror_test", "RequestProgressTest.DISABLED_LongDiscardIsRetriedBelowALaterWrite")
-
-
 @known_bug("a reboot before the first heartbeat removes the evidence of a write since the lost mount")
 def test_old_mark_spares_a_last_copy_after_a_reboot():
     run_disabled_test("mirror_test", "LostMountRebootTest.DISABLED_OldMarkSparesALastCopyAfterAReboot")
-
-
-@known_bug("the target of a resync keeps the sequence of an unacknowledged write that its source lacks")
-def test_unacknowledged_write_does_not_make_a_resync_target_look_newer():
-    run_disabled_test("mirror_test", "EachServer/NewestWriteDamageTest."
-                      "DISABLED_UnacknowledgedWriteDoesNotMakeAResyncTargetLookNewer/0")

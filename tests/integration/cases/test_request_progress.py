@@ -72,6 +72,22 @@ def test_request_is_retried_after_a_transient_error(volume, operations, peer_fau
     check_promise(is_answered, "the request still waits 2 s after server0 has recovered")
 
 
+def test_long_discard_is_retried_below_later_writes(volume):
+    cluster, uri = volume
+    with connect_nbd(uri) as client, ThreadPoolExecutor() as executor:
+        client.pwrite(b"a" * MIB, 0)
+        cluster.run("fault", "freeze", "server1")
+        cluster.run("fault", "fail", "server0", "--ops", "writes")
+        cookies = [client.aio_trim(MIB, 0)]
+        assert not wait_for_request(client, cookies[0], 0.3)
+        clear_command = executor.submit(cluster.run, "fault", "clear", "server0")
+        while not clear_command.done() or len(cookies) % 20 != 0:
+            cookies.append(client.aio_pwrite(b"b" * 4 * KIB, 4 * KIB * (len(cookies) % 20)))
+            client.poll(5)
+        assert all(wait_for_request(client, cookie, 20) for cookie in cookies)
+        assert client.pread(MIB - 80 * KIB, 80 * KIB) == bytes(MIB - 80 * KIB)
+
+
 @pytest.mark.isolated
 @pytest.mark.parametrize("fault", ["fail", "remove"])
 def test_read_does_not_wait_for_the_ejection_of_a_dead_disk(volume, fault):

@@ -265,10 +265,31 @@ class NewestWriteDamageTest : public DamageTest, public testing::WithParamInterf
     ASSERT_TRUE(world_.WaitUntil([&] { return world_.FindOwner(kVolumeId) != nullptr; }));
   }
 
+  // Afterwards, peer_ has a higher write sequence than server_, its source.
+  void ResyncPeerWithUnacknowledgedWrite() {
+    server_.SetFault(FreezeFault{});
+    StartWrite();
+    world_.RunFor(10ms);
+    host0_.Crash();
+    server_.Crash();
+    peer_.Crash();
+    server_.Start();
+    host0_.Start();
+    world_.RunFor(5s);
+    Read();
+    peer_.Start();
+    WaitUntilSettled();
+    world_.RunFor(15s);
+  }
+
   // Every node loses power, and server_ returns unreadable.
   void ExpectNoEjectionWhileReadsFail() {
     LosePowerAndSetFault(server_, FailFault{OperationFilter::kReads});
-    const Request read = StartRead();
+    ExpectReadToWaitForServer();
+  }
+
+  void ExpectReadToWaitForServer() {
+    const Request read = StartRead(kData);
     EXPECT_TRUE(KeepsWaiting(read, 5s));
     EXPECT_THAT(ListEjections(), testing::IsEmpty());
     server_.ClearFaults();
@@ -432,6 +453,19 @@ TEST_P(NewestWriteDamageTest, UnreadableReplicaThatListsOnlyADiscardDoesNotDispl
   ExpectNoEjectionWhileReadsFail();
 }
 
+// server_ keeps running, and has the volume's first block in its cache.
+TEST_P(NewestWriteDamageTest, UnreadableReplicaThatWasNotRemountedDoesNotDisplaceItsPeer) {
+  Write();
+  host0_.LosePower();
+  peer_.LosePower();
+  peer_.Start();
+  server_.SetFault(FailFault{OperationFilter::kReads});
+  host0_.Start();
+  world_.RunFor(3s);
+  EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr(server_.name() + " fails reads"));
+  ExpectReadToWaitForServer();
+}
+
 TEST_P(NewestWriteDamageTest, IdleResyncDoesNotMakeItsTargetLookNewer) {
   peer_.Crash();
   Write();
@@ -446,23 +480,35 @@ TEST_P(NewestWriteDamageTest, IdleResyncDoesNotMakeItsTargetLookNewer) {
   ExpectEqualReplicas();
 }
 
-// An open bug. tests/integration/cases/test_open_mirror_bugs.py runs it as an expected failure.
-TEST_P(NewestWriteDamageTest, DISABLED_UnacknowledgedWriteDoesNotMakeAResyncTargetLookNewer) {
-  server_.SetFault(FreezeFault{});
-  StartWrite();
-  world_.RunFor(10ms);
-  host0_.Crash();
-  server_.Crash();
-  peer_.Crash();
-  server_.Start();
-  host0_.Start();
-  world_.RunFor(5s);
-  Read();
-  peer_.Start();
-  WaitUntilSettled();
-  world_.RunFor(15s);
+TEST_P(NewestWriteDamageTest, UnacknowledgedWriteDoesNotMakeAResyncTargetLookNewer) {
+  ResyncPeerWithUnacknowledgedWrite();
   LosePowerAndSetFault(peer_, FreezeFault{});
   EXPECT_FALSE(KeepsWaiting(StartRead(), 2s));
+}
+
+TEST_P(NewestWriteDamageTest, ResyncSourceStaysInSyncThroughLaterAttaches) {
+  ResyncPeerWithUnacknowledgedWrite();
+  const std::vector<std::string> ejections = ListEjections();
+  for (int power_loss_count = 0; power_loss_count < 2; ++power_loss_count) {
+    LosePowerAndSetFault(peer_, SlowFault{.median = 1ms, .p99 = 1ms});
+    Read();
+    world_.RunFor(15s);
+  }
+  EXPECT_EQ(ListEjections(), ejections);
+  ExpectEqualReplicas();
+}
+
+TEST_P(NewestWriteDamageTest, RejoinDoesNotHideTheLossOfALaterOwnersWrite) {
+  ResyncPeerWithUnacknowledgedWrite();
+  peer_.Crash();
+  RestartHost();
+  world_.RunFor(5s);
+  peer_.Start();
+  WaitUntilSettled();
+  RestartHost();
+  WaitUntilSettled();
+  Write(kDirectRange);
+  ExpectWriteToSurviveDamageAndPowerLoss(kDirectRange);
 }
 
 TEST_P(NewestWriteDamageTest, MergeDoesNotRepeatADiscardThatAResyncHasUndone) {

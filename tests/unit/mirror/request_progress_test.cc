@@ -66,10 +66,49 @@ TEST_F(RequestProgressTest, ShortDiscardIsRetriedBelowALaterWrite) {
   ExpectDiscardRetryBelowALaterWrite(kMaxDataLength);
 }
 
-// An open bug. tests/integration/cases/test_open_mirror_bugs.py runs it as an expected failure.
-TEST_F(RequestProgressTest, DISABLED_LongDiscardIsRetriedBelowALaterWrite) {
+TEST_F(RequestProgressTest, LongDiscardIsRetriedBelowALaterWrite) {
   ExpectDiscardRetryBelowALaterWrite(2 * kMaxDataLength);
 }
+
+// The parameter is the seed.
+class RetryOrderTest : public Scenario, public testing::WithParamInterface<uint64_t> {
+ protected:
+  RetryOrderTest() : Scenario({.seed = GetParam()}) {}
+};
+
+// server1 stores the requests in their original order, and server0 with retries and resends.
+TEST_P(RetryOrderTest, LongDiscardsAndWritesLeaveEqualReplicas) {
+  SeededRandom& random = world_.scheduler().random();
+  Write({0, kMiB});
+  server1_.SetFault(FreezeFault{});
+  server0_.SetFault(FailFault{});
+  std::vector<Request> requests;
+  const uint64_t reset_index = random.DrawInteger(40, 80);
+  for (uint64_t index = 0; index < 80; ++index) {
+    if (index == 30) {
+      server0_.ClearFaults();
+      server0_.SetFault(SlowFault{.median = 2ms, .p99 = 20ms});
+    }
+    if (index == 60 && random.DrawBool()) server1_.ClearFaults();
+    if (index == reset_index) {
+      server0_.Crash();
+      server0_.Start();
+    }
+    const uint64_t offset = random.DrawInteger(0, 1000) * kSectorSize;
+    requests.push_back(index % 8 == 0 ? StartRequest(GuestRequest::Kind::kWriteZeroes, {offset, 300 * kKiB})
+                                      : StartWrite({offset, 8 * kKiB}));
+    world_.RunFor(3ms);
+  }
+  for (const Request& request : requests) {
+    ASSERT_FALSE(KeepsWaiting(request, 5s));
+    FinishRequest(request);
+  }
+  Read({0, kMiB});
+  for (SimulatedServer& server : world_.servers()) server.ClearFaults();
+  ExpectEqualReplicas();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachSeed, RetryOrderTest, testing::Range<uint64_t>(1, 21));
 
 TEST_F(RequestProgressTest, ReadDoesNotWaitForTheEjectionOfADeadDisk) {
   server1_.SetFault(SlowFault{850ms, 850ms, 850ms});
