@@ -20,7 +20,7 @@ An independent model tester of the clients found two more faults in the conditio
 
 An independent model tester of handovers released a blocked destination in two ways (`test_destination_without_a_page_stays_blocked`). A reset of the source drained its refilled log, although the migration had ended. A destination that has been blocked for 1 s now takes a report of such a log as final. And a new attachment deleted the keeper's block file, so a detach now leaves one for that QEMU alone. The same tester showed that a VM which arrives paused blocks only after libvirt has destroyed its source; it sends no message earlier (`test_paused_guest_resumes_after_migration_ends_while_source_daemon_is_down`, an expected failure).
 
-**The blocked migration stays open.** QEMU reads the log at the final stop only if it has not seen a hangup, so a keeper could hold the socket and answer that stop. But the destination must not trust a keeper that may have died, and the keeper has no link to it. The proof would have to travel in guest memory, and the destination would have to check it before QEMU names the rings. That was designed but not built: it would leave the second before each reconnect, which is most of an ordinary restart. QEMU 11.1 itself fails a migration whose back end is disconnected.
+**The blocked migration stays open.** QEMU reads the log at the final stop only if it has not seen a hangup, so a keeper could hold the socket and answer that stop. But the destination must not trust a keeper that may have died, and the keeper has no link to it. The proof would have to travel in guest memory, and the destination would have to check it before QEMU names the rings. A prototype whose keeper held the socket for 3 s kept the page when the migration ended during the hold. But it lost the page when the migration ended just after it, which passes without the prototype: QEMU waits 1 s before it reconnects, so the hold only moves that second to after the daemon's return. It was discarded, since it would help only a long outage, and lengthen every ordinary restart. A fix needs the new daemon to take the connection over from the keeper, with its memory, rings and log. QEMU 11.1 itself fails a migration whose back end is disconnected.
 
 **Also open,** by the code: hosts that have had no contact since the destination QEMU started, or whose link fails without timeouts, look like a source whose daemon is down. If that daemon then stops during the migration, the destination runs without the pages.
 
@@ -31,5 +31,4 @@ the file of the inflight region. So the daemon locks that file, waits for a repl
 The cost: after such a reset during a migration, the destination blocks unless the guest starts its disk again before the migration ends.
 Tests: `test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_is_reset`, `test_paused_destination_runs_only_if_the_refilled_log_was_sent`.
 
-**Still open,** found by the same tester. A detach blocks an incoming QEMU for good although no log is lost
-(`test_destination_runs_after_it_is_attached_again_during_a_migration`).
+**A detach of the destination** has [its own entry](bug-reattached-destination.md).

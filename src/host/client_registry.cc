@@ -148,10 +148,10 @@ bool ClientRegistry::RefuseUnknownReconnect(uint64_t guest_id, uint64_t min_sequ
   return true;
 }
 
-std::vector<uint64_t> ClientRegistry::ListLostProcesses() const {
+std::vector<uint64_t> ClientRegistry::ListRetainedProcesses(bool is_revoked) const {
   std::vector<uint64_t> guest_ids;
   for (const Entry& entry : entries_) {
-    if (entry.is_retained && entry.sequence != 0 && entry.process != kUnknownProcess)
+    if (entry.is_retained && (entry.sequence == 0) == is_revoked && entry.process != kUnknownProcess)
       guest_ids.push_back(entry.process.Encode());
   }
   return guest_ids;

@@ -47,7 +47,8 @@ class ClientRegistry {
   // it. Returns true, and revokes it, if it may precede `min_sequence`.
   bool RefuseUnknownReconnect(uint64_t guest_id, uint64_t min_sequence);
   // Returns the encoded processes of the lost connections that are not revoked.
-  std::vector<uint64_t> ListLostProcesses() const;
+  std::vector<uint64_t> ListLostProcesses() const { return ListRetainedProcesses(/*is_revoked=*/false); }
+  std::vector<uint64_t> ListRevokedProcesses() const { return ListRetainedProcesses(/*is_revoked=*/true); }
 
   // Revokes the lost connections under a lower `sequence` for good, since a restore of etcd can lower it.
   // Spares a process that has another connection open.
@@ -67,6 +68,7 @@ class ClientRegistry {
     absl::Time refusal_time = absl::InfinitePast();
   };
 
+  std::vector<uint64_t> ListRetainedProcesses(bool is_revoked) const;
   void StoreEntries() const;
 
   const std::filesystem::path path_;

@@ -58,7 +58,6 @@ absl::Status GuestSockets::Listen() {
   if (assignment.mode() == pb::ATTACHMENT_MODE_STANDBY) RevokeAbsentClients();
   if (IsListening()) return absl::OkStatus();
   listen_sequence_ = assignment.sequence();
-  attachment_.router().guest_history().SetPermissionObserver(MakeBlockFileUpdater(block_path_));
   const auto accept_connection = [this](FileDescriptor socket) {
     AdmitClient(std::move(socket), [this](FileDescriptor admitted_socket, uint64_t guest_id,
                                           std::shared_ptr<void> registration) {
@@ -85,6 +84,12 @@ absl::Status GuestSockets::Listen() {
   SW_ASSIGN_OR_RETURN(auto vhost_user_export,
                       VhostUserExport::Listen(loop_, vhost_user_path_, attachment_.device(), options));
   SW_RETURN_IF_ERROR(SetGroup(vhost_user_path_));
+  // The file is left from a guest that may be incoming. If it ran without its disk, its source would be
+  // killed.
+  if (access(block_path_.c_str(), F_OK) == 0) {
+    for (const uint64_t guest_id : clients_.ListRevokedProcesses()) vhost_user_export->BlockKeeper(guest_id);
+  }
+  attachment_.router().guest_history().SetPermissionObserver(MakeBlockFileUpdater(block_path_));
   nbd_listener_ = std::move(nbd_listener);
   vhost_user_export_ = std::move(vhost_user_export);
   return absl::OkStatus();

@@ -38,6 +38,7 @@ class ListeningExport final : public VhostUserExport {
   }
 
   void BlockKeeper(uint64_t guest_id) override {
+    if (!session_ && !GetKeeperLock(guest_id).IsHeld()) return;
     const std::string path = GetPermanentBlockPath(options_.keeper_block_path, GetKeeperLock(guest_id));
     close(open(path.c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, 0600));
   }

@@ -182,7 +182,7 @@ def test_paused_destination_runs_only_if_the_refilled_log_was_sent(cluster, exit
     assert destination.read_buffer(1) == NEW_DATA
 
 
-@known_bug("a detach blocks every incoming QEMU that awaits the source's dirty log")
+@known_bug("a detach of the standby excludes its clients, so an incoming QEMU must not run")
 def test_destination_runs_after_it_is_attached_again_during_a_migration(cluster, source, destination):
     start_slow_migration(cluster, source, destination)
     assert source.read_data(slot=1) == NEW_DATA
@@ -192,6 +192,19 @@ def test_destination_runs_after_it_is_attached_again_during_a_migration(cluster,
     time.sleep(3)
     complete_migration_on_source(source)
     check_promise(destination.wait_for_resume(timeout=4), "the destination blocks")
+    assert destination.read_data() == NEW_DATA
+
+
+def test_destination_does_not_run_without_its_disk_after_it_is_attached_again(cluster, source, destination):
+    start_slow_migration(cluster, source, destination)
+    cluster.run("volume", "detach", "vol0", "--host", "host1")
+    attach_volume(cluster, "host1", "--standby")
+    complete_migration_on_source(source)
+    if destination.wait_for_resume(timeout=3):
+        check_promise(measure_wait(lambda: destination.read_data(timeout=6)) < 6, "it runs without its disk")
+    else:
+        source.run_qmp("cont")
+        assert source.read_data() == NEW_DATA
 
 
 @pytest.mark.parametrize("action", ["reset", "reattach"])
