@@ -351,6 +351,7 @@ absl::StatusOr<admin::ListEventsReply> FleetView::ListEvents(const admin::ListEv
   admin::ListEventsReply reply;
   std::vector<std::shared_ptr<const pb::Event>> events;
   cache_.ReadIndex([&](const FleetIndex& index) {
+    reply.set_restore_id(index.topology().cluster.restore_id());
     for (const auto& [key, event] : index.events()) {
       reply.set_last_sequence(std::max(reply.last_sequence(), event->sequence()));
       if (event->sequence() > request.after_sequence() && MatchesFilter(request.kind(), event->kind()) &&

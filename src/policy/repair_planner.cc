@@ -16,6 +16,8 @@ namespace {
 using Kind = RepairStep::Kind;
 
 constexpr Duration kRepairHostTimeout = 10s;
+// The connections of more would delay the host's guests whenever they all open at once.
+constexpr int kMaxActiveRepairsPerHost = 64;
 
 // Returns a retiring replica that can leave the layout, or 0.
 ReplicaId FindRetiredReplica(const pb::VolumeRecord& volume, const VolumeHealth& health,
@@ -109,6 +111,8 @@ std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, M
   previous_histories_ = std::exchange(histories_, {});
   Topology topology = fleet.topology;  // Also counts the load of the steps planned so far.
   std::vector<RepairStep> steps;
+  std::vector<PendingAttachment> pending_attachments;
+  absl::flat_hash_map<std::string, int> repair_counts;
   for (const SharedVolume& volume : fleet.volumes) {
     if (!topology.IsVerified(*volume)) continue;
     const VolumeHealth health = AssessVolume(*volume, topology);
@@ -116,11 +120,58 @@ std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, M
     if (!step) step = PlanLayoutCleanup(*volume, health, topology);
     if (!step) step = PlanReplacement(*volume, health, topology);
     if (!step) step = PlanAttachment(*volume, health, topology, current_time, unix_milliseconds);
+    if (volume->is_repair() && !IsRepairBlocked(*volume, health, current_time))
+      ++repair_counts[volume->owner_host()];
     if (!step) continue;
     step->volume = volume;
-    steps.push_back(*std::move(step));
+    if (step->kind == Kind::kAttach) {
+      pending_attachments.push_back({*std::move(step), health.available_copy_count});
+    } else {
+      steps.push_back(*std::move(step));
+    }
   }
+  AssignRepairHosts(std::move(pending_attachments), std::move(repair_counts), topology, steps);
   return steps;
+}
+
+// Such a repair may never end, so it must not keep others from its host.
+bool RepairPlanner::IsRepairBlocked(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                                    MonotonicTime current_time) const {
+  const auto history = histories_.find(volume.layout().volume_id());
+  if (history != histories_.end() &&
+      current_time - history->second.blocked_start_time.value_or(current_time) >= kRepairHostTimeout)
+    return true;
+  const bool awaits_replica = health.state == pb::admin::Volume::STALLED && !CanAttach(volume, health);
+  return awaits_replica || std::ranges::any_of(health.replicas, &ReplicaAssessment::IsStuck);
+}
+
+void RepairPlanner::AssignRepairHosts(std::vector<PendingAttachment> attachments,
+                                      absl::flat_hash_map<std::string, int> repair_counts, Topology& topology,
+                                      std::vector<RepairStep>& steps) {
+  const auto get_history = [&](const PendingAttachment& attachment) -> RepairHistory& {
+    return histories_.at(attachment.step.volume->layout().volume_id());
+  };
+  std::ranges::stable_sort(attachments, {}, [&](const PendingAttachment& attachment) {
+    return std::pair(get_history(attachment).has_failed, attachment.available_copy_count);
+  });
+  std::set<std::string> full_hosts;
+  for (const auto& [host, count] : repair_counts) {
+    if (count >= kMaxActiveRepairsPerHost && topology.IsHostUp(host)) full_hosts.insert(host);
+  }
+  Placer placer(topology, policy_.overcommit_ratio, random_);
+  for (PendingAttachment& attachment : attachments) {
+    if (full_hosts.size() == topology.host_presence_counts.size()) return;
+    std::set<std::string>& failed_hosts = get_history(attachment).failed_hosts;
+    if (!failed_hosts.empty() && !placer.ChooseRepairHost(failed_hosts)) failed_hosts.clear();
+    std::set<std::string> excluded_hosts = failed_hosts;
+    excluded_hosts.insert(full_hosts.begin(), full_hosts.end());
+    const std::optional<std::string> host = placer.ChooseRepairHost(excluded_hosts);
+    if (!host) continue;
+    ++topology.host_volume_counts[*host];
+    if (++repair_counts[*host] == kMaxActiveRepairsPerHost) full_hosts.insert(*host);
+    attachment.step.host = *host;
+    steps.push_back(std::move(attachment.step));
+  }
 }
 
 void RepairPlanner::ObserveStuckReplicas(const FleetSnapshot& fleet, MonotonicTime current_time) {
@@ -232,19 +283,21 @@ bool RepairPlanner::RecordHostFailure(const pb::VolumeRecord& volume, const Volu
       health.HasSource();
   const bool is_stuck =
       !history.has_moved_stuck_resync && std::ranges::any_of(health.replicas, &ReplicaAssessment::IsStuck);
-  if (!(is_blocked || is_stuck) || !CanAttach(volume, health) || topology.host_presence_counts.size() < 2) {
+  if (!(is_blocked || is_stuck) || !CanAttach(volume, health)) {
     history.blocked_start_time.reset();
     return false;
   }
   if (!history.blocked_start_time) history.blocked_start_time = current_time;
+  if (topology.host_presence_counts.size() < 2) return false;
   if (!is_stuck && current_time - *history.blocked_start_time < kRepairHostTimeout) return false;
   history.has_moved_stuck_resync |= is_stuck;
+  history.has_failed = true;
   history.failed_hosts.insert(volume.owner_host());
   return true;
 }
 
 std::optional<RepairStep> RepairPlanner::PlanAttachment(const pb::VolumeRecord& volume,
-                                                        const VolumeHealth& health, Topology& topology,
+                                                        const VolumeHealth& health, const Topology& topology,
                                                         MonotonicTime current_time,
                                                         uint64_t unix_milliseconds) {
   // Attaching an unclean volume reconciles it, after which one replica suffices for its next attach.
@@ -262,12 +315,7 @@ std::optional<RepairStep> RepairPlanner::PlanAttachment(const pb::VolumeRecord& 
     return RepairStep{.kind = Kind::kDetach};
   }
   history.blocked_start_time.reset();
-  Placer placer(topology, policy_.overcommit_ratio, random_);
-  std::optional<std::string> host = placer.ChooseRepairHost(history.failed_hosts);
-  if (!host) host = placer.ChooseRepairHost(history.failed_hosts = {});
-  if (!host) return std::nullopt;
-  ++topology.host_volume_counts[*host];
-  return RepairStep{.kind = Kind::kAttach, .host = *host};
+  return RepairStep{.kind = Kind::kAttach};
 }
 
 absl::Status ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step, uint64_t unix_milliseconds) {

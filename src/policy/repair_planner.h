@@ -42,6 +42,11 @@ class RepairPlanner {
     std::optional<MonotonicTime> blocked_start_time;
     std::set<std::string> failed_hosts;
     bool has_moved_stuck_resync = false;
+    bool has_failed = false;  // On any host.
+  };
+  struct PendingAttachment {
+    RepairStep step;  // Without a host.
+    int available_copy_count = 0;
   };
 
   void ObserveStuckReplicas(const FleetSnapshot& fleet, MonotonicTime current_time);
@@ -53,8 +58,15 @@ class RepairPlanner {
   std::optional<RepairStep> PlanReplacement(const pb::VolumeRecord& volume, const VolumeHealth& health,
                                             Topology& topology);
   std::optional<RepairStep> PlanAttachment(const pb::VolumeRecord& volume, const VolumeHealth& health,
-                                           Topology& topology, MonotonicTime current_time,
+                                           const Topology& topology, MonotonicTime current_time,
                                            uint64_t unix_milliseconds);
+  bool IsRepairBlocked(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                       MonotonicTime current_time) const;
+  // Adds to `steps` the `attachments` for which a host has room, those with the fewest copies first.
+  // `repair_counts` has each host's repair attachments that are not blocked.
+  void AssignRepairHosts(std::vector<PendingAttachment> attachments,
+                         absl::flat_hash_map<std::string, int> repair_counts, Topology& topology,
+                         std::vector<RepairStep>& steps);
   static bool RecordHostFailure(const pb::VolumeRecord& volume, const VolumeHealth& health,
                                 const Topology& topology, MonotonicTime current_time, RepairHistory& history);
 

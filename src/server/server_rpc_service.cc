@@ -30,8 +30,8 @@ absl::Status WaitUntilReady(const grpc::ServerContext& context, const std::futur
 
 bool IsCertificateExpired(const NodeConfig& config) {
   if (!config.tls) return false;
-  const absl::StatusOr<CertificateSummary> summary = ReadCertificateSummary(config.tls->certificate_file);
-  return summary.ok() && summary->expiry_time <= std::chrono::system_clock::now();
+  const absl::StatusOr<std::chrono::sys_seconds> expiry_time = ReadChainExpiryTime(*config.tls);
+  return expiry_time.ok() && *expiry_time <= std::chrono::system_clock::now();
 }
 
 class ServerRpcService final : public pb::ServerService::Service {

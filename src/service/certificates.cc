@@ -82,19 +82,23 @@ absl::StatusOr<std::string> FormatAlternativeNames(const Identity& identity, std
   return result;
 }
 
+// Returns the epoch for a malformed time.
+std::chrono::sys_seconds GetExpiryTime(const X509& certificate) {
+  std::tm expiry{};
+  const bool is_valid = ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &expiry) == 1;
+  return std::chrono::sys_seconds(std::chrono::seconds(is_valid ? timegm(&expiry) : 0));
+}
+
 absl::StatusOr<CertificateSummary> SummarizeCertificate(const Certificate& certificate,
                                                         const std::string& source) {
   const PeerCertificate description = DescribeCertificate(*certificate);
   const std::string& role_name = description.role;
   const std::optional<Role> role = ParseRole(role_name);
-  std::tm expiry{};
-  if (!role || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1) {
+  if (!role) {
     return absl::InvalidArgumentError(fmt::format(
         "{} has OU=\"{}\", which is not a role; use `sidewinder certificate issue`", source, role_name));
   }
-  return CertificateSummary{{description.name, *role},
-                            std::chrono::sys_seconds(std::chrono::seconds(timegm(&expiry))),
-                            description.key_id};
+  return CertificateSummary{{description.name, *role}, GetExpiryTime(*certificate), description.key_id};
 }
 
 }  // namespace
@@ -143,6 +147,20 @@ absl::StatusOr<CertificateSummary> ReadCertificateSummary(const std::filesystem:
   SW_ASSIGN_OR_RETURN(const std::string pem, ReadFile(certificate_file));
   SW_ASSIGN_OR_RETURN(const Certificate certificate, DecodeCertificate(pem, certificate_file));
   return SummarizeCertificate(certificate, certificate_file);
+}
+
+absl::StatusOr<std::chrono::sys_seconds> ReadChainExpiryTime(const TlsConfig& tls) {
+  SW_ASSIGN_OR_RETURN(const std::string pem, ReadFile(tls.certificate_file));
+  SW_ASSIGN_OR_RETURN(const Certificate certificate, DecodeCertificate(pem, tls.certificate_file));
+  SW_ASSIGN_OR_RETURN(const TrustStore store, ReadTrustStore(tls.ca_file));
+  const Owned<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
+  SW_CHECK(X509_STORE_CTX_init(context.get(), store.get(), certificate.get(), nullptr) == 1);
+  X509_verify_cert(context.get());  // A failure, such as an expiry, leaves the chain that it has built.
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context.get());
+  std::chrono::sys_seconds expiry_time = GetExpiryTime(*certificate);
+  for (int index = 0; index < sk_X509_num(chain); ++index)
+    expiry_time = std::min(expiry_time, GetExpiryTime(*sk_X509_value(chain, index)));
+  return expiry_time;
 }
 
 absl::Status VerifyCredentials(const TlsConfig& tls, const std::optional<Identity>& expected_identity) {

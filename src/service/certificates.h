@@ -37,6 +37,10 @@ absl::StatusOr<std::string> RenewCertificate(const Credentials& authority, const
 
 absl::StatusOr<CertificateSummary> ReadCertificateSummary(const std::filesystem::path& certificate_file);
 
+// Returns when the certificate or a CA certificate of its chain expires, whichever is first, even if that has
+// passed.
+absl::StatusOr<std::chrono::sys_seconds> ReadChainExpiryTime(const TlsConfig& tls);
+
 // Checks that the certificate is current, is signed by the CA, matches the key, states `expected_identity`,
 // and has the strength and the usages that TLS peers require.
 absl::Status VerifyCredentials(const TlsConfig& tls, const std::optional<Identity>& expected_identity);

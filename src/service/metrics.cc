@@ -20,10 +20,10 @@ void AddNodeMetrics(const NodeConfig& config, std::chrono::system_clock::time_po
   writer.AddGauge("sidewinder_start_time_seconds", "Unix time at which the daemon started.",
                   ToSeconds(start_time.time_since_epoch()));
   if (!config.tls) return;
-  const absl::StatusOr<CertificateSummary> summary = ReadCertificateSummary(config.tls->certificate_file);
+  const absl::StatusOr<std::chrono::sys_seconds> expiry_time = ReadChainExpiryTime(*config.tls);
   writer.AddGauge("sidewinder_certificate_expiry_time_seconds",
-                  "Unix time at which the node's certificate expires; 0 if it is unreadable.",
-                  summary.ok() ? summary->expiry_time.time_since_epoch().count() : 0);
+                  "Unix time at which the node's certificate or its CA expires; 0 if either is unreadable.",
+                  expiry_time.ok() ? expiry_time->time_since_epoch().count() : 0);
 }
 
 }  // namespace

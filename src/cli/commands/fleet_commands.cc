@@ -113,6 +113,24 @@ std::string FormatEvent(const pb::Event& event) {
   return line;
 }
 
+// Returns the events since `previous`. After a restore of etcd, those are the ones after `last_time`.
+absl::StatusOr<admin::ListEventsReply> ListNextEvents(AdminClient& client, admin::ListEventsRequest request,
+                                                      const admin::ListEventsReply& previous,
+                                                      uint64_t last_time) {
+  request.set_after_sequence(previous.last_sequence());
+  SW_ASSIGN_OR_RETURN(admin::ListEventsReply reply, client.Call(&AdminStub::ListEvents, request));
+  if (reply.last_sequence() >= previous.last_sequence() && reply.restore_id() == previous.restore_id())
+    return reply;
+  request.clear_after_sequence();
+  SW_ASSIGN_OR_RETURN(reply, client.Call(&AdminStub::ListEvents, request));
+  const auto is_old = [&](const pb::Event& event) {
+    return event.unix_microseconds() <= last_time && event.sequence() <= previous.last_sequence();
+  };
+  auto& events = *reply.mutable_events();
+  events.erase(std::remove_if(events.begin(), events.end(), is_old), events.end());
+  return reply;
+}
+
 absl::Status ListEvents(const Arguments& arguments, AdminClient& client) {
   admin::ListEventsRequest request;
   request.set_limit(arguments.GetInteger("--limit"));
@@ -123,16 +141,18 @@ absl::Status ListEvents(const Arguments& arguments, AdminClient& client) {
   SW_ASSIGN_OR_RETURN(auto reply, client.Call(&AdminStub::ListEvents, request));
   if (arguments.IsGiven("--json") && !arguments.IsGiven("--follow")) return PrintFieldJson(reply, "events");
   request.clear_limit();
+  uint64_t last_time = 0;
   while (true) {
     for (const pb::Event& event : reply.events()) {
+      last_time = std::max(last_time, event.unix_microseconds());
       SW_RETURN_IF_ERROR(PrintMessage(arguments, event, FormatEvent(event)));
     }
     if (!arguments.IsGiven("--follow")) return absl::OkStatus();
     std::fflush(stdout);
     std::this_thread::sleep_for(kEventPollInterval);
-    request.set_after_sequence(reply.last_sequence());
     reply.clear_events();
-    const absl::StatusOr<admin::ListEventsReply> next_reply = client.Call(&AdminStub::ListEvents, request);
+    const absl::StatusOr<admin::ListEventsReply> next_reply =
+        ListNextEvents(client, request, reply, last_time);
     if (next_reply.ok()) {
       reply = *next_reply;
     } else if (!IsOutcomeUnknown(next_reply.status())) {

@@ -319,6 +319,49 @@ TEST_F(RepairPlannerTest, DetachBeforeTheLastStatusOfAMoveRequiresAScrub) {
   EXPECT_THAT(deleted_replica_ids_, testing::ElementsAre(1));
 }
 
+// 100 detached volumes need a mirror. The last one has a single copy.
+class RepairLimitTest : public testing::Test {
+ protected:
+  RepairLimitTest() {
+    for (int index = 0; index < 100; ++index) {
+      pb::VolumeRecord& volume = volumes_.emplace_back(MakeTestVolume(index));
+      AttachTestHost(volume, "host0");
+      EXPECT_TRUE(index != 99 || ReportMembers(volume, {10 * 99 + 1}).ok());
+      volume.clear_owner_host();
+    }
+  }
+
+  // Plans at `elapsed`, applies the steps, and returns the number of repair attachments.
+  int64_t RunSteps(Duration elapsed) {
+    const FleetSnapshot fleet = MakeTestFleet(2, 1, volumes_);
+    for (const RepairStep& step : planner_.PlanRepairs(fleet, MonotonicTime(elapsed), kTestTime)) {
+      pb::VolumeRecord& volume = volumes_.at(step.volume->layout().volume_id() - 500);
+      EXPECT_TRUE(ApplyRepairStep(volume, step, kTestTime).ok());
+    }
+    return std::ranges::count_if(volumes_, &pb::VolumeRecord::is_repair);
+  }
+
+  std::vector<pb::VolumeRecord> volumes_;
+  RepairPlanner planner_{ControlPolicy(), /*seed=*/1};
+};
+
+TEST_F(RepairLimitTest, HostGetsAtMost64RepairsAndTheSingleCopyFirst) {
+  EXPECT_EQ(RunSteps(0s), 64);
+  EXPECT_TRUE(volumes_.back().is_repair());
+  EXPECT_EQ(RunSteps(1s), 64);
+  volumes_.front() = MakeTestVolume();  // Its repair has ended.
+  EXPECT_EQ(RunSteps(2s), 64);
+}
+
+TEST_F(RepairLimitTest, BlockedRepairsDoNotKeepOthersWaiting) {
+  ASSERT_EQ(RunSteps(0s), 64);
+  for (pb::VolumeRecord& volume : volumes_) {
+    if (volume.is_repair()) volume.mutable_status()->set_state(pb::AttachmentStatus::OPENING);
+  }
+  EXPECT_EQ(RunSteps(1s), 64);
+  EXPECT_EQ(RunSteps(11s), 100);
+}
+
 TEST_F(RepairPlannerTest, FollowsNewServerAddress) {
   EditServer(fleet_, 1).mutable_registration()->set_data_address("192.0.2.9:7421");
   EXPECT_EQ(RunStep(0s), Kind::kUpdateLocation);
