@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/buffer.h"
+#include "base/time.h"
 #include "base/types.h"
 
 namespace sidewinder {
@@ -38,6 +39,10 @@ class Connection {
 
   // While paused, HandleBytes is not called and the peer sees back-pressure.
   virtual void SetReceivePaused(bool paused) = 0;
+
+  // Returns when the handshake of a client's connection finished or, until then, any handshake with the same
+  // address. The handshakes of one process wait for each other, which is no silence of the peer.
+  virtual MonotonicTime GetHandshakeProgressTime() const { return {}; }
 };
 
 // One disk of one server. The transport routes the connection to the server thread that owns `disk_id`.

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <map>
+#include <mutex>
 
 #include "base/status_macros.h"
 #include "runtime/handshake.h"
@@ -15,6 +16,24 @@ namespace {
 
 // The address comes first, so that the attempts that wait for one lookup are adjacent.
 using AttemptKey = std::pair<std::string, uint64_t>;
+
+// Per worker and address. Later attempts wait in order, since handshakes that all share a CPU would also all
+// time out.
+constexpr size_t kMaxStartedAttemptCount = 16;
+
+// When a handshake with each address last finished. Thread-safe.
+class HandshakeTimes {
+ public:
+  // The reference is valid as long as this object.
+  std::atomic<MonotonicTime>& GetLastTime(const std::string& address) {
+    const std::lock_guard lock(mutex_);
+    return last_times_[address];
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, std::atomic<MonotonicTime>> last_times_;
+};
 
 // The connection attempts in progress, at most one per connection. Belongs to one worker's thread.
 class AttemptTable {
@@ -30,11 +49,10 @@ class AttemptTable {
     Attempt& attempt = attempts_.try_emplace(key, loop_).first->second;
     attempt.endpoint = endpoint;
     attempt.callback = std::move(callback);
-    attempt.timer.Start(timeout_, [this, key] { FailAttempt(key, CreateHandshakeTimeoutError(timeout_)); });
-    resolver_.Resolve(endpoint.address);
+    StartFirstAttempts(endpoint.address);
   }
 
-  void CancelAttempt(const AttemptKey& key) { attempts_.erase(key); }
+  void CancelAttempt(const AttemptKey& key) { ExtractAttempt(key); }
 
  private:
   struct Attempt {
@@ -42,17 +60,37 @@ class AttemptTable {
 
     DiskEndpoint endpoint;
     ResultCallback<EstablishedSocket> callback;
-    Timer timer;
+    Timer timer;                           // Pending once the attempt has started.
     std::vector<SocketAddress> addresses;  // Empty until resolved.
     size_t next_address_index = 0;
     std::optional<Handshake> handshake;
   };
 
+  void StartFirstAttempts(const std::string& address) {
+    bool needs_addresses = false;
+    auto next = attempts_.lower_bound({address, 0});
+    for (size_t count = 0;
+         count < kMaxStartedAttemptCount && next != attempts_.end() && next->first.first == address;
+         ++count) {
+      auto& [key, attempt] = *next++;
+      if (attempt.timer.IsPending()) continue;
+      attempt.timer.Start(timeout_,
+                          [this, key = key] { FailAttempt(key, CreateHandshakeTimeoutError(timeout_)); });
+      needs_addresses = true;
+    }
+    if (needs_addresses) resolver_.Resolve(address);
+  }
+
+  std::map<AttemptKey, Attempt>::node_type ExtractAttempt(const AttemptKey& key) {
+    loop_.Post(scope_.Bind([this, address = key.first] { StartFirstAttempts(address); }));
+    return attempts_.extract(key);
+  }
+
   void HandleAddresses(const std::string& address, const Resolver::Result& addresses) {
     for (auto next = attempts_.lower_bound({address, 0});
          next != attempts_.end() && next->first.first == address;) {
       auto& [key, attempt] = *next++;
-      if (!attempt.addresses.empty()) continue;
+      if (!attempt.timer.IsPending() || !attempt.addresses.empty()) continue;
       if (addresses.ok()) attempt.addresses = *addresses;
       TryNextAddress(key, addresses.status());
     }
@@ -66,12 +104,12 @@ class AttemptTable {
     attempt.handshake.emplace(loop_, *std::move(socket), tls_context_.get(), attempt.endpoint,
                               [this, key](absl::StatusOr<HandshakeResult> result) {
                                 if (!result.ok()) return TryNextAddress(key, result.status());
-                                attempts_.extract(key).mapped().callback(std::move(result->socket));
+                                ExtractAttempt(key).mapped().callback(std::move(result->socket));
                               });
   }
 
   void FailAttempt(const AttemptKey& key, const absl::Status& error) {
-    auto node = attempts_.extract(key);
+    auto node = ExtractAttempt(key);
     const DiskEndpoint& endpoint = node.mapped().endpoint;
     node.mapped().callback(
         absl::Status(error.code(), fmt::format("server={} address={}: {}", endpoint.server, endpoint.address,
@@ -83,6 +121,7 @@ class AttemptTable {
   const Duration timeout_;
   Resolver resolver_;
   std::map<AttemptKey, Attempt> attempts_;
+  CallbackScope scope_;
 };
 
 // A thread and its attempts.
@@ -121,8 +160,9 @@ ConnectorWorker& ChooseWorker(const ConnectorWorkers& workers) {
 // A connection whose socket is established on a worker's thread.
 class ClientConnection final : public SocketConnection {
  public:
-  ClientConnection(UringEventLoop& loop, ConnectorWorker& worker, const DiskEndpoint& endpoint)
-      : SocketConnection(loop), worker_(worker) {
+  ClientConnection(UringEventLoop& loop, ConnectorWorker& worker, const DiskEndpoint& endpoint,
+                   std::atomic<MonotonicTime>& last_handshake_time)
+      : SocketConnection(loop), loop_(loop), worker_(worker), last_handshake_time_(last_handshake_time) {
     static std::atomic<uint64_t> next_attempt_id;
     attempt_key_.emplace(endpoint.address, next_attempt_id++);
     ++worker_.waiting_connection_count;
@@ -143,29 +183,41 @@ class ClientConnection final : public SocketConnection {
     worker_.PostTask([key = *attempt_key_](AttemptTable& attempts) { attempts.CancelAttempt(key); });
   }
 
+  MonotonicTime GetHandshakeProgressTime() const override {
+    return attempt_key_ ? last_handshake_time_.load() : handshake_time_;
+  }
+
  private:
   void HandleResult(absl::StatusOr<EstablishedSocket> socket) {
     attempt_key_.reset();
     --worker_.waiting_connection_count;
-    socket.ok() ? Establish(*std::move(socket)) : Close(socket.status());
+    if (!socket.ok()) return Close(socket.status());
+    last_handshake_time_ = handshake_time_ = loop_.GetTime();
+    Establish(*std::move(socket));
   }
 
+  EventLoop& loop_;
   ConnectorWorker& worker_;
+  std::atomic<MonotonicTime>& last_handshake_time_;  // Of any connection to the address.
+  MonotonicTime handshake_time_;
   std::optional<AttemptKey> attempt_key_;
   CallbackScope scope_;
 };
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(UringEventLoop& loop, const ConnectorWorkers& workers) : loop_(loop), workers_(workers) {}
+  TcpNetwork(UringEventLoop& loop, const ConnectorWorkers& workers, HandshakeTimes& handshake_times)
+      : loop_(loop), workers_(workers), handshake_times_(handshake_times) {}
 
   std::unique_ptr<Connection> Connect(const DiskEndpoint& endpoint) override {
-    return std::make_unique<ClientConnection>(loop_, ChooseWorker(workers_), endpoint);
+    return std::make_unique<ClientConnection>(loop_, ChooseWorker(workers_), endpoint,
+                                              handshake_times_.GetLastTime(endpoint.address));
   }
 
  private:
   UringEventLoop& loop_;
   const ConnectorWorkers& workers_;
+  HandshakeTimes& handshake_times_;
 };
 
 class ThreadedTcpConnector final : public TcpConnector {
@@ -173,11 +225,12 @@ class ThreadedTcpConnector final : public TcpConnector {
   explicit ThreadedTcpConnector(ConnectorWorkers workers) : workers_(std::move(workers)) {}
 
   std::unique_ptr<Network> CreateNetwork(UringEventLoop& loop) override {
-    return std::make_unique<TcpNetwork>(loop, workers_);
+    return std::make_unique<TcpNetwork>(loop, workers_, handshake_times_);
   }
 
  private:
   const ConnectorWorkers workers_;
+  HandshakeTimes handshake_times_;
 };
 
 }  // namespace

@@ -59,6 +59,7 @@ void ReplicaLink::Advance() {
     Connect();
   }
   replica_.health.AdoptServerLag(lagging_reply_->lag, GetLaggingReplyTime());
+  RecordHandshakeProgress();
   PollProgress();
   PingStream();
   RecordSilentPause();
@@ -99,6 +100,14 @@ void ReplicaLink::Connect() {
   }
   stream_channel_->Send({.type = FrameType::kOpen}, SerializeMessage(request),
                         [](const FrameHeader&, const Frame&) {});
+}
+
+void ReplicaLink::RecordHandshakeProgress() {
+  const MonotonicTime progress_time =
+      std::max(stream_channel_->GetHandshakeProgressTime(), control_channel_->GetHandshakeProgressTime());
+  handshake_progress_time_ =
+      std::max(handshake_progress_time_, progress_time - context_.clock.GetTotalPause());
+  last_stream_activity_time_ = std::max(last_stream_activity_time_, handshake_progress_time_);
 }
 
 void ReplicaLink::Disconnect(absl::Status reason) {
@@ -369,7 +378,8 @@ MonotonicTime ReplicaLink::GetStreamProofTime() const {
 }
 
 MonotonicTime ReplicaLink::GetControlProofTime() const {
-  return is_polling_ ? GetProofTime(poll_send_time_) : MonotonicTime::max();
+  return is_polling_ ? GetProofTime(std::max(poll_send_time_, handshake_progress_time_))
+                     : MonotonicTime::max();
 }
 
 MonotonicTime ReplicaLink::GetProofTime(MonotonicTime silence_start) const {

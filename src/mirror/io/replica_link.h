@@ -63,6 +63,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   uint64_t stream_number() const { return stream_.stream_number(); }
   // When IsOpen() last changed.
   MonotonicTime transition_time() const { return transition_time_; }
+  // See Connection::GetHandshakeProgressTime.
+  MonotonicTime handshake_progress_time() const { return handshake_progress_time_; }
   // Why the last stream or attempt ended.
   const absl::Status& last_error() const { return last_error_; }
 
@@ -74,6 +76,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   void HandleOpenReply(const Frame& reply);
   // Returns when a foreground request is overdue on a disk that has shown no recent progress.
   MonotonicTime GetOverdueTime() const;
+  void RecordHandshakeProgress();
   void PollProgress();
   void SendPoll(bool requests_load);
   bool HasLateWrite() const;
@@ -132,7 +135,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   SilentConnectionDetector silence_detector_;
   std::optional<MonotonicTime> first_poll_reply_time_;
   MonotonicTime last_stream_activity_time_;
-  MonotonicTime write_wait_start_;  // GetWriteWaitStart() as of the last Advance.
+  MonotonicTime handshake_progress_time_;  // The later of the two connections'.
+  MonotonicTime write_wait_start_;         // GetWriteWaitStart() as of the last Advance.
 };
 
 }  // namespace sidewinder

@@ -37,6 +37,7 @@ class RequestChannel final : private FrameChannel::Handler {
 
   // Returns the send time of the oldest unanswered request, or MonotonicTime::max().
   MonotonicTime GetOldestSendTime(CreditClass credit_class) const;
+  MonotonicTime GetHandshakeProgressTime() { return channel_.connection().GetHandshakeProgressTime(); }
   const Credits& credits() const { return credits_; }
   int CountSentRequests(CreditClass credit_class) const {
     return queues_[static_cast<size_t>(credit_class)].sent.size();

@@ -298,8 +298,15 @@ bool Recovery::CanDecide(const AttachDecision& decision, ReplicaMask open_mask) 
   wait_reason_ = "waiting briefly for the other replicas and etcd";
   const bool is_etcd_awaited = !etcd_record_ && !control_call_.HasFailed();
   MonotonicTime deadline = is_etcd_awaited ? open_time_ + context_.config.stall_timeout : open_time_;
+  const Duration first_open_delay = *first_fence_time_ - open_time_;
   for (const Replica* replica : awaited_replicas) {
     deadline = std::max(deadline, detector_.GetReplyDeadline(*replica, open_time_, open_mask));
+    if (first_open_delay <= kHealthyLatency || !replica->link.IsConnecting()) continue;
+    // Even the first replica was late, so this one may wait behind the handshakes of other volumes. Each new
+    // attempt has a handshake too, so its timeout must be shorter than the attempt.
+    const Duration timeout =
+        replica->link.last_error().ok() ? std::min(first_open_delay, kIdleHandshakeTimeout) : kHealthyLatency;
+    deadline = std::max(deadline, replica->link.handshake_progress_time() + timeout);
   }
   return context_.clock.CheckDeadline(deadline);
 }

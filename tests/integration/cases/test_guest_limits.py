@@ -48,8 +48,8 @@ def test_every_socket_listens_before_a_restarted_daemon_opens_a_volume(start_clu
     check_promise(listen_time <= open_time, f"a socket listened {listen_time - open_time} ns after an open")
 
 
-@known_bug("all TLS handshakes share the core, and time out together")
-def test_restart_with_many_volumes_on_one_core_meets_the_wait_limit(start_cluster):
+def restart_host_with_many_volumes_on_one_core(start_cluster):
+    """Returns a function that counts the volumes that the new daemon has yet to open."""
     cluster = start_cluster(servers=2, hosts=1)
     attachments = attach_many_volumes(cluster, 300, "16M")
     cluster.run("cluster", "kill", "host0")
@@ -63,6 +63,23 @@ def test_restart_with_many_volumes_on_one_core_meets_the_wait_limit(start_cluste
         cluster.run("cluster", "start", "host0", check=False)
     finally:
         os.sched_setaffinity(0, cores)
+    return lambda: len(attachments) - (cluster.directory / "host0/host.log").read_text().count("incarnation=2")
+
+
+def test_restart_with_many_volumes_on_one_core_opens_all(start_cluster):
+    count_unopened_volumes = restart_host_with_many_volumes_on_one_core(start_cluster)
+    # The core's speed is unknown, so only a lack of progress fails.
+    unopened_count, progress_time = count_unopened_volumes(), time.monotonic()
+    while unopened_count > 0:
+        time.sleep(0.5)
+        if (count := count_unopened_volumes()) < unopened_count:
+            unopened_count, progress_time = count, time.monotonic()
+        check_promise(time.monotonic() < progress_time + 30, f"unopened_count={unopened_count} for 30 s")
+
+
+@known_bug("300 volumes need more than 2 s of CPU time to open")
+def test_restart_with_many_volumes_on_one_core_meets_the_wait_limit(start_cluster):
+    count_unopened_volumes = restart_host_with_many_volumes_on_one_core(start_cluster)
     time.sleep(MAX_WAIT)
-    open_count = (cluster.directory / "host0/host.log").read_text().count("incarnation=2")
-    check_promise(open_count == len(attachments), f"only {open_count} volumes serve")
+    unopened_count = count_unopened_volumes()
+    check_promise(unopened_count == 0, f"unopened_count={unopened_count}")

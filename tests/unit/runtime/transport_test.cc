@@ -158,6 +158,20 @@ TEST_P(ConnectionTest, EstablishesABacklogThatSpansTheConnectorThreads) {
       [&] { return std::ranges::count(servers_, "request", &RecordingPeer::received) == kConnectionCount; }));
 }
 
+TEST_P(ConnectionTest, WaitingConnectionSharesTheHandshakeProgressOfItsAddress) {
+  const FileDescriptor silent_server = ListenOnTcpAddress("127.0.0.1:0").value();
+  const auto create_connection = [&](uint16_t port) {
+    return network_->Connect({FormatAddress(port), "server0", kDiskId});
+  };
+  const MonotonicTime start_time = loop_->GetTime();
+  RecordingPeer& client = Connect();
+  client.Send("request");
+  RecordingPeer& server = Accept();
+  EXPECT_TRUE(loop_.RunUntil([&] { return server.received == "request"; }));
+  EXPECT_GE(create_connection(listener_->GetPort())->GetHandshakeProgressTime(), start_time);
+  EXPECT_EQ(create_connection(GetLocalPort(silent_server))->GetHandshakeProgressTime(), MonotonicTime{});
+}
+
 TEST_P(ConnectionTest, ResolvesHostNames) {
   for (int count = 0; count < 2; ++count) {
     Connect(fmt::format("localhost:{}", listener_->GetPort()));
@@ -180,6 +194,17 @@ TEST_F(TransportTest, HandshakesTimeOutOnBothSides) {
               HasSubstr("handshake_timeout=20ms"));
   RecordingPeer silent_client(CreateSocketConnection(*loop_, ConnectRawSocket()));
   EXPECT_THAT(WaitForClose(silent_client), HasSubstr("closed by peer"));
+}
+
+TEST_F(TransportTest, BacklogOfHandshakesDoesNotTimeOutTogether) {
+  constexpr int kConnectionCount = 48;
+  constexpr Duration kTimeout = 100ms;
+  StartConnector({.tls = IssueHostFiles(), .handshake_timeout = kTimeout});
+  const FileDescriptor silent_server = ListenOnTcpAddress("127.0.0.1:0").value();
+  const auto start_time = std::chrono::steady_clock::now();
+  for (int count = 0; count < kConnectionCount; ++count) Connect(FormatAddress(GetLocalPort(silent_server)));
+  for (RecordingPeer& client : clients_) EXPECT_THAT(WaitForClose(client), HasSubstr("handshake_timeout"));
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 3 * kTimeout);
 }
 
 TEST_F(TransportTest, ListenerRefusesTheWrongRole) {
