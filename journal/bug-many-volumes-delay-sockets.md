@@ -8,6 +8,10 @@
 
 **Fix.** It listens on every socket first. A client that connects meanwhile waits for its volume's start. With 300 volumes and the whole cluster on 3 busy cores, the last socket now listens after 0.5 s. Guests there still waited 2.5 to 3.4 s, since the mirrors open at about 110 per second.
 
-**Still open.** The rest is CPU time. On 4 cores for the whole cluster, guests waited 2.4 to 3.1 s, while the host used 12 to 15 ms per volume, the servers 11 to 14 ms and the control plane 5 to 7 ms. Opening the volumes in another order helps no host whose guests are all active. With the whole cluster on one core it is a hang: 58 volumes opened in 6 s and none in the next 10 s, and in another run a read waited for over 120 s. All handshakes run at once, and a link replaces its connection after 1.5 s without a reply, so none finishes. A limit on concurrent handshakes per server should end that. It was not tried, since it changes the timing on which an attach ejects a replica. `test_restart_with_many_volumes_on_one_core_meets_the_wait_limit` is an expected failure.
+**Still open.** The rest is CPU time. On 4 cores for the whole cluster, guests waited 2.4 to 3.1 s, while the host used 12 to 15 ms per volume, the servers 11 to 14 ms and the control plane 5 to 7 ms. Opening the volumes in another order helps no host whose guests are all active. `test_restart_with_many_volumes_on_one_core_meets_the_wait_limit` is an expected failure.
 
-**Test.** `tests/integration/cases/test_guest_limits.py`: `test_every_socket_listens_before_a_restarted_daemon_opens_a_volume`.
+**Hang on one core.** With the whole cluster on one core, 73 volumes opened in 5 s and none in the next 55 s. All handshakes ran at once, and a link replaces its connection after 1.5 s without a reply, so none finished. Each connector thread now runs 16 handshakes per server, and the others wait in order. A link's timeouts start at the last handshake that finished with its server.
+
+That alone ejected 31 to 111 replicas at the attach, because the queues of the two servers drifted apart by over 1 s. If even the first replica took over 1 s, the attach now waits for the other while handshakes with its server finish, and then as long as the first took, at most 3 s. With 1 s instead, 3 to 8 replicas were still ejected. All volumes now open, in 9 to 15 s. Cost: in such a late attach, a replica that hangs after its handshake is ejected up to 2 s later.
+
+**Test.** `tests/integration/cases/test_guest_limits.py`: `test_every_socket_listens_before_a_restarted_daemon_opens_a_volume` and `test_restart_with_many_volumes_on_one_core_opens_all`. `TransportTest.BacklogOfHandshakesDoesNotTimeOutTogether`.

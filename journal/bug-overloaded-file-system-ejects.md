@@ -20,7 +20,7 @@
 
 **Regression**, found by an independent model tester. A volume's own backlog of 3 s also made the survivor slow, so a hung write waited 10 s instead of 4.7 s. The three latencies no longer apply to a volume with a backlog (`OverloadTest.HungWriteBehindABacklogEjects`).
 
-**Hung write beside a slow survivor**, found by a review of the documents. A quiet volume's hung write still waited three times the survivor's latency, or for as long as that stayed over 1 s. Load reports now state the device's latency. A fast device that holds a write is ejected as soon as the survivor has stored the write and the record (`ForeignQueueTest.HungWriteWaitsOnlyForTheSurvivor`). If both devices are slow, the same figure also protects a volume with a backlog, which was still ejected in 2 of 144 runs. Two devices whose latencies are over 300 ms and within a factor of two are no longer compared by capacity either. None of 240 runs then ejected.
+**Hung write beside a slow survivor**, found by a review of the documents. A quiet volume's hung write still waited three times the survivor's latency, or for as long as that stayed over 1 s. Load reports now state the device's latency. A fast device that holds a write is ejected as soon as the survivor has stored the write and the record (`ForeignQueueTest.HungWriteWaitsOnlyForTheSurvivor`). If both devices are slow, the same figure also protects a volume with a backlog, which was still ejected in 2 of 144 runs. Two devices whose latencies are over 300 ms and within a factor of two are no longer compared by capacity either. None of 240 runs then ejected (`ForeignQueueTest.SimilarLongLatenciesAreNotComparedByCapacity`).
 
 **A regression of the rule for two slow devices.** An independent model reviewer measured 2.9 s instead of 1.9 s for a hung write when both devices took a healthy 930 ms,
 since the rule began at 900 ms. It now begins at 1 s. `ForeignQueueTest.HungWriteWaitsOnlyForTheSurvivor` has that case, and waited 2.8 s without the change.

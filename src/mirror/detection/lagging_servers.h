@@ -1,11 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <map>
 #include <mutex>
 #include <string>
 
-#include "base/time.h"
+#include "mirror/detection/timing.h"
 
 namespace sidewinder {
 
@@ -13,9 +14,36 @@ namespace sidewinder {
 // is short of CPU time can be silent for seconds, but only a stopped server is silent on all. Thread-safe.
 class LaggingServers {
  public:
-  struct LaggingReply {
-    std::atomic<MonotonicTime> time;  // An event loop's.
-    std::atomic<Duration> lag;
+  // Times are an event loop's. A race can lose one sample.
+  class LaggingReply {
+   public:
+    // `stated_lag` is that of the server's threads that have run lately, and so omits the most starved ones.
+    // Polls need no disk, so those that took longer than a healthy write correct it. Returns the result.
+    Duration RecordReply(Duration stated_lag, Duration poll_round_trip, MonotonicTime current_time) {
+      if (stated_lag == 0s) return 0s;
+      if (poll_round_trip > std::max(kHealthyLatency, GetRoundTrip(current_time))) {
+        round_trip_ = std::min(poll_round_trip, kMaxLaggingSilenceTimeout);
+        round_trip_time_ = current_time;
+      }
+      const Duration lag = std::clamp(GetRoundTrip(current_time), stated_lag, kLagRoundCount * stated_lag);
+      lag_ = lag;
+      time_ = current_time;
+      return lag;
+    }
+    Duration lag() const { return lag_; }
+    MonotonicTime time() const { return time_; }
+
+   private:
+    // The next such poll needs that long to return.
+    Duration GetRoundTrip(MonotonicTime current_time) const {
+      const Duration round_trip = round_trip_;
+      return current_time < round_trip_time_.load() + 2 * round_trip ? round_trip : 0s;
+    }
+
+    std::atomic<MonotonicTime> time_;
+    std::atomic<Duration> lag_;
+    std::atomic<MonotonicTime> round_trip_time_;
+    std::atomic<Duration> round_trip_;
   };
 
   // The reference is valid as long as this object.

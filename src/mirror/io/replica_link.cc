@@ -58,7 +58,7 @@ void ReplicaLink::Advance() {
     if (!context_.clock.CheckDeadline(next_connect_time_)) return;
     Connect();
   }
-  replica_.health.AdoptServerLag(lagging_reply_->lag, GetLaggingReplyTime());
+  replica_.health.AdoptServerLag(lagging_reply_->lag(), GetLaggingReplyTime());
   RecordHandshakeProgress();
   PollProgress();
   PingStream();
@@ -190,11 +190,7 @@ void ReplicaLink::AwaitRecordReceipt(ReplyCallback callback) {
 }
 
 void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) {
-  replica_.health.RecordServerLag(reply.header.server_lag * kServerLagUnit, context_.clock.GetTime());
-  if (reply.header.server_lag != 0) {
-    lagging_reply_->lag = reply.header.server_lag * kServerLagUnit;
-    lagging_reply_->time = context_.environment.loop.GetTime();
-  }
+  RecordServerLag(request, reply.header.server_lag * kServerLagUnit);
   if (is_polling_) {
     pause_before_silence_ = context_.clock.GetTotalPause();
     replica_.health.SetSilentPause(0s);
@@ -226,6 +222,15 @@ void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCall
   };
   if (IsIdle() && context_.replicas.GetMask(needs_supervision) == 0) context_.clock.RecordAllAnswered();
   callback(request, std::move(reply));
+}
+
+void ReplicaLink::RecordServerLag(const FrameHeader& request, Duration stated_lag) {
+  const MonotonicTime current_time = context_.clock.GetTime();
+  const bool is_poll = request.type == FrameType::kGetProgress && request.sequence != kPingSequence;
+  replica_.health.RecordServerLag(
+      lagging_reply_->RecordReply(stated_lag, is_poll ? current_time - poll_send_time_ : 0s,
+                                  context_.environment.loop.GetTime()),
+      current_time);
 }
 
 void ReplicaLink::RecordProgress(const FrameHeader& request, const WriteMark& mark) {
@@ -518,7 +523,7 @@ bool ReplicaLink::IsStalled() const {
 }
 
 MonotonicTime ReplicaLink::GetLaggingReplyTime() const {
-  return lagging_reply_ != nullptr ? lagging_reply_->time.load() - context_.clock.GetTotalPause()
+  return lagging_reply_ != nullptr ? lagging_reply_->time() - context_.clock.GetTotalPause()
                                    : MonotonicTime{};
 }
 

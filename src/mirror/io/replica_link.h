@@ -97,6 +97,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   void ReadSuspectRanges(const std::vector<ByteRange>& ranges);
   void HandleReadLatencyReply(const Frame& reply);
   void HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) override;
+  void RecordServerLag(const FrameHeader& request, Duration stated_lag);
   void RecordProgress(const FrameHeader& request, const WriteMark& mark);
   absl::Status CheckTimeouts();
   // Returns since when a durable write has been awaited, or MonotonicTime::max().

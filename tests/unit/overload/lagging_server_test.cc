@@ -45,6 +45,56 @@ TEST(LaggingServerTest, FrozenPeerDiskCostsUnderTwoSeconds) {
   ExpectBoundedWaitBesideLaggingSurvivor([](SimulatedServer& server) { server.SetFault(FreezeFault{}); });
 }
 
+// Each server repeats its last pause until `duration` has passed, and runs for 30 ms between two pauses.
+// Returns the details of the ejections.
+std::vector<std::string> RunWithPauses(std::array<std::deque<Duration>, 2> pauses, Duration duration) {
+  constexpr Duration kRunTime = 30ms;
+  ConfigureTrace(spdlog::level::err);
+  World world({.disks_per_server = 1,
+               .host_count = 1,
+               .volume_count = 2,
+               .volume_size = 128 * kMiB,
+               .medium = {.size = 16 * kGiB},
+               .checks_timing = false});
+  world.RunFor(2s);
+  QueuedLoad quiet_load(world.scheduler(), world.guests().front(), {kBlockSize, 1, 1024, 30});
+  QueuedLoad busy_load(world.scheduler(), world.guests().back(), {kBlockSize, 1, 256, 1000});
+  std::array<Duration, 2> resume_times{1s, 1s};
+  for (Duration time{}; time < duration; time += 1ms) {
+    for (size_t index = 0; index < pauses.size(); ++index) {
+      if (time >= resume_times[index] + kRunTime) {
+        resume_times[index] = time + pauses[index].front();
+        if (pauses[index].size() > 1) pauses[index].pop_front();
+      }
+      world.servers()[index].SetPaused(time >= 1s && time < resume_times[index]);
+    }
+    quiet_load.Advance(/*is_active=*/true);
+    busy_load.Advance(/*is_active=*/true);
+    world.RunFor(1ms);
+  }
+  EXPECT_EQ(world.violation(), "");
+  std::vector<std::string> details;
+  for (const MirrorEvent& event : world.mirror_events()) {
+    if (event.kind == MirrorEvent::Kind::kEjected) details.push_back(event.detail);
+  }
+  return details;
+}
+
+// server0 states only four times its previous delay after its pause of 1.8 s.
+TEST(LaggingServerTest, SuddenStarvationOfBothServersEjectsNothing) {
+  for (const Duration pause : {150ms, 450ms}) {
+    EXPECT_THAT(
+        RunWithPauses({{{100ms, 100ms, 100ms, 1800ms, pause}, {100ms, 100ms, 100ms, 4500ms, pause}}}, 8s),
+        testing::IsEmpty());
+  }
+}
+
+// server0 has recovered at 3.2 s.
+TEST(LaggingServerTest, RecoveredSurvivorExcusesNoStoppedServer) {
+  EXPECT_THAT(RunWithPauses({{{100ms, 100ms, 100ms, 1800ms, 0ms}, {100ms, 100ms, 100ms, 1h}}}, 5s),
+              testing::SizeIs(2));
+}
+
 // An open bug. Each server has four disks behind one limit, and pauses at random for up to 200 ms.
 TEST(LaggingServerTest, DISABLED_EqualSharedLimitsUnderLag) {
   ConfigureTrace(spdlog::level::err);
