@@ -14,6 +14,8 @@ The traces showed a survivor that stated a lag of 340 to 780 ms while its own re
 
 Four of six runs then ejected nothing. The others ejected 4 and 1 replicas beside a survivor that really lagged by under 500 ms at that time, where the 2 s bound demands it. Using the survivor's highest lag of the last seconds would spare some of those. It was dropped, since guests would wait beside a healthy replica.
 
+A test of that cost found another fault. Once the stopped server's connection had timed out, a blocked volume no longer polled the survivor, and kept using the lag of its last reply. It now polls until the lag ends (`LaggingServerTest.RecoveredSurvivorExcusesNoStoppedServer`).
+
 **Cost.** After a poll of over 1 s, a survivor that keeps lagging by 80 ms or more counts as unhealthy for up to twice that round trip. Beside such a survivor, a server that has really stopped is ejected later: after 13.7 s at a lag of 2 s.
 
 **Test.** `test_equally_starved_servers_eject_nothing` in tests/integration/cases/test_overloaded_servers.py, `LaggingServerTest.SuddenStarvationOfBothServersEjectsNothing`, and `EjectionRulesTest.SurvivorThatLagsBySecondsIsNoBetterThanASilenceOfSeconds`.

@@ -287,6 +287,13 @@ void ReplicaLink::PollProgress() {
     const bool starts_probe = !has_requested_capacity_ && FindSaturatedPeer() != nullptr;
     poll_time = std::min(poll_time, poll_send_time_ + (starts_probe ? 0s : kLoadReportInterval));
   }
+  // The lag of the last reply postpones the ejection of a disconnected peer, so it must stay current.
+  const auto is_disconnected = [](const Replica& replica) {
+    return replica.IsRequired() && !replica.link.IsOpen();
+  };
+  if (is_open_ && replica_.health.GetCurrentServerLag() > 0s &&
+      context_.replicas.GetMask(is_disconnected) != 0)
+    poll_time = std::min(poll_time, poll_send_time_ + kLoadReportInterval);
   // The stream's progress says nothing about the connection that carries the record.
   if (outstanding_record_count_ > 0)
     poll_time = std::min(poll_time, std::max(record_send_time_, poll_send_time_) + kProgressLifetime);

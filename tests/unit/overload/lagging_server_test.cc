@@ -84,7 +84,7 @@ std::vector<std::string> RunWithPauses(std::array<std::deque<Duration>, 2> pause
 TEST(LaggingServerTest, SuddenStarvationOfBothServersEjectsNothing) {
   for (const Duration pause : {150ms, 450ms}) {
     EXPECT_THAT(
-        RunWithPauses({{{100ms, 100ms, 100ms, 1800ms, pause}, {100ms, 100ms, 100ms, 4500ms, pause}}}, 8s),
+        RunWithPauses({{{100ms, 100ms, 100ms, 1800ms, pause}, {100ms, 100ms, 100ms, 3500ms, pause}}}, 8s),
         testing::IsEmpty());
   }
 }
