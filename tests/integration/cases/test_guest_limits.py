@@ -63,7 +63,8 @@ def restart_host_with_many_volumes_on_one_core(start_cluster):
         cluster.run("cluster", "start", "host0", check=False)
     finally:
         os.sched_setaffinity(0, cores)
-    return lambda: len(attachments) - (cluster.directory / "host0/host.log").read_text().count("incarnation=2")
+    log_path = cluster.directory / "host0/host.log"
+    return lambda: len(attachments) - log_path.read_text().count("incarnation=2")
 
 
 def test_restart_with_many_volumes_on_one_core_opens_all(start_cluster):
