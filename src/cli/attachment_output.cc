@@ -61,6 +61,12 @@ void WarnOfDisconnectedClients(const pb::admin::Volume& volume, const std::strin
                "warning: a guest or another client was connected to volume {0} on {1}. A running guest's I/O "
                "hangs until you attach the volume to {1} again.\n",
                volume.name(), endpoint.host());
+    if (volume.has_standby() && host == volume.attachment().host()) {
+      fmt::print(stderr,
+                 "The owner is now {0}. If the guest runs on {1}, attach with --takeover: {1} refuses that "
+                 "guest after --standby, or after a write on {0}.\n",
+                 volume.standby().host(), host);
+    }
   }
 }
 

@@ -42,6 +42,16 @@ bool CanDisplacedHostsReturn(const pb::VolumeRecord& volume, const std::string& 
           (volume.session().host() == host && generation == GetLastGenerationBefore(volume, host)));
 }
 
+// `host` succeeds its peer of a migration. A peer that does not hold the last grant may have missed writes.
+void DisplaceLastGrantee(pb::VolumeRecord& volume, const std::string& host) {
+  const std::string& grantee = volume.session().host();
+  if (grantee.empty() || grantee == host || !IsGuestHost(volume, grantee)) return;
+  pb::VolumeRecord::DisplacedHosts displaced_hosts;
+  displaced_hosts.set_generation(volume.generation());
+  *displaced_hosts.add_hosts() = *FindGuestHost(volume.guest_hosts(), grantee);
+  *volume.mutable_displaced_hosts() = std::move(displaced_hosts);
+}
+
 }  // namespace
 
 void AddClientSequences(const pb::VolumeRecord& volume, const std::string& host, pb::Assignment& assignment) {
@@ -71,7 +81,9 @@ void RetainGuestHosts(pb::VolumeRecord& volume) {
 
 void DisplaceGuestHosts(pb::VolumeRecord& volume, const std::string& host) {
   constexpr int kMaxDisplacedHostCount = 8;
-  if (!IsGuestHost(volume, host) && !volume.guest_hosts().empty()) {
+  if (IsGuestHost(volume, host)) {
+    DisplaceLastGrantee(volume, host);
+  } else if (!volume.guest_hosts().empty()) {
     if (!CanDisplacedHostsReturn(volume, host)) volume.clear_displaced_hosts();
     volume.mutable_displaced_hosts()->set_generation(GetLastGenerationBefore(volume, host));
     auto& entries = *volume.mutable_displaced_hosts()->mutable_hosts();

@@ -182,6 +182,8 @@ void FinishTransition(pb::VolumeRecord& volume, uint64_t assignment_sequence, ui
   volume.clear_is_repair();
   volume.clear_status();
   RaiseAssignmentSequence(volume, unix_milliseconds);
+  if (!volume.owner_host().empty() && volume.standby_host().empty())
+    DisplaceGuestHosts(volume, volume.owner_host());
 }
 
 std::optional<pb::Assignment> MakeAssignment(const pb::VolumeRecord& volume, const std::string& host) {

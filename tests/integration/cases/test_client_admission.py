@@ -65,6 +65,48 @@ def test_vm_continues_after_unused_attach_to_another_host(cluster, exit_stack, i
     check_guest_is_admitted(guest)
 
 
+def start_guest_with_standby(cluster, exit_stack):
+    guest = start_writing_guest(exit_stack, attach_volume(cluster, "host0"))
+    return guest, attach_volume(cluster, "host1", "--standby")
+
+
+@pytest.mark.parametrize("command", ["detach owner", "detach both", "takeover"])
+def test_vm_continues_after_its_unused_standby_has_been_the_owner(cluster, exit_stack, command):
+    guest, _ = start_guest_with_standby(cluster, exit_stack)
+    if command == "detach owner":
+        assert "attach with --takeover" in cluster.run("volume", "detach", "vol0", "--host", "host0").stderr
+    elif command == "detach both":
+        reattach_volume(cluster, "host1")
+    else:
+        attach_volume(cluster, "host1", "--takeover")
+    attach_volume(cluster, "host0", "--takeover")
+    check_guest_is_admitted(guest)
+
+
+@pytest.mark.parametrize("is_written_before_detach", [False, True])
+def test_write_on_the_former_standby_refuses_the_vm(cluster, exit_stack, is_written_before_detach):
+    old_guest, standby = start_guest_with_standby(cluster, exit_stack)
+    if not is_written_before_detach:
+        cluster.run("volume", "detach", "vol0", "--host", "host0")
+    with RawNbdClient(standby) as client:
+        client.write_data(0, NEW_DATA)
+    if is_written_before_detach:
+        cluster.run("volume", "detach", "vol0", "--host", "host0")
+    old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
+    reattach_volume(cluster, "host1")
+    with RawNbdClient(reattach_volume(cluster, "host0")) as client:
+        wait_for_promise(lambda: cluster.get_volume("vol0")["refused_process_ids"], "a refusal", 15)
+        check_new_data_remains(client, duration=1)
+
+
+@known_bug("only a detach report proves that a host has not written")
+def test_vm_continues_on_the_standby_of_an_unused_host(cluster, exit_stack):
+    guest, _ = start_guest_with_standby(cluster, exit_stack)
+    cluster.run("volume", "detach", "vol0", "--host", "host0")
+    attach_volume(cluster, "host0", "--standby")
+    check_promise(measure_wait(lambda: guest.write_data(0, NEW_DATA, timeout=5)) < 5, "the only VM hangs")
+
+
 @pytest.mark.parametrize("is_written", [False, True])
 def test_client_that_precedes_the_vm_after_an_unused_attach(cluster, exit_stack, is_written):
     guest = start_writing_guest(exit_stack, attach_volume(cluster, "host0"))

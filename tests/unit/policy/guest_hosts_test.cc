@@ -80,6 +80,33 @@ TEST_F(GuestHostsTest, RepairThatBecomesAGuestCountsAsWritten) {
   EXPECT_FALSE(ReturnToHost("host0"));
 }
 
+TEST_F(GuestHostsTest, OwnerThatLeavesAMigrationReturnsUnlessItsStandbyWrites) {
+  for (const bool is_unwritten : {true, false}) {
+    AttachTestHost(volume_, "host0");
+    ASSERT_TRUE(AssignHost(volume_, "host1", AttachKind::kStandby, kTestTime).ok());
+    DetachOwner(/*is_unwritten=*/false);
+    AttachTestHost(volume_, "host1");
+    DetachOwner(is_unwritten);
+    EXPECT_EQ(ReturnToHost("host0"), is_unwritten);
+  }
+}
+
+TEST_F(GuestHostsTest, SourceOfAFinishedMigrationDoesNotReturn) {
+  AttachTestHost(volume_, "host0");
+  ASSERT_TRUE(AssignHost(volume_, "host1", AttachKind::kStandby, kTestTime).ok());
+  ASSERT_TRUE(BeginHandover(volume_, "host1", kTestTime).ok());
+  FinishTransition(volume_, volume_.assignment_sequence(), kTestTime);
+  ASSERT_TRUE(GrantVolume(volume_, MakeAcquireRequest("host1", /*session_id=*/1), kTestTime).ok());
+  ASSERT_TRUE(BeginHandover(volume_, "host0", kTestTime).ok());
+  FinishTransition(volume_, volume_.assignment_sequence(), kTestTime);
+  // host0 is the owner again, but has no grant after that of host1.
+  BeginDetach(volume_, kTestTime);
+  FinishTransition(volume_, volume_.assignment_sequence(), kTestTime);
+  AttachTestHost(volume_, "host1");
+  DetachOwner(/*is_unwritten=*/true);
+  EXPECT_FALSE(ReturnToHost("host0"));
+}
+
 TEST_F(GuestHostsTest, GrantCarriesTheHostsThroughARestore) {
   const pb::VolumeRecord snapshot = volume_;
   AttachTestHost(volume_, "host1");
