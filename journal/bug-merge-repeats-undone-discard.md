@@ -15,4 +15,5 @@ This was not tried on real processes.
 **Test.** `NewestWriteDamageTest.MergeDoesNotRepeatADiscardThatAResyncHasUndone`. Its first version passed without the fix, since it lacked a guest write after the resync.
 
 **Seeds after the fix.** `sidewinder-simulate --seed 9100001 --count 12000 --force cut_all_power,freeze_disks` at b4fdcdb had no wrong read. Seed 9107174 ejected a healthy replica at an attach,
-and the attaches of 9111269 and 9111777 did not end. They are not diagnosed.
+and the attaches of 9111269 and 9111777 did not end. The first is in [bug-attach-ejects-slow-open](bug-attach-ejects-slow-open.md), the second is [an old mark after a reboot](bug-old-mark-flags-last-copy.md),
+and the third is [the wait for an unreadable write](bug-write-merge-delays-attach.md).

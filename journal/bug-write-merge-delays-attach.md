@@ -16,4 +16,8 @@ Its reads are guest traffic: as background traffic they waited seconds for the l
 
 **What still waits.** A write that only an unreadable disk has, beyond the end of its peer's intact journal. A peer that never got it holds the same bytes as one that acknowledged and lost it, so serving would be a guess.
 
+Seed 9111777 at b4fdcdb, with power losses forced, is that wait with a permanent bad block. It stops the whole volume, though only that write's sectors are in doubt (`test_bad_block_in_a_merged_write_delays_no_other_sector`, expected to fail).
+Two ways to serve the rest were rejected unbuilt. Making those sectors unreadable on the peer destroys both versions if the error ends later. Keeping only the damaged replica gives EIO for its other bad blocks, of which that seed had several,
+and its peer cannot rejoin. `declare-lost` ends the wait, but only after the server is stopped (`DeclarationOfLossEndsTheWaitForABadBlock`).
+
 **Test.** tests/integration/cases/test_attach_after_power_loss.py, and the last four tests of `NewestWriteDamageTest`.

@@ -6,6 +6,7 @@
 #include "protocol/frame.h"
 #include "protocol/messages.h"
 #include "protocol/replica_label.h"
+#include "store/ranges.h"
 
 namespace sidewinder {
 namespace {
@@ -220,7 +221,9 @@ void LocalReplica::EndStreamAndDrain(Task task) {
 }
 
 void LocalReplica::EndOperation() {
-  if (--operation_count_ == 0 && drain_task_) std::exchange(drain_task_, nullptr)();
+  --operation_count_;
+  if (drain_task_ && operation_count_ == (open_callback_ ? label_update_count_ : 0))
+    std::exchange(drain_task_, nullptr)();
 }
 
 absl::Status LocalReplica::CheckUpdateCapacity() const {
@@ -233,8 +236,10 @@ void LocalReplica::SetLabel(const std::string& label, StatusCallback callback) {
   if (!durable_label_) durable_label_ = metadata_.label();
   metadata_.set_label(MergeReplicaLabels(metadata_.label(), label));
   label_size_bytes_ = GetLabelledSize(metadata_.label());
+  ++label_update_count_;
   StoreMetadata([this, label, stored_label = metadata_.label(),
                  callback = std::move(callback)](absl::Status status) mutable {
+    --label_update_count_;
     if (status.ok() && durable_label_) durable_label_ = MergeReplicaLabels(*durable_label_, stored_label);
     if (status.ok() && stored_label == metadata_.label()) durable_label_.reset();
     callback(status.ok() || CanAcceptUnstoredLabel(label) ? absl::OkStatus() : std::move(status));
@@ -296,12 +301,13 @@ void LocalReplica::AddIntent(ByteRange range, uint64_t sequence) {
 }
 
 std::vector<ByteRange> LocalReplica::GetExactIntentRanges() const {
-  std::vector<ByteRange> block_ranges = block_intent_.GetRanges();
-  const std::vector<ByteRange> sector_ranges = sector_intent_.GetRanges();
-  if (sector_ranges.empty()) return block_ranges;
-  RangeSet ranges(block_ranges);
-  for (const ByteRange range : sector_ranges) ranges.Add(range);
-  return ranges.GetRuns();
+  const size_t max_range_count = store_.GetMaxIntentRangeCount(id_);
+  std::vector<ByteRange> parts;
+  std::ranges::merge(block_intent_.GetRanges(max_range_count), sector_intent_.GetRanges(max_range_count),
+                     std::back_inserter(parts), {}, &ByteRange::offset, &ByteRange::offset);
+  std::vector<ByteRange> ranges;
+  for (const ByteRange part : parts) AppendRange(ranges, part);
+  return ranges;
 }
 
 void LocalReplica::RecordWriteSuccess() {

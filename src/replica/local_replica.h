@@ -72,6 +72,7 @@ class LocalReplica {
   // Drops the handler and the callback of OpenStream.
   void CloseStream();
   // Ends the stream, then runs `task` once no disk operation is outstanding, possibly inside the call.
+  // An open does not wait for label updates, which belong to no stream and can overlap without end.
   void EndStreamAndDrain(Task task);
 
   // Bracket each disk operation of a stream.
@@ -128,6 +129,7 @@ class LocalReplica {
   ResultCallback<pb::OpenReply> open_callback_;
   uint64_t operation_count_ = 0;  // Metadata updates included.
   uint64_t metadata_update_count_ = 0;
+  uint64_t label_update_count_ = 0;  // Of those updates.
   uint64_t last_update_number_ = 0;
   Task drain_task_;
   WriteTrackers write_trackers_;

@@ -1,5 +1,7 @@
 #include "store/intent_map.h"
 
+#include <array>
+#include <bit>
 #include <utility>
 
 #include "base/coverage.h"
@@ -9,6 +11,15 @@ namespace sidewinder {
 namespace {
 
 constexpr uint64_t kMaxShortRangeLength = kMiB;
+
+// Fills each aligned group of `group_size` bits that has a set bit. `group_size` is a power of two up to 64.
+uint64_t FillBitGroups(uint64_t bits, int group_size) {
+  constexpr std::array<uint64_t, 6> kLowerHalves{0x5555555555555555, 0x3333333333333333, 0x0f0f0f0f0f0f0f0f,
+                                                 0x00ff00ff00ff00ff, 0x0000ffff0000ffff, 0x00000000ffffffff};
+  for (int level = 0, shift = 1; shift < group_size; ++level, shift *= 2)
+    bits |= (bits & kLowerHalves[level]) << shift | (bits >> shift & kLowerHalves[level]);
+  return bits;
+}
 
 }  // namespace
 
@@ -85,11 +96,24 @@ std::vector<ByteRange> IntentMap::GetRanges(size_t max_range_count) const {
   return ranges;
 }
 
+size_t IntentMap::CountBitmapRanges(int group_size) const {
+  size_t range_count = 0;
+  uint64_t continued_offset = UINT64_MAX;  // The end of the previous region, if its last unit is set.
+  for (const auto& [offset, region] : regions_) {
+    const uint64_t units = FillBitGroups(region.written_units, group_size);
+    range_count += std::popcount(units & ~(units << 1 | (offset == continued_offset ? 1 : 0)));
+    if (units >> 63 != 0) continued_offset = offset + GetRegionSize();
+  }
+  return range_count;
+}
+
 std::vector<ByteRange> IntentMap::GetBitmapRanges(size_t max_range_count) const {
+  int group_size = 1;
+  while (group_size < 64 && CountBitmapRanges(group_size) > max_range_count) group_size *= 2;
   std::vector<ByteRange> ranges;
   for (auto region = regions_.begin(); region != regions_.end() && ranges.size() <= max_range_count;
        ++region) {
-    ForEachBitRun(region->second.written_units, unit_size_, [&](ByteRange run) {
+    ForEachBitRun(FillBitGroups(region->second.written_units, group_size), unit_size_, [&](ByteRange run) {
       AppendRange(ranges, {region->first + run.offset, run.length});
     });
   }

@@ -50,6 +50,8 @@ class IntentMap {
   void AddToBitmap(ByteRange range, uint64_t sequence);
   // As ClearRegions, but keeps only the busy parts of a range.
   size_t ClearLongRanges(uint64_t sequence, absl::FunctionRef<bool(ByteRange)> is_busy);
+  // Returns how many ranges the bitmap has if each aligned group of `group_size` units is set as a whole.
+  size_t CountBitmapRanges(int group_size) const;
   std::vector<ByteRange> GetBitmapRanges(size_t max_range_count) const;
   void SetBits(ByteRange range, uint64_t sequence);
   void ShrinkUnits();

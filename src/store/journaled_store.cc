@@ -117,7 +117,7 @@ uint64_t JournaledStore::GetLastWriteSequence(ReplicaId replica_id) const {
 }
 
 std::vector<ByteRange> JournaledStore::GetIntentRanges(ReplicaId replica_id) const {
-  return GetHandle(replica_id).replica->intent.GetRanges();
+  return GetHandle(replica_id).replica->intent.GetRanges(GetMaxIntentRangeCount(replica_id));
 }
 
 std::vector<ByteRange> JournaledStore::GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const {

@@ -439,6 +439,10 @@ void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
                                        arrival_time};
   for (const Replica* replica : replicas.Select(prepared_mask == 0 ? 0 : kept_mask_ & ~prepared_mask)) {
     if (!context_.clock.CheckDeadline(detector_.GetRecordDeadline(*replica, wait))) continue;
+    // A new connection adds a handshake and an open to the record.
+    if (!arrival_time && replica->link.transition_time() > proposal_time &&
+        !context_.clock.CheckDeadline(proposal_time + kIdleHandshakeTimeout))
+      continue;
     CountRareBranch("mirror.attach_record_retried");
     unresponsive_mask_ |= replica->mask();
   }

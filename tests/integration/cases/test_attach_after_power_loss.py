@@ -5,7 +5,7 @@ import time
 import nbd
 import pytest
 
-from case_helpers import KIB, MIB, check_promise, wait_for_request
+from case_helpers import KIB, MIB, check_promise, known_bug, run_disabled_test, wait_for_request
 from harness import connect_nbd, wait_until
 
 BLOCK_SIZE = 4 * KIB
@@ -90,3 +90,8 @@ def test_unreadable_replica_that_kept_running_does_not_displace_its_restarted_pe
         cluster.run("fault", "clear", "server0")
         assert is_answered or wait_for_request(client, cookie, READ_TIMEOUT)
     assert buffer.to_bytearray() == DATA * 256
+
+
+@known_bug("an attach waits for a bad block that holds the only copy of a recent write")
+def test_bad_block_in_a_merged_write_delays_no_other_sector():
+    run_disabled_test("mirror_test", "Server1/InterruptedMergeTest.DISABLED_BadBlockDelaysNoOtherSector/0")

@@ -19,6 +19,8 @@ OPEN_BUGS = [
      "without disk_bandwidth, a resync exceeds 20% of a disk that slows down suddenly, for up to 2 s"),
     ("mirror_test", "DelayedAttachTest.DISABLED_ReplicaGoesSilentBesideASlowSurvivor",
      "after a host restart, a silent replica beside a survivor of 900 ms causes a wait of 2.8 s"),
+    ("mirror_test", "AttachTimeoutTest.DISABLED_OpenTakesSeveralSlowRoundTrips",
+     "while a guest waits, an attach ejects a replica whose handshake and open take over 1 s together"),
 ]
 
 

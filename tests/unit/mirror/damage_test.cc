@@ -340,6 +340,16 @@ class InterruptedMergeTest : public NewestWriteDamageTest {
     LosePowerAndSetFault(peer_, FreezeFault{OperationFilter::kReads});
   }
 
+  // Leaves the attach waiting for a bad block of peer_.
+  void MakeTheOnlyCopyOfAWriteUnreadable() {
+    LoseWriteAndPower();
+    host0_.LosePower();
+    peer_.ClearFaults();
+    peer_.defects(0).AddBadRange({GetDiskOffset(kDirectRange.offset), kBlockSize}, OperationFilter::kReads);
+    host0_.Start();
+    ASSERT_TRUE(world_.WaitUntil([&] { return world_.FindOwner(kVolumeId) != nullptr; }));
+  }
+
   // The copy of a discard needs no read, so it reaches server_ while the lost write cannot.
   void StartMergeThatCopiesOnlyADiscard() {
     StartWriteThatPeerLacks();
@@ -389,18 +399,29 @@ TEST_P(InterruptedMergeTest, WriteSurvivesASecondMountBeforeAnyCopy) {
 }
 
 TEST_P(InterruptedMergeTest, AttachWaitsForTheEndOfAReadError) {
-  LoseWriteAndPower();
-  host0_.LosePower();
-  peer_.ClearFaults();
-  peer_.defects(0).AddBadRange({GetDiskOffset(kDirectRange.offset), kBlockSize}, OperationFilter::kReads);
-  host0_.Start();
-  ASSERT_TRUE(world_.WaitUntil([&] { return world_.FindOwner(kVolumeId) != nullptr; }));
+  MakeTheOnlyCopyOfAWriteUnreadable();
   const Request read = StartRead(kDirectRange);
   EXPECT_TRUE(KeepsWaiting(read, 5s));
   EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr(peer_.name() + " fails reads"));
   peer_.defects(0).Clear();
   FinishRequest(read);
   ExpectEqualReplicas();
+}
+
+TEST_P(InterruptedMergeTest, DeclarationOfLossEndsTheWaitForABadBlock) {
+  MakeTheOnlyCopyOfAWriteUnreadable();
+  const Request read = StartRead();
+  EXPECT_TRUE(KeepsWaiting(read, 5s));
+  peer_.Crash();
+  world_.RunFor(15s);
+  world_.admin().DeclareServerLost(peer_.name(), /*allows_data_loss=*/true);
+  FinishRequest(read);
+}
+
+// Seed 9111777. An open bug. tests/integration/cases/test_attach_after_power_loss.py expects it to fail.
+TEST_P(InterruptedMergeTest, DISABLED_BadBlockDelaysNoOtherSector) {
+  MakeTheOnlyCopyOfAWriteUnreadable();
+  EXPECT_FALSE(KeepsWaiting(StartRead(), 60s));
 }
 
 // With server0, the power loss happens to keep the peer's hung write, so no merge is needed.

@@ -145,6 +145,17 @@ TEST_F(StreamTest, IntentOfALargeDiscardHasOnlyItsEdgesBySector) {
   EXPECT_EQ(DecodeRanges(reply.intent_ranges()).value(), ranges);
 }
 
+TEST_F(StreamTest, OpenWidensAnIntentOfTooManyRanges) {
+  constexpr uint64_t kRangeCount = 70000;
+  constexpr uint64_t kStride = 4 * kBlockSize;
+  for (uint64_t index = 0; index < kRangeCount; ++index)
+    client_->RunRequest(MakeRangeRequest(FrameType::kWriteZeroes, {index * kStride, kBlockSize}));
+  const pb::OpenReply reply = server_.ConnectClient()->OpenStream(MakeStreamId(1, 2));
+  const std::vector<ByteRange> ranges = DecodeRanges(reply.intent_ranges()).value();
+  ASSERT_EQ(ranges.size(), 1);
+  EXPECT_EQ(ranges.front(), (ByteRange{0, kRangeCount * kStride}));
+}
+
 TEST(RequestSizeTest, LimitsAdmitTheLargestMarksOfEveryReplica) {
   pb::StoreRecordRequest request;
   *request.mutable_stream() = MakeStreamId(UINT64_MAX, UINT64_MAX);

@@ -113,5 +113,20 @@ TEST(IntentMapTest, RegainsItsPrecisionAfterAClear) {
   EXPECT_THAT(map.GetRanges(), testing::ElementsAre(ByteRange{0, kIntentUnitSize}));
 }
 
+TEST(IntentMapTest, ListIsWidenedOnlyAsFarAsItsLengthRequires) {
+  IntentMap map(kBlockSize, IntentMap::kDefaultMaxRegionCount);
+  for (const uint64_t block_index : {0, 2, 9, 63, 64, 127})
+    map.AddRange({block_index * kBlockSize, kBlockSize}, 1);
+  const auto make_blocks = [](uint64_t index, uint64_t count) {
+    return ByteRange{index * kBlockSize, count * kBlockSize};
+  };
+  EXPECT_THAT(map.GetRanges(5), testing::ElementsAre(make_blocks(0, 1), make_blocks(2, 1), make_blocks(9, 1),
+                                                     make_blocks(63, 2), make_blocks(127, 1)));
+  EXPECT_THAT(map.GetRanges(4), testing::ElementsAre(make_blocks(0, 4), make_blocks(8, 2), make_blocks(62, 4),
+                                                     make_blocks(126, 2)));
+  EXPECT_THAT(map.GetRanges(3),
+              testing::ElementsAre(make_blocks(0, 16), make_blocks(56, 16), make_blocks(120, 8)));
+}
+
 }  // namespace
 }  // namespace sidewinder
