@@ -12,6 +12,7 @@ constexpr int kMaxReplacedGuestCount = 8;
 void GuestHistory::SetPeer(const std::string& host) {
   if (stored_.peer_host() == host) return;
   stored_.set_peer_host(host);
+  stored_.clear_has_unread_log();
   if (stored_.has_guest()) stored_.mutable_guest()->clear_may_be_incoming();
   // A destination can reconnect after the detach of its source, so the report outlives the peer.
   if (!host.empty()) stored_.clear_peer_report();
@@ -111,6 +112,7 @@ void GuestHistory::RecordReportedSize(uint64_t size) {
 void GuestHistory::RecordQueueStart(uint64_t guest_id) {
   is_start_blocked_ = false;
   if (!IsLatestGuest(guest_id) || !stored_.guest().is_before_start()) return;
+  stored_.clear_has_unread_log();
   stored_.mutable_guest()->clear_is_before_start();
   stored_.mutable_guest()->clear_may_be_incoming();
   Store();
@@ -132,10 +134,8 @@ void GuestHistory::ResetGuest(uint64_t guest_id, bool needs_run_id) {
   replaced_ids.erase(std::remove(replaced_ids.begin(), replaced_ids.end(), guest_id), replaced_ids.end());
   const pb::StoredGuests::Guest& previous = stored_.guest();
   if (previous.id() != guest_id && previous.id() != 0 &&
-      (previous.is_outdated() || previous.needs_peer_report() || !stored_.peer_host().empty())) {
-    if (replaced_ids.size() >= kMaxReplacedGuestCount) replaced_ids.erase(replaced_ids.begin());
-    replaced_ids.Add(previous.id());
-  }
+      (previous.is_outdated() || previous.needs_peer_report() || !stored_.peer_host().empty()))
+    AddReplacedGuest(previous.id());
   stored_.clear_guest();
   is_start_blocked_ = false;
   stored_.mutable_guest()->set_id(guest_id);
@@ -157,16 +157,56 @@ void GuestHistory::RecordLogStart(bool is_refilled) {
   if (report.is_log_open() && !is_refilled) report.set_lost_log_sequence(report.log_sequence());
   report.set_log_sequence(report.log_sequence() + 1);
   report.set_is_log_open(true);
+  stored_.set_has_unread_log(true);
   PublishReport();
 }
 
 void GuestHistory::RecordLogEnd(bool is_drained) {
   pb::GuestReport& report = *stored_.mutable_report();
   // QEMU may have sent the last page before it reconnected.
-  if (report.is_log_inherited() && !is_drained) report.set_lost_log_sequence(report.log_sequence());
+  const bool is_lost = report.is_log_inherited() && !is_drained;
+  if (is_lost) report.set_lost_log_sequence(report.log_sequence());
+  stored_.set_has_unread_log(is_lost);
   report.clear_is_log_inherited();
   report.set_is_log_open(false);
   PublishReport();
+}
+
+void GuestHistory::RecordDisabledLog(uint64_t guest_id) {
+  if (!stored_.has_unread_log() || !IsLatestGuest(guest_id) || stored_.guest().is_before_start()) return;
+  stored_.clear_has_unread_log();
+  Store();
+}
+
+bool GuestHistory::AdmitUsedQueue(uint64_t guest_id) {
+  // With a peer, the VM is the destination of a migration from that host.
+  if (!stored_.has_unread_log() || !stored_.peer_host().empty() || !IsLatestGuest(guest_id) ||
+      !stored_.guest().is_before_start())
+    return true;
+  stored_.mutable_guest()->set_is_log_lost(true);
+  Store();
+  return false;
+}
+
+std::vector<uint64_t> GuestHistory::ListOutdatedGuests() const {
+  std::vector<uint64_t> guest_ids(stored_.replaced_guest_ids().begin(), stored_.replaced_guest_ids().end());
+  const pb::StoredGuests::Guest& guest = stored_.guest();
+  const bool is_paused_destination = !guest.has_run() && stored_.peer_report().stopped_ring_hash() != 0;
+  if (stored_.has_guest() && !is_guest_running_ && !is_paused_destination &&
+      (guest.is_outdated() || (is_owner_ ? guest.needs_peer_report() : !is_synchronized_)))
+    guest_ids.push_back(guest.id());
+  return guest_ids;
+}
+
+void GuestHistory::AddOutdatedGuest(uint64_t guest_id) {
+  AddReplacedGuest(guest_id);
+  Store();
+}
+
+void GuestHistory::AddReplacedGuest(uint64_t guest_id) {
+  auto& replaced_ids = *stored_.mutable_replaced_guest_ids();
+  if (replaced_ids.size() >= kMaxReplacedGuestCount) replaced_ids.erase(replaced_ids.begin());
+  replaced_ids.Add(guest_id);
 }
 
 bool GuestHistory::MayStart(uint64_t guest_id) const {

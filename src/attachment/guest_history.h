@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
 #include "attachment/client_state_file.h"
 #include "base/event_loop.h"
@@ -43,6 +44,10 @@ class GuestHistory final : public GuestTracker {
   void ApplyPeerReport(const pb::GuestReport& peer_report);
   void HandleExchangeFailure(bool is_timeout);
 
+  // Returns the clients whose rings a later attachment must not replay, which it passes to AddOutdatedGuest.
+  std::vector<uint64_t> ListOutdatedGuests() const;
+  void AddOutdatedGuest(uint64_t guest_id);
+
   uint64_t GetLatestGuestId() const { return stored_.guest().id(); }
   bool IsLatestGuest(uint64_t guest_id) const {
     return stored_.has_guest() && stored_.guest().id() == guest_id;
@@ -55,6 +60,8 @@ class GuestHistory final : public GuestTracker {
   void RecordStoppedGuest(uint64_t ring_hash) override;
   void RecordLogStart(bool is_refilled) override;
   void RecordLogEnd(bool is_drained) override;
+  void RecordDisabledLog(uint64_t guest_id) override;
+  bool AdmitUsedQueue(uint64_t guest_id) override;
   bool MayStart(uint64_t guest_id) const override;
   void RecordBlockedStart() override { is_start_blocked_ = true; }
   bool MayReplay(uint64_t guest_id, uint64_t ring_hash) override;
@@ -68,6 +75,7 @@ class GuestHistory final : public GuestTracker {
   uint64_t GetAssignmentSequence() const { return state_file_.content().assignment().sequence(); }
   // From now on, a write of the peer makes the guest outdated. `needs_run_id` unless this host is the owner.
   void ResetGuest(uint64_t guest_id, bool needs_run_id);
+  void AddReplacedGuest(uint64_t guest_id);
   void Store();
   void PublishReport();
 

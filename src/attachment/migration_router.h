@@ -71,6 +71,7 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   std::string_view GetWaitReason() const;
 
   GuestHistory& guest_history() { return guest_history_; }
+  const WaitingWriters& waiting_writers() const { return waiting_writers_; }
 
   uint64_t GetSize() const override { return size_; }
   void Read(ByteRange range, ResultCallback<BufferList> callback) override;

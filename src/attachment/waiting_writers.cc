@@ -157,6 +157,14 @@ bool WaitingWriters::IsSuperseded(BlockDevice::ClientId client) const {
   return index >= 0 && stored_.writers(index).is_superseded();
 }
 
+std::vector<uint64_t> WaitingWriters::ListSupersededProcesses() const {
+  std::vector<uint64_t> process_ids;
+  for (const pb::StoredWriters::Writer& writer : stored_.writers()) {
+    if (writer.is_superseded()) process_ids.push_back(writer.process_id());
+  }
+  return process_ids;
+}
+
 void WaitingWriters::StoreWriteDeadline(MonotonicTime deadline) {
   stored_.set_write_deadline_nanoseconds(deadline.time_since_epoch() / 1ns);
   state_file_.StoreWriters(stored_);

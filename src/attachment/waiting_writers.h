@@ -34,6 +34,7 @@ class WaitingWriters {
   // False ends the waits. Superseded processes stay so.
   void SetMigrating(bool is_migrating);
   bool IsSuperseded(BlockDevice::ClientId client) const;
+  std::vector<uint64_t> ListSupersededProcesses() const;
   // Returns why a handover could let a write of an abandoned migration run, or an empty string.
   std::string_view GetWaitReason(MonotonicTime peer_reply_time) const;
 

@@ -24,6 +24,11 @@ class GuestTracker {
   // With `is_drained`, QEMU has read the log, or does so now that the queues are drained. Otherwise it has
   // disabled the log or exited. Not called for a connection that this side ends.
   virtual void RecordLogEnd(bool /*is_drained*/) {}
+  // The process starts the device without a dirty log, or disables the log.
+  virtual void RecordDisabledLog(uint64_t /*guest_id*/) {}
+  // Precedes the start of a queue that is not new. False if the VM was restored from a save that may lack the
+  // results of completed requests. MayStart is then false too.
+  virtual bool AdmitUsedQueue(uint64_t /*guest_id*/) { return true; }
 
   // False while the VM's memory may lack the results of completed requests.
   virtual bool MayStart(uint64_t /*guest_id*/) const { return true; }

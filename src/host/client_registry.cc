@@ -167,6 +167,13 @@ void ClientRegistry::RevokeConnectionsBefore(uint64_t sequence) {
   StoreEntries();
 }
 
+void ClientRegistry::RevokeProcess(uint64_t guest_id) {
+  for (Entry& entry : entries_) {
+    if (entry.is_retained && entry.process.Encode() == guest_id) entry.sequence = 0;
+  }
+  StoreEntries();
+}
+
 bool ClientRegistry::RefuseIfRevoked(ProcessIdentity process) {
   const auto entry = std::ranges::find_if(
       entries_, [&](const Entry& other) { return other.process == process && other.sequence == 0; });

@@ -53,6 +53,8 @@ class ClientRegistry {
   // Revokes the lost connections under a lower `sequence` for good, since a restore of etcd can lower it.
   // Spares a process that has another connection open.
   void RevokeConnectionsBefore(uint64_t sequence);
+  // Revokes the lost connections of the encoded process.
+  void RevokeProcess(uint64_t guest_id);
   // Returns true if `process` has a revoked connection.
   bool RefuseIfRevoked(ProcessIdentity process);
   // Returns the ids of those that were refused and still run, or have no id and still reconnect.

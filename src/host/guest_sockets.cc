@@ -7,10 +7,13 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <sstream>
+
 #include "base/status_macros.h"
 #include "frontend/vhost_user/socket_keeper.h"
 #include "host/private_directory.h"
 #include "protocol/disk_serial.h"
+#include "service/files.h"
 
 namespace sidewinder {
 namespace {
@@ -46,6 +49,7 @@ GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config
       vhost_user_path_(
           GetVolumeFilePath(config.directory, attachment.assignment().layout().volume_id(), ".vhost")),
       block_path_(GetVolumeFilePath(run_directory, attachment.assignment().layout().volume_id(), ".blocked")),
+      outdated_path_(std::filesystem::path(block_path_).replace_extension(".outdated")),
       nbd_server_(loop, attachment.assignment().layout().name(), attachment.device()),
       clients_(run_directory, attachment.assignment().layout().volume_id()) {}
 
@@ -58,6 +62,7 @@ absl::Status GuestSockets::Listen() {
   if (assignment.mode() == pb::ATTACHMENT_MODE_STANDBY) RevokeAbsentClients();
   if (IsListening()) return absl::OkStatus();
   listen_sequence_ = assignment.sequence();
+  LoadOutdatedClients();
   const auto accept_connection = [this](FileDescriptor socket) {
     AdmitClient(std::move(socket), [this](FileDescriptor admitted_socket, uint64_t guest_id,
                                           std::shared_ptr<void> registration) {
@@ -103,11 +108,32 @@ void GuestSockets::Close() {
   if (IsListening() && vhost_user_export_->IsConnected() && !history.MayStart(history.GetLatestGuestId()))
     vhost_user_export_->BlockKeeper(history.GetLatestGuestId());
   clients_.RetainConnections();
+  if (IsListening()) StoreOutdatedClients();
   admission_scope_.Reset();
   waiting_client_count_ = 0;
   nbd_listener_.reset();
   nbd_server_.CloseConnections();
   vhost_user_export_.reset();
+}
+
+void GuestSockets::StoreOutdatedClients() {
+  for (const uint64_t process_id : attachment_.router().waiting_writers().ListSupersededProcesses())
+    clients_.RevokeProcess(process_id);
+  const std::vector<uint64_t> lost_ids = clients_.ListLostProcesses();
+  std::string text;
+  for (const uint64_t guest_id : attachment_.router().guest_history().ListOutdatedGuests()) {
+    if (std::ranges::count(lost_ids, guest_id) > 0) text += fmt::format("{}\n", guest_id);
+  }
+  if (text.empty()) return;
+  if (const absl::Status status = ReplaceFile(outdated_path_, text, {.mode = 0600}); !status.ok())
+    spdlog::error(status.ToString());
+}
+
+void GuestSockets::LoadOutdatedClients() {
+  std::istringstream text(ReadFile(outdated_path_).value_or(""));
+  for (uint64_t guest_id = 0; text >> guest_id;)
+    attachment_.router().guest_history().AddOutdatedGuest(guest_id);
+  unlink(outdated_path_.c_str());
 }
 
 void GuestSockets::RevokeAbsentClients() {

@@ -51,6 +51,9 @@ class GuestSockets {
   // Runs `start_session` once no write of an earlier connection, on either host, can follow the client's.
   void AdmitClient(FileDescriptor socket, VhostUserOptions::SessionStarter start_session);
   void StartNbdSession(FileDescriptor socket, uint64_t guest_id, std::shared_ptr<void> registration);
+  // The state file ends with the attachment, but its stopped clients can reconnect to the next one.
+  void StoreOutdatedClients();
+  void LoadOutdatedClients();
   void CloseDroppedConnections();
   std::filesystem::perms GetPermissions() const;
   absl::Status SetGroup(const std::filesystem::path& path) const;
@@ -60,7 +63,8 @@ class GuestSockets {
   Attachment& attachment_;
   const std::filesystem::path nbd_path_;
   const std::filesystem::path vhost_user_path_;
-  const std::filesystem::path block_path_;  // See SocketKeeper.
+  const std::filesystem::path block_path_;     // See SocketKeeper.
+  const std::filesystem::path outdated_path_;  // Lists the outdated guests between two attachments.
   NbdServer nbd_server_;
   std::unique_ptr<UnixListener> nbd_listener_;
   std::unique_ptr<VhostUserExport> vhost_user_export_;

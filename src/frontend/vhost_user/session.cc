@@ -206,7 +206,10 @@ absl::Status Session::SetFeatures(Message& message) {
   SW_ASSIGN_OR_RETURN(guest_.features, message.TakeValue<uint64_t>());
   const bool is_logging = (guest_.features & kLogAllFeature) != 0;
   guest_.dirty_log.SetEnabled(is_logging);
-  if (!is_logging) CloseLog(/*is_drained=*/false);
+  if (!is_logging) {
+    CloseLog(/*is_drained=*/false);
+    tracker_.RecordDisabledLog(guest_.id);
+  }
   if (!tracker_.MayStart(guest_.id)) WaitUntilGuestMayStart(0ns);
   return absl::OkStatus();
 }
@@ -342,6 +345,10 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
       !queue.was_started && (is_reconnect_ || (inflight_log && inflight_log->IsInitialized()));
   if (is_reconnect && !has_started_queue_ && !reconnect_filter_(guest_.id))
     return absl::PermissionDeniedError("another guest may have written since its earlier connection");
+  if (queue.base_index != 0 && !tracker_.AdmitUsedQueue(guest_.id)) {
+    return absl::DataLossError(
+        "the VM was saved while this daemon was down, and may lack guest memory. Kill it and boot it");
+  }
   tracker_.RecordQueueStart(guest_.id);
   queue.was_started = has_started_queue_ = true;
   is_stopping_ = false;

@@ -246,6 +246,46 @@ def test_guest_that_was_paused_during_a_restart_in_its_migration_resumes(cluster
     assert destination.read_buffer(1) == NEW_DATA
 
 
+@pytest.mark.parametrize("action", ["lose", "reconnect", "cancel"])
+def test_restored_guest_writes_only_if_its_save_has_every_completed_read(cluster, exit_stack, action):
+    cluster.create_volume("vol0", "1G")
+    attachment = attach_volume(cluster, "host0")
+    guest = ScriptedGuest(exit_stack, attachment, "vhost-user")
+    guest.write_data(0, NEW_DATA)
+    guest.write_data(MIB, OLD_DATA, slot=1)
+    guest.run_qtest("memset", 32 * MIB, 32 * MIB, 1)
+    guest.run_qmp("migrate-set-parameters", **{"max-bandwidth": MIB})
+    path = cluster.directory / "saved"
+    guest.run_qmp("migrate", uri=f"exec:cat >{path}")
+    wait_until(lambda: guest.run_qmp("query-migrate").get("ram", {}).get("transferred", 0) > MIB,
+               "the buffer has been sent")
+    assert guest.read_data(slot=1) == NEW_DATA
+    guest.run_qtest("writeb", guest._USED_RING + 0xFFF, 1)  # In Linux, the available ring shares that page.
+    cluster.run("cluster", "stop", "host0")
+    if action == "cancel":
+        guest.run_qmp("migrate_cancel")
+    if action != "lose":
+        cluster.run("cluster", "start", "host0")
+        guest.read_data()
+    if action == "cancel":
+        guest.run_qmp("migrate", uri=f"exec:cat >{path}.new")
+        path = f"{path}.new"
+    complete_migration_on_source(guest)
+    guest.kill()
+    if action == "lose":
+        cluster.run("cluster", "start", "host0")
+    guest = ScriptedGuest(exit_stack, attachment, "vhost-user", "-incoming", f"exec:cat {path}")
+    if action == "lose":
+        log_path = cluster.directory / "host0/host.log"
+        wait_for_promise(lambda: "does not start" in log_path.read_text(), "the restored VM blocks", 15)
+        guest.kill()
+        guest = ScriptedGuest(exit_stack, attachment, "vhost-user")
+    else:
+        wait_until(lambda: guest.run_qmp("query-status")["running"], "the VM runs")
+        assert guest.read_buffer(1) == NEW_DATA
+    guest.write_data(0, NEW_DATA)
+
+
 def test_disk_works_after_a_pause_while_the_daemon_is_stalled(cluster, source):
     cluster.run("cluster", "pause", "host0")
     with ThreadPoolExecutor() as pool:

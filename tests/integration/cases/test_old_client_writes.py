@@ -1,6 +1,7 @@
 """A write of a closed connection, a stopped QEMU or a replaced VM never lands on newer data."""
 
 import os
+import signal
 import threading
 import time
 from contextlib import suppress
@@ -344,6 +345,43 @@ def test_stopped_source_without_inflight_region_does_not_replay(cluster, exit_st
         cluster.run("volume", "handover", "vol0", "--host", "host0")
     time.sleep(6)
     check_new_data(destination)
+
+
+def test_stopped_source_does_not_replay_after_both_hosts_are_detached(cluster, exit_stack):
+    owner, standby = attach_with_standby(cluster)
+    source = ScriptedGuest(exit_stack, owner, "vhost-user")
+    source.write_data(0, bytes(BLOCK_SIZE))
+    destination = ScriptedGuest(exit_stack, standby, "vhost-user", "-incoming", "defer")
+    cluster.run("cluster", "stop", "host0")
+    source.submit_request(0, source.WRITE, 0, data=OLD_DATA)
+    source.migrate_to(destination, cluster.directory)
+    source.process.send_signal(signal.SIGSTOP)  # It reconnects only to the next attachment.
+    cluster.run("cluster", "start", "host0")
+    destination.wait_for_request(0)
+    destination.write_data(0, NEW_DATA)
+    time.sleep(1.5)  # The standby has polled.
+    destination.kill()
+    cluster.run("volume", "detach", "vol0")
+    attachment = attach_volume(cluster, "host0")
+    source.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: "disconnected" not in str(source.run_qmp("query-chardev")), "QEMU reconnects")
+    time.sleep(1)
+    with RawNbdClient(attachment) as client:
+        check_new_data(client)
+
+
+def test_superseded_destination_is_refused_after_both_hosts_are_detached(cluster, exit_stack):
+    source, destination = queue_write_on_destination(cluster, exit_stack, "pause", "controller0")
+    source.run_qmp("cont")
+    source.write_data(0, NEW_DATA)
+    with pytest.raises(OSError):
+        destination.wait_for_request(0)
+    cluster.run("cluster", "resume", "controller0")
+    cluster.run("volume", "detach", "vol0")
+    with RawNbdClient(attach_volume(cluster, "host1")) as client:
+        destination.submit_request(0, destination.WRITE, 0, data=OLD_DATA)
+        time.sleep(2)
+        check_new_data(client)
 
 
 def test_final_nbd_write_precedes_later_vhost_user_connection(cluster, exit_stack):
