@@ -95,7 +95,7 @@ TEST_F(RestoredLayoutTest, DeclaredRestoreWaitsForADiskThatFailedToMount) {
   const EtcdContent snapshot = world_.controller().etcd();
   LoseSurvivorOfAnUnstoredRejoin();
   world_.controller().RestoreEtcd(snapshot);
-  // The world restarts a server after a failed mount, so the fault is set again.
+  // The world restarts a server after a failed mount, so the fault is set again before the next event.
   const auto is_verified = [&] {
     if (server2_.GetReport().disks(0).disk_id() != 0) {
       server2_.Crash();
@@ -106,7 +106,7 @@ TEST_F(RestoredLayoutTest, DeclaredRestoreWaitsForADiskThatFailedToMount) {
   };
   server2_.Start();
   server2_.SetFault(FailFault{});
-  EXPECT_FALSE(world_.WaitUntil(is_verified, 30s));
+  EXPECT_FALSE(world_.scheduler().RunUntil(is_verified, 30s));
   server2_.Crash();
   server2_.Start();
   ReadOnHost1();
