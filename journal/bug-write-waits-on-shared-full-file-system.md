@@ -8,6 +8,10 @@
 
 **Fix.** Once every survivor has failed the record for 1 s, a write that another replica failed for lack of space counts as failed on all of them. The guest gets `ENOSPC`, and the range is reconciled like that of any failed write. Nothing is ejected.
 
-**Still open.** A model tester of the fix saw a write wait until space was freed in 3 of about 130 fills, against 2 of 12 before. Earlier writes had failed or a range was unreconciled each time. It repeated in 1 of 12 fills: the write got `ENOSPC` as soon as space was freed, so it had probably failed on both replicas and waited behind an overlapping write. The cause is not traced, and no test shows it.
+**A second hang.** A model tester of the fix still saw a write wait until space was freed, after earlier writes had failed. A read, here the reconciliation's, waited for such a write. That makes its holder a suspect too,
+so the two replicas became the survivor in turn, every 500 ms, and each new proposal restarted the 1 s. The time of the first failure now carries over to the next reduction, until a replica stores a record.
+The tester's script hung in 6 of 14 runs before, and in none of 8 after.
 
-**Test.** `FullDiskTest.WriteFailsIfItsOnlyHolderCannotStoreTheEjectionOfAFullReplica`, and `test_write_fails_if_one_file_system_holds_both_replicas_and_fills` in tests/integration/cases/test_disk_space.py.
+**Wrong guess.** That the write had failed on both replicas and waited behind an overlapping one.
+
+**Test.** `FullDiskTest.WriteFailsIfItsOnlyHolderCannotStoreTheEjectionOfAFullReplica`, `FullDiskTest.WriteFailsIfNeitherReplicaCanStoreAnEjection`, and `test_write_fails_if_one_file_system_holds_both_replicas_and_fills` in tests/integration/cases/test_disk_space.py.

@@ -55,7 +55,9 @@ MirrorStatus BuildStatusReport(const MirrorContext& context) {
   } else if (!context.attach.is_serving_guests()) {
     status.state = VolumeState::kStalled;
     status.wait_reason =
-        "the only in-sync replica is on a read-only disk; writes wait until another one is in sync";
+        std::has_single_bit(context.replicas.GetInSyncMask())
+            ? "the only in-sync replica is on a read-only disk; writes wait until another one is in sync"
+            : "every in-sync replica is on a read-only disk; writes wait until a disk accepts them";
   } else if (context.replicas.IsFullyRedundant()) {
     status.state = VolumeState::kHealthy;
   } else {

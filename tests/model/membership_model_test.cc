@@ -36,6 +36,7 @@ struct Bounds {
   // The first disk may fail to store a fence or a record, which stays in its server's memory. Requires
   // tentative records.
   bool has_read_only_disks = false;
+  bool has_read_only_pair = false;  // So may the second disk.
   // The first owner is a repair attachment. It has no guest, so the second grant is clean while it still
   // runs.
   bool has_repair_owner = false;
@@ -342,31 +343,34 @@ class Search {
             });
     ExploreResync(state, current, index);
     // The first two replicas are symmetric.
-    if (bounds_.has_read_only_disks && index == 0) ExploreReadOnlyDisk(current, can_open);
+    if (bounds_.has_read_only_disks && index <= (bounds_.has_read_only_pair ? 1 : 0))
+      ExploreReadOnlyDisk(current, index, can_open);
   }
 
-  void ExploreReadOnlyDisk(const Host& current, bool can_open) {
-    constexpr Mask kReplica = 1;
-    AddStep(can_open && !Contains(current.streams, kReplica), [&](State& next, Host& host) {
-      if (bug_ != PlantedBug::kFenceIsOnlyOnDisk) next.min_generations[0] = host.generation;
-      next.fences[0] = {host.generation, host.incarnation};
-      next.unstored_fences = kReplica;
-      next.hosts[1 - host_index_].streams &= ~kReplica;
-      host.streams |= kReplica;
+  void ExploreReadOnlyDisk(const Host& current, int index, bool can_open) {
+    const Mask replica = 1 << index;
+    AddStep(can_open && !Contains(current.streams, replica), [&](State& next, Host& host) {
+      if (bug_ != PlantedBug::kFenceIsOnlyOnDisk) next.min_generations[index] = host.generation;
+      next.fences[index] = {host.generation, host.incarnation};
+      next.unstored_fences |= replica;
+      next.hosts[1 - host_index_].streams &= ~replica;
+      host.streams |= replica;
       if (host.phase == Phase::kOpening)
-        host.proposal = std::max(host.proposal, RestoreSuspects(next.records[0]));
+        host.proposal = std::max(host.proposal, RestoreSuspects(next.records[index]));
     });
-    if (current.phase == Phase::kOpening || !Contains(current.proposal.in_sync & current.streams, kReplica))
+    if (current.phase == Phase::kOpening || !Contains(current.proposal.in_sync & current.streams, replica))
       return;
     const bool is_rejoin = current.phase == Phase::kRejoining;
     AddStep(!is_rejoin || current.stored != 0,
-            [](State& next, Host& host) { next.records[0] = host.proposal; });
+            [index](State& next, Host& host) { next.records[index] = host.proposal; });
+    const Mask failed = (2 << index) - 1;  // This replica and the lower one.
     const bool can_commit =
-        is_rejoin ? current.readable == kReplica
+        is_rejoin ? current.readable == failed
                   : current.phase == Phase::kAttaching && current.stored == 0 && !current.needs_stored_record;
-    AddStep(can_commit && (current.stored | kReplica) == current.proposal.in_sync,
+    AddStep(can_commit && Contains(current.streams, failed) &&
+                (current.stored | failed) == current.proposal.in_sync,
             [&](State& next, Host& host) {
-              next.records[0] = host.proposal;
+              next.records[0] = next.records[index] = host.proposal;
               CommitProposal(host);
             });
   }
@@ -530,6 +534,17 @@ TEST(MembershipModelTest, ReadOnlySourceIsSafe) {
   Bounds bounds{.change_count = 1, .has_tentative_records = true, .has_read_only_disks = true};
   EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
   EXPECT_EQ(Search(PlantedBug::kFenceIsOnlyOnDisk, bounds).FindViolation(), "stale read");
+  bounds.attach_count = bounds.restart_count = 1;
+  bounds.change_count = 2;
+  EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
+}
+
+TEST(MembershipModelTest, DISABLED_ReadOnlyPairIsSafe) {
+  Bounds bounds{.change_count = 1,
+                .has_tentative_records = true,
+                .has_read_only_disks = true,
+                .has_read_only_pair = true};
+  EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
   bounds.attach_count = bounds.restart_count = 1;
   bounds.change_count = 2;
   EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");

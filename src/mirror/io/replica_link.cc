@@ -87,9 +87,11 @@ void ReplicaLink::Connect() {
   request.set_min_protocol_version(kProtocolVersion);
   request.set_max_protocol_version(kProtocolVersion);
   *request.mutable_stream() = stream_;
+  const ReplicaMask writable_mask = context_.replicas.GetMask(
+      [](const Replica& peer) { return peer.IsReadable() && !peer.is_failing_writes(); });
   request.set_accepts_read_only(
       context_.clock.GetTime() - transition_time_ >= kReadOnlyOpenDelay &&
-      (!context_.attach.is_serving() || context_.replicas.GetInSyncMask() == replica_.mask()));
+      (!context_.attach.is_serving() || (replica_.IsInSync() && writable_mask == 0)));
   if (std::string grant = context_.environment.control_plane.GetSignedGrant(); !grant.empty()) {
     request.mutable_proof()->set_replica_id(replica_.id());
     request.mutable_proof()->set_signed_grant(std::move(grant));

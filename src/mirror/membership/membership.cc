@@ -148,7 +148,12 @@ void Membership::PrepareReduction(ReplicaMask mask, RecordKind record_kind) {
   }
   CountRareBranch("mirror.reduction_prepared");
   if (context_.attach.is_serving()) ++context_.counters.prepared_ejection_count;
+  // Replicas that all fail the record become the survivor in turn, each for less than kRecordFailureTimeout.
+  const bool continues_failure =
+      context_.attach.is_serving() && HasReduction() && proposal_->stored_mask == 0;
+  const MonotonicTime failure_time = continues_failure ? proposal_->first_failure_time : MonotonicTime::max();
   Propose(ProposalKind::kReduction, mask, record_kind);
+  proposal_->first_failure_time = failure_time;
 }
 
 void Membership::FinalizeReduction() {
@@ -249,16 +254,28 @@ void Membership::CommitRejoin() {
 // This is no proposal, since a rejoin that waits for etcd must not keep guests from a disk that has
 // recovered.
 void Membership::RetryAttachRecord() {
-  Replica& member = *context_.replicas.Select(context_.replicas.GetInSyncMask()).front();
-  if (!member.IsUsable() || member.is_failing_writes() || std::exchange(is_retrying_attach_record_, true))
-    return;
-  pb::StoreRecordRequest request;
-  *request.mutable_record() = *committed_record_;
-  member.link.StoreRecord(std::move(request), [this, &member](const FrameHeader&, const Frame& reply) {
-    is_retrying_attach_record_ = false;
-    has_stored_record_ |= IsSuccessful(reply);
-    if (!IsSuccessful(reply) && !IsDisconnected(reply)) member.RecordWriteFailure();
-  });
+  const ReplicaSet& replicas = context_.replicas;
+  for (Replica* member : replicas.Select(replicas.GetInSyncMask() & ~attach_retry_mask_)) {
+    if (!member->IsUsable() || member->is_failing_writes()) continue;
+    attach_retry_mask_ |= member->mask();
+    pb::StoreRecordRequest request;
+    *request.mutable_record() = *committed_record_;
+    member->link.StoreRecord(std::move(request), [this, member](const FrameHeader&, const Frame& reply) {
+      if (IsSuccessful(reply)) return RecordStoredAttachRecord(*member);
+      attach_retry_mask_ &= ~member->mask();
+      if (!IsDisconnected(reply)) member->RecordWriteFailure();
+    });
+  }
+}
+
+// Writes may start only once every member has the record, so the others are ejected unless they follow.
+void Membership::RecordStoredAttachRecord(const Replica& member) {
+  if (has_stored_record_) return;
+  attach_stored_mask_ |= member.mask();
+  const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
+  has_stored_record_ = (in_sync_mask & ~attach_stored_mask_) == 0;
+  for (Replica* replica : context_.replicas.Select(in_sync_mask))
+    replica->has_failed_rejoin_record_ = (replica->mask() & attach_stored_mask_) == 0;
 }
 
 void Membership::Advance() {

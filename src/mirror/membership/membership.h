@@ -21,8 +21,8 @@ enum class RecordKind { kTentative, kFinal };
 //
 // So etcd's set always contains the true in-sync set. Other components decide when a change is due. If every
 // in-sync replica is stalled or keeps failing a rejoin record, the rejoin is committed without them, and they
-// are ejected. An attach is committed without them too, so that a resync can start. Writes then wait until a
-// replica has stored a record, and reads until a replica or etcd has.
+// are ejected. An attach is committed without them too, so that a resync can start. Writes then wait until
+// the members of a record have stored it, and reads until they or etcd have.
 //
 // A reduction may start with a tentative record, which names the replicas that it would eject. Its commit
 // then needs either record on each member's disk, and the final one in the memory of each member's server. So
@@ -135,6 +135,7 @@ class Membership {
   void Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_kind = RecordKind::kFinal);
   void FinalizeReduction();
   void RetryAttachRecord();
+  void RecordStoredAttachRecord(const Replica& member);
   void StoreOnReplicas();
   void SendRecord(Replica& replica);
   void CommitProposal();
@@ -153,10 +154,12 @@ class Membership {
   uint64_t proposed_size_bytes_ = 0;
   ReplicaMask rejoining_mask_ = 0;
   ReplicaMask flagging_mask_ = 0;  // Stale replicas with an outstanding request of FlagInconsistent.
-  bool may_be_copy_ = false;       // See MirrorState.may_be_copy.
+  // Of RetryAttachRecord: the members with an outstanding or successful request, and the latter alone.
+  ReplicaMask attach_retry_mask_ = 0;
+  ReplicaMask attach_stored_mask_ = 0;
+  bool may_be_copy_ = false;  // See MirrorState.may_be_copy.
   bool has_stored_record_ = false;
   bool has_reported_record_ = false;
-  bool is_retrying_attach_record_ = false;
   bool is_awaiting_etcd_ = false;
   std::optional<pb::MembershipRecord> unreported_record_;
   bool needs_repeated_report_ = false;

@@ -473,12 +473,13 @@ void Recovery::ReviseInSyncSet(std::optional<MonotonicTime> arrival_time) {
                          (prepared_mask != 0 ? wait.store_latency : Duration::zero()));
 }
 
-bool Recovery::IsSoleMemberReadOnly() const {
+bool Recovery::AreMembersReadOnly() const {
   const ReplicaMask member_mask = context_.replicas.GetMask([](const Replica& replica) {
     return replica.IsInSync() && !replica.is_lost() && !replica.IsRolledBack();
   });
-  return std::has_single_bit(kept_mask_) &&
-         kept_mask_ == (member_mask & ~(witness_record_ ? 0 : unverifiable_mask_)) &&
+  // The write-backs of a reconciliation would raise the sequences that expose an unverifiable replica.
+  const bool omits_unverifiable = !witness_record_ && std::has_single_bit(kept_mask_);
+  return kept_mask_ == (member_mask & ~(omits_unverifiable ? unverifiable_mask_ : 0)) &&
          membership_.HaveFailedProposal(kept_mask_);
 }
 
@@ -487,7 +488,7 @@ bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
   if (membership_.HasReduction()) ReviseInSyncSet(arrival_time);
   LoadIntentBitmaps();
   membership_.PrepareReduction(kept_mask_);
-  if (membership_.GetUnpreparedMask() != 0 && !IsSoleMemberReadOnly()) {
+  if (membership_.GetUnpreparedMask() != 0 && !AreMembersReadOnly()) {
     for (const Replica* replica : context_.replicas.Select(membership_.GetUnpreparedMask())) {
       if (!replica->IsUsable()) wait_reason_ += "; " + replica->DescribeUnavailability();
     }

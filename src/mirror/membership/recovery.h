@@ -75,8 +75,8 @@ class Recovery {
   ReplicaMask MergeRecentWrites(ReplicaMask preferred_mask, ReplicaMask candidate_mask);
   // Adds members that have been fenced since the decision, and drops those that do not store the record.
   void ReviseInSyncSet(std::optional<MonotonicTime> arrival_time);
-  // True if the only kept replica keeps failing the record, and no other member could replace it.
-  bool IsSoleMemberReadOnly() const;
+  // True if every kept replica keeps failing the record, and no other member could replace them.
+  bool AreMembersReadOnly() const;
   // Returns true once the record may be committed.
   bool PrepareInSyncSet(std::optional<MonotonicTime> arrival_time);
   // True if `replica` must answer its outstanding writes before a record may name it.

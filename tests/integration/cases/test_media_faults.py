@@ -309,17 +309,19 @@ def test_last_copy_behind_an_overwritten_superblock_is_copied_and_not_written(vo
     volume.check_data(data * 2)
 
 
-@known_bug("a host serves from read-only disks only if the volume has one in-sync replica")
-def test_volume_is_readable_if_both_superblocks_are_overwritten(volume):
+@pytest.mark.parametrize("restarted_hosts", [(), ("host0",)], ids=["servers", "all"])
+def test_volume_is_readable_if_both_superblocks_are_overwritten(volume, exit_stack, restarted_hosts):
     data = os.urandom(BLOCK_SIZE)
     volume.write_data(data)
     paths = [server["disks"][0]["report"]["path"] for server in volume.cluster.list_servers().values()]
-    volume.cluster.run("cluster", "kill", "server0", "server1")
+    volume.cluster.run("cluster", "kill", *restarted_hosts, "server0", "server1")
     for path in paths:
         with open(path, "r+b") as disk_file:
             disk_file.write(os.urandom(SECTOR_SIZE))
-    volume.cluster.run("cluster", "start", "server0", "server1")
-    volume.check_data(data, timeout=8)
+    volume.cluster.run("cluster", "start", "server0", "server1", *restarted_hosts)
+    if restarted_hosts:
+        volume.client = exit_stack.enter_context(connect_nbd(volume.uri, timeout=30))
+    volume.check_data(data, timeout=20 if restarted_hosts else 8)
 
 
 def remount_read_only(volume):

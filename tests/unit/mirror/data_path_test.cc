@@ -59,6 +59,30 @@ TEST_F(FullDiskTest, WriteFailsIfItsOnlyHolderCannotStoreTheEjectionOfAFullRepli
   ExpectEqualReplicas();
 }
 
+// The waiting read makes each replica the survivor in turn.
+TEST_F(FullDiskTest, WriteFailsIfNeitherReplicaCanStoreAnEjection) {
+  const ByteRange unallocated{16 * kMiB, kBlockSize};
+  Write();
+  server1_.FillDisk(0);
+  world_.RunFor(20s);
+  world_.SetBlocked(host0_, server1_, true);
+  const Request write = StartWrite(unallocated);
+  world_.RunFor(10ms);
+  const Request read = StartRead(unallocated);
+  world_.RunFor(50ms);
+  server0_.SetFault(FailFault{OperationFilter::kWrites});
+  world_.SetBlocked(host0_, server1_, false);
+  world_.RunFor(300ms);
+  server1_.SetFault(FailFault{OperationFilter::kWrites});
+  ASSERT_FALSE(KeepsWaiting(write, 2s));
+  EXPECT_TRUE(absl::IsResourceExhausted(*write->status));
+  for (SimulatedServer& server : world_.servers()) server.ClearFaults();
+  FinishRequest(read);
+  world_.RunFor(2s);
+  Read(unallocated);
+  ExpectEqualReplicas();
+}
+
 TEST_F(FullDiskTest, RefusedWriteDoesNotReplaceTheCopyOfADirtyBlock) {
   const ByteRange dirty_block{16 * kMiB - kBlockSize, kBlockSize};
   Write(dirty_block);

@@ -192,6 +192,64 @@ TEST_F(ReadOnlySurvivorTest, RestoreOfEtcdWaitsForTheNewReplica) {
   Read(kData);
 }
 
+// Both in-sync disks fail every write, so no replica can store a fence or a record.
+class ReadOnlyPairTest : public Scenario, public testing::WithParamInterface<int> {
+ protected:
+  ReadOnlyPairTest() {
+    Write();
+    world_.RunFor(15s);
+    for (SimulatedServer* server : {&server0_, &server1_})
+      server->SetFault(FailFault{OperationFilter::kWrites});
+  }
+
+  void ExpectRead() {
+    const Request read = StartRead();
+    ASSERT_FALSE(KeepsWaiting(read, 6s));
+    FinishRequest(read);
+    EXPECT_THAT(ListEjections(), testing::IsEmpty());
+  }
+
+  // Requires that the attach has no stored record.
+  void ExpectWriteAfterOneDiskRecovers() {
+    const Request write = StartWrite();
+    ASSERT_TRUE(KeepsWaiting(write, 5s));
+    world_.servers()[GetParam()].ClearFaults();
+    ASSERT_FALSE(KeepsWaiting(write, 2s));
+    FinishRequest(write);
+    world_.servers()[1 - GetParam()].ClearFaults();
+    ExpectEqualReplicas();
+  }
+};
+
+TEST_P(ReadOnlyPairTest, ServesReadsAfterAReconnect) {
+  for (SimulatedServer* server : {&server0_, &server1_}) world_.SetBlocked(host0_, *server, true);
+  StartRead();
+  world_.RunFor(10s);
+  // The peer stays unreachable.
+  world_.SetBlocked(host0_, world_.servers()[GetParam()], false);
+  ExpectRead();
+  world_.SetBlocked(host0_, world_.servers()[1 - GetParam()], false);
+  world_.servers()[1 - GetParam()].ClearFaults();
+  EXPECT_LT(Write(), 2s);
+  world_.servers()[GetParam()].ClearFaults();
+  ExpectEqualReplicas();
+}
+
+TEST_P(ReadOnlyPairTest, ServesReadsAfterAHostRestart) {
+  RestartHost();
+  ExpectRead();
+  ExpectWriteAfterOneDiskRecovers();
+}
+
+TEST_P(ReadOnlyPairTest, ServesReadsAfterATakeover) {
+  host0_.LosePower();
+  AttachToHost1(AttachKind::kTakeover);
+  ExpectRead();
+  ExpectWriteAfterOneDiskRecovers();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachServer, ReadOnlyPairTest, testing::Values(0, 1));
+
 class FailedDiscardTest : public Scenario {
  protected:
   FailedDiscardTest() : Scenario({.disk_bytes_per_second = 50 * kMiB}) {}
