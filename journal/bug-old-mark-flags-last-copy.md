@@ -1,4 +1,4 @@
-# The controller's old mark flagged a last copy that had every write (partly open)
+# The controller's old mark flagged a last copy that had every write
 
 **Found by** the simulator, which then excused it.
 
@@ -13,7 +13,10 @@
 **Several lost mounts.** The copy's next mount had a lower count than the lost one, so it could have been its ancestor. A mount's count now skips ahead to the Unix time in seconds. Every rule needs only that a descendant
 has a higher count, which holds with any clock. A wrong clock merely brings the needless flag back.
 
-**Open.** If the machine reboots between that write and its first heartbeat, `run_directory` is gone and the replica is flagged. Storing the write's mount on the disk would not do: a second old copy would bring that
-claim back without the later writes. `test_old_mark_spares_a_last_copy_after_a_reboot` shows this, and is expected to fail.
+**A reboot** between that write and its first heartbeat clears `run_directory`, so the replica was still flagged. Each open now stores the mount and its first write sequence, from which a later mount derives the last one with a write,
+without any further disk operation. That alone would not do: a second old copy would bring the claim back without the later writes. So the server leaves the decision to the host, through `may_lack_last_writes`. A host with the
+latest marks checks them, and any other flags the replica, since nothing then tells the disk from such a copy.
 
-**Test.** `LostMountTest.OldMarkSparesALastCopyThatHasEveryWrite`, and `test_old_mark_spares_a_last_copy_that_has_every_write` in tests/integration/cases/test_open_mirror_bugs.py.
+**Failed attempt.** Taking an open in a later mount for the evidence. Its host may be lost before it sets the flag, and `ReplicaTableTest` failed.
+
+**Test.** `LostMountTest.OldMarkSparesALastCopyThatHasEveryWrite`, `LostMountRebootTest`, and `test_old_mark_spares_a_last_copy_that_has_every_write` in tests/integration/cases/test_open_mirror_bugs.py.

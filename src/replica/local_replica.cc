@@ -17,6 +17,12 @@ bool IsSameFence(const pb::Fence& left, const pb::Fence& right) {
   return GetVersion(left) == GetVersion(right) && left.session_id() == right.session_id();
 }
 
+// True if the mount of `mark` is neither `mount_id` nor one of its descendants.
+bool IsMountAfterMark(uint64_t mount_id, WriteMark mark) {
+  return mount_id != 0 && mount_id != mark.mount_id &&
+         GetMountCount(mount_id) >= GetMountCount(mark.mount_id);
+}
+
 uint64_t GetLabelledSize(const std::string& encoded_label) {
   pb::ReplicaLabel label;
   return label.ParseFromString(encoded_label) ? label.size_bytes() : 0;
@@ -48,6 +54,8 @@ LocalReplica::LocalReplica(Store& store, GenerationStore& generations, ReplicaId
       label_size_bytes_(GetLabelledSize(metadata_.label())),
       is_checked_(is_new),
       mount_write_sequence_(is_new ? 0 : store.GetLastWriteSequence(id)) {
+  if (mount_write_sequence_ > metadata_.opened_mount_write_sequence())
+    metadata_.set_written_mount_id(metadata_.opened_mount_id());
   is_block_intent_complete_ = is_new || store.GetIntentRanges(id).empty();
   if (!is_block_intent_complete_) {
     const ReplayedWrites replayed = store.GetReplayedWrites(id).value_or(ReplayedWrites());
@@ -134,6 +142,8 @@ void LocalReplica::OpenStream(const pb::StreamId& stream, bool accepts_read_only
   *metadata_.mutable_fence() = stream.fence();
   metadata_.mutable_fence()->DiscardUnknownFields();
   metadata_.set_stream_number(stream.stream_number());
+  metadata_.set_opened_mount_id(store_.GetWriteMark().mount_id);
+  metadata_.set_opened_mount_write_sequence(mount_write_sequence_);
 
   const auto is_fence_stored = std::make_shared<bool>(false);
   EndStreamAndDrain([this, accepts_read_only, is_fence_stored] {
@@ -346,17 +356,21 @@ bool LocalReplica::IsChecked(WriteMark lost_mark) const {
   // A restore of etcd can bring back an earlier mark of the same mount.
   if (checked_mark.mount_id == lost_mark.mount_id && checked_mark.sequence >= lost_mark.sequence) return true;
   // The mount of `lost_mark` does not descend from that of the last write, which the constructor has checked.
-  const uint64_t written_mount_id = generations_.LoadMark(id_).mount_id;
-  if (written_mount_id != 0 && written_mount_id != lost_mark.mount_id &&
-      GetMountCount(written_mount_id) >= GetMountCount(lost_mark.mount_id))
-    return true;
+  if (IsMountAfterMark(generations_.LoadMark(id_).mount_id, lost_mark)) return true;
   return IsInSyncOnLaterMount(metadata_.record(), id_, lost_mark, store_.GetMountHistory());
 }
 
 void LocalReplica::RecordLostMark(WriteMark lost_mark, StatusCallback callback) {
   if (!IsChecked(lost_mark)) {
-    CountRareBranch("replica.flagged_by_controller_mark");
-    metadata_.set_rolled_back(true);
+    // A host has checked the disk and written since that mark. But this may be another old copy, which only
+    // the mark of the last acknowledged write can tell.
+    if (IsMountAfterMark(metadata_.written_mount_id(), lost_mark)) {
+      CountRareBranch("replica.controller_mark_left_to_host");
+      metadata_.set_may_lack_last_writes(true);
+    } else {
+      CountRareBranch("replica.flagged_by_controller_mark");
+      metadata_.set_rolled_back(true);
+    }
     write_trackers_.Clear();
     if (is_open_) std::exchange(end_handler_, nullptr)();  // The host's next open returns the flag.
   }

@@ -5,7 +5,7 @@ import time
 import nbd
 import pytest
 
-from case_helpers import KIB, check_promise, known_bug, run_disabled_test, wait_for_request
+from case_helpers import KIB, check_promise, known_bug, wait_for_request
 from harness import connect_nbd
 from test_old_server_disk import copy_disks, replace_disks
 
@@ -48,8 +48,3 @@ def test_paused_replica_is_not_ejected_before_the_first_write_error_of_its_peer(
         time.sleep(1)
         check_promise(all(event["server"] != "server1" for event in cluster.list_ejections()),
                       "the intact replica was ejected")
-
-
-@known_bug("a reboot before the first heartbeat removes the evidence of a write since the lost mount")
-def test_old_mark_spares_a_last_copy_after_a_reboot():
-    run_disabled_test("mirror_test", "LostMountRebootTest.DISABLED_OldMarkSparesALastCopyAfterAReboot")

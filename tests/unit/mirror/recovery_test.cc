@@ -261,16 +261,32 @@ TEST_P(LostMountTest, OldMarkSparesALastCopyThatHasEveryWrite) {
   StartNodesAndRead();
 }
 
-using LostMountRebootTest = LostMountTest;
+class LostMountRebootTest : public LostMountTest {};
 
 // The reboot clears run_directory before any heartbeat has reported the write's mount.
-// An open bug. tests/integration/cases/test_open_mirror_bugs.py runs it as an expected failure.
-TEST_F(LostMountRebootTest, DISABLED_OldMarkSparesALastCopyAfterAReboot) {
+TEST_F(LostMountRebootTest, OldMarkSparesALastCopyAfterAReboot) {
   WriteToCopyWithoutMounts(1);
   server0_.LosePower();
   StartNodesAndRead();
 }
 
+TEST_P(LostMountRebootTest, SecondOldCopyIsNotServed) {
+  WriteToCopyWithoutMounts(1);
+  const SparseImage snapshot = server0_.medium(0).TakeSnapshot();
+  Write();
+  server0_.LosePower();
+  world_.ReplaceDisk(server0_, 0, snapshot);
+  const bool is_host_lost = GetParam() != 0;
+  if (is_host_lost) host0_.LosePower();
+  server0_.Start();
+  world_.controller().Start();
+  world_.RunFor(20s);
+  if (is_host_lost) AttachToHost1(AttachKind::kTakeover);
+  EXPECT_TRUE(KeepsWaiting(StartRead()));
+  EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr("lacks writes that it acknowledged"));
+}
+
+INSTANTIATE_TEST_SUITE_P(IsHostLost, LostMountRebootTest, testing::Values(0, 1));
 INSTANTIATE_TEST_SUITE_P(LostMountCount, LostMountTest, testing::Values(1, 2, 5));
 
 // The previous daemon's report of an ejection reaches etcd after its successor has read etcd's set.
