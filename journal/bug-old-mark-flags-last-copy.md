@@ -14,7 +14,7 @@
 has a higher count, which holds with any clock. A wrong clock merely brings the needless flag back.
 
 **A reboot** between that write and its first heartbeat clears `run_directory`, so the replica was still flagged. Each open now stores the mount and its first write sequence, from which a later mount derives the last one with a write,
-without any further disk operation. That alone would not do: a second old copy would bring the claim back without the later writes. So the server leaves the decision to the host, through `may_lack_last_writes`. A host with the
+without any further disk operation. A record of a later mount counts too. That alone would not do: a second old copy would bring the claim back without the later writes. So the server leaves the decision to the host, through `may_lack_last_writes`. A host with the
 latest marks checks them, and any other flags the replica, since nothing then tells the disk from such a copy.
 
 **Failed attempt.** Taking an open in a later mount for the evidence. Its host may be lost before it sets the flag, and `ReplicaTableTest` failed.

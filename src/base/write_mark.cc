@@ -11,6 +11,9 @@ using HoleBitmapBytes = std::array<char, sizeof(HoleBitmap)>;
 
 constexpr uint64_t kSequenceStep = 1 << 16;
 constexpr uint64_t kMaxHoleCount = kSequenceStep - 1;  // Stands for this many or more.
+constexpr size_t kMaxMountHistorySize = 64;
+// Of consecutive mounts without records. Leaves room for the mounts before and after them.
+constexpr size_t kMaxEmptyMountCount = kMaxMountHistorySize - 2;
 
 uint64_t GetHoleCount(const WriteMark& mark) { return -mark.sequence % kSequenceStep; }
 uint64_t GetHighestRecord(const WriteMark& mark) {
@@ -26,6 +29,22 @@ bool IsSubset(const WriteMark& mark, const WriteMark& last_mark) {
   // Below the window, `last_mark` must not have more holes than `mark`.
   return GetHoleCount(mark) == kMaxHoleCount || GetHoleCount(last_mark) - last_mark.holes.count() <=
                                                     GetHoleCount(mark) + distance - aligned_holes.count();
+}
+
+bool AreMountsEmpty(std::span<const WriteMark> mounts) {
+  return std::ranges::all_of(mounts, [](const WriteMark& mark) { return mark.sequence == 0; });
+}
+
+bool IsOfOmittedMount(const WriteMark& mark, std::span<const WriteMark> mount_history) {
+  const uint64_t mount_count = GetMountCount(mark.mount_id);
+  for (size_t index = 1; mark.sequence == 0 && index < mount_history.size(); ++index) {
+    if (mount_count > GetMountCount(mount_history[index].mount_id)) continue;
+    // The front of the history may have lost a part of the run.
+    return mount_count > GetMountCount(mount_history[index - 1].mount_id) &&
+           (index >= kMaxEmptyMountCount || mount_history.size() == kMaxMountHistorySize) &&
+           AreMountsEmpty(mount_history.first(index).last(std::min(index, kMaxEmptyMountCount)));
+  }
+  return false;
 }
 
 }  // namespace
@@ -61,8 +80,17 @@ WriteMark DurableRecordSet::GetMark(uint64_t mount_id) const {
   return {mount_id, max_sequence_ * kSequenceStep - hole_count, ~window_};
 }
 
+void AppendMount(std::vector<WriteMark>& mount_history, uint64_t mount_id) {
+  if (mount_history.size() > kMaxEmptyMountCount &&
+      AreMountsEmpty(std::span(mount_history).last(kMaxEmptyMountCount + 1)))
+    mount_history.pop_back();
+  mount_history.push_back({mount_id, 0});
+  if (mount_history.size() > kMaxMountHistorySize)
+    mount_history.erase(mount_history.begin(), mount_history.end() - kMaxMountHistorySize);
+}
+
 bool IsMarkCovered(WriteMark mark, std::span<const WriteMark> mount_history) {
-  if (mark.mount_id == 0) return true;
+  if (mark.mount_id == 0 || IsOfOmittedMount(mark, mount_history)) return true;
   for (const WriteMark& last_mark : mount_history) {
     if (last_mark.mount_id == mark.mount_id) return IsSubset(mark, last_mark);
     if (mark.sequence == 0 && mark.mount_id == MakeReadOnlyMountId(last_mark)) return true;

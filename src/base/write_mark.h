@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace sidewinder {
 
@@ -61,11 +62,16 @@ class DurableRecordSet {
   HoleBitmap window_ = ~HoleBitmap();  // The complement of WriteMark::holes.
 };
 
+// Appends a mount without records to `mount_history`, and keeps at most 64 entries. Of a long run of such
+// mounts it keeps the first ones, so that no number of restarts evicts the mount in which a copy was taken.
+void AppendMount(std::vector<WriteMark>& mount_history, uint64_t mount_id);
+
 // True if the disk has every record of `mark`. Exact for the 256 highest record sequences of the mark's
 // mount; lower records are only counted. A crash keeps every durable record, so it uncovers no mark.
 //
 // `mount_history` holds the last mark of each recent mount, oldest first, and ends with the current mark.
-// A mark that is older than the whole history counts as covered.
+// A mark that is older than the whole history counts as covered, as does one of a mount that AppendMount may
+// have omitted.
 bool IsMarkCovered(WriteMark mark, std::span<const WriteMark> mount_history);
 
 }  // namespace sidewinder

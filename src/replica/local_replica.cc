@@ -63,9 +63,11 @@ LocalReplica::LocalReplica(Store& store, GenerationStore& generations, ReplicaId
   }
   metadata_.set_revoked_generation(
       std::max(metadata_.revoked_generation(), generations.LoadRevokedGeneration(id)));
-  if (!is_new && !IsMarkCovered(generations.LoadMark(id), store.GetMountHistory())) {
+  if (!is_new && !metadata_.rolled_back() &&
+      !IsMarkCovered(generations.LoadMark(id), store.GetMountHistory())) {
     CountRareBranch("replica.flagged_by_own_mark");
     metadata_.set_rolled_back(true);
+    StoreMetadata([](const absl::Status&) {});  // The mark can disappear, or become older than the history.
   }
 }
 
@@ -362,9 +364,11 @@ bool LocalReplica::IsChecked(WriteMark lost_mark) const {
 
 void LocalReplica::RecordLostMark(WriteMark lost_mark, StatusCallback callback) {
   if (!IsChecked(lost_mark)) {
-    // A host has checked the disk and written since that mark. But this may be another old copy, which only
-    // the mark of the last acknowledged write can tell.
-    if (IsMountAfterMark(metadata_.written_mount_id(), lost_mark)) {
+    // A host has checked the disk since that mark, and stored a write or a record. But this may be another
+    // old copy, which only the mark of the last acknowledged write can tell.
+    const WriteMark record_mark = FindMark(metadata_.record().marks(), id_).value_or(WriteMark{});
+    if (IsMountAfterMark(metadata_.written_mount_id(), lost_mark) ||
+        (IsInSync(metadata_.record(), id_) && IsMountAfterMark(record_mark.mount_id, lost_mark))) {
       CountRareBranch("replica.controller_mark_left_to_host");
       metadata_.set_may_lack_last_writes(true);
     } else {

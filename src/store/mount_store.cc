@@ -13,7 +13,6 @@
 namespace sidewinder {
 namespace {
 
-constexpr size_t kMaxMountHistorySize = 64;
 constexpr size_t kBlockReadConcurrency = 64;
 constexpr size_t kReadConcurrency = 8;
 constexpr size_t kWriteBackConcurrency = 128;
@@ -287,7 +286,7 @@ class Mount {
   void StartNewMount() {
     const std::vector<WriteMark>& mounts = state_->mounts;
     const uint64_t mount_count = mounts.empty() ? 1 : GetMountCount(mounts.back().mount_id) + 1;
-    AddMount(MakeMountId(std::max(mount_count, min_mount_count_), loop_.GenerateRandom()));
+    AppendMount(state_->mounts, MakeMountId(std::max(mount_count, min_mount_count_), loop_.GenerateRandom()));
     state_->journal_seed = loop_.GenerateRandom();
     FlagLostWrites();
     AllocateReservedArea(*state_);
@@ -309,19 +308,13 @@ class Mount {
                                               : absl::OkStatus());
           });
     };
-    state_->disk.Run(
-        probe_writes, RunOnSuccess([this] {
-          AddMount(MakeReadOnlyMountId(state_->mounts.empty() ? WriteMark{} : state_->mounts.back()));
-          FlagLostWrites();
-          callback_(std::make_unique<JournaledStore>(loop_, std::move(state_)));
-        }));
-  }
-
-  void AddMount(uint64_t mount_id) {
-    std::vector<WriteMark>& mounts = state_->mounts;
-    mounts.push_back({mount_id, 0});
-    if (mounts.size() > kMaxMountHistorySize)
-      mounts.erase(mounts.begin(), mounts.end() - kMaxMountHistorySize);
+    state_->disk.Run(probe_writes, RunOnSuccess([this] {
+                       AppendMount(
+                           state_->mounts,
+                           MakeReadOnlyMountId(state_->mounts.empty() ? WriteMark{} : state_->mounts.back()));
+                       FlagLostWrites();
+                       callback_(std::make_unique<JournaledStore>(loop_, std::move(state_)));
+                     }));
   }
 
   void FlagLostWrites() {

@@ -17,6 +17,30 @@ TEST(WriteMarkTest, CoversOnlyMarksOfTheSameHistory) {
   EXPECT_FALSE(IsMarkCovered({MakeMountId(7, 2), 1}, history));
 }
 
+TEST(WriteMarkTest, MountsWithoutRecordsDoNotHideARollback) {
+  for (const uint64_t copied_sequence : {0, 100}) {
+    std::vector<WriteMark> history = {{MakeMountId(4, 1), 7}, {MakeMountId(5, 1), copied_sequence}};
+    for (uint64_t count = 10; count < 300; ++count) {
+      AppendMount(history, MakeMountId(count, 2));
+      ASSERT_LE(history.size(), 64);
+      ASSERT_FALSE(IsMarkCovered({MakeMountId(5, 1), 101}, history)) << count;
+      ASSERT_FALSE(IsMarkCovered({MakeMountId(6, 1), 0}, history)) << count;
+    }
+  }
+}
+
+TEST(WriteMarkTest, EveryMountStaysCovered) {
+  std::vector<WriteMark> history;
+  std::vector<WriteMark> marks;
+  for (uint64_t count = 1; count < 400; ++count) {
+    AppendMount(history, MakeMountId(2 * count, 1));
+    if (count % 100 > 70) history.back().sequence = 1 << 16;
+    marks.push_back(history.back());
+    for (const WriteMark& mark : marks) ASSERT_TRUE(IsMarkCovered(mark, history)) << count;
+    marks.push_back({MakeReadOnlyMountId(history.back()), 0});
+  }
+}
+
 WriteMark MakeMark(const std::vector<uint64_t>& in_flight_records, unsigned durable_mask) {
   DurableRecordSet records(in_flight_records.front() - 1);
   for (size_t index = in_flight_records.size(); index-- > 0;) {

@@ -583,7 +583,12 @@ class FullCheckpointMergeTest : public Scenario {
   void LoseWriteAndMountTwice(uint64_t later_write_count) {
     Write({0, kLostRange.offset});
     world_.RunFor(15s);
-    HangNextWrite(server0_);
+    ByteRange hung_range;
+    server0_.SetExtraLatency(0, [&](const SimulatedDiskOperation& operation) -> Duration {
+      if (operation.kind != SimulatedDiskOperation::Kind::kWrite || hung_range.length > 0) return {};
+      hung_range = operation.range;
+      return 1h;
+    });
     StartWrite();
     world_.RunFor(2ms);
     Write(kLostRange);
@@ -598,6 +603,9 @@ class FullCheckpointMergeTest : public Scenario {
       for (SimulatedServer& server : world_.servers()) {
         server.LosePower();
         server.ClearFaults();
+        // The power loss may have kept the hung write.
+        if (&server == &server0_ && mount_count == 0)
+          server.medium(0).WriteBytes(hung_range.offset, std::vector<uint8_t>(hung_range.length));
         server.Start();
       }
       world_.RunFor(3s);

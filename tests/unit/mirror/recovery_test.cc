@@ -228,11 +228,31 @@ TEST_F(RecoveryTest, RestartOfAWaitingTakeoverStillDetectsARollback) {
   EXPECT_TRUE(KeepsWaiting(StartRead()));
 }
 
+TEST_F(RecoveryTest, OldCopyIsFlaggedAfterManyMounts) {
+  EjectServer1();
+  const SparseImage snapshot = server0_.medium(0).TakeSnapshot();
+  Write();
+  world_.RunFor(20s);
+  world_.controller().Crash();
+  world_.SetBlocked(host0_, server0_, true);
+  world_.ReplaceDisk(server0_, 0, snapshot);
+  for (int mount_count = 0; mount_count < 70; ++mount_count) {
+    server0_.Start();
+    world_.RunFor(1s);
+    server0_.Crash();
+  }
+  server0_.Start();
+  world_.controller().Start();
+  world_.SetBlocked(host0_, server0_, false);
+  EXPECT_TRUE(KeepsWaiting(StartRead()));
+  EXPECT_THAT(GetStatus().wait_reason(), testing::HasSubstr("lacks writes that it acknowledged"));
+}
+
 class LostMountTest : public RecoveryTest, public testing::WithParamInterface<int> {
  protected:
   // The controller's mark is of a mount that the copy lacks, and in which the replica stored nothing.
   // Leaves the controller down.
-  void WriteToCopyWithoutMounts(int lost_mount_count) {
+  void StartCopyWithoutMounts(int lost_mount_count) {
     EjectServer1();
     world_.RunFor(10s);
     const SparseImage snapshot = server0_.medium(0).TakeSnapshot();
@@ -244,6 +264,10 @@ class LostMountTest : public RecoveryTest, public testing::WithParamInterface<in
     world_.controller().Crash();
     world_.ReplaceDisk(server0_, 0, snapshot);
     server0_.Start();
+  }
+
+  void WriteToCopyWithoutMounts(int lost_mount_count) {
+    StartCopyWithoutMounts(lost_mount_count);
     Write();
   }
 
@@ -266,6 +290,14 @@ class LostMountRebootTest : public LostMountTest {};
 // The reboot clears run_directory before any heartbeat has reported the write's mount.
 TEST_F(LostMountRebootTest, OldMarkSparesALastCopyAfterAReboot) {
   WriteToCopyWithoutMounts(1);
+  server0_.LosePower();
+  StartNodesAndRead();
+}
+
+TEST_F(LostMountRebootTest, OldMarkSparesALastCopyThatHasALaterRecord) {
+  StartCopyWithoutMounts(1);
+  RestartHost();
+  Read();
   server0_.LosePower();
   StartNodesAndRead();
 }
