@@ -48,6 +48,14 @@ operator's choice. The intent still widens beyond 32,768 scattered writes since 
 
 **Test.** `test_coarse_intent_keeps_the_intact_copy_beside_a_write` and `IntentMapTest.DiscardsDoNotWidenWrites`.
 
+## A coarse intent (open)
+
+The intent is still coarse after 32,768 scattered writes, and the first mount inherits the 64 KiB units of format 1. The journal cannot narrow those, since format 1 overwrote data in place under the intent, without a record.
+So a sector in which the replicas differ is either damaged or holds a write that was in flight, and the disks hold the same bytes in both histories. The only other choice is to leave it out of the reconciliation and fail its reads.
+That is the failed attempt above: after an ordinary crash without any damage, such a sector fails reads while both replicas answer, and can read as new and later as old when only one does.
+
+**Test.** `test_inherited_intent_keeps_the_intact_copy_beside_a_write`, expected to fail.
+
 ## A single copy (open)
 
 Take two histories. In one, the guest wrote X and a bit flipped to give Y. In the other, the guest wrote Y. Format 1 stored nothing that depends on the data once its journal was reused, so the disk holds the same bytes in both,

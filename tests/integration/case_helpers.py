@@ -66,15 +66,19 @@ def get_released_executable(commit):
     return path
 
 
+def add_run_directory(cluster, server):
+    path = cluster.directory / server / "server.toml"
+    if "run_directory" not in (config := path.read_text()):
+        path.write_text(f"run_directory = '{path.parent / 'run'}'\n{config}")
+
+
 def upgrade_cluster(cluster):
     """Restarts each daemon of a released program with the current one, by the steps of CHANGELOG.md."""
     cluster.executable = SIDEWINDER_EXECUTABLE
     for role in ("controller", "host", "server"):
         for name in cluster.get_node_names(role):
             if role == "server":
-                path = cluster.directory / name / "server.toml"
-                if "run_directory" not in (config := path.read_text()):
-                    path.write_text(f"run_directory = '{path.parent / 'run'}'\n{config}")
+                add_run_directory(cluster, name)
                 cluster.run("server", "ok-to-stop", name, "--wait")
             cluster.run("cluster", "stop", name)
             cluster.run("cluster", "start", name)

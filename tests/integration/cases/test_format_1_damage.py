@@ -7,8 +7,9 @@ from contextlib import suppress
 import nbd
 import pytest
 
-from case_helpers import KIB, MIB, check_promise, get_released_executable, known_bug, upgrade_cluster
-from harness import connect_nbd, wait_until
+from case_helpers import (KIB, MIB, add_run_directory, check_promise, get_released_executable, known_bug,
+                          upgrade_cluster)
+from harness import SIDEWINDER_EXECUTABLE, connect_nbd, wait_until
 from test_resync_damage import flip_sectors, start_written_volume
 
 DATA = os.urandom(256 * KIB)
@@ -87,6 +88,20 @@ def test_coarse_intent_keeps_the_intact_copy_beside_a_write(volume):
         client.pwrite(DATA[:512], 0)
         cluster.run("cluster", "kill", "host0", "server0", "server1")
     cluster.run("cluster", "start", "server0", "server1", "host0")
+    check_intact_copy_remains(cluster, uri)
+
+
+@known_bug("the intent of format 1 includes sectors that the guest did not write")
+def test_inherited_intent_keeps_the_intact_copy_beside_a_write(start_cluster):
+    cluster, uri = start_written_volume(start_cluster, DATA, executable=get_released_executable("4ed11a3"))
+    flip_sectors(cluster, DATA, [1])
+    with connect_nbd(uri) as client:
+        client.pwrite(DATA[:512], 0)
+        cluster.run("cluster", "kill", "host0", "server0", "server1", "controller0")
+    cluster.executable = SIDEWINDER_EXECUTABLE
+    for name in ("server0", "server1"):
+        add_run_directory(cluster, name)
+    cluster.run("cluster", "start", "controller0", "server0", "server1", "host0")
     check_intact_copy_remains(cluster, uri)
 
 
