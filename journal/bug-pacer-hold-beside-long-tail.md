@@ -13,3 +13,6 @@
 **Cost.** Beside such a source, a guest is slowed less, so a resync to a slower target can take longer.
 
 **Test.** `test_slow_resync_target_holds_no_write_past_the_bound` in `tests/integration/cases/test_request_progress.py`, unchanged. `SourceTailTest` in `tests/unit/mirror/resync_pacing_test.cc` is deterministic: its two cases wait 2.2 s and 7.9 s without the fix. Only the first cause is tested alone, since the shorter hold hid the second in every scenario that was tried.
+
+**A wrong test.** `HoldLeavesTimeForTheTail` began to fail after an unrelated change, and then failed with 18 of 24 other seeds. Its warm-up of 3 s usually ended during the source's first operation of 1.2 s, which no pacer can foresee, and which exceeds
+the 1 s of a healthy source. The warm-up now lasts until that reply. With the same limit, 21 of 21 seeds pass, and 6 of 6 fail without the fix. The other case fails with 1 of those 21 seeds, at 2.07 s, which is not diagnosed.

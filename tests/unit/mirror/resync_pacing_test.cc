@@ -138,6 +138,9 @@ class SourceTailTest : public ResyncPacingTest {
                                                                                       : Duration();
     });
     RunWrites({kVolumeId}, depth, 3s);
+    // Nothing announces the first slow operation, so the measurement starts after its reply.
+    EXPECT_TRUE(
+        RunWrites({kVolumeId}, depth, 3s, [&] { return guest_.statistics().max_latency >= tail_latency; }));
     guest_.statistics() = {};
     RunWrites({kVolumeId}, depth, 8s);
     return guest_.statistics().max_latency;
