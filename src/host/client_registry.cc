@@ -157,12 +157,26 @@ std::vector<uint64_t> ClientRegistry::ListRetainedProcesses(bool is_revoked) con
   return guest_ids;
 }
 
+bool ClientRegistry::IsNewProcess(uint64_t guest_id) const {
+  return std::ranges::all_of(
+      entries_, [&](const Entry& entry) { return entry.process.Encode() != guest_id || entry.is_new; });
+}
+
+bool ClientRegistry::HasAbsentProcess() const {
+  return std::ranges::any_of(entries_, [this](const Entry& entry) {
+    return entry.sequence != 0 && entry.process.process_id != 0 && !HasOpenConnection(entry.process) &&
+           MayBeRunning(entry.process);
+  });
+}
+
+bool ClientRegistry::HasOpenConnection(ProcessIdentity process) const {
+  return std::ranges::any_of(
+      entries_, [&](const Entry& entry) { return entry.process == process && !entry.is_retained; });
+}
+
 void ClientRegistry::RevokeConnectionsBefore(uint64_t sequence) {
   for (Entry& entry : entries_) {
-    const auto is_open = [&](const Entry& other) {
-      return other.process == entry.process && !other.is_retained;
-    };
-    if (entry.sequence < sequence && std::ranges::none_of(entries_, is_open)) entry.sequence = 0;
+    if (entry.sequence < sequence && !HasOpenConnection(entry.process)) entry.sequence = 0;
   }
   StoreEntries();
 }

@@ -50,6 +50,11 @@ class ClientRegistry {
   std::vector<uint64_t> ListLostProcesses() const { return ListRetainedProcesses(/*is_revoked=*/false); }
   std::vector<uint64_t> ListRevokedProcesses() const { return ListRetainedProcesses(/*is_revoked=*/true); }
 
+  // True if no connection of the encoded process is lost or replaces a lost one.
+  bool IsNewProcess(uint64_t guest_id) const;
+  // True if a visible process that still runs has lost a connection, has none open, and is not revoked.
+  bool HasAbsentProcess() const;
+
   // Revokes the lost connections under a lower `sequence` for good, since a restore of etcd can lower it.
   // Spares a process that has another connection open.
   void RevokeConnectionsBefore(uint64_t sequence);
@@ -71,6 +76,7 @@ class ClientRegistry {
   };
 
   std::vector<uint64_t> ListRetainedProcesses(bool is_revoked) const;
+  bool HasOpenConnection(ProcessIdentity process) const;
   void StoreEntries() const;
 
   const std::filesystem::path path_;

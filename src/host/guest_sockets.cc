@@ -18,6 +18,10 @@
 namespace sidewinder {
 namespace {
 
+// QEMU's NBD client retries at intervals of up to 16 s, and repeats its requests at once.
+constexpr Duration kReconnectTimeout = 17s;
+constexpr Duration kResendTimeout = 500ms;
+
 std::optional<std::string> ReadFinalInput(int descriptor) {
   pollfd entry{.fd = descriptor};
   if (poll(&entry, 1, 0) != 1 || (entry.revents & POLLHUP) == 0) return std::nullopt;
@@ -63,6 +67,8 @@ absl::Status GuestSockets::Listen() {
   if (IsListening()) return absl::OkStatus();
   listen_sequence_ = assignment.sequence();
   LoadOutdatedClients();
+  reconnect_deadline_ = loop_.GetTime() + kReconnectTimeout;
+  nbd_server_.SetWriteFilter([this](uint64_t guest_id) { return !MustAwaitAbsentClient(guest_id); });
   const auto accept_connection = [this](FileDescriptor socket) {
     AdmitClient(std::move(socket), [this](FileDescriptor admitted_socket, uint64_t guest_id,
                                           std::shared_ptr<void> registration) {
@@ -75,7 +81,13 @@ absl::Status GuestSockets::Listen() {
   const VhostUserOptions options{
       .serial = GetDiskSerial(assignment.layout()),
       .permissions = GetPermissions(),
-      .admit_client = std::bind_front(&GuestSockets::AdmitClient, this),
+      .admit_client =
+          [this](FileDescriptor socket, VhostUserOptions::SessionStarter start_session) {
+            AdmitClient(std::move(socket),
+                        [this, start_session = std::move(start_session)](auto... arguments) mutable {
+                          StartVhostUserSession(std::move(start_session), std::move(arguments)...);
+                        });
+          },
       .admit_reconnect =
           [this](uint64_t guest_id) {
             return attachment_.router().guest_history().IsLatestGuest(guest_id) ||
@@ -110,6 +122,7 @@ void GuestSockets::Close() {
   clients_.RetainConnections();
   if (IsListening()) StoreOutdatedClients();
   admission_scope_.Reset();
+  vhost_user_timer_.Cancel();
   waiting_client_count_ = 0;
   nbd_listener_.reset();
   nbd_server_.CloseConnections();
@@ -180,9 +193,42 @@ void GuestSockets::AdmitClient(FileDescriptor socket, VhostUserOptions::SessionS
               "connected",
               assignment.layout().name(), process.process_id);
         }
+        if (loop_.GetTime() < reconnect_deadline_ && !clients_.IsNewProcess(process.Encode()))
+          resend_deadline_ = loop_.GetTime() + kResendTimeout;
         start_session(std::move(socket), process.Encode(),
                       clients_.AddConnection(process, assignment.sequence()));
       }));
+}
+
+bool GuestSockets::MustAwaitAbsentClient(uint64_t guest_id) {
+  // In a migration, the peer must learn of a write when it arrives.
+  if (loop_.GetTime() >= std::max(reconnect_deadline_, resend_deadline_) ||
+      !attachment_.assignment().peer_host().empty() || !clients_.IsNewProcess(guest_id))
+    return false;
+  // A paused vhost-user VM looks absent, but has its connection.
+  if (!clients_.HasAbsentProcess() || (vhost_user_export_ && vhost_user_export_->IsConnected()))
+    return loop_.GetTime() < resend_deadline_;
+  if (!std::exchange(has_logged_wait_, true)) {
+    spdlog::warn(
+        "volume={}: a new client waits up to {} s for a process that has lost its connection, and may repeat "
+        "a write",
+        attachment_.assignment().layout().name(), kReconnectTimeout / 1s);
+  }
+  return true;
+}
+
+void GuestSockets::StartVhostUserSession(VhostUserOptions::SessionStarter start_session,
+                                         FileDescriptor socket, uint64_t guest_id,
+                                         std::shared_ptr<void> registration) {
+  constexpr Duration kPollInterval = 20ms;
+  if (!MustAwaitAbsentClient(guest_id))
+    return start_session(std::move(socket), guest_id, std::move(registration));
+  // This closes the connection of a front end that waits already.
+  vhost_user_timer_.Start(
+      kPollInterval, [this, start_session = std::move(start_session), socket = std::move(socket), guest_id,
+                      registration = std::move(registration)]() mutable {
+        StartVhostUserSession(std::move(start_session), std::move(socket), guest_id, std::move(registration));
+      });
 }
 
 void GuestSockets::StartNbdSession(FileDescriptor socket, uint64_t guest_id,

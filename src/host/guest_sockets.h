@@ -50,6 +50,10 @@ class GuestSockets {
  private:
   // Runs `start_session` once no write of an earlier connection, on either host, can follow the client's.
   void AdmitClient(FileDescriptor socket, VhostUserOptions::SessionStarter start_session);
+  // True while a client that has lost its connection may still repeat a write that is older than `guest_id`.
+  bool MustAwaitAbsentClient(uint64_t guest_id);
+  void StartVhostUserSession(VhostUserOptions::SessionStarter start_session, FileDescriptor socket,
+                             uint64_t guest_id, std::shared_ptr<void> registration);
   void StartNbdSession(FileDescriptor socket, uint64_t guest_id, std::shared_ptr<void> registration);
   // The state file ends with the attachment, but its stopped clients can reconnect to the next one.
   void StoreOutdatedClients();
@@ -68,7 +72,11 @@ class GuestSockets {
   NbdServer nbd_server_;
   std::unique_ptr<UnixListener> nbd_listener_;
   std::unique_ptr<VhostUserExport> vhost_user_export_;
-  uint64_t listen_sequence_ = 0;  // Assignment.sequence when the sockets were opened.
+  uint64_t listen_sequence_ = 0;      // Assignment.sequence when the sockets were opened.
+  MonotonicTime reconnect_deadline_;  // For the clients whose requests were waiting then.
+  MonotonicTime resend_deadline_;     // For the requests of the last one that has reconnected.
+  bool has_logged_wait_ = false;
+  Timer vhost_user_timer_{loop_};
   size_t waiting_client_count_ = 0;
   CallbackScope admission_scope_;
   ClientRegistry clients_;  // Destroyed before the connections, so that it retains them.

@@ -89,6 +89,13 @@ bool NbdServer::CanStartBlockStatus(const nbd::Session& session) const {
   return session.GetBlockStatusCount() == 0 || request_count < kMaxBlockStatusCount;
 }
 
+bool NbdServer::CanStartWrite(const nbd::Session& session) {
+  constexpr Duration kPollInterval = 20ms;
+  if (write_filter_(session.process_id())) return true;
+  if (!write_timer_.IsPending()) write_timer_.Start(kPollInterval, [this] { HandleRelease(); });
+  return false;
+}
+
 void NbdServer::HandleRelease() {
   if (!has_waiting_session_ || std::exchange(is_resume_posted_, true)) return;
   loop_.Post(scope_.Bind([this] { ResumeSessions(); }));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <memory>
 #include <string>
@@ -29,6 +30,9 @@ class NbdServer final : private nbd::Session::Owner {
 
   NbdServer(EventLoop& loop, std::string export_name, BlockDevice& device);
 
+  // A connection waits at its next write while `filter` returns false for its process.
+  void SetWriteFilter(std::function<bool(uint64_t process_id)> filter) { write_filter_ = std::move(filter); }
+
   // Closes the connections that have hung up. Discards their unsubmitted writes, unless NBD_CMD_DISC follows.
   void CloseDroppedConnections();
 
@@ -50,6 +54,7 @@ class NbdServer final : private nbd::Session::Owner {
  private:
   bool RequestMemory(const nbd::Session& session, uint64_t byte_count) override;
   bool CanStartBlockStatus(const nbd::Session& session) const override;
+  bool CanStartWrite(const nbd::Session& session) override;
   void HandleRelease() override;
   void HandleWait() override { has_waiting_session_ = true; }
 
@@ -63,6 +68,8 @@ class NbdServer final : private nbd::Session::Owner {
   std::list<nbd::Session> sessions_;
   std::list<const nbd::Session*> memory_queue_;  // They wait for shared memory, and hold none.
   Timer stall_timer_{loop_};
+  std::function<bool(uint64_t)> write_filter_ = [](uint64_t) { return true; };
+  Timer write_timer_{loop_};
   bool has_waiting_session_ = false;
   bool is_resume_posted_ = false;
   CallbackScope scope_;

@@ -152,8 +152,10 @@ bool Session::ReceiveHeader(std::span<const uint8_t>& input) {
 bool Session::AdmitRequest() {
   // A refused request waits too, since its reply takes memory.
   const uint64_t buffer_size = validation_status_.ok() ? GetBufferSize(request_) : 0;
+  const bool is_write = request_.command != Command::kRead && request_.command != Command::kBlockStatus &&
+                        request_.command != Command::kFlush;
   const bool is_within_bounds =
-      GetRequestCount() < kMaxRequestCount &&
+      GetRequestCount() < kMaxRequestCount && (!is_write || owner_.CanStartWrite(*this)) &&
       (request_.command != Command::kBlockStatus || owner_.CanStartBlockStatus(*this)) &&
       owner_.RequestMemory(*this, buffer_size);
   if (!is_within_bounds && !has_hung_up_) return false;

@@ -453,6 +453,24 @@ def test_paused_guest_migrates_after_daemon_returns(cluster, source, destination
     check_promise(destination.process.poll() is None, "the destination QEMU has exited")
 
 
+@known_bug("the owner completes requests of a stopped VM, whose saved ring index is then outdated")
+def test_guest_that_is_paused_before_its_reconnect_can_be_saved_and_restored(cluster, exit_stack, attachments,
+                                                                             source):
+    cluster.run("cluster", "stop", "host0")
+    source.submit_request(0, source.READ, 0, len(NEW_DATA))
+    source.run_qmp("stop")
+    cluster.run("cluster", "start", "host0")
+    time.sleep(3)
+    path = cluster.directory / "saved"
+    source.run_qmp("migrate", uri=f"exec:cat >{path}")
+    complete_migration_on_source(source)
+    source.kill()
+    guest = ScriptedGuest(exit_stack, attachments[0], "vhost-user", "-incoming", "defer")
+    guest.run_qmp("migrate-incoming", uri=f"exec:cat {path}")
+    time.sleep(2)
+    check_promise(guest.process.poll() is None, "the restoring QEMU has exited")
+
+
 @known_bug("QEMU 11.1 dereferences a null pointer when it saves a disconnected device")
 def test_qemu_11_survives_a_save_while_the_daemon_is_down(cluster, exit_stack, attachments):
     guest = ScriptedGuest(exit_stack, attachments[0], "vhost-user", command=unpack_qemu("trixie-backports"))

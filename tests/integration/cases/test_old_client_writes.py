@@ -454,6 +454,22 @@ def test_replaced_vm_cannot_write_after_volume_returns(cluster, exit_stack, fron
         check_new_data(client)
 
 
+@pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
+def test_write_of_terminated_vm_precedes_its_successor_on_the_same_host(cluster, exit_stack, frontend):
+    cluster.create_volume("vol0", "1G")
+    old_guest = ScriptedGuest(exit_stack, attach_volume(cluster, "host0"), "nbd")
+    old_guest.write_data(0, bytes(BLOCK_SIZE))
+    cluster.run("volume", "detach", "vol0")
+    old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
+    time.sleep(0.5)
+    old_guest.process.terminate()
+    time.sleep(3)  # QEMU retries 3 and 7 s after the request.
+    guest = ScriptedGuest(exit_stack, attach_volume(cluster, "host0"), frontend)
+    guest.write_data(0, NEW_DATA)
+    old_guest.process.wait(timeout=60)
+    check_new_data(guest)
+
+
 def test_vm_continues_after_detach_and_attach_to_its_host(cluster, exit_stack):
     owner, _ = attach_with_standby(cluster)
     guest = ScriptedGuest(exit_stack, owner, "vhost-user")
