@@ -12,4 +12,7 @@
 
 **Fix.** None. Holding the requests instead would hang a guest that runs, since a resume sends the daemon no message.
 
+**A save loses the VM,** as an independent model tester of the clients found. A migration to a file completes, and only the restore fails. The pause need only precede QEMU's reconnect, which takes
+up to 1 s after the daemon is back (`test_guest_that_is_paused_before_its_reconnect_can_be_saved_and_restored`, an expected failure). The cause is the same, and both attempts above apply.
+
 **Test.** `tests/integration/cases/test_migration_restarts.py`: `test_paused_guest_migrates_after_daemon_returns`, an expected failure. `test_idle_guest_migrates_after_its_request_was_replayed` fails with the attempt.

@@ -12,4 +12,8 @@ That missed hot-plugged disks. A vhost-user reconnect is recognizable, since QEM
 
 **Still open.** A hot-plugged NBD disk (the case "other path, nbd"). QEMU reconnects only when it has a request, with the same bytes as for a new hot-plug by a VM of the same age, and the older daemon left no trace of it. Refusing every process from before the upgrade would refuse those hot-plugs, and every long-running client. For the same reason, a VM that was started with the disk and unplugged it before the upgrade is refused when the volume returns (`test_disk_that_was_unplugged_before_the_upgrade_can_return`). The host sees the same process, command line and messages as in the case "state file" with NBD, so admitting it would admit a replaced VM.
 
+The two histories: a QEMU starts without the disk, a takeover moves the volume away, the host is upgraded, and the volume returns. In one, the disk was plugged in before the
+takeover, and QEMU now reconnects for a request. In the other, it is plugged in now, and the guest sends that request. The process, its command line, the host's files and the
+bytes on the socket are equal. The delay before the first request usually differs, but QEMU also reads at once to probe a new disk's format, so a rule on it would be a guess.
+
 **Test.** `tests/integration/cases/test_old_client_writes.py`: `test_replaced_vm_cannot_write_after_volume_returns`, `test_vm_continues_after_detach_and_attach_to_its_host`.

@@ -18,6 +18,18 @@ An independent model tester of the clients found the same loss with vhost-user a
 
 **Still open.** A resumed source that writes and then exits before the destination's daemon returns. Every message is then that of a completed migration, and NBD has none for a stopped VM, so no rule can fail the one and pass the other. By the code, the evidence is also lost if the source's daemon restarts before its client writes again. A destination that has completed a write is a second writer: its further writes look like those of any two clients that share a volume, which take turns by design.
 
+The two histories, with the destination's daemon down from step 1 until step 4:
+
+| Step | The write must run | The write must not run |
+| --- | --- | --- |
+| 1 | The source writes S. | The migration completes, and the destination queues W. |
+| 2 | The migration completes, and the destination queues W. | The destination gets SIGTERM. The source resumes and writes S. |
+| 3 | The source exits. | The source exits. |
+| 4 | The destination reconnects and sends W. | The destination reconnects and sends W. |
+
+Only the time of W differs, and no running process of either host sees it. A process that outlives the daemon, holds each NBD connection and records when it becomes readable
+could date W. That was not built: it adds a process per connection and another dating rule, and the histories are equal again if it dies with the daemon.
+
 **Test.** `tests/integration/cases/test_old_client_writes.py`: `test_write_of_abandoned_destination_spares_resumed_source`, `test_queued_writes_of_terminated_destination_spare_resumed_source`, `test_write_of_cut_off_destination_spares_resumed_source`, `test_nbd_migration_that_ends_during_an_outage_continues_without_its_source`. `test_write_of_terminated_destination_spares_source_that_has_exited` is an expected failure.
 
 **The drain for an older peer brought the lost write back,** for every destination whose peer had sent no report; an independent model tester of the clients found that.

@@ -162,10 +162,10 @@ bool ClientRegistry::IsNewProcess(uint64_t guest_id) const {
       entries_, [&](const Entry& entry) { return entry.process.Encode() != guest_id || entry.is_new; });
 }
 
-bool ClientRegistry::HasAbsentProcess() const {
-  return std::ranges::any_of(entries_, [this](const Entry& entry) {
-    return entry.sequence != 0 && entry.process.process_id != 0 && !HasOpenConnection(entry.process) &&
-           MayBeRunning(entry.process);
+bool ClientRegistry::HasAbsentProcess(uint64_t min_sequence) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.sequence != 0 && entry.sequence >= min_sequence && entry.process.process_id != 0 &&
+           !HasOpenConnection(entry.process) && MayBeRunning(entry.process);
   });
 }
 

@@ -53,7 +53,8 @@ class ClientRegistry {
   // True if no connection of the encoded process is lost or replaces a lost one.
   bool IsNewProcess(uint64_t guest_id) const;
   // True if a visible process that still runs has lost a connection, has none open, and is not revoked.
-  bool HasAbsentProcess() const;
+  // Ignores the connections under a lower sequence than `min_sequence`.
+  bool HasAbsentProcess(uint64_t min_sequence) const;
 
   // Revokes the lost connections under a lower `sequence` for good, since a restore of etcd can lower it.
   // Spares a process that has another connection open.

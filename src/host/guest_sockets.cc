@@ -205,8 +205,9 @@ bool GuestSockets::MustAwaitAbsentClient(uint64_t guest_id) {
   if (loop_.GetTime() >= std::max(reconnect_deadline_, resend_deadline_) ||
       !attachment_.assignment().peer_host().empty() || !clients_.IsNewProcess(guest_id))
     return false;
-  // A paused vhost-user VM looks absent, but has its connection.
-  if (!clients_.HasAbsentProcess() || (vhost_user_export_ && vhost_user_export_->IsConnected()))
+  // A write revokes the clients before `return_sequence`. A paused vhost-user VM only looks absent.
+  if (!clients_.HasAbsentProcess(attachment_.assignment().return_sequence()) ||
+      (vhost_user_export_ && vhost_user_export_->IsConnected()))
     return loop_.GetTime() < resend_deadline_;
   if (!std::exchange(has_logged_wait_, true)) {
     spdlog::warn(
