@@ -67,7 +67,8 @@ absl::Status RestoreDetector::CheckRaftLog(const pb::ClusterRecord& cluster, uin
   const auto raft_index = static_cast<int64_t>(raft.raft_index());
   const bool is_restored =
       cluster.has_min_raft_index_lead() && raft_index - revision < cluster.min_raft_index_lead();
-  if (is_restored || raft.raft_term() != cluster.raft_term())
+  // Without an earlier term, there is none to bound.
+  if (!cluster.terms().empty() && (is_restored || raft.raft_term() != cluster.raft_term()))
     SW_RETURN_IF_ERROR(StoreLastWriteRevision(term_id));
   if (is_restored) SW_RETURN_IF_ERROR(RecordRestore("etcd has started a new Raft log", cluster.restore_id()));
   SW_ASSIGN_OR_RETURN(const int64_t later_revision, client_.ReadRevision(EtcdClient::kDefaultTimeout));
