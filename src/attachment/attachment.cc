@@ -359,7 +359,8 @@ pb::AttachmentStatus Attachment::GetStatus() const {
   const VolumeCounters counters = GetCounters();
   EncodeCounters(counters, status);
   *status.mutable_activity() = activity_meter_.GetActivity(current_time, counters);
-  if (tracker_) status.mutable_activity()->set_oldest_wait_microseconds(tracker_->GetOldestWait() / 1us);
+  status.mutable_activity()->set_oldest_wait_microseconds(
+      std::max(router_.GetOldestWait(), tracker_ ? tracker_->GetOldestWait() : Duration()) / 1us);
   if (const std::string_view reason = router_.GetWaitReason(); !reason.empty())
     status.set_wait_reason(std::string(reason));
   if (!socket_status_.ok()) status.set_wait_reason(std::string(socket_status_.message()));

@@ -383,20 +383,31 @@ std::string_view MigrationRouter::GetWaitReason() const {
   return waiting_writers_.GetWaitReason(peer_link_.last_reply_time());
 }
 
+Duration MigrationRouter::GetOldestWait() const {
+  if (local_device_ != nullptr) return {};  // An owner holds only the writes of closed connections.
+  const MonotonicTime current_time = loop_.GetTime();
+  MonotonicTime start_time = HasAwaitedRead() ? read_progress_time_ : current_time;
+  for (const WaitingWrite& write : waiting_writes_) {
+    if (!write.close_time) start_time = std::min(start_time, write.arrival_time);
+  }
+  return current_time - start_time;
+}
+
+bool MigrationRouter::HasAwaitedRead() const {
+  return !waiting_reads_.empty() || std::ranges::any_of(forwarded_reads_, [](const auto& call) {
+    return std::ranges::any_of(call.second, [](const WaitingRead& read) { return read.callback != nullptr; });
+  });
+}
+
 bool MigrationRouter::NeedsHandover() const {
   if (!GetWaitReason().empty()) return false;
   if (std::ranges::any_of(waiting_writes_, [this](const WaitingWrite& write) { return !IsUnordered(write); }))
     return true;
-  const bool has_awaited_read =
-      !waiting_reads_.empty() || std::ranges::any_of(forwarded_reads_, [](const auto& call) {
-        return std::ranges::any_of(call.second,
-                                   [](const WaitingRead& read) { return read.callback != nullptr; });
-      });
   // An owner that no server answers is as useless as a silent one.
   const MonotonicTime start_time =
       std::min(first_failure_time_.value_or(MonotonicTime::max()),
                std::max(read_progress_time_, peer_link_.last_reply_time() - peer_server_silence_));
-  return has_awaited_read && loop_.GetTime() >= start_time + kForwardingTimeout;
+  return HasAwaitedRead() && loop_.GetTime() >= start_time + kForwardingTimeout;
 }
 
 void MigrationRouter::RequestHandoverIfNeeded() {

@@ -69,6 +69,8 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   void RequeueFinalWrites();
   // Returns why the waiting writes request no handover, or an empty string.
   std::string_view GetWaitReason() const;
+  // Returns how long a connected client's request has waited here, outside the local device, or zero.
+  Duration GetOldestWait() const;
 
   GuestHistory& guest_history() { return guest_history_; }
   const WaitingWriters& waiting_writers() const { return waiting_writers_; }
@@ -129,6 +131,7 @@ class MigrationRouter final : public BlockDevice, private PeerLink::Handler {
   void ForwardReads();
   void HandleForwardedReads(uint64_t call_id, const absl::StatusOr<BufferList>& data);
   bool HasReads() const { return !waiting_reads_.empty() || !forwarded_reads_.empty(); }
+  bool HasAwaitedRead() const;
   void SchedulePoll();
   bool NeedsHandover() const;
   void RequestHandoverIfNeeded();

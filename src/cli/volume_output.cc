@@ -141,6 +141,8 @@ std::string FormatVolumeDetails(const Arguments& arguments, const Volume& volume
   add_row_if(!volume.refused_process_ids().empty(),
              "refused PIDs:", fmt::format("{}", fmt::join(volume.refused_process_ids(), " ")));
   add_row_if(volume.has_standby(), "standby host:", volume.standby().host());
+  add_row_if(!volume.standby_refused_process_ids().empty(), "standby refused PIDs:",
+             fmt::format("{}", fmt::join(volume.standby_refused_process_ids(), " ")));
   add_row_if(!volume.repair_host().empty(), "repair host:", volume.repair_host());
   add_row_if(volume.iops_limit() > 0, "IOPS limit:", std::to_string(volume.iops_limit()));
   add_row_if(volume.bytes_per_second_limit() > 0,

@@ -85,6 +85,17 @@ admin::Volume DescribeLiveVolume(const pb::VolumeRecord& record, const pb::Attac
   return volume;
 }
 
+void AddStandbyStatus(const pb::AttachmentStatus& status, admin::Volume& description) {
+  description.mutable_standby()->set_has_client(status.has_client());
+  *description.mutable_standby_refused_process_ids() = status.refused_process_ids();
+  if (!status.wait_reason().empty() && description.state() != admin::Volume::STALLED)
+    description.set_wait_reason(
+        fmt::format("standby {}: {}", description.standby().host(), status.wait_reason()));
+  const uint64_t wait_microseconds = status.activity().oldest_wait_microseconds();
+  if (wait_microseconds > description.activity().oldest_wait_microseconds())
+    description.mutable_activity()->set_oldest_wait_microseconds(wait_microseconds);
+}
+
 void FlagConnectedEndpoints(NodeClient& nodes, const pb::AttachmentStatus* owner_status,
                             admin::Volume& description) {
   if (description.has_attachment() && owner_status != nullptr)
@@ -92,8 +103,7 @@ void FlagConnectedEndpoints(NodeClient& nodes, const pb::AttachmentStatus* owner
   if (!description.has_standby()) return;
   const absl::StatusOr<pb::HostStatus> status =
       nodes.GetHostStatus(description.standby().host(), {description.volume_id()}, NodeClient::kQueryTimeout);
-  description.mutable_standby()->set_has_client(
-      status.ok() && std::ranges::any_of(status->attachments(), &pb::AttachmentStatus::has_client));
+  if (status.ok() && !status->attachments().empty()) AddStandbyStatus(status->attachments(0), description);
 }
 
 // Returns `server` with the state of each disk that is no longer up in `live_report`, and of its certificate.

@@ -236,7 +236,9 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
     findings.AddIf(std::ranges::any_of(health.replicas, &ReplicaAssessment::IsStuck), kResyncStuck, name);
     findings.AddIf(volume->status().has_disputed() || volume->last_scrub().mismatch_bytes() > 0,
                    kScrubMismatch, name);
-    findings.AddIf(!volume->status().refused_process_ids().empty(), kClientRefused, name);
+    findings.AddIf(!volume->status().refused_process_ids().empty() ||
+                       (!volume->standby_host().empty() && !volume->standby_refused_process_ids().empty()),
+                   kClientRefused, name);
     findings.AddIf(!fleet.topology.IsVerified(*volume), kRestoreUnverified, name);
     findings.AddIf(DependsOnRestart(*volume, fleet.topology), kEtcdRestartUnconfirmed, name);
   }

@@ -83,6 +83,12 @@ bool IsOwnerOutdated(const pb::VolumeRecord& volume, const std::string& host,
          status.state() != pb::AttachmentStatus::STOPPED;
 }
 
+bool HaveStandbyRefusalsChanged(const pb::VolumeRecord& volume, const std::string& host,
+                                const pb::AttachmentStatus& status) {
+  return host == volume.standby_host() &&
+         !std::ranges::equal(volume.standby_refused_process_ids(), status.refused_process_ids());
+}
+
 }  // namespace
 
 void RaiseAssignmentSequence(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
@@ -95,6 +101,7 @@ void RaiseAssignmentSequence(pb::VolumeRecord& volume, uint64_t unix_millisecond
   if (IsUnwrittenSinceDetach(volume) && !volume.clean() && !may_write)
     volume.mutable_session()->set_unwritten_assignment_sequence(sequence);
   volume.set_assignment_sequence(sequence);
+  volume.clear_standby_refused_process_ids();
 }
 
 absl::Status AssignHost(pb::VolumeRecord& volume, const std::string& host, AttachKind kind,
@@ -219,11 +226,15 @@ AttachmentAction CompareAttachment(const pb::VolumeRecord& volume, const std::st
       (!volume.has_status() || IsStoredStatusOutdated(volume.status(), status))) {
     return AttachmentAction::kStoreStatus;
   }
-  return IsOwnerOutdated(volume, host, status) ? AttachmentAction::kStoreStatus : AttachmentAction::kNone;
+  return IsOwnerOutdated(volume, host, status) || HaveStandbyRefusalsChanged(volume, host, status)
+             ? AttachmentAction::kStoreStatus
+             : AttachmentAction::kNone;
 }
 
 void StoreStatus(pb::VolumeRecord& volume, const std::string& host, const pb::AttachmentStatus& status) {
   if (IsOwnerOutdated(volume, host, status)) RaiseLayoutRevision(volume, /*unix_milliseconds=*/0);
+  if (HaveStandbyRefusalsChanged(volume, host, status))
+    *volume.mutable_standby_refused_process_ids() = status.refused_process_ids();
   if (!IsCurrentStatus(volume, host, status)) return;
   *volume.mutable_status() = SummarizeStatus(status);
   if (status.has_unreadable())

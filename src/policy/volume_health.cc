@@ -169,6 +169,7 @@ void DescribeHosts(const pb::VolumeRecord& volume, const Topology& topology, Vol
   }
   if (!volume.standby_host().empty()) {
     *description.mutable_standby() = DescribeEndpoint(volume.layout(), volume.standby_host(), topology);
+    *description.mutable_standby_refused_process_ids() = volume.standby_refused_process_ids();
   }
 }
 

@@ -6,33 +6,44 @@ import re
 import shutil
 import subprocess
 import tempfile
+import time
 
 import pytest
 
+from case_helpers import known_bug, wait_for_promise
 from harness import connect_nbd, wait_until
 
 DOMAIN_XML = """<domain type='qemu'><name>guest</name><memory unit='MiB'>256</memory>
 <memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>
-<os><type arch='x86_64'>hvm</type></os><devices>{}</devices></domain>"""
+<os><type arch='x86_64'>hvm</type></os><features><acpi/></features><devices>{}</devices></domain>"""
 
 
 @pytest.fixture
-def run_virsh(exit_stack):
+def libvirt_directory(exit_stack):
+    return exit_stack.enter_context(tempfile.TemporaryDirectory())
+
+
+@pytest.fixture
+def run_virsh(exit_stack, libvirt_directory):
     """Returns a function that runs virsh against a private, unprivileged libvirt daemon."""
-    directory = exit_stack.enter_context(tempfile.TemporaryDirectory())
+    directory = libvirt_directory
     options = {"env": {"PATH": "/usr/sbin:/usr/bin", "HOME": directory, "XDG_RUNTIME_DIR": directory},
                "cwd": directory}
     if os.geteuid() == 0:
         options.update(user="nobody", group=pwd.getpwnam("nobody").pw_gid, extra_groups=[])
         shutil.chown(directory, "nobody")
+    subprocess.run("mkdir -p .config/libvirt && echo 'stdio_handler = \"file\"' >.config/libvirt/qemu.conf",
+                   shell=True, check=True, **options)  # Otherwise virtlogd would outlive the test.
     exit_stack.callback(exit_stack.enter_context(subprocess.Popen(["libvirtd"], **options)).terminate)
     socket_path = f"{directory}/libvirt/libvirt-sock"
     wait_until(lambda: os.path.exists(socket_path), "libvirtd listens")
 
-    def run(*arguments, xml):
-        with open(f"{directory}/domain.xml", "w") as file:
-            file.write(xml)
-        command = ["virsh", "-c", f"qemu+unix:///session?socket={socket_path}", *arguments, file.name]
+    def run(*arguments, xml=None):
+        command = ["virsh", "-c", f"qemu+unix:///session?socket={socket_path}", *arguments]
+        if xml:
+            with open(f"{directory}/domain.xml", "w") as file:
+                file.write(xml)
+            command.append(file.name)
         return subprocess.check_output(command, text=True, timeout=120, **options)
 
     return run
@@ -45,6 +56,41 @@ def test_default_xml_reconnects_on_debian_libvirt(cluster, run_virsh):
     run_virsh("define", "--validate", xml=xml)
     qemu_command = run_virsh("domxml-to-native", "qemu-argv", xml=xml)
     assert f"path={attachment['vhost_user_socket_path']},reconnect=1" in qemu_command
+
+
+@pytest.mark.parametrize("is_restored", [
+    True, pytest.param(False, marks=known_bug("libvirt 9.0 hot-plugs a socket with reconnect=0"))])
+def test_hot_plugged_disk_reconnects(cluster, exit_stack, libvirt_directory, run_virsh, is_restored):
+    def link_socket():
+        """Makes the socket accessible to libvirt's user."""
+        os.link(socket_path, link_path + ".new")
+        os.chmod(link_path + ".new", 0o666)
+        os.replace(link_path + ".new", link_path)
+
+    def is_connected():
+        return "disconnected" not in run_virsh("qemu-monitor-command", "guest", "--hmp", "info chardev")
+
+    cluster.create_volume("vol0")
+    attachment = cluster.run_json("volume", "attach", "vol0", "--host", "host0")
+    socket_path, link_path = attachment["vhost_user_socket_path"], f"{libvirt_directory}/disk"
+    try:
+        link_socket()
+        run_virsh("create", xml=DOMAIN_XML.format(""))
+    except (OSError, subprocess.CalledProcessError) as error:
+        pytest.skip(f"an unprivileged libvirt cannot run a domain with that socket: {error}")
+    exit_stack.callback(run_virsh, "destroy", "guest")
+    run_virsh("attach-device", "guest", xml=attachment["libvirt_xml"].replace(socket_path, link_path))
+    if is_restored:
+        run_virsh("save", "guest", "saved")
+        run_virsh("restore", "saved")
+    run_virsh("reset", "guest")  # The firmware starts the device.
+    time.sleep(3)
+    cluster.run("cluster", "stop", "host0")
+    wait_until(lambda: not is_connected(), "QEMU is disconnected")
+    cluster.run("cluster", "start", "host0")
+    cluster.wait_until_healthy()
+    link_socket()
+    wait_for_promise(is_connected, "QEMU reconnects", timeout=30 if is_restored else 4)
 
 
 def test_guest_config_repeats_output_of_attach(start_cluster):

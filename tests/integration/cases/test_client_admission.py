@@ -144,6 +144,38 @@ def test_write_before_a_restart_of_the_other_host_refuses_the_vm(cluster, exit_s
     wait_until(lambda: "CLIENT_REFUSED" not in list_check_codes(cluster), "the check is cleared")
 
 
+def test_status_shows_a_vm_that_the_standby_refuses(cluster, exit_stack):
+    old_guest = start_writing_guest(exit_stack, attach_volume(cluster, "host0"))
+    with RawNbdClient(reattach_volume(cluster, "host1")) as client:
+        client.write_data(0, NEW_DATA)
+    attach_volume(cluster, "host0", "--standby")
+    wait_for_promise(lambda: "CLIENT_REFUSED" in list_check_codes(cluster), "status shows the VM", 15)
+    assert cluster.get_volume("vol0")["standby_refused_process_ids"] == [old_guest.process.pid]
+    assert f" {old_guest.process.pid}\n" in cluster.run("volume", "show", "vol0").stdout
+    old_guest.kill()
+    wait_until(lambda: "CLIENT_REFUSED" not in list_check_codes(cluster), "the check is cleared")
+
+
+def test_status_shows_a_write_that_waits_on_the_standby(cluster, exit_stack):
+    source = start_writing_guest(exit_stack, attach_volume(cluster, "host0"), "nbd")
+    destination = ScriptedGuest(exit_stack, attach_volume(cluster, "host1", "--standby"), "nbd",
+                                "-incoming", "defer")
+    source.write_data(0, OLD_DATA)
+    cluster.run("cluster", "kill", "host1")
+    time.sleep(0.8)
+    source.write_data(0, OLD_DATA)
+    cluster.run("cluster", "start", "host1")
+    source.migrate_to(destination, cluster.directory)
+    destination.submit_request(0, destination.WRITE, 0, data=NEW_DATA)
+    wait_for_promise(lambda: "GUEST_IO_DELAYED" in list_check_codes(cluster), "status shows the wait", 20)
+    volume = cluster.get_volume("vol0")
+    assert volume["wait_reason"].startswith("standby host1: ")
+    assert volume["activity"]["oldest_wait_microseconds"] > 2e6
+    source.kill()
+    destination.wait_for_request(0)
+    wait_until(lambda: "GUEST_IO_DELAYED" not in list_check_codes(cluster), "the check is cleared")
+
+
 def test_daemon_in_a_pid_namespace_refuses_the_replaced_vm(cluster, exit_stack):
     prefix = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
     if subprocess.run([*prefix, "true"]).returncode != 0:
