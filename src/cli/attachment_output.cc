@@ -56,7 +56,8 @@ absl::Status PrintAttachment(const Arguments& arguments, const pb::admin::Volume
 
 void WarnOfDisconnectedClients(const pb::admin::Volume& volume, const std::string& host) {
   for (const pb::admin::Endpoint& endpoint : {volume.attachment(), volume.standby()}) {
-    if (!endpoint.has_client() || (!host.empty() && host != endpoint.host())) continue;
+    if (!(endpoint.has_client() || endpoint.has_lost_client()) || (!host.empty() && host != endpoint.host()))
+      continue;
     fmt::print(stderr,
                "warning: a guest or another client was connected to volume {0} on {1}. A running guest's I/O "
                "hangs until you attach the volume to {1} again.\n",

@@ -85,8 +85,13 @@ admin::Volume DescribeLiveVolume(const pb::VolumeRecord& record, const pb::Attac
   return volume;
 }
 
+void FlagClients(const pb::AttachmentStatus& status, admin::Endpoint& endpoint) {
+  endpoint.set_has_client(status.has_client());
+  endpoint.set_has_lost_client(status.has_lost_client());
+}
+
 void AddStandbyStatus(const pb::AttachmentStatus& status, admin::Volume& description) {
-  description.mutable_standby()->set_has_client(status.has_client());
+  FlagClients(status, *description.mutable_standby());
   *description.mutable_standby_refused_process_ids() = status.refused_process_ids();
   if (!status.wait_reason().empty() && description.state() != admin::Volume::STALLED)
     description.set_wait_reason(
@@ -99,7 +104,7 @@ void AddStandbyStatus(const pb::AttachmentStatus& status, admin::Volume& descrip
 void FlagConnectedEndpoints(NodeClient& nodes, const pb::AttachmentStatus* owner_status,
                             admin::Volume& description) {
   if (description.has_attachment() && owner_status != nullptr)
-    description.mutable_attachment()->set_has_client(owner_status->has_client());
+    FlagClients(*owner_status, *description.mutable_attachment());
   if (!description.has_standby()) return;
   const absl::StatusOr<pb::HostStatus> status =
       nodes.GetHostStatus(description.standby().host(), {description.volume_id()}, NodeClient::kQueryTimeout);

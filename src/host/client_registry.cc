@@ -208,6 +208,13 @@ std::vector<uint32_t> ClientRegistry::ListRefusedProcesses() const {
   return process_ids;
 }
 
+bool ClientRegistry::HasLostClient() const {
+  return std::ranges::any_of(entries_, [](const Entry& entry) {
+    return entry.is_retained && entry.sequence != 0 && entry.process.process_id != 0 &&
+           MayBeRunning(entry.process);
+  });
+}
+
 void ClientRegistry::StoreEntries() const {
   std::string text;
   for (const Entry& entry : entries_)

@@ -65,6 +65,8 @@ class ClientRegistry {
   bool RefuseIfRevoked(ProcessIdentity process);
   // Returns the ids of those that were refused and still run, or have no id and still reconnect.
   std::vector<uint32_t> ListRefusedProcesses() const;
+  // Returns true if a process with an id still runs, and has a lost connection that is not revoked.
+  bool HasLostClient() const;
 
  private:
   struct Entry {

@@ -43,6 +43,7 @@ pb::AttachmentStatus ExportedVolume::GetStatus() const {
     status.set_nbd_socket_path(sockets_.nbd_path());
     status.set_vhost_user_socket_path(sockets_.vhost_user_path());
     status.set_has_client(sockets_.HasClient());
+    status.set_has_lost_client(sockets_.HasLostClient());
     for (const uint32_t process_id : sockets_.ListRefusedProcesses())
       status.add_refused_process_ids(process_id);
   }

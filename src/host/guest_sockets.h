@@ -43,6 +43,7 @@ class GuestSockets {
   bool HasGuest();
   bool HasFinalRequests();
   std::vector<uint32_t> ListRefusedProcesses() const { return clients_.ListRefusedProcesses(); }
+  bool HasLostClient() const { return clients_.HasLostClient(); }
   bool IsListening() const { return nbd_listener_ != nullptr; }
   const std::filesystem::path& nbd_path() const { return nbd_path_; }
   const std::filesystem::path& vhost_user_path() const { return vhost_user_path_; }

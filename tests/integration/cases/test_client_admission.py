@@ -176,6 +176,18 @@ def test_status_shows_a_write_that_waits_on_the_standby(cluster, exit_stack):
     wait_until(lambda: "GUEST_IO_DELAYED" not in list_check_codes(cluster), "the check is cleared")
 
 
+@pytest.mark.parametrize("is_running", [True, False])
+def test_detach_warns_of_an_idle_nbd_guest_after_a_restart(cluster, exit_stack, is_running):
+    guest = start_writing_guest(exit_stack, attach_volume(cluster, "host0"), "nbd")
+    restart_node(cluster, "host0")
+    wait_until(lambda: cluster.get_volume("vol0")["refreshed"], "host0 answers")
+    if not is_running:
+        guest.kill()
+    attachment = cluster.get_volume("vol0")["attachment"]
+    assert ("warning" in cluster.run("volume", "detach", "vol0").stderr) == is_running
+    assert (attachment["has_client"], attachment["has_lost_client"]) == (False, is_running)
+
+
 def test_daemon_in_a_pid_namespace_refuses_the_replaced_vm(cluster, exit_stack):
     prefix = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
     if subprocess.run([*prefix, "true"]).returncode != 0:
