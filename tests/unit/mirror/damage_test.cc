@@ -170,6 +170,29 @@ TEST_F(DamageTest, SectorThatMayBeCurrentIsNeitherServedNorOverwritten) {
   ExpectEqualReplicas();
 }
 
+class DamageBesideRestartedPeerTest : public DamageTest {
+ protected:
+  // The host and server0 lose power after a write at `write_offset`. The first sector of server1 is damaged.
+  void ExpectReadAfterPowerLoss(uint64_t write_offset) {
+    world_.corruption().SetCorruptDisk(MakeDiskSubject(server1_.name(), 0));
+    FlipBit(server1_, 0);
+    Write({write_offset, kBlockSize});
+    for (SimulatedNode* node : std::initializer_list<SimulatedNode*>{&host0_, &server0_}) {
+      node->LosePower();
+      node->Start();
+    }
+    world_.RunFor(25s);
+    Read({0, kSectorSize});
+  }
+};
+
+TEST_F(DamageBesideRestartedPeerTest, SectorFarFromAWriteIsRepaired) { ExpectReadAfterPowerLoss(8 * kMiB); }
+
+// An open bug. tests/integration/cases/test_attach_after_power_loss.py expects it to fail.
+TEST_F(DamageBesideRestartedPeerTest, DISABLED_SectorNearAWriteIsRepaired) {
+  ExpectReadAfterPowerLoss(32 * kKiB);
+}
+
 TEST_F(DamageTest, WrittenZeroesOnTheTargetCountAsData) {
   const ByteRange sector{kSectorSize, kSectorSize};
   FinishRequest(StartRequest(GuestRequest::Kind::kWriteZeroes, sector));
