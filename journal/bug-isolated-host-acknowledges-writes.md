@@ -24,3 +24,7 @@ Sending the operator to `volume salvage` instead keeps the old volume consistent
 replace the documented recovery from a lost rack by a full copy of each volume.
 
 **Test.** `test_isolated_host_acknowledges_no_write_after_its_server_was_declared_lost`, expected to fail, in `tests/integration/cases/test_lost_evidence.py`.
+
+**With the etcd witness.** One of 9,000 simulator seeds with `roll_back_disk,restore_etcd,cut_all_power,roll_back_etcd` forced lost such writes, within the documented exception for a restore. After the declaration, the host started on an old state file and completed a prepared
+ejection whose survivor was the lost replica. etcd stored it, and the volume then waited, which kept the writes. A restore to an empty etcd, a power loss of every node and that disk's loss of its last record then erased every trace, and the other replica served.
+Refusing such a record would prevent that, but with the default witness it would turn the wait into a loss of writes that are already acknowledged. The controller does not know a host's witness, so this is unchanged.
