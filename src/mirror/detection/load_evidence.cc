@@ -71,8 +71,9 @@ void LoadEvidence::RecordSample(const LoadSample& sample) {
 
 void LoadEvidence::RecordHostMeasurements(MonotonicTime wait_start, MonotonicTime current_time) {
   sample_.volume_writes = writes_.GetHistory(current_time).GetCurrent();
-  // Receipts are requested only for late writes.
-  sample_.has_path_backlog = wait_start < current_time - kLoadReportAge - kLoadReportInterval &&
+  // Receipts are requested only for late writes. The rates of an earlier overload say nothing about this one.
+  sample_.has_path_backlog = sample_.time > current_time - kMaxGuestWait &&
+                             wait_start < current_time - kLoadReportAge - kLoadReportInterval &&
                              (receipt_time_ < current_time - kHealthyPause || sample_.server_lag > 0s);
 }
 

@@ -44,6 +44,20 @@ TEST(OverloadTest, LaggingServerWithHalfTheCpuStays) {
   }
 }
 
+// Its first load report takes over 800 ms.
+TEST(OverloadTest, MissingReportShowsNoLackOfCapacity) {
+  ConfigureTrace(spdlog::level::err);
+  for (uint64_t seed = 2; seed <= 4; ++seed) {
+    OverloadCase overload_case{
+        .bottleneck = Bottleneck::kServerCpu, .capacity_percent = 50, .depth = 16, .busy_volume_count = 45};
+    overload_case.seed = seed;
+    overload_case.duration = 3s;
+    EXPECT_THAT(RunOverloadCase(overload_case).missed_targets,
+                testing::Not(testing::Contains(testing::HasSubstr("four times the capacity"))))
+        << "seed=" << seed;
+  }
+}
+
 TEST(OverloadTest, ServerWithHalfTheLinkSurvivesAFreezeOfItsPeer) {
   ExpectTargetsMet({.bottleneck = Bottleneck::kServerLink,
                     .capacity_percent = 50,
