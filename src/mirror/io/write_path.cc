@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/refusal.h"
+#include "mirror/detection/timing.h"
 
 namespace sidewinder {
 
@@ -120,8 +121,12 @@ void WritePath::RetryFailedWrites() {
   const ReplicaMask recovered_mask =
       replicas.GetMask(&Replica::IsReadable) & ~replicas.GetMask(&Replica::is_failing_writes);
   for (auto& [sequence, write] : pending_writes_) {
-    if (write->failed_mask == 0 || absl::IsResourceExhausted(write->error)) continue;
+    if (write->failed_mask == 0) continue;
     may_have_failed_writes_ = true;
+    // A peer that is full too refuses the write soon, and only a retry would leave its range unreconciled.
+    if (absl::IsResourceExhausted(write->error) &&
+        !context_.clock.CheckDeadline(write->submit_time + kHealthyLatency))
+      continue;
     // Once a replica has stored the write, an ejection completes it.
     const ReplicaMask peer_mask = replicas.GetInSyncMask() & ~write->failed_mask;
     if ((peer_mask & write->unanswered_mask) == 0 || (peer_mask & ~write->unanswered_mask) != 0) continue;
@@ -231,10 +236,9 @@ void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const 
     replica.RecordWriteFailure();
     write.failed_mask |= replica.mask();
     write.error = GetReplyStatus(reply);
-    if (reply.header.status == FrameStatus::kIoError) {
-      may_have_failed_writes_ = true;
-      replica.RecordIoError(context_.clock.GetTime());
-    }
+    may_have_failed_writes_ |=
+        reply.header.status == FrameStatus::kIoError || reply.header.status == FrameStatus::kNoSpace;
+    if (reply.header.status == FrameStatus::kIoError) replica.RecordIoError(context_.clock.GetTime());
     if (IsRefusal(write.error)) write.unrefused_mask &= ~replica.mask();
   } else if (replica.IsRequired()) {
     const MonotonicTime current_time = context_.clock.GetTime();

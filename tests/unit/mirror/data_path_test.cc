@@ -59,6 +59,20 @@ TEST_F(FullDiskTest, WriteFailsIfItsOnlyHolderCannotStoreTheEjectionOfAFullRepli
   ExpectEqualReplicas();
 }
 
+TEST_F(FullDiskTest, WriteBesideADeadPeerCompletesOnceSpaceIsFreed) {
+  Write();
+  server0_.FillDisk(0);
+  world_.RunFor(20s);
+  server1_.Crash();
+  const Request write = StartWrite({16 * kMiB, kBlockSize});
+  ASSERT_TRUE(KeepsWaiting(write, 3s));
+  server0_.ClearFaults();
+  ASSERT_FALSE(KeepsWaiting(write, 10s));
+  FinishRequest(write);
+  server1_.Start();
+  ExpectEqualReplicas();
+}
+
 // The waiting read makes each replica the survivor in turn.
 TEST_F(FullDiskTest, WriteFailsIfNeitherReplicaCanStoreAnEjection) {
   const ByteRange unallocated{16 * kMiB, kBlockSize};
