@@ -55,6 +55,7 @@ class GuestHistory final : public GuestTracker {
 
   uint64_t RecordNewGuest(uint64_t guest_id, uint64_t size) override;
   void RecordReportedSize(uint64_t size) override;
+  bool HasPeer() const override { return !stored_.peer_host().empty(); }
   void RecordQueueStart(uint64_t guest_id) override;
   void RecordRunningGuest(uint64_t guest_id) override;
   void RecordStoppedGuest(uint64_t ring_hash) override;

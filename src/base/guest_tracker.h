@@ -14,6 +14,8 @@ class GuestTracker {
   // The process has connected for the first time. Returns the size in bytes to report to it, at most `size`.
   virtual uint64_t RecordNewGuest(uint64_t /*guest_id*/, uint64_t size) { return size; }
   virtual void RecordReportedSize(uint64_t /*size*/) {}
+  // Without a peer, a new process whose queues have been used was restored from a file.
+  virtual bool HasPeer() const { return true; }
   virtual void RecordQueueStart(uint64_t /*guest_id*/) {}
   virtual void RecordRunningGuest(uint64_t /*guest_id*/) {}
   // Every queue is drained. `ring_hash` covers their indexes, which a migration passes to its destination.
