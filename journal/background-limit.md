@@ -61,3 +61,5 @@ request. It now charges them at once if no request is outstanding. The retries t
 Two ways to close that were considered and not built. Keeping a failed write's reservation until it succeeds covers one attempt, and a disk can need any number.
 Passing retries through the limiter is exact, but guest reads and writes of the same blocks and the journal's checkpoint wait for them, so a recovered disk would stall its guests
 for background budget. [The guarantees](../docs/guarantees.md#background-traffic-after-write-errors) state the excess instead.
+
+`BackgroundLimiterTest.DISABLED_RetriesAfterWriteErrors` shows it with the attempts of one large write on a slow, failing disk. Three tests that counted only successful writes stayed within the limit, on one disk and on eight.

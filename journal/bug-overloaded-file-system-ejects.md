@@ -22,5 +22,7 @@
 
 **Hung write beside a slow survivor**, found by a review of the documents. A quiet volume's hung write still waited three times the survivor's latency, or for as long as that stayed over 1 s. Load reports now state the device's latency. A fast device that holds a write is ejected as soon as the survivor has stored the write and the record (`ForeignQueueTest.HungWriteWaitsOnlyForTheSurvivor`). If both devices are slow, the same figure also protects a volume with a backlog, which was still ejected in 2 of 144 runs. Two devices whose latencies are over 300 ms and within a factor of two are no longer compared by capacity either. None of 240 runs then ejected (`ForeignQueueTest.SimilarLongLatenciesAreNotComparedByCapacity`).
 
+**Still open.** Beside a survivor of 1.1 s, which is not healthy, the write and the record take 2.2 s (`ForeignQueueTest.DISABLED_HungWriteBesideASurvivorOfOverOneSecond`). The record would have to start before the survivor has stored the write, and so without evidence that it works. That was not tried.
+
 **A regression of the rule for two slow devices.** An independent model reviewer measured 2.9 s instead of 1.9 s for a hung write when both devices took a healthy 930 ms,
 since the rule began at 900 ms. It now begins at 1 s. `ForeignQueueTest.HungWriteWaitsOnlyForTheSurvivor` has that case, and waited 2.8 s without the change.

@@ -21,7 +21,7 @@ If the peers were spread over lightly loaded servers, none showed four times the
 - A window of one or two large writes hid the saturation for up to 400 ms, which cost the confirmation twice that. A measurement now stands for 1 s while requests wait. Keeping it for devices with a long latency too ejected replicas behind a foreign queue.
 - A confirmed lack of capacity waited until 1.6 s. It now ejects at 1.3 s, unless the peer has a queue too.
 
-Two cores that run much slower than usual cannot serve this load at all: without any slow disk, guests then waited 2.5 s.
+Two cores that run much slower than usual cannot serve this load at all: without any slow disk, guests then waited 2.5 s. Later traces agree. On two free cores, six of six runs passed. With one to three busy loops beside them, eight of eight waited 7 to 10 s: the peer's server lagged by 200 to 1,200 ms, and nearly always had a queue itself. An earlier ejection would then favour a replica that cannot keep up either, so the rule stays.
 
 **Limit.** The slow disks stay if the peer's whole server lacks four times their sum. Inferring independence from the order of completions was rejected on paper, since a controller need not serve its disks in order.
 

@@ -67,36 +67,45 @@ TEST(ForeignQueueTest, SimilarLongLatenciesAreNotComparedByCapacity) {
   EXPECT_TRUE(lacks_capacity(400ms, 290ms));
 }
 
+// Returns the longest wait when one write hangs on server1, while server0's device takes `queue_time`.
+Duration MeasureWaitForHungWrite(Duration queue_time, bool is_suspect_slow) {
+  ConfigureTrace(spdlog::level::err);
+  World world(
+      {.disks_per_server = 1, .host_count = 1, .medium = {.size = 16 * kGiB}, .checks_timing = false});
+  world.RunFor(2s);
+  QueuedLoad load(world.scheduler(), world.guests().front(), {16 * kKiB, 1, 1024, 10});
+  Duration time{};
+  bool has_hung = false;
+  const auto get_latency = [&] { return queue_time * (std::min<Duration>(time, 4s) / 1ms) / 4000; };
+  world.servers()[0].SetExtraLatency(0, [&](const SimulatedDiskOperation&) { return get_latency(); });
+  world.servers()[1].SetExtraLatency(0, [&](const SimulatedDiskOperation& operation) -> Duration {
+    const bool is_guest_write =
+        operation.durability == Durability::kDurable && operation.range.length >= 16 * kKiB;
+    if (time >= 8s && is_guest_write && !std::exchange(has_hung, true)) return 1h;
+    return is_suspect_slow ? get_latency() : 0s;
+  });
+  for (; time < 20s; time += 1ms) {
+    load.Advance(/*is_active=*/time < 14s);
+    world.RunFor(1ms);
+  }
+  EXPECT_EQ(world.violation(), "");
+  EXPECT_TRUE(has_hung);
+  EXPECT_EQ(load.GetBacklog(), 0U) << "queue_ms=" << queue_time / 1ms;
+  return load.GetWaitQuantile(1);
+}
+
 // The survivor must store the write, and then the record of the ejection.
 TEST(ForeignQueueTest, HungWriteWaitsOnlyForTheSurvivor) {
-  for (const auto& test_case : {std::pair(950ms, false), std::pair(1100ms, false), std::pair(930ms, true)}) {
-    const Duration queue_time = test_case.first;
-    const bool is_suspect_slow = test_case.second;
-    ConfigureTrace(spdlog::level::err);
-    World world(
-        {.disks_per_server = 1, .host_count = 1, .medium = {.size = 16 * kGiB}, .checks_timing = false});
-    world.RunFor(2s);
-    QueuedLoad load(world.scheduler(), world.guests().front(), {16 * kKiB, 1, 1024, 10});
-    Duration time{};
-    bool has_hung = false;
-    const auto get_latency = [&] { return queue_time * (std::min<Duration>(time, 4s) / 1ms) / 4000; };
-    world.servers()[0].SetExtraLatency(0, [&](const SimulatedDiskOperation&) { return get_latency(); });
-    world.servers()[1].SetExtraLatency(0, [&](const SimulatedDiskOperation& operation) -> Duration {
-      const bool is_guest_write =
-          operation.durability == Durability::kDurable && operation.range.length >= 16 * kKiB;
-      if (time >= 8s && is_guest_write && !std::exchange(has_hung, true)) return 1h;
-      return is_suspect_slow ? get_latency() : 0s;
-    });
-    for (; time < 20s; time += 1ms) {
-      load.Advance(/*is_active=*/time < 14s);
-      world.RunFor(1ms);
-    }
-    EXPECT_EQ(world.violation(), "");
-    EXPECT_TRUE(has_hung);
-    EXPECT_EQ(load.GetBacklog(), 0U) << "queue_ms=" << queue_time / 1ms;
-    EXPECT_LT(load.GetWaitQuantile(1) / 1ms, (2 * queue_time + 100ms) / 1ms)
+  for (const auto& [queue_time, is_suspect_slow] :
+       {std::pair(950ms, false), std::pair(1100ms, false), std::pair(930ms, true)}) {
+    EXPECT_LT(MeasureWaitForHungWrite(queue_time, is_suspect_slow) / 1ms, (2 * queue_time + 100ms) / 1ms)
         << "queue_ms=" << queue_time / 1ms;
   }
+}
+
+// An open bug. The record of the ejection follows the write, and takes as long.
+TEST(ForeignQueueTest, DISABLED_HungWriteBesideASurvivorOfOverOneSecond) {
+  EXPECT_LT(MeasureWaitForHungWrite(1100ms, /*is_suspect_slow=*/false) / 1ms, 2000);
 }
 
 }  // namespace

@@ -209,6 +209,21 @@ TEST(BackgroundLimiterTest, DISABLED_DiskSlowsDownBetweenBandwidthChecks) {
   load.RunFor(3s);
 }
 
+// An open bug. The store's retries are charged, but not delayed.
+TEST(BackgroundLimiterTest, DISABLED_RetriesAfterWriteErrors) {
+  constexpr uint64_t kLowBandwidth = 5 * kMiB;
+  TestServer server({.disk_bandwidth = kLowBandwidth});
+  const auto client = server.OpenNewReplica(1);
+  server.scheduler.RunFor(2s);
+  server.fault_disk().SetFault(FailFault{});
+  const auto reply = client->SendRequest(MakeWriteRequest({0, kMaxDataLength}, 1, kBackgroundFlag));
+  client->WaitForReply(reply);
+  // The disk counts no failed write, but the budget gets each attempt that reaches the device.
+  const uint64_t initial_cost = server.group().background_budget().GetTotalCost();
+  server.scheduler.RunFor(1s);
+  EXPECT_LE(server.group().background_budget().GetTotalCost() - initial_cost, kLowBandwidth / 5);
+}
+
 TEST(BackgroundLimiterTest, LargeOperationsAreNotStarvedByAnotherDisksSmallOnes) {
   TestServer server({.disk_count = 2, .config = {.server_bandwidth_bytes_per_second = 5 * kMiB}});
   const auto small_client = server.OpenNewReplica(1, 0);
