@@ -12,5 +12,8 @@ last one did. Refusing them was rejected, since a running VM counts as outdated 
 
 **Test.** `tests/integration/cases/test_old_client_writes.py`: `test_stopped_source_does_not_replay_after_both_hosts_are_detached`, `test_superseded_destination_is_refused_after_both_hosts_are_detached`.
 
+The first version also listed the guest of a standby that could not ask its peer. An independent model tester of the fixes showed that the only VM's request then waited for good
+(`test_request_runs_after_a_forced_detach_of_a_standby_whose_peer_is_down`). That was undone. So by the code, a source whose host never heard of the destination's write still replays after a detach of both hosts.
+
 **Still open.** An NBD write that waits after an outage of its daemon runs if both hosts are detached and its host is attached again. It may belong to the only copy of the VM, so this is
 [the open case of a source that has exited](bug-terminated-destination-write.md).

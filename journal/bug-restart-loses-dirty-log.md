@@ -28,7 +28,13 @@ An independent model tester of handovers released a blocked destination in two w
 found that. The source's host now decides. If the device stops before a request or a read of the log has shown that the migration outlasted the reconnect, the stop is either a pause
 during the migration or a reset, perhaps after it. Counting both as a lost log was rejected: the paused VM would arrive, block, and be lost. The messages are the same, but a reset closes
 the file of the inflight region. So the daemon locks that file, waits for a reply from QEMU's main loop, and closes the log only if the lock still exists (`ResetProbe`).
-The cost: after such a reset during a migration, the destination blocks unless the guest starts its disk again before the migration ends.
-Tests: `test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_is_reset`, `test_paused_destination_runs_only_if_the_refilled_log_was_sent`.
+The first version left the log open after every such reset. An independent model tester of the fixes reset a guest during its migration, and it froze on the destination when it started
+its disk (`test_guest_that_is_reset_in_its_migration_after_a_restart_starts_its_disk`). The source now reports the reset. A destination whose session or keeper is already blocked stays so.
+Any other must start with new queues, as it does if the migration has outlasted the reset. So a paused destination that lacks pages runs for a second without its disk, and then blocks.
+Tests: `test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_is_reset`, `test_paused_destination_gets_its_disk_only_if_the_log_was_sent`.
 
 **A detach of the destination** has [its own entry](bug-reattached-destination.md).
+
+**Open,** found by an independent model tester of the fixes; no fix was tried. A source that was disconnected for its whole migration reconnects with a log, and its replayed request opens it.
+QEMU never reads that log, so a paused destination with intact memory blocks until the source QEMU is killed. The daemon sees the same as for an idle guest whose migration still runs
+(`test_paused_destination_resumes_after_its_source_replays`, an expected failure).

@@ -19,6 +19,7 @@ void GuestHistory::SetPeer(const std::string& host) {
   stored_.mutable_report()->clear_lost_log_sequence();
   stored_.mutable_report()->clear_is_log_open();
   stored_.mutable_report()->clear_is_log_inherited();
+  stored_.mutable_report()->clear_is_log_reset();
   Store();
 }
 
@@ -70,16 +71,21 @@ void GuestHistory::ApplyPeerReport(const pb::GuestReport& peer_report) {
     if (is_owner_) guest.clear_needs_peer_report();
     guest.set_may_be_incoming(guest.is_before_start() && peer_report.has_guest() &&
                               !stored_.peer_host().empty());
+    // The source can still drain that log, by a reset, but no migration would send its pages.
+    const auto is_lost = [&] {
+      return guest.awaited_log_sequence() != 0 && peer_report.is_log_open() &&
+             peer_report.is_log_inherited() &&
+             (is_start_blocked_ || (peer_report.is_log_reset() && is_keeper_blocked_()));
+    };
+    if (peer_report.is_log_reset() && is_lost()) guest.set_is_log_lost(true);
     // A lower sequence is from a peer that has lost its state file.
     if (!guest.has_run() && peer_report.log_sequence() >= guest.awaited_log_sequence()) {
-      const uint64_t unread_sequence =
-          peer_report.is_log_open() ? peer_report.log_sequence() : peer_report.lost_log_sequence();
+      const uint64_t unread_sequence = peer_report.is_log_open() && !peer_report.is_log_reset()
+                                           ? peer_report.log_sequence()
+                                           : peer_report.lost_log_sequence();
       guest.set_awaited_log_sequence(unread_sequence > guest.initial_log_sequence() ? unread_sequence : 0);
     }
-    // The source can still drain that log, by a reset, but no migration would send its pages.
-    if (is_start_blocked_ && guest.awaited_log_sequence() != 0 && peer_report.is_log_open() &&
-        peer_report.is_log_inherited())
-      guest.set_is_log_lost(true);
+    if (is_lost()) guest.set_is_log_lost(true);
   }
   Store();
 }
@@ -157,6 +163,7 @@ void GuestHistory::RecordLogStart(bool is_refilled) {
   if (report.is_log_open() && !is_refilled) report.set_lost_log_sequence(report.log_sequence());
   report.set_log_sequence(report.log_sequence() + 1);
   report.set_is_log_open(true);
+  report.clear_is_log_reset();
   stored_.set_has_unread_log(true);
   PublishReport();
 }
@@ -168,24 +175,39 @@ void GuestHistory::RecordLogEnd(bool is_drained) {
   if (is_lost) report.set_lost_log_sequence(report.log_sequence());
   stored_.set_has_unread_log(is_lost);
   report.clear_is_log_inherited();
+  report.clear_is_log_reset();
   report.set_is_log_open(false);
   PublishReport();
 }
 
 void GuestHistory::RecordDisabledLog(uint64_t guest_id) {
-  if (!stored_.has_unread_log() || !IsLatestGuest(guest_id) || stored_.guest().is_before_start()) return;
+  if (!stored_.has_unread_log() || !IsLatestGuest(guest_id) || stored_.guest().is_before_start() ||
+      stored_.guest().is_log_lost())
+    return;
   stored_.clear_has_unread_log();
   Store();
 }
 
-bool GuestHistory::AdmitUsedQueue(uint64_t guest_id) {
-  // With a peer, the VM is the destination of a migration from that host.
-  if (!stored_.has_unread_log() || !stored_.peer_host().empty() || !IsLatestGuest(guest_id) ||
-      !stored_.guest().is_before_start())
+void GuestHistory::RecordLogReset() {
+  stored_.mutable_report()->set_is_log_reset(report().is_log_open());
+  PublishReport();
+}
+
+bool GuestHistory::RequiresNewQueues(uint64_t guest_id) const {
+  if (!IsLatestGuest(guest_id) || !stored_.guest().is_before_start()) return false;
+  const pb::GuestReport& peer_report = stored_.peer_report();
+  // A migration that has outlasted the reset brings a device that was reset. Only a guest that has connected
+  // beside a peer has no `run_sequence`.
+  if (peer_report.is_log_reset() && stored_.guest().initial_log_sequence() < peer_report.log_sequence() &&
+      stored_.guest().run_sequence() == 0)
     return true;
+  return stored_.has_unread_log() && (stored_.peer_host().empty() || !peer_report.has_guest());
+}
+
+void GuestHistory::RecordLostLog() {
+  stored_.set_has_unread_log(true);
   stored_.mutable_guest()->set_is_log_lost(true);
   Store();
-  return false;
 }
 
 std::vector<uint64_t> GuestHistory::ListOutdatedGuests() const {
@@ -193,7 +215,7 @@ std::vector<uint64_t> GuestHistory::ListOutdatedGuests() const {
   const pb::StoredGuests::Guest& guest = stored_.guest();
   const bool is_paused_destination = !guest.has_run() && stored_.peer_report().stopped_ring_hash() != 0;
   if (stored_.has_guest() && !is_guest_running_ && !is_paused_destination &&
-      (guest.is_outdated() || (is_owner_ ? guest.needs_peer_report() : !is_synchronized_)))
+      (guest.is_outdated() || (is_owner_ && guest.needs_peer_report())))
     guest_ids.push_back(guest.id());
   return guest_ids;
 }

@@ -33,6 +33,8 @@ class GuestHistory final : public GuestTracker {
   void SetPeer(const std::string& host);
   // `observer` runs now, and after each change.
   void SetPermissionObserver(std::function<void(StartPermission)> observer);
+  // `probe` returns whether a socket keeper withholds the start of a device.
+  void SetKeeperProbe(std::function<bool()> probe) { is_keeper_blocked_ = std::move(probe); }
   void SetOwner(bool is_owner);
   // `write_sequence` is the highest that the in-sync replicas had when this host opened them.
   void RecordOpenedVolume(uint64_t write_sequence);
@@ -62,7 +64,9 @@ class GuestHistory final : public GuestTracker {
   void RecordLogStart(bool is_refilled) override;
   void RecordLogEnd(bool is_drained) override;
   void RecordDisabledLog(uint64_t guest_id) override;
-  bool AdmitUsedQueue(uint64_t guest_id) override;
+  void RecordLogReset() override;
+  bool RequiresNewQueues(uint64_t guest_id) const override;
+  void RecordLostLog() override;
   bool MayStart(uint64_t guest_id) const override;
   void RecordBlockedStart() override { is_start_blocked_ = true; }
   bool MayReplay(uint64_t guest_id, uint64_t ring_hash) override;
@@ -85,6 +89,7 @@ class GuestHistory final : public GuestTracker {
   pb::StoredGuests stored_;
   Task handle_report_change_;
   std::function<void(StartPermission)> permission_observer_ = [](StartPermission) {};
+  std::function<bool()> is_keeper_blocked_ = [] { return false; };
   StartPermission reported_permission_ = StartPermission::kGranted;
   int timeout_count_ = kMaxTimeoutCount;  // Since the peer's last report. At the limit, one may be missing.
   bool is_owner_ = false;

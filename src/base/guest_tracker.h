@@ -28,9 +28,13 @@ class GuestTracker {
   virtual void RecordLogEnd(bool /*is_drained*/) {}
   // The process starts the device without a dirty log, or disables the log.
   virtual void RecordDisabledLog(uint64_t /*guest_id*/) {}
-  // Precedes the start of a queue that is not new. False if the VM was restored from a save that may lack the
-  // results of completed requests. MayStart is then false too.
-  virtual bool AdmitUsedQueue(uint64_t /*guest_id*/) { return true; }
+  // A reset of the device has drained a refilled log. The migration may have ended before it.
+  virtual void RecordLogReset() {}
+  // Precedes the first RecordQueueStart. True if the VM may lack the results of completed requests, unless it
+  // has booted or reset the device. RecordLostLog must follow if a queue is not new.
+  virtual bool RequiresNewQueues(uint64_t /*guest_id*/) const { return false; }
+  // Makes MayStart false for the latest process.
+  virtual void RecordLostLog() {}
 
   // False while the VM's memory may lack the results of completed requests.
   virtual bool MayStart(uint64_t /*guest_id*/) const { return true; }

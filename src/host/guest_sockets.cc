@@ -106,6 +106,8 @@ absl::Status GuestSockets::Listen() {
   if (access(block_path_.c_str(), F_OK) == 0) {
     for (const uint64_t guest_id : clients_.ListRevokedProcesses()) vhost_user_export->BlockKeeper(guest_id);
   }
+  attachment_.router().guest_history().SetKeeperProbe(
+      [lock = vhost_user::MakeBlockedLock(block_path_)] { return lock.IsHeld(); });
   attachment_.router().guest_history().SetPermissionObserver(MakeBlockFileUpdater(block_path_));
   nbd_listener_ = std::move(nbd_listener);
   vhost_user_export_ = std::move(vhost_user_export);

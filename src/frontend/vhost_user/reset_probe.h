@@ -14,10 +14,10 @@ class ResetProbe {
   // `inflight_file` is from the front end's latest start of the device.
   ResetProbe(UringEventLoop& loop, const FileDescriptor& inflight_file);
 
-  // Runs `callback` once the front end has finished its stop, if that was no reset. Call it at most once,
+  // Runs `callback` once the front end has finished its stop. Call it at most once,
   // after the last reply of the stop, when this process has no descriptor or mapping of `inflight_file` left.
   // `backend_socket` must outlive the probe.
-  void RunUnlessReset(const FileDescriptor& backend_socket, Task callback);
+  void CheckForReset(const FileDescriptor& backend_socket, absl::AnyInvocable<void(bool is_reset)> callback);
 
  private:
   UringEventLoop& loop_;

@@ -123,7 +123,12 @@ void Session::CloseLogUnlessReset() {
   // QEMU sends the region again at each start.
   inflight_region_ = {};
   inflight_mapping_ = {};
-  if (reset_probe_) reset_probe_->RunUnlessReset(backend_socket_, [this] { CloseLog(/*is_drained=*/true); });
+  if (!reset_probe_) return;
+  reset_probe_->CheckForReset(backend_socket_, [this](bool is_reset) {
+    if (!is_reset) return CloseLog(/*is_drained=*/true);
+    is_log_open_ = false;
+    tracker_.RecordLogReset();
+  });
 }
 
 void Session::UpdateSocketKeeper() {
@@ -345,12 +350,13 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
       !queue.was_started && (is_reconnect_ || (inflight_log && inflight_log->IsInitialized()));
   if (is_reconnect && !has_started_queue_ && !reconnect_filter_(guest_.id))
     return absl::PermissionDeniedError("another guest may have written since its earlier connection");
-  if (queue.base_index != 0 && !tracker_.AdmitUsedQueue(guest_.id)) {
+  if (!has_started_queue_) requires_new_queues_ = tracker_.RequiresNewQueues(guest_.id);
+  if (requires_new_queues_ && queue.base_index != 0) {
+    tracker_.RecordLostLog();
     return absl::DataLossError(
-        "the VM was saved while this daemon was down, and may lack guest memory. Kill it and boot it");
+        "the VM was saved or migrated while its daemon was down, and may lack guest memory. Kill it and boot "
+        "it");
   }
-  // A restored guest may know an older size than its QEMU.
-  if (!has_started_queue_ && queue.base_index != 0 && !tracker_.HasPeer()) reported_capacity_ = 0;
   tracker_.RecordQueueStart(guest_.id);
   queue.was_started = has_started_queue_ = true;
   is_stopping_ = false;
@@ -367,6 +373,7 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
 absl::Status Session::StopQueue(uint32_t queue_index) {
   Queue& queue = queues_.at(queue_index);
   draining_queue_index_.reset();
+  requires_new_queues_ = false;
   if (!queue.server)
     return SendReply(MessageType::kGetQueueBase, EncodeValue(QueueValue{queue_index, queue.base_index}));
   draining_queue_index_ = queue_index;

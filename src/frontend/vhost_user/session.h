@@ -104,6 +104,7 @@ class Session {
   // even if the VM is stopped.
   bool is_reconnect_ = true;
   bool has_started_queue_ = false;
+  bool requires_new_queues_ = false;  // Until the first stop.
   bool has_log_ = false;
   bool is_log_open_ = false;  // Between GuestTracker::RecordLogStart and RecordLogEnd.
   bool is_log_refilled_ = false;

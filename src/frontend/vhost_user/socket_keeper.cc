@@ -124,6 +124,8 @@ void WaitWhileBlocked(const FileDescriptor& socket, const char* block_path,
     return (access(block_path, F_OK) == 0 && !KeeperLock{block_path}.IsHeld()) ||
            access(permanent_block_path.c_str(), F_OK) == 0;
   };
+  if (!is_blocked()) return;
+  const FileDescriptor held_lock = MakeBlockedLock(block_path).Acquire();
   while (is_blocked() && !WaitForEvent(socket, POLLRDHUP, kPollInterval)) {
   }
 }

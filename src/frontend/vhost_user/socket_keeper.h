@@ -46,6 +46,9 @@ class SocketKeeper {
 // While a file exists there, the keeper with that lock answers no message. It deletes the file when it exits.
 std::string GetPermanentBlockPath(const std::filesystem::path& block_path, const KeeperLock& lock);
 
+// A keeper holds it while it withholds a message.
+inline KeeperLock MakeBlockedLock(const std::filesystem::path& block_path) { return {block_path, 4}; }
+
 // The body of the keeper's process.
 void RunSocketKeeper(const char* lock_directory, const char* lock_key, const char* block_path);
 

@@ -68,6 +68,31 @@ def test_request_runs_after_an_outage_that_covers_the_detach_of_the_source(clust
     check_promise(has_run != has_source_resumed, f"has_run={has_run} for the destination's write")
 
 
+def test_request_runs_after_a_forced_detach_of_a_standby_whose_peer_is_down(cluster, source, destination):
+    source.migrate_to(destination, cluster.directory)
+    source.kill()
+    assert destination.read_data() == NEW_DATA
+    cluster.run("cluster", "stop", "host0")
+    restart_node(cluster, "host1")
+    time.sleep(2)  # QEMU has reconnected.
+    cluster.run("volume", "detach", "vol0", "--force")
+    wait_until(lambda: "disconnected" in str(destination.run_qmp("query-chardev")), "host1 is detached")
+    destination.submit_request(0, destination.WRITE, 0, data=NEW_DATA)
+    attach_volume(cluster, "host1")
+    check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")
+
+
+@known_bug("the replay of a stopped source opens a dirty log that QEMU never reads")
+def test_paused_destination_resumes_after_its_source_replays(cluster, exit_stack, attachments, source):
+    destination = ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer", "-S")
+    cluster.run("cluster", "stop", "host0")
+    source.submit_request(0, source.READ, 0, len(NEW_DATA))
+    source.migrate_to(destination, cluster.directory)
+    cluster.run("cluster", "start", "host0")
+    time.sleep(3)
+    check_promise(destination.wait_for_resume(timeout=3, command="cont"), "the destination blocks")
+
+
 def start_slow_migration(cluster, source, destination):
     """Returns once QEMU has sent the buffer of slot 1, which holds OLD_DATA."""
     source.write_data(MIB, OLD_DATA, slot=1)
@@ -159,7 +184,7 @@ def test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_is_r
 
 @pytest.mark.parametrize("suite", ["bookworm", "trixie"])
 @pytest.mark.parametrize("action", ["reset", "pause"])
-def test_paused_destination_runs_only_if_the_refilled_log_was_sent(cluster, exit_stack, attachments, action,
+def test_paused_destination_gets_its_disk_only_if_the_log_was_sent(cluster, exit_stack, attachments, action,
                                                                    suite):
     source, destination = (
         ScriptedGuest(exit_stack, attachment, "vhost-user", *arguments,
@@ -173,13 +198,29 @@ def test_paused_destination_runs_only_if_the_refilled_log_was_sent(cluster, exit
     wait_until(lambda: cluster.get_volume("vol0")["attachment"]["has_client"], "QEMU reconnects")
     source.run_qmp("system_reset" if action == "reset" else "stop")
     if action == "reset":
-        check_promise(not destination.wait_for_resume(timeout=3, command="cont"), "it runs without the page")
+        if destination.wait_for_resume(timeout=3, command="cont"):
+            log_path = cluster.directory / "host1/host.log"
+            wait_for_promise(lambda: "does not start" in log_path.read_text(), "it blocks", 15)
         return
     complete_migration_on_source(source)
     source.wait_for_migration(destination)
     source.kill()
     check_promise(destination.wait_for_resume(timeout=20, command="cont"), "the destination blocks")
     assert destination.read_buffer(1) == NEW_DATA
+
+
+def test_guest_that_is_reset_in_its_migration_after_a_restart_starts_its_disk(cluster, source, destination):
+    stop_source_daemon_after_logged_read(cluster, source, destination)
+    cluster.run("cluster", "start", "host0")
+    wait_until(lambda: "disconnected" not in str(source.run_qmp("query-chardev")), "QEMU reconnects")
+    source.run_qmp("system_reset")
+    complete_migration_on_source(source)
+    source.wait_for_migration(destination)
+    time.sleep(1.5)  # The standby has polled.
+    source.kill()
+    assert destination.read_buffer(1) == NEW_DATA
+    destination.start_driver()
+    assert destination.read_data() == NEW_DATA
 
 
 @known_bug("a detach of the standby excludes its clients, so an incoming QEMU must not run")
