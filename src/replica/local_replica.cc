@@ -44,10 +44,11 @@ pb::ReplayedWrites EncodeReplayedWrites(const ReplayedWrites& replayed) {
 
 }  // namespace
 
-LocalReplica::LocalReplica(Store& store, GenerationStore& generations, ReplicaId id,
-                           pb::ReplicaMetadata metadata, bool is_new)
+LocalReplica::LocalReplica(Store& store, GenerationStore& generations, IntentListBudget& intent_list_budget,
+                           ReplicaId id, pb::ReplicaMetadata metadata, bool is_new)
     : store_(store),
       generations_(generations),
+      intent_list_budget_(intent_list_budget),
       id_(id),
       min_generation_(generations.LoadGeneration(id)),
       metadata_(std::move(metadata)),
@@ -194,10 +195,15 @@ pb::OpenReply LocalReplica::MakeOpenReply() {
   reply.set_protocol_version(kProtocolVersion);
   *reply.mutable_previous_fence() = metadata_.previous_fence();
   if (metadata_.has_record()) *reply.mutable_record() = metadata_.record();
-  *reply.mutable_intent_ranges() = EncodeRanges(GetExactIntentRanges());
+  // Without checksums, a widened range could spread damage.
+  const size_t max_range_count =
+      store_.GetUnprotectedBytes(id_) > 0 ? SIZE_MAX : intent_list_budget_.GetMaxRangeCount();
+  *reply.mutable_intent_ranges() = EncodeRanges(GetExactIntentRanges(max_range_count));
   if (!is_block_intent_complete_)
-    *reply.mutable_recent_write_ranges() =
-        std::exchange(*reply.mutable_intent_ranges(), EncodeRanges(store_.GetIntentRanges(id_)));
+    *reply.mutable_recent_write_ranges() = std::exchange(
+        *reply.mutable_intent_ranges(), EncodeRanges(store_.GetWidenedIntentRanges(id_, max_range_count)));
+  intent_list_budget_.RecordList(
+      (reply.intent_ranges().runs_size() + reply.recent_write_ranges().runs_size()) / 2);
   *reply.mutable_intent_base_marks() = metadata_.intent_base_marks();
   for (const WriteMark mark : store_.GetMountHistory()) *reply.add_mount_history() = EncodeMark(mark);
   reply.set_supports_checksums(true);
@@ -312,8 +318,7 @@ void LocalReplica::AddIntent(ByteRange range, uint64_t sequence) {
   if (end < range.end()) sector_intent_.AddRange({end, range.end() - end}, sequence);
 }
 
-std::vector<ByteRange> LocalReplica::GetExactIntentRanges() const {
-  const size_t max_range_count = store_.GetMaxIntentRangeCount(id_);
+std::vector<ByteRange> LocalReplica::GetExactIntentRanges(size_t max_range_count) const {
   std::vector<ByteRange> parts;
   std::ranges::merge(block_intent_.GetRanges(max_range_count), sector_intent_.GetRanges(max_range_count),
                      std::back_inserter(parts), {}, &ByteRange::offset, &ByteRange::offset);

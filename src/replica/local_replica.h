@@ -6,6 +6,7 @@
 #include "proto/data.pb.h"
 #include "proto/replica.pb.h"
 #include "replica/generation_store.h"
+#include "replica/intent_list_budget.h"
 #include "replica/write_trackers.h"
 #include "store/store.h"
 
@@ -24,8 +25,8 @@ class LocalReplica {
   static_assert(kMaxStoreRecordRequestSize + kMaxClearIntentRequestSize + kMaxLabelSize + 512 <=
                 Store::kMaxMetadataSize);
 
-  LocalReplica(Store& store, GenerationStore& generations, ReplicaId id, pb::ReplicaMetadata metadata,
-               bool is_new);
+  LocalReplica(Store& store, GenerationStore& generations, IntentListBudget& intent_list_budget, ReplicaId id,
+               pb::ReplicaMetadata metadata, bool is_new);
 
   ReplicaId id() const { return id_; }
   const pb::ReplicaMetadata& metadata() const { return metadata_; }
@@ -97,7 +98,7 @@ class LocalReplica {
   bool IsChecked(WriteMark lost_mark) const;
   bool IsWrittenSinceMount() const { return store_.GetLastWriteSequence(id_) > mount_write_sequence_; }
   void AddIntent(ByteRange range, uint64_t sequence);
-  std::vector<ByteRange> GetExactIntentRanges() const;
+  std::vector<ByteRange> GetExactIntentRanges(size_t max_range_count) const;
   void ClearBlockIntent(uint64_t sequence);
   void StoreMetadata(StatusCallback callback);
   bool IsLatestStream(const pb::StreamId& stream) const;
@@ -112,6 +113,7 @@ class LocalReplica {
 
   Store& store_;
   GenerationStore& generations_;
+  IntentListBudget& intent_list_budget_;
   GenerationStore::MarkWriter store_mark_;  // Opened by the first write.
   const ReplicaId id_;
   std::optional<uint64_t> min_generation_;

@@ -41,8 +41,8 @@ absl::Status ReplicaTable::LoadReplica(ReplicaId replica_id, bool is_new) {
   }
   if (store_.HasLostWrites(replica_id)) metadata.set_rolled_back(true);
   if (store_.MayLackLastWrites(replica_id)) metadata.set_may_lack_last_writes(true);
-  replicas_[replica_id] =
-      std::make_unique<LocalReplica>(store_, generations_, replica_id, std::move(metadata), is_new);
+  replicas_[replica_id] = std::make_unique<LocalReplica>(store_, generations_, intent_list_budget_,
+                                                         replica_id, std::move(metadata), is_new);
   if (is_new) replicas_[replica_id]->ConfirmGeneration(0);
   return absl::OkStatus();
 }

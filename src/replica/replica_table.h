@@ -46,6 +46,7 @@ class ReplicaTable {
   EventLoop& loop_;
   Store& store_;
   GenerationStore& generations_;
+  IntentListBudget intent_list_budget_{loop_};
   std::map<ReplicaId, std::unique_ptr<LocalReplica>> replicas_;
   std::map<ReplicaId, std::deque<Command>> commands_;
   size_t command_count_ = 0;

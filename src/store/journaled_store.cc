@@ -116,8 +116,9 @@ uint64_t JournaledStore::GetLastWriteSequence(ReplicaId replica_id) const {
   return std::max(handle.replica->last_write_sequence, handle.last_admitted_sequence);
 }
 
-std::vector<ByteRange> JournaledStore::GetIntentRanges(ReplicaId replica_id) const {
-  return GetHandle(replica_id).replica->intent.GetRanges(GetMaxIntentRangeCount(replica_id));
+std::vector<ByteRange> JournaledStore::GetWidenedIntentRanges(ReplicaId replica_id,
+                                                              size_t max_range_count) const {
+  return GetHandle(replica_id).replica->intent.GetRanges(max_range_count);
 }
 
 std::vector<ByteRange> JournaledStore::GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const {

@@ -30,7 +30,7 @@ class JournaledStore final : public Store {
     return state_->extents.GetExtentCount(GetHandle(replica_id).replica_number) * state_->layout.extent_size;
   }
   uint64_t GetLastWriteSequence(ReplicaId replica_id) const override;
-  std::vector<ByteRange> GetIntentRanges(ReplicaId replica_id) const override;
+  std::vector<ByteRange> GetWidenedIntentRanges(ReplicaId replica_id, size_t max_range_count) const override;
   std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const override;
   std::optional<uint64_t> GetIntactWriteSequence(ReplicaId replica_id) const override;
   const std::optional<ReplayedWrites>& GetReplayedWrites(ReplicaId replica_id) const override;

@@ -98,13 +98,12 @@ class Store {
   virtual uint64_t GetLastWriteSequence(ReplicaId replica_id) const = 0;  // The maximum stored.
   // Sorted, disjoint ranges that contain every write since the last ClearIntent, torn writes included.
   // They may extend past the end of the volume.
-  virtual std::vector<ByteRange> GetIntentRanges(ReplicaId replica_id) const = 0;
-  // The length beyond which a list of the replica's intent is widened, since each open builds one on the
-  // disk's thread. Without checksums, a widened range could spread damage.
-  size_t GetMaxIntentRangeCount(ReplicaId replica_id) const {
-    constexpr size_t kMaxRangeCount = 65536;
-    return GetUnprotectedBytes(replica_id) > 0 ? SIZE_MAX : kMaxRangeCount;
+  std::vector<ByteRange> GetIntentRanges(ReplicaId replica_id) const {
+    return GetWidenedIntentRanges(replica_id, SIZE_MAX);
   }
+  // The same, widened until there are at most `max_range_count`, which is at least 1.
+  virtual std::vector<ByteRange> GetWidenedIntentRanges(ReplicaId replica_id,
+                                                        size_t max_range_count) const = 0;
   // The sorted, disjoint parts of `range` that may hold non-zero data.
   virtual std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const = 0;
 

@@ -145,15 +145,26 @@ TEST_F(StreamTest, IntentOfALargeDiscardHasOnlyItsEdgesBySector) {
   EXPECT_EQ(DecodeRanges(reply.intent_ranges()).value(), ranges);
 }
 
-TEST_F(StreamTest, OpenWidensAnIntentOfTooManyRanges) {
+TEST_F(StreamTest, OpenWidensTheIntentOnlyAfterManyLongLists) {
   constexpr uint64_t kRangeCount = 70000;
   constexpr uint64_t kStride = 4 * kBlockSize;
   for (uint64_t index = 0; index < kRangeCount; ++index)
     client_->RunRequest(MakeRangeRequest(FrameType::kWriteZeroes, {index * kStride, kBlockSize}));
-  const pb::OpenReply reply = server_.ConnectClient()->OpenStream(MakeStreamId(1, 2));
-  const std::vector<ByteRange> ranges = DecodeRanges(reply.intent_ranges()).value();
+  uint64_t stream_number = 1;
+  const auto list_intent = [&] {
+    ++stream_number;
+    return DecodeRanges(server_.ConnectClient()->OpenStream(MakeStreamId(1, stream_number)).intent_ranges())
+        .value();
+  };
+  server_.scheduler.RunFor(IntentListBudget::kPeriod);
+  for (size_t listed_count = 0; listed_count < IntentListBudget::kRangeCountPerPeriod;
+       listed_count += kRangeCount)
+    ASSERT_EQ(list_intent().size(), kRangeCount);
+  const std::vector<ByteRange> ranges = list_intent();
   ASSERT_EQ(ranges.size(), 1);
   EXPECT_EQ(ranges.front(), (ByteRange{0, kRangeCount * kStride}));
+  server_.scheduler.RunFor(IntentListBudget::kPeriod);
+  EXPECT_EQ(list_intent().size(), kRangeCount);
 }
 
 TEST(RequestSizeTest, LimitsAdmitTheLargestMarksOfEveryReplica) {
