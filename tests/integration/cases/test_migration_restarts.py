@@ -287,10 +287,14 @@ def test_guest_that_was_paused_during_a_restart_in_its_migration_resumes(cluster
     assert destination.read_buffer(1) == NEW_DATA
 
 
-@pytest.mark.parametrize("action", ["lose", "reconnect", "cancel"])
-def test_restored_guest_writes_only_if_its_save_has_every_completed_read(cluster, exit_stack, action):
+@pytest.mark.parametrize("action, has_standby",
+                         [("lose", False), ("lose", True), ("reconnect", False), ("cancel", False)])
+def test_restored_guest_writes_only_if_its_save_has_every_completed_read(cluster, exit_stack, action,
+                                                                         has_standby):
     cluster.create_volume("vol0", "1G")
     attachment = attach_volume(cluster, "host0")
+    if has_standby:
+        attach_volume(cluster, "host1", "--standby")
     guest = ScriptedGuest(exit_stack, attachment, "vhost-user")
     guest.write_data(0, NEW_DATA)
     guest.write_data(MIB, OLD_DATA, slot=1)
