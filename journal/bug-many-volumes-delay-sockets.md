@@ -12,6 +12,8 @@
 
 **Hang on one core.** With the whole cluster on one core, 73 volumes opened in 5 s and none in the next 55 s. All handshakes ran at once, and a link replaces its connection after 1.5 s without a reply, so none finished. Each connector thread now runs 16 handshakes per server, and the others wait in order. A link's timeouts start at the last handshake that finished with its server.
 
-That alone ejected 31 to 111 replicas at the attach, because the queues of the two servers drifted apart by over 1 s. If even the first replica took over 1 s, the attach now waits for the other while handshakes with its server finish, and then as long as the first took, at most 3 s. With 1 s instead, 3 to 8 replicas were still ejected. All volumes now open, in 9 to 15 s. Cost: in such a late attach, a replica that hangs after its handshake is ejected up to 2 s later.
+That alone ejected 31 to 111 replicas at the attach, because the queues of the two servers drifted apart by over 1 s. If even the first replica took over 1 s, the attach now waits as long again for the other, at most 3 s, provided that handshakes with its server finish. All volumes open, in 9 to 15 s. Cost: such a late attach ejects a slow replica up to 2 s later.
+
+**Regression**, found by an independent model tester of the fix. The first version waited for as long as those handshakes went on, and ejected nothing on one core. Beside a server with a link of 20 KB/s, guests then waited 13.5 s instead of 3.9 s. With the bound they wait 4.3 s. On one core, with all 300 guests writing, 5 healthy replicas were ejected (`AttachTimeoutTest.LateAttachWaitsForABacklogOfHandshakesAsLongAsForTheFirstReplica`, for the bound).
 
 **Test.** `tests/integration/cases/test_guest_limits.py`: `test_every_socket_listens_before_a_restarted_daemon_opens_a_volume` and `test_restart_with_many_volumes_on_one_core_opens_all`. `TransportTest.BacklogOfHandshakesDoesNotTimeOutTogether`.

@@ -302,11 +302,10 @@ bool Recovery::CanDecide(const AttachDecision& decision, ReplicaMask open_mask) 
   for (const Replica* replica : awaited_replicas) {
     deadline = std::max(deadline, detector_.GetReplyDeadline(*replica, open_time_, open_mask));
     if (first_open_delay <= kHealthyLatency || !replica->link.IsConnecting()) continue;
-    // Even the first replica was late, so this one may wait behind the handshakes of other volumes. Each new
-    // attempt has a handshake too, so its timeout must be shorter than the attempt.
-    const Duration timeout =
-        replica->link.last_error().ok() ? std::min(first_open_delay, kIdleHandshakeTimeout) : kHealthyLatency;
-    deadline = std::max(deadline, replica->link.handshake_progress_time() + timeout);
+    // Even the first replica was late, so this one may wait behind the handshakes of other volumes.
+    const Duration timeout = std::min(first_open_delay, kIdleHandshakeTimeout);
+    deadline =
+        std::max(deadline, std::min(replica->link.handshake_progress_time(), *first_fence_time_) + timeout);
   }
   return context_.clock.CheckDeadline(deadline);
 }

@@ -30,6 +30,11 @@ class SimulatedLink::LinkConnection final : public Connection {
     link_->ScheduleDelivery(side_);
   }
 
+  MonotonicTime GetHandshakeProgressTime() const override {
+    return link_->network_.options_.has_handshake_backlog ? link_->sides_[side_].loop->GetTime()
+                                                          : MonotonicTime{};
+  }
+
  private:
   const std::shared_ptr<SimulatedLink> link_;
   const int side_;

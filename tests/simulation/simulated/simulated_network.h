@@ -27,6 +27,8 @@ struct SimulatedNetworkOptions {
   std::function<void(const std::string&, const std::string&, Duration)> observe_latency;
   // The probability that a delivery is split at a random byte, applied again to the remainder.
   double split_probability = 0.2;
+  // Each connection reports that handshakes with its server keep finishing, as behind an endless backlog.
+  bool has_handshake_backlog = false;
 };
 
 class NetworkNode;

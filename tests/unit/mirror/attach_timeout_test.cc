@@ -39,6 +39,19 @@ TEST_F(AttachTimeoutTest, IdleAttachWaitsForAReconnection) {
   EXPECT_THAT(ListEjections(), testing::IsEmpty());
 }
 
+TEST_F(AttachTimeoutTest, LateAttachWaitsForABacklogOfHandshakesAsLongAsForTheFirstReplica) {
+  world_.network().options().has_handshake_backlog = true;
+  for (SimulatedServer* server : {&server0_, &server1_}) server->SetPaused(true);
+  RestartHost();
+  StartWrite();
+  world_.RunFor(1500ms);
+  server0_.SetPaused(false);
+  world_.RunFor(1200ms);
+  EXPECT_THAT(ListEjections(), testing::IsEmpty());
+  world_.RunFor(700ms);
+  EXPECT_THAT(ListEjections(), testing::ElementsAre(testing::StartsWith("server1")));
+}
+
 // Seed 7435814. An open bug. tests/integration/cases/test_open_overload_bugs.py runs it as an expected
 // failure.
 TEST_F(AttachTimeoutTest, DISABLED_OpenTakesSeveralSlowRoundTrips) {
