@@ -29,3 +29,7 @@ Tests: `test_final_write_on_an_owner_that_reaches_no_server_blocks_no_handover`,
 
 The handover still waits, as it does for a connected client, if the peer cannot order the write: it runs an older release, or the write precedes the hosts' first exchange.
 It also waits for such a connection's reads, and for writes that a volume limit held back until after the close.
+
+**Still open,** found by an independent model tester of the fixes. The fix lets the write be dropped, without a log line, if the new owner writes any range and its daemon then restarts
+(`test_final_write_on_a_former_owner_survives_a_restart_of_the_new_one`). It was kept: that takes a second fault, while the hang took one, and the forced detach that ended the hang
+dropped the same write. The handover also waits for the write of a connection that has closed without `NBD_CMD_DISC` (`test_abandoned_write_beside_a_final_write_blocks_no_handover`).

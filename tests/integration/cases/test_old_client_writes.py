@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import pytest
 
-from case_helpers import MIB, check_promise, get_released_executable, known_bug
+from case_helpers import MIB, check_promise, get_released_executable, known_bug, wait_for_promise
 from harness import SIDEWINDER_EXECUTABLE, wait_until
 from harness.debian_programs import unpack_qemu
 from scripted_clients import (BLOCK_SIZE, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume,
@@ -229,6 +229,33 @@ def test_final_write_on_an_owner_that_reaches_no_server_blocks_no_handover(start
     write_and_disconnect(owner)
     with RawNbdClient(standby, timeout=6) as client:
         check_promise(measure_wait(lambda: client.write_data(MIB, NEW_DATA)) < 6, "the write waits")
+
+
+@known_bug("a restarted peer does not know which ranges it has written, so the unacknowledged write yields")
+def test_final_write_on_a_former_owner_survives_a_restart_of_the_new_one(start_cluster):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    owner, standby = attach_with_standby(cluster)
+    cluster.run("cluster", "partition", "host0", "server0,server1")
+    write_and_disconnect(owner)
+    with RawNbdClient(standby) as client:
+        client.write_data(MIB, NEW_DATA)
+    restart_node(cluster, "host1")
+    cluster.run("cluster", "heal")
+    with RawNbdClient(standby) as client:
+        wait_for_promise(lambda: client.read_data() == OLD_DATA, "the final write has run", 6)
+
+
+@known_bug("a handover waits for an abandoned write while another connection has final writes")
+def test_abandoned_write_beside_a_final_write_blocks_no_handover(start_cluster):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    owner, standby = attach_with_standby(cluster)
+    cluster.run("cluster", "partition", "host0", "server0,server1")
+    with RawNbdClient(owner) as client:
+        client.send_request(client.WRITE, 2 * MIB, data=OLD_DATA)
+        write_and_disconnect(owner)
+        time.sleep(0.5)
+    with RawNbdClient(standby, timeout=4) as client:
+        check_promise(measure_wait(lambda: client.write_data(MIB, NEW_DATA)) < 4, "the write waits")
 
 
 def test_final_write_that_a_handover_leaves_behind_runs_below_later_writes(start_cluster):
