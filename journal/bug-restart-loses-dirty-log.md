@@ -30,7 +30,8 @@ during the migration or a reset, perhaps after it. Counting both as a lost log w
 the file of the inflight region. So the daemon locks that file, waits for a reply from QEMU's main loop, and closes the log only if the lock still exists (`ResetProbe`).
 The first version left the log open after every such reset. An independent model tester of the fixes reset a guest during its migration, and it froze on the destination when it started
 its disk (`test_guest_that_is_reset_in_its_migration_after_a_restart_starts_its_disk`). The source now reports the reset. A destination whose session or keeper is already blocked stays so.
-Any other must start with new queues, as it does if the migration has outlasted the reset. So a paused destination that lacks pages runs for a second without its disk, and then blocks.
+Any other must start with new queues, as it does if the migration has outlasted the reset. So a paused destination that lacks pages runs for a second without its disk, and then blocks
+(`test_paused_destination_without_a_page_does_not_run_after_a_reset`, an expected failure).
 Tests: `test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_is_reset`, `test_paused_destination_gets_its_disk_only_if_the_log_was_sent`.
 
 **A detach of the destination** has [its own entry](bug-reattached-destination.md).

@@ -209,6 +209,18 @@ def test_paused_destination_gets_its_disk_only_if_the_log_was_sent(cluster, exit
     assert destination.read_buffer(1) == NEW_DATA
 
 
+@known_bug("QEMU awaits no reply after the ring index, which alone shows that the reset followed the end")
+def test_paused_destination_without_a_page_does_not_run_after_a_reset(cluster, exit_stack, attachments,
+                                                                      source):
+    destination = ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer", "-S")
+    stop_source_daemon_after_logged_read(cluster, source, destination)
+    complete_migration_on_source(source)
+    cluster.run("cluster", "start", "host0")
+    wait_until(lambda: "disconnected" not in str(source.run_qmp("query-chardev")), "QEMU reconnects")
+    source.run_qmp("system_reset")
+    check_promise(not destination.wait_for_resume(timeout=10, command="cont"), "it runs without the page")
+
+
 def test_guest_that_is_reset_in_its_migration_after_a_restart_starts_its_disk(cluster, source, destination):
     stop_source_daemon_after_logged_read(cluster, source, destination)
     cluster.run("cluster", "start", "host0")
