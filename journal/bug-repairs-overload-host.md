@@ -8,6 +8,8 @@
 
 **Fix.** A host gets at most 64 repair attachments. Volumes with fewer copies go first, and those that have failed on a host go last. A repair that waits for a server, has a stuck resync or has not served for 10 s does not count, since it may never end.
 
-**Cost.** With few hosts, a mass repair runs in batches, and a rebuild can wait for one of 64 running copies to end.
+**Second attempt.** An independent model tester of the fixes saw a rebuild wait behind 64 slow moves. Only other volumes with one copy now count toward the limit of such a volume, so a host runs at most 128 repairs (`SingleCopiesHaveTheirOwnLimit`).
+
+**Cost.** With few hosts, a mass repair runs in batches, and a rebuild can wait for one of 64 other rebuilds to end.
 
 **Test.** `RepairLimitTest` in tests/unit/policy/repair_planner_test.cc.

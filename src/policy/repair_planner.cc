@@ -111,7 +111,10 @@ std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, M
   previous_histories_ = std::exchange(histories_, {});
   Topology topology = fleet.topology;  // Also counts the load of the steps planned so far.
   std::vector<RepairStep> steps;
-  std::vector<PendingAttachment> pending_attachments;
+  // Volumes with one copy have their own limit, so that they wait for no move.
+  std::vector<RepairStep> urgent_attachments;
+  std::vector<RepairStep> other_attachments;
+  absl::flat_hash_map<std::string, int> urgent_counts;
   absl::flat_hash_map<std::string, int> repair_counts;
   for (const SharedVolume& volume : fleet.volumes) {
     if (!topology.IsVerified(*volume)) continue;
@@ -120,17 +123,24 @@ std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, M
     if (!step) step = PlanLayoutCleanup(*volume, health, topology);
     if (!step) step = PlanReplacement(*volume, health, topology);
     if (!step) step = PlanAttachment(*volume, health, topology, current_time, unix_milliseconds);
-    if (volume->is_repair() && !IsRepairBlocked(*volume, health, current_time))
+    const bool is_urgent = health.available_copy_count < 2;
+    if (volume->is_repair() && !IsRepairBlocked(*volume, health, current_time)) {
       ++repair_counts[volume->owner_host()];
+      urgent_counts[volume->owner_host()] += is_urgent;
+    }
     if (!step) continue;
     step->volume = volume;
     if (step->kind == Kind::kAttach) {
-      pending_attachments.push_back({*std::move(step), health.available_copy_count});
+      (is_urgent ? urgent_attachments : other_attachments).push_back(*std::move(step));
     } else {
       steps.push_back(*std::move(step));
     }
   }
-  AssignRepairHosts(std::move(pending_attachments), std::move(repair_counts), topology, steps);
+  AssignRepairHosts(std::move(urgent_attachments), std::move(urgent_counts), topology, steps);
+  for (const RepairStep& step : steps) {
+    if (step.kind == Kind::kAttach) ++repair_counts[step.host];
+  }
+  AssignRepairHosts(std::move(other_attachments), std::move(repair_counts), topology, steps);
   return steps;
 }
 
@@ -145,21 +155,20 @@ bool RepairPlanner::IsRepairBlocked(const pb::VolumeRecord& volume, const Volume
   return awaits_replica || std::ranges::any_of(health.replicas, &ReplicaAssessment::IsStuck);
 }
 
-void RepairPlanner::AssignRepairHosts(std::vector<PendingAttachment> attachments,
+void RepairPlanner::AssignRepairHosts(std::vector<RepairStep> attachments,
                                       absl::flat_hash_map<std::string, int> repair_counts, Topology& topology,
                                       std::vector<RepairStep>& steps) {
-  const auto get_history = [&](const PendingAttachment& attachment) -> RepairHistory& {
-    return histories_.at(attachment.step.volume->layout().volume_id());
+  const auto get_history = [&](const RepairStep& attachment) -> RepairHistory& {
+    return histories_.at(attachment.volume->layout().volume_id());
   };
-  std::ranges::stable_sort(attachments, {}, [&](const PendingAttachment& attachment) {
-    return std::pair(get_history(attachment).has_failed, attachment.available_copy_count);
-  });
+  std::ranges::stable_sort(attachments, {},
+                           [&](const RepairStep& step) { return get_history(step).has_failed; });
   std::set<std::string> full_hosts;
   for (const auto& [host, count] : repair_counts) {
     if (count >= kMaxActiveRepairsPerHost && topology.IsHostUp(host)) full_hosts.insert(host);
   }
   Placer placer(topology, policy_.overcommit_ratio, random_);
-  for (PendingAttachment& attachment : attachments) {
+  for (RepairStep& attachment : attachments) {
     if (full_hosts.size() == topology.host_presence_counts.size()) return;
     std::set<std::string>& failed_hosts = get_history(attachment).failed_hosts;
     if (!failed_hosts.empty() && !placer.ChooseRepairHost(failed_hosts)) failed_hosts.clear();
@@ -169,8 +178,8 @@ void RepairPlanner::AssignRepairHosts(std::vector<PendingAttachment> attachments
     if (!host) continue;
     ++topology.host_volume_counts[*host];
     if (++repair_counts[*host] == kMaxActiveRepairsPerHost) full_hosts.insert(*host);
-    attachment.step.host = *host;
-    steps.push_back(std::move(attachment.step));
+    attachment.host = *host;
+    steps.push_back(std::move(attachment));
   }
 }
 

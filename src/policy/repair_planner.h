@@ -44,10 +44,6 @@ class RepairPlanner {
     bool has_moved_stuck_resync = false;
     bool has_failed = false;  // On any host.
   };
-  struct PendingAttachment {
-    RepairStep step;  // Without a host.
-    int available_copy_count = 0;
-  };
 
   void ObserveStuckReplicas(const FleetSnapshot& fleet, MonotonicTime current_time);
   // Both return null if there is no reason. The second also covers a replica that still works.
@@ -62,9 +58,9 @@ class RepairPlanner {
                                            uint64_t unix_milliseconds);
   bool IsRepairBlocked(const pb::VolumeRecord& volume, const VolumeHealth& health,
                        MonotonicTime current_time) const;
-  // Adds to `steps` the `attachments` for which a host has room, those with the fewest copies first.
-  // `repair_counts` has each host's repair attachments that are not blocked.
-  void AssignRepairHosts(std::vector<PendingAttachment> attachments,
+  // Adds to `steps` the `attachments` for which a host has room, those that have failed before last.
+  // `repair_counts` has each host's repair attachments that count toward their limit.
+  void AssignRepairHosts(std::vector<RepairStep> attachments,
                          absl::flat_hash_map<std::string, int> repair_counts, Topology& topology,
                          std::vector<RepairStep>& steps);
   static bool RecordHostFailure(const pb::VolumeRecord& volume, const VolumeHealth& health,

@@ -353,6 +353,19 @@ TEST_F(RepairLimitTest, HostGetsAtMost64RepairsAndTheSingleCopyFirst) {
   EXPECT_EQ(RunSteps(2s), 64);
 }
 
+TEST_F(RepairLimitTest, SingleCopiesHaveTheirOwnLimit) {
+  const pb::VolumeRecord single_copy = volumes_.back();
+  volumes_.pop_back();
+  ASSERT_EQ(RunSteps(0s), 64);
+  for (int index = 99; index < 199; ++index) {
+    volumes_.push_back(single_copy);
+    volumes_.back().mutable_layout()->set_volume_id(500 + index);
+  }
+  EXPECT_EQ(RunSteps(1s), 128);
+  EXPECT_TRUE(volumes_.at(99).is_repair());
+  EXPECT_EQ(RunSteps(2s), 128);
+}
+
 TEST_F(RepairLimitTest, BlockedRepairsDoNotKeepOthersWaiting) {
   ASSERT_EQ(RunSteps(0s), 64);
   for (pb::VolumeRecord& volume : volumes_) {
