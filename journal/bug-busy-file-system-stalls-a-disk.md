@@ -19,3 +19,7 @@ modification time changed, and 370 ms for a commit. Files compete for these with
 
 **The 400-volume freeze on ext4,** five alternating runs with `--peer-servers 8`: 3f21d42 ejected 0, 3, 0, 0 and 16 good replicas, and the last run waited 18.4 s.
 1f74dd6, with this fix and the other changes of the detection, ejected none, and waited at most 1.47 s. Earlier, 1e0c99a had ejected 3, 0 and 2, and da9f91e 0, 1 and 0.
+
+**Still open: a collapse in the resync.** On a machine whose disk was nearly saturated before the freeze (p99 of 300–570 ms), c40f1c0 failed three of three runs, and da9f91e one of three, with one extra ejection. Two runs were stopped after 330 s. The third ejected 11 good replicas, waited 25 s and took 178 s to heal. On a machine busy with other work, c40f1c0 and 1f74dd6 both kept ejecting the thawed server's rejoined replicas, for "a write waited outside any queue".
+
+The guesses were too many kernel workers, the growth of the device window, its test by the rate, the concurrency of write-back, and the configured bandwidth. One run of f1302b4 with each of them limited, and one unchanged, all passed on a machine with a faster disk (p99 of 53–133 ms), and so decided nothing. The cause is unknown, and only the benchmark shows the bug.

@@ -17,3 +17,5 @@ The first version also listed the guest of a standby that could not ask its peer
 
 **Still open.** An NBD write that waits after an outage of its daemon runs if both hosts are detached and its host is attached again. It may belong to the only copy of the VM, so this is
 [the open case of a source that has exited](bug-terminated-destination-write.md).
+
+**Still open,** found by an independent model tester of this fix. If the hosts were partitioned, the source's host has no report of the destination's write, so the source replays after the next attach. Counting every guest without a report as outdated hung a healthy VM, and was undone. Carrying the missing report into the next attachment was not tried. Test: `test_stopped_source_does_not_replay_after_a_partition_and_a_detach`.

@@ -11,3 +11,5 @@
 **Not fixed for QEMU 7.2,** which ignores that message. It reads the size before any message tells a restore from a boot, and the save of a paused VM sends the daemon nothing. Giving each new QEMU the last guest's size first would show the old size to every VM that boots after a resize, and a detach would lose it.
 
 **Test.** `test_restored_guest_sees_a_resize_since_its_save` in tests/integration/cases/test_saved_guests.py, an expected failure with QEMU 7.2.
+
+**Regression.** Another change of the same function dropped the fix. The full CI showed it, and it was restored.

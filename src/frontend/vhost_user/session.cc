@@ -357,6 +357,8 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
         "the VM was saved or migrated while its daemon was down, and may lack guest memory. Kill it and boot "
         "it");
   }
+  // A restored guest may know an older size than its QEMU.
+  if (!has_started_queue_ && queue.base_index != 0 && !tracker_.HasPeer()) reported_capacity_ = 0;
   tracker_.RecordQueueStart(guest_.id);
   queue.was_started = has_started_queue_ = true;
   is_stopping_ = false;
