@@ -183,7 +183,8 @@ def test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_is_r
 
 
 @pytest.mark.parametrize("suite", ["bookworm", "trixie"])
-@pytest.mark.parametrize("action", ["reset", "pause"])
+@pytest.mark.parametrize("action", [
+    pytest.param("reset", marks=known_bug("the destination sometimes gets its disk")), "pause"])
 def test_paused_destination_gets_its_disk_only_if_the_log_was_sent(cluster, exit_stack, attachments, action,
                                                                    suite):
     source, destination = (

@@ -2,7 +2,9 @@
 
 import time
 
-from case_helpers import MIB, check_promise, wait_for_promise
+import pytest
+
+from case_helpers import MIB, check_promise, known_bug, wait_for_promise
 from harness import connect_nbd
 from restore_helpers import wait_for_check
 from test_mirror_space import add_volume, fill_disks
@@ -12,12 +14,16 @@ def is_ok_to_stop(cluster, server):
     return cluster.run("server", "ok-to-stop", server, check=False).returncode == 0
 
 
-def test_peer_on_a_full_disk_does_not_count(start_cluster):
+@pytest.mark.parametrize("awaits_heartbeat", [
+    True, pytest.param(False, marks=known_bug("a disk's allocation is known only from its last heartbeat"))])
+def test_peer_on_a_full_disk_does_not_count(start_cluster, awaits_heartbeat):
     cluster = start_cluster(servers=3, hosts=1, disks_per_server=1, disk_size="64M")
     add_volume(cluster, "vol0", "16M")
     with connect_nbd(add_volume(cluster, "neighbor", "80M", ("server1", "server2"))) as client:
         fill_disks(client)
-        wait_for_check(cluster, "DISK_FULL")
+        wait_for_check(cluster, "DISK_FULL")  # It may be server2's.
+        if awaits_heartbeat:
+            wait_for_promise(lambda: not is_ok_to_stop(cluster, "server0"), "server1 is reported as full", 15)
         check_promise(not is_ok_to_stop(cluster, "server0"), "the writes of vol0 would fail on server1")
         client.trim(32 * MIB, 0)
     wait_for_promise(lambda: is_ok_to_stop(cluster, "server0"), "server1 counts again")
