@@ -1,6 +1,7 @@
 """Reads the HTTP endpoints of one node."""
 
 import urllib.request
+from typing import Mapping
 
 
 def fetch_url(url: str) -> str:
@@ -14,3 +15,10 @@ def scrape_metrics(address: str) -> dict[str, float]:
     lines = fetch_url(f"http://{address}/metrics").splitlines()
     samples = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
     return {series: float(value) for series, value in samples}
+
+
+def select_series(samples: Mapping[str, float], name: str, label: str) -> dict[str, float]:
+    """Returns the samples of the metric `name` by the value of its only label, `label`."""
+    prefix = f'{name}{{{label}="'
+    return {series.removeprefix(prefix).removesuffix('"}'): value
+            for series, value in samples.items() if series.startswith(prefix)}

@@ -78,8 +78,8 @@ void CapacityProbe::SendDueWrites() {
     if (sent_count_ - success_count_ >= kMinOutstandingWriteCount &&
         !disk_.window().IsOpen(OperationKind::kDurableWrite, loop_.GetTime()))
       break;
-    disk_.Write(offset_, {zeroes_}, Durability::kDurable, TrafficClass::kMetadata,
-                scope_.Bind([this](const absl::Status& status) { RecordResult(status); }));
+    disk_.WriteCapacityProbe(offset_, zeroes_,
+                             scope_.Bind([this](const absl::Status& status) { RecordResult(status); }));
   }
   if (!timer_.IsPending()) timer_.Start(kSendInterval, [this] { SendDueWrites(); });
 }

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <vector>
 
+#include "replica/device_accounting.h"
 #include "replica/device_window.h"
 #include "replica/disk_load.h"
 #include "replica/lag_meter.h"
@@ -22,6 +23,7 @@ class DiskGroup {
     std::atomic<uint64_t> bandwidth_bytes_per_second{0};
     std::atomic<bool> is_slow{false};
     DiskLoad load;
+    DeviceAccounting accounting;
   };
   // Runs on the thread of a disk whose `is_slow` has changed. Must pass the value to
   // DiskService::HandleNeighborLatencyChange of each disk, on that disk's thread, and must not block.

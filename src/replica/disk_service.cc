@@ -38,7 +38,7 @@ class DiskServiceImpl final : public DiskService {
         options_(std::move(options)),
         member_(group.GetMember(options_.disk_index)),
         device_(loop, disk),
-        disk_(loop, device_, group.shared_queue()),
+        disk_(loop, device_, group.shared_queue(), member_.accounting),
         mounter_(loop, disk_, device_, options_.server, options_.bandwidth_bytes_per_second,
                  options_.check_blank_disk, options_.allows_read_only_mount, options_.unix_time,
                  [this, callback =
@@ -186,6 +186,7 @@ class DiskServiceImpl final : public DiskService {
   absl::Status StartServing(std::unique_ptr<Store> store) {
     mount_time_ = loop_.GetTime();
     if (absl::IsResourceExhausted(mounter_.GetSpaceError())) free_space_ = options_.get_free_space();
+    disk_.SetStore(*store);
     const StoreIdentity identity = store->GetIdentity();
     const uint64_t bandwidth = options_.bandwidth_bytes_per_second != 0 ? options_.bandwidth_bytes_per_second
                                                                         : identity.bandwidth_bytes_per_second;

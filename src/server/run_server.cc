@@ -60,6 +60,7 @@ absl::Status RunServer(const std::filesystem::path& config_path) {
                                                                     instance_service.get()}));
   const auto collect_metrics = [&disks](MetricsWriter& writer) {
     WriteServerMetrics(disks->GetReport(), writer);
+    WriteDeviceMetrics(disks->group(), writer);
   };
   const auto check_health = [&disks] { return CheckServerHealth(disks->GetReport()); };
   SW_ASSIGN_OR_RETURN(const auto metrics_endpoint,

@@ -73,6 +73,21 @@ void WriteServerMetrics(const pb::ServerReport& report, MetricsWriter& writer) {
   }
 }
 
+void WriteDeviceMetrics(const DiskGroup& group, MetricsWriter& writer) {
+  for (size_t index = 0; index < kDevicePurposeNames.size(); ++index) {
+    DeviceAccounting::Totals totals;
+    for (const DiskGroup::Member& member : group.members())
+      member.accounting.AddTotals(static_cast<DevicePurpose>(index), totals);
+    const Labels labels = {{"purpose", std::string(kDevicePurposeNames[index])}};
+    writer.AddCounter("sidewinder_server_device_operations_total", "Completed device operations.",
+                      totals.operation_count, labels);
+    writer.AddCounter("sidewinder_server_device_operation_bytes_total", "Bytes of those operations.",
+                      totals.byte_count, labels);
+    writer.AddCounter("sidewinder_server_device_operation_seconds_total", "Sum of their latencies.",
+                      ToSeconds(totals.latency_sum), labels);
+  }
+}
+
 absl::Status CheckServerHealth(const pb::ServerReport& report) {
   std::vector<std::string> problems;
   for (const pb::DiskReport& disk : report.disks()) {

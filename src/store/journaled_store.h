@@ -63,6 +63,9 @@ class JournaledStore final : public Store {
     return state_->disk.IsFailingWrites() || !state_->read_only_error.ok();
   }
   ByteRange GetProbeArea() const override { return {kProbeOffset, kProbeAreaSize}; }
+  DiskArea FindArea(uint64_t disk_offset) const override {
+    return FindDiskArea(state_->layout, state_->area, disk_offset);
+  }
   void Probe(ProbeKind kind, StatusCallback callback) override;
 
  private:

@@ -11,6 +11,7 @@
 #include "base/range_set.h"
 #include "base/write_mark.h"
 #include "disk/disk.h"
+#include "store/disk_area.h"
 
 namespace sidewinder {
 
@@ -173,6 +174,7 @@ class Store {
   virtual void Probe(ProbeKind kind, StatusCallback callback) = 0;
   // That area, of at least 256 KiB. Its contents have no meaning, so others may overwrite it.
   virtual ByteRange GetProbeArea() const = 0;
+  virtual DiskArea FindArea(uint64_t disk_offset) const = 0;
 };
 
 // Returns the size of the volume whose replica has this metadata, or 0.

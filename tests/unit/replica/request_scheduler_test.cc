@@ -55,7 +55,7 @@ class RequestSchedulerTest : public testing::Test {
   SimulatedMedium medium_{scheduler_};
   FaultInjectingDisk disk_{loop_, std::make_unique<SimulatedDisk>(loop_, medium_)};
   DiskGroup group_{{.server_bandwidth_bytes_per_second = kGiB}, 1};
-  MonitoredDisk monitored_disk_{loop_, disk_, group_.shared_queue()};
+  MonitoredDisk monitored_disk_{loop_, disk_, group_.shared_queue(), group_.GetMember(0).accounting};
   RequestScheduler requests_{loop_, monitored_disk_, [] { return false; }, group_, kGiB};
 };
 
