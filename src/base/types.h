@@ -13,6 +13,7 @@ namespace sidewinder {
 using VolumeId = uint64_t;
 using ReplicaId = uint64_t;
 using DiskId = uint64_t;
+using ClusterId = uint64_t;
 
 inline constexpr uint64_t kKiB = 1024;
 inline constexpr uint64_t kMiB = 1024 * kKiB;

@@ -6,6 +6,7 @@
 #include "base/refusal.h"
 #include "base/status_macros.h"
 #include "fmt/core.h"
+#include "store/run_concurrently.h"
 #include "store/write_planner.h"
 
 namespace sidewinder {
@@ -268,6 +269,27 @@ void JournaledStore::WriteUnreadable(ReplicaId replica_id, ByteRange range, Stor
   Buffer data = Buffer::Allocate(range.length);
   state_->device.poison().FillSectors(data.span());
   Write(replica_id, range.offset, std::move(data), options, std::move(callback));
+}
+
+void JournaledStore::StoreClusterId(ClusterId cluster_id, StatusCallback callback) {
+  Superblock superblock = state_->superblock;
+  superblock.identity.cluster_id = cluster_id;
+  const absl::StatusOr<Buffer> block =
+      state_->read_only_error.ok() ? EncodeSuperblock(superblock) : state_->read_only_error;
+  if (!block.ok()) return loop_.Post(scope_.Bind(std::bind_front(std::move(callback), block.status())));
+  const auto result = std::make_shared<absl::Status>();
+  auto write_copy = [this, block = *block, result](size_t index, Task done) {
+    state_->device.Write(index * kSuperblockCopyOffset, {block}, Durability::kDurable,
+                         TrafficClass::kMetadata,
+                         [result, done = std::move(done)](const absl::Status& status) mutable {
+                           result->Update(status);
+                           done();
+                         });
+  };
+  RunConcurrently(2, 1, write_copy, [this, cluster_id, result, callback = std::move(callback)]() mutable {
+    if (result->ok()) state_->superblock.identity.cluster_id = cluster_id;
+    callback(*result);
+  });
 }
 
 void JournaledStore::Probe(ProbeKind kind, StatusCallback callback) {

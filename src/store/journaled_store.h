@@ -17,6 +17,7 @@ class JournaledStore final : public Store {
   JournaledStore(EventLoop& loop, std::unique_ptr<StoreState> state);
 
   const StoreIdentity& GetIdentity() const override { return state_->superblock.identity; }
+  void StoreClusterId(ClusterId cluster_id, StatusCallback callback) override;
   StoreUsage GetUsage() const override;
   WriteMark GetWriteMark() const override;
   std::vector<WriteMark> GetMountHistory() const override;

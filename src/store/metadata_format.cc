@@ -75,6 +75,7 @@ absl::StatusOr<Buffer> EncodeSuperblock(const Superblock& superblock) {
   message.set_disk_id(superblock.identity.disk_id);
   message.set_server(superblock.identity.server);
   message.set_bandwidth_bytes_per_second(superblock.identity.bandwidth_bytes_per_second);
+  message.set_cluster_id(superblock.identity.cluster_id);
   message.set_checksum_seed(superblock.checksum_seed);
   pb::StoreGeometry& geometry = *message.mutable_geometry();
   geometry.set_extent_size(superblock.layout.extent_size);
@@ -110,12 +111,13 @@ absl::StatusOr<Superblock> DecodeSuperblock(const Buffer& header_area, uint64_t 
   const StoreLayout layout{geometry.extent_size(), geometry.extent_count(), geometry.segment_size(),
                            geometry.segment_count(), geometry.max_replica_count()};
   SW_RETURN_IF_ERROR(ValidateLayout(layout, disk_size));
-  return Superblock{{message.disk_id(), message.server(), message.bandwidth_bytes_per_second()},
-                    message.checksum_seed(),
-                    layout,
-                    LoadValue<MessageHeader>(bytes.span(), 0).format_version == kStoreFormatVersion &&
-                        message.incompatible_features() == kStoreFeatures,
-                    std::ranges::equal(sector.span(), copy.span())};
+  return Superblock{
+      {message.disk_id(), message.server(), message.bandwidth_bytes_per_second(), message.cluster_id()},
+      message.checksum_seed(),
+      layout,
+      LoadValue<MessageHeader>(bytes.span(), 0).format_version == kStoreFormatVersion &&
+          message.incompatible_features() == kStoreFeatures,
+      std::ranges::equal(sector.span(), copy.span())};
 }
 
 bool IsForeignHeaderError(const absl::Status& error) {

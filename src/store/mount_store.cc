@@ -406,9 +406,15 @@ void MountStore(EventLoop& loop, Disk& disk, MountOptions options,
       return callback(absl::FailedPreconditionError(fmt::format(
           "the disk belongs to server={}, not to server={}", superblock->identity.server, options.server)));
     }
-    const auto mount = std::make_shared<Mount>(loop, disk, *std::move(superblock), *header_area, options,
-                                               std::move(callback));
-    mount->FlushDisk(mount);
+    auto continue_mount = [&loop, &disk, options, superblock = *superblock, header_area = *header_area,
+                           callback = std::move(callback)](const absl::Status& status) mutable {
+      if (!status.ok()) return callback(status);
+      const auto mount = std::make_shared<Mount>(loop, disk, std::move(superblock), header_area, options,
+                                                 std::move(callback));
+      mount->FlushDisk(mount);
+    };
+    if (!options.check_cluster) return continue_mount(absl::OkStatus());
+    options.check_cluster(superblock->identity.cluster_id, std::move(continue_mount));
   };
   if (absl::Status status = ValidateDiskSize(disk.GetSize()); !status.ok()) {
     return loop.Post([start_mount = std::move(start_mount), status]() mutable { start_mount(status); });

@@ -15,11 +15,12 @@
 
 namespace sidewinder {
 
-// Written once, when the disk is formatted.
+// Written when the disk is formatted.
 struct StoreIdentity {
   DiskId disk_id = 0;
   std::string server;  // The node that owns the disk.
   uint64_t bandwidth_bytes_per_second = 0;
+  ClusterId cluster_id = 0;  // 0 until Store::StoreClusterId.
 };
 
 struct StoreUsage {
@@ -78,6 +79,8 @@ class Store {
   virtual ~Store() = default;
 
   virtual const StoreIdentity& GetIdentity() const = 0;
+  // Sets StoreIdentity::cluster_id durably. After an error, a later mount finds the old or the new value.
+  virtual void StoreClusterId(ClusterId cluster_id, StatusCallback callback) = 0;
   virtual StoreUsage GetUsage() const = 0;
 
   // Covers every mutation that has completed. Every later mount of this disk covers it, whatever the crash; a
@@ -180,8 +183,13 @@ class Store {
 // Returns the size of the volume whose replica has this metadata, or 0.
 using ReplicaSizeDecoder = std::function<uint64_t(const std::string&)>;
 
+// Decides whether a disk with this StoreIdentity::cluster_id may be mounted. It may answer at any later time.
+using DiskClusterCheck = std::function<void(ClusterId, StatusCallback)>;
+
 struct MountOptions {
   std::string server;
+  // Optional. Runs before the first write, and its error ends the mount.
+  DiskClusterCheck check_cluster;
   // A mount discards the journal. Without this, it fails with Aborted if a read error may hide a part of it.
   bool accepts_unreadable_journal = true;
   // Requires a disk that fails writes. The store keeps the journal in memory, and refuses every mutation.

@@ -29,7 +29,7 @@ struct StoredReplica {
 struct StoreState {
   StoreState(EventLoop& loop, Disk& raw_disk, Superblock decoded_superblock);
 
-  const Superblock superblock;
+  Superblock superblock;  // Only its `cluster_id` changes.
   const StoreLayout& layout = superblock.layout;
   BadBlockDisk device;
   RetryingDisk disk;  // On top of `device`.

@@ -47,6 +47,21 @@ TEST_F(MountTest, RefusesTheStoreOfAnotherServer) {
   ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "server=server0", "server1");
 }
 
+TEST_F(MountTest, RefusesTheStoreOfAnotherCluster) {
+  CreateStore();
+  WriteBlock(0, 1);
+  ASSERT_TRUE(AwaitResult([&](auto done) { store->StoreClusterId(5, done); }).ok());
+  ASSERT_TRUE(LosePowerAndMount().ok());
+  EXPECT_EQ(store->GetIdentity().cluster_id, 5);
+  EXPECT_TRUE(IsFilledWith(kReplicaId, {0, kBlockSize}, 1));
+
+  FlipBits(0);  // The superblock's copy has the id too.
+  mount_options.check_cluster = [](ClusterId cluster_id, StatusCallback done) {
+    done(absl::FailedPreconditionError("cluster_id=" + std::to_string(cluster_id)));
+  };
+  ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "cluster_id=5");
+}
+
 TEST_F(MountTest, RefusesAnUnknownVersion) {
   CreateStore();
   for (const uint64_t offset : {uint64_t{0}, kSuperblockCopyOffset})
