@@ -40,7 +40,10 @@ pb::AttachmentStatus SummarizeStatus(const pb::AttachmentStatus& status) {
   if (status.has_unreadable()) *summary.mutable_unreadable() = status.unreadable();
   if (status.has_disputed()) *summary.mutable_disputed() = status.disputed();
   *summary.mutable_replicas() = status.replicas();
-  for (auto& replica : *summary.mutable_replicas()) replica.clear_is_connected();
+  for (auto& replica : *summary.mutable_replicas()) {
+    replica.set_is_unreachable(replica.is_resync_stuck() && !replica.is_connected());
+    replica.clear_is_connected();
+  }
   return summary;
 }
 

@@ -51,7 +51,12 @@ PlacementRequest MakeReplacementRequest(const pb::VolumeRecord& volume, ReplicaI
   for (const pb::ReplicaLocation* replica : ListKeptReplicas(volume)) {
     if (replica->replica_id() != old_replica_id) request.peer_servers.push_back(replica->server());
   }
+  for (const auto& target : volume.failed_targets()) request.avoided_servers.push_back(target.server());
   return request;
+}
+
+bool IsDiskSuspect(const pb::ServerRecord& server, const pb::DiskReport& disk) {
+  return server.is_unreachable_from_hosts() || ContainsId(server.flapping_disk_ids(), disk.disk_id());
 }
 
 Placer::Placer(const Topology& topology, double overcommit_ratio, std::mt19937_64& random)
@@ -59,12 +64,18 @@ Placer::Placer(const Topology& topology, double overcommit_ratio, std::mt19937_6
 
 absl::StatusOr<pb::ReplicaLocation> Placer::PlaceReplica(const PlacementRequest& request) {
   if (!request.required_server.empty()) return PlaceOnRequiredServer(request);
-  const pb::ServerRecord* chosen =
-      ChooseCheapestOfSample(topology_.servers, random_, [&](const auto& server) -> std::optional<double> {
-        if (FindServerConflict(server, request) || !ChooseDisk(server, request)) return std::nullopt;
-        return GetServerUtilization(server);
-      });
-  if (chosen != nullptr) return MakeLocation(*chosen, *ChooseDisk(*chosen, request));
+  for (const bool allows_suspects : {false, true}) {
+    const auto get_cost = [&](const pb::ServerRecord& server) -> std::optional<double> {
+      const pb::DiskReport* disk =
+          FindServerConflict(server, request) ? nullptr : ChooseDisk(server, request);
+      if (disk == nullptr) return std::nullopt;
+      const bool is_avoided = std::ranges::count(request.avoided_servers, server.registration().name()) > 0;
+      if (!allows_suspects && (is_avoided || IsDiskSuspect(server, *disk))) return std::nullopt;
+      return GetServerUtilization(server);
+    };
+    if (const pb::ServerRecord* chosen = ChooseCheapestOfSample(topology_.servers, random_, get_cost))
+      return MakeLocation(*chosen, *ChooseDisk(*chosen, request));
+  }
   return absl::ResourceExhaustedError(fmt::format(
       "no available server{} has {}; start or add servers, delete volumes, or raise overcommit_ratio",
       request.peer_servers.empty() ? "" : " in a second failure domain", DescribeDiskRequirement(request)));
@@ -117,7 +128,7 @@ bool Placer::HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& d
   return disk.state() == pb::DiskReport::UP && !IsDiskWornOut(disk) &&
          !IsDiskDraining(server, disk.disk_id()) &&
          std::ranges::count(request.excluded_disk_ids, disk.disk_id()) == 0 &&
-         disk.allocated_bytes() < kMaxPlacementAllocatedFraction * disk.capacity_bytes() &&
+         disk.allocated_bytes() < request.max_allocated_fraction * disk.capacity_bytes() &&
          IsWithinOvercommitLimit(server, disk, request.size_bytes) && HasRoomForData(server, disk, request);
 }
 
@@ -129,18 +140,25 @@ bool Placer::HasRoomForData(const pb::ServerRecord& server, const pb::DiskReport
   const uint64_t data_bytes = topology_.GetAllocatedBytes(request.source);
   if (data_bytes == 0 || provisioned_bytes == 0) return data_bytes < disk.capacity_bytes() + kMiB;
   uint64_t allocated_bytes = disk.allocated_bytes() + data_bytes;
-  pb::ReplicaLocation target;
-  target.set_server(server.registration().name());
-  target.set_disk_id(disk.disk_id());
-  for (const Topology* topology : {&topology_, &pending_}) {
-    for (const Provisioning provisioning = topology->GetDiskProvisioning(disk.disk_id());
-         const IncomingCopy& copy : provisioning.incoming_copies) {
-      target.set_replica_id(copy.replica_id);
-      const uint64_t source_bytes = topology_.GetAllocatedBytes(copy.source);
-      allocated_bytes += source_bytes - std::min(source_bytes, topology_.GetAllocatedBytes(target));
-    }
+  for (const auto& [target, source] : ListIncomingCopies(server, disk)) {
+    const uint64_t source_bytes = topology_.GetAllocatedBytes(source);
+    allocated_bytes += source_bytes - std::min(source_bytes, topology_.GetAllocatedBytes(target));
   }
   return allocated_bytes <= kFullDiskFraction * disk.capacity_bytes();
+}
+
+std::vector<Placer::Copy> Placer::ListIncomingCopies(const pb::ServerRecord& server,
+                                                     const pb::DiskReport& disk) const {
+  std::vector<Copy> copies;
+  for (const Topology* topology : {&topology_, &pending_}) {
+    for (const IncomingCopy& incoming : topology->GetDiskProvisioning(disk.disk_id()).incoming_copies) {
+      Copy& copy = copies.emplace_back(Copy{.source = incoming.source});
+      copy.target.set_server(server.registration().name());
+      copy.target.set_disk_id(disk.disk_id());
+      copy.target.set_replica_id(incoming.replica_id);
+    }
+  }
+  return copies;
 }
 
 uint64_t Placer::GetProvisionedBytes(const pb::ServerRecord& server, const pb::DiskReport& disk) const {
@@ -197,34 +215,38 @@ pb::ReplicaLocation Placer::MakeLocation(const pb::ServerRecord& server, const p
   return location;
 }
 
-// Counts both the space in use and the space that thin replicas may still take.
-double Placer::GetUtilization(double provisioned_bytes, double allocated_bytes, double capacity_bytes) const {
-  return (provisioned_bytes / overcommit_ratio_ + allocated_bytes) / capacity_bytes;
+DiskSpace Placer::GetDiskSpace(const pb::ServerRecord& server, const pb::DiskReport& disk) const {
+  DiskSpace space{static_cast<double>(GetProvisionedBytes(server, disk)),
+                  static_cast<double>(disk.allocated_bytes() + SumExpectedGrowth(disk))};
+  for (const auto& [target, source] : ListIncomingCopies(server, disk))
+    space.expected_bytes +=
+        std::max(0.0, GetExpectedBytes(topology_, source) - GetExpectedBytes(topology_, target));
+  return space;
 }
 
 double Placer::GetServerUtilization(const pb::ServerRecord& server) const {
-  double allocated_bytes = 0;
+  const std::string& name = server.registration().name();
+  DiskSpace space{static_cast<double>(topology_.GetServerProvisioning(name).bytes +
+                                      pending_.GetServerProvisioning(name).bytes)};
   double capacity_bytes = 0;
   for (const auto& disk : server.report().disks()) {
-    allocated_bytes += disk.allocated_bytes();
+    space.expected_bytes += disk.allocated_bytes() + SumExpectedGrowth(disk);
     capacity_bytes += disk.capacity_bytes();
   }
-  const std::string& name = server.registration().name();
-  return GetUtilization(
-      topology_.GetServerProvisioning(name).bytes + pending_.GetServerProvisioning(name).bytes,
-      allocated_bytes, capacity_bytes);
+  return space.GetWeight(overcommit_ratio_) / capacity_bytes;
 }
 
 const pb::DiskReport* Placer::ChooseDisk(const pb::ServerRecord& server,
                                          const PlacementRequest& request) const {
   const pb::DiskReport* best_disk = nullptr;
-  double best_utilization = std::numeric_limits<double>::infinity();
+  std::tuple<bool, bool, double> best_cost;
   for (const auto& disk : server.report().disks()) {
     if (!HasCapacity(server, disk, request)) continue;
-    const double utilization = GetUtilization(GetProvisionedBytes(server, disk) + request.size_bytes,
-                                              disk.allocated_bytes(), disk.capacity_bytes());
-    if (utilization < best_utilization) {
-      best_utilization = utilization;
+    const DiskSpace space = GetDiskSpace(server, disk) + DiskSpace{static_cast<double>(request.size_bytes)};
+    const std::tuple cost(IsDiskSuspect(server, disk), IsDiskHot(disk),
+                          space.GetWeight(overcommit_ratio_) / disk.capacity_bytes());
+    if (best_disk == nullptr || cost < best_cost) {
+      best_cost = cost;
       best_disk = &disk;
     }
   }

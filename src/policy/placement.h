@@ -4,7 +4,7 @@
 #include <random>
 #include <set>
 
-#include "policy/topology.h"
+#include "policy/disk_model.h"
 
 namespace sidewinder {
 
@@ -18,7 +18,9 @@ struct PlacementRequest {
   std::vector<std::string> excluded_servers;
   std::string required_server;  // Empty means any.
   std::vector<DiskId> excluded_disk_ids;
-  pb::ReplicaLocation source;  // Of the replica's data. Empty for a new volume.
+  pb::ReplicaLocation source;                // Of the replica's data. Empty for a new volume.
+  std::vector<std::string> avoided_servers;  // Used only if no other server fits.
+  double max_allocated_fraction = kMaxPlacementAllocatedFraction;
 };
 
 // A replica that has been placed and is not yet in a layout.
@@ -31,6 +33,9 @@ struct PendingReplica {
 // The constraints on a replacement for `old_replica_id`. It may share a server with the replica that it
 // replaces.
 PlacementRequest MakeReplacementRequest(const pb::VolumeRecord& volume, ReplicaId old_replica_id);
+
+// True for a disk that flaps, or whose server hosts cannot reach. Placement uses it only as a last resort.
+bool IsDiskSuspect(const pb::ServerRecord& server, const pb::DiskReport& disk);
 
 // Chooses disks and hosts. Taking the emptiest of a few random candidates balances the load, gives each
 // server many peers, and keeps a new, empty server from receiving every rebuild. The references must outlive
@@ -65,15 +70,22 @@ class Placer {
   bool HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& disk,
                    const PlacementRequest& request) const;
   pb::ReplicaLocation MakeLocation(const pb::ServerRecord& server, const pb::DiskReport& disk);
+  // Includes the replicas that are still being copied to `disk`, and those that are leaving it.
+  DiskSpace GetDiskSpace(const pb::ServerRecord& server, const pb::DiskReport& disk) const;
 
  private:
+  struct Copy {
+    pb::ReplicaLocation target;
+    pb::ReplicaLocation source;
+  };
+
   // The space that every replica on `disk` may take, including pending and orphaned ones.
   uint64_t GetProvisionedBytes(const pb::ServerRecord& server, const pb::DiskReport& disk) const;
   bool IsWithinOvercommitLimit(const pb::ServerRecord& server, const pb::DiskReport& disk,
                                uint64_t added_bytes) const;
   bool HasRoomForData(const pb::ServerRecord& server, const pb::DiskReport& disk,
                       const PlacementRequest& request) const;
-  double GetUtilization(double provisioned_bytes, double allocated_bytes, double capacity_bytes) const;
+  std::vector<Copy> ListIncomingCopies(const pb::ServerRecord& server, const pb::DiskReport& disk) const;
   double GetServerUtilization(const pb::ServerRecord& server) const;
   const pb::DiskReport* ChooseDisk(const pb::ServerRecord& server, const PlacementRequest& request) const;
   absl::StatusOr<pb::ReplicaLocation> PlaceOnRequiredServer(const PlacementRequest& request);

@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "base/status_macros.h"
 #include "policy/layout_changes.h"
+#include "policy/move_history.h"
 #include "policy/ownership.h"
 #include "policy/redundancy.h"
 #include "policy/server_record.h"
@@ -337,6 +338,7 @@ absl::Status ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step, u
     return absl::AbortedError(
         fmt::format("volume {} has changed since the step was planned", volume.layout().name()));
   }
+  const pb::VolumeLayout previous_layout = volume.layout();
   switch (step.kind) {
     case Kind::kRemoveRetired:
       break;
@@ -371,6 +373,7 @@ absl::Status ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step, u
       FinishTransition(volume, volume.assignment_sequence(), unix_milliseconds);
       break;
   }
+  UpdateMoveHistory(volume, previous_layout, step, unix_milliseconds);
   return absl::OkStatus();
 }
 

@@ -25,6 +25,7 @@ struct RepairStep {
   ReplicaId old_replica_id = 0;  // The replica that retires.
   std::string reason;            // For kReplace.
   std::string host;
+  pb::MoveCause cause = pb::MOVE_CAUSE_OTHER;  // For kReplace.
 };
 
 // Plans rebuilds, drains and the repair of detached volumes. Deterministic.

@@ -63,8 +63,10 @@ std::vector<std::string> Topology::ListUnregisteredServers() const {
   return names;
 }
 
-Provisioning Topology::GetDiskProvisioning(DiskId disk_id) const {
-  return GetOrDefault(disk_provisioning, disk_id);
+const Provisioning& Topology::GetDiskProvisioning(DiskId disk_id) const {
+  static const Provisioning kUnused;
+  const auto entry = disk_provisioning.find(disk_id);
+  return entry == disk_provisioning.end() ? kUnused : entry->second;
 }
 
 Provisioning Topology::GetServerProvisioning(const std::string& name) const {

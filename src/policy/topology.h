@@ -66,7 +66,7 @@ struct Topology {
   // The servers that layouts name, but whose registration a restore of etcd has lost. Sorted.
   std::vector<std::string> ListUnregisteredServers() const;
 
-  Provisioning GetDiskProvisioning(DiskId disk_id) const;
+  const Provisioning& GetDiskProvisioning(DiskId disk_id) const;
   Provisioning GetServerProvisioning(const std::string& name) const;
   int GetHostVolumeCount(const std::string& name) const;
 

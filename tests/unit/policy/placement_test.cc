@@ -47,6 +47,42 @@ TEST(PlacementTest, SkipsEveryUnsuitableServer) {
   EXPECT_TRUE(absl::IsResourceExhausted(placer.PlaceReplica(request).status()));
 }
 
+TEST(PlacementTest, UsesSuspectServersOnlyAsLastResort) {
+  FleetSnapshot fleet = MakeTestFleet(4);
+  EditServer(fleet, 0).set_is_unreachable_from_hosts(true);
+  EditServer(fleet, 1).add_flapping_disk_ids(MakeTestLocation(0, 1).disk_id());
+  EditDisk(fleet, 3).set_allocated_bytes(500 * kGiB);
+  std::mt19937_64 random(1);
+  Placer placer(fleet.topology, 2, random);
+  PlacementRequest request{.size_bytes = kGiB, .avoided_servers = {"server2"}};
+  for (int index = 0; index < 20; ++index) EXPECT_EQ(placer.PlaceReplica(request)->server(), "server3");
+  request.excluded_servers = {"server3"};
+  EXPECT_TRUE(placer.PlaceReplica(request).ok());
+}
+
+TEST(PlacementTest, AvoidsGrowingAndHotDisks) {
+  FleetSnapshot fleet = MakeTestFleet(1, 3);
+  EditDisk(fleet, 0, 0).mutable_trend()->add_replicas()->set_expected_growth_mib(300 * kGiB / kMiB);
+  EditDisk(fleet, 0, 1).mutable_trend()->set_hot_seconds(10);
+  EditDisk(fleet, 0, 2).set_allocated_bytes(200 * kGiB);
+  std::mt19937_64 random(1);
+  EXPECT_EQ(Placer(fleet.topology, 2, random).PlaceReplica({.size_bytes = kGiB})->disk_index(), 2);
+}
+
+TEST(PlacementTest, AvoidsEveryTargetWhoseResyncWasGivenUp) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  const auto apply_step = [&](RepairStep step) {
+    step.volume = std::make_shared<pb::VolumeRecord>(volume);
+    ASSERT_TRUE(ApplyRepairStep(volume, step, kTestTime).ok());
+  };
+  volume.mutable_membership()->mutable_in_sync_replica_ids()->RemoveLast();
+  *volume.mutable_status() = MakeServingStatus(volume);
+  volume.mutable_status()->mutable_replicas(1)->set_is_resync_stuck(true);
+  apply_step({.kind = RepairStep::Kind::kReplace, .replica = MakeTestLocation(3, 2), .old_replica_id = 2});
+  apply_step({.kind = RepairStep::Kind::kRemoveStale, .replica = MakeTestLocation(3, 2)});
+  EXPECT_THAT(MakeReplacementRequest(volume, 0).avoided_servers, testing::ElementsAre("server1", "server2"));
+}
+
 TEST(RebalanceTest, EvensOutAndThenPlansNothing) {
   std::vector<pb::VolumeRecord> volumes;
   for (int index = 0; index < 8; ++index) volumes.push_back(MakeTestVolume(index));

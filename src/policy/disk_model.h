@@ -1,0 +1,41 @@
+#pragma once
+
+#include "policy/topology.h"
+
+// The model of a disk that placement, `rebalance` and automatic moves share.
+namespace sidewinder {
+
+// The space of one replica, or of all replicas of a disk.
+struct DiskSpace {
+  DiskSpace operator+(const DiskSpace& other) const {
+    return {provisioned_bytes + other.provisioned_bytes, expected_bytes + other.expected_bytes};
+  }
+  DiskSpace operator-(const DiskSpace& other) const {
+    return {provisioned_bytes - other.provisioned_bytes, expected_bytes - other.expected_bytes};
+  }
+  // Counts both the space in use and the space that thin replicas may still take.
+  double GetWeight(double overcommit_ratio) const {
+    return provisioned_bytes / overcommit_ratio + expected_bytes;
+  }
+
+  double provisioned_bytes = 0;  // The most that it can take.
+  double expected_bytes = 0;     // Allocated now, plus DiskTrend.Replica.expected_growth_mib.
+};
+
+inline bool IsDiskHot(const pb::DiskReport& disk) {
+  return disk.state() == pb::DiskReport::UP && disk.trend().hot_seconds() > 0;
+}
+
+// Returns an empty message for a replica that neither grows nor loads a hot disk.
+const pb::DiskTrend::Replica& GetReplicaTrend(const pb::DiskReport& disk, ReplicaId replica_id);
+
+uint64_t SumExpectedGrowth(const pb::DiskReport& disk);
+
+// Returns DiskSpace::expected_bytes of `replica`, or 0 if its server does not report it.
+double GetExpectedBytes(const Topology& topology, const pb::ReplicaLocation& replica);
+
+// Returns the shortest time that a copy of `replica` takes within the background limit of its disk. Zero if
+// the disk's bandwidth is unknown.
+Duration EstimateCopyDuration(const Topology& topology, const pb::ReplicaLocation& replica);
+
+}  // namespace sidewinder
