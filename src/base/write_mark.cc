@@ -66,6 +66,11 @@ uint64_t MakeReadOnlyMountId(const WriteMark& last_mark) {
   return MakeMountId(GetMountCount(last_mark.mount_id) + 1, hash >> 32);
 }
 
+bool EndsWithReadOnlyMount(std::span<const WriteMark> mount_history) {
+  return mount_history.size() >= 2 &&
+         mount_history.back().mount_id == MakeReadOnlyMountId(mount_history[mount_history.size() - 2]);
+}
+
 void DurableRecordSet::AddRecord(uint64_t sequence) {
   if (sequence > max_sequence_) {
     window_ <<= sequence - max_sequence_;

@@ -42,8 +42,11 @@ constexpr uint64_t MakeMountId(uint64_t mount_count, uint64_t random) {
 }
 
 // The id of a read-only mount, which no later mount history lists. It is derived from the last mark that the
-// mount found, so its own mark is covered only by a disk that has that one.
+// mount found. That mount cannot flush, so `last_mark` may exist only in the disk's cache: the id identifies
+// the mount, and must not be stored as a mark. Marks that releases up to 2.0.1 stored are still checked.
 uint64_t MakeReadOnlyMountId(const WriteMark& last_mark);
+// True if the last entry of `mount_history` is a read-only mount.
+bool EndsWithReadOnlyMount(std::span<const WriteMark> mount_history);
 
 // The growing set of one mount's durable journal records, which complete in any order.
 class DurableRecordSet {

@@ -38,7 +38,7 @@ bool Replica::AcceptOpenReply(pb::OpenReply reply) {
 }
 
 void Replica::RecordMark(WriteMark mark) {
-  if (IsRolledBack() || !expected_mark.Advance(mark)) return;
+  if (mark.mount_id == 0 || IsRolledBack() || !expected_mark.Advance(mark)) return;
   context_.environment.state_file.StoreMark(slot_index, id(), mark);
 }
 

@@ -118,7 +118,8 @@ void ApplyServerHeartbeat(pb::ServerRecord& server, const pb::ServerHeartbeat& h
   summary.set_background_fraction(heartbeat.report().background_fraction());
   for (const auto& disk : heartbeat.report().disks()) {
     *summary.add_disks() = SummarizeDisk(disk, heartbeat.report(), server.report());
-    if (disk.disk_id() != 0 && disk.mark().mount_id() != 0) AdvanceMarks(server, disk, heartbeat);
+    if (disk.disk_id() != 0 && disk.mark().mount_id() != 0 && !disk.is_mark_volatile())
+      AdvanceMarks(server, disk, heartbeat);
   }
   // A restored etcd may not know the disks of a lost server, and then cannot tell it from a replacement.
   if (server.report().disks().empty()) server.clear_lost();

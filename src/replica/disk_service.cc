@@ -226,6 +226,7 @@ class DiskServiceImpl final : public DiskService {
     report.set_extent_size_bytes(usage.extent_size_bytes);
     report.set_bandwidth_bytes_per_second(member_.bandwidth_bytes_per_second);
     *report.mutable_mark() = EncodeMark(mounted_->store->GetWriteMark());
+    report.set_is_mark_volatile(mounter_.IsReadOnly());
     report.set_replica_count(mounted_->replica_table.replicas().size());
     auto& intact_ids = *report.mutable_intact_replicas()->mutable_ids();
     for (const auto& [replica_id, replica] : mounted_->replica_table.replicas()) {

@@ -215,7 +215,7 @@ void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCall
     reply.header.status = FrameStatus::kUnavailable;
   } else if (IsSuccessful(reply) && reply.header.mark.mount_id != 0) {
     // A read's mark matters too: it can return a failed write that the server has stored since.
-    replica_.RecordMark(reply.header.mark);
+    if (!EndsWithReadOnlyMount(replica_.open_state.mount_history())) replica_.RecordMark(reply.header.mark);
     RecordProgress(request, reply.header.mark);
   }
   if (!IsSuccessful(reply)) context_.clock.WakeAfter(kOverdueAge);

@@ -21,6 +21,9 @@ class OpenState {
   bool MayLackChecksums() const {
     return !reply_.supports_checksums() || (reply_.has_unprotected_data() && !is_protected_);
   }
+  // Returns the mark that covers the data that the replica had at the open, or WriteMark{} if it needs none.
+  // Requires an earlier open.
+  WriteMark GetOpenMark() const;
   // Requires an earlier open.
   bool NamesCurrentMount(const google::protobuf::RepeatedPtrField<pb::ReplicaMark>& marks) const;
 

@@ -349,7 +349,7 @@ void Recovery::DecideInSyncSet() {
   context_.GrowVolume(highest_record.size_bytes());
   membership_.AdoptMembers(decision.member_mask);
   for (Replica* replica : context_.replicas.Select(kept_mask_))
-    replica->RecordMark(replica->open_state.mount_history().back());
+    replica->RecordMark(replica->open_state.GetOpenMark());
   for (const Replica* replica : context_.replicas.Select(unverifiable_mask_)) {
     CountRareBranch("mirror.unverifiable_replica");
     evidence_[replica->slot_index] =

@@ -24,7 +24,7 @@ Resync::Resync(MirrorContext& context, WritePath& write_path, Membership& member
       progress_recorder_(context, write_path, target) {
   target_.difference.StartResync(target_.open_state, context_.GetVolumeRange(),
                                  context_.writes.last_sequence());
-  target_.RecordMark(target_.open_state.mount_history().back());
+  target_.RecordMark(target_.open_state.GetOpenMark());
   membership_.StartResync(target_);
 }
 

@@ -1,0 +1,31 @@
+# A read-only mount made an intact last copy count as rolled back
+
+**Found by** an independent model tester.
+
+**Symptom.** A server restarted on a read-only file system, and then lost power. Its replica had every acknowledged write, but was flagged as rolled back, and the volume waited for a salvage.
+
+**Cause.** The first, writable mount attempt failed at its checkpoint, which stayed readable in the disk's cache. The read-only mount derived its id from that checkpoint, and the host and the controller stored the id as their mark.
+
+**Every source of marks.**
+
+| Source | Rests on |
+| --- | --- |
+| The reply to a write, a read or a record; the mark in `run_directory`; a heartbeat | Journal records whose durable write has completed |
+| The mark block of the disk | The same. The block itself may be in the cache, but what it says is true. |
+| The history of a writable mount | A flush before the mount reads anything, and a durable checkpoint before it serves |
+| A read-only mount | Whatever the disk returns: a failed checkpoint, and failed journal writes too |
+
+**Options.**
+
+| Option | Result |
+| --- | --- |
+| Flush before a read-only mount | The flush fails on such a disk. On a read-only file system its success proves nothing. |
+| Derive the id from the last mount that has a record | Covers the reported case. But a disk usually starts to fail under load, so its cache also holds failed journal writes, and one of those would flag every replica of the disk. |
+| Derive it from the mark block | That lags behind the acknowledged writes, so it would replace a host's exact mark with a weaker one. |
+| Store no mark of a read-only mount | Never flags an intact replica. But an attach can serve the previous owner's unacknowledged write from the cache, or copy it to a new replica. After a power loss the next read would differ. |
+| **The same, except at an attach that finds writes of its own volume in the journal** | Chosen. That attach takes the last mark with a record, as an ordinary mark, so a later mount that finds more still covers it. |
+
+A running host needs no new mark: the disk has only writes that its mark covers, or that it still holds and sends again. The controller's mark applies to all replicas of a disk, so it never advances on a read-only mount (`is_mark_volatile`).
+The exception flags one volume, and only if journal records that were readable when it served are gone.
+
+**Test.** `test_power_loss_after_a_read_only_mount_spares_the_last_copy` in tests/integration/cases/test_read_only_mount.py, and `OpenStateTest`.
