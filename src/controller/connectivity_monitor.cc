@@ -103,8 +103,7 @@ std::vector<Identity> ConnectivityMonitor::SelectAnsweringNodes(const std::vecto
   std::vector<Identity> answering_nodes;
   std::mutex mutex;
   RunInParallel(nodes.size(), NodeClient::kFanOut, [&](size_t index) {
-    const absl::Status status = controller_.context().nodes.GetInstance(nodes[index]).status();
-    if (!status.ok() && !absl::IsUnimplemented(status)) return;  // Release 1.0.0 lacks the call.
+    if (!controller_.context().nodes.GetInstance(nodes[index]).ok()) return;
     const std::lock_guard lock(mutex);
     answering_nodes.push_back(nodes[index]);
   });

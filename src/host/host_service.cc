@@ -81,7 +81,7 @@ grpc::Status HostService::RemoveAssignment(grpc::ServerContext* context,
                                            const pb::RemoveAssignmentRequest* request,
                                            pb::RemoveAssignmentReply* /*reply*/) {
   if (grpc::Status status = RequireController(*context); !status.ok()) return status;
-  removals_.AddRemoval(request->volume_id(), request->sequence());
+  removals_.AddEntry({request->volume_id(), request->sequence()});
   RemovalCall call(request->sequence());
   std::optional<absl::Status> result;
   const bool has_ended = PollUntil(*context, [&] {
@@ -99,7 +99,8 @@ grpc::Status HostService::GetHostStatus(grpc::ServerContext* context, const pb::
   if (grpc::Status status = RequireController(*context); !status.ok()) return status;
   *reply = registry_.GetStatus({request->volume_ids().begin(), request->volume_ids().end()});
   if (!request->includes_grants()) return grpc::Status::OK;
-  removals_.AddToStatus(*reply);
+  for (const auto& removal : removals_.ListEntries())
+    (*reply->mutable_removal_sequences())[removal[0]] = removal[1];
   std::map<VolumeId, std::string> grants;
   registry_.VisitAllVolumes([&](VolumeId volume_id, ExportedVolume& volume) {
     grants[volume_id] = volume.client().GetSignedGrant();

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "host/attachment_registry.h"
-#include "host/removal_log.h"
 #include "proto/host.grpc.pb.h"
 #include "service/event_limiter.h"
+#include "service/recent_entry_file.h"
 
 namespace sidewinder {
 
@@ -31,7 +31,10 @@ class HostService final : public pb::HostService::Service {
 
   AttachmentRegistry& registry_;
   EventLimiter event_limiter_;
-  RemovalLog removals_{registry_.context().config.run_directory};
+  // The volume id and sequence of the latest calls of RemoveAssignment in this boot. After a restore of etcd,
+  // they tell a detach from a reboot.
+  RecentEntryFile removals_{registry_.context().config.run_directory / "removals", /*field_count=*/2,
+                            /*max_entry_count=*/1024};
 };
 
 }  // namespace sidewinder

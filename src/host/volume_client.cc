@@ -66,7 +66,6 @@ void VolumeClient::AcquireVolume(uint64_t session_id, uint64_t expected_generati
   pb::AcquireVolumeRequest request;
   request.set_session_id(session_id);
   request.set_expected_generation(expected_generation);
-  request.set_unix_microseconds(absl::ToUnixMicros(absl::Now()));
   auto store_grant = [this, callback = std::move(callback)](absl::StatusOr<pb::Grant> grant) mutable {
     if (grant.ok()) AdoptSignedGrant(grant->signed_grant());
     callback(std::move(grant));

@@ -4,7 +4,6 @@
 
 #include "base/coverage.h"
 #include "base/status_macros.h"
-#include "policy/delayed_call.h"
 #include "policy/guest_hosts.h"
 #include "policy/layout_changes.h"
 #include "protocol/messages.h"
@@ -120,17 +119,10 @@ void AdoptLaterMarks(pb::MembershipRecord& record, const pb::MembershipRecord& s
   }
 }
 
-absl::Status StartSession(pb::VolumeRecord& volume, const pb::AcquireVolumeRequest& request) {
-  if (!request.has_expected_generation() && volume.session().host() == request.caller().host() &&
-      IsDelayedCall(request.unix_microseconds(), volume.session().request_unix_microseconds())) {
-    return absl::UnavailableError(fmt::format("unix_microseconds={} precedes the last granted request at {}",
-                                              request.unix_microseconds(),
-                                              volume.session().request_unix_microseconds()));
-  }
+void StartSession(pb::VolumeRecord& volume, const pb::AcquireVolumeRequest& request) {
   pb::VolumeRecord::Session& session = *volume.mutable_session();
   session.set_host(request.caller().host());
   session.set_session_id(request.session_id());
-  session.set_request_unix_microseconds(request.unix_microseconds());
   session.set_previous_generation(volume.generation());
   session.set_was_clean(IsUnwrittenSinceDetach(volume));
   session.set_unwritten_assignment_sequence(
@@ -138,7 +130,6 @@ absl::Status StartSession(pb::VolumeRecord& volume, const pb::AcquireVolumeReque
   if (!volume.clean()) RecordLostMirror(volume);
   volume.set_clean(false);
   volume.clear_status();
-  return absl::OkStatus();
 }
 
 }  // namespace
@@ -157,13 +148,12 @@ absl::StatusOr<pb::Grant> GrantVolume(pb::VolumeRecord& volume, const pb::Acquir
   if (volume.session().host() == host && volume.session().session_id() == request.session_id()) {
     CountRareBranch("control.repeated_acquire");
     SW_RETURN_IF_ERROR(CheckNotDetached(volume));
-  } else if (volume.session().host() == host && request.has_expected_generation() &&
-             request.expected_generation() != volume.generation()) {
+  } else if (volume.session().host() == host && request.expected_generation() != volume.generation()) {
     CountRareBranch("control.conflicting_acquire");
     grant.set_conflicting_generation(volume.generation());
     return grant;
   } else {
-    SW_RETURN_IF_ERROR(StartSession(volume, request));
+    StartSession(volume, request);
     volume.set_generation(AdvanceCounter(volume.generation(), unix_milliseconds));
   }
   grant.set_generation(volume.generation());

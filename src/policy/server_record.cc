@@ -55,7 +55,6 @@ bool IsOfCurrentMount(const pb::DiskMark& stored, const pb::DiskReport& disk) {
 
 // Leaves in `stored` the replicas that `disk` lacks or has flagged. Returns false if none is left.
 bool RemoveIntactReplicas(pb::DiskMark& stored, const pb::DiskReport& disk) {
-  if (!disk.has_intact_replicas()) return false;
   if (!stored.has_replicas()) *stored.mutable_replicas()->mutable_ids() = disk.rolled_back_replica_ids();
   for (const ReplicaId replica_id : disk.intact_replicas().ids())
     SetIdPresent(*stored.mutable_replicas()->mutable_ids(), replica_id, false);
@@ -84,7 +83,7 @@ void AdvanceMarks(pb::ServerRecord& server, const pb::DiskReport& disk,
   pb::DiskMark& current = *std::ranges::find_if(marks, is_current);
   if (disk.mark().sequence() < current.mark().sequence()) return;
   *current.mutable_mark() = disk.mark();
-  if (disk.has_intact_replicas()) *current.mutable_replicas() = disk.intact_replicas();
+  *current.mutable_replicas() = disk.intact_replicas();
 }
 
 void TrimMarks(pb::ServerRecord& server) {

@@ -57,7 +57,7 @@ enum class FrameType : uint8_t {
   kWatchReadLatency = 12,
   // length, data -> nothing. Costs the link, the server and the device what a kWrite does, and stores
   // nothing.
-  // Fails with kIoError if it would wait for the device. Requires OpenReply::supports_probe_writes.
+  // Fails with kIoError if it would wait for the device.
   kProbeWrite = 13,
 };
 
@@ -81,7 +81,7 @@ inline constexpr uint8_t kReplyFlag = 2;
 // On a kNoSpace or kIoError reply: the write has had no effect and will have none, or the read overlaps a
 // write that failed and may still take effect.
 inline constexpr uint8_t kRefusalFlag = 4;
-// Requires OpenReply::supports_checksums. A kWriteZeroes of at most kMaxDataLength then makes its range read
+// A kWriteZeroes of at most kMaxDataLength then makes its range read
 // as damaged. A kHash then adds checksums to the unprotected data in its range, and has an empty reply. A
 // kRead that was refused without this flag then includes the failed writes.
 inline constexpr uint8_t kChecksumFlag = 128;

@@ -1,7 +1,6 @@
 #include "replica/access_guard.h"
 
 #include "fmt/format.h"
-#include "protocol/messages.h"
 #include "replica/replica_table.h"
 
 namespace sidewinder {
@@ -10,31 +9,13 @@ void AccessGuard::PresentGrant(const pb::GrantProof& proof) {
   if (!peer_ || has_presented_grant_) return;
   has_presented_grant_ = true;
   replica_id_ = proof.replica_id();
-  has_signed_grant_ = !proof.signed_grant().empty();
   grant_ = peer_->VerifyGrant(proof.signed_grant());
 }
 
-bool AccessGuard::IsStoredGrantee(ReplicaId replica_id, uint64_t generation) const {
-  const absl::StatusOr<LocalReplica*> replica = replica_table_.FindReplica(replica_id);
-  if (has_signed_grant_ || !replica.ok()) return false;
-  const pb::ReplicaMetadata& metadata = (*replica)->metadata();
-  const std::string host = peer_->GetName();
-  return !host.empty() && metadata.grant().host_hash() == HashHostName(host) &&
-         generation <= metadata.grant().generation() &&
-         metadata.grant().generation() > metadata.revoked_generation();
-}
-
-AccessGuard::Access AccessGuard::CheckDiskAccess() {
-  if (peer_ && !has_signed_grant_ && !IsStoredGrantee(replica_id_, 0)) {
-    for (const auto& [replica_id, replica] : replica_table_.replicas()) {
-      if (IsStoredGrantee(replica_id, 0)) replica_id_ = replica_id;
-    }
-  }
-  return CheckReplicaAccess(replica_id_, 0);
-}
+AccessGuard::Access AccessGuard::CheckDiskAccess() { return CheckReplicaAccess(replica_id_, 0); }
 
 AccessGuard::Access AccessGuard::CheckReplicaAccess(ReplicaId replica_id, uint64_t generation) {
-  if (!peer_ || IsStoredGrantee(replica_id, generation)) return Access::kAllowed;
+  if (!peer_) return Access::kAllowed;
   const auto refuse = [&](Access access, std::string_view reason) {
     peer_->ReportRefusal(fmt::format("replica_id={:016x}: {}", replica_id, reason));
     return access;

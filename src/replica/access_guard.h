@@ -19,8 +19,6 @@ class HostPeer {
 
   // Returns nothing unless a controller has signed the grant for this host.
   virtual std::optional<pb::AccessGrant> VerifyGrant(const std::string& signed_grant) = 0;
-  // Returns an empty name if the host needs a signed grant in any case.
-  virtual std::string GetName() const { return ""; }
   virtual void ReportRefusal(const std::string& reason) = 0;
 };
 
@@ -50,13 +48,9 @@ class AccessGuard {
   const std::optional<pb::AccessGrant>& grant() const { return grant_; }
 
  private:
-  // A host of release 1.0.0 presents no grant. It gets the access of the one that the replica has stored.
-  bool IsStoredGrantee(ReplicaId replica_id, uint64_t generation) const;
-
   const std::unique_ptr<HostPeer> peer_;
   const ReplicaTable& replica_table_;
   bool has_presented_grant_ = false;
-  bool has_signed_grant_ = false;  // Valid or not.
   ReplicaId replica_id_ = 0;
   std::optional<pb::AccessGrant> grant_;
 };

@@ -144,7 +144,6 @@ void DiskConnection::HandleOpen(const Frame& request) {
       message.stream(), message.accepts_read_only(), [this] { Close(); },
       [this, header](absl::StatusOr<pb::OpenReply> reply) {
         if (reply.ok()) {
-          reply->set_supports_watch_read_latency(true);
           reply->set_supports_probe_writes(true);
           return SendResult(header, SerializeMessage(*reply));
         }

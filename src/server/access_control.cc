@@ -36,7 +36,6 @@ class AccessControl::Peer final : public HostPeer {
   std::optional<pb::AccessGrant> VerifyGrant(const std::string& signed_grant) override {
     return control_.verifier_->VerifyGrant(signed_grant, host_);
   }
-  std::string GetName() const override { return host_; }
   void ReportRefusal(const std::string& reason) override { control_.RecordRefusal(host_, reason); }
 
  private:

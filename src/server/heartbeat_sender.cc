@@ -7,7 +7,6 @@
 #include "service/failover_client.h"
 #include "service/heartbeat_loop.h"
 #include "service/instance_service.h"
-#include "spdlog/spdlog.h"
 #include "version/version.h"
 
 namespace sidewinder {
@@ -65,12 +64,6 @@ class HeartbeatSender {
       heartbeat_.clear_checked_marks();
       checked_ = std::make_shared<CheckedMarks>();
     }
-    // An earlier release would take unconfirmed replicas for available ones.
-    for (pb::DiskReport& disk : *report.mutable_disks()) {
-      if (!supports_generations_ && disk.state() == pb::DiskReport::UP &&
-          !disk.unconfirmed_volume_ids().empty())
-        disk.set_state(pb::DiskReport::STALLED);
-    }
     *heartbeat_.mutable_report() = std::move(report);
     revocations_.AddToHeartbeat(heartbeat_);
     heartbeat_.set_unix_microseconds(absl::ToUnixMicros(absl::Now()));
@@ -94,11 +87,6 @@ class HeartbeatSender {
   }
 
   void ConfirmGenerations(const pb::HeartbeatReply& reply) {
-    if (std::exchange(supports_generations_, reply.supports_generations()) && !supports_generations_) {
-      spdlog::error(
-          "the controller runs an earlier release; no existing replica serves until it is upgraded");
-      trigger_.Notify();
-    }
     if (reply.generations().empty()) return;
     disks_.ConfirmGenerations(reply.generations());
     trigger_.Notify();
@@ -145,7 +133,6 @@ class HeartbeatSender {
   WakeupSignal& trigger_;
   FailoverClient controllers_;
   pb::ServerHeartbeat heartbeat_;
-  bool supports_generations_ = true;  // Of the last reply.
   std::shared_ptr<CheckedMarks> checked_ = std::make_shared<CheckedMarks>();
 };
 

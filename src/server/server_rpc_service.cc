@@ -5,9 +5,9 @@
 
 #include "base/status_macros.h"
 #include "proto/server.grpc.pb.h"
-#include "server/deletion_file.h"
 #include "server/fault_request.h"
 #include "service/certificates.h"
+#include "service/recent_entry_file.h"
 #include "service/rpc.h"
 #include "spdlog/spdlog.h"
 
@@ -46,7 +46,7 @@ class ServerRpcService final : public pb::ServerService::Service {
   grpc::Status DeleteReplica(grpc::ServerContext* context, const pb::ReplicaRequest* request,
                              pb::ReplicaReply*) override {
     const absl::Status status = CallDisk(*context, request->disk_id(), &DiskService::DeleteReplica, *request);
-    if (status.ok() && request->is_volume_deleted()) deletions_.AddVolume(request->volume_id());
+    if (status.ok() && request->is_volume_deleted()) deletions_.AddEntry({request->volume_id()});
     return ToGrpcStatus(status);
   }
 
@@ -136,7 +136,7 @@ class ServerRpcService final : public pb::ServerService::Service {
 
   absl::Status CollectReplicas(const grpc::ServerContext& context, pb::ListReplicasReply& reply) {
     SW_RETURN_IF_ERROR(Authorize(context));
-    for (const VolumeId volume_id : deletions_.ListVolumes()) reply.add_deleted_volume_ids(volume_id);
+    for (const auto& deletion : deletions_.ListEntries()) reply.add_deleted_volume_ids(deletion[0]);
     for (uint32_t index = 0; index < config_.disk_paths.size(); ++index) {
       if (disks_.group().GetMember(index).disk_id == 0) continue;
       const auto promise = std::make_shared<std::promise<std::vector<pb::StoredReplica>>>();
@@ -197,7 +197,10 @@ class ServerRpcService final : public pb::ServerService::Service {
 
   const ServerConfig& config_;
   DiskPool& disks_;
-  DeletionFile deletions_{config_.run_directory};
+  // The ids of the latest volumes that an operator has deleted from this server in this boot. After a restore
+  // of etcd, they keep a volume's record and its replicas on other servers from being recovered.
+  RecentEntryFile deletions_{config_.run_directory / "deletions", /*field_count=*/1,
+                             /*max_entry_count=*/4096};
 };
 
 }  // namespace

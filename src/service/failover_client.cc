@@ -76,7 +76,6 @@ std::optional<size_t> FailoverClient::WaitForLateAttempt(const std::stop_token& 
 
 bool FailoverClient::ProbeServer(size_t index, const Attempt& probe) {
   ActiveAttempt active{.index = index};
-  // An earlier release answers Unimplemented.
   return !IsOutcomeUnknown(RunAttempt(active, kProbeTimeout, probe));
 }
 

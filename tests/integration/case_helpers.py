@@ -73,16 +73,12 @@ def add_run_directory(cluster, server):
 
 
 def upgrade_cluster(cluster):
-    """Restarts each daemon of a released program with the current one, by the steps of CHANGELOG.md."""
+    """Stops every daemon of a released program, and starts the current one on its stored data."""
+    time.sleep(4)  # The host clears the intent of its last writes.
+    for role in ("host", "server", "controller"):
+        cluster.run("cluster", "stop", *cluster.get_node_names(role))
     cluster.executable = SIDEWINDER_EXECUTABLE
-    for role in ("controller", "host", "server"):
-        for name in cluster.get_node_names(role):
-            if role == "server":
-                add_run_directory(cluster, name)
-                cluster.run("server", "ok-to-stop", name, "--wait")
-            cluster.run("cluster", "stop", name)
-            cluster.run("cluster", "start", name)
-            time.sleep(4 if role == "controller" else 2)
+    cluster.run("cluster", "up")
     cluster.run("status", "--wait")
 
 

@@ -276,7 +276,6 @@ absl::StatusOr<admin::ScrubReport> ScrubVolume(const ControllerContext& context,
     SW_RETURN_IF_ERROR(context.store.UpdateVolume(volume.layout(), release_hold).status());
     return result.status();
   }
-  *result->mutable_request() = scrub;  // A host of an earlier release omits it.
   SW_ASSIGN_OR_RETURN(volume, CommitScrubResult(context, volume.layout(), *result));
   return DescribeUpdatedVolume(context, volume).last_scrub();
 }

@@ -14,7 +14,6 @@ pb::EtcdPosition GetCachedPosition(const FleetCache& cache) {
   const int64_t revision = cache.GetRevision();
   pb::EtcdPosition position = cache.ReadIndex(
       [&](const FleetIndex& index) { return MakeEtcdPosition(index.topology().cluster, revision); });
-  position.set_unix_milliseconds(GetUnixMilliseconds());
   return position;
 }
 

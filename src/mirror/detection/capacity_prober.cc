@@ -69,8 +69,7 @@ void CapacityProber::StartRunIfDue() {
   for (const Replica* suspect : context_.replicas.Select()) {
     if (!suspect->health.load().sample().has_path_backlog || !IsRunDue(*suspect)) continue;
     for (const Replica* peer : context_.replicas.Select(~suspect->mask())) {
-      if (!peer->IsWorking() || !peer->link.SupportsProbeWrites() ||
-          peer->health.GetServerLag(context_.clock.GetTime()) > kMaxSurvivorLag ||
+      if (!peer->IsWorking() || peer->health.GetServerLag(context_.clock.GetTime()) > kMaxSurvivorLag ||
           peer->link.GetOldestRequestAge(CreditClass::kWrite) > kMaxProbeLatency)
         continue;
       CountRareBranch("mirror.peer_capacity_probed");

@@ -319,8 +319,6 @@ const LoadSample* ReplicaLink::FindSaturatedPeer() const {
 
 bool ReplicaLink::HasLateWrite() const { return GetOldestRequestAge(CreditClass::kWrite) >= kLoadReportAge; }
 
-bool ReplicaLink::SupportsProbeWrites() const { return replica_.open_state.reply().supports_probe_writes(); }
-
 void ReplicaLink::SendPoll(bool requests_load) {
   is_polling_ = true;
   poll_send_time_ = context_.clock.GetTime();

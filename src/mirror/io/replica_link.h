@@ -42,7 +42,6 @@ class ReplicaLink final : private RequestChannel::Owner {
   // True once the server refuses every earlier generation, and has reported the replica's state. During an
   // attach, that can precede IsOpen(), since it needs no disk.
   bool IsFenced() const { return is_open_ || is_open_pending_; }
-  bool SupportsProbeWrites() const;
   // True until the first open succeeds or is refused, or the server reports a stalled disk.
   bool IsConnecting() const;
   // True if a write, record or open has waited for stall_timeout without progress on the disk.

@@ -19,7 +19,7 @@ class OpenState {
   const std::vector<WriteMark>& mount_history() const { return mount_history_; }
   bool is_missing() const { return is_missing_; }
   bool MayLackChecksums() const {
-    return !reply_.supports_checksums() || (reply_.has_unprotected_data() && !is_protected_);
+    return mount_history_.empty() || (reply_.has_unprotected_data() && !is_protected_);
   }
   // Returns the mark that covers the data that the replica had at the open, or WriteMark{} if it needs none.
   // Requires an earlier open.

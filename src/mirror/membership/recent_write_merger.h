@@ -31,8 +31,7 @@ uint64_t GetIntactSequence(const Replica& replica, uint64_t complete_sequence);
 // attach repeats an interrupted merge.
 class RecentWriteMerger {
  public:
-  // Plans from the current open replies. On a server of an earlier release, a copy removes the list of
-  // writes.
+  // Plans from the current open replies.
   RecentWriteMerger(MirrorContext& context, ReplicaMask candidate_mask, uint64_t complete_sequence);
 
   bool IsFor(ReplicaMask candidate_mask) const;

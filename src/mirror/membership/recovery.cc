@@ -175,7 +175,7 @@ pb::MembershipRecord Recovery::GetHighestRecord() const {
   return highest;
 }
 
-// A controller of an earlier release removes the field from etcd's copy.
+// A record that a release before 2.0.1 has stored in etcd lacks the field.
 uint64_t Recovery::FindCompleteSequence(const pb::MembershipRecord& highest_record) const {
   if (!IsFromOwner(highest_record)) return 0;
   uint64_t sequence = highest_record.complete_write_sequence();

@@ -226,9 +226,7 @@ void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
   }
   for (const ByteRange run : unreadable_ranges.GetRuns()) {
     CountRareBranch("mirror.unreadable_range_copied");
-    if (target_.open_state.reply().supports_checksums() &&
-        SendWrite(copy, run, {}, kBackgroundFlag | kChecksumFlag))
-      sent_ranges.Add(run);
+    if (SendWrite(copy, run, {}, kBackgroundFlag | kChecksumFlag)) sent_ranges.Add(run);
   }
   const std::vector<ByteRange> sent_runs = sent_ranges.GetRuns();
   if (sent_runs.empty()) return AbandonCopy(range);

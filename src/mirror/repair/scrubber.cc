@@ -119,8 +119,7 @@ void Scrubber::StartNextPass() {
 // After an error the server keeps reporting unprotected data, and the controller repeats the scrub.
 void Scrubber::ProtectNextRanges() {
   const ReplicaMask mask = context_.replicas.GetMask([](const Replica& replica) {
-    return replica.IsReadable() && replica.open_state.reply().supports_checksums() &&
-           replica.open_state.reply().has_unprotected_data();
+    return replica.IsReadable() && replica.open_state.reply().has_unprotected_data();
   });
   run_->unprotected_mask |= ~mask;
   if (mask == 0) run_->equal_blocks.Clear();

@@ -1,14 +1,11 @@
-"""A host that returns to an older release while the other nodes keep the current one."""
-
-import pytest
+"""A host that returns to the last release while the other nodes keep the current one."""
 
 from case_helpers import check_promise, get_released_executable
 from scripted_clients import NEW_DATA, RawNbdClient, attach_volume, measure_wait, restart_node
 
 
-@pytest.mark.parametrize("commit", ["da9f91e", "4ed11a3"])
-def test_downgraded_host_serves_its_volume(start_cluster, commit):
-    executable = get_released_executable(commit)
+def test_downgraded_host_serves_its_volume(start_cluster):
+    executable = get_released_executable("bb4060c")
     cluster = start_cluster(servers=2)
     cluster.create_volume("vol0", "64M")
     attachment = attach_volume(cluster, "host0")
@@ -22,4 +19,4 @@ def test_downgraded_host_serves_its_volume(start_cluster, commit):
         with RawNbdClient(attachment, timeout=20) as client:
             assert client.read_data() == NEW_DATA
 
-    check_promise(measure_wait(check_data) < 20, f"a read on a host of commit={commit} hangs")
+    check_promise(measure_wait(check_data) < 20, "a read on the downgraded host hangs")

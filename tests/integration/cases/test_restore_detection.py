@@ -16,7 +16,7 @@ from wire_clients import Fixed64, call_method, decode_message, read_attachment
 
 
 def test_rolling_upgrade_of_the_controllers_is_not_a_restore(start_cluster):
-    old_executable = get_released_executable("4ed11a3")
+    old_executable = get_released_executable("bb4060c")
     cluster = start_cluster(executable=old_executable, servers=2, hosts=6, controllers=2)
     hosts = cluster.get_node_names("host")
     for host in hosts:

@@ -3,11 +3,10 @@
 import subprocess
 import time
 
-from case_helpers import check_promise, get_released_executable, known_bug, wait_for_promise
+from case_helpers import check_promise, wait_for_promise
 from harness import SIDEWINDER_EXECUTABLE, wait_until
 from harness.metrics import scrape_metrics
-from restore_helpers import (OLD_DATA, create_written_volume, restore_etcd, retry_command, save_snapshot,
-                             stop_control_plane, wait_for_recovery)
+from restore_helpers import restore_etcd, save_snapshot
 
 
 def test_follower_prints_the_events_after_a_restore(start_cluster, exit_stack, tmp_path):
@@ -37,21 +36,3 @@ def test_expiry_metric_includes_the_ca(start_cluster, tmp_path):
                     "-out", tmp_path / "ca.crt"], cwd=cluster.directory / "ca", check=True)
     (cluster.directory / "host0/ca.crt").write_bytes((tmp_path / "ca.crt").read_bytes())
     wait_for_promise(lambda: 1 < count_remaining_days() <= 2, "the metric shows the expiry of the CA", 15)
-
-
-@known_bug("servers of 4ed11a3 store no grant that would tell a reboot from a detach")
-def test_rebooted_host_keeps_its_volume_on_servers_without_grants(start_cluster):
-    cluster = start_cluster(executable=get_released_executable("4ed11a3"), servers=2, disks_per_server=1)
-    create_written_volume(cluster, OLD_DATA)
-    cluster.executable = SIDEWINDER_EXECUTABLE
-    for node in ("controller0", "host0"):
-        cluster.run("cluster", "stop", node)
-        cluster.run("cluster", "start", node)
-        retry_command(cluster, "status", "--wait")
-    save_snapshot(cluster)
-    stop_control_plane(cluster)
-    cluster.run("cluster", "power-loss", "host0")
-    cluster.run("cluster", "start", "host0")
-    restore_etcd(cluster)
-    wait_for_recovery(cluster)
-    check_promise(cluster.get_volume("vol0")["host"] == "host0", "vol0 is detached")

@@ -19,7 +19,6 @@ void SimulatedVolumeClient::AcquireVolume(uint64_t session_id, uint64_t expected
   pb::AcquireVolumeRequest request;
   request.set_session_id(session_id);
   request.set_expected_generation(expected_generation);
-  request.set_unix_microseconds(world_.scheduler().GetElapsedTime() / 1us);
   ResultCallback<pb::Grant> store_grant =
       scope_.Bind([this, callback = std::move(callback)](absl::StatusOr<pb::Grant> grant) mutable {
         if (grant.ok()) state_file_.AdoptGrant(grant->signed_grant());

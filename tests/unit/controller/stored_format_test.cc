@@ -60,7 +60,7 @@ TEST_F(StoredFormatTest, HealthyVolumeGetsCleanGrant) {
   ASSERT_TRUE(AssignHost(volume, "host0", AttachKind::kGuest, 0).ok());
   pb::AcquireVolumeRequest request;
   request.mutable_caller()->set_host("host0");
-  request.set_unix_microseconds(UINT64_MAX);
+  request.set_expected_generation(volume.generation());
   const pb::Grant grant = GrantVolume(volume, request, 0).value();
   EXPECT_TRUE(grant.clean());
   EXPECT_EQ(grant.layout().size_bytes(), 50 * kGiB);

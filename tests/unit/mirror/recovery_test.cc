@@ -47,8 +47,8 @@ class RecoveryTest : public Scenario {
   void GrantUnusedGeneration(const SimulatedHost& host) {
     pb::AcquireVolumeRequest request;
     request.mutable_caller()->set_host(host.name());
-    request.set_unix_microseconds(world_.scheduler().GetElapsedTime() / 1us);
     world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+      request.set_expected_generation(volume.generation());
       EXPECT_TRUE(GrantVolume(volume, request, unix_milliseconds).ok());
     });
   }

@@ -16,21 +16,20 @@ TEST(GrantsTest, GrantReturnsAndClearsCleanFlagOncePerSession) {
   EXPECT_EQ(GrantVolume(volume, MakeAcquireRequest("host0", 10), kTestTime + 5)->DebugString(),
             first.DebugString());
 
-  const pb::Grant second = *GrantVolume(volume, MakeAcquireRequest("host0", 11), /*unix_milliseconds=*/1);
+  const pb::Grant second =
+      *GrantVolume(volume, MakeAcquireRequest("host0", 11, first.generation()), /*unix_milliseconds=*/1);
   EXPECT_FALSE(second.clean());
   EXPECT_EQ(second.generation(), first.generation() + 1);
   EXPECT_EQ(second.previous_generation(), first.generation());
 }
 
-TEST(GrantsTest, ExpectedGenerationOrdersSessionsRegardlessOfTheWallClock) {
+TEST(GrantsTest, ExpectedGenerationOrdersSessions) {
   pb::VolumeRecord volume = MakeTestVolume();
   const uint64_t first_generation = AttachTestHost(volume, "host0").generation();
   const auto acquire_volume = [&](uint64_t session_id, uint64_t expected_generation) {
-    pb::AcquireVolumeRequest request = MakeAcquireRequest("host0", session_id);
-    request.set_expected_generation(expected_generation);
-    return GrantVolume(volume, request, kTestTime).value();
+    return GrantVolume(volume, MakeAcquireRequest("host0", session_id, expected_generation), kTestTime)
+        .value();
   };
-  // unix_microseconds equals session_id, which was 10 in the first session.
   EXPECT_EQ(acquire_volume(9, 0).conflicting_generation(), first_generation);
   EXPECT_EQ(acquire_volume(9, first_generation).generation(), first_generation + 1);
 
@@ -42,21 +41,6 @@ TEST(GrantsTest, ExpectedGenerationOrdersSessionsRegardlessOfTheWallClock) {
     EXPECT_EQ(delayed_reply.conflicting_generation(), first_generation + 1);
   }
   EXPECT_EQ(volume.DebugString(), expected_record);
-}
-
-TEST(GrantsTest, DelayedRequestDoesNotDisplaceNewerSession) {
-  pb::VolumeRecord volume = MakeTestVolume();
-  const pb::Grant grant = AttachTestHost(volume, "host0");
-  EXPECT_TRUE(absl::IsUnavailable(GrantVolume(volume, MakeAcquireRequest("host0", 9), kTestTime).status()));
-  EXPECT_EQ(volume.generation(), grant.generation());
-}
-
-TEST(GrantsTest, HostWhoseClockWasSetBackGetsAGrant) {
-  pb::VolumeRecord volume = MakeTestVolume();
-  AttachTestHost(volume, "host0");
-  const pb::AcquireVolumeRequest request = MakeAcquireRequest("host0", 11);
-  volume.mutable_session()->set_request_unix_microseconds(request.unix_microseconds() + 3'600'000'000);
-  EXPECT_TRUE(GrantVolume(volume, request, kTestTime).ok());
 }
 
 TEST(GrantsTest, UnknownMemberAfterARestoreRevokesTheVerification) {

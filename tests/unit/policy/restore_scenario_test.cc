@@ -210,18 +210,6 @@ TEST_F(RestoreScenarioTest, RemovalFromALostHistorySparesTheNextAttachment) {
   EXPECT_FALSE(world_.scheduler().RunUntil([&] { return host0_.FindAttachment(kVolumeId) == nullptr; }, 10s));
 }
 
-TEST_F(RestoreScenarioTest, RebootedHostDoesNotWaitForItsWallClock) {
-  host0_.LosePower();
-  world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t) {
-    volume.mutable_session()->set_request_unix_microseconds((world_.scheduler().GetElapsedTime() + 25s) /
-                                                            1us);
-  });
-  host0_.Start();
-  world_.RunFor(3s);
-  EXPECT_EQ(GetStatus().state(), pb::AttachmentStatus::HEALTHY);
-  Read();
-}
-
 TEST_F(RestoreScenarioTest, OwnerThatAcceptsNoAssignmentIsStoredAsWaiting) {
   world_.RunFor(3s);
   const auto get_stored_state = [&] { return world_.GetVolumeRecord(kVolumeId).status().state(); };

@@ -73,8 +73,11 @@ TEST(ServerRecordTest, UnmountedDiskKeepsItsIdUntilAnotherIsMounted) {
 
 TEST(ServerRecordTest, OnlyUncleanGrantCarriesDiskMarks) {
   pb::ServerRecord server;
-  ApplyServerHeartbeat(server, MakeHeartbeat(1000, {1, 50}));
   pb::VolumeRecord volume = MakeTestVolume();
+  pb::ServerHeartbeat heartbeat = MakeHeartbeat(1000, {1, 50});
+  heartbeat.mutable_report()->mutable_disks(0)->mutable_intact_replicas()->add_ids(
+      volume.layout().replicas(0).replica_id());
+  ApplyServerHeartbeat(server, heartbeat);
   for (const int expected_mark_count : {0, 1}) {
     pb::Grant grant = AttachTestHost(volume, "host0");
     AddDiskMarks(grant, server);

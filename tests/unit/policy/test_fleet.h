@@ -33,18 +33,22 @@ inline pb::VolumeRecord MakeTestVolume(int index = 0, int first_server = 0, int 
   return MakeVolumeRecord(layout, kTestTime);
 }
 
-inline pb::AcquireVolumeRequest MakeAcquireRequest(const std::string& host, uint64_t session_id) {
+inline pb::AcquireVolumeRequest MakeAcquireRequest(const std::string& host, uint64_t session_id,
+                                                   uint64_t expected_generation = 0) {
   pb::AcquireVolumeRequest request;
   request.mutable_caller()->set_host(host);
   request.set_session_id(session_id);
-  request.set_unix_microseconds(session_id);
+  request.set_expected_generation(expected_generation);
   return request;
 }
 
 inline pb::Grant AttachTestHost(pb::VolumeRecord& volume, const std::string& host,
                                 AttachKind kind = AttachKind::kTakeover) {
   SW_CHECK(AssignHost(volume, host, kind, kTestTime).ok());
-  return GrantVolume(volume, MakeAcquireRequest(host, volume.session().session_id() + 10), kTestTime).value();
+  return GrantVolume(volume,
+                     MakeAcquireRequest(host, volume.session().session_id() + 10, volume.generation()),
+                     kTestTime)
+      .value();
 }
 
 inline pb::MembershipRecord MakeMembership(uint64_t generation, uint64_t proposal_number,
