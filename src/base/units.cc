@@ -57,6 +57,23 @@ std::optional<uint64_t> GetSizeMultiplier(const std::string& unit) {
   return uint64_t{1} << (10 * (index + 1));
 }
 
+// For "bit" in any case, and for "b" after an upper-case prefix. Prefixes without "i" are decimal, as for
+// links.
+std::optional<uint64_t> GetBitMultiplier(const std::string& unit) {
+  const std::string upper = absl::AsciiStrToUpper(unit);
+  const std::string prefix = upper.substr(0, upper.find('B'));
+  const std::string suffix = upper.substr(prefix.size());
+  if (suffix != "BIT" && suffix != "BITS" &&
+      !(unit.ends_with('b') && suffix == "B" && absl::ascii_isupper(unit.front())))
+    return std::nullopt;
+  if (prefix.empty() || prefix.ends_with('I')) return GetSizeMultiplier(prefix + "B");
+  const size_t index = kSizePrefixes.find(prefix);
+  if (prefix.size() != 1 || index == std::string_view::npos) return std::nullopt;
+  uint64_t multiplier = 1000;
+  for (size_t power = 0; power < index; ++power) multiplier *= 1000;
+  return multiplier;
+}
+
 std::optional<Duration> GetDurationUnit(std::string_view unit) {
   constexpr std::pair<std::string_view, Duration> kUnits[] = {
       {"ns", 1ns}, {"us", 1us}, {"ms", 1ms}, {"s", 1s}, {"m", 1min}, {"h", 1h}, {"d", 24h}};
@@ -70,6 +87,11 @@ absl::Status MakeParseError(std::string_view text, std::string_view reason) {
   return absl::InvalidArgumentError(fmt::format("{} {}", Quote(text), reason));
 }
 
+absl::StatusOr<uint64_t> ConvertToByteCount(std::string_view text, absl::uint128 bytes) {
+  if (bytes > std::numeric_limits<int64_t>::max()) return MakeParseError(text, "is not below 8 EiB");
+  return static_cast<uint64_t>(bytes);
+}
+
 }  // namespace
 
 absl::StatusOr<uint64_t> ParseSize(std::string_view text) {
@@ -80,14 +102,23 @@ absl::StatusOr<uint64_t> ParseSize(std::string_view text) {
   if (scaled % quantity->denominator != 0) {
     return MakeParseError(text, "is not a whole number of bytes; use a smaller unit");
   }
-  const absl::uint128 bytes = scaled / quantity->denominator;
-  if (bytes > std::numeric_limits<int64_t>::max()) return MakeParseError(text, "is not below 8 EiB");
-  return static_cast<uint64_t>(bytes);
+  return ConvertToByteCount(text, scaled / quantity->denominator);
 }
 
 absl::StatusOr<uint64_t> ParseRate(std::string_view text) {
-  if (text.ends_with("/s")) text.remove_suffix(2);
-  return ParseSize(text);
+  std::string_view size_text = text;
+  if (text.ends_with("/s") || text.ends_with("ps")) size_text.remove_suffix(2);
+  const std::optional<Quantity> quantity = ParseQuantity(size_text);
+  if (!quantity) return MakeParseError(text, "is not a rate; use a value such as 100MiB/s or 10Gbit/s");
+  const std::optional<uint64_t> bit_count = GetBitMultiplier(quantity->unit);
+  if (!bit_count) {
+    if (!quantity->unit.ends_with('b')) return ParseSize(size_text);
+    return MakeParseError(text,
+                          "may mean bits or bytes; use a unit such as MiB/s for bytes or Mbit/s for bits");
+  }
+  const absl::uint128 bytes = quantity->numerator * *bit_count / quantity->denominator / 8;
+  if (bytes == 0 && quantity->numerator != 0) return MakeParseError(text, "is below 1 byte per second");
+  return ConvertToByteCount(text, bytes);
 }
 
 absl::StatusOr<Duration> ParseDuration(std::string_view text) {

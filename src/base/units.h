@@ -15,7 +15,8 @@ inline constexpr size_t kMaxNameLength = 63;
 
 // Binary units: "4096", "64K", "1.5T", "50GiB". The result is a whole number of bytes below 2^63.
 absl::StatusOr<uint64_t> ParseSize(std::string_view text);
-// A size per second: "100M" or "100MiB/s".
+// Returns bytes per second, from a size ("100M", "100MiB/s") or from bits ("10Gbit/s", "10Gb/s", "10Gbps").
+// Refuses units such as "gb/s", which may mean either.
 absl::StatusOr<uint64_t> ParseRate(std::string_view text);
 // Requires a unit (ns, us, ms, s, m, h or d): "300ms", "1.5s". At most 10 years.
 absl::StatusOr<Duration> ParseDuration(std::string_view text);

@@ -123,7 +123,8 @@ uint32_t Arguments::GetInteger(const std::string& name) const { return std::stou
 double Arguments::GetFraction(const std::string& name) const {
   return std::strtod(GetText(name).c_str(), nullptr);
 }
-uint64_t Arguments::GetBytes(const std::string& name) const { return ParseRate(GetText(name)).value(); }
+uint64_t Arguments::GetBytes(const std::string& name) const { return ParseSize(GetText(name)).value(); }
+uint64_t Arguments::GetRate(const std::string& name) const { return ParseRate(GetText(name)).value(); }
 Duration Arguments::GetDuration(const std::string& name) const {
   return ParseDuration(GetText(name)).value();
 }

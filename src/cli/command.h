@@ -54,7 +54,8 @@ class Arguments {
   std::vector<std::string> GetCommaSeparated(const std::string& name) const;
   uint32_t GetInteger(const std::string& name) const;
   double GetFraction(const std::string& name) const;
-  uint64_t GetBytes(const std::string& name) const;  // Of a size or a rate.
+  uint64_t GetBytes(const std::string& name) const;
+  uint64_t GetRate(const std::string& name) const;  // Bytes per second.
   Duration GetDuration(const std::string& name) const;
 
  private:

@@ -37,7 +37,7 @@ void VisitClusterOptions(const Arguments& arguments, auto visit) {
   visit("--enable-partitions", &ClusterOptions::enable_partitions, arguments.IsGiven("--enable-partitions"));
   visit("--enable-power-loss", &ClusterOptions::enable_power_loss, arguments.IsGiven("--enable-power-loss"));
   if (arguments.IsGiven("--server-bandwidth")) {
-    visit("--server-bandwidth", &ClusterOptions::server_bandwidth, arguments.GetBytes("--server-bandwidth"));
+    visit("--server-bandwidth", &ClusterOptions::server_bandwidth, arguments.GetRate("--server-bandwidth"));
   }
 }
 
@@ -137,7 +137,7 @@ absl::Status LimitLinks(const Arguments& arguments, const LocalCluster& cluster)
   SW_ASSIGN_OR_RETURN(const Nodes nodes, cluster.manifest().FindNodes(arguments.GetCommaSeparated("NODES")));
   SW_RETURN_IF_ERROR(RequireRelay(cluster));
   for (const ClusterNode& node : nodes)
-    SW_RETURN_IF_ERROR(LimitLink(cluster.paths(), node, arguments.GetBytes("--bandwidth")));
+    SW_RETURN_IF_ERROR(LimitLink(cluster.paths(), node, arguments.GetRate("--bandwidth")));
   return PrintConfirmation(arguments, fmt::format("Limited the link of {}.", arguments.GetText("NODES")));
 }
 

@@ -43,7 +43,7 @@ absl::Status BuildSlow(const Arguments& arguments, Fault& fault) {
 absl::Status BuildLimit(const Arguments& arguments, Fault& fault) {
   if (arguments.IsGiven("--iops")) fault.mutable_limit()->set_iops(arguments.GetInteger("--iops"));
   if (arguments.IsGiven("--bandwidth")) {
-    fault.mutable_limit()->set_bytes_per_second(arguments.GetBytes("--bandwidth"));
+    fault.mutable_limit()->set_bytes_per_second(arguments.GetRate("--bandwidth"));
   }
   return fault.has_limit() ? absl::OkStatus()
                            : absl::InvalidArgumentError("--iops or --bandwidth is required");

@@ -188,7 +188,7 @@ absl::Status ResizeVolume(const Arguments& arguments, AdminClient& client) {
 absl::Status SetVolumeLimits(const Arguments& arguments, AdminClient& client) {
   auto request = MakeRequest<admin::SetVolumeLimitsRequest>(arguments);
   if (arguments.IsGiven("--iops")) request.set_iops_limit(arguments.GetInteger("--iops"));
-  if (arguments.IsGiven("--bandwidth")) request.set_bytes_per_second_limit(arguments.GetBytes("--bandwidth"));
+  if (arguments.IsGiven("--bandwidth")) request.set_bytes_per_second_limit(arguments.GetRate("--bandwidth"));
   if (!request.has_iops_limit() && !request.has_bytes_per_second_limit()) {
     return absl::InvalidArgumentError("--iops or --bandwidth is required");
   }

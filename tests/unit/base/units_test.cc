@@ -16,6 +16,23 @@ TEST(UnitsTest, ParsesBinarySizes) {
   EXPECT_EQ(ParseRate("100MiB/s").value(), 100 * kMiB);
 }
 
+TEST(UnitsTest, ParsesRatesInBits) {
+  for (const char* text : {"10Gb/s", "10Gb", "10 Gbps", "10Gbit/s", "10gbit", "10 Gbits/s", "10000Mb/s"})
+    EXPECT_EQ(ParseRate(text).value_or(0), 1'250'000'000) << text;
+  for (const char* text : {"8Gib/s", "8Gibit/s", "1GB/s", "1GBps", "1g"})
+    EXPECT_EQ(ParseRate(text).value_or(0), kGiB) << text;
+  EXPECT_EQ(ParseRate("2.5Gbit/s").value(), 312'500'000);
+  EXPECT_EQ(ParseRate("80bit/s").value(), 10);
+  EXPECT_EQ(ParseSize("10Gb").value(), 10 * kGiB);
+}
+
+TEST(UnitsTest, RejectsAmbiguousAndInvalidRates) {
+  for (const char* text : {"10gb/s", "10mbps", "10kb", "10b/s", "10gib/s"})
+    EXPECT_THAT(ParseRate(text).status().ToString(), testing::HasSubstr("bits or bytes")) << text;
+  for (const char* text : {"", "/s", "Gb/s", "1bit/s", "1KMbit", "1Xbit", "1ibit", "99999Ebit"})
+    EXPECT_FALSE(ParseRate(text).ok()) << text;
+}
+
 TEST(UnitsTest, RejectsInvalidSizes) {
   for (const char* text : {"", "G", "-1", "1X", "1.5", "1..5G", ".5G", "1e3", "8E", "1GG", " 1", "1 ", "0x10",
                            "99999999999999999999E", "1G/s"}) {
