@@ -44,7 +44,8 @@ enum class FrameType : uint8_t {
   // ClearIntentRequest -> mark. The marks are durable before any region is cleared.
   kClearIntent = 7,
   // AcquireResyncRequest -> nothing. Answered when the disk admits this replica as a resync target. The
-  // admission lasts until kReleaseResync or the end of the stream.
+  // admission lasts until kReleaseResync or the end of the stream. A repeated request ends it too, and waits
+  // for another one, if the disk is resyncing a volume with a lower copy_count.
   kAcquireResync = 8,
   // Also withdraws a waiting kAcquireResync, which is then answered first.
   kReleaseResync = 9,

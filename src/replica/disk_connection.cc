@@ -66,7 +66,7 @@ void DiskConnection::HandleStreamRequest(Frame request) {
       return HandleClearIntent(request);
     case FrameType::kAcquireResync: {
       pb::AcquireResyncRequest message;
-      if (ParseRequest(request, message)) stream_->AcquireResync(header, message.remaining_bytes());
+      if (ParseRequest(request, message)) stream_->AcquireResync(header, message);
       return;
     }
     case FrameType::kReleaseResync:

@@ -23,23 +23,41 @@ void ResyncAdmission::AddCandidate(Candidate candidate) {
   ScheduleAdmission();
 }
 
+bool ResyncAdmission::RenewAdmission(ReplicaId replica_id, uint32_t copy_count) {
+  for (Entry& entry : admitted_) {
+    if (entry.candidate.replica_id == replica_id) entry.candidate.copy_count = copy_count;
+  }
+  if (!HasActiveResyncBelow(copy_count)) return true;
+  CountRareBranch("replica.resync_preempted");
+  RemoveCandidate(replica_id);
+  return false;
+}
+
 void ResyncAdmission::RemoveCandidate(ReplicaId replica_id) {
   const auto has_id = [replica_id](const Entry& entry) { return entry.candidate.replica_id == replica_id; };
   waiting_.remove_if(has_id);
   if (admitted_.remove_if(has_id) > 0) ScheduleAdmission();
 }
 
-double ResyncAdmission::GetRank(const Entry& entry) const {
-  if (config_.admission_order == AdmissionOrder::kArrival) return 0;
-  return std::log2(1.0 + entry.candidate.remaining_bytes) -
-         ToSeconds(loop_.GetTime() - entry.start_time) / ToSeconds(kAgeingHalfLife);
+std::pair<uint32_t, double> ResyncAdmission::GetRank(const Entry& entry) const {
+  const double size_rank = std::log2(1.0 + entry.candidate.remaining_bytes) -
+                           ToSeconds(loop_.GetTime() - entry.start_time) / ToSeconds(kAgeingHalfLife);
+  return {entry.candidate.copy_count, config_.admission_order == AdmissionOrder::kArrival ? 0 : size_rank};
+}
+
+bool ResyncAdmission::HasActiveResyncBelow(uint32_t copy_count) const {
+  return std::ranges::any_of(admitted_, [copy_count](const Entry& entry) {
+    return entry.is_active && entry.candidate.copy_count < copy_count;
+  });
 }
 
 bool ResyncAdmission::CanAdmit(const Entry& entry) const {
+  if (HasActiveResyncBelow(entry.candidate.copy_count)) return false;
   uint32_t active_count = 0;
   bool may_overtake = config_.admission_order == AdmissionOrder::kSmallestFirst;
   for (const Entry& admitted : admitted_) {
-    if (!admitted.is_active) continue;
+    // A resync with more copies stops at its next renewal.
+    if (!admitted.is_active || admitted.candidate.copy_count > entry.candidate.copy_count) continue;
     ++active_count;
     may_overtake &= entry.candidate.remaining_bytes < admitted.candidate.remaining_bytes / kOvertakeRatio;
   }

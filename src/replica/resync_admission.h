@@ -8,13 +8,14 @@
 namespace sidewinder {
 
 // Admits a few resyncs to one target disk at a time, so that volumes become healthy one after another
-// instead of all at the end. It only orders them: BackgroundLimiter sets the pace. See
-// journal/resync-admission.md.
+// instead of all at the end. A volume with fewer copies excludes those with more. It only orders them:
+// BackgroundLimiter sets the pace. See journal/resync-admission.md.
 class ResyncAdmission {
  public:
   struct Candidate {
     ReplicaId replica_id;
     uint64_t remaining_bytes;
+    uint32_t copy_count;  // The readable replicas of its volume.
     // Neither may call this object.
     Task admit_handler;
     // Returns whether the resync has used its admission since the last call. If not, it stays admitted but
@@ -26,6 +27,9 @@ class ResyncAdmission {
 
   // Requires that the replica is neither waiting nor admitted.
   void AddCandidate(Candidate candidate);
+  // Updates the `copy_count` of an admitted replica. Removes the candidate and returns false if an active
+  // resync has a lower one.
+  bool RenewAdmission(ReplicaId replica_id, uint32_t copy_count);
   // Ends the wait or the admission, if any.
   void RemoveCandidate(ReplicaId replica_id);
 
@@ -40,7 +44,8 @@ class ResyncAdmission {
   };
 
   // Lower values go first.
-  double GetRank(const Entry& entry) const;
+  std::pair<uint32_t, double> GetRank(const Entry& entry) const;
+  bool HasActiveResyncBelow(uint32_t copy_count) const;
   bool CanAdmit(const Entry& entry) const;
   void ScheduleAdmission();
   void AdmitCandidates();

@@ -95,7 +95,9 @@ void Stream::AnswerDiskRequest(const FrameHeader& request, absl::StatusOr<Buffer
   reply_handler_(request, std::move(data));
 }
 
-void Stream::AcquireResync(const FrameHeader& request, uint64_t remaining_bytes) {
+void Stream::AcquireResync(const FrameHeader& request, const pb::AcquireResyncRequest& message) {
+  const uint32_t copy_count = std::max(message.copy_count(), 1U);
+  if (is_resync_admitted_) is_resync_admitted_ = disk_.admission.RenewAdmission(replica_.id(), copy_count);
   acquire_requests_.push_back(request);
   if (is_resync_admitted_) return AnswerAcquireRequests();
   if (acquire_requests_.size() > 1) return;
@@ -105,7 +107,7 @@ void Stream::AcquireResync(const FrameHeader& request, uint64_t remaining_bytes)
     AnswerAcquireRequests();
   };
   disk_.admission.AddCandidate(
-      {replica_.id(), remaining_bytes, admit, [this] { return PollResyncActivity(); }});
+      {replica_.id(), message.remaining_bytes(), copy_count, admit, [this] { return PollResyncActivity(); }});
 }
 
 void Stream::ReleaseResync() {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "proto/data.pb.h"
 #include "protocol/frame.h"
 #include "replica/mounted_disk.h"
 
@@ -23,7 +24,7 @@ class Stream {
   // Takes kRead, kWrite, kWriteZeroes and kHash.
   void SubmitDiskRequest(Frame request);
 
-  void AcquireResync(const FrameHeader& request, uint64_t remaining_bytes);
+  void AcquireResync(const FrameHeader& request, const pb::AcquireResyncRequest& message);
   void ReleaseResync();
 
  private:

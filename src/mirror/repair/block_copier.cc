@@ -39,7 +39,7 @@ void BlockCopier::ResumeTargetReads() {
 }
 
 void BlockCopier::StartCopies() {
-  if (outstanding_count_ > kRefillCopyCount || outstanding_bytes_ > kRefillByteCount) return;
+  if (is_paused_ || outstanding_count_ > kRefillCopyCount || outstanding_bytes_ > kRefillByteCount) return;
   target_.difference.PruneDisputedBlocks();
   if (context_.replicas.GetMask(&Replica::IsReadable) == 0 || target_.role() != ReplicaRole::kTarget ||
       !target_.link.IsOpen())
@@ -70,6 +70,21 @@ std::optional<ByteRange> BlockCopier::SelectNextRange() {
   return range;
 }
 
+// A retiring replica goes last, since its disk is worn, full or busy, or its server is the source of a whole
+// drain.
+Replica* BlockCopier::SelectSource(ReplicaMask mask) const {
+  const auto get_rank = [this](const Replica* replica) {
+    const auto failure = last_failure_times_.find(replica->id());
+    const bool has_failed = failure != last_failure_times_.end() &&
+                            context_.clock.GetTime() - failure->second < kFailedSourceTimeout;
+    return std::tuple(has_failed ? failure->second : MonotonicTime::min(), replica->link.IsStalled(),
+                      replica->location().retiring());
+  };
+  const ReplicaSet::List sources =
+      context_.replicas.Select(mask & context_.replicas.GetMask(&Replica::IsReadable));
+  return sources.empty() ? nullptr : std::ranges::min(sources, {}, get_rank);
+}
+
 void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {
   const ReplicaSet& replicas = context_.replicas;
   const ReplicaMask unread_mask = replicas.GetMask([&](const Replica& replica) {
@@ -78,8 +93,8 @@ void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {
   const bool is_verified = !copy->source_ids.empty() && copy->content.damaged_ranges.IsEmpty() &&
                            replicas.GetMask(IsUnprotectedSource) == 0;
   if (is_verified || unread_mask == 0) return WriteContent(copy);
-  const ReplicaSet::List sources = replicas.Select(unread_mask & replicas.GetMask(&Replica::IsReadable));
-  if (sources.empty()) {
+  Replica* source = SelectSource(unread_mask);
+  if (source == nullptr) {
     target_.difference.RecordSourceFailure();
     const ReplicaMask awaited_mask = replicas.GetMask([this](const Replica& replica) {
       return context_.clock.GetTime() - replica.link.transition_time() <= kFailedSourceTimeout;
@@ -89,15 +104,13 @@ void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {
       return WriteContent(copy);
     return AbandonCopy(copy->range);
   }
-  Replica& source = *sources[source_failure_count_ % sources.size()];
-  copy->source_ids.push_back(source.id());
+  copy->source_ids.push_back(source->id());
   ReadAroundDamage(
-      source, copy->range,
+      *source, copy->range,
       std::has_single_bit(replicas.GetInSyncMask()) ? FailedWrites::kInclude : FailedWrites::kReject,
-      scope_.Bind([this, copy, failure_count = source_failure_count_](absl::StatusOr<PartialData> content) {
+      scope_.Bind([this, copy](absl::StatusOr<PartialData> content) {
         if (!content.ok()) {
-          // Concurrent failures count once, or an even number of them would select the same source again.
-          source_failure_count_ = std::max(source_failure_count_, failure_count + 1);
+          last_failure_times_[copy->source_ids.back()] = context_.clock.GetTime();
           if (RecordSourceFailure(copy->source_ids.back(), content.status()) && !copy->content.data.empty())
             return ReadNextSource(copy);
           return AbandonCopy(copy->range);

@@ -24,6 +24,10 @@ class BlockCopier {
 
   // Fills the copy window, unless it is nearly full. Finished copies refill it.
   void StartCopies();
+  // While it is paused, no further copy starts. StartCopies continues after the pause.
+  void SetPaused(bool is_paused) { is_paused_ = is_paused; }
+  // Returns the readable replica of `mask` that a copy should read first, or null.
+  Replica* SelectSource(ReplicaMask mask) const;
   // Continues the copies that wait for writes to the target. Call it at each wake-up.
   void ResumeTargetReads();
   bool IsIdle() const { return outstanding_count_ == 0; }
@@ -67,7 +71,8 @@ class BlockCopier {
   bool is_copying_discards_ = false;
   int outstanding_count_ = 0;
   uint64_t outstanding_bytes_ = 0;
-  uint64_t source_failure_count_ = 0;  // Also selects the source.
+  bool is_paused_ = false;
+  std::map<ReplicaId, MonotonicTime> last_failure_times_;  // Of the reads from each source.
   MonotonicTime next_pass_time_;
   BlockSet blocked_blocks_;  // Their last copy met a dispute or an unverifiable sector.
   MonotonicTime blocked_retry_time_;

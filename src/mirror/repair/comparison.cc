@@ -87,7 +87,7 @@ BlockSet Comparison::ExtractPartlyAllocatedBlocks() {
 }
 
 void Comparison::StartHashing() {
-  while (outstanding_count_ < kMaxOutstandingRanges && !IsInterrupted()) {
+  while (outstanding_count_ < kMaxOutstandingRanges && !is_paused_ && !IsInterrupted()) {
     const std::optional<ByteRange> range = remaining_blocks_.FindRun(0, kMaxDataLength);
     if (!range) return;
     remaining_blocks_.Remove(*range);

@@ -39,6 +39,8 @@ class Comparison {
 
   // Requires HasAllocation(). Idempotent.
   void StartHashing();
+  // While it is paused, no further range is hashed. StartHashing continues after the pause.
+  void SetPaused(bool is_paused) { is_paused_ = is_paused; }
 
   // True if a stream ended or a write diverged. No more outcomes follow.
   bool IsInterrupted() const;
@@ -83,6 +85,7 @@ class Comparison {
   BlockSet allocated_everywhere_;
   int missing_allocation_count_;
   int outstanding_count_ = 0;
+  bool is_paused_ = false;
   bool has_allocation_error_ = false;
   CallbackScope scope_;
 };

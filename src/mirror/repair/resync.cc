@@ -1,7 +1,5 @@
 #include "mirror/repair/resync.h"
 
-#include "protocol/messages.h"
-
 namespace sidewinder {
 namespace {
 
@@ -39,7 +37,7 @@ void Resync::Advance() {
     if (!PrepareComparison()) return;
     // Other resyncs of the disk must not wait for this one.
     if (!comparison_ && !target_.difference.dirty_blocks().IsEmpty() && copier_.IsBlocked())
-      return ReleaseAdmission();
+      return admission_.ReleaseAdmission();
     if (comparison_ || !target_.difference.dirty_blocks().IsEmpty() || !copier_.IsIdle())
       return TransferBlocks();
     StartJoining();
@@ -69,11 +67,12 @@ bool Resync::PrepareComparison() {
     if (target_.difference.unverified_blocks().IsEmpty()) return true;
     // A comparison could overtake an outdated copy on the target.
     if (!copier_.IsIdle()) return false;
-    const ReplicaMask source_mask = std::bit_floor(context_.replicas.GetMask(&Replica::IsReadable));
-    if (source_mask == 0 || !CheckWritesCompleted(target_.difference.last_missed_sequence())) return false;
+    const Replica* source = copier_.SelectSource(kAllReplicasMask);
+    if (source == nullptr || !CheckWritesCompleted(target_.difference.last_missed_sequence())) return false;
     is_comparison_prepared_ = false;
     comparison_.emplace(
-        context_, write_path_, source_mask | target_.mask(), target_.difference.unverified_blocks().Clone(),
+        context_, write_path_, source->mask() | target_.mask(),
+        target_.difference.unverified_blocks().Clone(),
         [this](const BlockSet& blocks) { target_.difference.RecordEqualBlocks(blocks); },
         [this](ByteRange range, Comparison::Outcome outcome) {
           const bool is_equal = outcome == Comparison::Outcome::kEqual;
@@ -94,30 +93,17 @@ bool Resync::PrepareComparison() {
 }
 
 void Resync::TransferBlocks() {
-  if (admission_ == Admission::kGranted) {
-    if (comparison_) comparison_->StartHashing();
-    copier_.StartCopies();
-    progress_recorder_.Advance();
-  } else if (admission_ == Admission::kNone) {
-    admission_ = Admission::kRequested;
-    pb::AcquireResyncRequest request;
-    request.set_remaining_bytes(target_.difference.GetRemainingByteCount());
-    target_.link.Send({.type = FrameType::kAcquireResync}, SerializeMessage(request),
-                      admission_scope_.Bind([this](const FrameHeader&, const Frame& reply) {
-                        admission_ = IsSuccessful(reply) ? Admission::kGranted : Admission::kNone;
-                      }));
-  }
-}
-
-void Resync::ReleaseAdmission() {
-  if (std::exchange(admission_, Admission::kNone) != Admission::kNone) {
-    admission_scope_.Reset();
-    target_.link.Send({.type = FrameType::kReleaseResync}, {}, [](const FrameHeader&, const Frame&) {});
-  }
+  const bool is_admitted = admission_.AcquireAdmission();
+  copier_.SetPaused(!is_admitted);
+  if (comparison_) comparison_->SetPaused(!is_admitted);
+  if (!is_admitted) return;
+  if (comparison_) comparison_->StartHashing();
+  copier_.StartCopies();
+  progress_recorder_.Advance();
 }
 
 void Resync::StartJoining() {
-  ReleaseAdmission();
+  admission_.ReleaseAdmission();
   if (!context_.clock.CheckDeadline(target_.ejections.GetEarliestRejoinTime())) return;
   // Once the target is required, new writes wait behind the acknowledged ones that it has yet to store.
   if (write_path_.pacer().IsBehind(target_) || target_.link.IsStalled() ||

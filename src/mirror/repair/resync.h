@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "mirror/membership/membership.h"
+#include "mirror/repair/admission_lease.h"
 #include "mirror/repair/block_copier.h"
 #include "mirror/repair/comparison.h"
 #include "mirror/repair/progress_recorder.h"
@@ -27,12 +28,9 @@ class Resync {
   }
 
  private:
-  enum class Admission { kNone, kRequested, kGranted };
-
   // Returns false while the allocation, and so the amount of work, is unknown.
   bool PrepareComparison();
   void TransferBlocks();
-  void ReleaseAdmission();
   void StartJoining();
   // Returns true if every write up to `sequence` has completed, and otherwise requests a wake-up.
   bool CheckWritesCompleted(uint64_t sequence);
@@ -41,13 +39,12 @@ class Resync {
   WritePath& write_path_;
   Membership& membership_;
   Replica& target_;
-  Admission admission_ = Admission::kNone;
+  AdmissionLease admission_{context_, target_};
   std::optional<Comparison> comparison_;
   bool is_comparison_prepared_ = false;
   uint64_t join_sequence_ = 0;  // The last write that was submitted before the target was required.
   BlockCopier copier_;
   ProgressRecorder progress_recorder_;
-  CallbackScope admission_scope_;
 };
 
 }  // namespace sidewinder

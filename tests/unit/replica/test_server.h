@@ -58,9 +58,10 @@ inline Frame MakeRecordRequest(const pb::StreamId& stream, uint64_t proposal_num
   return MakeMessageRequest(FrameType::kStoreRecord, message);
 }
 
-inline Frame MakeAcquireRequest(uint64_t remaining_bytes) {
+inline Frame MakeAcquireRequest(uint64_t remaining_bytes, uint32_t copy_count = 1) {
   pb::AcquireResyncRequest message;
   message.set_remaining_bytes(remaining_bytes);
+  message.set_copy_count(copy_count);
   return MakeMessageRequest(FrameType::kAcquireResync, message);
 }
 
