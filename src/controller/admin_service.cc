@@ -2,6 +2,7 @@
 #include "controller/grpc_services.h"
 #include "controller/operations/access_operations.h"
 #include "controller/operations/attachment_operations.h"
+#include "controller/operations/maintenance_operations.h"
 #include "controller/operations/node_operations.h"
 #include "controller/operations/orphaned_replicas.h"
 #include "controller/operations/request_history.h"
@@ -53,6 +54,7 @@ class AdminService final : public admin::AdminService::Service {
                   FleetView(context).ListServers(request, Freshness::kLive))
   SW_ADMIN_METHOD(ListHosts, Empty, ListHostsReply, FleetView(context).ListHosts(Freshness::kLive))
   SW_ADMIN_METHOD(DrainServer, DrainServerRequest, Server, sidewinder::DrainServer(context, request))
+  SW_ADMIN_METHOD(SetMaintenance, SetMaintenanceRequest, Empty, sidewinder::SetMaintenance(context, request))
   SW_ADMIN_METHOD(CheckOkToStop, CheckOkToStopRequest, CheckOkToStopReply,
                   sidewinder::CheckOkToStop(context, request))
   SW_ADMIN_METHOD(DeclareServerLost, DeclareServerLostRequest, DeclareServerLostReply,

@@ -39,6 +39,7 @@ enum Check {
   kVolumeDegraded,
   kServerDown,
   kServerStalled,
+  kServerMaintenance,
   kDiskFailed,
   kDiskBeingChecked,
   kDiskBadBlocks,
@@ -94,6 +95,8 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
     {"SERVER_DOWN", HealthCheck::WARNING, "servers down", "start the server, or declare it lost"},
     {"SERVER_STALLED", HealthCheck::WARNING, "servers with a stalled disk",
      "check the disks and their controller"},
+    {"SERVER_MAINTENANCE", HealthCheck::WARNING, "servers in maintenance, whose outage starts no rebuild",
+     "`server show` prints when it expires; end it sooner with `server maintenance --end`"},
     {"DISK_FAILED", HealthCheck::WARNING, "failed disks", "replace the disk"},
     {"DISK_BEING_CHECKED", HealthCheck::WARNING, "new disks that are read in full before they are formatted",
      "wait; the server's log shows the progress"},
@@ -166,6 +169,7 @@ Server DescribeReport(const pb::ServerRecord& server, const Topology& topology,
   description.set_replica_count(topology.GetServerProvisioning(registration.name()).replica_count);
   description.set_draining(server.draining());
   description.set_lost(server.lost());
+  description.set_maintenance_end_unix_milliseconds(server.maintenance().end_unix_milliseconds());
   description.set_version(registration.version());
   *description.mutable_orphaned_replicas() = server.orphaned_replicas();
   for (const auto& disk_report : report.disks()) {
@@ -194,6 +198,7 @@ void CountServer(const Server& server, ClusterStatus& status, Findings& findings
   status.set_allocated_bytes(status.allocated_bytes() + server.allocated_bytes());
   status.set_provisioned_bytes(status.provisioned_bytes() + server.provisioned_bytes());
   findings.AddIf(is_down, kServerDown, server.name());
+  findings.AddIf(server.maintenance_end_unix_milliseconds() != 0, kServerMaintenance, server.name());
   findings.AddIf(!server.orphaned_replicas().empty(), kReplicasOrphaned, server.name());
   findings.AddIf(server.state() == Server::STALLED, kServerStalled, server.name());
   for (const auto& disk : server.disks()) {

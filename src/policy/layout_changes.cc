@@ -36,7 +36,8 @@ absl::Status GrowVolume(pb::VolumeRecord& volume, uint64_t size_bytes, uint64_t 
 }
 
 absl::Status AddReplacement(pb::VolumeRecord& volume, ReplicaId old_replica_id,
-                            const pb::ReplicaLocation& replacement, uint64_t unix_milliseconds) {
+                            const pb::ReplicaLocation& replacement, uint64_t unix_milliseconds,
+                            bool is_for_outage) {
   if (FindReplica(volume, replacement.replica_id()) != nullptr) return absl::OkStatus();
   const pb::ReplicaLocation* old_replica = FindReplica(volume, old_replica_id);
   const bool is_needed = old_replica_id == 0 ? ListKeptReplicas(volume).size() < 2
@@ -55,13 +56,26 @@ absl::Status AddReplacement(pb::VolumeRecord& volume, ReplicaId old_replica_id,
                     volume.layout().replicas_size()));
   }
   for (auto& replica : *volume.mutable_layout()->mutable_replicas()) {
-    if (replica.replica_id() == old_replica_id) replica.set_retiring(true);
+    if (replica.replica_id() != old_replica_id) continue;
+    replica.set_retiring(true);
+    replica.set_is_replaced_for_outage(is_for_outage);
   }
   *volume.mutable_layout()->add_replicas() = replacement;
   volume.add_incomplete_replica_ids(replacement.replica_id());
   UpdateMismatchFlag(volume, unix_milliseconds);  // An earlier release may have stored the scrub.
   RaiseLayoutRevision(volume, unix_milliseconds);
   return absl::OkStatus();
+}
+
+void CancelMove(pb::VolumeRecord& volume, ReplicaId old_replica_id, ReplicaId replacement_id,
+                uint64_t unix_milliseconds) {
+  if (IsInSync(volume.membership(), replacement_id)) return;
+  for (auto& replica : *volume.mutable_layout()->mutable_replicas()) {
+    if (replica.replica_id() != old_replica_id && replica.replica_id() != replacement_id) continue;
+    replica.set_retiring(replica.replica_id() == replacement_id);
+    replica.clear_is_replaced_for_outage();
+  }
+  RaiseLayoutRevision(volume, unix_milliseconds);
 }
 
 void RemoveStaleReplica(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds) {

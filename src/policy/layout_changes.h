@@ -16,7 +16,13 @@ absl::Status GrowVolume(pb::VolumeRecord& volume, uint64_t size_bytes, uint64_t 
 // `old_replica_id` is 0 for a volume that lacks a second replica. FailedPrecondition if that replica is gone
 // or already retiring, if the second replica has to come first, or if the layout is full.
 absl::Status AddReplacement(pb::VolumeRecord& volume, ReplicaId old_replica_id,
-                            const pb::ReplicaLocation& replacement, uint64_t unix_milliseconds);
+                            const pb::ReplicaLocation& replacement, uint64_t unix_milliseconds,
+                            bool is_for_outage = false);
+
+// Keeps the retiring `old_replica_id`, and marks its replacement as retiring. Has no effect once the stored
+// set names `replacement_id`.
+void CancelMove(pb::VolumeRecord& volume, ReplicaId old_replica_id, ReplicaId replacement_id,
+                uint64_t unix_milliseconds);
 
 // Takes a replica that is outside the stored set out of the layout. Its data is kept.
 void RemoveStaleReplica(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds);

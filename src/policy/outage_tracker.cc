@@ -15,7 +15,8 @@ bool IsServerWorking(const Topology& topology, const pb::ServerRecord& server) {
 bool AreRebuildsSuspended(const Topology& topology, const ControlPolicy& policy) {
   size_t unavailable_count = topology.ListUnregisteredServers().size();
   for (const auto& [name, server] : topology.servers) {
-    unavailable_count += !server->lost() && topology.GetServerProvisioning(name).replica_count > 0 &&
+    unavailable_count += !server->lost() && !server->has_maintenance() &&
+                         topology.GetServerProvisioning(name).replica_count > 0 &&
                          !IsServerWorking(topology, *server);
   }
   return unavailable_count > std::max(1.0, policy.max_unavailable_server_fraction * topology.servers.size());
@@ -43,7 +44,9 @@ void OutageTracker::ObserveTopology(const Topology& topology, const ControlPolic
     if (is_suspended && !is_working) continue;
     for (const auto& disk : server->report().disks()) {
       if (is_working && disk.state() == pb::DiskReport::UP) continue;
-      continue_timer({name, disk.disk_id()}, previous_outages, outage_start_times_, policy.rebuild_delay);
+      // The timer runs during a maintenance, so a server that has not returned by its end is rebuilt at once.
+      continue_timer({name, disk.disk_id()}, previous_outages, outage_start_times_,
+                     server->has_maintenance() ? Duration::max() : policy.rebuild_delay);
       if (is_working && disk.state() == pb::DiskReport::FAILED) {
         continue_timer({name, disk.disk_id()}, previous_failures, failure_start_times_,
                        policy.failed_disk_rebuild_delay);

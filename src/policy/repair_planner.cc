@@ -58,7 +58,8 @@ std::optional<RepairStep> PlanLocationUpdate(const pb::VolumeRecord& volume, con
 // Gives up a move whose stale replacement `replica_id` has to be replaced, if the old replica still
 // works. A stale one only replaces one that is unreachable, since the two would otherwise take turns.
 std::optional<RepairStep> PlanMoveCancellation(const pb::VolumeRecord& volume, const VolumeHealth& health,
-                                               const Placer& placer, ReplicaId replica_id) {
+                                               const Placer& placer, ReplicaId replica_id,
+                                               const char* reason) {
   if (IsInSync(volume.membership(), replica_id)) return std::nullopt;
   const bool is_unreachable = std::ranges::any_of(health.replicas, [&](const ReplicaAssessment& replica) {
     return replica.location->replica_id() == replica_id && !replica.IsReachable();
@@ -67,8 +68,10 @@ std::optional<RepairStep> PlanMoveCancellation(const pb::VolumeRecord& volume, c
     if (replica.location->retiring() && (replica.IsSource() || (is_unreachable && replica.IsReachable())) &&
         placer.FindPeerConflict(replica.location->server(), MakeReplacementRequest(volume, replica_id)) ==
             nullptr)
-      return RepairStep{
-          .kind = Kind::kCancelMove, .replica = *replica.location, .old_replica_id = replica_id};
+      return RepairStep{.kind = Kind::kCancelMove,
+                        .replica = *replica.location,
+                        .old_replica_id = replica_id,
+                        .reason = reason};
   }
   return std::nullopt;
 }
@@ -122,6 +125,7 @@ std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, M
     const VolumeHealth health = AssessVolume(*volume, topology);
     std::optional<RepairStep> step = PlanLocationUpdate(*volume, topology);
     if (!step) step = PlanLayoutCleanup(*volume, health, topology);
+    if (!step) step = PlanRebuildCancellation(*volume, health, topology);
     if (!step) step = PlanReplacement(*volume, health, topology);
     if (!step) step = PlanAttachment(*volume, health, topology, current_time, unix_milliseconds);
     const bool is_urgent = health.available_copy_count < 2;
@@ -217,7 +221,6 @@ const char* RepairPlanner::FindRebuildReason(const ReplicaAssessment& replica) c
 
 const char* RepairPlanner::FindReplacementReason(const ReplicaAssessment& replica,
                                                  const Topology& topology) const {
-  if (replica.location->retiring()) return nullptr;
   if (const char* reason = FindRebuildReason(replica)) return reason;
   if (IsDiskWornOut(topology.GetDiskReport(*replica.location))) return "the disk has too many bad blocks";
   const pb::ServerRecord* server = topology.FindServer(replica.location->server());
@@ -248,6 +251,29 @@ std::optional<RepairStep> RepairPlanner::PlanStaleRemoval(const pb::VolumeRecord
   return RepairStep{.kind = Kind::kRemoveStale, .replica = *least_useful.location};
 }
 
+// Gives up a rebuild once the replica whose outage has caused it is in sync again, and no other one is
+// needed.
+std::optional<RepairStep> RepairPlanner::PlanRebuildCancellation(const pb::VolumeRecord& volume,
+                                                                 const VolumeHealth& health,
+                                                                 Topology& topology) {
+  if (std::ranges::none_of(volume.layout().replicas(), &pb::ReplicaLocation::is_replaced_for_outage))
+    return std::nullopt;
+  ReplicaId replacement_id = 0;
+  for (const ReplicaAssessment& replica : health.replicas) {
+    const pb::ReplicaLocation& location = *replica.location;
+    if (replacement_id == 0 && !location.retiring() &&
+        ContainsId(volume.incomplete_replica_ids(), location.replica_id())) {
+      replacement_id = location.replica_id();
+    } else if (!IsReplicaReliable(replica, topology) || FindReplacementReason(replica, topology) != nullptr ||
+               location.retiring() != location.is_replaced_for_outage()) {
+      return std::nullopt;
+    }
+  }
+  if (replacement_id == 0 || !health.is_in_sync_set_known) return std::nullopt;
+  return PlanMoveCancellation(volume, health, Placer(topology, policy_.overcommit_ratio, random_),
+                              replacement_id, "the replica has returned, and is in sync");
+}
+
 std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord& volume,
                                                          const VolumeHealth& health, Topology& topology) {
   if (!health.HasReadableReplica()) return std::nullopt;
@@ -263,7 +289,9 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
       request.excluded_servers.push_back(FindReplica(volume, old_replica_id)->server());
     Placer placer(topology, policy_.overcommit_ratio, random_);
     const auto location = placer.PlaceReplica(request);
-    if (!location.ok()) return PlanMoveCancellation(volume, health, placer, old_replica_id);
+    if (!location.ok())
+      return PlanMoveCancellation(volume, health, placer, old_replica_id,
+                                  "its target is unusable, and no other disk can take the replica");
     if (health.replicas.size() >= kFullLayoutReplicaCount)
       return PlanStaleRemoval(volume, health, needs_rebuild);
     topology.CountReplica(*location, volume.layout().size_bytes(), 1);
@@ -273,11 +301,14 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
   };
   if (ListKeptReplicas(volume).size() < 2) return plan_step(0, "the volume has one replica");
   for (const ReplicaAssessment& replica : health.replicas) {
+    if (replica.location->retiring()) continue;
     const char* reason = FindReplacementReason(replica, topology);
-    if (lacks_working_disk && replica.is_read_only && !replica.location->retiring())
-      reason = "the disk is read-only";
+    if (lacks_working_disk && replica.is_read_only) reason = "the disk is read-only";
     if (reason == nullptr) continue;
-    if (auto step = plan_step(replica.location->replica_id(), reason)) return step;
+    std::optional<RepairStep> step = plan_step(replica.location->replica_id(), reason);
+    if (!step) continue;
+    step->is_for_outage = replica.condition == ReplicaCondition::kUnreachable;
+    return step;
   }
   return std::nullopt;
 }
@@ -352,15 +383,11 @@ absl::Status ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step, u
       RaiseLayoutRevision(volume, unix_milliseconds);
       break;
     case Kind::kReplace:
-      SW_RETURN_IF_ERROR(AddReplacement(volume, step.old_replica_id, step.replica, unix_milliseconds));
+      SW_RETURN_IF_ERROR(
+          AddReplacement(volume, step.old_replica_id, step.replica, unix_milliseconds, step.is_for_outage));
       break;
     case Kind::kCancelMove:
-      if (IsInSync(volume.membership(), step.old_replica_id)) break;
-      for (auto& replica : *volume.mutable_layout()->mutable_replicas()) {
-        if (replica.replica_id() == step.replica.replica_id()) replica.clear_retiring();
-        if (replica.replica_id() == step.old_replica_id) replica.set_retiring(true);
-      }
-      RaiseLayoutRevision(volume, unix_milliseconds);
+      CancelMove(volume, step.replica.replica_id(), step.old_replica_id, unix_milliseconds);
       break;
     case Kind::kAttach:
       SW_RETURN_IF_ERROR(AssignHost(volume, step.host, AttachKind::kRepair, unix_milliseconds));

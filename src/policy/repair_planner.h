@@ -23,7 +23,8 @@ struct RepairStep {
   SharedVolume volume;  // The record that the step was planned for.
   pb::ReplicaLocation replica;
   ReplicaId old_replica_id = 0;  // The replica that retires.
-  std::string reason;            // For kReplace.
+  std::string reason;            // For kReplace and kCancelMove.
+  bool is_for_outage = false;    // For kReplace: the old replica is only unreachable, and may return.
   std::string host;
   pb::MoveCause cause = pb::MOVE_CAUSE_OTHER;  // For kReplace.
 };
@@ -52,6 +53,8 @@ class RepairPlanner {
   const char* FindReplacementReason(const ReplicaAssessment& replica, const Topology& topology) const;
   std::optional<RepairStep> PlanStaleRemoval(const pb::VolumeRecord& volume, const VolumeHealth& health,
                                              bool is_rebuild) const;
+  std::optional<RepairStep> PlanRebuildCancellation(const pb::VolumeRecord& volume,
+                                                    const VolumeHealth& health, Topology& topology);
   std::optional<RepairStep> PlanReplacement(const pb::VolumeRecord& volume, const VolumeHealth& health,
                                             Topology& topology);
   std::optional<RepairStep> PlanAttachment(const pb::VolumeRecord& volume, const VolumeHealth& health,

@@ -22,6 +22,7 @@ std::string FormatServerTable(const Arguments& arguments, const admin::ListServe
   for (const Server& server : reply.servers()) {
     const std::string state = FormatState(arguments, Server::State_Name(server.state())) +
                               (server.lost() ? ",lost" : "") + (server.draining() ? ",draining" : "") +
+                              (server.maintenance_end_unix_milliseconds() != 0 ? ",maintenance" : "") +
                               (server.refreshed() ? "" : " (not refreshed)");
     rows.push_back({server.name(), state, FormatOptionalText(server.failure_domain()),
                     std::to_string(server.disks_size()), std::to_string(server.replica_count()),
@@ -93,6 +94,8 @@ absl::Status ShowServer(const Arguments& arguments, AdminClient& client) {
   SW_ASSIGN_OR_RETURN(const auto reply, FetchServer(arguments, client));
   const Server& server = reply.servers(0);
   std::string text = FormatServerTable(arguments, reply) + "\n\n" + FormatDiskTable(arguments, server);
+  if (const uint64_t end_time = server.maintenance_end_unix_milliseconds())
+    text += "\n\nIn maintenance until " + FormatUnixTime(end_time * 1ms);
   if (!server.orphaned_replicas().empty()) text += "\n\n" + FormatOrphanTable(server);
   return PrintMessage(arguments, server, text);
 }
@@ -146,6 +149,30 @@ absl::Status DrainServer(const Arguments& arguments, AdminClient& client) {
         server.name(), fmt::join(server.kept_lost_volumes(), ", "));
   }
   return PrintMessage(arguments, server, fmt::format("Drained {}.", target));
+}
+
+absl::Status SetMaintenance(const Arguments& arguments, AdminClient& client) {
+  if (arguments.IsGiven("--duration") == arguments.IsGiven("--end"))
+    return absl::InvalidArgumentError("exactly one of --duration and --end is required");
+  admin::SetMaintenanceRequest request;
+  for (const std::string& server : arguments.GetCommaSeparated("SERVER")) request.add_servers(server);
+  request.set_end(arguments.IsGiven("--end"));
+  const Duration duration = request.end() ? 0s : arguments.GetDuration("--duration");
+  request.set_duration_milliseconds(duration / 1ms);
+  SW_RETURN_IF_ERROR(client.Call(&AdminStub::SetMaintenance, request).status());
+  const auto servers = fmt::format("{}", fmt::join(request.servers(), ", "));
+  return PrintConfirmation(arguments, request.end() ? fmt::format("Ended the maintenance of {}.", servers)
+                                                    : fmt::format("Postponed the rebuilds of {} for {}.",
+                                                                  servers, FormatDuration(duration)));
+}
+
+Command DefineMaintenanceCommand() {
+  return {
+      "maintenance",
+      "Postpone the rebuilds that an outage of servers would start",
+      BindAdminClient(SetMaintenance),
+      {MakePositional("SERVER", "Names of the servers").SetRepeated(),
+       MakeOption("--duration", kDuration, "For this long, from 1s to 7d"), MakeFlag("--end", "End it now")}};
 }
 
 absl::Status CheckOkToStop(const Arguments& arguments, AdminClient& client) {
@@ -276,6 +303,7 @@ std::vector<Command> DefineServerSubcommands() {
        {server, MakeOption("--disk", kInteger, "Index of one disk; default: all"),
         MakeFlag("--cancel", "Allow placement on it again"),
         MakeFlag("--wait", "Return when it holds no replica"), MakeTimeoutOption()}},
+      DefineMaintenanceCommand(),
       {"ok-to-stop",
        "Fail, and list them, if volumes would lose their last in-sync replica",
        BindAdminClient(CheckOkToStop),

@@ -4,6 +4,7 @@
 
 #include "controller/leader/restore_recovery.h"
 #include "controller/leader/server_audit.h"
+#include "controller/operations/maintenance_operations.h"
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/restore_operations.h"
 #include "controller/operations/volume_operations.h"
@@ -88,6 +89,7 @@ Duration LeaderLoop::RunOnce() {
     SubmitJob(jobs_, "repair volume " + step.volume->layout().name(),
               [this, step] { return ExecuteRepairStep(context_, step).status(); });
   }
+  StartMaintenanceExpiry(fleet.topology);
   StartReclamation(fleet.topology);
   StartLabelUpdates(fleet);
   StartScrubs(fleet);
@@ -128,6 +130,14 @@ void LeaderLoop::StartAudits(const FleetSnapshot& fleet) {
       return status;
     };
     SubmitJob(audits_, "audit server " + name, run_audit);
+  }
+}
+
+void LeaderLoop::StartMaintenanceExpiry(const Topology& topology) {
+  for (const auto& [server, maintenance_id] :
+       term_->maintenance_timer.FindExpiredMaintenance(topology, GetMonotonicTime(), GetUnixMilliseconds())) {
+    SubmitJob(jobs_, "end the maintenance of " + server,
+              std::bind_front(EndExpiredMaintenance, context_, server, maintenance_id));
   }
 }
 

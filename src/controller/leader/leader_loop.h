@@ -7,6 +7,7 @@
 #include "controller/leader/server_audit.h"
 #include "controller/work_queue.h"
 #include "policy/repair_planner.h"
+#include "policy/server_maintenance.h"
 
 namespace sidewinder {
 
@@ -33,11 +34,13 @@ class LeaderLoop {
     std::set<VolumeId> scrubbed_volume_ids;
     absl::flat_hash_map<VolumeId, uint64_t> scrub_attempt_times;  // In Unix milliseconds.
     std::set<std::string> failing_check_codes;
+    MaintenanceTimer maintenance_timer;
   };
 
   Duration RunOnce();
   void SubmitJob(WorkQueue& queue, const std::string& key, WorkQueue::Job job);
   void StartAudits(const FleetSnapshot& fleet);
+  void StartMaintenanceExpiry(const Topology& topology);
   void StartReclamation(const Topology& topology);
   void StartLabelUpdates(const FleetSnapshot& fleet);
   void StartScrubs(const FleetSnapshot& fleet);

@@ -22,11 +22,10 @@ void AddStepEvents(const ControllerContext& context, const RepairStep& step, Tra
                                                                   step.replica.disk_index(), step.reason),
                                             .actor = context.actor}));
   } else if (step.kind == RepairStep::Kind::kCancelMove) {
-    transaction.events.push_back(
-        MakeEvent({.kind = "replica_move_cancelled",
-                   .volume = name,
-                   .server = step.replica.server(),
-                   .detail = "its target is unusable, and no other disk can take the replica"}));
+    transaction.events.push_back(MakeEvent({.kind = "replica_move_cancelled",
+                                            .volume = name,
+                                            .server = step.replica.server(),
+                                            .detail = step.reason}));
   } else if (step.kind == RepairStep::Kind::kAttach) {
     transaction.events.push_back(MakeEvent({.kind = "repair_attached", .volume = name, .host = step.host}));
   }
