@@ -3,17 +3,17 @@
 
 import argparse
 import time
-from contextlib import suppress
+from dataclasses import dataclass
 from typing import NamedTuple, Optional, Sequence
 
 from harness import LoadReport
 from harness.benchmark import Summary, create_argument_parser, log_progress
 from harness.cluster import JsonObject
-from harness.cpu_usage import CpuMeter
-from harness.load import RateMeter
 from harness.metrics import scrape_metrics
+from harness.phase_meter import PhaseMeter
 from harness.reference_scenario import (REFERENCE_BURST_DELAYS, SHARED_SERVER, ReferenceScenario,
                                         add_scenario_arguments, describe_scenario, start_reference_scenario)
+from harness.time_breakdown import add_event_times, add_phase_usage, read_event_times
 from harness.timeline import save_timeline
 
 VOLUMES_PER_IDLE_VOLUME = 20  # Equally many are read-only.
@@ -25,11 +25,19 @@ class StateViolations(NamedTuple):
     volume_without_replica_count: int  # Volumes without an in-sync replica that can serve them.
 
 
+@dataclass(frozen=True)
+class ResyncResult:
+    is_healthy: bool
+    seconds: float
+    burst_seconds: float
+
+
 def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Namespace:
     parser = create_argument_parser("mass_freeze", __doc__)
     add_scenario_arguments(parser)
     parser.add_argument("--freeze-seconds", type=float, default=60, help="length of the freeze")
     parser.add_argument("--steady-seconds", type=float, default=10, help="load at the start and at the end")
+    parser.add_argument("--heal-timeout-seconds", type=float, default=900, help="ends a resync, as a failure")
     parser.add_argument("--survivor-burst", action="store_true",
                         help="a burst with slow survivors lasts through the freeze and the resync")
     parser.add_argument("--burst-factor", type=float, default=10, help="multiplies --rate in that burst")
@@ -80,21 +88,20 @@ def check_states_at_hosts(scenario: ReferenceScenario) -> StateViolations:
 
 
 def start_survivor_burst(scenario: ReferenceScenario, arguments: argparse.Namespace) -> None:
-    scenario.load.start_phase("burst")
     for server in scenario.peer_servers:
         scenario.cluster.run("fault", "slow", server, *REFERENCE_BURST_DELAYS)
     scenario.load.set_rate(arguments.rate * arguments.burst_factor)
     time.sleep(arguments.steady_seconds)
 
 
-def freeze_shared_server(scenario: ReferenceScenario, arguments: argparse.Namespace) -> list[StateViolations]:
+def freeze_shared_server(scenario: ReferenceScenario, meter: PhaseMeter,
+                         arguments: argparse.Namespace) -> list[StateViolations]:
     """Returns at the thaw, with the results of the state checks during the freeze."""
     cluster = scenario.cluster
     if arguments.control_plane_down:
         cluster.run("cluster", "kill", "etcd0")
-    log_progress(f"freezing {SHARED_SERVER}")
-    scenario.load.start_phase("freeze")
-    cluster.run("fault", "freeze", SHARED_SERVER, "--duration", f"{arguments.freeze_seconds}s")
+    meter.start_phase("freeze")
+    scenario.freeze_shared_server(arguments.freeze_seconds)
     freeze_time = time.monotonic()
     if arguments.control_plane_down:
         cluster.run("cluster", "kill", "controller0")  # Was needed to deliver the fault.
@@ -111,10 +118,41 @@ def freeze_shared_server(scenario: ReferenceScenario, arguments: argparse.Namesp
     return violations
 
 
-def continue_burst_in_resync(scenario: ReferenceScenario, arguments: argparse.Namespace) -> None:
-    """Returns when all volumes are healthy, or after --max-resync-burst-seconds."""
-    with suppress(TimeoutError):
-        scenario.cluster.wait_until_healthy(timeout=arguments.max_resync_burst_seconds, interval=1)
+def wait_for_resync(scenario: ReferenceScenario, meter: PhaseMeter,
+                    arguments: argparse.Namespace) -> ResyncResult:
+    cluster = scenario.cluster
+    thaw_time = time.monotonic()
+    log_progress("waiting for the resync")
+    meter.start_phase("resync")
+    if arguments.control_plane_down:
+        cluster.run("cluster", "start", "etcd0", "controller0")
+    if arguments.survivor_burst:
+        cluster.try_wait_until_healthy(arguments.max_resync_burst_seconds, interval=1)
+        meter.start_phase("resync-after-burst")
+        scenario.load.set_rate(arguments.rate)
+    burst_seconds = time.monotonic() - thaw_time
+    is_healthy = cluster.try_wait_until_healthy(arguments.heal_timeout_seconds, interval=0.1)
+    return ResyncResult(is_healthy, time.monotonic() - thaw_time, burst_seconds)
+
+
+def read_back_from_shared_server(scenario: ReferenceScenario) -> None:
+    log_progress(f"reading back from {SHARED_SERVER} alone")
+    scenario.cluster.run("cluster", "kill", *scenario.peer_servers)
+    scenario.load.read_back()
+
+
+def add_state_requirements(summary: Summary, scenario: ReferenceScenario, violations: list[StateViolations],
+                           ejections: list[JsonObject]) -> None:
+    unwritten_volumes = list_unwritten_volumes(scenario)
+    summary.add_requirement("freeze: unwritten volumes not intact",
+                            max(check.degraded_unwritten_volume_count for check in violations))
+    summary.add_requirement("freeze: volumes without an in-sync replica",
+                            max(check.volume_without_replica_count for check in violations))
+    summary.add_requirement("ejections", len(ejections), len(scenario.volumes) - len(unwritten_volumes))
+    summary.add_requirement("ejections of good replicas",
+                            sum(ejection["server"] != SHARED_SERVER for ejection in ejections))
+    summary.add_requirement("ejections in idle or read-only volumes",
+                            sum(ejection["volume"] in unwritten_volumes for ejection in ejections))
 
 
 def add_latencies(summary: Summary, report: LoadReport, has_targets: bool) -> None:
@@ -137,66 +175,49 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     with start_reference_scenario(arguments, idle_volumes=idle_count,
                                   read_only_volumes=read_only_count) as scenario:
         cluster, load = scenario.cluster, scenario.load
-        cpu_meter = CpuMeter(cluster, load)
+        meter = PhaseMeter(cluster, [load])
+        meter.start_phase("initial")
         time.sleep(arguments.steady_seconds)
-        cores_by_role = cpu_meter.measure_cores_by_role()
         if arguments.survivor_burst:
+            meter.start_phase("burst")
             start_survivor_burst(scenario, arguments)
-        rate_meter = RateMeter(load)
-        violations = freeze_shared_server(scenario, arguments)
-        thaw_time = time.monotonic()
-        completed_iops = {"freeze": rate_meter.measure_completed_iops()}
-        log_progress("waiting for the resync")
-        load.start_phase("resync")
-        rate_meter = RateMeter(load)
-        if arguments.control_plane_down:
-            cluster.run("cluster", "start", "etcd0", "controller0")
-        if arguments.survivor_burst:
-            continue_burst_in_resync(scenario, arguments)
-        else:
-            cluster.wait_until_healthy(timeout=900)
-        completed_iops["resync"] = rate_meter.measure_completed_iops()
-        resync_burst_seconds = time.monotonic() - thaw_time
-        if arguments.survivor_burst:
-            load.set_rate(arguments.rate)
-            cluster.wait_until_healthy(timeout=900)
-        resync_seconds = time.monotonic() - thaw_time
+        violations = freeze_shared_server(scenario, meter, arguments)
+        resync = wait_for_resync(scenario, meter, arguments)
         for server in scenario.peer_servers:
             cluster.run("fault", "clear", server)
-        load.start_phase("healthy")
+        meter.start_phase("healthy")
         time.sleep(arguments.steady_seconds)
-        load.drain_requests()
+        meter.start_phase("read-back")
+        load.drain_requests(timeout=60 if resync.is_healthy else 600)
         ejections = cluster.list_ejections()
+        event_times = {kind: read_event_times(cluster, kind, meter.phases[phase].start_unix_seconds)
+                       for kind, phase in (("replica_ejected", "freeze"), ("replica_rejoined", "resync"))}
         shared_server = cluster.list_servers()[SHARED_SERVER]
-        log_progress(f"reading back from {SHARED_SERVER} alone")
-        cluster.run("cluster", "kill", *scenario.peer_servers)
-        load.read_back()
+        if resync.is_healthy:
+            read_back_from_shared_server(scenario)
+        else:
+            load.read_back()
         report = load.stop()
 
     title = (f"Mass freeze: {describe_scenario(arguments)}"
              + f", survivors in a {arguments.burst_factor:g}x burst" * arguments.survivor_burst
              + ", control plane down" * arguments.control_plane_down)
     save_timeline(report, title, arguments.output_directory)
-    unwritten_volumes = list_unwritten_volumes(scenario)
     summary = Summary(title)
     summary.add_load_correctness(report)
-    summary.add_cpu_usage("initial", cores_by_role)
+    for phase, usage in meter.phases.items():
+        add_phase_usage(summary, phase, usage, report)
+    add_event_times(summary, "from the freeze to the last ejection", event_times["replica_ejected"])
+    add_event_times(summary, "from the thaw to the last rejoin", event_times["replica_rejoined"])
     add_latencies(summary, report, has_targets=not arguments.survivor_burst)
-    for phase, iops in completed_iops.items():
-        summary.add_rate_target(phase, iops,
+    for phase in ("freeze", "resync"):
+        summary.add_rate_target(phase, meter.phases[phase].goodput_iops,
                                 arguments.rate * (arguments.burst_factor if arguments.survivor_burst else 1))
-    summary.add_requirement("freeze: unwritten volumes not intact",
-                            max(check.degraded_unwritten_volume_count for check in violations))
-    summary.add_requirement("freeze: volumes without an in-sync replica",
-                            max(check.volume_without_replica_count for check in violations))
-    summary.add_requirement("ejections", len(ejections), arguments.volumes - len(unwritten_volumes))
-    summary.add_requirement("ejections of good replicas",
-                            sum(ejection["server"] != SHARED_SERVER for ejection in ejections))
-    summary.add_requirement("ejections in idle or read-only volumes",
-                            sum(ejection["volume"] in unwritten_volumes for ejection in ejections))
+    add_state_requirements(summary, scenario, violations, ejections)
     if arguments.survivor_burst:
-        summary.add_figure("from the thaw until the burst ends, s", resync_burst_seconds)
-    summary.add_figure("from the thaw until all are healthy, s", resync_seconds,
+        summary.add_figure("from the thaw until the burst ends, s", resync.burst_seconds)
+    summary.add_requirement("resyncs that reached --heal-timeout-seconds", int(not resync.is_healthy))
+    summary.add_figure("from the thaw until all are healthy, s", resync.seconds,
                        f"{shared_server['resync_bytes_total'] >> 20} MiB at a bandwidth of "
                        f"{shared_server['bandwidth_bytes_per_second'] >> 20} MiB/s")
     return summary

@@ -9,6 +9,7 @@ from typing import Iterator, Optional
 from .cluster import Cluster
 from .load import MAX_GUEST_WAIT_MS, LoadReport
 from .paths import BUILD_DIRECTORY, SIDEWINDER_EXECUTABLE
+from .phase_meter import PhaseUsage
 
 FAILED_REQUIREMENT_EXIT_STATUS = 1
 MISSED_TARGET_EXIT_STATUS = 3  # argparse uses 2.
@@ -54,6 +55,9 @@ class Summary:
     def __str__(self) -> str:
         return "\n".join(self._lines)
 
+    def add_heading(self, text: str) -> None:
+        self._lines.append(text)
+
     def add_figure(self, name: str, value: float, note: str = "") -> None:
         text = f"{value:,}" if isinstance(value, int) else f"{value:,.1f}"
         self._lines.append(f"  {name:<52}{text:>12}  {note}".rstrip())
@@ -80,6 +84,11 @@ class Summary:
     def add_cpu_usage(self, phase: str, cores_by_role: dict[str, float]) -> None:
         self.add_figure(f"{phase}: CPU cores", sum(cores_by_role.values()),
                         ", ".join(f"{role} {cores:.1f}" for role, cores in cores_by_role.items()))
+
+    def add_device_operations(self, phase: str, usage: PhaseUsage) -> None:
+        if operations := usage.get_per_request("operations"):
+            self.add_figure(f"{phase}: device operations per request", sum(operations.values()),
+                            usage.describe_operations())
 
     def add_wait_requirement(self, report: LoadReport, phase: Optional[str] = None) -> None:
         self.add_requirement(f"{phase or 'whole run'}: longest wait, ms",

@@ -149,6 +149,14 @@ class Cluster:
             unhealthy = list_unhealthy()
             raise TimeoutError(f"{error}; {len(unhealthy)} are not, including {unhealthy[:3]}") from None
 
+    def try_wait_until_healthy(self, timeout: float, interval: float = 0.5) -> bool:
+        """Returns whether all volumes became healthy within `timeout` seconds."""
+        try:
+            self.wait_until_healthy(timeout=timeout, interval=interval)
+        except TimeoutError:
+            return False
+        return True
+
     def wait_until_ejected(self, names: Collection[str], server: str, timeout: float = 60) -> None:
         """Waits until no volume in `names` has an in-sync replica on `server`."""
         def is_ejected() -> bool:

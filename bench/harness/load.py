@@ -93,6 +93,10 @@ class Load:
     def set_rate(self, requests_per_second: float) -> None:
         self._send_command(f"rate {requests_per_second}")
 
+    def discard_backlog(self) -> None:
+        """Forgets the requests that are due but unsent, because their volume's queue is full."""
+        self._send_command("discard-backlog")
+
     def start_phase(self, name: str) -> None:
         """Reports the requests that become due from now on under `name`."""
         self._send_command(f"phase {name}")

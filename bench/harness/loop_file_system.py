@@ -22,10 +22,11 @@ class LoopFileSystem:
 
     Use it as a context manager."""
 
-    def __init__(self, parent: Optional["LoopFileSystem"] = None) -> None:
-        parent_directory = parent._mount_point if parent else None
+    def __init__(self, parent: Optional["LoopFileSystem"] = None, size: str = "8G") -> None:
+        self._size = size
+        parent_directory = parent.mount_point if parent else None
         self._directory = Path(tempfile.mkdtemp(prefix="sw-loop-", dir=parent_directory))
-        self._mount_point: Path = self._directory / "mount"
+        self.mount_point: Path = self._directory / "mount"
         self._cleanup_process = subprocess.Popen(
             ["sh", "-c", CLEANUP_SCRIPT, self._directory], start_new_session=True,
             stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
@@ -33,10 +34,10 @@ class LoopFileSystem:
     def __enter__(self) -> "LoopFileSystem":
         image = self._directory / "image"
         image.touch()
-        self._mount_point.mkdir()
-        subprocess.run(["mkfs.ext4", "-q", "-b", "4096", "-N", "256", image, "8G"], check=True)
+        self.mount_point.mkdir()
+        subprocess.run(["mkfs.ext4", "-q", "-b", "4096", "-N", "2048", image, self._size], check=True)
         # A journal commit that waits for a stalled device blocks the submission of writes.
-        subprocess.run(["mount", "-o", "loop,commit=1", image, self._mount_point], check=True)
+        subprocess.run(["mount", "-o", "loop,commit=1", image, self.mount_point], check=True)
         return self
 
     def __exit__(self, *exception: object) -> None:
@@ -44,7 +45,7 @@ class LoopFileSystem:
 
     def adopt_path(self, path: Path) -> None:
         """Moves the file or directory `path` onto this file system and leaves a symbolic link to it."""
-        destination = self._mount_point / f"{path.parent.name}-{path.name}"
+        destination = self.mount_point / f"{path.parent.name}-{path.name}"
         subprocess.run(["mv", path, destination], check=True)
         subprocess.run(["sync", "--file-system", destination], check=True)
         path.symlink_to(destination)
@@ -57,6 +58,6 @@ class LoopFileSystem:
 
     def _run_fsfreeze(self, option: str) -> None:
         # On any other directory, fsfreeze would freeze the file system that contains it.
-        if not self._mount_point.is_mount():
-            raise RuntimeError(f"{self._mount_point} is not a mount point")
-        subprocess.run(["fsfreeze", option, self._mount_point], check=True)
+        if not self.mount_point.is_mount():
+            raise RuntimeError(f"{self.mount_point} is not a mount point")
+        subprocess.run(["fsfreeze", option, self.mount_point], check=True)

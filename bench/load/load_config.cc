@@ -44,6 +44,7 @@ absl::Status ValidateLoadConfig(const LoadConfig& config) {
   status.Update(CheckRange("volume_skew", config.volume_skew, 0, 4));
   status.Update(CheckRange("request_size", config.request_size, 0, TrafficPattern::kSegmentSize));
   status.Update(CheckRange("working_set_size", config.working_set_size, 0, kMaxVolumeSize));
+  status.Update(CheckRange("segment_size", config.segment_size, kBlockSize, TrafficPattern::kSegmentSize));
   status.Update(CheckRange("idle_volume_count", config.idle_volume_count, 0, target_count - 1));
   status.Update(CheckRange("read_only_volume_count", config.read_only_volume_count, 0,
                            target_count - config.idle_volume_count));
@@ -51,6 +52,10 @@ absl::Status ValidateLoadConfig(const LoadConfig& config) {
   if (config.request_size % kSectorSize != 0) {
     status.Update(absl::InvalidArgumentError(
         fmt::format("request_size={} is not a multiple of {}", config.request_size, kSectorSize)));
+  }
+  if (config.segment_size % kBlockSize != 0) {
+    status.Update(absl::InvalidArgumentError(
+        fmt::format("segment_size={} is not a multiple of {}", config.segment_size, kBlockSize)));
   }
   return status;
 }

@@ -36,6 +36,9 @@ struct LoadConfig {
   uint64_t request_size = 0;        // 0 selects the reference mix of 512 bytes to 1 MiB.
   // Mean bytes per volume that requests touch, divided like `rate`. Bounds the disk space used.
   uint64_t working_set_size = 8 * kMiB;
+  // The working set consists of segments of this size, spread over the volume. Small ones need much metadata
+  // for little data. A volume's first segment always has 2 MiB, and takes the requests that fit no other.
+  uint64_t segment_size = 2 * kMiB;
   bool prefills_working_set = false;  // Writes it before the run, so that reads find allocated data.
   int idle_volume_count = 0;          // The last targets receive no requests.
   int read_only_volume_count = 0;     // The targets before those receive only reads.

@@ -86,6 +86,10 @@ void LoadGenerator::SetRate(double rate) {
   for (const auto& worker : workers_) worker->SetRate(rate);
 }
 
+void LoadGenerator::DiscardBacklog() {
+  VisitVolumes([](VolumeDriver& volume) { volume.DiscardBacklog(); });
+}
+
 void LoadGenerator::StartPhase(std::string name) {
   phases_.push_back({std::move(name), MonotonicTime::clock::now() - start_time_});
   for (const auto& worker : workers_) {

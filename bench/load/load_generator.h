@@ -24,6 +24,7 @@ class LoadGenerator {
   ~LoadGenerator();  // Abandons outstanding requests.
 
   void SetRate(double rate);
+  void DiscardBacklog();
   void StartPhase(std::string name);
 
   // Until RedirectVolume, resends the volume's failed requests instead of counting errors.

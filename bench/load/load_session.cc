@@ -82,6 +82,10 @@ class LoadSession {
     if (is_command("read-back", 0)) return generator_.ReadBack();
     if (is_command("expect-takeover", 1)) return generator_.ExpectTakeover(words[1]);
     if (is_command("redirect", 2)) return generator_.RedirectVolume(words[1], words[2]);
+    if (is_command("discard-backlog", 0)) {
+      generator_.DiscardBacklog();
+      return absl::OkStatus();
+    }
     if (is_command("phase", 1)) {
       generator_.StartPhase(words[1]);
       return absl::OkStatus();

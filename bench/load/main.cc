@@ -39,6 +39,8 @@ void AddTrafficOptions(CLI::App& app, LoadConfig& config) {
                 "Fixed request size; 0 selects the reference mix");
   AddUnitOption(app, "--working-set", config.working_set_size, ParseSize, FormatSize,
                 "Mean bytes per volume that requests touch");
+  AddUnitOption(app, "--segment-size", config.segment_size, ParseSize, FormatSize,
+                "Size of the working set's segments");
 }
 
 void AddRunOptions(CLI::App& app, LoadConfig& config, LoadSessionConfig& session) {

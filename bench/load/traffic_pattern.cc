@@ -41,8 +41,8 @@ std::vector<double> ComputeVolumeShares(const LoadConfig& config) {
 TrafficPattern::TrafficPattern(const LoadConfig& config, size_t target_index, double share)
     : config_(config),
       is_read_only_(target_index + config.read_only_volume_count >= CountActiveVolumes(config)),
-      segment_count_(std::max<uint64_t>(
-          1, std::llround(share * CountActiveVolumes(config) * config.working_set_size / kSegmentSize))),
+      segment_count_(std::max<uint64_t>(1, std::llround(share * CountActiveVolumes(config) *
+                                                        config.working_set_size / config.segment_size))),
       random_(config.seed ^ ComputeVolumeTag(config.targets[target_index].name)) {}
 
 LoadRequest TrafficPattern::DrawRequest(uint64_t volume_size) {
@@ -52,8 +52,9 @@ LoadRequest TrafficPattern::DrawRequest(uint64_t volume_size) {
   uint64_t segment_index = 0;
   if (DrawBoolean(config_.hot_block_fraction)) {
     offset_limit = std::min(offset_limit, kHotRangeSize);
-  } else {
+  } else if (length <= config_.segment_size) {
     segment_index = random_() % CountSegments(volume_size);
+    offset_limit = GetSegmentSize(segment_index) - length + alignment;
   }
   const uint64_t offset =
       GetSegmentOffset(segment_index, volume_size) + AlignDown(random_() % offset_limit, alignment);
@@ -63,7 +64,7 @@ LoadRequest TrafficPattern::DrawRequest(uint64_t volume_size) {
 std::vector<ByteRange> TrafficPattern::ListSegments(uint64_t volume_size) const {
   std::vector<ByteRange> segments;
   for (uint64_t index = 0; index < CountSegments(volume_size); ++index) {
-    segments.push_back({GetSegmentOffset(index, volume_size), kSegmentSize});
+    segments.push_back({GetSegmentOffset(index, volume_size), GetSegmentSize(index)});
   }
   return segments;
 }

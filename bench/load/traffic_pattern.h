@@ -27,6 +27,9 @@ class TrafficPattern {
 
  private:
   uint64_t CountSegments(uint64_t volume_size) const;
+  uint64_t GetSegmentSize(uint64_t segment_index) const {
+    return segment_index == 0 ? kSegmentSize : config_.segment_size;
+  }
   uint64_t GetSegmentOffset(uint64_t segment_index, uint64_t volume_size) const;
   bool DrawBoolean(double probability);
   uint64_t DrawLength();

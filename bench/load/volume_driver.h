@@ -41,6 +41,8 @@ class VolumeDriver {
 
   // The request is sent by the next DispatchRequests.
   void AddArrival(MonotonicTime due_time);
+  // Forgets the requests that are due, but have never been sent.
+  void DiscardBacklog() { backlog_.clear(); }
   void HandleEvents(uint32_t descriptor_index, uint32_t epoll_events);
   void ConnectIfDisconnected();
   // Sends as many requests as are due and fit the queue depth.
