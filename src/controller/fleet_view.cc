@@ -116,8 +116,15 @@ std::shared_ptr<const pb::ServerRecord> AddDiskFaults(pb::ServerRecord server,
                                                       const pb::ServerReport& live_report) {
   for (pb::DiskReport& disk : *server.mutable_report()->mutable_disks()) {
     const pb::DiskReport* live_disk = FindDiskById(live_report, disk.disk_id());
-    if (disk.state() == pb::DiskReport::UP)
-      disk.set_state(live_disk != nullptr ? live_disk->state() : pb::DiskReport::MOUNTING);
+    if (disk.state() != pb::DiskReport::UP) continue;
+    if (live_disk == nullptr) {
+      disk.set_state(pb::DiskReport::MOUNTING);
+      continue;
+    }
+    // The stored report can be seconds old, so it only adds flags that a remount may have dropped.
+    const pb::DiskReport stored_disk = std::exchange(disk, *live_disk);
+    disk.mutable_rolled_back_replica_ids()->MergeFrom(stored_disk.rolled_back_replica_ids());
+    disk.mutable_damaged_replica_ids()->MergeFrom(stored_disk.damaged_replica_ids());
   }
   server.mutable_report()->set_is_certificate_expired(live_report.is_certificate_expired());
   return std::make_shared<pb::ServerRecord>(std::move(server));

@@ -35,13 +35,20 @@ bool HasParallelDirectWrites(const struct statfs& file_system) {
          uname(&kernel) == 0 && strverscmp(kernel.release, "6.4") >= 0;
 }
 
+DiskFileIdentity GetIdentity(const struct statx& status) {
+  if (S_ISBLK(status.stx_mode)) return {makedev(status.stx_rdev_major, status.stx_rdev_minor)};
+  return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
+}
+
 absl::Status ReadGeometry(DiskFile& file) {
   const int descriptor = file.descriptor.get();
   struct statx status {};
   struct statfs file_system {};
-  if (statx(descriptor, "", AT_EMPTY_PATH, STATX_TYPE | STATX_SIZE | STATX_DIOALIGN, &status) != 0 ||
+  if (statx(descriptor, "", AT_EMPTY_PATH, STATX_TYPE | STATX_INO | STATX_SIZE | STATX_DIOALIGN, &status) !=
+          0 ||
       fstatfs(descriptor, &file_system) != 0)
     return MakeErrnoError("inspect", file.path);
+  file.identity = GetIdentity(status);
   if (S_ISBLK(status.stx_mode)) {
     if (ioctl(descriptor, BLKGETSIZE64, &file.size) != 0 ||
         ioctl(descriptor, BLKSSZGET, &file.sector_size) != 0)
@@ -81,11 +88,10 @@ absl::StatusOr<DiskFile> OpenDiskFile(const std::filesystem::path& path) {
   return file;
 }
 
-bool IsStillAtPath(const DiskFile& file) {
-  struct stat open_file {};
-  struct stat named_file {};
-  return fstat(file.descriptor.get(), &open_file) == 0 && stat(file.path.c_str(), &named_file) == 0 &&
-         open_file.st_dev == named_file.st_dev && open_file.st_ino == named_file.st_ino;
+bool IsDiskAtPath(const DiskFileIdentity& identity, const std::filesystem::path& path) {
+  struct statx status {};
+  return statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE | STATX_INO, &status) == 0 &&
+         GetIdentity(status) == identity;
 }
 
 absl::Status CreateSparseFile(const std::filesystem::path& path, uint64_t size) {

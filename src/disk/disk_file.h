@@ -8,9 +8,18 @@
 
 namespace sidewinder {
 
+// Which block device or regular file a path leads to.
+struct DiskFileIdentity {
+  uint64_t device_number = 0;
+  uint64_t inode_number = 0;  // 0 for a block device, which any of its nodes opens.
+
+  bool operator==(const DiskFileIdentity&) const = default;
+};
+
 // An open and exclusively locked block device or regular file.
 struct DiskFile {
   std::filesystem::path path;
+  DiskFileIdentity identity;
   FileDescriptor descriptor;
   uint64_t size = 0;
   uint32_t sector_size = 0;
@@ -25,8 +34,8 @@ struct DiskFile {
 // as long as the device does.
 absl::StatusOr<DiskFile> OpenDiskFile(const std::filesystem::path& path);
 
-// Whether `file.path` still names the open file. The node of a device that returns is a new file.
-bool IsStillAtPath(const DiskFile& file);
+// Whether opening `path` now would give the disk `identity`. May block for as long as a file system does.
+bool IsDiskAtPath(const DiskFileIdentity& identity, const std::filesystem::path& path);
 
 // Durably creates a sparse file of `size` bytes. Has no effect if `path` exists. May block.
 absl::Status CreateSparseFile(const std::filesystem::path& path, uint64_t size);

@@ -28,11 +28,14 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
   FileQueue(UringEventLoop& loop, DiskFile file) : loop_(loop), file_(std::move(file)) { UpdateThreadPin(); }
 
   const DiskFile& file() const { return file_; }
+  // A disk that has only lost its path is not removed: closing it could destroy the last copy of a volume.
   bool IsRemoved() const {
-    if (is_read_only_ && FileDescriptor(open(file_.path.c_str(), O_RDWR | O_CLOEXEC)).IsOpen()) return true;
+    if (is_read_only_ && IsDiskAtPath(file_.identity, file_.path) &&
+        FileDescriptor(open(file_.path.c_str(), O_RDWR | O_CLOEXEC)).IsOpen())
+      return true;
     if (first_read_error_time_ && loop_.GetTime() - *first_read_error_time_ >= kDeadDescriptorTimeout)
       return true;
-    return last_error_ == ENODEV || last_error_ == ENXIO || (last_error_ != 0 && !IsStillAtPath(file_));
+    return last_error_ == ENODEV || last_error_ == ENXIO;
   }
 
   MonotonicTime GetFileSystemProgressTime() const {
@@ -100,7 +103,7 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
     };
   }
 
-  // Closing the file may block, and so may IsRemoved after an error.
+  // Closing the file may block, and so may IsRemoved if it is read-only. A failing device may block any call.
   void UpdateThreadPin() {
     const bool may_block = is_closed_ || is_read_only_ || last_error_ != 0 || !file_.can_share_thread;
     thread_pin_ = may_block ? loop_.PinToOwnThread() : nullptr;

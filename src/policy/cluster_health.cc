@@ -31,6 +31,7 @@ enum Check {
   kScrubMismatch,
   kDiskFull,
   kBackingStoreFull,
+  kDiskPathLost,
   kRebuildsSuspended,
   kRestoreUnverified,
   kRestoreSearchPending,
@@ -77,6 +78,8 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
     {"DISK_FULL", HealthCheck::CRITICAL, "disks over 95% full", "move or delete volumes"},
     {"BACKING_STORE_FULL", HealthCheck::CRITICAL, "disks whose file system or thin pool is out of space",
      "free or add space there; `server show` prints the disk's path"},
+    {"DISK_PATH_LOST", HealthCheck::CRITICAL, "open disks that a restart of their server would not find",
+     "keep the server running until the path is restored or the replicas have moved"},
     {"REBUILDS_SUSPENDED", HealthCheck::CRITICAL,
      "rebuilds are suspended because many servers are unavailable",
      "restore the servers, or declare them lost"},
@@ -207,6 +210,7 @@ void CountServer(const Server& server, ClusterStatus& status, Findings& findings
     const bool has_failed = report.state() == pb::DiskReport::FAILED && !report.is_being_checked();
     status.set_up_disk_count(status.up_disk_count() + (!is_down && report.state() == pb::DiskReport::UP));
     status.set_failed_disk_count(status.failed_disk_count() + has_failed);
+    findings.AddIf(report.is_path_lost() && !is_down, kDiskPathLost, name);
     findings.AddIf(report.is_being_checked(), kDiskBeingChecked, name);
     findings.AddIf(report.remapped_block_count() > 0, kDiskBadBlocks, name);
     findings.AddIf(!report.damaged_replica_ids().empty(), kDiskDamaged, name);

@@ -125,7 +125,7 @@ const char* Placer::FindPeerConflict(const std::string& name, const PlacementReq
 
 bool Placer::HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& disk,
                          const PlacementRequest& request) const {
-  return disk.state() == pb::DiskReport::UP && !IsDiskWornOut(disk) &&
+  return disk.state() == pb::DiskReport::UP && FindDiskDefect(disk) == nullptr &&
          !IsDiskDraining(server, disk.disk_id()) &&
          std::ranges::count(request.excluded_disk_ids, disk.disk_id()) == 0 &&
          disk.allocated_bytes() < request.max_allocated_fraction * disk.capacity_bytes() &&

@@ -21,7 +21,7 @@ uint64_t GetWritableBytes(const pb::VolumeRecord& volume, const pb::ReplicaLocat
 bool IsReplicaReliable(const ReplicaAssessment& replica, const Topology& topology) {
   return replica.IsSource() && !replica.is_disconnected && !replica.report->has_repairable_damage() &&
          !topology.FindServer(replica.location->server())->report().is_certificate_expired() &&
-         !replica.awaits_repair && !IsDiskWornOut(topology.GetDiskReport(*replica.location));
+         !replica.awaits_repair && FindDiskDefect(topology.GetDiskReport(*replica.location)) == nullptr;
 }
 
 bool HasMismatch(const pb::VolumeRecord& volume) {

@@ -222,7 +222,7 @@ const char* RepairPlanner::FindRebuildReason(const ReplicaAssessment& replica) c
 const char* RepairPlanner::FindReplacementReason(const ReplicaAssessment& replica,
                                                  const Topology& topology) const {
   if (const char* reason = FindRebuildReason(replica)) return reason;
-  if (IsDiskWornOut(topology.GetDiskReport(*replica.location))) return "the disk has too many bad blocks";
+  if (const char* defect = FindDiskDefect(topology.GetDiskReport(*replica.location))) return defect;
   const pb::ServerRecord* server = topology.FindServer(replica.location->server());
   return server != nullptr && IsDiskDraining(*server, replica.location->disk_id()) ? "the disk is draining"
                                                                                    : nullptr;

@@ -43,9 +43,11 @@ enum class ReplicaCondition {
   kLost,     // Declared by an operator.
 };
 
-// True once bad blocks have used half of the spare blocks. Such a disk is emptied.
-inline bool IsDiskWornOut(const pb::DiskReport& disk) {
-  return disk.remapped_block_count() > disk.spare_block_count();
+// Returns why a disk that may still work cannot be relied on, or null. Such a disk is emptied.
+inline const char* FindDiskDefect(const pb::DiskReport& disk) {
+  if (disk.is_path_lost()) return "the disk is no longer at its path";
+  return disk.remapped_block_count() > disk.spare_block_count() ? "the disk has too many bad blocks"
+                                                                : nullptr;
 }
 
 // The nodes of the cluster, their liveness and their load. Copyable.

@@ -36,6 +36,7 @@ ReplicaAssessment AssessReplica(const pb::VolumeRecord& volume, const pb::Replic
   }
   replica.is_read_only = replica.condition == ReplicaCondition::kDiskFailed &&
                          topology.IsReplicaReadOnly(volume, location) && !replica.report->is_rolled_back();
+  replica.is_path_lost = topology.GetDiskReport(location).is_path_lost();
   const bool has_data = replica.condition != ReplicaCondition::kRolledBack &&
                         replica.condition != ReplicaCondition::kMissing &&
                         replica.condition != ReplicaCondition::kLost && !replica.report->is_missing();
@@ -194,8 +195,9 @@ VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topolo
         status != nullptr && status == live_status && !health.replicas.back().report->is_connected();
   }
   const bool is_controller_cut_off = !health.HasSource() && IsCompletingRequests(status);
-  health.available_copy_count = health.CountServers(
-      std::mem_fn(is_controller_cut_off ? &ReplicaAssessment::IsInSync : &ReplicaAssessment::IsSource));
+  health.available_copy_count = health.CountServers([&](const ReplicaAssessment& replica) {
+    return (is_controller_cut_off ? replica.IsInSync() : replica.IsSource()) && !replica.is_path_lost;
+  });
   health.is_in_sync_set_known = IsInSyncSetKnown(volume, topology, live_status);
   health.has_damage =
       volume.unreadable().total_bytes() > 0 || volume.last_scrub().mismatch_bytes() > 0 ||

@@ -21,6 +21,7 @@ struct ReplicaAssessment {
   const pb::AttachmentStatus::Replica* report = nullptr;  // Never null; empty if the owner has sent none.
   ReplicaCondition condition = ReplicaCondition::kAvailable;
   bool is_read_only = false;
+  bool is_path_lost = false;  // It works only until its server exits.
   bool awaits_repair =
       false;  // Its server reports damage, and none of the volume's is known to be beyond repair.
   bool is_disconnected = false;  // From its owner. Known only from a live status.
@@ -37,7 +38,7 @@ struct VolumeHealth {
   pb::admin::Volume::State state = pb::admin::Volume::STALLED;
   // False if an owner may have ejected a replica that counts as in sync here.
   bool is_in_sync_set_known = false;
-  int available_copy_count = 0;  // Servers with an in-sync replica that works.
+  int available_copy_count = 0;  // Servers with an in-sync replica that works and survives a restart.
   bool is_settled = false;       // Healthy but for `has_damage`, which no resync repairs.
   bool has_damage = false;  // Some sector is unreadable on every in-sync replica, or differs between them.
   absl::InlinedVector<ReplicaAssessment, kMaxReplicaCount> replicas;

@@ -15,6 +15,7 @@ absl::StatusOr<std::unique_ptr<DiskPool>> DiskPool::Create(
     const ServerConfig& config, const std::function<void()>& state_change_handler) {
   SW_ASSIGN_OR_RETURN(auto missing_disk_thread, LoopThread::Start("missing-disk"));
   std::unique_ptr<DiskPool> pool(new DiskPool(config, std::move(missing_disk_thread)));
+  pool->paths_.emplace(config.disk_paths, state_change_handler);
   const size_t shared_thread_count =
       config.thread_sharing == ThreadSharing::kNever ? 0 : config.disk_paths.size() / 2;
   SW_ASSIGN_OR_RETURN(
@@ -24,7 +25,7 @@ absl::StatusOr<std::unique_ptr<DiskPool>> DiskPool::Create(
     SW_ASSIGN_OR_RETURN(auto thread, LoopThread::Start(fmt::format("disk{}", index)));
     pool->shared_threads_->AddLoop(*thread);
     pool->workers_.push_back(
-        std::make_unique<DiskWorker>(config, index, std::move(thread), state_change_handler));
+        std::make_unique<DiskWorker>(config, index, std::move(thread), *pool->paths_, state_change_handler));
   }
   return pool;
 }

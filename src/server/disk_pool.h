@@ -33,6 +33,7 @@ class DiskPool {
   // Returns promptly, with older data for a disk whose thread is blocked.
   pb::ServerReport GetReport();
 
+  DiskPathMonitor& paths() { return *paths_; }
   DiskGroup& group() { return group_; }
   DiskWorker& GetWorker(uint32_t disk_index) { return *workers_.at(disk_index); }
 
@@ -45,6 +46,7 @@ class DiskPool {
 
   const ServerConfig& config_;
   DiskGroup group_;
+  std::optional<DiskPathMonitor> paths_;
   std::unique_ptr<SharedThreadPool> shared_threads_;
   std::vector<std::unique_ptr<DiskWorker>> workers_;
   ConnectionTable missing_disk_connections_;  // Used only on `missing_disk_thread_`.

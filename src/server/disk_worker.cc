@@ -31,9 +31,10 @@ absl::Status CreateDiskFile(const std::filesystem::path& path, uint64_t size) {
 }  // namespace
 
 DiskWorker::DiskWorker(const ServerConfig& config, uint32_t disk_index, std::unique_ptr<LoopThread> thread,
-                       std::function<void()> state_change_handler)
+                       DiskPathMonitor& paths, std::function<void()> state_change_handler)
     : config_(config),
       disk_index_(disk_index),
+      paths_(paths),
       state_change_handler_(std::move(state_change_handler)),
       resources_{thread->loop()},
       thread_(std::move(thread)) {}
@@ -89,6 +90,9 @@ pb::DiskReport DiskWorker::WaitForSnapshot(uint64_t snapshot_number, MonotonicTi
   pb::DiskReport report = snapshot_;
   report.set_index(disk_index_);
   report.set_path(GetPath());
+  report.set_is_path_lost(paths_.IsPathLost(disk_index_));
+  if (report.is_path_lost() && report.error().empty())
+    report.set_error("the open disk is no longer at this path, so a restart would not find it");
   if (mount_result_ && !mount_result_->ok()) {
     report.set_state(pb::DiskReport::FAILED);
     report.set_error(std::string(mount_result_->message()));
@@ -168,6 +172,7 @@ absl::Status DiskWorker::OpenDisk() {
     SW_RETURN_IF_ERROR(CreateDiskFile(GetPath(), config_.create_disk_size));
   }
   SW_ASSIGN_OR_RETURN(DiskFile file, OpenDiskFile(GetPath()));
+  paths_.SetOpenDisk(disk_index_, file.identity);
   std::unique_ptr<Disk>& disk = resources_.disk;
   disk = CreateFileDisk(resources_.loop, std::move(file));
   if (config_.simulate_power_loss) disk = CreateVolatileCacheDisk(resources_.loop, std::move(disk));
@@ -184,6 +189,7 @@ void DiskWorker::CloseDisk() {
   service_.reset();
   resources_.fault_disk = nullptr;
   resources_.disk.reset();
+  paths_.SetOpenDisk(disk_index_, std::nullopt);
 }
 
 void DiskWorker::ScheduleMountRetry(DiskGroup& group) {
@@ -205,7 +211,9 @@ void DiskWorker::ScheduleIdleProbe(DiskGroup& group) {
 
 // The device may have lost its cache, or be another one, so only a new mount can trust it again.
 bool DiskWorker::RemountIfRemoved(DiskGroup& group) {
-  if (!resources_.disk->IsRemoved() && !service_->NeedsRemount()) return false;
+  // A readable disk without a path could not be opened again.
+  if (!resources_.disk->IsRemoved() && (!service_->NeedsRemount() || paths_.CheckPath(disk_index_)))
+    return false;
   ScheduleMountRetry(group);
   return true;
 }

@@ -120,10 +120,11 @@ class ServerRpcService final : public pb::ServerService::Service {
       if (const absl::StatusOr<uint32_t> index = disks_.group().FindDiskIndex(disk_id); index.ok())
         disks_.GetWorker(*index).PostServiceTask(send_probes, [] {}).IgnoreError();
     }
+    const bool are_paths_checked = probes.empty() || disks_.paths().WaitForNewCheck(deadline);
     std::set<DiskId> failed_disk_ids;
     for (const auto& [disk_id, promise] : probes) {
       std::future<bool> result = promise->get_future();
-      if (result.wait_until(deadline) != std::future_status::ready || !result.get())
+      if (!are_paths_checked || result.wait_until(deadline) != std::future_status::ready || !result.get())
         failed_disk_ids.insert(disk_id);
     }
     pb::ServerReport report = disks_.GetReport();

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from case_helpers import MIB, check_promise, known_bug, wait_for_promise
+from case_helpers import MIB, check_promise, wait_for_promise
 from harness import connect_nbd
 from restore_helpers import wait_for_check
 from test_mirror_space import add_volume, fill_disks
@@ -14,8 +14,7 @@ def is_ok_to_stop(cluster, server):
     return cluster.run("server", "ok-to-stop", server, check=False).returncode == 0
 
 
-@pytest.mark.parametrize("awaits_heartbeat", [
-    True, pytest.param(False, marks=known_bug("a disk's allocation is known only from its last heartbeat"))])
+@pytest.mark.parametrize("awaits_heartbeat", [True, False])
 def test_peer_on_a_full_disk_does_not_count(start_cluster, awaits_heartbeat):
     cluster = start_cluster(servers=3, hosts=1, disks_per_server=1, disk_size="64M")
     add_volume(cluster, "vol0", "16M")

@@ -159,7 +159,7 @@ TEST_P(FileDiskErrorTest, RepeatsAnOperationAfterEagainOrEintr) {
   EXPECT_TRUE(injected_read_errors.empty());
 }
 
-TEST_P(FileDiskErrorTest, IsRemovedAfterEnodevOrAnErrorWhileItsPathIsGone) {
+TEST_P(FileDiskErrorTest, IsRemovedAfterEnodevButNotAfterOneErrorWhileItsPathIsGone) {
   auto is_removed_after = [&](std::vector<int> errors) {
     injected_read_errors = errors;
     EXPECT_EQ(disk_.Read({0, kBlockSize}).ok(), errors.empty());
@@ -170,7 +170,8 @@ TEST_P(FileDiskErrorTest, IsRemovedAfterEnodevOrAnErrorWhileItsPathIsGone) {
   std::filesystem::remove(path_);
   ASSERT_TRUE(CreateSparseFile(path_, kDiskSize).ok());
   EXPECT_FALSE(is_removed_after({}));
-  EXPECT_TRUE(is_removed_after({EIO}));
+  EXPECT_FALSE(is_removed_after({EIO}));
+  EXPECT_TRUE(is_removed_after({ENODEV}));
 }
 
 TEST_P(FileDiskErrorTest, IsRemovedOnceNoOperationHasSucceededForSeconds) {
