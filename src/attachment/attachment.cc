@@ -240,8 +240,7 @@ void Attachment::CreateMirror() {
                             .state_file = environment_.state_file,
                             .control_plane = environment_.control_plane,
                             .handle_event = [this](const MirrorEvent& event) { HandleMirrorEvent(event); }});
-  tracker_.emplace(environment_.loop, *mirror_, counters_,
-                   [this] { environment_.handler.HandleFirstWrite(); });
+  tracker_.emplace(environment_.loop, *mirror_, counters_);
 }
 
 bool Attachment::CanDetach() const {

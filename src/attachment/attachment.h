@@ -84,6 +84,7 @@ class Attachment final : private MigrationRouter::Owner {
   void HandlePeerSize(uint64_t size) override;
   Duration GetServerSilence() const override { return mirror_->GetStatus().silence_duration; }
   uint64_t GetLastWriteSequence() const override { return mirror_ ? mirror_->GetLastWriteSequence() : 0; }
+  void RevokeProcess(uint64_t guest_id) override { environment_.handler.RevokeProcess(guest_id); }
 
   // Never call this inside a mirror's callback: it may destroy the mirror or the attachment.
   void Reconcile();

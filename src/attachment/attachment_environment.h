@@ -27,8 +27,8 @@ class AttachmentHandler {
   // True while requests that preceded an orderly disconnect are outstanding. Those must still run.
   virtual bool HasFinalRequests() { return false; }
 
-  // Precedes the first write of each mirror.
-  virtual void HandleFirstWrite() {}
+  // Refuses that client process from now on, if it is connected or has lost its connection.
+  virtual void RevokeProcess(uint64_t /*guest_id*/) {}
   virtual void HandleResize() = 0;
   // The controller should get the status at once.
   virtual void HandleStatusChange() = 0;

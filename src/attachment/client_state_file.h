@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "proto/host.pb.h"
 
 namespace sidewinder {
@@ -13,5 +15,9 @@ class ClientStateFile {
   virtual void StoreGuests(const pb::StoredGuests& guests) = 0;
   virtual void StoreWriters(const pb::StoredWriters& writers) = 0;
 };
+
+// Refuses a client process from now on. The file's tables are bounded, so this precedes the eviction of an
+// entry, which would otherwise lift a restriction.
+using ProcessRevoker = std::function<void(uint64_t guest_id)>;
 
 }  // namespace sidewinder

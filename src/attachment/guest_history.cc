@@ -227,7 +227,11 @@ void GuestHistory::AddOutdatedGuest(uint64_t guest_id) {
 
 void GuestHistory::AddReplacedGuest(uint64_t guest_id) {
   auto& replaced_ids = *stored_.mutable_replaced_guest_ids();
-  if (replaced_ids.size() >= kMaxReplacedGuestCount) replaced_ids.erase(replaced_ids.begin());
+  if (std::ranges::count(replaced_ids, guest_id) > 0) return;
+  if (replaced_ids.size() >= kMaxReplacedGuestCount) {
+    revoke_process_(replaced_ids[0]);
+    replaced_ids.erase(replaced_ids.begin());
+  }
   replaced_ids.Add(guest_id);
 }
 

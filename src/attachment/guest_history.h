@@ -22,11 +22,13 @@ class GuestHistory final : public GuestTracker {
   };
 
   // `handle_report_change` runs when the peer should get a new report.
-  GuestHistory(EventLoop& loop, ClientStateFile& state_file, Task handle_report_change)
+  GuestHistory(EventLoop& loop, ClientStateFile& state_file, Task handle_report_change,
+               ProcessRevoker revoke_process)
       : loop_(loop),
         state_file_(state_file),
         stored_(state_file.content().guests()),
-        handle_report_change_(std::move(handle_report_change)) {
+        handle_report_change_(std::move(handle_report_change)),
+        revoke_process_(std::move(revoke_process)) {
     if (report().is_log_open()) stored_.mutable_report()->set_is_log_inherited(true);
   }
 
@@ -88,6 +90,7 @@ class GuestHistory final : public GuestTracker {
   ClientStateFile& state_file_;
   pb::StoredGuests stored_;
   Task handle_report_change_;
+  ProcessRevoker revoke_process_;
   std::function<void(StartPermission)> permission_observer_ = [](StartPermission) {};
   std::function<bool()> is_keeper_blocked_ = [] { return false; };
   StartPermission reported_permission_ = StartPermission::kGranted;

@@ -65,7 +65,7 @@ pb::PeerState MigrationRouter::BuildPeerState() {
   owner_.FlushRequests(/*includes_all=*/false);
   pb::PeerState state;
   state.set_size_bytes(size_);
-  state.set_supports_final_writes(true);
+  state.set_supports_final_writes(true);  // Only 2.0.1 reads it.
   if (local_device_ != nullptr) state.set_server_silence_microseconds(owner_.GetServerSilence() / 1us);
   for (const WaitingWrite& write : waiting_writes_) {
     if (state.held_writes_size() == kMaxPeerRangeCount) break;
@@ -82,8 +82,7 @@ pb::PeerState MigrationRouter::BuildPeerState() {
 }
 
 void MigrationRouter::ApplyPeerState(const pb::PeerState& state) {
-  if (local_device_ != nullptr && !owner_exchange_time_ && state.supports_final_writes())
-    owner_exchange_time_ = loop_.GetTime();
+  if (local_device_ != nullptr && !owner_exchange_time_) owner_exchange_time_ = loop_.GetTime();
   // A write that this host has already received may be older than the peer's, and must not replace it.
   is_flushing_ = peer_writes_.HasUnknownWrite(state);
   if (is_flushing_) owner_.FlushRequests(/*includes_all=*/true);

@@ -23,11 +23,11 @@ void PeerLink::StartExchange() {
   client_.ExchangePeerState(
       BuildState(),
       exchange_scope_.Bind([this, start_time = loop_.GetTime()](const absl::StatusOr<pb::PeerState>& state) {
-        if (state.ok() || absl::IsUnimplemented(state.status())) {
+        if (state.ok()) {
           last_reply_time_ = loop_.GetTime();
           confirmed_time_ = std::exchange(last_start_time_, start_time);
+          ApplyState(*state);
         }
-        if (state.ok()) ApplyState(*state);
         if (!state.ok() && !absl::IsPermissionDenied(state.status()))
           handler_.HandleExchangeFailure(absl::IsDeadlineExceeded(state.status()));
         FinishExchange(state.ok());

@@ -48,7 +48,7 @@ class PeerLink {
   MonotonicTime last_start_time() const { return last_start_time_; }
   // When the last answered exchange but one started. The first after an outage can be slow.
   MonotonicTime confirmed_time() const { return confirmed_time_; }
-  // False unless the peer has answered the last exchange, which an older release does not.
+  // False unless the peer has answered the last exchange.
   bool IsSynchronized() const { return is_synchronized_; }
 
  private:

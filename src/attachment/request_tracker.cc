@@ -51,13 +51,13 @@ void RequestTracker::Read(ByteRange range, ResultCallback<BufferList> callback) 
 }
 
 void RequestTracker::Write(uint64_t offset, Buffer data, StatusCallback callback) {
-  if (handle_first_write_) std::exchange(handle_first_write_, nullptr)();
+  has_received_write_ = true;
   const uint64_t byte_count = data.size();
   device_.Write(offset, std::move(data), TrackRequest(&counters_.writes, byte_count, std::move(callback)));
 }
 
 void RequestTracker::WriteZeroes(ByteRange range, StatusCallback callback) {
-  if (handle_first_write_) std::exchange(handle_first_write_, nullptr)();
+  has_received_write_ = true;
   device_.WriteZeroes(range, TrackRequest(&counters_.writes, 0, std::move(callback)));
 }
 

@@ -6,24 +6,36 @@
 
 #include "attachment/peer_link.h"
 #include "attachment/peer_writes.h"
+#include "base/qemu.h"
 
 namespace sidewinder {
 namespace {
 
-constexpr int kMaxWriterCount = 16;
-constexpr int kMaxStoredClientCount = 64;
+// Of each stored table. It has room for one process per NBD connection.
+constexpr int kMaxProcessCount = 64;
 constexpr Duration kClientStoreInterval = 200ms;
-// A client repeats its requests within this time of its reconnect.
-constexpr Duration kResendTimeout = 2s;
 
 MonotonicTime DecodeStoredTime(int64_t nanoseconds) { return MonotonicTime(Duration(nanoseconds)); }
 
-// QEMU doubles its retry interval from 1 s to 16 s.
 Duration GetMaxReconnectDelay(Duration outage_duration) {
-  return std::min<Duration>(outage_duration + 1s, 16s) + kResendTimeout;
+  return std::min(outage_duration + kMinQemuRetryInterval, kMaxQemuRetryInterval) + kQemuResendTimeout;
 }
 
 }  // namespace
+
+bool WaitingWriters::IsConnected(uint64_t process_id) const {
+  return std::ranges::any_of(clients_,
+                             [&](const auto& entry) { return entry.second.process_id == process_id; });
+}
+
+void WaitingWriters::EvictAbsentProcess(auto& entries) {
+  if (entries.size() < kMaxProcessCount) return;
+  auto entry =
+      std::ranges::find_if(entries, [this](const auto& other) { return !IsConnected(other.process_id()); });
+  if (entry == entries.end()) entry = entries.begin();
+  revoke_process_(entry->process_id());
+  entries.erase(entry);
+}
 
 int WaitingWriters::FindWriterIndex(BlockDevice::ClientId client) const {
   const auto entry = clients_.find(client);
@@ -66,9 +78,9 @@ void WaitingWriters::StoreClients() {
   store_time_ = loop_.GetTime();
   auto& stored_clients = *stored_.mutable_clients();
   for (const auto& [client, entry] : clients_) {
-    if (entry.outage_time && loop_.GetTime() < entry.connect_time + kResendTimeout) continue;
+    if (entry.outage_time && loop_.GetTime() < entry.connect_time + kQemuResendTimeout) continue;
     EraseStoredClient(entry.process_id);
-    if (stored_clients.size() >= kMaxStoredClientCount) stored_clients.DeleteSubrange(0, 1);
+    EvictAbsentProcess(stored_clients);
     pb::StoredWriters::Client& stored_client = *stored_clients.Add();
     stored_client.set_process_id(entry.process_id);
     stored_client.set_seen_nanoseconds(loop_.GetTime().time_since_epoch() / 1ns);
@@ -100,10 +112,7 @@ void WaitingWriters::RemoveClient(BlockDevice::ClientId client) {
   BackdateFinalWrites(client);
   const int index = FindWriterIndex(client);
   const auto node = clients_.extract(client);
-  if (node.empty() || std::ranges::any_of(clients_, [&](const auto& entry) {
-        return entry.second.process_id == node.mapped().process_id;
-      }))
-    return;
+  if (node.empty() || IsConnected(node.mapped().process_id)) return;
   EraseStoredClient(node.mapped().process_id);
   if (index >= 0) return EraseWriter(index);
   if (is_migrating_) state_file_.StoreWriters(stored_);
@@ -180,13 +189,13 @@ bool WaitingWriters::StartWrite(BlockDevice::ClientId client, bool is_held) {
   const auto entry = clients_.find(client);
   if (entry != clients_.end()) entry->second.write_time = loop_.GetTime();
   if (is_held && entry != clients_.end() && FindWriterIndex(client) < 0) {
-    if (stored_.writers_size() >= kMaxWriterCount) EraseWriter(0);
+    EvictAbsentProcess(*stored_.mutable_writers());
     pb::StoredWriters::Writer& writer = *stored_.add_writers();
     writer.set_id(loop_.GenerateRandom());
     writer.set_process_id(entry->second.process_id);
-    if (entry->second.outage_time && loop_.GetTime() < entry->second.connect_time + kResendTimeout)
+    if (entry->second.outage_time && loop_.GetTime() < entry->second.connect_time + kQemuResendTimeout)
       writer.set_outage_nanoseconds(entry->second.outage_time->time_since_epoch() / 1ns);
-    if (loop_.GetTime() >= GetInputTime() + kResendTimeout && writer.outage_nanoseconds() == 0)
+    if (loop_.GetTime() >= GetInputTime() + kQemuResendTimeout && writer.outage_nanoseconds() == 0)
       writer.set_outage_nanoseconds(GetInputTime().time_since_epoch() / 1ns);
     writer.set_start_nanoseconds(loop_.GetTime().time_since_epoch() / 1ns);
     state_file_.StoreWriters(stored_);
@@ -231,7 +240,7 @@ void WaitingWriters::ApplyPeerState(const pb::PeerState& state) {
   if (state.has_client_write_age_microseconds())
     peer_write_time_ = DecodePeerAge(state.client_write_age_microseconds(), loop_.GetTime());
   peer_start_times_.clear();
-  for (int index = 0; index < std::min(state.waiting_writers_size(), kMaxWriterCount); ++index) {
+  for (int index = 0; index < std::min(state.waiting_writers_size(), kMaxProcessCount); ++index) {
     const pb::PeerWriter& writer = state.waiting_writers(index);
     peer_start_times_[writer.id()] = DecodePeerAge(writer.age_microseconds(), loop_.GetTime());
   }

@@ -23,8 +23,12 @@ class WaitingWriters {
   // Longer than an ordinary handover, during which two clients may both write.
   static constexpr Duration kMinWaitDuration = 500ms;
 
-  WaitingWriters(EventLoop& loop, ClientStateFile& state_file)
-      : loop_(loop), state_file_(state_file), stored_(state_file.content().writers()), client_timer_(loop) {}
+  WaitingWriters(EventLoop& loop, ClientStateFile& state_file, ProcessRevoker revoke_process)
+      : loop_(loop),
+        state_file_(state_file),
+        revoke_process_(std::move(revoke_process)),
+        stored_(state_file.content().writers()),
+        client_timer_(loop) {}
 
   void AddClient(BlockDevice::ClientId client, uint64_t process_id);
   void RemoveClient(BlockDevice::ClientId client);
@@ -64,6 +68,9 @@ class WaitingWriters {
   void StoreClients();
   void StoreWriteDeadline(MonotonicTime deadline);
   void EraseStoredClient(uint64_t process_id);
+  bool IsConnected(uint64_t process_id) const;
+  // Makes room for an entry in a table of `stored_`.
+  void EvictAbsentProcess(auto& entries);
   // Returns -1 if the process of `client` has no entry.
   int FindWriterIndex(BlockDevice::ClientId client) const;
   void EraseWriter(int index);
@@ -71,6 +78,7 @@ class WaitingWriters {
 
   EventLoop& loop_;
   ClientStateFile& state_file_;
+  ProcessRevoker revoke_process_;
   pb::StoredWriters stored_;
   const MonotonicTime start_time_ = loop_.GetTime();
   MonotonicTime untracked_write_time_ = start_time_;

@@ -37,10 +37,6 @@ absl::Status ValidateAssignment(const pb::Assignment& assignment) {
 
 absl::Status AttachmentRegistry::RestoreAttachments() {
   SW_ASSIGN_OR_RETURN(auto state_files, context_.state_directory.LoadFiles());
-  std::vector<pb::Assignment> assignments;
-  for (const auto& state_file : state_files) assignments.push_back(state_file->content().assignment());
-  RecordClientsOfEarlierRelease(context_.config.run_directory, context_.config.sockets.directory,
-                                assignments);
   // Every socket must listen before QEMU's first retry, and mirrors that open would delay that.
   for (std::unique_ptr<MappedStateFile>& state_file : state_files) {
     SW_ASSIGN_OR_RETURN(HostDataThread* const thread, SelectThread());

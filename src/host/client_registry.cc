@@ -1,208 +1,195 @@
 #include "host/client_registry.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
-#include <sys/stat.h>
-#include <sys/vfs.h>
 
-#include <charconv>
-#include <csignal>
-#include <map>
 #include <sstream>
 
-#include "absl/strings/numbers.h"
 #include "absl/time/clock.h"
+#include "base/qemu.h"
+#include "base/status_macros.h"
 #include "host/private_directory.h"
 #include "service/files.h"
 
 namespace sidewinder {
-namespace {
-
-constexpr std::string_view kRegistryExtension = ".clients";
-constexpr ProcessIdentity kUnknownProcess{0, std::numeric_limits<uint64_t>::max()};
-
-void StoreText(const std::filesystem::path& path, const std::string& text) {
-  if (const absl::Status status = ReplaceFile(path, text, {.mode = 0600}); !status.ok())
-    spdlog::error(status.ToString());
-}
-
-// Returns the volumes whose sockets `command_line` names.
-std::vector<VolumeId> FindSocketVolumes(const std::string& command_line,
-                                        const std::filesystem::path& socket_directory) {
-  constexpr size_t kVolumeIdLength = 16;
-  const std::string prefix = socket_directory / "";
-  std::vector<VolumeId> volume_ids;
-  for (size_t offset = command_line.find(prefix); offset != std::string::npos;
-       offset = command_line.find(prefix, offset + 1)) {
-    VolumeId volume_id = 0;
-    const char* const first = command_line.data() + offset + prefix.size();
-    if (std::from_chars(first, command_line.data() + command_line.size(), volume_id, 16).ptr ==
-        first + kVolumeIdLength)
-      volume_ids.push_back(volume_id);
-  }
-  return volume_ids;
-}
-
-uint64_t GetStartUnixMilliseconds(ProcessIdentity process) {
-  timespec uptime{};
-  clock_gettime(CLOCK_BOOTTIME, &uptime);
-  return absl::ToUnixMillis(absl::Now() - absl::DurationFromTimespec(uptime)) +
-         process.start_time * 1000 / sysconf(_SC_CLK_TCK);
-}
-
-ProcessIdentity IdentifyProcess(uint64_t process_id) {
-  constexpr int kSkippedFieldCount = 19;  // Between `comm` and `starttime`; see proc(5).
-  const std::string text = ReadFile(fmt::format("/proc/{}/stat", process_id)).value_or("");
-  std::istringstream fields(text.substr(text.rfind(')') + 1));
-  std::string field;
-  for (int index = 0; index < kSkippedFieldCount; ++index) fields >> field;
-  ProcessIdentity process{process_id};
-  fields >> process.start_time;
-  return process;
-}
-
-bool MayBeRunning(ProcessIdentity process) {
-  if (process.process_id == 0) return true;
-  return (kill(static_cast<pid_t>(process.process_id), 0) == 0 || errno == EPERM) &&
-         IdentifyProcess(process.process_id) == process;
-}
-
-// Returns 0 unless pidfds have inodes of their own.
-uint64_t GetPeerInode(int descriptor) {
-  constexpr int kPeerPidfdOption = 77;     // SO_PEERPIDFD
-  constexpr int kPidfsMagic = 0x50494446;  // PID_FS_MAGIC
-  int pidfd = -1;
-  socklen_t size = sizeof(pidfd);
-  if (getsockopt(descriptor, SOL_SOCKET, kPeerPidfdOption, &pidfd, &size) != 0) return 0;
-  const FileDescriptor owner(pidfd);
-  struct statfs file_system {};
-  struct stat attributes {};
-  const bool has_inode = fstatfs(pidfd, &file_system) == 0 && file_system.f_type == kPidfsMagic &&
-                         fstat(pidfd, &attributes) == 0;
-  return has_inode ? attributes.st_ino : 0;
-}
-
-}  // namespace
-
-ProcessIdentity GetPeerProcess(int descriptor) {
-  ucred credentials{};
-  socklen_t size = sizeof(credentials);
-  getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
-  return credentials.pid != 0 ? IdentifyProcess(credentials.pid)
-                              : ProcessIdentity{0, GetPeerInode(descriptor)};
-}
 
 ClientRegistry::ClientRegistry(const std::filesystem::path& run_directory, VolumeId volume_id)
-    : path_(GetVolumeFilePath(run_directory, volume_id, kRegistryExtension)) {
-  std::istringstream text(ReadFile(path_).value_or(""));
-  for (Entry entry; text >> entry.process.process_id >> entry.process.start_time >> entry.sequence;) {
-    if (MayBeRunning(entry.process)) entries_.push_back(entry);
-  }
-  StoreEntries();
+    : path_(GetVolumeFilePath(run_directory, volume_id, ".clients")) {}
+
+absl::Status ClientRegistry::SynchronizeFile() {
+  if (!is_loaded_) SW_RETURN_IF_ERROR(LoadEntries());
+  return is_stored_ ? absl::OkStatus() : StoreEntries();
 }
 
-std::shared_ptr<void> ClientRegistry::AddConnection(ProcessIdentity process, uint64_t sequence) {
-  // A reconnection replaces the lost connection.
+absl::Status ClientRegistry::LoadEntries() {
+  const absl::StatusOr<std::string> content = ReadFile(path_);
+  if (!content.ok() && !absl::IsNotFound(content.status())) return content.status();
+  std::istringstream text(content.value_or(""));
+  std::list<Entry> entries;
+  for (Entry entry; text >> entry.process.process_id >> entry.process.start_time >> entry.sequence;) {
+    if (!MayBeRunning(entry.process)) continue;
+    SW_ASSIGN_OR_RETURN(entry.kind, ReadProcessKind(entry.process));
+    entries.push_back(entry);
+  }
+  entries_ = std::move(entries);
+  file_size_ = content.value_or("").size();
+  is_loaded_ = true;
+  return absl::OkStatus();
+}
+
+// Overwrites whole pages in place, so that a revocation needs neither free space nor a descriptor. A kill
+// interrupts a write only between pages, and no line spans two.
+absl::Status ClientRegistry::StoreEntries() {
+  constexpr size_t kLineLength = 64;
+  constexpr size_t kPageSize = 4 * kKiB;
+  std::string text;
+  for (const Entry& entry : entries_) {
+    text += fmt::format("{} {} {}", entry.process.process_id, entry.process.start_time, entry.sequence);
+    text.append(kLineLength - 1 - text.size() % kLineLength, ' ').push_back('\n');
+  }
+  text.resize((std::max({text.size(), file_size_, kPageSize}) + kPageSize - 1) / kPageSize * kPageSize, ' ');
+  if (!file_.IsOpen()) file_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  int error_number = errno;
+  if (file_.IsOpen()) error_number = posix_fallocate(file_.get(), 0, static_cast<off_t>(text.size()));
+  if (error_number == 0 && pwrite(file_.get(), text.data(), text.size(), 0) != std::ssize(text))
+    error_number = EIO;
+  if (error_number != 0) return absl::ErrnoToStatus(error_number, "cannot write " + path_.string());
+  file_size_ = text.size();
+  is_stored_ = true;
+  return absl::OkStatus();
+}
+
+void ClientRegistry::CommitChange() {
+  admitted_writers_.clear();
+  is_stored_ = false;
+  if (const absl::Status status = SynchronizeFile(); !status.ok()) spdlog::error(status.ToString());
+}
+
+absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdentity process,
+                                                                    uint64_t sequence) {
+  SW_RETURN_IF_ERROR(RefuseIfRevoked(process.Encode()));
+  SW_ASSIGN_OR_RETURN(const ProcessKind kind, ReadProcessKind(process));
+  entries_.remove_if([](const Entry& entry) { return entry.is_lost && !MayBeRunning(entry.process); });
   auto entry = std::ranges::find_if(
-      entries_, [&](const Entry& other) { return other.is_retained && other.process == process; });
-  const bool is_new = entry == entries_.end();
-  if (is_new) entry = entries_.insert(entries_.end(), {process});
-  entry->is_new = is_new;
-  entry->sequence = sequence;
-  entry->is_retained = false;
-  StoreEntries();
-  return {nullptr, scope_.Bind([this, entry](void*) {
-            entries_.erase(entry);
-            StoreEntries();
-          })};
+      entries_, [&](const Entry& other) { return other.is_lost && other.process == process; });
+  const bool is_reconnect = entry != entries_.end();
+  if (!is_reconnect) entry = entries_.emplace(entries_.end());
+  const Entry previous_entry = std::exchange(*entry, {process, sequence, kind, /*is_lost=*/false});
+  CommitChange();
+  if (const absl::Status status = SynchronizeFile(); !status.ok()) {
+    *entry = previous_entry;
+    if (!is_reconnect) entries_.erase(entry);
+    return status;
+  }
+  return std::shared_ptr<void>(nullptr, scope_.Bind([this, entry](void*) {
+    entries_.erase(entry);
+    CommitChange();
+  }));
+}
+
+void ClientRegistry::RecordLostConnection(uint64_t guest_id) {
+  const auto entry = std::ranges::find_if(
+      entries_, [&](const Entry& other) { return !other.is_lost && other.process.Encode() == guest_id; });
+  if (entry == entries_.end()) return;
+  entries_.insert(entry, *entry)->is_lost = true;
+  CommitChange();
 }
 
 void ClientRegistry::RetainConnections() {
   scope_.Reset();
-  for (Entry& entry : entries_) entry.is_retained = true;
-  if (entries_.empty()) unlink(path_.c_str());
+  admitted_writers_.clear();
+  for (Entry& entry : entries_) entry.is_lost = true;
+  if (!is_loaded_ || !entries_.empty()) return;
+  unlink(path_.c_str());
+  file_ = {};
+  is_stored_ = false;
 }
 
-void ClientRegistry::AddLostConnection(ProcessIdentity process, uint64_t sequence) {
-  if (std::ranges::count(entries_, process, &Entry::process) > 0) return;
-  entries_.push_back({process, sequence});
-  StoreEntries();
-}
-
-void ClientRegistry::AddUnknownConnections(uint64_t sequence) {
-  entries_.remove_if([](const Entry& entry) { return entry.process == kUnknownProcess; });
-  AddLostConnection(kUnknownProcess, sequence);
-}
-
-bool ClientRegistry::RefuseUnknownReconnect(uint64_t guest_id, uint64_t min_sequence) {
+absl::Status ClientRegistry::RefuseIfRevoked(uint64_t guest_id) {
   const auto entry = std::ranges::find_if(entries_, [&](const Entry& other) {
-    return other.process.Encode() == guest_id && other.is_new && !other.is_retained;
+    return other.process.Encode() == guest_id && other.sequence == 0;
   });
-  if (entry == entries_.end() || entry->process == ProcessIdentity()) return false;
-  const auto unknown_entry = std::ranges::find(entries_, kUnknownProcess, &Entry::process);
-  uint64_t sequence = entry->process.process_id != 0 ? GetStartUnixMilliseconds(entry->process) : 1;
-  if (unknown_entry != entries_.end()) sequence = unknown_entry->sequence;
-  if (sequence != 0 && sequence >= min_sequence) return false;
-  entries_.push_back({.process = entry->process, .refusal_time = absl::Now()});
-  StoreEntries();
-  return true;
+  if (entry == entries_.end()) return absl::OkStatus();
+  entry->refusal_time = absl::Now();
+  return absl::PermissionDeniedError(
+      fmt::format("refusing pid={} until it restarts: another guest may have written since it connected",
+                  entry->process.process_id));
 }
 
-std::vector<uint64_t> ClientRegistry::ListRetainedProcesses(bool is_revoked) const {
-  std::vector<uint64_t> guest_ids;
-  for (const Entry& entry : entries_) {
-    if (entry.is_retained && (entry.sequence == 0) == is_revoked && entry.process != kUnknownProcess)
-      guest_ids.push_back(entry.process.Encode());
+absl::Status ClientRegistry::AdmitWrite(uint64_t guest_id, uint64_t return_sequence) {
+  if (admitted_writers_.contains(guest_id)) [[likely]]
+    return absl::OkStatus();
+  SW_RETURN_IF_ERROR(RefuseIfRevoked(guest_id));
+  const auto writer =
+      std::ranges::find(entries_, guest_id, [](const Entry& entry) { return entry.process.Encode(); });
+  if (writer == entries_.end()) return absl::InternalError("the writer has no recorded connection");
+  if (writer->kind != ProcessKind::kVm) SW_RETURN_IF_ERROR(CheckToolWrite(*writer, return_sequence));
+  for (auto entry = entries_.begin(); writer->kind == ProcessKind::kVm && entry != writer; ++entry) {
+    if (entry->kind == ProcessKind::kVm && entry->sequence != 0) RevokeProcess(entry->process.Encode());
   }
-  return guest_ids;
+  RevokeConnectionsBefore(return_sequence);
+  SW_RETURN_IF_ERROR(SynchronizeFile());
+  admitted_writers_.insert(guest_id);
+  return absl::OkStatus();
 }
 
-bool ClientRegistry::IsNewProcess(uint64_t guest_id) const {
-  return std::ranges::all_of(
-      entries_, [&](const Entry& entry) { return entry.process.Encode() != guest_id || entry.is_new; });
+absl::Status ClientRegistry::CheckToolWrite(const Entry& writer, uint64_t return_sequence) const {
+  bool is_earlier = true;
+  for (const Entry& entry : entries_) {
+    is_earlier &= &entry != &writer;
+    // An absent process that /proc hides may be a VM that the writer replaces.
+    const bool may_be_vm = entry.kind == ProcessKind::kVm ||
+                           (entry.kind == ProcessKind::kUnknown && entry.process.process_id != 0 &&
+                            is_earlier && IsAbsent(entry.process));
+    if (!may_be_vm || entry.sequence == 0 || (entry.sequence < return_sequence && IsAbsent(entry.process)) ||
+        !MayBeRunning(entry.process))
+      continue;
+    return absl::PermissionDeniedError(fmt::format(
+        "refusing the writes of pid={}: the VM with pid={} uses the volume. Stop that VM, or if it has lost "
+        "its connection, detach and attach the volume",
+        writer.process.process_id, entry.process.process_id));
+  }
+  return absl::OkStatus();
 }
 
-bool ClientRegistry::HasAbsentProcess(uint64_t min_sequence) const {
-  return std::ranges::any_of(entries_, [&](const Entry& entry) {
-    return entry.sequence != 0 && entry.sequence >= min_sequence && entry.process.process_id != 0 &&
-           !HasOpenConnection(entry.process) && MayBeRunning(entry.process);
-  });
-}
-
-bool ClientRegistry::HasOpenConnection(ProcessIdentity process) const {
-  return std::ranges::any_of(
-      entries_, [&](const Entry& entry) { return entry.process == process && !entry.is_retained; });
+bool ClientRegistry::IsAbsent(ProcessIdentity process) const {
+  return std::ranges::all_of(entries_,
+                             [&](const Entry& entry) { return entry.process != process || entry.is_lost; });
 }
 
 void ClientRegistry::RevokeConnectionsBefore(uint64_t sequence) {
+  admitted_writers_.clear();  // Each new assignment calls this, and may change the `return_sequence`.
+  bool has_changed = false;
   for (Entry& entry : entries_) {
-    if (entry.sequence < sequence && !HasOpenConnection(entry.process)) entry.sequence = 0;
+    if (entry.sequence == 0 || entry.sequence >= sequence || !IsAbsent(entry.process)) continue;
+    entry.sequence = 0;
+    has_changed = true;
   }
-  StoreEntries();
+  if (has_changed) CommitChange();
 }
 
 void ClientRegistry::RevokeProcess(uint64_t guest_id) {
   for (Entry& entry : entries_) {
-    if (entry.is_retained && entry.process.Encode() == guest_id) entry.sequence = 0;
+    if (entry.process.Encode() == guest_id) entry.sequence = 0;
   }
-  StoreEntries();
+  CommitChange();
 }
 
-bool ClientRegistry::RefuseIfRevoked(ProcessIdentity process) {
-  const auto entry = std::ranges::find_if(
-      entries_, [&](const Entry& other) { return other.process == process && other.sequence == 0; });
-  if (entry == entries_.end()) return false;
-  entry->refusal_time = absl::Now();
-  return true;
+std::vector<uint64_t> ClientRegistry::ListLostConnections(bool is_revoked) const {
+  std::vector<uint64_t> guest_ids;
+  for (const Entry& entry : entries_) {
+    if (entry.is_lost && (entry.sequence == 0) == is_revoked) guest_ids.push_back(entry.process.Encode());
+  }
+  return guest_ids;
 }
 
 std::vector<uint32_t> ClientRegistry::ListRefusedProcesses() const {
-  constexpr absl::Duration kMaxReconnectInterval = absl::Seconds(20);  // QEMU's is 16 s.
+  const absl::Time min_refusal_time =
+      absl::Now() - absl::FromChrono(kMaxQemuRetryInterval + kQemuResendTimeout);
   std::vector<uint32_t> process_ids;
   for (const Entry& entry : entries_) {
     if (entry.refusal_time == absl::InfinitePast()) continue;
-    if (entry.process.process_id != 0 ? MayBeRunning(entry.process)
-                                      : absl::Now() < entry.refusal_time + kMaxReconnectInterval)
+    if (entry.process.process_id != 0 ? MayBeRunning(entry.process) : entry.refusal_time > min_refusal_time)
       process_ids.push_back(entry.process.process_id);
   }
   return process_ids;
@@ -210,49 +197,9 @@ std::vector<uint32_t> ClientRegistry::ListRefusedProcesses() const {
 
 bool ClientRegistry::HasLostClient() const {
   return std::ranges::any_of(entries_, [](const Entry& entry) {
-    return entry.is_retained && entry.sequence != 0 && entry.process.process_id != 0 &&
+    return entry.is_lost && entry.sequence != 0 && entry.process.process_id != 0 &&
            MayBeRunning(entry.process);
   });
-}
-
-void ClientRegistry::StoreEntries() const {
-  std::string text;
-  for (const Entry& entry : entries_)
-    text += fmt::format("{} {} {}\n", entry.process.process_id, entry.process.start_time, entry.sequence);
-  StoreText(path_, text);
-}
-
-void RecordClientsOfEarlierRelease(const std::filesystem::path& run_directory,
-                                   const std::filesystem::path& socket_directory,
-                                   const std::vector<pb::Assignment>& assignments) {
-  const std::filesystem::path marker_path = run_directory / "clients.scanned";
-  std::error_code error;
-  bool are_clients_recorded = std::filesystem::exists(marker_path, error);
-  std::map<VolumeId, uint64_t> sequences;
-  for (const pb::Assignment& assignment : assignments) {
-    const VolumeId volume_id = assignment.layout().volume_id();
-    sequences[volume_id] = assignment.sequence();
-    // This release has a file for each volume with sockets, so the host was downgraded since the scan.
-    if (assignment.mode() != pb::ATTACHMENT_MODE_REPAIR &&
-        !std::filesystem::exists(GetVolumeFilePath(run_directory, volume_id, kRegistryExtension), error))
-      are_clients_recorded = false;
-  }
-  if (are_clients_recorded) return;
-  for (const auto& [volume_id, sequence] : sequences)
-    ClientRegistry(run_directory, volume_id).AddUnknownConnections(sequence);
-  for (const std::filesystem::path& path : std::filesystem::directory_iterator("/proc", error)) {
-    uint64_t process_id = 0;
-    if (!absl::SimpleAtoi(path.filename().string(), &process_id)) continue;
-    for (const VolumeId volume_id :
-         FindSocketVolumes(ReadFile(path / "cmdline").value_or(""), socket_directory)) {
-      const ProcessIdentity process = IdentifyProcess(process_id);
-      // Sequences follow the clock, and a VM starts after its volume is attached.
-      const uint64_t sequence =
-          sequences.contains(volume_id) ? sequences.at(volume_id) : GetStartUnixMilliseconds(process);
-      ClientRegistry(run_directory, volume_id).AddLostConnection(process, sequence);
-    }
-  }
-  StoreText(marker_path, "");
 }
 
 }  // namespace sidewinder

@@ -5,65 +5,54 @@
 #include <memory>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "absl/time/time.h"
 #include "base/event_loop.h"
 #include "base/types.h"
-#include "proto/host.pb.h"
+#include "host/client_process.h"
+#include "runtime/file_descriptor.h"
 
 namespace sidewinder {
 
-// Identifies a process within one boot. Before Linux 6.9, all processes outside the daemon's PID namespace
-// share the identity {0, 0}.
-struct ProcessIdentity {
-  uint64_t process_id = 0;  // 0 outside that namespace.
-  uint64_t start_time = 0;  // 0 if /proc hides it. Without a `process_id`, the inode number of its pidfd.
-
-  // A process id has at most 22 bits.
-  uint64_t Encode() const { return start_time << 22 | process_id; }
-  bool operator==(const ProcessIdentity&) const = default;
-};
-
-// Returns the process that has connected the Unix socket `descriptor`.
-ProcessIdentity GetPeerProcess(int descriptor);
-
-// Remembers the processes that have a connection to one volume, or have lost one without closing it. Such a
-// process repeats its requests when it reconnects. The file outlives the attachment and the daemon.
+// Decides which processes may connect to one volume, and write to it.
+//
+// A connection is open, or lost if the host has ended it. A process with a lost connection repeats its
+// requests when it reconnects, and is absent while it has no open one. A revoked process cannot connect or
+// write until it exits, or has itself closed every connection.
+//
+// The records are in a file that outlives the attachment and the daemon, and no connection or write is
+// admitted unless that file is current. A `guest_id` is an encoded ProcessIdentity.
 class ClientRegistry {
  public:
   // `run_directory` must be on a memory-backed file system.
   ClientRegistry(const std::filesystem::path& run_directory, VolumeId volume_id);
 
-  // Records a connection under the assignment `sequence`, until the result is destroyed.
-  std::shared_ptr<void> AddConnection(ProcessIdentity process, uint64_t sequence);
-  // Makes the records of the current connections last as long as their processes. So does the destructor.
+  // Reads the file unless that has been done, and makes it current. Must succeed before the calls below.
+  absl::Status SynchronizeFile();
+
+  // Records a connection under the assignment `sequence`, until the result is destroyed. It replaces a lost
+  // one of `process`. Returns PermissionDenied if that is revoked.
+  absl::StatusOr<std::shared_ptr<void>> AddConnection(ProcessIdentity process, uint64_t sequence);
+  // Call when the host ends an open connection, before the result of AddConnection is destroyed.
+  void RecordLostConnection(uint64_t guest_id);
+  // Records every open connection as lost.
   void RetainConnections();
 
-  // Records a lost connection, unless `process` has a record.
-  void AddLostConnection(ProcessIdentity process, uint64_t sequence);
+  // Precedes each write. A VM's write revokes the VMs that connected before it, and any write revokes the
+  // absent processes that connected before `return_sequence`. Returns PermissionDenied if the process is
+  // revoked, or is no VM and a VM uses the volume.
+  absl::Status AdmitWrite(uint64_t guest_id, uint64_t return_sequence);
 
-  // Records that an earlier release may have served any process under `sequence`.
-  void AddUnknownConnections(uint64_t sequence);
-  // For a connection that turns out to replace a lost one. If that has no record, an earlier release served
-  // it. Returns true, and revokes it, if it may precede `min_sequence`.
-  bool RefuseUnknownReconnect(uint64_t guest_id, uint64_t min_sequence);
-  // Returns the encoded processes of the lost connections that are not revoked.
-  std::vector<uint64_t> ListLostProcesses() const { return ListRetainedProcesses(/*is_revoked=*/false); }
-  std::vector<uint64_t> ListRevokedProcesses() const { return ListRetainedProcesses(/*is_revoked=*/true); }
-
-  // True if no connection of the encoded process is lost or replaces a lost one.
-  bool IsNewProcess(uint64_t guest_id) const;
-  // True if a visible process that still runs has lost a connection, has none open, and is not revoked.
-  // Ignores the connections under a lower sequence than `min_sequence`.
-  bool HasAbsentProcess(uint64_t min_sequence) const;
-
-  // Revokes the lost connections under a lower `sequence` for good, since a restore of etcd can lower it.
-  // Spares a process that has another connection open.
+  // Revokes the absent processes of a lower `sequence` permanently, since a restore of etcd can lower it.
   void RevokeConnectionsBefore(uint64_t sequence);
-  // Revokes the lost connections of the encoded process.
+  // Has no effect on a process without a record.
   void RevokeProcess(uint64_t guest_id);
-  // Returns true if `process` has a revoked connection.
-  bool RefuseIfRevoked(ProcessIdentity process);
-  // Returns the ids of those that were refused and still run, or have no id and still reconnect.
+
+  // Returns the `guest_id` of each lost connection that is not revoked.
+  std::vector<uint64_t> ListLostProcesses() const { return ListLostConnections(/*is_revoked=*/false); }
+  std::vector<uint64_t> ListRevokedProcesses() const { return ListLostConnections(/*is_revoked=*/true); }
+  // Returns the process ids of the revoked processes that were refused and still run. An id is 0 outside the
+  // daemon's PID namespace, and is then listed while the process keeps reconnecting.
   std::vector<uint32_t> ListRefusedProcesses() const;
   // Returns true if a process with an id still runs, and has a lost connection that is not revoked.
   bool HasLostClient() const;
@@ -71,26 +60,31 @@ class ClientRegistry {
  private:
   struct Entry {
     ProcessIdentity process;
-    uint64_t sequence = 0;  // 0 once it is revoked.
+    uint64_t sequence = 0;  // Assignment.sequence at the connection, or 0 once it is revoked.
 
-    bool is_retained = true;  // Its connection was lost.
-    bool is_new = false;      // Its connection replaces none that has a record.
+    // The file omits the rest.
+    ProcessKind kind = ProcessKind::kUnknown;
+    bool is_lost = true;
     absl::Time refusal_time = absl::InfinitePast();
   };
 
-  std::vector<uint64_t> ListRetainedProcesses(bool is_revoked) const;
-  bool HasOpenConnection(ProcessIdentity process) const;
-  void StoreEntries() const;
+  absl::Status LoadEntries();
+  absl::Status StoreEntries();
+  // Follows each change of `entries_`.
+  void CommitChange();
+  absl::Status RefuseIfRevoked(uint64_t guest_id);
+  absl::Status CheckToolWrite(const Entry& writer, uint64_t return_sequence) const;
+  std::vector<uint64_t> ListLostConnections(bool is_revoked) const;
+  bool IsAbsent(ProcessIdentity process) const;
 
   const std::filesystem::path path_;
-  std::list<Entry> entries_;
+  FileDescriptor file_;
+  size_t file_size_ = 0;
+  bool is_loaded_ = false;
+  bool is_stored_ = false;
+  std::list<Entry> entries_;  // In the order of their first connections, as in the file.
+  absl::flat_hash_set<uint64_t> admitted_writers_;  // Caches AdmitWrite until the next change.
   CallbackScope scope_;
 };
-
-// An earlier release kept no record of its clients. If one may have run, this records each process whose
-// command line names a socket in `socket_directory`. `assignments` are those of the state files.
-void RecordClientsOfEarlierRelease(const std::filesystem::path& run_directory,
-                                   const std::filesystem::path& socket_directory,
-                                   const std::vector<pb::Assignment>& assignments);
 
 }  // namespace sidewinder

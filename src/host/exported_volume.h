@@ -28,7 +28,7 @@ class ExportedVolume final : private AttachmentHandler {
   void CloseGuestSockets() override { sockets_.Close(); }
   bool MayHaveGuest() override { return sockets_.HasGuest(); }
   bool HasFinalRequests() override { return sockets_.HasFinalRequests(); }
-  void HandleFirstWrite() override { sockets_.RevokeAbsentClients(); }
+  void RevokeProcess(uint64_t guest_id) override { sockets_.RevokeProcess(guest_id); }
   void HandleResize() override { sockets_.NotifyResize(); }
   void HandleStatusChange() override { context_.reports.RequestHeartbeat(); }
   void HandleMirrorEvent(const MirrorEvent& event) override;

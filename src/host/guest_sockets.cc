@@ -18,13 +18,13 @@
 namespace sidewinder {
 namespace {
 
-// QEMU's NBD client retries at intervals of up to 16 s, and repeats its requests at once.
-constexpr Duration kReconnectTimeout = 17s;
-constexpr Duration kResendTimeout = 500ms;
+bool HasHungUp(int descriptor) {
+  pollfd entry{.fd = descriptor};
+  return poll(&entry, 1, 0) == 1 && (entry.revents & POLLHUP) != 0;
+}
 
 std::optional<std::string> ReadFinalInput(int descriptor) {
-  pollfd entry{.fd = descriptor};
-  if (poll(&entry, 1, 0) != 1 || (entry.revents & POLLHUP) == 0) return std::nullopt;
+  if (!HasHungUp(descriptor)) return std::nullopt;
   int byte_count = 0;
   ioctl(descriptor, FIONREAD, &byte_count);
   std::string input(byte_count, '\0');
@@ -54,21 +54,24 @@ GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config
           GetVolumeFilePath(config.directory, attachment.assignment().layout().volume_id(), ".vhost")),
       block_path_(GetVolumeFilePath(run_directory, attachment.assignment().layout().volume_id(), ".blocked")),
       outdated_path_(std::filesystem::path(block_path_).replace_extension(".outdated")),
-      nbd_server_(loop, attachment.assignment().layout().name(), attachment.device()),
-      clients_(run_directory, attachment.assignment().layout().volume_id()) {}
+      clients_(run_directory, attachment.assignment().layout().volume_id()),
+      write_fence_(loop, attachment, clients_),
+      nbd_server_(loop, attachment.assignment().layout().name(), write_fence_) {
+  nbd_server_.SetLossHandler([this](uint64_t guest_id) { clients_.RecordLostConnection(guest_id); });
+}
 
 absl::Status GuestSockets::Listen() {
   const pb::Assignment& assignment = attachment_.assignment();
   // This host has missed a takeover, and the volume has returned since.
   if (IsListening() && listen_sequence_ < assignment.min_client_sequence()) Close();
+  SW_RETURN_IF_ERROR(clients_.SynchronizeFile());
   clients_.RevokeConnectionsBefore(assignment.min_client_sequence());
   // The guest of a migration can write on the peer.
-  if (assignment.mode() == pb::ATTACHMENT_MODE_STANDBY) RevokeAbsentClients();
+  if (assignment.mode() == pb::ATTACHMENT_MODE_STANDBY)
+    clients_.RevokeConnectionsBefore(assignment.return_sequence());
   if (IsListening()) return absl::OkStatus();
   listen_sequence_ = assignment.sequence();
   LoadOutdatedClients();
-  reconnect_deadline_ = loop_.GetTime() + kReconnectTimeout;
-  nbd_server_.SetWriteFilter([this](uint64_t guest_id) { return !MustAwaitAbsentClient(guest_id); });
   const auto accept_connection = [this](FileDescriptor socket) {
     AdmitClient(std::move(socket), [this](FileDescriptor admitted_socket, uint64_t guest_id,
                                           std::shared_ptr<void> registration) {
@@ -88,18 +91,13 @@ absl::Status GuestSockets::Listen() {
                           StartVhostUserSession(std::move(start_session), std::move(arguments)...);
                         });
           },
-      .admit_reconnect =
-          [this](uint64_t guest_id) {
-            return attachment_.router().guest_history().IsLatestGuest(guest_id) ||
-                   !clients_.RefuseUnknownReconnect(guest_id, attachment_.assignment().min_client_sequence());
-          },
       .has_held_write = [this] { return attachment_.router().HasWriteAwaitingHandover(); },
       .keeper_key = assignment.layout().volume_id(),
       .list_lost_guests = [this] { return clients_.ListLostProcesses(); },
       .keeper_block_path = block_path_,
       .guest_tracker = &attachment_.router().guest_history()};
   SW_ASSIGN_OR_RETURN(auto vhost_user_export,
-                      VhostUserExport::Listen(loop_, vhost_user_path_, attachment_.device(), options));
+                      VhostUserExport::Listen(loop_, vhost_user_path_, write_fence_, options));
   SW_RETURN_IF_ERROR(SetGroup(vhost_user_path_));
   // The file is left from a guest that may be incoming. If it ran without its disk, its source would be
   // killed.
@@ -124,7 +122,6 @@ void GuestSockets::Close() {
   clients_.RetainConnections();
   if (IsListening()) StoreOutdatedClients();
   admission_scope_.Reset();
-  vhost_user_timer_.Cancel();
   waiting_client_count_ = 0;
   nbd_listener_.reset();
   nbd_server_.CloseConnections();
@@ -149,11 +146,6 @@ void GuestSockets::LoadOutdatedClients() {
   for (uint64_t guest_id = 0; text >> guest_id;)
     attachment_.router().guest_history().AddOutdatedGuest(guest_id);
   unlink(outdated_path_.c_str());
-}
-
-void GuestSockets::RevokeAbsentClients() {
-  if (const uint64_t sequence = attachment_.assignment().return_sequence())
-    clients_.RevokeConnectionsBefore(sequence);
 }
 
 void GuestSockets::NotifyResize() {
@@ -189,49 +181,27 @@ void GuestSockets::AdmitClient(FileDescriptor socket, VhostUserOptions::SessionS
         attachment_.CancelAbandonedRequests();
         const pb::Assignment& assignment = attachment_.assignment();
         const ProcessIdentity process = GetPeerProcess(socket.get());
-        if (clients_.RefuseIfRevoked(process)) {
-          return spdlog::warn(
-              "volume={}: refusing pid={} until it restarts: another guest may have written since it "
-              "connected",
-              assignment.layout().name(), process.process_id);
+        auto registration = clients_.AddConnection(process, assignment.sequence());
+        if (!registration.ok()) {
+          return spdlog::warn("volume={}: {}", assignment.layout().name(),
+                              std::string(registration.status().message()));
         }
-        if (loop_.GetTime() < reconnect_deadline_ && !clients_.IsNewProcess(process.Encode()))
-          resend_deadline_ = loop_.GetTime() + kResendTimeout;
-        start_session(std::move(socket), process.Encode(),
-                      clients_.AddConnection(process, assignment.sequence()));
+        start_session(std::move(socket), process.Encode(), *std::move(registration));
       }));
-}
-
-bool GuestSockets::MustAwaitAbsentClient(uint64_t guest_id) {
-  // In a migration, the peer must learn of a write when it arrives.
-  if (loop_.GetTime() >= std::max(reconnect_deadline_, resend_deadline_) ||
-      !attachment_.assignment().peer_host().empty() || !clients_.IsNewProcess(guest_id))
-    return false;
-  // A write revokes the clients before `return_sequence`. A paused vhost-user VM only looks absent.
-  if (!clients_.HasAbsentProcess(attachment_.assignment().return_sequence()) ||
-      (vhost_user_export_ && vhost_user_export_->IsConnected()))
-    return loop_.GetTime() < resend_deadline_;
-  if (!std::exchange(has_logged_wait_, true)) {
-    spdlog::warn(
-        "volume={}: a new client waits up to {} s for a process that has lost its connection, and may repeat "
-        "a write",
-        attachment_.assignment().layout().name(), kReconnectTimeout / 1s);
-  }
-  return true;
 }
 
 void GuestSockets::StartVhostUserSession(VhostUserOptions::SessionStarter start_session,
                                          FileDescriptor socket, uint64_t guest_id,
                                          std::shared_ptr<void> registration) {
-  constexpr Duration kPollInterval = 20ms;
-  if (!MustAwaitAbsentClient(guest_id))
-    return start_session(std::move(socket), guest_id, std::move(registration));
-  // This closes the connection of a front end that waits already.
-  vhost_user_timer_.Start(
-      kPollInterval, [this, start_session = std::move(start_session), socket = std::move(socket), guest_id,
-                      registration = std::move(registration)]() mutable {
-        StartVhostUserSession(std::move(start_session), std::move(socket), guest_id, std::move(registration));
-      });
+  // The export may refuse or end the connection. Its client then reconnects, so it must keep a record.
+  const auto socket_copy = std::make_shared<FileDescriptor>(fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
+  std::shared_ptr<void> session_registration(
+      nullptr, admission_scope_.Bind([this, guest_id, socket_copy, registration](void*) {
+        if (!HasHungUp(socket_copy->get())) clients_.RecordLostConnection(guest_id);
+        *socket_copy = {};
+      }));
+  start_session(std::move(socket), guest_id, session_registration);
+  if (session_registration.use_count() > 1) write_fence_.SetDefaultProcess(guest_id);
 }
 
 void GuestSockets::StartNbdSession(FileDescriptor socket, uint64_t guest_id,

@@ -10,6 +10,7 @@
 #include "frontend/nbd/nbd_server.h"
 #include "frontend/vhost_user/vhost_user_export.h"
 #include "host/client_registry.h"
+#include "host/write_fence.h"
 #include "runtime/unix_socket.h"
 
 namespace sidewinder {
@@ -27,13 +28,14 @@ class GuestSockets {
  public:
   GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config,
                const std::filesystem::path& run_directory, Attachment& attachment);
+  ~GuestSockets() { clients_.RetainConnections(); }
 
   // Both are idempotent. Close also ends the connections.
   absl::Status Listen();
   void Close();
 
-  // Call before a write. It excludes the clients that have not reconnected since Assignment.return_sequence.
-  void RevokeAbsentClients();
+  // See ClientRegistry::RevokeProcess.
+  void RevokeProcess(uint64_t guest_id) { clients_.RevokeProcess(guest_id); }
 
   // Tells a vhost-user guest. NBD has no such message, and reports the size to new connections.
   void NotifyResize();
@@ -51,8 +53,6 @@ class GuestSockets {
  private:
   // Runs `start_session` once no write of an earlier connection, on either host, can follow the client's.
   void AdmitClient(FileDescriptor socket, VhostUserOptions::SessionStarter start_session);
-  // True while a client that has lost its connection may still repeat a write that is older than `guest_id`.
-  bool MustAwaitAbsentClient(uint64_t guest_id);
   void StartVhostUserSession(VhostUserOptions::SessionStarter start_session, FileDescriptor socket,
                              uint64_t guest_id, std::shared_ptr<void> registration);
   void StartNbdSession(FileDescriptor socket, uint64_t guest_id, std::shared_ptr<void> registration);
@@ -70,17 +70,14 @@ class GuestSockets {
   const std::filesystem::path vhost_user_path_;
   const std::filesystem::path block_path_;     // See SocketKeeper.
   const std::filesystem::path outdated_path_;  // Lists the outdated guests between two attachments.
+  ClientRegistry clients_;
+  WriteFence write_fence_;
   NbdServer nbd_server_;
   std::unique_ptr<UnixListener> nbd_listener_;
   std::unique_ptr<VhostUserExport> vhost_user_export_;
-  uint64_t listen_sequence_ = 0;      // Assignment.sequence when the sockets were opened.
-  MonotonicTime reconnect_deadline_;  // For the clients whose requests were waiting then.
-  MonotonicTime resend_deadline_;     // For the requests of the last one that has reconnected.
-  bool has_logged_wait_ = false;
-  Timer vhost_user_timer_{loop_};
+  uint64_t listen_sequence_ = 0;  // Assignment.sequence when the sockets were opened.
   size_t waiting_client_count_ = 0;
   CallbackScope admission_scope_;
-  ClientRegistry clients_;  // Destroyed before the connections, so that it retains them.
 };
 
 }  // namespace sidewinder

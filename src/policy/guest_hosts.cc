@@ -99,6 +99,10 @@ void DisplaceGuestHosts(pb::VolumeRecord& volume, const std::string& host) {
   RetainGuestHosts(volume);
 }
 
+void RecordReturn(pb::VolumeRecord& volume, const std::string& host) {
+  FindGuestHost(*volume.mutable_guest_hosts(), host)->set_return_sequence(volume.assignment_sequence());
+}
+
 void RecordUnwrittenGeneration(pb::VolumeRecord& volume) {
   if (volume.has_displaced_hosts() &&
       volume.displaced_hosts().generation() == volume.session().previous_generation())

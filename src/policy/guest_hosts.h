@@ -20,6 +20,10 @@ void RetainGuestHosts(pb::VolumeRecord& volume);
 // A displaced host keeps its clients if it returns before any guest has written.
 void DisplaceGuestHosts(pb::VolumeRecord& volume, const std::string& host);
 
+// Call after DisplaceGuestHosts if `host` had no guest sockets. Its former clients are then revoked if
+// another one writes before they have reconnected.
+void RecordReturn(pb::VolumeRecord& volume, const std::string& host);
+
 // Call once the last generation has detached without a guest's write.
 void RecordUnwrittenGeneration(pb::VolumeRecord& volume);
 

@@ -111,6 +111,7 @@ absl::Status AssignHost(pb::VolumeRecord& volume, const std::string& host, Attac
                         uint64_t unix_milliseconds) {
   SW_RETURN_IF_ERROR(CheckAttach(volume, host, kind));
   RetainGuestHosts(volume);
+  const bool has_open_sockets = MakeAssignment(volume, host).has_value() && !volume.is_repair();
   if (kind == AttachKind::kStandby) {
     volume.set_standby_host(host);
   } else {
@@ -130,6 +131,7 @@ absl::Status AssignHost(pb::VolumeRecord& volume, const std::string& host, Attac
     AddStandbyGuestHost(volume, host);
   } else if (kind != AttachKind::kRepair) {
     DisplaceGuestHosts(volume, host);
+    if (!has_open_sockets) RecordReturn(volume, host);
   }
   return absl::OkStatus();
 }

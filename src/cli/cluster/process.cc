@@ -9,27 +9,16 @@
 #include <csignal>
 
 #include "absl/cleanup/cleanup.h"
-#include "absl/strings/str_split.h"
 #include "base/status_macros.h"
 #include "service/files.h"
+#include "service/process_stat.h"
 
 namespace sidewinder {
 namespace {
 
-// Field numbers of /proc/PID/stat; see proc(5).
-constexpr size_t kStateField = 3;
-constexpr size_t kStartTimeField = 22;
-
-std::string ReadStatField(pid_t pid, size_t field_number) {
-  const std::string text = ReadFile(fmt::format("/proc/{}/stat", pid)).value_or(")");
-  // Field 2 is the name in parentheses, which may contain spaces.
-  const std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ');
-  return field_number - 2 < fields.size() ? fields[field_number - 2] : "";
-}
-
 std::string FormatPidFile(pid_t pid) {
   static const std::string boot_id = ReadBootId().value_or("");
-  return fmt::format("{}\n{}\n{}", pid, ReadStatField(pid, kStartTimeField), boot_id);
+  return fmt::format("{}\n{}\n{}", pid, ReadProcessStat(pid).value_or(ProcessStat()).start_time, boot_id);
 }
 
 // etcd refuses to start if an ETCD_* variable sets the same option as a flag.
@@ -93,7 +82,7 @@ void DaemonProcess::SendSignal(int signal_number) const {
   syscall(SYS_pidfd_send_signal, pidfd_.get(), signal_number, nullptr, 0);
 }
 
-bool DaemonProcess::IsPaused() const { return ReadStatField(pid_, kStateField) == "T"; }
+bool DaemonProcess::IsPaused() const { return ReadProcessStat(pid_).value_or(ProcessStat()).state == 'T'; }
 
 bool DaemonProcess::HasSocket(uint32_t inode) const {
   const std::filesystem::path target = fmt::format("socket:[{}]", inode);

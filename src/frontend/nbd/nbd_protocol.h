@@ -146,7 +146,14 @@ inline constexpr uint16_t kDontFragmentFlag = 1 << 2;
 inline constexpr uint16_t kRequestOneFlag = 1 << 3;
 inline constexpr uint16_t kFastZeroFlag = 1 << 4;
 
-enum class Error : uint32_t { kNone = 0, kIo = 5, kInvalid = 22, kNoSpace = 28, kShutdown = 108 };
+enum class Error : uint32_t {
+  kNone = 0,
+  kPermission = 1,
+  kIo = 5,
+  kInvalid = 22,
+  kNoSpace = 28,
+  kShutdown = 108
+};
 
 enum class ChunkType : uint16_t { kNone = 0, kOffsetData = 1, kBlockStatus = 5, kError = 0x8001 };
 

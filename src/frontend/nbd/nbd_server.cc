@@ -19,7 +19,7 @@ void NbdServer::AddConnection(std::unique_ptr<Connection> connection,
   CloseDroppedConnections();
   if (sessions_.size() == kMaxConnectionCount) {
     spdlog::warn("volume={}: refusing an NBD connection: the limit is {}", export_name_, kMaxConnectionCount);
-    return;
+    return handle_loss_(process_id);
   }
   nbd::Session::Owner& owner = *this;
   sessions_.emplace_back(owner, loop_, device_, export_name_, std::move(connection),
@@ -80,6 +80,7 @@ void NbdServer::CloseStalledSession() {
   if (stalled == sessions_.end()) return;
   spdlog::warn("volume={}: closing a stalled NBD connection: another waits for its buffered_bytes={}",
                export_name_, stalled->GetBufferedByteCount());
+  HandleLoss(*stalled);
   stalled->Close();
 }
 
@@ -87,13 +88,6 @@ bool NbdServer::CanStartBlockStatus(const nbd::Session& session) const {
   size_t request_count = 0;
   for (const nbd::Session& other : sessions_) request_count += other.GetBlockStatusCount();
   return session.GetBlockStatusCount() == 0 || request_count < kMaxBlockStatusCount;
-}
-
-bool NbdServer::CanStartWrite(const nbd::Session& session) {
-  constexpr Duration kPollInterval = 20ms;
-  if (write_filter_(session.process_id())) return true;
-  if (!write_timer_.IsPending()) write_timer_.Start(kPollInterval, [this] { HandleRelease(); });
-  return false;
 }
 
 void NbdServer::HandleRelease() {

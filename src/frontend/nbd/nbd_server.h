@@ -30,8 +30,8 @@ class NbdServer final : private nbd::Session::Owner {
 
   NbdServer(EventLoop& loop, std::string export_name, BlockDevice& device);
 
-  // A connection waits at its next write while `filter` returns false for its process.
-  void SetWriteFilter(std::function<bool(uint64_t process_id)> filter) { write_filter_ = std::move(filter); }
+  // `handler` runs when the server refuses or ends a connection by itself, so that its client may reconnect.
+  void SetLossHandler(std::function<void(uint64_t process_id)> handler) { handle_loss_ = std::move(handler); }
 
   // Closes the connections that have hung up. Discards their unsubmitted writes, unless NBD_CMD_DISC follows.
   void CloseDroppedConnections();
@@ -54,7 +54,7 @@ class NbdServer final : private nbd::Session::Owner {
  private:
   bool RequestMemory(const nbd::Session& session, uint64_t byte_count) override;
   bool CanStartBlockStatus(const nbd::Session& session) const override;
-  bool CanStartWrite(const nbd::Session& session) override;
+  void HandleLoss(const nbd::Session& session) override { handle_loss_(session.process_id()); }
   void HandleRelease() override;
   void HandleWait() override { has_waiting_session_ = true; }
 
@@ -68,8 +68,7 @@ class NbdServer final : private nbd::Session::Owner {
   std::list<nbd::Session> sessions_;
   std::list<const nbd::Session*> memory_queue_;  // They wait for shared memory, and hold none.
   Timer stall_timer_{loop_};
-  std::function<bool(uint64_t)> write_filter_ = [](uint64_t) { return true; };
-  Timer write_timer_{loop_};
+  std::function<void(uint64_t)> handle_loss_ = [](uint64_t) {};
   bool has_waiting_session_ = false;
   bool is_resume_posted_ = false;
   CallbackScope scope_;

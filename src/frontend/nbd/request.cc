@@ -43,6 +43,8 @@ Error GetError(const absl::Status& status) {
       return Error::kInvalid;
     case absl::StatusCode::kResourceExhausted:
       return Error::kNoSpace;
+    case absl::StatusCode::kPermissionDenied:
+      return Error::kPermission;
     case absl::StatusCode::kAborted:
       return Error::kShutdown;
     default:

@@ -348,8 +348,6 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
     inflight_log.emplace(inflight_mapping_, inflight_region_.queue_size, queue_index);
   const bool is_reconnect =
       !queue.was_started && (is_reconnect_ || (inflight_log && inflight_log->IsInitialized()));
-  if (is_reconnect && !has_started_queue_ && !reconnect_filter_(guest_.id))
-    return absl::PermissionDeniedError("another guest may have written since its earlier connection");
   if (!has_started_queue_) requires_new_queues_ = tracker_.RequiresNewQueues(guest_.id);
   if (requires_new_queues_ && queue.base_index != 0) {
     tracker_.RecordLostLog();

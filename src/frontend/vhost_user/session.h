@@ -25,8 +25,6 @@ class Session {
     keeper_lock_ = lock;
     block_path_ = block_path;
   }
-  // See VhostUserOptions::admit_reconnect.
-  void SetReconnectFilter(std::function<bool(uint64_t)> filter) { reconnect_filter_ = std::move(filter); }
   // See VhostUserOptions::has_held_write.
   void SetHeldWriteProbe(std::function<bool()> probe) { has_held_write_ = std::move(probe); }
   // Continues the queues that stopped because the device was at its bounds.
@@ -85,7 +83,6 @@ class Session {
   const FileDescriptor socket_;
   const std::string name_;
   Task close_callback_;
-  std::function<bool(uint64_t)> reconnect_filter_ = [](uint64_t) { return true; };
   std::function<bool()> has_held_write_ = [] { return false; };
   DescriptorWatcher watcher_;
   Timer start_timer_;

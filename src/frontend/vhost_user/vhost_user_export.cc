@@ -63,7 +63,6 @@ class ListeningExport final : public VhostUserExport {
     GuestTracker& tracker = options_.guest_tracker != nullptr ? *options_.guest_tracker : default_tracker_;
     session_.emplace(loop_, device_, tracker, guest_id, std::move(socket), name_, [this] { EndSession(); });
     session_->SetHeldWriteProbe(options_.has_held_write);
-    session_->SetReconnectFilter(options_.admit_reconnect);
     if (options_.keeper_key)
       session_->EnableSocketKeeper(GetKeeperLock(guest_id), options_.keeper_block_path);
   }

@@ -25,8 +25,6 @@ struct VhostUserOptions {
                                                                         SessionStarter start_session) {
     start_session(std::move(socket), 0, nullptr);
   };
-  // Runs before a client starts a queue as QEMU does after a reconnect. False ends the connection.
-  std::function<bool(uint64_t guest_id)> admit_reconnect = [](uint64_t) { return true; };
   // True while a write waits for another host. A stop then leaves the requests in the rings.
   std::function<bool()> has_held_write = [] { return false; };
   // Enables SocketKeeper, which the program must support. A connection that a keeper holds for an earlier

@@ -1,24 +1,40 @@
 """A client process that has lost its connection still runs, and a new one uses the volume."""
 
+import signal
 import socket
+import subprocess
+import sys
 import time
 
 import pytest
 
-from case_helpers import check_promise, known_bug
+from case_helpers import MIB, check_promise, known_bug, wait_for_promise
+from harness import wait_until
 from scripted_clients import (BLOCK_SIZE, MAX_WAIT, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest,
-                              attach_volume, attach_with_standby, restart_node)
+                              attach_volume, attach_with_standby, measure_wait, restart_node)
+
+QUEUED_WRITE_COUNT = 40  # QEMU sends 16 at a time.
+LAST_OFFSET = (QUEUED_WRITE_COUNT - 1) * BLOCK_SIZE
 
 
 @pytest.fixture
-def attachment(cluster, exit_stack):
-    """A volume whose idle NBD guest has not reconnected since a restart of the daemon."""
+def attachment(cluster):
     cluster.create_volume("vol0", "1G")
-    attachment = attach_volume(cluster, "host0")
-    ScriptedGuest(exit_stack, attachment, "nbd").write_data(0, OLD_DATA)
+    return attach_volume(cluster, "host0")
+
+
+@pytest.fixture
+def idle_guest(cluster, exit_stack, attachment):
+    """An NBD guest that has not reconnected since a restart of the daemon."""
+    guest = ScriptedGuest(exit_stack, attachment, "nbd")
+    guest.write_data(0, OLD_DATA)
     restart_node(cluster, "host0")
     cluster.wait_until_healthy()
-    return attachment
+    return guest
+
+
+def read_host_log(cluster):
+    return "".join(path.read_text() for path in cluster.directory.glob("host0/*.log"))
 
 
 @known_bug("a standby's guest is recorded as outdated only after a report of the peer")
@@ -44,48 +60,162 @@ def test_stopped_source_does_not_replay_after_a_partition_and_a_detach(start_clu
         check_promise(client.read_data() == NEW_DATA, "the source has repeated its write")
 
 
-@known_bug("a new client does not wait for an absent one while a standby is attached")
-def test_write_of_terminated_vm_precedes_its_successor_beside_a_standby(start_cluster, exit_stack):
-    cluster = start_cluster(servers=2, hosts=2)
-    owner, _ = attach_with_standby(cluster)
-    old_guest = ScriptedGuest(exit_stack, owner, "nbd")
-    old_guest.write_data(0, bytes(BLOCK_SIZE))
+def terminate_vm_with_queued_writes(cluster, guest):
+    """Returns while host0 runs again, and 4 s before QEMU's next attempt to reconnect."""
+    guest.write_data(0, bytes(BLOCK_SIZE))
     cluster.run("cluster", "kill", "host0")
-    old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
-    time.sleep(0.5)
-    old_guest.process.terminate()
-    time.sleep(7.5)  # QEMU retries 7 and 15 s after the request.
+    for slot in range(QUEUED_WRITE_COUNT):
+        guest.submit_request(slot, guest.WRITE, slot * BLOCK_SIZE, data=OLD_DATA)
+    time.sleep(3.3)  # QEMU retries 1, 3 and 7 s after the first request.
+    guest.process.terminate()
     cluster.run("cluster", "start", "host0")
     cluster.wait_until_healthy()
-    guest = ScriptedGuest(exit_stack, owner, "nbd")
-    guest.write_data(0, NEW_DATA)
+
+
+def delay_writes(cluster, cause):
+    if cause == "limit":
+        cluster.run("volume", "limit", "vol0", "--iops", 10)
+    for server in ("server0", "server1") if cause == "slow disks" else ():
+        cluster.run("fault", "slow", server, "--median", "250ms", "--p99", "251ms", "--max", "251ms")
+
+
+def wait_until_exited_or_refused(cluster, guest):
+    def is_refused():
+        return guest.process.pid in cluster.get_volume("vol0")["refused_process_ids"]
+
+    wait_until(lambda: guest.process.poll() is not None or is_refused(), "the old VM cannot write", 60)
+
+
+@pytest.mark.parametrize("cause", ["limit", "slow disks"])
+def test_terminated_vm_does_not_overwrite_a_tool(cluster, exit_stack, attachment, cause):
+    old_guest = ScriptedGuest(exit_stack, attachment, "nbd")
+    delay_writes(cluster, cause)
+    terminate_vm_with_queued_writes(cluster, old_guest)
+    with RawNbdClient(attachment) as client:
+        expected_data = NEW_DATA
+        try:
+            client.write_data(LAST_OFFSET, NEW_DATA)
+        except PermissionError:
+            expected_data = OLD_DATA
+        old_guest.process.wait(timeout=60)
+        actual_data = client.read_data(LAST_OFFSET)
+        check_promise(actual_data == expected_data, f"the last block holds {actual_data[:8]}")
+        client.write_data(LAST_OFFSET, NEW_DATA)
+
+
+@pytest.mark.parametrize("frontend, cause", [
+    ("nbd", "limit"), ("nbd", "slow disks"), ("vhost-user", "limit"), ("vhost-user", "slow disks"),
+    ("nbd", "standby"), ("nbd", "second restart")])
+def test_terminated_vm_does_not_overwrite_its_successor(start_cluster, exit_stack, frontend, cause):
+    cluster = start_cluster(servers=2, hosts=2)
+    cluster.create_volume("vol0", "1G")
+    attachment = attach_volume(cluster, "host0")
+    if cause == "standby":
+        attach_volume(cluster, "host1", "--standby")
+    old_guest = ScriptedGuest(exit_stack, attachment, "nbd")
+    delay_writes(cluster, cause)
+    terminate_vm_with_queued_writes(cluster, old_guest)
+    guest = ScriptedGuest(exit_stack, attachment, frontend)
+    guest.write_data(LAST_OFFSET, NEW_DATA)
+    if cause == "second restart":  # The next daemon knows of the revocation.
+        restart_node(cluster, "host0")
+    wait_until_exited_or_refused(cluster, old_guest)
+    check_promise(guest.read_data(LAST_OFFSET) == NEW_DATA, "the VM has overwritten its successor's data")
+
+
+@pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
+def test_connected_terminated_vm_does_not_overwrite_its_successor(cluster, exit_stack, attachment, frontend):
+    old_guest = ScriptedGuest(exit_stack, attachment, "nbd")
+    guest = ScriptedGuest(exit_stack, attachment, frontend)
+    delay_writes(cluster, "limit")
+    for slot in range(QUEUED_WRITE_COUNT):
+        old_guest.submit_request(slot, old_guest.WRITE, slot * BLOCK_SIZE, data=OLD_DATA)
+    time.sleep(0.3)  # QEMU reads its queue.
+    old_guest.process.terminate()
+    guest.write_data(LAST_OFFSET, NEW_DATA)
     old_guest.process.wait(timeout=60)
-    check_promise(guest.read_data() == NEW_DATA, "the terminated VM has overwritten its successor's data")
+    check_promise(guest.read_data(LAST_OFFSET) == NEW_DATA, "the VM has overwritten its successor's data")
 
 
-@known_bug("the write waits before any tracker sees it")
-def test_write_that_waits_for_an_absent_client_is_shown(cluster, attachment):
-    with RawNbdClient(attachment) as client:
-        client.send_request(client.WRITE, data=NEW_DATA)
-        time.sleep(7)
-        status = cluster.run("status", check=False).stdout
-    check_promise("GUEST_IO_DELAYED" in status, status)
+def test_successor_of_an_absent_vm_does_not_wait(cluster, exit_stack, idle_guest, attachment):
+    guest = ScriptedGuest(exit_stack, attachment, "nbd")
+    check_promise(measure_wait(lambda: guest.write_data(0, NEW_DATA)) <= MAX_WAIT, "the write has waited")
+    idle_guest.submit_request(0, idle_guest.WRITE, 0, data=OLD_DATA)
+    wait_until_exited_or_refused(cluster, idle_guest)
+    assert guest.read_data() == NEW_DATA
 
 
-@known_bug("a session that holds a write does not read the NBD_CMD_DISC behind it")
-def test_final_write_that_waits_for_an_absent_client_survives_a_detach(cluster, attachment):
-    with RawNbdClient(attachment) as client:
+def test_tool_cannot_write_beside_a_vm(cluster, idle_guest, attachment):
+    with RawNbdClient(attachment, timeout=MAX_WAIT) as client:
+        for expected_data in (OLD_DATA, NEW_DATA):  # The VM is absent, and then connected.
+            with pytest.raises(PermissionError):
+                client.write_data(0, bytes(BLOCK_SIZE))
+            assert client.read_data() == expected_data
+            idle_guest.write_data(0, NEW_DATA)
+        idle_guest.kill()
+        client.write_data(0, OLD_DATA)
+    assert f"the VM with pid={idle_guest.process.pid} uses the volume" in read_host_log(cluster)
+
+
+def test_tool_write_after_a_detach_revokes_the_absent_vm(cluster, idle_guest):
+    cluster.run("volume", "detach", "vol0")
+    with RawNbdClient(attach_volume(cluster, "host0")) as client:
+        client.write_data(0, NEW_DATA)
+        idle_guest.submit_request(0, idle_guest.WRITE, 0, data=OLD_DATA)
+        wait_for_promise(lambda: cluster.get_volume("vol0")["refused_process_ids"], "a refusal", 15)
+        assert client.read_data() == NEW_DATA
+
+
+def test_final_write_of_a_half_closed_connection_is_answered_before_a_detach(cluster, idle_guest, attachment):
+    with RawNbdClient(attachment, timeout=MAX_WAIT) as client:
         client.send_request(client.WRITE, data=NEW_DATA)
         client.send_request(client.DISCONNECT)
         client._socket.shutdown(socket.SHUT_WR)
-        time.sleep(1)
-        cluster.run("volume", "detach", "vol0")
+        with pytest.raises(PermissionError):
+            client.receive_reply()
+
+
+def test_client_whose_stalled_connection_was_closed_keeps_its_record(cluster, exit_stack, attachment):
+    guest = ScriptedGuest(exit_stack, attachment, "nbd")
+    cluster.run("cluster", "pause", "server0", "server1")
+    guest.submit_request(2, guest.READ, 0, 32 * MIB)
+    time.sleep(0.3)
+    guest.process.send_signal(signal.SIGSTOP)  # It leaves the reply unread.
+    cluster.run("cluster", "resume", "server0", "server1")
+    script = ("import nbd, sys, time\nclients = [nbd.NBD() for _ in range(6)]\nfor client in clients:\n"
+              " client.connect_uri(sys.argv[1]); client.aio_pread(nbd.Buffer(32 << 20), 0)\ntime.sleep(60)")
+    time.sleep(0.5)  # The VM stalls first.
+    with subprocess.Popen([sys.executable, "-c", script, attachment["nbd_uri"]]) as reader:
+        try:
+            wait_until(lambda: read_host_log(cluster).count("closing a stalled NBD") >= 2, "two are closed")
+        finally:
+            reader.kill()
+    cluster.run("volume", "detach", "vol0")
     with RawNbdClient(attach_volume(cluster, "host0")) as client:
-        check_promise(client.read_data() == NEW_DATA, "the final write was dropped")
+        client.write_data(0, NEW_DATA)
+    guest.process.send_signal(signal.SIGCONT)
+    wait_for_promise(lambda: cluster.get_volume("vol0")["refused_process_ids"], "the VM is refused", 10)
 
 
-@known_bug("the whole vhost-user session waits for the absent client, and QEMU's main loop with it")
-def test_hot_plug_beside_an_absent_client_does_not_block_qemu(cluster, exit_stack, attachment):
+def test_vhost_user_vm_that_was_refused_as_a_second_client_keeps_its_record(cluster, exit_stack, attachment):
+    socket_link = cluster.directory / "link"  # Selects the time of the reconnect.
+    socket_link.symlink_to(attachment["vhost_user_socket_path"])
+    old_guest = ScriptedGuest(exit_stack, {"vhost_user_socket_path": socket_link}, "vhost-user")
+    old_guest.write_data(0, bytes(BLOCK_SIZE))
+    socket_link.unlink()
+    cluster.run("volume", "detach", "vol0")
+    old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
+    guest = ScriptedGuest(exit_stack, attach_volume(cluster, "host0"), "vhost-user")
+    socket_link.symlink_to(attachment["vhost_user_socket_path"])
+    wait_until(lambda: "refused a second front end" in read_host_log(cluster), "the old VM reconnects")
+    guest.write_data(0, NEW_DATA)
+    guest.kill()
+    time.sleep(2.5)  # QEMU reconnects every second.
+    with RawNbdClient(attachment) as client:
+        check_promise(client.read_data() == NEW_DATA, "the replaced VM has repeated its write")
+
+
+def test_hot_plug_beside_an_absent_client_does_not_block_qemu(cluster, exit_stack, idle_guest, attachment):
     cluster.create_volume("vol1", "1G")
     guest = ScriptedGuest(exit_stack, attach_volume(cluster, "host0", name="vol1"), "vhost-user")
     address = {"type": "unix", "data": {"path": attachment["vhost_user_socket_path"]}}

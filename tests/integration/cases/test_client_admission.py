@@ -29,14 +29,6 @@ def start_writing_guest(exit_stack, attachment, frontend="vhost-user"):
     return guest
 
 
-def hide_socket_paths(cluster, attachment):
-    """Returns an attachment whose sockets QEMU's command line does not name, as for a hot-plugged disk."""
-    (cluster.directory / "vhost").symlink_to(attachment["vhost_user_socket_path"])
-    (cluster.directory / "nbd").symlink_to(attachment["nbd_uri"].split("socket=")[1])
-    return {"vhost_user_socket_path": cluster.directory / "vhost",
-            "nbd_uri": f"nbd+unix:///?socket={cluster.directory}/nbd"}
-
-
 def reattach_volume(cluster, host):
     cluster.run("volume", "detach", "vol0")
     return attach_volume(cluster, host)
@@ -208,22 +200,24 @@ def test_daemon_in_a_pid_namespace_refuses_the_replaced_vm(cluster, exit_stack):
         check_new_data_remains(client, duration=1)
 
 
-@pytest.mark.parametrize("case", [
-    "state file", "no state file", "other path", "other path, no state file",
-    pytest.param("other path, nbd", marks=known_bug("an NBD reconnect looks like a new connection"))])
-def test_vm_that_was_replaced_before_the_upgrade_cannot_write(cluster, exit_stack, case):
-    if "no state file" in case:
-        cluster.run("cluster", "power-loss", "host0")  # The current release has not run in this boot.
-    cluster.executable = get_released_executable("da9f91e")
+def run_previous_release(cluster):
+    cluster.executable = get_released_executable("bb4060c")
     restart_node(cluster, "host0")
     cluster.executable = SIDEWINDER_EXECUTABLE
-    time.sleep(3)
-    attachment = attach_volume(cluster, "host0")
-    frontend = "nbd" if "nbd" in case else "vhost-user"
-    if "other path" in case:
-        attachment = hide_socket_paths(cluster, attachment)
-    old_guest = start_writing_guest(exit_stack, attachment, frontend)
-    if "no state file" in case:
+
+
+def attach_to_restarted_host(cluster):
+    retry_command(cluster, "volume", "attach", "vol0", "--host", "host0")
+    volume = cluster.get_volume("vol0")
+    return volume | volume["attachment"]
+
+
+@pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
+@pytest.mark.parametrize("has_state_file", [False, True])
+def test_vm_that_was_replaced_before_the_upgrade_cannot_write(cluster, exit_stack, frontend, has_state_file):
+    run_previous_release(cluster)
+    old_guest = start_writing_guest(exit_stack, attach_to_restarted_host(cluster), frontend)
+    if not has_state_file:
         cluster.run("volume", "detach", "vol0")
     cluster.run("cluster", "stop", "host0")
     old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
@@ -232,7 +226,8 @@ def test_vm_that_was_replaced_before_the_upgrade_cannot_write(cluster, exit_stac
     cluster.run("cluster", "start", "host0")
     time.sleep(3)
     with RawNbdClient(reattach_volume(cluster, "host0")) as client:
-        check_new_data_remains(client, duration=5)
+        wait_for_promise(lambda: cluster.get_volume("vol0")["refused_process_ids"], "the VM is refused", 30)
+        check_new_data_remains(client, duration=1)
 
 
 def test_host_drops_a_deleted_volume_whose_servers_are_down(cluster):
@@ -244,12 +239,9 @@ def test_host_drops_a_deleted_volume_whose_servers_are_down(cluster):
     wait_for_promise(lambda: not os.path.exists(socket_path), "host0 has closed the socket", 15)
 
 
-@known_bug("an older release keeps no record of a clean disconnect")
 def test_disk_that_was_unplugged_before_the_upgrade_can_return(cluster, exit_stack):
-    cluster.executable = get_released_executable("da9f91e")
-    restart_node(cluster, "host0")
-    cluster.executable = SIDEWINDER_EXECUTABLE
-    retry_command(cluster, "volume", "attach", "vol0", "--host", "host0")
+    run_previous_release(cluster)
+    attach_to_restarted_host(cluster)
     script = "import sys, nbd\nfor _ in sys.stdin: h = nbd.NBD(); h.connect_uri(sys.argv[1]); h.shutdown()"
     client = exit_stack.enter_context(subprocess.Popen(
         [sys.executable, "-c", script, cluster.get_volume("vol0")["nbd_uri"]], stdin=subprocess.PIPE))
@@ -264,19 +256,15 @@ def test_disk_that_was_unplugged_before_the_upgrade_can_return(cluster, exit_sta
     check_promise(client.returncode == 0, "the client is refused")
 
 
-@pytest.mark.parametrize("is_hot_plugged", [False, True])
-def test_current_vm_continues_after_the_upgrade_of_its_host(cluster, exit_stack, is_hot_plugged):
+@pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
+def test_current_vm_continues_after_the_upgrade_and_downgrade_of_its_host(cluster, exit_stack, frontend):
     attach_volume(cluster, "host1")
-    cluster.executable = get_released_executable("da9f91e")
-    restart_node(cluster, "host0")
-    cluster.executable = SIDEWINDER_EXECUTABLE
+    run_previous_release(cluster)
     cluster.run("volume", "detach", "vol0")
-    retry_command(cluster, "volume", "attach", "vol0", "--host", "host0")
-    attachment = cluster.get_volume("vol0")["attachment"]
-    if is_hot_plugged:
-        attachment = hide_socket_paths(cluster, cluster.get_volume("vol0") | attachment)
-    guest = start_writing_guest(exit_stack, attachment)
+    guest = start_writing_guest(exit_stack, attach_to_restarted_host(cluster), frontend)
     restart_node(cluster, "host0")
+    check_guest_is_admitted(guest)
+    run_previous_release(cluster)
     check_guest_is_admitted(guest)
 
 

@@ -13,11 +13,11 @@ def test_vhost_user_request_may_exceed_the_advertised_size(start_cluster, exit_s
     cluster = start_cluster(servers=2, hosts=1)
     cluster.create_volume("vol0", "1G")
     attachment = attach_volume(cluster, "host0")
-    guest = ScriptedGuest(exit_stack, attachment, "vhost-user")
     client = exit_stack.enter_context(RawNbdClient(attachment))
     blocks = {index: bytes([index + 1]) * BLOCK_SIZE for index in (0, 31, 32, 39)}  # By MiB, and so by slot.
     for index, block in blocks.items():
         client.write_data((1 + index) * MIB, block)
+    guest = ScriptedGuest(exit_stack, attachment, "vhost-user")
     for request_type, offset in ((guest.READ, MIB), (guest.WRITE, 100 * MIB)):
         guest.submit_request(0, request_type, offset, 40 * MIB)
         try:

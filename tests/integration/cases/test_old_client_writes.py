@@ -126,7 +126,7 @@ def test_source_on_a_stalled_host_supersedes_the_destination(cluster):
 
 @pytest.mark.parametrize("is_paused", [False, True])
 def test_write_that_waits_at_the_stop_completes_with_an_older_destination(cluster, exit_stack, is_paused):
-    cluster.executable = get_released_executable("4ed11a3")
+    cluster.executable = get_released_executable("bb4060c")
     restart_node(cluster, "host1")
     cluster.executable = SIDEWINDER_EXECUTABLE
     owner, standby = attach_with_standby(cluster)
@@ -493,7 +493,8 @@ def test_write_of_terminated_vm_precedes_its_successor_on_the_same_host(cluster,
     time.sleep(3)  # QEMU retries 3 and 7 s after the request.
     guest = ScriptedGuest(exit_stack, attach_volume(cluster, "host0"), frontend)
     guest.write_data(0, NEW_DATA)
-    old_guest.process.wait(timeout=60)
+    wait_until(lambda: old_guest.process.poll() is not None
+               or cluster.get_volume("vol0")["refused_process_ids"], "the old VM has exited or is refused", 60)
     check_new_data(guest)
 
 

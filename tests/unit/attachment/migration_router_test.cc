@@ -37,6 +37,7 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   void HandlePeerSize(uint64_t) override {}
   Duration GetServerSilence() const override { return 0s; }
   uint64_t GetLastWriteSequence() const override { return 0; }
+  void RevokeProcess(uint64_t guest_id) override { revoked_ids.push_back(guest_id); }
   void SetUp() override {
     router.SetSize(kGiB);
     peer.SetSize(2 * kGiB);  // The size identifies the sender of a state.
@@ -91,6 +92,7 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   int handover_request_count = 0;
   int exchange_count = 0;
   std::vector<absl::StatusCode> read_codes;
+  std::vector<uint64_t> revoked_ids;
 };
 
 TEST_F(MigrationRouterTest, ForwardsBoundedNumberOfReadsWithoutHandover) {
@@ -269,7 +271,8 @@ TEST_F(MigrationRouterTest, GuestOfAStandbyReplaysAfterATakeoverOnlyIfItWasSeenR
     history.RecordRunningGuest(7);
     is_partitioned = true;
     scheduler.RunFor(2s);
-    GuestHistory restarted_history(loop, state_file, [] {});
+    GuestHistory restarted_history(
+        loop, state_file, [] {}, [](uint64_t) {});
     GuestHistory& current_history = has_restarted ? restarted_history : history;
     current_history.SetOwner(true);
     EXPECT_EQ(current_history.MayReplay(7, 1), !has_restarted);
@@ -422,6 +425,37 @@ TEST_F(MigrationRouterTest, WaitingClientIsSupersededOnlyByALateStartOfWrites) {
   HandOver(router);
   local_device.CompleteRequests();
   EXPECT_TRUE(status.ok());
+}
+
+TEST_F(MigrationRouterTest, OutdatedGuestIsRevokedIfItsEntryIsEvicted) {
+  HandOver(router);
+  for (uint64_t guest_id = 1; guest_id <= 20; ++guest_id) history.RecordNewGuest(guest_id, kGiB);
+  for (uint64_t guest_id = 1; guest_id < 20; ++guest_id)
+    EXPECT_NE(history.MayReplay(guest_id, 1), std::ranges::count(revoked_ids, guest_id) == 0) << guest_id;
+}
+
+TEST_F(MigrationRouterTest, EveryWaitingClientIsSuperseded) {
+  HandOver(peer);
+  const std::array<char, 64> clients{};
+  size_t failure_count = 0;
+  for (size_t index = 0; index < clients.size(); ++index) {
+    router.AddClient(&clients[index], index + 1);
+    router.SelectClient(&clients[index]);
+    router.WriteZeroes({kMiB, 512}, [&](const absl::Status& status) { failure_count += !status.ok(); });
+  }
+  scheduler.RunFor(1s);
+  WriteOnPeer();
+  EXPECT_EQ(failure_count, clients.size());
+  EXPECT_THAT(revoked_ids, ElementsAre());
+
+  MigrationRouter restarted_router{loop, *this, state_file, *this};
+  restarted_router.SetPeer("host0");
+  restarted_router.AddClient(nullptr, 100);
+  restarted_router.WriteZeroes({kMiB, 512}, [](auto) {});
+  const std::vector<uint64_t> superseded_ids = restarted_router.waiting_writers().ListSupersededProcesses();
+  for (uint64_t process_id = 1; process_id <= clients.size(); ++process_id)
+    EXPECT_GT(std::ranges::count(superseded_ids, process_id) + std::ranges::count(revoked_ids, process_id),
+              0);
 }
 
 }  // namespace

@@ -44,6 +44,17 @@ TEST_F(GuestHostsTest, UnwrittenAttachmentsAndRepairsDisplaceNoHost) {
   EXPECT_EQ(MakeAssignment(volume_, "host0")->return_sequence(), volume_.assignment_sequence());
 }
 
+TEST_F(GuestHostsTest, OnlyAnAttachThatOpensTheSocketsRaisesTheReturnSequence) {
+  EXPECT_TRUE(ReturnToHost("host0"));
+  const uint64_t attach_sequence = volume_.assignment_sequence();
+  EXPECT_EQ(MakeAssignment(volume_, "host0")->return_sequence(), attach_sequence);
+  ReturnToHost("host0");
+  EXPECT_EQ(MakeAssignment(volume_, "host0")->return_sequence(), attach_sequence);
+  ASSERT_TRUE(AssignHost(volume_, "host1", AttachKind::kStandby, kTestTime).ok());
+  ReturnToHost("host1");
+  EXPECT_EQ(MakeAssignment(volume_, "host1")->return_sequence(), 0);
+}
+
 TEST_F(GuestHostsTest, HostWithoutAGenerationDisplacesNoHost) {
   ReturnToHost("host1");
   EXPECT_TRUE(ReturnToHost("host0"));

@@ -1,0 +1,68 @@
+#include "host/client_process.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <csignal>
+
+#include "runtime/file_descriptor.h"
+#include "service/files.h"
+#include "service/process_stat.h"
+
+namespace sidewinder {
+namespace {
+
+// Returns 0 unless pidfds have inodes of their own.
+uint64_t GetPeerInode(int descriptor) {
+  constexpr int kPeerPidfdOption = 77;     // SO_PEERPIDFD
+  constexpr int kPidfsMagic = 0x50494446;  // PID_FS_MAGIC
+  int pidfd = -1;
+  socklen_t size = sizeof(pidfd);
+  if (getsockopt(descriptor, SOL_SOCKET, kPeerPidfdOption, &pidfd, &size) != 0) return 0;
+  const FileDescriptor owner(pidfd);
+  struct statfs file_system {};
+  struct stat attributes {};
+  const bool has_inode = fstatfs(pidfd, &file_system) == 0 && file_system.f_type == kPidfsMagic &&
+                         fstat(pidfd, &attributes) == 0;
+  return has_inode ? attributes.st_ino : 0;
+}
+
+}  // namespace
+
+ProcessIdentity GetPeerProcess(int descriptor) {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  if (credentials.pid == 0) return {0, GetPeerInode(descriptor)};
+  return {static_cast<uint64_t>(credentials.pid),
+          ReadProcessStat(credentials.pid).value_or(ProcessStat()).start_time};
+}
+
+absl::StatusOr<ProcessKind> ReadProcessKind(ProcessIdentity process) {
+  // QEMU's option `-name process=NAME` changes `comm`, and a launcher may choose any argv[0].
+  for (const char* file_name : {"comm", "cmdline"}) {
+    const absl::StatusOr<std::string> text =
+        ReadFile(fmt::format("/proc/{}/{}", process.process_id, file_name));
+    if (absl::IsResourceExhausted(text.status())) return text.status();
+    if (!text.ok()) return ProcessKind::kUnknown;
+    const std::string name =
+        std::filesystem::path(text->substr(0, std::min(text->find('\0'), text->find('\n')))).filename();
+    if (name.starts_with("qemu-system") || name.starts_with("qemu-kvm") || name == "kvm")
+      return ProcessKind::kVm;
+  }
+  return ProcessKind::kTool;
+}
+
+bool MayBeRunning(ProcessIdentity process) {
+  if (process.process_id == 0) return true;
+  const auto process_id = static_cast<pid_t>(process.process_id);
+  if (kill(process_id, 0) != 0 && errno == ESRCH) return false;
+  const absl::StatusOr<ProcessStat> stat = ReadProcessStat(process_id);
+  // If /proc hides a process that it has shown before, the id belongs to another one.
+  if (!stat.ok()) return process.start_time == 0 || absl::IsResourceExhausted(stat.status());
+  return stat->start_time == process.start_time && (stat->state != 'Z' || stat->thread_count > 1);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+
+#include "absl/status/statusor.h"
+
+namespace sidewinder {
+
+// Identifies a process within one boot. Before Linux 6.9, all processes outside the daemon's PID namespace
+// share the identity {0, 0}.
+struct ProcessIdentity {
+  uint64_t process_id = 0;  // 0 outside that namespace.
+  uint64_t start_time = 0;  // 0 if /proc hides it. Without a `process_id`, the inode number of its pidfd.
+
+  // A process id has at most 22 bits.
+  uint64_t Encode() const { return start_time << 22 | process_id; }
+  bool operator==(const ProcessIdentity&) const = default;
+};
+
+enum class ProcessKind {
+  kVm,  // A QEMU system emulator.
+  kTool,
+  kUnknown,  // /proc does not show the process.
+};
+
+// Returns the process that has connected the Unix socket `descriptor`.
+ProcessIdentity GetPeerProcess(int descriptor);
+
+// Fails only if the daemon lacks the descriptors or the memory to read /proc.
+absl::StatusOr<ProcessKind> ReadProcessKind(ProcessIdentity process);
+
+// False only if `process` is known to have exited.
+bool MayBeRunning(ProcessIdentity process);
+
+}  // namespace sidewinder

@@ -1,0 +1,150 @@
+#include "host/client_registry.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "absl/cleanup/cleanup.h"
+#include "host/private_directory.h"
+#include "service/files.h"
+#include "service/process_stat.h"
+#include "tests/support/temporary_directory.h"
+
+namespace sidewinder {
+namespace {
+
+class ClientRegistryTest : public testing::Test {
+ protected:
+  ClientRegistryTest() { RestartDaemon(); }
+  ~ClientRegistryTest() override {
+    for (const pid_t process_id : child_ids_) {
+      kill(process_id, SIGKILL);
+      waitpid(process_id, nullptr, 0);
+    }
+  }
+
+  ProcessIdentity StartProcess(const char* name) {
+    std::array<char, 16> own_name{};
+    prctl(PR_GET_NAME, own_name.data());
+    prctl(PR_SET_NAME, name);
+    const pid_t process_id = fork();
+    while (process_id == 0) pause();
+    prctl(PR_SET_NAME, own_name.data());
+    child_ids_.push_back(process_id);
+    return {static_cast<uint64_t>(process_id), ReadProcessStat(process_id)->start_time};
+  }
+
+  void RestartDaemon() {
+    registry_.emplace(directory_.path(), 1);
+    EXPECT_TRUE(registry_->SynchronizeFile().ok());
+  }
+
+  absl::Status Connect(ProcessIdentity process, uint64_t sequence = 10) {
+    auto registration = registry_->AddConnection(process, sequence);
+    if (registration.ok()) registrations_[process.Encode()] = *registration;
+    return registration.status();
+  }
+
+  bool MayWrite(ProcessIdentity process, uint64_t return_sequence = 10) {
+    return registry_->AdmitWrite(process.Encode(), return_sequence).ok();
+  }
+
+  // Sets a soft resource limit until the result is destroyed.
+  static auto LowerLimit(__rlimit_resource resource, rlim_t value) {
+    rlimit limit{};
+    getrlimit(resource, &limit);
+    const rlimit lower_limit{value, limit.rlim_max};
+    setrlimit(resource, &lower_limit);
+    return absl::Cleanup([resource, limit] { setrlimit(resource, &limit); });
+  }
+
+  TemporaryDirectory directory_;
+  std::vector<pid_t> child_ids_;
+  std::optional<ClientRegistry> registry_;
+  std::map<uint64_t, std::shared_ptr<void>> registrations_;
+  const ProcessIdentity old_vm_ = StartProcess("qemu-system-x86");
+  const ProcessIdentity new_vm_ = StartProcess("qemu-kvm");
+  const ProcessIdentity tool_ = StartProcess("qemu-img");
+};
+
+TEST_F(ClientRegistryTest, WriteOfAVmRevokesOnlyTheVmsThatConnectedBeforeIt) {
+  ASSERT_TRUE(Connect(old_vm_).ok() && Connect(new_vm_).ok());
+  RestartDaemon();
+  ASSERT_TRUE(Connect(new_vm_).ok() && Connect(old_vm_).ok());
+  EXPECT_TRUE(MayWrite(old_vm_));
+  EXPECT_TRUE(MayWrite(new_vm_));
+  EXPECT_FALSE(MayWrite(old_vm_));
+  RestartDaemon();
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(old_vm_)));
+  EXPECT_THAT(registry_->ListRefusedProcesses(), testing::ElementsAre(old_vm_.process_id));
+  EXPECT_TRUE(Connect(new_vm_).ok());
+}
+
+TEST_F(ClientRegistryTest, VmThatHasUnpluggedTheDiskMayPlugItInAgain) {
+  ASSERT_TRUE(Connect(old_vm_).ok() && Connect(new_vm_).ok() && MayWrite(new_vm_));
+  registrations_.erase(old_vm_.Encode());
+  EXPECT_TRUE(Connect(old_vm_).ok() && MayWrite(old_vm_));
+  EXPECT_FALSE(MayWrite(new_vm_));
+}
+
+TEST_F(ClientRegistryTest, ToolWritesOnlyWhileNoVmRuns) {
+  ASSERT_TRUE(Connect(tool_).ok() && MayWrite(tool_) && Connect(old_vm_).ok());
+  EXPECT_FALSE(MayWrite(tool_));
+  kill(static_cast<pid_t>(old_vm_.process_id), SIGKILL);
+  siginfo_t information{};
+  waitid(P_PID, old_vm_.process_id, &information, WEXITED | WNOWAIT);
+  EXPECT_TRUE(MayWrite(tool_));
+}
+
+TEST_F(ClientRegistryTest, RefusedWriteRevokesNobody) {
+  ASSERT_TRUE(Connect(old_vm_, 5).ok());
+  RestartDaemon();
+  ASSERT_TRUE(Connect(new_vm_).ok() && Connect(tool_).ok());
+  EXPECT_FALSE(MayWrite(tool_));
+  EXPECT_TRUE(Connect(old_vm_).ok());
+}
+
+TEST_F(ClientRegistryTest, RevocationNeedsNoFreeDescriptor) {
+  ASSERT_TRUE(Connect(old_vm_).ok());
+  RestartDaemon();
+  {
+    const auto restore_limit = LowerLimit(RLIMIT_NOFILE, 0);
+    registry_->RevokeProcess(old_vm_.Encode());
+    EXPECT_FALSE(Connect(new_vm_).ok());
+    EXPECT_FALSE(ClientRegistry(directory_.path(), 1).SynchronizeFile().ok());
+  }
+  RestartDaemon();
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(old_vm_)));
+}
+
+TEST_F(ClientRegistryTest, AdmitsNothingWhileTheFileCannotBeWritten) {
+  ASSERT_TRUE(Connect(old_vm_).ok() && Connect(new_vm_).ok());
+  signal(SIGXFSZ, SIG_IGN);
+  {
+    const auto restore_limit = LowerLimit(RLIMIT_FSIZE, 0);
+    const bool is_admitted = MayWrite(new_vm_) || Connect(tool_).ok();
+    ASSERT_FALSE(is_admitted);
+  }
+  EXPECT_TRUE(MayWrite(new_vm_));
+  RestartDaemon();
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(old_vm_)));
+}
+
+TEST_F(ClientRegistryTest, ReadsUnpaddedFileOfThePreviousRelease) {
+  const std::string text = fmt::format("0 18446744073709551615 7\n{} {} 0\n{} {} 9\n", old_vm_.process_id,
+                                       old_vm_.start_time, new_vm_.process_id, new_vm_.start_time);
+  ASSERT_TRUE(ReplaceFile(GetVolumeFilePath(directory_.path(), 1, ".clients"), text).ok());
+  RestartDaemon();
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(old_vm_)));
+  ASSERT_TRUE(Connect(tool_).ok());
+  EXPECT_FALSE(MayWrite(tool_, /*return_sequence=*/9));
+  EXPECT_TRUE(MayWrite(tool_, /*return_sequence=*/10));
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(new_vm_)));
+}
+
+}  // namespace
+}  // namespace sidewinder
