@@ -40,13 +40,16 @@ absl::Status CheckGeneration(const pb::VolumeRecord& volume, const std::string& 
   return absl::OkStatus();
 }
 
+// An attach does not fence a lost replica, so it must never rejoin and become a survivor.
+bool RejoinsAfterLoss(const pb::VolumeRecord& volume, ReplicaId replica_id) {
+  return ContainsId(volume.layout().lost_replica_ids(), replica_id) &&
+         !IsInSync(volume.membership(), replica_id);
+}
+
 absl::Status CheckMembers(const pb::VolumeRecord& volume, const pb::MembershipRecord& record) {
   if (record.in_sync_replica_ids().empty()) return absl::InvalidArgumentError("in_sync_replica_ids is empty");
   for (const ReplicaId replica_id : record.in_sync_replica_ids()) {
-    // An attach does not fence a lost replica, so it must never rejoin and become a survivor.
-    const bool rejoins_after_loss = ContainsId(volume.layout().lost_replica_ids(), replica_id) &&
-                                    !IsInSync(volume.membership(), replica_id);
-    if (FindReplica(volume, replica_id) == nullptr || rejoins_after_loss) {
+    if (FindReplica(volume, replica_id) == nullptr || RejoinsAfterLoss(volume, replica_id)) {
       CountRareBranch("control.removed_replica_reported");
       return absl::FailedPreconditionError(
           fmt::format("replica_id={:016x} of volume {} was removed or declared lost", replica_id,
@@ -240,7 +243,9 @@ absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host
   }
   // A stopped mirror cannot change its record, so the detach ends without the clean flag. The next
   // verification then has no serving owner, and waits for every server.
-  if (!RevokeIncompleteVerification(volume, record).ok()) return absl::OkStatus();
+  if (!RevokeIncompleteVerification(volume, record).ok() ||
+      std::ranges::any_of(record.in_sync_replica_ids(), std::bind_front(RejoinsAfterLoss, std::cref(volume))))
+    return absl::OkStatus();
   // A restore has removed an uncommitted rejoin from etcd. The next attach finds it on the replicas, and
   // waits for its members.
   if (const pb::MembershipRecord rejoin = volume.highest_found_record();

@@ -54,8 +54,12 @@ TEST(GrantsTest, UnknownMemberAfterARestoreRevokesTheVerification) {
     volume.set_restore_id(5);
     volume.mutable_layout()->add_lost_replica_ids(98);
     EXPECT_TRUE(absl::IsPermissionDenied(store_report(volume, "host1", record)));
-    EXPECT_TRUE(
-        absl::IsFailedPrecondition(store_report(volume, "host0", MakeMembership(generation, 3, {98}))));
+    // A stopped mirror would repeat a refused report for ever.
+    const std::string expected_record = volume.DebugString();
+    EXPECT_EQ(
+        store_report(volume, "host0", MakeMembership(generation, 3, {98})).code(),
+        store_report == StoreMembership ? absl::StatusCode::kFailedPrecondition : absl::StatusCode::kOk);
+    EXPECT_EQ(volume.DebugString(), expected_record);
     EXPECT_EQ(volume.restore_id(), 5);
 
     pb::VolumeRecord reported_volume = volume;
