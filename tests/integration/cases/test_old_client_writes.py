@@ -494,7 +494,7 @@ def test_write_of_terminated_vm_precedes_its_successor_on_the_same_host(cluster,
     guest = ScriptedGuest(exit_stack, attach_volume(cluster, "host0"), frontend)
     guest.write_data(0, NEW_DATA)
     wait_until(lambda: old_guest.process.poll() is not None
-               or cluster.get_volume("vol0")["refused_process_ids"], "the old VM has exited or is refused", 60)
+               or cluster.get_volume("vol0")["refused_process_ids"], "the old VM cannot write", 60)
     check_new_data(guest)
 
 
