@@ -42,6 +42,8 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Resync admission and the resync storm](resync-admission.md)
 - [Which repair goes first, and from which source](repair-order.md)
 - [A server that returns during its rebuild, and maintenance](server-return.md)
+- [Copies on a host's link, and on a disk of unknown bandwidth](host-link-limit.md)
+- [Outages of name resolution](name-resolution.md)
 - [Guest latency during a resync storm](resync-latency.md)
 - [Pacing resyncs, guests and long requests](resync-pacing.md)
 - [How much work a server keeps at a device](device-window.md)

@@ -237,6 +237,7 @@ void Attachment::CreateMirror() {
                            {.loop = environment_.loop,
                             .network = environment_.network,
                             .lagging_servers = environment_.lagging_servers,
+                            .copy_pacer = environment_.copy_pacer,
                             .state_file = environment_.state_file,
                             .control_plane = environment_.control_plane,
                             .handle_event = [this](const MirrorEvent& event) { HandleMirrorEvent(event); }});

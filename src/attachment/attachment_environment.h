@@ -5,6 +5,7 @@
 #include "mirror/detection/lagging_servers.h"
 #include "mirror/membership/witnesses.h"
 #include "mirror/mirror_status.h"
+#include "mirror/repair/copy_pacer.h"
 #include "proto/host.pb.h"
 
 namespace sidewinder {
@@ -44,6 +45,7 @@ struct AttachmentEnvironment {
   EventLoop& loop;
   Network& network;
   LaggingServers& lagging_servers;
+  CopyPacer& copy_pacer;
   AttachmentStateFile& state_file;
   ControlPlane& control_plane;
   MigrationClient& migration_client;

@@ -76,6 +76,9 @@ int main(int argc, char** argv) {
     sidewinder::vhost_user::RunSocketKeeper(argv[1], argv[2], argv[3]);
     std::_Exit(0);
   }
+  // gRPC then calls getaddrinfo, as the data path does. Its own resolver doubles the wait for each lost
+  // query.
+  setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0);
   const int exit_status = sidewinder::RunCommandLine(sidewinder::DefineRootCommand(), argc, argv);
   std::fflush(stdout);
   sidewinder::FlushLog();

@@ -26,6 +26,7 @@ ExportedVolume::ExportedVolume(UringEventLoop& loop, Network& network, const Hos
       attachment_(context.config.mirror, {.loop = loop,
                                           .network = network,
                                           .lagging_servers = context.lagging_servers,
+                                          .copy_pacer = context.copy_pacer,
                                           .state_file = *state_file_,
                                           .control_plane = client_,
                                           .migration_client = client_,

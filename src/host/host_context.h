@@ -5,6 +5,7 @@
 #include "host/state_directory.h"
 #include "host/volume_client.h"
 #include "mirror/detection/lagging_servers.h"
+#include "mirror/repair/copy_pacer.h"
 #include "runtime/tcp_connector.h"
 
 namespace sidewinder {
@@ -17,6 +18,7 @@ struct HostContext {
   RpcResources& rpc;
   ReportQueue& reports;
   LaggingServers& lagging_servers;
+  CopyPacer& copy_pacer;
 };
 
 }  // namespace sidewinder

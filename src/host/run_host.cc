@@ -4,6 +4,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/status_macros.h"
+#include "host/address_file.h"
 #include "host/heartbeat_sender.h"
 #include "host/host_metrics.h"
 #include "host/host_service.h"
@@ -19,13 +20,13 @@ namespace {
 // Others may traverse the directory; each socket's own permissions decide who connects.
 constexpr auto kSocketDirectoryPermissions = static_cast<std::filesystem::perms>(0711);
 
-absl::Status ServeVolumes(const HostContext& context) {
-  const NodeConfig& node = context.config.node;
-  RevocationFile revocations(context.config.run_directory, node);
+absl::Status ServeVolumes(const HostContext& context, AddressCache& address_cache) {
+  RevocationFile revocations(context.config.run_directory, context.config.node);
   // Guests come first, and need nothing that starts later.
   AttachmentRegistry registry(context);
   SW_RETURN_IF_ERROR(registry.RestoreAttachments());
 
+  const NodeConfig node = ResolveListenAddresses(context.config.node, address_cache);
   HostService service(registry);
   const auto instance_service = CreateInstanceService({node.name, Role::kHost});
   SW_ASSIGN_OR_RETURN(
@@ -62,7 +63,7 @@ absl::Status RunHost(const std::filesystem::path& config_path) {
   SW_ASSIGN_OR_RETURN(
       const auto socket_lock,
       LockPrivateDirectory(config.sockets.directory, kSocketDirectoryPermissions, "sockets.lock"));
-  TransportOptions transport_options;
+  TransportOptions transport_options{.address_cache = OpenAddressFile(config.run_directory)};
   if (const auto& tls = config.node.tls)
     transport_options.tls = {tls->ca_file, tls->certificate_file, tls->key_file};
   SW_ASSIGN_OR_RETURN(const auto connector, TcpConnector::Start(transport_options));
@@ -77,7 +78,9 @@ absl::Status RunHost(const std::filesystem::path& config_path) {
   RpcResources rpc{.host_name = config.node.name, .transport = transport, .controllers = controllers};
   ReportQueue reports;
   LaggingServers lagging_servers;
-  return ServeVolumes({config, state_directory, *connector, rpc, reports, lagging_servers});
+  CopyPacer copy_pacer;
+  return ServeVolumes({config, state_directory, *connector, rpc, reports, lagging_servers, copy_pacer},
+                      *transport_options.address_cache);
 }
 
 }  // namespace sidewinder

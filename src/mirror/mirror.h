@@ -9,6 +9,7 @@
 #include "mirror/membership/witnesses.h"
 #include "mirror/mirror_config.h"
 #include "mirror/mirror_status.h"
+#include "mirror/repair/copy_pacer.h"
 
 namespace sidewinder {
 
@@ -17,6 +18,7 @@ struct MirrorEnvironment {
   EventLoop& loop;
   Network& network;
   LaggingServers& lagging_servers;
+  CopyPacer& copy_pacer;
   StateFile& state_file;
   ControlPlane& control_plane;
   // Called synchronously at the moment of the event. Must not call or destroy the mirror.

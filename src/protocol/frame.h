@@ -122,6 +122,7 @@ static_assert(sizeof(FrameHeader) == 88 && std::endian::native == std::endian::l
 struct Frame {
   FrameHeader header;
   Buffer payload;
+  Duration receive_duration{};  // Of a background read's reply on a host: from its header to its last byte.
 };
 
 // Checks everything that does not depend on state: magic, enumerators, alignment and size limits.

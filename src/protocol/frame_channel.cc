@@ -33,6 +33,7 @@ void FrameChannel::HandleBytes(std::span<const uint8_t> bytes) {
         return HandleClose(std::move(status));
       frame_.payload = Buffer::Allocate(frame_.header.payload_size);
       has_header_ = true;
+      handler_.HandleHeader(frame_.header);
     }
     if (!assembler_.FillMessage(bytes, frame_.payload.span())) return;
     has_header_ = false;

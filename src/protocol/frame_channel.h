@@ -14,6 +14,8 @@ class FrameChannel final : private Connection::Receiver {
   class Handler {
    public:
     virtual ~Handler() = default;
+    // Precedes the HandleFrame of the same frame. Must not destroy the channel.
+    virtual void HandleHeader(const FrameHeader& /*header*/) {}
     virtual void HandleFrame(Frame frame) = 0;
     virtual void HandleSendProgress() {}
     // The last call: the connection ended, or sent a malformed frame (InvalidArgument).

@@ -5,30 +5,23 @@
 namespace sidewinder {
 
 void Resolver::Resolve(const std::string& address) {
-  Entry& entry = entries_[address];
-  if (Result numeric_result = ParseNumericAddress(address); numeric_result.ok()) {
-    entry.result = std::move(numeric_result);
-  } else if (!entry.lookup.valid()) {
-    const absl::Status status = TryStartThread([&] { entry.lookup = StartLookup(address); });
-    if (!status.ok() && !entry.result.ok())
+  const Result known_result = cache_->FindAddresses(address);
+  if (!lookups_.contains(address) && !ParseNumericAddress(address).ok()) {
+    const absl::Status status = TryStartThread([&] { lookups_.emplace(address, StartLookup(address)); });
+    if (!status.ok() && !known_result.ok())
       return callback_(address, absl::UnavailableError(status.message()));
   }
-  if (entry.result.ok()) callback_(address, entry.result);
+  if (known_result.ok()) callback_(address, known_result);
 }
 
 std::future<void> Resolver::StartLookup(const std::string& address) {
-  auto handle_result =
-      scope_.Bind([this, address](const Result& result) { HandleLookupResult(address, result); });
-  return std::async(std::launch::async, [inbox = loop_.inbox(), address, handle_result] {
-    inbox->Post(std::bind_front(handle_result, ResolveAddress(address)));
+  auto handle_result = scope_.Bind([this, address](const Result& result) {
+    lookups_.erase(address);
+    callback_(address, result);
   });
-}
-
-void Resolver::HandleLookupResult(const std::string& address, const Result& result) {
-  Entry& entry = entries_[address];
-  entry.lookup.get();
-  if (result.ok() || !entry.result.ok()) entry.result = result;
-  callback_(address, entry.result);
+  return std::async(std::launch::async, [inbox = loop_.inbox(), cache = cache_, address, handle_result] {
+    inbox->Post(std::bind_front(handle_result, cache->RefreshAddresses(address)));
+  });
 }
 
 }  // namespace sidewinder

@@ -3,9 +3,8 @@
 #include <future>
 #include <map>
 #include <string>
-#include <vector>
 
-#include "runtime/tcp_socket.h"
+#include "runtime/address_cache.h"
 #include "runtime/uring_event_loop.h"
 
 namespace sidewinder {
@@ -15,26 +14,22 @@ namespace sidewinder {
 // is refreshed, so a DNS outage does not delay a reconnect.
 class Resolver {
  public:
-  using Result = absl::StatusOr<std::vector<SocketAddress>>;
+  using Result = AddressCache::Result;
   using Callback = absl::AnyInvocable<void(const std::string& address, const Result& result)>;
 
-  Resolver(UringEventLoop& loop, Callback callback) : loop_(loop), callback_(std::move(callback)) {}
+  Resolver(UringEventLoop& loop, std::shared_ptr<AddressCache> cache, Callback callback)
+      : loop_(loop), cache_(std::move(cache)), callback_(std::move(callback)) {}
 
   // Causes at least one callback for `address`, inside this call if the result is known.
   void Resolve(const std::string& address);
 
  private:
-  struct Entry {
-    Result result;
-    std::future<void> lookup;  // Valid while in progress. Its destructor joins the thread.
-  };
-
   std::future<void> StartLookup(const std::string& address);
-  void HandleLookupResult(const std::string& address, const Result& result);
 
   UringEventLoop& loop_;
+  const std::shared_ptr<AddressCache> cache_;
   Callback callback_;
-  std::map<std::string, Entry> entries_;
+  std::map<std::string, std::future<void>> lookups_;  // In progress. Destroying one joins its thread.
   CallbackScope scope_;
 };
 

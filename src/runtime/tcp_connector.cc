@@ -38,11 +38,11 @@ class HandshakeTimes {
 // The connection attempts in progress, at most one per connection. Belongs to one worker's thread.
 class AttemptTable {
  public:
-  AttemptTable(UringEventLoop& loop, std::unique_ptr<TlsContext> tls_context, Duration timeout)
+  AttemptTable(UringEventLoop& loop, std::unique_ptr<TlsContext> tls_context, const TransportOptions& options)
       : loop_(loop),
         tls_context_(std::move(tls_context)),
-        timeout_(timeout),
-        resolver_(loop, std::bind_front(&AttemptTable::HandleAddresses, this)) {}
+        timeout_(options.handshake_timeout),
+        resolver_(loop, options.address_cache, std::bind_front(&AttemptTable::HandleAddresses, this)) {}
 
   void StartAttempt(const AttemptKey& key, const DiskEndpoint& endpoint,
                     ResultCallback<EstablishedSocket> callback) {
@@ -128,9 +128,9 @@ class AttemptTable {
 class ConnectorWorker {
  public:
   ConnectorWorker(std::unique_ptr<LoopThread> thread, std::unique_ptr<TlsContext> tls_context,
-                  Duration timeout)
+                  const TransportOptions& options)
       : thread_(std::move(thread)),
-        attempts_(std::in_place, thread_->loop(), std::move(tls_context), timeout) {}
+        attempts_(std::in_place, thread_->loop(), std::move(tls_context), options) {}
 
   ~ConnectorWorker() {
     thread_->Call([this] { attempts_.reset(); });
@@ -242,8 +242,7 @@ absl::StatusOr<std::unique_ptr<TcpConnector>> TcpConnector::Start(const Transpor
   while (workers.size() < (options.tls ? kTlsConnectorCount : 1)) {
     SW_ASSIGN_OR_RETURN(std::unique_ptr<TlsContext> tls_context, TlsContext::Create(options));
     SW_ASSIGN_OR_RETURN(std::unique_ptr<LoopThread> thread, LoopThread::Start("connector"));
-    workers.push_back(std::make_unique<ConnectorWorker>(std::move(thread), std::move(tls_context),
-                                                        options.handshake_timeout));
+    workers.push_back(std::make_unique<ConnectorWorker>(std::move(thread), std::move(tls_context), options));
   }
   return std::make_unique<ThreadedTcpConnector>(std::move(workers));
 }

@@ -120,13 +120,18 @@ uint16_t GetLocalPort(const FileDescriptor& socket) {
   return GetPort(address);
 }
 
-std::string FormatPeerAddress(const FileDescriptor& socket) {
-  SocketAddress address;
-  char host[NI_MAXHOST] = "unknown";
-  getpeername(socket.get(), address.get(), &address.length);
-  getnameinfo(address.get(), address.length, host, sizeof(host), nullptr, 0, NI_NUMERICHOST);
+std::string FormatSocketAddress(SocketAddress address) {
+  char host[NI_MAXHOST];
+  if (getnameinfo(address.get(), address.length, host, sizeof(host), nullptr, 0, NI_NUMERICHOST) != 0)
+    return "unknown";
   return address.storage.ss_family == AF_INET6 ? fmt::format("[{}]:{}", host, GetPort(address))
                                                : fmt::format("{}:{}", host, GetPort(address));
+}
+
+std::string FormatPeerAddress(const FileDescriptor& socket) {
+  SocketAddress address;
+  return getpeername(socket.get(), address.get(), &address.length) == 0 ? FormatSocketAddress(address)
+                                                                        : "unknown";
 }
 
 }  // namespace sidewinder

@@ -33,6 +33,8 @@ absl::StatusOr<FileDescriptor> ListenOnTcpAddress(const std::string& address);
 void AdjustSendWindow(const FileDescriptor& socket, SendWindow& window, MonotonicTime current_time);
 
 uint16_t GetLocalPort(const FileDescriptor& socket);
+// Returns IPV4:PORT or [IPV6]:PORT.
+std::string FormatSocketAddress(SocketAddress address);
 std::string FormatPeerAddress(const FileDescriptor& socket);
 
 }  // namespace sidewinder

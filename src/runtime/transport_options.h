@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "runtime/address_cache.h"
 
 namespace sidewinder {
 
@@ -18,6 +19,7 @@ struct TransportOptions {
   std::optional<TlsFilePaths> tls;  // Plaintext if empty.
   // Covers name resolution, the TCP and TLS handshakes, and the disk id.
   Duration handshake_timeout = 10s;
+  std::shared_ptr<AddressCache> address_cache = std::make_shared<AddressCache>();  // For a client.
 };
 
 }  // namespace sidewinder

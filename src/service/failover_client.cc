@@ -41,7 +41,7 @@ FailoverClient::FailoverClient(const RpcTransport& transport, const std::vector<
     : addresses_(addresses), peer_role_(peer_role), peer_name_(std::move(peer_name)) {
   SW_CHECK(!addresses.empty());
   for (const std::string& address : addresses) {
-    channels_.push_back(transport.CreateChannel(address, GetRoleDnsName(peer_role)));
+    channels_.emplace_back(transport, address, GetRoleDnsName(peer_role));
   }
   preferred_index_ = std::random_device()() % channels_.size();
 }
@@ -169,14 +169,15 @@ std::optional<size_t> FailoverClient::FindConnectedServer(const std::vector<size
   do {
     connecting = false;
     for (const size_t index : candidates) {
-      const grpc_connectivity_state state = WaitForConnectResult(*channels_[index]);
+      const grpc_connectivity_state state = WaitForConnectResult(*channels_[index].GetChannel());
       if (state == GRPC_CHANNEL_READY) return index;
+      channels_[index].RefreshIfFailed();
       connecting |= state != GRPC_CHANNEL_TRANSIENT_FAILURE;
     }
   } while (connecting && !cancelled_ && std::chrono::steady_clock::now() < deadline);
   // gRPC reconnects only while a thread waits in it, and a process without a server has no other such thread.
   const auto poll_deadline = std::chrono::system_clock::now() + 20ms;
-  if (channels_[candidates.front()]->WaitForConnected(poll_deadline)) return candidates.front();
+  if (channels_[candidates.front()].GetChannel()->WaitForConnected(poll_deadline)) return candidates.front();
   return std::nullopt;
 }
 
@@ -189,7 +190,7 @@ absl::Status FailoverClient::RunAttempt(ActiveAttempt& active, Duration timeout,
   active.context = &context;
   const auto entry = active_attempts_.insert(active_attempts_.end(), &active);
   lock.unlock();
-  const grpc::Status status = attempt(channels_[active.index], context);
+  const grpc::Status status = attempt(channels_[active.index].GetChannel(), context);
   lock.lock();
   active_attempts_.erase(entry);
   active.context = nullptr;

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <list>
 #include <mutex>
@@ -12,6 +13,7 @@
 #include "absl/functional/function_ref.h"
 #include "base/time.h"
 #include "service/call_outcome.h"
+#include "service/resolving_channel.h"
 #include "service/rpc.h"
 
 namespace sidewinder {
@@ -89,7 +91,7 @@ class FailoverClient {
   const std::vector<std::string> addresses_;
   const Role peer_role_;
   const std::string peer_name_;
-  std::vector<std::shared_ptr<grpc::Channel>> channels_;
+  std::deque<ResolvingChannel> channels_;
   std::atomic<size_t> preferred_index_;
   std::atomic<bool> cancelled_ = false;
   std::mutex mutex_;

@@ -24,6 +24,7 @@ void ReadNextRun(Replica& replica, std::unique_ptr<PartialRead> read) {
   replica.link.Send({.type = FrameType::kRead, .flags = flags, .offset = run.offset, .length = run.length},
                     {}, [&replica, run, read = std::move(read)](const FrameHeader&, Frame reply) mutable {
                       PartialData& result = read->result;
+                      result.receive_duration += reply.receive_duration;
                       if (IsSuccessful(reply) && run == read->range) {
                         result.data = std::move(reply.payload);
                         return read->callback(std::move(result));

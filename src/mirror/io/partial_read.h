@@ -10,6 +10,7 @@ struct PartialData {
   RangeSet damaged_ranges;
   bool has_failed_writes = false;
   bool may_damage_be_temporary = false;
+  Duration receive_duration{};  // See Frame.
 };
 
 // Whether a range with writes that failed, and that the replica still retries, gives an error or their data.

@@ -48,6 +48,11 @@ MonotonicTime RequestChannel::GetOldestSendTime(CreditClass credit_class) const 
   return sent.empty() ? MonotonicTime::max() : sent.front().second->send_time;
 }
 
+void RequestChannel::HandleHeader(const FrameHeader& header) {
+  if (header.request_id % kCreditClassCount == static_cast<size_t>(CreditClass::kBackground))
+    background_header_time_ = clock_.GetTime();
+}
+
 void RequestChannel::HandleFrame(Frame reply) {
   const uint64_t key = next_key_ - static_cast<uint32_t>(next_key_ - reply.header.request_id);
   RequestQueue& queue = queues_[key % kCreditClassCount];
@@ -57,6 +62,8 @@ void RequestChannel::HandleFrame(Frame reply) {
         fmt::format("reply with request_id={} matches no request", reply.header.request_id)));
   }
   const std::unique_ptr<Request> request = queue.sent.Extract(key);
+  if (GetCreditClass(request->header) == CreditClass::kBackground)
+    reply.receive_duration = clock_.GetTime() - background_header_time_;
   credits_.Release(request->header);
   while (!queue.unsent.empty() && credits_.CanAcquire(queue.unsent.front()->header)) {
     Transmit(std::move(queue.unsent.front()));

@@ -59,6 +59,7 @@ class RequestChannel final : private FrameChannel::Handler {
   };
 
   void Transmit(std::unique_ptr<Request> request);
+  void HandleHeader(const FrameHeader& header) override;
   void HandleFrame(Frame reply) override;
   void HandleClose(absl::Status reason) override;
 
@@ -69,6 +70,7 @@ class RequestChannel final : private FrameChannel::Handler {
   std::array<RequestQueue, kCreditClassCount> queues_;
   // A request's key is a multiple of kCreditClassCount plus its class. request_id is the key's lower 32 bits.
   uint64_t next_key_ = 0;
+  MonotonicTime background_header_time_;  // Of the last reply to a background request.
 };
 
 }  // namespace sidewinder

@@ -44,6 +44,10 @@ void BlockCopier::StartCopies() {
   if (context_.replicas.GetMask(&Replica::IsReadable) == 0 || target_.role() != ReplicaRole::kTarget ||
       !target_.link.IsOpen())
     return;
+  if (const Duration delay =
+          context_.environment.copy_pacer.GetResumeTime() - context_.environment.loop.GetTime();
+      delay > 0s)
+    return context_.clock.WakeAfter(delay);
   while (outstanding_count_ < kMaxOutstandingCopies && outstanding_bytes_ < kMaxOutstandingBytes) {
     const std::optional<ByteRange> range = SelectNextRange();
     if (!range) return;
@@ -116,6 +120,8 @@ void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {
           return AbandonCopy(copy->range);
         }
         failure_start_times_.erase(copy->source_ids.back());
+        context_.environment.copy_pacer.RecordReply(copy->range.length, content->receive_duration,
+                                                    context_.environment.loop.GetTime());
         if (content->has_failed_writes) {
           CountRareBranch("mirror.failed_write_copied");
           context_.divergence.AddUnsettledRange(copy->range);

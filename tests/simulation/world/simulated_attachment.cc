@@ -13,8 +13,8 @@ SimulatedAttachment::SimulatedAttachment(World& world, SimulatedHost& host, Simu
       volume_id_(state_file.content().assignment().layout().volume_id()),
       start_time_(world.scheduler().GetTime()),
       client_(world, host, state_file),
-      attachment_(world.config().mirror, {host.loop(), host.network(), host.lagging_servers(), state_file,
-                                          client_, client_, *this}) {}
+      attachment_(world.config().mirror, {host.loop(), host.network(), host.lagging_servers(),
+                                          host.copy_pacer(), state_file, client_, client_, *this}) {}
 
 SimulatedAttachment::~SimulatedAttachment() {
   world_.guest(volume_id_).Disconnect(*this);

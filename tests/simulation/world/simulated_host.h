@@ -18,6 +18,7 @@ class SimulatedHost final : public SimulatedNode {
   // Assigning an old copy simulates a file of an earlier release, which the host cannot recognize as a copy.
   StateFiles& state_files() { return state_files_; }
   LaggingServers& lagging_servers() { return lagging_servers_; }
+  CopyPacer& copy_pacer() { return copy_pacer_; }
   // Returns null if the volume is not attached.
   SimulatedAttachment* FindAttachment(VolumeId volume_id);
 
@@ -45,6 +46,7 @@ class SimulatedHost final : public SimulatedNode {
   pb::EtcdPosition etcd_position_;
   StateFiles state_files_;
   LaggingServers lagging_servers_;
+  CopyPacer copy_pacer_;
   std::map<VolumeId, SimulatedAttachment> attachments_;
 };
 

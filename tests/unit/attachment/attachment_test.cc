@@ -64,10 +64,12 @@ struct AttachmentTest : testing::Test, AttachmentHandler {
   SimulatedNetwork network{scheduler};
   NetworkNode node{network, loop, "host0"};
   LaggingServers lagging_servers;
+  CopyPacer copy_pacer;
   MemoryStateFile state_file;
   testing::NiceMock<MockClient> client;
   std::unique_ptr<Attachment> attachment = std::make_unique<Attachment>(
-      MirrorConfig(), AttachmentEnvironment{loop, node, lagging_servers, state_file, client, client, *this});
+      MirrorConfig(),
+      AttachmentEnvironment{loop, node, lagging_servers, copy_pacer, state_file, client, client, *this});
   absl::Status socket_status;
   bool is_listening = false;
   int resize_count = 0;

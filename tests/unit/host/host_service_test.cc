@@ -75,7 +75,8 @@ struct HostServiceTest : testing::Test {
   RpcResources rpc{.host_name = "host0", .transport = transport, .controllers = controllers};
   ReportQueue reports;
   LaggingServers lagging_servers;
-  const HostContext context{config, state_directory, *connector, rpc, reports, lagging_servers};
+  CopyPacer copy_pacer;
+  const HostContext context{config, state_directory, *connector, rpc, reports, lagging_servers, copy_pacer};
   AttachmentRegistry registry{context};
   HostService service{registry};
   const std::unique_ptr<RpcServer> server = transport.StartServer(host_port.address, {&service}).value();

@@ -87,5 +87,41 @@ TEST_F(RepairOrderTest, MoveFallsBackToTheRetiringReplica) {
   EXPECT_LT(WaitForCopy(1), 15s);
 }
 
+class HostLinkTest : public Scenario, public testing::WithParamInterface<uint64_t> {
+ protected:
+  HostLinkTest()
+      : Scenario({.server_count = 4, .host_count = 1, .volume_count = 3, .disk_bytes_per_second = kGiB}) {}
+};
+
+TEST_P(HostLinkTest, MovesTakeAtMostHalfOfTheLink) {
+  constexpr uint64_t kLinkBandwidth = 30 * kMiB;
+  constexpr uint64_t kDataSize = 32 * kMiB;
+  const uint64_t volume_count = GetParam();
+  for (VolumeId volume_id = 1; volume_id <= volume_count; ++volume_id) {
+    for (uint64_t offset = 0; offset < kDataSize; offset += kMiB) {
+      FinishRequest(world_.guest(volume_id).SubmitRequest(*world_.FindOwner(volume_id),
+                                                          GuestRequest::Kind::kWrite, {offset, kMiB}));
+    }
+  }
+  world_.RunFor(2s);
+  world_.network().LimitNode("host0", kLinkBandwidth);
+  for (VolumeId volume_id = 1; volume_id <= volume_count; ++volume_id)
+    world_.controller().MoveReplica(volume_id,
+                                    world_.GetVolumeRecord(volume_id).layout().replicas(0).replica_id());
+  const auto count_copied_bytes = [&] {
+    uint64_t byte_count = 0;
+    for (VolumeId volume_id = 1; volume_id <= volume_count; ++volume_id)
+      byte_count +=
+          world_.FindOwner(volume_id)->product().GetStatus().mirror_counters().resync_copied_bytes();
+    return byte_count;
+  };
+  ASSERT_TRUE(world_.WaitUntil([&] { return count_copied_bytes() > 0; }));
+  world_.RunFor(2s);
+  EXPECT_LE(count_copied_bytes() / 2, kLinkBandwidth / 2);
+  EXPECT_GE(count_copied_bytes() / 2, kLinkBandwidth / 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(VolumeCounts, HostLinkTest, testing::Values(1, 3));
+
 }  // namespace
 }  // namespace sidewinder

@@ -132,7 +132,7 @@ TEST(EventLoopTest, TaskLimitFailsThreadStartAndNameLookup) {
   EXPECT_TRUE(absl::IsResourceExhausted(LoopThread::Start("second").status()));
   absl::Status lookup_status;
   thread->Call([&] {
-    Resolver resolver(thread->loop(),
+    Resolver resolver(thread->loop(), std::make_shared<AddressCache>(),
                       [&](const auto&, const auto& result) { lookup_status = result.status(); });
     resolver.Resolve("localhost:1");
   });
